@@ -1,0 +1,106 @@
+package beacon
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"reflect"
+)
+
+// Every refusal by this package wraps one of these.
+var (
+	// ErrMalformed reports input that is not in the specified form.
+	ErrMalformed = errors.New("malformed")
+	// ErrInvalid reports well-formed input that fails a check.
+	ErrInvalid = errors.New("invalid")
+)
+
+func malformed(what string, why any) error { return fmt.Errorf("%w %s: %v", ErrMalformed, what, why) }
+func invalid(what string, why any) error   { return fmt.Errorf("%w %s: %v", ErrInvalid, what, why) }
+
+// A Hash is a SHA-256 digest. In text it is lower-case hexadecimal.
+type Hash [32]byte
+
+func (h Hash) String() string { return hex.EncodeToString(h[:]) }
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hash) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h[:]), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hash) UnmarshalText(text []byte) error {
+	b, err := hex.AppendDecode(nil, text)
+	if err != nil || len(b) != len(h) {
+		return errors.New("a hash is 64 hexadecimal digits")
+	}
+	*h = Hash(b)
+	return nil
+}
+
+// Hex is bytes that are lower-case hexadecimal in text.
+type Hex []byte
+
+// MarshalText implements encoding.TextMarshaler.
+func (h Hex) MarshalText() ([]byte, error) { return hex.AppendEncode(nil, h), nil }
+
+// UnmarshalText implements encoding.TextUnmarshaler.
+func (h *Hex) UnmarshalText(text []byte) (err error) {
+	*h, err = hex.AppendDecode(nil, text)
+	return err
+}
+
+func u64(x uint64) []byte { return binary.BigEndian.AppendUint64(nil, x) }
+
+// render returns the one form in which a document is served.
+func render(v any) []byte {
+	b, err := json.Marshal(v)
+	if err != nil {
+		panic(err) // only this package's own types come here
+	}
+	return append(b, '\n')
+}
+
+// parseJSON accepts what render would write for v, up to white space and the
+// order of keys. encoding/json alone would let unknown, missing, repeated or
+// differently cased keys through, and so let a reader see an unchecked field.
+func parseJSON(what string, data []byte, v any) error {
+	if err := json.Unmarshal(data, v); err != nil {
+		return malformed(what, err)
+	}
+	want := render(v)
+	if bytes.Equal(data, want) {
+		return nil
+	}
+	if countTokens(data) != countTokens(want) || !reflect.DeepEqual(tree(data), tree(want)) {
+		return malformed(what, "a field is unknown, missing, repeated or not in its one encoding")
+	}
+	return nil
+}
+
+func tree(data []byte) (v any) {
+	d := json.NewDecoder(bytes.NewReader(data))
+	d.UseNumber()
+	_ = d.Decode(&v) // data is known to be JSON
+	return v
+}
+
+func countTokens(data []byte) (count int) {
+	for d := json.NewDecoder(bytes.NewReader(data)); ; count++ {
+		if _, err := d.Token(); err != nil {
+			return count
+		}
+	}
+}
+
+// A cursor cuts fields from bytes whose length was checked.
+type cursor []byte
+
+func (c *cursor) next(n int) []byte {
+	b := (*c)[:n:n]
+	*c = (*c)[n:]
+	return b
+}
+
+func (c *cursor) hash() Hash { return Hash(c.next(len(Hash{}))) }

@@ -1,0 +1,181 @@
+package beacon
+
+import (
+	"crypto/ed25519"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/dealing"
+	"tallyglass.example/tallyglass/internal/pvss"
+)
+
+// Limits of a genesis.
+const (
+	MinMembers = 4
+	MaxMembers = 1024
+	MaxCap     = 1024
+
+	maxStartMS    = 253402300799999 // the end of the year 9999
+	maxDurationMS = 366 * 24 * 3600 * 1000
+)
+
+// FormRaw is the form in which an epoch's encrypted shares are a row for each dealer.
+const FormRaw = "raw"
+
+// A Genesis is everything that a chain's hash commits to.
+type Genesis struct {
+	Params
+	Members []Member `json:"members"` // in increasing order of name
+}
+
+// Params are a chain's settings.
+type Params struct {
+	StartMS        int64  `json:"genesis_unix_ms"`  // round r is due at StartMS + r·PeriodMS
+	PeriodMS       int64  `json:"period_ms"`        // between rounds
+	RoundsPerEpoch int    `json:"rounds_per_epoch"` // B: rounds mixed from one dealer set
+	Cap            int    `json:"cap"`              // epochs in every block
+	LookaheadMS    int64  `json:"lookahead_ms"`     // from starting on a block to its first round
+	TimeoutMS      int64  `json:"timeout_ms"`       // how long members wait for a proposer
+	Form           string `json:"form"`             // of the encrypted shares
+}
+
+// Faults returns f, how many of n members may be faulty.
+func Faults(n int) int { return (n - 1) / 3 }
+
+// Quorum returns q, how many of n members deal into a set, sign a certificate
+// and open a round.
+func Quorum(n int) int { return n - Faults(n) }
+
+// Check reports whether the settings suit n members.
+func (p Params) Check(n int) error {
+	duration := func(ms int64) bool { return ms >= 1 && ms <= maxDurationMS }
+	switch most := Quorum(n) - Faults(n); {
+	case n < MinMembers || n > MaxMembers:
+		return fmt.Errorf("a chain needs %d to %d members, not %d", MinMembers, MaxMembers, n)
+	case p.RoundsPerEpoch < 1 || p.RoundsPerEpoch > most:
+		return fmt.Errorf("%d members allow 1 to %d rounds an epoch, not %d", n, most, p.RoundsPerEpoch)
+	case p.StartMS < 0 || p.StartMS > maxStartMS:
+		return fmt.Errorf("the start must be in the years 1970 to 9999")
+	case !duration(p.PeriodMS) || !duration(p.LookaheadMS) || !duration(p.TimeoutMS):
+		return fmt.Errorf("the period, lookahead and timeout must each be from 1 ms to a year")
+	case p.Cap < 1 || p.Cap > MaxCap:
+		return fmt.Errorf("the cap must be 1 to %d epochs, not %d", MaxCap, p.Cap)
+	case p.Form != FormRaw:
+		return fmt.Errorf("the form of the shares must be %q, not %q", FormRaw, p.Form)
+	}
+	return nil
+}
+
+// Period returns the time between rounds.
+func (p Params) Period() time.Duration { return time.Duration(p.PeriodMS) * time.Millisecond }
+
+// LastRound returns the last round that is due within the year 9999.
+func (p Params) LastRound() uint64 { return uint64((maxStartMS - p.StartMS) / p.PeriodMS) }
+
+// Due returns when a round is due. Rounds past LastRound are due a period after it.
+func (p Params) Due(round uint64) time.Time {
+	return time.UnixMilli(p.StartMS + int64(min(round, p.LastRound()+1))*p.PeriodMS).UTC()
+}
+
+// RoundAt returns the newest round that is due at t, or 0 if none is.
+func (p Params) RoundAt(t time.Time) uint64 {
+	return uint64(max(0, t.UnixMilli()-p.StartMS) / p.PeriodMS)
+}
+
+// EpochOf returns a round's epoch. Rounds count from 1, and epochs from 0.
+func (p Params) EpochOf(round uint64) uint64 { return (round - 1) / uint64(p.RoundsPerEpoch) }
+
+// FirstRound returns the first round of an epoch.
+func (p Params) FirstRound(epoch uint64) uint64 { return epoch*uint64(p.RoundsPerEpoch) + 1 }
+
+// HeightOf returns the height of the block that decides an epoch. Heights count from 1.
+func (p Params) HeightOf(epoch uint64) uint64 { return epoch/uint64(p.Cap) + 1 }
+
+// FirstEpoch returns the first epoch of the block at a height.
+func (p Params) FirstEpoch(height uint64) uint64 { return (height - 1) * uint64(p.Cap) }
+
+// A Chain is a verified genesis. It is safe for concurrent use, and must not be changed.
+type Chain struct {
+	Genesis
+	hash, committee Hash
+	signers         []curve.G2
+	scheme          *dealing.Scheme
+
+	mu        sync.Mutex
+	certified [64]Hash // recent good (header, certificate) pairs, by epoch
+}
+
+// NewChain checks every setting, key and proof of g.
+func NewChain(g Genesis) (*Chain, error) {
+	if err := g.Check(len(g.Members)); err != nil {
+		return nil, invalid("genesis", err)
+	}
+	c := &Chain{Genesis: g, scheme: &dealing.Scheme{Rounds: g.RoundsPerEpoch}}
+	var encryption []pvss.Key
+	var members []byte
+	owners := map[string]string{}
+	for i, m := range g.Members {
+		if i > 0 && m.Name <= g.Members[i-1].Name {
+			return nil, invalid("genesis", fmt.Sprintf("the name %q is repeated or out of order", m.Name))
+		}
+		key, signer, err := m.verify()
+		if err != nil {
+			return nil, err
+		}
+		for _, k := range m.keys() {
+			if owner, taken := owners[string(k)]; taken {
+				return nil, invalid("genesis", fmt.Sprintf("%s and %s have a key in common", owner, m.Name))
+			}
+			owners[string(k)] = m.Name
+		}
+		id := m.ID()
+		members = append(members, slices.Concat(id[:], m.EncryptionProof, m.CertificateProof)...)
+		encryption, c.signers = append(encryption, key), append(c.signers, signer)
+		c.scheme.Dealers = append(c.scheme.Dealers, ed25519.PublicKey(m.DealingKey))
+	}
+	c.committee = curve.Hash("committee", members)
+	c.hash = curve.Hash("chain", c.committee[:], u64(uint64(g.StartMS)), u64(uint64(g.PeriodMS)),
+		u64(uint64(g.RoundsPerEpoch)), u64(uint64(g.Cap)), u64(uint64(g.LookaheadMS)), u64(uint64(g.TimeoutMS)), []byte(g.Form))
+	c.scheme.Chain, c.scheme.Committee = c.hash, pvss.NewCommittee(encryption, c.Quorum())
+	return c, nil
+}
+
+type info struct {
+	Chain   Hash    `json:"chain"`
+	Genesis Genesis `json:"genesis"`
+}
+
+// ParseInfo checks a genesis file, which is also the body of /v1/info. The
+// caller must still compare the chain's hash with one that it trusts.
+func ParseInfo(data []byte) (*Chain, error) {
+	var doc info
+	if err := parseJSON("genesis", data, &doc); err != nil {
+		return nil, err
+	}
+	c, err := NewChain(doc.Genesis)
+	if err != nil {
+		return nil, err
+	}
+	if c.hash != doc.Chain {
+		return nil, invalid("genesis", "it does not hash to the chain that it names")
+	}
+	return c, nil
+}
+
+// Info returns the genesis file.
+func (c *Chain) Info() []byte { return render(info{c.hash, c.Genesis}) }
+
+// Hash returns the chain's identity.
+func (c *Chain) Hash() Hash { return c.hash }
+
+// Size returns n, the number of members.
+func (c *Chain) Size() int { return len(c.Members) }
+
+// Quorum returns q.
+func (c *Chain) Quorum() int { return Quorum(c.Size()) }
+
+// Scheme is for members, which make and open dealings. Readers do not need it.
+func (c *Chain) Scheme() *dealing.Scheme { return c.scheme }

@@ -1,0 +1,96 @@
+package beacon
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"filippo.io/edwards25519"
+
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/pvss"
+)
+
+// A Member is one operator's name and public keys.
+type Member struct {
+	Name string `json:"name"`
+
+	EncryptionKey    Hex `json:"encryption_key"`    // in G1
+	EncryptionKeyG2  Hex `json:"encryption_key_g2"` // the same, in G2
+	CertificateKey   Hex `json:"certificate_key"`   // BLS, in G2
+	LinkKey          Hex `json:"link_key"`          // Ed25519
+	DealingKey       Hex `json:"dealing_key"`       // Ed25519
+	ConsensusKey     Hex `json:"consensus_key"`     // Ed25519
+	EncryptionProof  Hex `json:"encryption_proof"`  // Schnorr, bound to ID
+	CertificateProof Hex `json:"certificate_proof"` // BLS signature on ID
+}
+
+var namePattern = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{0,62}$`)
+
+// CheckName reports whether a member may be called name. Names are plain ASCII,
+// so that no member can pass for another.
+func CheckName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("the name %q must be 1 to 63 of a-z, 0-9, '.' and '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+func (m *Member) keys() [][]byte {
+	return [][]byte{m.EncryptionKey, m.EncryptionKeyG2, m.CertificateKey, m.LinkKey, m.DealingKey, m.ConsensusKey}
+}
+
+// ID is the hash of the member's name and keys, to which its proofs are bound.
+func (m *Member) ID() Hash {
+	return curve.Hash("member", []byte{byte(len(m.Name))}, []byte(m.Name), slices.Concat(m.keys()...))
+}
+
+// Verify checks the member's name, keys and proofs.
+func (m *Member) Verify() error {
+	_, _, err := m.verify()
+	return err
+}
+
+func (m *Member) verify() (encryption pvss.Key, certificate curve.G2, err error) {
+	if err := CheckName(m.Name); err != nil {
+		return encryption, certificate, invalid("member", err)
+	}
+	var possession curve.G1
+	var errs [4]error
+	encryption.EK, errs[0] = curve.ParseG1(m.EncryptionKey)
+	encryption.EKHat, errs[1] = curve.ParseG2(m.EncryptionKeyG2)
+	certificate, errs[2] = curve.ParseG2(m.CertificateKey)
+	possession, errs[3] = curve.ParseG1(m.CertificateProof)
+	id := m.ID()
+	switch {
+	case errors.Join(errs[:]...) != nil || !primeOrder(m.LinkKey) || !primeOrder(m.DealingKey) || !primeOrder(m.ConsensusKey):
+		err = errors.New("a key is not a point of prime order")
+	case !curve.Signed(certificate, curve.HashToG1("possession", id[:]), possession):
+		err = errors.New("the proof of the certificate key is wrong")
+	default:
+		err = encryption.Verify(id[:], m.EncryptionProof)
+	}
+	if err != nil {
+		err = invalid("member "+m.Name, err)
+	}
+	return encryption, certificate, err
+}
+
+// primeOrder refuses the Ed25519 keys that verifiers disagree about, or that
+// anybody can sign for.
+func primeOrder(key []byte) bool {
+	if len(key) != ed25519.PublicKeySize {
+		return false
+	}
+	p, err := new(edwards25519.Point).SetBytes(key)
+	if err != nil || !bytes.Equal(p.Bytes(), key) || p.Equal(edwards25519.NewIdentityPoint()) == 1 {
+		return false
+	}
+	// (order − 1)·p = −p only if p has no small-order part.
+	one, _ := edwards25519.NewScalar().SetCanonicalBytes(append([]byte{1}, make([]byte, 31)...))
+	times := new(edwards25519.Point).ScalarMult(one.Negate(one), p)
+	return times.Equal(p.Negate(p)) == 1
+}

@@ -1,0 +1,158 @@
+package beacon
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/pvss"
+)
+
+// A Round is one value of the beacon. All but Number and Proof is derived.
+type Round struct {
+	Number     uint64
+	Due        time.Time
+	Randomness Hash
+	Proof      Proof
+}
+
+// An Opening is a round's secret S, compressed. It proves itself against V.
+type Opening [curve.G1Size]byte
+
+// A Proof shows that a quorum fixed V for a round, and that Opening opens it.
+type Proof struct {
+	Opening     Opening
+	V           []byte
+	Path        []Hash // from the round's leaf up to Header.Root
+	Header      Header
+	Certificate Certificate
+}
+
+func (c *Chain) newRound(number uint64, p Proof) *Round {
+	return &Round{number, c.Due(number), c.Randomness(number, p.Opening), p}
+}
+
+// Randomness returns the value of a round with the given opening.
+func (c *Chain) Randomness(number uint64, s Opening) Hash {
+	return curve.Hash("value", c.hash[:], u64(number), s[:])
+}
+
+// TimeLayout is the form of due times: RFC 3339, in UTC, with milliseconds.
+const TimeLayout = "2006-01-02T15:04:05.000Z"
+
+type roundJSON struct {
+	Round      uint64    `json:"round"`
+	Due        string    `json:"due"`
+	Randomness Hash      `json:"randomness"`
+	Proof      proofJSON `json:"proof"`
+}
+
+type proofJSON struct {
+	Epoch       uint64 `json:"epoch"`
+	Opening     Hex    `json:"opening"`
+	V           Hex    `json:"v"`
+	Path        []Hash `json:"path"`
+	Header      Hex    `json:"header"`
+	Certificate Hex    `json:"certificate"`
+}
+
+func (r *Round) document() roundJSON {
+	p := &r.Proof
+	return roundJSON{r.Number, r.Due.Format(TimeLayout), r.Randomness,
+		proofJSON{p.Header.Epoch, p.Opening[:], p.V, p.Path, p.Header.Bytes(), Hex(p.Certificate)}}
+}
+
+// JSON returns the round exactly as every server serves it.
+func (r *Round) JSON() []byte { return render(r.document()) }
+
+// Bytes returns the round's binary form, which leaves out what is derived.
+func (r *Round) Bytes() []byte {
+	p := &r.Proof
+	b := slices.Concat(u64(r.Number), p.Opening[:], p.V)
+	for _, h := range p.Path {
+		b = append(b, h[:]...)
+	}
+	return slices.Concat(b, p.Header.Bytes(), p.Certificate)
+}
+
+// RoundSize is the length of this chain's rounds in binary form.
+func (c *Chain) RoundSize() int {
+	return 8 + curve.G1Size + curve.G2Size + c.depth()*len(Hash{}) + HeaderSize + c.CertificateSize()
+}
+
+// ParseRound decodes a round's binary form, and goes on referring to data.
+// Nothing in it is to be believed before [Chain.CheckRound].
+func (c *Chain) ParseRound(data []byte) (*Round, error) {
+	if len(data) != c.RoundSize() {
+		return nil, malformed("round", "wrong length")
+	}
+	in := cursor(data)
+	number := binary.BigEndian.Uint64(in.next(8))
+	p := Proof{Opening: Opening(in.next(curve.G1Size)), V: in.next(curve.G2Size), Path: make([]Hash, c.depth())}
+	for i := range p.Path {
+		p.Path[i] = in.hash()
+	}
+	p.Header, p.Certificate = in.header(), Certificate(in)
+	return c.newRound(number, p), nil
+}
+
+// VerifyRound decodes a round's JSON and checks every field. The caller must
+// still see that it is the round that was asked for.
+func (c *Chain) VerifyRound(data []byte) (*Round, error) {
+	var doc roundJSON
+	if err := parseJSON("round", data, &doc); err != nil {
+		return nil, err
+	}
+	return c.verifyRound(doc)
+}
+
+func (c *Chain) verifyRound(doc roundJSON) (*Round, error) {
+	p := doc.Proof
+	if len(p.Opening) != curve.G1Size || len(p.V) != curve.G2Size || len(p.Header) != HeaderSize ||
+		p.Path == nil || len(p.Path) != c.depth() || len(p.Certificate) != c.CertificateSize() {
+		return nil, malformed("round", "a part of the proof has the wrong length for this chain")
+	}
+	header := cursor(p.Header)
+	r := c.newRound(doc.Round, Proof{Opening(p.Opening), p.V, p.Path, header.header(), Certificate(p.Certificate)})
+	if err := c.CheckRound(r); err != nil {
+		return nil, err
+	}
+	switch {
+	case doc.Randomness != r.Randomness:
+		return nil, invalid("round", "the randomness is not the one that the proof gives")
+	case doc.Due != r.Due.Format(TimeLayout):
+		return nil, invalid("round", "the due time is not this round's")
+	case p.Epoch != r.Proof.Header.Epoch:
+		return nil, invalid("round", "the epoch is not the header's")
+	}
+	return r, nil
+}
+
+// CheckRound checks the proof of a decoded round.
+func (c *Chain) CheckRound(r *Round) error {
+	p := &r.Proof
+	if err := c.CheckCertificate(p.Header, p.Certificate); err != nil {
+		return err
+	}
+	if r.Number < 1 || r.Number > c.LastRound() || c.EpochOf(r.Number) != p.Header.Epoch {
+		return invalid("round", "the header is of another epoch")
+	}
+	node, j := leaf(r.Number, p.V), r.Number-c.FirstRound(p.Header.Epoch)
+	for level, sibling := range p.Path {
+		if j>>level&1 == 0 {
+			node = parent(node, sibling)
+		} else {
+			node = parent(sibling, node)
+		}
+	}
+	if node != p.Header.Root {
+		return invalid("round", "the header does not hold this V for this round")
+	}
+	v, errV := curve.ParseG2(p.V)
+	s, errS := curve.Decompress(p.Opening[:])
+	if errV != nil || errS != nil || !pvss.Opens(s, v) {
+		return invalid("round", "the opening does not open V")
+	}
+	return nil
+}

@@ -1,0 +1,58 @@
+// Tallyglass is a public randomness beacon: its members, its mirrors and the
+// tools of its readers. Run "tallyglass help" for the commands.
+//
+// Files in this folder hold flags and messages only. An error is one line that
+// says what to do. Exit status 1 means that something was checked and is
+// invalid; 2 means misuse, or that the work could not be done.
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/signal"
+	"strings"
+	"syscall"
+
+	"github.com/spf13/cobra"
+)
+
+// invalid marks an error as a verdict on the input, for exit status 1.
+type invalid struct{ error }
+
+func (e invalid) Unwrap() error { return e.error }
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	err := rootCommand().ExecuteContext(ctx)
+	stop()
+	if err == nil {
+		return
+	}
+	fmt.Fprintln(os.Stderr, "tallyglass:", strings.Join(strings.Fields(err.Error()), " "))
+	if errors.As(err, new(invalid)) {
+		os.Exit(1)
+	}
+	os.Exit(2)
+}
+
+func rootCommand() *cobra.Command {
+	root := &cobra.Command{
+		Use:           "tallyglass",
+		Short:         "A public randomness beacon that no minority of its operators can steer",
+		SilenceErrors: true,
+		SilenceUsage:  true,
+	}
+	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
+		return fmt.Errorf("%w; see %q", err, cmd.CommandPath()+" --help")
+	})
+	root.AddCommand(
+	// Readers.
+
+	// Mirrors.
+
+	// Members.
+	)
+	return root
+}

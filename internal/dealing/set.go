@@ -1,0 +1,174 @@
+package dealing
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/pvss"
+)
+
+// A Set is an epoch's dealer set, as it is decided, stored and served.
+type Set struct {
+	Commitments []byte // q of them, in increasing member order
+	Shares      []byte // a row for each commitment
+}
+
+// CommitmentsSize is the length of a set's commitments.
+func (s *Scheme) CommitmentsSize() int { return s.Committee.Threshold() * CommitmentSize }
+
+// SharesSize is the length of a set's encrypted shares.
+func (s *Scheme) SharesSize() int { return s.Committee.Threshold() * s.RowSize() }
+
+// Choose makes a set of the first q valid dealings, which must come from
+// distinct members. It also returns the dealers of those that it found invalid,
+// and the set is nil if too few were left.
+func (s *Scheme) Choose(epoch uint64, dealings [][]byte) (set *Set, invalid []int) {
+	q := s.Committee.Threshold()
+	var chosen []parsed
+	for len(chosen) < q && len(chosen)+len(dealings) >= q {
+		var batch []parsed
+		need := q - len(chosen)
+		for _, d := range dealings[:need] {
+			if sharing, err := s.Parse(epoch, d); err != nil {
+				invalid = append(invalid, Dealer(d))
+			} else {
+				batch = append(batch, parsed{d, sharing})
+			}
+		}
+		good, bad := s.sift(batch)
+		chosen, invalid, dealings = append(chosen, good...), append(invalid, bad...), dealings[need:]
+	}
+	if len(chosen) < q {
+		return nil, invalid
+	}
+	slices.SortFunc(chosen, func(a, b parsed) int { return Dealer(a.bytes) - Dealer(b.bytes) })
+	set = new(Set)
+	for _, d := range chosen {
+		set.Commitments = append(set.Commitments, d.bytes[:CommitmentSize]...)
+		set.Shares = append(set.Shares, d.bytes[CommitmentSize:]...)
+	}
+	return set, invalid
+}
+
+type parsed struct {
+	bytes   []byte
+	sharing pvss.Sharing
+}
+
+// sift checks a batch at once, and one by one only if that fails.
+func (s *Scheme) sift(batch []parsed) (good []parsed, bad []int) {
+	var sharings []pvss.Sharing
+	for _, d := range batch {
+		sharings = append(sharings, d.sharing)
+	}
+	if len(batch) == 0 || s.Committee.Check(sharings...) == nil {
+		return batch, nil
+	}
+	for _, d := range batch {
+		if s.Committee.Check(d.sharing) == nil {
+			good = append(good, d)
+		} else {
+			bad = append(bad, Dealer(d.bytes))
+		}
+	}
+	return good, bad
+}
+
+// VerifyCommitments checks that q distinct members signed and proved the
+// commitments for this epoch, and returns each round's V, encoded.
+func (s *Scheme) VerifyCommitments(epoch uint64, commitments []byte) (v []byte, err error) {
+	sharings, err := s.verifyCommitments(epoch, commitments)
+	if err != nil {
+		return nil, err
+	}
+	return s.mixV(sharings), nil
+}
+
+func (s *Scheme) verifyCommitments(epoch uint64, commitments []byte) ([]pvss.Sharing, error) {
+	if len(commitments) != s.CommitmentsSize() {
+		return nil, fmt.Errorf("a dealer set needs exactly %d commitments", s.Committee.Threshold())
+	}
+	var sharings []pvss.Sharing
+	last := -1
+	for c := range slices.Chunk(commitments, CommitmentSize) {
+		if Dealer(c) <= last {
+			return nil, errors.New("the dealers are not in strictly increasing order")
+		}
+		last = Dealer(c)
+		sharing, err := s.verifyCommitment(epoch, c)
+		if err != nil {
+			return nil, err
+		}
+		sharings = append(sharings, sharing)
+	}
+	return sharings, nil
+}
+
+// Verify is the whole public check: VerifyCommitments, and every share.
+func (s *Scheme) Verify(epoch uint64, set Set) (v []byte, err error) {
+	sharings, err := s.verifyCommitments(epoch, set.Commitments)
+	if err != nil {
+		return nil, err
+	}
+	if len(set.Shares) != s.SharesSize() {
+		return nil, errors.New("the encrypted shares have the wrong length")
+	}
+	for k := range sharings {
+		row := set.Shares[k*s.RowSize():][:s.RowSize()]
+		if sharings[k].C, err = parseDealtRow(set.Commitments[k*CommitmentSize:], row); err != nil {
+			return nil, err
+		}
+	}
+	if err := s.Committee.Check(sharings...); err != nil {
+		return nil, err
+	}
+	return s.mixV(sharings), nil
+}
+
+func (s *Scheme) mixV(sharings []pvss.Sharing) (v []byte) {
+	vs := make([]curve.G2, len(sharings))
+	for k := range vs {
+		vs[k] = sharings[k].V
+	}
+	for _, p := range pvss.Mix2(vs, s.Rounds) {
+		v = curve.AppendG2(v, p)
+	}
+	return v
+}
+
+// V returns each round's V, for a set that q members have already verified.
+func (s *Scheme) V(set Set) (v []byte, err error) {
+	var sharings []pvss.Sharing
+	for c := range slices.Chunk(set.Commitments, CommitmentSize) {
+		sharing, err := parseCommitment(c)
+		if err != nil {
+			return nil, err
+		}
+		sharings = append(sharings, sharing)
+	}
+	return s.mixV(sharings), nil
+}
+
+// R returns each round's R, for a verified set.
+func (s *Scheme) R(set Set) ([]curve.G1, error) {
+	return s.mixColumn(set.Commitments, CommitmentSize, atR)
+}
+
+// Encrypted returns a member's encrypted share of each round, for a verified set.
+func (s *Scheme) Encrypted(set Set, member int) ([]curve.G1, error) {
+	return s.mixColumn(set.Shares, s.RowSize(), member*curve.G1Size)
+}
+
+func (s *Scheme) mixColumn(table []byte, rowSize, offset int) ([]curve.G1, error) {
+	var column []byte
+	for row := range slices.Chunk(table, rowSize) {
+		column = append(column, row[offset:][:curve.G1Size]...)
+	}
+	points, err := parseRow(column)
+	if err != nil {
+		return nil, err
+	}
+	return pvss.Mix1(points, s.Rounds), nil
+}

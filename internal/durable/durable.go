@@ -1,0 +1,68 @@
+// Package durable writes small files so that they survive a power cut whole,
+// or not at all.
+package durable
+
+import (
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// Replace puts data at path, over whatever is there. When it returns nil, the
+// file and its name are on the disk.
+func Replace(path string, data []byte, perm fs.FileMode) error {
+	temp := path + ".tmp"
+	if err := write(temp, data, os.O_TRUNC, perm); err != nil {
+		return err
+	}
+	if err := os.Rename(temp, path); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// Create writes a new file. It fails with [fs.ErrExist] rather than overwrite.
+// A crash may leave the file short, so readers must check what they read.
+func Create(path string, data []byte, perm fs.FileMode) error {
+	if err := write(path, data, os.O_EXCL, perm); err != nil {
+		return err
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// MkdirAll makes a private folder and its parents, and syncs their names.
+func MkdirAll(path string) error {
+	if info, err := os.Stat(path); err == nil && info.IsDir() {
+		return nil
+	}
+	parent := filepath.Dir(filepath.Clean(path))
+	if parent != path {
+		if err := MkdirAll(parent); err != nil {
+			return err
+		}
+	}
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return err
+	}
+	return syncDir(parent)
+}
+
+func write(path string, data []byte, flag int, perm fs.FileMode) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|flag, perm)
+	if err != nil {
+		return err
+	}
+	if _, err = f.Write(data); err == nil {
+		err = f.Sync()
+	}
+	return errors.Join(err, f.Close())
+}
+
+func syncDir(path string) error {
+	d, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(d.Sync(), d.Close())
+}

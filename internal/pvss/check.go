@@ -1,0 +1,55 @@
+package pvss
+
+import (
+	"crypto/rand"
+	"errors"
+
+	"tallyglass.example/tallyglass/internal/curve"
+)
+
+// ErrShares reports encrypted shares that would not open to their V.
+var ErrShares = errors.New("the encrypted shares do not match their commitment")
+
+// Check tests every share of every sharing in three pairings, and that each
+// is in G1. Every V and R must already be in its group.
+//
+// It tests the shares against a random word of the dual Reed-Solomon code. A
+// dealer that knew the word could cheat, so each call draws its own.
+func (c *Committee) Check(sharings ...Sharing) error {
+	word := c.dualWord()
+	var (
+		shares, rs       []curve.G1
+		vs               []curve.G2
+		factors, weights []curve.Scalar
+	)
+	for _, s := range sharings {
+		if len(s.C) != c.Size() {
+			return ErrShares
+		}
+		// A weight for each sharing, so that errors in two cannot cancel.
+		weight := curve.RandomScalar(rand.Reader)
+		shares, rs, vs, weights = append(shares, s.C...), append(rs, s.R), append(vs, s.V), append(weights, weight)
+		for _, w := range word[1:] {
+			factors = append(factors, *w.Mul(&w, &weight))
+		}
+	}
+	if !curve.AllInG1(shares) || !curve.Cancels(
+		[]curve.G1{curve.Combine1(shares, factors), curve.Mul1(H, word[0]), curve.Neg1(curve.Combine1(rs, weights))},
+		[]curve.G2{curve.Gen2, curve.Combine2(vs, weights), curve.Combine2(c.ekHat, word[1:])},
+	) {
+		return ErrShares
+	}
+	return nil
+}
+
+// dualWord is orthogonal to the values at 0..n of exactly the polynomials of
+// degree below the threshold, but for a chance of one in the group order.
+func (c *Committee) dualWord() []curve.Scalar {
+	mask := randomPolynomial(c.Size()+1-c.threshold, rand.Reader)
+	word := make([]curve.Scalar, len(c.dual))
+	for x := range word {
+		y := mask.at(x)
+		word[x].Mul(&y, &c.dual[x])
+	}
+	return word
+}

@@ -1,0 +1,101 @@
+// Package record keeps, beside a member's keys, what it last signed in
+// consensus. The record alone stops a member from contradicting itself, so the
+// rest of its disk may be lost or rolled back.
+package record
+
+import (
+	"bytes"
+	"errors"
+	"os"
+
+	"golang.org/x/crypto/cryptobyte"
+
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/durable"
+)
+
+// ErrDamaged reports a file that is not a whole record.
+var ErrDamaged = errors.New("the signing record is damaged")
+
+// A Step is what is signed within a turn, in order.
+type Step uint8
+
+const (
+	Propose Step = iota + 1
+	Prevote
+	Precommit
+)
+
+// A Position orders everything that a member signs.
+type Position struct {
+	Height uint64
+	Turn   uint32
+	Step   Step
+}
+
+// After reports whether p comes later than other.
+func (p Position) After(other Position) bool {
+	if p.Height != other.Height {
+		return p.Height > other.Height
+	}
+	if p.Turn != other.Turn {
+		return p.Turn > other.Turn
+	}
+	return p.Step > other.Step
+}
+
+// A Record is the state of a member's consensus key.
+type Record struct {
+	Last Position
+	// Vote is the last vote signed at Last.Height, to send again after a crash.
+	Vote []byte
+	// Lock is the last precommit for a block at Last.Height, if any.
+	Lock []byte
+	// Abstain is the height through which the member signs nothing.
+	Abstain uint64
+}
+
+const version = 1
+
+// Bytes returns the record's encoding, which ends in a checksum.
+func (r Record) Bytes() []byte {
+	var b cryptobyte.Builder
+	b.AddUint8(version)
+	b.AddUint64(r.Last.Height)
+	b.AddUint32(r.Last.Turn)
+	b.AddUint8(uint8(r.Last.Step))
+	b.AddUint64(r.Abstain)
+	for _, field := range [][]byte{r.Vote, r.Lock} {
+		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(field) })
+	}
+	sum := curve.Hash("record", b.BytesOrPanic())
+	return append(b.BytesOrPanic(), sum[:]...)
+}
+
+// Parse is the inverse of Bytes.
+func Parse(data []byte) (r Record, err error) {
+	in := cryptobyte.String(data)
+	ok := in.Skip(1) && in.ReadUint64(&r.Last.Height) && in.ReadUint32(&r.Last.Turn) &&
+		in.ReadUint8((*uint8)(&r.Last.Step)) && in.ReadUint64(&r.Abstain) &&
+		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Vote)) &&
+		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Lock))
+	if !ok || !bytes.Equal(r.Bytes(), data) {
+		return Record{}, ErrDamaged
+	}
+	return r, nil
+}
+
+// Create writes the record of a key that has signed nothing. It never overwrites.
+func Create(path string) error { return durable.Create(path, Record{}.Bytes(), 0o600) }
+
+// Load reads a record.
+func Load(path string) (Record, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return Record{}, err
+	}
+	return Parse(data)
+}
+
+// Save replaces the record. Nothing that r describes may be sent before it returns nil.
+func (r Record) Save(path string) error { return durable.Replace(path, r.Bytes(), 0o600) }
