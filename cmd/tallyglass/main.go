@@ -48,11 +48,13 @@ func rootCommand() *cobra.Command {
 		return fmt.Errorf("%w; see %q", err, cmd.CommandPath()+" --help")
 	})
 	root.AddCommand(
-	// Readers.
+		// Readers.
 
-	// Mirrors.
+		// Mirrors.
 
-	// Members.
+		// Members.
+		keygenCommand(),
+		genesisCommand(),
 	)
 	return root
 }

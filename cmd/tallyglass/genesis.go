@@ -1,0 +1,82 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
+)
+
+func genesisCommand() *cobra.Command {
+	var settings ceremony.Settings
+	var start, out string
+	cmd := &cobra.Command{
+		Use:   "genesis --start TIME PUBLIC.json...",
+		Short: "Assemble the members' public files into a chain",
+		Long: `Check every member's public.json, and write genesis.json and peers.json.
+
+The same files and flags give the same chain hash, in any order and on any
+machine. So each operator should run this, and compare the hash with the others.
+Choose a start that leaves time for every node to be up some minutes before it.`,
+		Example: "  tallyglass genesis --start 2030-01-01T12:00:00Z cards/*.json",
+		RunE: func(cmd *cobra.Command, paths []string) error {
+			chain, addresses, err := assemble(settings, start, paths)
+			if errors.Is(err, beacon.ErrInvalid) {
+				return invalid{err}
+			} else if err != nil {
+				return err
+			}
+			if err := ceremony.Publish(out, chain, addresses); err != nil {
+				return err
+			}
+			describeGenesis(cmd.OutOrStdout(), chain, out)
+			if err := schedule.Of(chain).Shortfall(); err != nil {
+				fmt.Fprintln(cmd.ErrOrStderr(), "warning:", err)
+			}
+			if chain.Due(1).Before(time.Now()) {
+				fmt.Fprintln(cmd.ErrOrStderr(), "warning: the start has passed, so a new chain would begin with overdue rounds")
+			}
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&start, "start", "", "the genesis `time`, such as 2030-01-01T12:00:00Z; round 1 is due a period later")
+	cmd.Flags().StringVar(&out, "out", ".", "the `folder` for genesis.json and peers.json")
+	settings.AddFlags(cmd.Flags())
+	cmd.MarkFlagRequired("start")
+	return cmd
+}
+
+func assemble(settings ceremony.Settings, start string, paths []string) (*beacon.Chain, []string, error) {
+	at, err := time.Parse(time.RFC3339, start)
+	if err != nil {
+		return nil, nil, fmt.Errorf("--start must be a time such as 2030-01-01T12:00:00Z, not %q", start)
+	}
+	params, err := settings.Params(at)
+	if err != nil {
+		return nil, nil, err
+	}
+	cards := make([]ceremony.Card, len(paths))
+	for i, path := range paths {
+		if cards[i], err = ceremony.LoadCard(path); err != nil {
+			return nil, nil, err
+		}
+	}
+	return ceremony.Assemble(params, cards)
+}
+
+func describeGenesis(w io.Writer, c *beacon.Chain, dir string) {
+	for _, m := range c.Members {
+		fmt.Fprintf(w, "member     %s  %s\n", m.ID(), m.Name)
+	}
+	fmt.Fprintf(w, "quorum     %d of %d, so %d may be faulty\n", c.Quorum(), c.Size(), beacon.Faults(c.Size()))
+	fmt.Fprintf(w, "rounds     every %v from %s, %d an epoch\n", c.Period(), c.Due(1).Format(beacon.TimeLayout), c.RoundsPerEpoch)
+	fmt.Fprintf(w, "blocks     %d epochs, begun %v ahead\n", c.Cap, schedule.Of(c).Lookahead().Round(time.Second))
+	fmt.Fprintf(w, "wrote      %s and %s\n", ceremony.GenesisPath(dir), ceremony.PeersPath(dir))
+	fmt.Fprintf(w, "chain      %s\n", c.Hash())
+}

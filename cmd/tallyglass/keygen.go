@@ -1,0 +1,43 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/internal/ceremony"
+)
+
+func keygenCommand() *cobra.Command {
+	var dir, name, address string
+	cmd := &cobra.Command{
+		Use:   "keygen --keys DIR --name NAME --address HOST:PORT",
+		Short: "Make one member's keys",
+		Long: `Make one member's keys, on the machine that will use them.
+
+The folder gets three files:
+  secret.key      the one secret; back it up, and show it to nobody
+  signing.record  what the node last signed; never restore it from a backup
+  public.json     the name, address and public keys; send it to the other operators
+
+Keep the folder apart from the node's --dir. Nothing is ever overwritten.`,
+		Example: "  tallyglass keygen --keys keys --name alice --address beacon.alice.example:7100",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			card, err := ceremony.Keygen(dir, name, address)
+			if err != nil {
+				return err
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "member       %s\nfingerprint  %s\nSend %s to the other operators. Back up %s, and keep it secret.\n",
+				name, card.Member.ID(), ceremony.CardPath(dir), ceremony.SeedPath(dir))
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&dir, "keys", "", "the `folder` to make the keys in")
+	cmd.Flags().StringVar(&name, "name", "", "the member's `name`: a-z, 0-9, '.' and '-'")
+	cmd.Flags().StringVar(&address, "address", "", "the `host:port` at which other members reach this one; it can change later")
+	for _, flag := range []string{"keys", "name", "address"} {
+		cmd.MarkFlagRequired(flag)
+	}
+	return cmd
+}

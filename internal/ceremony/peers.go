@@ -1,0 +1,71 @@
+package ceremony
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"strconv"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// CheckAddress reports whether address is a host and port that can be dialled.
+func CheckAddress(address string) error {
+	host, port, _ := net.SplitHostPort(address)
+	if number, err := strconv.ParseUint(port, 10, 16); host == "" || err != nil || number == 0 {
+		return fmt.Errorf("the address %q must be HOST:PORT, such as beacon.example.org:7100", address)
+	}
+	return nil
+}
+
+// PeersFile returns the peers file for addresses given by member number.
+func PeersFile(chain *beacon.Chain, addresses []string) []byte {
+	byName := map[string]string{}
+	for i, m := range chain.Members {
+		byName[m.Name] = addresses[i]
+	}
+	return indented(byName)
+}
+
+// LoadPeers reads a peers file, a JSON object from each member's name to its
+// host:port, and returns the addresses by member number.
+func LoadPeers(path string, chain *beacon.Chain) ([]string, error) {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return nil, err
+	}
+	var byName map[string]string
+	if json.Unmarshal(data, &byName) != nil {
+		return nil, fmt.Errorf(`%s is not a peers file, which is like {"name": "host:port", ...}`, path)
+	}
+	var addresses []string
+	for _, m := range chain.Members {
+		address, ok := byName[m.Name]
+		if !ok {
+			return nil, fmt.Errorf("%s has no address for the member %s; add one", path, m.Name)
+		}
+		if err := CheckAddress(address); err != nil {
+			return nil, fmt.Errorf("%s: %s: %w", path, m.Name, err)
+		}
+		addresses = append(addresses, address)
+		delete(byName, m.Name)
+	}
+	if strangers := slices.Sorted(maps.Keys(byName)); len(strangers) > 0 {
+		return nil, fmt.Errorf("%s names %q, which is no member of this chain; remove it", path, strangers[0])
+	}
+	return addresses, nil
+}
+
+// checkDistinct catches a copied address at the ceremony. LoadPeers does not,
+// since a running member should not be stopped by one stale entry.
+func checkDistinct(chain *beacon.Chain, addresses []string) error {
+	for i, address := range addresses {
+		if first := slices.Index(addresses, address); first != i {
+			return fmt.Errorf("%s and %s both have the address %s", chain.Members[first].Name, chain.Members[i].Name, address)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,49 @@
+package ceremony
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// Settings are a chain's parameters as a person gives them. All but Period may
+// be zero, and are then derived from the number of members.
+type Settings struct {
+	Period         time.Duration
+	RoundsPerEpoch int
+	Cap            int
+	Lookahead      time.Duration
+	Timeout        time.Duration
+	Form           string
+}
+
+// AddFlags gives every command that makes a chain the same flags for it.
+func (s *Settings) AddFlags(f *pflag.FlagSet) {
+	f.DurationVar(&s.Period, "period", 2*time.Second, "the time between rounds")
+	f.IntVar(&s.RoundsPerEpoch, "rounds-per-epoch", 0, "rounds mixed from one dealer set (default a quarter of the members)")
+	f.IntVar(&s.Cap, "cap", 0, "epochs in a block (default derived)")
+	f.DurationVar(&s.Lookahead, "lookahead", 0, "how long before its first round a block is begun (default derived)")
+	f.DurationVar(&s.Timeout, "timeout", 0, "how long members wait for a proposer (default derived)")
+	f.StringVar(&s.Form, "form", "", "the form of the encrypted shares in a block (default derived)")
+}
+
+// Params returns the settings of a chain whose round 1 is due a period after start.
+func (s Settings) Params(start time.Time) (beacon.Params, error) {
+	for _, d := range []time.Duration{s.Period, s.Lookahead, s.Timeout, time.Duration(start.Nanosecond())} {
+		if d%time.Millisecond != 0 {
+			return beacon.Params{}, fmt.Errorf("times must be whole milliseconds, and %v is not", d)
+		}
+	}
+	return beacon.Params{
+		StartMS:        start.UnixMilli(),
+		PeriodMS:       s.Period.Milliseconds(),
+		RoundsPerEpoch: s.RoundsPerEpoch,
+		Cap:            s.Cap,
+		LookaheadMS:    s.Lookahead.Milliseconds(),
+		TimeoutMS:      s.Timeout.Milliseconds(),
+		Form:           s.Form,
+	}, nil
+}
