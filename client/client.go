@@ -1,0 +1,235 @@
+// Package client reads a Tallyglass beacon from servers that it does not trust.
+//
+// [Dial] needs the chain's hash and the URLs of some mirrors. The hash is all
+// the trust there is: every answer is verified against it before you see it,
+// and there is no way to turn that off.
+//
+// A request goes to the server that answered last. If that one fails, lies or
+// takes a quarter of a second, others are asked too and the first verified
+// answer wins. So bad servers cost less than a second, however many there are.
+//
+// To decide anything, name a future round by the clock with [Client.RoundAt],
+// publish its number, and [Client.Wait] for it. Package draw does the rest.
+// Never use "the round after the latest": if the beacon is behind, its members
+// may know that one already.
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// A Client reads one chain. It is safe for concurrent use, and needs no closing.
+type Client struct {
+	chain  *beacon.Chain
+	http   *http.Client
+	now    func() time.Time
+	report func(*ServerError)
+
+	mu      sync.Mutex
+	servers []string      // the last to give a good answer comes first
+	newest  *beacon.Round // so that Latest never goes back
+}
+
+// An Option changes one of a client's defaults.
+type Option func(*Client)
+
+// WithHTTPClient sends requests through h instead of [http.DefaultClient].
+// Leave its Timeout zero: the client sets its own, and holds requests open.
+func WithHTTPClient(h *http.Client) Option { return func(c *Client) { c.http = h } }
+
+// WithClock replaces [time.Now] as the judge of which round is current.
+func WithClock(now func() time.Time) Option { return func(c *Client) { c.now = now } }
+
+// WithReport has each server's failures passed to report, even those that
+// another server made up for. It may be called from many goroutines at once.
+func WithReport(report func(*ServerError)) Option { return func(c *Client) { c.report = report } }
+
+// Dial fetches and checks the genesis of the chain with the given hash, and
+// returns a client for it.
+func Dial(ctx context.Context, hash beacon.Hash, urls []string, options ...Option) (*Client, error) {
+	c, err := New(nil, urls, options...)
+	if err != nil {
+		return nil, err
+	}
+	c.chain, err = ask(ctx, c, query[*beacon.Chain]{what: "the genesis", path: "/v1/info", limit: maxDocument,
+		verify: func(body []byte) (*beacon.Chain, error) { return verifyInfo(hash, body) }})
+	if err != nil {
+		return nil, err
+	}
+	return c, nil
+}
+
+func verifyInfo(hash beacon.Hash, body []byte) (*beacon.Chain, error) {
+	// ParseInfo holds the genesis to the hash that it names, and is costly.
+	var claim struct{ Chain beacon.Hash }
+	if json.Unmarshal(body, &claim) == nil && claim.Chain != hash {
+		return nil, fmt.Errorf("%w, %v", ErrWrongChain, claim.Chain)
+	}
+	return beacon.ParseInfo(body)
+}
+
+// New is [Dial] for a caller that already has the chain. It sends nothing.
+func New(chain *beacon.Chain, urls []string, options ...Option) (*Client, error) {
+	c := &Client{chain: chain, http: http.DefaultClient, now: time.Now, report: func(*ServerError) {}}
+	for _, raw := range urls {
+		u, err := url.Parse(raw)
+		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || strings.ContainsAny(raw, "?#") {
+			return nil, fmt.Errorf("%q is not a server's URL, such as https://mirror.example", raw)
+		}
+		if server := strings.TrimRight(raw, "/"); !slices.Contains(c.servers, server) {
+			c.servers = append(c.servers, server)
+		}
+	}
+	if len(c.servers) == 0 {
+		return nil, errors.New("a client needs the URL of at least one server")
+	}
+	for _, option := range options {
+		option(c)
+	}
+	return c, nil
+}
+
+// Chain returns the verified genesis.
+func (c *Client) Chain() *beacon.Chain { return c.chain }
+
+// Due returns when a round is due.
+func (c *Client) Due(round uint64) time.Time { return c.chain.Due(round) }
+
+// RoundAt returns the newest round that is due at t, or 0 if none is.
+// The first round after t is therefore RoundAt(t) + 1.
+func (c *Client) RoundAt(t time.Time) uint64 { return c.chain.RoundAt(t) }
+
+// Get returns a round. It fails with [ErrNotYet] if the round does not exist yet.
+func (c *Client) Get(ctx context.Context, round uint64) (*beacon.Round, error) {
+	if err := c.checkNumber(round); err != nil {
+		return nil, err
+	}
+	return ask(ctx, c, c.roundQuery(round))
+}
+
+// Transcript returns a round with the signed commitments of those who dealt into it.
+func (c *Client) Transcript(ctx context.Context, round uint64) (*beacon.Transcript, error) {
+	if err := c.checkNumber(round); err != nil {
+		return nil, err
+	}
+	return ask(ctx, c, query[*beacon.Transcript]{
+		what: fmt.Sprint("the transcript of round ", round), path: fmt.Sprintf("/v1/rounds/%d/transcript", round),
+		limit: maxDocument, plausible: c.notDue(round),
+		verify: func(body []byte) (*beacon.Transcript, error) {
+			t, err := c.chain.VerifyTranscript(body)
+			if err != nil {
+				return nil, err
+			}
+			return t, expect(round, t.Round)
+		}})
+}
+
+// Shares returns the encrypted shares of a verified round's epoch, after
+// repeating the members' check of every one of them.
+func (c *Client) Shares(ctx context.Context, r *beacon.Round) (*beacon.Shares, error) {
+	h := r.Proof.Header
+	return ask(ctx, c, query[*beacon.Shares]{
+		what: fmt.Sprint("the shares of epoch ", h.Epoch), path: fmt.Sprintf("/v1/epochs/%d/shares", h.Epoch),
+		limit:  maxDocument + 2*int64(c.chain.Scheme().SharesSize()),
+		verify: func(body []byte) (*beacon.Shares, error) { return c.chain.VerifyShares(h, body) }})
+}
+
+const (
+	// settling is how long after its due time a round may still be on its way
+	// in a healthy beacon.
+	settling = 250 * time.Millisecond
+	// tolerance is how overdue a round may be before the one before it is stale.
+	// At a period of 2 s, it gives the promised new round every 5 s.
+	tolerance = 3 * time.Second
+)
+
+// Latest returns the current round, and never an older one than this client
+// has returned before. If the newest round to be had should have been followed
+// more than 3 s ago by this machine's clock, the error is a [*StaleError].
+func (c *Client) Latest(ctx context.Context) (*beacon.Round, error) {
+	start := c.now()
+	wanted, acceptable := c.RoundAt(start.Add(-settling)), c.RoundAt(start.Add(-tolerance))
+	_, err := ask(ctx, c, query[*beacon.Round]{what: "the latest round", path: "/v1/rounds/latest", limit: maxRound,
+		verify: func(body []byte) (*beacon.Round, error) {
+			r, err := c.chain.VerifyRound(body)
+			if err != nil {
+				return nil, err
+			}
+			if c.see(r); r.Number < wanted {
+				return nil, c.stale(r)
+			}
+			return r, nil
+		},
+		plausible: func(err error) bool {
+			stale, ok := errors.AsType[*StaleError](err)
+			return ok && stale.Round.Number >= acceptable || errors.Is(err, ErrNotYet) && acceptable == 0
+		}})
+	if err != nil && (ctx.Err() != nil || !errors.As(err, new(*StaleError))) {
+		return nil, err
+	}
+	newest := c.see(nil)
+	// The clock is read again, or a server could age its answer by holding it back.
+	if newest.Number < c.RoundAt(c.now().Add(-tolerance)) {
+		return nil, c.stale(newest)
+	}
+	return newest, nil
+}
+
+func (c *Client) stale(r *beacon.Round) error {
+	return &StaleError{Round: r, Late: c.now().Sub(c.Due(r.Number + 1))}
+}
+
+// see notes a verified round, if any, and returns a copy of the newest so far.
+func (c *Client) see(r *beacon.Round) *beacon.Round {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if r != nil && (c.newest == nil || r.Number > c.newest.Number) {
+		c.newest, _ = c.chain.ParseRound(r.Bytes()) // callers may change what they are given
+	}
+	newest, _ := c.chain.ParseRound(c.newest.Bytes())
+	return newest
+}
+
+func (c *Client) roundQuery(round uint64) query[*beacon.Round] {
+	return query[*beacon.Round]{
+		what: fmt.Sprint("round ", round), path: fmt.Sprint("/v1/rounds/", round),
+		limit: maxRound, plausible: c.notDue(round),
+		verify: func(body []byte) (*beacon.Round, error) {
+			r, err := c.chain.VerifyRound(body)
+			if err != nil {
+				return nil, err
+			}
+			c.see(r)
+			return r, expect(round, r)
+		}}
+}
+
+// notDue believes a server that says "not yet" only if the clock agrees.
+func (c *Client) notDue(round uint64) func(error) bool {
+	return func(err error) bool { return errors.Is(err, ErrNotYet) && c.now().Before(c.Due(round).Add(settling)) }
+}
+
+func (c *Client) checkNumber(round uint64) error {
+	if round < 1 || round > c.chain.LastRound() {
+		return fmt.Errorf("%w: rounds run from 1 to %d, not %d", ErrNoSuchRound, c.chain.LastRound(), round)
+	}
+	return nil
+}
+
+func expect(number uint64, r *beacon.Round) error {
+	if r.Number != number {
+		return fmt.Errorf("%w answer: it is round %d, not %d", beacon.ErrInvalid, r.Number, number)
+	}
+	return nil
+}

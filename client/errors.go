@@ -1,0 +1,57 @@
+package client
+
+import (
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// Test for these with [errors.Is]. A server that sent a forged answer shows as
+// [beacon.ErrInvalid] or [beacon.ErrMalformed]. When servers fail in different
+// ways, the error matches each of them.
+var (
+	// ErrNotYet reports that a server does not have what was asked for.
+	ErrNotYet = errors.New("not published yet")
+	// ErrUnavailable reports that a server could not be reached, or gave no answer.
+	ErrUnavailable = errors.New("unavailable")
+	// ErrWrongChain reports a server of some other chain.
+	ErrWrongChain = errors.New("it serves another chain")
+	// ErrNoSuchRound reports a number that no round will ever have.
+	ErrNoSuchRound = errors.New("no such round")
+)
+
+// A StaleError reports that the newest round to be had is not current. The
+// beacon has halted, the servers are behind, or this machine's clock is fast.
+type StaleError struct {
+	Round *beacon.Round // verified, but old
+	Late  time.Duration // how overdue the round after it is
+}
+
+func (e *StaleError) Error() string {
+	return fmt.Sprintf("round %d is the newest, and the next is %v late", e.Round.Number, e.Late.Round(time.Millisecond))
+}
+
+// A ServerError is one server's failure.
+type ServerError struct {
+	URL string
+	Err error
+}
+
+func (e *ServerError) Error() string { return e.URL + ": " + e.Err.Error() }
+func (e *ServerError) Unwrap() error { return e.Err }
+
+// failures is why no server gave an answer, on one line.
+type failures []error
+
+func (f failures) Unwrap() []error { return f }
+
+func (f failures) Error() string {
+	var texts []string
+	for _, err := range f {
+		texts = append(texts, err.Error())
+	}
+	return strings.Join(texts, "; ")
+}
