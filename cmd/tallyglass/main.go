@@ -49,6 +49,9 @@ func rootCommand() *cobra.Command {
 	})
 	root.AddCommand(
 		// Readers.
+		getCommand(),
+		watchCommand(),
+		verifyCommand(),
 
 		// Mirrors.
 

@@ -1,0 +1,101 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+)
+
+type getFlags struct {
+	servers
+	wait, transcript, shares, info bool
+}
+
+func getCommand() *cobra.Command {
+	var f getFlags
+	cmd := &cobra.Command{
+		Use:   "get --url URL --chain HASH [ROUND]",
+		Short: "Fetch a round, verify it and print it",
+		Long: `Get fetches a round, or the current one, verifies it, and prints it exactly as
+served. "tallyglass verify" can check the output again, offline.
+
+Exit status 1 means that the only answers were forged; 2, that there were none.`,
+		Args: cobra.MaximumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			answer, err := f.get(cmd.Context(), args)
+			if err != nil {
+				return err
+			}
+			_, err = cmd.OutOrStdout().Write(answer)
+			return err
+		},
+	}
+	f.addFlags(cmd)
+	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for ROUND if it does not exist yet")
+	cmd.Flags().BoolVar(&f.transcript, "transcript", false, "add the commitments of the round's dealers")
+	cmd.Flags().BoolVar(&f.shares, "shares", false, "print the encrypted shares of the round's epoch instead")
+	cmd.Flags().BoolVar(&f.info, "info", false, "print the chain's genesis instead")
+	cmd.MarkFlagsMutuallyExclusive("transcript", "shares", "info")
+	return cmd
+}
+
+func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err error) {
+	var number uint64
+	if len(args) == 1 && args[0] != "latest" {
+		if number, err = roundArgument(args[0]); err != nil {
+			return nil, err
+		}
+	}
+	var options []client.Option
+	if f.wait {
+		options = append(options, warnings())
+	}
+	c, err := f.dial(ctx, options...)
+	if err != nil {
+		return nil, err
+	}
+	if f.info {
+		return c.Chain().Info(), nil
+	}
+	r, err := f.round(ctx, c, number)
+	switch {
+	case err != nil:
+		return nil, verdict(err)
+	case f.transcript:
+		t, err := c.Transcript(ctx, r.Number)
+		if err != nil {
+			return nil, verdict(err)
+		}
+		return t.JSON(), nil
+	case f.shares:
+		s, err := c.Shares(ctx, r)
+		if err != nil {
+			return nil, verdict(err)
+		}
+		return c.Chain().SharesJSON(s), nil
+	}
+	return r.JSON(), nil
+}
+
+func (f *getFlags) round(ctx context.Context, c *client.Client, number uint64) (*beacon.Round, error) {
+	if number == 0 {
+		r, err := c.Latest(ctx)
+		if stale, ok := errors.AsType[*client.StaleError](err); ok {
+			err = fmt.Errorf("no current round: %w; check this machine's clock, try another --url, or ask for round %d by number", err, stale.Round.Number)
+		}
+		return r, err
+	}
+	if f.wait {
+		return c.Wait(ctx, number)
+	}
+	r, err := c.Get(ctx, number)
+	if errors.Is(err, client.ErrNotYet) {
+		err = fmt.Errorf("%w; it is due at %s, and --wait waits for it", err, c.Due(number).Format(beacon.TimeLayout))
+	}
+	return r, err
+}

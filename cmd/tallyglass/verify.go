@@ -1,0 +1,127 @@
+package main
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+func verifyCommand() *cobra.Command {
+	var genesis, hash, shares string
+	cmd := &cobra.Command{
+		Use:   "verify --genesis INFO.json FILE",
+		Short: "Check a saved round or transcript, offline",
+		Long: `Verify checks every field of FILE, a round or a transcript as served, or "-" for
+standard input. INFO.json is the body of /v1/info. Unless you trust where that
+came from, give --chain too.
+
+Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
+		Args: func(_ *cobra.Command, args []string) error {
+			if len(args) != 1 {
+				return errors.New(`name one FILE to verify, as saved by "tallyglass get"`)
+			}
+			return nil
+		},
+		RunE: func(cmd *cobra.Command, args []string) error {
+			chain, err := trustedGenesis(genesis, hash, cmd.Flags().Changed("chain"))
+			if err != nil {
+				return err
+			}
+			answer, err := readAnswer(args[0])
+			if err != nil {
+				return err
+			}
+			r, report, err := verifyAnswer(chain, answer)
+			if err != nil {
+				return invalid{fmt.Errorf("%s: %w", args[0], err)}
+			}
+			if cmd.Flags().Changed("shares") {
+				encrypted, err := readAnswer(shares)
+				if err != nil {
+					return err
+				}
+				if _, err := chain.VerifyShares(r.Proof.Header, encrypted); err != nil {
+					return invalid{fmt.Errorf("%s: %w", shares, err)}
+				}
+				report += fmt.Sprintf("shares      every encrypted share of epoch %d is right\n", r.Proof.Header.Epoch)
+			}
+			_, err = io.WriteString(cmd.OutOrStdout(), report)
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&genesis, "genesis", "", "the chain's genesis `FILE`, as saved by \"tallyglass get --info\"")
+	cmd.Flags().StringVar(&hash, "chain", "", "the `HASH` that the genesis must have")
+	cmd.Flags().StringVar(&shares, "shares", "", "also check this `FILE` of the epoch's encrypted shares")
+	return cmd
+}
+
+func trustedGenesis(path, hash string, pinned bool) (*beacon.Chain, error) {
+	if path == "" {
+		return nil, errors.New(`name the chain's genesis with --genesis; "tallyglass get --info" prints it`)
+	}
+	data, err := readAnswer(path)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := beacon.ParseInfo(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; --genesis takes the body of /v1/info", path, err)
+	}
+	if !pinned {
+		return chain, nil
+	}
+	want, err := chainFlag(hash)
+	if err == nil && chain.Hash() != want {
+		err = fmt.Errorf("%s is the genesis of chain %v, not of --chain; fetch the right one", path, chain.Hash())
+	}
+	return chain, err
+}
+
+// verifyAnswer checks a round or a transcript, and says what it has shown.
+func verifyAnswer(chain *beacon.Chain, answer []byte) (r *beacon.Round, report string, err error) {
+	var probe struct{ Dealers json.RawMessage }
+	var dealers []string
+	if json.Unmarshal(answer, &probe) == nil && probe.Dealers != nil {
+		t, err := chain.VerifyTranscript(answer)
+		if err != nil {
+			return nil, "", err
+		}
+		r = t.Round
+		for _, d := range t.Dealers {
+			dealers = append(dealers, d.Name)
+		}
+	} else if r, err = chain.VerifyRound(answer); err != nil {
+		return nil, "", err
+	}
+	report = fmt.Sprintf("valid       round %d\nchain       %v\ndue         %s\nrandomness  %v\n",
+		r.Number, chain.Hash(), r.Due.Format(beacon.TimeLayout), r.Randomness)
+	if dealers != nil {
+		report += fmt.Sprintf("dealers     %s\n", strings.Join(dealers, " "))
+	}
+	return r, report, nil
+}
+
+// readAnswer reads a JSON document from a file, or from standard input for "-".
+func readAnswer(path string) ([]byte, error) {
+	const limit = 1 << 30 // a shuffle of ten million entrants fits
+	in := os.Stdin
+	if path != "-" {
+		var err error
+		if in, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		defer in.Close()
+	}
+	data, err := io.ReadAll(io.LimitReader(in, limit+1))
+	if len(data) > limit {
+		return nil, fmt.Errorf("%s is over 1 GiB, so it is not a file that tallyglass wrote", path)
+	}
+	return data, err
+}

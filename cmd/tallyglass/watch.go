@@ -1,0 +1,51 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+func watchCommand() *cobra.Command {
+	var source servers
+	var from, count uint64
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "watch --url URL --chain HASH",
+		Short: "Print verified rounds as they appear, without gaps",
+		Long: `Watch prints each round's number, due time and randomness once it is verified.
+It skips nothing: it waits out a halt or a dead mirror, and says so on stderr.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := source.dial(cmd.Context(), warnings())
+			if err != nil {
+				return err
+			}
+			var printed uint64
+			for r, err := range c.Watch(cmd.Context(), from) {
+				if cmd.Context().Err() != nil {
+					return nil // an interrupt is the usual way to end
+				}
+				if err != nil {
+					return err
+				}
+				line := fmt.Appendln(nil, r.Number, r.Due.Format(beacon.TimeLayout), r.Randomness)
+				if asJSON {
+					line = r.JSON()
+				}
+				printed++
+				if _, err := cmd.OutOrStdout().Write(line); err != nil || printed == count {
+					return err
+				}
+			}
+			return nil
+		},
+	}
+	source.addFlags(cmd)
+	cmd.Flags().Uint64Var(&from, "from", 0, "the first `ROUND` (default: the one that is due now)")
+	cmd.Flags().Uint64Var(&count, "count", 0, "stop after `N` rounds (default: never)")
+	cmd.Flags().BoolVar(&asJSON, "json", false, "print each round as served, with its proof, one a line")
+	return cmd
+}
