@@ -28,6 +28,9 @@ import (
 // ErrNotFound reports something that this store does not hold, or not yet.
 var ErrNotFound = errors.New("not in the store")
 
+// ErrPruned reports encrypted shares that the operator chose not to keep.
+var ErrPruned = errors.New("no longer kept")
+
 // A key is a table and a big-endian number.
 const (
 	tableChain       = 'C' // 0: the chain's hash
@@ -61,6 +64,8 @@ type Store struct {
 	// Rounds and seals have a lock each, so that neither waits for the other.
 	roundsMu, sealsMu, headMu sync.Mutex
 	head                      atomic.Pointer[Head]
+
+	damaged chan struct{}
 }
 
 // Open opens the store in dir, or makes an empty one. It refuses one that
@@ -73,7 +78,7 @@ func Open(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
 	}
-	s := &Store{chain: chain, db: db}
+	s := &Store{chain: chain, db: db, damaged: make(chan struct{})}
 	if err := s.load(); err != nil {
 		return nil, errors.Join(fmt.Errorf("the store in %s: %w", dir, err), db.Close())
 	}
@@ -101,6 +106,10 @@ func (s *Store) load() error {
 
 // Close closes the store. No other call may be running, or follow.
 func (s *Store) Close() error { return s.db.Close() }
+
+// Damaged is closed once damage has been found. The owner must then stop using
+// the store, close it and open it again, which leaves a sound prefix of history.
+func (s *Store) Damaged() <-chan struct{} { return s.damaged }
 
 // Head returns how far history reaches now.
 func (s *Store) Head() Head { return *s.head.Load() }
@@ -254,6 +263,18 @@ func (s *Store) Opening(round uint64) (beacon.Opening, error) {
 		return beacon.Opening{}, fmt.Errorf("round %d is damaged", round)
 	}
 	return beacon.Opening(value), nil
+}
+
+// Openings returns the openings of the rounds from first through last.
+func (s *Store) Openings(first, last uint64) (openings []beacon.Opening, err error) {
+	for round := first; round <= last; round++ {
+		opening, err := s.Opening(round)
+		if err != nil {
+			return nil, err
+		}
+		openings = append(openings, opening)
+	}
+	return openings, nil
 }
 
 // Round returns a round with its proof.

@@ -1,0 +1,148 @@
+// Package api serves a store's history over HTTP, for members and mirrors
+// alike. docs/openapi.yaml describes every answer.
+//
+// It serves only what the store has made durable, and verifies nothing. Cheap
+// reads come from bytes rendered once. Old rounds and large documents each have
+// a budget of their own, so that neither can delay the newest round.
+package api
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/valyala/fasthttp"
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/store"
+)
+
+// Bounds that clients can rely on.
+const (
+	MaxWait     = time.Minute // of ?wait=
+	MaxRounds   = 1000        // in a range
+	MaxOpenings = 16384       // in one answer
+	MaxSeals    = 256         // in one answer; fewer if they pass maxSealBytes
+
+	// Binary is the media type that selects a document's binary form.
+	Binary = "application/octet-stream"
+)
+
+// Config is what [Serve] needs. The fields after Listener are optional.
+type Config struct {
+	Chain    *beacon.Chain
+	Store    *store.Store
+	Listener net.Listener
+
+	// Limits apply to Listener. The zero value is [MirrorLimits].
+	Limits Limits
+	// Reserved is a second way in, for the operator's own mirrors. It shares no
+	// budget with Listener, so no flood there can shut them out.
+	Reserved net.Listener
+	// TLS is served on Listener.
+	TLS *tls.Config
+	// CaughtUp reports whether the store holds what the rest of the beacon does,
+	// which is also so during a halt. While it is false, "latest" and whatever
+	// is missing get 503. It is called for every such read, and must be cheap.
+	CaughtUp func() bool
+
+	Log      *slog.Logger
+	Registry prometheus.Registerer
+	Now      func() time.Time
+}
+
+type server struct {
+	Config
+	stopped <-chan struct{}
+	metrics *metrics
+
+	info        *document
+	recent, old roundCache
+	transcripts transcriptCache
+
+	storeMu sync.RWMutex // held to read the store, which the owner closes after Serve
+}
+
+// Serve answers readers until ctx ends, and then returns nil. By then it has
+// closed its listeners and connections, and no longer uses the store.
+func Serve(ctx context.Context, c Config) error {
+	c.Limits, c.Log = cmp.Or(c.Limits, MirrorLimits()), cmp.Or(c.Log, slog.Default())
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	if c.CaughtUp == nil {
+		c.CaughtUp = func() bool { return true }
+	}
+	c.Limits.Connections = fitFileLimit(c.Limits.Connections, c.Log)
+
+	group, ctx := errgroup.WithContext(ctx)
+	s := &server{
+		Config: c, stopped: ctx.Done(), metrics: newMetrics(), info: newDocument(c.Chain.Info(), typeJSON),
+		recent: make(roundCache, recentRounds), old: make(roundCache, max(1, c.Limits.CachedRounds)),
+	}
+	defer s.metrics.register(c.Registry)()
+	group.Go(func() error { return s.newDoor(c.Limits).serve(ctx, c.Listener, c.TLS) })
+	if c.Reserved != nil {
+		group.Go(func() error { return s.newDoor(reservedLimits).serve(ctx, c.Reserved, nil) })
+	}
+	err := group.Wait()
+	s.storeMu.Lock() // waits for reads under way; later ones see s.stopped
+	defer s.storeMu.Unlock()
+	return err
+}
+
+// read runs f, which may use the store.
+func (s *server) read(f func() error) error {
+	s.storeMu.RLock()
+	defer s.storeMu.RUnlock()
+	select {
+	case <-s.stopped:
+		return errStopping
+	default:
+		return f()
+	}
+}
+
+func (d *door) serve(ctx context.Context, inner net.Listener, secure *tls.Config) error {
+	l := newListener(ctx, inner, d.limits, secure, d.metrics)
+	defer l.Close()
+	defer context.AfterFunc(ctx, func() { l.Close() })()
+	engine := &fasthttp.Server{
+		Handler:      d.handle,
+		ErrorHandler: d.unreadable,
+		Logger:       engineLog{d.Log},
+		Concurrency:  2*d.limits.Connections + 16, // the listener refuses first
+
+		ReadTimeout:        d.limits.ReadTimeout,
+		WriteTimeout:       d.limits.WriteTimeout,
+		IdleTimeout:        idleTimeout,
+		MaxRequestBodySize: 1024,
+
+		NoDefaultServerHeader:        true,
+		NoDefaultContentType:         true,
+		DisablePreParseMultipartForm: true,
+		SecureErrorLogMessage:        true,
+	}
+	err := engine.Serve(l)
+	if ctx.Err() != nil {
+		return nil
+	}
+	return fmt.Errorf("serving on %v: %w", inner.Addr(), cmp.Or(err, errors.New("the listener was closed")))
+}
+
+// engineLog keeps what any reader can provoke out of the operator's log.
+type engineLog struct{ log *slog.Logger }
+
+func (l engineLog) Printf(format string, args ...any) {
+	if l.log.Enabled(context.Background(), slog.LevelDebug) {
+		l.log.Debug(fmt.Sprintf(format, args...))
+	}
+}

@@ -1,0 +1,134 @@
+package api
+
+import (
+	"log/slog"
+	"runtime"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// Limits bound what readers can cost.
+type Limits struct {
+	Connections int // open at once
+	PerAddress  int // of those, from one IPv4 address or IPv6 /64; 0 for no limit
+	// Rate is requests a second, from everybody together; 0 for no limit. A large
+	// answer counts as many, and new connections get a quarter of it.
+	Rate         int
+	Workers      int // large documents rendered at once
+	LargeBytes   int // of large documents on their way to readers
+	CachedRounds int // old rounds kept rendered
+
+	ReadTimeout  time.Duration // for a request to arrive, from its first byte
+	WriteTimeout time.Duration // for an answer to be taken
+}
+
+// MirrorLimits suit a process that does nothing but serve.
+func MirrorLimits() Limits {
+	return Limits{
+		Connections: 18000, Workers: max(1, runtime.GOMAXPROCS(0)/4), LargeBytes: 64 << 20, CachedRounds: 8192,
+		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
+	}
+}
+
+// MemberLimits keep the public to a small part of one core.
+func MemberLimits() Limits {
+	return Limits{
+		Connections: 256, PerAddress: 128, Rate: 1000, Workers: 1, LargeBytes: 16 << 20, CachedRounds: 256,
+		ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second,
+	}
+}
+
+var reservedLimits = Limits{
+	Connections: 256, Workers: 1, LargeBytes: 16 << 20,
+	ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
+}
+
+const (
+	idleTimeout = 2 * time.Minute
+	// spareFiles are left for the store, peers and upstreams.
+	spareFiles = 1500
+	// bytesPerToken is how much of a large answer counts as one request.
+	bytesPerToken = 8 << 10
+	// penalty delays a refusal, so that a connection which ignores Retry-After
+	// still costs only a few requests a second.
+	penalty = 250 * time.Millisecond
+)
+
+// fitFileLimit returns how many of the wanted connections this process can hold.
+func fitFileLimit(wanted int, log *slog.Logger) int {
+	files := fileLimit()
+	fit := max(files-spareFiles, files/4)
+	if fit >= wanted {
+		return wanted
+	}
+	log.Warn("the limit on open files is too low; raise it (ulimit -n, or LimitNOFILE) to serve more readers",
+		"limit", files, "needed", wanted+spareFiles, "connections", fit)
+	return fit
+}
+
+// A door is one way in, with its own budgets.
+type door struct {
+	*server
+	limits     Limits
+	rate       *rate.Limiter // nil for no limit
+	disk       *queue        // for old rounds
+	large      *queue
+	largeBytes atomic.Int64
+}
+
+func (s *server) newDoor(l Limits) *door {
+	d := &door{server: s, limits: l, disk: newQueue(8*l.Workers, 4096), large: newQueue(l.Workers, 1024)}
+	if l.Rate > 0 {
+		d.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)
+	}
+	return d
+}
+
+// charge counts a large answer against the rate, going into debt if need be.
+func (d *door) charge(bytes int) {
+	if d.rate != nil {
+		d.rate.ReserveN(time.Now(), min(bytes/bytesPerToken, d.rate.Burst()))
+	}
+}
+
+// A queue runs a few jobs at once, and lets a bounded number wait a bounded time.
+type queue struct {
+	running chan struct{}
+	waiting atomic.Int64
+	room    int64
+}
+
+const queuePatience = 2 * time.Second
+
+func newQueue(workers int, room int64) *queue {
+	return &queue{running: make(chan struct{}, workers), room: room}
+}
+
+func (q *queue) run(job func() error) error {
+	select {
+	case q.running <- struct{}{}:
+	default:
+		if !q.wait() {
+			return errBusy
+		}
+	}
+	defer func() { <-q.running }()
+	return job()
+}
+
+func (q *queue) wait() bool {
+	defer q.waiting.Add(-1)
+	if q.waiting.Add(1) > q.room {
+		return false
+	}
+	timer := time.NewTimer(queuePatience)
+	defer timer.Stop()
+	select {
+	case q.running <- struct{}{}:
+		return true
+	case <-timer.C:
+		return false
+	}
+}

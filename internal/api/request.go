@@ -1,0 +1,184 @@
+package api
+
+import (
+	"bytes"
+	"net/http"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+func (d *door) handle(ctx *fasthttp.RequestCtx) {
+	ctx.Response.Header.Set("Access-Control-Allow-Origin", "*")
+	if err := d.route(ctx); err != nil {
+		d.refuse(ctx, err)
+	}
+	d.metrics.answered(ctx.Response.StatusCode())
+}
+
+func (d *door) route(ctx *fasthttp.RequestCtx) error {
+	switch {
+	case d.rate != nil && !d.rate.Allow():
+		time.Sleep(penalty)
+		return errRate
+	case ctx.IsGet() || ctx.IsHead():
+	case ctx.IsOptions():
+		return preflight(ctx)
+	default:
+		ctx.Response.Header.Set("Allow", methods)
+		return errMethod
+	}
+	// The path as it was sent: each document has one name, for the sake of caches.
+	path := ctx.URI().PathOriginal()
+	if rest, ok := bytes.CutPrefix(path, []byte("/v1/rounds/")); ok {
+		if name, ok := bytes.CutSuffix(rest, []byte("/transcript")); ok {
+			return d.getTranscript(ctx, name)
+		}
+		return d.getRound(ctx, rest)
+	}
+	if rest, ok := bytes.CutPrefix(path, []byte("/v1/epochs/")); ok {
+		name, part, _ := bytes.Cut(rest, []byte("/"))
+		return d.getEpoch(ctx, name, string(part))
+	}
+	switch string(path) {
+	case "/v1/info":
+		return d.getInfo(ctx)
+	case "/v1/rounds":
+		return d.getRange(ctx)
+	case "/v1/stream":
+		return d.getStream(ctx)
+	case "/v1/openings":
+		return d.getOpenings(ctx)
+	case "/v1/seals":
+		return d.getSeals(ctx)
+	case "/healthz":
+		return d.getHealth(ctx)
+	}
+	return errNoRoute
+}
+
+const methods = "GET, HEAD, OPTIONS"
+
+func preflight(ctx *fasthttp.RequestCtx) error {
+	h := &ctx.Response.Header
+	h.SetStatusCode(http.StatusNoContent)
+	h.Set("Access-Control-Allow-Methods", methods)
+	h.Set("Access-Control-Allow-Headers", "Accept, Cache-Control, If-None-Match, Last-Event-ID")
+	h.Set("Access-Control-Max-Age", "86400")
+	return nil
+}
+
+// A query is a request's parameters. given says which were there.
+type query struct {
+	given       parameters
+	wait        time.Duration
+	from, count uint64
+	at          time.Time
+}
+
+type parameters uint8
+
+const (
+	waitParameter parameters = 1 << iota
+	fromParameter
+	countParameter
+	atParameter
+)
+
+// parseQuery refuses what is not allowed, so that nobody can walk past a cache
+// by inventing parameters.
+func parseQuery(ctx *fasthttp.RequestCtx, allowed parameters) (q query, err error) {
+	if len(ctx.URI().QueryString()) == 0 {
+		return q, nil
+	}
+	for name, value := range ctx.QueryArgs().All() {
+		var p parameters
+		switch string(name) {
+		case "wait":
+			p = waitParameter
+			q.wait, err = parseWait(value)
+		case "from":
+			p = fromParameter
+			q.from, err = parseNumber("from", value, 1, maxNumber)
+		case "count":
+			p = countParameter
+			q.count, err = parseNumber("count", value, 1, maxNumber)
+		case "at":
+			p = atParameter
+			q.at, err = parseTime(value)
+		}
+		if p&allowed&^q.given == 0 {
+			return q, badRequest("the parameter %.40q is repeated, or means nothing here", name)
+		} else if err != nil {
+			return q, err
+		}
+		q.given |= p
+	}
+	return q, nil
+}
+
+// span checks from and count, and returns the last number that they ask for.
+func (q query) span(highest, usual, most uint64) (last uint64, err error) {
+	if q.from < 1 || q.from > highest {
+		return 0, badRequest("from must be a whole number from 1 to %d", highest)
+	} else if q.count > most {
+		return 0, badRequest("count must be a whole number from 1 to %d", most)
+	} else if q.count == 0 {
+		return q.from + usual - 1, nil
+	}
+	return q.from + q.count - 1, nil
+}
+
+const maxNumber = 1<<53 - 1 // exact in JavaScript, and past every chain's last round
+
+// parseNumber accepts one spelling of each number: no sign and no leading zero.
+func parseNumber(what string, text []byte, least, most uint64) (uint64, error) {
+	n, err := strconv.ParseUint(string(text), 10, 64)
+	if err != nil || n < least || n > most || len(text) > 1 && text[0] == '0' {
+		return 0, badRequest("%s must be a whole number from %d to %d", what, least, most)
+	}
+	return n, nil
+}
+
+func parseWait(text []byte) (time.Duration, error) {
+	wait, err := time.ParseDuration(string(text))
+	if err != nil || wait < 0 || wait > MaxWait {
+		return 0, badRequest("wait must be a duration such as 30s, and at most %v", MaxWait)
+	}
+	return wait, nil
+}
+
+func parseTime(text []byte) (time.Time, error) {
+	// An offset's unescaped plus sign arrives as a space.
+	t, err := time.Parse(time.RFC3339, strings.ReplaceAll(string(text), " ", "+"))
+	if err != nil {
+		return t, badRequest("at must be a time such as 2030-01-31T12:00:00Z")
+	}
+	return t, nil
+}
+
+// wantsBinary reports whether Accept ranks the binary form above JSON.
+func wantsBinary(ctx *fasthttp.RequestCtx) bool {
+	accept := ctx.Request.Header.Peek("Accept")
+	if !bytes.Contains(accept, []byte(Binary)) {
+		return false
+	}
+	return string(accept) == Binary || quality(string(accept), Binary) > quality(string(accept), typeJSON)
+}
+
+func quality(accept, mediaType string) float64 {
+	for item := range strings.SplitSeq(accept, ",") {
+		name, rest, _ := strings.Cut(item, ";")
+		if strings.TrimSpace(name) != mediaType {
+			continue
+		}
+		if _, weight, ok := strings.Cut(rest, "q="); ok {
+			q, _ := strconv.ParseFloat(strings.TrimSpace(weight), 64) // nonsense ranks last
+			return q
+		}
+		return 1
+	}
+	return 0
+}
