@@ -58,6 +58,7 @@ func rootCommand() *cobra.Command {
 		// Members.
 		keygenCommand(),
 		genesisCommand(),
+		devnetCommand(),
 	)
 	return root
 }

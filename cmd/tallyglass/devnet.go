@@ -1,0 +1,139 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/internal/devnet"
+	"tallyglass.example/tallyglass/internal/schedule"
+)
+
+func devnetCommand() *cobra.Command {
+	var c devnet.Config
+	cmd := &cobra.Command{
+		Use:   "devnet",
+		Short: "Run a whole network on this machine, or on a few",
+		Long: `Hold a ceremony, start every node and mirror as a process of its own, and print
+verified rounds until Ctrl-C. One person holds all keys, so this is for trying
+things out, and its values are not to be trusted.
+
+DIR/devnet.json lists each process's URL, pid, folder and command line, so that
+other tools can kill, wipe and restart them. The same --dir resumes the same chain.
+
+With --hosts, the network is only laid out. Copy the folder to each host, and
+start that host's part there with --host.`,
+		Example: `  tallyglass devnet
+  tallyglass devnet --nodes 120 --mirrors 2 --dir big
+  tallyglass devnet --nodes 120 --dir wide --hosts ant,bee,cat
+  tallyglass devnet --dir wide --host bee`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			if !cmd.Flags().Changed("mirrors") {
+				c.Mirrors = -1
+			} else if c.Mirrors < 0 || c.Mirrors > 1000 {
+				return errors.New("--mirrors must be 0 to 1000")
+			}
+			return runDevnet(cmd, c)
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&c.Dir, "dir", "", "the `folder` for keys, disks and logs (default a temporary one, removed at the end)")
+	f.IntVar(&c.Nodes, "nodes", 7, "how many members")
+	f.IntVar(&c.Mirrors, "mirrors", 1, "how many mirrors")
+	f.DurationVar(&c.Warmup, "warmup", 0, "the time until genesis, in which to seal rounds ahead (default estimated from the cores)")
+	f.StringSliceVar(&c.Hosts, "hosts", nil, "lay the network out over these hosts, and start nothing")
+	f.IntVar(&c.BasePort, "base-port", devnet.DefaultBasePort, "the first port of a layout over --hosts; each process takes four")
+	f.StringVar(&c.Host, "host", "", "start this host's part of the layout in --dir")
+	c.AddFlags(f)
+	cmd.MarkFlagsMutuallyExclusive("hosts", "host")
+	return cmd
+}
+
+func runDevnet(cmd *cobra.Command, c devnet.Config) (err error) {
+	if c.Binary, err = os.Executable(); err != nil {
+		return err
+	}
+	if c.Dir == "" {
+		if len(c.Hosts) > 0 || c.Host != "" {
+			return errors.New("a layout over several hosts needs a --dir")
+		}
+		if c.Dir, err = os.MkdirTemp("", "tallyglass-devnet-"); err != nil {
+			return err
+		}
+		defer os.RemoveAll(c.Dir)
+	}
+	net, err := devnet.Open(c)
+	if err != nil {
+		return err
+	}
+	defer net.Close()
+	if err := checkResumed(cmd, c, net); err != nil {
+		return err
+	}
+	out := cmd.OutOrStdout()
+	describeDevnet(out, net)
+	if err := schedule.Of(net.Chain).Shortfall(); err != nil {
+		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", err)
+	}
+	if net.Spread && c.Host == "" {
+		fmt.Fprintf(out, "Copy the folder to each host, and before %s run there:\n  tallyglass devnet --dir %s --host HOST\n",
+			net.Chain.Due(0).Format(time.RFC3339), c.Dir)
+		return nil
+	}
+	if err := net.StartAll(); err != nil {
+		return err
+	}
+	ctx, stop := context.WithCancel(cmd.Context())
+	defer stop()
+	if strings.Contains(c.Binary, "go-build") {
+		go stopWithParent(stop)
+	}
+	return net.Watch(ctx, out)
+}
+
+// stopWithParent is for "go run", which dies of a signal without passing it on.
+func stopWithParent(stop func()) {
+	for parent := os.Getppid(); os.Getppid() == parent; {
+		time.Sleep(200 * time.Millisecond)
+	}
+	stop()
+}
+
+// checkResumed refuses flags that the folder's chain contradicts.
+func checkResumed(cmd *cobra.Command, c devnet.Config, net *devnet.Net) error {
+	chain, s := net.Chain, schedule.Of(net.Chain)
+	for _, setting := range []struct {
+		flag       string
+		given, has any
+	}{
+		{"nodes", c.Nodes, chain.Size()},
+		{"period", c.Period, chain.Period()},
+		{"rounds-per-epoch", c.RoundsPerEpoch, chain.RoundsPerEpoch},
+		{"cap", c.Cap, chain.Cap},
+		{"lookahead", c.Lookahead, s.Lookahead()},
+		{"timeout", c.Timeout, time.Duration(chain.TimeoutMS) * time.Millisecond},
+		{"form", c.Form, chain.Form},
+	} {
+		if net.Resumed && cmd.Flags().Changed(setting.flag) && setting.given != setting.has {
+			return fmt.Errorf("the chain in %s has --%s %v; leave the flag out to resume it, or choose another --dir", c.Dir, setting.flag, setting.has)
+		}
+	}
+	return nil
+}
+
+func describeDevnet(w io.Writer, net *devnet.Net) {
+	chain := net.Chain
+	fmt.Fprintf(w, "chain    %s\n", chain.Hash())
+	fmt.Fprintf(w, "network  nodes: %d (any %d open a round), mirrors: %d, period: %v\n", chain.Size(), chain.Quorum(), len(net.Mirrors), chain.Period())
+	fmt.Fprintf(w, "layout   %s\n", devnet.ManifestPath(net.Dir))
+	if due := chain.RoundAt(time.Now()); net.Resumed && due > 0 {
+		fmt.Fprintf(w, "resuming the chain, of which round %d is due by now\n", due)
+	}
+}

@@ -1,0 +1,160 @@
+package devnet
+
+import (
+	"bufio"
+	"context"
+	"fmt"
+	"net/http"
+	"os"
+	"os/exec"
+	"runtime"
+	"strconv"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+)
+
+// A Process is a node or a mirror. Running Argv starts it, as often as one likes.
+type Process struct {
+	URL        string   `json:"url"`
+	MetricsURL string   `json:"metrics_url"`
+	PID        int      `json:"pid"` // as last started from here; 0 on another host
+	Dir        string   `json:"dir"`
+	Argv       []string `json:"argv"`
+
+	Name string `json:"-"`
+	Keys string `json:"-"` // a node's key folder
+	Log  string `json:"-"`
+
+	host string
+	slot int
+	run  *Run
+}
+
+// A Run is one life of a process.
+type Run struct {
+	*os.Process
+	Done <-chan struct{} // closed when it has ended
+	Err  error           // how it ended
+}
+
+// forking keeps children from inheriting, between fork and exec, what is only briefly open.
+var forking sync.RWMutex
+
+// stopTime is how long processes get to end by themselves.
+const stopTime = 5 * time.Second
+
+// StartAll starts this machine's processes, and records them in devnet.json.
+func (n *Net) StartAll() error {
+	for _, p := range n.Local() {
+		if err := n.Start(p); err != nil {
+			return err
+		}
+	}
+	return n.WriteManifest()
+}
+
+// Start runs p.Argv. Calls for one process must not overlap.
+func (n *Net) Start(p *Process) error {
+	log, err := os.OpenFile(p.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
+	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
+	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, tether()
+	if p.Keys != "" {
+		// Nodes that each took every core would spend them on idle threads. Our own setting wins.
+		share := max(2, runtime.GOMAXPROCS(0)/len(n.Local()))
+		cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, os.Environ()...)
+	}
+	done, started := make(chan struct{}), make(chan error)
+	run := &Run{Done: done}
+	n.running.Go(func() {
+		runtime.LockOSThread() // the tether is to the thread that forked
+		defer runtime.UnlockOSThread()
+		defer close(done)
+		forking.RLock()
+		err := cmd.Start()
+		forking.RUnlock()
+		if started <- err; err == nil {
+			run.Err = cmd.Wait()
+		}
+	})
+	if err := <-started; err != nil {
+		return fmt.Errorf("starting %s: %w", p.Name, err)
+	}
+	run.Process = cmd.Process
+	p.PID, p.run = run.Pid, run
+	return nil
+}
+
+// Run returns the life that [Net.Start] last gave the process, or nil.
+func (p *Process) Run() *Run { return p.run }
+
+// Kill ends the process as a crash would, and waits until it has gone.
+func (p *Process) Kill() {
+	if p.run != nil {
+		p.run.Kill()
+		<-p.run.Done
+	}
+}
+
+// Close stops what was started from here, and gives up the folder and the ports.
+func (n *Net) Close() {
+	var runs []*Run
+	for _, p := range n.All() {
+		if p.run != nil {
+			runs = append(runs, p.run)
+			p.run.Signal(syscall.SIGTERM)
+		}
+	}
+	force := time.AfterFunc(stopTime, func() {
+		for _, run := range runs {
+			run.Kill()
+		}
+	})
+	n.running.Wait()
+	force.Stop()
+	for _, c := range n.held {
+		c.Close()
+	}
+}
+
+// LastWords returns the last line of the process's log.
+func (p *Process) LastWords() string {
+	data, _ := os.ReadFile(p.Log)
+	text := strings.TrimSpace(string(data))
+	return text[strings.LastIndexByte(text, '\n')+1:]
+}
+
+// Metrics returns the process's metrics by name, each summed over its labels.
+func (p *Process) Metrics(ctx context.Context) (map[string]float64, error) {
+	ctx, cancel := context.WithTimeout(ctx, 3*time.Second)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, p.MetricsURL, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := direct.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s answers %s", p.MetricsURL, response.Status)
+	}
+	metrics, lines := map[string]float64{}, bufio.NewScanner(response.Body)
+	for lines.Scan() {
+		line := lines.Text()
+		if end := strings.IndexAny(line, "{ "); end > 0 && line[0] != '#' {
+			value, _ := strconv.ParseFloat(line[strings.LastIndexByte(line, ' ')+1:], 64)
+			metrics[line[:end]] += value
+		}
+	}
+	return metrics, lines.Err()
+}
+
+// direct ignores proxies, and keeps a connection to each of however many processes.
+var direct = &http.Client{Transport: &http.Transport{DisableCompression: true}}
