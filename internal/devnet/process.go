@@ -120,6 +120,7 @@ func (n *Net) Close() {
 	for _, c := range n.held {
 		c.Close()
 	}
+	n.held = nil
 }
 
 // LastWords returns the last line of the process's log.

@@ -2,19 +2,24 @@ package devnet
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
-	"net/http"
 	"slices"
 	"sync"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
 )
 
 // Watch prints the progress of start-up, then verified rounds and the deaths of
 // processes, until ctx ends. It fails only if a process cannot start at all.
 func (n *Net) Watch(ctx context.Context, out io.Writer) error {
+	reader, err := client.New(n.Chain, n.urls(), client.WithHTTPClient(direct))
+	if err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	var watchers sync.WaitGroup
 	lines, rounds := make(chan string), make(chan *beacon.Round)
@@ -24,7 +29,7 @@ func (n *Net) Watch(ctx context.Context, out io.Writer) error {
 	}
 	starting, started := context.WithCancel(ctx)
 	watchers.Go(func() { n.reportProgress(starting, lines) })
-	watchers.Go(func() { n.follow(ctx, rounds) })
+	watchers.Go(func() { n.follow(ctx, reader, rounds) })
 	defer watchers.Wait()
 	defer cancel()
 	defer started()
@@ -39,7 +44,7 @@ func (n *Net) Watch(ctx context.Context, out io.Writer) error {
 		case r := <-rounds:
 			if starting.Err() == nil {
 				started()
-				fmt.Fprintf(out, "\nTry:  curl %s/v1/rounds/latest\nCtrl-C stops everything.\n\n", n.readOrder()[0].URL)
+				fmt.Fprintf(out, "\nTry:  curl %s/v1/rounds/latest\nCtrl-C stops everything.\n\n", n.urls()[0])
 			}
 			fmt.Fprintf(out, "round %d  %s  verified %v after it was due\n", r.Number, r.Randomness, time.Since(r.Due).Round(time.Millisecond))
 		}
@@ -110,49 +115,33 @@ func (n *Net) reportProgress(ctx context.Context, lines chan<- string) {
 	}
 }
 
-// readOrder lists the servers as a reader would prefer them: mirrors first.
-func (n *Net) readOrder() []*Process { return slices.Concat(n.Mirrors, n.Nodes) }
-
-// follow sends each round in turn, from the newest that anybody has. It moves on
-// to another server whenever one fails or is slow.
-func (n *Net) follow(ctx context.Context, rounds chan<- *beacon.Round) {
-	servers, next := n.readOrder(), uint64(0)
-	if n.Chain.RoundAt(time.Now()) == 0 {
-		next = 1
-		pause(ctx, time.Until(n.Chain.Due(1))-time.Second)
+// urls lists the servers as a reader would prefer them: mirrors first.
+func (n *Net) urls() (urls []string) {
+	for _, p := range slices.Concat(n.Mirrors, n.Nodes) {
+		urls = append(urls, p.URL)
 	}
-	for k := 0; ctx.Err() == nil; {
-		path, patience := "latest", time.Second
-		if next > 0 {
-			patience += max(0, time.Until(n.Chain.Due(next)))
-			path = fmt.Sprintf("%d?wait=30s", next)
-		}
-		r, err := n.fetch(ctx, servers[k%len(servers)].URL+"/v1/rounds/"+path, patience)
-		if err != nil || next > 0 && r.Number != next {
-			k++
-			pause(ctx, 50*time.Millisecond)
-			continue
-		}
-		next = r.Number + 1
-		send(ctx, rounds, r)
-	}
+	return urls
 }
 
-func (n *Net) fetch(ctx context.Context, url string, patience time.Duration) (*beacon.Round, error) {
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
-	if err != nil {
-		return nil, err
+// follow sends each round in turn, from the newest that anybody has.
+func (n *Net) follow(ctx context.Context, reader *client.Client, rounds chan<- *beacon.Round) {
+	from := uint64(1)
+	for n.Chain.RoundAt(time.Now()) > 0 && ctx.Err() == nil {
+		latest, err := reader.Latest(ctx)
+		if stale, ok := errors.AsType[*client.StaleError](err); ok {
+			latest = stale.Round
+		}
+		if latest != nil {
+			from = latest.Number
+			break
+		}
+		pause(ctx, 200*time.Millisecond)
 	}
-	response, err := direct.Do(request)
-	if err != nil {
-		return nil, err
+	// Asking sooner would only teach the client that the mirrors are not up yet.
+	pause(ctx, time.Until(n.Chain.Due(from))-500*time.Millisecond)
+	for r, err := range reader.Watch(ctx, from) {
+		if err == nil {
+			send(ctx, rounds, r)
+		}
 	}
-	defer response.Body.Close()
-	body, err := io.ReadAll(io.LimitReader(response.Body, 1<<20))
-	if err != nil {
-		return nil, err
-	}
-	return n.Chain.VerifyRound(body)
 }

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/lab/bench"
+	"tallyglass.example/tallyglass/lab/rig"
+)
+
+func benchCommand() *cobra.Command {
+	var c bench.Config
+	var asJSON bool
+	cmd := &cobra.Command{
+		Use:   "bench",
+		Short: "Measure the lag and the cost of a round on real processes",
+		Long: `Start a cluster, let it fill its buffer, and measure a window of rounds.
+
+Lag runs from a round's due time until each node has served it, and until each
+client of a mirror holds it verified. A delivery that never comes counts as
+infinite, which is null in JSON. Every answer is verified, and compared byte for
+byte with the others. CPU, memory and disk come from /proc, so this needs Linux.`,
+		Example: "  tallylab bench --nodes 120 --down 39",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			remove, err := rig.Prepare(cmd.Context(), &c.Config)
+			if err != nil {
+				return err
+			}
+			defer remove()
+			c.Progress = cmd.ErrOrStderr()
+			result, err := bench.Run(cmd.Context(), c)
+			if err != nil {
+				return err
+			}
+			if asJSON {
+				result.Print(cmd.ErrOrStderr())
+				err = printJSON(cmd.OutOrStdout(), result)
+			} else {
+				result.Print(cmd.OutOrStdout())
+			}
+			if len(result.Broken) > 0 {
+				return errBroken
+			}
+			return err
+		},
+	}
+	f := cmd.Flags()
+	rig.AddFlags(f, &c.Config)
+	f.IntVar(&c.Down, "down", 0, "how many members to kill before the window")
+	f.Uint64Var(&c.Rounds, "rounds", 0, "how many rounds to measure (default whole blocks, of 30 s or more)")
+	f.IntVar(&c.Clients, "clients", 4, "verifying clients of each mirror")
+	f.BoolVar(&asJSON, "json", false, "print JSON, and the table on standard error")
+	return cmd
+}

@@ -1,0 +1,159 @@
+// Package bench measures a healthy cluster, or one with some members down: how
+// late rounds are, and what each costs. Every answer is verified and compared.
+package bench
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/devnet"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/lab/check"
+	"tallyglass.example/tallyglass/lab/history"
+)
+
+// Config describes a run.
+type Config struct {
+	devnet.Config
+	Down     int       // members to kill at the genesis time
+	Rounds   uint64    // to measure; if zero, whole blocks that cover minWindow
+	Clients  int       // verifying clients of each mirror
+	Progress io.Writer // for people who wait
+}
+
+const (
+	minWindow = 30 * time.Second
+	settling  = 4 * time.Second // from the genesis time until the window
+	// A delivery that has not come this long after the window is missed.
+	grace = check.MaxGap
+)
+
+type bench struct {
+	Config
+	net         *devnet.Net
+	chain       *beacon.Chain
+	history     *history.History
+	up          []*devnet.Process
+	first, last uint64 // the window's rounds
+	clients     []string
+}
+
+// Run starts a cluster, measures it and stops it.
+func Run(ctx context.Context, c Config) (*Result, error) {
+	if c.Down < 0 || c.Down >= c.Nodes || c.Clients < 0 {
+		return nil, fmt.Errorf("--down must be 0 to %d, and --clients at least 0", c.Nodes-1)
+	}
+	net, err := devnet.Open(c.Config)
+	if err != nil {
+		return nil, err
+	}
+	defer net.Close()
+	b := &bench{Config: c, net: net, chain: net.Chain, history: history.New(net.Chain), up: net.Nodes[:c.Nodes-c.Down]}
+	b.chooseWindow()
+	if err := net.StartAll(); err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(c.Progress, "%d nodes are sealing ahead; rounds %d to %d are measured, and done in %v\n",
+		c.Nodes, b.first, b.last, time.Until(b.chain.Due(b.last)).Round(time.Second))
+	if !history.Sleep(ctx, time.Until(b.chain.Due(0))) {
+		return nil, ctx.Err()
+	}
+	for _, p := range net.Nodes[len(b.up):] {
+		p.Kill()
+	}
+	result, err := b.measure(ctx)
+	if err != nil {
+		return nil, err
+	}
+	net.Close() // so that the checker has the machine
+	report, err := check.Judge(b.history)
+	if err != nil {
+		return nil, err
+	}
+	b.addDeliveries(result, report)
+	return result, nil
+}
+
+// chooseWindow covers whole blocks, because the work of epochs comes once a block.
+func (b *bench) chooseWindow() {
+	if b.Rounds == 0 {
+		span := schedule.Of(b.chain).Span()
+		b.Rounds = uint64((minWindow+span-1)/span) * uint64(span/b.chain.Period())
+	}
+	b.first = 2 + uint64(settling/b.chain.Period())
+	b.last = b.first + b.Rounds - 1
+}
+
+func (b *bench) measure(ctx context.Context) (*Result, error) {
+	reading, stop := context.WithCancel(ctx)
+	var readers sync.WaitGroup
+	defer readers.Wait()
+	defer stop()
+	if err := b.startReaders(reading, &readers); err != nil {
+		return nil, err
+	}
+	// The meters are read between rounds, when the nodes have least to do.
+	begin := b.chain.Due(b.first).Add(-b.chain.Period() / 2)
+	end := b.chain.Due(b.last).Add(b.chain.Period() / 2)
+	history.Sleep(ctx, time.Until(begin))
+	before, err := b.readMeters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result := b.newResult()
+	result.Buffer = b.watchBuffer(ctx, end)
+	after, err := b.readMeters(ctx)
+	if err != nil {
+		return nil, err
+	}
+	result.Cost, result.MachineBusy = cost(before, after, b.Rounds)
+	overdue := time.AfterFunc(time.Until(b.chain.Due(b.last).Add(grace)), stop)
+	defer overdue.Stop()
+	readers.Wait()
+	return result, ctx.Err()
+}
+
+func (b *bench) startReaders(ctx context.Context, readers *sync.WaitGroup) error {
+	for _, p := range b.up {
+		reader := history.Reader{History: b.history, Chain: b.chain, Server: p.Name, URL: p.URL}
+		readers.Go(func() { reader.Follow(ctx, 1, b.last) })
+	}
+	for _, p := range b.net.Mirrors {
+		for k := range b.Clients {
+			// A chain and connections of its own, so that it shares no work with the others.
+			chain, err := beacon.ParseInfo(b.chain.Info())
+			if err != nil {
+				return err
+			}
+			c, err := client.New(chain, []string{p.URL}, client.WithHTTPClient(&http.Client{Transport: &http.Transport{}}))
+			if err != nil {
+				return err
+			}
+			name := fmt.Sprintf("%s/client-%d", p.Name, k)
+			b.clients = append(b.clients, name)
+			readers.Go(func() { b.watch(ctx, c, name) })
+		}
+	}
+	return nil
+}
+
+// watch records when the real client hands over each verified round.
+func (b *bench) watch(ctx context.Context, c *client.Client, name string) {
+	asked := time.Now()
+	for r, err := range c.Watch(ctx, 1) {
+		if err != nil {
+			return
+		}
+		now := time.Now()
+		b.history.AddRead(history.Read{Server: name, Document: history.Round, Round: r.Number, Asked: asked, Answered: now, Status: http.StatusOK}, r.JSON())
+		if asked = now; r.Number == b.last {
+			return
+		}
+	}
+}

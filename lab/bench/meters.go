@@ -1,0 +1,114 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/internal/devnet"
+	"tallyglass.example/tallyglass/lab/history"
+)
+
+// A meter is one node's totals so far. All but its traffic are the kernel's own counts.
+type meter struct {
+	cpu, memory, peakMemory float64 // seconds, bytes, bytes
+	sent, received          float64
+	written, stored         float64
+}
+
+type meters struct {
+	nodes       []meter
+	busy, total float64 // the machine's CPU seconds
+}
+
+func (b *bench) readMeters(ctx context.Context) (m meters, err error) {
+	m.nodes = make([]meter, len(b.up))
+	var group errgroup.Group
+	group.SetLimit(8)
+	for i, p := range b.up {
+		group.Go(func() (err error) {
+			if m.nodes[i], err = readMeter(ctx, p); err != nil && ctx.Err() == nil {
+				return fmt.Errorf("%s cannot be measured: %w; its log ends %q", p.Name, err, p.LastWords())
+			}
+			return ctx.Err()
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return m, err
+	}
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return m, err
+	}
+	stat, err := proc.Stat()
+	cpu := stat.CPUTotal
+	m.busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+	m.total = m.busy + cpu.Idle + cpu.Iowait
+	return m, err
+}
+
+func readMeter(ctx context.Context, p *devnet.Process) (meter, error) {
+	proc, err := procfs.NewProc(p.PID)
+	if err != nil {
+		return meter{}, err
+	}
+	stat, errStat := proc.Stat()
+	status, errStatus := proc.NewStatus()
+	io, errIO := proc.IO()
+	metrics, errMetrics := p.Metrics(ctx)
+	return meter{
+		cpu: stat.CPUTime(), memory: float64(status.VmRSS), peakMemory: float64(status.VmHWM),
+		sent: metrics["tallyglass_peer_sent_bytes_total"], received: metrics["tallyglass_peer_received_bytes_total"],
+		written: float64(io.WriteBytes), stored: folderSize(p.Dir),
+	}, errors.Join(errStat, errStatus, errIO, errMetrics)
+}
+
+func folderSize(dir string) (size float64) {
+	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil { // files come and go under a live store
+				size += float64(info.Size())
+			}
+		}
+		return nil
+	})
+	return size
+}
+
+func cost(before, after meters, rounds uint64) (c Cost, machineBusy float64) {
+	nodes := float64(len(after.nodes))
+	each := nodes * float64(rounds)
+	for i, a := range after.nodes {
+		b := before.nodes[i]
+		c.CPU += (a.cpu - b.cpu) * 1000 / each
+		c.Sent += (a.sent - b.sent) / each
+		c.Received += (a.received - b.received) / each
+		c.Written += (a.written - b.written) / each
+		c.Stored += (a.stored - b.stored) / each
+		c.Memory += a.memory / nodes
+		c.PeakMemory = max(c.PeakMemory, a.peakMemory)
+	}
+	return c, (after.busy - before.busy) / max(after.total-before.total, 1e-9)
+}
+
+// watchBuffer asks one node after another how far ahead it has sealed, until the end.
+func (b *bench) watchBuffer(ctx context.Context, end time.Time) (marks Buffer) {
+	samples := 0
+	for k := 0; time.Now().Before(end) && ctx.Err() == nil; k++ {
+		if m, err := b.up[k%len(b.up)].Metrics(ctx); err == nil {
+			ahead := m["tallyglass_sealed_ahead_seconds"]
+			if samples++; samples == 1 {
+				marks = Buffer{ahead, ahead}
+			}
+			marks = Buffer{min(marks.Low, ahead), max(marks.High, ahead)}
+		}
+		history.Sleep(ctx, min(500*time.Millisecond, time.Until(end)))
+	}
+	return marks
+}

@@ -1,0 +1,173 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"net/http"
+	"runtime"
+	"slices"
+	"strconv"
+	"text/tabwriter"
+	"time"
+
+	"tallyglass.example/tallyglass/lab/check"
+)
+
+// A Result is one run's figures. Commits are compared through it, so fields
+// may be added, but keep their names and meanings.
+type Result struct {
+	Nodes          int    `json:"nodes"`
+	Down           int    `json:"down"`
+	Mirrors        int    `json:"mirrors"`
+	PeriodMS       int64  `json:"period_ms"`
+	RoundsPerEpoch int    `json:"rounds_per_epoch"`
+	Cap            int    `json:"cap"`
+	Form           string `json:"form"`
+	Rounds         uint64 `json:"rounds"`
+	Cores          int    `json:"cores"`
+	// MachineBusy is the share of all cores that was in use, by anybody.
+	MachineBusy float64 `json:"machine_busy"`
+
+	NodeLag   Lag `json:"node_lag_ms"`   // from the due time until a node has served the round
+	ClientLag Lag `json:"client_lag_ms"` // until a mirror's client holds it, verified
+	// LongestGap is between two rounds in a row, at any node or client.
+	LongestGap Millis `json:"longest_gap_ms"`
+	Cost       Cost   `json:"node"`
+	Buffer     Buffer `json:"sealed_ahead_s"`
+
+	Answers int             `json:"answers_checked"`
+	Broken  []check.Verdict `json:"broken_promises"` // if any, the figures count for nothing
+}
+
+// Millis is a time in milliseconds. It is infinite, and null in JSON, for what never came.
+type Millis float64
+
+func millis(d time.Duration) Millis { return Millis(d.Seconds() * 1000) }
+
+var never = Millis(math.Inf(1))
+
+func (m Millis) String() string {
+	if m == never {
+		return "never"
+	}
+	return strconv.FormatFloat(float64(m), 'f', 1, 64)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (m Millis) MarshalJSON() ([]byte, error) {
+	if m == never {
+		return []byte("null"), nil
+	}
+	return []byte(m.String()), nil
+}
+
+// Lag is over every reader and round.
+type Lag struct {
+	P50        Millis `json:"p50"`
+	P99        Millis `json:"p99"`
+	Max        Millis `json:"max"`
+	Deliveries int    `json:"deliveries"` // that were owed
+	Missed     int    `json:"missed"`
+}
+
+// Cost is the mean over the nodes that are up.
+type Cost struct {
+	CPU        float64 `json:"cpu_ms_per_round"`
+	Sent       float64 `json:"peer_sent_bytes_per_round"`
+	Received   float64 `json:"peer_received_bytes_per_round"`
+	Written    float64 `json:"disk_written_bytes_per_round"` // in whole pages, as the kernel counts
+	Stored     float64 `json:"disk_growth_bytes_per_round"`  // of the files; rough, as the store compacts
+	Memory     float64 `json:"memory_bytes"`                 // resident, at the end
+	PeakMemory float64 `json:"peak_memory_bytes"`            // of any node, since it started
+}
+
+// Buffer is how far ahead rounds were sealed, in seconds.
+type Buffer struct {
+	Low  float64 `json:"low"`
+	High float64 `json:"high"`
+}
+
+func (b *bench) newResult() *Result {
+	c := b.chain
+	return &Result{Nodes: c.Size(), Down: b.Down, Mirrors: len(b.net.Mirrors), PeriodMS: c.PeriodMS, RoundsPerEpoch: c.RoundsPerEpoch,
+		Cap: c.Cap, Form: c.Form, Rounds: b.Rounds, Cores: runtime.NumCPU(), Broken: []check.Verdict{}}
+}
+
+type delivery struct {
+	reader string
+	round  uint64
+}
+
+func (b *bench) addDeliveries(r *Result, report *check.Report) {
+	delivered := map[delivery]time.Time{}
+	for _, read := range b.history.Reads {
+		if read.Status == http.StatusOK {
+			delivered[delivery{read.Server, read.Round}] = read.Answered
+			r.Answers++
+		}
+	}
+	lagOf := func(readers []string) Lag {
+		var lags []Millis
+		for _, reader := range readers {
+			for round := b.first; round <= b.last; round++ {
+				lag, gap := never, never
+				if at, ok := delivered[delivery{reader, round}]; ok {
+					lag, gap = millis(at.Sub(b.chain.Due(round))), millis(at.Sub(delivered[delivery{reader, round - 1}]))
+				}
+				lags, r.LongestGap = append(lags, lag), max(r.LongestGap, gap)
+			}
+		}
+		return summarise(lags)
+	}
+	var nodes []string
+	for _, p := range b.up {
+		nodes = append(nodes, p.Name)
+	}
+	r.NodeLag, r.ClientLag = lagOf(nodes), lagOf(b.clients)
+	for _, v := range report.Verdicts {
+		if v.Violations > 0 {
+			r.Broken = append(r.Broken, v)
+		}
+	}
+}
+
+// summarise takes percentiles by nearest rank.
+func summarise(lags []Millis) Lag {
+	if len(lags) == 0 {
+		return Lag{P50: never, P99: never, Max: never}
+	}
+	slices.Sort(lags)
+	rank := func(percent int) Millis { return lags[(len(lags)*percent+99)/100-1] }
+	arrived, _ := slices.BinarySearch(lags, never)
+	return Lag{rank(50), rank(99), rank(100), len(lags), len(lags) - arrived}
+}
+
+// Print writes the result as a table.
+func (r *Result) Print(w io.Writer) {
+	fmt.Fprintf(w, "nodes %d, down %d, mirrors %d, period %d ms, rounds an epoch %d, cap %d, form %s\n",
+		r.Nodes, r.Down, r.Mirrors, r.PeriodMS, r.RoundsPerEpoch, r.Cap, r.Form)
+	fmt.Fprintf(w, "%d rounds on %d cores, %.0f%% busy\n\n", r.Rounds, r.Cores, 100*r.MachineBusy)
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	row := func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }
+	lag := func(name string, l Lag) {
+		if l.Deliveries > 0 {
+			row("%s\tp50 %v ms, p99 %v ms, max %v ms, missed %d of %d", name, l.P50, l.P99, l.Max, l.Missed, l.Deliveries)
+		}
+	}
+	lag("lag at nodes", r.NodeLag)
+	lag("lag at verifying clients", r.ClientLag)
+	row("longest gap\t%v ms", r.LongestGap)
+	row("CPU a node a round\t%.1f ms", r.Cost.CPU)
+	row("peer bytes a node a round\t%.0f sent, %.0f received", r.Cost.Sent, r.Cost.Received)
+	row("disk bytes a node a round\t%.0f written, %.0f growth", r.Cost.Written, r.Cost.Stored)
+	row("memory a node\t%.0f MiB, peak %.0f MiB", r.Cost.Memory/(1<<20), r.Cost.PeakMemory/(1<<20))
+	row("sealed ahead\t%.0f s low, %.0f s high", r.Buffer.Low, r.Buffer.High)
+	if len(r.Broken) == 0 {
+		row("answers\t%d, all verified and identical", r.Answers)
+	}
+	for _, v := range r.Broken {
+		row("BROKEN: %s\t%d times, such as: %s", v.Promise, v.Violations, v.Examples[0])
+	}
+	table.Flush()
+}

@@ -1,0 +1,188 @@
+// Package history records what clients sent and got, what members signed, and
+// what a run claims should have held. Package check judges it, and needs nothing else.
+package history
+
+import (
+	"bufio"
+	"compress/gzip"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"os"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// A History is the record of one run. All times are by the recorder's clock,
+// which is taken as true. It may be added to from many goroutines.
+type History struct {
+	Genesis json.RawMessage        `json:"genesis"`
+	Reads   []Read                 `json:"reads"`
+	Bodies  map[beacon.Hash]string `json:"bodies"` // of answers with status 200, by SHA-256
+	Sent    []Sent                 `json:"sent"`
+	Claims  []Claim                `json:"claims"`
+	Events  []Event                `json:"events"`
+
+	mu     sync.Mutex
+	newest uint64
+}
+
+// A Document is a kind of thing that a client asks for.
+type Document string
+
+// The documents. Read.Round says which one is meant.
+const (
+	Round      Document = "round"
+	Latest     Document = "latest"
+	Transcript Document = "transcript"
+	Range      Document = "range"  // up to RangeSize rounds, from Read.Round on
+	Shares     Document = "shares" // of the epoch that holds Read.Round
+)
+
+// RangeSize is how many rounds a client asks for in a range.
+const RangeSize = 8
+
+// A Read is one request and its answer.
+type Read struct {
+	Server   string      `json:"server"`
+	Document Document    `json:"document"`
+	Round    uint64      `json:"round,omitzero"`
+	Asked    time.Time   `json:"asked"`
+	Answered time.Time   `json:"answered"`
+	Status   int         `json:"status"` // 0 if no answer came
+	Body     beacon.Hash `json:"body,omitzero"`
+}
+
+// A Message is a kind of thing that a member commits itself to.
+type Message string
+
+// The messages.
+const (
+	Proposal  Message = "proposal"
+	Prevote   Message = "prevote"
+	Precommit Message = "precommit"
+	Header    Message = "header"
+	Share     Message = "share"
+)
+
+// A Sent is a message of an honest member's own, seen as it left for the network.
+type Sent struct {
+	Member  int       `json:"member"`
+	Message Message   `json:"message"`
+	Number  uint64    `json:"number"` // the height; for a share, the round
+	Turn    int       `json:"turn,omitzero"`
+	Content string    `json:"content"` // what it is for: two that differ conflict
+	At      time.Time `json:"at"`
+}
+
+// A Duty is something that the beacon owes only in some situations.
+type Duty string
+
+// The duties. Those of the whole beacon leave Claim.Server empty.
+const (
+	// OnSchedule: from From until To, rounds are neither far apart nor late.
+	OnSchedule Duty = "on schedule"
+	// Steady: from From until To, rounds are not far apart, though they may be overdue.
+	Steady Duty = "steady"
+	// Halted: no round that is due after From is seen until To.
+	Halted Duty = "halted"
+	// Resumes: a new round is seen between From and To.
+	Resumes Duty = "resumes"
+	// Clears: the overdue rounds first seen after From, through Round, come at speed.
+	Clears Duty = "clears"
+	// Readable: from From until To, the server gives every round that it gave before.
+	Readable Duty = "readable"
+	// Serves: between From and To, the server gives the newest round there is.
+	Serves Duty = "serves"
+	// Holds: after From, the server gives every round that anybody saw before.
+	Holds Duty = "holds"
+	// Secret: from From until To honest clocks are true, so no honest share leaves early.
+	Secret Duty = "secret"
+)
+
+// A Claim says that a duty was owed.
+type Claim struct {
+	Duty   Duty      `json:"duty"`
+	Server string    `json:"server,omitzero"`
+	From   time.Time `json:"from"`
+	To     time.Time `json:"to,omitzero"`
+	Round  uint64    `json:"round,omitzero"`
+}
+
+// An Event is something done to the cluster. It is for people, and is not judged.
+type Event struct {
+	At   time.Time `json:"at"`
+	What string    `json:"what"`
+}
+
+// New returns an empty history of a chain.
+func New(chain *beacon.Chain) *History {
+	return &History{Genesis: chain.Info(), Bodies: map[beacon.Hash]string{}}
+}
+
+// AddRead records a request, and the body of its answer if the status is 200.
+func (h *History) AddRead(r Read, body []byte) {
+	if r.Status == 200 {
+		r.Body = sha256.Sum256(body)
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if _, known := h.Bodies[r.Body]; r.Status == 200 && !known {
+		h.Bodies[r.Body] = string(body)
+	}
+	if r.Status == 200 && r.Document == Round {
+		h.newest = max(h.newest, r.Round)
+	}
+	h.Reads = append(h.Reads, r)
+}
+
+// Newest returns the highest round that a server has given, verified or not.
+func (h *History) Newest() uint64 {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return h.newest
+}
+
+// AddSent records a member's message.
+func (h *History) AddSent(s Sent) { add(h, &h.Sent, s) }
+
+// AddClaim records that a duty was owed.
+func (h *History) AddClaim(c Claim) { add(h, &h.Claims, c) }
+
+// AddEvent records what was just done.
+func (h *History) AddEvent(what string) { add(h, &h.Events, Event{time.Now(), what}) }
+
+func add[T any](h *History, list *[]T, v T) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	*list = append(*list, v)
+}
+
+// Save writes the history as gzipped JSON.
+func (h *History) Save(path string) error {
+	f, err := os.Create(path)
+	if err != nil {
+		return err
+	}
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	w := gzip.NewWriter(f)
+	return errors.Join(json.NewEncoder(w).Encode(h), w.Close(), f.Close())
+}
+
+// Load reads what Save wrote.
+func Load(path string) (*History, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	r, err := gzip.NewReader(bufio.NewReader(f))
+	if err != nil {
+		return nil, err
+	}
+	h := new(History)
+	return h, json.NewDecoder(r).Decode(h)
+}

@@ -1,0 +1,139 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net/http"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// A Reader asks one server for things, and records all that happens. It verifies
+// nothing, so it takes next to no time from what it measures.
+type Reader struct {
+	History *History
+	Chain   *beacon.Chain
+	Server  string // its name in the history
+	URL     string
+}
+
+const (
+	patience = 10 * time.Second // for an answer, beyond any wait
+	longPoll = 20 * time.Second
+	retry    = 50 * time.Millisecond
+	maxBody  = 64 << 20
+)
+
+var connections = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8, DisableCompression: true}}
+
+// Ask makes one request, which the server may hold for wait, and returns its status.
+func (r Reader) Ask(ctx context.Context, d Document, round uint64, wait time.Duration) int {
+	url := r.URL + r.path(d, round)
+	if wait > 0 {
+		url += "?wait=" + wait.String()
+	}
+	read := Read{Server: r.Server, Document: d, Round: round, Asked: time.Now()}
+	status, body := get(ctx, url, wait+patience)
+	read.Status, read.Answered = status, time.Now()
+	if status != 0 || ctx.Err() == nil {
+		r.History.AddRead(read, body)
+	}
+	return status
+}
+
+func (r Reader) path(d Document, round uint64) string {
+	switch d {
+	case Latest:
+		return "/v1/rounds/latest"
+	case Transcript:
+		return fmt.Sprintf("/v1/rounds/%d/transcript", round)
+	case Range:
+		return fmt.Sprintf("/v1/rounds?from=%d&count=%d", round, RangeSize)
+	case Shares:
+		return fmt.Sprintf("/v1/epochs/%d/shares", r.Chain.EpochOf(round))
+	}
+	return fmt.Sprintf("/v1/rounds/%d", round)
+}
+
+func get(ctx context.Context, url string, timeout time.Duration) (status int, body []byte) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return 0, nil
+	}
+	response, err := connections.Do(request)
+	if err != nil {
+		return 0, nil
+	}
+	defer response.Body.Close()
+	if body, err = io.ReadAll(io.LimitReader(response.Body, maxBody)); err != nil {
+		return 0, nil
+	}
+	return response.StatusCode, body
+}
+
+// Follow waits for each round in turn, from first through last or until ctx ends.
+func (r Reader) Follow(ctx context.Context, first, last uint64) {
+	for round := first; round <= last && ctx.Err() == nil; {
+		if r.Ask(ctx, Round, round, longPoll) == http.StatusOK {
+			round++
+		} else {
+			Sleep(ctx, 2*retry)
+		}
+	}
+}
+
+// Probe asks for past, present and future things at random, about once an
+// interval, until ctx ends.
+func (r Reader) Probe(ctx context.Context, random *rand.Rand, interval time.Duration) {
+	for Sleep(ctx, time.Duration(random.Int64N(int64(2*interval)))) {
+		newest := r.History.Newest()
+		past := 1 + random.Uint64N(max(1, newest))
+		future := max(newest, r.Chain.RoundAt(time.Now())) + 1 + random.Uint64N(3)
+		// A large document takes the checker long, so all probes ask for the same few.
+		landmark := 1 + (past-1)/64*64
+		switch choice := random.IntN(20); {
+		case choice < 6:
+			r.Ask(ctx, Latest, 0, 0)
+		case choice < 12:
+			r.Ask(ctx, Round, past, 0)
+		case choice < 15:
+			r.Ask(ctx, Round, future, time.Millisecond)
+		case choice < 16:
+			r.Ask(ctx, Transcript, future, time.Millisecond)
+		case choice < 18:
+			r.Ask(ctx, Range, past, 0)
+		case choice < 19 || random.IntN(8) > 0:
+			r.Ask(ctx, Transcript, landmark, 0)
+		default:
+			r.Ask(ctx, Shares, landmark, 0)
+		}
+	}
+}
+
+// Sweep reads every round through last, and asks again for each until it comes
+// or ctx ends.
+func (r Reader) Sweep(ctx context.Context, last uint64) {
+	for round := uint64(1); round <= last && ctx.Err() == nil; {
+		if r.Ask(ctx, Round, round, 0) == http.StatusOK {
+			round++
+		} else {
+			Sleep(ctx, 4*retry)
+		}
+	}
+}
+
+// Sleep waits for d, and reports whether ctx outlasted it.
+func Sleep(ctx context.Context, d time.Duration) bool {
+	timer := time.NewTimer(d)
+	defer timer.Stop()
+	select {
+	case <-timer.C:
+	case <-ctx.Done():
+	}
+	return ctx.Err() == nil
+}
