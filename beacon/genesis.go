@@ -155,6 +155,9 @@ func ParseInfo(data []byte) (*Chain, error) {
 	if err := parseJSON("genesis", data, &doc); err != nil {
 		return nil, err
 	}
+	if m := doc.Genesis.Members; m == nil || slices.ContainsFunc(m, misshapen) {
+		return nil, malformed("genesis", "the members are missing, or a key or proof has the wrong length")
+	}
 	c, err := NewChain(doc.Genesis)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,203 @@
+package beacon_test
+
+import (
+	"bytes"
+	"encoding/hex"
+	"encoding/json"
+	"errors"
+	"flag"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+var update = flag.Bool("update", false, "write docs/vectors again")
+
+const vectorsDir = "../docs/vectors"
+
+// What a vector expects.
+const (
+	valid     = "valid"
+	malformed = "malformed"
+	invalid   = "invalid"
+)
+
+// A vector is one case of docs/SPEC.md, section 11.
+type vector struct {
+	Name   string     `json:"name"`
+	Expect string     `json:"expect"`
+	Reason string     `json:"reason,omitempty"`
+	Result string     `json:"result,omitempty"`
+	Chain  string     `json:"chain,omitempty"`
+	Header beacon.Hex `json:"header,omitempty"`
+	Input  string     `json:"input"`
+}
+
+// A kind is one file of vectors.
+type kind struct {
+	file   string
+	make   func() []vector
+	verify func(c *beacon.Chain, v vector) (result string, err error)
+}
+
+var kinds = []kind{
+	{"genesis", genesisVectors, func(_ *beacon.Chain, v vector) (string, error) {
+		c, err := beacon.ParseInfo([]byte(v.Input))
+		if err != nil {
+			return "", err
+		}
+		return c.Hash().String(), nil
+	}},
+	{"round", roundVectors, func(c *beacon.Chain, v vector) (string, error) {
+		r, err := c.VerifyRound([]byte(v.Input))
+		if err != nil {
+			return "", err
+		}
+		return r.Randomness.String(), nil
+	}},
+	{"round-binary", binaryRoundVectors, func(c *beacon.Chain, v vector) (string, error) {
+		r, err := c.ParseRound(chaintest.Must(hex.DecodeString(v.Input)))
+		if err == nil {
+			err = c.CheckRound(r)
+		}
+		if err != nil {
+			return "", err
+		}
+		return r.Randomness.String(), nil
+	}},
+	{"transcript", transcriptVectors, func(c *beacon.Chain, v vector) (string, error) {
+		t, err := c.VerifyTranscript([]byte(v.Input))
+		if err != nil {
+			return "", err
+		}
+		return t.Round.Randomness.String(), nil
+	}},
+	{"shares", sharesVectors, func(c *beacon.Chain, v vector) (string, error) {
+		epoch := make([]byte, c.EpochSize())
+		copy(epoch, v.Header)
+		_, err := c.VerifyShares(chaintest.Must(c.ParseEpoch(epoch)).Header, []byte(v.Input))
+		return "", err
+	}},
+	{"seal", sealVectors, func(c *beacon.Chain, v vector) (string, error) {
+		_, err := c.VerifySeal([]byte(v.Input))
+		return "", err
+	}},
+	{"seal-binary", binarySealVectors, func(c *beacon.Chain, v vector) (string, error) {
+		s, err := c.ParseSeal(chaintest.Must(hex.DecodeString(v.Input)))
+		if err == nil {
+			err = c.CheckSeal(s)
+		}
+		return "", err
+	}},
+}
+
+// A fixture is a chain that vectors are made on.
+type fixture struct {
+	*chaintest.Network
+	name string
+}
+
+func newFixture(name string, seed uint64, n, rounds, blockCap int, periodMS int64) func() fixture {
+	return sync.OnceValue(func() fixture {
+		return fixture{chaintest.New(seed, n, beacon.Params{StartMS: 1798761600000, PeriodMS: periodMS,
+			RoundsPerEpoch: rounds, Cap: blockCap, LookaheadMS: 60000, TimeoutMS: 1500, Form: beacon.FormRaw}), name}
+	})
+}
+
+var (
+	n4       = newFixture("n4", 4, 4, 1, 1, 2000)
+	n7       = newFixture("n7", 7, 7, 2, 2, 125)
+	n13      = newFixture("n13", 13, 13, 3, 2, 2000)
+	fixtures = []func() fixture{n4, n7, n13}
+)
+
+// outcome is v with what the verifier makes of it.
+func (k kind) outcome(t *testing.T, c *beacon.Chain, v vector) vector {
+	result, err := k.verify(c, v)
+	v.Expect, v.Result, v.Reason = valid, result, ""
+	if err != nil {
+		v.Expect, v.Reason = class(t, err), err.Error()
+	}
+	return v
+}
+
+func class(t *testing.T, err error) string {
+	isMalformed := errors.Is(err, beacon.ErrMalformed)
+	if isMalformed == errors.Is(err, beacon.ErrInvalid) {
+		t.Fatalf("%q is not of exactly one class", err)
+	}
+	if isMalformed {
+		return malformed
+	}
+	return invalid
+}
+
+// The published files are checked, and not fresh ones, so that a change of
+// format cannot pass unseen. The reason shows that the intended check fired.
+func TestVectors(t *testing.T) {
+	if *update {
+		writeVectors(t)
+	}
+	chains := map[string]*beacon.Chain{}
+	for _, k := range kinds {
+		for _, want := range readVectors(k.file) {
+			if want.Chain != "" && chains[want.Chain] == nil {
+				chains[want.Chain] = readChain(want.Chain)
+			}
+			t.Run(k.file+"/"+want.Name, func(t *testing.T) {
+				got := k.outcome(t, chains[want.Chain], want)
+				if got.Expect != want.Expect || got.Result != want.Result || got.Expect == invalid && got.Reason != want.Reason {
+					t.Errorf("got %s %s%s, want %s %s%s", got.Expect, got.Result, got.Reason, want.Expect, want.Result, want.Reason)
+				}
+			})
+		}
+	}
+}
+
+func TestVectorsShowTheSteps(t *testing.T) {
+	if !bytes.Equal(indent(steps(n13())), chaintest.Must(os.ReadFile(vectorPath("steps")))) {
+		t.Error("steps.json is not what the code computes")
+	}
+}
+
+func vectorPath(name string) string { return filepath.Join(vectorsDir, name+".json") }
+
+func readChain(name string) *beacon.Chain {
+	return chaintest.Must(beacon.ParseInfo(chaintest.Must(os.ReadFile(vectorPath("chains/" + name)))))
+}
+
+func readVectors(file string) (vectors []vector) {
+	if err := json.Unmarshal(chaintest.Must(os.ReadFile(vectorPath(file))), &vectors); err != nil || len(vectors) == 0 {
+		panic("unreadable vectors: " + file)
+	}
+	return vectors
+}
+
+func indent(v any) []byte { return append(chaintest.Must(json.MarshalIndent(v, "", " ")), '\n') }
+
+func writeVectors(t *testing.T) {
+	write := func(name string, data []byte) {
+		if err := os.WriteFile(vectorPath(name), data, 0o644); err != nil {
+			t.Fatal(err)
+		}
+	}
+	chains := map[string]*beacon.Chain{}
+	for _, f := range fixtures {
+		chains[f().name] = f().Chain
+		write("chains/"+f().name, f().Info())
+	}
+	for _, k := range kinds {
+		vectors := k.make()
+		for i, want := range vectors {
+			if vectors[i] = k.outcome(t, chains[want.Chain], want); vectors[i].Expect != want.Expect {
+				t.Fatalf("%s/%s: got %s (%s), want %s", k.file, want.Name, vectors[i].Expect, vectors[i].Reason, want.Expect)
+			}
+		}
+		write(k.file, indent(vectors))
+	}
+	write("steps", indent(steps(n13())))
+}
