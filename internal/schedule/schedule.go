@@ -157,8 +157,9 @@ func (s Schedule) Shortfall() error {
 func (s Schedule) Pace() time.Duration { return 2 * s.Period() }
 
 // Reserve is how many sealed rounds outlast the worst height at that pace. It
-// is at most half of what the lookahead keeps sealed, so that a beacon with a
+// is at most about half of what the lookahead keeps sealed, so that a beacon with a
 // shortfall can still get back on schedule.
 func (s Schedule) Reserve() uint64 {
-	return uint64(max(0, min(withSlack(s.WorstHeight()), s.Lookahead()-s.Span())) / s.Pace())
+	cover := max(0, min(withSlack(s.WorstHeight()), s.Lookahead()-s.Span()))
+	return uint64((cover + s.Pace() - 1) / s.Pace())
 }
