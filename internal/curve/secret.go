@@ -1,6 +1,7 @@
 package curve
 
 import (
+	"fmt"
 	"io"
 
 	circl "github.com/cloudflare/circl/ecc/bls12381"
@@ -79,5 +80,5 @@ func Signed(key G2, hashed, sig G1) bool {
 	return sig.IsInSubGroup() && Cancels([]G1{sig, Neg1(hashed)}, []G2{Gen2, key})
 }
 
-// String keeps a secret out of logs.
-func (Secret) String() string { return "[secret]" }
+// Format keeps a secret out of logs, whatever the verb.
+func (Secret) Format(f fmt.State, _ rune) { fmt.Fprint(f, "[secret]") }

@@ -5,6 +5,7 @@ package keys
 import (
 	"crypto/ed25519"
 	"crypto/sha3"
+	"fmt"
 	"io"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -75,7 +76,10 @@ func (k *Private) Find(c *beacon.Chain) (member int, ok bool) {
 	return 0, false
 }
 
-// String keeps the keys out of logs.
-func (Private) String() string { return "[private keys]" }
+// Format keeps the keys out of logs, whatever the verb.
+func (Private) Format(f fmt.State, _ rune) { fmt.Fprint(f, "[private keys]") }
+
+// MarshalText keeps them out of JSON logs too.
+func (k Private) MarshalText() ([]byte, error) { return fmt.Append(nil, k), nil }
 
 func public(k ed25519.PrivateKey) beacon.Hex { return beacon.Hex(k.Public().(ed25519.PublicKey)) }
