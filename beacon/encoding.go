@@ -1,13 +1,13 @@
 package beacon
 
 import (
-	"bytes"
 	"encoding/binary"
 	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
+
+	"tallyglass.example/tallyglass/internal/strictjson"
 )
 
 // Every refusal by this package wraps one of these.
@@ -62,36 +62,11 @@ func render(v any) []byte {
 	return append(b, '\n')
 }
 
-// parseJSON accepts what render would write for v, up to white space and the
-// order of keys. encoding/json alone would let unknown, missing, repeated or
-// differently cased keys through, and so let a reader see an unchecked field.
 func parseJSON(what string, data []byte, v any) error {
-	if err := json.Unmarshal(data, v); err != nil {
+	if err := strictjson.Unmarshal(data, v); err != nil {
 		return malformed(what, err)
 	}
-	want := render(v)
-	if bytes.Equal(data, want) {
-		return nil
-	}
-	if countTokens(data) != countTokens(want) || !reflect.DeepEqual(tree(data), tree(want)) {
-		return malformed(what, "a field is unknown, missing, repeated or not in its one encoding")
-	}
 	return nil
-}
-
-func tree(data []byte) (v any) {
-	d := json.NewDecoder(bytes.NewReader(data))
-	d.UseNumber()
-	_ = d.Decode(&v) // data is known to be JSON
-	return v
-}
-
-func countTokens(data []byte) (count int) {
-	for d := json.NewDecoder(bytes.NewReader(data)); ; count++ {
-		if _, err := d.Token(); err != nil {
-			return count
-		}
-	}
 }
 
 // A cursor cuts fields from bytes whose length was checked.
