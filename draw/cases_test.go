@@ -1,0 +1,300 @@
+package draw
+
+import (
+	"bytes"
+	"encoding/binary"
+	"encoding/json"
+	"fmt"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+	"unicode/utf8"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/chaintest"
+	"tallyglass.example/tallyglass/internal/curve"
+)
+
+// This file makes the vectors. What a list holds, and how each bad document is
+// refused, is written by hand. Hashes and results come from the code, and the
+// TypeScript client checks them independently.
+
+const testRound = 3
+
+var network = sync.OnceValue(func() *chaintest.Network {
+	return chaintest.New(7, 4, beacon.Params{StartMS: 1_800_000_000_000})
+})
+
+func must[T any](v T, err error) T { return chaintest.Must(v, err) }
+
+func commit(rules Rules, l *List) (*Plan, error) {
+	return Commit(network().Chain, testRound, time.Unix(0, 0), rules, l)
+}
+
+func run(p *Plan, l *List, extra uint64) *Receipt {
+	return must(p.Run(network().Chain, network().Open(p.Round), l, extra))
+}
+
+func file(r *Receipt) string {
+	var b strings.Builder
+	must(r.WriteTo(&b))
+	return b.String()
+}
+
+func makeVectors() *vectors {
+	v := &vectors{Chain: network().Hash()}
+	v.addGoodLists()
+	v.addBadLists()
+	v.addStreams()
+	v.addReceipts()
+	v.addBadReceipts()
+	v.addBadPlans()
+	v.addProofs()
+	return v
+}
+
+func (v *vectors) addList(name string, format Format, file string, line int, entrants ...entrant) {
+	l := listVector{Name: name, Format: format, File: &file, ErrorLine: line, Entrants: entrants}
+	if !utf8.ValidString(file) {
+		l.File, l.FileHex = nil, []byte(file)
+	}
+	if line == 0 {
+		l.Root = must(l.read(format)).summary.Root
+	}
+	v.Lists = append(v.Lists, l)
+}
+
+func (v *vectors) addGoodLists() {
+	text := func(name, file string, names ...string) {
+		var entrants []entrant
+		for _, name := range names {
+			entrants = append(entrants, entrant{name, 1})
+		}
+		v.addList(name, Text, file, 0, entrants...)
+	}
+	for _, list := range [][2]string{
+		{"one", "Ann"}, {"two", "Ann Bo"}, {"eight", "Ann Bo Cy Di Ed Flo Gus Hal"},
+		{"eleven", "Ann Bo Cy Di Ed Flo Gus Hal Ivy Jo Kit"},
+		{"eleven, reordered", "Bo Ann Cy Di Ed Flo Gus Hal Ivy Jo Kit"},
+		{"eleven, one renamed", "Ann Bo Cy Di Ed Flo Gus Hal Ivy Jo Kat"},
+	} {
+		text(list[0], strings.ReplaceAll(list[1], " ", "\n")+"\n", strings.Fields(list[1])...)
+	}
+	text("two, from Windows", "\ufeffAnn\r\n\r\n \t\r\n\tBo ", "Ann", "Bo")
+	odd := []string{"Ann", "ann", "Ann\u00a0", "Zo\u00eb", "Zoe\u0308", "\ufeffAnn", "# no comment", `"a,b"\`, "<b>&", "李雷", "🎲", "a\u2028b"}
+	text("odd names", strings.Join(odd, "\n"), odd...)
+	text("longest name", strings.Repeat("é", 512), strings.Repeat("é", 512))
+	v.addList("weighted", CSV, "name,weight\nAnn,1\nBo,5\nCy,2\nDi,1\nEd,10\nFlo,3\nGus,1\n", 0,
+		entrant{"Ann", 1}, entrant{"Bo", 5}, entrant{"Cy", 2}, entrant{"Di", 1}, entrant{"Ed", 10}, entrant{"Flo", 3}, entrant{"Gus", 1})
+	v.addList("weighted, one ticket moved", CSV, "name,weight\nAnn,2\nBo,4\nCy,2\nDi,1\nEd,10\nFlo,3\nGus,1\n", 0,
+		entrant{"Ann", 2}, entrant{"Bo", 4}, entrant{"Cy", 2}, entrant{"Di", 1}, entrant{"Ed", 10}, entrant{"Flo", 3}, entrant{"Gus", 1})
+	v.addList("heaviest", CSV, "name,weight\nAnn,4503599627370496\nBo,4503599627370494\nCy,1\n", 0,
+		entrant{"Ann", 1 << 52}, entrant{"Bo", 1<<52 - 2}, entrant{"Cy", 1})
+	v.addList("no weight column", CSV, "\nname\nAnn\nBo", 0, entrant{"Ann", 1}, entrant{"Bo", 1})
+	v.addList("quotes and other columns", CSV, "\ufeffWeight, \"NAME\" ,note\r\n2,\"Lee, \"\"Ann\"\"\",\r\n\" 3\" , 5\" Bo ,\"a,b\"\r\n", 0,
+		entrant{`Lee, "Ann"`, 2}, entrant{`5" Bo`, 3})
+	v.addList("an ignored column in Latin-1", CSV, "name,town\nAnn,K\xf6ln\n", 0, entrant{"Ann", 1})
+}
+
+func (v *vectors) addBadLists() {
+	v.addList("empty", Text, "", 1)
+	v.addList("only blank lines", Text, "\n \n\r\n", 1)
+	v.addList("a repeat", Text, "Ann\nBo\n\n Bo\nAnn\n", 4)
+	v.addList("a repeat, then another fault", Text, "Ann\nAnn\nB\x00\n", 3)
+	v.addList("a tab in a name", Text, "Ann\nBo\t2\n", 2)
+	v.addList("a CR in a name", Text, "Ann\r\r\n", 1)
+	v.addList("a C1 control", Text, "Ann\nB\u0085o\n", 2)
+	v.addList("a replacement character", Text, "Zo\ufffd\n", 1)
+	v.addList("Latin-1", Text, "Ann\nZo\xeb\n", 2)
+	v.addList("a surrogate", Text, "\xed\xa0\x80\n", 1)
+	v.addList("a name too long", Text, "Ann\nx"+strings.Repeat("é", 512), 2)
+	v.addList("only a header", CSV, "\nname,weight\n", 1)
+	v.addList("no header", CSV, "Ann,1\nBo,2\n", 1)
+	v.addList("two name columns", CSV, "name,Name\na,b\n", 1)
+	v.addList("two weight columns", CSV, "name,weight,weight\na,1,1\n", 1)
+	for _, bad := range [][2]string{
+		{"a missing field", "Bo"}, {"an extra field", "Bo,1,"}, {"an empty name", `" ",1`}, {"a quoted repeat", `"Ann",2`},
+		{"a field over two lines", "\"B\no\",1"}, {"text after a quote", `"Bo"x,1`},
+		{"weight 0", "Bo,0"}, {"weight empty", "Bo,"}, {"weight negative", "Bo,-1"}, {"weight signed", "Bo,+1"},
+		{"weight with a leading zero", "Bo,01"}, {"weight with a fraction", "Bo,1.0"}, {"weight with an exponent", "Bo,1e3"},
+		{"weight of 2^64 + 1", "Bo,18446744073709551617"}, {"weights above MAX", "Bo,9007199254740991"},
+	} {
+		v.addList(bad[0], CSV, "name,weight\nAnn,1\n"+bad[1]+"\n", 3)
+	}
+}
+
+func (v *vectors) addStreams() {
+	// One word in 4,096 is dropped for this bound. Find a stream that starts with one.
+	const awkward = 1<<53 - 1<<41
+	var dropping beacon.Hash
+	for kept := true; kept; {
+		dropping = curve.Hash("next", dropping[:])
+		block := curve.Hash("stream", dropping[:], make([]byte, 8))
+		_, kept = reduce(binary.BigEndian.Uint64(block[:]), awkward)
+	}
+	for _, s := range []streamVector{
+		{Bounds: []uint64{1, 2, 3, 6, 256, 1000, 1 << 32, 1<<32 + 1, maxNumber, 7}},
+		{Seed: dropping, Bounds: []uint64{awkward, awkward, 10, 10, 10}},
+	} {
+		below := newChooser(s.Seed)
+		for _, bound := range s.Bounds {
+			s.Values = append(s.Values, below(bound))
+		}
+		v.Streams = append(v.Streams, s)
+	}
+}
+
+func (v *vectors) addReceipts() {
+	add := func(name, list string, rules Rules, extra uint64) {
+		var l *List
+		for _, candidate := range v.Lists {
+			if candidate.Name == list {
+				l = must(candidate.read(candidate.Format))
+			}
+		}
+		r := run(must(commit(rules, l)), l, extra)
+		v.Receipts = append(v.Receipts, receiptVector{name, list, r.Plan.seed(r.Round), file(r)})
+	}
+	add("winners", "eleven", Rules{Title: "Spring raffle", Method: Winners, Count: 3}, 0)
+	add("weighted winners", "weighted", Rules{Title: "Zoë's <raffle>", Method: Winners, Count: 2, Alternates: 5}, 0)
+	add("heaviest", "heaviest", Rules{Method: Winners, Count: 3}, 0)
+	add("sample", "eleven", Rules{Method: Sample, Count: 3}, 0)
+	add("extended sample", "eleven", Rules{Method: Sample, Count: 3}, 4)
+	add("shuffle", "odd names", Rules{Method: Shuffle}, 0)
+	add("bracket with seeds and byes", "eleven", Rules{Method: Bracket, Seeds: 4}, 0)
+	add("full bracket", "eight", Rules{Method: Bracket}, 0)
+	add("final", "two", Rules{Method: Bracket}, 0)
+	add("dice", "", Rules{Method: Integers, Count: 10, Range: &Range{Min: -3, Max: 3}}, 0)
+	add("lotto", "", Rules{Method: Integers, Count: 6, Range: &Range{1, 49, true}}, 0)
+	add("widest range", "", Rules{Method: Integers, Count: 5, Range: &Range{-maxNumber, -1, true}}, 0)
+
+	sorted := v.receipt("weighted winners")
+	var tree map[string]any
+	must(0, json.Unmarshal([]byte(sorted.Receipt), &tree))
+	sorted.Name, sorted.Receipt = "other key order, escapes and spacing", string(must(json.Marshal(tree)))
+	windows := v.receipt("final")
+	windows.Name, windows.List = "the same list with other line ends", "two, from Windows"
+	v.Receipts = append(v.Receipts, sorted, windows)
+}
+
+// flip changes the last hexadecimal digit of the first field with the given key.
+func flip(document, key string) (old, changed string) {
+	old = regexp.MustCompile(`"` + key + `": ?(\[\s*)?"[0-9a-f]+`).FindString(document)
+	if strings.HasSuffix(old, "0") {
+		return old, old[:len(old)-1] + "1"
+	}
+	return old, old[:len(old)-1] + "0"
+}
+
+func (v *vectors) addBadReceipts() {
+	add := func(name, class, base, old, changed string) {
+		v.BadReceipts = append(v.BadReceipts, edit{Name: name, Error: class, Base: base, Old: old, New: changed})
+	}
+	good := v.receipt("winners").Receipt
+	r := must(Verify([]byte(good), v.Chain, v.list("eleven")))
+	w := r.Result.Winners
+	add("another winner", "invalid", "winners", `"`+w[0]+`"`, `"Mallory"`)
+	add("winners swapped", "invalid", "winners", fmt.Sprintf("%q,\n      %q", w[0], w[1]), fmt.Sprintf("%q, %q", w[1], w[0]))
+	add("a winner added", "invalid", "winners", `"`+w[2]+`"`, `"`+w[2]+`", "Mallory"`)
+	add("alternates added", "invalid", "winners", `"result": {`, `"result": {"alternates": ["Mallory"],`)
+	add("a result of another method", "invalid", "winners", `"winners": [`, `"sample": [`)
+	add("the title changed", "invalid", "winners", "Spring", "Autumn")
+	for _, key := range []string{"plan_hash", "root", "randomness", "opening", "certificate", "link_key"} {
+		old, changed := flip(good, key)
+		add("a digit of "+key, "invalid", "winners", old, changed)
+	}
+	add("a true round, but not the plan's", "invalid", "winners",
+		string(bytes.TrimSpace(r.Round.JSON())), string(bytes.TrimSpace(network().Open(testRound+1).JSON())))
+	add("winners extended", "invalid", "winners", `"result"`, `"extra": 1, "result"`)
+	add("a sample longer than stated", "invalid", "extended sample", `"extra": 4`, `"extra": 3`)
+	add("a sample longer than the list", "invalid", "extended sample", `"extra": 4`, `"extra": 9`)
+	add("a bye filled", "invalid", "bracket with seeds and byes", "null", `"Kit"`)
+	add("a match of three", "malformed", "bracket with seeds and byes", "null", "null, null")
+	add("an integer as text", "malformed", "dice", `"integers": [`, `"integers": ["1",`)
+	add("extra written as 0", "malformed", "sample", `"result"`, `"extra": 0, "result"`)
+	add("an empty array", "malformed", "winners", `"result": {`, `"result": {"alternates": [],`)
+	add("an unknown field", "malformed", "winners", `"result"`, `"note": "Mallory won", "result"`)
+	add("a result repeated", "malformed", "winners", `"result"`, `"result": {"winners": ["Mallory"]}, "result"`)
+	add("a key in capitals", "malformed", "winners", `"winners": [`, `"WINNERS": [`)
+	add("no title", "malformed", "sample", `"title": "",`, " ")
+
+	// These are consistent in themselves: the hash and the result fit the false plan.
+	forge := func(name string, change func(*Plan)) {
+		p := *r.Plan
+		change(&p)
+		forged := &Receipt{&p, 0, p.result(newChooser(p.seed(r.Round)), must(v.list("eleven")(Text)), 0), r.Round, r.Chain}
+		head := func(file string) string { return file[:strings.LastIndex(file, `"round": {`)] }
+		add(name, "invalid", "winners", head(good), head(file(forged)))
+	}
+	forge("a plan that claims a later due time", func(p *Plan) { p.Due = "2030-01-01T00:00:00.000Z" })
+	forge("a plan for another chain", func(p *Plan) { p.Chain[0]++ })
+	forge("a plan for another round", func(p *Plan) { p.Round++; p.Due = r.Chain.Due(p.Round).Format(beacon.TimeLayout) })
+	v.BadReceipts = append(v.BadReceipts,
+		edit{Name: "another chain is trusted", Error: "invalid", Base: "winners", Chain: beacon.Hash{1}},
+		edit{Name: "a shorter list", Error: "invalid", Base: "winners", List: "eight"},
+		edit{Name: "the list in another order", Error: "invalid", Base: "winners", List: "eleven, reordered"},
+		edit{Name: "an entrant renamed", Error: "invalid", Base: "winners", List: "eleven, one renamed"},
+		edit{Name: "a ticket moved", Error: "invalid", Base: "weighted winners", List: "weighted, one ticket moved"})
+}
+
+func (v *vectors) addBadPlans() {
+	add := func(name, class, base, old, changed string) {
+		var doc struct{ Plan Plan }
+		must(0, json.Unmarshal([]byte(v.receipt(base).Receipt), &doc))
+		v.BadPlans = append(v.BadPlans, planVector{name, class, strings.Replace(string(must(json.Marshal(doc.Plan))), old, changed, 1)})
+	}
+	add("version 2", "invalid", "winners", `"version":1`, `"version":2`)
+	add("an escape in the title", "invalid", "winners", "Spring", `\u001b[2J`)
+	add("a lone surrogate in the title", "invalid", "winners", "Spring", `\ud800`)
+	add("round 0", "invalid", "winners", `"round":3`, `"round":0`)
+	add("30 February", "invalid", "winners", "-01-15", "-02-30")
+	add("an unknown method", "invalid", "shuffle", "shuffle", "juggle")
+	add("an unknown format", "invalid", "shuffle", `"text"`, `"xlsx"`)
+	add("no count", "invalid", "winners", `"count":3,`, "")
+	add("too many winners", "invalid", "winners", `"count":3`, `"count":12`)
+	add("too many alternates", "invalid", "weighted winners", `"alternates":5`, `"alternates":6`)
+	add("less weight than entrants", "invalid", "winners", `"weight":11`, `"weight":10`)
+	add("a weighted sample", "invalid", "sample", `"weight":11`, `"weight":12`)
+	add("a sample with alternates", "invalid", "sample", `"count":3`, `"count":3,"alternates":1`)
+	add("a shuffle with a count", "invalid", "sample", `"sample"`, `"shuffle"`)
+	add("too many seeds", "invalid", "bracket with seeds and byes", `"seeds":4`, `"seeds":10`)
+	add("a bracket of one", "invalid", "final", `"count":2,"weight":2`, `"count":1,"weight":1`)
+	add("winners from a range", "invalid", "dice", `"integers"`, `"winners"`)
+	add("an empty range", "invalid", "dice", `"max":3`, `"max":-4`)
+	add("a range too wide", "invalid", "widest range", `"max":-1`, `"max":0`)
+	add("too many integers", "invalid", "dice", `"count":10`, `"count":1000001`)
+	add("too many distinct integers", "invalid", "lotto", `"count":6`, `"count":50`)
+	add("alternates written as 0", "malformed", "winners", `"count":3`, `"count":3,"alternates":0`)
+	add("a range written as null", "malformed", "winners", `"count":3`, `"count":3,"range":null`)
+	add("a range without distinct", "malformed", "dice", `,"distinct":false`, "")
+	add("minus zero", "malformed", "dice", `"min":-3`, `"min":-0`)
+	add("a fraction", "malformed", "winners", `"count":3`, `"count":3.0`)
+}
+
+func (v *vectors) addProofs() {
+	prove := func(name, list string, format Format, entrant string) {
+		l := must(v.list(list)(format))
+		p := must(commit(Rules{Method: Winners, Count: 1}, l))
+		v.Proofs = append(v.Proofs, proofVector{name, p.Hash(), string(must(p.Prove(l, entrant)).JSON())})
+	}
+	prove("the only entrant", "one", Text, "Ann")
+	prove("weighted", "weighted", CSV, "Bo")
+	prove("the ninth of eleven", "eleven", Text, "Ivy")
+	prove("the last of eleven", "eleven", Text, "Kit")
+	add := func(name, class, base, old, changed string) {
+		v.BadProofs = append(v.BadProofs, edit{Name: name, Error: class, Base: base, Old: old, New: changed})
+	}
+	add("another name", "invalid", "weighted", `"Bo"`, `"Mallory"`)
+	add("another weight", "invalid", "weighted", `"weight": 5`, `"weight": 6`)
+	add("another position", "invalid", "weighted", `"position": 1`, `"position": 0`)
+	add("a position past the end", "invalid", "the only entrant", `"position": 0`, `"position": 1`)
+	add("a path too long", "invalid", "the only entrant", "[]", fmt.Sprintf("[%q]", beacon.Hash{}))
+	add("a path too short", "invalid", "the last of eleven", `"position": 10`, `"position": 2`)
+	add("a null path", "malformed", "the only entrant", "[]", "null")
+	for _, key := range []string{"salt", "path", "root"} {
+		old, changed := flip(v.proof("weighted").Proof, key)
+		add("a digit of "+key, "invalid", "weighted", old, changed)
+	}
+	v.BadProofs = append(v.BadProofs, edit{Name: "another plan was published", Error: "invalid", Base: "weighted", PlanHash: beacon.Hash{1}})
+}

@@ -1,0 +1,222 @@
+package draw
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io"
+	"math/bits"
+	"strconv"
+	"unicode"
+	"unicode/utf8"
+)
+
+// A Format says how a file of entrants is read.
+type Format string
+
+// The formats.
+const (
+	Text Format = "text" // a name on each line
+	CSV  Format = "csv"  // a header line, a "name" column, and perhaps a "weight" column
+)
+
+// Limits of a list.
+const (
+	MaxEntrants = 100_000_000
+	maxName     = 1024
+	maxLine     = 1 << 16
+	maxNumber   = 1<<53 - 1 // the largest that every JSON reader holds exactly
+)
+
+// A List is the entrants of a draw, in order. It is safe for concurrent use.
+type List struct {
+	summary  Summary
+	pages    []*page
+	ignored  []string
+	weighted int // the first line whose weight is not 1, or 0
+	tree     tree
+}
+
+// pageSize is a power of two, so that each page is a subtree under the root.
+// Pages let a huge list grow without copies, and be hashed on every core.
+const pageSize = 1 << 12
+
+type page struct {
+	names       string // concatenated
+	ends, lines []uint32
+	weights     []uint64 // nil in a list that has no weight column
+}
+
+// A LineError is what is wrong with a list, and where.
+type LineError struct {
+	Line int
+	Err  error
+}
+
+func (e *LineError) Error() string { return fmt.Sprintf("line %d: %v", e.Line, e.Err) }
+func (e *LineError) Unwrap() error { return e.Err }
+
+// ReadList reads entrants. A fault in the file is a [*LineError].
+func ReadList(r io.Reader, format Format) (*List, error) {
+	if err := format.check(); err != nil {
+		return nil, err
+	}
+	b := builder{List: &List{summary: Summary{Format: format}}}
+	in := bufio.NewReaderSize(r, maxLine)
+	if start, _ := in.Peek(3); string(start) == "\ufeff" {
+		_, _ = in.Discard(3) // they were just seen
+	}
+	for number, more := 1, true; more; number++ {
+		line, err := in.ReadSlice('\n')
+		line = bytes.TrimSuffix(line, []byte("\n"))
+		if len(line) >= maxLine {
+			return nil, &LineError{number, fmt.Errorf("it is longer than %d bytes", maxLine-1)}
+		}
+		if more = err == nil; !more && err != io.EOF {
+			return nil, err
+		}
+		if err := b.addLine(number, trim(bytes.TrimSuffix(line, []byte("\r")))); err != nil {
+			return nil, &LineError{number, err}
+		}
+	}
+	b.closePage()
+	if b.Len() == 0 {
+		return nil, &LineError{1, errors.New("the list has no entrants")}
+	}
+	if err := b.findRepeat(); err != nil {
+		return nil, err
+	}
+	b.summary.Root = b.tree.build(b.List)
+	return b.List, nil
+}
+
+func (f Format) check() error {
+	if f != Text && f != CSV {
+		return fmt.Errorf("a list's format is %q or %q, not %q", Text, CSV, f)
+	}
+	return nil
+}
+
+// Len returns the number of entrants.
+func (l *List) Len() int { return int(l.summary.Count) }
+
+// Name returns the name at a position, counted from 0.
+func (l *List) Name(position int) string {
+	p, i := l.pages[position/pageSize], position%pageSize
+	return p.names[p.ends[i]:p.ends[i+1]]
+}
+
+// Weight returns the number of tickets at a position.
+func (l *List) Weight(position int) uint64 {
+	if p := l.pages[position/pageSize]; p.weights != nil {
+		return p.weights[position%pageSize]
+	}
+	return 1
+}
+
+// IgnoredColumns returns the CSV columns that play no part, and that no plan binds.
+func (l *List) IgnoredColumns() []string { return l.ignored }
+
+func (l *List) line(position int) int {
+	return int(l.pages[position/pageSize].lines[position%pageSize])
+}
+
+// findRepeat uses a table of its own, since a map of ten million names takes
+// several times the memory of the list.
+func (l *List) findRepeat() error {
+	seed := maphash.MakeSeed()
+	table := make([]uint64, 1<<bits.Len(uint(l.Len()+l.Len()/2))) // half a hash, then position + 1
+	mask := uint64(len(table) - 1)
+	for position := range l.Len() {
+		name := l.Name(position)
+		hash := maphash.String(seed, name)
+		slot := hash & mask
+		for ; table[slot] != 0; slot = (slot + 1) & mask {
+			if other := int(uint32(table[slot])) - 1; table[slot]>>32 == hash>>32 && l.Name(other) == name {
+				return &LineError{l.line(position), fmt.Errorf("%q is already on line %d", name, l.line(other))}
+			}
+		}
+		table[slot] = hash>>32<<32 | uint64(position+1)
+	}
+	return nil
+}
+
+type builder struct {
+	*List
+	columns columns
+	names   []byte // of the last page
+}
+
+func (b *builder) addLine(number int, line []byte) (err error) {
+	name, weight := line, uint64(1)
+	switch {
+	case len(line) == 0:
+		return nil
+	case b.summary.Format == CSV && b.columns.count == 0:
+		b.ignored, err = b.columns.readHeader(line)
+		return err
+	case b.summary.Format == CSV:
+		if name, weight, err = b.columns.readRecord(line); err != nil {
+			return err
+		}
+	}
+	switch err := printable(name); {
+	case err != nil:
+		return fmt.Errorf("the name %w", err)
+	case len(name) == 0:
+		return errors.New("the name is empty")
+	case weight > maxNumber-b.summary.Weight:
+		return fmt.Errorf("the weights add up to more than %d", uint64(maxNumber))
+	case b.Len() == MaxEntrants:
+		return fmt.Errorf("a list holds at most %d entrants", MaxEntrants)
+	}
+	b.add(number, name, weight)
+	return nil
+}
+
+func (b *builder) add(number int, name []byte, weight uint64) {
+	if b.Len()%pageSize == 0 {
+		b.closePage()
+		b.pages = append(b.pages, &page{ends: make([]uint32, 1, pageSize+1), lines: make([]uint32, 0, pageSize)})
+		if b.columns.weighted {
+			b.pages[len(b.pages)-1].weights = make([]uint64, 0, pageSize)
+		}
+	}
+	p := b.pages[len(b.pages)-1]
+	b.names = append(b.names, name...)
+	p.ends, p.lines = append(p.ends, uint32(len(b.names))), append(p.lines, uint32(number))
+	if p.weights != nil {
+		p.weights = append(p.weights, weight)
+	}
+	if weight != 1 && b.weighted == 0 {
+		b.weighted = number
+	}
+	b.summary.Count++
+	b.summary.Weight += weight
+}
+
+func (b *builder) closePage() {
+	if len(b.pages) > 0 {
+		b.pages[len(b.pages)-1].names, b.names = string(b.names), b.names[:0]
+	}
+}
+
+func trim(b []byte) []byte { return bytes.Trim(b, " \t") }
+
+// printable refuses text that could garble a terminal, or that was decoded wrongly.
+func printable(text []byte) error {
+	if len(text) > maxName {
+		return fmt.Errorf("is longer than %d bytes", maxName)
+	}
+	for _, r := range string(text) {
+		if r == utf8.RuneError {
+			return errors.New("is not in UTF-8")
+		}
+		if (r < ' ' || r > '~') && unicode.IsControl(r) {
+			return fmt.Errorf("holds the control character %s", strconv.QuoteRune(r))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,232 @@
+// Package draw turns a round of the beacon into winners, a sample, an order, a
+// bracket or integers, in a way that a loser can check. It does no networking.
+//
+// Before the round, [Commit] binds the entrants, the method and the round into
+// a [Plan], and the organiser publishes [Plan.Hash]. Once the round is out,
+// [Plan.Run] gives a [Receipt]. Anybody can then [Verify] it, offline.
+// [Plan.Prove] shows one entrant that they are on a list that stays private.
+//
+// Every method is exactly uniform, and plans that differ in anything, if only
+// the title, draw independently from the same round.
+//
+// A receipt cannot show that its plan was published before the round, or that
+// it was the only plan. Compare its hash with the one that was published.
+// docs/DRAWS.md says how organisers can show both, and defines every byte.
+//
+// A refused document wraps [beacon.ErrMalformed] or [beacon.ErrInvalid].
+package draw
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/curve"
+)
+
+// A Method is a kind of draw.
+type Method string
+
+// The methods, and the [Rules] that each takes.
+const (
+	Winners  Method = "winners"  // Count, and perhaps Alternates; the only method with weights
+	Sample   Method = "sample"   // Count; it can be extended later
+	Shuffle  Method = "shuffle"  // none
+	Bracket  Method = "bracket"  // perhaps Seeds
+	Integers Method = "integers" // Count and Range; the only method with no list
+)
+
+const (
+	version     = 1
+	maxIntegers = 1_000_000
+)
+
+// Rules say what is drawn.
+type Rules struct {
+	Title      string `json:"title"`
+	Method     Method `json:"method"`
+	Count      uint64 `json:"count,omitempty"`
+	Alternates uint64 `json:"alternates,omitempty"`
+	Seeds      uint64 `json:"seeds,omitempty"` // the first so many on the list keep their rank
+	Range      *Range `json:"range,omitempty"`
+}
+
+// A Range is the integers from Min to Max, both included.
+type Range struct {
+	Min      int64 `json:"min"`
+	Max      int64 `json:"max"`
+	Distinct bool  `json:"distinct"` // none is drawn twice
+}
+
+func (r Range) span() uint64 { return uint64(r.Max-r.Min) + 1 }
+
+// A Summary binds a list without showing it.
+type Summary struct {
+	Format Format      `json:"format"`
+	Count  uint64      `json:"count"`
+	Weight uint64      `json:"weight"` // of all entrants together
+	Root   beacon.Hash `json:"root"`
+}
+
+// A Plan leaves nothing open but its round's value.
+type Plan struct {
+	Version uint64 `json:"version"`
+	Rules
+	Entrants *Summary    `json:"entrants,omitempty"`
+	Chain    beacon.Hash `json:"chain"`
+	Round    uint64      `json:"round"`
+	Due      string      `json:"due"` // in beacon.TimeLayout
+}
+
+// ErrTooSoon reports a round that somebody might know before the plan is fixed.
+var ErrTooSoon = errors.New("the round is not far enough in the future")
+
+// Notice returns the least time from a commitment to its round. Members may
+// open a round one period early, and the organiser's clock may be slow.
+func Notice(chain *beacon.Chain) time.Duration { return 2*chain.Period() + 5*time.Second }
+
+// Commit makes the plan of a draw on a round that is due at least [Notice]
+// after now. The list is nil for [Integers].
+func Commit(chain *beacon.Chain, round uint64, now time.Time, rules Rules, list *List) (*Plan, error) {
+	if round > chain.LastRound() {
+		return nil, fmt.Errorf("the chain's last round is %d", chain.LastRound())
+	}
+	due := chain.Due(round)
+	p := &Plan{Version: version, Rules: rules, Chain: chain.Hash(), Round: round, Due: due.Format(beacon.TimeLayout)}
+	if due.Sub(now) < Notice(chain) {
+		return nil, fmt.Errorf("%w: round %d is due at %s, and a plan needs at least %v of notice", ErrTooSoon, round, p.Due, Notice(chain))
+	}
+	if list != nil {
+		p.Entrants = new(list.summary)
+	}
+	switch err := p.check(); {
+	case errors.Is(err, errWeighted):
+		return nil, &LineError{list.weighted, err}
+	case errors.Is(err, errTooFew):
+		return nil, &LineError{list.line(list.Len() - 1), err}
+	case err != nil:
+		return nil, err
+	}
+	return p, nil
+}
+
+// ParsePlan decodes a plan, and checks that it is one that can be run.
+func ParsePlan(data []byte) (*Plan, error) {
+	p := new(Plan)
+	if err := parse("plan", data, p); err != nil {
+		return nil, err
+	}
+	if err := p.check(); err != nil {
+		return nil, invalid("plan", err)
+	}
+	return p, nil
+}
+
+// JSON returns the plan's file.
+func (p *Plan) JSON() []byte { return render(p) }
+
+// Hash returns what the organiser publishes before the round is due.
+func (p *Plan) Hash() beacon.Hash {
+	var entrants Summary
+	if p.Entrants != nil {
+		entrants = *p.Entrants
+	}
+	var span Range
+	if p.Range != nil {
+		span = *p.Range
+	}
+	distinct := []byte{0}
+	if span.Distinct {
+		distinct[0] = 1
+	}
+	u64 := func(x uint64) []byte { return binary.BigEndian.AppendUint64(nil, x) }
+	str := func(s string) []byte { return appendString(nil, s) }
+	return curve.Hash("plan", u64(p.Version), str(p.Title), p.Chain[:], u64(p.Round), str(p.Due), str(string(p.Method)),
+		u64(p.Count), u64(p.Alternates), u64(p.Seeds),
+		str(string(entrants.Format)), u64(entrants.Count), u64(entrants.Weight), entrants.Root[:],
+		u64(uint64(span.Min)), u64(uint64(span.Max)), distinct)
+}
+
+var (
+	errTooFew   = errors.New("the list ends too soon")
+	errWeighted = errors.New("only a draw of winners can have weights")
+)
+
+func (p *Plan) check() error {
+	if p.Version != version {
+		return fmt.Errorf("it is of version %d, and this program knows only %d", p.Version, version)
+	}
+	if err := printable([]byte(p.Title)); err != nil {
+		return fmt.Errorf("the title %w", err)
+	}
+	if due, err := time.Parse(beacon.TimeLayout, p.Due); err != nil || due.Format(beacon.TimeLayout) != p.Due || p.Round < 1 || p.Round > maxNumber {
+		return errors.New("its round or due time is impossible")
+	}
+	if err := p.checkFields(); err != nil {
+		return err
+	}
+	if p.Method == Integers {
+		return p.Range.check(p.Count)
+	}
+	return p.checkEntrants()
+}
+
+// checkFields sees that the plan has what its method takes, and nothing else.
+func (p *Plan) checkFields() error {
+	m := p.Method
+	counted := m == Winners || m == Sample || m == Integers
+	if !counted && m != Shuffle && m != Bracket {
+		return fmt.Errorf("there is no method %.40q", m)
+	}
+	for _, field := range []struct {
+		name                 string
+		has, needed, allowed bool
+	}{
+		{"a count of 1 or more", p.Count > 0, counted, counted},
+		{"alternates", p.Alternates > 0, false, m == Winners},
+		{"seeds", p.Seeds > 0, false, m == Bracket},
+		{"a range", p.Range != nil, m == Integers, m == Integers},
+		{"entrants", p.Entrants != nil, m != Integers, m != Integers},
+	} {
+		if field.has && !field.allowed {
+			return fmt.Errorf("the method %q cannot have %s", m, field.name)
+		}
+		if !field.has && field.needed {
+			return fmt.Errorf("the method %q needs %s", m, field.name)
+		}
+	}
+	return nil
+}
+
+func (p *Plan) checkEntrants() error {
+	n, weight := p.Entrants.Count, p.Entrants.Weight
+	switch {
+	case n < 1 || n > MaxEntrants || weight < n || weight > maxNumber:
+		return errors.New("the count or weight of its entrants is impossible")
+	case weight != n && p.Method != Winners:
+		return errWeighted
+	case p.Count > n:
+		return fmt.Errorf("%w: %d cannot be drawn from %d entrants", errTooFew, p.Count, n)
+	case p.Alternates > n-p.Count:
+		return fmt.Errorf("%w: %d winners and %d alternates cannot be drawn from %d entrants", errTooFew, p.Count, p.Alternates, n)
+	case p.Method == Bracket && (n < 2 || p.Seeds > n-2):
+		return fmt.Errorf("%w: a bracket needs two entrants besides its %d seeds, and there are %d in all", errTooFew, p.Seeds, n)
+	}
+	return p.Entrants.Format.check()
+}
+
+func (r Range) check(count uint64) error {
+	switch {
+	case r.Min > r.Max:
+		return fmt.Errorf("the range from %d to %d is empty", r.Min, r.Max)
+	case r.Min < -maxNumber || r.Max > maxNumber || r.span() > maxNumber:
+		return fmt.Errorf("a range's ends and size must be within ±%d", int64(maxNumber))
+	case count > maxIntegers:
+		return fmt.Errorf("one draw gives at most %d integers", maxIntegers)
+	case r.Distinct && count > r.span():
+		return fmt.Errorf("there are not %d distinct integers from %d to %d", count, r.Min, r.Max)
+	}
+	return nil
+}

@@ -1,0 +1,79 @@
+package draw
+
+import (
+	"errors"
+	"fmt"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// A Proof shows one entrant that a plan's list has them. It names nobody else.
+type Proof struct {
+	Plan     Plan          `json:"plan"`
+	Position uint64        `json:"position"` // from 0
+	Name     string        `json:"name"`
+	Weight   uint64        `json:"weight"`
+	Salt     beacon.Hash   `json:"salt"`
+	Path     []beacon.Hash `json:"path"`
+}
+
+// ErrNotListed reports a name that is not on the list.
+var ErrNotListed = errors.New("not on the list")
+
+// Prove returns the proof for the entrant with exactly this name.
+func (p *Plan) Prove(list *List, name string) (*Proof, error) {
+	if p.Entrants == nil {
+		return nil, errors.New("a draw of integers has no entrants")
+	}
+	if err := p.CheckList(list); err != nil {
+		return nil, err
+	}
+	for i := range list.Len() {
+		if list.Name(i) == name {
+			return &Proof{*p, uint64(i), name, list.Weight(i), list.tree.salt(i), list.tree.path(list, i)}, nil
+		}
+	}
+	return nil, fmt.Errorf("%q is %w", name, ErrNotListed)
+}
+
+// JSON returns the proof's file.
+func (p *Proof) JSON() []byte { return render(p) }
+
+// VerifyProof decodes a proof, and checks it against a plan's published hash.
+func VerifyProof(data []byte, plan beacon.Hash) (*Proof, error) {
+	p := new(Proof)
+	if err := parse("proof", data, p); err != nil {
+		return nil, err
+	}
+	if p.Path == nil {
+		return nil, malformed("proof", "its path is null")
+	}
+	if err := p.Plan.check(); err != nil {
+		return nil, invalid("plan", err)
+	}
+	if p.Plan.Hash() != plan {
+		return nil, invalid("proof", fmt.Errorf("it is for the plan %v, not the one that was published", p.Plan.Hash()))
+	}
+	list := p.Plan.Entrants
+	if list == nil || p.Name == "" || printable([]byte(p.Name)) != nil ||
+		p.Weight < 1 || p.Weight > list.Weight || p.Position >= list.Count || !p.reaches(list) {
+		return nil, invalid("proof", errors.New("the plan's list does not have this entrant"))
+	}
+	return p, nil
+}
+
+func (p *Proof) reaches(list *Summary) bool {
+	node, path := leaf(p.Salt, p.Name, p.Weight), p.Path
+	for i, m := p.Position, list.Count; m > 1; i, m = i/2, (m+1)/2 {
+		switch {
+		case i^1 >= m: // no partner
+		case len(path) == 0:
+			return false
+		case i%2 == 1:
+			node, path = parent(path[0], node), path[1:]
+		default:
+			node, path = parent(node, path[0]), path[1:]
+		}
+	}
+	return len(path) == 0 && node == list.Root
+}

@@ -1,0 +1,107 @@
+package draw
+
+import (
+	"encoding/json"
+	"errors"
+)
+
+// A Result is what a draw gave. Only its method's fields are set.
+type Result struct {
+	Winners    []string `json:"winners,omitempty"`
+	Alternates []string `json:"alternates,omitempty"` // the first takes the first place that falls free
+	Sample     []string `json:"sample,omitempty"`
+	Order      []string `json:"order,omitempty"`
+	Bracket    []Match  `json:"bracket,omitempty"` // the first round, from top to bottom
+	Integers   []int64  `json:"integers,omitempty"`
+}
+
+// A Match is two entrants. If the second is empty, the first has a bye.
+type Match [2]string
+
+// MarshalJSON writes a bye as null.
+func (m Match) MarshalJSON() ([]byte, error) {
+	if m[1] == "" {
+		return json.Marshal([]any{m[0], nil})
+	}
+	return json.Marshal(m[:])
+}
+
+// UnmarshalJSON implements json.Unmarshaler.
+func (m *Match) UnmarshalJSON(data []byte) error {
+	var names []string
+	if err := json.Unmarshal(data, &names); err != nil || len(names) != len(m) {
+		return errors.New("a match is two names, or a name and null")
+	}
+	*m = Match(names)
+	return nil
+}
+
+// result applies a checked plan's method to its list.
+func (p *Plan) result(below chooser, l *List, extra uint64) (r Result) {
+	switch p.Method {
+	case Winners:
+		drawn := below.pickWeighted(p.Count+p.Alternates, l)
+		r.Winners, r.Alternates = l.names(drawn[:p.Count]), l.names(drawn[p.Count:])
+	case Sample:
+		r.Sample = l.names(below.pick(p.Count+extra, p.Entrants.Count))
+	case Shuffle:
+		r.Order = l.names(below.pick(p.Entrants.Count, p.Entrants.Count))
+	case Bracket:
+		r.Bracket = below.bracket(l, p.Seeds)
+	case Integers:
+		r.Integers = below.integers(p.Count, *p.Range)
+	}
+	return r
+}
+
+func (l *List) names(positions []uint64) []string {
+	if len(positions) == 0 {
+		return nil
+	}
+	names := make([]string, len(positions))
+	for i, position := range positions {
+		names[i] = l.Name(int(position))
+	}
+	return names
+}
+
+func (below chooser) bracket(l *List, seeds uint64) []Match {
+	n := l.summary.Count
+	unseeded := below.pick(n-seeds, n-seeds)
+	ranked := func(rank uint64) string {
+		switch {
+		case rank >= n:
+			return ""
+		case rank < seeds:
+			return l.Name(int(rank))
+		}
+		return l.Name(int(seeds + unseeded[rank-seeds]))
+	}
+	favourites := []uint64{0} // the better rank of each match
+	for 2*uint64(len(favourites)) < n {
+		next := make([]uint64, 0, 2*len(favourites))
+		for _, rank := range favourites {
+			next = append(next, rank, 2*uint64(len(favourites))-1-rank)
+		}
+		favourites = next
+	}
+	matches := make([]Match, len(favourites))
+	for i, rank := range favourites {
+		matches[i] = Match{ranked(rank), ranked(2*uint64(len(matches)) - 1 - rank)}
+	}
+	return matches
+}
+
+func (below chooser) integers(count uint64, r Range) []int64 {
+	values := make([]int64, count)
+	if r.Distinct {
+		for i, offset := range below.pick(count, r.span()) {
+			values[i] = r.Min + int64(offset)
+		}
+		return values
+	}
+	for i := range values {
+		values[i] = r.Min + int64(below(r.span()))
+	}
+	return values
+}

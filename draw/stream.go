@@ -1,0 +1,86 @@
+package draw
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"math/bits"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// A chooser returns a uniform number from 0 to bound − 1. The methods take
+// nothing else, so tests can walk every sequence of choices and count.
+type chooser func(bound uint64) uint64
+
+func newChooser(seed beacon.Hash) chooser {
+	var block beacon.Hash
+	var words uint64
+	return func(bound uint64) uint64 {
+		for {
+			if words%4 == 0 {
+				b := append(tagged(make([]byte, 0, 64), "stream"), seed[:]...)
+				block = sha256.Sum256(binary.BigEndian.AppendUint64(b, words/4))
+			}
+			word := binary.BigEndian.Uint64(block[words%4*8:])
+			words++
+			if value, ok := reduce(word, bound); ok {
+				return value
+			}
+		}
+	}
+}
+
+// reduce maps words evenly to 0 .. bound − 1, and refuses the few that are left over.
+func reduce[Word uint8 | uint64](word, bound Word) (value Word, ok bool) {
+	leftOver := -bound % bound
+	return word % bound, word <= ^leftOver
+}
+
+// pick returns the first k of a shuffle of 0 .. m − 1.
+func (below chooser) pick(k, m uint64) []uint64 {
+	a := make([]uint64, k)
+	for i := range a {
+		a[i] = uint64(i)
+	}
+	moved := map[uint64]uint64{} // the entries from k on that differ from their index
+	for i := range k {
+		j := i + below(m-i)
+		if j < k {
+			a[i], a[j] = a[j], a[i]
+			continue
+		}
+		at, ok := moved[j]
+		if !ok {
+			at = j
+		}
+		a[i], moved[j] = at, a[i]
+	}
+	return a
+}
+
+// pickWeighted draws k positions by their tickets, without replacement.
+func (below chooser) pickWeighted(k uint64, l *List) []uint64 {
+	// A Fenwick tree: sums[i] is the weight of the i&-i positions below i.
+	n, total := l.Len(), l.summary.Weight
+	sums := make([]uint64, n+1)
+	for i := 1; i <= n; i++ {
+		if sums[i] += l.Weight(i - 1); i+i&-i <= n {
+			sums[i+i&-i] += sums[i]
+		}
+	}
+	drawn := make([]uint64, k)
+	for d := range drawn {
+		ticket, position := below(total), 0
+		for step := 1 << bits.Len(uint(n)); step > 0; step /= 2 {
+			if next := position + step; next <= n && sums[next] <= ticket {
+				position, ticket = next, ticket-sums[next]
+			}
+		}
+		weight := l.Weight(position)
+		for i := position + 1; i <= n; i += i & -i {
+			sums[i] -= weight
+		}
+		drawn[d], total = uint64(position), total-weight
+	}
+	return drawn
+}
