@@ -1,0 +1,154 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"sync"
+	"time"
+)
+
+const (
+	queueLength = 256
+	// A fast lane that has sent nothing for a heartbeat sends an empty message.
+	// One that has heard nothing for `silence` is dead, and so is its twin.
+	heartbeat    = 2500 * time.Millisecond
+	silence      = 4 * heartbeat
+	writeTimeout = 30 * time.Second
+	penalty      = time.Second // for a malformed message
+)
+
+// A link is one connection. On it, a message is its length in four bytes and
+// then its bytes.
+type link struct {
+	conn  *tls.Conn
+	limit int // on one message
+	close context.CancelFunc
+	wake  chan struct{}
+
+	mu     sync.Mutex
+	queue  [][]byte
+	queued int  // bytes
+	spoke  bool // since the last heartbeat
+}
+
+// serve runs a link until it fails. A peer's new link replaces its old one.
+func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, peer int, lane Lane) {
+	ctx, cancel := context.WithCancel(ctx)
+	l := &link{conn: conn, limit: MaxFastMessage, close: cancel, wake: make(chan struct{}, 1)}
+	if lane == Bulk {
+		l.limit = m.MaxBulkMessage
+	}
+	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
+	slot := &m.links[peer][lane]
+	if old := slot.Swap(l); old != nil {
+		old.close()
+	}
+	m.running.Go(func() { l.write(ctx); cancel() })
+	err := m.read(ctx, l, peer, lane)
+	cancel()
+	if twin := m.links[peer][Bulk].Load(); slot.CompareAndSwap(l, nil) && twin != nil {
+		twin.close()
+	}
+	m.Log.Debug("link closed", "member", m.Chain.Members[peer].Name, "lane", lane, "error", err)
+}
+
+func (m *Mesh) read(ctx context.Context, l *link, peer int, lane Lane) error {
+	var head [4]byte
+	var extended time.Time
+	for {
+		if now := time.Now(); lane == Fast && now.Sub(extended) > heartbeat/2 {
+			extended = now
+			l.conn.SetReadDeadline(now.Add(silence))
+		}
+		if _, err := io.ReadFull(l.conn, head[:]); err != nil {
+			return err
+		}
+		size := binary.BigEndian.Uint32(head[:])
+		if uint64(size) > uint64(l.limit) {
+			return fmt.Errorf("a message of %d bytes is over the limit", size)
+		}
+		if size == 0 {
+			sleep(ctx, time.Millisecond) // heartbeats are not delivered, so no budget slows a flood of them
+			continue
+		}
+		message := make([]byte, size)
+		if _, err := io.ReadFull(l.conn, message); err != nil {
+			return err
+		}
+		if err := m.Deliver(ctx, peer, message); err != nil {
+			sleep(ctx, penalty)
+		}
+	}
+}
+
+func (l *link) send(message []byte) {
+	l.mu.Lock()
+	if len(l.queue) < queueLength && l.queued <= l.limit+MaxFastMessage {
+		l.queue, l.queued, l.spoke = append(l.queue, message), l.queued+len(message), true
+	}
+	l.mu.Unlock()
+	select {
+	case l.wake <- struct{}{}:
+	default:
+	}
+}
+
+func (l *link) write(ctx context.Context) {
+	for {
+		select {
+		case <-l.wake:
+		case <-ctx.Done():
+			return
+		}
+		l.mu.Lock()
+		batch := l.queue
+		l.queue, l.queued = nil, 0
+		l.mu.Unlock()
+		l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if writeBatch(l.conn, batch) != nil {
+			return
+		}
+	}
+}
+
+// writeBatch joins small messages into one write, and does not copy large ones.
+func writeBatch(w io.Writer, batch [][]byte) error {
+	var joined []byte
+	for _, message := range batch {
+		joined = binary.BigEndian.AppendUint32(joined, uint32(len(message)))
+		if len(message) <= MaxFastMessage {
+			joined = append(joined, message...)
+			continue
+		}
+		for _, b := range [][]byte{joined, message} {
+			if _, err := w.Write(b); err != nil {
+				return err
+			}
+		}
+		joined = joined[:0]
+	}
+	_, err := w.Write(joined)
+	return err
+}
+
+// watch sends the heartbeats. Shares make them unnecessary while rounds open.
+func (m *Mesh) watch(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep(ctx, heartbeat) {
+		for i := range m.links {
+			l := m.links[i][Fast].Load()
+			if l == nil {
+				continue
+			}
+			l.mu.Lock()
+			spoke := l.spoke
+			l.spoke = false
+			l.mu.Unlock()
+			if !spoke {
+				l.send(nil)
+			}
+		}
+	}
+}

@@ -1,0 +1,194 @@
+// Package mesh links every member to every other over TLS 1.3, authenticated
+// both ways by the link keys in the genesis. Anybody else is turned away.
+//
+// A pair of members has two connections, so that a share never queues behind
+// a block. The member with the lower number dials, for ever.
+package mesh
+
+import (
+	"context"
+	"crypto/ed25519"
+	"crypto/tls"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// A Lane is one of the two connections to a peer.
+type Lane int
+
+const (
+	Fast Lane = iota // shares and openings
+	Bulk             // agreement
+	lanes
+)
+
+const (
+	// MaxFastMessage bounds a message on the fast lane.
+	MaxFastMessage = 16 << 10
+
+	handshakeTimeout = 5 * time.Second
+	minRedial        = 50 * time.Millisecond
+	maxRedial        = time.Second
+	handshakesPerSec = 500
+)
+
+// Config describes one member's end of the mesh.
+type Config struct {
+	Chain    *beacon.Chain
+	Self     int
+	Key      ed25519.PrivateKey
+	Listener net.Listener
+	// Dial connects to a member's listener.
+	Dial func(ctx context.Context, member int) (net.Conn, error)
+	// MaxBulkMessage bounds a message on the bulk lane.
+	MaxBulkMessage int
+	// Deliver is called for one message of a link at a time, and keeps it. It
+	// may block to slow the sender. An error silences the link for a moment.
+	Deliver func(ctx context.Context, from int, message []byte) error
+	Log     *slog.Logger
+}
+
+// A Mesh is safe for concurrent use.
+type Mesh struct {
+	Config
+	identity       tls.Certificate
+	links          [][lanes]atomic.Pointer[link]
+	sent, received atomic.Uint64
+	running        sync.WaitGroup
+}
+
+// New returns a mesh that has no links until it is run.
+func New(cfg Config) (*Mesh, error) {
+	identity, err := certificate(cfg.Key)
+	return &Mesh{Config: cfg, identity: identity, links: make([][lanes]atomic.Pointer[link], cfg.Chain.Size())}, err
+}
+
+// Run keeps the links up until ctx ends, and then closes them and the listener.
+func (m *Mesh) Run(ctx context.Context) {
+	defer m.running.Wait()
+	context.AfterFunc(ctx, func() { m.Listener.Close() })
+	for peer := m.Self + 1; peer < len(m.links); peer++ {
+		m.running.Go(func() { m.redial(ctx, peer, Fast) })
+		m.running.Go(func() { m.redial(ctx, peer, Bulk) })
+	}
+	m.running.Go(func() { m.watch(ctx) })
+	m.accept(ctx)
+}
+
+// Send queues a message, unless the peer is unreachable or its queue is full.
+// It never blocks. The message must not change afterwards.
+func (m *Mesh) Send(lane Lane, to int, message []byte) {
+	if l := m.links[to][lane].Load(); l != nil {
+		l.send(message)
+	}
+}
+
+// Peers returns the members to which both lanes are up.
+func (m *Mesh) Peers() []int {
+	peers := make([]int, 0, len(m.links))
+	for i := range m.links {
+		if m.links[i][Fast].Load() != nil && m.links[i][Bulk].Load() != nil {
+			peers = append(peers, i)
+		}
+	}
+	return peers
+}
+
+// Traffic returns the bytes sent and received on links, TLS included.
+func (m *Mesh) Traffic() (sent, received uint64) { return m.sent.Load(), m.received.Load() }
+
+func (m *Mesh) redial(ctx context.Context, peer int, lane Lane) {
+	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
+		// The fast lane probes for both, so a dead peer costs one dial.
+		if lane == Fast || m.links[peer][Fast].Load() != nil {
+			if conn, err := m.dial(ctx, peer, lane); err != nil {
+				m.Log.Debug("dial failed", "member", m.Chain.Members[peer].Name, "error", err)
+			} else {
+				start := time.Now()
+				if m.serve(ctx, conn, peer, lane); time.Since(start) > maxRedial {
+					wait = minRedial
+				}
+			}
+		}
+		sleep(ctx, wait/2+rand.N(wait/2))
+	}
+}
+
+func (m *Mesh) dial(ctx context.Context, peer int, lane Lane) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
+	raw, err := m.Dial(ctx, peer)
+	if err != nil {
+		return nil, err
+	}
+	conn := tls.Client(counted{raw, m}, m.tlsConfig(func(member int) bool { return member == peer }, lane))
+	if err := conn.HandshakeContext(ctx); err != nil {
+		raw.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+// accept bounds both the rate and the number of handshakes. When too many are
+// open it ends the oldest, so that strangers cannot keep members out by idling.
+func (m *Mesh) accept(ctx context.Context) {
+	config := m.tlsConfig(func(member int) bool { return member < m.Self }, Fast, Bulk)
+	pending := make([]context.CancelFunc, 4*len(m.links)+handshakesPerSec)
+	limit := rate.NewLimiter(handshakesPerSec, len(pending))
+	for i := 0; limit.Wait(ctx) == nil; i = (i + 1) % len(pending) {
+		raw, err := m.Listener.Accept()
+		if err != nil {
+			sleep(ctx, minRedial) // out of descriptors, or closing
+			continue
+		}
+		if pending[i] != nil {
+			pending[i]()
+		}
+		handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		pending[i] = cancel
+		m.running.Go(func() {
+			defer raw.Close()
+			conn := tls.Server(counted{raw, m}, config)
+			err := conn.HandshakeContext(handshake)
+			cancel()
+			if err != nil {
+				m.Log.Debug("turned away", "address", raw.RemoteAddr(), "error", err)
+				return
+			}
+			peer, lane, _ := m.identify(conn.ConnectionState()) // the handshake checked it
+			m.serve(ctx, conn, peer, lane)
+		})
+	}
+}
+
+func sleep(ctx context.Context, d time.Duration) {
+	select {
+	case <-time.After(d):
+	case <-ctx.Done():
+	}
+}
+
+type counted struct {
+	net.Conn
+	m *Mesh
+}
+
+func (c counted) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	c.m.received.Add(uint64(n))
+	return n, err
+}
+
+func (c counted) Write(b []byte) (int, error) {
+	n, err := c.Conn.Write(b)
+	c.m.sent.Add(uint64(n))
+	return n, err
+}

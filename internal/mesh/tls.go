@@ -1,0 +1,66 @@
+package mesh
+
+import (
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"math/big"
+	"slices"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// version changes whenever members could no longer understand each other.
+const version = 1
+
+// certificate wraps a link key for TLS. Nothing in it but the key is looked at.
+func certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
+	template := &x509.Certificate{SerialNumber: big.NewInt(1)}
+	der, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
+	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: key}, err
+}
+
+// protocol binds a connection to this version, chain and lane.
+func (m *Mesh) protocol(lane Lane) string {
+	return fmt.Sprintf("tallyglass/%d/%v/%d", version, m.Chain.Hash(), lane)
+}
+
+func (m *Mesh) tlsConfig(expected func(member int) bool, offered ...Lane) *tls.Config {
+	config := &tls.Config{
+		MinVersion:             tls.VersionTLS13,
+		Certificates:           []tls.Certificate{m.identity},
+		ClientAuth:             tls.RequireAnyClientCert,
+		SessionTicketsDisabled: true,
+		// The genesis is the authority, in VerifyConnection, and not a CA.
+		InsecureSkipVerify: true,
+		VerifyConnection: func(state tls.ConnectionState) error {
+			member, _, err := m.identify(state)
+			if err == nil && !expected(member) {
+				err = fmt.Errorf("the key is %s's, who was not expected here", m.Chain.Members[member].Name)
+			}
+			return err
+		},
+	}
+	for _, lane := range offered {
+		config.NextProtos = append(config.NextProtos, m.protocol(lane))
+	}
+	return config
+}
+
+func (m *Mesh) identify(state tls.ConnectionState) (member int, lane Lane, err error) {
+	for lane < lanes && m.protocol(lane) != state.NegotiatedProtocol {
+		lane++
+	}
+	if lane == lanes || len(state.PeerCertificates) == 0 {
+		return 0, 0, errors.New("the peer has another chain or version")
+	}
+	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
+	member = slices.IndexFunc(m.Chain.Members, func(m beacon.Member) bool { return slices.Equal(m.LinkKey, beacon.Hex(key)) })
+	if member < 0 {
+		return 0, 0, errors.New("the peer is not a member")
+	}
+	return member, lane, nil
+}

@@ -1,0 +1,121 @@
+package wire
+
+import "tallyglass.example/tallyglass/beacon"
+
+func (m *Shares) code(c *codec)       { number(c, &m.First, 8); c.bytes(&m.Points) }
+func (m *WantRounds) code(c *codec)   { number(c, &m.First, 8) }
+func (m *Openings) code(c *codec)     { number(c, &m.First, 8); c.bytes(&m.Points) }
+func (m *WantDealings) code(c *codec) { number(c, &m.Height, 8) }
+func (m *Dealings) code(c *codec)     { number(c, &m.Height, 8); c.bytes(&m.Dealings) }
+func (m *Signatures) code(c *codec)   { number(c, &m.Height, 8); c.bytes(&m.Signatures) }
+func (m *Status) code(c *codec)       { number(c, &m.Certified, 8) }
+func (m *WantHistory) code(c *codec)  { number(c, &m.Height, 8) }
+func (m *History) code(c *codec)      { number(c, &m.Height, 8); c.bytes(&m.Epochs); c.bytes(&m.Block) }
+func (m *Quorum) code(c *codec)       { list(c, &m.Votes, (*Vote).code) }
+func (m *WantBlock) code(c *codec)    { number(c, &m.Height, 8); c.fixed(m.Name[:]) }
+func (m *Block) code(c *codec)        { number(c, &m.Height, 8); c.bytes(&m.Block) }
+func (m *Hello) code(c *codec)        { c.fixed(m.Nonce[:]) }
+
+func (m *Vote) code(c *codec) {
+	number(c, &m.Height, 8)
+	number(c, &m.Turn, 4)
+	number(c, &m.Step, 1)
+	c.fixed(m.Block.Hash[:])
+	c.fixed(m.Block.Name[:])
+	number(c, &m.Member, 2)
+	c.fixed(m.Signature[:])
+}
+
+func (m *Proposal) code(c *codec) {
+	m.Head.code(c)
+	list(c, &m.Relay, func(member *uint16, c *codec) { number(c, member, 2) })
+	c.bytes(&m.Block)
+}
+
+func (m *Progress) code(c *codec) {
+	number(c, &m.Height, 8)
+	number(c, &m.Turn, 4)
+	c.flag(&m.HasProposal)
+	number(c, &m.AfterPolka, 4)
+	c.bytes(&m.Prevotes)
+	c.bytes(&m.Precommits)
+}
+
+func (m *Welcome) code(c *codec) {
+	c.fixed(m.Nonce[:])
+	m.Commit.code(c)
+	list(c, &m.Yours, (*Vote).code)
+}
+
+// A codec either reads or writes, so that one list of fields serves for both.
+// It changes a field only when reading.
+type codec struct {
+	reading, failed bool
+	data            []byte
+}
+
+func (c *codec) take(n int) []byte {
+	if n < 0 || n > len(c.data) {
+		c.failed, c.data = true, nil
+		return nil
+	}
+	b := c.data[:n:n]
+	c.data = c.data[n:]
+	return b
+}
+
+func (c *codec) fixed(b []byte) {
+	if c.reading {
+		copy(b, c.take(len(b)))
+	} else {
+		c.data = append(c.data, b...)
+	}
+}
+
+func number[T ~uint8 | ~uint16 | ~uint32 | ~uint64](c *codec, x *T, size int) {
+	if !c.reading {
+		for i := size - 1; i >= 0; i-- {
+			c.data = append(c.data, byte(uint64(*x)>>(8*i)))
+		}
+		return
+	}
+	var n uint64
+	for _, b := range c.take(size) {
+		n = n<<8 | uint64(b)
+	}
+	*x = T(n)
+}
+
+func (c *codec) flag(f *bool) {
+	var b uint8
+	if *f {
+		b = 1
+	}
+	if number(c, &b, 1); c.reading {
+		*f, c.failed = b == 1, c.failed || b > 1
+	}
+}
+
+func (c *codec) bytes(b *[]byte) {
+	n := uint32(len(*b))
+	if number(c, &n, 4); !c.reading {
+		c.data = append(c.data, *b...)
+	} else if n > 0 {
+		*b = c.take(int(n))
+	}
+}
+
+// list codes at most one item for each member.
+func list[T any](c *codec, items *[]T, code func(*T, *codec)) {
+	n := uint16(len(*items))
+	if number(c, &n, 2); c.reading && n > 0 {
+		if n > beacon.MaxMembers || int(n) > len(c.data) {
+			c.failed = true
+			return
+		}
+		*items = make([]T, n)
+	}
+	for i := range *items {
+		code(&(*items)[i], c)
+	}
+}

@@ -1,0 +1,157 @@
+// Package wire defines the messages between members, each with one encoding.
+//
+// Any message may be lost: whoever lacks something asks again. A link tells
+// who sent a message, so only what is passed on carries a signature.
+package wire
+
+import (
+	"errors"
+	"reflect"
+
+	"tallyglass.example/tallyglass/internal/record"
+)
+
+// A Message is a pointer to one of this package's message types.
+type Message interface{ code(*codec) }
+
+// A Network carries messages to other members.
+type Network interface {
+	// Send never blocks, and drops what it cannot queue. It ignores the
+	// sender's own number among the receivers. m must not change afterwards.
+	Send(m Message, to ...int)
+	// Peers returns the members that can be reached now, in a new slice.
+	Peers() []int
+}
+
+// Messages of package reveal.
+type (
+	// Shares releases the sender's shares of consecutive rounds.
+	Shares struct {
+		First  uint64
+		Points []byte // uncompressed
+	}
+	// WantRounds asks for Openings, or failing that for Shares again.
+	WantRounds struct{ First uint64 }
+	// Openings answers WantRounds. It is empty if the sender has none to give.
+	Openings struct {
+		First  uint64
+		Points []byte // compressed
+	}
+)
+
+// Messages of package agree.
+type (
+	// WantDealings comes from a member whose turn to propose is near.
+	WantDealings struct{ Height uint64 }
+	// Dealings holds the sender's dealing for each epoch of a block.
+	Dealings struct {
+		Height   uint64
+		Dealings []byte
+	}
+	// Signatures holds the sender's signature on each header of a decided block.
+	Signatures struct {
+		Height     uint64
+		Signatures []byte
+	}
+	// Status tells the sender's newest certified height. It is only a claim.
+	Status struct{ Certified uint64 }
+	// WantHistory asks for a certified block.
+	WantHistory struct{ Height uint64 }
+	// History is a block with its certified epochs, which prove it.
+	History struct {
+		Height uint64
+		Epochs []byte
+		Block  []byte
+	}
+)
+
+// A BlockID names a proposed block. The zero value is a vote for no block.
+type BlockID struct{ Hash, Name [32]byte }
+
+// A Ballot is what a consensus signature says.
+type Ballot struct {
+	record.Position
+	Block BlockID
+}
+
+// Messages of package order.
+type (
+	// A Vote is a signed ballot: a prevote, a precommit, or a proposal's head.
+	Vote struct {
+		Ballot
+		Member    uint16
+		Signature [64]byte
+	}
+	// A Quorum is q or more members' votes in one step of one turn.
+	Quorum struct{ Votes []Vote }
+	// A Proposal may come without its block. Its proposer may ask the receiver
+	// to pass it on to the members in Relay.
+	Proposal struct {
+		Head  Vote
+		Relay []uint16
+		Block []byte
+	}
+	// Progress tells what the sender holds, so that the receiver can send the rest.
+	Progress struct {
+		Height      uint64
+		Turn        uint32
+		HasProposal bool
+		AfterPolka  uint32 // one past the last turn in which it saw q equal prevotes
+		Prevotes    []byte // a bit for each member
+		Precommits  []byte
+	}
+	// WantBlock asks for a proposed block.
+	WantBlock struct {
+		Height uint64
+		Name   [32]byte
+	}
+	// Block answers WantBlock.
+	Block struct {
+		Height uint64
+		Block  []byte
+	}
+	// Hello asks a member what it knows, before the sender votes again.
+	Hello struct{ Nonce [16]byte }
+	// Welcome answers Hello.
+	Welcome struct {
+		Nonce  [16]byte
+		Commit Quorum // of the newest height that the sender saw decided, if any
+		Yours  []Vote // the last vote that it had from the asker, if any
+	}
+)
+
+// kinds lists the messages by their first byte. Only append to it.
+var kinds = []Message{
+	1: (*Shares)(nil), (*WantRounds)(nil), (*Openings)(nil),
+	(*WantDealings)(nil), (*Dealings)(nil), (*Signatures)(nil), (*Status)(nil), (*WantHistory)(nil), (*History)(nil),
+	(*Vote)(nil), (*Quorum)(nil), (*Proposal)(nil), (*Progress)(nil), (*WantBlock)(nil), (*Block)(nil),
+	(*Hello)(nil), (*Welcome)(nil),
+}
+
+// ErrMalformed reports bytes that encode no message.
+var ErrMalformed = errors.New("malformed message")
+
+// Encode returns a message's bytes.
+func Encode(m Message) []byte {
+	var c codec
+	for kind, k := range kinds {
+		if reflect.TypeOf(k) == reflect.TypeOf(m) {
+			c.data = append(c.data, byte(kind))
+		}
+	}
+	m.code(&c)
+	return c.data
+}
+
+// Parse is the inverse of Encode. The message goes on referring to data.
+func Parse(data []byte) (Message, error) {
+	if len(data) == 0 || data[0] == 0 || int(data[0]) >= len(kinds) {
+		return nil, ErrMalformed
+	}
+	m := reflect.New(reflect.TypeOf(kinds[data[0]]).Elem()).Interface().(Message)
+	c := codec{reading: true, data: data[1:]}
+	if m.code(&c); c.failed || len(c.data) > 0 {
+		return nil, ErrMalformed
+	}
+	return m, nil
+}
