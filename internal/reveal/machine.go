@@ -1,0 +1,285 @@
+// Package reveal opens rounds: sealed epochs, the clock and others' shares go
+// in, and openings come out, in order and without gaps.
+//
+// [Machine] holds all the rules, and touches no disk, socket or clock.
+// [Service] runs one against real ones.
+package reveal
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/pvss"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+const (
+	window   = 128 // rounds for which others' shares are kept
+	pipeline = 16  // overdue rounds released ahead of the oldest unopened one
+	batch    = 128 // openings in a message
+
+	patience = 400 * time.Millisecond // before asking for an overdue round, and between asks
+	stalled  = time.Second            // without progress, before asking everybody
+	grudge   = 2000                   // rounds for which a liar's shares come last
+)
+
+// A Machine is one member's state. It is not safe for concurrent use.
+type Machine struct {
+	chain    *beacon.Chain
+	schedule schedule.Schedule
+	self     int
+	net      wire.Network
+	random   *rand.Rand
+
+	next     uint64    // the oldest unopened round
+	released uint64    // the newest round whose share has left
+	sealed   uint64    // the newest sealed round, prepared or not
+	epochs   []*Epoch  // prepared, from next's on
+	openedAt time.Time // when next last moved
+
+	shares  map[uint64]*pile
+	latest  []uint64 // by member: the newest round that it sent a share of
+	suspect []uint64 // by member: the round until which it is a known liar
+
+	askedAt, askedAllAt time.Time
+	level               map[int]bool // members that had no newer round to give
+	caughtUp            bool
+
+	unsent wire.Shares
+	opened []beacon.Opening
+	source int // who just gave openings, or -1
+}
+
+// NewMachine returns the machine of a member that holds rounds up to newest.
+// random only picks whom to ask.
+func NewMachine(chain *beacon.Chain, self int, newest uint64, net wire.Network, random *rand.Rand) *Machine {
+	return &Machine{
+		chain: chain, schedule: schedule.Of(chain), self: self, net: net, random: random,
+		next: newest + 1, released: newest, source: -1,
+		shares: map[uint64]*pile{}, level: map[int]bool{},
+		latest: make([]uint64, chain.Size()), suspect: make([]uint64, chain.Size()),
+	}
+}
+
+// Wants returns the epoch to prepare next, if there is room for one.
+func (m *Machine) Wants() (epoch uint64, ok bool) {
+	epoch = m.chain.EpochOf(m.next) + uint64(len(m.epochs))
+	return epoch, m.chain.FirstRound(epoch) < m.next+2*pipeline
+}
+
+// Add supplies the sealed epoch that Wants named. No share of any other
+// epoch can leave, because the machine has none.
+func (m *Machine) Add(e *Epoch) { m.epochs = append(m.epochs, e) }
+
+// Sealed tells the newest sealed round, which sets the pace of overdue rounds.
+func (m *Machine) Sealed(round uint64) { m.sealed = round }
+
+// CaughtUp reports whether the newest opened round is, as far as this member
+// can tell, the newest there is. It stays true during a halt.
+func (m *Machine) CaughtUp() bool { return m.caughtUp }
+
+// round finds a round among the prepared epochs.
+func (m *Machine) round(number uint64) (e *Epoch, j int) {
+	for _, e := range m.epochs {
+		if j := number - m.chain.FirstRound(e.Number); j < uint64(len(e.V)) {
+			return e, int(j)
+		}
+	}
+	return nil, 0
+}
+
+// Receive takes a peer's message. Call Advance after one or more.
+func (m *Machine) Receive(from int, message wire.Message) {
+	switch message := message.(type) {
+	case *wire.Shares:
+		m.receiveShares(from, message)
+	case *wire.Openings:
+		m.receiveOpenings(from, message)
+	case *wire.WantRounds:
+		again := &wire.Shares{First: max(message.First, m.next)}
+		for r := again.First; r <= m.released; r++ {
+			again.Points = m.appendOwn(again.Points, r)
+		}
+		if len(again.Points) > 0 {
+			m.net.Send(again, from)
+		}
+	}
+}
+
+func (m *Machine) receiveShares(from int, message *wire.Shares) {
+	for i := range min(len(message.Points)/curve.WideG1Size, pipeline) {
+		r := message.First + uint64(i)
+		m.latest[from] = max(m.latest[from], r)
+		if r < m.next || r >= m.next+window {
+			continue
+		}
+		if s, err := curve.ParseWideG1(message.Points[i*curve.WideG1Size:][:curve.WideG1Size]); err == nil {
+			m.pile(r).add(pvss.Share{Member: from, S: s})
+		}
+	}
+}
+
+// receiveOpenings needs no trust in the sender: an opening proves itself.
+func (m *Machine) receiveOpenings(from int, message *wire.Openings) {
+	if len(message.Points) == 0 && message.First == m.next {
+		m.level[from] = true
+		m.caughtUp = m.caughtUp || len(m.level) > beacon.Faults(m.chain.Size())
+	}
+	for i := range min(len(message.Points)/curve.G1Size, batch) {
+		if message.First+uint64(i) != m.next {
+			continue
+		}
+		e, j := m.round(m.next)
+		s, err := curve.Decompress(message.Points[i*curve.G1Size:][:curve.G1Size])
+		if e == nil || err != nil || !pvss.Opens(s, e.V[j]) {
+			return
+		}
+		m.open(s)
+		m.source = from
+	}
+}
+
+// Advance releases the shares that may leave at now, and opens what it can.
+// It returns the rounds opened since the last call, and when to call again.
+func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Time) {
+	if len(m.opened) > 0 {
+		m.openedAt = now
+	}
+	for {
+		m.release(now)
+		s, ok := m.interpolate(now)
+		if !ok {
+			break
+		}
+		m.open(s)
+		m.openedAt, m.caughtUp = now, true
+	}
+	switch {
+	case m.next > m.chain.RoundAt(now):
+		m.caughtUp = true
+	case m.source >= 0:
+		m.caughtUp = false
+	}
+	opened, m.opened = m.opened, nil
+	wake = m.ask(now)
+	if e, _ := m.round(m.released + 1); e != nil && m.released+1 < m.next+pipeline {
+		if at := m.releaseAt(m.released+1, now); at.Before(wake) {
+			wake = at
+		}
+	}
+	return opened, wake
+}
+
+// release sends this member's shares before any work that could delay them.
+func (m *Machine) release(now time.Time) {
+	for r := m.released + 1; r < m.next+pipeline; r++ {
+		if e, _ := m.round(r); e == nil || now.Before(m.releaseAt(r, now)) {
+			break
+		}
+		m.releaseNext()
+		m.pile(r).releasedAt = now
+	}
+	if len(m.unsent.Points) > 0 {
+		shares := m.unsent
+		m.net.Send(&shares, m.net.Peers()...)
+		m.unsent = wire.Shares{}
+	}
+}
+
+// releaseAt returns when the share of sealed round r may leave.
+func (m *Machine) releaseAt(r uint64, now time.Time) time.Time {
+	due := m.chain.Due(r)
+	if p := m.shares[r]; p != nil && p.senders > m.chain.Size()/2 {
+		// So that a few slow clocks delay nothing. The bound of one period
+		// keeps a few fast ones from opening the whole lookahead.
+		return due.Add(-m.chain.Period())
+	}
+	if now.Before(due.Add(m.chain.Period())) || m.sealed >= r+m.schedule.Reserve() {
+		return due
+	}
+	// Overdue, and eating into the reserve: make it last.
+	if r > m.next {
+		return now.Add(m.schedule.Pace())
+	}
+	return m.openedAt.Add(m.schedule.Pace())
+}
+
+func (m *Machine) releaseNext() {
+	m.released++
+	if len(m.unsent.Points) == 0 {
+		m.unsent.First = m.released
+	} else if len(m.unsent.Points) == pipeline*curve.WideG1Size {
+		m.unsent = wire.Shares{First: m.unsent.First + 1, Points: m.unsent.Points[curve.WideG1Size:]}
+	}
+	m.unsent.Points = m.appendOwn(m.unsent.Points, m.released)
+	e, j := m.round(m.released)
+	m.pile(m.released).add(pvss.Share{Member: m.self, S: e.Own[j]})
+}
+
+func (m *Machine) appendOwn(b []byte, round uint64) []byte {
+	e, j := m.round(round)
+	wide := e.Own[j].RawBytes()
+	return append(b, wide[:]...)
+}
+
+// open records the verified secret of the oldest unopened round.
+func (m *Machine) open(s curve.G1) {
+	if m.released < m.next {
+		// The value is out. Colluders may have helped this member alone, so
+		// the others could still need its share.
+		m.releaseNext()
+	}
+	m.opened = append(m.opened, s.Bytes())
+	delete(m.shares, m.next)
+	clear(m.level)
+	if m.next++; m.chain.EpochOf(m.next) > m.epochs[0].Number {
+		m.epochs[0], m.epochs = nil, m.epochs[1:]
+	}
+}
+
+// ask requests what is overdue, and returns when to look again.
+func (m *Machine) ask(now time.Time) time.Time {
+	want, source := &wire.WantRounds{First: m.next}, m.source
+	m.source = -1
+	overdue := m.chain.Due(m.next).Add(patience)
+	if now.Before(overdue) && !m.overtaken() {
+		return overdue
+	}
+	if source >= 0 {
+		m.net.Send(want, source)
+	}
+	if within(now, m.askedAt, patience) {
+		return m.askedAt.Add(patience)
+	}
+	peers := m.net.Peers()
+	if within(now, m.askedAllAt, stalled) || within(now, m.openedAt, stalled) || within(now, overdue, patience) {
+		m.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		peers = peers[:min(len(peers), 3)]
+	} else {
+		m.askedAllAt = now
+	}
+	m.net.Send(want, peers...)
+	m.askedAt = now
+	return now.Add(patience)
+}
+
+// overtaken reports whether an honest member is past the oldest unopened
+// round, which a member with a slow clock could not otherwise tell.
+func (m *Machine) overtaken() bool {
+	ahead := 0
+	for _, r := range m.latest {
+		if r > m.next {
+			ahead++
+		}
+	}
+	return ahead > beacon.Faults(m.chain.Size())
+}
+
+// within reports whether now is less than d after then. A clock that was set
+// back ends the wait, and does not lengthen it.
+func within(now, then time.Time, d time.Duration) bool {
+	return !now.Before(then) && now.Before(then.Add(d))
+}

@@ -1,0 +1,85 @@
+package reveal
+
+import (
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/pvss"
+)
+
+// A pile is the shares of one round: the first from each member.
+type pile struct {
+	shares     []pvss.Share // in order of arrival, without those found wrong
+	state      []shareState // by member
+	senders    int
+	releasedAt time.Time
+}
+
+type shareState uint8
+
+const (
+	absent shareState = iota
+	unchecked
+	checked
+)
+
+func (m *Machine) pile(round uint64) *pile {
+	if m.shares[round] == nil {
+		m.shares[round] = &pile{state: make([]shareState, m.chain.Size())}
+	}
+	return m.shares[round]
+}
+
+func (p *pile) add(s pvss.Share) {
+	if p.state[s.Member] == absent {
+		p.state[s.Member], p.shares = unchecked, append(p.shares, s)
+		p.senders++
+	}
+}
+
+// interpolate tries to open the oldest unopened round. It checks the result,
+// and single shares only if that fails.
+func (m *Machine) interpolate(now time.Time) (curve.G1, bool) {
+	p, q := m.shares[m.next], m.chain.Quorum()
+	e, j := m.round(m.next)
+	for p != nil && e != nil && len(p.shares) >= q {
+		var usable, doubtful []pvss.Share
+		for _, s := range p.shares {
+			if m.suspect[s.Member] > m.next && p.state[s.Member] != checked {
+				doubtful = append(doubtful, s)
+			} else {
+				usable = append(usable, s)
+			}
+		}
+		if len(usable) >= q {
+			if s := pvss.Interpolate(usable[:q]); pvss.Opens(s, e.V[j]) {
+				return s, true
+			}
+			doubtful = usable[:q]
+		} else if within(now, p.releasedAt, patience/2) {
+			break // a known liar gets a hearing only if the others stay silent
+		}
+		if !m.examine(p, doubtful) {
+			break
+		}
+	}
+	return curve.G1{}, false
+}
+
+// examine checks shares of the oldest unopened round one by one, and remembers
+// the liars. It reports whether it learned anything.
+func (m *Machine) examine(p *pile, shares []pvss.Share) (learned bool) {
+	e, j := m.round(m.next)
+	for _, s := range shares {
+		if p.state[s.Member] == checked {
+			continue
+		}
+		p.state[s.Member], learned = checked, true
+		if !e.decrypts(j, s) {
+			m.suspect[s.Member] = m.next + grudge
+			p.shares = slices.DeleteFunc(p.shares, func(o pvss.Share) bool { return o.Member == s.Member })
+		}
+	}
+	return learned
+}
