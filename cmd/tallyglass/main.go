@@ -56,6 +56,7 @@ func rootCommand() *cobra.Command {
 		// Mirrors.
 
 		// Members.
+		nodeCommand(),
 		keygenCommand(),
 		genesisCommand(),
 		devnetCommand(),

@@ -1,0 +1,134 @@
+package agree
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/dealing"
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+const askDealingsEvery = 500 * time.Millisecond
+
+// A dealer deals once for each height, when first asked, and gives the same
+// dealings to all who ask. After a restart it deals anew, which is harmless.
+type dealer struct {
+	dealt  map[uint64][]byte
+	askers map[uint64]map[int]bool
+}
+
+func (m *Machine) receiveWantDealings(from int, want *wire.WantDealings) {
+	switch {
+	case m.dealer.dealt[want.Height] != nil:
+		m.Net.Send(&wire.Dealings{Height: want.Height, Dealings: m.dealer.dealt[want.Height]}, from)
+	case m.near(want.Height):
+		if m.dealer.askers[want.Height] == nil {
+			m.dealer.askers[want.Height] = map[int]bool{}
+		}
+		m.dealer.askers[want.Height][from] = true
+	}
+}
+
+// deal answers those who asked before there was anything to give.
+func (m *Machine) deal() {
+	for _, height := range []uint64{m.height, m.height + 1} {
+		if askers := m.dealer.askers[height]; askers != nil {
+			m.Net.Send(m.ownDealings(height), slices.Sorted(maps.Keys(askers))...)
+			delete(m.dealer.askers, height)
+		}
+	}
+}
+
+func (m *Machine) ownDealings(height uint64) *wire.Dealings {
+	if m.dealer.dealt[height] == nil {
+		for i := range m.Chain.Cap {
+			d := m.Chain.Scheme().Deal(m.epoch(height, i), m.Self, m.Keys.Dealing, m.Secrets)
+			m.dealer.dealt[height] = append(m.dealer.dealt[height], d...)
+		}
+	}
+	return &wire.Dealings{Height: height, Dealings: m.dealer.dealt[height]}
+}
+
+// A proposal is a block being gathered.
+type proposal struct {
+	heard    []bool         // by member; only its first answer counts
+	dealings [][]byte       // each member's, in order of arrival, without those found invalid
+	sets     []*dealing.Set // by epoch, once chosen
+	offered  bool
+	ask      pacer
+}
+
+// Wanted tells that this member's turn to propose at a height is near.
+func (m *Machine) Wanted(height uint64) {
+	if height == m.height && m.proposal == nil && m.decided == nil {
+		m.proposal = &proposal{heard: make([]bool, m.Chain.Size()), sets: make([]*dealing.Set, m.Chain.Cap)}
+	}
+}
+
+func (m *Machine) receiveDealings(from int, d *wire.Dealings) {
+	p, size := m.proposal, m.Chain.Scheme().Size()
+	if p == nil || p.offered || d.Height != m.height || p.heard[from] || len(d.Dealings) != m.Chain.Cap*size {
+		return
+	}
+	p.heard[from] = true
+	for one := range slices.Chunk(d.Dealings, size) {
+		if dealing.Dealer(one) != from {
+			return
+		}
+	}
+	p.dealings = append(p.dealings, d.Dealings)
+}
+
+func (m *Machine) propose(now time.Time) {
+	p := m.proposal
+	if p == nil || p.offered {
+		return
+	}
+	if p.ask.ready(now, askDealingsEvery) {
+		silent := slices.DeleteFunc(m.Net.Peers(), func(member int) bool { return p.heard[member] })
+		m.Net.Send(&wire.WantDealings{Height: m.height}, silent...)
+		m.receiveDealings(m.Self, m.ownDealings(m.height))
+	}
+	if len(p.dealings) < m.Chain.Quorum() || !m.choose(p) {
+		return
+	}
+	var b Block
+	for _, e := range m.tip {
+		b.Certificates = append(b.Certificates, e.Certificate)
+	}
+	for _, set := range p.sets {
+		b.Sets = append(b.Sets, *set)
+	}
+	m.Ordering.Offer(m.height, b.Bytes())
+	*p = proposal{offered: true}
+}
+
+// choose fills in the missing dealer sets, and reports whether it has them all.
+func (m *Machine) choose(p *proposal) bool {
+	var usual, cheats [][]byte
+	for _, all := range p.dealings {
+		if m.cheats[dealing.Dealer(all)] {
+			cheats = append(cheats, all)
+		} else {
+			usual = append(usual, all)
+		}
+	}
+	order, size := append(usual, cheats...), m.Chain.Scheme().Size()
+	invalid := make([][]int, m.Chain.Cap)
+	_ = eachEpoch(m.Chain, func(i int) error {
+		if p.sets[i] == nil {
+			dealings := make([][]byte, len(order))
+			for k, all := range order {
+				dealings[k] = all[i*size:][:size]
+			}
+			p.sets[i], invalid[i] = m.Chain.Scheme().Choose(m.epoch(m.height, i), dealings)
+		}
+		return nil
+	})
+	for _, member := range slices.Concat(invalid...) {
+		m.cheats[member] = true
+		p.dealings = slices.DeleteFunc(p.dealings, func(all []byte) bool { return dealing.Dealer(all) == member })
+	}
+	return !slices.Contains(p.sets, nil)
+}

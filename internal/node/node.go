@@ -1,0 +1,214 @@
+// Package node wires one member together: links, agreement, reveal, store and API.
+package node
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	mathrand "math/rand/v2"
+	"net"
+	"path/filepath"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/agree"
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/keys"
+	"tallyglass.example/tallyglass/internal/mesh"
+	"tallyglass.example/tallyglass/internal/order"
+	"tallyglass.example/tallyglass/internal/reveal"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+// Config describes a member.
+type Config struct {
+	Chain  *beacon.Chain
+	Keys   *keys.Private
+	Record string // the signing record's path, beside the keys
+	Dir    string // may be lost: its contents are fetched again
+
+	// Addresses to listen on. Without Metrics, none are served.
+	Listen, HTTP, Metrics string
+	// Dial connects to another member's Listen address.
+	Dial func(ctx context.Context, member int) (net.Conn, error)
+	Log  *slog.Logger
+
+	// Now is the wall clock; nil means time.Now.
+	Now func() time.Time
+	// Links, if set, is put between the member and its links. It is given both
+	// directions, and returns what is to be used in their place.
+	Links func(out wire.Network, in Receiver) (wire.Network, Receiver)
+}
+
+// A Receiver takes a peer's message, which took size bytes. It may block.
+type Receiver func(ctx context.Context, from int, m wire.Message, size int)
+
+// Run runs a member until ctx ends, and then returns nil. After an error the
+// process should exit: starting again is the recovery.
+func Run(ctx context.Context, cfg Config) error {
+	self, ok := cfg.Keys.Find(cfg.Chain)
+	if !ok {
+		return errors.New("these keys belong to no member of this genesis; check the keys folder and the genesis file")
+	}
+	if cfg.Now == nil {
+		cfg.Now = time.Now
+	}
+	if err := schedule.Of(cfg.Chain).Shortfall(); err != nil {
+		cfg.Log.Warn(err.Error())
+	}
+	for {
+		history, err := store.Open(filepath.Join(cfg.Dir, "store"), cfg.Chain, cfg.Log)
+		if err != nil {
+			return err
+		}
+		m := &member{Config: cfg, self: self, store: history}
+		err = errors.Join(m.run(ctx), history.Close())
+		select {
+		case <-history.Damaged():
+			if ctx.Err() != nil {
+				return nil
+			}
+			cfg.Log.Warn("stored history is damaged; fetching it again", "error", err)
+		default:
+			return err
+		}
+	}
+}
+
+type member struct {
+	Config
+	self   int
+	store  *store.Store
+	mesh   *mesh.Mesh
+	order  *order.Service
+	agree  *agree.Service
+	reveal *reveal.Service
+}
+
+func (m *member) run(ctx context.Context) error {
+	var listeners [3]net.Listener
+	for i, address := range []string{m.Listen, m.HTTP, m.Metrics} {
+		if address == "" && i == 2 {
+			continue
+		}
+		l, err := net.Listen("tcp", address)
+		if err != nil {
+			return fmt.Errorf("%w; choose another address, or stop what holds this one", err)
+		}
+		defer l.Close()
+		listeners[i] = l
+	}
+	peers, public, private := listeners[0], listeners[1], listeners[2]
+	if err := m.connect(peers); err != nil {
+		return err
+	}
+	registry := m.metrics()
+	m.Log.Info("member started", "name", m.Chain.Members[m.self].Name, "chain", m.Chain.Hash(), "round", m.store.Head().Round)
+
+	g, ctx := errgroup.WithContext(ctx)
+	g.Go(func() error { m.mesh.Run(ctx); return nil })
+	g.Go(func() error { return m.order.Run(ctx, m.agree) })
+	g.Go(func() error { return m.agree.Run(ctx) })
+	g.Go(func() error { return m.reveal.Run(ctx) })
+	g.Go(func() error {
+		return api.Serve(ctx, api.Config{
+			Chain: m.Chain, Store: m.store, Listener: public, Log: m.Log, Registry: registry, Now: m.Now, CaughtUp: m.reveal.CaughtUp,
+		})
+	})
+	g.Go(func() error {
+		select {
+		case <-m.store.Damaged():
+			return errors.New("the store is damaged")
+		case <-ctx.Done():
+			return nil
+		}
+	})
+	if private != nil {
+		g.Go(func() error { return api.ServeMetrics(ctx, private, registry) })
+	}
+	return g.Wait()
+}
+
+// connect builds the services and the links between them.
+func (m *member) connect(listener net.Listener) (err error) {
+	var out wire.Network = links{m}
+	in := m.route
+	if m.Links != nil {
+		out, in = m.Links(out, in)
+	}
+	m.order = order.New(order.Config{
+		Chain: m.Chain, Self: m.self, Key: m.Keys.Consensus, Record: m.Record,
+		Dir: filepath.Join(m.Dir, "order"), Net: out, Now: m.Now, Log: m.Log,
+	})
+	m.agree = agree.New(agree.Config{
+		Chain: m.Chain, Self: m.self, Keys: m.Keys, Disk: m.store, Net: out, Ordering: m.order,
+		Secrets: rand.Reader, Random: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0)),
+	}, m.Now)
+	m.reveal = reveal.New(reveal.Config{Chain: m.Chain, Self: m.self, Key: m.Keys.Decryption, Store: m.store, Net: out, Now: m.Now})
+	m.mesh, err = mesh.New(mesh.Config{
+		Chain: m.Chain, Self: m.self, Key: m.Keys.Link, Listener: listener, Dial: m.Dial, Log: m.Log,
+		MaxBulkMessage: MaxMessage(m.Chain),
+		Deliver: func(ctx context.Context, from int, data []byte) error {
+			message, err := wire.Parse(data)
+			if err == nil {
+				in(ctx, from, message, len(data))
+			}
+			return err
+		},
+	})
+	return err
+}
+
+// MaxMessage bounds a chain's messages. The largest is a block with its
+// epochs or, if blocks are tiny, a vote from every member.
+func MaxMessage(c *beacon.Chain) int {
+	return agree.BlockSize(c) + c.Cap*c.EpochSize() + (c.Size()+2)*len(wire.Encode(&wire.Vote{}))
+}
+
+// LaneOf returns the lane on which a message travels.
+func LaneOf(m wire.Message) mesh.Lane {
+	switch m.(type) {
+	case *wire.Shares, *wire.WantRounds, *wire.Openings:
+		return mesh.Fast
+	}
+	return mesh.Bulk
+}
+
+func (m *member) route(ctx context.Context, from int, message wire.Message, size int) {
+	switch message.(type) {
+	case *wire.Shares, *wire.WantRounds, *wire.Openings:
+		m.reveal.Deliver(ctx, from, message, size)
+	case *wire.WantDealings, *wire.Dealings, *wire.Signatures, *wire.Status, *wire.WantHistory, *wire.History:
+		m.agree.Deliver(ctx, from, message, size)
+	default:
+		m.order.Deliver(ctx, from, message, size)
+	}
+}
+
+// links is the mesh as a wire.Network.
+type links struct{ *member }
+
+func (l links) Peers() []int { return l.mesh.Peers() }
+
+func (l links) Send(message wire.Message, to ...int) {
+	if len(to) == 0 {
+		return
+	}
+	data, lane := wire.Encode(message), LaneOf(message)
+	for _, member := range to {
+		l.mesh.Send(lane, member, data)
+	}
+}
+
+// DialTCP returns a Config.Dial for addresses given by member number.
+func DialTCP(addresses []string) func(context.Context, int) (net.Conn, error) {
+	return func(ctx context.Context, member int) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", addresses[member])
+	}
+}
