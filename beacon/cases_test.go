@@ -200,7 +200,10 @@ func badHeaders(f fixture) []badRound {
 		e := f.certify(f.NewEpoch(nil, beacon.Hash{}, bytes.Repeat(v, f.RoundsPerEpoch), nil, nil))
 		return badRound{"certified: " + name, f.Round(e, 1, beacon.Opening(opening))}
 	}
+	last := beacon.Header{Epoch: f.EpochOf(f.LastRound()+1) - 1}
+	late := f.certify(f.NewEpoch(&last, beacon.Hash{}, bytes.Repeat(g2(curve.Gen2), f.RoundsPerEpoch), nil, nil))
 	return []badRound{
+		{"certified: due after the year 9999", f.Round(late, f.LastRound()+1, beacon.Opening(g1(pvss.H)))},
 		header("another chain", func(h *beacon.Header) { h.Chain[0] ^= 1 }),
 		header("another committee", func(h *beacon.Header) { h.Committee[0] ^= 1 }),
 		header("another next committee", func(h *beacon.Header) { h.NextCommittee[0] ^= 1 }),
