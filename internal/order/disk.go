@@ -74,21 +74,21 @@ type shelf struct {
 	state sm.State
 }
 
-// openShelf also removes what earlier heights left. It keeps later ones: a
-// member whose store was lost catches up through heights that it had left.
 func openShelf(root string, state sm.State) (shelf, error) {
 	s := shelf{filepath.Join(root, strconv.FormatInt(state.InitialHeight, 10)), state}
-	if err := durable.MkdirAll(s.dir); err != nil {
-		return s, err
-	}
+	return s, durable.MkdirAll(s.dir)
+}
+
+// prune removes what heights below the given one left. Later ones stay: a
+// member whose store was lost catches up through heights that it had left.
+func prune(root string, below uint64) error {
 	entries, err := os.ReadDir(root)
 	for _, e := range entries {
-		if height, notNumber := strconv.ParseInt(e.Name(), 10, 64); notNumber == nil && height < state.InitialHeight {
-			// An engine that is still stopping may write again; the next height retries.
-			_ = os.RemoveAll(filepath.Join(root, e.Name()))
+		if height, notNumber := strconv.ParseUint(e.Name(), 10, 64); notNumber == nil && height < below {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(root, e.Name())))
 		}
 	}
-	return s, err
+	return err
 }
 
 func (s shelf) path(name [32]byte) string { return filepath.Join(s.dir, hex.EncodeToString(name[:])) }

@@ -48,6 +48,9 @@ type slot struct {
 
 func (s *Service) enter(number uint64, check func([]byte) error) (*height, error) {
 	shelf, err := openShelf(s.Dir, s.committee.state(number))
+	if err == nil {
+		err = prune(s.Dir, s.oldestInUse(number))
+	}
 	return &height{
 		Service: s, number: number, check: check, shelf: shelf,
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{},
@@ -150,8 +153,22 @@ func (h *height) stopEngine() {
 	if e := h.engine; e != nil {
 		h.engine = nil
 		e.stop()
-		h.stopping.Go(func() { <-e.done })
+		h.stopping[h.number] = e.done
 	}
+}
+
+// oldestInUse returns the lowest height whose folder must stay. An engine may
+// take a while to stop, and CometBFT panics if its log's folder goes first.
+func (s *Service) oldestInUse(current uint64) uint64 {
+	for number, done := range s.stopping {
+		select {
+		case <-done:
+			delete(s.stopping, number)
+		default:
+			current = min(current, number)
+		}
+	}
+	return current
 }
 
 // running reports whether the engine has replayed its log, and takes messages.

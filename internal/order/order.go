@@ -62,7 +62,7 @@ type Service struct {
 	commits   *commits
 	messages  *inbox.Inbox
 	voting    atomic.Bool
-	stopping  sync.WaitGroup // engines of heights that were left
+	stopping  map[uint64]<-chan struct{} // by height: closed when its engine has ended
 
 	mu      sync.Mutex
 	request request // the application's newest, so that it never waits for this service
@@ -87,7 +87,7 @@ func New(cfg Config) *Service {
 		signer:   &signer{committee: c, self: cfg.Self, key: cfg.Key, path: cfg.Record},
 		commits:  &commits{path: filepath.Join(cfg.Dir, "commit")},
 		messages: inbox.New(cfg.Chain.Size()), wake: make(chan struct{}, 1),
-		lastVotes: make([]wire.Vote, cfg.Chain.Size()),
+		lastVotes: make([]wire.Vote, cfg.Chain.Size()), stopping: map[uint64]<-chan struct{}{},
 	}
 }
 
@@ -137,8 +137,12 @@ func (s *Service) Run(ctx context.Context, app Application) error {
 		return err
 	}
 	s.rejoin.restart()
-	defer s.stopping.Wait()
-	defer s.leave()
+	defer func() {
+		s.leave()
+		for _, done := range s.stopping {
+			<-done
+		}
+	}()
 	timer := time.NewTimer(0)
 	for {
 		var views <-chan view
