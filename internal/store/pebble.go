@@ -1,27 +1,73 @@
 package store
 
 import (
+	"errors"
 	"fmt"
+	"io/fs"
 	"log/slog"
-	"os"
+	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"golang.org/x/time/rate"
 )
 
-func options(log *slog.Logger) *pebble.Options {
-	o := &pebble.Options{FormatMajorVersion: pebble.FormatNewest, Logger: pebbleLog{log}}
+// The tables share these. Whoever serves keeps hot rounds rendered, so the
+// cache is mostly for the indexes of files.
+const (
+	cacheBytes = 16 << 20
+	openFiles  = 512
+)
+
+func (s *Store) options(t *table) *pebble.Options {
+	log := &pebbleLog{log: s.log, stop: s.disk.stop, quiet: rate.Sometimes{Interval: 10 * time.Second}}
+	o := &pebble.Options{
+		FS: s.disk.FS, Cache: s.cache, FileCache: s.files, Logger: log,
+		FormatMajorVersion: pebble.FormatNewest, MemTableSize: t.memory,
+		// Both would visit every file at every start. The scrub does that instead,
+		// and then one bad file does not cost the whole table.
+		DisableConsistencyCheck: true, DisableTableStats: true,
+		EventListener: &pebble.EventListener{
+			DataCorruption: func(info pebble.DataCorruptionInfo) { s.report(t, info.Details) },
+			BackgroundError: func(err error) {
+				log.Errorf("%v", err)
+				time.Sleep(100 * time.Millisecond) // Pebble tries again at once, and for ever
+			},
+		},
+	}
+	o.TargetFileSizes[0] = int64(t.memory)
 	// Curve points and hashes do not compress.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
 }
 
-type pebbleLog struct{ log *slog.Logger }
+type pebbleLog struct {
+	log   *slog.Logger
+	stop  func()
+	quiet rate.Sometimes
+}
 
-func (l pebbleLog) Infof(format string, args ...any)  { l.log.Debug(fmt.Sprintf(format, args...)) }
-func (l pebbleLog) Errorf(format string, args ...any) { l.log.Error(fmt.Sprintf(format, args...)) }
+func (l *pebbleLog) Infof(format string, args ...any) { l.log.Debug(fmt.Sprintf(format, args...)) }
+
+func (l *pebbleLog) Errorf(format string, args ...any) {
+	l.quiet.Do(func() { l.log.Error("trouble with the disk", "error", fmt.Sprintf(format, args...)) })
+}
 
 // Fatalf must not return: Pebble calls it when it cannot tell what is on the disk.
-func (l pebbleLog) Fatalf(format string, args ...any) {
-	l.log.Error("the disk failed; stopping", "error", fmt.Sprintf(format, args...))
-	os.Exit(1)
+func (l *pebbleLog) Fatalf(format string, args ...any) {
+	l.log.Error("the disk is full or has failed; stopping", "error", fmt.Sprintf(format, args...))
+	l.stop()
+}
+
+// isDamage tells bytes that are wrong, missing or unreadable from trouble that
+// fetching them again would not cure: a lock, a permission, a full disk.
+func isDamage(err error) bool {
+	if err == nil || errors.Is(err, fs.ErrPermission) {
+		return false
+	}
+	errno, system := errors.AsType[syscall.Errno](err)
+	if op, ok := errors.AsType[*fs.PathError](err); ok && errno == syscall.EIO {
+		return op.Op == "read"
+	}
+	return !system || errno == syscall.ENOENT
 }

@@ -5,15 +5,18 @@
 // from a write its outcome is unknown, so the process must stop; opening the
 // store again is the recovery.
 //
+// Damage: every byte is checksummed, and a read that meets a bad one fails.
+// That, or the slow scrub in the background, closes [Store.Damaged]. [Open] then
+// cuts history back to a sound prefix, and the owner's catching up refills it.
+//
 // The store verifies no cryptography: callers store only what they verified.
 // All methods are safe for concurrent use.
 package store
 
 import (
-	"bytes"
-	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"slices"
 	"sync"
@@ -22,29 +25,16 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"tallyglass.example/tallyglass/beacon"
-	"tallyglass.example/tallyglass/internal/durable"
 )
 
-// ErrNotFound reports something that this store does not hold, or not yet.
-var ErrNotFound = errors.New("not in the store")
-
-// ErrPruned reports encrypted shares that the operator chose not to keep.
-var ErrPruned = errors.New("no longer kept")
-
-// A key is a table and a big-endian number.
-const (
-	tableChain       = 'C' // 0: the chain's hash
-	tableTip         = 'T' // 0: a member's newest certified block
-	tableCommitments = 'c' // by epoch
-	tableEpochs      = 'e' // by epoch, once sealed
-	tablePins        = 'p' // by height: a seal's Pin and Evidence
-	tableOpenings    = 'r' // by round
-	tableShares      = 's' // by epoch
+var (
+	// ErrNotFound reports something that this store does not hold, or not yet.
+	ErrNotFound = errors.New("not in the store")
+	// ErrPruned reports encrypted shares that the operator chose not to keep.
+	ErrPruned = errors.New("no longer kept")
+	// ErrDamaged reports something that the store should hold and cannot read.
+	ErrDamaged = errors.New("the store is damaged")
 )
-
-func key(table byte, number uint64) []byte {
-	return binary.BigEndian.AppendUint64([]byte{table}, number)
-}
 
 // A Head is how far a store's durable history reaches.
 type Head struct {
@@ -59,57 +49,38 @@ type Head struct {
 // A Store is one chain's history.
 type Store struct {
 	chain *beacon.Chain
-	db    *pebble.DB
+	log   *slog.Logger
+	dir   string
+	disk  disk
+	lock  io.Closer
+	cache *pebble.Cache
+	files *pebble.FileCache
 
-	// Rounds and seals have a lock each, so that neither waits for the other.
-	roundsMu, sealsMu, headMu sync.Mutex
-	head                      atomic.Pointer[Head]
+	// A record of epochs is a role, the epoch, and after a sealed block's last
+	// epoch the seal's Pin and Evidence. A member's tip is the block without them.
+	epochs      table
+	openings    table // by round
+	commitments table // by epoch
+	shares      table // by epoch
+	role        byte  // guarded by epochs.mu
+	pruned      atomic.Uint64
 
-	damaged chan struct{}
+	headMu sync.Mutex
+	head   atomic.Pointer[Head]
+
+	loaded   atomic.Bool // until then, Open deals with damage itself
+	damage   sync.Once
+	damaged  chan struct{}
+	closing  chan struct{}
+	scrubber sync.WaitGroup
 }
 
-// Open opens the store in dir, or makes an empty one. It refuses one that
-// another process has open, or that holds another chain.
-func Open(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
-	if err := durable.MkdirAll(dir); err != nil {
-		return nil, err
-	}
-	db, err := pebble.Open(dir, options(log))
-	if err != nil {
-		return nil, fmt.Errorf("opening the store in %s: %w", dir, err)
-	}
-	s := &Store{chain: chain, db: db, damaged: make(chan struct{})}
-	if err := s.load(); err != nil {
-		return nil, errors.Join(fmt.Errorf("the store in %s: %w", dir, err), db.Close())
-	}
-	return s, nil
-}
-
-func (s *Store) load() error {
-	hash := s.chain.Hash()
-	switch held, err := s.get(tableChain, 0); {
-	case errors.Is(err, ErrNotFound):
-		if err := s.db.Set(key(tableChain, 0), hash[:], pebble.Sync); err != nil {
-			return err
-		}
-	case err != nil:
-		return err
-	case !bytes.Equal(held, hash[:]):
-		return fmt.Errorf("it holds chain %x; use another folder for chain %v", held, hash)
-	}
-	round, err1 := s.last(tableOpenings)
-	sealed, err2 := s.last(tablePins)
-	changed := make(chan struct{})
-	s.head.Store(&Head{round, sealed, changed, changed})
-	return errors.Join(err1, err2)
-}
-
-// Close closes the store. No other call may be running, or follow.
-func (s *Store) Close() error { return s.db.Close() }
-
-// Damaged is closed once damage has been found. The owner must then stop using
-// the store, close it and open it again, which leaves a sound prefix of history.
-func (s *Store) Damaged() <-chan struct{} { return s.damaged }
+// A store is a member's from its first tip on. Every record of epochs says so,
+// so that whatever prefix survives can be made fit for a member again.
+const (
+	roleMirror byte = iota
+	roleMember
+)
 
 // Head returns how far history reaches now.
 func (s *Store) Head() Head { return *s.head.Load() }
@@ -124,97 +95,127 @@ func (s *Store) advance(change func(*Head)) {
 	close(s.head.Swap(&next).changed)
 }
 
+// Held returns the epochs whose commitments, and whose encrypted shares, are held.
+func (s *Store) Held() (commitments, shares Span) { return s.commitments.held(), s.shares.held() }
+
 // PutSeals appends seals. The first must be of the height after Head().Sealed.
-func (s *Store) PutSeals(seals ...*beacon.Seal) error {
-	return s.putSeals(s.db.NewBatch(), seals)
-}
+func (s *Store) PutSeals(seals ...*beacon.Seal) error { return s.PutTip(nil, seals...) }
 
 // PutTip replaces a member's tip, the block that is certified but not yet
-// sealed. It appends the seal that this block completes, if any, atomically.
+// sealed. It appends the seals that lead up to this block, if any, atomically.
+// A member must have stored the shares of all these epochs first.
 func (s *Store) PutTip(tip []beacon.Epoch, seals ...*beacon.Seal) error {
-	var value []byte
-	for _, e := range tip {
-		value = append(value, e.Bytes()...)
+	s.epochs.mu.Lock()
+	defer s.epochs.mu.Unlock()
+	if len(tip) > 0 {
+		s.role = roleMember
 	}
-	b := s.db.NewBatch()
-	set(b, tableTip, 0, value)
-	return s.putSeals(b, seals)
-}
-
-func (s *Store) putSeals(b *pebble.Batch, seals []*beacon.Seal) error {
-	defer b.Close()
-	s.sealsMu.Lock()
-	defer s.sealsMu.Unlock()
-	height := s.Head().Sealed
+	sealed := s.Head().Sealed
+	first := s.chain.FirstEpoch(sealed + 1)
+	var records [][]byte
+	add := func(block []beacon.Epoch, pin []byte) error {
+		if next := first + uint64(len(records)); len(block) != s.chain.Cap || block[0].Header.Epoch != next {
+			return fmt.Errorf("that is not the block from epoch %d, which comes next", next)
+		}
+		for _, e := range block {
+			records = append(records, append([]byte{s.role}, e.Bytes()...))
+		}
+		records[len(records)-1] = append(records[len(records)-1], pin...)
+		return nil
+	}
 	for _, seal := range seals {
-		height++
-		if first := seal.Epochs[0].Header.Epoch; first != s.chain.FirstEpoch(height) {
-			return fmt.Errorf("a seal from epoch %d does not follow height %d", first, height-1)
+		if err := add(seal.Epochs, append(seal.Pin.Bytes(), seal.Evidence...)); err != nil {
+			return err
 		}
-		for _, e := range seal.Epochs {
-			set(b, tableEpochs, e.Header.Epoch, e.Bytes())
-		}
-		set(b, tablePins, height, append(seal.Pin.Bytes(), seal.Evidence...))
 	}
-	if err := b.Commit(pebble.Sync); err != nil {
+	if len(tip) > 0 {
+		if err := add(tip, nil); err != nil {
+			return err
+		}
+	}
+	if err := s.epochs.put(first, records); err != nil {
 		return err
 	}
-	s.advance(func(h *Head) { h.Sealed = height })
+	s.advance(func(h *Head) { h.Sealed = sealed + uint64(len(seals)) })
 	return nil
 }
 
 // PutOpenings appends rounds. first must follow Head().Round, and all must be sealed.
 func (s *Store) PutOpenings(first uint64, openings ...beacon.Opening) error {
-	s.roundsMu.Lock()
-	defer s.roundsMu.Unlock()
+	s.openings.mu.Lock()
+	defer s.openings.mu.Unlock()
 	head, last := s.Head(), first+uint64(len(openings))-1
 	if first != head.Round+1 || !s.sealed(s.chain.EpochOf(last)) {
 		return fmt.Errorf("rounds %d to %d are not sealed, or do not follow round %d", first, last, head.Round)
 	}
-	b := s.db.NewBatch()
-	defer b.Close()
-	for i, opening := range openings {
-		set(b, tableOpenings, first+uint64(i), opening[:])
+	records := make([][]byte, len(openings))
+	for i := range openings {
+		records[i] = openings[i][:]
 	}
-	if err := b.Commit(pebble.Sync); err != nil {
+	if err := s.openings.put(first, records); err != nil {
 		return err
 	}
 	s.advance(func(h *Head) { h.Round = last })
 	return nil
 }
 
-// PutShares stores epochs' commitments and, where given, their encrypted shares.
+// PutShares stores the commitments and the encrypted shares of consecutive
+// epochs, which must touch those held. Either part may be nil in all of them.
 func (s *Store) PutShares(epochs ...*beacon.Shares) error {
-	b := s.db.NewBatch()
-	defer b.Close()
-	for _, e := range epochs {
-		set(b, tableCommitments, e.Epoch, e.Commitments)
-		if e.Encrypted != nil {
-			set(b, tableShares, e.Epoch, e.Encrypted)
+	put := func(t *table, part func(*beacon.Shares) []byte) error {
+		if len(epochs) == 0 || part(epochs[0]) == nil {
+			return nil
 		}
+		records := make([][]byte, len(epochs))
+		for i, e := range epochs {
+			if records[i] = part(e); records[i] == nil || e.Epoch != epochs[0].Epoch+uint64(i) {
+				return fmt.Errorf("the %s after those of epoch %d are missing", t.name, epochs[i-1].Epoch)
+			}
+		}
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		return t.put(epochs[0].Epoch, records)
 	}
-	return b.Commit(pebble.Sync)
+	if err := put(&s.commitments, func(e *beacon.Shares) []byte { return e.Commitments }); err != nil {
+		return err
+	}
+	return put(&s.shares, func(e *beacon.Shares) []byte { return e.Encrypted })
 }
 
-func set(b *pebble.Batch, table byte, number uint64, value []byte) {
-	_ = b.Set(key(table, number), value, nil) // only an indexed batch can fail
+// PruneShares drops a mirror's encrypted shares of the epochs before one. Until
+// the store is closed, reads of them fail with [ErrPruned].
+func (s *Store) PruneShares(before uint64) error {
+	if s.isMember() {
+		return errors.New("this is a member's store, and a member keeps all its shares")
+	}
+	s.shares.mu.Lock()
+	defer s.shares.mu.Unlock()
+	s.pruned.Store(max(before, s.pruned.Load()))
+	held := s.shares.held()
+	if held.Empty() || held.First >= before {
+		return nil
+	}
+	s.shares.span.Store(&Span{before, max(before, held.End)})
+	return s.shares.remove(Span{0, before})
+}
+
+func (s *Store) isMember() bool {
+	s.epochs.mu.Lock()
+	defer s.epochs.mu.Unlock()
+	return s.role == roleMember
 }
 
 func (s *Store) sealed(epoch uint64) bool { return epoch < s.chain.FirstEpoch(s.Head().Sealed+1) }
 
-// Tip returns what PutTip last stored, or nothing.
-func (s *Store) Tip() (tip []beacon.Epoch, err error) {
-	value, err := s.get(tableTip, 0)
-	if errors.Is(err, ErrNotFound) {
+// Tip returns the block after the newest seal, if PutTip stored it.
+func (s *Store) Tip() ([]beacon.Epoch, error) {
+	s.epochs.mu.Lock()
+	defer s.epochs.mu.Unlock()
+	height := s.Head().Sealed + 1
+	if !s.epochs.held().Has(s.chain.FirstEpoch(height)) {
 		return nil, nil
 	}
-	for data := range slices.Chunk(value, s.chain.EpochSize()) {
-		e, err := s.chain.ParseEpoch(data)
-		if err != nil {
-			return nil, err
-		}
-		tip = append(tip, e)
-	}
+	tip, _, err := s.block(height)
 	return tip, err
 }
 
@@ -223,11 +224,32 @@ func (s *Store) Epoch(epoch uint64) (beacon.Epoch, error) {
 	if !s.sealed(epoch) {
 		return beacon.Epoch{}, ErrNotFound
 	}
-	value, err := s.get(tableEpochs, epoch)
+	e, _, err := s.epoch(epoch)
+	return e, err
+}
+
+func (s *Store) epoch(epoch uint64) (e beacon.Epoch, pin []byte, err error) {
+	record, err := s.get(&s.epochs, epoch)
 	if err != nil {
-		return beacon.Epoch{}, err
+		return e, nil, err
 	}
-	return s.chain.ParseEpoch(value)
+	end := min(len(record), 1+s.chain.EpochSize())
+	if e, err = s.chain.ParseEpoch(record[min(1, end):end]); err != nil || e.Header.Epoch != epoch {
+		return e, nil, s.failed(&s.epochs, epoch, errMisshapen)
+	}
+	return e, record[end:], nil
+}
+
+var errMisshapen = errors.New("a record is not what belongs there")
+
+func (s *Store) block(height uint64) (block []beacon.Epoch, pin []byte, err error) {
+	block = make([]beacon.Epoch, s.chain.Cap)
+	for i := range block {
+		if block[i], pin, err = s.epoch(s.chain.FirstEpoch(height) + uint64(i)); err != nil {
+			return nil, nil, err
+		}
+	}
+	return block, pin, nil
 }
 
 // Seal returns the seal of the block at a height.
@@ -235,19 +257,19 @@ func (s *Store) Seal(height uint64) (*beacon.Seal, error) {
 	if height < 1 || height > s.Head().Sealed {
 		return nil, ErrNotFound
 	}
-	var data []byte
-	for epoch := s.chain.FirstEpoch(height); epoch < s.chain.FirstEpoch(height+1); epoch++ {
-		value, err := s.get(tableEpochs, epoch)
-		if err != nil {
-			return nil, err
-		}
-		data = append(data, value...)
-	}
-	pin, err := s.get(tablePins, height)
+	block, pin, err := s.block(height)
 	if err != nil {
 		return nil, err
 	}
-	return s.chain.ParseSeal(append(data, pin...))
+	data := make([]byte, 0, s.chain.SealSize())
+	for _, e := range block {
+		data = append(data, e.Bytes()...)
+	}
+	seal, err := s.chain.ParseSeal(append(data, pin...))
+	if err != nil {
+		return nil, s.failed(&s.epochs, s.chain.FirstEpoch(height), errMisshapen)
+	}
+	return seal, nil
 }
 
 // Opening returns a round's opening.
@@ -255,24 +277,33 @@ func (s *Store) Opening(round uint64) (beacon.Opening, error) {
 	if round < 1 || round > s.Head().Round {
 		return beacon.Opening{}, ErrNotFound
 	}
-	value, err := s.get(tableOpenings, round)
+	record, err := s.get(&s.openings, round)
 	if err != nil {
 		return beacon.Opening{}, err
+	} else if len(record) != len(beacon.Opening{}) {
+		return beacon.Opening{}, s.failed(&s.openings, round, errMisshapen)
 	}
-	if len(value) != len(beacon.Opening{}) {
-		return beacon.Opening{}, fmt.Errorf("round %d is damaged", round)
-	}
-	return beacon.Opening(value), nil
+	return beacon.Opening(record), nil
 }
 
 // Openings returns the openings of the rounds from first through last.
-func (s *Store) Openings(first, last uint64) (openings []beacon.Opening, err error) {
-	for round := first; round <= last; round++ {
-		opening, err := s.Opening(round)
-		if err != nil {
-			return nil, err
+func (s *Store) Openings(first, last uint64) ([]beacon.Opening, error) {
+	if first < 1 || first > last || last > s.Head().Round {
+		return nil, ErrNotFound
+	}
+	openings := slices.Grow([]beacon.Opening(nil), int(last-first+1))
+	next, err := s.openings.scan(Span{first, last + 1}, func(record []byte) bool {
+		if len(record) != len(beacon.Opening{}) {
+			return false
 		}
-		openings = append(openings, opening)
+		openings = append(openings, beacon.Opening(record))
+		return true
+	})
+	if err == nil && uint64(len(openings)) <= last-first {
+		err = errMisshapen
+	}
+	if err != nil {
+		return nil, s.failed(&s.openings, next, err)
 	}
 	return openings, nil
 }
@@ -291,41 +322,42 @@ func (s *Store) Round(round uint64) (*beacon.Round, error) {
 }
 
 // Commitments returns an epoch's commitments.
-func (s *Store) Commitments(epoch uint64) ([]byte, error) { return s.get(tableCommitments, epoch) }
+func (s *Store) Commitments(epoch uint64) ([]byte, error) { return s.get(&s.commitments, epoch) }
 
 // Shares returns an epoch's commitments and encrypted shares. A member holds
 // them from when they are decided, which is before they may be served.
 func (s *Store) Shares(epoch uint64) (*beacon.Shares, error) {
-	commitments, err := s.Commitments(epoch)
-	if err != nil {
+	encrypted, err := s.get(&s.shares, epoch)
+	if errors.Is(err, ErrNotFound) && epoch < s.pruned.Load() {
+		return nil, ErrPruned
+	} else if err != nil {
 		return nil, err
 	}
-	encrypted, err := s.get(tableShares, epoch)
+	commitments, err := s.Commitments(epoch)
 	if err != nil {
 		return nil, err
 	}
 	return &beacon.Shares{Epoch: epoch, Commitments: commitments, Encrypted: encrypted}, nil
 }
 
-func (s *Store) get(table byte, number uint64) ([]byte, error) {
-	value, closer, err := s.db.Get(key(table, number))
-	if errors.Is(err, pebble.ErrNotFound) {
+func (s *Store) get(t *table, number uint64) ([]byte, error) {
+	if !t.held().Has(number) {
 		return nil, ErrNotFound
-	} else if err != nil {
-		return nil, err
 	}
-	defer closer.Close()
-	return bytes.Clone(value), nil
+	record, err := t.get(key(number))
+	if err != nil {
+		return nil, s.failed(t, number, err)
+	}
+	return record, nil
 }
 
-// last returns the highest number in a table, or 0.
-func (s *Store) last(table byte) (number uint64, err error) {
-	it, err := s.db.NewIter(&pebble.IterOptions{LowerBound: []byte{table}, UpperBound: []byte{table + 1}})
-	if err != nil {
-		return 0, err
+// failed explains why a record that was held could not be read.
+func (s *Store) failed(t *table, number uint64, err error) error {
+	if errors.Is(err, errHole) && t == &s.shares && number < s.pruned.Load() {
+		return ErrNotFound // pruned just now
+	} else if !isDamage(err) {
+		return err
 	}
-	if it.Last() {
-		number = binary.BigEndian.Uint64(it.Key()[1:])
-	}
-	return number, it.Close()
+	s.report(t, err)
+	return fmt.Errorf("%w: %s at %d: %v", ErrDamaged, t.name, number, err)
 }

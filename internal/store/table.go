@@ -1,0 +1,144 @@
+package store
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2"
+)
+
+// A Span is the numbers from First up to, but not including, End.
+type Span struct{ First, End uint64 }
+
+// Empty reports whether the span holds no number.
+func (s Span) Empty() bool { return s.First >= s.End }
+
+// Has reports whether the span holds a number.
+func (s Span) Has(number uint64) bool { return s.First <= number && number < s.End }
+
+// A table is a run of numbered records without a gap, in a Pebble database of
+// its own. It grows only at its ends, so Pebble has next to nothing to rewrite,
+// each file holds one stretch of history, and no table's fsync waits for another's.
+type table struct {
+	name   string
+	memory uint64 // of each memtable, and so about the size of each file
+	db     *pebble.DB
+
+	mu   sync.Mutex // held to write
+	span atomic.Pointer[Span]
+}
+
+// chainKey holds the chain's hash, and sorts before every record.
+var chainKey = []byte{0}
+
+func key(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{1}, number) }
+
+func numberOf(key []byte) uint64 {
+	if len(key) != 9 {
+		return 0
+	}
+	return binary.BigEndian.Uint64(key[1:])
+}
+
+func (t *table) held() Span { return *t.span.Load() }
+
+// measure finds the table's ends.
+func (t *table) measure() error {
+	it, err := t.db.NewIter(&pebble.IterOptions{LowerBound: key(0)})
+	if err != nil {
+		return err
+	}
+	var span Span
+	if it.First() {
+		if span.First = numberOf(it.Key()); it.Last() {
+			span.End = numberOf(it.Key()) + 1
+		}
+	}
+	t.span.Store(&span)
+	return it.Close()
+}
+
+// put durably writes records from first on, which must touch those held.
+// The caller holds t.mu.
+func (t *table) put(first uint64, records [][]byte) error {
+	if len(records) == 0 {
+		return nil
+	}
+	held, span := t.held(), Span{first, first + uint64(len(records))}
+	if !held.Empty() {
+		if span.First > held.End || span.End < held.First {
+			return fmt.Errorf("%s from %d would leave a gap beside those from %d to %d", t.name, first, held.First, held.End-1)
+		}
+		span = Span{min(span.First, held.First), max(span.End, held.End)}
+	}
+	b := t.db.NewBatch()
+	defer b.Close()
+	for i, record := range records {
+		_ = b.Set(key(first+uint64(i)), record, nil) // only an indexed batch can fail
+	}
+	if err := b.Commit(pebble.Sync); err != nil {
+		return err
+	}
+	t.span.Store(&span)
+	return nil
+}
+
+var errHole = errors.New("a record is missing")
+
+func (t *table) get(key []byte) ([]byte, error) {
+	value, closer, err := t.db.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, errHole
+	} else if err != nil {
+		return nil, err
+	}
+	defer closer.Close()
+	return bytes.Clone(value), nil
+}
+
+// scan visits a span's records in order, until visit returns false. It returns
+// the first number that it did not visit, and an error if that one is unreadable.
+func (t *table) scan(span Span, visit func(record []byte) bool) (next uint64, err error) {
+	if span.Empty() {
+		return span.First, nil
+	}
+	it, err := t.db.NewIter(&pebble.IterOptions{LowerBound: key(span.First), UpperBound: key(span.End)})
+	if err != nil {
+		return span.First, err
+	}
+	defer it.Close()
+	for next, ok := span.First, it.First(); ; ok = it.Next() {
+		if !ok || numberOf(it.Key()) != next {
+			if err := it.Error(); err != nil {
+				return next, err
+			}
+			return next, errHole
+		}
+		record, err := it.ValueAndErr()
+		if err != nil {
+			return next, err
+		}
+		if next++; !visit(record) || next == span.End {
+			return next, nil
+		}
+	}
+}
+
+// remove drops a span's records. It reads no file that lies wholly inside it.
+func (t *table) remove(span Span) error {
+	return t.db.Excise(context.Background(), pebble.KeyRange{Start: key(span.First), End: key(span.End)})
+}
+
+// cut drops the records from a number on.
+func (t *table) cut(from uint64) error {
+	if err := t.remove(Span{from, math.MaxUint64}); err != nil {
+		return err
+	}
+	return t.measure()
+}
