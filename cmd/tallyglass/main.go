@@ -54,6 +54,7 @@ func rootCommand() *cobra.Command {
 		verifyCommand(),
 
 		// Mirrors.
+		mirrorCommand(),
 
 		// Members.
 		nodeCommand(),

@@ -1,0 +1,45 @@
+package beacon
+
+import (
+	"crypto/rand"
+
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/pvss"
+)
+
+// CheckOpenings checks that each opening opens its V, in two pairings however
+// many there are. v is their compressed points end to end, and must come from
+// checked seals. A refusal does not say which opening was wrong.
+func CheckOpenings(v []byte, openings []Opening) error {
+	if len(openings) == 0 || len(v) != len(openings)*curve.G2Size {
+		return malformed("openings", "wrong number")
+	}
+	wrong := invalid("openings", "one does not open its V")
+	ss, vs := make([]curve.G1, len(openings)), make([]curve.G2, len(openings))
+	for i := range openings {
+		var errS, errV error
+		ss[i], errS = curve.Decompress(openings[i][:])
+		vs[i], errV = curve.ParseG2(v[i*curve.G2Size:][:curve.G2Size])
+		if errS != nil || errV != nil {
+			return wrong
+		}
+	}
+	s, sumV := ss[0], vs[0]
+	if len(openings) > 1 {
+		// A sum may be in G1 though its terms are not.
+		if !curve.AllInG1(ss) {
+			return wrong
+		}
+		// Secret weights, so that errors cancel with a chance of 2^-128.
+		weights, random := make([]curve.Scalar, len(openings)), make([]byte, 16*len(openings))
+		rand.Read(random)
+		for i := range weights {
+			weights[i].SetBytes(random[16*i:][:16])
+		}
+		s, sumV = curve.Combine1(ss, weights), curve.Combine2(vs, weights)
+	}
+	if !pvss.Opens(s, sumV) {
+		return wrong
+	}
+	return nil
+}

@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/mirror"
+	"tallyglass.example/tallyglass/internal/upstream"
+)
+
+type mirrorFlags struct {
+	chain, genesis, dir, keepShares string
+	http, metrics, cert, key        string
+	upstreams                       []string
+	limits                          api.Limits
+}
+
+func mirrorCommand() *cobra.Command {
+	f := mirrorFlags{limits: api.MirrorLimits()}
+	cmd := &cobra.Command{
+		Use:   "mirror --chain HASH --upstream URL --dir DIR",
+		Short: "Copy a chain, verify it, and serve it to readers",
+		Long: `A mirror holds no secret and trusts only the chain's hash. It follows all its
+upstreams at once, nodes or other mirrors, and stores the first answer that
+verifies. Give it several, so that a dead, slow or lying one delays nobody.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
+	flags.StringSliceVar(&f.upstreams, "upstream", nil, "the `URL` of a node or mirror to follow; repeat it")
+	flags.StringVar(&f.dir, "dir", "", "the `FOLDER` for history")
+	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: ask the upstreams)")
+	flags.StringVar(&f.http, "http", "127.0.0.1:8080", "the `HOST:PORT` for readers")
+	flags.StringVar(&f.metrics, "metrics", "", "the `HOST:PORT` for Prometheus (default: none)")
+	flags.StringVar(&f.cert, "tls-cert", "", "serve TLS with this PEM `FILE`, which is read again when renewed")
+	flags.StringVar(&f.key, "tls-key", "", "the certificate's key `FILE`")
+	flags.StringVar(&f.keepShares, "keep-shares", "forever", "keep encrypted shares for this `TIME`, such as 90d or 12h")
+	flags.IntVar(&f.limits.Connections, "max-connections", f.limits.Connections, "readers' connections at once")
+	flags.IntVar(&f.limits.PerAddress, "max-per-address", 0, "connections from one address (default: no limit, to suit a proxy in front)")
+	return cmd
+}
+
+func (f *mirrorFlags) config() (c mirror.Config, err error) {
+	c = mirror.Config{Dir: f.dir, Limits: f.limits, Log: slog.Default()}
+	if c.Hash, err = chainFlag(f.chain); err != nil {
+		return c, err
+	}
+	switch {
+	case len(f.upstreams) == 0:
+		return c, errors.New("name a node or mirror to follow with --upstream")
+	case f.dir == "":
+		return c, errors.New("name a folder for history with --dir")
+	case (f.cert == "") != (f.key == ""):
+		return c, errors.New("give --tls-cert and --tls-key together")
+	case f.limits.Connections < 1 || f.limits.PerAddress < 0:
+		return c, errors.New("--max-connections and --max-per-address must be positive")
+	}
+	if c.Upstreams, err = upstreams("--upstream", f.upstreams); err != nil {
+		return c, err
+	}
+	if c.KeepShares, err = keepFlag(f.keepShares); err != nil {
+		return c, err
+	}
+	if f.cert != "" {
+		if c.TLS, err = api.LoadTLS(f.cert, f.key, c.Log); err != nil {
+			return c, fmt.Errorf("%w; check --tls-cert and --tls-key", err)
+		}
+	}
+	if f.genesis != "" {
+		c.Chain, err = trustedGenesis(f.genesis, f.chain, true)
+	}
+	return c, err
+}
+
+func (f *mirrorFlags) run(ctx context.Context) error {
+	c, err := f.config()
+	if err != nil {
+		return err
+	}
+	if c.Listener, err = net.Listen("tcp", f.http); err != nil {
+		return fmt.Errorf("%w; choose another --http", err)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if f.metrics != "" {
+		l, err := net.Listen("tcp", f.metrics)
+		if err != nil {
+			return fmt.Errorf("%w; choose another --metrics", err)
+		}
+		registry := prometheus.NewRegistry()
+		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		c.Registry = registry
+		group.Go(func() error { return api.ServeMetrics(ctx, l, registry) })
+	}
+	group.Go(func() error { return mirror.Run(ctx, c) })
+	return group.Wait()
+}
+
+func upstreams(flag string, urls []string) (servers []*upstream.Server, err error) {
+	for _, url := range urls {
+		s, err := upstream.New(url)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", flag, err)
+		}
+		servers = append(servers, s)
+	}
+	return servers, nil
+}
+
+// keepFlag returns 0 for "forever", and so the shortest time for "0".
+func keepFlag(text string) (time.Duration, error) {
+	if text == "forever" {
+		return 0, nil
+	}
+	keep, err := time.ParseDuration(text)
+	if number, ok := strings.CutSuffix(text, "d"); ok {
+		var days uint64
+		days, err = strconv.ParseUint(number, 10, 16)
+		keep = time.Duration(days) * 24 * time.Hour
+	}
+	if err != nil || keep < 0 {
+		return 0, fmt.Errorf(`--keep-shares takes "forever" or a time such as 90d or 12h, not %q`, text)
+	}
+	return max(keep, 1), nil
+}

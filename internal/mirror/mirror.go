@@ -1,0 +1,158 @@
+// Package mirror is the server that readers use. It holds no secret and trusts
+// nobody: it follows several nodes or other mirrors at once, stores the first
+// answer that verifies, and serves its store.
+//
+// Seals arrive minutes ahead, so at a round's due time a mirror waits for 48
+// bytes, checks one pairing equation, and makes one fsync. Commitments and
+// encrypted shares are fetched apart from that, and last.
+package mirror
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/singleflight"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/durable"
+	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/upstream"
+)
+
+// Config is what [Run] needs. The fields after Listener are optional.
+type Config struct {
+	Hash      beacon.Hash // of the chain: all that a mirror trusts
+	Upstreams []*upstream.Server
+	Dir       string
+	Listener  net.Listener
+
+	Chain      *beacon.Chain // fetched, if nil and not in Dir
+	KeepShares time.Duration // how far back; 0 is for ever
+	Limits     api.Limits
+	TLS        *tls.Config
+	Log        *slog.Logger
+	Registry   prometheus.Registerer
+	Now        func() time.Time
+}
+
+// A mirror lasts as long as its store stays sound.
+type mirror struct {
+	Config
+	store   *store.Store
+	metrics *metrics
+
+	checks              singleflight.Group // honest upstreams send the same bytes
+	sealsMu, openingsMu sync.Mutex         // held to append
+	preferred           atomic.Int64       // the upstream to ask first for shares
+
+	newest    atomic.Uint64             // the highest round that an upstream has proved
+	confirmed atomic.Pointer[time.Time] // when an upstream last had nothing that we lack
+}
+
+// Run mirrors a chain until ctx ends, and then returns nil. It closes the listener.
+func Run(ctx context.Context, c Config) (err error) {
+	defer c.Listener.Close()
+	c.Log = cmp.Or(c.Log, slog.Default())
+	if c.Now == nil {
+		c.Now = time.Now
+	}
+	if c.Chain, err = c.findChain(ctx); ctx.Err() != nil {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	metrics := newMetrics(c.Registry)
+	for again := false; ; again = true {
+		m := &mirror{Config: c, metrics: metrics}
+		if m.store, err = store.Open(filepath.Join(c.Dir, "store"), c.Chain, c.Log); err != nil {
+			return err
+		}
+		if again { // the port was shut during the repair, so that clients went elsewhere at once
+			m.Listener, err = net.Listen("tcp", c.Listener.Addr().String())
+		}
+		if err == nil {
+			err = m.run(ctx)
+		}
+		if closing := m.store.Close(); ctx.Err() != nil {
+			return closing
+		} else if !errors.Is(err, store.ErrDamaged) {
+			return err
+		}
+		metrics.repairs.Inc()
+	}
+}
+
+func (m *mirror) run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return api.Serve(ctx, api.Config{
+			Chain: m.Chain, Store: m.store, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
+			CaughtUp: m.caughtUp, Log: m.Log, Registry: m.Registry, Now: m.Now,
+		})
+	})
+	for _, server := range m.Upstreams {
+		u := &source{Server: server}
+		group.Go(func() error { return m.follow(ctx, u, m.fetchSeals) })
+		group.Go(func() error { return m.follow(ctx, u, m.fetchOpenings) })
+		group.Go(func() error { return m.follow(ctx, u, m.probe) })
+		defer server.Close()
+	}
+	group.Go(func() error { return m.deepen(ctx) })
+	group.Go(func() error { return m.watch(ctx) })
+	return group.Wait()
+}
+
+// findChain returns the genesis, and keeps it, so that the mirror can start
+// again and serve history with every upstream down.
+func (c Config) findChain(ctx context.Context) (*beacon.Chain, error) {
+	if c.Chain != nil && c.Chain.Hash() != c.Hash {
+		return nil, fmt.Errorf("the genesis is of chain %v, not %v", c.Chain.Hash(), c.Hash)
+	}
+	path := filepath.Join(c.Dir, "genesis.json")
+	if data, err := os.ReadFile(path); err == nil {
+		if held, err := beacon.ParseInfo(data); err == nil && held.Hash() == c.Hash {
+			return held, nil
+		} else if err == nil {
+			return nil, fmt.Errorf("%s holds chain %v; use another folder for chain %v", c.Dir, held.Hash(), c.Hash)
+		}
+	}
+	if err := durable.MkdirAll(c.Dir); err != nil {
+		return nil, err
+	}
+	chain := c.Chain
+	for tries := 0; chain == nil; tries++ {
+		var err error
+		chain, _, err = first(ctx, c.Upstreams, 0, func(ctx context.Context, s *upstream.Server) (*beacon.Chain, error) {
+			return s.Chain(ctx, c.Hash)
+		})
+		if err != nil && tries%120 == 4 {
+			c.Log.Warn("no upstream gives this chain's genesis; check --chain and --upstream", "error", err)
+		}
+		if err != nil && !sleep(ctx, 250*time.Millisecond) {
+			return nil, ctx.Err()
+		}
+	}
+	return chain, durable.Replace(path, chain.Info(), 0o644)
+}
+
+func sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

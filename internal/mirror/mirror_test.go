@@ -1,0 +1,303 @@
+package mirror_test
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/apitest"
+	"tallyglass.example/tallyglass/internal/chaintest"
+	"tallyglass.example/tallyglass/internal/mirror"
+	"tallyglass.example/tallyglass/internal/upstream"
+)
+
+var net = apitest.Network()
+
+type running struct {
+	t        *testing.T
+	url      string
+	stop     func()
+	registry *prometheus.Registry
+}
+
+func config(dir string, now func() time.Time, urls ...string) mirror.Config {
+	c := mirror.Config{Hash: net.Hash(), Dir: dir, Listener: apitest.Listen(), Log: apitest.Quiet, Now: now}
+	for _, url := range urls {
+		c.Upstreams = append(c.Upstreams, chaintest.Must(upstream.New(url)))
+	}
+	return c
+}
+
+func start(t *testing.T, c mirror.Config) running {
+	registry := prometheus.NewRegistry()
+	c.Registry = registry
+	stop := apitest.Background(t, func(ctx context.Context) error { return mirror.Run(ctx, c) })
+	return running{t, "http://" + c.Listener.Addr().String(), stop, registry}
+}
+
+func (m running) awaitStatus(path string, status int) (a apitest.Answer) {
+	m.t.Helper()
+	apitest.Eventually(m.t, fmt.Sprint(path, " gives ", status), func() bool {
+		a = apitest.Get(m.url + path)
+		return a.Status == status
+	})
+	return a
+}
+
+// matches waits until the mirror serves every level of a round, and compares the bytes.
+func (m running) matches(round uint64) {
+	m.t.Helper()
+	shares := apitest.Shares(net.EpochOf(round))
+	for path, want := range map[string][]byte{
+		fmt.Sprintf("/v1/rounds/%d", round):               apitest.Round(round).JSON(),
+		fmt.Sprintf("/v1/rounds/%d/transcript", round):    net.Transcript(apitest.Round(round), shares.Commitments).JSON(),
+		fmt.Sprintf("/v1/epochs/%d/shares", shares.Epoch): net.SharesJSON(shares),
+	} {
+		if got := m.awaitStatus(path, 200).Body; !bytes.Equal(got, want) {
+			m.t.Fatalf("%s is\n%s, want\n%s", path, got, want)
+		}
+	}
+}
+
+// count sums a counter over the series that have all the given label values.
+func (m running) count(name string, labels ...string) (sum float64) {
+	for _, family := range chaintest.Must(m.registry.Gather()) {
+		for _, series := range family.Metric {
+			wanted := family.GetName() == name
+			for _, label := range labels {
+				wanted = wanted && strings.Contains(series.String(), label)
+			}
+			if wanted {
+				sum += series.GetCounter().GetValue()
+			}
+		}
+	}
+	return sum
+}
+
+// proxy relays to a server, and lets change alter each good answer.
+func proxy(t *testing.T, target string, change func(r *http.Request, body []byte) []byte) string {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		a := apitest.Get(target+strings.Replace(r.RequestURI, "wait=10000ms", "wait=50ms", 1), "Accept", api.Binary)
+		if a.Status == 200 {
+			a.Body = change(r, a.Body)
+		}
+		w.WriteHeader(max(a.Status, 200))
+		w.Write(a.Body)
+	}))
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
+func TestATreeOfMirrorsServesTheNodesBytes(t *testing.T) {
+	node := apitest.Start(t)
+	node.Open(37)
+	upper := start(t, config(t.TempDir(), node.Now, node.URL))
+	lower := start(t, config(t.TempDir(), node.Now, upper.url))
+	for round := uint64(1); round <= 37; round++ {
+		lower.matches(round)
+	}
+	node.Open(42)
+	lower.matches(42)
+}
+
+func TestOnlyTheOpeningTravelsAtTheDueTime(t *testing.T) {
+	node := apitest.Start(t)
+	node.Open(4)
+	node.Seal(3)
+	var carried atomic.Int64
+	upper := start(t, config(t.TempDir(), node.Now, node.URL))
+	lower := start(t, config(t.TempDir(), node.Now, proxy(t, upper.url, func(r *http.Request, body []byte) []byte {
+		if r.URL.Path != "/v1/rounds/latest" {
+			carried.Add(int64(len(body)))
+		}
+		return body
+	})))
+	lower.matches(1)
+	lower.awaitStatus("/v1/epochs/5/shares", 200)
+	lower.awaitStatus("/v1/rounds/5", 404)
+
+	carried.Store(0)
+	node.Open(5)
+	lower.matches(5)
+	if carried.Load() != 48 {
+		t.Errorf("round 5 took %d bytes", carried.Load())
+	}
+}
+
+func TestNothingThatALiarSaysIsStored(t *testing.T) {
+	node := apitest.Start(t)
+	node.Open(6)
+	flip := func(b []byte) []byte { b[len(b)/2] ^= 1; return b }
+	for name, c := range map[string]struct {
+		path, missing string
+		lie           func([]byte) []byte
+	}{
+		"a changed seal":      {"/v1/seals", "/v1/epochs/0/seal", flip},
+		"a later seal":        {"/v1/seals", "/v1/epochs/0/seal", func([]byte) []byte { return net.Seal(2).Bytes() }},
+		"a changed opening":   {"/v1/openings", "/v1/rounds/1", flip},
+		"swapped openings":    {"/v1/openings", "/v1/rounds/1", func(b []byte) []byte { return append(b[48:], b[:48]...) }},
+		"half an opening":     {"/v1/openings", "/v1/rounds/1", func(b []byte) []byte { return b[:24] }},
+		"an endless answer":   {"/v1/openings", "/v1/rounds/1", func(b []byte) []byte { return bytes.Repeat(b, 1000) }},
+		"changed commitments": {"/commitments", "/v1/rounds/6/transcript", flip},
+		"changed shares":      {"/shares", "/v1/epochs/2/shares", func(b []byte) []byte { b[len(b)-1] ^= 1; return b }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var lying atomic.Bool
+			lying.Store(true)
+			m := start(t, config(t.TempDir(), node.Now, proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+				if lying.Load() && strings.HasSuffix(r.URL.Path, c.path) {
+					return c.lie(body)
+				}
+				return body
+			})))
+			apitest.Eventually(t, "the lie is counted", func() bool { return m.count("tallyglass_upstream_failures_total", "invalid") > 0 })
+			if a := apitest.Get(m.url + c.missing + "?wait=0s"); a.Status == 200 {
+				t.Fatalf("it serves %s: %s", c.missing, a.Body)
+			}
+			lying.Store(false) // nobody is banned for good
+			m.matches(6)
+		})
+	}
+}
+
+func TestBadUpstreamsDelayNobody(t *testing.T) {
+	node := apitest.Start(t)
+	node.Open(3)
+	var abandoned atomic.Int64 // polls that timed out: the mirror must not need that
+	silent := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+		if <-r.Context().Done(); r.URL.Path == "/v1/openings" {
+			abandoned.Add(1)
+		}
+		return body
+	})
+	liar := proxy(t, node.URL, func(_ *http.Request, body []byte) []byte { body[0] ^= 0x20; return body })
+	m := start(t, config(t.TempDir(), node.Now, silent, "http://127.0.0.1:1", liar, node.URL))
+	for round := uint64(4); round <= 10; round++ {
+		node.Open(round)
+		m.matches(round)
+	}
+	if got := m.count("tallyglass_upstream_rounds_total", node.URL); got != 10 || abandoned.Load() > 0 {
+		t.Errorf("the honest upstream gave %v of 10 rounds, after %d timeouts", got, abandoned.Load())
+	}
+}
+
+func TestAHaltIsToldFromBeingBehind(t *testing.T) {
+	node, stuck := apitest.Start(t), apitest.Start(t)
+	node.Open(20)
+	stuck.Open(2)
+	node.SetClock(net.Due(1000))
+	var flowing atomic.Bool
+	slow := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+		if r.URL.Path == "/v1/openings" && !flowing.Load() {
+			return nil
+		}
+		return body
+	})
+	m := start(t, config(t.TempDir(), node.Now, stuck.URL, slow))
+
+	// One upstream says that round 2 is the newest, but the other has proved round 20.
+	m.awaitStatus("/v1/rounds/2", 200)
+	m.awaitStatus("/v1/rounds/latest", 503)
+	m.awaitStatus("/v1/rounds/3", 503)
+
+	flowing.Store(true)
+	m.matches(20)
+	if a := m.awaitStatus("/v1/rounds/latest", 200); !bytes.Equal(a.Body, apitest.Round(20).JSON()) {
+		t.Errorf("latest is %s", a.Body)
+	}
+	m.awaitStatus("/v1/rounds/21", 404)
+	m.awaitStatus("/healthz", 503)
+
+	// Cut off from all who know, it cannot tell a halt any more.
+	node.Stop()
+	node.SetClock(net.Due(1010))
+	m.awaitStatus("/v1/rounds/latest", 503)
+	m.matches(20)
+}
+
+func TestARestartResumesAndNeedsNoUpstream(t *testing.T) {
+	node, dir := apitest.Start(t), t.TempDir()
+	node.Open(6)
+	m := start(t, config(dir, node.Now, node.URL))
+	m.matches(1)
+	m.matches(6)
+	m.stop()
+
+	m = start(t, config(dir, node.Now, "http://127.0.0.1:1"))
+	m.matches(6)
+	m.stop()
+
+	node.Open(9)
+	m = start(t, config(dir, node.Now, node.URL))
+	m.matches(9)
+	if got := m.count("tallyglass_upstream_rounds_total"); got != 3 {
+		t.Errorf("it fetched %v rounds, want 3", got)
+	}
+	m.stop()
+
+	other := config(dir, node.Now, node.URL)
+	other.Hash[0] ^= 1
+	if err := mirror.Run(t.Context(), other); err == nil || !strings.Contains(err.Error(), "another folder") {
+		t.Errorf("with another chain's folder: %v", err)
+	}
+}
+
+func TestSharesAreKeptAsLongAsAsked(t *testing.T) {
+	node, dir := apitest.Start(t), t.TempDir()
+	node.Open(12)
+	c := config(dir, node.Now, node.URL)
+	c.KeepShares = 4 * net.Period()
+	m := start(t, c)
+	m.matches(8)
+	m.awaitStatus("/v1/epochs/2/shares", 410)
+	m.awaitStatus("/v1/rounds/1/transcript", 200)
+
+	node.Open(20)
+	m.matches(16)
+	m.awaitStatus("/v1/epochs/6/shares", 410)
+	m.stop()
+
+	start(t, config(dir, node.Now, node.URL)).matches(1) // the operator thinks again
+}
+
+func TestDamageIsFetchedAgain(t *testing.T) {
+	node := apitest.Start(t)
+	node.Open(24)
+	for _, table := range []string{"epochs", "openings", "commitments", "shares"} {
+		t.Run(table, func(t *testing.T) {
+			dir := t.TempDir()
+			// Each start turns the log of the last into a file of its own.
+			for _, through := range []uint64{8, 16, 24, 24} {
+				source := apitest.Start(t)
+				source.Open(through)
+				m := start(t, config(dir, source.Now, source.URL))
+				m.matches(1)
+				m.matches(through)
+				m.stop()
+			}
+			files := chaintest.Must(filepath.Glob(filepath.Join(dir, "store", table, "*.sst")))
+			data := chaintest.Must(os.ReadFile(files[1]))
+			data[40] ^= 4
+			if err := os.WriteFile(files[1], data, 0o600); err != nil {
+				t.Fatal(err)
+			}
+			m := start(t, config(dir, node.Now, node.URL))
+			apitest.Eventually(t, "the scrub finds it", func() bool { return m.count("tallyglass_store_repairs_total") > 0 })
+			for round := uint64(1); round <= 24; round++ {
+				m.matches(round)
+			}
+		})
+	}
+}

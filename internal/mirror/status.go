@@ -1,0 +1,119 @@
+package mirror
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/store"
+)
+
+const (
+	probeEvery = 500 * time.Millisecond
+	// Probing starts well before a round counts as late, so that "latest" does not
+	// flicker to 503 when the whole beacon halts.
+	probeAhead = 2 * time.Second
+	confirmFor = 5 * time.Second
+	// nearly is how many rounds may be on their way to a mirror that is keeping up
+	// with a backlog.
+	nearly = 8
+)
+
+// caughtUp tells a halt of the beacon from a mirror that is behind or cut off.
+// A liar can claim a halt, but not against a newer round that another has proved.
+func (m *mirror) caughtUp() bool {
+	head, now := m.store.Head().Round, m.Now()
+	if api.OnTime(m.Chain, head, now) {
+		return true
+	}
+	confirmed := m.confirmed.Load()
+	return confirmed != nil && now.Sub(*confirmed) < confirmFor && head+nearly >= m.newest.Load()
+}
+
+// probe asks an upstream for its newest round, whenever ours is nearly late.
+func (m *mirror) probe(ctx context.Context, u *source) error {
+	if !api.OnTime(m.Chain, m.store.Head().Round, m.Now().Add(probeAhead)) {
+		latest, err := u.Latest(ctx, m.Chain)
+		if err != nil {
+			return err
+		}
+		if latest.Number > m.newest.Load() {
+			if err := m.Chain.CheckRound(latest); err != nil {
+				return err
+			}
+			for known := m.newest.Load(); known < latest.Number && !m.newest.CompareAndSwap(known, latest.Number); {
+				known = m.newest.Load()
+			}
+		}
+		// One that is far behind us knows nothing of a halt.
+		if head := m.store.Head().Round; latest.Number+nearly >= head && head+nearly >= latest.Number {
+			now := m.Now()
+			m.confirmed.Store(&now)
+		}
+	}
+	sleep(ctx, probeEvery)
+	return nil
+}
+
+const progressEvery = 5 * time.Second
+
+// watch keeps the metrics, shows progress, and ends the run on damage.
+func (m *mirror) watch(ctx context.Context) error {
+	progress := time.NewTicker(progressEvery)
+	defer progress.Stop()
+	before, syncing := m.store.Head().Round, false
+	for {
+		head := m.store.Head()
+		commitments, shares := m.store.Held()
+		m.metrics.round.Set(float64(head.Round))
+		m.metrics.sealed.Set(float64(m.Chain.FirstRound(m.Chain.FirstEpoch(head.Sealed+1)) - 1))
+		select {
+		case <-head.Changed:
+			continue
+		case <-progress.C:
+		case <-m.store.Damaged():
+			return store.ErrDamaged
+		case <-ctx.Done():
+			return nil
+		}
+		was, goal := syncing, m.newest.Load()
+		syncing = true
+		switch gained := head.Round - before; {
+		case head.Round+nearly < goal:
+			left := progressEvery * time.Duration((goal-head.Round)/max(1, gained))
+			m.Log.Info("syncing rounds", "round", head.Round, "of", goal, "done", fmt.Sprintf("%.1f%%", 100*float64(head.Round)/float64(goal)),
+				"rounds_a_second", gained/uint64(progressEvery.Seconds()), "left", left)
+		case commitments.First > 0 || !shares.Empty() && shares.First > m.oldestShares():
+			m.Log.Info("serving; fetching older epochs", "commitments_left", commitments.First,
+				"shares_left", shares.First-min(shares.First, m.oldestShares()))
+		default:
+			if syncing = false; was {
+				m.Log.Info("in sync", "round", head.Round)
+			}
+		}
+		before = head.Round
+	}
+}
+
+type metrics struct {
+	round, sealed    prometheus.Gauge
+	repairs          prometheus.Counter
+	firsts, failures *prometheus.CounterVec
+}
+
+func newMetrics(r prometheus.Registerer) *metrics {
+	f := promauto.With(r)
+	return &metrics{
+		round:   f.NewGauge(prometheus.GaugeOpts{Name: "tallyglass_round", Help: "The newest stored round."}),
+		sealed:  f.NewGauge(prometheus.GaugeOpts{Name: "tallyglass_sealed_round", Help: "The last round whose seal is stored."}),
+		repairs: f.NewCounter(prometheus.CounterOpts{Name: "tallyglass_store_repairs_total", Help: "Times that damaged history was dropped."}),
+		firsts: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tallyglass_upstream_rounds_total", Help: "Rounds that an upstream was the first to give."}, []string{"upstream"}),
+		failures: f.NewCounterVec(prometheus.CounterOpts{
+			Name: "tallyglass_upstream_failures_total", Help: "An upstream's invalid or missing answers."}, []string{"upstream", "kind"}),
+	}
+}
