@@ -51,6 +51,9 @@ type reply[T any] struct {
 
 // ask returns the first answer to q that verifies.
 func ask[T any](ctx context.Context, c *Client, q query[T]) (none T, err error) {
+	if ctx.Err() != nil {
+		return none, q.failure(failures{ctx.Err()}, nil, nil)
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	q.verify = once(q.verify)

@@ -37,8 +37,11 @@ type Client struct {
 	report func(*ServerError)
 
 	mu      sync.Mutex
-	servers []string      // the last to give a good answer comes first
-	newest  *beacon.Round // so that Latest never goes back
+	servers []string // the last to give a good answer comes first
+	// The newest round seen, so that Latest never goes back. It is kept encoded,
+	// since callers may change what they are given.
+	newest       []byte
+	newestNumber uint64
 }
 
 // An Option changes one of a client's defaults.
@@ -178,7 +181,9 @@ func (c *Client) Latest(ctx context.Context) (*beacon.Round, error) {
 	if err != nil && (ctx.Err() != nil || !errors.As(err, new(*StaleError))) {
 		return nil, err
 	}
-	newest := c.see(nil)
+	c.mu.Lock()
+	newest, _ := c.chain.ParseRound(slices.Clone(c.newest)) // it was verified
+	c.mu.Unlock()
 	// The clock is read again, or a server could age its answer by holding it back.
 	if newest.Number < c.RoundAt(c.now().Add(-tolerance)) {
 		return nil, c.stale(newest)
@@ -190,29 +195,28 @@ func (c *Client) stale(r *beacon.Round) error {
 	return &StaleError{Round: r, Late: c.now().Sub(c.Due(r.Number + 1))}
 }
 
-// see notes a verified round, if any, and returns a copy of the newest so far.
-func (c *Client) see(r *beacon.Round) *beacon.Round {
+func (c *Client) see(verified *beacon.Round) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if r != nil && (c.newest == nil || r.Number > c.newest.Number) {
-		c.newest, _ = c.chain.ParseRound(r.Bytes()) // callers may change what they are given
+	if verified.Number > c.newestNumber {
+		c.newestNumber, c.newest = verified.Number, verified.Bytes()
 	}
-	newest, _ := c.chain.ParseRound(c.newest.Bytes())
-	return newest
 }
 
 func (c *Client) roundQuery(round uint64) query[*beacon.Round] {
 	return query[*beacon.Round]{
 		what: fmt.Sprint("round ", round), path: fmt.Sprint("/v1/rounds/", round),
 		limit: maxRound, plausible: c.notDue(round),
-		verify: func(body []byte) (*beacon.Round, error) {
-			r, err := c.chain.VerifyRound(body)
-			if err != nil {
-				return nil, err
-			}
-			c.see(r)
-			return r, expect(round, r)
-		}}
+		verify: func(body []byte) (*beacon.Round, error) { return c.verifyRound(round, body) }}
+}
+
+func (c *Client) verifyRound(number uint64, body []byte) (*beacon.Round, error) {
+	r, err := c.chain.VerifyRound(body)
+	if err != nil {
+		return nil, err
+	}
+	c.see(r)
+	return r, expect(number, r)
 }
 
 // notDue believes a server that says "not yet" only if the clock agrees.

@@ -2,6 +2,8 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"iter"
 	"time"
 
@@ -39,11 +41,52 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 		if next == 0 {
 			next = max(1, c.RoundAt(c.now()))
 		}
-		for ; ; next++ {
+		for batchAt := next; ; {
 			r, err := c.Wait(ctx, next)
 			if !yield(r, err) || err != nil {
 				return
 			}
+			next++
+			if next < batchAt || c.RoundAt(c.now()) < next+batch/4 {
+				continue
+			}
+			// A short batch means that the servers are behind too, or busy. Ranges
+			// cost them more than single rounds, so do not ask again at once.
+			batchAt = next + batch
+			for _, r := range c.batch(ctx, next) {
+				if ctx.Err() != nil {
+					break
+				}
+				if next++; !yield(r, nil) {
+					return
+				}
+			}
 		}
 	}
+}
+
+// batch is how many rounds a watch that is far behind asks for at a time.
+const batch = 64
+
+// batch returns what it can quickly get of the rounds that start at from.
+func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	rounds, _ := ask(ctx, c, query[[]*beacon.Round]{
+		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound,
+		verify: func(body []byte) (rounds []*beacon.Round, err error) {
+			var documents []json.RawMessage
+			if json.Unmarshal(body, &documents) != nil || len(documents) == 0 || len(documents) > batch {
+				return nil, fmt.Errorf("%w range of rounds", beacon.ErrMalformed)
+			}
+			for i, document := range documents {
+				r, err := c.verifyRound(from+uint64(i), document)
+				if err != nil {
+					return nil, err
+				}
+				rounds = append(rounds, r)
+			}
+			return rounds, nil
+		}})
+	return rounds
 }

@@ -1,0 +1,283 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"os/exec"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+func bubble(t *testing.T, name string, f func(*testing.T)) {
+	t.Run(name, func(t *testing.T) { synctest.Test(t, f) })
+}
+
+func TestBadServersCostLessThanASecond(t *testing.T) {
+	bad := map[string]server{
+		"dead": dead, "silent": silent, "slow": slow(3*time.Second, honest), "stale": stuckAt(2),
+		"one round behind": stuckAt(8), "forging": forger, "replaying": always(200, served(3)),
+		"denying": always(404, nil), "slowly denying": slow(240*time.Millisecond, always(404, nil)),
+		"busy": always(503, nil), "a web page": always(200, []byte("<html>")), "endless": endless,
+	}
+	calls := map[string]func(*testing.T, *fleet) (*beacon.Round, error){
+		"Get":    func(t *testing.T, f *fleet) (*beacon.Round, error) { return f.client().Get(t.Context(), 9) },
+		"Latest": func(t *testing.T, f *fleet) (*beacon.Round, error) { return f.client().Latest(t.Context()) },
+		"Wait":   func(t *testing.T, f *fleet) (*beacon.Round, error) { return f.client().Wait(t.Context(), 9) },
+		"Transcript": func(t *testing.T, f *fleet) (*beacon.Round, error) {
+			transcript, err := f.client().Transcript(t.Context(), 9)
+			if err != nil {
+				return nil, err
+			}
+			return transcript.Round, nil
+		},
+		"Dial": func(t *testing.T, f *fleet) (*beacon.Round, error) {
+			_, err := client.Dial(t.Context(), network().Hash(), f.urls(), f.option())
+			return network().Open(9), err
+		},
+	}
+	for kind, s := range bad {
+		for name, call := range calls {
+			bubble(t, kind+"/"+name, func(t *testing.T) {
+				advanceTo(9)
+				start := time.Now()
+				r, err := call(t, newFleet(append(slices.Repeat([]server{s}, 6), honest)...))
+				wantRound(t, 9, r, err)
+				if took := time.Since(start); took >= time.Second {
+					t.Errorf("it took %v", took)
+				}
+			})
+		}
+	}
+}
+
+func TestOnlyTheLastGoodServerIsAsked(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		advanceTo(9)
+		f := newFleet(silent, honest, honest)
+		c := f.client()
+		for round := uint64(9); round < 14; round++ {
+			r, err := c.Wait(t.Context(), round)
+			wantRound(t, round, r, err)
+		}
+		if got := []int{f.requests(0), f.requests(1), f.requests(2)}; !slices.Equal(got, []int{1, 5, 0}) {
+			t.Errorf("the servers got %v requests", got)
+		}
+	})
+}
+
+func TestErrors(t *testing.T) {
+	for _, test := range []struct {
+		name      string
+		round     uint64
+		servers   []server
+		want, not error
+		within    time.Duration
+	}{
+		{"round 0", 0, []server{honest}, client.ErrNoSuchRound, nil, 0},
+		{"past the year 9999", 1 << 60, []server{honest}, client.ErrNoSuchRound, nil, 0},
+		{"in the future", 20, []server{honest}, client.ErrNotYet, client.ErrUnavailable, 0},
+		{"in the future, with a silent server", 20, []server{silent, honest}, client.ErrNotYet, nil, time.Second},
+		{"dead", 5, []server{dead, dead}, client.ErrUnavailable, beacon.ErrInvalid, 0},
+		{"silent", 5, []server{silent}, client.ErrUnavailable, context.DeadlineExceeded, 5 * time.Second},
+		{"forged", 5, []server{dead, forger}, beacon.ErrInvalid, nil, 0},
+		{"replayed", 5, []server{always(200, served(4))}, beacon.ErrInvalid, nil, 0},
+		{"not JSON", 5, []server{always(200, []byte("\x1b[2J\n"))}, beacon.ErrMalformed, nil, 0},
+		{"rude", 5, []server{always(500, []byte(`{"detail":"\u001b[2J\n"}`))}, client.ErrUnavailable, nil, 0},
+	} {
+		bubble(t, test.name, func(t *testing.T) {
+			advanceTo(9)
+			start := time.Now()
+			r, err := newFleet(test.servers...).client().Get(t.Context(), test.round)
+			if r != nil || !errors.Is(err, test.want) || errors.Is(err, test.not) || time.Since(start) > test.within {
+				t.Fatalf("after %v: %v", time.Since(start), err)
+			}
+			if strings.ContainsAny(err.Error(), "\x1b\n") {
+				t.Errorf("%q is not one safe line", err)
+			}
+		})
+	}
+}
+
+func TestAQuickDenialDoesNotBeatASlowTruth(t *testing.T) {
+	for _, liar := range []server{always(404, nil), stuckAt(2)} {
+		synctest.Test(t, func(t *testing.T) {
+			advanceTo(9)
+			f := newFleet(liar, slow(1500*time.Millisecond, honest))
+			r, err := f.client().Latest(t.Context())
+			wantRound(t, 9, r, err)
+			r, err = f.client().Get(t.Context(), 9)
+			wantRound(t, 9, r, err)
+		})
+	}
+}
+
+func TestLatest(t *testing.T) {
+	bubble(t, "a late round is tolerated for 3 s", func(t *testing.T) {
+		c := newFleet(stuckAt(2), stuckAt(8), stuckAt(5)).client()
+		time.Sleep(time.Until(c.Due(9).Add(3*time.Second - time.Millisecond)))
+		r, err := c.Latest(t.Context())
+		wantRound(t, 8, r, err)
+		time.Sleep(time.Millisecond)
+		r, err = c.Latest(t.Context())
+		if stale, ok := errors.AsType[*client.StaleError](err); r != nil || !ok || stale.Round.Number != 8 || stale.Late != 3*time.Second {
+			t.Fatalf("got %v", err)
+		}
+	})
+	bubble(t, "a silent server does not hold up a tolerable answer", func(t *testing.T) {
+		advanceTo(9)
+		start := time.Now()
+		r, err := newFleet(stuckAt(8), silent).client().Latest(t.Context())
+		if wantRound(t, 8, r, err); time.Since(start) >= time.Second {
+			t.Errorf("it took %v", time.Since(start))
+		}
+	})
+	bubble(t, "an answer that was held back is stale", func(t *testing.T) {
+		advanceTo(9)
+		_, err := newFleet(slow(4500*time.Millisecond, honest)).client().Latest(t.Context())
+		if !errors.As(err, new(*client.StaleError)) {
+			t.Fatalf("got %v", err)
+		}
+	})
+	bubble(t, "it never goes back", func(t *testing.T) {
+		advanceTo(9)
+		head := uint64(9)
+		c := newFleet(upTo(func() uint64 { return head })).client()
+		r, err := c.Latest(t.Context())
+		wantRound(t, 9, r, err)
+		head, r.Proof.V[0] = 8, 0
+		r, err = c.Latest(t.Context())
+		wantRound(t, 9, r, err)
+	})
+	bubble(t, "before round 1", func(t *testing.T) {
+		if _, err := newFleet(honest).client().Latest(t.Context()); !errors.Is(err, client.ErrNotYet) {
+			t.Fatalf("got %v", err)
+		}
+	})
+}
+
+func TestDialTrustsOnlyTheHash(t *testing.T) {
+	other := chaintest.New(2, 4, beacon.Params{})
+	disguised := strings.Replace(string(other.Info()), other.Hash().String(), network().Hash().String(), 1)
+	for body, want := range map[string]error{string(other.Info()): client.ErrWrongChain, disguised: beacon.ErrInvalid} {
+		f := newFleet(always(200, []byte(body)))
+		if _, err := client.Dial(t.Context(), network().Hash(), f.urls(), f.option()); !errors.Is(err, want) {
+			t.Errorf("got %v, want %v", err, want)
+		}
+	}
+	for _, urls := range [][]string{nil, {"localhost:8080"}, {"ftp://host"}, {"http://"}, {"http://host/?a"}} {
+		if _, err := client.New(network().Chain, urls); err == nil {
+			t.Errorf("%q was accepted", urls)
+		}
+	}
+}
+
+func TestWaitIsPrompt(t *testing.T) {
+	for name, skew := range map[string]time.Duration{"right clock": 0, "slow clock": -15 * time.Second, "fast clock": 15 * time.Second} {
+		bubble(t, name, func(t *testing.T) {
+			f := newFleet(honest)
+			r, err := f.client(client.WithClock(func() time.Time { return time.Now().Add(skew) })).Wait(t.Context(), 60)
+			if wantRound(t, 60, r, err); time.Since(r.Due) > 10*time.Millisecond || f.requests(0) > 6 {
+				t.Errorf("%v late, after %d requests", time.Since(r.Due), f.requests(0))
+			}
+		})
+	}
+}
+
+func TestWaitOutlastsAnOutageAndSaysWhy(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var reports atomic.Int64
+		f := newFleet(dead)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		_, err := f.client(client.WithReport(func(*client.ServerError) { reports.Add(1) })).Wait(ctx, 1)
+		if !errors.Is(err, context.DeadlineExceeded) || !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("got %v", err)
+		}
+		if reports.Load() == 0 || f.requests(0) > 160 {
+			t.Errorf("%d reports of %d requests", reports.Load(), f.requests(0))
+		}
+	})
+}
+
+func TestWatchHasNoGaps(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// The one good server changes every three rounds. From 20 to 39 there is none.
+		faults := []server{silent, forger, dead, stuckAt(1), always(200, served(1))}
+		var servers []server
+		for i := range uint64(3) {
+			servers = append(servers, func(r *http.Request) (*http.Response, error) {
+				if now := current(); now/3%3 != i || now >= 20 && now < 40 {
+					return faults[(now+i)%uint64(len(faults))](r)
+				}
+				return honest(r)
+			})
+		}
+		advanceTo(2)
+		next := uint64(2)
+		for r, err := range newFleet(servers...).client().Watch(t.Context(), 0) {
+			wantRound(t, next, r, err)
+			if late := time.Since(r.Due); (next < 20 || next > 45) && next > 2 && late >= time.Second {
+				t.Errorf("round %d came %v late", next, late)
+			}
+			if next++; next > 60 {
+				break
+			}
+		}
+	})
+}
+
+func TestWatchCatchesUpInBatches(t *testing.T) {
+	onRanges := func(s server) server {
+		return func(r *http.Request) (*http.Response, error) {
+			if r.URL.Path == "/v1/rounds" {
+				return s(r)
+			}
+			return honest(r)
+		}
+	}
+	skipping := []byte("[" + string(served(2)) + "," + string(served(4)) + "]")
+	for name, test := range map[string]struct {
+		server
+		requests int
+	}{"honest": {honest, 2}, "skipping": {onRanges(always(200, skipping)), 31}, "silent": {onRanges(silent), 31}} {
+		bubble(t, name, func(t *testing.T) {
+			advanceTo(40)
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			f, next := newFleet(test.server), uint64(1)
+			for r, err := range f.client().Watch(ctx, 1) {
+				if next > 30 && errors.Is(err, context.Canceled) {
+					break
+				}
+				if wantRound(t, next, r, err); next == 30 {
+					cancel()
+				}
+				next++
+			}
+			if next != 31 || f.requests(0) != test.requests || current() != 40 {
+				t.Errorf("stopped before round %d, after %d requests, in round %d", next, f.requests(0), current())
+			}
+		})
+	}
+}
+
+func TestImportsStayLight(t *testing.T) {
+	out, err := exec.Command("go", "list", "-deps", ".", "../draw").Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, heavy := range []string{"cometbft", "pebble", "prometheus", "fasthttp", "internal/store", "internal/keys"} {
+		if strings.Contains(string(out), heavy) {
+			t.Errorf("a reader's program would link %s", heavy)
+		}
+	}
+}

@@ -1,0 +1,190 @@
+package client_test
+
+import (
+	"bytes"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+// These servers live in a synctest bubble, so the times that tests assert are
+// exact, and take no real time. api_test.go uses the real server.
+
+const period = 2 * time.Second
+
+// network's round 1 is due one period after a bubble's clock starts.
+var network = sync.OnceValue(func() *chaintest.Network {
+	return chaintest.New(1, 4, beacon.Params{StartMS: time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC).UnixMilli(), RoundsPerEpoch: 2})
+})
+
+var opened sync.Map
+
+func served(round uint64) []byte {
+	if _, ok := opened.Load(round); !ok {
+		opened.Store(round, network().Open(round).JSON())
+	}
+	body, _ := opened.Load(round)
+	return body.([]byte)
+}
+
+func shares(round uint64) *beacon.Shares {
+	epoch := network().EpochOf(round)
+	_, set := network().Epoch(epoch)
+	return &beacon.Shares{Epoch: epoch, Commitments: set.Commitments, Encrypted: set.Shares}
+}
+
+// advanceTo moves the bubble's clock to the middle of a round's period.
+func advanceTo(round uint64) { time.Sleep(time.Until(network().Due(round).Add(period / 2))) }
+
+type server func(*http.Request) (*http.Response, error)
+
+func respond(status int, body []byte) (*http.Response, error) {
+	w := httptest.NewRecorder()
+	if status != http.StatusOK {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(status)
+	w.Write(body)
+	return w.Result(), nil
+}
+
+func pause(r *http.Request, d time.Duration) error {
+	select {
+	case <-time.After(d):
+	case <-r.Context().Done():
+	}
+	return r.Context().Err()
+}
+
+// upTo serves the rounds that head allows, as the API does.
+func upTo(head func() uint64) server {
+	return func(r *http.Request) (*http.Response, error) {
+		if r.URL.Path == "/v1/info" {
+			return respond(200, network().Info())
+		}
+		parts := append(strings.Split(r.URL.Path, "/"), "", "")
+		number, _ := strconv.ParseUint(cmp.Or(parts[3], r.FormValue("from")), 10, 64)
+		if parts[3] == "latest" {
+			number = max(1, head())
+		}
+		if parts[2] == "epochs" {
+			return respond(200, network().SharesJSON(shares(network().FirstRound(number))))
+		}
+		wait, _ := time.ParseDuration(r.FormValue("wait"))
+		for ; number > head(); wait -= 10 * time.Millisecond {
+			if wait <= 0 || pause(r, 10*time.Millisecond) != nil {
+				return respond(404, nil)
+			}
+		}
+		if parts[4] == "transcript" {
+			return respond(200, network().Transcript(network().Open(number), shares(number).Commitments).JSON())
+		}
+		if count, err := strconv.ParseUint(r.FormValue("count"), 10, 64); err == nil {
+			var rounds [][]byte
+			for n := number; n < number+count && n <= head(); n++ {
+				rounds = append(rounds, served(n))
+			}
+			return respond(200, fmt.Appendf(nil, "[%s]", bytes.Join(rounds, []byte(","))))
+		}
+		return respond(200, served(number))
+	}
+}
+
+func current() uint64 { return network().RoundAt(time.Now()) }
+
+var honest = upTo(current)
+
+func stuckAt(round uint64) server { return upTo(func() uint64 { return min(round, current()) }) }
+
+func slow(d time.Duration, s server) server {
+	return func(r *http.Request) (*http.Response, error) {
+		response, err := s(r)
+		return response, cmp.Or(err, pause(r, d))
+	}
+}
+
+func always(status int, body []byte) server {
+	return func(*http.Request) (*http.Response, error) { return respond(status, body) }
+}
+
+func dead(*http.Request) (*http.Response, error) { return nil, errors.New("connection refused") }
+
+func silent(r *http.Request) (*http.Response, error) { return nil, pause(r, 1000*time.Hour) }
+
+// forger changes a digit in the middle of each true answer.
+func forger(r *http.Request) (*http.Response, error) {
+	response, _ := honest(r)
+	body, _ := io.ReadAll(response.Body)
+	if at := bytes.IndexByte(body[len(body)/2:], '7'); at >= 0 {
+		body[len(body)/2+at] = '8'
+	}
+	return respond(response.StatusCode, body)
+}
+
+type zeros struct{}
+
+func (zeros) Read(b []byte) (int, error) { return len(b), nil }
+
+func endless(*http.Request) (*http.Response, error) {
+	return &http.Response{StatusCode: 200, Body: io.NopCloser(zeros{})}, nil
+}
+
+// A fleet is the network between a client and its servers.
+type fleet struct {
+	servers []server
+	mu      sync.Mutex
+	asked   []int
+}
+
+func newFleet(servers ...server) *fleet {
+	return &fleet{servers: servers, asked: make([]int, len(servers))}
+}
+
+func (f *fleet) RoundTrip(r *http.Request) (*http.Response, error) {
+	i, _ := strconv.Atoi(r.URL.Host)
+	f.mu.Lock()
+	f.asked[i]++
+	f.mu.Unlock()
+	return f.servers[i](r)
+}
+
+func (f *fleet) requests(server int) int {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.asked[server]
+}
+
+func (f *fleet) urls() (urls []string) {
+	for i := range f.servers {
+		urls = append(urls, fmt.Sprint("http://", i))
+	}
+	return urls
+}
+
+func (f *fleet) option() client.Option { return client.WithHTTPClient(&http.Client{Transport: f}) }
+
+func (f *fleet) client(options ...client.Option) *client.Client {
+	return chaintest.Must(client.New(network().Chain, f.urls(), append(options, f.option())...))
+}
+
+func wantRound(t *testing.T, number uint64, r *beacon.Round, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatalf("round %d: %v", number, err)
+	}
+	if !bytes.Equal(r.JSON(), served(number)) {
+		t.Fatalf("got round %d with %v, want the true round %d", r.Number, r.Randomness, number)
+	}
+}
