@@ -20,7 +20,7 @@ import (
 )
 
 // These servers live in a synctest bubble, so the times that tests assert are
-// exact, and take no real time. api_test.go uses the real server.
+// exact, and take no real time. The examples use the real server.
 
 const period = 2 * time.Second
 

@@ -52,6 +52,7 @@ func rootCommand() *cobra.Command {
 		getCommand(),
 		watchCommand(),
 		verifyCommand(),
+		drawCommand(),
 
 		// Mirrors.
 		mirrorCommand(),

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -23,18 +22,13 @@ standard input. INFO.json is the body of /v1/info. Unless you trust where that
 came from, give --chain too.
 
 Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
-		Args: func(_ *cobra.Command, args []string) error {
-			if len(args) != 1 {
-				return errors.New(`name one FILE to verify, as saved by "tallyglass get"`)
-			}
-			return nil
-		},
+		Args: oneFile("round or transcript"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			chain, err := trustedGenesis(genesis, hash, cmd.Flags().Changed("chain"))
 			if err != nil {
 				return err
 			}
-			answer, err := readAnswer(args[0])
+			answer, err := readDocument(args[0])
 			if err != nil {
 				return err
 			}
@@ -43,7 +37,7 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
 				return invalid{fmt.Errorf("%s: %w", args[0], err)}
 			}
 			if cmd.Flags().Changed("shares") {
-				encrypted, err := readAnswer(shares)
+				encrypted, err := readDocument(shares)
 				if err != nil {
 					return err
 				}
@@ -66,7 +60,7 @@ func trustedGenesis(path, hash string, pinned bool) (*beacon.Chain, error) {
 	if path == "" {
 		return nil, errors.New(`name the chain's genesis with --genesis; "tallyglass get --info" prints it`)
 	}
-	data, err := readAnswer(path)
+	data, err := readDocument(path)
 	if err != nil {
 		return nil, err
 	}
@@ -106,22 +100,4 @@ func verifyAnswer(chain *beacon.Chain, answer []byte) (r *beacon.Round, report s
 		report += fmt.Sprintf("dealers     %s\n", strings.Join(dealers, " "))
 	}
 	return r, report, nil
-}
-
-// readAnswer reads a JSON document from a file, or from standard input for "-".
-func readAnswer(path string) ([]byte, error) {
-	const limit = 1 << 30 // a shuffle of ten million entrants fits
-	in := os.Stdin
-	if path != "-" {
-		var err error
-		if in, err = os.Open(path); err != nil {
-			return nil, err
-		}
-		defer in.Close()
-	}
-	data, err := io.ReadAll(io.LimitReader(in, limit+1))
-	if len(data) > limit {
-		return nil, fmt.Errorf("%s is over 1 GiB, so it is not a file that tallyglass wrote", path)
-	}
-	return data, err
 }

@@ -1,10 +1,13 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
+	"os"
 	"strconv"
 	"sync"
 	"time"
@@ -57,6 +60,36 @@ func roundArgument(text string) (uint64, error) {
 		return 0, fmt.Errorf("a round is a number from 1 up, not %q", text)
 	}
 	return round, nil
+}
+
+func oneFile(what string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != 1 {
+			return fmt.Errorf("name one %s; see %q", what, cmd.CommandPath()+" --help")
+		}
+		return nil
+	}
+}
+
+// readDocument reads a JSON document from a file, or from standard input for "-".
+func readDocument(path string) (_ []byte, err error) {
+	const limit = 2 << 30 // a shuffle of ten million long names fits
+	in := os.Stdin
+	if path != "-" {
+		if in, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		defer in.Close()
+	}
+	var data bytes.Buffer
+	if info, err := in.Stat(); err == nil && info.Size() < limit/2 {
+		data.Grow(int(info.Size()) + bytes.MinRead)
+	}
+	size, err := data.ReadFrom(io.LimitReader(in, limit))
+	if size == limit {
+		return nil, fmt.Errorf("%s is over 2 GiB, which is more than tallyglass reads", path)
+	}
+	return data.Bytes(), err
 }
 
 // verdict marks a refusal by package beacon for exit status 1.

@@ -1,0 +1,154 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/term"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/draw"
+)
+
+func drawCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "draw",
+		Short: "Draw winners, a sample, an order, a bracket or integers, so that a loser can check",
+		Long: `A draw has three steps.
+
+  1. "commit" binds the entrants, the method and a future round into a plan.
+     Publish the plan's hash, once, before that round is due.
+  2. "run" waits for the round, draws, and writes a receipt.
+  3. "verify" lets anybody repeat the draw from the receipt, offline.
+
+If the list is private, "prove" gives one entrant a proof of entry to "check".`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return errors.New(`name a step: commit, run, verify, prove or check; see "tallyglass draw --help"`)
+		},
+	}
+	cmd.AddCommand(drawCommitCommand(), drawRunCommand(), drawVerifyCommand(), drawProveCommand(), drawCheckCommand())
+	return cmd
+}
+
+func readEntrants(path string, format draw.Format) (*draw.List, error) {
+	if path == "" {
+		return nil, errors.New("name the list of entrants with --entrants")
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	list, err := draw.ReadList(f, format)
+	return list, inFile(path, err)
+}
+
+// inFile names the file that a line number belongs to.
+func inFile(path string, err error) error {
+	if errors.As(err, new(*draw.LineError)) {
+		return fmt.Errorf("%s, %w", path, err)
+	}
+	return err
+}
+
+var errNoEntrants = errors.New("this is a draw of integers, which has no entrants; leave out --entrants")
+
+// readPlan returns a plan, and the list that it binds, if any.
+func readPlan(path, entrants string) (*draw.Plan, *draw.List, error) {
+	data, err := readDocument(path)
+	if err != nil {
+		return nil, nil, err
+	}
+	plan, err := draw.ParsePlan(data)
+	switch {
+	case err != nil:
+		return nil, nil, fmt.Errorf(`%s: %w; name the file that "draw commit" wrote`, path, err)
+	case plan.Entrants == nil && entrants != "":
+		return nil, nil, errNoEntrants
+	case plan.Entrants == nil:
+		return plan, nil, nil
+	}
+	list, err := readEntrants(entrants, plan.Entrants.Format)
+	if err != nil {
+		return nil, nil, err
+	}
+	if err := plan.CheckList(list); err != nil {
+		return nil, nil, invalid{fmt.Errorf("%s: %w; use the file that the plan was made from", entrants, err)}
+	}
+	return plan, list, nil
+}
+
+func planFlag(text string) (hash beacon.Hash, err error) {
+	if hash.UnmarshalText([]byte(text)) != nil {
+		return hash, errors.New("--plan takes the hash that the organiser published: 64 hexadecimal digits")
+	}
+	return hash, nil
+}
+
+func describePlan(w io.Writer, p *draw.Plan) {
+	fmt.Fprintf(w, "plan      %v\n", p.Hash())
+	if p.Title != "" {
+		fmt.Fprintf(w, "title     %s\n", p.Title)
+	}
+	var method string
+	switch p.Method {
+	case draw.Winners:
+		method = fmt.Sprintf("winners: %d, alternates: %d", p.Count, p.Alternates)
+	case draw.Sample:
+		method = fmt.Sprintf("a sample of %d", p.Count)
+	case draw.Shuffle:
+		method = "a shuffle"
+	case draw.Bracket:
+		method = fmt.Sprintf("a bracket, seeds: %d", p.Seeds)
+	case draw.Integers:
+		if method = fmt.Sprintf("integers: %d, from %d to %d", p.Count, p.Range.Min, p.Range.Max); p.Range.Distinct {
+			method += ", all different"
+		}
+	}
+	fmt.Fprintf(w, "method    %s\n", method)
+	if e := p.Entrants; e != nil && e.Weight == e.Count {
+		fmt.Fprintf(w, "entrants  %d, with equal chances\n", e.Count)
+	} else if e != nil {
+		fmt.Fprintf(w, "entrants  %d, with %d tickets in all\n", e.Count, e.Weight)
+	}
+	fmt.Fprintf(w, "chain     %v\nround     %d, due at %s\n", p.Chain, p.Round, p.Due)
+}
+
+// printResult writes a line for each thing drawn: what it is, its number and
+// its value, with tabs between. A terminal gets only the start of a long result.
+func printResult(w io.Writer, r draw.Result) error {
+	const screenfuls = 1000
+	out, short := bufio.NewWriter(w), isTerminal(w)
+	section := func(kind string, count int, value func(i int) string) {
+		for i := range count {
+			if short && i == screenfuls {
+				fmt.Fprintf(out, "and %d more, in the receipt\n", count-i)
+				return
+			}
+			fmt.Fprintf(out, "%s\t%d\t%s\n", kind, i+1, value(i))
+		}
+	}
+	names := func(kind string, names []string) { section(kind, len(names), func(i int) string { return names[i] }) }
+	names("winner", r.Winners)
+	names("alternate", r.Alternates)
+	names("sample", r.Sample)
+	names("place", r.Order)
+	section("integer", len(r.Integers), func(i int) string { return fmt.Sprint(r.Integers[i]) })
+	section("match", len(r.Bracket), func(i int) string {
+		if m := r.Bracket[i]; m[1] != "" {
+			return m[0] + "\tv\t" + m[1]
+		}
+		return r.Bracket[i][0] + "\tbye"
+	})
+	return out.Flush()
+}
+
+func isTerminal(w io.Writer) bool {
+	f, ok := w.(*os.File)
+	return ok && term.IsTerminal(int(f.Fd()))
+}

@@ -1,0 +1,66 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/draw"
+)
+
+func drawProveCommand() *cobra.Command {
+	var entrants, name string
+	cmd := &cobra.Command{
+		Use:   "prove --entrants FILE --name NAME plan.json",
+		Short: "Print one entrant's proof of entry, which names nobody else",
+		Args:  oneFile("plan"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			if name == "" {
+				return errors.New("name the entrant with --name, exactly as on the list")
+			}
+			plan, list, err := readPlan(args[0], entrants)
+			if err != nil {
+				return err
+			}
+			proof, err := plan.Prove(list, name)
+			if err != nil {
+				return err
+			}
+			_, err = cmd.OutOrStdout().Write(proof.JSON())
+			return err
+		},
+	}
+	cmd.Flags().StringVar(&entrants, "entrants", "", "the `FILE` of entrants that the plan was made from")
+	cmd.Flags().StringVar(&name, "name", "", "the entrant's `NAME`")
+	return cmd
+}
+
+func drawCheckCommand() *cobra.Command {
+	var published string
+	cmd := &cobra.Command{
+		Use:   "check --plan HASH proof.json",
+		Short: "Check a proof of entry against a plan's published hash, offline",
+		Args:  oneFile("proof"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			plan, err := planFlag(published)
+			if err != nil {
+				return err
+			}
+			data, err := readDocument(args[0])
+			if err != nil {
+				return err
+			}
+			p, err := draw.VerifyProof(data, plan)
+			if err != nil {
+				return invalid{fmt.Errorf("%s: %w", args[0], err)}
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "valid     %q is number %d on the list, with %d of its %d tickets\n",
+				p.Name, p.Position+1, p.Weight, p.Plan.Entrants.Weight)
+			describePlan(cmd.OutOrStdout(), &p.Plan)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&published, "plan", "", "the plan's `HASH`, as it was published")
+	return cmd
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+)
+
+type runFlags struct {
+	servers
+	entrants, out string
+	extend        uint64
+}
+
+func drawRunCommand() *cobra.Command {
+	var f runFlags
+	cmd := &cobra.Command{
+		Use:   "run --url URL --chain HASH --entrants FILE --out receipt.json plan.json",
+		Short: "Wait for a plan's round, draw, and write a receipt",
+		Long: `Run waits for the plan's round, prints the result on stdout, and writes a receipt.
+Anybody can run it, at any time, as often as they like: the result is the same.`,
+		Args: oneFile("plan"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return f.run(cmd.Context(), args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
+		},
+	}
+	f.addFlags(cmd)
+	cmd.Flags().StringVar(&f.entrants, "entrants", "", "the `FILE` of entrants that the plan was made from")
+	cmd.Flags().StringVar(&f.out, "out", "receipt.json", "the receipt's `FILE`")
+	cmd.Flags().Uint64Var(&f.extend, "extend", 0, "make a sample `N` longer than its plan says, keeping its start")
+	return cmd
+}
+
+func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Writer) error {
+	// All that can be refused is refused before the wait.
+	plan, list, err := readPlan(path, f.entrants)
+	if err != nil {
+		return err
+	}
+	if err := plan.CheckExtra(f.extend); err != nil {
+		return fmt.Errorf("--extend: %w", err)
+	}
+	if err := checkReceiptPath(f.out, plan); err != nil {
+		return err
+	}
+	c, err := f.dial(ctx, warnings())
+	if err != nil {
+		return err
+	}
+	if err := plan.CheckChain(c.Chain()); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	describePlan(stderr, plan)
+	round, err := countDown(ctx, c, plan.Round, stderr)
+	if err != nil {
+		return errors.New("interrupted; nothing is lost, so run the same command again at any time")
+	}
+	receipt, err := plan.Run(c.Chain(), round, list, f.extend)
+	if err != nil {
+		return err
+	}
+	if err := writeReceipt(f.out, receipt); err != nil {
+		return err
+	}
+	fmt.Fprintf(stderr, "Wrote %s.\n\n", f.out)
+	return printResult(stdout, receipt.Result)
+}
+
+// checkReceiptPath lets a receipt replace only another of the same plan.
+func checkReceiptPath(path string, plan *draw.Plan) error {
+	f, err := os.Open(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		_, err = os.Stat(filepath.Dir(path))
+		return err
+	} else if err != nil {
+		return err
+	}
+	defer f.Close()
+	start, _ := io.ReadAll(io.LimitReader(f, 100)) // a failure is refused below
+	if !bytes.Contains(start, fmt.Appendf(nil, `"plan_hash": "%v"`, plan.Hash())) {
+		return fmt.Errorf("%s exists, and is not a receipt of this plan; choose another --out", path)
+	}
+	return nil
+}
+
+func writeReceipt(path string, receipt *draw.Receipt) error {
+	f, err := os.CreateTemp(filepath.Dir(path), ".receipt-*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = receipt.WriteTo(f)
+	if err := errors.Join(err, f.Chmod(0o644), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}
+
+// countDown waits for a round. It fails only when ctx ends.
+func countDown(ctx context.Context, c *client.Client, number uint64, stderr io.Writer) (round *beacon.Round, err error) {
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		round, err = c.Wait(ctx, number)
+	}()
+	format, every := "%s\n", time.Minute
+	if isTerminal(stderr) {
+		format, every = "\r\x1b[K%s", time.Second/4
+		defer fmt.Fprintf(stderr, format, "")
+	}
+	for first := true; ; first = false {
+		if left := time.Until(c.Due(number)); left > 0 {
+			fmt.Fprintf(stderr, format, fmt.Sprintf("Round %d is due in %v.", number, left.Round(time.Second)))
+		} else if !first && left < -time.Second {
+			fmt.Fprintf(stderr, format, fmt.Sprintf("Round %d was due %v ago. Still waiting.", number, -left.Round(time.Second)))
+		}
+		select {
+		case <-done:
+			return round, err
+		case <-time.After(every):
+		}
+	}
+}

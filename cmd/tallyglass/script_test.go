@@ -1,0 +1,144 @@
+package main
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/rogpeppe/go-internal/testscript"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/apitest"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallyglass": main}) }
+
+// TestScripts runs testdata/*.txt. They share one chain, $CHAIN, with a round
+// every 500 ms, and these servers of it:
+//
+//	$URL     the real API, on time
+//	$HALTED  the real API, stuck at round 3
+//	$FORGER  changes every round's randomness
+//	$AHEAD   has a round that is due in 15 s, as if this machine's clock were slow
+//	$DEAD    refuses connections
+//
+// $OTHER is the hash of another chain, whose genesis is other.json.
+func TestScripts(t *testing.T) {
+	network := chaintest.New(1, 4, beacon.Params{StartMS: time.Now().UnixMilli() - 10_000, PeriodMS: 500, RoundsPerEpoch: 2, Cap: 1})
+	other := chaintest.New(2, 4, beacon.Params{RoundsPerEpoch: 2})
+	live, stop := apitest.Live(network, math.MaxUint64)
+	t.Cleanup(stop)
+	halted, stop := apitest.Live(network, 3)
+	t.Cleanup(stop)
+	forger := relay(t, live, func(_ string, body []byte) []byte {
+		return regexp.MustCompile(`"randomness":".{8}`).ReplaceAll(body, []byte(`"randomness":"00000000`))
+	})
+	ahead := relay(t, live, func(path string, body []byte) []byte {
+		if path == "/v1/rounds/latest" {
+			return network.Open(network.RoundAt(time.Now().Add(15 * time.Second))).JSON()
+		}
+		return body
+	})
+	testscript.Run(t, testscript.Params{
+		Dir: "testdata",
+		Setup: func(env *testscript.Env) error {
+			env.Vars = append(env.Vars, "CHAIN="+network.Hash().String(), "OTHER="+other.Hash().String(), "URL="+live,
+				"HALTED="+halted, "FORGER="+forger, "AHEAD="+ahead, "DEAD=http://127.0.0.1:1", "GORACE=atexit_sleep_ms=0")
+			return os.WriteFile(env.WorkDir+"/other.json", other.Info(), 0o644)
+		},
+		Cmds: map[string]func(*testscript.TestScript, bool, []string){
+			"exits": exits, "tamper": tamper, "replace": replace, "capture": capture, "guide": guide,
+		},
+	})
+}
+
+func relay(t *testing.T, upstream string, change func(path string, body []byte) []byte) (url string) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		response, err := http.Get(upstream + r.RequestURI)
+		if err != nil {
+			panic(http.ErrAbortHandler)
+		}
+		defer response.Body.Close()
+		body, _ := io.ReadAll(response.Body)
+		w.WriteHeader(response.StatusCode)
+		w.Write(change(r.URL.Path, body))
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+// "exits STATUS COMMAND..." wants a failure with that status, nothing on
+// stdout, and one line of error at the end of stderr.
+func exits(ts *testscript.TestScript, _ bool, args []string) {
+	err := ts.Exec(args[1], args[2:]...)
+	if exit, ok := errors.AsType[*exec.ExitError](err); !ok || strconv.Itoa(exit.ExitCode()) != args[0] {
+		ts.Fatalf("got %v, want exit status %s", err, args[0])
+	}
+	if !regexp.MustCompile(`(?m)^tallyglass: .+\n\z`).MatchString(ts.ReadFile("stderr")) || ts.ReadFile("stdout") != "" {
+		ts.Fatalf("want one line of error and no output")
+	}
+}
+
+// "tamper FILE COMMAND..." changes each string and number of a JSON file in
+// turn, and wants the command to exit with status 1 every time. Of the fields
+// that repeat, such as each member's keys, it changes the first.
+func tamper(ts *testscript.TestScript, _ bool, args []string) {
+	original := []byte(ts.ReadFile(args[0]))
+	seen := map[string]bool{}
+	for _, at := range regexp.MustCompile(`"(\w+)": ?[\[\s]*("[^"]+"|\d+)`).FindAllSubmatchIndex(original, -1) {
+		key, value := string(original[at[2]:at[3]]), original[at[4]:at[5]]
+		if repeats := key == "name" || strings.Contains(key, "_") || key == "commitment" || key == "member"; repeats && seen[key] {
+			continue
+		}
+		seen[key] = true
+		changed, last := slices.Clone(original), at[4]+len(bytes.TrimRight(value, `Z"`))-1
+		if changed[last] = '1'; original[last] == '1' {
+			changed[last] = '2'
+		}
+		ts.Check(os.WriteFile(ts.MkAbs(args[0]), changed, 0o644))
+		ts.Logf("changing %s", key)
+		exits(ts, false, append([]string{"1"}, args[1:]...))
+	}
+	if len(seen) < 3 {
+		ts.Fatalf("found only the fields %v", seen)
+	}
+	ts.Check(os.WriteFile(ts.MkAbs(args[0]), original, 0o644))
+	ts.Check(ts.Exec(args[1], args[2:]...))
+}
+
+// "replace FROM OLD NEW TO" copies a file with its first OLD made NEW.
+func replace(ts *testscript.TestScript, _ bool, args []string) {
+	text := ts.ReadFile(args[0])
+	if !strings.Contains(text, args[1]) {
+		ts.Fatalf("%s does not hold %q", args[0], args[1])
+	}
+	ts.Check(os.WriteFile(ts.MkAbs(args[3]), []byte(strings.Replace(text, args[1], args[2], 1)), 0o644))
+}
+
+// "capture NAME" puts the last command's output in a variable.
+func capture(ts *testscript.TestScript, _ bool, args []string) {
+	ts.Setenv(args[0], strings.TrimSpace(ts.ReadFile("stdout")))
+}
+
+// "guide NAME" runs the sh blocks of a page in docs/guides, as one script.
+func guide(ts *testscript.TestScript, _ bool, args []string) {
+	page, err := os.ReadFile("../../docs/guides/" + args[0])
+	ts.Check(err)
+	var script []byte
+	for _, block := range regexp.MustCompile("(?s)```sh\n(.*?)```").FindAllSubmatch(page, -1) {
+		script = append(script, block[1]...)
+	}
+	ts.Check(ts.Exec("sh", "-euc", string(script)))
+}
