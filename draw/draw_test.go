@@ -1,0 +1,157 @@
+package draw
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+	"testing/iotest"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+func TestCommitNeedsNotice(t *testing.T) {
+	chain := network().Chain
+	last := chain.Due(10).Add(-9 * time.Second)
+	if _, err := Commit(chain, 10, last, Rules{Method: Shuffle}, numbered(2)); err != nil {
+		t.Error(err)
+	}
+	if _, err := Commit(chain, 10, last.Add(time.Millisecond), Rules{Method: Shuffle}, numbered(2)); !errors.Is(err, ErrTooSoon) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestRunDoesNotTrustItsRound(t *testing.T) {
+	l, round := numbered(2), network().Open(testRound)
+	round.Randomness[0]++
+	if _, err := must(commit(Rules{Method: Shuffle}, l)).Run(network().Chain, round, l, 0); !errors.Is(err, beacon.ErrInvalid) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The verifier knows nothing of pages, so this also shows that they do not change the root.
+func TestProofsOfEntry(t *testing.T) {
+	for _, n := range []int{1, 2, 3, 5, 7, 12, pageSize, pageSize + 1, 3*pageSize + 6} {
+		l := numbered(n)
+		p := must(commit(Rules{Method: Shuffle}, l))
+		for i := range n {
+			if i > 12 && i < n-3 && (i+1)%pageSize > 1 {
+				continue
+			}
+			proof := must(p.Prove(l, fmt.Sprint(i)))
+			if _, err := VerifyProof(proof.JSON(), p.Hash()); err != nil {
+				t.Fatalf("%d of %d: %v", i, n, err)
+			}
+		}
+	}
+}
+
+func TestAProofDoesNotConfirmAGuessAtTheNeighbour(t *testing.T) {
+	neighbour := func(last string) (proof *Proof) {
+		l := must(ReadList(strings.NewReader("Ann\nBo\n"+last), Text))
+		return must(must(commit(Rules{Method: Shuffle}, l)).Prove(l, "Ann"))
+	}
+	a, b := neighbour("Cy"), neighbour("Di")
+	if a.Path[0] == b.Path[0] || a.Path[0] == leaf(a.Salt, "Bo", 1) {
+		t.Error("Bo's leaf can be computed without the rest of the list")
+	}
+}
+
+func TestLongLists(t *testing.T) {
+	var many strings.Builder
+	for i := range 3 * pageSize {
+		fmt.Fprintln(&many, i)
+	}
+	longest := strings.Repeat(" ", maxLine-2) + "a"
+	for file, want := range map[string]string{
+		many.String() + "5000": `line 12289: "5000" is already on line 5001`,
+		"b\n" + longest + "\n": "<nil>",
+		"b\n " + longest:       "line 2: it is longer than 65535 bytes",
+		longest + "\r\nb":      "line 1: it is longer than 65535 bytes",
+	} {
+		if _, err := ReadList(strings.NewReader(file), Text); fmt.Sprint(err) != want {
+			t.Errorf("got %v, want %s", err, want)
+		}
+	}
+}
+
+func TestAFailedReadIsNotAShortList(t *testing.T) {
+	for _, start := range []string{"", "A", "Ann\nBo\n"} {
+		in := io.MultiReader(strings.NewReader(start), iotest.ErrReader(io.ErrClosedPipe))
+		if _, err := ReadList(in, Text); !errors.Is(err, io.ErrClosedPipe) {
+			t.Errorf("after %q: got %v", start, err)
+		}
+	}
+}
+
+// FuzzList wants every name that is accepted to survive the trip through a receipt.
+func FuzzList(f *testing.F) {
+	for _, l := range loadVectors(f).Lists {
+		if l.File != nil {
+			f.Add(*l.File, l.Format == CSV)
+		}
+	}
+	f.Fuzz(func(t *testing.T, text string, csv bool) {
+		l, err := ReadList(strings.NewReader(text), map[bool]Format{false: Text, true: CSV}[csv])
+		if err != nil {
+			if !errors.As(err, new(*LineError)) {
+				t.Fatalf("%v names no line", err)
+			}
+			return
+		}
+		for i := range l.Len() {
+			var name string
+			if err := parse("name", appendName(nil, l.Name(i)), &name); err != nil || name != l.Name(i) {
+				t.Fatalf("%q came back as %q, %v", l.Name(i), name, err)
+			}
+		}
+	})
+}
+
+// FuzzPlan wants every plan that is accepted to run, and to have one meaning.
+func FuzzPlan(f *testing.F) {
+	for _, p := range loadVectors(f).BadPlans {
+		f.Add([]byte(p.Plan))
+	}
+	f.Add(must(commit(Rules{Method: Bracket, Seeds: 1}, numbered(5))).JSON())
+	f.Add(must(commit(Rules{Method: Integers, Count: 2, Range: &Range{-1, 1, true}}, nil)).JSON())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		p, err := ParsePlan(data)
+		if err != nil {
+			return
+		}
+		if again, err := ParsePlan(p.JSON()); err != nil || again.Hash() != p.Hash() {
+			t.Fatalf("written and read again: %v", err)
+		}
+		if p.Entrants == nil {
+			p.result(newChooser(p.Hash()), nil, 0)
+		} else if p.Entrants.Count < 100 {
+			p.result(newChooser(p.Hash()), numbered(int(p.Entrants.Count)), 0)
+		}
+	})
+}
+
+// BenchmarkTenMillion reads a list, commits, draws and writes the receipt.
+func BenchmarkTenMillion(b *testing.B) {
+	csv := []byte("name,weight\n")
+	for i := range 10_000_000 {
+		csv = fmt.Appendf(csv, "user%08d@example.org,%d\n", i, 1+i%9)
+	}
+	for _, test := range []struct {
+		format Format
+		rules  Rules
+	}{
+		{CSV, Rules{Method: Winners, Count: 1000}}, {Text, Rules{Method: Sample, Count: 1000}},
+		{Text, Rules{Method: Shuffle}}, {Text, Rules{Method: Bracket}},
+	} {
+		b.Run(string(test.rules.Method), func(b *testing.B) {
+			for b.Loop() {
+				l := must(ReadList(bytes.NewReader(csv), test.format))
+				must(run(must(commit(test.rules, l)), l, 0).WriteTo(io.Discard))
+			}
+		})
+	}
+}

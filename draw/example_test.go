@@ -1,0 +1,52 @@
+package draw_test
+
+import (
+	"bytes"
+	"fmt"
+	"log"
+	"strings"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+func Example() {
+	// A real program has the chain and the round from package client, and now from the clock.
+	now := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	network := chaintest.New(1, 4, beacon.Params{StartMS: now.UnixMilli(), PeriodMS: 60_000})
+	chain := network.Chain
+
+	entrants := func(format draw.Format) (*draw.List, error) {
+		return draw.ReadList(strings.NewReader("Ann\nBo\nCy\nDi\n"), format)
+	}
+	list, err := entrants(draw.Text)
+	if err != nil {
+		log.Fatal(err)
+	}
+	rules := draw.Rules{Title: "Raffle", Method: draw.Winners, Count: 1, Alternates: 2}
+	plan, err := draw.Commit(chain, chain.RoundAt(now.Add(10*time.Minute)), now, rules, list)
+	if err != nil {
+		log.Fatal(err)
+	}
+	published := plan.Hash() // now, and where it cannot be changed
+
+	// Ten minutes later.
+	receipt, err := plan.Run(chain, network.Open(plan.Round), list, 0)
+	if err != nil {
+		log.Fatal(err)
+	}
+	var file bytes.Buffer
+	if _, err := receipt.WriteTo(&file); err != nil {
+		log.Fatal(err)
+	}
+
+	// Years later, anybody.
+	checked, err := draw.Verify(file.Bytes(), chain.Hash(), entrants)
+	if err != nil || checked.Plan.Hash() != published {
+		log.Fatal("not the draw that was announced: ", err)
+	}
+	fmt.Println(checked.Result.Winners, checked.Result.Alternates)
+	// Output: [Bo] [Ann Cy]
+}
