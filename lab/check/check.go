@@ -111,17 +111,9 @@ func (f Figures) String() string {
 	return s
 }
 
-// A verifier is what the checker needs of a [beacon.Chain].
-type verifier interface {
-	VerifyRound([]byte) (*beacon.Round, error)
-	VerifyTranscript([]byte) (*beacon.Transcript, error)
-	VerifyShares(beacon.Header, []byte) (*beacon.Shares, error)
-}
-
 type judge struct {
 	*history.History
-	beacon.Params
-	verifier
+	*beacon.Chain
 	Report
 
 	reads    map[string][]read    // by server, in the order of their answers
@@ -135,11 +127,7 @@ func Judge(h *history.History) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	return judgeWith(h, chain.Params, chain), nil
-}
-
-func judgeWith(h *history.History, p beacon.Params, v verifier) *Report {
-	j := &judge{History: h, Params: p, verifier: v, reads: map[string][]read{}, first: map[uint64]time.Time{}}
+	j := &judge{History: h, Chain: chain, reads: map[string][]read{}, first: map[uint64]time.Time{}}
 	for _, promise := range promises {
 		j.Verdicts = append(j.Verdicts, Verdict{Promise: promise})
 	}
@@ -149,7 +137,7 @@ func judgeWith(h *history.History, p beacon.Params, v verifier) *Report {
 	for _, c := range h.Claims {
 		j.judgeClaim(c)
 	}
-	return &j.Report
+	return &j.Report, nil
 }
 
 // require counts one test of a promise, and returns ok.
