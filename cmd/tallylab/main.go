@@ -44,6 +44,10 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		benchCommand(),
+		chaosCommand(),
+		recordCommand(),
+		checkCommand(),
+		memberCommand(),
 	)
 	return root
 }

@@ -185,6 +185,12 @@ var plantedClaims = []plant{
 		s.serve(1, 3, 9.5, 0.1)
 		s.claim(history.Holds, "a", 9, 0)
 	}, []Promise{Durable}},
+	{"a round skipped by all", func(s story) {
+		s.serve(6, 6, 12.1, 0)
+		s.serve(1, 4, 13.5, 0.1)
+		s.serve(6, 6, 14, 0)
+		s.claim(history.Holds, "a", 13, 0)
+	}, []Promise{GapFree}},
 	{"an early share", func(s story) {
 		s.sent(history.Share, 5, 0, "s", 9.9)
 		s.claim(history.Secret, "", 0, 10)

@@ -122,11 +122,9 @@ func (j *judge) judgeHolds(c history.Claim) {
 		}
 	}
 	for round := uint64(1); round <= j.arrivals.before(c.From); round++ {
-		promise := GapFree
-		if at, seen := j.first[round]; seen && at.Before(c.From) {
-			promise = Durable
+		if _, seen := j.first[round]; j.require(GapFree, seen, "round %d was never seen, though later ones were", round) {
+			j.require(Durable, again[round], "%s did not give round %d after %v", c.Server, round, j.at(c.From))
 		}
-		j.require(promise, again[round], "%s did not give round %d after %v", c.Server, round, j.at(c.From))
 	}
 }
 

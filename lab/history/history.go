@@ -145,6 +145,18 @@ func (h *History) Newest() uint64 {
 	return h.newest
 }
 
+// NewestAt returns the highest round that one server has given.
+func (h *History) NewestAt(server string) (newest uint64) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, r := range h.Reads {
+		if r.Server == server && r.Status == 200 && r.Document == Round {
+			newest = max(newest, r.Round)
+		}
+	}
+	return newest
+}
+
 // AddSent records a member's message.
 func (h *History) AddSent(s Sent) { add(h, &h.Sent, s) }
 
@@ -185,4 +197,16 @@ func Load(path string) (*History, error) {
 	}
 	h := new(History)
 	return h, json.NewDecoder(r).Decode(h)
+}
+
+// LoadClaims adds the claims in a JSON file, for a run whose faults were made by another tool.
+func (h *History) LoadClaims(path string) error {
+	data, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	var claims []Claim
+	err = json.Unmarshal(data, &claims)
+	h.Claims = append(h.Claims, claims...)
+	return err
 }

@@ -115,9 +115,13 @@ func (r Reader) Probe(ctx context.Context, random *rand.Rand, interval time.Dura
 	}
 }
 
-// Sweep reads every round through last, and asks again for each until it comes
-// or ctx ends.
-func (r Reader) Sweep(ctx context.Context, last uint64) {
+// Reread claims that the server holds every round seen so far, and asks for each
+// until it comes or the time is up.
+func (r Reader) Reread(ctx context.Context, limit time.Duration) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	r.History.AddClaim(Claim{Duty: Holds, Server: r.Server, From: time.Now()})
+	last := r.History.Newest() + 1 // a probe may have seen one more than any follower
 	for round := uint64(1); round <= last && ctx.Err() == nil; {
 		if r.Ask(ctx, Round, round, 0) == http.StatusOK {
 			round++

@@ -1,0 +1,128 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"text/tabwriter"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/lab/chaos"
+	"tallyglass.example/tallyglass/lab/rig"
+)
+
+type chaosFlags struct {
+	chaos.Config
+	seeds, parallel int
+	asJSON          bool
+}
+
+func chaosCommand() *cobra.Command {
+	var c chaosFlags
+	cmd := &cobra.Command{
+		Use:   "chaos [SCENARIO... | all]",
+		Short: "Attack a cluster of real processes, and judge each promise",
+		Long: `Run scenarios, each on a new cluster under read load, and judge what clients got.
+Without arguments, list the scenarios. With --dir, each run's logs and history are kept.`,
+		Example: "  tallylab chaos all --parallel 8\n  tallylab chaos halt --nodes 120 --seed 7 --dir halt",
+		RunE: func(cmd *cobra.Command, names []string) error {
+			if len(names) == 0 {
+				return listScenarios(cmd.OutOrStdout())
+			}
+			scenarios, err := findScenarios(names)
+			if err != nil {
+				return err
+			}
+			if c.Lab, err = os.Executable(); err != nil {
+				return err
+			}
+			remove, err := rig.Prepare(cmd.Context(), &c.Config.Config)
+			if err != nil {
+				return err
+			}
+			defer remove()
+			return c.playAll(cmd.Context(), scenarios, cmd.OutOrStdout(), cmd.ErrOrStderr())
+		},
+	}
+	f := cmd.Flags()
+	rig.AddFlags(f, &c.Config.Config)
+	f.Uint64Var(&c.Seed, "seed", 1, "what fixes the victims and the moments")
+	f.IntVar(&c.seeds, "seeds", 1, "how many seeds to try, from --seed on")
+	f.IntVar(&c.parallel, "parallel", 1, "how many clusters to run at once")
+	f.IntVar(&c.Load, "load", 1000, "reads a second from the mirrors, beside the recorded ones")
+	f.BoolVar(&c.TapAll, "tap-all", false, "build every member in the lab, to record all that each sends")
+	f.BoolVar(&c.asJSON, "json", false, "print each result as JSON")
+	return cmd
+}
+
+func listScenarios(w io.Writer) error {
+	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	for _, s := range chaos.Scenarios() {
+		fmt.Fprintf(table, "%s\t%s\n", s.Name, s.Summary)
+	}
+	return table.Flush()
+}
+
+func findScenarios(names []string) (found []chaos.Scenario, err error) {
+	all := chaos.Scenarios()
+	if slices.Contains(names, "all") {
+		return all, nil
+	}
+	for _, name := range names {
+		i := slices.IndexFunc(all, func(s chaos.Scenario) bool { return s.Name == name })
+		if i < 0 {
+			return nil, fmt.Errorf("there is no scenario %q; \"tallylab chaos\" lists them", name)
+		}
+		found = append(found, all[i])
+	}
+	return found, nil
+}
+
+func (c chaosFlags) playAll(ctx context.Context, scenarios []chaos.Scenario, out, progress io.Writer) error {
+	var mu sync.Mutex
+	tally := map[string]int{}
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(max(1, c.parallel))
+	for k := range len(scenarios) * c.seeds {
+		s, config, story := scenarios[k%len(scenarios)], c.Config, new(bytes.Buffer)
+		config.Seed += uint64(k / len(scenarios))
+		config.Dir = filepath.Join(c.Dir, fmt.Sprintf("%s-%d", s.Name, config.Seed))
+		if config.Progress = progress; c.parallel > 1 {
+			config.Progress = story // told only if the run fails
+		}
+		runs.Go(func() error {
+			if ctx.Err() != nil {
+				return ctx.Err()
+			}
+			result, err := chaos.Play(ctx, s, config)
+			if err != nil {
+				return fmt.Errorf("%s: %w", s.Name, err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if tally[result.Outcome()]++; !result.Passed() {
+				story.WriteTo(progress)
+			}
+			if c.asJSON {
+				return printJSON(out, result)
+			}
+			result.Print(out, len(scenarios)*c.seeds == 1)
+			return nil
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		return err
+	}
+	fmt.Fprintf(progress, "%d passed, %d failed, %d skipped\n", tally["ok"], tally["FAIL"], tally["skip"])
+	if tally["FAIL"] > 0 {
+		return errBroken
+	}
+	return nil
+}

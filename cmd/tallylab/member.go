@@ -1,0 +1,38 @@
+package main
+
+import (
+	"log/slog"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/lab/member"
+)
+
+func memberCommand() *cobra.Command {
+	var c member.Config
+	var level slog.Level
+	cmd := &cobra.Command{
+		Use:   "member",
+		Short: "Run a node with a wrong clock, bad links or an attacker in charge; chaos starts these",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			return member.Run(cmd.Context(), c)
+		},
+	}
+	f := cmd.Flags()
+	for name, value := range map[string]*string{
+		"genesis": &c.Genesis, "peers": &c.Peers, "keys": &c.Keys, "dir": &c.Dir, "listen": &c.Listen, "http": &c.HTTP, "metrics": &c.Metrics,
+	} {
+		f.StringVar(value, name, "", `as for "tallyglass node"`)
+	}
+	f.TextVar(&level, "log", level, "the least `level` to log")
+	f.StringVar(&c.Conditions, "conditions", "", "the `file` that describes the network and the clocks")
+	f.BoolVar(&c.Wired, "wired", false, "apply the conditions to links, and not only to the clock")
+	f.StringVar(&c.Sent, "sent", "", "the `file` for a record of the votes, proposals, headers and shares that it sends")
+	f.BoolVar(&c.Witness, "witness", false, "also record those that others send it")
+	f.StringVar(&c.Adversary, "adversary", "", "the `name` of the attack to play")
+	f.IntSliceVar(&c.Colluders, "colluders", nil, "the members in the attacker's hands")
+	f.Uint64Var(&c.Seed, "seed", 1, "for the attacker's choices")
+	return cmd
+}

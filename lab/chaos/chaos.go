@@ -1,0 +1,209 @@
+// Package chaos attacks a cluster of real processes under read load, and has
+// package check judge what its clients saw.
+//
+// A [Scenario] is a short script on a [Run]: faults (faults.go, disk.go,
+// network.go), and what is expected meanwhile (expect.go). The promises that
+// hold in every situation need no mention. After the script all faults are
+// lifted, and every honest server must serve every round that anybody saw.
+//
+// The seed fixes the victims and the moments. It cannot fix how the system
+// schedules processes, so a seed makes a failure likely again, and not certain.
+package chaos
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"math/rand/v2"
+	"path/filepath"
+	"runtime"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/devnet"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/lab/check"
+	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/member"
+	"tallyglass.example/tallyglass/lab/volume"
+)
+
+// A Scenario is one attack, for a cluster of any size.
+type Scenario struct {
+	Name, Summary string
+	// Setup, if any, runs before the processes start. It says which members are
+	// built by the lab, are Byzantine, or live on a volume.
+	Setup func(*Run)
+	// Play runs once the first rounds are out.
+	Play func(*Run)
+}
+
+// Config describes a run.
+type Config struct {
+	devnet.Config
+	Seed uint64
+	Lab  string // the tallylab program, for members built by the lab
+	// TapAll builds every member in the lab, so that all they send is on record.
+	// Otherwise most are the product, and on record is what witnesses got from them.
+	TapAll   bool
+	Load     int // reads a second, beside the recorded ones
+	Progress io.Writer
+}
+
+// A Run is a scenario in progress. Only the script's goroutine may use it.
+type Run struct {
+	schedule.Schedule
+	Net  *devnet.Net
+	Rand *rand.Rand
+	F    int // how many members may be faulty
+	// Victims are F members, drawn by the seed. Setup may choose others.
+	Victims Members
+
+	config     Config
+	ctx        context.Context
+	history    *history.History
+	result     Result
+	states     []state // by member
+	conditions *member.Conditions
+	volume     *volume.Volume
+	calm       time.Time // since when the schedule is owed; zero if it is not
+}
+
+// state is what the script has done to a member.
+type state struct {
+	lab       bool
+	wired     bool
+	adversary string
+	down      bool
+	paused    bool
+	mayDie    bool // its disk is failing
+	dishonest bool // what it sends and serves is not judged
+}
+
+// Play runs a scenario in c.Dir, and leaves the logs and the history there.
+func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
+	net, err := devnet.Open(c.Config)
+	if err != nil {
+		return nil, err
+	}
+	r := &Run{
+		Schedule: schedule.Of(net.Chain), Net: net, Rand: rand.New(rand.NewPCG(c.Seed, 0)), F: beacon.Faults(c.Nodes),
+		config: c, ctx: ctx, history: history.New(net.Chain), result: Result{Scenario: s.Name, Nodes: c.Nodes, Seed: c.Seed},
+		states: make([]state, c.Nodes), conditions: member.Fair(c.Nodes),
+	}
+	r.Victims = r.Pick(r.F, r.All())
+	reading, stopReading := context.WithCancel(ctx)
+	var script, readers sync.WaitGroup
+	script.Go(func() { // of its own, so that Fatalf can end it
+		if s.Setup != nil {
+			s.Setup(r)
+		}
+		r.begin(reading, &readers)
+		s.Play(r)
+		r.finish()
+	})
+	script.Wait()
+	r.Lapse()
+	stopReading()
+	readers.Wait()
+	if err := errors.Join(r.close(), ctx.Err()); err != nil {
+		return nil, err
+	}
+	if r.result.Skipped != "" {
+		return &r.result, nil
+	}
+	return &r.result, r.judge()
+}
+
+func (r *Run) begin(reading context.Context, readers *sync.WaitGroup) {
+	r.enlist()
+	r.must(r.Net.StartAll())
+	r.Logf("started; round 1 is due in %v", time.Until(r.Due(1)).Round(time.Second))
+	r.Wait(time.Until(r.Due(0)))
+	for i, p := range r.honestServers() {
+		reader, random := r.reader(p), rand.New(rand.NewPCG(r.config.Seed, uint64(i+1)))
+		readers.Go(func() { reader.Follow(reading, 1, math.MaxUint64) })
+		readers.Go(func() { reader.Probe(reading, random, 250*time.Millisecond) })
+	}
+	r.calm = r.Due(0)
+	r.await("the third round", r.Due(3).Add(check.MaxGap), func() bool { return r.history.Newest() >= 3 })
+}
+
+func (r *Run) reader(p *devnet.Process) history.Reader {
+	return history.Reader{History: r.history, Chain: r.Net.Chain, Server: p.Name, URL: p.URL}
+}
+
+func (r *Run) honestServers() (servers []*devnet.Process) {
+	for _, i := range r.Honest() {
+		servers = append(servers, r.Net.Nodes[i])
+	}
+	return append(servers, r.Net.Mirrors...)
+}
+
+// finish lifts every fault, and reads all history again from every honest server.
+func (r *Run) finish() {
+	r.Mend()
+	var sweeps sync.WaitGroup
+	for _, p := range r.honestServers() {
+		sweeps.Go(func() { r.reader(p).Reread(r.ctx, RejoinEmpty) })
+	}
+	sweeps.Wait()
+	r.Wait(0)
+}
+
+func (r *Run) close() (err error) {
+	if r.volume != nil {
+		r.volume.Thaw() // or its processes could not end
+	}
+	for _, p := range r.Net.All() {
+		p.Kill()
+	}
+	r.Net.Close()
+	if r.volume != nil {
+		err = r.volume.Close()
+	}
+	return err
+}
+
+func (r *Run) judge() error {
+	if err := r.collectSent(); err != nil {
+		return err
+	}
+	r.findPanics()
+	report, err := check.Judge(r.history)
+	if err != nil {
+		return err
+	}
+	r.result.Report = *report
+	return r.history.Save(filepath.Join(r.Net.Dir, "history.json.gz"))
+}
+
+// Logf records what the script is doing.
+func (r *Run) Logf(format string, args ...any) {
+	what := fmt.Sprintf(format, args...)
+	r.history.AddEvent(what)
+	fmt.Fprintf(cmp.Or(r.config.Progress, io.Discard), "%+8.2fs  %s\n", time.Since(r.Due(0)).Seconds(), what)
+}
+
+// Notef puts a figure in the result.
+func (r *Run) Notef(format string, args ...any) {
+	r.Logf(format, args...)
+	r.result.Notes = append(r.result.Notes, fmt.Sprintf(format, args...))
+}
+
+// Fatalf fails the run and ends the script. What was recorded so far is still judged.
+func (r *Run) Fatalf(format string, args ...any) {
+	r.Logf("FAILED: "+format, args...)
+	r.result.Failures = append(r.result.Failures, fmt.Sprintf(format, args...))
+	runtime.Goexit()
+}
+
+func (r *Run) must(err error) {
+	if err != nil {
+		r.Fatalf("%v", err)
+	}
+}

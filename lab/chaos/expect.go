@@ -1,0 +1,172 @@
+package chaos
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/lab/check"
+	"tallyglass.example/tallyglass/lab/history"
+)
+
+// The times allowed for coming back.
+const (
+	RejoinPaused = 10 * time.Second // for a member that was paused or cut off, to serve the newest round
+	RejoinEmpty  = time.Minute      // the same with an empty or old disk, on a young chain
+	Resumption   = 15 * time.Second // from the repair of a halt until a new round
+)
+
+// The node's metrics that scripts go by.
+const (
+	votesSigned = "tallyglass_votes_signed_total"
+	certified   = "tallyglass_certified_height"
+	sealedRound = "tallyglass_sealed_round"
+	peersLinked = "tallyglass_peers_connected"
+	newestRound = "tallyglass_round"
+)
+
+// metrics returns a member's metrics, all zero if it does not answer.
+func (r *Run) metrics(i int) map[string]float64 {
+	m, _ := r.Net.Nodes[i].Metrics(r.ctx)
+	return m
+}
+
+func (r *Run) await(what string, deadline time.Time, done func() bool) {
+	for !done() {
+		if time.Now().After(deadline) {
+			r.Fatalf("%s did not come in time", what)
+		}
+		r.Wait(100 * time.Millisecond)
+	}
+}
+
+// awaitEach waits until every one of the members has been seen to pass a test.
+func (r *Run) awaitEach(what string, m Members, deadline time.Time, test func(i int, metrics map[string]float64) bool) {
+	for _, i := range m {
+		r.await(what+" at "+r.Net.Nodes[i].Name, deadline, func() bool { return test(i, r.metrics(i)) })
+	}
+}
+
+// Lapse ends the time in which the beacon owes its schedule, which it does from
+// genesis on. Call it just before making more than F members faulty.
+func (r *Run) Lapse() {
+	if !r.calm.IsZero() {
+		r.history.AddClaim(history.Claim{Duty: history.OnSchedule, From: r.calm, To: time.Now()})
+		r.calm = time.Time{}
+	}
+}
+
+// ExpectBlock waits until the members have certified a height, for as long as the
+// worst height may take. Rounds alone would not show that agreement still works,
+// because they were sealed long before.
+func (r *Run) ExpectBlock(height uint64, m Members) {
+	r.Wait(time.Until(r.Start(height)))
+	began := time.Now()
+	r.awaitEach("the block", m, began.Add(r.WorstHeight()+r.WorstHeight()*3/10), func(_ int, metrics map[string]float64) bool {
+		return metrics[certified] >= float64(height)
+	})
+	r.Logf("height %d is certified at %v, %v after it was to begin", height, m, time.Since(r.Start(height)).Round(10*time.Millisecond))
+}
+
+// ExpectServing has members, which have just come back, serve the newest round within a limit.
+func (r *Run) ExpectServing(m Members, limit time.Duration) {
+	from := time.Now()
+	for _, i := range m {
+		r.history.AddClaim(history.Claim{Duty: history.Serves, Server: r.Net.Nodes[i].Name, From: from, To: from.Add(limit)})
+	}
+	r.awaitEach("the newest round", m, from.Add(limit), func(_ int, metrics map[string]float64) bool {
+		return metrics[newestRound] >= float64(r.history.Newest())
+	})
+	r.Logf("%v have the newest round", m)
+	r.Wait(r.Period()) // for their readers to get it
+}
+
+// ExpectVoting has members sign a vote in one of the next so many heights. A
+// member with its record needs one; without, the design has it sit out three.
+func (r *Run) ExpectVoting(m Members, heights uint64) {
+	before := map[int]float64{}
+	for _, i := range m {
+		before[i] = r.metrics(i)[votesSigned]
+	}
+	last := r.NextHeight() + heights - 1
+	r.awaitEach("a vote", m, r.Start(last).Add(r.WorstHeight()), func(i int, metrics map[string]float64) bool {
+		return metrics[votesSigned] > before[i]
+	})
+	r.Logf("%v vote again", m)
+}
+
+// ExpectHalt lets time pass in which no new round may appear, and the members
+// that run must still serve history.
+func (r *Run) ExpectHalt(d time.Duration) {
+	// A share that was already on its way may still complete a round.
+	from := time.Now().Add(r.conditions.Delay)
+	r.Wait(d / 2)
+	for _, i := range r.fit() {
+		r.reader(r.Net.Nodes[i]).Ask(r.ctx, history.Round, 1, 0)
+	}
+	r.Wait(d / 2)
+	r.history.AddClaim(history.Claim{Duty: history.Halted, From: from, To: time.Now()})
+	for _, i := range r.fit() {
+		r.history.AddClaim(history.Claim{Duty: history.Readable, Server: r.Net.Nodes[i].Name, From: from, To: time.Now()})
+	}
+}
+
+// Sealed returns the newest round that all running members have sealed.
+func (r *Run) Sealed() uint64 {
+	var rounds []float64
+	for _, i := range r.fit() {
+		rounds = append(rounds, r.metrics(i)[sealedRound])
+	}
+	return uint64(slices.Min(rounds))
+}
+
+// ExpectRecovery makes the repair of a halt, and then expects a new round soon,
+// the backlog cleared at speed down to the reserve, no further stall, and the
+// schedule kept from then on. sealed is what [Run.Sealed] gave before the repair.
+func (r *Run) ExpectRecovery(sealed uint64, repair func()) {
+	from, stuck := time.Now(), r.history.Newest()
+	repair()
+	r.history.AddClaim(history.Claim{Duty: history.Resumes, From: from, To: from.Add(Resumption)})
+	if sealed > r.Reserve() {
+		r.history.AddClaim(history.Claim{Duty: history.Clears, From: from, Round: min(r.RoundAt(from), sealed-r.Reserve())})
+	}
+	// Waiting longer than is allowed shows by how much a limit was missed.
+	r.await("a new round", from.Add(4*Resumption), func() bool { return r.history.Newest() > stuck })
+	resumed, backlog := time.Now(), r.RoundAt(time.Now())-stuck
+	defer func() { r.history.AddClaim(history.Claim{Duty: history.Steady, From: resumed, To: time.Now()}) }()
+	r.await("the end of the backlog", resumed.Add(time.Duration(backlog)*check.MaxGap+r.WorstHeight()), func() bool {
+		return r.history.Newest() >= r.RoundAt(time.Now())
+	})
+	r.Notef("a backlog of %d rounds was cleared %v after the first", backlog, time.Since(resumed).Round(100*time.Millisecond))
+	r.calm = time.Now()
+}
+
+// ExpectSecrecy has no honest member release a share early while f runs. That
+// holds as long as the honest members' clocks are true.
+func (r *Run) ExpectSecrecy(f func()) {
+	from := time.Now()
+	defer func() { r.history.AddClaim(history.Claim{Duty: history.Secret, From: from, To: time.Now()}) }()
+	f()
+}
+
+// ExpectLinked waits until members have links to all the others.
+func (r *Run) ExpectLinked(m Members) {
+	r.awaitEach("every link", m, time.Now().Add(Resumption), func(_ int, metrics map[string]float64) bool {
+		return int(metrics[peersLinked]) == r.Members-1
+	})
+}
+
+// ExpectKept starts members one at a time while all others are down, so that
+// each must find on its own disk the newest round that it had served.
+func (r *Run) ExpectKept(m Members) {
+	for _, i := range m {
+		p := r.Net.Nodes[i]
+		served := r.history.NewestAt(p.Name)
+		r.Restart(Members{i})
+		r.await(fmt.Sprintf("round %d, which %s had served,", served, p.Name), time.Now().Add(Resumption), func() bool {
+			return r.reader(p).Ask(r.ctx, history.Round, served, 0) == http.StatusOK
+		})
+		r.Kill(Members{i})
+	}
+}

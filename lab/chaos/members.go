@@ -1,0 +1,146 @@
+package chaos
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"tallyglass.example/tallyglass/lab/member"
+)
+
+// Members is a group of members, by number.
+type Members []int
+
+// Without returns those of m that are in none of the other groups.
+func (m Members) Without(others ...Members) Members {
+	out := slices.Concat(others...)
+	return slices.DeleteFunc(slices.Clone(m), func(i int) bool { return slices.Contains(out, i) })
+}
+
+func (m Members) String() string {
+	if len(m) > 6 {
+		return fmt.Sprintf("%d members", len(m))
+	}
+	return fmt.Sprint([]int(m))
+}
+
+func (r *Run) where(test func(state) bool) (m Members) {
+	for i, s := range r.states {
+		if test(s) {
+			m = append(m, i)
+		}
+	}
+	return m
+}
+
+// All returns every member.
+func (r *Run) All() Members { return r.where(func(state) bool { return true }) }
+
+// Honest returns the members that are not in an attacker's hands.
+func (r *Run) Honest() Members { return r.where(func(s state) bool { return !s.dishonest }) }
+
+// Others returns all but the victims.
+func (r *Run) Others() Members { return r.All().Without(r.Victims) }
+
+// Pick draws count members from a group.
+func (r *Run) Pick(count int, from Members) Members {
+	from = slices.Clone(from)
+	r.Rand.Shuffle(len(from), func(a, b int) { from[a], from[b] = from[b], from[a] })
+	return slices.Sorted(slices.Values(from[:count]))
+}
+
+// Proposers returns the members that have the first count turns of a height.
+func (r *Run) Proposers(height uint64, count int) (m Members) {
+	for turn := range count {
+		m = append(m, r.Proposer(height, turn))
+	}
+	return m
+}
+
+// Build has the lab build these members, so that their clocks can be set and all
+// that they send is on record. It is for Setup.
+func (r *Run) Build(m Members) {
+	for _, i := range m {
+		r.states[i].lab = true
+	}
+}
+
+// Wire builds every member with links that the script can spoil. It is for Setup.
+func (r *Run) Wire() {
+	for i := range r.states {
+		r.states[i].lab, r.states[i].wired = true, true
+	}
+}
+
+// Corrupt puts members in the attacker's hands, to play one of [member.Adversaries],
+// or with "" to run honest code in whatever conditions the script sets. It is for Setup.
+func (r *Run) Corrupt(m Members, adversary string) {
+	for _, i := range m {
+		s := &r.states[i]
+		s.lab, s.dishonest, s.adversary = true, true, adversary
+	}
+}
+
+func (r *Run) sentPath(i int) string {
+	return filepath.Join(r.Net.Dir, "logs", r.Net.Nodes[i].Name+".sent")
+}
+
+func (r *Run) conditionsPath() string { return filepath.Join(r.Net.Dir, "conditions.json") }
+
+// enlist turns the command lines of lab-built members from the product's into the lab's.
+func (r *Run) enlist() {
+	var witnesses Members
+	if r.config.TapAll {
+		r.Build(r.All())
+	} else if len(r.where(func(s state) bool { return !s.lab })) > 0 {
+		witnesses = r.Pick(1+r.F/20, r.Honest().Without(r.Victims))
+		r.Build(witnesses)
+	}
+	r.must(r.conditions.Save(r.conditionsPath()))
+	colluders := strings.Trim(strings.ReplaceAll(fmt.Sprint([]int(r.All().Without(r.Honest()))), " ", ","), "[]")
+	for i, s := range r.states {
+		if !s.lab {
+			continue
+		}
+		p := r.Net.Nodes[i]
+		p.Argv = slices.Concat([]string{r.config.Lab, "member"}, p.Argv[2:], []string{
+			"--conditions", r.conditionsPath(), "--sent", r.sentPath(i),
+			fmt.Sprint("--wired=", s.wired), fmt.Sprint("--witness=", slices.Contains(witnesses, i)),
+		})
+		if s.adversary != "" {
+			p.Argv = append(p.Argv, "--adversary", s.adversary, "--colluders", colluders, fmt.Sprint("--seed=", r.config.Seed))
+		}
+	}
+}
+
+// collectSent adds to the history what honest members were seen to send.
+func (r *Run) collectSent() error {
+	for _, i := range r.where(func(s state) bool { return s.lab && !s.dishonest }) {
+		sent, err := member.ReadSent(r.sentPath(i))
+		if err != nil {
+			return err
+		}
+		for _, s := range sent {
+			if !r.states[s.Member].dishonest {
+				r.history.AddSent(s)
+			}
+		}
+	}
+	return nil
+}
+
+// findPanics holds even a member whose disk was failing to a clean error.
+func (r *Run) findPanics() {
+	for _, p := range r.honestServers() {
+		log, _ := os.ReadFile(p.Log)
+		for line := range bytes.Lines(log) {
+			if bytes.HasPrefix(line, []byte("panic: ")) || bytes.HasPrefix(line, []byte("fatal error: ")) {
+				r.result.Failures = append(r.result.Failures, fmt.Sprintf("%s: %s", p.Name, bytes.TrimSpace(line)))
+				break
+			}
+		}
+	}
+}

@@ -1,0 +1,54 @@
+package chaos
+
+import (
+	"fmt"
+	"io"
+
+	"tallyglass.example/tallyglass/lab/check"
+)
+
+// A Result is the outcome of a run.
+type Result struct {
+	Scenario string `json:"scenario"`
+	Nodes    int    `json:"nodes"`
+	Seed     uint64 `json:"seed"`
+	// Failures are what the script itself found: a crash, or a member that did not vote again.
+	Failures []string `json:"failures,omitzero"`
+	Notes    []string `json:"notes,omitzero"`
+	Skipped  string   `json:"skipped,omitzero"` // why this machine cannot run it
+	check.Report
+}
+
+// Passed reports whether nothing went wrong.
+func (r *Result) Passed() bool { return len(r.Failures) == 0 && len(r.Broken()) == 0 }
+
+// Outcome is "ok", "FAIL" or "skip".
+func (r *Result) Outcome() string {
+	switch {
+	case r.Skipped != "":
+		return "skip"
+	case r.Passed():
+		return "ok"
+	}
+	return "FAIL"
+}
+
+// Print writes a line, and each promise's verdict if asked to or if the run failed.
+func (r *Result) Print(w io.Writer, verdicts bool) {
+	fmt.Fprintf(w, "%-4s  %-16s  n=%d seed=%d", r.Outcome(), r.Scenario, r.Nodes, r.Seed)
+	switch {
+	case r.Skipped != "":
+		fmt.Fprintf(w, "  %s\n", r.Skipped)
+	case r.Passed() && !verdicts:
+		fmt.Fprintf(w, "  %v\n", r.Figures)
+	default:
+		fmt.Fprintln(w)
+		r.Report.Print(w)
+		for _, note := range r.Notes {
+			fmt.Fprintf(w, "  %s\n", note)
+		}
+		for _, failure := range r.Failures {
+			fmt.Fprintf(w, "  FAILED: %s\n", failure)
+		}
+	}
+}

@@ -1,0 +1,101 @@
+package chaos
+
+import (
+	"slices"
+	"time"
+)
+
+// Scenarios returns every scenario, in the order of a report.
+func Scenarios() []Scenario {
+	return slices.Concat(crashScenarios, networkScenarios, diskScenarios, clockScenarios, []Scenario{mixture})
+}
+
+var crashScenarios = []Scenario{
+	{Name: "kill", Summary: "f members crash in the middle of a block, and come back", Play: func(r *Run) {
+		height := r.MidBlock()
+		r.Kill(r.Victims)
+		r.ExpectBlock(height, r.Others())
+		r.AnyMoment()
+		r.Restart(r.Victims)
+		r.ExpectServing(r.Victims, RejoinEmpty)
+		r.ExpectVoting(r.Victims, 1)
+	}},
+	{Name: "kill-proposers", Summary: "the f members that propose next crash", Setup: func(r *Run) {
+		r.Victims = r.Proposers(r.firstFullHeight(), r.F)
+	}, Play: func(r *Run) {
+		r.AnyMoment()
+		r.Kill(r.Victims)
+		r.ExpectBlock(r.firstFullHeight(), r.Others())
+		r.ExpectBlock(r.firstFullHeight()+1, r.Others())
+	}},
+	{Name: "pause", Summary: "f members stand still for 30 s, across the start of a block", Play: func(r *Run) {
+		r.Wait(time.Until(r.Start(r.NextHeight())) - r.Between(0, 25*time.Second))
+		r.AnyMoment()
+		r.Pause(r.Victims)
+		r.Wait(30 * time.Second)
+		r.Resume(r.Victims)
+		r.ExpectServing(r.Victims, RejoinPaused)
+		r.ExpectVoting(r.Victims, 1)
+	}},
+	{Name: "halt", Summary: "f + 1 crash in the middle of a block; one returns, and exactly a quorum goes on", Play: func(r *Run) {
+		last := r.Pick(1, r.Others())
+		height := r.MidBlock()
+		r.Lapse()
+		r.Kill(slices.Concat(r.Victims, last))
+		r.ExpectHalt(40 * time.Second)
+		r.ExpectRecovery(r.Sealed(), func() { r.Restart(last) })
+		r.ExpectBlock(height, r.Others())
+	}},
+	{Name: "long-halt", Summary: "f + 1 stand still until nothing sealed is left", Play: func(r *Run) {
+		r.AnyMoment()
+		r.Lapse()
+		r.Pause(slices.Concat(r.Victims, r.Pick(1, r.Others())))
+		r.ExpectHalt(r.Lookahead() + r.Span())
+		r.ExpectRecovery(r.Sealed(), r.Mend)
+		r.ExpectBlock(r.NextHeight()-1, r.All())
+	}},
+	{Name: "kill-all", Summary: "every member crashes at once: as a round opens, then in the middle of a block", Play: func(r *Run) {
+		restartAll(r, func() { r.Kill(r.All()) })
+	}},
+	{Name: "bare-quorum", Summary: "with f down, those that are all needed crash one by one in the middle of blocks", Play: func(r *Run) {
+		r.Kill(r.Victims)
+		for range r.repeats(5) {
+			one, sealed := r.Pick(1, r.Others()), r.Sealed()
+			height := r.MidBlock()
+			r.Lapse()
+			r.Kill(one)
+			r.Wait(r.Between(0, 2*r.Period()))
+			r.ExpectRecovery(sealed, func() { r.Restart(one) })
+			r.ExpectBlock(height, r.Others())
+		}
+	}},
+}
+
+func restartAll(r *Run, crash func()) {
+	for k := range r.repeats(4) + 1 {
+		sealed := r.Sealed()
+		if k%2 == 0 {
+			r.AnyMoment()
+		} else {
+			r.MidBlock()
+		}
+		r.Lapse()
+		crash()
+		r.ExpectHalt(r.Between(0, 30*time.Second))
+		r.ExpectRecovery(sealed, func() { r.Restart(r.All()) })
+		r.ExpectBlock(r.NextHeight()-1, r.All())
+	}
+}
+
+// repeats returns how often to do something that takes a block: most times, or
+// fewer where blocks are far apart.
+func (r *Run) repeats(most int) int { return max(1, min(most, int(2*time.Minute/r.Span()))) }
+
+// firstFullHeight is the first height that surely begins after the script has.
+func (r *Run) firstFullHeight() uint64 {
+	height := uint64(1)
+	for r.Start(height).Before(r.Due(6)) {
+		height++
+	}
+	return height
+}

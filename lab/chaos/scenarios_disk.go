@@ -1,0 +1,100 @@
+package chaos
+
+import "time"
+
+var diskScenarios = []Scenario{
+	damage("wipe", "f members come back with empty disks", DataOnly, (*Run).Wipe),
+	damage("wipe-record", "the same, and without their signing records", WithRecord, (*Run).Wipe),
+	damage("rollback", "f members come back with old disks", DataOnly, (*Run).Rollback),
+	damage("rollback-record", "the same, and with old signing records", WithRecord, (*Run).Rollback),
+	damage("truncate", "f members come back with files cut short", DataOnly, (*Run).Truncate),
+	damage("truncate-record", "the same, their signing records too", WithRecord, (*Run).Truncate),
+	damage("corrupt", "f members come back with bits flipped in their files", DataOnly, (*Run).Garble),
+	damage("corrupt-record", "the same, in their signing records too", WithRecord, (*Run).Garble),
+
+	{Name: "full-disk", Summary: "f members' disks fill up, and are freed after a block", Setup: mountVictims, Play: func(r *Run) {
+		r.MayDie(r.Victims, true)
+		height := r.NextHeight()
+		r.Wait(time.Until(r.Start(height)) - r.Between(0, 10*time.Second))
+		r.Logf("fill the disks of %v", r.Victims)
+		for range 4 {
+			r.must(r.Volume().Fill())
+			r.Wait(5 * time.Second)
+			r.Supervise(r.Victims)
+		}
+		r.ExpectBlock(height, r.Others())
+		r.must(r.Volume().Free())
+		r.Wait(time.Second)
+		r.Supervise(r.Victims)
+		r.MayDie(r.Victims, false)
+		r.ExpectServing(r.Victims, RejoinEmpty)
+		r.ExpectVoting(r.Victims, 1)
+	}},
+	{Name: "slow-disk", Summary: "f members' writes hang for seconds at a time, then for 30 s", Setup: mountVictims, Play: func(r *Run) {
+		height := r.NextHeight()
+		r.Wait(time.Until(r.Start(height)) - 10*time.Second)
+		for _, hang := range []time.Duration{1, 3, 2, 5, 1, 4, 30} {
+			r.Wait(r.Between(0, 200*time.Millisecond))
+			r.must(r.Volume().Freeze())
+			r.Logf("writes of %v hang for %d s", r.Victims, hang)
+			r.Wait(hang * time.Second)
+			r.must(r.Volume().Thaw())
+		}
+		r.ExpectServing(r.Victims, RejoinPaused)
+		r.ExpectBlock(height, r.All())
+	}},
+	{Name: "failing-disk", Summary: "f members' disks give errors under them, and are back after a reboot", Setup: mountVictims, Play: func(r *Run) {
+		r.MayDie(r.Victims, true)
+		height := r.MidBlock()
+		r.must(r.Volume().Fail())
+		r.Logf("the disks of %v fail", r.Victims)
+		r.Wait(5 * r.Period())
+		r.ExpectBlock(height, r.Others())
+		r.Kill(r.Victims)
+		r.must(r.Volume().Remount())
+		r.MayDie(r.Victims, false)
+		r.Restart(r.Victims)
+		r.ExpectServing(r.Victims, RejoinEmpty)
+		r.ExpectVoting(r.Victims, 1)
+	}},
+	{Name: "power-cut", Summary: "every member loses power at once, and all that it had not synced", Setup: func(r *Run) {
+		r.Mount(r.All())
+	}, Play: func(r *Run) {
+		restartAll(r, func() {
+			r.must(r.Volume().Fail())
+			r.Logf("cut the power")
+			r.Kill(r.All())
+			r.must(r.Volume().Remount())
+			// Each alone, with nobody to fetch from: a member must have kept all that it served.
+			r.ExpectKept(r.Pick(min(r.Members, 8), r.All()))
+		})
+	}},
+}
+
+func mountVictims(r *Run) { r.Mount(r.Victims) }
+
+// damage crashes the victims in the middle of a block, spoils their disks, and
+// restarts them at once, while the height that they voted in may still be open.
+func damage(name, summary string, part Part, spoil func(*Run, Members, Part)) Scenario {
+	return Scenario{Name: name, Summary: summary, Play: func(r *Run) {
+		r.AnyMoment()
+		r.Kill(r.Victims)
+		r.Backup(r.Victims, part)
+		r.Restart(r.Victims)
+		r.ExpectServing(r.Victims, RejoinEmpty)
+		if r.repeats(2) > 1 {
+			r.ExpectBlock(r.NextHeight()+1, r.All())
+		}
+		height := r.MidBlock()
+		r.Kill(r.Victims)
+		spoil(r, r.Victims, part)
+		r.Restart(r.Victims)
+		r.ExpectServing(r.Victims, RejoinEmpty)
+		r.ExpectBlock(height, r.All())
+		if part == WithRecord {
+			r.ExpectVoting(r.Victims, 3)
+		} else {
+			r.ExpectVoting(r.Victims, 1)
+		}
+	}}
+}

@@ -1,0 +1,84 @@
+// Package member is the product's node as the lab builds it: with a clock that
+// can be wrong, links that can be bad, a record of what it sends, and perhaps an
+// attacker in charge. It does all that through [node.Config], so the product
+// needs no switch for any of it.
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/ceremony"
+	"tallyglass.example/tallyglass/internal/node"
+)
+
+// Config is the flags of "tallyglass node", and the lab's own.
+type Config struct {
+	Genesis, Peers, Keys, Dir string
+	Listen, HTTP, Metrics     string
+
+	Conditions string // the file of [Conditions]
+	Wired      bool   // whether the conditions apply to links, and not only to the clock
+	Sent       string // the file to append its own signed messages to
+	Witness    bool   // and those that other members send it
+
+	Adversary string // one of [Adversaries]; empty for an honest member
+	Colluders []int
+	Seed      uint64
+
+	Log *slog.Logger
+}
+
+// A Plot is what a Byzantine member knows beyond its [node.Config].
+type Plot struct {
+	Self      int
+	Colluders []int // this member among them
+	Rand      *rand.Rand
+}
+
+// An Adversary turns an honest member's configuration into an attacker's, mostly
+// by setting Links. Goroutines that it starts must end with ctx.
+type Adversary func(ctx context.Context, plot Plot, c *node.Config)
+
+// Adversaries are the ways to be Byzantine, by name.
+var Adversaries = map[string]Adversary{}
+
+// Run runs a member until ctx ends.
+func Run(ctx context.Context, c Config) (err error) {
+	n := node.Config{Record: ceremony.RecordPath(c.Keys), Dir: c.Dir, Listen: c.Listen, HTTP: c.HTTP, Metrics: c.Metrics, Log: c.Log}
+	if n.Chain, err = ceremony.LoadGenesis(c.Genesis); err != nil {
+		return err
+	}
+	addresses, errPeers := ceremony.LoadPeers(c.Peers, n.Chain)
+	if n.Keys, err = ceremony.LoadKeys(c.Keys); err != nil || errPeers != nil {
+		return errors.Join(err, errPeers)
+	}
+	self, _ := n.Keys.Find(n.Chain) // node.Run refuses a stranger
+	conditions := &gauge{path: c.Conditions, current: Fair(n.Chain.Size())}
+	n.Now = func() time.Time { return time.Now().Add(conditions.read().Skew[self]) }
+	if n.Dial = node.DialTCP(addresses); c.Wired {
+		n.Dial = func(ctx context.Context, peer int) (net.Conn, error) {
+			return link{conditions, self, peer}.dial(ctx, addresses[peer])
+		}
+	}
+	if c.Adversary != "" {
+		adversary, ok := Adversaries[c.Adversary]
+		if !ok {
+			return fmt.Errorf("there is no adversary %q", c.Adversary)
+		}
+		adversary(ctx, Plot{self, c.Colluders, rand.New(rand.NewPCG(c.Seed, uint64(self)))}, &n)
+	} else if c.Sent != "" {
+		t, err := openTap(c.Sent, self, c.Witness)
+		if err != nil {
+			return err
+		}
+		defer t.file.Close()
+		n.Links = t.links
+	}
+	return node.Run(ctx, n)
+}
