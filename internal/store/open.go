@@ -128,6 +128,9 @@ func (s *Store) openTable(t *table, readOnly bool) (err error) {
 			err = fmt.Errorf("opening %s: %v", t.name, p)
 		}
 	}()
+	if err := checkManifest(s.disk.FS, s.path(t.name)); err != nil {
+		return err
+	}
 	options := s.options(t)
 	options.ReadOnly = readOnly
 	if t.db, err = pebble.Open(s.path(t.name), options); err != nil {

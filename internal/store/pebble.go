@@ -3,12 +3,17 @@ package store
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
+	"slices"
+	"strings"
 	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/record"
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/time/rate"
 )
 
@@ -28,9 +33,12 @@ func (s *Store) options(t *table) *pebble.Options {
 		// and then one bad file does not cost the whole table.
 		DisableConsistencyCheck: true, DisableTableStats: true,
 		EventListener: &pebble.EventListener{
-			DataCorruption: func(info pebble.DataCorruptionInfo) { s.report(t, info.Details) },
+			DataCorruption: func(info pebble.DataCorruptionInfo) {
+				t.faulty.Store(new(numberOf(info.Bounds.Start)))
+				s.report(t, info.Details)
+			},
 			BackgroundError: func(err error) {
-				log.Errorf("%v", err)
+				log.Errorf("%s", brief(err))
 				time.Sleep(100 * time.Millisecond) // Pebble tries again at once, and for ever
 			},
 		},
@@ -59,6 +67,12 @@ func (l *pebbleLog) Fatalf(format string, args ...any) {
 	l.stop()
 }
 
+// brief leaves out the stack that Pebble's errors carry.
+func brief(err error) string {
+	line, _, _ := strings.Cut(err.Error(), "\n")
+	return line
+}
+
 // isDamage tells bytes that are wrong, missing or unreadable from trouble that
 // fetching them again would not cure: a lock, a permission, a full disk.
 func isDamage(err error) bool {
@@ -70,4 +84,36 @@ func isDamage(err error) bool {
 		return op.Op == "read"
 	}
 	return !system || errno == syscall.ENOENT
+}
+
+// checkManifest refuses a manifest that has lost all but its first record. That
+// one lists files without their sequence numbers; Pebble would take the rest for
+// a torn write, use those numbers again, and panic in a later compaction.
+func checkManifest(disk vfs.FS, dir string) error {
+	names, _ := disk.List(dir) // Pebble reports a folder that cannot be read
+	if !slices.ContainsFunc(names, func(name string) bool { return strings.HasSuffix(name, ".sst") }) {
+		return nil
+	}
+	db, err := pebble.Peek(dir, disk)
+	if err != nil {
+		return err
+	} else if !db.Exists {
+		return errors.New("the manifest is missing")
+	}
+	f, err := disk.Open(db.ManifestFilename)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	records := record.NewReader(f, 0)
+	for range 2 {
+		r, err := records.Next()
+		if err == nil {
+			_, err = io.Copy(io.Discard, r)
+		}
+		if err != nil {
+			return fmt.Errorf("the manifest is cut short: %w", err)
+		}
+	}
+	return nil
 }

@@ -25,7 +25,7 @@ func (s *Store) report(t *table, cause error) {
 	}
 	_ = s.note(t, noteDamaged)
 	s.damage.Do(func() {
-		s.log.Error("stored history is damaged, and will be fetched again", "table", t.name, "error", cause)
+		s.log.Error("stored history is damaged, and will be fetched again", "table", t.name, "error", brief(cause))
 		close(s.damaged)
 	})
 }
@@ -130,29 +130,21 @@ func (s *Store) salvage(t *table) error {
 		return fault
 	}
 	// Drop the whole of the file at fault, so that nothing ever reads it again.
-	levels, err := t.db.SSTables()
-	if err != nil {
-		return err
-	}
 	from := bad
-	for _, files := range levels {
-		for _, f := range files {
-			if first := numberOf(f.Smallest.UserKey); first <= bad && bad <= numberOf(f.Largest.UserKey) {
-				from = min(from, first)
-			}
-		}
+	if file := t.faulty.Load(); file != nil {
+		from = min(from, *file)
 	}
 	if from <= span.First {
 		return fault
 	}
-	s.log.Warn("dropping damaged history", "table", t.name, "from", from, "error", fault)
+	s.log.Warn("dropping damaged history", "table", t.name, "from", from, "error", brief(fault))
 	return t.cut(from)
 }
 
 // replace sets a table aside, and starts an empty one.
 func (s *Store) replace(t *table, cause error) error {
 	aside := s.path("set-aside")
-	s.log.Warn("a table cannot be salvaged; starting it again", "table", t.name, "moved_to", aside, "error", cause)
+	s.log.Warn("a table cannot be salvaged; starting it again", "table", t.name, "moved_to", aside, "error", brief(cause))
 	if t.db != nil {
 		_ = t.db.Close() // it may well complain
 		t.db = nil
@@ -192,8 +184,8 @@ func (s *Store) reconcile() error {
 	if err := s.keepPrefix(&s.openings, 1, unsealed); err != nil {
 		return err
 	}
-	if s.epochs.held().Empty() { // whoever fills it may start anywhere
-		if err := errors.Join(s.keepPrefix(&s.commitments, 0, 0), s.keepPrefix(&s.shares, 0, 0)); err != nil {
+	if s.epochs.held().Empty() { // it may have been a member's, who goes on from epoch 0
+		if err := errors.Join(s.keepPrefix(&s.commitments, 0, math.MaxUint64), s.keepPrefix(&s.shares, 0, math.MaxUint64)); err != nil {
 			return err
 		}
 	}

@@ -32,6 +32,8 @@ type table struct {
 
 	mu   sync.Mutex // held to write
 	span atomic.Pointer[Span]
+
+	faulty atomic.Pointer[uint64] // where the file starts that Pebble last found corrupt
 }
 
 // chainKey holds the chain's hash, and sorts before every record.
