@@ -28,12 +28,12 @@ func (c Config) schedule() (schedule.Schedule, error) {
 // Warmup estimates how long all members, on so many cores between them, need to
 // start and to decide the heights that begin before the genesis time. With less,
 // round 1 falls due on a buffer that is not full.
-func Warmup(s schedule.Schedule, cores int) time.Duration {
+func Warmup(s schedule.Schedule, cores float64) time.Duration {
 	n := float64(s.Members)
 	heights := math.Max(2, math.Ceil(float64(s.Lookahead())/float64(s.Span())))
 	// CPU seconds a member. An epoch has about n² shares, and takes 0.7 s at n = 120.
 	start, epoch := 0.1+0.006*n, 0.001*n+0.00004*n*n
-	work := n * (start + heights*float64(s.Cap)*epoch) / math.Min(n, float64(cores))
+	work := n * (start + heights*float64(s.Cap)*epoch) / math.Min(n, cores)
 	return time.Duration(math.Ceil(2+0.1*heights+1.6*work)) * time.Second
 }
 
@@ -60,7 +60,8 @@ func (n *Net) holdCeremony(c Config) (*beacon.Chain, error) {
 		return nil, err
 	}
 	if c.Warmup == 0 {
-		if c.Warmup = Warmup(s, runtime.GOMAXPROCS(0)*max(1, len(c.Hosts))); n.Spread {
+		cores := float64(runtime.GOMAXPROCS(0)*max(1, len(c.Hosts))) / float64(1+c.Beside)
+		if c.Warmup = Warmup(s, cores); n.Spread {
 			c.Warmup += copyTime
 		}
 	}

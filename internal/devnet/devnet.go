@@ -39,6 +39,7 @@ type Config struct {
 	Mirrors int // if negative: as many as last time, or one
 	ceremony.Settings
 	Warmup time.Duration // until the genesis time; if zero, see [Warmup]
+	Beside int           // other devnets that start on the same cores, for that estimate
 
 	Hosts    []string // to deal the processes out to; if empty, all run on loopback
 	BasePort int      // the first port of a layout over Hosts
@@ -196,8 +197,14 @@ func (n *Net) Addresses() (addresses []string) {
 
 func (n *Net) binary() string { return filepath.Join(n.Dir, "bin", "tallyglass") }
 
-// install copies the program, because "go run" removes its own when it ends.
+// install keeps the program, because "go run" removes its own when it ends. A
+// link is tried first: the first fsync of a node would wait for a fresh copy.
 func install(from, to string) error {
+	temp := fmt.Sprintf("%s.%d", to, os.Getpid())
+	if real, err := filepath.EvalSymlinks(from); err == nil && os.Link(real, temp) == nil {
+		defer os.Remove(temp) // renaming does nothing if both are the same file
+		return os.Rename(temp, to)
+	}
 	data, err := os.ReadFile(from)
 	if err != nil {
 		return err
