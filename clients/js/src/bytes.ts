@@ -1,0 +1,55 @@
+// The notation of SPEC.md, section 1.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { concatBytes } from "@noble/hashes/utils.js";
+
+export { bytesToHex as toHex, hexToBytes as fromHex } from "@noble/hashes/utils.js";
+export { equalBytes as equal } from "@noble/curves/utils.js";
+export const concat = concatBytes;
+
+const encoder = new TextEncoder();
+export const utf8 = (text: string): Uint8Array => encoder.encode(text);
+
+const decoder = new TextDecoder("utf-8", { fatal: true, ignoreBOM: true });
+
+/** The text of some bytes, with any byte order mark kept, or undefined if they are not UTF-8. */
+export function fromUTF8(bytes: Uint8Array): string | undefined {
+  try {
+    return decoder.decode(bytes);
+  } catch {
+    return undefined;
+  }
+}
+
+export const view = (bytes: Uint8Array) => new DataView(bytes.buffer, bytes.byteOffset, bytes.length);
+
+export const u8 = (n: number) => Uint8Array.of(n);
+export const u16 = (n: number) => Uint8Array.of(n >>> 8, n);
+export const u32 = (n: number) => Uint8Array.of(n >>> 24, n >>> 16, n >>> 8, n);
+
+/** Eight bytes; a negative number is written as its two's complement. */
+export function u64(n: number): Uint8Array {
+  const bytes = new Uint8Array(8);
+  view(bytes).setBigInt64(0, BigInt(n));
+  return bytes;
+}
+
+/** A u64 above 2^53 − 1 comes out inexact, but still above every valid number. */
+export const readU64 = (bytes: Uint8Array) => Number(view(bytes).getBigUint64(0));
+
+/** Cuts bytes into pieces of the given sizes, and the rest. */
+export function cut(bytes: Uint8Array, ...sizes: number[]): Uint8Array[] {
+  let at = 0;
+  return [...sizes.map((size) => bytes.subarray(at, (at += size))), bytes.subarray(at)];
+}
+
+export function chunks(bytes: Uint8Array, size: number): Uint8Array[] {
+  return Array.from({ length: bytes.length / size }, (_, i) => bytes.subarray(i * size, (i + 1) * size));
+}
+
+export const domain = (tag: string) => utf8(`tallyglass/v1/${tag}\0`);
+
+export function hash(tag: string, ...parts: Uint8Array[]): Uint8Array {
+  const state = sha256.create().update(domain(tag));
+  for (const part of parts) state.update(part);
+  return state.digest();
+}

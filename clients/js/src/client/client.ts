@@ -1,0 +1,173 @@
+import { Chain } from "../beacon/chain.js";
+import { trustedHash } from "../beacon/genesis.js";
+import type { Round } from "../beacon/round.js";
+import type { Shares } from "../beacon/shares.js";
+import type { Transcript } from "../beacon/transcript.js";
+import { check, TallyglassError } from "../errors.js";
+import { sleep } from "./http.js";
+import { type ClientOptions, LEAD, type Query, Servers, TOLERANCE } from "./servers.js";
+
+export interface CallOptions {
+  /** Ends the call, which then throws the signal's reason. AbortSignal.timeout makes a deadline. */
+  signal?: AbortSignal;
+}
+
+/** The newest round to be had is not current: the beacon has halted, the servers are behind, or the clock is fast. */
+export class StaleError extends TallyglassError {
+  override name = "StaleError";
+
+  constructor(
+    /** Verified, but old. */
+    readonly round: Round,
+    /** How overdue the round after it is, in milliseconds. */
+    readonly late: number,
+  ) {
+    super("stale", `the newest round is ${round.round}, and the next is ${(late / 1000).toFixed(1)} s overdue`);
+  }
+}
+
+const MAX_ROUND = 16 << 10;
+/** A genesis or transcript of the largest committee fits twice. */
+const MAX_DOCUMENT = 2 << 20;
+/** How long after its due time a round may still be on its way in a healthy beacon. */
+const SETTLING = 250;
+
+/**
+ * Reads one chain from servers that it does not trust. Every answer is verified before you see it, and
+ * there is no way to turn that off.
+ *
+ * A request goes to the server that answered last. If that one fails, lies or takes a quarter of a second,
+ * others are asked too, and the first verified answer wins. A client needs no closing.
+ */
+export class Client {
+  readonly chain: Chain;
+  readonly #servers: Servers;
+  #newest?: Round;
+
+  /** For a caller that already has the chain. It sends nothing. */
+  constructor(chain: Chain, urls: readonly string[], options: ClientOptions = {}) {
+    if (!(chain instanceof Chain)) throw new TypeError("with only the chain's hash, use Client.connect");
+    this.chain = chain;
+    this.#servers = new Servers(urls, options);
+  }
+
+  /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
+  static async connect(hash: string, urls: readonly string[], options: ClientOptions & CallOptions = {}) {
+    const trusted = trustedHash(hash);
+    const servers = new Servers(urls, options);
+    const verify = (body: Uint8Array) => Chain.verify(body, trusted);
+    const query = { what: "the genesis", path: "/v1/info", limit: MAX_DOCUMENT, verify };
+    return new Client(await servers.ask(query, options.signal), servers.urls, options);
+  }
+
+  due(round: number): Date {
+    return this.chain.due(round);
+  }
+
+  /** The newest round that is due at a time, by default now, or 0 if none is. */
+  roundAt(time: Date | number = this.#servers.now()): number {
+    return this.chain.roundAt(time);
+  }
+
+  /** A round. It fails with not-yet if the round does not exist yet. */
+  async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
+    return this.#servers.ask(this.#roundQuery(round), signal);
+  }
+
+  /**
+   * The current round, and never an older one than this client has returned before. It throws a StaleError
+   * if the newest round to be had should have been followed more than 3 s ago.
+   *
+   * Do not decide anything by "the round after the latest": if the beacon is behind, its members may know
+   * that one already. Name a future round by the clock, with roundAt.
+   */
+  async latest({ signal }: CallOptions = {}): Promise<Round> {
+    const { now } = this.#servers;
+    const [wanted, acceptable] = [this.roundAt(now() - SETTLING), this.roundAt(now() - TOLERANCE)];
+    const stale = (round: Round) => new StaleError(round, now() - +this.due(round.round + 1));
+    const query: Query<void> = {
+      what: "the latest round",
+      path: "/v1/rounds/latest",
+      limit: MAX_ROUND,
+      verify: (body) => {
+        const round = this.#see(this.chain.verifyRound(body));
+        if (round.round < wanted) throw stale(round);
+      },
+      plausible: (error) =>
+        error instanceof StaleError ? error.round.round >= acceptable : error.code === "not-yet" && acceptable === 0,
+    };
+    try {
+      await this.#servers.ask(query, signal);
+    } catch (error) {
+      if (!(error instanceof TallyglassError && error.is("stale"))) throw error;
+    }
+    const newest = this.#newest!;
+    // The clock is read again, or a server could age its answer by holding it back.
+    if (newest.round < this.roundAt(now() - TOLERANCE)) throw stale(newest);
+    return newest;
+  }
+
+  /** A round, as soon as it exists. This outlasts halts of the beacon and failures of every server. */
+  async wait(round: number, { signal }: CallOptions = {}): Promise<Round> {
+    const query = { ...this.#roundQuery(round), due: +this.due(round) };
+    const early = () => query.due - this.#servers.now() - LEAD;
+    // Short naps, because timers stand still while a laptop sleeps.
+    while (early() > 0) await sleep(Math.min(early(), LEAD), signal);
+    return this.#servers.ask(query, signal);
+  }
+
+  /**
+   * Every round in order, with no gap or repeat, by default from the one that is due by the clock. Like wait,
+   * it outlasts every failure. After a halt the overdue rounds come late; their due times tell.
+   */
+  async *watch({ from, signal }: CallOptions & { from?: number } = {}): AsyncGenerator<Round, never, void> {
+    for (let next = from ?? Math.max(1, this.roundAt()); ; next++) yield await this.wait(next, { signal });
+  }
+
+  /** A round, with the signed commitments of those who dealt into it. */
+  async transcript(round: number, { signal }: CallOptions = {}): Promise<Transcript> {
+    const query: Query<Transcript> = {
+      ...this.#roundQuery(round),
+      what: `the transcript of round ${round}`,
+      path: `/v1/rounds/${round}/transcript`,
+      limit: MAX_DOCUMENT,
+      verify: (body) => expect(round, this.chain.verifyTranscript(body)),
+    };
+    return this.#servers.ask(query, signal);
+  }
+
+  /** The encrypted shares of a verified round's epoch, after repeating the members' check of every one of them. */
+  async shares({ proof }: Round, { signal }: CallOptions = {}): Promise<Shares> {
+    const query: Query<Shares> = {
+      what: `the shares of epoch ${proof.epoch}`,
+      path: `/v1/epochs/${proof.epoch}/shares`,
+      limit: MAX_DOCUMENT + 96 * this.chain.members.length * this.chain.quorum,
+      verify: (body) => this.chain.verifyShares(body, proof.header),
+    };
+    return this.#servers.ask(query, signal);
+  }
+
+  #roundQuery(round: number): Query<Round> {
+    if (!Number.isInteger(round) || round < 1 || round > this.chain.lastRound) {
+      throw new TallyglassError("no-such-round", `rounds run from 1 to ${this.chain.lastRound}, not ${round}`);
+    }
+    return {
+      what: `round ${round}`,
+      path: `/v1/rounds/${round}`,
+      limit: MAX_ROUND,
+      verify: (body) => expect(round, this.#see(this.chain.verifyRound(body))),
+      // A server that says "not yet" is believed only if the clock agrees.
+      plausible: (error) => error.code === "not-yet" && this.#servers.now() < +this.due(round) + SETTLING,
+    };
+  }
+
+  #see(round: Round): Round {
+    if (round.round > (this.#newest?.round ?? 0)) this.#newest = round;
+    return round;
+  }
+}
+
+function expect<T extends Round>(number: number, answer: T): T {
+  check(answer.round === number, `it is round ${answer.round}, not ${number}`);
+  return answer;
+}

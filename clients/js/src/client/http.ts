@@ -1,0 +1,79 @@
+import { fromUTF8 } from "../bytes.js";
+import { TallyglassError } from "../errors.js";
+import { quote } from "../json.js";
+
+export interface Request {
+  url: string;
+  /** The most bytes, and milliseconds, that the answer may take. */
+  limit: number;
+  allowed: number;
+  signal: AbortSignal;
+}
+
+const unavailable = (why: string) => new TallyglassError("unavailable", why);
+
+/** The body of a 200. Anything else is thrown as not-yet or unavailable. */
+export async function download(send: typeof fetch, { url, limit, allowed, signal }: Request): Promise<Uint8Array> {
+  const request = new AbortController();
+  const abort = () => request.abort();
+  const timer = setTimeout(abort, allowed);
+  signal.addEventListener("abort", abort);
+  try {
+    // Rounds are served as immutable, so a browser would keep a forged one for a year.
+    const response = await send(url, { signal: request.signal, cache: "no-store", credentials: "omit" });
+    const body = await readAtMost(response, limit);
+    if (response.status === 200) return body;
+    if (response.status === 404 && response.headers.has("Retry-After")) {
+      throw new TallyglassError("not-yet", "not published yet");
+    }
+    throw unavailable(`status ${response.status}${detailOf(body)}`);
+  } catch (error) {
+    if (error instanceof TallyglassError) throw error;
+    const { message, cause } = error as { message?: string; cause?: { message?: string } };
+    throw unavailable(request.signal.aborted ? "no answer in time" : cause?.message || message || "no answer");
+  } finally {
+    clearTimeout(timer);
+    signal.removeEventListener("abort", abort);
+  }
+}
+
+async function readAtMost(response: Response, limit: number): Promise<Uint8Array> {
+  const reader = response.body?.getReader();
+  const body = new Uint8Array(limit);
+  for (let size = 0; ;) {
+    const piece = (await reader?.read())?.value;
+    if (!piece) return body.subarray(0, size);
+    if (size + piece.length > limit) {
+      await reader?.cancel();
+      throw unavailable(`its answer is longer than ${limit} bytes`);
+    }
+    body.set(piece, size);
+    size += piece.length;
+  }
+}
+
+function detailOf(problem: Uint8Array): string {
+  try {
+    const { detail } = JSON.parse(fromUTF8(problem) ?? "");
+    return typeof detail === "string" ? `, ${quote(detail, 200)}` : "";
+  } catch {
+    return "";
+  }
+}
+
+/** Waits, and throws the signal's reason if that comes first. */
+export function sleep(milliseconds: number, signal?: AbortSignal): Promise<void> {
+  return new Promise((resolve, reject) => {
+    signal?.throwIfAborted();
+    const abort = () => {
+      clearTimeout(timer);
+      reject(signal?.reason);
+    };
+    const wake = () => {
+      signal?.removeEventListener("abort", abort);
+      resolve();
+    };
+    const timer = setTimeout(wake, Math.max(0, milliseconds));
+    signal?.addEventListener("abort", abort, { once: true });
+  });
+}

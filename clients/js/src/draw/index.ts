@@ -1,0 +1,7 @@
+// Fair draws from a round, as docs/DRAWS.md defines them.
+export { type Entrant, type Format, ListError } from "./file.js";
+export { List } from "./list.js";
+export type { Match, Result } from "./methods.js";
+export { commit, type Draw, parsePlan, type Plan, planHash, type Range } from "./plan.js";
+export { type EntryProof, proveEntry, verifyEntry } from "./proof.js";
+export { checkList, inspectReceipt, type Receipt, run, verifyReceipt } from "./receipt.js";

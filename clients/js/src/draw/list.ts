@@ -1,0 +1,138 @@
+// DRAWS.md, section 3: the list and its root.
+import { sha256 } from "@noble/hashes/sha2.js";
+import { randomBytes } from "@noble/hashes/utils.js";
+import { domain, equal, fromUTF8, hash, toHex, utf8, view } from "../bytes.js";
+import { quote } from "../json.js";
+import { eachEntrant, type Entrant, type Format, ListError } from "./file.js";
+
+/** An entry is u64(weight) ‖ u32(length) ‖ name. */
+const NAME_AT = 12;
+
+/**
+ * The entrants of a draw, in the order of their file. They are held as the bytes that are hashed, since ten
+ * million strings in a Set would take gigabytes.
+ */
+export class List implements Iterable<Entrant> {
+  readonly format: Format;
+  readonly count: number;
+  /** The sum of the weights. */
+  readonly weight: number;
+  /** What a plan commits to. */
+  readonly root: string;
+
+  readonly #entries: Uint8Array;
+  readonly #numbers: DataView;
+  readonly #starts: Float64Array;
+  readonly #key: Uint8Array;
+
+  /** Reads a file. It throws a ListError that names the line. */
+  constructor(file: string | Uint8Array, format: Format = "text") {
+    if (format !== "text" && format !== "csv") throw new TypeError('a list\'s format is "text" or "csv"');
+    if (typeof file !== "string" && !ArrayBuffer.isView(file)) throw new TypeError("a list is a string or bytes");
+    // Node's Buffer is slow to slice.
+    const bytes = typeof file === "string" ? utf8(file) : new Uint8Array(file.buffer, file.byteOffset, file.length);
+    let [count, total, size] = [0, 0, 0];
+    eachEntrant(bytes, format, (name, weight) => {
+      count++;
+      total += weight;
+      size += NAME_AT + name.length;
+    });
+    if (count === 0) throw new ListError(1, "the list has no entrants");
+    [this.format, this.count, this.weight] = [format, count, total];
+    this.#entries = new Uint8Array(size);
+    this.#numbers = view(this.#entries);
+    this.#starts = new Float64Array(count + 1);
+    this.#fill(bytes);
+    this.#key = hash("entrants", this.#entries);
+    this.root = this.branch(0).root;
+  }
+
+  #fill(file: Uint8Array): void {
+    // An open-addressed table of positions + 1, under a hash that the file's author cannot predict.
+    const seen = new Uint32Array(2 * this.count);
+    const seed = view(randomBytes(4)).getUint32(0);
+    let position = 0;
+    eachEntrant(file, this.format, (name, weight, line) => {
+      let slot = scatter(seed, name) % seen.length;
+      for (; seen[slot] > 0; slot = (slot + 1) % seen.length) {
+        if (this.#isNamed(seen[slot] - 1, name)) throw new ListError(line, `${quote(fromUTF8(name)!)} is repeated`);
+      }
+      const at = this.#starts[position];
+      this.#numbers.setUint32(at, weight / 2 ** 32);
+      this.#numbers.setUint32(at + 4, weight >>> 0);
+      this.#numbers.setUint32(at + 8, name.length);
+      this.#entries.set(name, at + NAME_AT);
+      seen[slot] = ++position;
+      this.#starts[position] = at + NAME_AT + name.length;
+    });
+  }
+
+  #name(position: number): Uint8Array {
+    return this.#entries.subarray(this.#starts[position] + NAME_AT, this.#starts[position + 1]);
+  }
+
+  #isNamed(position: number, name: Uint8Array): boolean {
+    return this.#numbers.getUint32(this.#starts[position] + 8) === name.length && equal(this.#name(position), name);
+  }
+
+  nameAt(position: number): string {
+    return fromUTF8(this.#name(position))!;
+  }
+
+  weightAt(position: number): number {
+    const at = this.#starts[position];
+    return this.#numbers.getUint32(at) * 2 ** 32 + this.#numbers.getUint32(at + 4);
+  }
+
+  /** The position of exactly this name, from 0, or −1. */
+  indexOf(name: string): number {
+    const bytes = utf8(name);
+    for (let i = 0; i < this.count; i++) if (this.#isNamed(i, bytes)) return i;
+    return -1;
+  }
+
+  *[Symbol.iterator](): Iterator<Entrant> {
+    for (let i = 0; i < this.count; i++) yield { name: this.nameAt(i), weight: this.weightAt(i) };
+  }
+
+  /** Hashes the whole tree, and returns the way from one position to its root. */
+  branch(position: number): { salt: string; path: string[]; root: string } {
+    const [saltHash, leafHash, nodeHash] = ["salt", "entrant", "entrant-node"].map(hasher);
+    const [index, salt] = [new Uint8Array(4), new Uint8Array(32)];
+    const indexView = view(index);
+    const saltOf = (i: number) => (indexView.setUint32(0, i), saltHash(this.#key, index, salt));
+    const path: string[] = [];
+    // A full left half, and the rest, is the same tree as pairs from the left.
+    const node = (first: number, size: number, out: Uint8Array, depth: number): Uint8Array => {
+      if (size === 1) {
+        return leafHash(saltOf(first), this.#entries.subarray(this.#starts[first], this.#starts[first + 1]), out);
+      }
+      const half = 1 << (31 - Math.clz32(size - 1));
+      const left = node(first, half, scratch[2 * depth], depth + 1);
+      const right = node(first + half, size - half, scratch[2 * depth + 1], depth + 1);
+      if (position >= first && position < first + size) path.push(toHex(position < first + half ? right : left));
+      return nodeHash(left, right, out);
+    };
+    const scratch = Array.from({ length: 64 }, () => new Uint8Array(32));
+    const root = toHex(node(0, this.count, new Uint8Array(32), 0));
+    return { salt: toHex(saltOf(position)), path, root };
+  }
+}
+
+/** Hash(tag, a ‖ b), with nothing allocated. */
+function hasher(tag: string) {
+  const start = sha256.create().update(domain(tag));
+  const state = sha256.create();
+  return (a: Uint8Array, b: Uint8Array, out: Uint8Array) => {
+    start._cloneInto(state).update(a).update(b).digestInto(out);
+    return out;
+  };
+}
+
+function scatter(seed: number, bytes: Uint8Array): number {
+  for (let i = 0; i < bytes.length; i++) {
+    seed = Math.imul(seed ^ bytes[i], 0x9e3779b1);
+    seed ^= seed >>> 15;
+  }
+  return seed >>> 0;
+}

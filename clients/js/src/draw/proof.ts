@@ -1,0 +1,60 @@
+// DRAWS.md, section 8.
+import { trustedHash } from "../beacon/genesis.js";
+import { fromHex, hash, toHex, u64 } from "../bytes.js";
+import { check } from "../errors.js";
+import { array, type Document, hex, int, object, parse, quote, string } from "../json.js";
+import { checkPlan, type Plan, planHash, planShape } from "./plan.js";
+import { checkList, type Entrants } from "./receipt.js";
+import { printable, str } from "./text.js";
+
+/** Shows one entrant that a plan's list has them, and names nobody else. JSON.stringify gives its file. */
+export interface EntryProof {
+  readonly plan: Plan;
+  readonly position: number;
+  readonly name: string;
+  readonly weight: number;
+  readonly salt: string;
+  readonly path: readonly string[];
+}
+
+const proofShape = object<EntryProof>({
+  plan: planShape,
+  position: int,
+  name: string,
+  weight: int,
+  salt: hex(32),
+  path: array(hex(32)),
+});
+
+export function proveEntry(plan: Plan, entrants: Entrants, name: string): EntryProof {
+  const list = checkList(plan, entrants);
+  const position = list.indexOf(name);
+  check(position >= 0, `${quote(name)} is not on the list`);
+  const { salt, path } = list.branch(position);
+  return { plan, position, name, weight: list.weightAt(position), salt, path };
+}
+
+/** Checks a proof of entry against the plan's hash, as the organiser published it. */
+export function verifyEntry(document: Document, publishedHash: string): EntryProof {
+  const published = trustedHash(publishedHash, "plan");
+  const proof = proofShape(parse(document), "proof");
+  const { plan, position, name, weight } = proof;
+  checkPlan(plan);
+  check(planHash(plan) === published, `the proof is for another plan, ${planHash(plan)}`);
+  check(plan.entrants, "a draw of integers has no list");
+  check(name !== "" && printable(name), "the name could not be on a list");
+  check(weight >= 1 && weight <= plan.entrants.weight, "the weight could not be on the plan's list");
+  check(position < plan.entrants.count, "the position is past the end of the list");
+
+  const path = proof.path.map(fromHex);
+  let node = hash("entrant", fromHex(proof.salt), u64(weight), str(name));
+  for (let i = position, m = plan.entrants.count; m > 1; i >>= 1, m = Math.ceil(m / 2)) {
+    if (i % 2 === 0 && i + 1 === m) continue;
+    const other = path.shift();
+    check(other, "the path is too short");
+    node = i % 2 ? hash("entrant-node", other, node) : hash("entrant-node", node, other);
+  }
+  check(path.length === 0, "the path is too long");
+  check(toHex(node) === plan.entrants.root, "the plan's list does not have this name and weight at this position");
+  return proof;
+}

@@ -1,0 +1,151 @@
+// DRAWS.md, section 7.
+import { Chain } from "../beacon/chain.js";
+import { type Info, infoShape, trustedHash } from "../beacon/genesis.js";
+import type { Round } from "../beacon/round.js";
+import { check, malformed, TallyglassError, within } from "../errors.js";
+import {
+  anything,
+  array,
+  type Document,
+  hex,
+  object,
+  parse,
+  quote,
+  type Shape,
+  signed,
+  string,
+  unparse,
+} from "../json.js";
+import type { Format } from "./file.js";
+import { List } from "./list.js";
+import { type Match, type Result, resultOf } from "./methods.js";
+import { checkPlan, nonZero, parsePlan, type Plan, planHash, planShape } from "./plan.js";
+
+/** A draw and all that is needed to check it, but for the list. JSON.stringify gives its file. */
+export interface Receipt {
+  readonly plan_hash: string;
+  readonly plan: Plan;
+  /** How many more a sample has than its plan's count. */
+  readonly extra?: number;
+  readonly result: Result;
+  readonly round: Round;
+  readonly info: Info;
+}
+
+/** A list, or its file, which is then read in the plan's format. */
+export type Entrants = List | string | Uint8Array;
+
+function filled<T>(item: Shape<T>): Shape<readonly T[]> {
+  return (value, where) => {
+    const items = array(item)(value, where);
+    if (items.length === 0) throw malformed(`${where} must not be empty`);
+    return items;
+  };
+}
+
+const match: Shape<Match> = (value, where) => {
+  const [first, second] = array(anything, 2)(value, where);
+  return Object.freeze([string(first, `${where}[0]`), second === null ? null : string(second, `${where}[1]`)]);
+};
+
+const names = filled(string);
+const FIELDS = ["winners", "alternates", "sample", "order", "bracket", "integers"] as const;
+const resultShape = object<Result>(
+  { winners: names, alternates: names, sample: names, order: names, bracket: filled(match), integers: filled(signed) },
+  FIELDS,
+);
+
+// The round's shape depends on the chain, so it is kept as text until that is known.
+const receiptShape = object<Omit<Receipt, "round"> & { round: string }>(
+  { plan_hash: hex(32), plan: planShape, extra: nonZero, result: resultShape, round: unparse, info: infoShape },
+  ["extra"],
+);
+
+function checkChain(plan: Plan, trusted: string): void {
+  if (plan.chain !== trusted) throw new TallyglassError("wrong-chain", `the plan is for another chain, ${plan.chain}`);
+}
+
+function checkRound(plan: Plan, round: Round, extra: number): void {
+  check(round.round === plan.round, `the plan names round ${plan.round}, but round ${round.round} was used`);
+  check(round.due === plan.due, `the plan says that its round is due at ${plan.due}, but it was due at ${round.due}`);
+  if (extra === 0) return;
+  check(plan.method === "sample", "only a sample can be extended");
+  check(plan.count! + extra <= plan.entrants!.count, "the sample is extended past the end of the list");
+}
+
+/** Reads a list, and checks that it is the one that a plan was made for. */
+export function checkList({ entrants: planned }: Plan, entrants: Entrants): List {
+  check(planned, "a draw of integers has no list");
+  const list = entrants instanceof List ? entrants : new List(entrants, planned.format as Format);
+  check(list.format === planned.format, `the list was read as ${list.format}, and the plan's is ${planned.format}`);
+  check(list.count === planned.count, `the list has ${list.count} entrants, and the plan's had ${planned.count}`);
+  check(list.weight === planned.weight, `the list has ${list.weight} tickets, and the plan's had ${planned.weight}`);
+  check(list.root === planned.root, "the list is not the plan's: a name, a weight or the order differs");
+  return list;
+}
+
+function listOf(plan: Plan, entrants?: Entrants): List | undefined {
+  if (!plan.entrants) return undefined;
+  if (entrants === undefined) throw new TypeError(`the method ${plan.method} needs the list of entrants`);
+  return checkList(plan, entrants);
+}
+
+/** Makes the draw that a plan describes. `extra` lengthens a sample, and leaves its start as it was. */
+export function run(chain: Chain, plan: Plan, round: Round, entrants?: Entrants, { extra = 0 } = {}): Receipt {
+  if (!Number.isSafeInteger(extra) || extra < 0) throw new TypeError("extra is a whole number from 0 up");
+  // Both are plain objects, which could have come from anywhere.
+  plan = parsePlan(JSON.stringify(plan));
+  checkChain(plan, chain.hash);
+  round = chain.verifyRound(JSON.stringify(round, (key, value) => (key === "dealers" ? undefined : value)));
+  checkRound(plan, round, extra);
+  const result = resultOf(plan, round.randomness, listOf(plan, entrants), extra);
+  return { plan_hash: planHash(plan), plan, ...(extra > 0 && { extra }), result, round, info: chain.info };
+}
+
+function checkAllButResult(document: Document, trusted: string | Chain): Receipt {
+  const hash = trusted instanceof Chain ? trusted.hash : trustedHash(trusted);
+  const receipt = receiptShape(parse(document), "receipt");
+  const { plan, extra = 0 } = receipt;
+  checkPlan(plan);
+  check(planHash(plan) === receipt.plan_hash, "the plan does not have the hash that the receipt claims");
+  checkChain(plan, hash);
+  const read = trusted instanceof Chain ? Chain.restore : Chain.verify;
+  const chain = within("the genesis", () => read(JSON.stringify(receipt.info), hash));
+  const round = within("the beacon's round", () => chain.verifyRound(receipt.round));
+  checkRound(plan, round, extra);
+  return Object.freeze({ ...receipt, round });
+}
+
+/** Checks all of a receipt that can be checked without the list. That leaves out the result, so it is not returned. */
+export function inspectReceipt(document: Document, chain: string | Chain): Omit<Receipt, "result"> {
+  const { result: _, ...checked } = checkAllButResult(document, chain);
+  return checked;
+}
+
+/**
+ * Checks a receipt, offline, against the chain that you trust: its hash, or a Chain, which is quicker.
+ *
+ * It cannot show that the plan was published before its round, or was the only one. Compare plan_hash and
+ * plan.due with what the organiser published.
+ */
+export function verifyReceipt(document: Document, chain: string | Chain, entrants?: Entrants): Receipt {
+  const receipt = checkAllButResult(document, chain);
+  const { plan, round, extra = 0 } = receipt;
+  const truth = resultOf(plan, round.randomness, listOf(plan, entrants), extra);
+  for (const field of FIELDS) {
+    const [claimed, drawn] = [receipt.result[field] ?? [], truth[field] ?? []];
+    for (let i = 0; i < Math.max(claimed.length, drawn.length); i++) {
+      if (claimed[i] === drawn[i] || JSON.stringify(claimed[i]) === JSON.stringify(drawn[i])) continue;
+      check(
+        false,
+        `${field}, place ${i + 1}: the receipt says ${show(claimed[i])}, but the draw gives ${show(drawn[i])}`,
+      );
+    }
+  }
+  return receipt;
+}
+
+function show(item: string | number | Match | undefined): string {
+  if (typeof item === "object") return `${quote(item[0])} against ${item[1] === null ? "a bye" : quote(item[1])}`;
+  return typeof item === "string" ? quote(item) : String(item ?? "nothing");
+}

@@ -1,0 +1,52 @@
+/** Why something was refused. */
+export type ErrorCode =
+  | "malformed" // not in the specified shape
+  | "invalid" // well formed, and false
+  | "wrong-chain" // of a chain other than the trusted one
+  | "not-yet" // not published yet
+  | "stale" // verified, but not current
+  | "unavailable" // no answer
+  | "no-such-round"; // a number that no round will ever have
+
+/** One server's failure. */
+export interface ServerFailure {
+  url: string;
+  error: TallyglassError;
+}
+
+/** Every refusal by this package. Misuse is a TypeError, and an aborted call throws its signal's reason. */
+export class TallyglassError extends Error {
+  override name = "TallyglassError";
+
+  constructor(
+    readonly code: ErrorCode,
+    message: string,
+    /** What each server did, if servers were asked. */
+    readonly failures: readonly ServerFailure[] = [],
+  ) {
+    super(message);
+  }
+
+  /** Whether this error, or any server's part in it, has the code. */
+  is(code: ErrorCode): boolean {
+    return this.code === code || this.failures.some((failure) => failure.error.is(code));
+  }
+}
+
+export const malformed = (why: string) => new TallyglassError("malformed", why);
+export const invalid = (why: string) => new TallyglassError("invalid", why);
+
+/** Refuses as invalid unless the condition holds. */
+export function check(condition: unknown, otherwise: string): asserts condition {
+  if (!condition) throw invalid(otherwise);
+}
+
+/** Runs a check, and says in its refusal what was being checked. */
+export function within<T>(what: string, run: () => T): T {
+  try {
+    return run();
+  } catch (error) {
+    if (error instanceof TallyglassError) error.message = `${what}: ${error.message}`;
+    throw error;
+  }
+}

@@ -1,0 +1,10 @@
+export { Chain } from "./beacon/chain.js";
+export type { Genesis, Info, Member } from "./beacon/genesis.js";
+export type { Proof, Round } from "./beacon/round.js";
+export type { Seal } from "./beacon/seal.js";
+export type { Shares } from "./beacon/shares.js";
+export type { Dealer, Transcript } from "./beacon/transcript.js";
+export { type CallOptions, Client, StaleError } from "./client/client.js";
+export type { ClientOptions } from "./client/servers.js";
+export { type ErrorCode, type ServerFailure, TallyglassError } from "./errors.js";
+export type { Document } from "./json.js";

@@ -1,0 +1,108 @@
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { Chain } from "tallyglass";
+import * as draw from "tallyglass/draw";
+import { seedOf } from "../dist/draw/methods.js";
+import { Stream } from "../dist/draw/stream.js";
+import { vectors } from "./vectors.js";
+
+const all = vectors("draws");
+const named = (part, name) => all[part].find((item) => item.name === name);
+const fileOf = (list) => list && (list.file_hex ? Buffer.from(list.file_hex, "hex") : Buffer.from(list.file ?? ""));
+const edit = (document, c) => (c.old ? document.replace(c.old, () => c.new ?? "") : document);
+const chain = Chain.verify(JSON.stringify(JSON.parse(all.receipts[0].receipt).info), all.chain);
+
+// The specification counts a document of another chain as invalid.
+const refusal = (expected) => (error) => {
+  assert.equal(error.code === "wrong-chain" ? "invalid" : error.code, expected, error.stack);
+  return true;
+};
+
+const checks = {
+  lists(c) {
+    const read = () => new draw.List(fileOf(c), c.format);
+    if (c.error_line) return assert.throws(read, { name: "ListError", line: c.error_line });
+    assert.deepEqual([...read()], c.entrants);
+    assert.equal(read().root, c.root);
+  },
+  streams(c) {
+    const stream = new Stream(Buffer.from(c.seed, "hex"));
+    assert.deepEqual(c.bounds.map(stream.below, stream), c.values);
+  },
+  receipts(c) {
+    const file = fileOf(named("lists", c.list));
+    const { plan, round, extra } = draw.verifyReceipt(c.receipt, all.chain, file);
+    assert.equal(Buffer.from(seedOf(plan, round.randomness)).toString("hex"), c.seed);
+    assert.deepEqual(draw.run(chain, plan, round, file, { extra }), JSON.parse(c.receipt));
+  },
+  proofs(c) {
+    const proof = draw.verifyEntry(c.proof, c.plan_hash);
+    const { root, format } = proof.plan.entrants;
+    const list = all.lists.find((list) => list.root === root && list.format === format);
+    assert.deepEqual(draw.proveEntry(proof.plan, fileOf(list), proof.name), JSON.parse(c.proof));
+  },
+  bad_plans(c) {
+    assert.throws(() => draw.parsePlan(c.plan), refusal(c.error));
+  },
+  bad_receipts(c) {
+    const base = named("receipts", c.base);
+    const file = fileOf(named("lists", c.list ?? base.list));
+    for (const trusted of c.chain ? [c.chain] : [all.chain, chain]) {
+      assert.throws(() => draw.verifyReceipt(edit(base.receipt, c), trusted, file), refusal(c.error));
+    }
+  },
+  bad_proofs(c) {
+    const base = named("proofs", c.base);
+    assert.throws(() => draw.verifyEntry(edit(base.proof, c), c.plan_hash ?? base.plan_hash), refusal(c.error));
+  },
+};
+
+for (const part of Object.keys(all).filter((part) => part !== "chain")) {
+  describe(part, () => all[part].forEach((c, i) => test(c.name ?? `case ${i}`, () => checks[part](c))));
+}
+
+test("a plan is refused for a round less than two periods and 5 s away", () => {
+  const dice = { method: "integers", count: 2, range: { min: 1, max: 6 }, round: 100 };
+  const now = chain.due(100) - 2 * chain.period - 5000;
+  assert.equal(draw.commit(chain, dice, { now }).due, chain.due(100).toISOString());
+  assert.throws(() => draw.commit(chain, dice, { now: now + 1 }), /too near; choose 101/);
+  assert.throws(() => draw.commit(chain, dice, { now: 0, newest: 99 }), /too near/);
+});
+
+test("commit makes the plans of the vectors", () => {
+  for (const c of all.receipts) {
+    const { plan, plan_hash } = JSON.parse(c.receipt);
+    const { title, round, method, count, alternates = 0, seeds, range } = plan;
+    const entrants = c.list && new draw.List(fileOf(named("lists", c.list)), plan.entrants.format);
+    const made = draw.commit(chain, { title, round, method, count, alternates, seeds, range, entrants }, { now: 0 });
+    assert.equal(draw.planHash(made), plan_hash);
+  }
+});
+
+test("without the list, a result is neither returned nor called valid", () => {
+  const { receipt } = named("receipts", "winners");
+  assert.equal("result" in draw.inspectReceipt(receipt, chain), false);
+  assert.throws(() => draw.verifyReceipt(receipt, chain), TypeError);
+});
+
+test("run refuses a round that is forged", () => {
+  const { plan, round } = JSON.parse(named("receipts", "dice").receipt);
+  assert.throws(() => draw.run(chain, plan, { ...round, randomness: "00".repeat(32) }), { code: "invalid" });
+});
+
+test("every entrant of a list of any size has a proof", () => {
+  for (let n = 1; n <= 18; n++) {
+    const entrants = new draw.List(Array.from({ length: n }, (_, i) => `entrant ${i}`).join("\n"));
+    const plan = draw.commit(chain, { method: "shuffle", entrants, round: 100 }, { now: 0 });
+    for (const { name } of entrants) {
+      const proof = JSON.stringify(draw.proveEntry(plan, entrants, name));
+      assert.equal(draw.verifyEntry(proof, draw.planHash(plan)).name, name);
+    }
+  }
+});
+
+test("a line of 65,536 bytes is too long, and its CR counts", () => {
+  const file = (size) => `Ann\n${"Bo".padEnd(size - 1)}\r\n`;
+  assert.equal(new draw.List(file(65535)).count, 2);
+  assert.throws(() => new draw.List(file(65536)), { line: 2 });
+});
