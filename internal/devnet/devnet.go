@@ -97,7 +97,7 @@ func Open(c Config) (_ *Net, err error) {
 			return nil, err
 		}
 	}
-	if err := durable.Replace(ceremony.PeersPath(n.Dir), ceremony.PeersFile(n.Chain, n.Addresses()), 0o644); err != nil {
+	if err := replace(ceremony.PeersPath(n.Dir), ceremony.PeersFile(n.Chain, n.Addresses()), 0o644); err != nil {
 		return nil, err
 	}
 	n.setCommands()
@@ -212,13 +212,14 @@ func install(from, to string) error {
 	return replace(to, data, 0o755)
 }
 
-// replace is safe beside other hosts that share the folder, and for a program that is running.
+// replace is safe against a power cut, beside other hosts that share the folder,
+// and for a program that is running.
 func replace(path string, data []byte, perm fs.FileMode) error {
 	// A child forked while the file is open for writing would make it "text file busy".
 	forking.Lock()
 	defer forking.Unlock()
 	temp := fmt.Sprintf("%s.%d", path, os.Getpid())
-	if err := os.WriteFile(temp, data, perm); err != nil {
+	if err := durable.Replace(temp, data, perm); err != nil {
 		return err
 	}
 	return os.Rename(temp, path)

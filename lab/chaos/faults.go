@@ -73,7 +73,7 @@ func (r *Run) MidBlock() uint64 {
 			break
 		}
 	}
-	r.Wait(r.Between(0, r.busy()))
+	r.Wait(r.Between(0, r.busy()+r.conditions.Delay))
 	return height
 }
 

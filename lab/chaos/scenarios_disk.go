@@ -12,6 +12,34 @@ var diskScenarios = []Scenario{
 	damage("corrupt", "f members come back with bits flipped in their files", DataOnly, (*Run).Garble),
 	damage("corrupt-record", "the same, in their signing records too", WithRecord, (*Run).Garble),
 
+	{Name: "stalled-wipe", Summary: "all crash in the middle of a block, and a bare quorum returns with f empty disks among it", Setup: (*Run).Wire, Play: func(r *Run) {
+		// On slow links a height is open for long, so the wiped have to vote in it a second time.
+		r.SetWeather(regions)
+		for range r.repeats(4) {
+			sealed, height := r.Sealed(), r.MidBlock()
+			r.Lapse()
+			r.Kill(r.All())
+			r.Wipe(r.Victims, DataOnly)
+			absent := r.Pick(r.F, r.Others())
+			r.Restart(r.All().Without(absent))
+			r.ExpectServing(r.Victims, RejoinEmpty)
+			r.ExpectBlock(height, r.All().Without(absent))
+			r.ExpectRecovery(sealed, r.Mend)
+			r.ExpectServing(absent, RejoinEmpty)
+			r.ExpectBlock(r.NextHeight()-1, r.All())
+		}
+	}},
+	{Name: "stalled-amnesia", Summary: "all crash in the middle of a block, and f return with neither disks nor records", Setup: (*Run).Wire, Play: func(r *Run) {
+		r.SetWeather(regions)
+		sealed, height := r.Sealed(), r.MidBlock()
+		r.Lapse()
+		r.Kill(r.All())
+		r.Wipe(r.Victims, WithRecord)
+		r.ExpectRecovery(sealed, r.Mend)
+		r.ExpectServing(r.Victims, RejoinEmpty)
+		r.ExpectBlock(height, r.All())
+		r.ExpectVoting(r.Victims, 3)
+	}},
 	{Name: "full-disk", Summary: "f members' disks fill up, and are freed after a block", Setup: mountVictims, Play: func(r *Run) {
 		r.MayDie(r.Victims, true)
 		height := r.NextHeight()

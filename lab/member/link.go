@@ -44,11 +44,15 @@ func (l link) dial(ctx context.Context, address string) (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
+	return l.wrap(far), nil
+}
+
+func (l link) wrap(far net.Conn) net.Conn {
 	near, inner := net.Pipe()
 	resets := l.resets()
 	go l.carry(inner, far, l.self, l.peer, resets)
 	go l.carry(far, inner, l.peer, l.self, resets)
-	return near, nil
+	return near
 }
 
 type chunk struct {
