@@ -87,6 +87,39 @@ func TestAFailedReadIsNotAShortList(t *testing.T) {
 	}
 }
 
+type countingFile struct {
+	*strings.Reader
+	total int
+}
+
+func (r *countingFile) ReadAt(b []byte, at int64) (int, error) {
+	n, err := r.Reader.ReadAt(b, at)
+	r.total += n
+	return n, err
+}
+
+func TestVerifyFileStreams(t *testing.T) {
+	l, lists := numbered(20_000), 0
+	good := file(run(must(commit(Rules{Method: Shuffle}, l)), l, 0))
+	verify := func(text string) (passes int, err error) {
+		in := &countingFile{Reader: strings.NewReader(text)}
+		_, err = VerifyFile(in, in.Size(), network().Hash(), func(Format) (*List, error) { lists++; return l, nil })
+		return in.total / len(text), err
+	}
+	// One pass finds the tail of so small a file, and one compares. A third would be to decode it.
+	if passes, err := verify(good); err != nil || passes != 2 {
+		t.Errorf("%d passes, and %v", passes, err)
+	}
+	for _, bad := range []string{good + "{}", good[:len(good)-2], strings.Replace(good, `"19999"`, `"19998"`, 1)} {
+		if _, err := verify(bad); class(err) == "neither" {
+			t.Errorf("got %v", err)
+		}
+	}
+	if lists > 4 {
+		t.Errorf("four checks read the list %d times", lists)
+	}
+}
+
 // FuzzList wants every name that is accepted to survive the trip through a receipt.
 func FuzzList(f *testing.F) {
 	for _, l := range loadVectors(f).Lists {
@@ -136,7 +169,7 @@ func FuzzPlan(f *testing.F) {
 
 // BenchmarkTenMillion reads a list, commits, draws and writes the receipt.
 func BenchmarkTenMillion(b *testing.B) {
-	csv := []byte("name,weight\n")
+	csv := append(make([]byte, 0, 300<<20), "name,weight\n"...)
 	for i := range 10_000_000 {
 		csv = fmt.Appendf(csv, "user%08d@example.org,%d\n", i, 1+i%9)
 	}

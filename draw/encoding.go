@@ -7,7 +7,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"iter"
+	"slices"
 	"strconv"
+	"strings"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/strictjson"
@@ -55,7 +58,7 @@ func (r *Receipt) WriteTo(w io.Writer) (int64, error) {
 	writeArray(out, "", "sample", r.Result.Sample, appendName)
 	writeArray(out, "", "order", r.Result.Order, appendName)
 	writeArray(out, "", "bracket", r.Result.Bracket, appendMatch)
-	writeArray(out, "", "integers", r.Result.Integers, func(b []byte, x int64) []byte { return strconv.AppendInt(b, x, 10) })
+	writeArray(out, "", "integers", r.Result.Integers, appendInteger)
 	fmt.Fprintf(out, "\n  },\n  \"round\": %s,\n  \"info\": %s\n}\n", bytes.TrimSpace(r.Round.JSON()), bytes.TrimSpace(r.Chain.Info()))
 	err := out.Flush()
 	return counted.bytes, err
@@ -67,16 +70,78 @@ func writeArray[T any](out *bufio.Writer, before, field string, items []T, appen
 	}
 	fmt.Fprintf(out, "%s\n    %q: [", before, field)
 	separator := "\n      "
-	for _, item := range items {
+	for _, item := range prefetched(items) {
 		out.Write(appendItem(append(out.AvailableBuffer(), separator...), item))
 		separator = ",\n      "
 	}
 	out.WriteString("\n    ]")
 }
 
+// WriteText writes a line for each thing drawn: what it is, its number and its
+// value, with tabs between.
+func (r Result) WriteText(w io.Writer) error {
+	out := bufio.NewWriterSize(w, 1<<16)
+	name := func(b []byte, name string) []byte { return append(b, name...) }
+	writeLines(out, "winner", r.Winners, name)
+	writeLines(out, "alternate", r.Alternates, name)
+	writeLines(out, "sample", r.Sample, name)
+	writeLines(out, "place", r.Order, name)
+	writeLines(out, "integer", r.Integers, appendInteger)
+	writeLines(out, "match", r.Bracket, func(b []byte, m Match) []byte {
+		if b = name(b, m[0]); m[1] == "" {
+			return append(b, "\tbye"...)
+		}
+		return name(append(b, "\tv\t"...), m[1])
+	})
+	return out.Flush()
+}
+
+func writeLines[T any](out *bufio.Writer, kind string, items []T, appendItem func([]byte, T) []byte) {
+	for i, item := range prefetched(items) {
+		b := appendInteger(append(append(out.AvailableBuffer(), kind...), '\t'), int64(i+1))
+		out.Write(append(appendItem(append(b, '\t'), item), '\n'))
+	}
+}
+
+// prefetched is slices.All, but reads names a batch ahead. Those of a long
+// result lie all over the list, and waiting for each in turn takes seconds.
+func prefetched[T any](items []T) iter.Seq2[int, T] {
+	return func(yield func(int, T) bool) {
+		for i, item := range items {
+			if i%batch == 0 {
+				switch ahead := any(items[i:min(i+batch, len(items))]).(type) {
+				case []string:
+					touch(ahead)
+				case []Match:
+					for k := range ahead {
+						touch(ahead[k][:])
+					}
+				}
+			}
+			if !yield(i, item) {
+				return
+			}
+		}
+	}
+}
+
+//go:noinline
+func touch(names []string) (sum byte) {
+	for _, name := range names {
+		if name != "" {
+			sum += name[0] + name[len(name)-1]
+		}
+	}
+	return sum
+}
+
+func appendInteger(b []byte, x int64) []byte { return strconv.AppendInt(b, x, 10) }
+
 // appendName quotes a printable name, which needs just two escapes.
 func appendName(b []byte, name string) []byte {
-	b = append(b, '"')
+	if b = append(b, '"'); strings.IndexByte(name, '"') < 0 && strings.IndexByte(name, '\\') < 0 {
+		return append(append(b, name...), '"')
+	}
 	for _, c := range []byte(name) {
 		if c == '"' || c == '\\' {
 			b = append(b, '\\')
@@ -104,20 +169,34 @@ func (c *counter) Write(b []byte) (int, error) {
 	return n, err
 }
 
-func (r *Receipt) isExactly(data []byte) bool {
-	rest := remainder(data)
-	_, err := r.WriteTo(&rest)
-	return err == nil && len(rest) == 0
+// The bytes that WriteTo puts on either side of a result, and how near they are
+// to the ends of the file.
+const (
+	beforeResult, maxHead = "\n  \"result\": {", 16 << 10
+	afterResult, maxTail  = "\n  },\n  \"round\": {", 2 << 20
+)
+
+// withoutResult reads the rest of a receipt, if it is laid out as by WriteTo.
+func withoutResult(file io.ReaderAt, size int64) []byte {
+	head, _ := io.ReadAll(io.NewSectionReader(file, 0, maxHead)) // a failure leaves no match
+	tail, _ := io.ReadAll(io.NewSectionReader(file, max(0, size-maxTail), maxTail))
+	end, start := bytes.Index(head, []byte(beforeResult)), bytes.LastIndex(tail, []byte(afterResult))
+	if end < 0 || start < 0 {
+		return nil
+	}
+	return slices.Concat(head[:end+len(beforeResult)], tail[start:])
 }
 
-// A remainder is the bytes that are expected to be written next.
-type remainder []byte
+// A comparer is a writer that fails unless it is given what want holds.
+type comparer struct {
+	want   io.Reader
+	buffer []byte
+}
 
-func (r *remainder) Write(b []byte) (int, error) {
-	rest, ok := bytes.CutPrefix(*r, b)
-	if !ok {
+func (c *comparer) Write(b []byte) (int, error) {
+	c.buffer = slices.Grow(c.buffer[:0], len(b))[:len(b)]
+	if _, err := io.ReadFull(c.want, c.buffer); err != nil || !bytes.Equal(b, c.buffer) {
 		return 0, errors.New("other bytes were expected")
 	}
-	*r = rest
 	return len(b), nil
 }

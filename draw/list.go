@@ -85,10 +85,12 @@ func ReadList(r io.Reader, format Format) (*List, error) {
 	if b.Len() == 0 {
 		return nil, &LineError{1, errors.New("the list has no entrants")}
 	}
-	if err := b.findRepeat(); err != nil {
+	repeat := make(chan error)
+	go func() { repeat <- b.findRepeat() }()
+	b.summary.Root = b.tree.build(b.List)
+	if err := <-repeat; err != nil {
 		return nil, err
 	}
-	b.summary.Root = b.tree.build(b.List)
 	return b.List, nil
 }
 

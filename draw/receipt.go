@@ -5,7 +5,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
+	"sync"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/curve"
@@ -94,11 +96,11 @@ func (p *Plan) seed(round *beacon.Round) beacon.Hash {
 	return curve.Hash("draw", hash[:], round.Randomness[:])
 }
 
-// receiptJSON is a receipt but for its result, which may be huge.
 type receiptJSON struct {
 	PlanHash beacon.Hash     `json:"plan_hash"`
 	Plan     Plan            `json:"plan"`
 	Extra    uint64          `json:"extra,omitempty"`
+	Result   Result          `json:"result"`
 	Round    json.RawMessage `json:"round"`
 	Info     json.RawMessage `json:"info"`
 }
@@ -109,34 +111,53 @@ type receiptJSON struct {
 // hash with the one that was published before the round.
 func Verify(data []byte, chain beacon.Hash, entrants func(Format) (*List, error)) (*Receipt, error) {
 	var doc receiptJSON
-	if err := json.Unmarshal(data, &doc); err != nil {
-		return nil, malformed("receipt", err)
+	if err := parse("receipt", data, &doc); err != nil {
+		return nil, err
 	}
 	r, err := doc.repeat(chain, entrants)
-	if err != nil && !errors.Is(err, beacon.ErrInvalid) {
+	if err != nil {
 		return nil, err
 	}
-	if err == nil && r.isExactly(data) {
-		return r, nil // without decoding a result that may be huge
-	}
-	var whole struct {
-		receiptJSON
-		Result Result `json:"result"`
-	}
-	if err := cmp.Or(parse("receipt", data, &whole), err); err != nil {
-		return nil, err
-	}
-	if err := whole.Result.compare(r.Result); err != nil {
+	if err := doc.Result.compare(r.Result); err != nil {
 		return nil, invalid("result", err)
 	}
 	return r, nil
 }
 
+// VerifyFile is [Verify] for a receipt that may be huge. One that is still
+// exactly as [Receipt.WriteTo] wrote it is never held in memory.
+func VerifyFile(file io.ReaderAt, size int64, chain beacon.Hash, entrants func(Format) (*List, error)) (*Receipt, error) {
+	var doc receiptJSON
+	if json.Unmarshal(withoutResult(file, size), &doc) == nil {
+		if entrants != nil && doc.Plan.Entrants != nil {
+			entrants = remember(doc.Plan.Entrants.Format, entrants)
+		}
+		if r, err := doc.repeat(chain, entrants); err == nil {
+			if n, err := r.WriteTo(&comparer{want: io.NewSectionReader(file, 0, size)}); err == nil && n == size {
+				return r, nil
+			}
+		}
+	}
+	data, err := io.ReadAll(io.NewSectionReader(file, 0, size))
+	if err != nil {
+		return nil, err
+	}
+	return Verify(data, chain, entrants)
+}
+
+// remember reads the list once in the expected format: it may come from a pipe.
+func remember(expected Format, entrants func(Format) (*List, error)) func(Format) (*List, error) {
+	once := sync.OnceValues(func() (*List, error) { return entrants(expected) })
+	return func(format Format) (*List, error) {
+		if format == expected {
+			return once()
+		}
+		return entrants(format)
+	}
+}
+
 func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Format) (*List, error)) (*Receipt, error) {
 	p := &doc.Plan
-	if doc.Round == nil || doc.Info == nil {
-		return nil, malformed("receipt", "it has no round or no genesis; is it some other file?")
-	}
 	if err := p.check(); err != nil {
 		return nil, invalid("plan", err)
 	}

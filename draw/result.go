@@ -3,6 +3,7 @@ package draw
 import (
 	"encoding/json"
 	"errors"
+	"math/bits"
 )
 
 // A Result is what a draw gave. Only its method's fields are set.
@@ -77,17 +78,15 @@ func (below chooser) bracket(l *List, seeds uint64) []Match {
 		}
 		return l.Name(int(seeds + unseeded[rank-seeds]))
 	}
-	favourites := []uint64{0} // the better rank of each match
-	for 2*uint64(len(favourites)) < n {
-		next := make([]uint64, 0, 2*len(favourites))
-		for _, rank := range favourites {
-			next = append(next, rank, 2*uint64(len(favourites))-1-rank)
+	favourites := make([]uint32, 1<<(bits.Len64(n-1)-1)) // the better rank of each match
+	for m := 1; m < len(favourites); m *= 2 {
+		for i := m - 1; i >= 0; i-- {
+			favourites[2*i], favourites[2*i+1] = favourites[i], uint32(2*m-1)-favourites[i]
 		}
-		favourites = next
 	}
 	matches := make([]Match, len(favourites))
 	for i, rank := range favourites {
-		matches[i] = Match{ranked(rank), ranked(2*uint64(len(matches)) - 1 - rank)}
+		matches[i] = Match{ranked(uint64(rank)), ranked(uint64(2*len(matches) - 1 - int(rank)))}
 	}
 	return matches
 }

@@ -36,6 +36,10 @@ func reduce[Word uint8 | uint64](word, bound Word) (value Word, ok bool) {
 	return word % bound, word <= ^leftOver
 }
 
+// batch is how many far-apart reads are made in a row. With no other work
+// between them, their cache misses overlap.
+const batch = 64
+
 // pick returns the first k of a shuffle of 0 .. m − 1.
 func (below chooser) pick(k, m uint64) []uint64 {
 	a := make([]uint64, k)
@@ -43,8 +47,14 @@ func (below chooser) pick(k, m uint64) []uint64 {
 		a[i] = uint64(i)
 	}
 	moved := map[uint64]uint64{} // the entries from k on that differ from their index
+	var targets [batch]uint64
 	for i := range k {
-		j := i + below(m-i)
+		if i%batch == 0 {
+			for ahead := range min(batch, k-i) {
+				targets[ahead] = i + ahead + below(m-i-ahead)
+			}
+		}
+		j := targets[i%batch]
 		if j < k {
 			a[i], a[j] = a[j], a[i]
 			continue

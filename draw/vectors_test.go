@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"flag"
+	"fmt"
 	"os"
 	"slices"
 	"strings"
@@ -158,10 +159,19 @@ func TestListVectors(t *testing.T) {
 	}
 }
 
+func verifyBothWays(t *testing.T, file string, chain beacon.Hash, entrants func(Format) (*List, error)) (*Receipt, error) {
+	_, streamed := VerifyFile(strings.NewReader(file), int64(len(file)), chain, entrants)
+	r, err := Verify([]byte(file), chain, entrants)
+	if fmt.Sprint(err) != fmt.Sprint(streamed) {
+		t.Errorf("Verify says %v, but VerifyFile says %v", err, streamed)
+	}
+	return r, err
+}
+
 func TestDocumentVectors(t *testing.T) {
 	v := loadVectors(t)
 	for _, r := range v.Receipts {
-		if _, err := Verify([]byte(r.Receipt), v.Chain, v.list(r.List)); err != nil {
+		if _, err := verifyBothWays(t, r.Receipt, v.Chain, v.list(r.List)); err != nil {
 			t.Errorf("receipt %q: %v", r.Name, err)
 		}
 	}
@@ -171,7 +181,6 @@ func TestDocumentVectors(t *testing.T) {
 		}
 	}
 	refused := func(name, want string, err error) {
-		t.Logf("%s: %v", name, err)
 		if class(err) != want {
 			t.Errorf("%s: got %v, want %s", name, err, want)
 		}
@@ -182,7 +191,7 @@ func TestDocumentVectors(t *testing.T) {
 	}
 	for _, e := range v.BadReceipts {
 		base := v.receipt(e.Base)
-		_, err := Verify([]byte(strings.Replace(base.Receipt, e.Old, e.New, 1)), cmp.Or(e.Chain, v.Chain), v.list(cmp.Or(e.List, base.List)))
+		_, err := verifyBothWays(t, strings.Replace(base.Receipt, e.Old, e.New, 1), cmp.Or(e.Chain, v.Chain), v.list(cmp.Or(e.List, base.List)))
 		refused(e.Name, e.Error, err)
 	}
 	for _, e := range v.BadProofs {

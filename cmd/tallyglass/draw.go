@@ -1,11 +1,11 @@
 package main
 
 import (
-	"bufio"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"runtime/debug"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
@@ -45,6 +45,7 @@ func readEntrants(path string, format draw.Format) (*draw.List, error) {
 	}
 	defer f.Close()
 	list, err := draw.ReadList(f, format)
+	debug.FreeOSMemory() // so that a huge result does not come on top of what reading needed
 	return list, inFile(path, err)
 }
 
@@ -119,34 +120,21 @@ func describePlan(w io.Writer, p *draw.Plan) {
 	fmt.Fprintf(w, "chain     %v\nround     %d, due at %s\n", p.Chain, p.Round, p.Due)
 }
 
-// printResult writes a line for each thing drawn: what it is, its number and
-// its value, with tabs between. A terminal gets only the start of a long result.
+// printResult gives a terminal only the start of a long result.
 func printResult(w io.Writer, r draw.Result) error {
-	const screenfuls = 1000
-	out, short := bufio.NewWriter(w), isTerminal(w)
-	section := func(kind string, count int, value func(i int) string) {
-		for i := range count {
-			if short && i == screenfuls {
-				fmt.Fprintf(out, "and %d more, in the receipt\n", count-i)
-				return
-			}
-			fmt.Fprintf(out, "%s\t%d\t%s\n", kind, i+1, value(i))
-		}
+	const most = 1000
+	cut := max(len(r.Winners), len(r.Alternates), len(r.Sample), len(r.Order), len(r.Bracket), len(r.Integers)) > most
+	if !cut || !isTerminal(w) {
+		return r.WriteText(w)
 	}
-	names := func(kind string, names []string) { section(kind, len(names), func(i int) string { return names[i] }) }
-	names("winner", r.Winners)
-	names("alternate", r.Alternates)
-	names("sample", r.Sample)
-	names("place", r.Order)
-	section("integer", len(r.Integers), func(i int) string { return fmt.Sprint(r.Integers[i]) })
-	section("match", len(r.Bracket), func(i int) string {
-		if m := r.Bracket[i]; m[1] != "" {
-			return m[0] + "\tv\t" + m[1]
-		}
-		return r.Bracket[i][0] + "\tbye"
-	})
-	return out.Flush()
+	defer fmt.Fprintln(w, "The rest is in the receipt. To get every line, send this output to a file.")
+	return draw.Result{
+		Winners: upTo(most, r.Winners), Alternates: upTo(most, r.Alternates), Sample: upTo(most, r.Sample),
+		Order: upTo(most, r.Order), Bracket: upTo(most, r.Bracket), Integers: upTo(most, r.Integers),
+	}.WriteText(w)
 }
+
+func upTo[T any](most int, items []T) []T { return items[:min(most, len(items))] }
 
 func isTerminal(w io.Writer) bool {
 	f, ok := w.(*os.File)

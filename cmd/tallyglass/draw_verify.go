@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -56,11 +57,7 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
 }
 
 func verifyReceipt(path string, chain beacon.Hash, entrants string) (*draw.Receipt, error) {
-	data, err := readDocument(path)
-	if err != nil {
-		return nil, err
-	}
-	r, err := draw.Verify(data, chain, func(format draw.Format) (*draw.List, error) { return readEntrants(entrants, format) })
+	r, err := readReceipt(path, chain, func(format draw.Format) (*draw.List, error) { return readEntrants(entrants, format) })
 	switch {
 	case errors.As(err, new(*draw.LineError)):
 		return nil, invalid{fmt.Errorf("%w; so this is not the plan's list", err)}
@@ -70,4 +67,21 @@ func verifyReceipt(path string, chain beacon.Hash, entrants string) (*draw.Recei
 		return nil, errNoEntrants
 	}
 	return r, err
+}
+
+func readReceipt(path string, chain beacon.Hash, entrants func(draw.Format) (*draw.List, error)) (*draw.Receipt, error) {
+	info, err := os.Stat(path)
+	if err != nil || !info.Mode().IsRegular() {
+		data, err := readDocument(path)
+		if err != nil {
+			return nil, err
+		}
+		return draw.Verify(data, chain, entrants)
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	return draw.VerifyFile(f, info.Size(), chain, entrants)
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -73,7 +72,7 @@ func oneFile(what string) cobra.PositionalArgs {
 
 // readDocument reads a JSON document from a file, or from standard input for "-".
 func readDocument(path string) (_ []byte, err error) {
-	const limit = 2 << 30 // a shuffle of ten million long names fits
+	const limit = 512 << 20 // the shares of the largest committee fit
 	in := os.Stdin
 	if path != "-" {
 		if in, err = os.Open(path); err != nil {
@@ -81,15 +80,11 @@ func readDocument(path string) (_ []byte, err error) {
 		}
 		defer in.Close()
 	}
-	var data bytes.Buffer
-	if info, err := in.Stat(); err == nil && info.Size() < limit/2 {
-		data.Grow(int(info.Size()) + bytes.MinRead)
+	data, err := io.ReadAll(io.LimitReader(in, limit))
+	if len(data) == limit {
+		return nil, fmt.Errorf("%s is over 512 MiB, which is more than tallyglass reads", path)
 	}
-	size, err := data.ReadFrom(io.LimitReader(in, limit))
-	if size == limit {
-		return nil, fmt.Errorf("%s is over 2 GiB, which is more than tallyglass reads", path)
-	}
-	return data.Bytes(), err
+	return data, err
 }
 
 // verdict marks a refusal by package beacon for exit status 1.
