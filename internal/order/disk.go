@@ -8,7 +8,6 @@ import (
 	"os"
 	"path/filepath"
 	"strconv"
-	"sync"
 
 	sm "github.com/cometbft/cometbft/state"
 	"github.com/cometbft/cometbft/types"
@@ -20,15 +19,14 @@ import (
 // The folder holds one height at a time, so it stays small:
 //
 //	commit             the newest decision that this member saw
-//	HEIGHT/log/        the engine's write-ahead log
+//	HEIGHT/log         the engine's write-ahead log
 //	HEIGHT/NAME        each block proposed, fsynced before it is voted for
 //
 // Any of it may be lost or damaged. That costs time, and the record keeps it safe.
 
-// commits keeps the newest decision. It is safe for concurrent use.
+// commits keeps the newest decision.
 type commits struct {
 	path   string
-	mu     sync.Mutex
 	newest *wire.Quorum
 }
 
@@ -46,8 +44,6 @@ func (c *commits) load(committee *Committee) error {
 
 // get returns the newest decision and its height, or nil and 0.
 func (c *commits) get() (*wire.Quorum, uint64) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if c.newest == nil {
 		return nil, 0
 	}
@@ -56,8 +52,6 @@ func (c *commits) get() (*wire.Quorum, uint64) {
 
 // put makes a verified decision durable, unless one as new is.
 func (c *commits) put(q *wire.Quorum) error {
-	c.mu.Lock()
-	defer c.mu.Unlock()
 	if c.newest != nil && c.newest.Votes[0].Height >= q.Votes[0].Height {
 		return nil
 	}

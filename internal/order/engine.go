@@ -57,9 +57,6 @@ type view struct {
 type hooks struct {
 	accept func(digest []byte) bool
 	sign   func(wire.Ballot, tally) (wire.Vote, error)
-	// commit must make the decision durable: once it returns, the log is marked
-	// as finished and will not be replayed.
-	commit func(*wire.Quorum) error
 }
 
 // startEngine replays the log in dir, in the background, and goes on from there.
@@ -70,11 +67,10 @@ func startEngine(c *Committee, self int, state sm.State, dir string, h hooks, lo
 		views: make(chan view, 1), died: make(chan error, 1), stop: stop, done: make(chan struct{}),
 	}
 	states := sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: true})
-	blocks := blockStore{cmtstore.NewBlockStore(dbm.NewMemDB()), e, h}
+	blocks := cmtstore.NewBlockStore(dbm.NewMemDB())
 	app := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, &application{hooks: h}), proxy.NopMetrics())
 	executor := sm.NewBlockExecutor(states, e.logger, app, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
-	settings := engineConfig(c, dir)
-	e.state = consensus.NewState(settings, state, executor, blocks, &mempool.NopMempool{}, sm.EmptyEvidencePool{})
+	e.state = consensus.NewState(engineConfig(c), state, executor, blocks, &mempool.NopMempool{}, sm.EmptyEvidencePool{})
 	e.tally = tally{c, e.state.Votes}
 	e.state.SetLogger(e.logger)
 	e.state.SetPrivValidator(validator{c.validator(self).PubKey, state.InitialHeight, e, h})
@@ -83,32 +79,22 @@ func startEngine(c *Committee, self int, state sm.State, dir string, h hooks, lo
 	e.reactor = consensus.NewReactor(e.state, false)
 	e.reactor.SetSwitch(noPeers{changed: changed})
 	e.reactor.SetEventBus(e.events)
-	if err := errors.Join(states.Save(state), reopenLog(settings.WalFile()), e.events.Start()); err != nil {
+	path := filepath.Join(dir, "log")
+	if err := errors.Join(states.Save(state), useLog(e.state, path), e.events.Start()); err != nil {
 		stop()
 		return nil, err
 	}
-	go e.run(ctx, state.InitialHeight, settings.WalFile(), changed)
+	go e.run(ctx, state.InitialHeight, path, changed)
 	return e, nil
 }
 
-func engineConfig(c *Committee, dir string) *config.ConsensusConfig {
+func engineConfig(c *Committee) *config.ConsensusConfig {
 	s := config.DefaultConsensusConfig()
 	first, growth := schedule.Of(c.chain).Timeouts()
 	s.TimeoutPropose, s.TimeoutPrevote, s.TimeoutPrecommit = first.Propose, first.Prevote, first.Precommit
 	s.TimeoutProposeDelta, s.TimeoutPrevoteDelta, s.TimeoutPrecommitDelta = growth.Propose, growth.Prevote, growth.Precommit
 	s.TimeoutCommit = 0
-	s.SetWalFile(filepath.Join(dir, "log", "wal"))
 	return s
-}
-
-// reopenLog undoes a rotation just before a crash. CometBFT takes an empty
-// newest segment for a new log, and would replay nothing.
-func reopenLog(head string) error {
-	older, _ := filepath.Glob(head + ".[0-9][0-9][0-9]")
-	if info, err := os.Stat(head); len(older) == 0 || err == nil && info.Size() > 0 {
-		return nil
-	}
-	return os.Rename(older[len(older)-1], head)
 }
 
 func (e *engine) run(ctx context.Context, height int64, log string, changed <-chan struct{}) {
@@ -116,7 +102,7 @@ func (e *engine) run(ctx context.Context, height int64, log string, changed <-ch
 	defer e.events.Stop()
 	if err := e.start(); err != nil {
 		// The signer needs no log, so the next start can do without this one.
-		e.died <- errors.Join(fmt.Errorf("replaying the consensus log: %w", err), os.RemoveAll(filepath.Dir(log)))
+		e.died <- errors.Join(fmt.Errorf("replaying the consensus log: %w", err), os.Remove(log))
 		return
 	}
 	defer e.reactor.Stop()
@@ -230,19 +216,6 @@ func (a *application) ProcessProposal(_ context.Context, r *abci.RequestProcessP
 		return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_ACCEPT}, nil
 	}
 	return &abci.ResponseProcessProposal{Status: abci.ResponseProcessProposal_REJECT}, nil
-}
-
-type blockStore struct {
-	*cmtstore.BlockStore
-	engine *engine
-	hooks
-}
-
-func (s blockStore) SaveBlock(b *types.Block, parts *types.PartSet, c *types.Commit) {
-	if err := s.commit(s.engine.votes(uint32(c.Round), record.Precommit)); err != nil {
-		panic(err) // CometBFT's stores report failure so
-	}
-	s.BlockStore.SaveBlock(b, parts, c)
 }
 
 // validator lets the engine vote, through the signer. It may not propose: the

@@ -24,9 +24,10 @@ type height struct {
 	offer  []byte
 	shelf  shelf
 
-	engine *engine // from the height's start until its decision
-	view   view
-	early  []wire.Vote // before there is an engine
+	engine   *engine // from the height's start until its decision
+	view     view
+	early    []wire.Vote     // before there is an engine
+	recalled record.Position // of the last vote signed before there was
 
 	proposals map[uint32]wire.Vote // of this turn and the next
 	taken     map[slot]bool        // votes and quorums already given to the engine
@@ -49,7 +50,7 @@ type slot struct {
 func (s *Service) enter(number uint64, check func([]byte) error) (*height, error) {
 	shelf, err := openShelf(s.Dir, s.committee.state(number))
 	if err == nil {
-		err = prune(s.Dir, s.oldestInUse(number))
+		err = prune(s.Dir, number)
 	}
 	return &height{
 		Service: s, number: number, check: check, shelf: shelf,
@@ -76,8 +77,7 @@ func (h *height) advance(ctx context.Context, app Application) error {
 		return nil
 	}
 	if h.engine != nil {
-		// The engine may lack the block, or have moved on to a later turn.
-		if turn, ok := h.engine.lastMajority(h.view.turn+1, record.Precommit, someBlock); ok {
+		if turn, ok := h.engine.lastMajority(uint32(h.engine.sets.Round()), record.Precommit, someBlock); ok {
 			if err := h.commits.put(h.engine.votes(turn, record.Precommit)); err != nil {
 				return err
 			}
@@ -117,6 +117,11 @@ func (h *height) startIfDue() (err error) {
 	if !h.rejoin.done || h.Now().Before(h.schedule.Start(h.number)) {
 		return nil
 	}
+	held, _ := h.signer.state()
+	if own, ok := recorded(held.Vote); ok {
+		h.recalled = own.Position
+	}
+	h.progress.last = time.Now()
 	verdicts := map[string]bool{}
 	accept := func(digest []byte) bool {
 		if _, known := verdicts[string(digest)]; !known {
@@ -132,8 +137,7 @@ func (h *height) startIfDue() (err error) {
 		}
 		return verdicts[string(digest)]
 	}
-	h.engine, err = startEngine(h.committee, h.Self, h.shelf.state, h.shelf.dir, hooks{accept, h.vote, h.commits.put}, h.Log)
-	h.progress.last = time.Now()
+	h.engine, err = startEngine(h.committee, h.Self, h.shelf.state, h.shelf.dir, hooks{accept, h.vote}, h.Log)
 	return err
 }
 
@@ -153,22 +157,8 @@ func (h *height) stopEngine() {
 	if e := h.engine; e != nil {
 		h.engine = nil
 		e.stop()
-		h.stopping[h.number] = e.done
+		h.stopping.Go(func() { <-e.done })
 	}
-}
-
-// oldestInUse returns the lowest height whose folder must stay. An engine may
-// take a while to stop, and CometBFT panics if its log's folder goes first.
-func (s *Service) oldestInUse(current uint64) uint64 {
-	for number, done := range s.stopping {
-		select {
-		case <-done:
-			delete(s.stopping, number)
-		default:
-			current = min(current, number)
-		}
-	}
-	return current
 }
 
 // running reports whether the engine has replayed its log, and takes messages.
@@ -178,7 +168,10 @@ func (h *height) running() bool { return h.engine != nil && h.view.step != 0 }
 // a new one, since members may be locked on it.
 func (h *height) propose() error {
 	turn := h.view.turn
-	if _, done := h.proposals[turn]; done || h.proposer(turn) != h.Self || h.view.step != cstypes.RoundStepPropose {
+	if h.proposer(turn) != h.Self || h.view.step != cstypes.RoundStepPropose {
+		return nil
+	}
+	if held, _ := h.signer.state(); h.number <= held.Abstain || !h.ballot(record.Propose, wire.BlockID{}).After(held.Last) {
 		return nil
 	}
 	block := h.offer
@@ -194,8 +187,7 @@ func (h *height) propose() error {
 	}
 	head, err := h.signer.sign(h.ballot(record.Propose, h.shelf.identify(block)), nil)
 	if err != nil {
-		h.offer = nil
-		return nil // abstaining, or proposed before a restart
+		return nil // the engine timed out meanwhile
 	}
 	h.proposals[turn] = head
 	if hasPolka {
@@ -272,6 +264,9 @@ func (h *height) unstick() {
 	held, _ := h.signer.state()
 	if own, ok := recorded(held.Vote); ok && h.fresh(own) {
 		h.take(own)
+		if own.Position == h.recalled {
+			h.Net.Send(&own, h.Net.Peers()...) // it may never have left
+		}
 	}
 	first, _ := h.schedule.Timeouts()
 	if h.view.step != cstypes.RoundStepPrevote || !h.engine.set(h.view.turn, record.Prevote).HasTwoThirdsAny() {

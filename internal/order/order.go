@@ -62,7 +62,7 @@ type Service struct {
 	commits   *commits
 	messages  *inbox.Inbox
 	voting    atomic.Bool
-	stopping  map[uint64]<-chan struct{} // by height: closed when its engine has ended
+	stopping  sync.WaitGroup // engines of heights that were left
 
 	mu      sync.Mutex
 	request request // the application's newest, so that it never waits for this service
@@ -87,14 +87,18 @@ func New(cfg Config) *Service {
 		signer:   &signer{committee: c, self: cfg.Self, key: cfg.Key, path: cfg.Record},
 		commits:  &commits{path: filepath.Join(cfg.Dir, "commit")},
 		messages: inbox.New(cfg.Chain.Size()), wake: make(chan struct{}, 1),
-		lastVotes: make([]wire.Vote, cfg.Chain.Size()), stopping: map[uint64]<-chan struct{}{},
+		lastVotes: make([]wire.Vote, cfg.Chain.Size()),
 	}
 }
 
 // Enter leaves earlier heights for this one. Voting starts when the schedule
 // says, and is only for blocks that pass check.
 func (s *Service) Enter(height uint64, check func(block []byte) error) {
-	s.change(func(r *request) { *r = request{height: height, check: check} })
+	s.change(func(r *request) {
+		if r.height != height {
+			*r = request{height: height, check: check}
+		}
+	})
 }
 
 // Offer supplies the block to propose at the height entered.
@@ -137,12 +141,8 @@ func (s *Service) Run(ctx context.Context, app Application) error {
 		return err
 	}
 	s.rejoin.restart()
-	defer func() {
-		s.leave()
-		for _, done := range s.stopping {
-			<-done
-		}
-	}()
+	defer s.stopping.Wait()
+	defer s.leave()
 	timer := time.NewTimer(0)
 	for {
 		var views <-chan view
