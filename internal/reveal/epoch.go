@@ -9,12 +9,23 @@ import (
 	"tallyglass.example/tallyglass/internal/pvss"
 )
 
-// An Epoch is a sealed epoch with all its slow work done, so that nothing but
-// sending and interpolating is left for the due time.
-type Epoch struct {
-	Number uint64
-	V      []curve.G2 // by round
-	Own    []curve.G1 // this member's decrypted shares, by round
+// An Epoch is the mathematics of one sealed epoch, whose rounds j count from 0.
+type Epoch interface {
+	// Own returns this member's decrypted share.
+	Own(j int) curve.G1
+	// Open returns the secret, unless one of the q shares is wrong.
+	Open(j int, shares []pvss.Share) (s curve.G1, ok bool)
+	// Opens reports whether s is the secret.
+	Opens(j int, s curve.G1) bool
+	// Decrypts reports whether a single share is right.
+	Decrypts(j int, s pvss.Share) bool
+}
+
+// prepared is an Epoch with all its slow work done, so that nothing but sending
+// and interpolating is left for the due time.
+type prepared struct {
+	v   []curve.G2
+	own []curve.G1
 
 	scheme    *dealing.Scheme
 	set       dealing.Set
@@ -23,32 +34,40 @@ type Epoch struct {
 }
 
 // Prepare decrypts a member's shares of a sealed epoch.
-func Prepare(chain *beacon.Chain, sealed beacon.Epoch, set dealing.Set, self int, dk *curve.Secret) (*Epoch, error) {
-	e := &Epoch{Number: sealed.Header.Epoch, scheme: chain.Scheme(), set: set, encrypted: map[int][]curve.G1{}}
+func Prepare(chain *beacon.Chain, sealed beacon.Epoch, set dealing.Set, self int, dk *curve.Secret) (Epoch, error) {
+	e := &prepared{scheme: chain.Scheme(), set: set, encrypted: map[int][]curve.G1{}}
 	for encoded := range slices.Chunk(sealed.V, curve.G2Size) {
 		v, err := curve.ParseG2(encoded)
 		if err != nil {
 			return nil, err
 		}
-		e.V = append(e.V, v)
+		e.v = append(e.v, v)
 	}
 	var err error
 	if e.r, err = e.scheme.R(set); err != nil {
 		return nil, err
 	}
-	if e.Own, err = e.scheme.Encrypted(set, self); err != nil {
+	if e.own, err = e.scheme.Encrypted(set, self); err != nil {
 		return nil, err
 	}
-	for j := range e.Own {
-		if e.Own[j], err = pvss.Decrypt(dk, e.r[j], e.Own[j]); err != nil {
+	for j := range e.own {
+		if e.own[j], err = pvss.Decrypt(dk, e.r[j], e.own[j]); err != nil {
 			return nil, err
 		}
 	}
 	return e, nil
 }
 
-// decrypts checks one member's share of the epoch's round j.
-func (e *Epoch) decrypts(j int, s pvss.Share) bool {
+func (e *prepared) Own(j int) curve.G1 { return e.own[j] }
+
+func (e *prepared) Opens(j int, s curve.G1) bool { return pvss.Opens(s, e.v[j]) }
+
+func (e *prepared) Open(j int, shares []pvss.Share) (curve.G1, bool) {
+	s := pvss.Interpolate(shares)
+	return s, e.Opens(j, s)
+}
+
+func (e *prepared) Decrypts(j int, s pvss.Share) bool {
 	if e.encrypted[s.Member] == nil {
 		column, err := e.scheme.Encrypted(e.set, s.Member)
 		if err != nil {

@@ -37,7 +37,7 @@ type Machine struct {
 	next     uint64    // the oldest unopened round
 	released uint64    // the newest round whose share has left
 	sealed   uint64    // the newest sealed round, prepared or not
-	epochs   []*Epoch  // prepared, from next's on
+	epochs   []Epoch   // prepared, from next's on
 	openedAt time.Time // when next last moved
 
 	shares  map[uint64]*pile
@@ -72,7 +72,7 @@ func (m *Machine) Wants() (epoch uint64, ok bool) {
 
 // Add supplies the sealed epoch that Wants named. No share of any other
 // epoch can leave, because the machine has none.
-func (m *Machine) Add(e *Epoch) { m.epochs = append(m.epochs, e) }
+func (m *Machine) Add(e Epoch) { m.epochs = append(m.epochs, e) }
 
 // Sealed tells the newest sealed round, which sets the pace of overdue rounds.
 func (m *Machine) Sealed(round uint64) { m.sealed = round }
@@ -82,11 +82,10 @@ func (m *Machine) Sealed(round uint64) { m.sealed = round }
 func (m *Machine) CaughtUp() bool { return m.caughtUp }
 
 // round finds a round among the prepared epochs.
-func (m *Machine) round(number uint64) (e *Epoch, j int) {
-	for _, e := range m.epochs {
-		if j := number - m.chain.FirstRound(e.Number); j < uint64(len(e.V)) {
-			return e, int(j)
-		}
+func (m *Machine) round(number uint64) (e Epoch, j int) {
+	epoch := m.chain.EpochOf(number)
+	if i := epoch - m.chain.EpochOf(m.next); i < uint64(len(m.epochs)) {
+		return m.epochs[i], int(number - m.chain.FirstRound(epoch))
 	}
 	return nil, 0
 }
@@ -134,7 +133,7 @@ func (m *Machine) receiveOpenings(from int, message *wire.Openings) {
 		}
 		e, j := m.round(m.next)
 		s, err := curve.Decompress(message.Points[i*curve.G1Size:][:curve.G1Size])
-		if e == nil || err != nil || !pvss.Opens(s, e.V[j]) {
+		if e == nil || err != nil || !e.Opens(j, s) {
 			return
 		}
 		m.open(s)
@@ -216,12 +215,13 @@ func (m *Machine) releaseNext() {
 	}
 	m.unsent.Points = m.appendOwn(m.unsent.Points, m.released)
 	e, j := m.round(m.released)
-	m.pile(m.released).add(pvss.Share{Member: m.self, S: e.Own[j]})
+	m.pile(m.released).add(pvss.Share{Member: m.self, S: e.Own(j)})
 }
 
 func (m *Machine) appendOwn(b []byte, round uint64) []byte {
 	e, j := m.round(round)
-	wide := e.Own[j].RawBytes()
+	own := e.Own(j)
+	wide := own.RawBytes()
 	return append(b, wide[:]...)
 }
 
@@ -235,7 +235,7 @@ func (m *Machine) open(s curve.G1) {
 	m.opened = append(m.opened, s.Bytes())
 	delete(m.shares, m.next)
 	clear(m.level)
-	if m.next++; m.chain.EpochOf(m.next) > m.epochs[0].Number {
+	if m.next++; m.chain.EpochOf(m.next) > m.chain.EpochOf(m.next-1) {
 		m.epochs[0], m.epochs = nil, m.epochs[1:]
 	}
 }

@@ -53,7 +53,7 @@ func (m *Machine) interpolate(now time.Time) (curve.G1, bool) {
 			}
 		}
 		if len(usable) >= q {
-			if s := pvss.Interpolate(usable[:q]); pvss.Opens(s, e.V[j]) {
+			if s, ok := e.Open(j, usable[:q]); ok {
 				return s, true
 			}
 			doubtful = usable[:q]
@@ -76,7 +76,7 @@ func (m *Machine) examine(p *pile, shares []pvss.Share) (learned bool) {
 			continue
 		}
 		p.state[s.Member], learned = checked, true
-		if !e.decrypts(j, s) {
+		if !e.Decrypts(j, s) {
 			m.suspect[s.Member] = m.next + grudge
 			p.shares = slices.DeleteFunc(p.shares, func(o pvss.Share) bool { return o.Member == s.Member })
 		}

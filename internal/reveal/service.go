@@ -38,7 +38,7 @@ type Service struct {
 	Config
 	messages, requests *inbox.Inbox
 	wanted             chan uint64
-	prepared           chan *Epoch
+	prepared           chan Epoch
 	opened             chan beacon.Opening
 	level              atomic.Int64 // the newest round when last caught up, or -1
 }
@@ -47,7 +47,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	s := &Service{
 		Config: cfg, messages: inbox.New(cfg.Chain.Size()), requests: inbox.New(cfg.Chain.Size()),
-		wanted: make(chan uint64, 1), prepared: make(chan *Epoch, 1), opened: make(chan beacon.Opening, unwritten),
+		wanted: make(chan uint64, 1), prepared: make(chan Epoch, 1), opened: make(chan beacon.Opening, unwritten),
 	}
 	s.level.Store(-1)
 	return s
@@ -136,7 +136,7 @@ func (s *Service) prepare(ctx context.Context) error {
 	}
 }
 
-func (s *Service) load(number uint64) (*Epoch, error) {
+func (s *Service) load(number uint64) (Epoch, error) {
 	sealed, err := s.Store.Epoch(number)
 	if err != nil {
 		return nil, err

@@ -1,0 +1,71 @@
+package agree
+
+import (
+	"slices"
+	"testing"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/chaintest"
+	"tallyglass.example/tallyglass/internal/dealing"
+	"tallyglass.example/tallyglass/internal/pvss"
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+func TestWhatABlockMustHold(t *testing.T) {
+	net := chaintest.New(1, 4, beacon.Params{Cap: 2})
+	before := tip(net.Seal(1).Epochs)
+	for name, c := range map[string]struct {
+		change func(*Block)
+		valid  bool
+	}{
+		"as decided":                {func(*Block) {}, true},
+		"another valid certificate": {func(b *Block) { b.Certificates[0] = net.Certify(before[0].Header, net.QuorumFrom(3)) }, true},
+		"thin":                      {func(b *Block) { b.Sets = b.Sets[:1] }, false},
+		"no certificates":           {func(b *Block) { b.Certificates = nil }, false},
+		"certificates swapped":      {func(b *Block) { slices.Reverse(b.Certificates) }, false},
+		"epochs swapped":            {func(b *Block) { slices.Reverse(b.Sets) }, false},
+		"a set replayed":            {func(b *Block) { _, b.Sets[1] = net.Epoch(1) }, false},
+		"another epoch's shares":    {func(b *Block) { b.Sets[1].Shares = b.Sets[0].Shares }, false},
+	} {
+		var b Block
+		for i, e := range before {
+			_, set := net.Epoch(uint64(2 + i))
+			b.Certificates, b.Sets = append(b.Certificates, e.Certificate), append(b.Sets, set)
+		}
+		c.change(&b)
+		if err := before.check(net.Chain, b.Bytes()); (err == nil) != c.valid {
+			t.Errorf("%s: check says %v", name, err)
+		}
+	}
+}
+
+// The dealer signs and proves properly, but one of its shares is wrong.
+func TestAProposerLeavesOutABadDealer(t *testing.T) {
+	s := newSim(t, four(), 1)
+	s.last = 2
+	s.tamper = func(m wire.Message) wire.Message {
+		d, ok := m.(*wire.Dealings)
+		if !ok {
+			return m
+		}
+		epoch := s.FirstEpoch(d.Height)
+		sharing, proof := s.Scheme().Committee.Deal(s.Scheme().Context(epoch, 0), chaintest.Random(1))
+		sharing.C[2] = pvss.H
+		return &wire.Dealings{Height: d.Height, Dealings: s.Scheme().Sign(epoch, 0, s.Keys[0].Dealing, sharing, proof)}
+	}
+	s.finish()
+	for epoch, shares := range s.members[1].shares {
+		if dealing.Dealer(shares.Commitments) == 0 {
+			t.Errorf("the bad dealer is in epoch %d", epoch)
+		}
+	}
+}
+
+func FuzzParseBlock(f *testing.F) {
+	f.Add(uint64(2), make([]byte, BlockSize(four().Chain)))
+	f.Fuzz(func(t *testing.T, height uint64, data []byte) {
+		if b, err := ParseBlock(four().Chain, height, data); err == nil && !slices.Equal(b.Bytes(), data) {
+			t.Error("a block has a second encoding")
+		}
+	})
+}

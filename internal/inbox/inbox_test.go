@@ -1,0 +1,43 @@
+package inbox
+
+import (
+	"context"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+func flood(ctx context.Context, in *Inbox, from, size int) {
+	for ctx.Err() == nil {
+		in.Put(ctx, from, &wire.Status{}, size)
+	}
+}
+
+func TestAPeerHoldsOneLargeMessageAndBlocksNobodyElse(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := New(4)
+		go flood(t.Context(), in, 1, 1<<20)
+		go flood(t.Context(), in, 2, 100)
+		synctest.Wait()
+		in.Put(t.Context(), 3, &wire.Status{}, 100)
+		if got, want := len(in.C), 1+slots+1; got != want {
+			t.Errorf("%d messages are queued, want %d", got, want)
+		}
+	})
+}
+
+func TestAPeerGetsItsShareOfTheTimeAndNoMore(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const members, work, span = 10, 10 * time.Millisecond, 100 * time.Second
+		in, spent := New(members), time.Duration(0)
+		go flood(t.Context(), in, 1, 100)
+		for end := time.Now().Add(span); time.Now().Before(end); spent += work {
+			_ = in.Handle(<-in.C, func(int, wire.Message) error { time.Sleep(work); return nil })
+		}
+		if spent < span/members || spent > span/members+2*burst {
+			t.Errorf("a flood took %v of %v", spent, span)
+		}
+	})
+}

@@ -1,0 +1,143 @@
+package reveal
+
+import (
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/pvss"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+// seven has f = 2, q = 5 and three rounds an epoch.
+func seven(t *testing.T) *sim { return newSim(t, worlds()[1], 1) }
+
+func (s *sim) justAfter(round uint64) { s.runUntil(s.Due(round).Add(300 * time.Millisecond)) }
+
+func (s *sim) wantRounds(id, want int) {
+	s.t.Helper()
+	if got := len(s.members[id].openedAt); got != want {
+		s.t.Fatalf("member %d holds %d rounds, want %d", id, got, want)
+	}
+}
+
+func TestHaltsBelowQuorumAndResumesWithoutAGap(t *testing.T) {
+	s := seven(t)
+	s.justAfter(1)
+	s.members[5].stop()
+	s.members[6].stop()
+	s.justAfter(2)
+	s.wantRounds(0, 2)
+	s.members[4].stop()
+	s.justAfter(8)
+	s.wantRounds(0, 2)
+	if !s.members[0].machine.CaughtUp() {
+		t.Error("a halt must not look like being behind")
+	}
+	s.members[4].start()
+	s.justAfter(9)
+	s.wantRounds(0, 9)
+	s.wantRounds(4, 9)
+}
+
+func TestNothingLeavesBeforeTheSeal(t *testing.T) {
+	s := seven(t)
+	s.sealed = 3
+	s.justAfter(6)
+	s.wantRounds(0, 3)
+	for _, m := range s.members {
+		if !m.releasedAt[4].IsZero() {
+			t.Fatalf("member %d released a share of an unsealed round", m.id)
+		}
+	}
+}
+
+func TestASlowClockDelaysNothing(t *testing.T) {
+	s := seven(t)
+	s.justAfter(0)
+	s.members[5].stop()
+	s.members[6].stop()
+	s.members[4].skew = -1500 * time.Millisecond
+	s.justAfter(1)
+	s.wantRounds(0, 1)
+}
+
+func TestAMajorityOfFastClocksGainsOnePeriodAtMost(t *testing.T) {
+	s := seven(t)
+	for _, m := range s.members[:4] {
+		m.skew = time.Hour
+	}
+	s.justAfter(3)
+	s.wantRounds(0, 4)
+}
+
+func TestAVerySlowClockStillCatchesUp(t *testing.T) {
+	s := seven(t)
+	s.justAfter(0)
+	s.members[6].skew = -time.Hour
+	s.members[6].stop()
+	s.justAfter(3)
+	s.members[6].start()
+	s.justAfter(5)
+	s.wantRounds(6, 5)
+}
+
+func TestOverdueRoundsSpareTheReserve(t *testing.T) {
+	s := seven(t)
+	plan := schedule.Of(s.Chain)
+	s.sealed = 12
+	s.now = s.Due(40)
+	for i := range s.events {
+		s.events[i].at = s.now
+	}
+	fast := int(s.sealed - plan.Reserve())
+	s.runUntil(s.now.Add(time.Second))
+	s.wantRounds(0, fast)
+	s.runUntil(s.now.Add(2 * plan.Pace()))
+	s.wantRounds(0, fast+2)
+	s.sealed = 120
+	s.runUntil(s.now.Add(1500 * time.Millisecond))
+	s.wantRounds(0, int(s.RoundAt(s.now)))
+}
+
+// counting notes how often the slow path is taken.
+type counting struct {
+	Epoch
+	singles *int
+}
+
+func (c counting) Decrypts(j int, s pvss.Share) bool { *c.singles++; return c.Epoch.Decrypts(j, s) }
+
+// The real mathematics, uncached: a liar slows one round, and not a second.
+func TestALiarIsFoundOnceAndRemembered(t *testing.T) {
+	s := seven(t)
+	m, singles := NewMachine(s.Chain, 0, 0, s.members[0], s.random), 0
+	m.Add(counting{s.epoch(0, 0).(cached).Epoch, &singles})
+	m.Sealed(100)
+	share := func(round uint64, from int, p curve.G1) {
+		wide := p.RawBytes()
+		m.Receive(from, &wire.Shares{First: round, Points: wide[:]})
+	}
+	for round := uint64(1); round <= 2; round++ {
+		singles = 0
+		share(round, 1, pvss.H)
+		for from := 2; from <= 5; from++ {
+			share(round, from, s.share(round, from))
+		}
+		if opened, _ := m.Advance(s.Due(round)); len(opened) != 1 || opened[0] != s.opening(round) {
+			t.Fatalf("round %d did not open", round)
+		}
+		if (singles > 0) != (round == 1) {
+			t.Errorf("round %d checked %d single shares", round, singles)
+		}
+	}
+	// It is no ban: when nobody else can complete the quorum, a right share counts.
+	for from := 1; from <= 4; from++ {
+		share(3, from, s.share(3, from))
+	}
+	m.Advance(s.Due(3))
+	if opened, _ := m.Advance(s.Due(3).Add(patience)); len(opened) != 1 {
+		t.Error("a former liar's right share was not used")
+	}
+}
