@@ -5,6 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/lab/byzantine"
 	"tallyglass.example/tallyglass/lab/member"
 )
 
@@ -17,6 +18,7 @@ func memberCommand() *cobra.Command {
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
+			member.Adversaries = byzantine.Adversaries()
 			return member.Run(cmd.Context(), c)
 		},
 	}

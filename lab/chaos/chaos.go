@@ -79,6 +79,7 @@ type state struct {
 	wired     bool
 	adversary string
 	down      bool
+	restarted bool
 	paused    bool
 	mayDie    bool // its disk is failing
 	dishonest bool // what it sends and serves is not judged

@@ -94,7 +94,7 @@ func (r *Run) Restart(m Members) {
 	r.Logf("restart %v", m)
 	for _, i := range m {
 		r.must(r.Net.Start(r.Net.Nodes[i]))
-		r.states[i].down = false
+		r.states[i].down, r.states[i].restarted = false, true
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 
 // Scenarios returns every scenario, in the order of a report.
 func Scenarios() []Scenario {
-	return slices.Concat(crashScenarios, networkScenarios, diskScenarios, clockScenarios, []Scenario{mixture})
+	return slices.Concat(crashScenarios, networkScenarios, diskScenarios, clockScenarios, byzantineScenarios, []Scenario{mixture})
 }
 
 var crashScenarios = []Scenario{

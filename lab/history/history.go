@@ -157,6 +157,19 @@ func (h *History) NewestAt(server string) (newest uint64) {
 	return newest
 }
 
+// Deliveries returns when a server first gave each round.
+func (h *History) Deliveries(server string) map[uint64]time.Time {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	first := map[uint64]time.Time{}
+	for _, r := range h.Reads {
+		if r.Server == server && r.Status == 200 && r.Document == Round && first[r.Round].IsZero() {
+			first[r.Round] = r.Answered
+		}
+	}
+	return first
+}
+
 // AddSent records a member's message.
 func (h *History) AddSent(s Sent) { add(h, &h.Sent, s) }
 

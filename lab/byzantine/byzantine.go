@@ -1,0 +1,237 @@
+// Package byzantine holds the attackers of "tallylab chaos". Each is a real
+// member, with real keys and links, whose messages pass through some tricks.
+//
+// A traitor is honest until the onset. From then on its node only asks
+// questions, which keeps it abreast of the chain, and all else that it says is
+// for the tricks to use. So every attack also leaves exactly a quorum honest,
+// and one honest member that is confused or slowed stops them all.
+package byzantine
+
+import (
+	"context"
+	"math/rand/v2"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/ceremony"
+	"tallyglass.example/tallyglass/internal/keys"
+	"tallyglass.example/tallyglass/internal/node"
+	"tallyglass.example/tallyglass/internal/order"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/wire"
+	"tallyglass.example/tallyglass/lab/member"
+)
+
+// Onset is the round at whose due time every attack begins.
+const Onset = 4
+
+// Adversaries returns the attacks, by name.
+func Adversaries() map[string]member.Adversary {
+	return map[string]member.Adversary{
+		"bad-dealings":   playing(badDealings),
+		"bad-shares":     playing(badShares, falseOpenings),
+		"early-shares":   playing(earlyShares),
+		"bad-signatures": playing(badSignatures),
+		"bad-proposals":  playing(badProposals, badRelays),
+		"double-votes":   playing(doubleVotes),
+		"split-brain":    playing(splitBrain, falseHeights),
+		"hidden-polka":   playing(hiddenPolka),
+		"just-in-time":   playing(justInTime),
+		"false-history":  playing(cooperate, falseHeights, falseHistory, falseOpenings),
+		"flood":          playing(flood),
+		"garbage":        playing(mutants, garbage, strangers),
+		"everything":     playing(justInTime, badDealings, badShares, falseOpenings, badSignatures, badRelays, falseHeights),
+	}
+}
+
+// A trick sets a traitor up, mostly by adding to its says and hears.
+type trick func(*traitor)
+
+// A traitor is one Byzantine member. Its lock is held around every callback.
+type traitor struct {
+	member.Plot
+	schedule.Schedule
+	ctx       context.Context
+	config    *node.Config
+	chain     *beacon.Chain
+	committee *order.Committee
+	honest    []int
+	gang      map[int]*keys.Private // every colluder's keys
+
+	mu     sync.Mutex
+	net    wire.Network
+	height uint64                           // the newest at which an honest member has voted
+	says   []func(m wire.Message, to []int) // what its node would have sent
+	hears  []func(from int, m wire.Message) // what its node is about to be given
+}
+
+func playing(tricks ...trick) member.Adversary {
+	return func(ctx context.Context, plot member.Plot, c *node.Config) {
+		t := &traitor{
+			Plot: plot, Schedule: schedule.Of(c.Chain), ctx: ctx, config: c, chain: c.Chain,
+			committee: order.NewCommittee(c.Chain), gang: map[int]*keys.Private{},
+		}
+		for i, m := range c.Chain.Members {
+			if !slices.Contains(plot.Colluders, i) {
+				t.honest = append(t.honest, i)
+				continue
+			}
+			// A devnet keeps its members' key folders side by side.
+			t.gang[i] = must(ceremony.LoadKeys(filepath.Join(c.Record, "..", "..", m.Name)))
+		}
+		c.Links = func(out wire.Network, in node.Receiver) (wire.Network, node.Receiver) {
+			t.locked(func() { t.net = out })
+			return t, func(ctx context.Context, from int, m wire.Message, size int) {
+				t.hear(from, m)
+				in(ctx, from, m, size)
+			}
+		}
+		for _, trick := range tricks {
+			t.locked(func() { trick(t) })
+		}
+	}
+}
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err) // the scenario then fails, as it should if its attacker cannot act
+	}
+	return v
+}
+
+func (t *traitor) locked(do func()) { t.mu.Lock(); defer t.mu.Unlock(); do() }
+
+func (t *traitor) attacking() bool { return t.net != nil && time.Now().After(t.Due(Onset)) }
+
+func (t *traitor) Peers() []int { return t.net.Peers() }
+
+// Send takes what the traitor's own node says.
+func (t *traitor) Send(m wire.Message, to ...int) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if !t.attacking() || question(m) {
+		t.net.Send(m, to...)
+	}
+	if t.attacking() {
+		for _, say := range t.says {
+			say(m, to)
+		}
+	}
+}
+
+func question(m wire.Message) bool {
+	switch m.(type) {
+	case *wire.WantRounds, *wire.WantDealings, *wire.WantHistory, *wire.WantBlock, *wire.Progress, *wire.Hello, *wire.Status:
+		return true
+	}
+	return false
+}
+
+func (t *traitor) hear(from int, m wire.Message) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if v, ok := m.(*wire.Vote); ok && t.gang[from] == nil {
+		t.height = max(t.height, v.Height)
+	}
+	if t.attacking() {
+		for _, hear := range t.hears {
+			hear(from, m)
+		}
+	}
+}
+
+// onSay has a trick see the messages of one type that the node would have sent.
+func onSay[M wire.Message](t *traitor, do func(m M, to []int)) {
+	t.says = append(t.says, func(m wire.Message, to []int) {
+		if m, ok := m.(M); ok {
+			do(m, to)
+		}
+	})
+}
+
+// onHear has a trick see the messages of one type that honest members send.
+func onHear[M wire.Message](t *traitor, do func(from int, m M)) {
+	t.hears = append(t.hears, func(from int, m wire.Message) {
+		if m, ok := m.(M); ok && t.gang[from] == nil {
+			do(from, m)
+		}
+	})
+}
+
+func (t *traitor) after(d time.Duration, do func()) { time.AfterFunc(d, func() { t.locked(do) }) }
+
+// every repeats something from the onset on.
+func (t *traitor) every(d time.Duration, do func()) {
+	t.after(d, func() {
+		if t.attacking() {
+			do()
+		}
+		if t.ctx.Err() == nil {
+			t.every(d, do)
+		}
+	})
+}
+
+// beforeEachRound acts just ahead of each due time, and so of every honest share.
+func (t *traitor) beforeEachRound(do func(round uint64)) {
+	lead := min(t.Period()/4, 100*time.Millisecond)
+	round := max(Onset, t.RoundAt(time.Now().Add(lead))) + 1
+	t.after(time.Until(t.Due(round))-lead, func() {
+		if t.attacking() {
+			do(round)
+		}
+		if t.ctx.Err() == nil {
+			t.beforeEachRound(do)
+		}
+	})
+}
+
+// rank is the traitor's place among the colluders. The first is the ringleader.
+func (t *traitor) rank() int { return slices.Index(t.Colluders, t.Self) }
+
+// needed is how many honest members make a quorum with the colluders.
+func (t *traitor) needed() int { return t.chain.Quorum() - len(t.gang) }
+
+// deciding returns the height that honest members are at, or will be at next.
+func (t *traitor) deciding() uint64 {
+	if time.Now().After(t.Start(t.height + 1).Add(-t.Span() / 2)) {
+		return t.height + 1
+	}
+	return max(1, t.height)
+}
+
+func (t *traitor) noise(size int) []byte {
+	var seed [32]byte
+	for i := range seed {
+		seed[i] = byte(t.Rand.Uint32())
+	}
+	b := make([]byte, size)
+	rand.NewChaCha8(seed).Read(b)
+	return b
+}
+
+// flip returns a copy with one bit changed.
+func (t *traitor) flip(b []byte) []byte {
+	if b = slices.Clone(b); len(b) > 0 {
+		b[t.Rand.IntN(len(b))] ^= 1 << t.Rand.IntN(8)
+	}
+	return b
+}
+
+func pick[T any](t *traitor, choices ...T) T { return choices[t.Rand.IntN(len(choices))] }
+
+// cooperate keeps rounds and blocks coming, for scenarios that also take an honest member down.
+func cooperate(t *traitor) {
+	onSay(t, func(m wire.Message, to []int) {
+		switch m.(type) {
+		case *wire.History, *wire.Openings, *wire.Welcome, *wire.Block:
+		default:
+			if !question(m) {
+				t.net.Send(m, to...)
+			}
+		}
+	})
+}

@@ -1,0 +1,152 @@
+package byzantine
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/agree"
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/mesh"
+	"tallyglass.example/tallyglass/internal/node"
+	"tallyglass.example/tallyglass/internal/pvss"
+	"tallyglass.example/tallyglass/internal/record"
+	"tallyglass.example/tallyglass/internal/wire"
+	"tallyglass.example/tallyglass/lab/history"
+)
+
+// Targets returns the honest members at which floods are aimed. Everybody waits
+// for each honest member, so two do as much harm as all would, and one machine
+// can carry the flood.
+func Targets(honest []int) []int { return honest[len(honest)-2:] }
+
+func (t *traitor) targets() []int { return Targets(t.honest) }
+
+// flood saves up its budget, and spends it as a round falls due or a height is
+// being decided, on the well-formed messages that cost their receiver the most.
+func flood(t *traitor) {
+	send := func(count int, m wire.Message) {
+		for range count {
+			t.net.Send(m, t.targets()...)
+		}
+	}
+	t.beforeEachRound(func(round uint64) {
+		send(64, &wire.Openings{First: round, Points: curve.AppendG1(nil, pvss.H)})
+		send(8, &wire.WantRounds{First: 1})
+		send(8, &wire.Shares{First: round + 2000, Points: slices.Repeat(wide(pvss.H), 128)})
+	})
+	var last wire.Vote
+	var lastAt time.Time
+	var proposed wire.BlockID
+	onHear(t, func(_ int, v *wire.Vote) { last, lastAt = *v, time.Now() })
+	onHear(t, func(_ int, p *wire.Proposal) { proposed, lastAt = p.Head.Block, time.Now() })
+	bulk, nobody := t.noise(agree.BlockSize(t.chain)), make([]byte, (t.Members+7)/8)
+	commit := &wire.Quorum{Votes: make([]wire.Vote, 1)}
+	t.every(100*time.Millisecond, func() {
+		height := t.deciding()
+		if time.Since(lastAt) > t.WorstTurn(0) && time.Until(t.Start(height)).Abs() > t.WorstTurn(0) {
+			return
+		}
+		if commit.Votes[0].Height != height {
+			commit = t.falseQuorum(record.Position{Height: height}, record.Precommit, t.madeUp())
+		}
+		pick(t,
+			func() { send(32, commit) },
+			func() { send(32, commit) },
+			func() { send(8, &wire.WantBlock{Height: height, Name: proposed.Name}) },
+			func() {
+				send(32, &wire.Progress{Height: height, Turn: last.Turn, Prevotes: nobody, Precommits: nobody})
+			},
+			func() {
+				send(8, &wire.WantHistory{Height: 1})
+				send(8, &wire.WantDealings{Height: height})
+				send(8, &wire.Hello{})
+			},
+			func() { send(1, &wire.Block{Height: height, Block: bulk}) },
+			func() {
+				send(1, &wire.History{Height: height, Epochs: make([]byte, t.Cap*t.chain.EpochSize()), Block: bulk})
+			},
+		)()
+	})
+}
+
+// mutants sends back what honest members said, with a few bytes made extreme, and
+// signed afresh where the traitor can.
+func mutants(t *traitor) {
+	recent := map[byte][]byte{} // by kind
+	note := func(m wire.Message) { data := wire.Encode(m); recent[data[0]] = data }
+	onHear(t, func(_ int, m wire.Message) { note(m) })
+	onSay(t, func(m wire.Message, _ []int) { note(m) })
+	t.every(100*time.Millisecond, func() {
+		for _, data := range recent {
+			if len(data) > mesh.MaxFastMessage && t.Rand.IntN(20) > 0 {
+				continue
+			}
+			data = slices.Clone(data)
+			at := 1 + t.Rand.IntN(min(len(data)-1, pick(t, 16, 200, len(data))))
+			copy(data[at:], slices.Repeat([]byte{pick[byte](t, 0, 1, 0x7f, 0x80, 0xff)}, pick(t, 1, 2, 4, 8)))
+			m, err := wire.Parse(data)
+			if err != nil {
+				continue
+			}
+			if v, ok := m.(*wire.Vote); ok {
+				*v = t.sign(t.Self, v.Position, v.Step, v.Block)
+			}
+			t.net.Send(m, t.targets()...)
+		}
+	})
+}
+
+// garbage takes over the traitor's links to the targets, again and again, and
+// sends what is no message: noise, far too much, and heartbeats without end.
+// The targets must have higher numbers than the colluders, who then do the dialling.
+func garbage(t *traitor) {
+	dial, limit := t.config.Dial, node.MaxMessage(t.chain)
+	t.every(4*t.Period(), func() {
+		ctx, hangUp := context.WithTimeout(t.ctx, 2*t.Period())
+		raw := must(mesh.New(mesh.Config{
+			Chain: t.chain, Self: t.Self, Key: t.config.Keys.Link, Listener: must(net.Listen("tcp", "127.0.0.1:0")),
+			MaxBulkMessage: limit, Log: slog.New(slog.DiscardHandler),
+			Deliver: func(context.Context, int, []byte) error { return nil },
+			Dial: func(ctx context.Context, member int) (net.Conn, error) {
+				if !slices.Contains(t.targets(), member) {
+					return nil, errors.New("not a target")
+				}
+				return dial(ctx, member)
+			},
+		}))
+		go raw.Run(ctx)
+		message := pick(t, t.noise(1+t.Rand.IntN(200)), t.noise(limit), t.noise(limit+1), nil)
+		go func() {
+			defer hangUp()
+			for i := 0; history.Sleep(ctx, 10*time.Millisecond); i++ {
+				for _, target := range t.targets() {
+					for range 1 + 100/(1+len(message)) {
+						raw.Send(mesh.Lane(i%2), target, message)
+					}
+				}
+			}
+		}()
+	})
+}
+
+// strangers opens connections to the targets without a key, and leaves them idle.
+func strangers(t *traitor) {
+	dial := t.config.Dial
+	t.every(time.Second*time.Duration(len(t.gang))/400, func() {
+		for _, target := range t.targets() {
+			go func() {
+				ctx, cancel := context.WithTimeout(t.ctx, 10*time.Second)
+				defer cancel()
+				if conn, err := dial(ctx, target); err == nil {
+					defer conn.Close()
+					conn.Write([]byte{22, 3, 1, 0x40, 0}) // a TLS record that never comes
+					<-ctx.Done()
+				}
+			}()
+		}
+	})
+}
