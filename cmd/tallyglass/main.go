@@ -56,6 +56,7 @@ func rootCommand() *cobra.Command {
 
 		// Mirrors.
 		mirrorCommand(),
+		auditCommand(),
 
 		// Members.
 		nodeCommand(),

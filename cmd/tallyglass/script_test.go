@@ -34,7 +34,8 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallyglass":
 //	$AHEAD   has a round that is due in 15 s, as if this machine's clock were slow
 //	$DEAD    refuses connections
 //
-// $OTHER is the hash of another chain, whose genesis is other.json.
+// $OTHER is the hash of another chain, whose genesis is other.json. $FREE is an
+// address to listen on.
 func TestScripts(t *testing.T) {
 	network := chaintest.New(1, 4, beacon.Params{StartMS: time.Now().UnixMilli() - 10_000, PeriodMS: 500, RoundsPerEpoch: 2, Cap: 1})
 	other := chaintest.New(2, 4, beacon.Params{RoundsPerEpoch: 2})
@@ -56,6 +57,9 @@ func TestScripts(t *testing.T) {
 		Setup: func(env *testscript.Env) error {
 			env.Vars = append(env.Vars, "CHAIN="+network.Hash().String(), "OTHER="+other.Hash().String(), "URL="+live,
 				"HALTED="+halted, "FORGER="+forger, "AHEAD="+ahead, "DEAD=http://127.0.0.1:1", "GORACE=atexit_sleep_ms=0")
+			free := apitest.Listen()
+			defer free.Close()
+			env.Setenv("FREE", free.Addr().String())
 			return os.WriteFile(env.WorkDir+"/other.json", other.Info(), 0o644)
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){

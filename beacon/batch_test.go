@@ -1,0 +1,59 @@
+package beacon_test
+
+import (
+	"slices"
+	"testing"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/chaintest"
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/pvss"
+)
+
+func openings(count int) (v []byte, points []curve.G1) {
+	random := chaintest.Random(1)
+	for range count {
+		secret := curve.RandomScalar(random)
+		v, points = curve.AppendG2(v, curve.Mul2(curve.Gen2, secret)), append(points, curve.Mul1(pvss.H, secret))
+	}
+	return v, points
+}
+
+func encodeOpenings(points []curve.G1) (all []beacon.Opening) {
+	for _, p := range points {
+		all = append(all, p.Bytes())
+	}
+	return all
+}
+
+func TestABatchOfOpeningsIsAsStrictAsOne(t *testing.T) {
+	for _, count := range []int{1, 2, 200} {
+		v, points := openings(count)
+		if err := beacon.CheckOpenings(v, encodeOpenings(points)); err != nil {
+			t.Fatal(err)
+		}
+		for name, shift := range map[string]curve.G1{"a point of G1": curve.Gen1, "a small-order point": chaintest.SmallOrder()} {
+			// A weight is a multiple of a small order now and then, so try often.
+			for range 30 / min(count, 10) {
+				spoiled := slices.Clone(points)
+				if spoiled[0] = curve.Add1(spoiled[0], shift); count > 1 {
+					spoiled[1] = curve.Sub1(spoiled[1], shift) // the errors cancel in a plain sum
+				}
+				if beacon.CheckOpenings(v, encodeOpenings(spoiled)) == nil {
+					t.Fatalf("%d openings passed with %s added", count, name)
+				}
+			}
+		}
+	}
+}
+
+func BenchmarkCheckOpenings(b *testing.B) {
+	v, points := openings(1024)
+	all := encodeOpenings(points)
+	for b.Loop() {
+		if err := beacon.CheckOpenings(v, all); err != nil {
+			b.Fatal(err)
+		}
+	}
+	b.ReportMetric(float64(b.N*len(all))/b.Elapsed().Seconds(), "rounds/s")
+}

@@ -1,0 +1,135 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/audit"
+	"tallyglass.example/tallyglass/internal/store"
+)
+
+type auditFlags struct {
+	chain, genesis, dir, depth string
+	urls                       []string
+	from, to                   uint64
+}
+
+// depths are in the order of audit.Depth.
+var depths = []string{"proofs", "transcripts", "shares"}
+
+func auditCommand() *cobra.Command {
+	var f auditFlags
+	cmd := &cobra.Command{
+		Use:   "audit --chain HASH (--url URL | --dir DIR)",
+		Short: "Verify a whole chain or a range, down to the encrypted shares",
+		Long: `Audit repeats every check that the members made, on history from a server or
+from the data folder of a stopped node or mirror. It changes nothing.
+
+Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be made.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			err := f.run(cmd)
+			if errors.Is(err, store.ErrDamaged) {
+				return invalid{fmt.Errorf("%w; start its node or mirror, which repairs it", err)}
+			}
+			return err
+		},
+	}
+	flags := cmd.Flags()
+	flags.StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
+	flags.StringSliceVar(&f.urls, "url", nil, "a server's `URL`; more are asked for what it lacks")
+	flags.StringVar(&f.dir, "dir", "", "a node's or mirror's data `FOLDER`")
+	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: the server's, or the mirror's in --dir)")
+	flags.Uint64Var(&f.from, "from", 1, "the first `ROUND`")
+	flags.Uint64Var(&f.to, "to", 0, "the last `ROUND` (default: the newest)")
+	flags.StringVar(&f.depth, "depth", "shares", "how deep: proofs, transcripts or shares")
+	return cmd
+}
+
+func (f *auditFlags) run(cmd *cobra.Command) (err error) {
+	ctx := cmd.Context()
+	a := audit.Audit{First: f.from, Last: f.to, Depth: audit.Depth(slices.Index(depths, f.depth))}
+	switch {
+	case a.Depth < 0:
+		return fmt.Errorf("--depth is proofs, transcripts or shares, not %q", f.depth)
+	case (f.dir == "") == (len(f.urls) == 0):
+		return errors.New("name either a server with --url or a data folder with --dir")
+	case f.dir == "":
+		a.Chain, a.Source, err = f.server(ctx)
+	default:
+		var s *store.Store
+		if a.Chain, s, err = f.folder(); err == nil {
+			defer s.Close()
+		}
+		a.Source = audit.Folder{Store: s}
+	}
+	if err != nil {
+		return err
+	}
+	if a.Last == 0 {
+		if a.Last, err = a.Source.Newest(ctx); err != nil {
+			return verdict(fmt.Errorf("the newest round: %w", err))
+		}
+	}
+	if a.First < 1 || a.First > a.Last || a.Last > a.Chain.LastRound() {
+		return fmt.Errorf("there are no rounds from %d to %d; check --from and --to", a.First, a.Last)
+	}
+	began, every := time.Now(), rate.Sometimes{Interval: 5 * time.Second}
+	a.Progress = func(round uint64) {
+		if took := time.Since(began); took > every.Interval {
+			left := time.Duration(float64(took) * float64(a.Last-round) / float64(round-a.First+1))
+			every.Do(func() { slog.Info("verified", "through", round, "of", a.Last, "left", left.Round(time.Second)) })
+		}
+	}
+	if err := a.Run(ctx); err != nil {
+		return verdict(err)
+	}
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "valid       rounds %d to %d\nchain       %v\ndepth       %s\n", a.First, a.Last, a.Chain.Hash(), f.depth)
+	return err
+}
+
+func (f *auditFlags) server(ctx context.Context) (chain *beacon.Chain, source audit.Source, err error) {
+	servers, err := upstreams("--url", f.urls)
+	if err != nil {
+		return nil, nil, err
+	}
+	if f.genesis != "" {
+		chain, err = trustedGenesis(f.genesis, f.chain, f.chain != "")
+		return chain, audit.Remote{Chain: chain, Servers: servers}, err
+	}
+	hash, err := chainFlag(f.chain)
+	if err != nil {
+		return nil, nil, err
+	}
+	for _, s := range servers {
+		if chain, err = s.Chain(ctx, hash); err == nil {
+			return chain, audit.Remote{Chain: chain, Servers: servers}, nil
+		}
+	}
+	return nil, nil, fmt.Errorf("%w; check --url and --chain", err)
+}
+
+func (f *auditFlags) folder() (*beacon.Chain, *store.Store, error) {
+	// A genesis from the folder under audit is believed only by its hash.
+	path := cmp.Or(f.genesis, filepath.Join(f.dir, "genesis.json"))
+	if _, err := os.Stat(path); err != nil && f.genesis == "" {
+		return nil, nil, fmt.Errorf("%s holds no genesis; check --dir, or name one with --genesis", f.dir)
+	}
+	chain, err := trustedGenesis(path, f.chain, f.chain != "" || f.genesis == "")
+	if err != nil {
+		return nil, nil, err
+	}
+	s, err := store.Inspect(filepath.Join(f.dir, "store"), chain, slog.New(slog.DiscardHandler))
+	return chain, s, err
+}

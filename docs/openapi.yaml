@@ -1,0 +1,336 @@
+openapi: 3.0.3
+info:
+  title: Tallyglass
+  version: "1"
+  description: |
+    Nodes and mirrors serve the same API, and the same bytes. Read from mirrors.
+    No answer needs to be trusted: SPEC.md says how to verify each, and defines
+    the binary forms that `Accept: application/octet-stream` selects.
+
+    Every path also takes HEAD and OPTIONS, and any origin may read it. A number
+    has one spelling, without sign or leading zero. An unknown or repeated
+    parameter gets 400. Every error is a problem document that no cache may keep.
+paths:
+  /v1/info:
+    get:
+      operationId: info
+      summary: The genesis and the chain's hash
+      responses:
+        "200":
+          description: Compare `chain` with the hash that you trust.
+          headers: &cached
+            ETag: {$ref: "#/components/headers/ETag"}
+            Cache-Control: {$ref: "#/components/headers/Cache-Control"}
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Info"}
+        <<: &common
+          "304": {description: "`If-None-Match` named the document's tag."}
+          "400": {$ref: "#/components/responses/Wrong"}
+          "429": {$ref: "#/components/responses/Later"}
+          "503": {$ref: "#/components/responses/Later"}
+  /v1/rounds/{round}:
+    get:
+      operationId: round
+      summary: A round with its proof
+      description: |
+        From 250 ms before a round is due until 3 s after, a request for it is
+        held even without `wait`, so reading by the clock gives no error.
+        `wait=0s` turns that off. `latest` is the newest round that this server
+        holds, also during a halt; a server that is catching up answers 503.
+      parameters:
+        - $ref: "#/components/parameters/round"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The round.
+          headers: *cached
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Round"}
+            application/octet-stream: &binary
+              schema: {type: string, format: binary}
+        "404": {$ref: "#/components/responses/NotYet"}
+        <<: *common
+  /v1/rounds/{round}/transcript:
+    get:
+      operationId: transcript
+      summary: A round with the commitments of those who dealt into it
+      parameters:
+        - $ref: "#/components/parameters/round"
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The transcript. Its binary equal is the round and its epoch's commitments.
+          headers: *cached
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Transcript"}
+        "404": {$ref: "#/components/responses/NotYet"}
+        <<: *common
+  /v1/rounds:
+    get:
+      operationId: rounds
+      summary: A range of rounds, or the round at a time
+      description: Give `from`, or else `at`. A range stops short at the newest round; `wait` is for its first.
+      parameters:
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Number"}}
+        - {name: count, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
+        - {name: at, in: query, schema: {type: string, format: date-time}}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The rounds in order. In JSON, each line after its first byte is a round as served alone.
+          headers: *cached
+          content:
+            application/json:
+              schema: {type: array, minItems: 1, maxItems: 1000, items: {$ref: "#/components/schemas/Round"}}
+            application/octet-stream: *binary
+        "302":
+          description: To the newest round that is due at `at`, which may not exist yet.
+          headers:
+            Location: {required: true, schema: {type: string}}
+        "404": {$ref: "#/components/responses/NotYet"}
+        <<: *common
+  /v1/stream:
+    get:
+      operationId: stream
+      summary: Rounds as server-sent events, without gaps
+      description: |
+        It starts after `Last-Event-ID`, or else at `from`, or else at the newest
+        round. An event's `id` is the round's number, and its `data` the round.
+      parameters:
+        - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
+        - {name: from, in: query, schema: {$ref: "#/components/schemas/Number"}}
+      responses:
+        "200":
+          description: Events, and a comment every 15 s while there are none.
+          content:
+            text/event-stream:
+              schema: {type: string}
+        "400": {$ref: "#/components/responses/Wrong"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+  /v1/epochs/{epoch}/shares:
+    get:
+      operationId: shares
+      summary: An epoch's commitments and encrypted shares, once it is sealed
+      parameters: &ofEpoch
+        - {name: epoch, in: path, required: true, schema: {type: integer, minimum: 0}}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: The binary form is the commitments and then the shares.
+          headers: *cached
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Shares"}
+            application/octet-stream: *binary
+        "404": {$ref: "#/components/responses/NotYet"}
+        "410": {$ref: "#/components/responses/Gone"}
+        <<: *common
+  /v1/epochs/{epoch}/commitments:
+    get:
+      operationId: commitments
+      summary: An epoch's commitments, once it is sealed
+      parameters: *ofEpoch
+      responses:
+        "200":
+          description: The commitments, end to end.
+          headers: *cached
+          content:
+            application/octet-stream: *binary
+        "404": {$ref: "#/components/responses/NotYet"}
+        <<: *common
+  /v1/epochs/{epoch}/seal:
+    get:
+      operationId: seal
+      summary: The seal of the block that holds an epoch
+      parameters: *ofEpoch
+      responses:
+        "200":
+          description: Only its `evidence` may differ between servers.
+          headers: *cached
+          content:
+            application/json:
+              schema: {$ref: "#/components/schemas/Seal"}
+            application/octet-stream: *binary
+        "404": {$ref: "#/components/responses/NotYet"}
+        <<: *common
+  /v1/seals:
+    get:
+      operationId: seals
+      summary: Seals in bulk, by height, for mirrors
+      parameters:
+        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/Number"}}
+        - name: count
+          in: query
+          description: By default and at most, as many as fit in 2 MiB, but from 1 to 256.
+          schema: {type: integer, minimum: 1, maximum: 256}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: One seal or more, end to end.
+          headers: *cached
+          content:
+            application/octet-stream: *binary
+        "404": {$ref: "#/components/responses/NotYet"}
+        <<: *common
+  /v1/openings:
+    get:
+      operationId: openings
+      summary: Openings in bulk, by round, for holders of the seals
+      parameters:
+        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/Number"}}
+        - {name: count, in: query, schema: {type: integer, minimum: 1, maximum: 16384, default: 16384}}
+        - $ref: "#/components/parameters/wait"
+      responses:
+        "200":
+          description: One opening or more, 48 bytes each.
+          headers: *cached
+          content:
+            application/octet-stream: *binary
+        "404": {$ref: "#/components/responses/NotYet"}
+        <<: *common
+  /healthz:
+    get:
+      operationId: health
+      summary: Whether this server is caught up, and no round is more than 3 s late
+      responses:
+        "200":
+          description: The newest round's number.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [round]
+                properties:
+                  round: {type: integer, minimum: 0}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+components:
+  parameters:
+    round:
+      name: round
+      in: path
+      required: true
+      schema: {type: string, pattern: "^(latest|[1-9][0-9]*)$"}
+    wait:
+      name: wait
+      in: query
+      description: How long to hold the request for what does not exist yet, up to 60s.
+      schema: {type: string, example: 30s}
+  headers:
+    ETag:
+      description: Follows from the bytes, so all servers agree on it.
+      required: true
+      schema: {type: string}
+    Cache-Control:
+      required: true
+      schema: {type: string, enum: ["public, max-age=31536000, immutable", no-cache]}
+    NoStore:
+      required: true
+      schema: {type: string, enum: [no-store]}
+    Retry-After:
+      description: Seconds.
+      required: true
+      schema: {type: integer, minimum: 1}
+  responses:
+    Wrong:
+      description: The request is wrong, and `detail` says how.
+      headers:
+        Cache-Control: {$ref: "#/components/headers/NoStore"}
+      content: &problem
+        application/problem+json:
+          schema: {$ref: "#/components/schemas/Problem"}
+    Gone:
+      description: This mirror does not keep shares so old.
+      content: *problem
+    NotYet:
+      description: It does not exist yet.
+      headers: &retry
+        Cache-Control: {$ref: "#/components/headers/NoStore"}
+        Retry-After: {$ref: "#/components/headers/Retry-After"}
+      content: *problem
+    Later:
+      description: This server is busy, full or catching up. Ask another, or later.
+      headers: *retry
+      content: *problem
+  schemas:
+    Number: {type: integer, format: int64, minimum: 1}
+    Hex: {type: string, pattern: "^([0-9a-f]{2})+$"}
+    Hash: {type: string, pattern: "^[0-9a-f]{64}$"}
+    Problem:
+      type: object
+      additionalProperties: false
+      required: [title, status, detail]
+      properties:
+        title: {type: string}
+        status: {type: integer}
+        detail: {type: string}
+    Info:
+      type: object
+      additionalProperties: false
+      required: [chain, genesis]
+      properties:
+        chain: {$ref: "#/components/schemas/Hash"}
+        genesis:
+          type: object
+          description: See SPEC.md for the rest.
+          required: [genesis_unix_ms, period_ms, rounds_per_epoch, members]
+          properties:
+            genesis_unix_ms: {type: integer, format: int64}
+            period_ms: {type: integer, format: int64}
+            rounds_per_epoch: {type: integer}
+            members: {type: array, items: {type: object}}
+    Round:
+      type: object
+      additionalProperties: false
+      required: [round, due, randomness, proof]
+      properties: &round
+        round: {$ref: "#/components/schemas/Number"}
+        due: {type: string, format: date-time}
+        randomness: {$ref: "#/components/schemas/Hash"}
+        proof:
+          type: object
+          additionalProperties: false
+          required: [epoch, opening, v, path, header, certificate]
+          properties:
+            epoch: {type: integer, minimum: 0}
+            opening: {$ref: "#/components/schemas/Hex"}
+            v: {$ref: "#/components/schemas/Hex"}
+            path: {type: array, items: {$ref: "#/components/schemas/Hash"}}
+            header: {$ref: "#/components/schemas/Hex"}
+            certificate: {$ref: "#/components/schemas/Hex"}
+    Transcript:
+      type: object
+      additionalProperties: false
+      required: [round, due, randomness, proof, dealers]
+      properties:
+        <<: *round
+        dealers:
+          type: array
+          items:
+            type: object
+            additionalProperties: false
+            required: [member, name, commitment]
+            properties:
+              member: {type: integer, minimum: 0}
+              name: {type: string}
+              commitment: {$ref: "#/components/schemas/Hex"}
+    Shares:
+      type: object
+      additionalProperties: false
+      required: [epoch, commitments, shares]
+      properties:
+        epoch: {type: integer, minimum: 0}
+        commitments: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+        shares: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+    Seal:
+      type: object
+      additionalProperties: false
+      required: [epochs, pin, evidence]
+      properties:
+        epochs: {type: array, items: {$ref: "#/components/schemas/Hex"}}
+        pin: {$ref: "#/components/schemas/Hex"}
+        evidence: {$ref: "#/components/schemas/Hex"}

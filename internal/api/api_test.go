@@ -1,0 +1,252 @@
+package api_test
+
+import (
+	"bufio"
+	"bytes"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/apitest"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+var (
+	network = apitest.Network()
+	round   = apitest.Round
+	get     = apitest.Get
+)
+
+const forever = "public, max-age=31536000, immutable"
+
+// A watched server lets a test wait for its gauges.
+type watched struct {
+	*apitest.Server
+	t        *testing.T
+	registry *prometheus.Registry
+}
+
+func start(t *testing.T, change ...func(*api.Config)) watched {
+	registry := prometheus.NewRegistry()
+	return watched{apitest.Start(t, append(change, func(c *api.Config) { c.Registry = registry })...), t, registry}
+}
+
+func (s watched) await(gauge string, want int) {
+	s.t.Helper()
+	apitest.Eventually(s.t, fmt.Sprint(gauge, " is ", want), func() bool {
+		for _, family := range chaintest.Must(s.registry.Gather()) {
+			if family.GetName() == "tallyglass_http_"+gauge {
+				return family.Metric[0].GetGauge().GetValue() == float64(want)
+			}
+		}
+		return false
+	})
+}
+
+func later(url string) <-chan apitest.Answer {
+	answer := make(chan apitest.Answer, 1)
+	go func() { answer <- get(url) }()
+	return answer
+}
+
+func expect(t *testing.T, what string, a apitest.Answer, status int, body []byte) {
+	t.Helper()
+	if a.Status != status || body != nil && !bytes.Equal(a.Body, body) {
+		t.Errorf("%s: got %d %.200q, want %d %.200q", what, a.Status, a.Body, status, body)
+	}
+}
+
+func TestEveryDocument(t *testing.T) {
+	s := start(t)
+	s.Open(7)
+	shares, seal := apitest.Shares(3), network.Seal(2)
+	transcript := network.Transcript(round(7), shares.Commitments).JSON()
+	openings := slices.Concat(round(6).Proof.Opening[:], round(7).Proof.Opening[:])
+	list := fmt.Appendf(nil, "[%s,%s]\n", round(6).JSON(), round(7).JSON())
+	for _, c := range []struct {
+		path, caching string
+		json, binary  []byte
+	}{
+		{"/v1/info", "no-cache", network.Info(), network.Info()},
+		{"/v1/rounds/2", forever, round(2).JSON(), round(2).Bytes()},
+		{"/v1/rounds/2?wait=30s", forever, round(2).JSON(), round(2).Bytes()},
+		{"/v1/rounds/latest", "no-cache", round(7).JSON(), round(7).Bytes()},
+		{"/v1/rounds/7/transcript", forever, transcript, transcript},
+		{"/v1/rounds/latest/transcript", "no-cache", transcript, transcript},
+		{"/v1/rounds?from=6&count=2", forever, list, slices.Concat(round(6).Bytes(), round(7).Bytes())},
+		{"/v1/rounds?from=6&count=3", "no-cache", list, slices.Concat(round(6).Bytes(), round(7).Bytes())},
+		{"/v1/epochs/3/shares", forever, network.SharesJSON(shares), slices.Concat(shares.Commitments, shares.Encrypted)},
+		{"/v1/epochs/3/commitments", forever, shares.Commitments, shares.Commitments},
+		{"/v1/epochs/3/seal", forever, seal.JSON(), seal.Bytes()},
+		{"/v1/seals?from=2", "no-cache", seal.Bytes(), seal.Bytes()},
+		{"/v1/openings?from=6&count=2", forever, openings, openings},
+	} {
+		for accept, want := range map[string][]byte{
+			"*/*": c.json, api.Binary + ";q=0.5, application/json": c.json,
+			api.Binary: c.binary, "application/json;q=0.1, " + api.Binary: c.binary,
+		} {
+			what, url := c.path+" as "+accept, s.URL+c.path
+			a := get(url, "Accept", accept)
+			expect(t, what, a, 200, want)
+			if h := a.Header; h.Get("Cache-Control") != c.caching || h.Get("Vary") != "Accept" || h.Get("Access-Control-Allow-Origin") != "*" {
+				t.Errorf("%s: %v", what, h)
+			}
+			head := apitest.Do("HEAD", url, "Accept", accept)
+			if head.Header.Get("Content-Length") != fmt.Sprint(len(want)) || head.Header.Get("ETag") != a.Header.Get("ETag") {
+				t.Errorf("HEAD %s: %v", what, head.Header)
+			}
+			expect(t, what, get(url, "Accept", accept, "If-None-Match", `"0", W/`+a.Header.Get("ETag")), 304, []byte{})
+			expect(t, what, get(url, "Accept", accept, "If-None-Match", get(s.URL+"/v1/rounds/1").Header.Get("ETag")), 200, want)
+		}
+	}
+}
+
+func TestWrongRequests(t *testing.T) {
+	s := start(t)
+	s.Open(3)
+	for status, paths := range map[int][]string{
+		400: {
+			"/v1/rounds/0", "/v1/rounds/01", "/v1/rounds/-1", "/v1/rounds/+1", "/v1/rounds/", "/v1/rounds/%31", "/v1/rounds/1/",
+			"/v1/rounds/18446744073709551615", "/v1/rounds/99999999999999999999999", "/v1/epochs/18446744073709551615/shares",
+			"/v1/rounds/1?wait=1h", "/v1/rounds/1?wait=-1s", "/v1/rounds/1?wait=30", "/v1/rounds/1?wait=1s&wait=1s",
+			"/v1/rounds/latest?_=123", "/v1/info?wait=1s", "/v1/rounds", "/v1/rounds?from=1&count=1001", "/v1/rounds?from=1&count=0",
+			"/v1/rounds?from=9007199254740991", "/v1/rounds?at=noon", "/v1/rounds?at=1999-01-01T00:00:00Z", "/v1/rounds?from=1&at=2030-01-01T00:00:00Z",
+			"/v1/openings?from=1&count=16385", "/v1/seals?from=1&count=257", "/v1/stream?from=9007199254740991",
+		},
+		404: {"/", "/metrics", "/debug/pprof/", "/v1/epochs/0/secrets", "/v1/rounds/1000", "/v1/epochs/2/shares", "/v1/seals?from=2"},
+	} {
+		for _, path := range paths {
+			a := get(s.URL + path)
+			expect(t, path, a, status, nil)
+			if a.Header.Get("Content-Type") != "application/problem+json" || a.Header.Get("Cache-Control") != "no-store" {
+				t.Errorf("%s: %v", path, a.Header)
+			}
+		}
+	}
+	expect(t, "POST", apitest.Do("POST", s.URL+"/v1/info"), 405, nil)
+	expect(t, "OPTIONS", apitest.Do("OPTIONS", s.URL+"/v1/stream"), 204, nil)
+	expect(t, "a huge header", get(s.URL+"/v1/info", "Cookie", strings.Repeat("x", 5000)), 431, nil)
+	if got := get(s.URL + "/v1/rounds/13").Header.Get("Retry-After"); got != "20" {
+		t.Errorf("a round that is 20 s away has Retry-After %q", got)
+	}
+}
+
+func TestARoundByItsTime(t *testing.T) {
+	s := start(t)
+	s.Open(5)
+	for offset, want := range map[time.Duration]uint64{0: 4, 1999 * time.Millisecond: 4, -time.Millisecond: 3} {
+		at := network.Due(4).Add(offset).In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
+		response := chaintest.Must(http.Get(s.URL + "/v1/rounds?at=" + at))
+		if body := chaintest.Must(io.ReadAll(response.Body)); !bytes.Equal(body, round(want).JSON()) {
+			t.Errorf("at %s: %.60s, want round %d", at, body, want)
+		}
+		response.Body.Close()
+	}
+}
+
+func TestTheTickIsQuiet(t *testing.T) {
+	s := start(t)
+	s.Open(3)
+	waiter, next := later(s.URL+"/v1/rounds/4?wait=30s"), later(s.URL+"/v1/rounds/5?wait=30s")
+	expect(t, "well before its time", get(s.URL+"/v1/rounds/4"), 404, nil)
+	expect(t, "a short wait", get(s.URL+"/v1/rounds/4?wait=1ms"), 404, nil)
+
+	s.SetClock(network.Due(4).Add(-100 * time.Millisecond))
+	byTheClock := later(s.URL + "/v1/rounds/4")
+	expect(t, "asked not to wait", get(s.URL+"/v1/rounds/4?wait=0s"), 404, nil)
+	s.await("waiting", 3)
+	s.Open(4)
+	expect(t, "the waiter", <-waiter, 200, round(4).JSON())
+	expect(t, "latest", get(s.URL+"/v1/rounds/latest"), 200, round(4).JSON())
+	expect(t, "by the clock", <-byTheClock, 200, round(4).JSON())
+
+	s.await("waiting", 1)
+	s.Open(5)
+	expect(t, "the next waiter", <-next, 200, round(5).JSON())
+
+	abandoned := later(s.URL + "/v1/rounds/9?wait=60s")
+	s.await("waiting", 1)
+	s.Stop()
+	if a := <-abandoned; a.Status == 200 {
+		t.Errorf("a stopped server answered %s", a.Body)
+	}
+}
+
+func TestHaltedOrCatchingUp(t *testing.T) {
+	s := start(t)
+	expect(t, "latest before round 1", get(s.URL+"/v1/rounds/latest"), 404, nil)
+	s.Open(3)
+	expect(t, "health", get(s.URL+"/healthz"), 200, nil)
+	s.SetClock(network.Due(100))
+	for path, statuses := range map[string][2]int{ // halted, catching up
+		"/healthz": {503, 503}, "/v1/rounds/3": {200, 200}, "/v1/rounds/3/transcript": {200, 200},
+		"/v1/rounds/latest": {200, 503}, "/v1/rounds/4": {404, 503}, "/v1/rounds?from=4": {404, 503}, "/v1/epochs/2/seal": {404, 503},
+	} {
+		for i, status := range statuses {
+			s.Behind.Store(i == 1)
+			expect(t, path, get(s.URL+path), status, nil)
+		}
+	}
+	s.Behind.Store(true)
+	expect(t, "a wait for an overdue round", get(s.URL+"/v1/rounds/4?wait=60s"), 503, nil)
+	expect(t, "a stream", get(s.URL+"/v1/stream"), 503, nil)
+}
+
+func TestSharesWaitForTheirSeal(t *testing.T) {
+	s := start(t)
+	if err := s.Store.PutShares(apitest.Shares(0)); err != nil {
+		t.Fatal(err)
+	}
+	expect(t, "decided shares", get(s.URL+"/v1/epochs/0/shares"), 404, nil)
+	waiter := later(s.URL + "/v1/seals?from=1&wait=30s")
+	s.await("waiting", 1)
+	s.Seal(1)
+	expect(t, "the seal", <-waiter, 200, network.Seal(1).Bytes())
+	expect(t, "sealed shares", get(s.URL+"/v1/epochs/0/shares"), 200, nil)
+	expect(t, "a sealed round", get(s.URL+"/v1/openings?from=1"), 404, nil)
+}
+
+// events opens a stream, and returns a function that expects its next event.
+func events(t *testing.T, url, lastID string) func(number uint64) {
+	request := chaintest.Must(http.NewRequestWithContext(t.Context(), "GET", url, nil))
+	if lastID != "" {
+		request.Header.Set("Last-Event-ID", lastID)
+	}
+	response := chaintest.Must(http.DefaultClient.Do(request))
+	t.Cleanup(func() { response.Body.Close() })
+	in := bufio.NewReader(response.Body)
+	next := func(want string) {
+		t.Helper()
+		got := make([]byte, len(want))
+		if _, err := io.ReadFull(in, got); string(got) != want {
+			t.Fatalf("got %.80q (%v), want %.80q", got, err, want)
+		}
+	}
+	next("retry: 1000\n\n")
+	return func(number uint64) { t.Helper(); next(fmt.Sprintf("id: %d\ndata: %s\n", number, round(number).JSON())) }
+}
+
+func TestTheStreamHasNoGaps(t *testing.T) {
+	s := start(t)
+	s.Open(4)
+	streams := map[uint64]func(uint64){
+		4: events(t, s.URL+"/v1/stream", ""), 1: events(t, s.URL+"/v1/stream?from=1", ""),
+		3: events(t, s.URL+"/v1/stream?from=1", "2"), 7: events(t, s.URL+"/v1/stream", "6"),
+	}
+	s.await("waiting", 4)
+	s.Open(9)
+	for first, next := range streams {
+		for number := first; number <= 9; number++ {
+			next(number)
+		}
+	}
+	expect(t, "HEAD", apitest.Do("HEAD", s.URL+"/v1/stream"), 200, nil)
+	expect(t, "a bad id", get(s.URL+"/v1/stream", "Last-Event-ID", "x"), 400, nil)
+}

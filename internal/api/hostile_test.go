@@ -1,0 +1,156 @@
+package api_test
+
+import (
+	"bufio"
+	"bytes"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/valyala/fasthttp/fasthttputil"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/apitest"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+func dial(t testing.TB, url string) net.Conn {
+	c := chaintest.Must(net.Dial("tcp", strings.TrimPrefix(url, "http://")))
+	t.Cleanup(func() { c.Close() })
+	return c
+}
+
+func request(c net.Conn, path string) { fmt.Fprintf(c, "GET %s HTTP/1.1\r\nHost: x\r\n\r\n", path) }
+
+func answer(c net.Conn) apitest.Answer {
+	response, err := http.ReadResponse(bufio.NewReader(c), nil)
+	if err != nil {
+		return apitest.Answer{Body: []byte(err.Error())}
+	}
+	body, _ := io.ReadAll(response.Body)
+	return apitest.Answer{Status: response.StatusCode, Header: response.Header, Body: body}
+}
+
+func expectLater(t *testing.T, what string, a apitest.Answer, status int) {
+	t.Helper()
+	if expect(t, what, a, status, nil); a.Header.Get("Retry-After") == "" {
+		t.Errorf("%s has no Retry-After", what)
+	}
+}
+
+func TestConnectionsAreBoundedAndMirrorsStillGetIn(t *testing.T) {
+	for status, limit := range map[int]func(*api.Limits){
+		503: func(l *api.Limits) { l.Connections = 3 },
+		429: func(l *api.Limits) { l.PerAddress = 3 },
+	} {
+		reserved := apitest.Listen()
+		s := start(t, func(c *api.Config) { limit(&c.Limits); c.Reserved = reserved })
+		s.Open(1)
+		first, _, _ := dial(t, s.URL), dial(t, s.URL), dial(t, s.URL)
+		s.await("connections", 3)
+		expectLater(t, "one more", get(s.URL+"/v1/rounds/1"), status)
+		first.Close()
+		s.await("connections", 2)
+		expect(t, "after one has left", get(s.URL+"/v1/rounds/1"), 200, nil)
+		expect(t, "the reserved way in", get("http://"+reserved.Addr().String()+"/v1/rounds/1"), 200, nil)
+	}
+}
+
+func TestAFloodIsSlowedAndMirrorsAreNot(t *testing.T) {
+	reserved := apitest.Listen()
+	s := start(t, func(c *api.Config) { c.Limits.Rate, c.Reserved = 2, reserved })
+	s.Open(1)
+	var a apitest.Answer
+	for i := 0; i < 100 && a.Status != 429; i++ {
+		a = get(s.URL + "/v1/rounds/1")
+	}
+	expectLater(t, "the flood", a, 429)
+	for range 20 {
+		expect(t, "the reserved way in", get("http://"+reserved.Addr().String()+"/v1/rounds/1"), 200, nil)
+	}
+}
+
+func TestASlowSenderIsCutOff(t *testing.T) {
+	s := start(t, func(c *api.Config) { c.Limits.ReadTimeout = 50 * time.Millisecond })
+	c := dial(t, s.URL)
+	fmt.Fprint(c, "GET /v1/info HTTP/1.1\r\nHo")
+	expect(t, "half a request", answer(c), 408, nil)
+	s.await("connections", 0)
+}
+
+// pipes are connections that hold only a few writes, so a reader that never
+// reads soon stalls its answer.
+func startOnPipes(t testing.TB, change func(*api.Limits)) (s *apitest.Server, dial func() net.Conn) {
+	l := fasthttputil.NewInmemoryListener()
+	s = apitest.Start(t, func(c *api.Config) { c.Listener.Close(); c.Listener = l; change(&c.Limits) })
+	return s, func() net.Conn { return chaintest.Must(l.Dial()) }
+}
+
+func TestStalledLargeReadsDelayNoRound(t *testing.T) {
+	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout = 1, time.Hour })
+	s.Open(12)
+	ask := func(path string) apitest.Answer {
+		c := dial()
+		defer c.Close()
+		request(c, path)
+		return answer(c)
+	}
+	deaf := dial()
+	go func() {
+		for _, err := deaf.Write(nil); err == nil; {
+			_, err = fmt.Fprint(deaf, "GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n")
+		}
+	}()
+	apitest.Eventually(t, "the budget is spent", func() bool { return ask("/v1/rounds/1/transcript").Status == 503 })
+	s.Open(13)
+	expect(t, "the newest round", ask("/v1/rounds/13"), 200, round(13).JSON())
+	expect(t, "a mirror's opening", ask("/v1/openings?from=13"), 200, round(13).Proof.Opening[:])
+	deaf.Close()
+	apitest.Eventually(t, "the budget is back", func() bool { return ask("/v1/rounds/1/transcript").Status == 200 })
+}
+
+func TestAReaderThatNeverReadsIsCutOff(t *testing.T) {
+	s := start(t, func(c *api.Config) { c.Limits.WriteTimeout = 50 * time.Millisecond })
+	s.Open(12)
+	deaf := dial(t, s.URL)
+	s.await("connections", 1)
+	go io.WriteString(deaf, strings.Repeat("GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n", 5000))
+	s.await("connections", 0)
+}
+
+func TestTLS(t *testing.T) {
+	issuer := httptest.NewTLSServer(nil) // for its certificate, and a client that trusts it
+	defer issuer.Close()
+	s := start(t, func(c *api.Config) { c.TLS = &tls.Config{Certificates: issuer.TLS.Certificates} })
+	s.Open(1)
+	response := chaintest.Must(issuer.Client().Get(strings.Replace(s.URL, "http", "https", 1) + "/v1/rounds/1"))
+	defer response.Body.Close()
+	if body := chaintest.Must(io.ReadAll(response.Body)); !bytes.Equal(body, round(1).JSON()) {
+		t.Errorf("got %s", body)
+	}
+}
+
+// FuzzRequest sends any bytes, and wants the server to live and never to answer 500.
+func FuzzRequest(f *testing.F) {
+	s, dial := startOnPipes(f, func(*api.Limits) {})
+	s.Open(5)
+	for _, path := range []string{"rounds/latest", "rounds/2/transcript?wait=1ms", "rounds?from=2&count=9", "epochs/1/shares",
+		"rounds?at=2027-01-15T08:00:03Z", "openings?from=1", "seals?from=1&count=2", "stream?from=2"} {
+		f.Add([]byte("GET /v1/" + path + " HTTP/1.1\r\nHost: x\r\nAccept: " + api.Binary + ";q=1\r\nIf-None-Match: *\r\nLast-Event-ID: 1\r\n\r\n"))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		c := dial()
+		defer c.Close()
+		c.SetDeadline(time.Now().Add(20 * time.Millisecond))
+		c.Write(data)
+		if a := answer(c); a.Status >= 500 {
+			t.Errorf("%d %s", a.Status, a.Body)
+		}
+	})
+}

@@ -1,0 +1,80 @@
+package api_test
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/apitest"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+// startNginx runs deploy/nginx.conf, with only its addresses and folder changed.
+func startNginx(t *testing.T, upstream string) (url string) {
+	program, err := exec.LookPath("nginx")
+	if err != nil {
+		t.Skip("nginx is not installed")
+	}
+	free, dir := apitest.Listen(), t.TempDir()
+	free.Close()
+	site := strings.NewReplacer("/var/cache/nginx/tallyglass", dir+"/cache", "listen 80", "listen "+free.Addr().String(),
+		"127.0.0.1:8080", strings.TrimPrefix(upstream, "http://")).Replace(string(chaintest.Must(os.ReadFile("../../deploy/nginx.conf"))))
+	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		site += fmt.Sprintf("%s_temp_path %s/%[1]s;\n", kind, dir)
+	}
+	conf := fmt.Sprintf("daemon off; master_process off; pid %s/pid; events {} http { access_log off; %s }", dir, site)
+	if err := os.WriteFile(dir+"/nginx.conf", []byte(conf), 0o600); err != nil {
+		t.Fatal(err)
+	}
+	nginx := exec.Command(program, "-e", "stderr", "-c", dir+"/nginx.conf")
+	nginx.Stderr = t.Output()
+	if err := nginx.Start(); err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { nginx.Process.Signal(syscall.SIGTERM); nginx.Wait() })
+	url = "http://" + free.Addr().String()
+	apitest.Eventually(t, "nginx serves", func() bool { return get(url+"/healthz").Status == 200 })
+	return url
+}
+
+func TestThroughNginx(t *testing.T) {
+	s := start(t)
+	s.Open(1)
+	url := startNginx(t, s.URL)
+	stream := events(t, url+"/v1/stream", "1")
+	for number := uint64(2); number <= 6; number++ {
+		path, want := fmt.Sprint(url, "/v1/rounds/", number), round(number)
+		// All that could go stale passes through the cache just before the tick.
+		expect(t, "not yet", get(path), 404, nil)
+		expect(t, "latest before", get(url+"/v1/rounds/latest"), 200, round(number-1).JSON())
+		before := get(url + "/v1/rounds?from=1&count=6")
+		waiter := later(path + "?wait=30s")
+		s.await("waiting", 2)
+
+		s.Open(number)
+		expect(t, "the waiter", <-waiter, 200, want.JSON())
+		expect(t, "latest after", get(url+"/v1/rounds/latest"), 200, want.JSON())
+		expect(t, "binary", get(path, "Accept", api.Binary), 200, want.Bytes())
+		stream(number)
+		if after := get(url + "/v1/rounds?from=1&count=6"); len(after.Body) <= len(before.Body) {
+			t.Error("a short range was kept")
+		}
+	}
+
+	s.Stop() // from here on, only the cache can answer
+	cached := get(url+"/v1/rounds/4", "Accept", "text/html, */*")
+	expect(t, "a cached round", cached, 200, round(4).JSON())
+	if h := cached.Header; h.Get("X-Cache") != "HIT" || h.Get("Access-Control-Allow-Origin") != "*" || h.Get("Cache-Control") != forever {
+		t.Errorf("its headers are %v", h)
+	}
+	expect(t, "with another wait", get(url+"/v1/rounds/4?wait=7s"), 200, round(4).JSON())
+	expect(t, "in binary", get(url+"/v1/rounds/4", "Accept", api.Binary), 200, round(4).Bytes())
+	expect(t, "by its tag", get(url+"/v1/rounds/4", "If-None-Match", cached.Header.Get("ETag")), 304, nil)
+	expect(t, "HEAD", apitest.Do("HEAD", url+"/v1/rounds/4"), 200, []byte{})
+	expect(t, "a whole range", get(url+"/v1/rounds?from=1&count=6"), 200, nil)
+	expect(t, "latest", get(url+"/v1/rounds/latest"), 502, nil)
+}

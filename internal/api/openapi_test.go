@@ -1,0 +1,74 @@
+package api_test
+
+import (
+	"bytes"
+	"io"
+	"net/http"
+	"strconv"
+	"testing"
+
+	"github.com/getkin/kin-openapi/openapi3"
+	"github.com/getkin/kin-openapi/openapi3filter"
+	"github.com/getkin/kin-openapi/routers/legacy"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/apitest"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+// Every answer must be described, and every described answer must be seen,
+// but for the refusals under load that all paths share.
+func TestTheDescriptionIsTrue(t *testing.T) {
+	description := chaintest.Must(openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml"))
+	router := chaintest.Must(legacy.NewRouter(description)) // also validates it
+	s := start(t)
+	s.Open(7)
+	if err := s.Store.PruneShares(1); err != nil {
+		t.Fatal(err)
+	}
+	seen := map[string]bool{}
+	try := func(method, path string, headers ...string) {
+		a := apitest.Do(method, s.URL+path, headers...)
+		request := chaintest.Must(http.NewRequest("GET", path, nil))
+		route, parameters, err := router.FindRoute(request)
+		if err != nil {
+			t.Fatalf("%s: %v", path, err)
+		}
+		seen[route.Path+" "+strconv.Itoa(a.Status)] = true
+		in := &openapi3filter.RequestValidationInput{Request: request, PathParams: parameters, Route: route}
+		if err := openapi3filter.ValidateRequest(t.Context(), in); err != nil && a.Status != 400 {
+			t.Errorf("%s is served, but not described: %v", path, err)
+		}
+		if err := openapi3filter.ValidateResponse(t.Context(), &openapi3filter.ResponseValidationInput{
+			RequestValidationInput: in, Status: a.Status, Header: a.Header, Body: io.NopCloser(bytes.NewReader(a.Body)),
+			Options: &openapi3filter.Options{IncludeResponseStatus: true, ExcludeResponseBody: method == "HEAD"},
+		}); err != nil {
+			t.Errorf("%s %v: %.400v", path, headers, err)
+		}
+	}
+	try("HEAD", "/v1/stream?from=2")
+	try("GET", "/v1/stream?from=0")
+	for _, behind := range []bool{false, true} {
+		s.Behind.Store(behind)
+		for _, path := range []string{
+			"/healthz", "/v1/info", "/v1/info?x", "/v1/rounds/latest", "/v1/rounds/1?wait=1s", "/v1/rounds/99", "/v1/rounds/0",
+			"/v1/rounds/1/transcript", "/v1/rounds/99/transcript", "/v1/rounds/0/transcript",
+			"/v1/rounds?from=1&count=1000", "/v1/rounds?from=99", "/v1/rounds?from=1&count=1001", "/v1/rounds?at=2030-01-01T00:00:00Z",
+			"/v1/epochs/0/shares", "/v1/epochs/1/shares", "/v1/epochs/99/shares", "/v1/epochs/x/shares",
+			"/v1/epochs/1/commitments", "/v1/epochs/99/commitments", "/v1/epochs/x/commitments",
+			"/v1/epochs/1/seal", "/v1/epochs/99/seal", "/v1/epochs/x/seal",
+			"/v1/seals?from=1&count=256", "/v1/seals?from=99", "/v1/seals", "/v1/openings?from=1&count=16384", "/v1/openings?from=99", "/v1/openings",
+		} {
+			try("GET", path)
+			try("GET", path, "Accept", api.Binary)
+			try("GET", path, "If-None-Match", "*")
+		}
+	}
+	for path, item := range description.Paths.Map() {
+		for status := range item.Get.Responses.Map() {
+			if status != "429" && status != "503" && !seen[path+" "+status] {
+				t.Errorf("%s never gave %s", path, status)
+			}
+		}
+	}
+}

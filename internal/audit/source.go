@@ -1,0 +1,95 @@
+package audit
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/upstream"
+)
+
+// Folder is a store as a [Source].
+type Folder struct{ Store *store.Store }
+
+func (f Folder) Newest(context.Context) (uint64, error) { return f.Store.Head().Round, nil }
+
+func (f Folder) Seals(_ context.Context, from, count uint64) (seals []*beacon.Seal, err error) {
+	for i := range count {
+		seal, err := f.Store.Seal(from + i)
+		if err != nil {
+			return nil, err
+		}
+		seals = append(seals, seal)
+	}
+	return seals, nil
+}
+
+func (f Folder) Openings(_ context.Context, from, count uint64) ([]beacon.Opening, error) {
+	return f.Store.Openings(from, from+count-1)
+}
+
+func (f Folder) Commitments(_ context.Context, epoch uint64) ([]byte, error) {
+	return f.Store.Commitments(epoch)
+}
+
+func (f Folder) Shares(_ context.Context, epoch uint64) (*beacon.Shares, error) {
+	return f.Store.Shares(epoch)
+}
+
+// Remote is servers as a [Source]. It asks the next when one has no answer, but
+// not when one has a wrong answer: finding those is the point.
+type Remote struct {
+	Chain   *beacon.Chain
+	Servers []*upstream.Server
+}
+
+// passes over the servers, a second apart, before a busy or absent one counts as gone.
+const passes = 5
+
+func ask[T any](ctx context.Context, r Remote, get func(*upstream.Server) (T, error)) (value T, err error) {
+	for pass := 1; ; pass++ {
+		again := false
+		for _, s := range r.Servers {
+			if value, err = get(s); err == nil || errors.Is(err, beacon.ErrMalformed) {
+				return value, err
+			}
+			refusal, refused := errors.AsType[*upstream.Refusal](err)
+			again = again || !refused || refusal.Status == http.StatusTooManyRequests || refusal.Status >= 500
+		}
+		if !again || pass == passes {
+			return value, err
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return value, ctx.Err()
+		}
+	}
+}
+
+func (r Remote) Newest(ctx context.Context) (uint64, error) {
+	latest, err := ask(ctx, r, func(s *upstream.Server) (*beacon.Round, error) { return s.Latest(ctx, r.Chain) })
+	if err != nil {
+		return 0, err
+	}
+	return latest.Number, r.Chain.CheckRound(latest)
+}
+
+func (r Remote) Seals(ctx context.Context, from, count uint64) ([]*beacon.Seal, error) {
+	return ask(ctx, r, func(s *upstream.Server) ([]*beacon.Seal, error) { return s.Seals(ctx, r.Chain, from, count, 0) })
+}
+
+func (r Remote) Openings(ctx context.Context, from, count uint64) ([]beacon.Opening, error) {
+	return ask(ctx, r, func(s *upstream.Server) ([]beacon.Opening, error) { return s.Openings(ctx, from, count, 0) })
+}
+
+func (r Remote) Commitments(ctx context.Context, epoch uint64) ([]byte, error) {
+	return ask(ctx, r, func(s *upstream.Server) ([]byte, error) { return s.Commitments(ctx, r.Chain, epoch) })
+}
+
+func (r Remote) Shares(ctx context.Context, epoch uint64) (*beacon.Shares, error) {
+	return ask(ctx, r, func(s *upstream.Server) (*beacon.Shares, error) { return s.Shares(ctx, r.Chain, epoch) })
+}
