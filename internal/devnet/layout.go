@@ -17,18 +17,19 @@ import (
 
 const loopback = "127.0.0.1"
 
-// Each process has a slot of four ports. The devnet listens on the first for as
+// Each process has a slot of five ports. The devnet listens on the first for as
 // long as it runs, so no other devnet takes the rest, even while the process is dead.
 const (
 	guardPort = iota
 	peerPort
 	httpPort
 	metricsPort
+	reservedPort // a node's way in for mirrors
 	slotSize
 )
 
 // Slots on loopback lie below the ports that systems give to outgoing connections.
-const firstSlot, slots = 20000, 3000
+const firstSlot, slots = 20000, 2500
 
 // DefaultBasePort is where the slots of a layout over several hosts begin.
 const DefaultBasePort = 7100
@@ -143,7 +144,8 @@ func (n *Net) setCommands() {
 	genesis := ceremony.GenesisPath(n.Dir)
 	for _, p := range n.Nodes {
 		p.Argv = []string{n.binary(), "node", "--genesis", genesis, "--peers", ceremony.PeersPath(n.Dir), "--keys", p.Keys,
-			"--dir", p.Dir, "--listen", p.listen(peerPort), "--http", p.listen(httpPort), "--metrics", p.listen(metricsPort)}
+			"--dir", p.Dir, "--listen", p.listen(peerPort), "--http", p.listen(httpPort), "--metrics", p.listen(metricsPort),
+			"--reserved-http", p.listen(reservedPort)}
 	}
 	// With f + 1 upstreams, a mirror outlasts any faults that the beacon does.
 	upstreams := beacon.Faults(len(n.Nodes)) + 1
@@ -151,7 +153,7 @@ func (n *Net) setCommands() {
 		p.Argv = []string{n.binary(), "mirror", "--chain", n.Chain.Hash().String(), "--genesis", genesis,
 			"--dir", p.Dir, "--http", p.listen(httpPort), "--metrics", p.listen(metricsPort)}
 		for k := range upstreams {
-			p.Argv = append(p.Argv, "--upstream", n.Nodes[(i*upstreams+k)%len(n.Nodes)].URL)
+			p.Argv = append(p.Argv, "--upstream", "http://"+n.Nodes[(i*upstreams+k)%len(n.Nodes)].address(reservedPort))
 		}
 	}
 }

@@ -2,6 +2,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -35,6 +36,10 @@ type Config struct {
 
 	// Addresses to listen on. Without Metrics, none are served.
 	Listen, HTTP, Metrics string
+	// Reserved, if set, serves the API to the operator's mirrors, outside Limits.
+	Reserved string
+	// Limits bound what the public can cost on HTTP. The zero value is [api.MemberLimits].
+	Limits api.Limits
 	// Dial connects to another member's Listen address.
 	Dial func(ctx context.Context, member int) (net.Conn, error)
 	Log  *slog.Logger
@@ -92,9 +97,9 @@ type member struct {
 }
 
 func (m *member) run(ctx context.Context) error {
-	var listeners [3]net.Listener
-	for i, address := range []string{m.Listen, m.HTTP, m.Metrics} {
-		if address == "" && i == 2 {
+	var listeners [4]net.Listener
+	for i, address := range []string{m.Listen, m.HTTP, m.Metrics, m.Reserved} {
+		if address == "" && i >= 2 {
 			continue
 		}
 		l, err := net.Listen("tcp", address)
@@ -119,6 +124,7 @@ func (m *member) run(ctx context.Context) error {
 	g.Go(func() error {
 		return api.Serve(ctx, api.Config{
 			Chain: m.Chain, Store: m.store, Listener: public, Log: m.Log, Registry: registry, Now: m.Now, CaughtUp: m.reveal.CaughtUp,
+			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
 		})
 	})
 	g.Go(func() error {
