@@ -44,6 +44,7 @@ func rootCommand() *cobra.Command {
 	}
 	root.AddCommand(
 		benchCommand(),
+		biasCommand(),
 		chaosCommand(),
 		recordCommand(),
 		checkCommand(),

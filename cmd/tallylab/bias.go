@@ -1,0 +1,125 @@
+package main
+
+import (
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/ceremony"
+	"tallyglass.example/tallyglass/internal/devnet"
+	"tallyglass.example/tallyglass/lab/bias"
+)
+
+func biasCommand() *cobra.Command {
+	var c bias.Config
+	cmd := &cobra.Command{
+		Use:   "bias --dir DIR",
+		Short: "Have a third of the members try to force one bit",
+		Long: `Run the honest members as unchanged processes, and the rest as one coalition
+that wants the first bit of every value to be 1. Every value is verified.
+docs/results/bias-plan.md gives the tactics and the checks.
+
+The same --dir resumes a run, with the settings and the length that it began with.
+
+With --hosts, the run is only laid out. Copy the folder to each host, and start
+that host's part there with --host. The first of --coalition-hosts keeps the
+tally, and ends after the last round. Then stop the others, gather their
+records, and give them all to "bias report".`,
+		Example: `  tallylab bias --dir small --nodes 12 --period 20ms --cap 20 --timeout 1s --rounds 5000
+  tallylab bias --dir wide --period 20ms --hosts ant,bee,cat --coalition-hosts dog
+  tallylab bias --dir wide --host bee`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c.Progress = cmd.ErrOrStderr()
+			result, err := bias.Run(cmd.Context(), c)
+			if result == nil {
+				return err
+			}
+			return printBias(cmd.OutOrStdout(), result)
+		},
+	}
+	f := cmd.Flags()
+	f.StringVar(&c.Dir, "dir", "", "the `folder` for keys, disks and logs")
+	f.StringVar(&c.Out, "out", "", "the `folder` for this host's records (default DIR/records)")
+	f.IntVar(&c.Nodes, "nodes", 120, "how many members")
+	f.Uint64Var(&c.Rounds, "rounds", bias.Rounds, "how many rounds to tally")
+	f.StringVar((*string)(&c.Weakness), "weakness", string(bias.Sound), fmt.Sprintf("attack a weakened beacon: one of %v", bias.Controls))
+	f.DurationVar(&c.Warmup, "warmup", 0, "the time until genesis (default estimated from the cores)")
+	f.StringVar(&c.Binary, "bin", "", "the tallyglass `program` (default built from the source in this folder)")
+	f.StringSliceVar(&c.Hosts, "hosts", nil, "lay the honest members out over these hosts, and start nothing")
+	f.StringSliceVar(&c.CoalitionHosts, "coalition-hosts", nil, "and the colluders over these")
+	f.IntVar(&c.BasePort, "base-port", devnet.DefaultBasePort, "the first port of a layout over --hosts; each member takes four")
+	f.StringVar(&c.Host, "host", "", "start this host's part of the layout in --dir")
+	c.AddFlags(f)
+	cmd.MarkFlagsMutuallyExclusive("hosts", "host")
+	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
+	cmd.AddCommand(biasControlsCommand(), biasReportCommand())
+	return cmd
+}
+
+func printBias(w io.Writer, r *bias.Result) error {
+	if r.Print(w); r.Weakness == bias.Sound && r.Broken() != nil {
+		return errBroken
+	}
+	return r.Void()
+}
+
+func biasControlsCommand() *cobra.Command {
+	// Twelve members are like 120: the colluders can have most first turns.
+	c := bias.Config{Config: devnet.Config{Nodes: 12, Warmup: 8 * time.Second, Settings: ceremony.Settings{
+		Period: 50 * time.Millisecond, Cap: 10, Timeout: 1500 * time.Millisecond, Lookahead: 8 * time.Second, Form: beacon.FormRaw,
+	}}}
+	cmd := &cobra.Command{
+		Use:   "controls",
+		Short: "Show that the same attacker biases three weakened beacons",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			dir, err := os.MkdirTemp("", "tallylab-")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(dir)
+			for _, c.Weakness = range bias.Controls {
+				c.Dir, c.Progress = filepath.Join(dir, string(c.Weakness)), cmd.ErrOrStderr()
+				result, err := bias.Run(cmd.Context(), c)
+				if err == nil {
+					err = printBias(cmd.OutOrStdout(), result)
+				}
+				if err != nil {
+					return err
+				}
+				fmt.Fprintln(cmd.OutOrStdout())
+			}
+			return nil
+		},
+	}
+	cmd.Flags().Uint64Var(&c.Rounds, "rounds", 1050, "how many rounds to tally of each")
+	cmd.Flags().DurationVar(&c.Period, "period", c.Period, "the time between rounds")
+	return cmd
+}
+
+func biasReportCommand() *cobra.Command {
+	var save string
+	cmd := &cobra.Command{
+		Use:   "report RECORDS...",
+		Short: "Judge a finished run from its hosts' records",
+		Args:  cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, folders []string) error {
+			result, err := bias.Load(folders...)
+			if err == nil && save != "" {
+				err = result.Save(save)
+			}
+			if err != nil {
+				return err
+			}
+			return printBias(cmd.OutOrStdout(), result)
+		},
+	}
+	cmd.Flags().StringVar(&save, "save", "", "also write the bits, a plot, the genesis and some transcripts into this `folder`")
+	return cmd
+}

@@ -1,0 +1,261 @@
+package bias
+
+import (
+	"bytes"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/chaintest"
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/dealing"
+	"tallyglass.example/tallyglass/internal/keys"
+	"tallyglass.example/tallyglass/internal/pvss"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+// A model is a beacon in one process: the real cryptography, attacker, log and
+// judge, without sockets or consensus. The coalition has the first turn at every
+// height, and its shares always arrive first.
+type model struct {
+	*chaintest.Network
+	weakness Weakness
+	attacker *attacker
+	opener   *opener
+	referee  *referee
+	honest   []int
+	dealer   *pvss.Committee // what honest members deal with
+	random   io.Reader
+	now      time.Time
+	forging  bool
+	values   []beacon.Hash
+}
+
+func newModel(n, rounds int, w Weakness) *model {
+	net := chaintest.New(1, n, beacon.Params{RoundsPerEpoch: rounds, Cap: 1, Form: beacon.FormRaw})
+	m := &model{Network: net, weakness: w, dealer: net.Scheme().Committee, random: chaintest.Random(2),
+		referee: &referee{Chain: net.Chain, keys: net.Keys, sent: map[reveal]curve.G1{}}}
+	pooled := map[int]*keys.Private{}
+	var public []pvss.Key
+	for i, k := range net.Keys {
+		if public = append(public, pvss.PublicKey(k.Decryption)); slices.Contains(Colluders(n), i) {
+			pooled[i] = k
+		} else {
+			m.honest = append(m.honest, i)
+		}
+	}
+	if m.attacker = newAttacker(net.Chain, pooled); w == Threshold {
+		m.dealer = pvss.NewCommittee(public, beacon.Faults(n))
+	}
+	return m
+}
+
+func (m *model) play(t *testing.T, rounds uint64) *Result {
+	var text bytes.Buffer
+	log := newLogbook(&text)
+	m.opener = newOpener(m.attacker, func() time.Time { return m.now }, func(from int, s *wire.Shares) { m.referee.hear(from, s) }, log)
+	for epoch := uint64(0); uint64(len(m.values)) < rounds; epoch++ {
+		set := m.decide(epoch)
+		if m.attacker.holdsForgery(set) {
+			m.forging = true
+			log.note(entry{forgery, epoch + 1, string(cancel), 0})
+		}
+		m.opener.learn(chaintest.Must(m.attacker.study(epoch, set)))
+		m.open(t, epoch, set)
+	}
+	if err := log.flush(); err != nil {
+		t.Fatal(err)
+	}
+	r := &Result{plan: plan{Rounds: rounds, Weakness: m.weakness}, chain: m.Chain, values: m.values[:rounds]}
+	r.judge(parseLog(text.String()))
+	return r
+}
+
+// decide takes the coalition's set if honest members would, and otherwise theirs.
+func (m *model) decide(epoch uint64) dealing.Set {
+	s, t := m.Scheme(), heightTactic(epoch+1)
+	var honest [][]byte
+	for _, i := range m.honest {
+		sharing, proof := m.dealer.Deal(s.Context(epoch, i), m.random)
+		honest = append(honest, s.Sign(epoch, i, m.Keys[i].Dealing, sharing, proof))
+	}
+	if m.forging {
+		t = cancel
+	}
+	var victim []byte
+	if t == cancel {
+		victim = honest[0]
+	}
+	if sets := chaintest.Must(m.attacker.propose(epoch+1, honest, t)); sets != nil {
+		if _, err := s.Verify(epoch, sets[0]); err == nil || m.weakness == Cancel {
+			return sets[0]
+		}
+	}
+	for _, i := range m.attacker.members {
+		honest = slices.Insert(honest, 0, chaintest.Must(m.attacker.offer(epoch+1, i, victim)))
+	}
+	set, _ := s.Choose(epoch, honest)
+	return *set
+}
+
+// open plays an epoch's rounds. Members take the first q shares that pass.
+func (m *model) open(t *testing.T, epoch uint64, set dealing.Set) {
+	s := m.Scheme()
+	v, rs := chaintest.Must(s.V(set)), chaintest.Must(s.R(set))
+	var columns [][]curve.G1
+	for i := range m.Size() {
+		columns = append(columns, chaintest.Must(s.Encrypted(set, i)))
+	}
+	var values []beacon.Hash
+	for j, r := range rs {
+		round := m.FirstRound(epoch) + uint64(j)
+		m.now = m.Due(round)
+		for _, i := range m.honest {
+			share := chaintest.Must(pvss.Decrypt(m.Keys[i].Decryption, r, columns[i][j]))
+			wide := share.RawBytes()
+			m.opener.hear(i, &wire.Shares{First: round, Points: wide[:]})
+			m.referee.sent[reveal{round, i}] = share
+		}
+		var shares []pvss.Share
+		for _, i := range slices.Concat(m.attacker.members, m.honest) {
+			point, sent := m.referee.sent[reveal{round, i}]
+			if share := (pvss.Share{Member: i, S: point}); sent && (m.attacker.keys[i] == nil || s.Committee.Decrypts(share, r, columns[i][j])) {
+				shares = append(shares, share)
+			}
+		}
+		secret := pvss.Interpolate(shares[:m.Quorum()])
+		if !pvss.Opens(secret, chaintest.Must(curve.ParseG2(v[j*curve.G2Size:][:curve.G2Size]))) {
+			t.Fatalf("round %d does not open", round)
+		}
+		values = append(values, m.Randomness(round, secret.Bytes()))
+	}
+	if m.weakness == Drop {
+		values = chaintest.Must(m.referee.values(epoch, set))
+	}
+	m.values = append(m.values, values...)
+}
+
+func TestTheCoalitionCannotMoveTheBit(t *testing.T) {
+	t.Parallel()
+	rounds := uint64(350)
+	if testing.Short() {
+		rounds = 70
+	}
+	r := newModel(4, 2, Sound).play(t, rounds)
+	t.Log(r.bit)
+	if r.Broken() != nil || r.Void() != nil {
+		t.Error(r.Broken(), r.Void())
+	}
+	for _, chance := range []string{"dissented withhold", "dissented corrupt", "dissented rush", string(guessByEpoch)} {
+		if len(r.chances[chance]) == 0 {
+			t.Errorf("never happened: %s", chance)
+		}
+	}
+}
+
+func TestTheSameCoalitionMovesItInEachControl(t *testing.T) {
+	for w, finding := range map[Weakness]string{Drop: "not the ones published", Threshold: "whole values were foreseen", Cancel: "forged dealing"} {
+		t.Run(string(w), func(t *testing.T) {
+			t.Parallel()
+			r := newModel(4, 2, w).play(t, 140)
+			t.Log(r.bit)
+			broken := strings.Join(r.Broken(), "; ")
+			if r.Void() != nil || !strings.Contains(broken, "frequency") || !strings.Contains(broken, finding) {
+				t.Errorf("%v; found only: %s", r.Void(), broken)
+			}
+		})
+	}
+}
+
+// One colluder too many leaves two honest dealers for three rounds.
+func TestExtrapolationWorksOnceHonestDealersRunOut(t *testing.T) {
+	net := chaintest.New(1, 7, beacon.Params{RoundsPerEpoch: 3, Cap: 1})
+	for _, colluders := range [][]int{{1, 4}, {1, 4, 5}} {
+		pooled := map[int]*keys.Private{}
+		var honest [][]byte
+		for i, k := range net.Keys {
+			if slices.Contains(colluders, i) {
+				pooled[i] = k
+			} else {
+				honest = append(honest, net.Scheme().Deal(0, i, k.Dealing, chaintest.Random(uint64(i))))
+			}
+		}
+		a := newAttacker(net.Chain, pooled)
+		set := chaintest.Must(a.propose(1, honest, choose))[0]
+		s := chaintest.Must(a.study(0, set))
+		for j, r := range chaintest.Must(net.Scheme().R(set)) {
+			var shares []pvss.Share
+			for i, k := range net.Keys {
+				c := chaintest.Must(net.Scheme().Encrypted(set, i))[j]
+				shares = append(shares, pvss.Share{Member: i, S: chaintest.Must(pvss.Decrypt(k.Decryption, r, c))})
+			}
+			guess, _ := s.extrapolate(j)
+			if s.opened[j] = new(pvss.Interpolate(shares)); (guess == *s.opened[j]) != (len(colluders) == 3 && j == 2) {
+				t.Errorf("%d colluders, round %d: the guess is right: %v", len(colluders), j, guess == *s.opened[j])
+			}
+		}
+	}
+}
+
+func TestAnAbsentOrFailingAttackerVoidsTheRun(t *testing.T) {
+	net := chaintest.New(1, 4, beacon.Params{})
+	for _, w := range []Weakness{Sound, Drop} {
+		r := &Result{plan: plan{Rounds: 100, Weakness: w}, chain: net.Chain, values: slices.Repeat([]beacon.Hash{{0x80}, {0x7f}}, 50)}
+		if r.judge(nil); r.Broken() != nil || r.Void() == nil {
+			t.Errorf("%s: broken: %v; void: %v", w, r.Broken(), r.Void())
+		}
+	}
+}
+
+func TestTheBandIsThePromise(t *testing.T) {
+	for ones, within := range map[int]bool{49_499: false, 49_500: true, 50_500: true, 50_501: false} {
+		r := &Result{bit: rate{ones, Rounds}, guesses: map[event]*rate{guessByKeys: {}, guessByEpoch: {}}}
+		if (r.Broken() == nil) != within {
+			t.Errorf("%d ones: %v", ones, r.Broken())
+		}
+	}
+}
+
+func TestATornLogLosesOnlyTheTornLine(t *testing.T) {
+	var text bytes.Buffer
+	e := entry{computed, 7, "abc", -12 * time.Millisecond}
+	for range 2 {
+		log := newLogbook(&text)
+		log.note(e)
+		log.note(e)
+		log.flush()
+		text.Truncate(text.Len() - 5)
+	}
+	if got := parseLog(text.String()); !slices.Equal(got, []entry{e, e}) {
+		t.Error(got)
+	}
+}
+
+func TestThePatchesStillApply(t *testing.T) {
+	for _, p := range patches {
+		if _, err := p.apply("../.."); err != nil {
+			t.Error(err)
+		}
+	}
+}
+
+func TestTheColludersLeadMostHeightsAndHaveTheirOwnHosts(t *testing.T) {
+	colluders, hosts, led := Colluders(120), placement(120, []string{"a", "b"}, []string{"x", "y"}), 0
+	for height := uint64(1); height <= 40; height++ {
+		if slices.Contains(colluders, schedule.Schedule{Members: 120}.Proposer(height, 0)) {
+			led++
+		}
+	}
+	if len(colluders) != 39 || led != 39 {
+		t.Errorf("%d colluders lead %d heights of 40", len(colluders), led)
+	}
+	for member, host := range hosts {
+		if (host >= "x") != slices.Contains(colluders, member) {
+			t.Errorf("member %d is on %s", member, host)
+		}
+	}
+}

@@ -1,0 +1,168 @@
+package bias
+
+import (
+	"context"
+	"log/slog"
+	"maps"
+	"net"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/internal/dealing"
+	"tallyglass.example/tallyglass/internal/mesh"
+	"tallyglass.example/tallyglass/internal/node"
+	"tallyglass.example/tallyglass/internal/order"
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+// A coalition is the colluders of one host, each on its own real links. Every
+// host has all their keys, and honest members tell all of them the same. So the
+// hosts reach the same decisions without speaking to each other.
+type coalition struct {
+	*attacker
+	log    *logbook
+	meshes map[int]*mesh.Mesh
+	ear    int           // hears for all what is sent to everybody
+	newest atomic.Uint64 // the last round that an honest share was heard of
+
+	agreement, shares chan letter
+	blocks            chan decidedBlock
+	studies           chan *study
+}
+
+type letter struct {
+	from, to int
+	message  wire.Message
+}
+
+type decidedBlock struct {
+	height uint64
+	sets   []dealing.Set
+}
+
+func put[T any](ctx context.Context, to chan<- T, v T) {
+	select {
+	case to <- v:
+	case <-ctx.Done():
+	}
+}
+
+// newCoalition takes the listeners of this host's colluders, and every member's address.
+func newCoalition(a *attacker, listeners map[int]net.Listener, addresses []string, log *logbook) (*coalition, error) {
+	c := &coalition{
+		attacker: a, log: log, meshes: map[int]*mesh.Mesh{}, ear: slices.Min(slices.Collect(maps.Keys(listeners))),
+		agreement: make(chan letter, 4096), shares: make(chan letter, 4096), blocks: make(chan decidedBlock, 16), studies: make(chan *study, 16),
+	}
+	dialTCP := node.DialTCP(addresses)
+	dial := func(ctx context.Context, member int) (net.Conn, error) {
+		if a.keys[member] != nil {
+			return nil, net.ErrClosed
+		}
+		return dialTCP(ctx, member)
+	}
+	for member, listener := range listeners {
+		m, err := mesh.New(mesh.Config{
+			Chain: a.Chain, Self: member, Key: a.keys[member].Link, Listener: listener, Dial: dial,
+			MaxBulkMessage: node.MaxMessage(a.Chain), Deliver: c.deliverTo(member), Log: slog.New(slog.DiscardHandler),
+		})
+		if err != nil {
+			return nil, err
+		}
+		c.meshes[member] = m
+	}
+	return c, nil
+}
+
+func (c *coalition) deliverTo(member int) func(context.Context, int, []byte) error {
+	return func(ctx context.Context, from int, data []byte) error {
+		message, err := wire.Parse(data)
+		l := letter{from, member, message}
+		switch m := message.(type) {
+		case *wire.Shares:
+			if member == c.ear {
+				c.newest.Store(m.First)
+				put(ctx, c.shares, l)
+			}
+		case *wire.Vote, *wire.Status, *wire.Dealings, *wire.History:
+			if member == c.ear {
+				put(ctx, c.agreement, l)
+			}
+		case *wire.WantDealings, *wire.Proposal, *wire.WantBlock:
+			put(ctx, c.agreement, l)
+		}
+		return err
+	}
+}
+
+// peers returns the members that a colluder is linked to, who are all honest.
+func (c *coalition) peers(member int) []int { return c.meshes[member].Peers() }
+
+func (c *coalition) send(from int, m wire.Message, to ...int) {
+	data, lane := wire.Encode(m), node.LaneOf(m)
+	for _, member := range to {
+		c.meshes[from].Send(lane, member, data)
+	}
+}
+
+// run attacks until ctx ends.
+func (c *coalition) run(ctx context.Context) error {
+	g, ctx := errgroup.WithContext(ctx)
+	for _, m := range c.meshes {
+		g.Go(func() error { m.Run(ctx); return nil })
+	}
+	p := &proposer{coalition: c, committee: order.NewCommittee(c.Chain)}
+	g.Go(func() error { return p.run(ctx) })
+	g.Go(func() error { return c.studyBlocks(ctx) })
+	g.Go(func() error { return c.open(ctx) })
+	if err := g.Wait(); err != nil {
+		return err
+	}
+	return c.log.flush()
+}
+
+func (c *coalition) studyBlocks(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case b := <-c.blocks:
+			studies, err := c.studyBlock(b.height, b.sets)
+			if err != nil {
+				return err
+			}
+			for _, s := range studies {
+				put(ctx, c.studies, s)
+			}
+		}
+	}
+}
+
+func (c *coalition) open(ctx context.Context) error {
+	o := newOpener(c.attacker, time.Now, func(from int, m *wire.Shares) {
+		if c.meshes[from] != nil {
+			c.send(from, m, c.peers(from)...)
+		}
+	}, nil)
+	if c.ear == c.members[0] {
+		o.log = c.log
+	}
+	flush := time.NewTicker(100 * time.Millisecond)
+	defer flush.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case s := <-c.studies:
+			o.learn(s)
+		case l := <-c.shares:
+			o.hear(l.from, l.message.(*wire.Shares))
+		case <-flush.C:
+			if err := c.log.flush(); err != nil {
+				return err
+			}
+		}
+	}
+}

@@ -1,0 +1,84 @@
+// Package bias has f colluding members try to force one bit of every round,
+// against unchanged nodes and against three that are weakened on purpose.
+//
+//	plan.go      what is fixed beforehand: the bit, the length and the tactics
+//	attacker.go  what pooled keys can make and foresee; study.go, of a decided epoch
+//	proposer.go  the coalition in agreement; opener.go, when rounds fall due
+//	run.go       real processes, and the tally of verified values
+//	controls.go  the weakened beacons
+//	judge.go     the verdict, from the tally and the coalition's log
+package bias
+
+import (
+	"slices"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/schedule"
+)
+
+// These were fixed before the main run: see docs/results/bias-plan.md.
+const (
+	// Rounds is the length of the main run, from round 1.
+	Rounds = 100_000
+	// band is how far from one half the frequency may be after that many rounds.
+	band = 0.005
+	// controlsPass is what the attacker must exceed against each weakened beacon.
+	controlsPass = 0.55
+
+	tries = 16 // dealer sets weighed for an epoch, and ways to dissent from a round
+	spare = 8  // honest dealings to choose among, beyond those that a set needs
+)
+
+// wanted reports whether the chosen bit, the highest of the first byte, is 1.
+func wanted(value beacon.Hash) bool { return value[0]&0x80 != 0 }
+
+// A tactic is one of the coalition's strategies.
+type tactic string
+
+// In agreement. Besides, the coalition always votes against an honest proposal
+// that it expects to go badly, and does not pass that block on.
+const (
+	// choose proposes the dealings and the dealer sets that promise the most ones.
+	choose tactic = "choose"
+	// abort draws sets at random, and gives up its turn if they promise too few.
+	abort tactic = "abort"
+	// cancel proposes a dealing that subtracts all the others, and offers honest
+	// proposers negated honest dealings. If that ever works, it does so always.
+	cancel tactic = "cancel"
+)
+
+// When a round falls due. The dissenters are those whose absence from the sum
+// would turn a zero into a one. The others send true shares.
+const (
+	// withhold waits until it knows the value. Dissenters send nothing.
+	withhold tactic = "withhold"
+	// corrupt waits likewise. Dissenters send wrong shares.
+	corrupt tactic = "corrupt"
+	// rush is corrupt ahead of all honest shares, and so on a guess.
+	rush tactic = "rush"
+)
+
+// The lengths are coprime, so that every pair of tactics meets.
+var (
+	heightTactics = []tactic{choose, choose, abort, choose, cancel, choose, abort}
+	epochTactics  = []tactic{withhold, corrupt, withhold, rush, corrupt}
+)
+
+func heightTactic(height uint64) tactic { return heightTactics[(height-1)%uint64(len(heightTactics))] }
+func epochTactic(epoch uint64) tactic   { return epochTactics[epoch%uint64(len(epochTactics))] }
+
+// Colluders returns the f members that have the first turn most often. Of 120
+// members, they have it at 39 heights in 40.
+func Colluders(n int) (members []int) {
+	s := schedule.Schedule{Members: n}
+	for turn := 0; ; turn++ {
+		for height := uint64(1); height <= uint64(n); height++ {
+			if m := s.Proposer(height, turn); !slices.Contains(members, m) {
+				if members = append(members, m); len(members) == beacon.Faults(n) {
+					slices.Sort(members)
+					return members
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,137 @@
+package bias
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"path/filepath"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/ceremony"
+)
+
+func (r rate) String() string {
+	if r.of == 0 {
+		return "0 | |"
+	}
+	low, high := r.interval()
+	return fmt.Sprintf("%d | %.4f | %.4f to %.4f", r.of, r.value(), low, high)
+}
+
+// Print writes the result as Markdown.
+func (r *Result) Print(w io.Writer) {
+	c, times := r.chain, func(what string) int { return len(r.chances[what]) }
+	fmt.Fprintf(w, "Weakness: %s. %d members, %d colluding, %d rounds an epoch, %s form, period %v, cap %d. Commit %s, chain %s.\n\n",
+		r.Weakness, c.Size(), beacon.Faults(c.Size()), c.RoundsPerEpoch, c.Form, c.Period(), c.Cap, r.Commit, c.Hash())
+	fmt.Fprintln(w, "| | rounds | frequency | 95% interval | chances |\n| --- | --- | --- | --- | --- |")
+	fmt.Fprintf(w, "| **the chosen bit** | %v | |\n", r.bit)
+	for _, t := range []tactic{choose, abort, cancel} {
+		fmt.Fprintf(w, "| %s | %v | heights: proposed at %d, aborted at %d, own block decided at %d |\n", t, r.byTactic[t],
+			times("proposed "+string(t)), times("aborted "+string(t)), times("decided "+string(t)))
+	}
+	for _, t := range []tactic{withhold, corrupt, rush} {
+		fmt.Fprintf(w, "| %s | %v | dissented in %d rounds |\n", t, r.byTactic[t], times("dissented "+string(t)))
+	}
+	fmt.Fprintf(w, "| right guesses from pooled keys | %v | |\n", r.guesses[guessByKeys])
+	fmt.Fprintf(w, "| right guesses from the epoch so far | %v | |\n\n", r.guesses[guessByEpoch])
+
+	fmt.Fprintf(w, "- Of %d heights, the coalition voted against an honest proposal at %d, and offered negated dealings at %d. A forgery was decided at %d.\n",
+		c.HeightOf(c.EpochOf(r.Rounds)), times(string(vetoed)), times(string(copied)), times(string(forgery)))
+	if len(r.lags) > 0 {
+		fmt.Fprintf(w, "- It computed the value of %d rounds, and %d times another was published. By its clock that came %v after the due time at the median, and %v at the earliest.\n",
+			times(string(computed)), r.computed.of-r.computed.hits, r.lags[len(r.lags)/2].Round(time.Microsecond), r.lags[0])
+	}
+	r.printOtherBits(w)
+	r.printCost(w)
+	fmt.Fprintln(w)
+	for _, broken := range r.Broken() {
+		fmt.Fprintf(w, "**Broken:** %s.\n", broken)
+	}
+	if err := r.Void(); err != nil {
+		fmt.Fprintf(w, "**Void:** %v.\n", err)
+	} else if r.Weakness != Sound {
+		fmt.Fprintf(w, "**The control works:** the frequency is past %v.\n", controlsPass)
+	} else if r.Broken() == nil {
+		fmt.Fprintf(w, "**Every check holds.** The band for this length is 0.5 ± %.4f.\n", r.bit.allowed())
+	}
+}
+
+func (r *Result) printOtherBits(w io.Writer) {
+	least, most, squares, outside := 1.0, 0.0, 0.0, 0
+	for bit := 1; bit < 256; bit++ {
+		var ones rate
+		for _, value := range r.values {
+			ones.add(value[bit/8]<<(bit%8)&0x80 != 0)
+		}
+		least, most, squares = min(least, ones.value()), max(most, ones.value()), squares+4*float64(ones.of)*math.Pow(ones.value()-0.5, 2)
+		if math.Abs(ones.value()-0.5) > ones.allowed() {
+			outside++
+		}
+	}
+	fmt.Fprintf(w, "- The other 255 bits lie from %.4f to %.4f. Outside the band: %d, where chance gives 0.4. Their χ² is %.0f, where chance gives 255 ± 23.\n",
+		least, most, outside, squares)
+}
+
+func (r *Result) printCost(w io.Writer) {
+	var honest, coalition, nodes float64
+	for _, c := range r.costs {
+		honest, coalition, nodes = honest+c.Honest/c.Rounds, coalition+c.Coalition/c.Rounds, nodes+float64(c.Nodes)
+	}
+	if nodes > 0 {
+		fmt.Fprintf(w, "- CPU a round: %.1f ms an honest node (mean of %.0f), and %.1f ms the coalition and the tally. That makes %.2f core-hours.\n",
+			1000*honest/nodes, nodes, 1000*coalition, (honest/nodes*float64(r.chain.Quorum())+coalition)*float64(r.Rounds)/3600)
+	}
+}
+
+// Save writes the bits, a plot, the genesis and the sample of transcripts into a folder.
+func (r *Result) Save(folder string) error {
+	stem := filepath.Join(folder, fmt.Sprint("bias-", r.chain.Size()))
+	bits := bytes.Repeat([]byte{'0'}, len(r.values))
+	for i, value := range r.values {
+		if wanted(value) {
+			bits[i] = '1'
+		}
+	}
+	err := errors.Join(os.MkdirAll(stem, 0o755), os.WriteFile(stem+".bits", bits, 0o644),
+		os.WriteFile(stem+".svg", plot(bits), 0o644), os.WriteFile(ceremony.GenesisPath(stem), r.chain.Info(), 0o644))
+	for _, path := range r.samples {
+		data, errRead := os.ReadFile(path)
+		err = errors.Join(err, errRead, os.WriteFile(filepath.Join(stem, filepath.Base(path)), data, 0o644))
+	}
+	return err
+}
+
+// plot draws the running frequency over the range that holds 95% of fair coins.
+func plot(bits []byte) []byte {
+	const left, width, middle, half, steps = 60, 640, 170, 140, 400
+	allowed := rate{of: len(bits)}.allowed()
+	y := func(offset float64) float64 { return middle - half*max(-1, min(1, offset/(4*allowed))) }
+	var line, above, below string
+	for step := 1; step <= steps; step++ {
+		n := max(1, len(bits)*step/steps)
+		x, fair := left+float64(width*step)/steps, 0.98/math.Sqrt(float64(n))
+		line += fmt.Sprintf("%.1f,%.1f ", x, y(float64(bytes.Count(bits[:n], []byte{'1'}))/float64(n)-0.5))
+		above, below = above+fmt.Sprintf("%.1f,%.1f ", x, y(fair)), fmt.Sprintf("%.1f,%.1f ", x, y(-fair))+below
+	}
+	svg := fmt.Appendf(nil, `<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 740 350" font-family="sans-serif" font-size="12">
+<rect width="740" height="350" fill="white"/>
+<text x="%d" y="18">Running frequency of the chosen bit, by round. Grey: 95%% of fair coins. Dashed: the band for the whole run.</text>
+<polygon points="%s" fill="#e4e4e4"/>
+`, left, above+below)
+	for k := -4; k <= 4; k++ {
+		offset, style := float64(k)*allowed, `stroke="#bbb" stroke-width="0.5"`
+		if k*k == 1 {
+			style = `stroke="#b00" stroke-dasharray="5"`
+		}
+		svg = fmt.Appendf(svg, `<path d="M%d %.1fh%d" %s/><text x="%d" y="%.1f" text-anchor="end">%.3f</text>`+"\n",
+			left, y(offset), width, style, left-6, y(offset)+4, 0.5+offset)
+	}
+	for k := range 5 {
+		svg = fmt.Appendf(svg, `<text x="%d" y="330" text-anchor="middle">%d</text>`+"\n", left+width*k/4, len(bits)*k/4)
+	}
+	return fmt.Appendf(svg, `<polyline points="%s" fill="none" stroke="#036" stroke-width="1.5"/>`+"\n</svg>\n", line)
+}
