@@ -12,9 +12,10 @@ import (
 func drawProveCommand() *cobra.Command {
 	var entrants, name string
 	cmd := &cobra.Command{
-		Use:   "prove --entrants FILE --name NAME plan.json",
-		Short: "Print one entrant's proof of entry, which names nobody else",
-		Args:  oneFile("plan"),
+		Use:    "prove --entrants FILE --name NAME plan.json",
+		Short:  "Print one entrant's proof of entry, which names nobody else",
+		Args:   oneFile("plan"),
+		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if name == "" {
 				return errors.New("name the entrant with --name, exactly as on the list")
@@ -39,9 +40,10 @@ func drawProveCommand() *cobra.Command {
 func drawCheckCommand() *cobra.Command {
 	var published string
 	cmd := &cobra.Command{
-		Use:   "check --plan HASH proof.json",
-		Short: "Check a proof of entry against a plan's published hash, offline",
-		Args:  oneFile("proof"),
+		Use:    "check --plan HASH proof.json",
+		Short:  "Check a proof of entry against a plan's published hash, offline",
+		Args:   oneFile("proof"),
+		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			plan, err := planFlag(published)
 			if err != nil {

@@ -22,7 +22,8 @@ A receipt cannot show that its plan was published before the round, or that it
 was the only plan. Look up the hash that was published, and give it with --plan.
 
 Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
-		Args: oneFile("receipt"),
+		Args:   oneFile("receipt"),
+		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			trusted, err := chainFlag(chain)
 			if err != nil {

@@ -7,8 +7,10 @@ import (
 	"io"
 	"log/slog"
 	"os"
+	"os/signal"
 	"strconv"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -69,6 +71,10 @@ func oneFile(what string) cobra.PositionalArgs {
 		return nil
 	}
 }
+
+// offline lets Ctrl-C end a command at once. It has nothing to wind down, and
+// may be blocked on its input.
+func offline(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }
 
 // readDocument reads a JSON document from a file, or from standard input for "-".
 func readDocument(path string) (_ []byte, err error) {

@@ -39,6 +39,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallyglass":
 func TestScripts(t *testing.T) {
 	network := chaintest.New(1, 4, beacon.Params{StartMS: time.Now().UnixMilli() - 10_000, PeriodMS: 500, RoundsPerEpoch: 2, Cap: 1})
 	other := chaintest.New(2, 4, beacon.Params{RoundsPerEpoch: 2})
+	network.Open(network.RoundAt(time.Now().Add(20 * time.Second))) // dealt now, so that no server is late for it
 	live, stop := apitest.Live(network, math.MaxUint64)
 	t.Cleanup(stop)
 	halted, stop := apitest.Live(network, 3)

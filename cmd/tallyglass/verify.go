@@ -22,7 +22,8 @@ standard input. INFO.json is the body of /v1/info. Unless you trust where that
 came from, give --chain too.
 
 Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
-		Args: oneFile("round or transcript"),
+		Args:   oneFile("round or transcript"),
+		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
 			chain, err := trustedGenesis(genesis, hash, cmd.Flags().Changed("chain"))
 			if err != nil {
