@@ -27,6 +27,7 @@ func TestBadServersCostLessThanASecond(t *testing.T) {
 		"one round behind": stuckAt(8), "forging": forger, "replaying": always(200, served(3)),
 		"denying": always(404, nil), "slowly denying": slow(240*time.Millisecond, always(404, nil)),
 		"busy": always(503, nil), "a web page": always(200, []byte("<html>")), "endless": endless,
+		"replaying a transcript": always(200, network().Transcript(network().Open(3), shares(3).Commitments).JSON()),
 	}
 	calls := map[string]func(*testing.T, *fleet) (*beacon.Round, error){
 		"Get":    func(t *testing.T, f *fleet) (*beacon.Round, error) { return f.client().Get(t.Context(), 9) },

@@ -110,7 +110,7 @@ func TestVerifyFileStreams(t *testing.T) {
 	if passes, err := verify(good); err != nil || passes != 2 {
 		t.Errorf("%d passes, and %v", passes, err)
 	}
-	for _, bad := range []string{good + "{}", good[:len(good)-2], strings.Replace(good, `"19999"`, `"19998"`, 1)} {
+	for _, bad := range []string{good + good, good[:len(good)-2], strings.Replace(good, `"19999"`, `"19998"`, 1)} {
 		if _, err := verify(bad); class(err) == "neither" {
 			t.Errorf("got %v", err)
 		}

@@ -202,3 +202,20 @@ func TestWeightedDrawMatchesTheSpecifiedWalk(t *testing.T) {
 		total, left[want] = total-left[want], 0
 	}
 }
+
+func TestPickMatchesTheSpecifiedShuffle(t *testing.T) {
+	const m = 5 * batch
+	below, want := newChooser(beacon.Hash{}), make([]uint64, m)
+	for i := range want {
+		want[i] = uint64(i)
+	}
+	for i := range uint64(m) {
+		j := i + below(m-i)
+		want[i], want[j] = want[j], want[i]
+	}
+	for _, k := range []uint64{1, batch, batch + 1, 3*batch - 1, m} {
+		if got := newChooser(beacon.Hash{}).pick(k, m); !slices.Equal(got, want[:k]) {
+			t.Errorf("the first %d are %v", k, got)
+		}
+	}
+}
