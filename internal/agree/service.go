@@ -61,8 +61,8 @@ func (s *Service) Run(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-		case item := <-s.messages.C:
-			err = s.messages.Drain(item, m.Receive)
+		case ticket := <-s.messages.C:
+			err = s.messages.Drain(ticket, m.Receive)
 		case event := <-s.events:
 			err = event(m)
 		}

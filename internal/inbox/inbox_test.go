@@ -41,3 +41,27 @@ func TestAPeerGetsItsShareOfTheTimeAndNoMore(t *testing.T) {
 		}
 	})
 }
+
+// Colluders save up their budgets, and spend them at once on costly messages.
+func TestAQuietPeerGoesAheadOfAFlood(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const members, work = 120, 3 * time.Millisecond
+		in := New(members)
+		for colluder := range members / 3 {
+			go flood(t.Context(), in, colluder, 100)
+		}
+		sent := time.Now().Add(time.Second)
+		time.AfterFunc(time.Second, func() { in.Put(t.Context(), members-1, &wire.Status{}, 100) })
+		for heard := false; !heard; {
+			_ = in.Drain(<-in.C, func(from int, _ wire.Message) error {
+				if heard = heard || from == members-1; from != members-1 {
+					time.Sleep(work)
+				}
+				return nil
+			})
+		}
+		if waited := time.Since(sent); waited > 5*work {
+			t.Errorf("the receiver could act on it only after %v", waited)
+		}
+	})
+}

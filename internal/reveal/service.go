@@ -89,8 +89,8 @@ func (s *Service) step(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-timer.C:
-		case item := <-s.messages.C:
-			_ = s.messages.Drain(item, receive) // receive never fails
+		case ticket := <-s.messages.C:
+			_ = s.messages.Drain(ticket, receive) // receive never fails
 		case e := <-s.prepared:
 			m.Add(e)
 			preparing = false
@@ -168,8 +168,8 @@ func (s *Service) write(ctx context.Context) error {
 func (s *Service) answer(ctx context.Context) error {
 	for {
 		select {
-		case item := <-s.requests.C:
-			if err := s.requests.Handle(item, s.sendOpenings); err != nil {
+		case ticket := <-s.requests.C:
+			if err := s.requests.Handle(ticket, s.sendOpenings); err != nil {
 				return err
 			}
 		case <-ctx.Done():
