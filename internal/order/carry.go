@@ -2,6 +2,7 @@ package order
 
 import (
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/record"
@@ -56,6 +57,7 @@ func (h *height) fresh(v wire.Vote) bool {
 func (h *height) take(v wire.Vote) {
 	h.taken[slot{v.Position, int(v.Member)}] = true
 	h.noteVote(v)
+	h.voter.note(v)
 	if h.running() {
 		h.engine.feedVote(v)
 	} else {
@@ -92,6 +94,7 @@ func (h *height) receiveQuorum(q *wire.Quorum) error {
 		h.taken[place] = true
 		for _, v := range q.Votes {
 			h.noteVote(v)
+			h.voter.note(v)
 		}
 		h.engine.feedQuorum(q)
 	}
@@ -118,7 +121,7 @@ func (h *height) receiveProposal(from int, p *wire.Proposal) error {
 		h.taken[relay] = true
 		var to []int
 		for _, member := range p.Relay[:min(len(p.Relay), h.Chain.Size()/directUpTo)] {
-			if int(member) < h.Chain.Size() {
+			if int(member) < h.Chain.Size() && !slices.Contains(to, int(member)) {
 				to = append(to, int(member))
 			}
 		}

@@ -213,7 +213,7 @@ func (m *member) Send(message wire.Message, to ...int) {
 	if p, ok := message.(*wire.Proposal); ok {
 		vote = &p.Head
 	}
-	if vote != nil {
+	if vote != nil && m.members[vote.Member].starts > 0 { // the others are colluders
 		place := slot{vote.Position, int(vote.Member)}
 		if first, ok := m.signed[place]; ok && first != vote.Ballot {
 			m.t.Errorf("member %d signed two ballots at %+v", vote.Member, vote.Position)

@@ -23,6 +23,7 @@ type height struct {
 	check  func([]byte) error
 	offer  []byte
 	shelf  shelf
+	voter  *voter
 
 	engine   *engine // from the height's start until its decision
 	view     view
@@ -52,10 +53,12 @@ func (s *Service) enter(number uint64, check func([]byte) error) (*height, error
 	if err == nil {
 		err = prune(s.Dir, number)
 	}
-	return &height{
+	h := &height{
 		Service: s, number: number, check: check, shelf: shelf,
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{},
-	}, err
+	}
+	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}, verdicts: map[string]bool{}}
+	return h, err
 }
 
 func (h *height) proposer(turn uint32) int { return h.schedule.Proposer(h.number, int(turn)) }
@@ -122,26 +125,11 @@ func (h *height) startIfDue() (err error) {
 		h.recalled = own.Position
 	}
 	h.progress.last = time.Now()
-	verdicts := map[string]bool{}
-	accept := func(digest []byte) bool {
-		if _, known := verdicts[string(digest)]; !known {
-			id, _ := envelope(h.shelf.state, digest)
-			block, _ := h.shelf.get(id.Name)
-			if block == nil {
-				return false
-			}
-			err := h.check(block)
-			if verdicts[string(digest)] = err == nil; err != nil {
-				h.Log.Warn("refused a proposed block", "height", h.number, "error", err)
-			}
-		}
-		return verdicts[string(digest)]
-	}
-	h.engine, err = startEngine(h.committee, h.Self, h.shelf.state, h.shelf.dir, hooks{accept, h.vote}, h.Log)
+	h.engine, err = startEngine(h.committee, h.Self, h.shelf.state, h.shelf.dir, hooks{h.voter.accept, h.voter.vote}, h.Log)
 	return err
 }
 
-// vote signs a ballot and sends it to all. The engine calls it too.
+// vote signs a ballot and sends it to all. The engine calls it too, through the voter.
 func (h *height) vote(b wire.Ballot, t tally) (wire.Vote, error) {
 	v, err := h.signer.sign(b, func(lock wire.Ballot) bool {
 		turn, ok := t.lastMajority(b.Turn, record.Prevote, func(id wire.BlockID) bool { return id != lock.Block })
@@ -232,6 +220,7 @@ func (h *height) feedBlock() {
 		return
 	}
 	if h.fed = need; proposed {
+		h.voter.proposal.Store(&head)
 		h.engine.feedProposal(head)
 	}
 	h.engine.feedPart(h.number, need.turn, part)

@@ -6,6 +6,7 @@
 //
 //	signer.go   guards the key, so that no loss of data makes a member contradict itself
 //	rejoin.go   finds out, at every start, whether the signer's record can be trusted
+//	voter.go    keeps a member from locking on a block too late to say so
 //	height.go   proposes, feeds the engine, and reports the decision
 //	carry.go    carries votes and blocks, and repairs what was lost
 //
@@ -160,8 +161,8 @@ func (s *Service) Run(ctx context.Context, app Application) error {
 		case <-timer.C:
 		case <-s.wake:
 			err = s.takeRequest()
-		case item := <-s.messages.C:
-			err = s.messages.Drain(item, s.receive)
+		case ticket := <-s.messages.C:
+			err = s.messages.Drain(ticket, s.receive)
 		}
 		if err == nil {
 			err = s.advance(ctx, app)
