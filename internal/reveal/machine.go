@@ -23,7 +23,7 @@ const (
 
 	patience = 400 * time.Millisecond // before asking for an overdue round, and between asks
 	stalled  = time.Second            // without progress, before asking everybody
-	grudge   = 2000                   // rounds for which a liar's shares come last
+	grudge   = 2000                   // rounds for which a liar's shares come last, and its openings are ignored
 )
 
 // A Machine is one member's state. It is not safe for concurrent use.
@@ -127,13 +127,20 @@ func (m *Machine) receiveOpenings(from int, message *wire.Openings) {
 		m.level[from] = true
 		m.caughtUp = m.caughtUp || len(m.level) > beacon.Faults(m.chain.Size())
 	}
+	if m.suspect[from] > m.next {
+		return
+	}
 	for i := range min(len(message.Points)/curve.G1Size, batch) {
 		if message.First+uint64(i) != m.next {
 			continue
 		}
 		e, j := m.round(m.next)
+		if e == nil {
+			return
+		}
 		s, err := curve.Decompress(message.Points[i*curve.G1Size:][:curve.G1Size])
-		if e == nil || err != nil || !e.Opens(j, s) {
+		if err != nil || !e.Opens(j, s) {
+			m.suspect[from] = m.next + grudge
 			return
 		}
 		m.open(s)

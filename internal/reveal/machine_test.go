@@ -141,3 +141,24 @@ func TestALiarIsFoundOnceAndRemembered(t *testing.T) {
 		t.Error("a former liar's right share was not used")
 	}
 }
+
+type countingOpenings struct {
+	Epoch
+	checks *int
+}
+
+func (c countingOpenings) Opens(j int, s curve.G1) bool { *c.checks++; return c.Epoch.Opens(j, s) }
+
+func TestAWrongOpeningIsItsSendersLast(t *testing.T) {
+	s := seven(t)
+	m, checks := NewMachine(s.Chain, 0, 0, s.members[0], s.random), 0
+	m.Add(countingOpenings{s.epoch(0, 0), &checks})
+	for range 10 {
+		m.Receive(1, &wire.Openings{First: 1, Points: curve.AppendG1(nil, pvss.H)})
+	}
+	right := s.opening(1)
+	m.Receive(2, &wire.Openings{First: 1, Points: right[:]})
+	if opened, _ := m.Advance(s.Due(1)); checks != 2 || len(opened) != 1 {
+		t.Errorf("%d openings were checked, and %d taken", checks, len(opened))
+	}
+}
