@@ -24,8 +24,12 @@ const (
 type catchUp struct {
 	claims      []uint64 // by member: its certified height, by its own word
 	behindSince time.Time
-	asks        int
 	poll, ask   pacer
+
+	// At this height:
+	asks   int
+	asked  map[int]int // by member
+	proven bool        // more than f claim to be ahead
 }
 
 func (m *Machine) receiveStatus(from int, certified uint64) {
@@ -59,9 +63,14 @@ func (m *Machine) seekHistory(now time.Time) {
 		return
 	}
 	ahead := slices.DeleteFunc(m.Net.Peers(), func(member int) bool { return c.claims[member] < m.height })
+	if !c.proven && len(ahead) > beacon.Faults(m.Chain.Size()) {
+		c.proven, c.asks = true, 0 // those so far may all have gone to liars
+	}
 	if len(ahead) > 0 && c.ask.ready(now, time.Duration(c.asks)*hedge) {
-		c.asks = min(c.asks+1, maxHedges)
-		m.Net.Send(&wire.WantHistory{Height: m.height}, ahead[m.Random.IntN(len(ahead))])
+		m.Random.Shuffle(len(ahead), func(i, j int) { ahead[i], ahead[j] = ahead[j], ahead[i] })
+		to := slices.MinFunc(ahead, func(a, b int) int { return c.asked[a] - c.asked[b] })
+		c.asks, c.asked[to] = min(c.asks+1, maxHedges), c.asked[to]+1
+		m.Net.Send(&wire.WantHistory{Height: m.height}, to)
 	}
 }
 

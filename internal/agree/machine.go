@@ -92,7 +92,7 @@ func (m *Machine) enter(t tip) {
 	delete(m.dealer.dealt, m.height)
 	delete(m.dealer.askers, m.height)
 	m.tip, m.height, m.proposal, m.decided = t, t.height(m.Chain)+1, nil, nil
-	m.catchUp.behindSince, m.catchUp.asks = time.Time{}, 0
+	m.catchUp = catchUp{claims: m.catchUp.claims, poll: m.catchUp.poll, asked: map[int]int{}}
 	m.Ordering.Enter(m.height, func(block []byte) error { return t.check(m.Chain, block) })
 }
 
