@@ -16,6 +16,7 @@ const (
 	// One that has heard nothing for `silence` is dead, and so is its twin.
 	heartbeat    = 2500 * time.Millisecond
 	silence      = 4 * heartbeat
+	minBeat      = 100 * time.Millisecond
 	writeTimeout = 30 * time.Second
 	penalty      = time.Second // for a malformed message
 )
@@ -57,7 +58,7 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, peer int, lane Lane) {
 
 func (m *Mesh) read(ctx context.Context, l *link, peer int, lane Lane) error {
 	var head [4]byte
-	var extended time.Time
+	var extended, beat time.Time
 	for {
 		if now := time.Now(); lane == Fast && now.Sub(extended) > heartbeat/2 {
 			extended = now
@@ -71,7 +72,11 @@ func (m *Mesh) read(ctx context.Context, l *link, peer int, lane Lane) error {
 			return fmt.Errorf("a message of %d bytes is over the limit", size)
 		}
 		if size == 0 {
-			sleep(ctx, time.Millisecond) // heartbeats are not delivered, so no budget slows a flood of them
+			// Heartbeats are not delivered, so no budget slows a flood of them.
+			if early := minBeat - time.Since(beat); early > 0 {
+				sleep(ctx, early)
+			}
+			beat = time.Now()
 			continue
 		}
 		message := make([]byte, size)

@@ -16,8 +16,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"tallyglass.example/tallyglass/beacon"
 )
 
@@ -37,7 +35,6 @@ const (
 	handshakeTimeout = 5 * time.Second
 	minRedial        = 50 * time.Millisecond
 	maxRedial        = time.Second
-	handshakesPerSec = 500
 )
 
 // Config describes one member's end of the mesh.
@@ -142,14 +139,18 @@ func (m *Mesh) dial(ctx context.Context, peer int, lane Lane) (*tls.Conn, error)
 func (m *Mesh) accept(ctx context.Context) {
 	config := m.tlsConfig(func(member int) bool { return member < m.Self }, Fast, Bulk)
 	pending := make([]context.CancelFunc, 4*len(m.links)+handshakesPerSec)
-	limit := rate.NewLimiter(handshakesPerSec, len(pending))
-	for i := 0; limit.Wait(ctx) == nil; i = (i + 1) % len(pending) {
+	door := newDoor(len(pending))
+	for i := 0; ctx.Err() == nil; {
 		raw, err := m.Listener.Accept()
 		if err != nil {
 			sleep(ctx, minRedial) // out of descriptors, or closing
 			continue
 		}
-		if pending[i] != nil {
+		if !door.admits(raw.RemoteAddr()) {
+			raw.Close()
+			continue
+		}
+		if i = (i + 1) % len(pending); pending[i] != nil {
 			pending[i]()
 		}
 		handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
