@@ -157,12 +157,13 @@ func (m *member) connect(listener net.Listener) (err error) {
 		Secrets: rand.Reader, Random: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0)),
 	}, m.Now)
 	m.reveal = reveal.New(reveal.Config{Chain: m.Chain, Self: m.self, Key: m.Keys.Decryption, Store: m.store, Net: out, Now: m.Now})
+	answers := newAllowance(m.Chain)
 	m.mesh, err = mesh.New(mesh.Config{
 		Chain: m.Chain, Self: m.self, Key: m.Keys.Link, Listener: listener, Dial: m.Dial, Log: m.Log,
 		MaxBulkMessage: MaxMessage(m.Chain),
 		Deliver: func(ctx context.Context, from int, data []byte) error {
 			message, err := wire.Parse(data)
-			if err == nil {
+			if err == nil && answers.admits(time.Now(), from, message) {
 				in(ctx, from, message, len(data))
 			}
 			return err
