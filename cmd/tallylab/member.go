@@ -25,6 +25,7 @@ func memberCommand() *cobra.Command {
 	f := cmd.Flags()
 	for name, value := range map[string]*string{
 		"genesis": &c.Genesis, "peers": &c.Peers, "keys": &c.Keys, "dir": &c.Dir, "listen": &c.Listen, "http": &c.HTTP, "metrics": &c.Metrics,
+		"reserved-http": &c.Reserved,
 	} {
 		f.StringVar(value, name, "", `as for "tallyglass node"`)
 	}

@@ -21,6 +21,7 @@ import (
 type Config struct {
 	Genesis, Peers, Keys, Dir string
 	Listen, HTTP, Metrics     string
+	Reserved                  string
 
 	Conditions string // the file of [Conditions]
 	Wired      bool   // whether the conditions apply to links, and not only to the clock
@@ -50,7 +51,7 @@ var Adversaries = map[string]Adversary{}
 
 // Run runs a member until ctx ends.
 func Run(ctx context.Context, c Config) (err error) {
-	n := node.Config{Record: ceremony.RecordPath(c.Keys), Dir: c.Dir, Listen: c.Listen, HTTP: c.HTTP, Metrics: c.Metrics, Log: c.Log}
+	n := node.Config{Record: ceremony.RecordPath(c.Keys), Dir: c.Dir, Listen: c.Listen, HTTP: c.HTTP, Metrics: c.Metrics, Reserved: c.Reserved, Log: c.Log}
 	if n.Chain, err = ceremony.LoadGenesis(c.Genesis); err != nil {
 		return err
 	}
