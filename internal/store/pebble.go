@@ -27,7 +27,7 @@ const (
 func (s *Store) options(t *table) *pebble.Options {
 	log := &pebbleLog{log: s.log, stop: s.disk.stop, quiet: rate.Sometimes{Interval: 10 * time.Second}}
 	o := &pebble.Options{
-		FS: s.disk.FS, Cache: s.cache, FileCache: s.files, Logger: log,
+		FS: thrifty{s.disk.FS}, Cache: s.cache, FileCache: s.files, Logger: log,
 		FormatMajorVersion: pebble.FormatNewest, MemTableSize: t.memory,
 		// Both would visit every file at every start. The scrub does that instead,
 		// and then one bad file does not cost the whole table.
@@ -47,6 +47,30 @@ func (s *Store) options(t *table) *pebble.Options {
 	// Curve points and hashes do not compress.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
+}
+
+// thrifty stops Pebble from reserving a memtable's worth of disk for each log,
+// which made a store of 11 MB take 89.
+type thrifty struct{ vfs.FS }
+
+type thriftyFile struct{ vfs.File }
+
+func (thriftyFile) Preallocate(_, _ int64) error { return nil }
+
+func (t thrifty) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := t.FS.Create(name, category)
+	if err != nil {
+		return nil, err
+	}
+	return thriftyFile{f}, nil
+}
+
+func (t thrifty) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := t.FS.ReuseForWrite(old, name, category)
+	if err != nil {
+		return nil, err
+	}
+	return thriftyFile{f}, nil
 }
 
 type pebbleLog struct {
