@@ -45,6 +45,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(
 		benchCommand(),
 		biasCommand(),
+		loadCommand(),
 		chaosCommand(),
 		recordCommand(),
 		checkCommand(),

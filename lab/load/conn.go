@@ -1,0 +1,171 @@
+package load
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/url"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+type server struct {
+	address string
+	secure  bool
+	newest  atomic.Uint64 // the highest round that it has served us
+}
+
+func newServer(address string) (*server, error) {
+	u, err := url.Parse(address)
+	if err != nil || u.Port() == "" || u.Scheme != "http" && u.Scheme != "https" {
+		return nil, fmt.Errorf("%q is not a URL with a port, such as http://127.0.0.1:8080", address)
+	}
+	return &server{address: u.Host, secure: u.Scheme == "https"}, nil
+}
+
+func (s *server) served(round uint64) {
+	for known := s.newest.Load(); known < round && !s.newest.CompareAndSwap(known, round); {
+		known = s.newest.Load()
+	}
+}
+
+// A conn is one reader's connection. It speaks only the HTTP that the API
+// does, because a general client would cost more than the server under test.
+type conn struct {
+	ctx     context.Context
+	servers []*server
+	at      int
+
+	socket   net.Conn
+	release  func() bool
+	deadline time.Time
+	in       *bufio.Reader
+	out      []byte
+}
+
+type response struct {
+	status     int
+	length     int
+	retryAfter bool
+	noStore    bool
+	closing    bool
+	body       []byte // good until the next read
+}
+
+func (c *conn) server() *server { return c.servers[c.at%len(c.servers)] }
+
+func (c *conn) dial() (err error) {
+	s := c.server()
+	socket, err := (&net.Dialer{Timeout: 2 * time.Second, KeepAlive: -1}).DialContext(c.ctx, "tcp", s.address)
+	if err != nil {
+		return err
+	}
+	c.socket, c.deadline = socket, time.Time{}
+	c.release = context.AfterFunc(c.ctx, func() { socket.Close() })
+	if s.secure { // answers prove themselves, so any certificate will do
+		c.socket = tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
+	}
+	c.in = bufio.NewReaderSize(c.socket, 4096)
+	return nil
+}
+
+func (c *conn) close() {
+	if c.socket != nil {
+		c.release()
+		c.socket.Close()
+		c.socket = nil
+	}
+}
+
+func (c *conn) failOver() {
+	c.close()
+	c.at++
+}
+
+// allow gives the connection from patience to a second more, which spares a timer a request.
+func (c *conn) allow(patience time.Duration) {
+	if limit := time.Now().Add(patience); limit.After(c.deadline) {
+		c.deadline = limit.Add(time.Second)
+		_ = c.socket.SetDeadline(c.deadline) // the next call reports a closed socket
+	}
+}
+
+// ask sends "GET prefix number suffix", without the number if it is 0, and reads the headers.
+func (c *conn) ask(prefix string, number uint64, suffix string, patience time.Duration) (r response, err error) {
+	if c.socket == nil {
+		if err := c.dial(); err != nil {
+			return r, err
+		}
+	}
+	c.allow(patience)
+	out := append(append(c.out[:0], "GET "...), prefix...)
+	if number > 0 {
+		out = strconv.AppendUint(out, number, 10)
+	}
+	out = append(append(append(out, suffix...), " HTTP/1.1\r\nHost: "...), c.server().address...)
+	c.out = append(out, "\r\nUser-Agent: tallylab\r\nAccept: */*\r\n\r\n"...)
+	if _, err := c.socket.Write(c.out); err != nil {
+		return r, err
+	}
+	line, err := c.in.ReadSlice('\n')
+	if err != nil {
+		return r, err
+	} else if len(line) < 12 {
+		return r, errors.New("that is not HTTP")
+	}
+	r.status, r.length = int(leadingNumber(line[9:])), -1
+	for line, err = c.in.ReadSlice('\n'); err == nil && len(line) > 2; line, err = c.in.ReadSlice('\n') {
+		switch name, value, _ := bytes.Cut(line, []byte(": ")); string(name) {
+		case "Content-Length":
+			r.length = int(leadingNumber(value))
+		case "Retry-After":
+			r.retryAfter = true
+		case "Cache-Control":
+			r.noStore = bytes.HasPrefix(value, []byte("no-store"))
+		case "Connection":
+			r.closing = bytes.HasPrefix(value, []byte("close"))
+		}
+	}
+	return r, err
+}
+
+const maxBody = 16 << 20
+
+// get is ask with the body. spare holds one that the connection's own buffer cannot.
+func (c *conn) get(prefix string, number uint64, suffix string, patience time.Duration, spare *[]byte) (response, error) {
+	r, err := c.ask(prefix, number, suffix, patience)
+	switch {
+	case err != nil:
+	case r.length < 0 || r.length > maxBody:
+		err = errors.New("the answer has no length, or an absurd one")
+	case r.length <= c.in.Size():
+		r.body, err = c.in.Peek(r.length)
+		_, _ = c.in.Discard(len(r.body)) // they are in the buffer
+	default:
+		if cap(*spare) < r.length {
+			*spare = make([]byte, r.length)
+		}
+		r.body = (*spare)[:r.length]
+		_, err = io.ReadFull(c.in, r.body)
+	}
+	if r.closing {
+		c.close()
+	}
+	return r, err
+}
+
+func leadingNumber(text []byte) (n uint64) {
+	for _, digit := range text {
+		if digit < '0' || digit > '9' {
+			break
+		}
+		n = 10*n + uint64(digit-'0')
+	}
+	return n
+}

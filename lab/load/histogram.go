@@ -1,0 +1,104 @@
+package load
+
+import (
+	"math"
+	"math/bits"
+	"strconv"
+	"sync/atomic"
+	"time"
+)
+
+// A histogram counts times to within 1/64, up to two minutes. Many may add to
+// it at once. Its last bucket is for what never happened.
+type histogram [22 * 64]int64
+
+const forever = time.Duration(math.MaxInt64)
+
+func bucket(d time.Duration) int {
+	us := uint64(max(0, d.Microseconds()))
+	shift := max(0, bits.Len64(us)-7)
+	return min(shift*64+int(us>>shift), len(histogram{})-1)
+}
+
+// ceiling is the longest time in a bucket, so that no figure flatters.
+func ceiling(bucket int) time.Duration {
+	if bucket == len(histogram{})-1 {
+		return forever
+	}
+	shift := max(0, bucket/64-1)
+	return time.Duration((bucket-shift*64+1)<<shift-1) * time.Microsecond
+}
+
+func (h *histogram) add(d time.Duration) { atomic.AddInt64(&h[bucket(d)], 1) }
+
+func (h *histogram) merge(other *histogram) {
+	for i, n := range other {
+		h[i] += n
+	}
+}
+
+func (h *histogram) shifted(by time.Duration) (later histogram) {
+	for i, n := range h[:len(h)-1] {
+		later[bucket(ceiling(i)+by)] += n
+	}
+	later[len(h)-1] += h[len(h)-1]
+	return later
+}
+
+func (h *histogram) total() (sum int64) {
+	for _, n := range h {
+		sum += n
+	}
+	return sum
+}
+
+// quantile goes by nearest rank.
+func (h *histogram) quantile(q float64) Millis {
+	rank := max(1, int64(math.Ceil(q*float64(h.total()))))
+	for i, n := range h {
+		if rank -= n; rank <= 0 && ceiling(i) == forever {
+			return Never
+		} else if rank <= 0 {
+			return Millis(ceiling(i).Seconds() * 1000)
+		}
+	}
+	return 0
+}
+
+// Times sum up many times. What never happened counts as infinite.
+type Times struct {
+	Min  Millis `json:"min"`
+	P50  Millis `json:"p50"`
+	P99  Millis `json:"p99"`
+	P999 Millis `json:"p99.9"`
+	Max  Millis `json:"max"`
+}
+
+func (h *histogram) times() Times {
+	return Times{h.quantile(0), h.quantile(0.5), h.quantile(0.99), h.quantile(0.999), h.quantile(1)}
+}
+
+func (t Times) String() string {
+	return "p50 " + t.P50.String() + " ms, p99 " + t.P99.String() + " ms, p99.9 " + t.P999.String() + " ms, max " + t.Max.String() + " ms"
+}
+
+// Millis is a time in milliseconds.
+type Millis float64
+
+// Never is infinite, and null in JSON.
+var Never = Millis(math.Inf(1))
+
+func (m Millis) String() string {
+	if m == Never {
+		return "never"
+	}
+	return strconv.FormatFloat(float64(m), 'f', 1, 64)
+}
+
+// MarshalJSON implements json.Marshaler.
+func (m Millis) MarshalJSON() ([]byte, error) {
+	if m == Never {
+		return []byte("null"), nil
+	}
+	return []byte(m.String()), nil
+}

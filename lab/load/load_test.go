@@ -1,0 +1,108 @@
+package load
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/apitest"
+	"tallyglass.example/tallyglass/internal/chaintest"
+)
+
+func live(t *testing.T) (*chaintest.Network, string) {
+	network := chaintest.New(1, 4, beacon.Params{StartMS: time.Now().UnixMilli() - 1000, PeriodMS: 200, RoundsPerEpoch: 2, Cap: 1})
+	url, stop := apitest.Live(network, math.MaxUint64)
+	t.Cleanup(stop)
+	return network, url
+}
+
+func brief(urls ...string) Config {
+	return Config{URLs: urls, Rate: 300, Waiters: 6, Streams: 4, Mix: Mix{3, 3, 3, 1, 1}, Start: time.Now().Add(100 * time.Millisecond), Duration: 800 * time.Millisecond}
+}
+
+func TestReadersOutliveADeadServer(t *testing.T) {
+	t.Parallel()
+	network, url := live(t)
+	r := chaintest.Must(Run(t.Context(), network.Chain, brief("http://127.0.0.1:1", url)))
+	if r.Wrong+r.Failed+r.Missed+r.Stale > 0 || r.Answered < 100 || r.Deliveries != 40 || r.Moved == 0 || r.Retried == 0 || r.Verified < 5 {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestEveryKindOfWrongAnswerIsCaught(t *testing.T) {
+	t.Parallel()
+	network, url := live(t)
+	var served atomic.Int64
+	flip := func(body []byte, field string) []byte {
+		if i := bytes.LastIndex(body, []byte(field)); i >= 0 {
+			body[i+len(field)+9] ^= 1
+		}
+		return body
+	}
+	for want, lie := range map[string]func(h http.Header, path string, body []byte) []byte{
+		"transcript:false}: ": func(_ http.Header, _ string, body []byte) []byte { return flip(body, `"randomness"`) },
+		"transcript:true}: ":  func(_ http.Header, _ string, body []byte) []byte { return flip(body, `"commitment"`) },
+		"two different": func(_ http.Header, _ string, body []byte) []byte {
+			return append(body, " "[:served.Add(1)/50%2]...)
+		},
+		"answered with": func(http.Header, string, []byte) []byte { return network.Open(2).JSON() },
+		"before it was due": func(_ http.Header, path string, body []byte) []byte {
+			if strings.HasSuffix(path, "latest") {
+				return []byte(`{"round":9999}`)
+			}
+			return body
+		},
+		"may be cached": func(h http.Header, _ string, body []byte) []byte { h.Del("Cache-Control"); return body },
+	} {
+		t.Run(want, func(t *testing.T) {
+			t.Parallel()
+			liar := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				a := apitest.Get(url + r.RequestURI)
+				w.Header()["Retry-After"], w.Header()["Cache-Control"] = a.Header["Retry-After"], a.Header["Cache-Control"]
+				body := lie(w.Header(), r.URL.Path, a.Body)
+				w.Header().Set("Content-Length", fmt.Sprint(len(body)))
+				w.WriteHeader(a.Status)
+				w.Write(body)
+			}))
+			defer liar.Close()
+			c := brief(liar.URL)
+			c.Waiters, c.Streams = 0, 0
+			if r := chaintest.Must(Run(t.Context(), network.Chain, c)); r.Wrong == 0 || !strings.Contains(fmt.Sprint(r.Examples), want) {
+				t.Errorf("%d wrong: %q", r.Wrong, r.Examples)
+			}
+		})
+	}
+}
+
+func TestWhatNeverCameCountsAsInfinite(t *testing.T) {
+	one := &tally{First: 1, Last: 2, Crowd: 50, Rounds: map[uint64]*roundTally{1: {}, 2: {}}}
+	for i := range 98 {
+		one.Rounds[uint64(1+i%2)].Lag.add(time.Duration(i+1) * time.Millisecond)
+	}
+	r := one.result(apitest.Network().Chain)
+	if r.Missed != 2 || r.Lag.P99 != Never || r.Lag.P50 < 50 || r.Lag.P50 > 51 {
+		t.Errorf("missed %d, with lag %v", r.Missed, r.Lag)
+	}
+}
+
+func TestTheScheduleKeepsItsRateAndBursts(t *testing.T) {
+	chain := apitest.Network().Chain
+	s := &schedule{run: &run{Config: Config{Rate: 10000, Burst: 3}, chain: chain}, random: rand.New(rand.NewPCG(1, 1))}
+	var all, early float64
+	for at := chain.Due(1); at.Before(chain.Due(6)); at = s.after(at) {
+		if all++; at.Sub(chain.Due(chain.RoundAt(at))) < 200*time.Millisecond {
+			early++
+		}
+	}
+	if math.Abs(all/100000-1) > 0.02 || math.Abs(early/all-0.25) > 0.01 {
+		t.Errorf("%v reads in 10 s, %v of them in bursts", all, early)
+	}
+}
