@@ -19,7 +19,7 @@ Lag runs from a round's due time until each node has served it, and until each
 client of a mirror holds it verified. A delivery that never comes counts as
 infinite, which is null in JSON. Every answer is verified, and compared byte for
 byte with the others. CPU, memory and disk come from /proc, so this needs Linux.`,
-		Example: "  tallylab bench --nodes 120 --down 39",
+		Example: "  tallylab bench --nodes 120 --down 39\n  tallylab bench --nodes 120 --mirrors 4 --rate 300000 --waiters 40000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			remove, err := rig.Prepare(cmd.Context(), &c.Config)
@@ -28,6 +28,9 @@ byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
 			}
 			defer remove()
 			c.Progress = cmd.ErrOrStderr()
+			if c.LoadArgv, err = loadArgv(); err != nil {
+				return err
+			}
 			result, err := bench.Run(cmd.Context(), c)
 			if err != nil {
 				return err
@@ -38,7 +41,7 @@ byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
 			} else {
 				result.Print(cmd.OutOrStdout())
 			}
-			if len(result.Broken) > 0 {
+			if len(result.Broken) > 0 || result.Load != nil && (result.Load.Wrong > 0 || result.Load.Missed > 0 && !c.Flood) {
 				return errBroken
 			}
 			return err
@@ -49,6 +52,8 @@ byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
 	f.IntVar(&c.Down, "down", 0, "how many members to kill before the window")
 	f.Uint64Var(&c.Rounds, "rounds", 0, "how many rounds to measure (default whole blocks, of 30 s or more)")
 	f.IntVar(&c.Clients, "clients", 4, "verifying clients of each mirror")
+	addLoadFlags(f, &c.Load, 0, 0)
+	f.BoolVar(&c.Flood, "flood", false, "aim the reads and waiters straight at the nodes")
 	f.BoolVar(&asJSON, "json", false, "print JSON, and the table on standard error")
 	return cmd
 }

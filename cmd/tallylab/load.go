@@ -1,7 +1,6 @@
 package main
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -34,7 +33,11 @@ processes. The result says so if the load itself was the bottleneck.`,
 			if err != nil {
 				return err
 			}
-			result, err := runLoad(cmd.Context(), chain, c)
+			argv, err := loadArgv()
+			if err != nil {
+				return err
+			}
+			result, err := load.RunProcesses(cmd.Context(), chain, c, argv...)
 			if err != nil {
 				return err
 			}
@@ -98,10 +101,7 @@ func loadTarget(dir, genesis string, c *load.Config) (*beacon.Chain, error) {
 	return ceremony.LoadGenesis(ceremony.GenesisPath(dir))
 }
 
-func runLoad(ctx context.Context, chain *beacon.Chain, c load.Config) (*load.Result, error) {
+func loadArgv() ([]string, error) {
 	self, err := os.Executable()
-	if err != nil {
-		return nil, err
-	}
-	return load.RunProcesses(ctx, chain, c, self, "load", "part")
+	return []string{self, "load", "part"}, err
 }

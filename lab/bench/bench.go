@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -16,6 +17,7 @@ import (
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/load"
 )
 
 // Config describes a run.
@@ -25,6 +27,12 @@ type Config struct {
 	Rounds   uint64    // to measure; if zero, whole blocks that cover minWindow
 	Clients  int       // verifying clients of each mirror
 	Progress io.Writer // for people who wait
+
+	// Load is applied to the mirrors over the window, if it has any readers.
+	// Its servers and times are filled in here.
+	Load     load.Config
+	LoadArgv []string // see [load.RunProcesses]
+	Flood    bool     // aim the load straight at the nodes
 }
 
 const (
@@ -87,6 +95,9 @@ func (b *bench) chooseWindow() {
 		b.Rounds = uint64((minWindow+span-1)/span) * uint64(span/b.chain.Period())
 	}
 	b.first = 2 + uint64(settling/b.chain.Period())
+	if b.loaded() {
+		b.first += uint64(b.Load.Lead() / b.chain.Period())
+	}
 	b.last = b.first + b.Rounds - 1
 }
 
@@ -101,12 +112,16 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	// The meters are read between rounds, when the nodes have least to do.
 	begin := b.chain.Due(b.first).Add(-b.chain.Period() / 2)
 	end := b.chain.Due(b.last).Add(b.chain.Period() / 2)
+	result := b.newResult()
+	var loadErr error
+	if b.loaded() {
+		readers.Go(func() { loadErr = b.applyLoad(ctx, result, begin, end) })
+	}
 	history.Sleep(ctx, time.Until(begin))
 	before, err := b.readMeters(ctx)
 	if err != nil {
 		return nil, err
 	}
-	result := b.newResult()
 	result.Buffer = b.watchBuffer(ctx, end)
 	after, err := b.readMeters(ctx)
 	if err != nil {
@@ -116,7 +131,7 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	overdue := time.AfterFunc(time.Until(b.chain.Due(b.last).Add(grace)), stop)
 	defer overdue.Stop()
 	readers.Wait()
-	return result, ctx.Err()
+	return result, cmp.Or(ctx.Err(), loadErr)
 }
 
 func (b *bench) startReaders(ctx context.Context, readers *sync.WaitGroup) error {

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/lab/check"
+	"tallyglass.example/tallyglass/lab/load"
 )
 
 // A Result is one run's figures. Commits are compared through it, so fields
@@ -35,6 +36,9 @@ type Result struct {
 	LongestGap Millis `json:"longest_gap_ms"`
 	Cost       Cost   `json:"node"`
 	Buffer     Buffer `json:"sealed_ahead_s"`
+
+	Load        *load.Result `json:"load,omitempty"`
+	MirrorsUsed *Mirrors     `json:"mirrors_used,omitempty"`
 
 	Answers int             `json:"answers_checked"`
 	Broken  []check.Verdict `json:"broken_promises"` // if any, the figures count for nothing
@@ -169,5 +173,12 @@ func (r *Result) Print(w io.Writer) {
 	for _, v := range r.Broken {
 		row("BROKEN: %s\t%d times, such as: %s", v.Promise, v.Violations, v.Examples[0])
 	}
+	if m := r.MirrorsUsed; m != nil {
+		row("mirrors\t%.1f cores in all; peak %.0f MiB in one", m.Cores, m.PeakMemory/(1<<20))
+	}
 	table.Flush()
+	if r.Load != nil {
+		fmt.Fprintln(w)
+		r.Load.Print(w)
+	}
 }

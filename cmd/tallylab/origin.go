@@ -1,0 +1,41 @@
+package main
+
+import (
+	"net"
+	"os"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/internal/durable"
+	"tallyglass.example/tallyglass/lab/origin"
+)
+
+func originCommand() *cobra.Command {
+	var history uint64
+	var address, genesis string
+	cmd := &cobra.Command{
+		Use:   "origin",
+		Short: "Stand in for a beacon of 120 members, to measure mirrors alone",
+		Long: `Serve a synthetic chain whose proofs are valid, and publish each round exactly
+when it is due. It has no transcripts or shares. The genesis file is written once
+the history is ready.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			l, err := net.Listen("tcp", address)
+			if err != nil {
+				return err
+			}
+			dir, err := os.MkdirTemp("", "tallylab-")
+			if err != nil {
+				return err
+			}
+			defer os.RemoveAll(dir)
+			o := origin.New(history)
+			return o.Serve(cmd.Context(), dir, l, func() error { return durable.Replace(genesis, o.Info(), 0o644) })
+		},
+	}
+	cmd.Flags().Uint64Var(&history, "history", 10000, "rounds that are already due")
+	cmd.Flags().StringVar(&address, "http", "127.0.0.1:7401", "the `address` to serve on")
+	cmd.Flags().StringVar(&genesis, "genesis", "genesis.json", "the `file` to write")
+	return cmd
+}

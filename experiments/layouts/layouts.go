@@ -1,0 +1,170 @@
+//go:build linux
+
+package main
+
+import (
+	"encoding/binary"
+	"errors"
+	"hash/crc32"
+	"log/slog"
+	"os"
+	"path/filepath"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/store"
+)
+
+var layouts = map[string]func(dir string) (layout, error){
+	"tables": func(dir string) (layout, error) {
+		s, err := store.Open(dir, chain, slog.Default())
+		return tables{s}, err
+	},
+	"single": openSingle,
+	"flat":   openFlat,
+}
+
+type tables struct{ *store.Store }
+
+func (t tables) Newest() uint64 { return t.Head().Round }
+
+const (
+	ofCommitments = iota
+	ofEpochs
+	ofPins
+	ofOpenings
+	ofShares
+)
+
+// records makes a layout of anything that keeps numbered records in tables.
+type records struct {
+	put    func(table byte, first uint64, values [][]byte) error
+	get    func(table byte, number uint64) ([]byte, error)
+	newest func() uint64
+	close  func() error
+}
+
+func (r records) Newest() uint64 { return r.newest() }
+func (r records) Close() error   { return r.close() }
+
+func (r records) PutSeals(seals ...*beacon.Seal) error {
+	var epochs, pins [][]byte
+	for _, seal := range seals {
+		for _, e := range seal.Epochs {
+			epochs = append(epochs, e.Bytes())
+		}
+		pins = append(pins, append(seal.Pin.Bytes(), seal.Evidence...))
+	}
+	first := seals[0].Epochs[0].Header.Epoch
+	return errors.Join(r.put(ofEpochs, first, epochs), r.put(ofPins, chain.HeightOf(first), pins))
+}
+
+func (r records) PutOpenings(first uint64, openings ...beacon.Opening) error {
+	values := make([][]byte, len(openings))
+	for i := range openings {
+		values[i] = openings[i][:]
+	}
+	return r.put(ofOpenings, first, values)
+}
+
+func (r records) PutShares(epochs ...*beacon.Shares) error {
+	var commitments, shares [][]byte
+	for _, e := range epochs {
+		commitments, shares = append(commitments, e.Commitments), append(shares, e.Encrypted)
+	}
+	if len(epochs) == 0 {
+		return nil
+	} else if err := r.put(ofCommitments, epochs[0].Epoch, commitments); err != nil || shares[0] == nil {
+		return err
+	}
+	return r.put(ofShares, epochs[0].Epoch, shares)
+}
+
+func (r records) Round(number uint64) (*beacon.Round, error) {
+	opening, err1 := r.get(ofOpenings, number)
+	value, err2 := r.get(ofEpochs, chain.EpochOf(number))
+	e, err3 := chain.ParseEpoch(value)
+	if err := errors.Join(err1, err2, err3); err != nil {
+		return nil, err
+	}
+	return chain.Round(e, number, beacon.Opening(opening)), nil
+}
+
+// openSingle is the first layout: one Pebble database, keyed by table and number.
+func openSingle(dir string) (layout, error) {
+	o := &pebble.Options{FormatMajorVersion: pebble.FormatNewest, Logger: quiet{pebble.DefaultLogger}}
+	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
+	db, err := pebble.Open(dir, o)
+	if err != nil {
+		return nil, err
+	}
+	key := func(table byte, number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{table}, number) }
+	var newest uint64
+	it := must(db.NewIter(&pebble.IterOptions{LowerBound: []byte{ofOpenings}, UpperBound: []byte{ofOpenings + 1}}))
+	if it.Last() {
+		newest = binary.BigEndian.Uint64(it.Key()[1:])
+	}
+	return records{
+		put: func(table byte, first uint64, values [][]byte) error {
+			b := db.NewBatch()
+			defer b.Close()
+			for i, value := range values {
+				b.Set(key(table, first+uint64(i)), value, nil)
+			}
+			if table == ofOpenings {
+				newest += uint64(len(values))
+			}
+			return b.Commit(pebble.Sync)
+		},
+		get: func(table byte, number uint64) ([]byte, error) {
+			value, closer, err := db.Get(key(table, number))
+			if err != nil {
+				return nil, err
+			}
+			defer closer.Close()
+			return append([]byte(nil), value...), nil
+		},
+		newest: func() uint64 { return newest },
+		close:  db.Close,
+	}, it.Close()
+}
+
+type quiet struct{ pebble.Logger }
+
+func (quiet) Infof(string, ...any) {}
+
+// openFlat has no engine: a file for each table, with records of one size and a
+// checksum each. It is the floor for the others, and does not survive a torn write.
+func openFlat(dir string) (layout, error) {
+	sizes := []int{chain.Scheme().CommitmentsSize(), chain.EpochSize(), beacon.HeaderSize + chain.CertificateSize(),
+		len(beacon.Opening{}), chain.Scheme().SharesSize()}
+	must(0, os.MkdirAll(dir, 0o700))
+	var files []*os.File
+	for _, name := range []string{"commitments", "epochs", "pins", "openings", "shares"} {
+		files = append(files, must(os.OpenFile(filepath.Join(dir, name), os.O_RDWR|os.O_CREATE, 0o600)))
+	}
+	newest := func() uint64 { return uint64(must(files[ofOpenings].Stat()).Size())/uint64(sizes[ofOpenings]+4) - 1 }
+	return records{
+		put: func(table byte, first uint64, values [][]byte) error {
+			var data []byte
+			for _, value := range values {
+				data = binary.BigEndian.AppendUint32(append(data, value...), crc32.ChecksumIEEE(value))
+			}
+			_, err := files[table].WriteAt(data, int64(first)*int64(sizes[table]+4))
+			return errors.Join(err, files[table].Sync())
+		},
+		get: func(table byte, number uint64) ([]byte, error) {
+			size := sizes[table]
+			data := make([]byte, size+4)
+			if _, err := files[table].ReadAt(data, int64(number)*int64(size+4)); err != nil {
+				return nil, err
+			} else if crc32.ChecksumIEEE(data[:size]) != binary.BigEndian.Uint32(data[size:]) {
+				return nil, errors.New("damaged")
+			}
+			return data[:size], nil
+		},
+		newest: newest,
+		close:  func() error { return nil }, // the process is about to end
+	}, nil
+}

@@ -1,0 +1,51 @@
+package bench
+
+import (
+	"context"
+	"time"
+
+	"github.com/prometheus/procfs"
+
+	"tallyglass.example/tallyglass/lab/load"
+)
+
+// Mirrors is what all the mirrors together used under a load.
+type Mirrors struct {
+	Cores      float64 `json:"cores"`
+	PeakMemory float64 `json:"peak_memory_bytes"` // of any one
+}
+
+func (c Config) loaded() bool { return c.Load.Rate+c.Load.Waiters+c.Load.Streams > 0 }
+
+// applyLoad runs the load over the window, and meters the mirrors meanwhile.
+func (b *bench) applyLoad(ctx context.Context, r *Result, begin, end time.Time) (err error) {
+	c, targets := b.Load, b.net.Mirrors
+	if b.Flood {
+		targets = b.up
+	}
+	for _, p := range targets {
+		c.URLs = append(c.URLs, p.URL)
+	}
+	c.Start, c.Duration = begin, end.Sub(begin)
+	before := make(chan Mirrors, 1)
+	meter := time.AfterFunc(time.Until(begin), func() { before <- b.meterMirrors() })
+	if r.Load, err = load.RunProcesses(ctx, b.chain, c, b.LoadArgv...); meter.Stop() || err != nil {
+		return err
+	}
+	used := b.meterMirrors()
+	used.Cores = (used.Cores - (<-before).Cores) / c.Duration.Seconds()
+	r.MirrorsUsed = &used
+	return nil
+}
+
+// meterMirrors returns CPU seconds so far in place of cores.
+func (b *bench) meterMirrors() (m Mirrors) {
+	for _, p := range b.net.Mirrors {
+		if proc, err := procfs.NewProc(p.PID); err == nil {
+			stat, _ := proc.Stat() // a dead mirror shows in the load's result
+			status, _ := proc.NewStatus()
+			m.Cores, m.PeakMemory = m.Cores+stat.CPUTime(), max(m.PeakMemory, float64(status.VmHWM))
+		}
+	}
+	return m
+}
