@@ -106,9 +106,6 @@ func ParseWideG1(b []byte) (G1, error) {
 	return p, nil
 }
 
-// AllInG1 checks many curve points at once. It errs with probability 2^-64.
-func AllInG1(points []G1) bool { return bls.IsInSubGroupBatchG1(points) }
-
 // AppendG1 appends the compressed encoding of p.
 func AppendG1(b []byte, p G1) []byte { e := p.Bytes(); return append(b, e[:]...) }
 
@@ -192,19 +189,9 @@ func Neg1(p G1) (r G1) { return *r.Neg(&p) }
 // Affine1 normalises many sums with one inversion.
 func Affine1(sums []G1Sum) []G1 { return bls.BatchJacobianToAffineG1(sums) }
 
-var oneCore = ecc.MultiExpConfig{NbTasks: 1}
-
-// Combine1 returns Σ scalars[i]·points[i]. The lengths must be equal.
-func Combine1(points []G1, scalars []Scalar) (r G1) {
-	if _, err := r.MultiExp(points, scalars, oneCore); err != nil {
-		panic(err)
-	}
-	return r
-}
-
 // Combine2 is Combine1 in G2.
 func Combine2(points []G2, scalars []Scalar) (r G2) {
-	if _, err := r.MultiExp(points, scalars, oneCore); err != nil {
+	if _, err := r.MultiExp(points, scalars, ecc.MultiExpConfig{NbTasks: 1}); err != nil {
 		panic(err)
 	}
 	return r

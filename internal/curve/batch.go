@@ -1,0 +1,166 @@
+package curve
+
+import (
+	"crypto/rand"
+	"math/bits"
+
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+)
+
+// gnark-crypto has Combine1 and AllInG1 too, and the tests compare with them.
+// But its versions hand their work to new goroutines, which escape
+// the caller's thread priority. See journal/epoch-work.md.
+
+// A Batch makes independent additions with one field inversion between them,
+// which halves their cost. The zero value is ready to use.
+type Batch struct {
+	pending []addition
+}
+
+type addition struct {
+	to     *G1
+	x, y   fp.Element // the other point, less to's coordinates
+	before fp.Element // the product of the earlier x
+}
+
+// Add arranges for p to be added to *to. Until Flush, *to must not be used again.
+func (b *Batch) Add(to, p *G1) {
+	switch {
+	case p.IsInfinity():
+	case to.IsInfinity():
+		*to = *p
+	case to.X.Equal(&p.X): // a doubling or a cancellation
+		*to = Add1(*to, *p)
+	default:
+		b.pending = append(b.pending, addition{to: to})
+		a := &b.pending[len(b.pending)-1]
+		a.x.Sub(&p.X, &to.X)
+		a.y.Sub(&p.Y, &to.Y)
+	}
+}
+
+// Flush completes the additions.
+func (b *Batch) Flush() {
+	product := fp.One()
+	for i := range b.pending {
+		b.pending[i].before = product
+		product.Mul(&product, &b.pending[i].x)
+	}
+	product.Inverse(&product)
+	var slope, x fp.Element
+	for i := len(b.pending) - 1; i >= 0; i-- {
+		a := &b.pending[i]
+		slope.Mul(&product, &a.before).Mul(&slope, &a.y)
+		product.Mul(&product, &a.x)
+		x.Square(&slope).Sub(&x, &a.x).Sub(&x, &a.to.X).Sub(&x, &a.to.X)
+		a.y.Sub(&a.to.X, &x).Mul(&a.y, &slope)
+		a.to.Y.Sub(&a.y, &a.to.Y)
+		a.to.X = x
+	}
+	b.pending = b.pending[:0]
+}
+
+// fill adds points into buckets. It flushes only when a bucket comes up again.
+type fill struct {
+	Batch
+	buckets []G1
+	usedIn  []int // by bucket: one more than the count of flushes when it was last used
+	flushes int
+}
+
+func newFill(buckets int) *fill {
+	return &fill{buckets: make([]G1, buckets), usedIn: make([]int, buckets)}
+}
+
+func (f *fill) into(bucket int, p *G1) {
+	if f.usedIn[bucket] > f.flushes {
+		f.Flush()
+		f.flushes++
+	}
+	f.usedIn[bucket] = f.flushes + 1
+	f.Add(&f.buckets[bucket], p)
+}
+
+// Combine1 returns Σ scalars[i]·points[i], by Pippenger's buckets with signed
+// digits. The lengths must be equal.
+func Combine1(points []G1, scalars []Scalar) (r G1) {
+	width := min(11, max(2, bits.Len(uint(len(points)))-2))
+	windows, size := fr.Bits/width+1, 1<<(width-1)
+	batch := newFill(windows * size)
+	buckets := batch.buckets // w·size + d − 1 sums the points with digit d in window w
+	for i := range points {
+		limbs, negated, carry := scalars[i].Bits(), Neg1(points[i]), 0
+		for w := range windows {
+			digit := carry + bitsAt(limbs, w*width, width)
+			if carry = 0; digit > size {
+				digit, carry = digit-2*size, 1
+			}
+			if digit > 0 {
+				batch.into(w*size+digit-1, &points[i])
+			} else if digit < 0 {
+				batch.into(w*size-digit-1, &negated)
+			}
+		}
+	}
+	batch.Flush()
+	// Suffix sums, twice, leave Σ d·bucket in each window's first bucket.
+	for range 2 {
+		for d := size - 2; d >= 0; d-- {
+			for w := range windows {
+				batch.Add(&buckets[w*size+d], &buckets[w*size+d+1])
+			}
+			batch.Flush()
+		}
+	}
+	var sum G1Sum
+	for w := windows - 1; w >= 0; w-- {
+		for range width {
+			sum.DoubleAssign()
+		}
+		sum.AddMixed(&buckets[w*size])
+	}
+	return *r.FromJacobian(&sum)
+}
+
+func bitsAt(limbs [4]uint64, at, count int) int {
+	var word uint64
+	if i := at / 64; i < len(limbs) {
+		if word = limbs[i] >> (at % 64); i+1 < len(limbs) {
+			word |= limbs[i+1] << (64 - at%64)
+		}
+	}
+	return int(word & (1<<count - 1))
+}
+
+// AllInG1 checks many curve points at once, by checking the sums of 80 secret
+// random subsets. Each misses a bad point with probability at most a half.
+func AllInG1(points []G1) bool {
+	const passes, width = 10, 8
+	if len(points) > 2*passes*width {
+		// A pass sorts the points into buckets by a random byte, each bit of which is a subset.
+		batch, choice := newFill(passes<<width), make([]byte, passes*len(points))
+		rand.Read(choice)
+		for i := range points {
+			for pass, c := range choice[i*passes:][:passes] {
+				batch.into(pass<<width|int(c), &points[i])
+			}
+		}
+		batch.Flush()
+		points = make([]G1, passes*width)
+		for bucket := range 1 << width {
+			for subset := range points {
+				if bucket>>(subset%width)&1 == 1 {
+					batch.Add(&points[subset], &batch.buckets[subset/width<<width|bucket])
+				}
+			}
+			batch.Flush()
+		}
+	}
+	for i := range points {
+		if !points[i].IsInSubGroup() {
+			return false
+		}
+	}
+	return true
+}
