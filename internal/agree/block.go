@@ -3,12 +3,10 @@ package agree
 import (
 	"errors"
 	"fmt"
-	"runtime"
 	"slices"
 
-	"golang.org/x/sync/errgroup"
-
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/background"
 	"tallyglass.example/tallyglass/internal/dealing"
 )
 
@@ -70,21 +68,22 @@ func (t tip) height(c *beacon.Chain) uint64 {
 }
 
 // check is the whole rule for the block after t: every certificate, every
-// commitment and every share.
-func (t tip) check(c *beacon.Chain, data []byte) error {
+// commitment and every share. It returns each epoch's V.
+func (t tip) check(c *beacon.Chain, data []byte) (v [][]byte, err error) {
 	height := t.height(c) + 1
 	b, err := ParseBlock(c, height, data)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for i, cert := range b.Certificates {
 		if err := c.CheckCertificate(t[i].Header, cert); err != nil {
-			return err
+			return nil, err
 		}
 	}
-	return eachEpoch(c, func(i int) error {
+	v = make([][]byte, c.Cap)
+	return v, background.Each(c.Cap, func(i int) (err error) {
 		epoch := c.FirstEpoch(height) + uint64(i)
-		if _, err := c.Scheme().Verify(epoch, b.Sets[i]); err != nil {
+		if v[i], err = c.Scheme().Verify(epoch, b.Sets[i]); err != nil {
 			return fmt.Errorf("epoch %d: %w", epoch, err)
 		}
 		return nil
@@ -121,14 +120,4 @@ func (t tip) seals(decided []beacon.Certificate, pin beacon.Epoch) []*beacon.Sea
 		s.Epochs[i].Certificate = decided[i]
 	}
 	return []*beacon.Seal{s}
-}
-
-// eachEpoch runs work for each epoch of a block, leaving a core for revealing.
-func eachEpoch(c *beacon.Chain, work func(i int) error) error {
-	var g errgroup.Group
-	g.SetLimit(max(1, runtime.GOMAXPROCS(0)-1))
-	for i := range c.Cap {
-		g.Go(func() error { return work(i) })
-	}
-	return g.Wait()
 }

@@ -33,7 +33,7 @@ func TestWhatABlockMustHold(t *testing.T) {
 			b.Certificates, b.Sets = append(b.Certificates, e.Certificate), append(b.Sets, set)
 		}
 		c.change(&b)
-		if err := before.check(net.Chain, b.Bytes()); (err == nil) != c.valid {
+		if _, err := before.check(net.Chain, b.Bytes()); (err == nil) != c.valid {
 			t.Errorf("%s: check says %v", name, err)
 		}
 	}

@@ -1,17 +1,25 @@
 package agree
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"maps"
 	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/background"
 	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/wire"
 )
 
 const resendSignaturesEvery = time.Second
+
+// checked is the last block that passed the check, which is mostly the one decided.
+type checked struct {
+	digest [32]byte
+	v      [][]byte
+}
 
 // decided is a block that is on the disk, and whose headers are signed.
 type decided struct {
@@ -30,8 +38,10 @@ func (m *Machine) Decided(height uint64, data []byte) error {
 	}
 	b, err := ParseBlock(m.Chain, height, data)
 	v := make([][]byte, m.Chain.Cap)
-	if err == nil {
-		err = eachEpoch(m.Chain, func(i int) (err error) {
+	if c := m.checked.Load(); c != nil && c.digest == sha256.Sum256(data) {
+		v = c.v
+	} else if err == nil {
+		err = background.Each(m.Chain.Cap, func(i int) (err error) {
 			v[i], err = m.Chain.Scheme().V(b.Sets[i])
 			return err
 		})

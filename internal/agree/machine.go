@@ -8,9 +8,11 @@
 package agree
 
 import (
+	"crypto/sha256"
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -59,6 +61,7 @@ type Machine struct {
 	tip      tip
 	height   uint64 // being decided: the one after the tip
 
+	checked  atomic.Pointer[checked]
 	dealer   dealer
 	proposal *proposal // while this member gathers a block
 	decided  *decided  // from the decision until its certificates
@@ -93,7 +96,13 @@ func (m *Machine) enter(t tip) {
 	delete(m.dealer.askers, m.height)
 	m.tip, m.height, m.proposal, m.decided = t, t.height(m.Chain)+1, nil, nil
 	m.catchUp = catchUp{claims: m.catchUp.claims, poll: m.catchUp.poll, asked: map[int]int{}}
-	m.Ordering.Enter(m.height, func(block []byte) error { return t.check(m.Chain, block) })
+	m.Ordering.Enter(m.height, func(block []byte) error {
+		v, err := t.check(m.Chain, block)
+		if err == nil {
+			m.checked.Store(&checked{sha256.Sum256(block), v})
+		}
+		return err
+	})
 }
 
 // near reports whether messages about a height are worth keeping.

@@ -1,10 +1,14 @@
 package agree
 
 import (
+	"crypto/sha3"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/background"
+	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/dealing"
 	"tallyglass.example/tallyglass/internal/wire"
 )
@@ -42,10 +46,15 @@ func (m *Machine) deal() {
 
 func (m *Machine) ownDealings(height uint64) *wire.Dealings {
 	if m.dealer.dealt[height] == nil {
-		for i := range m.Chain.Cap {
-			d := m.Chain.Scheme().Deal(m.epoch(height, i), m.Self, m.Keys.Dealing, m.Secrets)
-			m.dealer.dealt[height] = append(m.dealer.dealt[height], d...)
-		}
+		dealings := make([][]byte, m.Chain.Cap)
+		seed := curve.RandomScalar(m.Secrets)
+		_ = background.Each(m.Chain.Cap, func(i int) error {
+			secrets := sha3.NewCSHAKE256(nil, fmt.Append(nil, curve.Domain, "deal/", i)) // a stream for each thread
+			secrets.Write(seed.Marshal())
+			dealings[i] = m.Chain.Scheme().Deal(m.epoch(height, i), m.Self, m.Keys.Dealing, secrets)
+			return nil
+		})
+		m.dealer.dealt[height] = slices.Concat(dealings...)
 	}
 	return &wire.Dealings{Height: height, Dealings: m.dealer.dealt[height]}
 }
@@ -116,7 +125,7 @@ func (m *Machine) choose(p *proposal) bool {
 	}
 	order, size := append(usual, cheats...), m.Chain.Scheme().Size()
 	invalid := make([][]int, m.Chain.Cap)
-	_ = eachEpoch(m.Chain, func(i int) error {
+	_ = background.Each(m.Chain.Cap, func(i int) error {
 		if p.sets[i] == nil {
 			dealings := make([][]byte, len(order))
 			for k, all := range order {

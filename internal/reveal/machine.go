@@ -24,6 +24,8 @@ const (
 	patience = 400 * time.Millisecond // before asking for an overdue round, and between asks
 	stalled  = time.Second            // without progress, before asking everybody
 	grudge   = 2000                   // rounds for which a liar's shares come last, and its openings are ignored
+
+	prepareAhead = 3 * time.Second // at least, since preparing may queue behind a block
 )
 
 // A Machine is one member's state. It is not safe for concurrent use.
@@ -67,7 +69,7 @@ func NewMachine(chain *beacon.Chain, self int, newest uint64, net wire.Network, 
 // Wants returns the epoch to prepare next, if there is room for one.
 func (m *Machine) Wants() (epoch uint64, ok bool) {
 	epoch = m.chain.EpochOf(m.next) + uint64(len(m.epochs))
-	return epoch, m.chain.FirstRound(epoch) < m.next+2*pipeline
+	return epoch, m.chain.FirstRound(epoch) < m.next+max(2*pipeline, uint64(prepareAhead/m.chain.Period()))
 }
 
 // Add supplies the sealed epoch that Wants named. No share of any other

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/background"
 	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/dealing"
 	"tallyglass.example/tallyglass/internal/inbox"
@@ -128,7 +129,11 @@ func (s *Service) prepare(ctx context.Context) error {
 				return nil
 			}
 		}
-		e, err := s.load(number)
+		var e Epoch
+		err := background.Each(1, func(int) (err error) {
+			e, err = s.load(number)
+			return err
+		})
 		if err != nil {
 			return fmt.Errorf("preparing epoch %d: %w", number, err)
 		}

@@ -1,0 +1,6 @@
+//go:build !linux
+
+package background
+
+// Other systems have priorities only for whole processes.
+func lowerThreadPriority() {}
