@@ -355,7 +355,34 @@ func sharesVectors() []vector {
 		r, set := f.forge(bad.forgery)
 		vectors = append(vectors, f.shares("certified: "+bad.name, invalid, r.Proof.Header, 0, set))
 	}
-	return vectors
+	return append(vectors, mixedSharesVectors()...)
+}
+
+func mixedSharesVectors() []vector {
+	f := mixed7()
+	e, set := f.Epoch(0)
+	row := f.Scheme().RowSize()
+	certified := func(name, expect string, change func(shares []byte)) vector {
+		changed := dealing.Set{Commitments: set.Commitments, Shares: slices.Clone(set.Shares)}
+		change(changed.Shares)
+		return f.shares("mixed, certified: "+name, expect, f.NewEpoch(nil, beacon.Hash{}, e.V, set.Commitments, changed.Shares).Header, 0, changed)
+	}
+	add := func(share []byte, p curve.G1) {
+		copy(share, g1(curve.Add1(chaintest.Must(curve.ParseG1(share[:curve.G1Size])), p)))
+	}
+	return []vector{
+		f.shares("mixed", valid, e.Header, 0, set),
+		f.shares("mixed: a row for each dealer", malformed, e.Header, 0, dealing.Set{Commitments: set.Commitments, Shares: slices.Concat(set.Shares, set.Shares[:2*row])}),
+		certified("other shares of the same secret", valid, func(s []byte) {
+			for i := range f.Size() {
+				add(s[i*curve.G1Size:], curve.Mul1(pvss.H, *new(curve.Scalar).SetInt64(int64(i + 1))))
+			}
+		}),
+		certified("one bad share", invalid, func(s []byte) { add(s[2*row:], curve.Gen1) }),
+		certified("a share plus a small-order point", invalid, func(s []byte) { add(s[row:], chaintest.SmallOrder()) }),
+		certified("errors in two rows that cancel", invalid, func(s []byte) { add(s, curve.Gen1); add(s[row:], curve.Neg1(curve.Gen1)) }),
+		certified("rounds swapped", invalid, func(s []byte) { copy(s, slices.Concat(s[row:2*row], s[:row])) }),
+	}
 }
 
 func sealVectors() []vector {

@@ -22,8 +22,11 @@ const (
 	maxDurationMS = 366 * 24 * 3600 * 1000
 )
 
-// FormRaw is the form in which an epoch's encrypted shares are a row for each dealer.
-const FormRaw = "raw"
+// The forms in which a chain can decide and keep an epoch's encrypted shares.
+const (
+	FormRaw   = "raw"   // a row for each dealer
+	FormMixed = "mixed" // a row for each round
+)
 
 // A Genesis is everything that a chain's hash commits to.
 type Genesis struct {
@@ -63,8 +66,8 @@ func (p Params) Check(n int) error {
 		return fmt.Errorf("the period, lookahead and timeout must each be from 1 ms to a year")
 	case p.Cap < 1 || p.Cap > MaxCap:
 		return fmt.Errorf("the cap must be 1 to %d epochs, not %d", MaxCap, p.Cap)
-	case p.Form != FormRaw:
-		return fmt.Errorf("the form of the shares must be %q, not %q", FormRaw, p.Form)
+	case p.Form != FormRaw && p.Form != FormMixed:
+		return fmt.Errorf("the form of the shares must be %q or %q, not %q", FormMixed, FormRaw, p.Form)
 	}
 	return nil
 }
@@ -113,7 +116,7 @@ func NewChain(g Genesis) (*Chain, error) {
 	if err := g.Check(len(g.Members)); err != nil {
 		return nil, invalid("genesis", err)
 	}
-	c := &Chain{Genesis: g, scheme: &dealing.Scheme{Rounds: g.RoundsPerEpoch}}
+	c := &Chain{Genesis: g, scheme: &dealing.Scheme{Rounds: g.RoundsPerEpoch, Mixed: g.Form == FormMixed}}
 	var encryption []pvss.Key
 	var members []byte
 	owners := map[string]string{}

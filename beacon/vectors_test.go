@@ -101,18 +101,19 @@ type fixture struct {
 	name string
 }
 
-func newFixture(name string, seed uint64, n, rounds, blockCap int, periodMS int64) func() fixture {
+func newFixture(name, form string, seed uint64, n, rounds, blockCap int, periodMS int64) func() fixture {
 	return sync.OnceValue(func() fixture {
 		return fixture{chaintest.New(seed, n, beacon.Params{StartMS: 1798761600000, PeriodMS: periodMS,
-			RoundsPerEpoch: rounds, Cap: blockCap, LookaheadMS: 60000, TimeoutMS: 1500, Form: beacon.FormRaw}), name}
+			RoundsPerEpoch: rounds, Cap: blockCap, LookaheadMS: 60000, TimeoutMS: 1500, Form: form}), name}
 	})
 }
 
 var (
-	n4       = newFixture("n4", 4, 4, 1, 1, 2000)
-	n7       = newFixture("n7", 7, 7, 2, 2, 125)
-	n13      = newFixture("n13", 13, 13, 3, 2, 2000)
-	fixtures = []func() fixture{n4, n7, n13}
+	n4       = newFixture("n4", beacon.FormRaw, 4, 4, 1, 1, 2000)
+	n7       = newFixture("n7", beacon.FormRaw, 7, 7, 2, 2, 125)
+	n13      = newFixture("n13", beacon.FormRaw, 13, 13, 3, 2, 2000)
+	mixed7   = newFixture("n7-mixed", beacon.FormMixed, 7, 7, 3, 1, 2000)
+	fixtures = []func() fixture{n4, n7, n13, mixed7}
 )
 
 // outcome is v with what the verifier makes of it.

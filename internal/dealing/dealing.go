@@ -19,6 +19,8 @@ type Scheme struct {
 	Committee *pvss.Committee
 	Dealers   []ed25519.PublicKey
 	Rounds    int // in an epoch
+	// Mixed sets hold the rounds' sharings, as their proposer mixed them, and not the dealers'.
+	Mixed bool
 }
 
 // A commitment is: dealer ‖ V ‖ R ‖ proof ‖ hash of the shares ‖ signature.

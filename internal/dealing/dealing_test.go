@@ -15,6 +15,8 @@ import (
 
 const epoch = 5
 
+var forms = []string{beacon.FormRaw, beacon.FormMixed}
+
 func network(n, rounds int) *chaintest.Network {
 	return chaintest.New(1, n, beacon.Params{RoundsPerEpoch: rounds, Form: beacon.FormRaw})
 }
@@ -91,8 +93,8 @@ func TestChooseNamesAndSkipsBadDealers(t *testing.T) {
 }
 
 func TestEveryRoundOfASetOpens(t *testing.T) {
-	for _, size := range [][2]int{{4, 1}, {4, 2}, {5, 3}, {7, 3}} {
-		net := network(size[0], size[1])
+	for i, size := range slices.Repeat([][2]int{{4, 1}, {4, 2}, {5, 3}, {7, 3}}, 2) {
+		net := chaintest.New(1, size[0], beacon.Params{RoundsPerEpoch: size[1], Form: forms[i/4]})
 		s := net.Scheme()
 		set, _ := s.Choose(epoch, dealAll(net))
 		v := chaintest.Must(s.Verify(epoch, *set))
@@ -172,7 +174,12 @@ func FuzzVerify(f *testing.F) {
 
 // Each of these happens once an epoch of 30 rounds.
 func BenchmarkAt120(b *testing.B) {
-	net := network(120, 30)
+	for _, form := range forms {
+		b.Run(form, func(b *testing.B) { benchmarkEpoch(b, chaintest.New(1, 120, beacon.Params{Form: form})) })
+	}
+}
+
+func benchmarkEpoch(b *testing.B, net *chaintest.Network) {
 	s, dealings, random := net.Scheme(), dealAll(net), chaintest.Random(0)
 	set, _ := s.Choose(epoch, dealings)
 	for _, bench := range []struct {

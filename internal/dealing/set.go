@@ -12,14 +12,19 @@ import (
 // A Set is an epoch's dealer set, as it is decided, stored and served.
 type Set struct {
 	Commitments []byte // q of them, in increasing member order
-	Shares      []byte // a row for each commitment
+	Shares      []byte // a row for each commitment or, if mixed, for each round
 }
 
 // CommitmentsSize is the length of a set's commitments.
 func (s *Scheme) CommitmentsSize() int { return s.Committee.Threshold() * CommitmentSize }
 
 // SharesSize is the length of a set's encrypted shares.
-func (s *Scheme) SharesSize() int { return s.Committee.Threshold() * s.RowSize() }
+func (s *Scheme) SharesSize() int {
+	if s.Mixed {
+		return s.Rounds * s.RowSize()
+	}
+	return s.Committee.Threshold() * s.RowSize()
+}
 
 // Choose makes a set of the first q valid dealings, which must come from
 // distinct members. It also returns the dealers of those that it found invalid,
@@ -45,9 +50,15 @@ func (s *Scheme) Choose(epoch uint64, dealings [][]byte) (set *Set, invalid []in
 	}
 	slices.SortFunc(chosen, func(a, b parsed) int { return Dealer(a.bytes) - Dealer(b.bytes) })
 	set = new(Set)
+	var rows [][]curve.G1
 	for _, d := range chosen {
-		set.Commitments = append(set.Commitments, d.bytes[:CommitmentSize]...)
-		set.Shares = append(set.Shares, d.bytes[CommitmentSize:]...)
+		set.Commitments, rows = append(set.Commitments, d.bytes[:CommitmentSize]...), append(rows, d.sharing.C)
+	}
+	if s.Mixed {
+		rows = pvss.MixRows(rows, s.Rounds)
+	}
+	for _, row := range rows {
+		set.Shares = appendRow(set.Shares, row)
 	}
 	return set, invalid
 }
@@ -83,7 +94,7 @@ func (s *Scheme) VerifyCommitments(epoch uint64, commitments []byte) (v []byte, 
 	if err != nil {
 		return nil, err
 	}
-	return s.mixV(sharings), nil
+	return encodeV(s.mix(sharings)), nil
 }
 
 func (s *Scheme) verifyCommitments(epoch uint64, commitments []byte) ([]pvss.Sharing, error) {
@@ -115,25 +126,43 @@ func (s *Scheme) Verify(epoch uint64, set Set) (v []byte, err error) {
 	if len(set.Shares) != s.SharesSize() {
 		return nil, errors.New("the encrypted shares have the wrong length")
 	}
+	rounds := s.mix(sharings)
+	if s.Mixed {
+		sharings = rounds
+	}
 	for k := range sharings {
-		row := set.Shares[k*s.RowSize():][:s.RowSize()]
-		if sharings[k].C, err = parseDealtRow(set.Commitments[k*CommitmentSize:], row); err != nil {
+		if row := set.Shares[k*s.RowSize():][:s.RowSize()]; s.Mixed {
+			sharings[k].C, err = parseRow(row)
+		} else {
+			sharings[k].C, err = parseDealtRow(set.Commitments[k*CommitmentSize:], row)
+		}
+		if err != nil {
 			return nil, err
 		}
 	}
 	if err := s.Committee.Check(sharings...); err != nil {
 		return nil, err
 	}
-	return s.mixV(sharings), nil
+	return encodeV(rounds), nil
 }
 
-func (s *Scheme) mixV(sharings []pvss.Sharing) (v []byte) {
-	vs := make([]curve.G2, len(sharings))
-	for k := range vs {
-		vs[k] = sharings[k].V
+// mix returns each round's V and R, from the dealers'.
+func (s *Scheme) mix(dealers []pvss.Sharing) []pvss.Sharing {
+	vs, rs := make([]curve.G2, len(dealers)), make([]curve.G1, len(dealers))
+	for k, d := range dealers {
+		vs[k], rs[k] = d.V, d.R
 	}
-	for _, p := range pvss.Mix2(vs, s.Rounds) {
-		v = curve.AppendG2(v, p)
+	vs, rs = pvss.Mix2(vs, s.Rounds), pvss.Mix1(rs, s.Rounds)
+	rounds := make([]pvss.Sharing, s.Rounds)
+	for j := range rounds {
+		rounds[j] = pvss.Sharing{V: vs[j], R: rs[j]}
+	}
+	return rounds
+}
+
+func encodeV(rounds []pvss.Sharing) (v []byte) {
+	for _, r := range rounds {
+		v = curve.AppendG2(v, r.V)
 	}
 	return v
 }
@@ -148,27 +177,31 @@ func (s *Scheme) V(set Set) (v []byte, err error) {
 		}
 		sharings = append(sharings, sharing)
 	}
-	return s.mixV(sharings), nil
+	return encodeV(s.mix(sharings)), nil
 }
 
 // R returns each round's R, for a verified set.
 func (s *Scheme) R(set Set) ([]curve.G1, error) {
-	return s.mixColumn(set.Commitments, CommitmentSize, atR)
+	rs, err := column(set.Commitments, CommitmentSize, atR)
+	if err != nil {
+		return nil, err
+	}
+	return pvss.Mix1(rs, s.Rounds), nil
 }
 
 // Encrypted returns a member's encrypted share of each round, for a verified set.
 func (s *Scheme) Encrypted(set Set, member int) ([]curve.G1, error) {
-	return s.mixColumn(set.Shares, s.RowSize(), member*curve.G1Size)
+	shares, err := column(set.Shares, s.RowSize(), member*curve.G1Size)
+	if err != nil || s.Mixed {
+		return shares, err
+	}
+	return pvss.Mix1(shares, s.Rounds), nil
 }
 
-func (s *Scheme) mixColumn(table []byte, rowSize, offset int) ([]curve.G1, error) {
-	var column []byte
+func column(table []byte, rowSize, offset int) ([]curve.G1, error) {
+	var points []byte
 	for row := range slices.Chunk(table, rowSize) {
-		column = append(column, row[offset:][:curve.G1Size]...)
+		points = append(points, row[offset:][:curve.G1Size]...)
 	}
-	points, err := parseRow(column)
-	if err != nil {
-		return nil, err
-	}
-	return pvss.Mix1(points, s.Rounds), nil
+	return parseRow(points)
 }

@@ -172,10 +172,10 @@ func (m *member) connect(listener net.Listener) (err error) {
 	return err
 }
 
-// MaxMessage bounds a chain's messages. The largest is a block with its
-// epochs or, if blocks are tiny, a vote from every member.
+// MaxMessage bounds a chain's messages. The largest is a block with its epochs
+// or, if blocks are tiny, a member's dealings or a vote from every member.
 func MaxMessage(c *beacon.Chain) int {
-	return agree.BlockSize(c) + c.Cap*c.EpochSize() + (c.Size()+2)*len(wire.Encode(&wire.Vote{}))
+	return max(agree.BlockSize(c)+c.Cap*c.EpochSize(), c.Cap*c.Scheme().Size()) + (c.Size()+2)*len(wire.Encode(&wire.Vote{}))
 }
 
 // LaneOf returns the lane on which a message travels.

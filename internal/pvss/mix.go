@@ -1,6 +1,10 @@
 package pvss
 
-import "tallyglass.example/tallyglass/internal/curve"
+import (
+	"slices"
+
+	"tallyglass.example/tallyglass/internal/curve"
+)
 
 // Mix1 returns, for j below rounds, Σ_k binom(j+k, j)·points[k].
 //
@@ -13,6 +17,22 @@ func Mix1(points []curve.G1, rounds int) []curve.G1 {
 		sums[k].FromAffine(&points[k])
 	}
 	return curve.Affine1(pascal(sums, rounds, (*curve.G1Sum).AddAssign))
+}
+
+// MixRows is Mix1 on every column at once. It overwrites rows.
+func MixRows(rows [][]curve.G1, rounds int) [][]curve.G1 {
+	var batch curve.Batch
+	out := make([][]curve.G1, rounds)
+	for j := range out {
+		for k := len(rows) - 2; k >= 0; k-- {
+			for i := range rows[k] {
+				batch.Add(&rows[k][i], &rows[k+1][i])
+			}
+			batch.Flush()
+		}
+		out[j] = slices.Clone(rows[0])
+	}
+	return out
 }
 
 // Mix2 is Mix1 in G2.

@@ -45,7 +45,7 @@ func Derive(p beacon.Params, n int) (Schedule, error) {
 		s.RoundsPerEpoch = max(1, n/4)
 	}
 	if s.Form == "" {
-		s.Form = beacon.FormRaw
+		s.Form = beacon.FormMixed
 	}
 	// Stand-ins, so that what was given is checked before it is computed with.
 	s.Cap, s.TimeoutMS, s.LookaheadMS = orOne(p.Cap), orOne(p.TimeoutMS), orOne(p.LookaheadMS)
@@ -78,10 +78,16 @@ func orOne[T int | int64](x T) T {
 }
 
 func (s Schedule) faults() int { return beacon.Faults(s.Members) }
+
+// shares counts those that a proposer checks for an epoch, in either form.
 func (s Schedule) shares() int { return beacon.Quorum(s.Members) * s.Members }
 
 func (s Schedule) setSize() int {
-	return beacon.Quorum(s.Members)*dealing.CommitmentSize + s.shares()*curve.G1Size
+	rows := beacon.Quorum(s.Members)
+	if s.Form == beacon.FormMixed {
+		rows = s.RoundsPerEpoch
+	}
+	return beacon.Quorum(s.Members)*dealing.CommitmentSize + rows*s.Members*curve.G1Size
 }
 
 // Proposer returns who has the given turn at a height.
