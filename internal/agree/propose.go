@@ -61,9 +61,10 @@ func (m *Machine) ownDealings(height uint64) *wire.Dealings {
 
 // A proposal is a block being gathered.
 type proposal struct {
-	heard    []bool         // by member; only its first answer counts
-	dealings [][]byte       // each member's, in order of arrival, without those found invalid
-	sets     []*dealing.Set // by epoch, once chosen
+	heard    []bool             // by member; only its first answer counts
+	dealings [][]byte           // each member's, in order of arrival, without those found invalid
+	choosers []*dealing.Chooser // by epoch
+	sets     []*dealing.Set     // by epoch, once chosen
 	offered  bool
 	ask      pacer
 }
@@ -72,6 +73,9 @@ type proposal struct {
 func (m *Machine) Wanted(height uint64) {
 	if height == m.height && m.proposal == nil && m.decided == nil {
 		m.proposal = &proposal{heard: make([]bool, m.Chain.Size()), sets: make([]*dealing.Set, m.Chain.Cap)}
+		for i := range m.Chain.Cap {
+			m.proposal.choosers = append(m.proposal.choosers, m.Chain.Scheme().NewChooser(m.epoch(height, i)))
+		}
 	}
 }
 
@@ -131,7 +135,7 @@ func (m *Machine) choose(p *proposal) bool {
 			for k, all := range order {
 				dealings[k] = all[i*size:][:size]
 			}
-			p.sets[i], invalid[i] = m.Chain.Scheme().Choose(m.epoch(m.height, i), dealings)
+			p.sets[i], invalid[i] = p.choosers[i].Choose(dealings)
 		}
 		return nil
 	})

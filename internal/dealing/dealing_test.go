@@ -92,6 +92,23 @@ func TestChooseNamesAndSkipsBadDealers(t *testing.T) {
 	}
 }
 
+func TestAChooserChecksAGoodDealingOnce(t *testing.T) {
+	net := network(4, 1)
+	dealings, chooser := dealAll(net), net.Scheme().NewChooser(epoch)
+	dealings[0][dealing.CommitmentSize-1] ^= 1
+	if set, invalid := chooser.Choose(dealings[:3]); set != nil || !slices.Equal(invalid, []int{0}) {
+		t.Fatalf("invalid: %v; a set: %v", invalid, set != nil)
+	}
+	// Were it to look at dealer 1 again, it would find this.
+	set, _ := chooser.Choose([][]byte{dealings[1][:2], dealings[2], dealings[3]})
+	if set == nil {
+		t.Fatal("it checked a dealing again")
+	}
+	if _, err := net.Scheme().Verify(epoch, *set); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestEveryRoundOfASetOpens(t *testing.T) {
 	for i, size := range slices.Repeat([][2]int{{4, 1}, {4, 2}, {5, 3}, {7, 3}}, 2) {
 		net := chaintest.New(1, size[0], beacon.Params{RoundsPerEpoch: size[1], Form: forms[i/4]})
@@ -182,12 +199,19 @@ func BenchmarkAt120(b *testing.B) {
 func benchmarkEpoch(b *testing.B, net *chaintest.Network) {
 	s, dealings, random := net.Scheme(), dealAll(net), chaintest.Random(0)
 	set, _ := s.Choose(epoch, dealings)
+	spoiled := slices.Clone(dealings)
+	for i := range beacon.Faults(120) {
+		sharing, proof := s.Committee.Deal(s.Context(epoch, i), random)
+		sharing.C[0] = curve.Gen1
+		spoiled[i] = s.Sign(epoch, i, net.Keys[i].Dealing, sharing, proof)
+	}
 	for _, bench := range []struct {
 		name string
 		run  func()
 	}{
 		{"Deal", func() { s.Deal(epoch, 0, net.Keys[0].Dealing, random) }},
 		{"Choose", func() { s.Choose(epoch, dealings) }},
+		{"ChooseAmongCheats", func() { s.Choose(epoch, spoiled) }},
 		{"Verify", func() { chaintest.Must(s.Verify(epoch, *set)) }},
 		{"VerifyCommitments", func() { chaintest.Must(s.VerifyCommitments(epoch, set.Commitments)) }},
 		{"OwnColumn", func() { chaintest.Must(s.R(*set)); chaintest.Must(s.Encrypted(*set, 0)) }},

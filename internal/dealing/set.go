@@ -26,12 +26,30 @@ func (s *Scheme) SharesSize() int {
 	return s.Committee.Threshold() * s.RowSize()
 }
 
-// Choose makes a set of the first q valid dealings, which must come from
-// distinct members. It also returns the dealers of those that it found invalid,
-// and the set is nil if too few were left.
+// Choose is [Chooser.Choose], for a single attempt.
 func (s *Scheme) Choose(epoch uint64, dealings [][]byte) (set *Set, invalid []int) {
-	q := s.Committee.Threshold()
-	var chosen []parsed
+	return s.NewChooser(epoch).Choose(dealings)
+}
+
+// A Chooser gathers one epoch's set. It remembers the dealings that it has found
+// valid, so that bad dealers cannot make it check the good ones again and again.
+type Chooser struct {
+	scheme *Scheme
+	epoch  uint64
+	valid  []parsed
+}
+
+// NewChooser returns a chooser that has no dealings yet.
+func (s *Scheme) NewChooser(epoch uint64) *Chooser { return &Chooser{scheme: s, epoch: epoch} }
+
+// Choose makes a set of the first q valid dealings, which must come from
+// distinct members. It also returns the dealers of those that it found invalid.
+// The set is nil if too few were left, and only then may it be called again.
+func (c *Chooser) Choose(dealings [][]byte) (set *Set, invalid []int) {
+	s, epoch, chosen, q := c.scheme, c.epoch, c.valid, c.scheme.Committee.Threshold()
+	dealings = slices.DeleteFunc(slices.Clone(dealings), func(d []byte) bool {
+		return slices.ContainsFunc(chosen, func(p parsed) bool { return Dealer(p.bytes) == Dealer(d) })
+	})
 	for len(chosen) < q && len(chosen)+len(dealings) >= q {
 		var batch []parsed
 		need := q - len(chosen)
@@ -45,7 +63,7 @@ func (s *Scheme) Choose(epoch uint64, dealings [][]byte) (set *Set, invalid []in
 		good, bad := s.sift(batch)
 		chosen, invalid, dealings = append(chosen, good...), append(invalid, bad...), dealings[need:]
 	}
-	if len(chosen) < q {
+	if c.valid = chosen; len(chosen) < q {
 		return nil, invalid
 	}
 	slices.SortFunc(chosen, func(a, b parsed) int { return Dealer(a.bytes) - Dealer(b.bytes) })
@@ -77,11 +95,11 @@ func (s *Scheme) sift(batch []parsed) (good []parsed, bad []int) {
 	if len(batch) == 0 || s.Committee.Check(sharings...) == nil {
 		return batch, nil
 	}
-	for _, d := range batch {
-		if s.Committee.Check(d.sharing) == nil {
-			good = append(good, d)
+	for i, valid := range s.Committee.Sift(sharings...) {
+		if valid {
+			good = append(good, batch[i])
 		} else {
-			bad = append(bad, Dealer(d.bytes))
+			bad = append(bad, Dealer(batch[i].bytes))
 		}
 	}
 	return good, bad

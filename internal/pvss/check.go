@@ -42,6 +42,27 @@ func (c *Committee) Check(sharings ...Sharing) error {
 	return nil
 }
 
+// Sift is Check for each sharing by itself, at a third of the cost: they all
+// meet the same word, which was still drawn after they were made.
+func (c *Committee) Sift(sharings ...Sharing) (valid []bool) {
+	word := c.dualWord()
+	base, keys := curve.Mul1(H, word[0]), curve.Combine2(c.ekHat, word[1:])
+	var shares []curve.G1
+	for _, s := range sharings {
+		ok := len(s.C) == c.Size() &&
+			curve.Cancels([]curve.G1{curve.Combine1(s.C, word[1:]), base, curve.Neg1(s.R)}, []curve.G2{curve.Gen2, s.V, keys})
+		if valid = append(valid, ok); ok {
+			shares = append(shares, s.C...)
+		}
+	}
+	if !curve.AllInG1(shares) {
+		for i, s := range sharings {
+			valid[i] = valid[i] && curve.AllInG1(s.C)
+		}
+	}
+	return valid
+}
+
 // dualWord is orthogonal to the values at 0..n of exactly the polynomials of
 // degree below the threshold, but for a chance of one in the group order.
 func (c *Committee) dualWord() []curve.Scalar {
