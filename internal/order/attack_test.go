@@ -86,3 +86,15 @@ func TestARelayPassesABlockToEachMemberOnce(t *testing.T) {
 		})
 	})
 }
+
+// Bad dealers make every block take over two turns to gather.
+func TestProposersGetMoreNoticeAsTurnsFail(t *testing.T) {
+	scenario(t, 13, func(c *cluster) {
+		first, _ := schedule.Of(c.Chain).Timeouts()
+		for _, m := range c.members[4:] {
+			m.gathering = 3 * first.Propose
+			m.start()
+		}
+		c.decide(1, schedule.Of(c.Chain).WorstHeight()*3/4)
+	})
+}

@@ -40,7 +40,8 @@ type member struct {
 	id          int
 	dir, record string
 	check       func([]byte) error
-	invalid     bool // offers blocks that fail the check
+	gathering   time.Duration // how long an offer takes
+	invalid     bool          // offers blocks that fail the check
 
 	// Guarded by the cluster's lock.
 	service *Service // nil while down
@@ -129,6 +130,14 @@ func (m *member) crash() {
 func (m *member) wipe() { os.RemoveAll(m.dir) }
 
 func (m *member) Wanted(_ context.Context, height uint64) {
+	if m.gathering > 0 {
+		time.AfterFunc(m.gathering, func() { m.offer(height) })
+	} else {
+		m.offer(height)
+	}
+}
+
+func (m *member) offer(height uint64) {
 	m.locked(func() {
 		block := fmt.Sprintf("height %d by %d, start %d", height, m.id, m.starts)
 		if m.invalid {

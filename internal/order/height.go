@@ -16,6 +16,9 @@ import (
 // that, about the square root of them pass it on to the rest.
 const directUpTo = 8
 
+// maxNotice is how many turns ahead of its own a member may begin to gather a block.
+const maxNotice = 5
+
 // A height is the work on one decision. Its fields belong to the service's goroutine.
 type height struct {
 	*Service
@@ -100,7 +103,7 @@ func (h *height) advance(ctx context.Context, app Application) error {
 	if _, newest := h.commits.get(); max(newest, h.rejoin.highest) > h.number {
 		return nil // long decided: the application is catching up
 	}
-	if !h.wanted && (h.proposer(h.view.turn) == h.Self || h.proposer(h.view.turn+1) == h.Self) {
+	if !h.wanted && h.turnIsNear() {
 		h.wanted = true
 		app.Wanted(ctx, h.number)
 	}
@@ -114,6 +117,17 @@ func (h *height) advance(ctx context.Context, app Application) error {
 	err := h.propose()
 	h.feedBlock()
 	return err
+}
+
+// turnIsNear looks further ahead the more turns have failed. Bad dealers can make
+// a block take several turns to gather, and would otherwise fail every honest one.
+func (h *height) turnIsNear() bool {
+	for ahead := range 2 + min(h.view.turn/2, maxNotice-1) {
+		if h.proposer(h.view.turn+ahead) == h.Self {
+			return true
+		}
+	}
+	return false
 }
 
 func (h *height) startIfDue() (err error) {
