@@ -31,7 +31,7 @@ const Onset = 4
 // Adversaries returns the attacks, by name.
 func Adversaries() map[string]member.Adversary {
 	return map[string]member.Adversary{
-		"bad-dealings":   playing(badDealings),
+		"bad-dealings":   playing(badDealings, badProposals),
 		"bad-shares":     playing(badShares, falseOpenings),
 		"early-shares":   playing(earlyShares),
 		"bad-signatures": playing(badSignatures),
