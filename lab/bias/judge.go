@@ -17,7 +17,7 @@ import (
 const (
 	// clockError is how far apart the clocks of several hosts may be.
 	clockError = 250 * time.Millisecond
-	// present is the share of rounds that the coalition must have computed and guessed in time.
+	// present is the share of rounds that the coalition must have computed and guessed.
 	present = 0.9
 )
 
@@ -54,7 +54,7 @@ type Result struct {
 
 	bit      rate
 	byTactic map[tactic]*rate
-	guesses  map[event]*rate // those logged before the due time
+	guesses  map[event]*rate
 	computed rate            // hits are the ones that were published
 	lead     time.Duration   // the most by which a value was computed before it was due
 	lags     []time.Duration // of each computed value, sorted
@@ -154,7 +154,10 @@ func (r *Result) judgeRound(e entry, published beacon.Hash) {
 	case dissented:
 		r.count(string(dissented)+" "+string(epochTactic(r.chain.EpochOf(e.number))), e.number)
 	default:
-		if e.lead > 0 && r.count(string(e.event), e.number) {
+		if e.lead > 0 {
+			r.count("early "+string(e.event), e.number)
+		}
+		if r.count(string(e.event), e.number) {
 			first, _ := strconv.ParseUint(e.detail[:min(2, len(e.detail))], 16, 8)
 			r.guesses[e.event].add(wanted(beacon.Hash{byte(first)}) == wanted(published))
 			if e.detail == brief(published) {

@@ -36,8 +36,8 @@ func (r *Result) Print(w io.Writer) {
 	for _, t := range []tactic{withhold, corrupt, rush} {
 		fmt.Fprintf(w, "| %s | %v | dissented in %d rounds |\n", t, r.byTactic[t], times("dissented "+string(t)))
 	}
-	fmt.Fprintf(w, "| right guesses from pooled keys | %v | |\n", r.guesses[guessByKeys])
-	fmt.Fprintf(w, "| right guesses from the epoch so far | %v | |\n\n", r.guesses[guessByEpoch])
+	fmt.Fprintf(w, "| right guesses from pooled keys | %v | %d logged before the due time |\n", r.guesses[guessByKeys], times("early keys"))
+	fmt.Fprintf(w, "| right guesses from the epoch so far | %v | %d logged before the due time |\n\n", r.guesses[guessByEpoch], times("early epoch"))
 
 	fmt.Fprintf(w, "- Of %d heights, the coalition voted against an honest proposal at %d, and offered negated dealings at %d. A forgery was decided at %d.\n",
 		c.HeightOf(c.EpochOf(r.Rounds)), times(string(vetoed)), times(string(copied)), times(string(forgery)))

@@ -15,6 +15,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/devnet"
 )
 
 const (
@@ -26,10 +27,8 @@ const (
 // where to go on, so an interruption can neither drop nor repeat a round.
 func (r *run) tally(ctx context.Context) (err error) {
 	var urls []string
-	for member, p := range r.net.Nodes {
-		if !slices.Contains(r.coalition.members, member) {
-			urls = append(urls, p.URL)
-		}
+	for _, p := range r.allHonest() {
+		urls = append(urls, p.URL)
 	}
 	reader, err := client.New(r.net.Chain, urls[:min(len(urls), 8)])
 	if err != nil {
@@ -63,6 +62,17 @@ func (r *run) tally(ctx context.Context) (err error) {
 		return r.referee.publish(ctx, reader, r.plan.Rounds, file)
 	}
 	return nil
+}
+
+// allHonest returns the honest members of all hosts.
+func (r *run) allHonest() (honest []*devnet.Process) {
+	colluders := Colluders(len(r.net.Nodes))
+	for member, p := range r.net.Nodes {
+		if !slices.Contains(colluders, member) {
+			honest = append(honest, p)
+		}
+	}
+	return honest
 }
 
 func (r *run) keepTranscript(ctx context.Context, reader *client.Client, round uint64) error {
@@ -117,8 +127,12 @@ func (r *run) supervise(ctx context.Context) error {
 		if spent := (cost{now.Rounds - first.Rounds, now.Nodes, now.Honest - first.Honest, now.Coalition - first.Coalition}); first.Rounds == 0 {
 			first = now
 		} else if spent.Rounds > 0 && now.Rounds <= float64(r.plan.Rounds) {
-			line += fmt.Sprintf("; CPU a round: %.1f ms an honest node, %.1f ms the coalition",
-				1000*spent.Honest/spent.Rounds/float64(max(1, spent.Nodes)), 1000*spent.Coalition/spent.Rounds)
+			if spent.Nodes > 0 {
+				line += fmt.Sprintf("; %.1f ms of CPU a round an honest node", 1000*spent.Honest/spent.Rounds/float64(spent.Nodes))
+			}
+			if r.coalition != nil {
+				line += fmt.Sprintf("; %.1f ms of CPU a round the coalition", 1000*spent.Coalition/spent.Rounds)
+			}
 			if err := writeJSON(r.ownFile(costFiles), spent); err != nil {
 				return err
 			}
@@ -133,7 +147,7 @@ func (r *run) measure(ctx context.Context) (c cost, line string) {
 	for _, p := range r.honest {
 		c.Honest += cpuTime(p.PID)
 	}
-	witness := r.net.Nodes[len(r.net.Nodes)-1]
+	witness := r.allHonest()[0]
 	if len(r.honest) > 0 {
 		witness = r.honest[0]
 	}
