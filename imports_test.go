@@ -1,0 +1,74 @@
+package tallyglass_test
+
+import (
+	"os"
+	"os/exec"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "tallyglass.example/tallyglass/"
+
+// rows reads the table of folders on the architecture page, so that the page
+// cannot drift from the tree.
+func rows(t *testing.T) map[string]int {
+	page, err := os.ReadFile("docs/ARCHITECTURE.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	_, table, _ := strings.Cut(string(page), "## Folders")
+	row := map[string]int{}
+	for i, cell := range regexp.MustCompile("(?m)^\\| `[^|]*").FindAllString(table, -1) {
+		for _, name := range regexp.MustCompile("`(.*?)`").FindAllStringSubmatch(cell, -1) {
+			if _, err := os.Stat(name[1]); err != nil {
+				t.Errorf("the page lists a folder that is gone: %v", err)
+			}
+			row[name[1]] = i
+		}
+	}
+	return row
+}
+
+func list(t *testing.T, args ...string) []string {
+	out, err := exec.Command("go", append([]string{"list"}, args...)...).Output()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.Split(strings.TrimSpace(strings.ReplaceAll(string(out), module, "./")), "\n")
+}
+
+func TestImportsPointOneWay(t *testing.T) {
+	row := rows(t)
+	// The laboratory and the experiments are each one entry.
+	entry := func(pkg string) string {
+		pkg = strings.TrimPrefix(pkg, "./")
+		if top, _, _ := strings.Cut(pkg, "/"); top == "lab" || top == "experiments" {
+			return top
+		}
+		return pkg
+	}
+	for _, line := range list(t, "-f", `{{if .GoFiles}}{{.ImportPath}} {{join .Imports " "}}{{end}}`, "./...") {
+		pkg, imports, _ := strings.Cut(line, " ")
+		if _, listed := row[entry(pkg)]; !listed {
+			t.Errorf("%s is not on the architecture page", pkg)
+		}
+		for imported := range strings.FieldsSeq(imports) {
+			if strings.HasPrefix(imported, "./") && entry(imported) != entry(pkg) && row[entry(imported)] >= row[entry(pkg)] {
+				t.Errorf("%s imports %s, which is not above it", pkg, imported)
+			}
+			if strings.Contains(imported, "cometbft") && pkg != "./internal/order" {
+				t.Errorf("%s imports CometBFT", pkg)
+			}
+		}
+	}
+}
+
+func TestTheProductLinksNoTestCode(t *testing.T) {
+	stray := regexp.MustCompile(`^\./(lab/|experiments/|internal/\w+test$)`)
+	deps := list(t, "-deps", "./cmd/tallyglass")
+	if i := slices.IndexFunc(deps, stray.MatchString); i >= 0 {
+		t.Errorf("the product links %s", deps[i])
+	}
+}

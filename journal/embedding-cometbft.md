@@ -1,0 +1,49 @@
+# One CometBFT instance a height, carried over our own links
+
+## The problem
+The trial of a whole CometBFT node at 120 validators worked, at a price. It measured 430 ms of CPU and 6.9 MB
+sent, a node, for a 200 KB block, and 112 MB of memory. It also left a list of things to work around: a second
+network with a graph of its own, gossip loops that poll when idle, duplicate parts in the log, a log trimmed
+only at 1 GiB, pacing by changing the configuration under the engine, block sync that a liar can hold up, no
+way back after pruning, and redialling that gives up.
+
+Hardly any of that is consensus. It is the machinery of a chain of blocks, and we have our own: headers and
+certificates.
+
+## Options
+| option | cost, a node a block | what we must write |
+| --- | --- | --- |
+| the whole node, with four wrappers | 430 ms and 6.9 MB for 200 KB (measured in the trial) | wrappers, bootstrap, pruning, redial, a watchdog |
+| **its consensus state machine alone, new for each height** | about 90 ms and one block received (from a profile) | carrying votes and blocks, about 250 lines |
+| our own Tendermint | the same | the part that must never be wrong |
+
+The whole node was not built again here; its figures are the trial's.
+
+## What was chosen
+Each height is a CometBFT chain of its own, with one block. Its stores are in memory. Its block holds only the
+digest of ours, and every member builds it, so no peer's bytes reach CometBFT. Its log is one small file,
+deleted with the height. Between heights it does not run at all.
+
+Votes go straight to all members, once. Blocks go down a random tree of two levels. Each member tells two
+random peers its progress three times a second, and they send what it lacks. A mistake here can cost time but
+not safety, since the engine still checks every vote and the signer guards the key.
+
+The member proposes by itself, and the engine never does. So waiting for dealings does not hold the engine up.
+And the proposer can offer the last block that had a polka even if it heard of that polka late, which CometBFT
+would not.
+
+A member that is behind needs nothing from CometBFT. It fetches certified blocks from any peer's store.
+
+## The price
+We lean on internals, so the version is pinned, and tests on a fake clock run the real engine.
+- A reactor with no peers must run, or the engine blocks on its statistics queue.
+- There is no setter for the log. `log.go` sets the private field.
+
+## What failed
+- **Deleting a finished height's folder.** At 120 members three nodes panicked in the first minute. An engine
+  that was still checking a block had not stopped, and CometBFT's log panics when its folder is gone.
+- **CometBFT's own log.** It never closes its file's two goroutines and ticker. One a height would have leaked
+  480 tickers a day. A test's fake clock found it, by refusing to end. A plain file in the same format fixed
+  both faults.
+- **Dropping the offered block when the signer refused.** After a restart in its own turn, a member never
+  proposed again at that height. Seeded storms of restarts found it.
