@@ -14,7 +14,7 @@ certificates.
 | option | cost, a node a block | what we must write |
 | --- | --- | --- |
 | the whole node, with four wrappers | 430 ms and 6.9 MB for 200 KB (measured in the trial) | wrappers, bootstrap, pruning, redial, a watchdog |
-| **its consensus state machine alone, new for each height** | about 90 ms and one block received (from a profile) | carrying votes and blocks, about 250 lines |
+| **its consensus state machine alone, new for each height** | about 40 ms, links aside (from a profile), and one block received | carrying votes and blocks, about 250 lines |
 | our own Tendermint | the same | the part that must never be wrong |
 
 The whole node was not built again here; its figures are the trial's.
