@@ -28,6 +28,7 @@ import (
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/load"
 	"tallyglass.example/tallyglass/lab/member"
 	"tallyglass.example/tallyglass/lab/volume"
 )
@@ -70,6 +71,8 @@ type Run struct {
 	states     []state // by member
 	conditions *member.Conditions
 	volume     *volume.Volume
+	loaded     *load.Result
+	loadErr    error
 	calm       time.Time // since when the schedule is owed; zero if it is not
 }
 
@@ -111,7 +114,7 @@ func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
 	r.Lapse()
 	stopReading()
 	readers.Wait()
-	if err := errors.Join(r.close(), ctx.Err()); err != nil {
+	if err := errors.Join(r.close(), r.loadErr, ctx.Err()); err != nil {
 		return nil, err
 	}
 	if r.result.Skipped != "" {
@@ -130,6 +133,7 @@ func (r *Run) begin(reading context.Context, readers *sync.WaitGroup) {
 		readers.Go(func() { reader.Follow(reading, 1, math.MaxUint64) })
 		readers.Go(func() { reader.Probe(reading, random, 250*time.Millisecond) })
 	}
+	readers.Go(func() { r.loaded, r.loadErr = r.applyLoad(reading) })
 	r.calm = r.Due(0)
 	r.await("the third round", r.Due(3).Add(check.MaxGap), func() bool { return r.history.Newest() >= 3 })
 }
@@ -175,6 +179,7 @@ func (r *Run) judge() error {
 		return err
 	}
 	r.findPanics()
+	r.judgeLoad()
 	report, err := check.Judge(r.history)
 	if err != nil {
 		return err

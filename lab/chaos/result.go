@@ -16,6 +16,7 @@ type Result struct {
 	Failures []string `json:"failures,omitzero"`
 	Notes    []string `json:"notes,omitzero"`
 	Skipped  string   `json:"skipped,omitzero"` // why this machine cannot run it
+	Loaded   int64    `json:"load_reads"`       // answered and checked, beside the recorded ones
 	check.Report
 }
 
@@ -40,10 +41,11 @@ func (r *Result) Print(w io.Writer, verdicts bool) {
 	case r.Skipped != "":
 		fmt.Fprintf(w, "  %s\n", r.Skipped)
 	case r.Passed() && !verdicts:
-		fmt.Fprintf(w, "  %v\n", r.Figures)
+		fmt.Fprintf(w, "  %v; load %d\n", r.Figures, r.Loaded)
 	default:
 		fmt.Fprintln(w)
 		r.Report.Print(w)
+		fmt.Fprintf(w, "  %d more reads by the load\n", r.Loaded)
 		for _, note := range r.Notes {
 			fmt.Fprintf(w, "  %s\n", note)
 		}
