@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/chaintest"
 	"tallyglass.example/tallyglass/internal/record"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/wire"
@@ -96,5 +97,29 @@ func TestProposersGetMoreNoticeAsTurnsFail(t *testing.T) {
 			m.start()
 		}
 		c.decide(1, schedule.Of(c.Chain).WorstHeight()*3/4)
+	})
+}
+
+// Member 3 is slow: its votes reach the others only after they have decided.
+func TestALateVoteStillExposesAnOldRecord(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		slow := c.members[3]
+		c.dropWhen(func(from, _ int, m wire.Message) bool { _, votes := m.(*wire.Vote); return from == slow.id && votes })
+		c.start(0, 1, 2, 3)
+		c.decide(1, 2*time.Second)
+		slow.crash()
+		last, ok := recorded(chaintest.Must(record.Load(slow.record)).Vote)
+		if !ok {
+			t.Fatal("it signed nothing, so nothing is tested")
+		}
+		c.tell(slow.id, &last, 0, 1, 2)
+		if err := (record.Record{}).Save(slow.record); err != nil {
+			t.Fatal(err)
+		}
+		slow.wipe()
+		slow.start()
+		if time.Sleep(time.Second); chaintest.Must(record.Load(slow.record)).Abstain == 0 {
+			t.Error("it trusts a record that was rolled back")
+		}
 	})
 }

@@ -195,6 +195,9 @@ func (s *Service) leave() {
 }
 
 func (s *Service) receive(from int, m wire.Message) error {
+	if v, ok := m.(*wire.Vote); ok && int(v.Member) == from {
+		s.noteVote(*v) // however late; unverified, since only its sender is ever shown it
+	}
 	switch m := m.(type) {
 	case *wire.Hello:
 		s.welcome(from, m)

@@ -77,7 +77,7 @@ func (s *Service) receiveWelcome(from int, w *wire.Welcome) {
 	}
 }
 
-// noteVote remembers each member's last verified vote. One of our own that the
+// noteVote remembers each member's last vote. One of our own that the
 // record does not cover proves that the record was rolled back.
 func (s *Service) noteVote(v wire.Vote) {
 	if !v.After(s.lastVotes[v.Member].Position) {
