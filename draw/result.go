@@ -60,23 +60,22 @@ func (l *List) names(positions []uint64) []string {
 		return nil
 	}
 	names := make([]string, len(positions))
-	for i, position := range positions {
-		names[i] = l.Name(int(position))
-	}
+	onEveryCore(len(names), pageSize, func(from, to int) {
+		for i := from; i < to; i++ {
+			names[i] = l.Name(int(positions[i]))
+		}
+	})
 	return names
 }
 
 func (below chooser) bracket(l *List, seeds uint64) []Match {
 	n := l.summary.Count
 	unseeded := below.pick(n-seeds, n-seeds)
-	ranked := func(rank uint64) string {
-		switch {
-		case rank >= n:
-			return ""
-		case rank < seeds:
-			return l.Name(int(rank))
+	positionOf := func(rank uint64) uint64 {
+		if rank < seeds || rank >= n {
+			return rank
 		}
-		return l.Name(int(seeds + unseeded[rank-seeds]))
+		return seeds + unseeded[rank-seeds]
 	}
 	favourites := make([]uint32, 1<<(bits.Len64(n-1)-1)) // the better rank of each match
 	for m := 1; m < len(favourites); m *= 2 {
@@ -85,9 +84,20 @@ func (below chooser) bracket(l *List, seeds uint64) []Match {
 		}
 	}
 	matches := make([]Match, len(favourites))
-	for i, rank := range favourites {
-		matches[i] = Match{ranked(uint64(rank)), ranked(uint64(2*len(matches) - 1 - int(rank)))}
-	}
+	onEveryCore(len(matches), pageSize, func(from, to int) {
+		var positions [batch][2]uint64
+		for ; from < to; from += batch {
+			ranks := favourites[from:min(from+batch, to)]
+			for i, rank := range ranks {
+				positions[i] = [2]uint64{positionOf(uint64(rank)), positionOf(uint64(2*len(matches) - 1 - int(rank)))}
+			}
+			for i, pair := range positions[:len(ranks)] {
+				if matches[from+i][0] = l.Name(int(pair[0])); pair[1] < n {
+					matches[from+i][1] = l.Name(int(pair[1]))
+				}
+			}
+		}
+	})
 	return matches
 }
 

@@ -44,20 +44,25 @@ func (t *tree) build(l *List) (root beacon.Hash) {
 	h.Sum(t.key[:0])
 
 	t.pages = make([]beacon.Hash, len(l.pages))
-	var wg sync.WaitGroup
-	workers := min(runtime.GOMAXPROCS(0), len(l.pages))
-	for first := range workers {
-		wg.Go(func() {
-			var leaves []beacon.Hash
-			for p := first; p < len(l.pages); p += workers {
-				leaves = t.appendLeaves(leaves[:0], l, p)
-				t.pages[p], _ = fold(leaves, -1)
-			}
-		})
-	}
-	wg.Wait()
+	onEveryCore(len(l.pages), 1, func(from, to int) {
+		var leaves []beacon.Hash
+		for p := from; p < to; p++ {
+			leaves = t.appendLeaves(leaves[:0], l, p)
+			t.pages[p], _ = fold(leaves, -1)
+		}
+	})
 	root, _ = fold(slices.Clone(t.pages), -1)
 	return root
+}
+
+// onEveryCore shares out 0 .. count − 1, in parts of at least least.
+func onEveryCore(count, least int, work func(from, to int)) {
+	var wg sync.WaitGroup
+	size := max(least, count/runtime.GOMAXPROCS(0)+1)
+	for from := 0; from < count; from += size {
+		wg.Go(func() { work(from, min(from+size, count)) })
+	}
+	wg.Wait()
 }
 
 func (t *tree) appendLeaves(leaves []beacon.Hash, l *List, p int) []beacon.Hash {

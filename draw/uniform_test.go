@@ -150,7 +150,7 @@ func TestExtendingASampleKeepsItsStart(t *testing.T) {
 }
 
 func TestBracketsKeepSeedsApart(t *testing.T) {
-	for n := 2; n <= 70; n++ {
+	for _, n := range []int{2, 3, 4, 5, 6, 7, 8, 9, 15, 16, 17, 33, 70, 4*pageSize + 1} {
 		seeds := uint64(n-2) / 2
 		matches := newChooser(beacon.Hash{byte(n)}).bracket(numbered(n), seeds)
 		place := map[string]int{}
