@@ -1,0 +1,35 @@
+# What a draw binds, and how it chooses
+
+**Problem.** Most ways to cheat a draw come after the beacon: modulo bias, choosing the round late, changing
+the list. [DRAWS.md](../docs/DRAWS.md) has the rules. These are the reasons.
+
+**Choosing.** Rivest's sampler gives every entrant a hashed ticket, and takes the smallest. Samples extend,
+but ties make it very nearly uniform and not exactly so, and weights need logarithms, which languages round
+differently. We use one stream of 64-bit words, with rejection, and integers only. Fisher-Yates from the
+front also extends. Weights are tickets, drawn without replacement.
+
+Every method sees the stream only as "a number below m". So the tests walk every sequence of choices, and
+add up each result's chance as a fraction. They show equality, where a χ² test could show only closeness.
+
+**Extending a sample.** The seed comes from the plan's hash, which covers the sample's size. A second plan
+with a larger size would start differently. Leaving the size out of the hash would let an organiser change
+it unseen. So the plan holds the first size, and the receipt says how far it was extended.
+
+**Proof of entry.** In a plain Merkle tree, a proof holds the hash of the next entrant's name, and names are
+easy to guess. Random salts mend that, but are one more secret file to keep for years. We derive the salts
+from a hash of the whole list. It costs one more pass, and one SHA-256 block an entrant. The limit: somebody
+who can guess the whole list, in order, can confirm it.
+
+**Not built: checking a result without the list.** Proofs for just the winners would do for equal chances.
+With weights they need a tree of sums, and either way they hide repeats and false entrants. A checker
+without the list must not say "valid".
+
+**Our own CSV rule.** Libraries disagree on stray quotes and spaces, and here that would change who wins. The
+rule is a few lines long, with vectors. A header is required: without one, a column title would enter the draw.
+
+**How near is too near.** Two periods and 5 s. Members may open a period early, and clocks err. A floor of
+minutes would not make anybody publish the hash, and would make trying it out slow. The round is chosen by
+the clock after the list has been read, which can take seconds. The newest round can only push it later.
+
+**No nonce in a plan.** Running `commit` twice for one round gives the same hash and the same result. Draws
+that are otherwise alike are told apart by their titles.
