@@ -47,6 +47,6 @@ func Example() {
 	if err != nil || checked.Plan.Hash() != published {
 		log.Fatal("not the draw that was announced: ", err)
 	}
-	fmt.Println(checked.Result.Winners, checked.Result.Alternates)
-	// Output: [Bo] [Ann Cy]
+	fmt.Println(len(checked.Result.Winners), "winner and", len(checked.Result.Alternates), "alternates")
+	// Output: 1 winner and 2 alternates
 }

@@ -64,7 +64,7 @@ func TestScripts(t *testing.T) {
 			return os.WriteFile(env.WorkDir+"/other.json", other.Info(), 0o644)
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){
-			"exits": exits, "tamper": tamper, "replace": replace, "capture": capture, "guide": guide,
+			"exits": exits, "tamper": tamper, "replace": replace, "capture": capture, "guide": guide, "serving": serving,
 		},
 	})
 }
@@ -135,6 +135,15 @@ func replace(ts *testscript.TestScript, _ bool, args []string) {
 // "capture NAME" puts the last command's output in a variable.
 func capture(ts *testscript.TestScript, _ bool, args []string) {
 	ts.Setenv(args[0], strings.TrimSpace(ts.ReadFile("stdout")))
+}
+
+// "serving URL" waits for a server that was started in the background.
+func serving(ts *testscript.TestScript, _ bool, args []string) {
+	for deadline := time.Now().Add(30 * time.Second); apitest.Get(args[0]+"/v1/info").Status != http.StatusOK; time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			ts.Fatalf("%s did not start", args[0])
+		}
+	}
 }
 
 // "guide NAME" runs the sh blocks of a page in docs/guides, as one script.
