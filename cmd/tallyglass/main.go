@@ -25,6 +25,7 @@ func (e invalid) Unwrap() error { return e.error }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop) // a second signal does not wait for a clean end
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err == nil {
@@ -63,6 +64,12 @@ func rootCommand() *cobra.Command {
 		keygenCommand(),
 		genesisCommand(),
 		devnetCommand(),
+
+		// Operators of either.
+		statusCommand(),
+		doctorCommand(),
+		evidenceCommand(),
+		versionCommand(),
 	)
 	return root
 }

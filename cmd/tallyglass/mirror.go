@@ -4,18 +4,17 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"net"
+	"os"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/machine"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -25,10 +24,11 @@ type mirrorFlags struct {
 	http, metrics, cert, key        string
 	upstreams                       []string
 	limits                          api.Limits
+	logging
 }
 
 func mirrorCommand() *cobra.Command {
-	f := mirrorFlags{limits: api.MirrorLimits()}
+	var f mirrorFlags
 	cmd := &cobra.Command{
 		Use:   "mirror --chain HASH --upstream URL --dir DIR",
 		Short: "Copy a chain, verify it, and serve it to readers",
@@ -38,23 +38,33 @@ verifies. Give it several, so that a dead, slow or lying one delays nobody.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
 	}
+	f.addFlags(cmd)
+	return cmd
+}
+
+func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
+	f.limits = api.MirrorLimits()
 	flags := cmd.Flags()
 	flags.StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
 	flags.StringSliceVar(&f.upstreams, "upstream", nil, "the `URL` of a node or mirror to follow; repeat it")
 	flags.StringVar(&f.dir, "dir", "", "the `FOLDER` for history")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: ask the upstreams)")
 	flags.StringVar(&f.http, "http", "127.0.0.1:8080", "the `HOST:PORT` for readers")
-	flags.StringVar(&f.metrics, "metrics", "", "the `HOST:PORT` for Prometheus (default: none)")
+	flags.StringVar(&f.metrics, "metrics", "", "the `HOST:PORT` of /metrics and /debug/pprof/; keep it private")
 	flags.StringVar(&f.cert, "tls-cert", "", "serve TLS with this PEM `FILE`, which is read again when renewed")
 	flags.StringVar(&f.key, "tls-key", "", "the certificate's key `FILE`")
 	flags.StringVar(&f.keepShares, "keep-shares", "forever", "keep encrypted shares for this `TIME`, such as 90d or 12h")
 	flags.IntVar(&f.limits.Connections, "max-connections", f.limits.Connections, "readers' connections at once")
 	flags.IntVar(&f.limits.PerAddress, "max-per-address", 0, "connections from one address (default: no limit, to suit a proxy in front)")
-	return cmd
+	f.logging.addFlags(cmd)
+	configurable(cmd, "mirror", "dir", "genesis", "tls-cert", "tls-key")
 }
 
 func (f *mirrorFlags) config() (c mirror.Config, err error) {
-	c = mirror.Config{Dir: f.dir, Limits: f.limits, Log: slog.Default()}
+	c = mirror.Config{Dir: f.dir, Limits: f.limits}
+	if c.Log, err = f.logger(os.Stderr); err != nil {
+		return c, err
+	}
 	if c.Hash, err = chainFlag(f.chain); err != nil {
 		return c, err
 	}
@@ -99,8 +109,7 @@ func (f *mirrorFlags) run(ctx context.Context) error {
 		if err != nil {
 			return fmt.Errorf("%w; choose another --metrics", err)
 		}
-		registry := prometheus.NewRegistry()
-		registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+		registry := machine.Registry("mirror", map[string]string{"data": f.dir})
 		c.Registry = registry
 		group.Go(func() error { return api.ServeMetrics(ctx, l, registry) })
 	}

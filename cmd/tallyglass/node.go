@@ -2,7 +2,6 @@ package main
 
 import (
 	"errors"
-	"log/slog"
 
 	"github.com/spf13/cobra"
 
@@ -11,55 +10,65 @@ import (
 	"tallyglass.example/tallyglass/internal/node"
 )
 
+type nodeFlags struct {
+	node.Config
+	genesis, peers, keys string
+	logging
+}
+
 func nodeCommand() *cobra.Command {
-	var (
-		cfg                  node.Config
-		genesis, peers, keys string
-		level                = "info"
-	)
+	var f nodeFlags
 	cmd := &cobra.Command{
 		Use:   "node --genesis FILE --peers FILE --keys DIR --dir DIR",
 		Short: "Run one member of the beacon",
 		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) (err error) {
-			if min(cfg.Limits.Connections, cfg.Limits.PerAddress, cfg.Limits.Rate) < 1 {
-				return errors.New("--max-connections, --max-per-address and --max-rate must be positive")
-			}
-			var threshold slog.Level
-			if err := threshold.UnmarshalText([]byte(level)); err != nil {
-				return err
-			}
-			cfg.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: threshold}))
-			if cfg.Chain, err = ceremony.LoadGenesis(genesis); err != nil {
-				return err
-			}
-			if cfg.Keys, err = ceremony.LoadKeys(keys); err != nil {
-				return err
-			}
-			addresses, err := ceremony.LoadPeers(peers, cfg.Chain)
-			if err != nil {
-				return err
-			}
-			cfg.Record, cfg.Dial = ceremony.RecordPath(keys), node.DialTCP(addresses)
-			return node.Run(cmd.Context(), cfg)
-		},
+		RunE:  func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
-	f := cmd.Flags()
-	f.StringVar(&genesis, "genesis", "", "the genesis `FILE`")
-	f.StringVar(&peers, "peers", "", "the `FILE` of members' addresses")
-	f.StringVar(&keys, "keys", "", "the `DIR` that keygen wrote; it also holds the signing record")
-	f.StringVar(&cfg.Dir, "dir", "", "the `DIR` for history, which is fetched again if lost")
-	f.StringVar(&cfg.Listen, "listen", ":7400", "the `ADDRESS` for other members")
-	f.StringVar(&cfg.HTTP, "http", "127.0.0.1:7401", "the `ADDRESS` of the HTTP API, which is strictly limited")
-	f.StringVar(&cfg.Reserved, "reserved-http", "", "an `ADDRESS` of the API outside those limits; let only your own mirrors reach it")
-	cfg.Limits = api.MemberLimits()
-	f.IntVar(&cfg.Limits.Connections, "max-connections", cfg.Limits.Connections, "connections to --http at once")
-	f.IntVar(&cfg.Limits.PerAddress, "max-per-address", cfg.Limits.PerAddress, "of those, from one address")
-	f.IntVar(&cfg.Limits.Rate, "max-rate", cfg.Limits.Rate, "requests a second to --http; every 8 KiB of an answer counts as one more")
-	f.StringVar(&cfg.Metrics, "metrics", "", "the `ADDRESS` of /metrics; keep it private")
-	f.StringVar(&level, "log", level, "the least `LEVEL` to log: debug, info, warn or error")
+	f.addFlags(cmd)
+	return cmd
+}
+
+func (f *nodeFlags) addFlags(cmd *cobra.Command) {
+	flags := cmd.Flags()
+	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE`")
+	flags.StringVar(&f.peers, "peers", "", "the `FILE` of members' addresses; edits take effect without a restart")
+	flags.StringVar(&f.keys, "keys", "", "the `DIR` that keygen wrote; it also holds the signing record")
+	flags.StringVar(&f.Dir, "dir", "", "the `DIR` for history, which is fetched again if lost")
+	flags.StringVar(&f.Listen, "listen", ":7400", "the `ADDRESS` for other members")
+	flags.StringVar(&f.HTTP, "http", "127.0.0.1:7401", "the `ADDRESS` of the HTTP API, which is strictly limited")
+	flags.StringVar(&f.Reserved, "reserved-http", "", "an `ADDRESS` of the API outside those limits; let only your own mirrors reach it")
+	f.Limits = api.MemberLimits()
+	flags.IntVar(&f.Limits.Connections, "max-connections", f.Limits.Connections, "connections to --http at once")
+	flags.IntVar(&f.Limits.PerAddress, "max-per-address", f.Limits.PerAddress, "of those, from one address")
+	flags.IntVar(&f.Limits.Rate, "max-rate", f.Limits.Rate, "requests a second to --http; every 8 KiB of an answer counts as one more")
+	flags.StringVar(&f.Metrics, "metrics", "", "the `ADDRESS` of /metrics and /debug/pprof/; keep it private")
 	for _, name := range []string{"genesis", "peers", "keys", "dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
-	return cmd
+	f.logging.addFlags(cmd)
+	configurable(cmd, "node", "genesis", "peers", "keys", "dir")
+}
+
+func (f *nodeFlags) run(cmd *cobra.Command) (err error) {
+	if min(f.Limits.Connections, f.Limits.PerAddress, f.Limits.Rate) < 1 {
+		return errors.New("--max-connections, --max-per-address and --max-rate must be positive")
+	}
+	if f.Log, err = f.logger(cmd.ErrOrStderr()); err != nil {
+		return err
+	}
+	if f.Chain, err = ceremony.LoadGenesis(f.genesis); err != nil {
+		return err
+	}
+	if f.Keys, err = ceremony.LoadKeys(f.keys); err != nil {
+		return err
+	}
+	directory, err := ceremony.OpenDirectory(f.peers, f.Chain, f.Log)
+	if err != nil {
+		return err
+	}
+	f.Record, f.Dial = ceremony.RecordPath(f.keys), directory.Dial
+	if err = node.Run(cmd.Context(), f.Config); err == nil {
+		f.Log.Info("member stopped")
+	}
+	return err
 }

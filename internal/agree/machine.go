@@ -52,6 +52,8 @@ type Config struct {
 	Secrets io.Reader
 	// Random only picks whom to ask.
 	Random *rand.Rand
+	// Rejected, if set, is shown each dealing found invalid, from any goroutine.
+	Rejected func(epoch uint64, dealing []byte)
 }
 
 // A Machine is one member's state. It is not safe for concurrent use.

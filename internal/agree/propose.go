@@ -136,6 +136,11 @@ func (m *Machine) choose(p *proposal) bool {
 				dealings[k] = all[i*size:][:size]
 			}
 			p.sets[i], invalid[i] = p.choosers[i].Choose(dealings)
+			for _, d := range dealings {
+				if m.Rejected != nil && slices.Contains(invalid[i], dealing.Dealer(d)) {
+					m.Rejected(m.epoch(m.height, i), d)
+				}
+			}
 		}
 		return nil
 	})

@@ -53,6 +53,10 @@ type Config struct {
 	// which is also so during a halt. While it is false, "latest" and whatever
 	// is missing get 503. It is called for every such read, and must be cheap.
 	CaughtUp func() bool
+	// Status gives the body of /v1/status, and Evidence that of /v1/evidence/NAME,
+	// or nil. Any reader can have them called, so they must keep their answers.
+	Status   func() []byte
+	Evidence func(name string) []byte
 
 	Log      *slog.Logger
 	Registry prometheus.Registerer

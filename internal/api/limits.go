@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tallyglass.example/tallyglass/internal/machine"
 )
 
 // Limits bound what readers can cost.
@@ -56,9 +58,12 @@ const (
 	penalty = 250 * time.Millisecond
 )
 
+// Files returns how many open files a process needs to reach these limits.
+func (l Limits) Files() int { return l.Connections + spareFiles }
+
 // fitFileLimit returns how many of the wanted connections this process can hold.
 func fitFileLimit(wanted int, log *slog.Logger) int {
-	files := fileLimit()
+	files := machine.FileLimit()
 	fit := max(files-spareFiles, files/4)
 	if fit >= wanted {
 		return wanted

@@ -42,6 +42,9 @@ func (d *door) route(ctx *fasthttp.RequestCtx) error {
 		name, part, _ := bytes.Cut(rest, []byte("/"))
 		return d.getEpoch(ctx, name, string(part))
 	}
+	if name, ok := bytes.CutPrefix(path, []byte("/v1/evidence/")); ok {
+		return d.getEvidence(ctx, name)
+	}
 	switch string(path) {
 	case "/v1/info":
 		return d.getInfo(ctx)
@@ -53,6 +56,8 @@ func (d *door) route(ctx *fasthttp.RequestCtx) error {
 		return d.getOpenings(ctx)
 	case "/v1/seals":
 		return d.getSeals(ctx)
+	case "/v1/status":
+		return d.getStatus(ctx)
 	case "/healthz":
 		return d.getHealth(ctx)
 	}

@@ -1,19 +1,10 @@
 package api
 
 import (
-	"math"
 	"net"
 
 	"golang.org/x/sys/unix"
 )
-
-func fileLimit() int {
-	var limit unix.Rlimit
-	if unix.Getrlimit(unix.RLIMIT_NOFILE, &limit) != nil {
-		return math.MaxInt32
-	}
-	return int(min(limit.Cur, math.MaxInt32))
-}
 
 // boundUnsent keeps a reader that never reads from pinning megabytes of the
 // kernel's memory. Accepted sockets inherit the setting.

@@ -2,11 +2,6 @@
 
 package api
 
-import (
-	"math"
-	"net"
-)
-
-func fileLimit() int { return math.MaxInt32 }
+import "net"
 
 func boundUnsent(net.Listener) {}

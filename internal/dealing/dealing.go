@@ -71,6 +71,15 @@ func (s *Scheme) signed(epoch uint64, commitment []byte) []byte {
 	return sum[:]
 }
 
+// Signed reports whether a dealer answers for every byte of a dealing, sound or not.
+func (s *Scheme) Signed(epoch uint64, dealing []byte) bool {
+	if len(dealing) != s.Size() || Dealer(dealing) >= len(s.Dealers) {
+		return false
+	}
+	return ed25519.Verify(s.Dealers[Dealer(dealing)], s.signed(epoch, dealing), dealing[atSignature:CommitmentSize]) &&
+		curve.Hash("row", dealing[CommitmentSize:]) == [32]byte(dealing[atSharesHash:])
+}
+
 // Parse decodes a dealing and checks its signature and proof. The shares are
 // left for [pvss.Committee.Check], which is cheaper on many at once.
 func (s *Scheme) Parse(epoch uint64, dealing []byte) (pvss.Sharing, error) {

@@ -84,6 +84,7 @@ func (m *Mesh) read(ctx context.Context, l *link, peer int, lane Lane) error {
 			return err
 		}
 		if err := m.Deliver(ctx, peer, message); err != nil {
+			m.complain(peer, "refused a member's message", err)
 			sleep(ctx, penalty)
 		}
 	}

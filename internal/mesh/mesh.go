@@ -26,6 +26,7 @@ const (
 	Fast Lane = iota // shares and openings
 	Bulk             // agreement
 	lanes
+	noLane = lanes
 )
 
 const (
@@ -60,12 +61,16 @@ type Mesh struct {
 	links          [][lanes]atomic.Pointer[link]
 	sent, received atomic.Uint64
 	running        sync.WaitGroup
+
+	refusalsMu sync.Mutex
+	refusals   []refusal // by member
 }
 
 // New returns a mesh that has no links until it is run.
 func New(cfg Config) (*Mesh, error) {
 	identity, err := certificate(cfg.Key)
-	return &Mesh{Config: cfg, identity: identity, links: make([][lanes]atomic.Pointer[link], cfg.Chain.Size())}, err
+	n := cfg.Chain.Size()
+	return &Mesh{Config: cfg, identity: identity, links: make([][lanes]atomic.Pointer[link], n), refusals: make([]refusal, n)}, err
 }
 
 // Run keeps the links up until ctx ends, and then closes them and the listener.
@@ -106,8 +111,10 @@ func (m *Mesh) redial(ctx context.Context, peer int, lane Lane) {
 	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
 		// The fast lane probes for both, so a dead peer costs one dial.
 		if lane == Fast || m.links[peer][Fast].Load() != nil {
-			if conn, err := m.dial(ctx, peer, lane); err != nil {
+			if conn, err := m.handshake(ctx, peer, lane); err != nil {
 				m.Log.Debug("dial failed", "member", m.Chain.Members[peer].Name, "error", err)
+			} else if conn.ConnectionState().NegotiatedProtocol == introduction {
+				m.refuse(ctx, conn, peer, true)
 			} else {
 				start := time.Now()
 				if m.serve(ctx, conn, peer, lane); time.Since(start) > maxRedial {
@@ -119,14 +126,14 @@ func (m *Mesh) redial(ctx context.Context, peer int, lane Lane) {
 	}
 }
 
-func (m *Mesh) dial(ctx context.Context, peer int, lane Lane) (*tls.Conn, error) {
+func (m *Mesh) handshake(ctx context.Context, peer int, offered ...Lane) (*tls.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
 	raw, err := m.Dial(ctx, peer)
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(counted{raw, m}, m.tlsConfig(func(member int) bool { return member == peer }, lane))
+	conn := tls.Client(counted{raw, m}, m.tlsConfig(func(member int, _ Lane) bool { return member == peer }, offered...))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err
@@ -137,7 +144,7 @@ func (m *Mesh) dial(ctx context.Context, peer int, lane Lane) (*tls.Conn, error)
 // accept bounds both the rate and the number of handshakes. When too many are
 // open it ends the oldest, so that strangers cannot keep members out by idling.
 func (m *Mesh) accept(ctx context.Context) {
-	config := m.tlsConfig(func(member int) bool { return member < m.Self }, Fast, Bulk)
+	config := m.tlsConfig(func(member int, lane Lane) bool { return member < m.Self || lane == noLane }, Fast, Bulk)
 	pending := make([]context.CancelFunc, 4*len(m.links)+handshakesPerSec)
 	door := newDoor(len(pending))
 	for i := 0; ctx.Err() == nil; {
@@ -165,7 +172,11 @@ func (m *Mesh) accept(ctx context.Context) {
 				return
 			}
 			peer, lane, _ := m.identify(conn.ConnectionState()) // the handshake checked it
-			m.serve(ctx, conn, peer, lane)
+			if lane == noLane {
+				m.refuse(ctx, conn, peer, false)
+			} else {
+				m.serve(ctx, conn, peer, lane)
+			}
 		})
 	}
 }

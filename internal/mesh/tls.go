@@ -11,10 +11,8 @@ import (
 	"slices"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/version"
 )
-
-// version changes whenever members could no longer understand each other.
-const version = 1
 
 // certificate wraps a link key for TLS. Nothing in it but the key is looked at.
 func certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
@@ -25,10 +23,10 @@ func certificate(key ed25519.PrivateKey) (tls.Certificate, error) {
 
 // protocol binds a connection to this version, chain and lane.
 func (m *Mesh) protocol(lane Lane) string {
-	return fmt.Sprintf("tallyglass/%d/%v/%d", version, m.Chain.Hash(), lane)
+	return fmt.Sprintf("tallyglass/%d/%v/%d", version.Wire, m.Chain.Hash(), lane)
 }
 
-func (m *Mesh) tlsConfig(expected func(member int) bool, offered ...Lane) *tls.Config {
+func (m *Mesh) tlsConfig(expected func(member int, lane Lane) bool, offered ...Lane) *tls.Config {
 	config := &tls.Config{
 		MinVersion:             tls.VersionTLS13,
 		Certificates:           []tls.Certificate{m.identity},
@@ -37,8 +35,8 @@ func (m *Mesh) tlsConfig(expected func(member int) bool, offered ...Lane) *tls.C
 		// The genesis is the authority, in VerifyConnection, and not a CA.
 		InsecureSkipVerify: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			member, _, err := m.identify(state)
-			if err == nil && !expected(member) {
+			member, lane, err := m.identify(state)
+			if err == nil && !expected(member, lane) {
 				err = fmt.Errorf("the key is %s's, who was not expected here", m.Chain.Members[member].Name)
 			}
 			return err
@@ -47,15 +45,17 @@ func (m *Mesh) tlsConfig(expected func(member int) bool, offered ...Lane) *tls.C
 	for _, lane := range offered {
 		config.NextProtos = append(config.NextProtos, m.protocol(lane))
 	}
+	config.NextProtos = append(config.NextProtos, introduction)
 	return config
 }
 
+// identify returns noLane for an introduction.
 func (m *Mesh) identify(state tls.ConnectionState) (member int, lane Lane, err error) {
 	for lane < lanes && m.protocol(lane) != state.NegotiatedProtocol {
 		lane++
 	}
-	if lane == lanes || len(state.PeerCertificates) == 0 {
-		return 0, 0, errors.New("the peer has another chain or version")
+	if lane == noLane && state.NegotiatedProtocol != introduction || len(state.PeerCertificates) == 0 {
+		return 0, 0, errors.New("the peer speaks another protocol")
 	}
 	key, _ := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey)
 	member = slices.IndexFunc(m.Chain.Members, func(m beacon.Member) bool { return slices.Equal(m.LinkKey, beacon.Hex(key)) })

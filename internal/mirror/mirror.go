@@ -30,6 +30,7 @@ import (
 	"tallyglass.example/tallyglass/internal/durable"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/upstream"
+	"tallyglass.example/tallyglass/internal/version"
 )
 
 // Config is what [Run] needs. The fields after Listener are optional.
@@ -53,6 +54,7 @@ type mirror struct {
 	Config
 	store   *store.Store
 	metrics *metrics
+	relay   relay
 
 	checks              singleflight.Group // honest upstreams send the same bytes
 	sealsMu, openingsMu sync.Mutex         // held to append
@@ -68,6 +70,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.Now == nil {
 		c.Now = time.Now
+	}
+	if err := version.ClaimDir(c.Dir); err != nil {
+		return err
 	}
 	if c.Chain, err = c.findChain(ctx); ctx.Err() != nil {
 		return nil
@@ -100,7 +105,8 @@ func (m *mirror) run(ctx context.Context) error {
 	group.Go(func() error {
 		return api.Serve(ctx, api.Config{
 			Chain: m.Chain, Store: m.store, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
-			CaughtUp: m.caughtUp, Log: m.Log, Registry: m.Registry, Now: m.Now,
+			CaughtUp: m.caughtUp, Status: func() []byte { return m.relayStatus(ctx) },
+			Log: m.Log, Registry: m.Registry, Now: m.Now,
 		})
 	})
 	for _, server := range m.Upstreams {
@@ -128,9 +134,6 @@ func (c Config) findChain(ctx context.Context) (*beacon.Chain, error) {
 		} else if err == nil {
 			return nil, fmt.Errorf("%s holds chain %v; use another folder for chain %v", c.Dir, held.Hash(), c.Hash)
 		}
-	}
-	if err := durable.MkdirAll(c.Dir); err != nil {
-		return nil, err
 	}
 	chain := c.Chain
 	for tries := 0; chain == nil; tries++ {

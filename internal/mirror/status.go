@@ -66,9 +66,14 @@ func (m *mirror) watch(ctx context.Context) error {
 	progress := time.NewTicker(progressEvery)
 	defer progress.Stop()
 	before, syncing := m.store.Head().Round, false
+	stored, late := before, time.Duration(0)
 	for {
 		head := m.store.Head()
 		commitments, shares := m.store.Held()
+		if head.Round != stored {
+			stored, late = head.Round, m.Now().Sub(m.Chain.Due(head.Round))
+		}
+		m.metrics.lag.Set(max(0, late, m.Now().Sub(m.Chain.Due(head.Round+1))).Seconds())
 		m.metrics.round.Set(float64(head.Round))
 		m.metrics.sealed.Set(float64(m.Chain.FirstRound(m.Chain.FirstEpoch(head.Sealed+1)) - 1))
 		select {
@@ -100,9 +105,9 @@ func (m *mirror) watch(ctx context.Context) error {
 }
 
 type metrics struct {
-	round, sealed    prometheus.Gauge
-	repairs          prometheus.Counter
-	firsts, failures *prometheus.CounterVec
+	round, sealed, lag prometheus.Gauge
+	repairs            prometheus.Counter
+	firsts, failures   *prometheus.CounterVec
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -110,6 +115,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	return &metrics{
 		round:   f.NewGauge(prometheus.GaugeOpts{Name: "tallyglass_round", Help: "The newest stored round."}),
 		sealed:  f.NewGauge(prometheus.GaugeOpts{Name: "tallyglass_sealed_round", Help: "The last round whose seal is stored."}),
+		lag:     f.NewGauge(prometheus.GaugeOpts{Name: "tallyglass_lag_seconds", Help: "How late the newest round was stored or, if more, how long the next is overdue."}),
 		repairs: f.NewCounter(prometheus.CounterOpts{Name: "tallyglass_store_repairs_total", Help: "Times that damaged history was dropped."}),
 		firsts: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tallyglass_upstream_rounds_total", Help: "Rounds that an upstream was the first to give."}, []string{"upstream"}),

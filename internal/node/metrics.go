@@ -1,13 +1,17 @@
 package node
 
 import (
+	"path/filepath"
+
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/prometheus/client_golang/prometheus/collectors"
+
+	"tallyglass.example/tallyglass/internal/machine"
+	"tallyglass.example/tallyglass/internal/schedule"
 )
 
 func (m *member) metrics() *prometheus.Registry {
-	r := prometheus.NewRegistry()
-	r.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	r := machine.Registry("member", map[string]string{"data": m.Dir, "keys": filepath.Dir(m.Record)})
+	r.MustRegister(m.watch)
 	gauge := func(name, help string, value func() float64) {
 		r.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Namespace: "tallyglass", Name: name, Help: help}, value))
 	}
@@ -20,6 +24,10 @@ func (m *member) metrics() *prometheus.Registry {
 	gauge("sealed_round", "The newest sealed round.", func() float64 { return float64(sealed()) })
 	gauge("sealed_ahead_seconds", "How long the sealed rounds last; negative when overdue.", func() float64 {
 		return m.Chain.Due(sealed()).Sub(m.Now()).Seconds()
+	})
+	gauge("sealed_ahead_least_seconds", "The least that is sealed ahead while agreement loses no time.", func() float64 {
+		s := schedule.Of(m.Chain)
+		return (s.Lookahead() - s.Span()).Seconds()
 	})
 	gauge("certified_height", "The newest certified height.", func() float64 { return float64(m.agree.Certified()) })
 	gauge("peers_connected", "Members to which both lanes are up.", func() float64 { return float64(len(m.mesh.Peers())) })

@@ -18,12 +18,15 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/agree"
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/evidence"
 	"tallyglass.example/tallyglass/internal/keys"
 	"tallyglass.example/tallyglass/internal/mesh"
 	"tallyglass.example/tallyglass/internal/order"
 	"tallyglass.example/tallyglass/internal/reveal"
 	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/version"
 	"tallyglass.example/tallyglass/internal/wire"
 )
 
@@ -67,6 +70,9 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := schedule.Of(cfg.Chain).Shortfall(); err != nil {
 		cfg.Log.Warn(err.Error())
 	}
+	if err := version.ClaimDir(cfg.Dir); err != nil {
+		return err
+	}
 	for {
 		history, err := store.Open(filepath.Join(cfg.Dir, "store"), cfg.Chain, cfg.Log)
 		if err != nil {
@@ -94,6 +100,8 @@ type member struct {
 	order  *order.Service
 	agree  *agree.Service
 	reveal *reveal.Service
+	watch  *status.Watch
+	locker *evidence.Locker
 }
 
 func (m *member) run(ctx context.Context) error {
@@ -114,17 +122,19 @@ func (m *member) run(ctx context.Context) error {
 		return err
 	}
 	registry := m.metrics()
-	m.Log.Info("member started", "name", m.Chain.Members[m.self].Name, "chain", m.Chain.Hash(), "round", m.store.Head().Round)
+	m.Log.Info("member started", "name", m.Chain.Members[m.self].Name, "chain", m.Chain.Hash(), "round", m.store.Head().Round, "version", version.String())
 
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { m.mesh.Run(ctx); return nil })
+	g.Go(func() error { m.watch.Run(ctx); return nil })
+	g.Go(func() error { m.locker.Run(ctx); return nil })
 	g.Go(func() error { return m.order.Run(ctx, m.agree) })
 	g.Go(func() error { return m.agree.Run(ctx) })
 	g.Go(func() error { return m.reveal.Run(ctx) })
 	g.Go(func() error {
 		return api.Serve(ctx, api.Config{
 			Chain: m.Chain, Store: m.store, Listener: public, Log: m.Log, Registry: registry, Now: m.Now, CaughtUp: m.reveal.CaughtUp,
-			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
+			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3], Status: m.watch.JSON, Evidence: m.locker.File,
 		})
 	})
 	g.Go(func() error {
@@ -148,13 +158,14 @@ func (m *member) connect(listener net.Listener) (err error) {
 	if m.Links != nil {
 		out, in = m.Links(out, in)
 	}
+	m.locker = evidence.Open(filepath.Join(m.Dir, "evidence"), m.Chain, m.Log)
 	m.order = order.New(order.Config{
 		Chain: m.Chain, Self: m.self, Key: m.Keys.Consensus, Record: m.Record,
 		Dir: filepath.Join(m.Dir, "order"), Net: out, Now: m.Now, Log: m.Log,
 	})
 	m.agree = agree.New(agree.Config{
 		Chain: m.Chain, Self: m.self, Keys: m.Keys, Disk: m.store, Net: out, Ordering: m.order,
-		Secrets: rand.Reader, Random: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0)),
+		Secrets: rand.Reader, Random: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0)), Rejected: m.locker.Rejected,
 	}, m.Now)
 	m.reveal = reveal.New(reveal.Config{Chain: m.Chain, Self: m.self, Key: m.Keys.Decryption, Store: m.store, Net: out, Now: m.Now})
 	answers := newAllowance(m.Chain)
@@ -169,7 +180,14 @@ func (m *member) connect(listener net.Listener) (err error) {
 			return err
 		},
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	m.watch = status.New(status.Config{
+		Chain: m.Chain, Self: m.self, Net: out, Head: m.store.Head, Voting: m.order.Voting,
+		Refused: m.mesh.Refused, Evidence: m.locker.Against, Now: m.Now, Log: m.Log,
+	})
+	return nil
 }
 
 // MaxMessage bounds a chain's messages. The largest is a block with its epochs
@@ -181,14 +199,17 @@ func MaxMessage(c *beacon.Chain) int {
 // LaneOf returns the lane on which a message travels.
 func LaneOf(m wire.Message) mesh.Lane {
 	switch m.(type) {
-	case *wire.Shares, *wire.WantRounds, *wire.Openings:
+	case *wire.Shares, *wire.WantRounds, *wire.Openings, *wire.Pulse:
 		return mesh.Fast
 	}
 	return mesh.Bulk
 }
 
 func (m *member) route(ctx context.Context, from int, message wire.Message, size int) {
+	m.watch.Observe(ctx, from, message)
+	m.locker.Observe(from, message)
 	switch message.(type) {
+	case *wire.Pulse:
 	case *wire.Shares, *wire.WantRounds, *wire.Openings:
 		m.reveal.Deliver(ctx, from, message, size)
 	case *wire.WantDealings, *wire.Dealings, *wire.Signatures, *wire.Status, *wire.WantHistory, *wire.History:
@@ -211,6 +232,7 @@ func (l links) Send(message wire.Message, to ...int) {
 	for _, member := range to {
 		l.mesh.Send(lane, member, data)
 	}
+	l.watch.Sent(message)
 }
 
 // DialTCP returns a Config.Dial for addresses given by member number.

@@ -17,6 +17,9 @@ import (
 // ErrDamaged reports a file that is not a whole record.
 var ErrDamaged = errors.New("the signing record is damaged")
 
+// ErrVersion reports a whole record that another release wrote. It must not be replaced.
+var ErrVersion = errors.New("the signing record has a format that this release does not know; run the release that wrote it")
+
 // A Step is what is signed within a turn, in order.
 type Step uint8
 
@@ -74,6 +77,9 @@ func (r Record) Bytes() []byte {
 
 // Parse is the inverse of Bytes.
 func Parse(data []byte) (r Record, err error) {
+	if end := len(data) - 32; end > 0 && data[0] != version && curve.Hash("record", data[:end]) == [32]byte(data[end:]) {
+		return Record{}, ErrVersion
+	}
 	in := cryptobyte.String(data)
 	ok := in.Skip(1) && in.ReadUint64(&r.Last.Height) && in.ReadUint32(&r.Last.Turn) &&
 		in.ReadUint8((*uint8)(&r.Last.Step)) && in.ReadUint64(&r.Abstain) &&

@@ -18,6 +18,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/status"
 )
 
 const (
@@ -108,6 +109,15 @@ func (s *Server) Latest(ctx context.Context, c *beacon.Chain) (*beacon.Round, er
 		return nil, err
 	}
 	return c.ParseRound(body)
+}
+
+// Status returns a member's view of the beacon, which nothing can prove.
+func (s *Server) Status(ctx context.Context) (status.Report, error) {
+	body, err := s.get(ctx, "/v1/status", 0, status.MaxSize)
+	if err != nil {
+		return status.Report{}, err
+	}
+	return status.Parse(body)
 }
 
 // records fetches from one to count records of a size.

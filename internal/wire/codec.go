@@ -47,6 +47,15 @@ func (m *Welcome) code(c *codec) {
 	list(c, &m.Yours, (*Vote).code)
 }
 
+func (m *Pulse) code(c *codec) {
+	number(c, &m.Sent, 8)
+	number(c, &m.EchoSent, 8)
+	number(c, &m.EchoReceived, 8)
+	c.flag(&m.Asks)
+	c.flag(&m.Abstains)
+	c.bytes(&m.Version)
+}
+
 // A codec either reads or writes, so that one list of fields serves for both.
 // It changes a field only when reading.
 type codec struct {

@@ -120,12 +120,22 @@ type (
 	}
 )
 
+// A Pulse tells package status of the sender. Times are Unix microseconds.
+type Pulse struct {
+	Sent uint64
+	// The last pulse that went the other way, by the clock of each end, or zero.
+	EchoSent, EchoReceived uint64
+	Asks                   bool // for a pulse soon
+	Abstains               bool
+	Version                []byte
+}
+
 // kinds lists the messages by their first byte. Only append to it.
 var kinds = []Message{
 	1: (*Shares)(nil), (*WantRounds)(nil), (*Openings)(nil),
 	(*WantDealings)(nil), (*Dealings)(nil), (*Signatures)(nil), (*Status)(nil), (*WantHistory)(nil), (*History)(nil),
 	(*Vote)(nil), (*Quorum)(nil), (*Proposal)(nil), (*Progress)(nil), (*WantBlock)(nil), (*Block)(nil),
-	(*Hello)(nil), (*Welcome)(nil),
+	(*Hello)(nil), (*Welcome)(nil), (*Pulse)(nil),
 }
 
 // ErrMalformed reports bytes that encode no message.

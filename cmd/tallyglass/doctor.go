@@ -1,0 +1,58 @@
+package main
+
+import (
+	"fmt"
+	"io"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/internal/doctor"
+)
+
+func doctorCommand() *cobra.Command {
+	var f nodeFlags
+	cmd := &cobra.Command{
+		Use:   "doctor --config FILE",
+		Short: "Check a member's keys, genesis, peers, clock, disk and file limit",
+		Long: `Check that a member could run here. It takes the settings of "tallyglass node",
+and is safe while that runs. Run it as the same user. The exit status is 1 if a
+check fails.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return diagnose(cmd.OutOrStdout(), doctor.Member(cmd.Context(), doctor.Files{
+				Genesis: f.genesis, Peers: f.peers, Keys: f.keys, Dir: f.Dir,
+			}, f.Limits))
+		},
+	}
+	f.addFlags(cmd)
+
+	var m mirrorFlags
+	mirror := &cobra.Command{
+		Use:   "mirror --config FILE",
+		Short: "Check a mirror's upstreams, clock, disk and file limit",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			c, err := m.config()
+			if err != nil {
+				return err
+			}
+			return diagnose(cmd.OutOrStdout(), doctor.Mirror(cmd.Context(), c))
+		},
+	}
+	m.addFlags(mirror)
+	cmd.AddCommand(mirror)
+	return cmd
+}
+
+func diagnose(w io.Writer, findings []doctor.Finding) error {
+	failed := 0
+	for _, f := range findings {
+		if fmt.Fprintf(w, "%-4s  %-9s  %s\n", f.Grade, f.Check, f.Text); f.Grade == doctor.Fail {
+			failed++
+		}
+	}
+	if failed > 0 {
+		return invalid{fmt.Errorf("%d of %d checks failed", failed, len(findings))}
+	}
+	return nil
+}

@@ -1,0 +1,40 @@
+package main
+
+import (
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/internal/evidence"
+)
+
+func evidenceCommand() *cobra.Command {
+	var genesis, hash string
+	cmd := &cobra.Command{
+		Use:   "evidence --genesis FILE PROOF",
+		Short: "Check, offline, a proof that a member misbehaved",
+		Long: `Check a proof that a member signed two ballots for one step, or a dealing that
+fails the public check. Members keep such proofs in evidence/ under their --dir,
+list them in "tallyglass status", and serve them at /v1/evidence/NAME.`,
+		Args: oneFile("proof"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			chain, err := trustedGenesis(genesis, hash, hash != "")
+			if err != nil {
+				return err
+			}
+			data, err := readDocument(args[0])
+			if err != nil {
+				return err
+			}
+			finding, err := evidence.Verify(chain, data)
+			if err != nil {
+				return verdict(err)
+			}
+			fmt.Fprintf(cmd.OutOrStdout(), "proved: on chain %v, %s\n", chain.Hash(), finding)
+			return nil
+		},
+	}
+	cmd.Flags().StringVar(&genesis, "genesis", "", "the chain's genesis `FILE`")
+	cmd.Flags().StringVar(&hash, "chain", "", "refuse a genesis that does not have this `HASH`")
+	return cmd
+}

@@ -1,0 +1,147 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"maps"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/BurntSushi/toml"
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+)
+
+// configurable lets a section of the configuration file, and over that the
+// environment, stand in for the flags that were not given. So a setting has one
+// name, one parser and one description. paths names the flags that hold one.
+func configurable(cmd *cobra.Command, section string, paths ...string) {
+	prefix := "TALLYGLASS_" + strings.ToUpper(section) + "_"
+	file := cmd.Flags().String("config", "", fmt.Sprintf(
+		"a TOML `FILE` whose [%s] sets these flags; %sDIR and the like override it (default $TALLYGLASS_CONFIG)", section, prefix))
+	for _, name := range append(paths, "config") {
+		cobra.CheckErr(cmd.MarkFlagFilename(name))
+	}
+	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
+		if err := applyEnvironment(cmd.Flags(), prefix); err != nil {
+			return err
+		}
+		if !cmd.Flags().Changed("config") {
+			*file = os.Getenv("TALLYGLASS_CONFIG")
+		}
+		if *file == "" {
+			return nil
+		}
+		if err := applyFile(cmd.Flags(), *file, section); err != nil {
+			return fmt.Errorf("%s: %w", *file, err)
+		}
+		return nil
+	}
+}
+
+func applyEnvironment(flags *pflag.FlagSet, prefix string) error {
+	for _, entry := range os.Environ() {
+		variable, value, _ := strings.Cut(entry, "=")
+		if name, ok := strings.CutPrefix(variable, prefix); ok {
+			if err := fill(flags, strings.ReplaceAll(strings.ToLower(name), "_", "-"), value); err != nil {
+				return fmt.Errorf("$%s: %w", variable, err)
+			}
+		}
+	}
+	return nil
+}
+
+func applyFile(flags *pflag.FlagSet, path, section string) error {
+	var sections map[string]any
+	if _, err := toml.DecodeFile(path, &sections); err != nil {
+		if syntax, ok := errors.AsType[toml.ParseError](err); ok { // its text quotes the file, which may be a key
+			return fmt.Errorf("line %d is not TOML; put text in double quotes, and set nothing twice", syntax.Position.Line)
+		}
+		return err
+	}
+	for name, content := range sections {
+		if _, isTable := content.(map[string]any); !isTable || name != "node" && name != "mirror" {
+			return fmt.Errorf("%q is out of place; every setting goes under [node] or [mirror]", name)
+		}
+	}
+	settings, _ := sections[section].(map[string]any)
+	for _, name := range slices.Sorted(maps.Keys(settings)) {
+		values, err := flagValues(settings[name])
+		if f := flags.Lookup(name); f != nil && len(values) == 1 && values[0] != "" && !filepath.IsAbs(values[0]) {
+			if _, isPath := f.Annotations[cobra.BashCompFilenameExt]; isPath {
+				values[0] = filepath.Join(filepath.Dir(path), values[0])
+			}
+		}
+		if err == nil {
+			err = fill(flags, name, values...)
+		}
+		if err != nil {
+			return fmt.Errorf("[%s] %s: %w", section, name, err)
+		}
+	}
+	return nil
+}
+
+func flagValues(setting any) (values []string, err error) {
+	items, isList := setting.([]any)
+	if !isList {
+		items = []any{setting}
+	}
+	for _, item := range items {
+		switch item.(type) {
+		case string, int64, bool:
+			values = append(values, fmt.Sprint(item))
+		default:
+			return nil, errors.New("it must be text, a whole number, true or false")
+		}
+	}
+	return values, nil
+}
+
+// fill sets a flag, unless something that ranks higher has.
+func fill(flags *pflag.FlagSet, name string, values ...string) error {
+	f := flags.Lookup(name)
+	if f == nil || name == "config" || name == "help" {
+		return errors.New("there is no such setting; --help lists them")
+	}
+	if _, isList := f.Value.(pflag.SliceValue); !isList && len(values) != 1 {
+		return errors.New("it takes one value")
+	} else if f.Changed {
+		return nil
+	}
+	for _, value := range values {
+		if err := flags.Set(name, value); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// logging is the flags of the commands that run for years.
+type logging struct{ level, format string }
+
+func (l *logging) addFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&l.level, "log", "info", "the least `LEVEL` to log: debug, info, warn or error")
+	cmd.Flags().StringVar(&l.format, "log-format", "text", "the `FORMAT` of the log: text or json")
+	for flag, words := range map[string][]string{"log": {"debug", "info", "warn", "error"}, "log-format": {"text", "json"}} {
+		cobra.CheckErr(cmd.RegisterFlagCompletionFunc(flag, cobra.FixedCompletions(words, cobra.ShellCompDirectiveNoFileComp)))
+	}
+}
+
+func (l logging) logger(w io.Writer) (*slog.Logger, error) {
+	var level slog.Level
+	if level.UnmarshalText([]byte(l.level)) != nil {
+		return nil, fmt.Errorf("--log takes debug, info, warn or error, not %q", l.level)
+	}
+	switch options := (&slog.HandlerOptions{Level: level}); l.format {
+	case "text":
+		return slog.New(slog.NewTextHandler(w, options)), nil
+	case "json":
+		return slog.New(slog.NewJSONHandler(w, options)), nil
+	}
+	return nil, fmt.Errorf("--log-format takes text or json, not %q", l.format)
+}

@@ -1,0 +1,14 @@
+//go:build !linux && !darwin
+
+package machine
+
+import (
+	"errors"
+	"math"
+)
+
+// Disk is not known on this system.
+func Disk(string) (Space, error) { return Space{}, errors.ErrUnsupported }
+
+// FileLimit is not known on this system.
+func FileLimit() int { return math.MaxInt32 }

@@ -1,0 +1,63 @@
+package mirror
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/upstream"
+)
+
+const (
+	relayFor      = 500 * time.Millisecond // so that readers cannot multiply into upstream requests
+	relayPatience = 2 * time.Second
+	maxRelays     = 4 // mirrors that follow each other must not keep a report alive
+)
+
+// A relay passes on a member's status report, which it fetches only when asked.
+type relay struct {
+	mu        sync.Mutex
+	body      []byte
+	fetchedAt time.Time
+	preferred int
+}
+
+func (m *mirror) relayStatus(ctx context.Context) []byte {
+	r := &m.relay
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if time.Since(r.fetchedAt) < relayFor {
+		return r.body
+	}
+	ctx, cancel := context.WithTimeout(ctx, relayPatience)
+	defer cancel()
+	// A member that lags this mirror is cut off or catching up. Its view would
+	// cry halt, so it is the last resort.
+	var lagging atomic.Pointer[status.Report]
+	report, winner, err := first(ctx, m.Upstreams, r.preferred, func(ctx context.Context, s *upstream.Server) (*status.Report, error) {
+		report, err := s.Status(ctx)
+		switch {
+		case err != nil:
+			return nil, err
+		case report.Chain != m.Hash || report.Relays >= maxRelays:
+			return nil, errors.New("the report is of another chain, or has come too far")
+		case report.Round < m.store.Head().Round && report.State != status.OnTime:
+			lagging.Store(&report)
+			return nil, errors.New("the report is of a member that lags")
+		}
+		return &report, nil
+	})
+	if err == nil {
+		r.preferred = winner
+	} else {
+		report = lagging.Load()
+	}
+	if r.body, r.fetchedAt = nil, time.Now(); report != nil {
+		report.Relays++
+		r.body = report.JSON()
+	}
+	return r.body
+}
