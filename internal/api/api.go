@@ -10,15 +10,11 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
-	"fmt"
 	"log/slog"
 	"net"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
-	"github.com/valyala/fasthttp"
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -66,13 +62,14 @@ type Config struct {
 type server struct {
 	Config
 	stopped <-chan struct{}
+	stop    func()
 	metrics *metrics
 
 	info        *document
 	recent, old roundCache
 	transcripts transcriptCache
 
-	storeMu sync.RWMutex // held to read the store, which the owner closes after Serve
+	herald herald
 }
 
 // Serve answers readers until ctx ends, and then returns nil. By then it has
@@ -87,66 +84,19 @@ func Serve(ctx context.Context, c Config) error {
 	}
 	c.Limits.Connections = fitFileLimit(c.Limits.Connections, c.Log)
 
-	group, ctx := errgroup.WithContext(ctx)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
 	s := &server{
-		Config: c, stopped: ctx.Done(), metrics: newMetrics(), info: newDocument(c.Chain.Info(), typeJSON),
+		Config: c, stopped: ctx.Done(), stop: stop, metrics: newMetrics(), info: newDocument(c.Chain.Info(), typeJSON),
 		recent: make(roundCache, recentRounds), old: make(roundCache, max(1, c.Limits.CachedRounds)),
 	}
 	defer s.metrics.register(c.Registry)()
+	var group errgroup.Group
+	s.herald.next = c.Store.Head().Round + 1
+	group.Go(func() error { s.announce(); return nil })
 	group.Go(func() error { return s.newDoor(c.Limits).serve(ctx, c.Listener, c.TLS) })
 	if c.Reserved != nil {
 		group.Go(func() error { return s.newDoor(reservedLimits).serve(ctx, c.Reserved, nil) })
 	}
-	err := group.Wait()
-	s.storeMu.Lock() // waits for reads under way; later ones see s.stopped
-	defer s.storeMu.Unlock()
-	return err
-}
-
-// read runs f, which may use the store.
-func (s *server) read(f func() error) error {
-	s.storeMu.RLock()
-	defer s.storeMu.RUnlock()
-	select {
-	case <-s.stopped:
-		return errStopping
-	default:
-		return f()
-	}
-}
-
-func (d *door) serve(ctx context.Context, inner net.Listener, secure *tls.Config) error {
-	l := newListener(ctx, inner, d.limits, secure, d.metrics)
-	defer l.Close()
-	defer context.AfterFunc(ctx, func() { l.Close() })()
-	engine := &fasthttp.Server{
-		Handler:      d.handle,
-		ErrorHandler: d.unreadable,
-		Logger:       engineLog{d.Log},
-		Concurrency:  2*d.limits.Connections + 16, // the listener refuses first
-
-		ReadTimeout:        d.limits.ReadTimeout,
-		WriteTimeout:       d.limits.WriteTimeout,
-		IdleTimeout:        idleTimeout,
-		MaxRequestBodySize: 1024,
-
-		NoDefaultServerHeader:        true,
-		NoDefaultContentType:         true,
-		DisablePreParseMultipartForm: true,
-		SecureErrorLogMessage:        true,
-	}
-	err := engine.Serve(l)
-	if ctx.Err() != nil {
-		return nil
-	}
-	return fmt.Errorf("serving on %v: %w", inner.Addr(), cmp.Or(err, errors.New("the listener was closed")))
-}
-
-// engineLog keeps what any reader can provoke out of the operator's log.
-type engineLog struct{ log *slog.Logger }
-
-func (l engineLog) Printf(format string, args ...any) {
-	if l.log.Enabled(context.Background(), slog.LevelDebug) {
-		l.log.Debug(fmt.Sprintf(format, args...))
-	}
+	return group.Wait()
 }

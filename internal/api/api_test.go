@@ -38,16 +38,18 @@ func start(t *testing.T, change ...func(*api.Config)) watched {
 	return watched{apitest.Start(t, append(change, func(c *api.Config) { c.Registry = registry })...), t, registry}
 }
 
+func (s watched) gauge(name string) int {
+	for _, family := range chaintest.Must(s.registry.Gather()) {
+		if family.GetName() == "tallyglass_http_"+name {
+			return int(family.Metric[0].GetGauge().GetValue())
+		}
+	}
+	return -1
+}
+
 func (s watched) await(gauge string, want int) {
 	s.t.Helper()
-	apitest.Eventually(s.t, fmt.Sprint(gauge, " is ", want), func() bool {
-		for _, family := range chaintest.Must(s.registry.Gather()) {
-			if family.GetName() == "tallyglass_http_"+gauge {
-				return family.Metric[0].GetGauge().GetValue() == float64(want)
-			}
-		}
-		return false
-	})
+	apitest.Eventually(s.t, fmt.Sprint(gauge, " is ", want), func() bool { return s.gauge(gauge) == want })
 }
 
 func later(url string) <-chan apitest.Answer {

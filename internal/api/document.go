@@ -4,13 +4,10 @@ import (
 	"bytes"
 	"fmt"
 	"hash/crc32"
-	"io"
 	"net/http"
 	"strconv"
 	"sync"
 	"sync/atomic"
-
-	"github.com/valyala/fasthttp"
 
 	"tallyglass.example/tallyglass/beacon"
 )
@@ -19,17 +16,17 @@ const (
 	typeJSON    = "application/json"
 	typeProblem = "application/problem+json"
 
-	cacheForever = "public, max-age=31536000, immutable"
+	cacheForever = "Cache-Control: public, max-age=31536000, immutable\r\n"
 	// Caches count in whole seconds, so any lifetime at all could outlast a round.
-	cacheAsk   = "no-cache"
-	cacheNever = "no-store"
+	cacheAsk   = "Cache-Control: no-cache\r\n"
+	cacheNever = "Cache-Control: no-store\r\n"
 )
 
 // A document is an answer, rendered.
 type document struct {
-	body      []byte
-	mediaType string
-	etag      string
+	body         []byte
+	etag         string
+	tag, content string // lines of header
 }
 
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
@@ -37,66 +34,41 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // newDocument derives the tag from the bytes alone, so all servers agree on it.
 // Two checksums give 64 bits, and cost next to nothing even on a megabyte.
 func newDocument(body []byte, mediaType string) *document {
-	return &document{body, mediaType, fmt.Sprintf(`"%08x%08x"`, crc32.ChecksumIEEE(body), crc32.Checksum(body, castagnoli))}
+	etag := fmt.Sprintf(`"%08x%08x"`, crc32.ChecksumIEEE(body), crc32.Checksum(body, castagnoli))
+	return &document{body, etag, "ETag: " + etag + "\r\nVary: Accept\r\n", content(mediaType, body)}
 }
 
-// describe sets the headers, and reports whether the reader needs the body.
-func (doc *document) describe(ctx *fasthttp.RequestCtx, caching string) bool {
-	h := &ctx.Response.Header
-	h.Set("Cache-Control", caching)
-	h.Set("ETag", doc.etag)
-	h.Set("Vary", "Accept")
-	if held := ctx.Request.Header.Peek("If-None-Match"); bytes.Contains(held, []byte(doc.etag)) || string(held) == "*" {
-		h.SetStatusCode(http.StatusNotModified)
-		return false
-	}
-	h.SetContentType(doc.mediaType)
-	return true
+func content(mediaType string, body []byte) string {
+	return "Content-Type: " + mediaType + "\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n"
 }
 
-func (doc *document) send(ctx *fasthttp.RequestCtx, caching string) {
-	if doc.describe(ctx, caching) {
-		ctx.Response.SetBodyRaw(doc.body)
+func (x *exchange) send(doc *document, caching string) {
+	if held := x.header.Peek("If-None-Match"); len(held) > 0 && (bytes.Contains(held, []byte(doc.etag)) || string(held) == "*") {
+		x.reply(http.StatusNotModified, nil, caching, doc.tag)
+	} else {
+		x.reply(http.StatusOK, doc.body, caching, doc.tag, doc.content)
 	}
 }
 
 // sendLarge renders a document in its turn, and sends it within the budget of
 // bytes, which it holds until the reader has taken them or is cut off.
-func (d *door) sendLarge(ctx *fasthttp.RequestCtx, caching string, render func() (*document, error)) error {
+func (x *exchange) sendLarge(caching string, render func() (*document, error)) error {
 	var doc *document
-	err := d.large.run(func() error {
-		if d.largeBytes.Load() >= int64(d.limits.LargeBytes) {
+	err := x.large.run(func() (err error) {
+		if x.largeBytes.Load() >= int64(x.limits.LargeBytes) {
 			return errBusy
 		}
-		return d.read(func() (err error) {
-			if doc, err = render(); err == nil {
-				d.largeBytes.Add(int64(len(doc.body)))
-			}
-			return err
-		})
+		if doc, err = render(); err == nil {
+			x.largeBytes.Add(int64(len(doc.body)))
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	d.charge(len(doc.body))
-	body := &budgeted{bytes.NewReader(doc.body), &d.largeBytes}
-	if !doc.describe(ctx, caching) {
-		return body.Close()
-	}
-	ctx.Response.SetBodyStream(body, len(doc.body))
-	return nil
-}
-
-// budgeted is a body that returns its size to a budget. The engine closes it once.
-type budgeted struct {
-	*bytes.Reader
-	budget *atomic.Int64
-}
-
-var _ io.ReadCloser = (*budgeted)(nil)
-
-func (b *budgeted) Close() error {
-	b.budget.Add(-b.Size())
+	defer x.largeBytes.Add(-int64(len(doc.body)))
+	x.charge(len(doc.body))
+	x.send(doc, caching)
 	return nil
 }
 
@@ -155,15 +127,13 @@ func (s *server) fill(slot *roundSlot, number uint64) (r *rendered, err error) {
 	if r = slot.held.Load(); r != nil && r.number == number {
 		return r, nil
 	}
-	err = s.read(func() error {
-		round, err := s.Store.Round(number)
-		if err == nil {
-			r = render(round)
-			slot.held.Store(r)
-		}
-		return err
-	})
-	return r, err
+	round, err := s.Store.Round(number)
+	if err != nil {
+		return nil, err
+	}
+	r = render(round)
+	slot.held.Store(r)
+	return r, nil
 }
 
 // A transcriptCache keeps the transcripts that many ask for at once.

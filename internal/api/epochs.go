@@ -5,8 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/store"
 )
@@ -18,31 +16,31 @@ func SealsPerAnswer(c *beacon.Chain) uint64 {
 	return uint64(min(MaxSeals, max(1, maxSealBytes/c.SealSize())))
 }
 
-func (d *door) getEpoch(ctx *fasthttp.RequestCtx, name []byte, part string) error {
+func (x *exchange) getEpoch(name []byte, part string) error {
 	var render func(epoch uint64, binary bool) (*document, error)
 	switch part {
 	case "seal":
-		render = d.renderSeal
+		render = x.renderSeal
 	case "commitments":
-		render = d.renderCommitments
+		render = x.renderCommitments
 	case "shares":
-		render = d.renderShares
+		render = x.renderShares
 	default:
 		return errNoRoute
 	}
-	epoch, err := parseNumber("an epoch", name, 0, d.Chain.EpochOf(d.Chain.LastRound()))
+	epoch, err := parseNumber("an epoch", name, 0, x.Chain.EpochOf(x.Chain.LastRound()))
 	if err != nil {
 		return err
 	}
-	q, err := parseQuery(ctx, waitParameter)
+	q, err := x.parseQuery(waitParameter)
 	if err != nil {
 		return err
 	}
-	if err := d.awaitSeal(d.Chain.HeightOf(epoch), q.wait); err != nil {
+	if err := x.awaitSeal(x.Chain.HeightOf(epoch), q.wait); err != nil {
 		return err
 	}
-	binary := wantsBinary(ctx)
-	return d.sendLarge(ctx, cacheForever, func() (*document, error) { return render(epoch, binary) })
+	binary := x.wantsBinary()
+	return x.sendLarge(cacheForever, func() (*document, error) { return render(epoch, binary) })
 }
 
 func (s *server) awaitSeal(height uint64, wait time.Duration) error {
@@ -84,24 +82,24 @@ func (s *server) renderShares(epoch uint64, binary bool) (*document, error) {
 }
 
 // getSeals serves mirrors seals by height, in bulk and as soon as they exist.
-func (d *door) getSeals(ctx *fasthttp.RequestCtx) error {
-	q, err := parseQuery(ctx, fromParameter|countParameter|waitParameter)
+func (x *exchange) getSeals() error {
+	q, err := x.parseQuery(fromParameter | countParameter | waitParameter)
 	if err != nil {
 		return err
 	}
-	most := SealsPerAnswer(d.Chain)
-	last, err := q.span(d.Chain.HeightOf(d.Chain.EpochOf(d.Chain.LastRound())), most, most)
+	most := SealsPerAnswer(x.Chain)
+	last, err := q.span(x.Chain.HeightOf(x.Chain.EpochOf(x.Chain.LastRound())), most, most)
 	if err != nil {
 		return err
 	}
-	if err := d.awaitSeal(q.from, q.wait); err != nil {
+	if err := x.awaitSeal(q.from, q.wait); err != nil {
 		return err
 	}
-	last, caching := clip(last, d.Store.Head().Sealed)
-	return d.sendLarge(ctx, caching, func() (*document, error) {
-		body := make([]byte, 0, int(last-q.from+1)*d.Chain.SealSize())
+	last, caching := clip(last, x.Store.Head().Sealed)
+	return x.sendLarge(caching, func() (*document, error) {
+		body := make([]byte, 0, int(last-q.from+1)*x.Chain.SealSize())
 		for height := q.from; height <= last; height++ {
-			seal, err := d.Store.Seal(height)
+			seal, err := x.Store.Seal(height)
 			if err != nil {
 				return nil, err
 			}
@@ -116,36 +114,35 @@ func (d *door) getSeals(ctx *fasthttp.RequestCtx) error {
 const fewOpenings = 64
 
 // getOpenings serves all that a holder of the seals lacks: 48 bytes a round.
-func (d *door) getOpenings(ctx *fasthttp.RequestCtx) error {
-	q, err := parseQuery(ctx, fromParameter|countParameter|waitParameter)
+func (x *exchange) getOpenings() error {
+	q, err := x.parseQuery(fromParameter | countParameter | waitParameter)
 	if err != nil {
 		return err
 	}
-	last, err := q.span(d.Chain.LastRound(), MaxOpenings, MaxOpenings)
+	last, err := q.span(x.Chain.LastRound(), MaxOpenings, MaxOpenings)
 	if err != nil {
 		return err
 	}
-	if err := d.awaitRound(q.from, q); err != nil {
+	if err := x.awaitRound(q.from, q); err != nil {
 		return err
 	}
-	head := d.Store.Head().Round
+	head := x.Store.Head().Round
 	last, caching := clip(last, head)
-	var doc *document
-	render := func() error {
-		openings, err := d.Store.Openings(q.from, last)
+	render := func() (*document, error) {
+		openings, err := x.Store.Openings(q.from, last)
 		body := make([]byte, 0, len(openings)*len(beacon.Opening{}))
 		for _, opening := range openings {
 			body = append(body, opening[:]...)
 		}
-		doc = newDocument(body, Binary)
-		return err
+		return newDocument(body, Binary), err
 	}
 	if head-q.from >= fewOpenings {
-		return d.sendLarge(ctx, caching, func() (*document, error) { err := render(); return doc, err })
+		return x.sendLarge(caching, render)
 	}
-	if err := d.read(render); err != nil {
+	doc, err := render()
+	if err != nil {
 		return err
 	}
-	doc.send(ctx, caching)
+	x.send(doc, caching)
 	return nil
 }

@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -153,4 +154,60 @@ func FuzzRequest(f *testing.F) {
 			t.Errorf("%d %s", a.Status, a.Body)
 		}
 	})
+}
+
+func TestHTTPAtItsEdges(t *testing.T) {
+	s := start(t)
+	s.Open(1)
+	const host = " HTTP/1.1\r\nHost: x\r\n"
+	smuggled := "GET /v1/rounds/1" + host + "\r\n"
+	for sent, want := range map[string]string{
+		"GET /v1/rounds/1 HTTP/1.0\r\n\r\n": "200",
+		smuggled + "HEAD /v1/info" + host + "\r\nGET /x" + host + "Connection: close\r\n\r\n" + smuggled: "200 200 404",
+		"GET http://x/v1/rounds/1" + host + "Connection: close\r\n\r\n":                                  "200",
+		"GET /v1/info" + host + fmt.Sprintf("Content-Length: %d\r\n\r\n", len(smuggled)) + smuggled:      "400",
+		"GET /v1/info" + host + "Transfer-Encoding: chunked\r\n\r\n0\r\n\r\n" + smuggled:                 "400",
+		"POST /v1/info" + host + "\r\n" + smuggled:                                                       "405",
+		"\x16\x03\x01 nonsense\r\n\r\n" + smuggled:                                                       "400",
+	} {
+		c := dial(t, s.URL)
+		io.WriteString(c, sent)
+		var statuses []string
+		for _, rest := range strings.Split(string(chaintest.Must(io.ReadAll(c))), "HTTP/1.1 ")[1:] {
+			statuses = append(statuses, rest[:3])
+		}
+		if got := strings.Join(statuses, " "); got != want {
+			t.Errorf("%q got %s, want %s", sent, got, want)
+		}
+		c.Close()
+	}
+}
+
+// Some give up just as the herald takes them, and all must get exactly one answer.
+func TestACrowdGetsEachRoundOnce(t *testing.T) {
+	s := start(t)
+	s.Open(1)
+	s.Seal(3)
+	const rounds, patient = 9, 150
+	var crowd sync.WaitGroup
+	for i := range patient + 10 {
+		c, accept, wait := dial(t, s.URL), []string{"*/*", api.Binary}[i%2], "30s"
+		if i >= patient {
+			wait = "500us"
+		}
+		crowd.Go(func() {
+			for number := uint64(2); number <= rounds; {
+				fmt.Fprintf(c, "GET /v1/rounds/%d?wait=%s HTTP/1.1\r\nHost: x\r\nAccept: %s\r\n\r\n", number, wait, accept)
+				if a := answer(c); a.Status != 404 || i < patient {
+					expect(t, "a waiter", a, 200, [][]byte{round(number).JSON(), round(number).Bytes()}[i%2])
+					number++
+				}
+			}
+		})
+	}
+	for number := uint64(2); number <= rounds; number++ {
+		apitest.Eventually(t, "the crowd waits", func() bool { return s.gauge("waiting") > patient })
+		s.Open(number)
+	}
+	crowd.Wait()
 }

@@ -2,6 +2,8 @@ package api
 
 import (
 	"log/slog"
+	"net"
+	"net/netip"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -77,6 +79,7 @@ func fitFileLimit(wanted int, log *slog.Logger) int {
 type door struct {
 	*server
 	limits     Limits
+	roster     roster
 	rate       *rate.Limiter // nil for no limit
 	disk       *queue        // for old rounds
 	large      *queue
@@ -85,6 +88,7 @@ type door struct {
 
 func (s *server) newDoor(l Limits) *door {
 	d := &door{server: s, limits: l, disk: newQueue(8*l.Workers, 4096), large: newQueue(l.Workers, 1024)}
+	d.roster.open, d.roster.byAddress = map[net.Conn]struct{}{}, map[netip.Prefix]int{}
 	if l.Rate > 0 {
 		d.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)
 	}

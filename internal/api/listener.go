@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"net/netip"
 	"sync"
@@ -14,140 +13,113 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A listener bounds connections and their rate, and closes them all with itself.
-type listener struct {
-	net.Listener
-	ctx      context.Context
-	limits   Limits
-	secure   *tls.Config
-	metrics  *metrics
-	rate     *rate.Limiter
-	refusing chan struct{} // a slot for each connection that is being told no
+// maxRefusing is how many connections may be being told that there is no room.
+// Any more are closed without a word.
+const maxRefusing = 256
 
+// A roster is a door's open connections.
+type roster struct {
 	mu        sync.Mutex
-	open      map[*conn]struct{} // nil once closed
+	open      map[net.Conn]struct{}
 	byAddress map[netip.Prefix]int
 }
 
-func newListener(ctx context.Context, inner net.Listener, limits Limits, secure *tls.Config, m *metrics) *listener {
-	boundUnsent(inner)
-	l := &listener{
-		Listener: inner, ctx: ctx, limits: limits, secure: secure, metrics: m, rate: rate.NewLimiter(rate.Inf, 0),
-		refusing: make(chan struct{}, 256), open: map[*conn]struct{}{}, byAddress: map[netip.Prefix]int{},
+// serve takes connections until ctx ends, and returns once all have ended.
+func (d *door) serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
+	var conversations sync.WaitGroup
+	defer conversations.Wait()
+	defer d.closeAll()
+	defer l.Close()
+	defer context.AfterFunc(ctx, func() { l.Close() })()
+	boundUnsent(l)
+	accepts, refusing := rate.NewLimiter(rate.Inf, 0), make(chan struct{}, maxRefusing)
+	if d.limits.Rate > 0 {
+		accepts = rate.NewLimiter(rate.Limit(d.limits.Rate)/4, d.limits.Connections)
 	}
-	if limits.Rate > 0 {
-		l.rate = rate.NewLimiter(rate.Limit(limits.Rate)/4, limits.Connections)
-	}
-	return l
-}
-
-func (l *listener) Accept() (net.Conn, error) {
-	for {
-		// Connections beyond the rate stay in the kernel's queue, at no cost to us.
-		if err := l.rate.Wait(l.ctx); err != nil {
-			return nil, err
-		}
-		inner, err := l.Listener.Accept()
-		if errors.Is(err, net.ErrClosed) {
-			return nil, err
+	// Connections beyond the rate stay in the kernel's queue, at no cost to us.
+	for accepts.Wait(ctx) == nil || ctx.Err() == nil {
+		socket, err := l.Accept()
+		if errors.Is(err, net.ErrClosed) && ctx.Err() == nil {
+			d.stop() // or those who wait would hold this error up
+			return fmt.Errorf("serving on %v: %w", l.Addr(), err)
 		} else if err != nil { // out of descriptors, most likely, which passes
-			time.Sleep(50 * time.Millisecond)
+			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		c := &conn{Conn: inner, listener: l, from: network(inner.RemoteAddr())}
-		if why := l.admit(c); why != nil {
-			l.refuse(inner, why)
+		c := socket
+		if secure != nil {
+			c = tls.Server(socket, secure)
+		}
+		why := d.admit(socket)
+		if why == nil {
+			conversations.Go(func() {
+				defer d.release(socket)
+				d.converse(c)
+			})
 			continue
 		}
-		return l.wrap(c), nil
+		select {
+		case refusing <- struct{}{}:
+			go func() {
+				d.turnAway(c, why)
+				socket.Close()
+				<-refusing
+			}()
+		default:
+			socket.Close()
+		}
 	}
+	return nil
 }
 
-func (l *listener) wrap(c net.Conn) net.Conn {
-	if l.secure != nil {
-		return tls.Server(c, l.secure)
-	}
-	return c
+func (d *door) turnAway(c net.Conn, why error) {
+	x := &exchange{door: d, conn: c, closing: true}
+	// A client takes an answer that comes before its request for a fault.
+	_ = c.SetDeadline(time.Now().Add(time.Second))
+	_, _ = c.Read(make([]byte, maxRequest))
+	x.refuse(why)
 }
 
 // network returns the addresses that count as one client.
-func network(a net.Addr) (p netip.Prefix) {
-	if tcp, ok := a.(*net.TCPAddr); ok {
+func network(c net.Conn) (p netip.Prefix) {
+	if tcp, ok := c.RemoteAddr().(*net.TCPAddr); ok {
 		ip := tcp.AddrPort().Addr().Unmap()
 		p, _ = ip.Prefix(min(64, ip.BitLen())) // the length is in range
 	}
 	return p
 }
 
-func (l *listener) admit(c *conn) *problem {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	switch {
-	case l.open == nil:
-		return errStopping
-	case l.limits.PerAddress > 0 && l.byAddress[c.from] >= l.limits.PerAddress:
+func (d *door) admit(c net.Conn) error {
+	r, from := &d.roster, network(c)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if d.limits.PerAddress > 0 && r.byAddress[from] >= d.limits.PerAddress {
 		return errCrowding
-	case len(l.open) >= l.limits.Connections:
+	} else if len(r.open) >= d.limits.Connections {
 		return errFull
 	}
-	l.open[c] = struct{}{}
-	l.byAddress[c.from]++
-	l.metrics.connections.Inc()
+	r.open[c] = struct{}{}
+	r.byAddress[from]++
+	d.metrics.connections.Inc()
 	return nil
 }
 
-// refuse says why, unless too many are being refused at once for even that.
-func (l *listener) refuse(inner net.Conn, why *problem) {
-	l.metrics.answered(why.Status)
-	select {
-	case l.refusing <- struct{}{}:
-	default:
-		inner.Close()
-		return
+func (d *door) release(c net.Conn) {
+	r, from := &d.roster, network(c)
+	c.Close()
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	delete(r.open, c)
+	if r.byAddress[from]--; r.byAddress[from] == 0 {
+		delete(r.byAddress, from)
 	}
-	go func() {
-		defer func() { <-l.refusing }()
-		c, body := l.wrap(inner), why.body()
-		defer c.Close()
-		_ = c.SetDeadline(time.Now().Add(time.Second))
-		// Closing on an unread request would reset the connection, and lose the answer.
-		_, _ = io.ReadAtLeast(c, make([]byte, 4096), 1)
-		fmt.Fprintf(c, "HTTP/1.1 %d %s\r\nContent-Type: %s\r\nContent-Length: %d\r\nRetry-After: 1\r\nCache-Control: no-store\r\n"+
-			"Access-Control-Allow-Origin: *\r\nConnection: close\r\n\r\n%s", why.Status, why.title(), typeProblem, len(body), body)
-	}()
+	d.metrics.connections.Dec()
 }
 
-func (l *listener) Close() error {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.open == nil {
-		return nil
+func (d *door) closeAll() {
+	d.roster.mu.Lock()
+	defer d.roster.mu.Unlock()
+	for c := range d.roster.open {
+		c.Close()
 	}
-	err := l.Listener.Close()
-	for c := range l.open {
-		c.Conn.Close()
-	}
-	l.metrics.connections.Sub(float64(len(l.open)))
-	l.open = nil
-	return err
-}
-
-type conn struct {
-	net.Conn
-	listener *listener
-	from     netip.Prefix
-}
-
-func (c *conn) Close() error {
-	l := c.listener
-	l.mu.Lock()
-	if _, open := l.open[c]; open {
-		delete(l.open, c)
-		if l.byAddress[c.from]--; l.byAddress[c.from] == 0 {
-			delete(l.byAddress, c.from)
-		}
-		l.metrics.connections.Dec()
-	}
-	l.mu.Unlock()
-	return c.Conn.Close()
 }

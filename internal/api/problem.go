@@ -2,14 +2,9 @@ package api
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
-	"net"
 	"net/http"
-	"strconv"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 // A problem is a refusal, served as in RFC 9457.
@@ -21,6 +16,10 @@ type problem struct {
 
 var (
 	errNoRoute    = &problem{http.StatusNotFound, "there is no such path; start at /v1/info or /v1/rounds/latest", 0}
+	errNotHTTP    = &problem{http.StatusBadRequest, "that is not an HTTP/1 request", 0}
+	errBody       = &problem{http.StatusBadRequest, "no request here has a body", 0}
+	errTooLong    = &problem{http.StatusRequestHeaderFieldsTooLarge, "a request may be 4 KiB", 0}
+	errTooSlow    = &problem{http.StatusRequestTimeout, "the request took too long to arrive", 0}
 	errMethod     = &problem{http.StatusMethodNotAllowed, "use GET or HEAD", 0}
 	errPruned     = &problem{http.StatusGone, "this server no longer keeps those shares; ask another", 0}
 	errRate       = &problem{http.StatusTooManyRequests, "this server takes few requests; read from a mirror", time.Second}
@@ -29,7 +28,6 @@ var (
 	errBusy       = &problem{http.StatusServiceUnavailable, "this server is busy with other large or old reads", time.Second}
 	errCatchingUp = &problem{http.StatusServiceUnavailable, "this server is catching up", time.Second}
 	errUnreadable = &problem{http.StatusServiceUnavailable, "this server cannot read that from its disk; ask another", time.Second}
-	errStopping   = &problem{http.StatusServiceUnavailable, "this server is stopping", time.Second}
 )
 
 func badRequest(format string, args ...any) *problem {
@@ -48,33 +46,19 @@ func (p *problem) body() []byte {
 	return append(b, '\n')
 }
 
-func (s *server) refuse(ctx *fasthttp.RequestCtx, err error) {
+func (x *exchange) refuse(err error) {
 	p, ok := err.(*problem)
 	if !ok {
 		// The store logs its own damage, once. A reader could repeat this at will.
-		s.Log.Debug("a read failed", "error", err)
+		x.Log.Debug("a read failed", "error", err)
 		p = errUnreadable
 	}
-	h := &ctx.Response.Header
-	h.SetStatusCode(p.Status)
-	h.SetContentType(typeProblem)
-	h.Set("Cache-Control", cacheNever)
+	body, more := p.body(), ""
 	if p.Retry > 0 {
 		// Rounded down, so that an obedient client is never late for a round.
-		h.Set("Retry-After", strconv.FormatInt(max(1, int64(p.Retry/time.Second)), 10))
-		h.Set("Access-Control-Expose-Headers", "Retry-After")
+		more = fmt.Sprintf("Retry-After: %d\r\nAccess-Control-Expose-Headers: Retry-After\r\n", max(1, p.Retry/time.Second))
+	} else if p == errMethod {
+		more = "Allow: " + methods + "\r\n"
 	}
-	ctx.SetBody(p.body())
-}
-
-// unreadable answers what did not parse as a request.
-func (s *server) unreadable(ctx *fasthttp.RequestCtx, err error) {
-	p := badRequest("that is not an HTTP request that this server takes")
-	if errors.As(err, new(*fasthttp.ErrSmallBuffer)) {
-		p = &problem{Status: http.StatusRequestHeaderFieldsTooLarge, Detail: "a request may be 4 KiB"}
-	} else if e, ok := errors.AsType[net.Error](err); ok && e.Timeout() {
-		p = &problem{Status: http.StatusRequestTimeout, Detail: "the request took too long to arrive"}
-	}
-	s.refuse(ctx, p)
-	s.metrics.answered(p.Status)
+	x.reply(p.Status, body, cacheNever, content(typeProblem, body), more)
 }

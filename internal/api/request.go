@@ -10,70 +10,53 @@ import (
 	"github.com/valyala/fasthttp"
 )
 
-func (d *door) handle(ctx *fasthttp.RequestCtx) {
-	ctx.Response.Header.Set("Access-Control-Allow-Origin", "*")
-	if err := d.route(ctx); err != nil {
-		d.refuse(ctx, err)
-	}
-	d.metrics.answered(ctx.Response.StatusCode())
-}
-
-func (d *door) route(ctx *fasthttp.RequestCtx) error {
-	switch {
-	case d.rate != nil && !d.rate.Allow():
+func (x *exchange) route() error {
+	if x.rate != nil && !x.rate.Allow() {
 		time.Sleep(penalty)
 		return errRate
-	case ctx.IsGet() || ctx.IsHead():
-	case ctx.IsOptions():
-		return preflight(ctx)
-	default:
-		ctx.Response.Header.Set("Allow", methods)
-		return errMethod
+	} else if x.header.IsOptions() {
+		x.reply(http.StatusNoContent, nil, preflight)
+		return nil
 	}
-	// The path as it was sent: each document has one name, for the sake of caches.
-	path := ctx.URI().PathOriginal()
+	path := x.path
 	if rest, ok := bytes.CutPrefix(path, []byte("/v1/rounds/")); ok {
 		if name, ok := bytes.CutSuffix(rest, []byte("/transcript")); ok {
-			return d.getTranscript(ctx, name)
+			return x.getTranscript(name)
 		}
-		return d.getRound(ctx, rest)
+		return x.getRound(rest)
 	}
 	if rest, ok := bytes.CutPrefix(path, []byte("/v1/epochs/")); ok {
 		name, part, _ := bytes.Cut(rest, []byte("/"))
-		return d.getEpoch(ctx, name, string(part))
+		return x.getEpoch(name, string(part))
 	}
 	if name, ok := bytes.CutPrefix(path, []byte("/v1/evidence/")); ok {
-		return d.getEvidence(ctx, name)
+		return x.getEvidence(name)
 	}
 	switch string(path) {
 	case "/v1/info":
-		return d.getInfo(ctx)
+		return x.getInfo()
 	case "/v1/rounds":
-		return d.getRange(ctx)
+		return x.getRange()
 	case "/v1/stream":
-		return d.getStream(ctx)
+		return x.getStream()
 	case "/v1/openings":
-		return d.getOpenings(ctx)
+		return x.getOpenings()
 	case "/v1/seals":
-		return d.getSeals(ctx)
+		return x.getSeals()
 	case "/v1/status":
-		return d.getStatus(ctx)
+		return x.getStatus()
 	case "/healthz":
-		return d.getHealth(ctx)
+		return x.getHealth()
 	}
 	return errNoRoute
 }
 
-const methods = "GET, HEAD, OPTIONS"
-
-func preflight(ctx *fasthttp.RequestCtx) error {
-	h := &ctx.Response.Header
-	h.SetStatusCode(http.StatusNoContent)
-	h.Set("Access-Control-Allow-Methods", methods)
-	h.Set("Access-Control-Allow-Headers", "Accept, Cache-Control, If-None-Match, Last-Event-ID")
-	h.Set("Access-Control-Max-Age", "86400")
-	return nil
-}
+const (
+	methods   = "GET, HEAD, OPTIONS"
+	preflight = "Access-Control-Allow-Methods: " + methods + "\r\n" +
+		"Access-Control-Allow-Headers: Accept, Cache-Control, If-None-Match, Last-Event-ID\r\n" +
+		"Access-Control-Max-Age: 86400\r\n"
+)
 
 // A query is a request's parameters. given says which were there.
 type query struct {
@@ -94,11 +77,14 @@ const (
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
 // by inventing parameters.
-func parseQuery(ctx *fasthttp.RequestCtx, allowed parameters) (q query, err error) {
-	if len(ctx.URI().QueryString()) == 0 {
+func (x *exchange) parseQuery(allowed parameters) (q query, err error) {
+	if len(x.query) == 0 {
 		return q, nil
 	}
-	for name, value := range ctx.QueryArgs().All() {
+	args := fasthttp.AcquireArgs()
+	defer fasthttp.ReleaseArgs(args)
+	args.ParseBytes(x.query)
+	for name, value := range args.All() {
 		var p parameters
 		switch string(name) {
 		case "wait":
@@ -165,8 +151,8 @@ func parseTime(text []byte) (time.Time, error) {
 }
 
 // wantsBinary reports whether Accept ranks the binary form above JSON.
-func wantsBinary(ctx *fasthttp.RequestCtx) bool {
-	accept := ctx.Request.Header.Peek("Accept")
+func (x *exchange) wantsBinary() bool {
+	accept := x.header.Peek("Accept")
 	if !bytes.Contains(accept, []byte(Binary)) {
 		return false
 	}

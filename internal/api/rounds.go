@@ -7,8 +7,6 @@ import (
 	"strconv"
 	"time"
 
-	"github.com/valyala/fasthttp"
-
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/store"
 )
@@ -25,62 +23,86 @@ func OnTime(c *beacon.Chain, head uint64, now time.Time) bool {
 	return now.Before(c.Due(head + 1).Add(tickAfter))
 }
 
-func (d *door) getInfo(ctx *fasthttp.RequestCtx) error {
-	if _, err := parseQuery(ctx, 0); err != nil {
+func (x *exchange) getInfo() error {
+	if _, err := x.parseQuery(0); err != nil {
 		return err
 	}
-	d.charge(len(d.info.body))
-	d.info.send(ctx, cacheAsk) // an address may come to serve another chain
+	x.charge(len(x.info.body))
+	x.send(x.info, cacheAsk) // an address may come to serve another chain
 	return nil
 }
 
-func (d *door) getHealth(ctx *fasthttp.RequestCtx) error {
-	head := d.Store.Head().Round
-	if !d.CaughtUp() {
+func (x *exchange) getHealth() error {
+	head := x.Store.Head().Round
+	if !x.CaughtUp() {
 		return errCatchingUp
-	} else if !OnTime(d.Chain, head, d.Now()) {
+	} else if !OnTime(x.Chain, head, x.Now()) {
 		return &problem{http.StatusServiceUnavailable, fmt.Sprintf("round %d is late", head+1), time.Second}
 	}
-	ctx.Response.Header.Set("Cache-Control", cacheNever)
-	ctx.SetContentType(typeJSON)
-	fmt.Fprintf(ctx, "{\"round\":%d}\n", head)
+	body := fmt.Appendf(nil, "{\"round\":%d}\n", head)
+	x.reply(http.StatusOK, body, cacheNever, content(typeJSON, body))
 	return nil
 }
 
-func (d *door) getRound(ctx *fasthttp.RequestCtx, name []byte) error {
-	number, caching, err := d.find(ctx, name)
+func (x *exchange) getRound(name []byte) error {
+	number, caching, q, err := x.resolve(name)
 	if err != nil {
 		return err
 	}
-	r, err := d.round(number)
-	if err != nil {
-		return err
+	f := asJSON
+	if x.wantsBinary() {
+		f = asBinary
 	}
-	if wantsBinary(ctx) {
-		r.binary.send(ctx, caching)
-	} else {
-		r.json.send(ctx, caching)
-	}
-	return nil
-}
-
-// find returns the round that a name means, once the store holds it.
-func (d *door) find(ctx *fasthttp.RequestCtx, name []byte) (number uint64, caching string, err error) {
-	q, err := parseQuery(ctx, waitParameter)
-	if err != nil {
-		return 0, "", err
-	}
-	if string(name) != "latest" {
-		if number, err = parseNumber("a round", name, 1, d.Chain.LastRound()); err != nil {
-			return 0, "", err
+	if number > x.Store.Head().Round {
+		wait, err := x.patience(number, q)
+		if err != nil {
+			return err
 		}
-		return number, cacheForever, d.awaitRound(number, q)
+		// The herald has one answer for all, so it suits only a plain request.
+		plain := caching == cacheForever && x.header.IsGet() && !x.closing && len(x.header.Peek("If-None-Match")) == 0
+		if !plain {
+			x.await(wait, func(h store.Head) bool { return h.Round >= number })
+		} else if x.attend(number, f, wait) {
+			x.metrics.answered(http.StatusOK)
+			return nil
+		}
+		if number > x.Store.Head().Round {
+			return x.roundNotYet(number)
+		}
 	}
-	if !d.CaughtUp() {
-		return 0, "", errCatchingUp
+	r, err := x.round(number)
+	if err != nil {
+		return err
+	} else if f == asBinary {
+		x.send(r.binary, caching)
+	} else {
+		x.send(r.json, caching)
 	}
-	err = d.awaitRound(1, q)
-	return d.Store.Head().Round, cacheAsk, err
+	return nil
+}
+
+// resolve returns the round that a name means, which may not exist yet.
+func (x *exchange) resolve(name []byte) (number uint64, caching string, q query, err error) {
+	if q, err = x.parseQuery(waitParameter); err != nil {
+		return 0, "", q, err
+	} else if string(name) != "latest" {
+		number, err = parseNumber("a round", name, 1, x.Chain.LastRound())
+		return number, cacheForever, q, err
+	} else if !x.CaughtUp() {
+		return 0, "", q, errCatchingUp
+	}
+	return max(1, x.Store.Head().Round), cacheAsk, q, nil
+}
+
+// patience returns how long to hold a request for a round that is not stored.
+func (s *server) patience(number uint64, q query) (time.Duration, error) {
+	early := s.Chain.Due(number).Sub(s.Now())
+	if early < -tickAfter && !s.CaughtUp() {
+		return 0, errCatchingUp // at once, so that the client can ask elsewhere
+	} else if q.given&waitParameter == 0 && early <= tickBefore {
+		return early + tickAfter, nil
+	}
+	return q.wait, nil
 }
 
 // awaitRound returns nil once the store holds a round, or says why it does not.
@@ -88,16 +110,14 @@ func (s *server) awaitRound(number uint64, q query) error {
 	if number <= s.Store.Head().Round {
 		return nil
 	}
-	early := s.Chain.Due(number).Sub(s.Now())
-	if early < -tickAfter && !s.CaughtUp() {
-		return errCatchingUp // at once, so that the client can ask elsewhere
+	wait, err := s.patience(number, q)
+	if err != nil || s.await(wait, func(h store.Head) bool { return h.Round >= number }) {
+		return err
 	}
-	if q.given&waitParameter == 0 && early <= tickBefore {
-		q.wait = early + tickAfter
-	}
-	if s.await(q.wait, func(h store.Head) bool { return h.Round >= number }) {
-		return nil
-	}
+	return s.roundNotYet(number)
+}
+
+func (s *server) roundNotYet(number uint64) error {
 	due := s.Chain.Due(number)
 	return s.notYet(fmt.Sprintf("round %d does not exist yet; it is due at %s", number, due.Format(beacon.TimeLayout)), due)
 }
@@ -131,25 +151,28 @@ func (s *server) await(wait time.Duration, ready func(store.Head) bool) bool {
 	return true
 }
 
-func (d *door) getTranscript(ctx *fasthttp.RequestCtx, name []byte) error {
-	number, caching, err := d.find(ctx, name)
+func (x *exchange) getTranscript(name []byte) error {
+	number, caching, q, err := x.resolve(name)
+	if err == nil {
+		err = x.awaitRound(number, q)
+	}
 	if err != nil {
 		return err
 	}
-	return d.sendLarge(ctx, caching, func() (*document, error) {
-		slot := &d.transcripts[number%uint64(len(d.transcripts))]
+	return x.sendLarge(caching, func() (*document, error) {
+		slot := &x.transcripts[number%uint64(len(x.transcripts))]
 		if t := slot.Load(); t != nil && t.number == number {
 			return t.document, nil
 		}
-		commitments, err := d.Store.Commitments(d.Chain.EpochOf(number))
+		commitments, err := x.Store.Commitments(x.Chain.EpochOf(number))
 		if err != nil {
 			return nil, lacking(err)
 		}
-		r, err := d.Store.Round(number)
+		r, err := x.Store.Round(number)
 		if err != nil {
 			return nil, err
 		}
-		doc := newDocument(d.Chain.Transcript(r, commitments).JSON(), typeJSON)
+		doc := newDocument(x.Chain.Transcript(r, commitments).JSON(), typeJSON)
 		slot.Store(&transcript{number, doc})
 		return doc, nil
 	})
@@ -166,23 +189,23 @@ func lacking(err error) error {
 	return err
 }
 
-func (d *door) getRange(ctx *fasthttp.RequestCtx) error {
-	q, err := parseQuery(ctx, fromParameter|countParameter|waitParameter|atParameter)
+func (x *exchange) getRange() error {
+	q, err := x.parseQuery(fromParameter | countParameter | waitParameter | atParameter)
 	if err != nil {
 		return err
 	} else if q.given&atParameter != 0 {
-		return d.redirectByTime(ctx, q)
+		return x.redirectByTime(q)
 	}
-	last, err := q.span(d.Chain.LastRound(), 100, MaxRounds)
+	last, err := q.span(x.Chain.LastRound(), 100, MaxRounds)
 	if err != nil {
 		return err
 	}
-	if err := d.awaitRound(q.from, q); err != nil {
+	if err := x.awaitRound(q.from, q); err != nil {
 		return err
 	}
-	last, caching := clip(last, d.Store.Head().Round)
-	binary := wantsBinary(ctx)
-	return d.sendLarge(ctx, caching, func() (*document, error) { return d.renderRange(q.from, last, binary) })
+	last, caching := clip(last, x.Store.Head().Round)
+	binary := x.wantsBinary()
+	return x.sendLarge(caching, func() (*document, error) { return x.renderRange(q.from, last, binary) })
 }
 
 // clip cuts a range short at the head. Only a whole range is final.
@@ -223,19 +246,17 @@ func (s *server) renderRange(first, last uint64, binary bool) (*document, error)
 }
 
 // redirectByTime points at the newest round that is due at a time.
-func (d *door) redirectByTime(ctx *fasthttp.RequestCtx, q query) error {
-	number := d.Chain.RoundAt(q.at)
+func (x *exchange) redirectByTime(q query) error {
+	number := x.Chain.RoundAt(q.at)
 	if q.given&(fromParameter|countParameter) != 0 {
 		return badRequest("ask by time with at, or for a range with from and count, but not both")
-	} else if number < 1 || number > d.Chain.LastRound() {
-		return badRequest("no round is due by then; round 1 is due at %s", d.Chain.Due(1).Format(beacon.TimeLayout))
+	} else if number < 1 || number > x.Chain.LastRound() {
+		return badRequest("no round is due by then; round 1 is due at %s", x.Chain.Due(1).Format(beacon.TimeLayout))
 	}
 	target := "rounds/" + strconv.FormatUint(number, 10) // relative, to suit a proxy that adds a prefix
 	if q.given&waitParameter != 0 {
 		target += fmt.Sprintf("?wait=%dms", q.wait.Milliseconds())
 	}
-	ctx.Response.Header.Set("Location", target)
-	ctx.Response.Header.Set("Cache-Control", cacheAsk)
-	ctx.SetStatusCode(http.StatusFound)
+	x.reply(http.StatusFound, nil, "Location: "+target+"\r\nContent-Length: 0\r\n", cacheAsk)
 	return nil
 }

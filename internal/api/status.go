@@ -3,8 +3,6 @@ package api
 import (
 	"net/http"
 	"time"
-
-	"github.com/valyala/fasthttp"
 )
 
 var (
@@ -12,29 +10,27 @@ var (
 	errNoEvidence = &problem{http.StatusNotFound, "this server holds no such proof; ask the member whose /v1/status names it", 0}
 )
 
-func (d *door) getStatus(ctx *fasthttp.RequestCtx) error {
-	if d.Status == nil {
+func (x *exchange) getStatus() error {
+	if x.Status == nil {
 		return errNoStatus
 	}
-	return d.sendFresh(ctx, d.Status(), errNoStatus)
+	return x.sendFresh(x.Status(), errNoStatus)
 }
 
-func (d *door) getEvidence(ctx *fasthttp.RequestCtx, name []byte) error {
-	if d.Evidence == nil {
+func (x *exchange) getEvidence(name []byte) error {
+	if x.Evidence == nil {
 		return errNoEvidence
 	}
-	return d.sendFresh(ctx, d.Evidence(string(name)), errNoEvidence)
+	return x.sendFresh(x.Evidence(string(name)), errNoEvidence)
 }
 
-func (d *door) sendFresh(ctx *fasthttp.RequestCtx, body []byte, missing *problem) error {
-	if _, err := parseQuery(ctx, 0); err != nil {
+func (x *exchange) sendFresh(body []byte, missing *problem) error {
+	if _, err := x.parseQuery(0); err != nil {
 		return err
 	} else if body == nil {
 		return missing
 	}
-	d.charge(len(body))
-	ctx.Response.Header.Set("Cache-Control", cacheNever)
-	ctx.SetContentType(typeJSON)
-	ctx.Response.SetBodyRaw(body)
+	x.charge(len(body))
+	x.reply(http.StatusOK, body, cacheNever, content(typeJSON, body))
 	return nil
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"net"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,4 +18,13 @@ func boundUnsent(l net.Listener) {
 		// Without it we only lose the bound, so errors are not worth stopping for.
 		_ = raw.Control(func(fd uintptr) { _ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 64<<10) })
 	}
+}
+
+// tryWrite returns how much of b a socket took without waiting. A failure is
+// left for the ordinary write of the rest to find.
+func tryWrite(socket syscall.RawConn, b []byte) (n int) {
+	if socket != nil {
+		_ = socket.Control(func(fd uintptr) { n, _ = unix.Write(int(fd), b) })
+	}
+	return max(0, n)
 }

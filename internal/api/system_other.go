@@ -2,6 +2,11 @@
 
 package api
 
-import "net"
+import (
+	"net"
+	"syscall"
+)
 
 func boundUnsent(net.Listener) {}
+
+func tryWrite(syscall.RawConn, []byte) int { return 0 }

@@ -1,0 +1,165 @@
+package api
+
+import (
+	"bufio"
+	"bytes"
+	"errors"
+	"io"
+	"net"
+	"net/http"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/valyala/fasthttp"
+)
+
+// maxRequest is the length of a request's line and headers. None has a body.
+const maxRequest = 4096
+
+// An exchange is one connection, and the request that it is on. fasthttp parses
+// requests. Answers are written here, from bytes that were rendered once, and so
+// the herald can write one for a connection whose goroutine is asleep.
+type exchange struct {
+	*door
+	conn net.Conn
+	raw  syscall.RawConn // nil unless bytes can go straight to the socket
+	in   *bufio.Reader
+
+	header      fasthttp.RequestHeader
+	path, query []byte // as they were sent: each document has one name, for the sake of caches
+	closing     bool   // after this request
+	broken      bool   // a write has failed
+
+	readBy, writeBy time.Time // the connection's deadlines
+	seat            seat
+}
+
+// converse answers a connection's requests in turn.
+func (d *door) converse(c net.Conn) {
+	x := &exchange{door: d, conn: c, in: bufio.NewReaderSize(c, maxRequest)}
+	if tcp, ok := c.(*net.TCPConn); ok {
+		x.raw, _ = tcp.SyscallConn() // without it, the herald only wakes us
+	}
+	x.allow(&x.writeBy, d.limits.WriteTimeout, c.SetWriteDeadline) // a TLS handshake writes too
+	for patience := d.limits.ReadTimeout; !x.closing && !x.broken; patience = idleTimeout {
+		x.allow(&x.readBy, patience, c.SetReadDeadline)
+		if _, err := x.in.Peek(1); err != nil {
+			return
+		}
+		if err := x.parse(); err != nil {
+			x.closing = true
+			x.refuse(err)
+			linger(c)
+		} else if err := x.route(); err != nil {
+			x.refuse(err)
+		}
+	}
+}
+
+// allow keeps a deadline between a timeout and an eighth more away. Setting it
+// for every request would cost more than routing does.
+func (x *exchange) allow(deadline *time.Time, timeout time.Duration, set func(time.Time) error) {
+	if left := time.Until(*deadline); left < timeout || left > timeout+timeout/8 {
+		*deadline = time.Now().Add(timeout + timeout/8)
+		_ = set(*deadline) // the next read or write reports a closed connection
+	}
+}
+
+func (x *exchange) parse() error {
+	if arrived, _ := x.in.Peek(x.in.Buffered()); !bytes.HasSuffix(arrived, []byte("\r\n\r\n")) || arrived[0] <= ' ' {
+		x.allow(&x.readBy, x.limits.ReadTimeout, x.conn.SetReadDeadline)
+	}
+	if err := x.header.Read(x.in); errors.As(err, new(*fasthttp.ErrSmallBuffer)) {
+		return errTooLong
+	} else if err != nil && time.Now().After(x.readBy) {
+		return errTooSlow
+	} else if err != nil {
+		return errNotHTTP
+	}
+	if !x.header.IsGet() && !x.header.IsHead() && !x.header.IsOptions() {
+		return errMethod
+	} else if length := x.header.ContentLength(); length > 0 || length == -1 { // -1 is chunked
+		return errBody
+	}
+	target := x.header.RequestURI()
+	if _, rest, absolute := bytes.Cut(target, []byte("://")); absolute && target[0] != '/' {
+		target = rest[max(0, bytes.IndexByte(rest, '/')):]
+	}
+	x.path, x.query, _ = bytes.Cut(target, []byte("?"))
+	x.closing = x.header.ConnectionClose() || !x.header.IsHTTP11()
+	return nil
+}
+
+// linger lets a last answer arrive. Closing on unread bytes would reset the
+// connection, and the client could lose it.
+func linger(c net.Conn) {
+	if half, ok := c.(interface{ CloseWrite() error }); ok {
+		_ = half.CloseWrite()
+	}
+	_ = c.SetReadDeadline(time.Now().Add(time.Second))
+	_, _ = io.CopyN(io.Discard, c, 16*maxRequest)
+}
+
+// smallBody is sent in one write with its headers.
+const smallBody = 8 << 10
+
+var buffers = sync.Pool{New: func() any { return new(make([]byte, 0, smallBody+1024)) }}
+
+// reply sends an answer. Each of headers is whole lines.
+func (x *exchange) reply(status int, body []byte, headers ...string) {
+	x.metrics.answered(status)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	out := appendHead((*buffer)[:0], status, x.closing, headers...)
+	switch {
+	case x.header.IsHead():
+		x.write(out)
+	case len(body) <= smallBody:
+		x.write(append(out, body...))
+	default:
+		_ = x.write(out) && x.write(body)
+	}
+}
+
+func appendHead(b []byte, status int, closing bool, headers ...string) []byte {
+	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
+	b = append(append(append(b, ' '), http.StatusText(status)...), "\r\nAccess-Control-Allow-Origin: *\r\n"...)
+	b = append(b, dateLine()...)
+	for _, lines := range headers {
+		b = append(b, lines...)
+	}
+	if closing {
+		b = append(b, "Connection: close\r\n"...)
+	}
+	return append(b, "\r\n"...)
+}
+
+// write reports whether the connection is still good.
+func (x *exchange) write(b []byte) bool {
+	if len(b) == 0 {
+		return true
+	}
+	x.allow(&x.writeBy, x.limits.WriteTimeout, x.conn.SetWriteDeadline)
+	_, err := x.conn.Write(b)
+	x.broken = x.broken || err != nil
+	return err == nil
+}
+
+type date struct {
+	second int64
+	line   string
+}
+
+var lastDate atomic.Pointer[date]
+
+func dateLine() string {
+	now, last := time.Now(), lastDate.Load()
+	if last == nil || last.second != now.Unix() {
+		last = &date{now.Unix(), "Date: " + now.UTC().Format(http.TimeFormat) + "\r\n"}
+		lastDate.Store(last)
+	}
+	return last.line
+}
