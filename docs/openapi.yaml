@@ -192,6 +192,50 @@ paths:
             application/octet-stream: *binary
         "404": {$ref: "#/components/responses/NotYet"}
         <<: *common
+  /v1/status:
+    get:
+      operationId: status
+      summary: One member's view of the beacon, which a mirror relays. It cannot be verified.
+      responses:
+        "200":
+          description: The margin to a halt, and each member's state.
+          headers: &fresh
+            Cache-Control: {$ref: "#/components/headers/NoStore"}
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [chain, view_of, time, state, round, margin, members]
+                properties:
+                  chain: {$ref: "#/components/schemas/Hash"}
+                  view_of: {type: string}
+                  time: {type: string, format: date-time}
+                  state: {type: string}
+                  round: {type: integer, minimum: 0}
+                  margin: {type: integer}
+                  members: {type: array, items: {type: object}}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+  /v1/evidence/{name}:
+    get:
+      operationId: evidence
+      summary: A proof of misconduct, from the member whose status names it
+      parameters:
+        - {name: name, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: The proof.
+          headers: *fresh
+          content:
+            application/json:
+              schema: {type: object}
+        "404":
+          description: This server holds no such proof.
+          content: &problem
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
   /healthz:
     get:
       operationId: health
@@ -240,9 +284,7 @@ components:
       description: The request is wrong, and `detail` says how.
       headers:
         Cache-Control: {$ref: "#/components/headers/NoStore"}
-      content: &problem
-        application/problem+json:
-          schema: {$ref: "#/components/schemas/Problem"}
+      content: *problem
     Gone:
       description: This mirror does not keep shares so old.
       content: *problem

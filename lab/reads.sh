@@ -65,7 +65,7 @@ measure_cpu() {
 	echo "a body of $(wc -c <round.json) bytes, on 4 cores"
 	serve 0-3 nginx -e stderr -c "$work/nginx.conf" && hammer nginx "http://$at$path"
 	mirror 0-3 1 && hammer mirror "http://$at$path"
-	for engine in bare fasthttp net/http; do
+	for engine in ${ENGINES-bare fasthttp net/http}; do
 		serve 0-3 ./engines $engine "$at" round.json && hammer $engine "http://$at$path"
 	done
 	echo 'request = function() return wrk.format(nil, "/v1/rounds/" .. math.random('"${HISTORY:-20000}"')) end' >old.lua

@@ -14,6 +14,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/apitest"
 	"tallyglass.example/tallyglass/internal/chaintest"
+	"tallyglass.example/tallyglass/internal/status"
 )
 
 // Every answer must be described, and every described answer must be seen,
@@ -21,7 +22,10 @@ import (
 func TestTheDescriptionIsTrue(t *testing.T) {
 	description := chaintest.Must(openapi3.NewLoader().LoadFromFile("../../docs/openapi.yaml"))
 	router := chaintest.Must(legacy.NewRouter(description)) // also validates it
-	s := start(t)
+	s := start(t, func(c *api.Config) {
+		c.Status = (&status.Report{Chain: network.Hash(), Members: []status.Member{{}}}).JSON
+		c.Evidence = func(name string) []byte { return map[string][]byte{"held": []byte("{}")}[name] }
+	})
 	s.Open(7)
 	if err := s.Store.PruneShares(1); err != nil {
 		t.Fatal(err)
@@ -51,6 +55,7 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 	for _, behind := range []bool{false, true} {
 		s.Behind.Store(behind)
 		for _, path := range []string{
+			"/v1/status", "/v1/evidence/held", "/v1/evidence/other",
 			"/healthz", "/v1/info", "/v1/info?x", "/v1/rounds/latest", "/v1/rounds/1?wait=1s", "/v1/rounds/99", "/v1/rounds/0",
 			"/v1/rounds/1/transcript", "/v1/rounds/99/transcript", "/v1/rounds/0/transcript",
 			"/v1/rounds?from=1&count=1000", "/v1/rounds?from=99", "/v1/rounds?from=1&count=1001", "/v1/rounds?at=2030-01-01T00:00:00Z",
@@ -65,9 +70,9 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 		}
 	}
 	for path, item := range description.Paths.Map() {
-		for status := range item.Get.Responses.Map() {
-			if status != "429" && status != "503" && !seen[path+" "+status] {
-				t.Errorf("%s never gave %s", path, status)
+		for code := range item.Get.Responses.Map() {
+			if code != "429" && code != "503" && !seen[path+" "+code] {
+				t.Errorf("%s never gave %s", path, code)
 			}
 		}
 	}
