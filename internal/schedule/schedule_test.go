@@ -84,10 +84,9 @@ func margin(s schedule.Schedule, r rotation, faulty []bool) time.Duration {
 		for turn := range r.wasted(height, faulty) + 1 {
 			now = now.Add(s.WorstTurn(turn))
 		}
-		if height > 1 {
-			// The block before is sealed once this one is stored and its signatures have crossed.
-			sealed := now.Add(s.WorstTurn(0) / 2)
-			least = min(least, s.Due(s.FirstRound(s.FirstEpoch(height-1))).Sub(sealed))
+		// The block is stored and its signatures cross. That seals the one before.
+		if now = now.Add(s.WorstTurn(0) / 2); height > 1 {
+			least = min(least, s.Due(s.FirstRound(s.FirstEpoch(height-1))).Sub(now))
 		}
 	}
 	return least
