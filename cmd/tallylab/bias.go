@@ -9,7 +9,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/ceremony"
 	"tallyglass.example/tallyglass/internal/devnet"
 	"tallyglass.example/tallyglass/lab/bias"
@@ -72,7 +71,7 @@ func printBias(w io.Writer, r *bias.Result) error {
 func biasControlsCommand() *cobra.Command {
 	// Twelve members are like 120: the colluders can have most first turns.
 	c := bias.Config{Config: devnet.Config{Nodes: 12, Warmup: 8 * time.Second, Settings: ceremony.Settings{
-		Period: 50 * time.Millisecond, Cap: 10, Timeout: 1500 * time.Millisecond, Lookahead: 8 * time.Second, Form: beacon.FormRaw,
+		Period: 50 * time.Millisecond, Cap: 10, Timeout: 1500 * time.Millisecond, Lookahead: 8 * time.Second,
 	}}}
 	cmd := &cobra.Command{
 		Use:   "controls",

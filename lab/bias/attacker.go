@@ -252,12 +252,18 @@ func (a *attacker) assemble(epoch uint64, seats []seat, t tactic) (set dealing.S
 	if k := a.forger(seats); t == cancel {
 		seats[k] = minus(seats[k], slices.Concat(seats[:k], seats[k+1:])...)
 	}
+	var rows [][]curve.G1
 	for _, s := range seats {
 		if s.dealing == nil {
 			s.dealing = a.sign(epoch, s)
 		}
-		set.Commitments = append(set.Commitments, s.dealing[:dealing.CommitmentSize]...)
-		set.Shares = append(set.Shares, s.dealing[dealing.CommitmentSize:]...)
+		set.Commitments, rows = append(set.Commitments, s.dealing[:dealing.CommitmentSize]...), append(rows, slices.Clone(s.C))
+	}
+	if a.Scheme().Mixed {
+		rows = pvss.MixRows(rows, a.RoundsPerEpoch)
+	}
+	for _, share := range slices.Concat(rows...) {
+		set.Shares = curve.AppendG1(set.Shares, share)
 	}
 	return set
 }

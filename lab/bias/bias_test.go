@@ -36,7 +36,7 @@ type model struct {
 }
 
 func newModel(n, rounds int, w Weakness) *model {
-	net := chaintest.New(1, n, beacon.Params{RoundsPerEpoch: rounds, Cap: 1, Form: beacon.FormRaw})
+	net := chaintest.New(1, n, beacon.Params{RoundsPerEpoch: rounds, Cap: 1, Form: w.form()})
 	m := &model{Network: net, weakness: w, dealer: net.Scheme().Committee, random: chaintest.Random(2),
 		referee: &referee{Chain: net.Chain, keys: net.Keys, sent: map[reveal]curve.G1{}}}
 	pooled := map[int]*keys.Private{}

@@ -41,6 +41,14 @@ const (
 // Controls are the weakened beacons.
 var Controls = []Weakness{Drop, Threshold, Cancel}
 
+// form is the default, except that dropping a dealer needs its own shares.
+func (w Weakness) form() string {
+	if w == Drop {
+		return beacon.FormRaw
+	}
+	return ""
+}
+
 // A patch changes one line of the product while it is compiled, so the product
 // needs no switch for it.
 type patch struct{ file, old, new string }

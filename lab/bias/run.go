@@ -128,6 +128,7 @@ func (r *run) prepare(ctx context.Context) error {
 	if entries, _ := os.ReadDir(r.Dir); len(entries) > 0 {
 		return fmt.Errorf("%s holds something other than a run; choose another --dir", r.Dir)
 	}
+	r.Form = cmp.Or(r.Form, r.Weakness.form())
 	commit, _ := exec.CommandContext(ctx, "git", "describe", "--always", "--dirty", "--abbrev=12", "--exclude=*").Output()
 	r.plan = plan{r.Rounds, r.Weakness, cmp.Or(strings.TrimSpace(string(commit)), "unknown"), len(r.Hosts) > 0}
 	if r.plan.Spread {
