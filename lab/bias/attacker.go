@@ -131,21 +131,14 @@ func (a *attacker) sign(epoch uint64, s seat) []byte {
 	return a.Scheme().Sign(epoch, s.dealer, a.keys[s.dealer].Dealing, s.Sharing, proof)
 }
 
-// minus returns s less the others' sharings: valid shares of a secret that nobody knows.
-func minus(s seat, others ...seat) seat {
-	sums := make([]curve.G1Sum, len(s.C))
-	for i := range sums {
-		sums[i].FromAffine(&s.C[i])
+// minus returns s − factor·other: valid shares of a secret that nobody knows.
+func minus(s pvss.Sharing, factor curve.Scalar, other pvss.Sharing) pvss.Sharing {
+	v := curve.Mul2(other.V, factor)
+	rest := pvss.Sharing{V: *v.Sub(&s.V, &v), R: curve.Sub1(s.R, curve.Mul1(other.R, factor))}
+	for i, c := range other.C {
+		rest.C = append(rest.C, curve.Sub1(s.C[i], curve.Mul1(c, factor)))
 	}
-	for _, o := range others {
-		s.V.Sub(&s.V, &o.V)
-		s.R = curve.Sub1(s.R, o.R)
-		for i, c := range o.C {
-			sums[i].AddMixed(c.Neg(&c))
-		}
-	}
-	s.C = curve.Affine1(sums)
-	return s
+	return rest
 }
 
 // offer returns a colluder's dealings for an honest proposer. Given an honest
@@ -158,7 +151,7 @@ func (a *attacker) offer(height uint64, member int, victim []byte) (dealings []b
 			if err != nil {
 				return nil, err
 			}
-			s = minus(s, seat{Sharing: sharing})
+			s.Sharing = minus(s.Sharing, *new(curve.Scalar).SetOne(), sharing)
 		}
 		dealings = append(dealings, a.sign(epoch, s)...)
 	}
@@ -225,32 +218,64 @@ func (a *attacker) weigh(epoch uint64, pool []seat, t tactic) (best []seat, most
 			seats = append(seats, s)
 		}
 		slices.SortFunc(seats, func(x, y seat) int { return x.dealer - y.dealer })
-		secrets, forger := make([]curve.G1, len(seats)), a.forger(seats)
+		secrets, rounds, forgers := make([]curve.G1, len(seats)), a.RoundsPerEpoch, a.forgers(seats)
 		for k, s := range seats {
-			secrets[k] = s.foreseen
-		}
-		for k := 0; t == cancel && k < len(seats); k++ {
-			if k != forger {
-				secrets[forger] = curve.Sub1(secrets[forger], secrets[k])
+			if t != cancel || slices.Contains(forgers, k) {
+				secrets[k] = s.foreseen
 			}
 		}
-		if ones := a.ones(epoch, pvss.Mix1(secrets, a.RoundsPerEpoch)); best == nil || ones > most {
+		if t == cancel {
+			rounds = len(forgers)
+		}
+		if ones := a.ones(epoch, pvss.Mix1(secrets, rounds)); best == nil || ones > most {
 			best, most = seats, ones
 		}
 	}
 	return best, most
 }
 
-// forger returns the seat that cancels the others. The epoch's first round,
-// which is the plain sum, is then a secret from the stock.
-func (a *attacker) forger(seats []seat) int {
-	return slices.IndexFunc(seats, func(s seat) bool { return s.dealer == a.members[0] })
+// forgers returns the seats that cancel the others. Each takes over one round.
+func (a *attacker) forgers(seats []seat) (places []int) {
+	for k, s := range seats {
+		if a.keys[s.dealer] != nil && len(places) < min(maxForgers, a.RoundsPerEpoch) {
+			places = append(places, k)
+		}
+	}
+	return places
+}
+
+// forge has the forgers subtract what all the other seats put into the epoch's
+// first rounds. Those then hold only secrets from the stock.
+func (a *attacker) forge(seats []seat) {
+	forgers := a.forgers(seats)
+	vs, rs, rows := make([]curve.G2, len(seats)), make([]curve.G1, len(seats)), make([][]curve.G1, len(seats))
+	for k, s := range seats {
+		if rows[k] = make([]curve.G1, a.Size()); !slices.Contains(forgers, k) {
+			vs[k], rs[k], rows[k] = s.V, s.R, slices.Clone(s.C)
+		}
+	}
+	vs, rs, rows = pvss.Mix2(vs, len(forgers)), pvss.Mix1(rs, len(forgers)), pvss.MixRows(rows, len(forgers))
+	for j := range forgers {
+		// Factors that add up to one in round j, and to nothing in the other rounds.
+		equations := make([][]curve.Scalar, len(forgers))
+		for i := range equations {
+			for _, k := range forgers {
+				equations[i] = append(equations[i], a.weights[i][k])
+			}
+			equations[i] = append(equations[i], curve.Scalar{})
+		}
+		equations[j][len(forgers)].SetOne()
+		for i, factor := range solve(equations) {
+			s := &seats[forgers[i]]
+			s.Sharing = minus(s.Sharing, factor, pvss.Sharing{V: vs[j], R: rs[j], C: rows[j]})
+		}
+	}
 }
 
 // assemble is Scheme.Choose without its scruples.
 func (a *attacker) assemble(epoch uint64, seats []seat, t tactic) (set dealing.Set) {
-	if k := a.forger(seats); t == cancel {
-		seats[k] = minus(seats[k], slices.Concat(seats[:k], seats[k+1:])...)
+	if t == cancel {
+		a.forge(seats)
 	}
 	var rows [][]curve.G1
 	for _, s := range seats {

@@ -25,8 +25,9 @@ const (
 	// controlsPass is what the attacker must exceed against each weakened beacon.
 	controlsPass = 0.55
 
-	tries = 16 // dealer sets weighed for an epoch, and ways to dissent from a round
-	spare = 8  // honest dealings to choose among, beyond those that a set needs
+	tries      = 16 // dealer sets weighed for an epoch, and ways to dissent from a round
+	maxForgers = 3  // dealers that cancel the others, and so rounds of an epoch that they aim at
+	spare      = 8  // honest dealings to choose among, beyond those that a set needs
 )
 
 // wanted reports whether the chosen bit, the highest of the first byte, is 1.
@@ -42,7 +43,7 @@ const (
 	choose tactic = "choose"
 	// abort draws sets at random, and gives up its turn if they promise too few.
 	abort tactic = "abort"
-	// cancel proposes a dealing that subtracts all the others, and offers honest
+	// cancel proposes dealings that subtract all the others, and offers honest
 	// proposers negated honest dealings. If that ever works, it does so always.
 	cancel tactic = "cancel"
 )
