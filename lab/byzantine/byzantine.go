@@ -122,9 +122,11 @@ func (t *traitor) Send(m wire.Message, to ...int) {
 	}
 }
 
+// WantBlock is left out. With a colluder's block, the node would see a polka that
+// nobody else does, and propose that block again in place of a new, costlier one.
 func question(m wire.Message) bool {
 	switch m.(type) {
-	case *wire.WantRounds, *wire.WantDealings, *wire.WantHistory, *wire.WantBlock, *wire.Progress, *wire.Hello, *wire.Status:
+	case *wire.WantRounds, *wire.WantDealings, *wire.WantHistory, *wire.Progress, *wire.Hello, *wire.Status:
 		return true
 	}
 	return false
