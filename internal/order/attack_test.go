@@ -123,3 +123,29 @@ func TestALateVoteStillExposesAnOldRecord(t *testing.T) {
 		}
 	})
 }
+
+// No relay relays, and only the proposer gives its block when asked. Colluders
+// start everybody's prevote timeout early, by prevoting no block.
+func TestBadRelaysDoNotFailAnHonestTurn(t *testing.T) {
+	scenario(t, 25, func(c *cluster) {
+		c.dropWhen(func(from, _ int, m wire.Message) bool {
+			p, _ := m.(*wire.Proposal)
+			_, block := m.(*wire.Block)
+			return from != 0 && (block || p != nil && p.Block != nil)
+		})
+		var honest []int
+		for id := range c.Chain.Quorum() {
+			honest = append(honest, id)
+		}
+		c.members[0].gathering = 400 * time.Millisecond // so that all are ready
+		c.start(honest...)
+		time.Sleep(100 * time.Millisecond)
+		for colluder := len(honest); colluder < c.Chain.Size(); colluder++ {
+			nothing := c.forge(colluder, record.Prevote, wire.BlockID{})
+			c.tell(colluder, &nothing, honest...)
+		}
+		if c.decide(1, time.Minute); c.votesBy(1, 1) != 2 {
+			t.Errorf("a member signed %d times, so the first turn failed", c.votesBy(1, 1))
+		}
+	})
+}

@@ -15,8 +15,6 @@ import (
 const (
 	progressEvery = 300 * time.Millisecond
 	progressPeers = 2
-	relayPatience = 500 * time.Millisecond // before asking for a block that may be on its way
-	seekEvery     = 300 * time.Millisecond
 )
 
 func (h *height) receive(from int, m wire.Message) error {
@@ -133,6 +131,12 @@ func (h *height) receiveProposal(from int, p *wire.Proposal) error {
 	return h.shelf.put(head.Block.Name, p.Block)
 }
 
+// relayPatience is the wait before asking for a block that may be on its way.
+func (h *height) relayPatience() time.Duration {
+	first, _ := h.schedule.Timeouts()
+	return first.Prevote / 4
+}
+
 // A fetch is the search for one block.
 type fetch struct {
 	name  [32]byte
@@ -142,6 +146,7 @@ type fetch struct {
 
 // seek asks for a block, one peer at a time and ever more slowly, since it may
 // be large. The proposer has it for sure, but must not be asked by all at once.
+// It is asked second, in time for a prevote that others are already waiting for.
 func (h *height) seek(name [32]byte, patience time.Duration) {
 	f := &h.fetch
 	if f.name != name {
@@ -151,7 +156,7 @@ func (h *height) seek(name [32]byte, patience time.Duration) {
 		return
 	}
 	f.tries++
-	f.next = time.Now().Add(seekEvery * time.Duration(min(1+f.tries/4, 8)))
+	f.next = time.Now().Add(max(busyTick, h.relayPatience()*2/3) * time.Duration(min(1+f.tries/4, 8)))
 	to := h.somePeers(1)
 	if f.tries%3 == 2 {
 		to = []int{h.proposer(h.view.turn)}

@@ -230,7 +230,7 @@ func (h *height) feedBlock() {
 	}
 	block, part := h.shelf.get(need.lacks)
 	if block == nil {
-		h.seek(need.lacks, relayPatience)
+		h.seek(need.lacks, h.relayPatience())
 		return
 	}
 	if h.fed = need; proposed {
