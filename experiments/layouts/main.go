@@ -47,6 +47,7 @@ var (
 	rounds      = flag.Uint64("rounds", 90000, "rounds to write")
 	commitments = flag.Uint64("commitments", 1<<62, "of the newest rounds, how many have commitments")
 	shares      = flag.Uint64("shares", 1<<62, "and how many have encrypted shares")
+	crumbs      = flag.Int("crumbs", 0, "add this many tiny files to a filled store of tables")
 	reading     = flag.Bool("read", false, "measure a store that is already filled")
 
 	chain = chaintest.New(1, 120, beacon.Params{}).Chain
@@ -60,6 +61,8 @@ func main() {
 	}
 	if *reading {
 		read(open)
+	} else if *crumbs > 0 {
+		addCrumbs(*crumbs)
 	} else {
 		fill(must(open(*dir)))
 	}

@@ -175,10 +175,17 @@ func FuzzDisk(f *testing.F) {
 func TestAManifestCutAnywhere(t *testing.T) {
 	whole := history(t, false)
 	manifests := files(t, whole, "openings/MANIFEST")
-	for length := uint32(0); length < 400; length += 25 {
+	newest := manifests[len(manifests)-1]
+	info, err := whole.Stat(newest)
+	must(t, err)
+	for length := int64(0); length < info.Size(); length += 30 {
 		fs := clone(whole)
-		injure(t, fs, manifests[len(manifests)-1], 1, 8*length)
-		injure(t, fs, files(t, fs, "openings/0")[5], 0, 0) // the log
+		injure(t, fs, newest, 1, 8*uint32(length))
+		injure(t, fs, files(t, fs, "openings/0")[5], 0, 0) // the log, after five files
+		s := openOn(t, fs)
+		must(t, s.openings.db.Flush())
+		_ = s.openings.db.Compact(t.Context(), chainKey, key(99), false) // it may report damage, but not panic
+		_ = s.Close()
 		heal(t, fs, false)
 	}
 }
