@@ -31,6 +31,7 @@ const MAX_ROUND = 16 << 10;
 const MAX_DOCUMENT = 2 << 20;
 /** How long after its due time a round may still be on its way in a healthy beacon. */
 const SETTLING = 250;
+const PIPELINE = 4;
 
 /**
  * Reads one chain from servers that it does not trust. Every answer is verified before you see it, and
@@ -121,7 +122,25 @@ export class Client {
    * it outlasts every failure. After a halt the overdue rounds come late; their due times tell.
    */
   async *watch({ from, signal }: CallOptions & { from?: number } = {}): AsyncGenerator<Round, never, void> {
-    for (let next = from ?? Math.max(1, this.roundAt()); ; next++) yield await this.wait(next, { signal });
+    const ended = new AbortController();
+    const end = () => ended.abort(signal?.reason);
+    signal?.addEventListener("abort", end);
+    const asked: Promise<Round>[] = [];
+    try {
+      for (let next = from ?? Math.max(1, this.roundAt()); ;) {
+        signal?.throwIfAborted();
+        // A watch that is far behind keeps a few requests under way, so that distance does not slow it.
+        while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
+          const round = this.wait(next++, { signal: ended.signal });
+          round.catch(() => {}); // it is awaited in its turn, if the watch lasts
+          asked.push(round);
+        }
+        yield await asked.shift()!;
+      }
+    } finally {
+      signal?.removeEventListener("abort", end);
+      end();
+    }
   }
 
   /** A round, with the signed commitments of those who dealt into it. */

@@ -1,0 +1,181 @@
+import assert from "node:assert/strict";
+import { beforeEach, mock, test } from "node:test";
+import { Client } from "tallyglass";
+import { chainNamed, text, vectors } from "./vectors.js";
+
+const chain = chainNamed("n4");
+const valid = (file) => vectors(file).filter((c) => c.expect === "valid" && c.chain === "n4");
+const [transcript, shares] = [valid("transcript")[0].input, valid("shares")[0].input];
+const rounds = new Map(valid("round").map((c) => [JSON.parse(c.input).round, c.input]));
+rounds.set(2, JSON.stringify({ ...JSON.parse(transcript), dealers: undefined }));
+
+// Time is simulated: it passes only in elapse, so these tests measure the client's waits and not this machine.
+mock.method(performance, "now", () => Date.now());
+beforeEach(() => {
+  mock.timers.reset();
+  mock.timers.enable({ apis: ["setTimeout", "Date"], now: +chain.due(3) + 500 });
+});
+
+async function elapse(promise) {
+  const start = Date.now();
+  let outcome;
+  promise.then(
+    (value) => (outcome = { value }),
+    (error) => (outcome = { error }),
+  );
+  for (;;) {
+    for (let turn = 0; turn < 5; turn++) await new Promise(setImmediate);
+    if (outcome) return { ...outcome, took: Date.now() - start };
+    assert.ok(Date.now() - start < 120_000, "the call never ended");
+    mock.timers.tick(10);
+  }
+}
+
+const notYet = () => new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
+const documents = {
+  "/v1/info": text("chains/n4"),
+  "/v1/rounds/2/transcript": transcript,
+  "/v1/epochs/1/shares": shares,
+};
+
+function honest(path, head = Math.min(3, chain.roundAt(Date.now()))) {
+  const number = path.endsWith("latest") ? head : Number(path.split("/")[3]);
+  return documents[path] ?? (number <= head && rounds.has(number) ? rounds.get(number) : notYet());
+}
+
+const kinds = {
+  honest: (path) => honest(path),
+  behind: (path) => honest(path, 1),
+  forger: (path) => honest(path).replace?.(/"randomness":"../, '"randomness":"00') ?? notYet(),
+  swapper: () => rounds.get(1),
+  foreign: () => text("chains/n7"),
+  broken: () => new Response('{"detail":"\\u001b[2Jcatching up"}', { status: 503 }),
+  dead: () => Promise.reject(new TypeError("fetch failed")),
+  silent: (_, signal) => new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason))),
+  endless: () => new Response(new ReadableStream({ pull: (stream) => stream.enqueue(new Uint8Array(4096)) })),
+  mended: (path) => (Date.now() > +chain.due(30) ? honest(path) : kinds.dead()),
+};
+
+function network(...names) {
+  const [requests, failures] = [[], []];
+  const fetch = async (address, { signal }) => {
+    const { hostname, pathname } = new URL(address);
+    const kind = hostname.split(".")[0];
+    requests.push({ kind, signal });
+    const answer = await kinds[kind](pathname, signal);
+    return answer instanceof Response ? answer : new Response(answer);
+  };
+  const urls = names.map((name, i) => `http://${name}.n${i}.test/`);
+  const options = { fetch, onFailure: ({ error }) => failures.push(error.code) };
+  return { client: new Client(chain, urls, options), urls, options, requests, failures };
+}
+
+for (const bad of ["behind", "forger", "swapper", "foreign", "broken", "dead", "silent", "endless"]) {
+  test(`nine ${bad} servers cost less than a second, once`, async () => {
+    for (const call of [(c) => c.get(3), (c) => c.latest(), (c) => c.wait(3)]) {
+      const { client, requests } = network(...Array(9).fill(bad), "honest");
+      const { value, took } = await elapse(call(client));
+      assert.deepEqual(value, JSON.parse(rounds.get(3)));
+      assert.ok(took < 1000, `took ${took} ms`);
+      assert.ok(requests.every(({ kind, signal }) => kind !== "silent" || signal.aborted));
+      requests.length = 0;
+      await elapse(call(client));
+      assert.deepEqual(
+        requests.map(({ kind }) => kind),
+        ["honest"],
+      );
+    }
+  });
+}
+
+test("an error says what each server did", async () => {
+  const { client, failures } = network("forger", "swapper", "broken", "silent");
+  const { error } = await elapse(client.get(3));
+  assert.deepEqual(failures, ["invalid", "invalid", "unavailable", "unavailable"]);
+  assert.ok(error.code === "invalid" && error.is("unavailable") && !error.is("not-yet"));
+  assert.match(error.message, /it is round 1, not 3.*status 503.*catching up.*no answer in time/);
+  assert.doesNotMatch(error.message, /\x1b/);
+});
+
+test("connect passes over a server of another chain", async () => {
+  const { urls, options, failures } = network("foreign", "honest");
+  assert.equal((await elapse(Client.connect(chain.hash, urls, options))).value.chain.hash, chain.hash);
+  assert.deepEqual(failures, ["wrong-chain"]);
+  assert.equal((await elapse(Client.connect(chain.hash, [urls[0]], options))).error.code, "wrong-chain");
+});
+
+test("a future round is not-yet within a second, despite silent servers", async () => {
+  const { error, took } = await elapse(network("silent", "honest").client.get(9));
+  assert.ok(error.code === "not-yet" && took < 1000);
+});
+
+test("latest never passes an old round off as current, and never goes back", async () => {
+  const { error } = await elapse(network("behind").client.latest());
+  assert.equal(error, undefined, "round 2 is only 2.5 s overdue");
+  mock.timers.tick(600);
+  const stale = (await elapse(network("behind", "dead").client.latest())).error;
+  assert.deepEqual([stale.name, stale.round.round, stale.late], ["StaleError", 1, 3100]);
+
+  const { client } = network("honest");
+  await elapse(client.latest());
+  const restore = mock.method(kinds, "honest", kinds.behind).mock;
+  assert.equal((await elapse(client.latest())).value.round, 3);
+  restore.restore();
+});
+
+test("wait outlasts an outage, without hammering", async () => {
+  const { client, requests } = network("forger", "mended");
+  const { value, took } = await elapse(client.wait(2));
+  assert.equal(value.round, 2);
+  assert.ok(took > 50_000 && took < 55_000, `took ${took} ms`);
+  assert.ok(requests.length < 300, `${requests.length} requests`);
+});
+
+test("wait sends nothing until 20 s before the round, and reports no failure before it is due", async () => {
+  mock.timers.reset();
+  mock.timers.enable({ apis: ["setTimeout", "Date"], now: chain.due(1) - 60_000 });
+  const { client, requests, failures } = network("honest");
+  const waiting = client.wait(1);
+  await elapse(new Promise((resolve) => setTimeout(resolve, 39_000)));
+  assert.equal(requests.length, 0);
+  assert.equal((await elapse(waiting)).value.round, 1);
+  assert.deepEqual(failures, []);
+});
+
+test("a watch has no gaps, ends with its signal, and leaves nothing running", async () => {
+  mock.timers.tick(60_000);
+  const { client, requests } = network("swapper", "silent", "honest");
+  const stop = new AbortController();
+  setTimeout(() => stop.abort(new Error("enough")), 5000);
+  const seen = [];
+  const watching = async () => {
+    for await (const { round } of client.watch({ from: 1, signal: stop.signal })) seen.push(round);
+  };
+  assert.equal((await elapse(watching())).error.message, "enough");
+  assert.deepEqual(seen, [1, 2, 3]);
+
+  for await (const _ of network("honest").client.watch({ from: 1 })) break;
+  const sent = requests.length;
+  await elapse(new Promise((resolve) => setTimeout(resolve, 5000)));
+  assert.equal(requests.length, sent);
+});
+
+test("transcripts and shares are verified", async () => {
+  const { client } = network("swapper", "honest");
+  const { value } = await elapse(client.transcript(2));
+  assert.equal(value.dealers.length, chain.quorum);
+  assert.deepEqual((await elapse(client.shares(value))).value, JSON.parse(shares));
+  assert.equal((await elapse(network("forger").client.transcript(2))).error.code, "invalid");
+});
+
+test("misuse is refused before anything is sent", async () => {
+  const { client, requests } = network("honest");
+  for (const round of [0, -1, 1.5, NaN, "3", chain.lastRound + 1]) {
+    await assert.rejects(client.get(round), { code: "no-such-round" });
+  }
+  await assert.rejects(client.get(1, { signal: AbortSignal.abort() }), { name: "AbortError" });
+  for (const urls of [[], "http://a", ["a.example"], ["ftp://a"], ["http://a?b"]]) {
+    assert.throws(() => new Client(chain, urls), TypeError);
+  }
+  assert.equal(requests.length, 0);
+});

@@ -1,0 +1,101 @@
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { fileURLToPath } from "node:url";
+import { after, before, describe, test } from "node:test";
+import { Client } from "tallyglass";
+import * as draw from "tallyglass/draw";
+import { startDevnet } from "./devnet.js";
+
+describe("against a devnet", { timeout: 240_000 }, () => {
+  let net, client, urls;
+  const inDir = (name) => join(net.dir, name);
+
+  before(async () => {
+    net = await startDevnet("--nodes=7", "--mirrors=2", "--rounds-per-epoch=3", "--period=1s");
+    urls = net.mirrors.map(({ url }) => url);
+    client = await Client.connect(net.chain, urls);
+  });
+  after(() => net?.stop());
+
+  test("a round is the bytes that a member serves, down to its shares and seal", async () => {
+    const latest = await client.latest();
+    const served = (path) => fetch(net.nodes[0].url + path).then((response) => response.text());
+    assert.equal(JSON.stringify(latest) + "\n", await served(`/v1/rounds/${latest.round}`));
+    assert.deepEqual(await client.get(latest.round), latest);
+    await assert.rejects(client.get(latest.round + 1000), { code: "not-yet" });
+
+    const members = new Client(client.chain, [...urls, net.nodes[0].url]);
+    const { dealers } = await members.transcript(latest.round);
+    assert.deepEqual(
+      (await members.shares(latest)).commitments,
+      dealers.map(({ commitment }) => commitment),
+    );
+    client.chain.verifySeal(await served(`/v1/epochs/${latest.proof.epoch}/seal`));
+  });
+
+  test("Go and TypeScript accept each other's receipts and proofs", async () => {
+    const file = "name,weight\n" + Array.from({ length: 500 }, (_, i) => `"Zoë, ${i}",${1 + (i % 7)}\n`).join("");
+    writeFileSync(inDir("list.csv"), file);
+    const go = (...args) => net.tallyglass("draw", ...args, "--entrants=list.csv");
+    const from = [`--chain=${net.chain}`, `--url=${urls[0]}`];
+    const hash = go("commit", ...from, "--winners=20", "--alternates=5", "--in=10s").trim();
+
+    const theirs = draw.parsePlan(readFileSync(inDir("plan.json")));
+    const entrants = new draw.List(file, "csv");
+    const choice = { method: "winners", entrants, count: 20, alternates: 5, round: theirs.round };
+    const plan = draw.commit(client.chain, choice);
+    assert.equal(draw.planHash(plan), hash);
+
+    const receipt = draw.run(client.chain, plan, await client.wait(plan.round), entrants);
+    writeFileSync(inDir("ours.json"), JSON.stringify(receipt));
+    go("verify", from[0], `--plan=${hash}`, "ours.json");
+    go("run", ...from, "plan.json");
+    assert.deepEqual(draw.verifyReceipt(readFileSync(inDir("receipt.json")), net.chain, file), receipt);
+    const proof = draw.verifyEntry(go("prove", "--name=Zoë, 499", "plan.json"), hash);
+    assert.deepEqual(proof, draw.proveEntry(plan, entrants, "Zoë, 499"));
+  });
+
+  test("the packed package runs the README's example", () => {
+    const here = fileURLToPath(new URL("../..", import.meta.url));
+    const run = (program, args, cwd, env) => execFileSync(program, args, { cwd, env, encoding: "utf8" }).trim();
+    const packed = run("npm", ["pack", "--silent", "--ignore-scripts", "--pack-destination", net.dir], here);
+    mkdirSync(inDir("node_modules/tallyglass"), { recursive: true });
+    run("tar", ["xzf", packed, "--strip-components=1", "-C", "node_modules/tallyglass"], net.dir);
+    symlinkSync(join(here, "node_modules/@noble"), inDir("node_modules/@noble"));
+
+    const readme = readFileSync(inDir("node_modules/tallyglass/README.md"), "utf8");
+    const example = [...readme.matchAll(/```js\n(.*?)```/gs)].map(([, code]) => code).join("\n");
+    writeFileSync(inDir("example.mjs"), example.replace("10 * 60_000", "9000"));
+    const printed = run(process.execPath, ["example.mjs"], net.dir, { CHAIN: net.chain, MIRROR: urls[0] });
+    assert.match(printed, /^winner: (Ann|Bo|Cy)$/m);
+  });
+
+  test("a watch has no gap when its mirror is killed", async () => {
+    let serving;
+    const noting = (url, init) => fetch(url, init).then((response) => ((serving = new URL(url).origin), response));
+    const watcher = new Client(client.chain, urls, { fetch: noting });
+    const killAt = watcher.roundAt() + 1;
+    let expected = 1;
+    for await (const { round } of watcher.watch({ from: 1 })) {
+      assert.equal(round, expected++);
+      if (round === killAt) process.kill(net.mirrors[urls.indexOf(serving)].pid, "SIGKILL");
+      if (round === killAt + 3) break;
+    }
+  });
+
+  test("during a halt latest is stale, and wait outlasts it", async () => {
+    const signalThree = (signal) => net.nodes.slice(0, 3).forEach(({ pid }) => process.kill(pid, signal));
+    signalThree("SIGSTOP");
+    let missing;
+    try {
+      missing = client.roundAt() + 2;
+      await assert.rejects(client.wait(missing, { signal: AbortSignal.timeout(6000) }), { name: "TimeoutError" });
+      await assert.rejects(client.latest(), { name: "StaleError" });
+    } finally {
+      signalThree("SIGCONT");
+    }
+    assert.equal((await client.wait(missing)).round, missing);
+  });
+});
