@@ -53,6 +53,8 @@ type Config struct {
 	// or nil. Any reader can have them called, so they must keep their answers.
 	Status   func() []byte
 	Evidence func(name string) []byte
+	// Page is served at /.
+	Page Page
 
 	Log      *slog.Logger
 	Registry prometheus.Registerer
@@ -65,7 +67,7 @@ type server struct {
 	stop    func()
 	metrics *metrics
 
-	info        *document
+	info, page  *document
 	recent, old roundCache
 	transcripts transcriptCache
 
@@ -89,6 +91,7 @@ func Serve(ctx context.Context, c Config) error {
 	s := &server{
 		Config: c, stopped: ctx.Done(), stop: stop, metrics: newMetrics(), info: newDocument(c.Chain.Info(), typeJSON),
 		recent: make(roundCache, recentRounds), old: make(roundCache, max(1, c.Limits.CachedRounds)),
+		page: newDocument([]byte(c.Page.HTML), "text/html; charset=utf-8"),
 	}
 	defer s.metrics.register(c.Registry)()
 	var group errgroup.Group

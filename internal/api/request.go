@@ -33,6 +33,8 @@ func (x *exchange) route() error {
 		return x.getEvidence(name)
 	}
 	switch string(path) {
+	case "/":
+		return x.getPage()
 	case "/v1/info":
 		return x.getInfo()
 	case "/v1/rounds":

@@ -31,6 +31,7 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/upstream"
 	"tallyglass.example/tallyglass/internal/version"
+	"tallyglass.example/tallyglass/web"
 )
 
 // Config is what [Run] needs. The fields after Listener are optional.
@@ -107,6 +108,7 @@ func (m *mirror) run(ctx context.Context) error {
 			Chain: m.Chain, Store: m.store, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
 			CaughtUp: m.caughtUp, Status: func() []byte { return m.relayStatus(ctx) },
 			Log: m.Log, Registry: m.Registry, Now: m.Now,
+			Page: api.Page{HTML: web.Page, Policy: web.Policy()},
 		})
 	})
 	for _, server := range m.Upstreams {

@@ -37,10 +37,16 @@ export function proveEntry(plan: Plan, entrants: Entrants, name: string): EntryP
 /** Checks a proof of entry against the plan's hash, as the organiser published it. */
 export function verifyEntry(document: Document, publishedHash: string): EntryProof {
   const published = trustedHash(publishedHash, "plan");
+  const proof = inspectEntry(document);
+  check(planHash(proof.plan) === published, `the proof is for another plan, ${planHash(proof.plan)}`);
+  return proof;
+}
+
+/** Checks a proof against the plan inside it. That means nothing until the plan's hash is seen to be the published one. */
+export function inspectEntry(document: Document): EntryProof {
   const proof = proofShape(parse(document), "proof");
   const { plan, position, name, weight } = proof;
   checkPlan(plan);
-  check(planHash(plan) === published, `the proof is for another plan, ${planHash(plan)}`);
   check(plan.entrants, "a draw of integers has no list");
   check(name !== "" && printable(name), "the name could not be on a list");
   check(weight >= 1 && weight <= plan.entrants.weight, "the weight could not be on the plan's list");

@@ -1,0 +1,106 @@
+// The newest rounds, the countdown, and the warnings.
+import type { Round } from "../../../clients/js/src/index.js";
+import { beacon, dueAt, on } from "./beacon.js";
+import { byId, el, fill, groups, notice, type Tone } from "./dom.js";
+import { duration, moment, number, sentence } from "./words.js";
+
+/** How overdue a round may be, in milliseconds, before the beacon counts as late. */
+const TOLERANCE = 3000;
+
+type Warning = [Tone, title: string, detail: string];
+
+function condition(): { tone: Tone; label: string; warning?: Warning } {
+  const { url, info, rounds, trouble, lie } = beacon;
+  const next = (rounds[0]?.round ?? 0) + 1;
+  const late = info && Date.now() - dueAt(info, next) > TOLERANCE;
+  if (!url) return { tone: "busy", label: "No mirror chosen" };
+  if (lie) {
+    const detail = `${sentence(lie.message)} It was thrown away: only verified rounds are shown. Use another mirror.`;
+    return { tone: "bad", label: "Mirror lied", warning: ["bad", "This mirror sent a false answer", detail] };
+  }
+  if (trouble?.code === "wrong-chain") {
+    const detail = "Its chain does not have the hash that you trust, so none of its rounds are shown.";
+    return { tone: "bad", label: "Wrong beacon", warning: ["bad", "This mirror serves another beacon", detail] };
+  }
+  if (trouble?.code === "unavailable" && (late || !info)) {
+    const detail = "Your connection may be down, or the mirror may be down or behind. This page keeps trying.";
+    return { tone: "warn", label: "No answer", warning: ["warn", "This mirror is not giving new rounds", detail] };
+  }
+  if (!info || (next === 1 && !trouble && late)) return { tone: "busy", label: "Checking the members" };
+  if (late) {
+    const detail =
+      `Round ${number(next)} was due on ${moment(dueAt(info, next))}. The beacon stops rather than give a value that ` +
+      "could be steered, and a draw simply waits for its round. This can also mean that the mirror is behind, " +
+      "or that your clock is fast.";
+    // While the beacon catches up, the text would otherwise change, and be read aloud, at every round.
+    return { tone: "warn", label: "Late", warning: ["warn", "The beacon is late", (lateDetail ||= detail)] };
+  }
+  lateDetail = "";
+  if (next === 1) return { tone: "busy", label: "Not started" };
+  if (Date.parse(rounds[0].due) - Date.now() > info.genesis.period_ms + TOLERANCE) {
+    const detail = "A round came before your clock says that it is due, so the countdown is wrong.";
+    return { tone: "warn", label: "Verified", warning: ["warn", "Your clock seems to be slow", detail] };
+  }
+  return { tone: "good", label: "Verified in your browser" };
+}
+
+let lateDetail = "";
+let shownWarning = "";
+let paused = false;
+
+function tick(): void {
+  const { tone, label, warning } = condition();
+  Object.assign(byId("state"), { className: `pill ${tone}`, textContent: label });
+  if (shownWarning !== String(warning)) fill(byId("warnings"), warning && notice(...warning));
+  shownWarning = String(warning);
+
+  const { info, rounds } = beacon;
+  let [text, share] = [paused ? "Paused" : "", 0];
+  if (info && !paused && (rounds[0] || Date.now() < dueAt(info, 1))) {
+    const left = dueAt(info, (rounds[0]?.round ?? 0) + 1) - Date.now();
+    share = 1 - left / info.genesis.period_ms;
+    if (left > 0) text = `${rounds[0] ? "Next" : "First"} round in ${duration(left)}`;
+    else text = left > -TOLERANCE ? "Next round is due now" : `Next round is ${duration(-left)} late`;
+  }
+  byId("countdown").textContent = text;
+  byId("sand").style.width = `${100 * Math.min(1, Math.max(0, share))}%`;
+}
+
+function drawBits(randomness: string): void {
+  const paths = ["", ""];
+  for (let i = 0; i < 256; i++) {
+    const bit = (parseInt(randomness[i >> 2], 16) >> (3 - (i & 3))) & 1;
+    paths[bit] += `M${4 * (i & 15) + 2} ${4 * (i >> 4) + 2}h0`;
+  }
+  byId("zeros").setAttribute("d", paths[0]);
+  byId("ones").setAttribute("d", paths[1]);
+}
+
+function link({ round }: Round): HTMLElement {
+  return Object.assign(el("a", number(round)), { href: `#round=${round}` });
+}
+
+function showRounds(): void {
+  // The rounds hold still for a reader who is about to follow a link.
+  const inUse = document.querySelector(".live a:focus-visible");
+  const [newest, ...earlier] = beacon.rounds;
+  if (newest && (paused || inUse)) return;
+  drawBits(newest?.randomness ?? "0".repeat(64));
+  fill(byId("number"), newest ? link(newest) : "–");
+  fill(byId("randomness"), ...(newest ? groups(newest.randomness) : []));
+  const rows = earlier.map((round) =>
+    el("li", link(round), el("span", new Date(round.due).toLocaleTimeString()), el("code", round.randomness)),
+  );
+  fill(byId("recent"), ...rows);
+}
+
+export function startLive(): void {
+  on("news", showRounds);
+  on("news", tick);
+  setInterval(tick, 100);
+  byId("pause").onclick = () => {
+    paused = !paused;
+    byId("pause").textContent = paused ? "Resume" : "Pause";
+    showRounds();
+  };
+}

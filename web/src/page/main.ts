@@ -1,0 +1,9 @@
+import { startCheck } from "./check.js";
+import { startLive } from "./live.js";
+import { startLookup } from "./lookup.js";
+import { startTrust } from "./trust.js";
+
+startLive();
+startCheck();
+startLookup();
+startTrust(); // last, since it connects

@@ -1,0 +1,35 @@
+import type { Jobs } from "../worker/main.js";
+import type { News } from "../worker/rounds.js";
+
+/** The worker's source, which the build puts here. */
+declare const WORKER: string;
+const source = URL.createObjectURL(new Blob([WORKER], { type: "text/javascript" }));
+
+/** A worker. Once stopped it says nothing more, so an old answer can never replace a newer one. */
+export class Verifier {
+  readonly #worker = new Worker(source);
+  #stopped = false;
+
+  constructor(listen?: (news: News) => void) {
+    this.#worker.onmessage = ({ data }) => this.#stopped || listen?.(data);
+  }
+
+  run<J extends keyof Jobs>(job: J, ...args: Parameters<Jobs[J]>): Promise<Awaited<ReturnType<Jobs[J]>>> {
+    return new Promise((resolve, reject) => {
+      const { port1, port2 } = new MessageChannel();
+      port1.onmessage = ({ data }) => {
+        port1.close();
+        if (this.#stopped) return;
+        if ("error" in data) reject(new Error(data.error));
+        else resolve(data.value);
+      };
+      this.#worker.onerror = () => reject(new Error("this browser could not run the verifier"));
+      this.#worker.postMessage({ job, args }, [port2]);
+    });
+  }
+
+  stop(): void {
+    this.#stopped = true;
+    this.#worker.terminate();
+  }
+}

@@ -1,0 +1,35 @@
+import type { Plan } from "../../../clients/js/src/draw/index.js";
+
+export const number = (n: number) => n.toLocaleString("en");
+export const counted = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
+export const sentence = (text: string) => text[0].toUpperCase() + text.slice(1) + ".";
+
+export const moment = (time: string | number) =>
+  new Date(time).toLocaleString(undefined, { dateStyle: "long", timeStyle: "long" });
+
+export function duration(milliseconds: number): string {
+  const units = [
+    ["day", 86_400_000],
+    ["hour", 3_600_000],
+    ["minute", 60_000],
+  ] as const;
+  const unit = units.find(([, size]) => milliseconds >= 2 * size);
+  return unit ? counted(Math.floor(milliseconds / unit[1]), unit[0]) : `${(milliseconds / 1000).toFixed(1)} s`;
+}
+
+export function describe({ method, count = 0, alternates, seeds, entrants, range }: Plan, extra = 0): string {
+  if (!entrants) {
+    return `${counted(count, range!.distinct ? "different number" : "number")} from ${range!.min} to ${range!.max}`;
+  }
+  const all = counted(entrants.count, "entrant");
+  switch (method) {
+    case "sample":
+      return `A sample of ${number(count)} from ${all}${extra ? `, later extended by ${number(extra)}` : ""}`;
+    case "shuffle":
+      return `An order for ${all}`;
+    case "bracket":
+      return `A knockout bracket for ${all}${seeds ? `, with the first ${number(seeds)} seeded` : ""}`;
+  }
+  const tickets = entrants.weight > entrants.count ? `, who hold ${counted(entrants.weight, "ticket")}` : "";
+  return `${counted(count, "winner")}${alternates ? ` and ${counted(alternates, "alternate")}` : ""} from ${all}${tickets}`;
+}

@@ -1,0 +1,306 @@
+import assert from "node:assert/strict";
+import { readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, test } from "node:test";
+import { startDevnet } from "../../clients/js/test/live/devnet.js";
+import { inspect, launch, open, sees, startLiar } from "./browser.js";
+
+const saved = new URL("../index.html", import.meta.url);
+const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/draws.json", import.meta.url)));
+const PHONE = { viewport: { width: 360, height: 740 }, isMobile: true, hasTouch: true };
+const PEOPLE = ["Amara Okafor", "Bruno Silva", "Chen Wei", "Dalia Haddad", "Elin Strand", "Farid Rahimi"];
+PEOPLE.push("Grace Mwangi", "Hana Novák", "Iker Etxeberria", "Jun Takeda", "Zoë Laurent");
+const MARKUP = '<img src=x onerror="alert(1)">';
+
+const file = (name, text) => ({ name, mimeType: "text/plain", buffer: Buffer.from(text) });
+const shown = async (page) => Number((await page.innerText("#number")).replaceAll(",", ""));
+
+describe("the page", { timeout: 600_000 }, () => {
+  let net, browser, url;
+  const hashes = {};
+  const path = (name) => join(net.dir, name);
+  const read = (name) => readFileSync(path(name), "utf8");
+  const served = (rest) => fetch(`${url}/v1/rounds/${rest}`).then((response) => response.json());
+
+  async function give(page, receipt, list) {
+    await page.setInputFiles("#receipt", receipt.name ? receipt : path(receipt));
+    if (list) await page.setInputFiles("#list", list.name ? list : path(list));
+  }
+
+  async function find(page, selector, text) {
+    await page.fill(selector, text);
+    await page.press(selector, "Enter");
+  }
+
+  // The receipts are made by the Go command, as an organiser would.
+  before(async () => {
+    net = await startDevnet("--nodes=7", "--rounds-per-epoch=3");
+    browser = await launch();
+    url = net.mirrors[0].url;
+    writeFileSync(path("tickets.csv"), "name,weight\n" + PEOPLE.map((name, i) => `${name},${1 + (i % 4)}\n`).join(""));
+    writeFileSync(path("players.txt"), PEOPLE.join("\n"));
+    writeFileSync(path("many.txt"), [MARKUP, ...Array.from({ length: 200_000 }, (_, i) => `invoice ${i}`)].join("\n"));
+    const draws = {
+      raffle: ["--entrants=tickets.csv", "--winners=3", "--alternates=2", "--title=Spring raffle"],
+      cup: ["--entrants=players.txt", "--bracket", "--seeds=2", "--title=Club cup"],
+      audit: ["--entrants=many.txt", "--sample=1500", `--title=${MARKUP}`],
+      lotto: ["--integers=6", "--max=49", "--distinct"],
+    };
+    const go = (verb, ...args) => net.tallyglass("draw", verb, `--chain=${net.chain}`, `--url=${url}`, ...args).trim();
+    for (const [name, flags] of Object.entries(draws)) {
+      hashes[name] = go("commit", ...flags, "--in=12s", `--out=${name}-plan.json`);
+    }
+    for (const [name, [list]] of Object.entries(draws)) {
+      go("run", ...(name === "lotto" ? [] : [list]), `--out=${name}.json`, `${name}-plan.json`);
+    }
+  });
+  after(() => Promise.all([browser?.close(), net?.stop()]));
+
+  test("is served by a mirror as it is committed, under a strict policy", async () => {
+    const response = await fetch(`${url}/?utm_source=a-shared-link`);
+    assert.ok((await response.text()) === readFileSync(saved, "utf8"), "the binary holds another page");
+    const policy = response.headers.get("Content-Security-Policy");
+    assert.match(
+      policy,
+      /^default-src 'none'; script-src 'sha256-[^ ]+'; .*connect-src 'self'; frame-ancestors 'none'$/,
+    );
+    assert.doesNotMatch(policy, /unsafe|http|\*/);
+  });
+
+  test("shows live rounds with a countdown, and can be paused", async (t) => {
+    const page = await open(t, browser, url);
+    await sees(page, "#state", "Verified in your browser");
+    await sees(page, "#countdown", /Next round in \d\.\d s/);
+    await sees(page, "#recent li:nth-child(2)", /./);
+    assert.equal(page.workers().length, 1);
+    await page.click("#pause");
+    const round = await shown(page);
+    assert.equal(await page.textContent("#randomness"), (await served(round)).randomness);
+    await served(`${round + 3}?wait=30s`);
+    assert.equal(await shown(page), round);
+    await page.click("#pause");
+    assert.ok((await shown(page)) > round);
+    assert.equal(await page.textContent("#chain"), net.chain);
+    await sees(page, "#trust", "only as honest as that mirror");
+    await inspect(page, "live");
+  });
+
+  test("finds a round by link, number or time, and names its dealers", async (t) => {
+    const page = await open(t, browser, `${url}/#round=2`, { colorScheme: "dark" });
+    await sees(page, "#found-status", "Round 2 is verified");
+    const { dealers, randomness } = await served("2/transcript");
+    assert.deepEqual(
+      await page.locator(".dealers li").allTextContents(),
+      dealers.map(({ name }) => name),
+    );
+    await sees(page, "#found", randomness);
+    await inspect(page, "lookup-dark");
+
+    const inTokyo = new Date(net.genesis_unix_ms + 4 * net.period_ms + 1000 + 9 * 3_600_000);
+    await find(page, "#time", inTokyo.toISOString().slice(0, 19).replace(/:00$/, ""));
+    await sees(page, "#found-status", "Round 4 is verified");
+    for (const [typed, answer] of [
+      ["1,000,000", /does not exist yet.*due in 23 days/],
+      ["0", "no such round"],
+      ["soon", "a whole number"],
+      ["9".repeat(30), "no such round"],
+    ]) {
+      await find(page, "#round", typed);
+      await sees(page, "#found-status", answer);
+    }
+  });
+
+  test("takes a loser through a receipt, by keyboard alone", async (t) => {
+    const page = await open(t, browser, url);
+    const { winners, alternates } = JSON.parse(read("raffle.json")).result;
+    async function tabTo(id) {
+      for (let presses = 0; (await page.evaluate(() => document.activeElement.id)) !== id; presses++) {
+        assert.ok(presses < 20, `the keyboard cannot reach #${id}`);
+        await page.keyboard.press("Tab");
+      }
+    }
+    async function choose(id, name) {
+      const chooser = page.waitForEvent("filechooser");
+      await tabTo(id);
+      await page.keyboard.press("Space");
+      await (await chooser).setFiles(path(name));
+    }
+    await choose("receipt", "raffle.json");
+    await sees(page, "#verdict", "Now add the list");
+    assert.doesNotMatch(await page.innerText("#check"), new RegExp(winners[0]), "an unchecked result is not shown");
+    await choose("list", "tickets.csv");
+    await sees(page, "#verdict", /follows from its plan.*One check is left for you/);
+    assert.deepEqual(await page.locator(".ranked li").allTextContents(), [...winners, ...alternates]);
+    await tabTo("published");
+    await page.keyboard.insertText(` ${hashes.raffle.toUpperCase()}`);
+    await sees(page, "#verdict", "This draw checks out");
+
+    const loser = PEOPLE.find((name) => ![...winners, ...alternates].includes(name));
+    await tabTo("entrant");
+    await page.keyboard.type(`${loser.toLowerCase()}\n`);
+    await sees(page, ".hits", `${loser} was in the draw, with ${1 + (PEOPLE.indexOf(loser) % 4)} of the 26 tickets`);
+    await sees(page, "#recent li:nth-child(3)", /./);
+    await inspect(page, "winners");
+    await find(page, "#entrant", alternates[1]);
+    await sees(page, ".hits", "was drawn as alternate 2");
+  });
+
+  test("says exactly why a receipt fails, and shows no result", async (t) => {
+    const page = await open(t, browser, url);
+    const [receipt, list] = [read("raffle.json"), read("tickets.csv")];
+    const { result, round } = JSON.parse(receipt);
+    const cases = [
+      [
+        receipt.replace(result.winners[1], "A Friend"),
+        list,
+        `place 2: the receipt says "A Friend", but the draw gives`,
+      ],
+      [receipt, list.replace("Chen Wei,3\n", ""), /not the list.*has 10 entrants, and the plan's had 11/],
+      [receipt, list.replace("Chen Wei,3", "Chen Wei,x"), "Line 4: a weight is a whole number"],
+      [receipt.replace(round.randomness, "0".repeat(64)), list, /not valid.*the value is not the one that the proof/],
+      [receipt.replace("Spring", "Autumn"), list, "The plan does not have the hash"],
+      [receipt.slice(0, 999), list, "This file is damaged"],
+      [vectors.receipts[0].receipt, list, "uses a different beacon"],
+    ];
+    for (const [i, [badReceipt, badList, why]] of cases.entries()) {
+      await give(page, file("receipt.json", badReceipt), file("tickets.csv", badList));
+      await sees(page, "#verdict .bad", why);
+      assert.equal(await page.locator(".ranked").count(), 0);
+      if (i === 0) await inspect(page, "false-result");
+    }
+    await page.fill("#published", hashes.cup);
+    await give(page, "raffle.json", "tickets.csv");
+    await sees(page, "#verdict .bad", "not the plan that was published");
+    assert.equal(await page.locator(".ranked").count(), 0);
+  });
+
+  test("draws a dropped bracket, on a desk and on a phone", async (t) => {
+    const dropped = { "players.txt": read("players.txt"), "cup.json": read("cup.json") };
+    for (const [name, options] of Object.entries({ bracket: {}, "bracket-phone": { ...PHONE, colorScheme: "dark" } })) {
+      const page = await open(t, browser, url, options);
+      await page.evaluate((files) => {
+        const dataTransfer = new DataTransfer();
+        for (const [name, text] of Object.entries(files)) dataTransfer.items.add(new File([text], name));
+        document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
+      }, dropped);
+      await sees(page, ".bracket", "Final");
+      const expected = JSON.parse(dropped["cup.json"]).result.bracket.flat();
+      const slots = await page.locator(".bracket > :first-child p").allTextContents();
+      assert.deepEqual(
+        slots,
+        expected.map((name) => name ?? "bye"),
+      );
+      await inspect(page, name);
+    }
+  });
+
+  test("shows numbers, a plan and a proof of entry, on a phone", async (t) => {
+    const page = await open(t, browser, url, PHONE);
+    await give(page, "lotto.json");
+    await sees(page, ".numbers", JSON.parse(read("lotto.json")).result.integers.join(""));
+    await inspect(page, "numbers-phone");
+    await give(page, "raffle-plan.json", "tickets.csv");
+    await sees(page, "#verdict", "This plan was made from this list");
+    await sees(page, "#outcome", hashes.raffle);
+    const proof = net.tallyglass("draw", "prove", "--entrants=tickets.csv", "--name=Chen Wei", "raffle-plan.json");
+    await give(page, file("proof.json", proof));
+    await sees(page, "#verdict .warn", "Chen Wei is on this plan’s list, with 3 tickets");
+    await give(page, file("proof.json", proof.replace("Chen Wei", "Chen Way")));
+    await sees(page, "#verdict .bad", "This proof is not valid");
+  });
+
+  test("checks a long list, and shows markup in it as text", async (t) => {
+    const page = await open(t, browser, url);
+    await give(page, "audit.json", "many.txt");
+    await sees(page, "#outcome", "the first 1,000 of 1,500");
+    await find(page, "#entrant", "<img");
+    await sees(page, ".hits", MARKUP);
+    await sees(page, ".facts", MARKUP);
+    assert.equal(await page.locator("img").count(), 0);
+    await inspect(page, "sample");
+  });
+
+  test("works from a disk, with no server or with any", async (t) => {
+    const page = await open(t, browser, saved.href, { allowed: url });
+    await give(page, "raffle.json", "tickets.csv");
+    await sees(page, "#verdict", "Which beacon");
+    await find(page, "#trusted", net.chain);
+    await sees(page, "#verdict .good", "follows from its plan");
+    await inspect(page, "from-disk");
+    await find(page, "#mirror", url);
+    await sees(page, "#state", "Verified in your browser");
+  });
+
+  test("never shows what a lying mirror forges", async (t) => {
+    const liar = await startLiar(t, url);
+    const first = await served(1);
+    const forged = "f".repeat(64);
+    const lies = {
+      "the value is not the one": (body) => body.replace(/(?<="randomness":")\w+/, forged),
+      "it is round 1, not": () => JSON.stringify(first),
+      "the members did not sign": (body) => body.replace(/\w{8}(?=","certificate")/, "01234567"),
+    };
+    for (const [why, lie] of Object.entries(lies)) {
+      liar.tamper = (_, body) => body;
+      const page = await open(t, browser, liar.url);
+      await sees(page, "#state", "Verified in your browser");
+      liar.tamper = (_, body) => lie(body);
+      await sees(page, "#warnings", new RegExp(`sent a false answer.*${why}`, "i"));
+      const last = await shown(page);
+      await find(page, "#round", "3");
+      await sees(page, "#found-status .bad", "The mirror lied about round 3");
+      await served(`${last + 2}?wait=30s`);
+      assert.equal(await shown(page), last);
+      assert.equal(await page.textContent("#randomness"), (await served(last)).randomness);
+      assert.ok(!(await page.textContent("main")).includes(forged));
+      await inspect(page, "liar");
+      await page.close();
+    }
+
+    liar.tamper = (path, body) => (path.endsWith("transcript") ? body.replace(/(?<="name":")[^"]+/, "nobody") : body);
+    const page = await open(t, browser, `${liar.url}/#round=3`);
+    await sees(page, "#found .bad", "The mirror lied about its dealers");
+    assert.equal(await page.locator(".dealers").count(), 0);
+  });
+
+  test("holds a mirror to the hash that the reader trusts", async (t) => {
+    const liar = await startLiar(t, url);
+    const page = await open(t, browser, liar.url);
+    await find(page, "#trusted", net.chain);
+    await sees(page, "#state", "Verified in your browser");
+    const rigged = JSON.parse(vectors.receipts[0].receipt);
+    liar.tamper = (path, body) => (path === "/v1/info" ? JSON.stringify(rigged.info) : body);
+    await page.reload();
+    await sees(page, "#warnings", "serves another beacon");
+    await give(page, file("receipt.json", JSON.stringify(rigged)));
+    await sees(page, "#verdict .bad", "uses a different beacon");
+
+    liar.tamper = (_, body) => body.replace('"period_ms":2000', '"period_ms":2001');
+    await page.reload();
+    await sees(page, "#warnings", "does not have the hash that it claims");
+  });
+
+  test("warns while the mirror is down or the beacon is late, and recovers", async (t) => {
+    const proxy = await startLiar(t, url);
+    const page = await open(t, browser, proxy.url);
+    await sees(page, "#state", "Verified in your browser");
+    proxy.tamper = () => undefined;
+    await sees(page, "#warnings", "not giving new rounds");
+    proxy.tamper = (_, body) => body;
+    await sees(page, "#state", "Verified in your browser");
+
+    const signalThree = (signal) => net.nodes.slice(0, 3).forEach(({ pid }) => process.kill(pid, signal));
+    signalThree("SIGSTOP");
+    try {
+      await sees(page, "#warnings", "The beacon is late");
+      const newcomer = await open(t, browser, url, PHONE);
+      await sees(newcomer, "#countdown", /Next round is .* late/);
+      await sees(newcomer, "#warnings", "The beacon is late");
+      await inspect(newcomer, "late-phone");
+    } finally {
+      signalThree("SIGCONT");
+    }
+    await sees(page, "#state", "Verified in your browser");
+    assert.equal(await page.innerText("#warnings"), "");
+  });
+});

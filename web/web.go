@@ -1,0 +1,24 @@
+// Package web holds the page that mirrors serve at /, where anybody can watch
+// rounds and check a draw.
+//
+// The page is one file, so a reader can save it, compare it and use it offline.
+// It is built from src/ by "npm run build" and committed, so Go needs no Node.
+package web
+
+import (
+	_ "embed"
+	"strings"
+)
+
+// Page is the whole page, in HTML.
+//
+//go:embed index.html
+var Page string
+
+// Policy returns the Content-Security-Policy to serve [Page] under: the page's
+// own, narrowed so that it can talk only to its server, and cannot be framed.
+func Policy() string {
+	_, policy, _ := strings.Cut(Page, `content="default-src`)
+	policy, _, _ = strings.Cut(policy, "connect-src")
+	return "default-src" + policy + "connect-src 'self'; frame-ancestors 'none'"
+}
