@@ -10,6 +10,8 @@ info:
     Every path also takes HEAD and OPTIONS, and any origin may read it. A number
     has one spelling, without sign or leading zero. An unknown or repeated
     parameter gets 400. Every error is a problem document that no cache may keep.
+
+    Mirrors also serve a page for browsers at `/`.
 paths:
   /v1/info:
     get:

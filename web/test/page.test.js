@@ -303,4 +303,15 @@ describe("the page", { timeout: 600_000 }, () => {
     await sees(page, "#state", "Verified in your browser");
     assert.equal(await page.innerText("#warnings"), "");
   });
+
+  // Above, the paused members are all that the mirror follows. Here it can confirm the halt.
+  test("blames only the beacon when the mirror is in touch with it", async (t) => {
+    const signalThree = (signal) => net.nodes.slice(-3).forEach(({ pid }) => process.kill(pid, signal));
+    signalThree("SIGSTOP");
+    t.after(() => signalThree("SIGCONT"));
+    const page = await open(t, browser, url);
+    await sees(page, "#countdown", /Next round is \d\d\.\d s late/);
+    assert.equal(await page.innerText("#warnings strong"), "The beacon is late");
+    assert.equal(await shown(page), (await served("latest")).round);
+  });
 });

@@ -17,6 +17,8 @@ export interface ServerFailure {
 /** Every refusal by this package. Misuse is a TypeError, and an aborted call throws its signal's reason. */
 export class TallyglassError extends Error {
   override name = "TallyglassError";
+  /** The HTTP status, if a server answered that it was unavailable. */
+  status?: number;
 
   constructor(
     readonly code: ErrorCode,

@@ -48,8 +48,8 @@ function hear(news: News): void {
     remember("verified", news.info.chain);
     announce("chain");
   } else if ("round" in news) {
-    if (news.round.round === beacon.rounds[0]?.round) return;
-    Object.assign(beacon, { rounds: [news.round, ...beacon.rounds].slice(0, KEPT_ROUNDS), trouble: undefined });
+    beacon.rounds = [news.round, ...beacon.rounds].sort((a, b) => b.round - a.round).slice(0, KEPT_ROUNDS);
+    if (beacon.rounds[0] === news.round) beacon.trouble = undefined;
   } else {
     beacon.trouble = news.failure;
     if (news.failure.code === "invalid" || news.failure.code === "malformed") beacon.lie = news.failure;

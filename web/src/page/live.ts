@@ -2,7 +2,7 @@
 import type { Round } from "../../../clients/js/src/index.js";
 import { beacon, dueAt, on } from "./beacon.js";
 import { byId, el, fill, groups, notice, type Tone } from "./dom.js";
-import { duration, moment, number, sentence } from "./words.js";
+import { duration, number, sentence } from "./words.js";
 
 /** How overdue a round may be, in milliseconds, before the beacon counts as late. */
 const TOLERANCE = 3000;
@@ -13,6 +13,7 @@ function condition(): { tone: Tone; label: string; warning?: Warning } {
   const { url, info, rounds, trouble, lie } = beacon;
   const next = (rounds[0]?.round ?? 0) + 1;
   const late = info && Date.now() - dueAt(info, next) > TOLERANCE;
+  const cutOff = trouble?.status === 503;
   if (!url) return { tone: "busy", label: "No mirror chosen" };
   if (lie) {
     const detail = `${sentence(lie.message)} It was thrown away: only verified rounds are shown. Use another mirror.`;
@@ -22,20 +23,19 @@ function condition(): { tone: Tone; label: string; warning?: Warning } {
     const detail = "Its chain does not have the hash that you trust, so none of its rounds are shown.";
     return { tone: "bad", label: "Wrong beacon", warning: ["bad", "This mirror serves another beacon", detail] };
   }
-  if (trouble?.code === "unavailable" && (late || !info)) {
+  if (trouble?.code === "unavailable" && (!info || (late && !cutOff))) {
     const detail = "Your connection may be down, or the mirror may be down or behind. This page keeps trying.";
     return { tone: "warn", label: "No answer", warning: ["warn", "This mirror is not giving new rounds", detail] };
   }
   if (!info || (next === 1 && !trouble && late)) return { tone: "busy", label: "Checking the members" };
   if (late) {
+    // No number in here: it would change, and be read aloud again, at every round of a backlog.
+    const title = cutOff ? "The beacon is late, or this mirror has lost touch with it" : "The beacon is late";
     const detail =
-      `Round ${number(next)} was due on ${moment(dueAt(info, next))}. The beacon stops rather than give a value that ` +
-      "could be steered, and a draw simply waits for its round. This can also mean that the mirror is behind, " +
-      "or that your clock is fast.";
-    // While the beacon catches up, the text would otherwise change, and be read aloud, at every round.
-    return { tone: "warn", label: "Late", warning: ["warn", "The beacon is late", (lateDetail ||= detail)] };
+      "The beacon stops rather than give a value that could be steered. A draw just waits for its round, and " +
+      `stays fair. ${cutOff ? "Another mirror can tell you which it is." : "A clock that is fast causes this warning too."}`;
+    return { tone: "warn", label: "Late", warning: ["warn", title, detail] };
   }
-  lateDetail = "";
   if (next === 1) return { tone: "busy", label: "Not started" };
   if (Date.parse(rounds[0].due) - Date.now() > info.genesis.period_ms + TOLERANCE) {
     const detail = "A round came before your clock says that it is due, so the countdown is wrong.";
@@ -44,7 +44,6 @@ function condition(): { tone: Tone; label: string; warning?: Warning } {
   return { tone: "good", label: "Verified in your browser" };
 }
 
-let lateDetail = "";
 let shownWarning = "";
 let paused = false;
 

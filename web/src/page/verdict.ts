@@ -35,7 +35,7 @@ const isHash = (text: string) => /^[0-9a-f]{64}$/.test(text);
 function acceptance({ kind, plan, entrant, result, listMatches }: Report, compared: boolean): HTMLElement {
   const due = moment(plan!.due);
   const caveat = compared
-    ? `That holds if the hash you gave was published before ${due}, and was the only one for this draw.`
+    ? `That holds if this hash, and no other, was published before ${due}.`
     : `One check is left for you: the organiser must have published this plan’s hash, and no other, before ${due}.`;
   const tone = compared ? "good" : "warn";
   if (entrant) {
@@ -54,8 +54,7 @@ function steps({ kind, plan, hash, failed, result, listMatches }: Report, publis
   const judge = (passed: unknown, step: string, yes: string, no: string, open: string): Step =>
     passed ? ["good", yes] : failed?.step === step ? ["bad", no] : ["warn", open];
   const all: Step[] = [];
-  if (kind === "receipt")
-    all.push(["good", `The value is the beacon’s own, from round ${number(plan!.round)}, as the plan says.`]);
+  if (kind === "receipt") all.push(["good", `The value is the beacon’s own, from the plan’s round.`]);
   if (kind === "proof") all.push(["good", "The name and its tickets are in the list that the plan fixed."]);
   else if (plan!.entrants) {
     all.push(

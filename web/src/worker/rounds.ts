@@ -5,6 +5,7 @@ import type { ErrorCode, Info, Round, Transcript } from "../../../clients/js/src
 export interface Failure {
   code: ErrorCode;
   message: string;
+  status?: number;
 }
 
 /** What follow tells the page. */
@@ -14,8 +15,8 @@ const tell = (news: News) => postMessage(news);
 
 export function failureOf(error: unknown): Failure {
   if (!(error instanceof TallyglassError)) throw error;
-  const { code, message } = error.failures[0]?.error ?? error;
-  return { code, message };
+  const { code, message, status } = error.failures[0]?.error ?? error;
+  return { code, message, status };
 }
 
 /** For a genesis that follow has verified. */
@@ -36,22 +37,52 @@ async function fetchChain(url: string, trusted: string, verifiedBefore: string):
   }
 }
 
+/**
+ * The newest round that a mirror has, current or not. One that is cut off from the beacon will not say which
+ * that is, but still serves rounds by number, so it is found by bisection.
+ */
+async function newestHeld(client: Client, known: number): Promise<Round | undefined> {
+  try {
+    return await client.latest();
+  } catch (error) {
+    if (error instanceof StaleError) return error.round;
+    if (failureOf(error).status !== 503) return undefined;
+  }
+  let newest: Round | undefined;
+  for (let [held, lacking, step] = [known, client.roundAt() + 1, 4]; held + 1 < lacking; step *= 4) {
+    const number = Math.max(lacking - step, Math.floor((held + lacking) / 2));
+    const round = await client.get(number).catch(() => undefined);
+    if (round) [newest, held] = [round, number];
+    else lacking = number;
+  }
+  return newest;
+}
+
 /** A page that is further behind than this, after a sleep or a halt, skips to the newest round. */
 const MOST_BEHIND = 10_000;
+const EARLIER_ROUNDS = 3;
 
 /** Follows a mirror for good. With no trusted hash, it takes the mirror's word for which chain that is. */
 export async function follow(url: string, trusted: string, verifiedBefore: string): Promise<never> {
   const chain = await fetchChain(url, trusted, verifiedBefore);
   tell({ info: chain.info });
   const client = new Client(chain, [url], { onFailure: ({ error }) => tell({ failure: failureOf(error) }) });
-  const latest = () => client.latest().catch((error) => (error instanceof StaleError ? error.round : undefined));
-  for (let round: Round | undefined; ;) {
-    const next = (round?.round ?? 0) + 1;
-    const newest = !round || Date.now() - +chain.due(next) > MOST_BEHIND ? await latest() : undefined;
-    if (newest && newest.round >= next) round = newest;
-    else if (round || Date.now() < +chain.due(1)) round = await client.wait(next);
+  const show = (round: Round) => (tell({ round }), round.round);
+
+  let last = 0;
+  while (last === 0) {
+    const first = Date.now() < +chain.due(1) ? await client.wait(1) : await newestHeld(client, 0);
+    if (first) last = show(first);
     else await sleep(1000);
-    if (round) tell({ round });
+  }
+  for (let number = Math.max(1, last - EARLIER_ROUNDS); number < last; number++)
+    client.get(number).then(show, () => {});
+  for (;;) {
+    last = show(await client.wait(last + 1));
+    if (Date.now() - +chain.due(last + 1) < MOST_BEHIND) continue;
+    const newest = await newestHeld(client, last);
+    if (newest && newest.round > last) last = show(newest);
+    await sleep(500); // or a mirror that is copying years of history would keep a core busy
   }
 }
 

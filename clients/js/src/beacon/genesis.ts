@@ -62,7 +62,7 @@ export const infoShape = object<Info>({
 /** The last millisecond of the year 9999. */
 export const END = 253402300799999;
 const YEAR = 31622400000;
-const FORMS = ["raw"];
+const FORMS = ["mixed", "raw"];
 
 /** The form that documents give a hash, from one that a person may have pasted. */
 export function trustedHash(text: string, what = "chain"): string {

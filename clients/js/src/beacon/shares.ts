@@ -5,7 +5,7 @@ import { array, hex, int, object } from "../json.js";
 import { combineG1, combineG2, Fr, h, pairs, pointG1, randomScalar, randomWeights } from "./curve.js";
 import type { Committee } from "./genesis.js";
 import type { Header } from "./header.js";
-import { checkCommitments, commitmentShape } from "./transcript.js";
+import { checkCommitments, commitmentShape, mix } from "./transcript.js";
 
 /** An epoch's encrypted shares. */
 export interface Shares {
@@ -14,8 +14,14 @@ export interface Shares {
   readonly shares: readonly string[];
 }
 
+const isMixed = (c: Committee) => c.genesis.form === "mixed";
+
 export const sharesShape = (c: Committee) =>
-  object<Shares>({ epoch: int, commitments: array(commitmentShape, c.q), shares: array(hex(48 * c.n), c.q) });
+  object<Shares>({
+    epoch: int,
+    commitments: array(commitmentShape, c.q),
+    shares: array(hex(48 * c.n), isMixed(c) ? c.B : c.q),
+  });
 
 /** w_0 … w_n: a random word that is orthogonal to every polynomial of degree below q. */
 function dualWord({ n, q }: Committee): bigint[] {
@@ -34,8 +40,9 @@ export function checkShares(c: Committee, header: Header, shares: Shares): void 
   const rows = shares.shares.map(fromHex);
   check(equal(hash("shares", ...rows), header.shares), "the shares are not the header's");
   const dealings = checkCommitments(c, header, shares.commitments.map(fromHex));
-  rows.forEach((row, k) => check(equal(hash("row", row), dealings[k].row), `row ${k} is not what its dealer signed`));
-  const [Vs, Rs] = [dealings.map(({ V }) => V), dealings.map(({ R }) => R)];
+  let [Vs, Rs] = [dealings.map(({ V }) => V), dealings.map(({ R }) => R)];
+  if (isMixed(c)) [Vs, Rs] = [mix(Vs, c.B), mix(Rs, c.B)];
+  else rows.forEach((row, k) => check(equal(hash("row", row), dealings[k].row), `row ${k} is not its dealer's`));
 
   const points = rows.flatMap((row) => chunks(row, 48).map((share) => pointG1(share, "a share")));
   const [w0, ...w] = dualWord(c);

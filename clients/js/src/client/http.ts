@@ -26,7 +26,7 @@ export async function download(send: typeof fetch, { url, limit, allowed, signal
     if (response.status === 404 && response.headers.has("Retry-After")) {
       throw new TallyglassError("not-yet", "not published yet");
     }
-    throw unavailable(`status ${response.status}${detailOf(body)}`);
+    throw Object.assign(unavailable(`status ${response.status}${detailOf(body)}`), { status: response.status });
   } catch (error) {
     if (error instanceof TallyglassError) throw error;
     const { message, cause } = error as { message?: string; cause?: { message?: string } };
