@@ -70,3 +70,9 @@ test("a damaged round is refused, and never with another kind of error", () => {
   refuse(input.replace("{", '{"__proto__":{},'));
   refuse(input.replace(/\d+/, "9".repeat(400)));
 });
+
+test("commitments that are sound, but not the header's, are refused", () => {
+  const { chain, input, header } = vectors("shares")[0];
+  const other = header.slice(0, 2 * 168) + "00".repeat(32) + header.slice(2 * 200);
+  assert.throws(() => chainNamed(chain).verifyShares(input, other), /the commitments are not the header's/);
+});

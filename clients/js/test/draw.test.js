@@ -2,8 +2,10 @@ import assert from "node:assert/strict";
 import { describe, test } from "node:test";
 import { Chain } from "tallyglass";
 import * as draw from "tallyglass/draw";
+import { hash, u64 } from "../dist/bytes.js";
 import { seedOf } from "../dist/draw/methods.js";
 import { Stream } from "../dist/draw/stream.js";
+import { str } from "../dist/draw/text.js";
 import { vectors } from "./vectors.js";
 
 const all = vectors("draws");
@@ -105,4 +107,29 @@ test("a line of 65,536 bytes is too long, and its CR counts", () => {
   const file = (size) => `Ann\n${"Bo".padEnd(size - 1)}\r\n`;
   assert.equal(new draw.List(file(65535)).count, 2);
   assert.throws(() => new draw.List(file(65536)), { line: 2 });
+});
+
+test("a plan that lies about its list or its round is refused, though the root is right", () => {
+  const { plan, round } = JSON.parse(named("receipts", "weighted winners").receipt);
+  const file = fileOf(named("lists", "weighted"));
+  const lying = (change) => ({ ...plan, entrants: { ...plan.entrants, ...change } });
+  assert.throws(() => draw.run(chain, lying({ count: 8 }), round, file), /has 7 entrants/);
+  assert.throws(() => draw.run(chain, lying({ weight: 24 }), round, file), /has 23 tickets/);
+  assert.throws(() => draw.run(chain, lying({ format: "text" }), round, new draw.List(file, "csv")), /read as csv/);
+  assert.throws(() => draw.run(chain, { ...plan, round: plan.round + 1 }, round, file), /names round/);
+  assert.throws(() => draw.proveEntry(plan, file, "Nobody"), /not on the list/);
+});
+
+test("a proof is refused for an entry that no list can hold, though it leads to the root", () => {
+  const base = JSON.parse(named("proofs", "the only entrant").proof);
+  function forge(name, weight) {
+    const root = Buffer.from(hash("entrant", Buffer.from(base.salt, "hex"), u64(weight), str(name))).toString("hex");
+    return JSON.stringify({ ...base, name, weight, plan: { ...base.plan, entrants: { ...base.plan.entrants, root } } });
+  }
+  assert.equal(draw.inspectEntry(forge("Bo", 1)).name, "Bo");
+  for (const forged of [forge("Bo", 0), forge("Bo", 2), forge("", 1), forge("\x1b[2J", 1)]) {
+    assert.throws(() => draw.inspectEntry(forged), /could not be on/);
+  }
+  const { plan } = JSON.parse(named("receipts", "dice").receipt);
+  assert.throws(() => draw.inspectEntry(JSON.stringify({ ...base, plan })), /has no list/);
 });

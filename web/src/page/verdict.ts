@@ -94,10 +94,13 @@ export function verdict(report: Report, chain: string, published: string) {
   );
   const limit =
     "No file can show when a plan was published, or that the list is complete and has nobody on it twice under two spellings.";
+  const trust = Object.assign(el("a", "You need not take this page’s word."), { href: "#trust" });
   return {
     refused: Boolean(refused),
     headline: refused ?? acceptance(report, published === report.hash),
-    steps: items.length > 0 && el("div", el("h3", "What was checked"), el("ul.steps", ...items), el("p.small", limit)),
+    steps:
+      items.length > 0 &&
+      el("div", el("h3", "What was checked"), el("ul.steps", ...items), el("p.small", limit, " ", trust)),
   };
 }
 
