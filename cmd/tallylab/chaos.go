@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"text/tabwriter"
 
@@ -30,6 +31,7 @@ func chaosCommand() *cobra.Command {
 		Use:   "chaos [SCENARIO... | all]",
 		Short: "Attack a cluster of real processes, and judge each promise",
 		Long: `Run scenarios, each on a new cluster under read load, and judge what clients got.
+Scenarios joined by + follow one another on one cluster.
 Without arguments, list the scenarios. With --dir, each run's logs and history are kept.`,
 		Example: "  tallylab chaos all --parallel 8\n  tallylab chaos halt --nodes 120 --seed 7 --dir halt",
 		RunE: func(cmd *cobra.Command, names []string) error {
@@ -75,12 +77,16 @@ func findScenarios(names []string) (found []chaos.Scenario, err error) {
 	if slices.Contains(names, "all") {
 		return all, nil
 	}
-	for _, name := range names {
-		i := slices.IndexFunc(all, func(s chaos.Scenario) bool { return s.Name == name })
-		if i < 0 {
-			return nil, fmt.Errorf("there is no scenario %q; \"tallylab chaos\" lists them", name)
+	for _, sequence := range names {
+		var parts []chaos.Scenario
+		for name := range strings.SplitSeq(sequence, "+") {
+			i := slices.IndexFunc(all, func(s chaos.Scenario) bool { return s.Name == name })
+			if i < 0 {
+				return nil, fmt.Errorf("there is no scenario %q; \"tallylab chaos\" lists them", name)
+			}
+			parts = append(parts, all[i])
 		}
-		found = append(found, all[i])
+		found = append(found, chaos.Sequence(parts...))
 	}
 	return found, nil
 }

@@ -71,6 +71,7 @@ type Run struct {
 	states     []state // by member
 	conditions *member.Conditions
 	volume     *volume.Volume
+	mounted    Members
 	loaded     *load.Result
 	loadErr    error
 	calm       time.Time // since when the schedule is owed; zero if it is not
@@ -175,6 +176,9 @@ func (r *Run) close() (err error) {
 }
 
 func (r *Run) judge() error {
+	if r.Net.Nodes[0].Run() == nil {
+		return nil // Setup failed
+	}
 	if err := r.collectSent(); err != nil {
 		return err
 	}

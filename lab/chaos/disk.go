@@ -107,12 +107,18 @@ func (r *Run) spoil(change func([]byte) []byte) func(string) error {
 // Mount moves members' data, keys and records to the run's one [Run.Volume].
 // It is for Setup, and skips the scenario on a machine that cannot mount one.
 func (r *Run) Mount(m Members) {
+	if r.volume != nil {
+		if !slices.Equal(m, r.mounted) {
+			r.Fatalf("these scenarios cannot share a cluster: they need different members on the volume")
+		}
+		return
+	}
 	v, err := volume.New(filepath.Join(r.Net.Dir, "volume"), int64(len(m)+4)*100<<20)
 	if err != nil {
 		r.result.Skipped = "it needs root and a loop device: " + err.Error()
 		runtime.Goexit()
 	}
-	r.volume = v
+	r.volume, r.mounted = v, m
 	for _, i := range m {
 		p := r.Net.Nodes[i]
 		keys, data := filepath.Join(v.Dir, p.Name+"-keys"), filepath.Join(v.Dir, p.Name)

@@ -6,6 +6,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/devnet"
 	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/member"
 )
 
 // Wait lets time pass, and fails the run if a process dies that should not.
@@ -122,9 +123,12 @@ func (r *Run) fit() Members {
 	return r.where(func(s state) bool { return !s.dishonest && !s.down && !s.paused && !s.mayDie })
 }
 
-// Mend lifts every fault of the network, and brings back every honest member.
+// Mend lifts every fault of the network and the clocks, and brings back every honest member.
 func (r *Run) Mend() {
 	r.Heal()
+	clear(r.conditions.Skew)
+	r.conditions.Weather = member.Weather{}
+	r.apply()
 	if paused := r.where(func(s state) bool { return s.paused }); paused != nil {
 		r.Resume(paused)
 	}

@@ -2,12 +2,38 @@ package chaos
 
 import (
 	"slices"
+	"strings"
 	"time"
 )
 
 // Scenarios returns every scenario, in the order of a report.
 func Scenarios() []Scenario {
 	return slices.Concat(crashScenarios, networkScenarios, diskScenarios, clockScenarios, byzantineScenarios, []Scenario{mixture})
+}
+
+// Sequence plays scenarios one after another on one cluster, with the same
+// victims. That saves a start-up for each, and gives later ones a past.
+func Sequence(parts ...Scenario) Scenario {
+	var names []string
+	for _, s := range parts {
+		names = append(names, s.Name)
+	}
+	return Scenario{Name: strings.Join(names, "+"), Setup: func(r *Run) {
+		for _, s := range parts {
+			if s.Setup != nil {
+				s.Setup(r)
+			}
+		}
+	}, Play: func(r *Run) {
+		for k, s := range parts {
+			if k > 0 {
+				r.Mend()
+				r.ExpectServing(r.Honest(), RejoinEmpty)
+				r.Logf("next: %s", s.Name)
+			}
+			s.Play(r)
+		}
+	}}
 }
 
 var crashScenarios = []Scenario{

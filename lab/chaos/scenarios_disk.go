@@ -24,7 +24,7 @@ var diskScenarios = []Scenario{
 			r.Restart(r.All().Without(absent))
 			r.ExpectServing(r.Victims, RejoinEmpty)
 			r.ExpectBlock(height, r.All().Without(absent))
-			r.ExpectRecovery(sealed, r.Mend)
+			r.ExpectRecovery(sealed, func() { r.Restart(absent) })
 			r.ExpectServing(absent, RejoinEmpty)
 			r.ExpectBlock(r.NextHeight()-1, r.All())
 		}
@@ -35,7 +35,7 @@ var diskScenarios = []Scenario{
 		r.Lapse()
 		r.Kill(r.All())
 		r.Wipe(r.Victims, WithRecord)
-		r.ExpectRecovery(sealed, r.Mend)
+		r.ExpectRecovery(sealed, func() { r.Restart(r.All()) })
 		r.ExpectServing(r.Victims, RejoinEmpty)
 		r.ExpectBlock(height, r.All())
 		r.ExpectVoting(r.Victims, 3)
