@@ -25,7 +25,6 @@ func (e invalid) Unwrap() error { return e.error }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	context.AfterFunc(ctx, stop) // a second signal does not wait for a clean end
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err == nil {
