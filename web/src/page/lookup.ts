@@ -42,7 +42,7 @@ function dealers({ dealers }: Transcript, { genesis: { members } }: Info): Child
       "Each signed a secret of its own. Your browser checked the signatures, and that the secrets mix to this value.",
     ),
     chips("ul.chips.dealers", names),
-    el("details", el("summary", `${others.length} not needed this time`), chips("ul.chips", others)),
+    el("details", el("summary", `The other ${others.length}`), chips("ul.chips", others)),
   ];
 }
 

@@ -1,0 +1,42 @@
+# A second verifier, from the specifications alone
+
+**Problem.** A specification that only describes one program can hide that program's habits. So the TypeScript
+verifier and draws were written from SPEC.md and DRAWS.md, without reading `beacon`, `draw` or the mathematics
+below them. Only the network client (hedging, staleness) follows the Go one, on purpose.
+
+**Result.** It passed every vector on its first run, and again when the mixed form was added. That shows that the
+specifications were enough, and not that they were complete. So we looked harder, in two ways.
+
+**Against the Go command, as a black box.** 1,332 receipts, each with one field replaced by an awkward value, and
+1,500 lists of random awkward bytes. The two never disagreed on accepting, on a list's root, or on an error's line.
+They disagreed on the class of refusal for huge and negative numbers, which the specification allows, and for
+bytes that are not UTF-8, which it did not. This was a throwaway script.
+
+**Removing each check in turn.** Of 76 checks, 12 could go with no test failing. One matters: nothing needed the
+check that the commitments hash to the header's field (SPEC 6, step 2), since every vector that breaks it breaks
+something else too. Also unneeded were a plan's count, weight and round number when all else is right, and the
+bounds on a proof's name and weight. The TypeScript tests now cover these. The shared vectors should too.
+
+**Where the documents fell short.** All are mended.
+
+| where | what a reader had to guess |
+| --- | --- |
+| SPEC 1 | A sum of points may be the identity. Our library throws on pairing it. |
+| SPEC 2 | The class of a string that is not UTF-8, or has half a surrogate pair. Go says invalid, and the text said malformed. Now either. |
+| SPEC 2 | That a stock JSON parser cannot apply the rules. |
+| SPEC 3 | Whether the members' keys may be checked in a batch, or skipped for a hash seen before. |
+| SPEC 5 | What "recent" means for a latest round. |
+| SPEC 7 | "The epoch's round j" was a position from 0, though rounds count from 1. |
+| SPEC 11 | Which hash to trust in a genesis vector. |
+| DRAWS 3 | Whether a line's CR and LF count toward its limit, and whether a blank line has one. |
+| DRAWS 4 | Which times are "real": year 0, a leap second, hour 24. |
+| DRAWS 8 | A proof of entry trusts no chain. A checker that hides the plan's chain would approve a place in a rigged draw. |
+
+**Speed.** The figures are in `clients/js/README.md`. A genesis of 120 would take about 7 s member by member
+(calculated from the library's timed operations), and takes 3.6 to 4.2 s with its pairings in one batch. That is
+still too slow for every visit to a page, hence `Chain.restore`, at 24 ms.
+
+**A miss.** Ten million entrants take 51 s here, against a target of 10 s, though within 1 GB. Each entrant costs
+three hashes, and SHA-256's compression alone is 39% of the profile, so no tuning around it can reach the target.
+Node's native hash was no way out, at 2.7 µs a call against 3.6 µs for a whole entrant. WebAssembly on several
+workers might do it, at the price of a second hash to audit. We left such lists to Go.
