@@ -17,6 +17,8 @@ type Epoch interface {
 	Open(j int, shares []pvss.Share) (s curve.G1, ok bool)
 	// Opens reports whether s is the secret.
 	Opens(j int, s curve.G1) bool
+	// Suspects returns some of the shares, among which are all the wrong ones.
+	Suspects(j int, shares []pvss.Share) []pvss.Share
 	// Decrypts reports whether a single share is right.
 	Decrypts(j int, s pvss.Share) bool
 }
@@ -30,7 +32,7 @@ type prepared struct {
 	scheme    *dealing.Scheme
 	set       dealing.Set
 	r         []curve.G1
-	encrypted map[int][]curve.G1 // by member, once a share of theirs was in doubt
+	encrypted map[int][]curve.G1 // of a raw set: by member, once a share of theirs was in doubt
 }
 
 // Prepare decrypts a member's shares of a sealed epoch.
@@ -67,13 +69,34 @@ func (e *prepared) Open(j int, shares []pvss.Share) (curve.G1, bool) {
 	return s, e.Opens(j, s)
 }
 
-func (e *prepared) Decrypts(j int, s pvss.Share) bool {
-	if e.encrypted[s.Member] == nil {
-		column, err := e.scheme.Encrypted(e.set, s.Member)
-		if err != nil {
-			return false
-		}
-		e.encrypted[s.Member] = column
+func (e *prepared) Suspects(j int, shares []pvss.Share) []pvss.Share {
+	const few = 8 // are checked sooner one by one
+	if len(shares) <= few {
+		return shares
 	}
-	return e.scheme.Committee.Decrypts(s, e.r[j], e.encrypted[s.Member][j])
+	encrypted := make([]curve.G1, len(shares))
+	for i, s := range shares {
+		var err error
+		if encrypted[i], err = e.encryptedShare(j, s.Member); err != nil {
+			return shares
+		}
+	}
+	return e.scheme.Committee.Suspects(shares, e.r[j], encrypted)
+}
+
+func (e *prepared) Decrypts(j int, s pvss.Share) bool {
+	encrypted, err := e.encryptedShare(j, s.Member)
+	return err == nil && e.scheme.Committee.Decrypts(s, e.r[j], encrypted)
+}
+
+func (e *prepared) encryptedShare(j, member int) (_ curve.G1, err error) {
+	if e.scheme.Mixed {
+		return curve.Decompress(e.set.Shares[j*e.scheme.RowSize()+member*curve.G1Size:][:curve.G1Size])
+	}
+	if e.encrypted[member] == nil {
+		if e.encrypted[member], err = e.scheme.Encrypted(e.set, member); err != nil {
+			return curve.G1{}, err
+		}
+	}
+	return e.encrypted[member][j], nil
 }

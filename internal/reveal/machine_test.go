@@ -162,3 +162,22 @@ func TestAWrongOpeningIsItsSendersLast(t *testing.T) {
 		t.Errorf("%d openings were checked, and %d taken", checks, len(opened))
 	}
 }
+
+func TestOneLiarAmongManyCostsOneSingleCheck(t *testing.T) {
+	s := newSim(t, newWorld(13, 2), 1)
+	m, singles := NewMachine(s.Chain, 0, 0, s.members[0], s.random), 0
+	m.Add(counting{s.epoch(0, 0), &singles})
+	first := s.opening(1)
+	m.Receive(1, &wire.Openings{First: 1, Points: first[:]})
+	for from := 1; from <= s.Quorum(); from++ {
+		share := s.share(2, from)
+		if from == 3 {
+			share = pvss.H
+		}
+		wide := share.RawBytes()
+		m.Receive(from, &wire.Shares{First: 2, Points: wide[:]})
+	}
+	if opened, _ := m.Advance(s.Due(2)); len(opened) != 2 || singles != 1 {
+		t.Errorf("%d rounds opened, after %d single checks", len(opened), singles)
+	}
+}

@@ -67,19 +67,19 @@ func (m *Machine) interpolate(now time.Time) (curve.G1, bool) {
 	return curve.G1{}, false
 }
 
-// examine checks shares of the oldest unopened round one by one, and remembers
-// the liars. It reports whether it learned anything.
+// examine checks shares of the oldest unopened round, and remembers the liars.
+// It reports whether it learned anything.
 func (m *Machine) examine(p *pile, shares []pvss.Share) (learned bool) {
 	e, j := m.round(m.next)
+	shares = slices.DeleteFunc(shares, func(s pvss.Share) bool { return p.state[s.Member] == checked })
 	for _, s := range shares {
-		if p.state[s.Member] == checked {
-			continue
-		}
-		p.state[s.Member], learned = checked, true
+		p.state[s.Member] = checked
+	}
+	for _, s := range e.Suspects(j, shares) {
 		if !e.Decrypts(j, s) {
 			m.suspect[s.Member] = m.next + grudge
 			p.shares = slices.DeleteFunc(p.shares, func(o pvss.Share) bool { return o.Member == s.Member })
 		}
 	}
-	return learned
+	return len(shares) > 0
 }
