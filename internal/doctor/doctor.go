@@ -54,6 +54,8 @@ func (f *findings) clock(offsets []time.Duration, slack time.Duration) {
 		f.add("clock", Fail, "%s; set it, and run NTP", text)
 	case off > 250*time.Millisecond:
 		f.add("clock", Warn, "%s; see that NTP is running", text)
+	case slack > 0:
+		f.add("clock", OK, "within about %v of %d others", slack, len(offsets))
 	default:
 		f.add("clock", OK, "%s", text)
 	}

@@ -84,7 +84,7 @@ func (f *findings) record(dir string) {
 	case unwritable != nil:
 		f.add("record", Fail, "%v; let this user write in %s", unwritable, dir)
 	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrDamaged):
-		f.add("record", Warn, "it is lost or damaged, so the member will abstain for about two blocks; restore no old copy")
+		f.add("record", Warn, "it is lost or damaged, so the member will abstain for two or three blocks; restore no old copy")
 	case err != nil:
 		f.add("record", Fail, "%v", err)
 	default:

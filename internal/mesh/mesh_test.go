@@ -24,6 +24,8 @@ type port struct {
 	closed chan struct{}
 }
 
+func newPort() port { return port{make(chan net.Conn), make(chan struct{})} }
+
 func (p port) Addr() net.Addr { return &net.TCPAddr{} }
 func (p port) Close() error   { close(p.closed); return nil }
 
@@ -82,7 +84,7 @@ func (w *wires) dial(_ context.Context, member int) (net.Conn, error) {
 }
 
 func (w *wires) start(chain *beacon.Chain, self int, key ed25519.PrivateKey) end {
-	p, got := port{make(chan net.Conn), make(chan struct{})}, make(chan delivery, 8)
+	p, got := newPort(), make(chan delivery, 8)
 	w.mu.Lock()
 	w.ports[self] = p
 	w.mu.Unlock()

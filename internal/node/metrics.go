@@ -27,7 +27,7 @@ func (m *member) metrics() *prometheus.Registry {
 	})
 	gauge("sealed_ahead_least_seconds", "The least that is sealed ahead while agreement loses no time.", func() float64 {
 		s := schedule.Of(m.Chain)
-		return (s.Lookahead() - s.Span()).Seconds()
+		return (s.Lookahead() - s.Span() - s.Period()).Seconds()
 	})
 	gauge("certified_height", "The newest certified height.", func() float64 { return float64(m.agree.Certified()) })
 	gauge("peers_connected", "Members to which both lanes are up.", func() float64 { return float64(len(m.mesh.Peers())) })

@@ -167,7 +167,10 @@ func (m *member) connect(listener net.Listener) (err error) {
 		Chain: m.Chain, Self: m.self, Keys: m.Keys, Disk: m.store, Net: out, Ordering: m.order,
 		Secrets: rand.Reader, Random: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0)), Rejected: m.locker.Rejected,
 	}, m.Now)
-	m.reveal = reveal.New(reveal.Config{Chain: m.Chain, Self: m.self, Key: m.Keys.Decryption, Store: m.store, Net: out, Now: m.Now})
+	m.reveal = reveal.New(reveal.Config{
+		Chain: m.Chain, Self: m.self, Key: m.Keys.Decryption, Store: m.store, Net: out, Now: m.Now,
+		Caught: func(member int) { m.watch.Caught(member) },
+	})
 	answers := newAllowance(m.Chain)
 	m.mesh, err = mesh.New(mesh.Config{
 		Chain: m.Chain, Self: m.self, Key: m.Keys.Link, Listener: listener, Dial: m.Dial, Log: m.Log,

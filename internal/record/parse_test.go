@@ -41,3 +41,11 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestANewerRecordIsNotTakenForDamage(t *testing.T) {
+	body := []byte("\x02 whatever a later release keeps")
+	sum := curve.Hash("record", body)
+	if _, err := record.Parse(append(body, sum[:]...)); !errors.Is(err, record.ErrVersion) {
+		t.Errorf("got %v", err)
+	}
+}

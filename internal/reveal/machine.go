@@ -46,6 +46,8 @@ type Machine struct {
 	latest  []uint64 // by member: the newest round that it sent a share of
 	suspect []uint64 // by member: the round until which it is a known liar
 
+	caught func(member int) // optional
+
 	askedAt, askedAllAt time.Time
 	level               map[int]bool // members that had no newer round to give
 	caughtUp            bool
@@ -142,7 +144,7 @@ func (m *Machine) receiveOpenings(from int, message *wire.Openings) {
 		}
 		s, err := curve.Decompress(message.Points[i*curve.G1Size:][:curve.G1Size])
 		if err != nil || !e.Opens(j, s) {
-			m.suspect[from] = m.next + grudge
+			m.blame(from)
 			return
 		}
 		m.open(s)

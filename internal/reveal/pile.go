@@ -77,9 +77,15 @@ func (m *Machine) examine(p *pile, shares []pvss.Share) (learned bool) {
 	}
 	for _, s := range e.Suspects(j, shares) {
 		if !e.Decrypts(j, s) {
-			m.suspect[s.Member] = m.next + grudge
+			m.blame(s.Member)
 			p.shares = slices.DeleteFunc(p.shares, func(o pvss.Share) bool { return o.Member == s.Member })
 		}
 	}
 	return len(shares) > 0
+}
+
+func (m *Machine) blame(member int) {
+	if m.suspect[member] = m.next + grudge; m.caught != nil {
+		m.caught(member)
+	}
 }

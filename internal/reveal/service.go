@@ -31,6 +31,8 @@ type Config struct {
 	Store *store.Store
 	Net   wire.Network
 	Now   func() time.Time
+	// Caught, if set, is told of a member that sent a wrong share or opening.
+	Caught func(member int)
 }
 
 // A Service runs a Machine. Preparing epochs, writing rounds and answering
@@ -79,6 +81,7 @@ func (s *Service) Run(ctx context.Context) error {
 
 func (s *Service) step(ctx context.Context) error {
 	m := NewMachine(s.Chain, s.Self, s.Store.Head().Round, s.Net, rand.New(rand.NewPCG(rand.Uint64(), 0)))
+	m.caught = s.Caught
 	receive := func(from int, message wire.Message) error { m.Receive(from, message); return nil }
 	timer, preparing := time.NewTimer(0), false
 	for {

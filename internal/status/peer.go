@@ -24,10 +24,10 @@ const (
 type peer struct {
 	pulses *rate.Limiter
 
-	mu               sync.Mutex
-	heardAt, shareAt time.Time
-	share            uint64
-	failedAt         time.Time // by the wall clock; zero while it is OK
+	mu                       sync.Mutex
+	heardAt, shareAt, liedAt time.Time
+	share                    uint64
+	failedAt                 time.Time // by the wall clock; zero while it is OK
 
 	version        string
 	abstains       bool
@@ -41,10 +41,10 @@ func (p *peer) init(started time.Time) {
 	p.pulses, p.heardAt, p.shareAt, p.failedAt = rate.NewLimiter(2, 8), time.Now(), time.Now(), started
 }
 
-func (p *peer) sharedAt() time.Time {
+func (p *peer) lastShare() (round uint64, at time.Time) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.shareAt
+	return p.share, p.shareAt
 }
 
 // Sent notes a message that this member has sent.
@@ -52,6 +52,14 @@ func (w *Watch) Sent(message wire.Message) {
 	if _, ok := message.(*wire.Shares); ok {
 		w.Observe(context.Background(), w.Self, message)
 	}
+}
+
+// Caught notes that a member sent a wrong share.
+func (w *Watch) Caught(member int) {
+	p := &w.peers[member]
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.liedAt = time.Now()
 }
 
 // Observe notes a message from a member. It is on the path of every share, and

@@ -32,6 +32,7 @@ const (
 	Unreachable  = "unreachable"
 	Incompatible = "incompatible" // another wire version or genesis
 	Silent       = "silent"       // linked, but its shares are missing or stale
+	Lying        = "lying"        // it sent a wrong share lately
 	Abstaining   = "abstaining"   // it says that it does not vote
 )
 

@@ -21,7 +21,11 @@ func (r Report) Table() string {
 	}
 	fmt.Fprintf(w, "\nstate\t%s\n", r.State)
 	fmt.Fprintf(w, "round\t%d, lag %v\n", r.Round, millis(r.LagMS))
-	fmt.Fprintf(w, "sealed\tthrough round %d, %v ahead\n", r.SealedRound, millis(r.SealedAheadMS).Round(time.Second))
+	if r.SealedRound > r.Round && r.SealedAheadMS > 0 {
+		fmt.Fprintf(w, "sealed\tthrough round %d, %v ahead\n", r.SealedRound, millis(r.SealedAheadMS).Round(time.Second))
+	} else {
+		fmt.Fprintf(w, "sealed\tthrough round %d, nothing ahead\n", r.SealedRound)
+	}
 	fmt.Fprintf(w, "margin\t%d (%d of %d members are ok, and %d are needed)\n", r.Margin, r.Quorum+r.Margin, len(r.Members), r.Quorum)
 	if r.Halt != nil {
 		fmt.Fprintf(w, "halted\t%s: %s\n", r.since(r.Halt.Since), r.Halt.Why)

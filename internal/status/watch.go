@@ -19,6 +19,10 @@ const (
 	tick = time.Second
 	// A change is logged once it has lasted this long, so a restart is not.
 	logAfter = 30 * time.Second
+	// A liar's shares go unused, and so unchecked, for about this many rounds.
+	grudge = 2000
+	// In a halt, members release shares of fewer rounds than this past the newest.
+	farAhead = 32
 )
 
 // Config is what a Watch observes.
@@ -122,12 +126,12 @@ func (w *Watch) update(linked []int) {
 		r.Halt = &Halt{Since: stamp(c.Due(w.round).Add(max(c.Period(), w.lag))), Why: explain(r), Missing: missing}
 	}
 	w.report.Store(&published{r, sync.OnceValue(r.JSON)})
-	w.ownShareAt = w.peers[w.Self].sharedAt()
+	_, w.ownShareAt = w.peers[w.Self].lastShare()
 }
 
 func (w *Watch) state(overdue time.Duration) string {
 	switch late := overdue > 3*time.Second; {
-	case late && time.Since(w.storedAt) > w.quiet:
+	case late && time.Since(w.storedAt) > w.quiet && !w.behind():
 		return Halted
 	case late:
 		return CatchingUp
@@ -135,6 +139,17 @@ func (w *Watch) state(overdue time.Duration) string {
 		return Waiting
 	}
 	return OnTime
+}
+
+// behind reports whether an honest member is far ahead of this one.
+func (w *Watch) behind() bool {
+	ahead := 0
+	for i := range w.peers {
+		if round, at := w.peers[i].lastShare(); round > w.round+farAhead && time.Since(at) < w.quiet {
+			ahead++
+		}
+	}
+	return ahead > beacon.Faults(w.Chain.Size())
 }
 
 func explain(r *Report) string {
@@ -168,6 +183,8 @@ func (w *Watch) judge(member int, linked, halted bool) Member {
 		m.State, ago = Silent, min(time.Since(p.shareAt), w.quiet+tick)
 	case halted && time.Since(p.heardAt) > w.quiet:
 		m.State, ago = Silent, w.quiet
+	case time.Since(p.liedAt) < w.Chain.Period()*grudge:
+		m.State = Lying
 	case p.abstains:
 		m.State = Abstaining
 	}
@@ -194,7 +211,7 @@ func (w *Watch) log(r *Report) {
 	switch {
 	case r.Halt != nil && !w.logged.halted:
 		w.logged.halted = true
-		w.Log.Error("the beacon has halted", "round", r.Round, "since", r.Halt.Since, "why", r.Halt.Why, "missing", r.Halt.Missing)
+		w.Log.Error("the beacon has halted, as far as this member can see", "round", r.Round, "since", r.Halt.Since, "why", r.Halt.Why, "missing", r.Halt.Missing)
 	case r.State == OnTime && w.logged.halted:
 		w.logged.halted = false
 		w.Log.Info("the beacon is on time again", "round", r.Round)

@@ -1,0 +1,285 @@
+package status
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/chaintest"
+	"tallyglass.example/tallyglass/internal/curve"
+	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+// The chain starts when synctest's clock does. 5 of its 7 open a round.
+var chain = sync.OnceValue(func() *beacon.Chain {
+	return chaintest.New(1, 7, beacon.Params{StartMS: 946684800_000, PeriodMS: 2000}).Chain
+})
+
+// An actor is how a member behaves.
+type actor struct {
+	dead, paused, mute, abstains, otherVersion bool
+	stale                                      uint64 // rounds by which its shares are behind
+	skew                                       time.Duration
+}
+
+// A stage runs a watch for each member, and plays reveal's part for them.
+type stage struct {
+	t       *testing.T
+	watches []*Watch
+	log     bytes.Buffer // member 0's
+
+	mu            sync.Mutex
+	actors        [7]actor
+	round, sealed uint64
+	changed       chan struct{}
+	pulses        int
+}
+
+func (s *stage) actor(i int) actor { s.mu.Lock(); defer s.mu.Unlock(); return s.actors[i] }
+
+func (s *stage) set(a actor, members ...int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, i := range members {
+		s.actors[i] = a
+	}
+}
+
+func (s *stage) head() store.Head {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return store.Head{Round: s.round, Sealed: s.sealed, Changed: s.changed}
+}
+
+type seat struct {
+	*stage
+	self int
+}
+
+func (s seat) Peers() []int {
+	return slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5, 6}, func(i int) bool { return i == s.self || s.actor(i).dead || s.actor(s.self).dead })
+}
+
+func (s seat) Send(m wire.Message, to ...int) {
+	if a := s.actor(s.self); a.dead || a.paused {
+		return
+	}
+	s.watches[s.self].Sent(m)
+	for _, i := range to {
+		if _, ok := m.(*wire.Pulse); ok {
+			s.mu.Lock()
+			s.pulses++
+			s.mu.Unlock()
+		}
+		time.AfterFunc(40*time.Millisecond, func() { s.watches[i].Observe(context.Background(), s.self, m) })
+	}
+}
+
+// reveal sends shares when a round is due, and again each second while it is overdue.
+func (s *stage) reveal() {
+	head, sharing := s.head(), 0
+	if head.Round >= chain().RoundAt(time.Now()) {
+		return
+	}
+	for i := range s.watches {
+		a, from := s.actor(i), seat{s, i}
+		from.Send(&wire.WantRounds{First: head.Round + 1}, from.Peers()...)
+		if head.Sealed > 0 && !a.mute {
+			from.Send(&wire.Shares{First: head.Round + 1 - a.stale, Points: make([]byte, curve.WideG1Size)}, from.Peers()...)
+			if !a.dead && !a.paused && a.stale == 0 {
+				sharing++
+			}
+		}
+	}
+	if sharing >= chain().Quorum() {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		close(s.changed)
+		s.round, s.changed = chain().RoundAt(time.Now()), make(chan struct{})
+	}
+}
+
+func (s *stage) run(seconds int) *Report {
+	for range seconds {
+		time.Sleep(time.Second)
+		synctest.Wait()
+		s.reveal()
+	}
+	synctest.Wait()
+	return s.watches[0].Report()
+}
+
+// play starts a healthy beacon, and runs it for 20 s.
+func play(t *testing.T, scene func(*stage)) {
+	chain()
+	synctest.Test(t, func(t *testing.T) {
+		s := &stage{t: t, sealed: 1000, changed: make(chan struct{})}
+		for i := range 7 {
+			log := slog.New(slog.DiscardHandler)
+			if i == 0 {
+				log = slog.New(slog.NewTextHandler(&s.log, nil))
+			}
+			s.watches = append(s.watches, New(Config{
+				Chain: chain(), Self: i, Net: seat{s, i}, Head: s.head, Log: log,
+				Voting: func() bool { return !s.actor(i).abstains }, Evidence: func(int) []string { return nil },
+				Now: func() time.Time { return time.Now().Add(s.actor(i).skew) },
+				Refused: func(member int) error {
+					return map[bool]error{true: errors.New("it speaks wire version 9")}[s.actor(member).otherVersion]
+				},
+			}))
+		}
+		for _, w := range s.watches {
+			go w.Run(t.Context())
+		}
+		s.want(s.run(20), OnTime, 2)
+		scene(s)
+	})
+}
+
+func (s *stage) want(r *Report, state string, margin int) {
+	s.t.Helper()
+	if r.State != state || r.Margin != margin {
+		s.t.Fatalf("want %s with a margin of %d, and got\n%s", state, margin, r.Table())
+	}
+}
+
+func TestHealthIsQuietAndCheap(t *testing.T) {
+	play(t, func(s *stage) {
+		before := s.pulses
+		for range 300 {
+			s.want(s.run(1), OnTime, 2)
+		}
+		if each := (s.pulses - before) / (7 * 6); each != 10 || s.log.Len() > 0 {
+			s.t.Errorf("in five minutes, %d pulses on each link and the log %q", each, &s.log)
+		}
+	})
+}
+
+func TestTheMarginFollowsEachFailureWithinEightSeconds(t *testing.T) {
+	for name, c := range map[string]struct {
+		actor
+		state string
+	}{
+		"killed":         {actor{dead: true}, Unreachable},
+		"paused":         {actor{paused: true}, Silent},
+		"withholding":    {actor{mute: true}, Silent},
+		"catching up":    {actor{stale: 8}, Silent},
+		"future shares":  {actor{stale: ^uint64(1000)}, Silent},
+		"lost record":    {actor{abstains: true}, Abstaining},
+		"newer protocol": {actor{dead: true, otherVersion: true}, Incompatible},
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, func(s *stage) {
+				failed := time.Now()
+				s.set(c.actor, 3)
+				s.want(s.run(8), OnTime, 1)
+				if m := s.run(60).Members[3]; m.State != c.state || m.Since.Sub(failed).Abs() > 2*time.Second {
+					s.t.Errorf("it failed at %v, and is %s since %v", failed, m.State, m.Since)
+				}
+				if log := s.log.String(); strings.Count(log, "\n") != 1 || !strings.Contains(log, chain().Members[3].Name) {
+					s.t.Errorf("want one line that names it, and got %q", log)
+				}
+				s.set(actor{}, 3)
+				s.want(s.run(4), OnTime, 2)
+			})
+		})
+	}
+}
+
+func TestALiarDoesNotCount(t *testing.T) {
+	play(t, func(s *stage) {
+		s.watches[0].Caught(3)
+		s.want(s.run(2), OnTime, 1)
+	})
+}
+
+func TestAHaltSaysWhoAndSinceWhen(t *testing.T) {
+	play(t, func(s *stage) {
+		s.set(actor{dead: true}, 1)
+		s.set(actor{mute: true}, 2)
+		s.want(s.run(10), OnTime, 0)
+		s.set(actor{paused: true}, 6)
+		due := chain().Due(s.head().Round + 1)
+		s.want(s.run(8), Halted, -1)
+		r, names := s.run(600), chain().Members
+		s.want(r, Halted, -1)
+		if !r.Halt.Since.Equal(due) || !slices.Equal(r.Halt.Missing, []string{names[1].Name, names[2].Name, names[6].Name}) {
+			s.t.Errorf("the halt is from %v, and was explained as %+v", due, r.Halt)
+		}
+		if again, err := Parse(r.JSON()); err != nil || again.Table() != r.Table() {
+			s.t.Errorf("the report did not survive JSON: %v", err)
+		}
+		s.set(actor{}, 6)
+		s.want(s.run(3), OnTime, 0)
+	})
+}
+
+func TestNobodyIsBlamedForSharesThatCannotBeSent(t *testing.T) {
+	play(t, func(s *stage) {
+		s.mu.Lock()
+		s.sealed = 0
+		s.mu.Unlock()
+		r := s.run(30)
+		if s.want(r, Halted, 2); !strings.Contains(r.Halt.Why, "not sealed") {
+			s.t.Error(r.Halt.Why)
+		}
+		s.set(actor{paused: true}, 4)
+		s.want(s.run(8), Halted, 1)
+	})
+}
+
+func TestAMemberThatIsBehindDoesNotCryHalt(t *testing.T) {
+	play(t, func(s *stage) {
+		for range 100 {
+			time.Sleep(2 * time.Second)
+			for i := 1; i < 7; i++ {
+				seat{s, i}.Send(&wire.Shares{First: chain().RoundAt(time.Now()), Points: make([]byte, curve.WideG1Size)}, 0)
+			}
+		}
+		s.want(s.watches[0].Report(), CatchingUp, 2)
+	})
+}
+
+func TestClocksAreComparedAcrossDelayAndSteps(t *testing.T) {
+	play(t, func(s *stage) {
+		s.set(actor{skew: 700 * time.Millisecond}, 0)
+		s.set(actor{skew: -time.Hour}, 5)
+		r := s.run(35)
+		own, _ := r.ClockErrorMS()
+		if usual, slow := *r.Members[1].ClockOffsetMS, *r.Members[5].ClockOffsetMS; usual != -700 || slow != -3600_700 || own != 700 {
+			s.t.Errorf("offsets of %d and %d ms, and an error of %d", usual, slow, own)
+		}
+	})
+}
+
+func TestNobodyCanWriteToAnOperatorsTerminal(t *testing.T) {
+	play(t, func(s *stage) {
+		s.watches[0].Observe(s.t.Context(), 1, &wire.Pulse{Version: []byte("\x1b[2J")})
+		r := *s.run(1)
+		if _, err := Parse(r.JSON()); err != nil || r.Members[1].Version != "?" {
+			s.t.Errorf("the version is %q, and the report gives %v", r.Members[1].Version, err)
+		}
+		r.Halt = &Halt{Why: "\x1b[2J"}
+		if _, err := Parse(r.JSON()); !errors.Is(err, beacon.ErrMalformed) {
+			s.t.Errorf("a server's escape sequence gave %v", err)
+		}
+	})
+}
+
+func FuzzAnyReportCanBePrinted(f *testing.F) {
+	f.Add(Report{ViewOf: "a", Halt: &Halt{}, Members: []Member{{Evidence: []string{"x"}}}}.JSON())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if r, err := Parse(data); err == nil && unprintable(strings.ReplaceAll(r.Table(), "\n", "")) {
+			t.Errorf("%q", r.Table())
+		}
+	})
+}

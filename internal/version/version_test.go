@@ -1,0 +1,29 @@
+package version
+
+import (
+	"os"
+	"strings"
+	"testing"
+)
+
+func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
+	dir := t.TempDir()
+	os.WriteFile(stampPath(dir), []byte(stamp(Disk+1)), 0o644)
+	if err := ClaimDir(dir); err == nil || !strings.Contains(err.Error(), "run the release that wrote it") {
+		t.Errorf("got %v", err)
+	}
+	if data, _ := os.ReadFile(stampPath(dir)); string(data) != stamp(Disk+1) {
+		t.Errorf("the stamp became %q", data)
+	}
+}
+
+func TestDamageIsNotTakenForAnotherFormat(t *testing.T) {
+	dir, good := t.TempDir(), stamp(Disk)
+	for _, damaged := range []string{"", good[:20], strings.Replace(good, "format 1", "format 3", 1)} {
+		os.WriteFile(stampPath(dir), []byte(damaged), 0o644)
+		err := ClaimDir(dir)
+		if data, _ := os.ReadFile(stampPath(dir)); err != nil || string(data) != good {
+			t.Errorf("%q became %q: %v", damaged, data, err)
+		}
+	}
+}
