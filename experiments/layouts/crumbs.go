@@ -3,6 +3,7 @@
 package main
 
 import (
+	"context"
 	"encoding/binary"
 	"path/filepath"
 
@@ -21,9 +22,13 @@ func addCrumbs(count int) {
 	it.Last()
 	next := binary.BigEndian.Uint64(it.Key()[1:]) + 1
 	must(0, it.Close())
-	for i := range uint64(count) {
-		must(0, db.Set(binary.BigEndian.AppendUint64([]byte{1}, next+i), make([]byte, 4096), pebble.NoSync))
+	key := func(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{1}, number) }
+	for end := next + uint64(count); next < end; next += 400 {
+		for i := range uint64(400) {
+			must(0, db.Set(key(next+i), make([]byte, 4096), pebble.NoSync))
+		}
+		// Into the lowest level, where old files lie.
+		must(0, db.Compact(context.Background(), key(next), key(next+400), false))
 	}
-	must(0, db.Flush())
 	must(0, db.Close())
 }
