@@ -107,9 +107,10 @@ measure_memory() {
 measure_kill() {
 	mirrors 0-1 2-3 4-5 6-7 8-9 10-11
 	echo "two of six mirrors are killed halfway"
-	(sleep 16 && kill -KILL "${servers[@]:0:2}") &
+	disown "${servers[@]:0:2}"
+	(sleep 13 && kill -KILL "${servers[@]:0:2}") &
 	readers=12-$(($(nproc) - 1)) load --rate 300000 --waiters 40000 --duration 20s
-	stop
+	servers=("${servers[@]:2}") && stop
 }
 
 for name; do "measure_$name"; done

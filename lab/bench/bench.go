@@ -33,6 +33,9 @@ type Config struct {
 	Load     load.Config
 	LoadArgv []string // see [load.RunProcesses]
 	Flood    bool     // aim the load straight at the nodes
+	// Cores, if given, are how many the nodes, the mirrors and the load each get
+	// to themselves, as if they had machines of their own.
+	Cores []int
 }
 
 const (
@@ -64,6 +67,9 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	defer net.Close()
 	b := &bench{Config: c, net: net, chain: net.Chain, history: history.New(net.Chain), up: net.Nodes[:c.Nodes-c.Down]}
 	b.chooseWindow()
+	if err := b.pin(); err != nil {
+		return nil, err
+	}
 	if err := net.StartAll(); err != nil {
 		return nil, err
 	}

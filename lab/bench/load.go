@@ -2,6 +2,9 @@ package bench
 
 import (
 	"context"
+	"fmt"
+	"runtime"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -48,4 +51,27 @@ func (b *bench) meterMirrors() (m Mirrors) {
 		}
 	}
 	return m
+}
+
+// pin puts taskset before every command.
+func (b *bench) pin() error {
+	if len(b.Cores) == 0 {
+		return nil
+	}
+	mirrors := b.net.Mirrors
+	if len(b.Cores) != 3 || slices.Min(b.Cores) < 1 || b.Cores[1] < len(mirrors) || b.Cores[0]+b.Cores[1]+b.Cores[2] > runtime.NumCPU() {
+		return fmt.Errorf("--cores takes three numbers that add up to %d or less, with a core for each mirror", runtime.NumCPU())
+	}
+	on := func(first, count int, argv []string) []string {
+		return append([]string{"taskset", "-c", fmt.Sprintf("%d-%d", first, first+count-1)}, argv...)
+	}
+	for _, p := range b.net.Nodes {
+		p.Argv = on(0, b.Cores[0], p.Argv)
+	}
+	for i, p := range mirrors {
+		each := b.Cores[1] / len(mirrors)
+		p.Argv = on(b.Cores[0]+i*each, each, p.Argv)
+	}
+	b.LoadArgv = on(b.Cores[0]+b.Cores[1], b.Cores[2], b.LoadArgv)
+	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net"
 	"net/url"
 	"strconv"
@@ -83,9 +84,10 @@ func (c *conn) close() {
 	}
 }
 
+// failOver moves to any other server, so that a dead one's readers spread evenly.
 func (c *conn) failOver() {
 	c.close()
-	c.at++
+	c.at += 1 + rand.IntN(max(1, len(c.servers)-1))
 }
 
 // allow gives the connection from patience to a second more, which spares a timer a request.

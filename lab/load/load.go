@@ -24,7 +24,7 @@ import (
 
 // Config describes a load.
 type Config struct {
-	URLs []string // a reader whose server fails moves on to the next
+	URLs []string // a reader whose server fails moves to another
 
 	Rate        int     // reads a second, on average
 	Connections int     // that carry them; if zero, one for each 100 a second

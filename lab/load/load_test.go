@@ -106,3 +106,17 @@ func TestTheScheduleKeepsItsRateAndBursts(t *testing.T) {
 		t.Errorf("%v reads in 10 s, %v of them in bursts", all, early)
 	}
 }
+
+func TestALargeLoadIsSplitWhole(t *testing.T) {
+	whole := Config{URLs: []string{"a", "b"}, Rate: 300001, Connections: 3001, Waiters: 30001, Streams: 10001}
+	var sum Config
+	for _, part := range whole.split() {
+		if part.Rate > processRate || part.Waiters+part.Streams > processConnections || part.Rate > 0 && part.Waiters > 0 {
+			t.Errorf("a part is %+v", part)
+		}
+		sum.Rate, sum.Connections, sum.Waiters, sum.Streams = sum.Rate+part.Rate, sum.Connections+part.Connections, sum.Waiters+part.Waiters, sum.Streams+part.Streams
+	}
+	if sum.URLs = whole.URLs; fmt.Sprint(sum) != fmt.Sprint(whole) {
+		t.Errorf("the parts add up to %+v", sum)
+	}
+}

@@ -21,6 +21,7 @@ import (
 const (
 	processConnections = 12000
 	processRate        = 80000
+	smallLoad          = 2000 // connections
 )
 
 type order struct {
@@ -38,17 +39,14 @@ func RunProcesses(ctx context.Context, chain *beacon.Chain, c Config, argv ...st
 	if err != nil {
 		return nil, err
 	}
-	n := 1 + max((c.Connections+c.Waiters+c.Streams-1)/processConnections, (c.Rate-1)/processRate)
-	if n == 1 {
+	parts := c.split()
+	if len(parts) == 1 {
 		return Run(ctx, chain, c)
 	}
+	n := len(parts)
 	tallies := make([]*tally, n)
 	group, ctx := errgroup.WithContext(ctx)
-	for i := range n {
-		share := func(total int) int { return (total + i) / n }
-		part := c
-		part.Rate, part.Connections, part.Waiters, part.Streams = share(c.Rate), share(c.Connections), share(c.Waiters), share(c.Streams)
-		part.URLs = slices.Concat(c.URLs[i%len(c.URLs):], c.URLs[:i%len(c.URLs)])
+	for i, part := range parts {
 		group.Go(func() (err error) {
 			tallies[i], err = runPart(ctx, order{chain.Info(), part}, max(2, runtime.GOMAXPROCS(0)/n), argv)
 			return err
@@ -61,6 +59,32 @@ func RunProcesses(ctx context.Context, chain *beacon.Chain, c Config, argv ...st
 		tallies[0].merge(t)
 	}
 	return tallies[0].result(chain), nil
+}
+
+// split keeps the reads of a large load apart from its crowd. In one process
+// they would queue behind thousands of waiters, and the server would get the blame.
+func (c Config) split() (parts []Config) {
+	crowd := c.Waiters + c.Streams
+	if c.Rate <= processRate && c.Connections+crowd <= smallLoad {
+		return []Config{c}
+	}
+	add := func(n int, fill func(part *Config, share func(total int) int)) {
+		for i := range n {
+			part := c
+			part.Rate, part.Connections, part.Waiters, part.Streams = 0, 0, 0, 0
+			part.URLs = slices.Concat(c.URLs[i%len(c.URLs):], c.URLs[:i%len(c.URLs)])
+			fill(&part, func(total int) int { return (total + i) / n })
+			parts = append(parts, part)
+		}
+	}
+	needed := func(total, each int) int { return (total + each - 1) / each }
+	add(max(needed(c.Rate, processRate), needed(c.Connections, processConnections)), func(part *Config, share func(int) int) {
+		part.Rate, part.Connections = share(c.Rate), share(c.Connections)
+	})
+	add(needed(crowd, processConnections), func(part *Config, share func(int) int) {
+		part.Waiters, part.Streams = share(c.Waiters), share(c.Streams)
+	})
+	return parts
 }
 
 func runPart(ctx context.Context, o order, cores int, argv []string) (*tally, error) {

@@ -116,7 +116,7 @@ func (r *run) work(ctx context.Context, home int, queue <-chan read) {
 			c.at, left = home, now
 		}
 		result := r.read(c, next, &spare)
-		for tries := 1; (result == failed || result == refused) && tries < len(r.servers) && ctx.Err() == nil; tries++ {
+		for tries := 1; (result == failed || result == refused) && tries < 3*len(r.servers)-2 && ctx.Err() == nil; tries++ {
 			r.counts[retried].Add(1)
 			c.failOver()
 			left, result = now, r.read(c, next, &spare)

@@ -1,8 +1,10 @@
 package load
 
 import (
+	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 	"time"
 
@@ -65,7 +67,7 @@ func (t *tally) merge(o *tally) {
 type Result struct {
 	Seconds  float64 `json:"seconds"`
 	Answered int64   `json:"reads_answered"`
-	Refused  int64   `json:"reads_refused"` // 404, 429 or 503, by every server
+	Refused  int64   `json:"reads_refused"` // 404, 429 or 503, at the last try
 	Failed   int64   `json:"reads_failed"`  // no answer at all
 	Retried  int64   `json:"reads_retried"` // at another server
 	Stale    int64   `json:"stale_latest"`  // older than a round that the same server had served
@@ -144,6 +146,10 @@ func (r *Result) Print(w io.Writer) {
 	if r.Deliveries > 0 {
 		row("deliveries to waiters\t%d, missed %d; %d moves to another server", r.Deliveries, r.Missed, r.Moved)
 		row("lag, verified\t%v", r.Lag)
+		rounds := slices.SortedFunc(slices.Values(r.Rounds), func(a, b RoundResult) int { return cmp.Compare(a.Lag.P99, b.Lag.P99) })
+		worst, middle := rounds[len(rounds)-1], rounds[len(rounds)/2]
+		row("lag p99 by round\tbest %v ms, median %v ms (first waiter %v), worst %v ms (round %d of %d)",
+			rounds[0].Lag.P99, middle.Lag.P99, middle.Lag.Min, worst.Lag.P99, worst.Round-r.Rounds[0].Round+1, len(rounds))
 	}
 	row("wrong answers\t%d; %d documents verified, and all others compared", r.Wrong, r.Verified)
 	for _, example := range r.Examples {

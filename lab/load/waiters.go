@@ -32,7 +32,6 @@ func (r *run) wait(ctx context.Context, i int, connect time.Time, first, last ui
 			c.failOver()
 			// Jitter keeps a dead server's crowd from arriving as one.
 			failures++
-			c.at += rand.IntN(len(r.servers))
 			sleep(ctx, rand.N(min(time.Duration(failures)*100*time.Millisecond, time.Second)))
 		}
 	}
