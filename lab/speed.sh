@@ -1,0 +1,28 @@
+#!/usr/bin/env bash
+# The runs behind docs/results/speed.md. They need Linux and 32 cores to themselves.
+#
+#   lab/speed.sh healthy | down | raw | load | load-down | periods | small | large ...
+set -euo pipefail
+cd "$(dirname "$0")/.."
+CGO_ENABLED=0 go build -o bin/ ./cmd/...
+
+bench() { bin/tallylab bench --bin bin/tallyglass "$@" || echo "failed: $*"; }
+readers=(--mirrors 4 --rate 300000 --waiters 40000)
+
+for name; do
+	case $name in
+	healthy) bench --nodes 120 --rounds 150 ;;
+	down) bench --nodes 120 --rounds 150 --down 39 ;;
+	raw) bench --nodes 120 --rounds 90 --form raw ;;
+	load) bench --nodes 120 --rounds 90 "${readers[@]}" ;;
+	load-down) bench --nodes 120 --rounds 90 --down 39 "${readers[@]}" ;;
+	periods)
+		for ms in 200 150 100; do
+			bench --nodes 120 --period ${ms}ms --cap 3 --lookahead $((ms * 200))ms --warmup 30s --rounds 270
+		done
+		;;
+	small) bench --nodes 16 && bench --nodes 40 ;;
+	large) bench --nodes 240 --cap 1 --lookahead 3m --rounds 60 ;;
+	*) echo "no such run: $name" >&2 && exit 2 ;;
+	esac
+done
