@@ -53,7 +53,7 @@ byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
 	f.Uint64Var(&c.Rounds, "rounds", 0, "how many rounds to measure (default whole blocks, of 30 s or more)")
 	f.IntVar(&c.Clients, "clients", 4, "verifying clients of each mirror")
 	addLoadFlags(f, &c.Load, 0, 0)
-	f.IntSliceVar(&c.Cores, "cores", nil, "pin the nodes, the mirrors and the load to so many cores each, such as 10,12,10; give --warmup too")
+	f.IntSliceVar(&c.Cores, "cores", nil, "pin the nodes, the mirrors and the load to so many cores each, such as 10,12,10")
 	f.BoolVar(&c.Flood, "flood", false, "aim the reads and waiters straight at the nodes")
 	f.BoolVar(&asJSON, "json", false, "print JSON, and the table on standard error")
 	return cmd

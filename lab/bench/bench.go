@@ -81,6 +81,9 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	for _, p := range net.Nodes[len(b.up):] {
 		p.Kill()
 	}
+	if err := b.pinNodes(); err != nil {
+		return nil, err
+	}
 	result, err := b.measure(ctx)
 	if err != nil {
 		return nil, err

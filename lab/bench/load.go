@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"os/exec"
 	"runtime"
 	"slices"
 	"time"
@@ -53,7 +54,7 @@ func (b *bench) meterMirrors() (m Mirrors) {
 	return m
 }
 
-// pin puts taskset before every command.
+// pin puts taskset before the commands of the mirrors and the load.
 func (b *bench) pin() error {
 	if len(b.Cores) == 0 {
 		return nil
@@ -65,13 +66,23 @@ func (b *bench) pin() error {
 	on := func(first, count int, argv []string) []string {
 		return append([]string{"taskset", "-c", fmt.Sprintf("%d-%d", first, first+count-1)}, argv...)
 	}
-	for _, p := range b.net.Nodes {
-		p.Argv = on(0, b.Cores[0], p.Argv)
-	}
 	for i, p := range mirrors {
 		each := b.Cores[1] / len(mirrors)
 		p.Argv = on(b.Cores[0]+i*each, each, p.Argv)
 	}
 	b.LoadArgv = on(b.Cores[0]+b.Cores[1], b.Cores[2], b.LoadArgv)
+	return nil
+}
+
+// pinNodes confines the nodes once they have used every core to fill their buffer.
+func (b *bench) pinNodes() error {
+	if len(b.Cores) == 0 {
+		return nil
+	}
+	for _, p := range b.up {
+		if output, err := exec.Command("taskset", "-apc", fmt.Sprint("0-", b.Cores[0]-1), fmt.Sprint(p.PID)).CombinedOutput(); err != nil {
+			return fmt.Errorf("pinning %s: %v: %s", p.Name, err, output)
+		}
+	}
 	return nil
 }
