@@ -279,6 +279,10 @@ func transcriptVectors() []vector {
 		chaintest.Must(f.VerifyRound(r.JSON()))
 		return t.JSON()
 	}
+	e, set := f.Epoch(1)
+	e.Header.Commitments[0] ^= 1
+	e.Certificate = f.Certify(e.Header, f.QuorumFrom(0))
+	unhashed := f.Transcript(f.Round(e, 2, f.Open(2).Proof.Opening), set.Commitments)
 	vectors := []vector{
 		f.vector("a plain sum", valid, good),
 		n7().vector("two rounds an epoch", valid, n7().transcript(8).JSON()),
@@ -290,6 +294,7 @@ func transcriptVectors() []vector {
 		f.vector("another epoch's dealers", invalid, stale.JSON()),
 		f.vector("wrong name", invalid, misnamed.JSON()),
 		f.vector("wrong member", invalid, misnumbered.JSON()),
+		f.vector("certified: the header hashes other commitments", invalid, unhashed.JSON()),
 		n7().vector("certified: another round's V is not the mix", invalid, forged(n7(), forgery{mixed: func(v []curve.G2) { v[1] = v[0] }})),
 	}
 	for _, bad := range badCommitments(f) {
