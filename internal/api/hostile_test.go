@@ -108,6 +108,9 @@ func TestStalledLargeReadsDelayNoRound(t *testing.T) {
 			_, err = fmt.Fprint(deaf, "GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n")
 		}
 	}()
+	// Its answer must be under way first. A probe could otherwise take the budget,
+	// and leave it stalled on a small refusal that holds none.
+	chaintest.Must(deaf.Read(make([]byte, 1)))
 	apitest.Eventually(t, "the budget is spent", func() bool { return ask("/v1/rounds/1/transcript").Status == 503 })
 	s.Open(13)
 	expect(t, "the newest round", ask("/v1/rounds/13"), 200, round(13).JSON())
