@@ -102,20 +102,28 @@ func TestStalledLargeReadsDelayNoRound(t *testing.T) {
 		request(c, path)
 		return answer(c)
 	}
-	deaf := dial()
-	go func() {
-		for _, err := deaf.Write(nil); err == nil; {
-			_, err = fmt.Fprint(deaf, "GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n")
+	// A reader may stall on a small refusal, if a probe held the budget just then.
+	// So each probe brings another.
+	var deaf []net.Conn
+	apitest.Eventually(t, "the budget is spent", func() bool {
+		if ask("/v1/rounds/1/transcript").Status == 503 {
+			return true
 		}
-	}()
-	// Its answer must be under way first. A probe could otherwise take the budget,
-	// and leave it stalled on a small refusal that holds none.
-	chaintest.Must(deaf.Read(make([]byte, 1)))
-	apitest.Eventually(t, "the budget is spent", func() bool { return ask("/v1/rounds/1/transcript").Status == 503 })
+		c := dial()
+		deaf = append(deaf, c)
+		go func() {
+			for _, err := c.Write(nil); err == nil; {
+				_, err = fmt.Fprint(c, "GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n")
+			}
+		}()
+		return false
+	})
 	s.Open(13)
 	expect(t, "the newest round", ask("/v1/rounds/13"), 200, round(13).JSON())
 	expect(t, "a mirror's opening", ask("/v1/openings?from=13"), 200, round(13).Proof.Opening[:])
-	deaf.Close()
+	for _, c := range deaf {
+		c.Close()
+	}
 	apitest.Eventually(t, "the budget is back", func() bool { return ask("/v1/rounds/1/transcript").Status == 200 })
 }
 
