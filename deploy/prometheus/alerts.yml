@@ -1,0 +1,88 @@
+# docs/OPERATING.md says what to do, under each alert's name. Thresholds are
+# fractions of what the chain allows, so they suit any number of members.
+groups:
+  - name: tallyglass
+    rules:
+      - alert: TallyglassHalted
+        expr: tallyglass_lag_seconds > 10 and changes(tallyglass_round[30s]) == 0
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} has no new round"
+
+      - alert: TallyglassMarginCritical
+        expr: tallyglass_margin <= 0.25 * tallyglass_faults_tolerated
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The margin is {{ $value }}"
+
+      - alert: TallyglassMarginLow
+        expr: tallyglass_margin < 0.75 * tallyglass_faults_tolerated
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The margin is {{ $value }}"
+
+      - alert: TallyglassMemberMissing
+        expr: tallyglass_member_ok == 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.member }} has not taken part for an hour"
+
+      - alert: TallyglassLagging
+        expr: quantile_over_time(0.5, tallyglass_lag_seconds[2m]) > 1
+        for: 3m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Rounds reach {{ $labels.instance }} {{ $value | humanizeDuration }} late"
+
+      - alert: TallyglassSealedBufferLow
+        expr: tallyglass_sealed_ahead_seconds < 0.5 * tallyglass_sealed_ahead_least_seconds
+        for: 20s
+        labels: {severity: page}
+        annotations:
+          summary: "The sealed rounds run out in {{ $value | humanizeDuration }}"
+
+      - alert: TallyglassNotVoting
+        expr: tallyglass_voting == 0
+        for: 15m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} does not vote"
+
+      - alert: TallyglassClockWrong
+        expr: abs(tallyglass_clock_error_seconds) > 0.25
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "The clock of {{ $labels.instance }} is off by {{ $value | humanizeDuration }}"
+
+      - alert: TallyglassDiskFilling
+        expr: >
+          tallyglass_disk_free_bytes < 0.1 * tallyglass_disk_size_bytes
+          or predict_linear(tallyglass_disk_free_bytes[6h], 14 * 86400) < 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The {{ $labels.folder }} disk of {{ $labels.instance }} is filling"
+
+      - alert: TallyglassDiskFull
+        expr: tallyglass_disk_free_bytes{folder="data"} < 1e9 or tallyglass_disk_free_bytes < 1e7
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "The {{ $labels.folder }} disk of {{ $labels.instance }} is nearly full"
+
+      - alert: TallyglassMisbehaviour
+        expr: tallyglass_member_evidence > 0
+        labels: {severity: ticket}
+        annotations:
+          summary: "There is proof that {{ $labels.member }} misbehaved"
+
+      - alert: TallyglassDown
+        expr: up{job=~"tallyglass.*"} == 0
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not answer"

@@ -1,0 +1,126 @@
+# promtool test rules alerts_test.yml
+# In each test "bad" must fire, and the others, which come close, must not.
+rule_files: [alerts.yml]
+evaluation_interval: 10s
+
+tests:
+  - name: a halt, but not a backlog that is clearing, or the wait for the start
+    interval: 10s
+    input_series:
+      - {series: 'tallyglass_lag_seconds{instance="bad"}', values: 0+10x60}
+      - {series: 'tallyglass_round{instance="bad"}', values: 7x60}
+      - {series: 'tallyglass_lag_seconds{instance="clearing"}', values: 100-10x9 0x50}
+      - {series: 'tallyglass_round{instance="clearing"}', values: 7+10x60}
+      - {series: 'tallyglass_lag_seconds{instance="waiting"}', values: 0x60}
+      - {series: 'tallyglass_round{instance="waiting"}', values: 0x60}
+    alert_rule_test:
+      - {alertname: TallyglassHalted, eval_time: 10s}
+      - alertname: TallyglassHalted
+        eval_time: 40s
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: page}, exp_annotations: {summary: bad has no new round}}
+
+  - name: the margin, as a network of 120 decays
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_margin{instance="bad"}', values: 39-1x39}
+      - {series: 'tallyglass_faults_tolerated{instance="bad"}', values: 39x39}
+      - {series: 'tallyglass_margin{instance="upgrading"}', values: 39 30x38}
+      - {series: 'tallyglass_faults_tolerated{instance="upgrading"}', values: 39x39}
+      - {series: 'tallyglass_margin{instance="four"}', values: 1x39}
+      - {series: 'tallyglass_faults_tolerated{instance="four"}', values: 1x39}
+    alert_rule_test:
+      - {alertname: TallyglassMarginLow, eval_time: 14m}
+      - alertname: TallyglassMarginLow
+        eval_time: 15m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: The margin is 24}}
+      - {alertname: TallyglassMarginCritical, eval_time: 30m}
+      - alertname: TallyglassMarginCritical
+        eval_time: 31m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: page}, exp_annotations: {summary: The margin is 8}}
+
+  - name: members by name
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_member_ok{member="bad"}', values: 0x70}
+      - {series: 'tallyglass_member_ok{member="rebooted"}', values: 1x50 0x20}
+      - {series: 'tallyglass_member_evidence{member="bad"}', values: 0 1x70}
+      - {series: 'tallyglass_member_evidence{member="rebooted"}', values: 0x70}
+    alert_rule_test:
+      - alertname: TallyglassMemberMissing
+        eval_time: 65m
+        exp_alerts:
+          - {exp_labels: {member: bad, severity: ticket}, exp_annotations: {summary: bad has not taken part for an hour}}
+      - alertname: TallyglassMisbehaviour
+        eval_time: 1m
+        exp_alerts:
+          - {exp_labels: {member: bad, severity: ticket}, exp_annotations: {summary: There is proof that bad misbehaved}}
+
+  - name: lag, even if the odd round is quick
+    interval: 10s
+    input_series:
+      - {series: 'tallyglass_lag_seconds{instance="bad"}', values: 2x9 0.1 2x9 0.1 2x9}
+      - {series: 'tallyglass_lag_seconds{instance="spiky"}', values: 0.1x9 3 0.1x9 3 0.1x8 3}
+    alert_rule_test:
+      - alertname: TallyglassLagging
+        eval_time: 5m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: Rounds reach bad 2s late}}
+
+  - name: the sealed buffer drains, but not its usual sawtooth
+    interval: 10s
+    input_series:
+      - {series: 'tallyglass_sealed_ahead_seconds{instance="bad"}', values: 470-10x40}
+      - {series: 'tallyglass_sealed_ahead_least_seconds{instance="bad"}', values: 470x40}
+      - {series: 'tallyglass_sealed_ahead_seconds{instance="usual"}', values: 650-10x19 640-10x20}
+      - {series: 'tallyglass_sealed_ahead_least_seconds{instance="usual"}', values: 470x40}
+    alert_rule_test:
+      - {alertname: TallyglassSealedBufferLow, eval_time: 4m}
+      - alertname: TallyglassSealedBufferLow
+        eval_time: 5m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: page}, exp_annotations: {summary: The sealed rounds run out in 2m 50s}}
+
+  - name: this machine
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_clock_error_seconds{instance="bad"}', values: -0.5x20}
+      - {series: 'tallyglass_clock_error_seconds{instance="near"}', values: 0.2x20}
+      - {series: 'tallyglass_voting{instance="bad"}', values: 0x20}
+      - {series: 'tallyglass_voting{instance="rejoining"}', values: 1x9 0x10}
+      - {series: 'up{job="tallyglass-node", instance="bad"}', values: 0x20}
+      - {series: 'up{job="other", instance="other"}', values: 0x20}
+    alert_rule_test:
+      - alertname: TallyglassClockWrong
+        eval_time: 6m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: The clock of bad is off by 500ms}}
+      - alertname: TallyglassNotVoting
+        eval_time: 16m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: bad does not vote}}
+      - alertname: TallyglassDown
+        eval_time: 2m
+        exp_alerts:
+          - {exp_labels: {instance: bad, job: tallyglass-node, severity: page}, exp_annotations: {summary: bad does not answer}}
+
+  - name: disks that lose 0.7 GB a day
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_disk_free_bytes{instance="bad", folder="data"}', values: 900000000-500000x90}
+      - {series: 'tallyglass_disk_size_bytes{instance="bad", folder="data"}', values: 2000000000x90}
+      - {series: 'tallyglass_disk_free_bytes{instance="roomy", folder="data"}', values: 500000000000-500000x90}
+      - {series: 'tallyglass_disk_size_bytes{instance="roomy", folder="data"}', values: 1000000000000x90}
+      - {series: 'tallyglass_disk_free_bytes{instance="roomy", folder="keys"}', values: 90000000x90}
+      - {series: 'tallyglass_disk_size_bytes{instance="roomy", folder="keys"}', values: 100000000x90}
+    alert_rule_test:
+      - alertname: TallyglassDiskFilling
+        eval_time: 70m
+        exp_alerts:
+          - {exp_labels: {instance: bad, folder: data, severity: ticket}, exp_annotations: {summary: The data disk of bad is filling}}
+      - alertname: TallyglassDiskFull
+        eval_time: 2m
+        exp_alerts:
+          - {exp_labels: {instance: bad, folder: data, severity: page}, exp_annotations: {summary: The data disk of bad is nearly full}}
