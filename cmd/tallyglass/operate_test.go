@@ -154,7 +154,7 @@ func promtool(input string, args ...string) ([]byte, error) {
 }
 
 func (o *operator) checkLogs() {
-	logs := chaintest.Must(filepath.Glob(filepath.Join(o.dir, "logs", "*")))
+	logs := chaintest.Must(filepath.Glob(filepath.Join(o.dir, "logs", "*.log")))
 	if len(logs) != 5 {
 		o.Fatalf("the logs are %v", logs)
 	}

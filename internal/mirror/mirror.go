@@ -81,6 +81,11 @@ func Run(ctx context.Context, c Config) (err error) {
 		return err
 	}
 	metrics := newMetrics(c.Registry)
+	for _, server := range c.Upstreams { // from zero, so that the first failure shows as a rise
+		metrics.failures.WithLabelValues(server.URL, "invalid")
+		metrics.failures.WithLabelValues(server.URL, "unavailable")
+	}
+	c.Log.Info("mirror started", "chain", c.Hash, "version", version.String())
 	for again := false; ; again = true {
 		m := &mirror{Config: c, metrics: metrics}
 		if m.store, err = store.Open(filepath.Join(c.Dir, "store"), c.Chain, c.Log); err != nil {

@@ -48,10 +48,8 @@ func freeAddress() string {
 	return l.Addr().String()
 }
 
-// Member 0 deals, and never reveals anything. The transcript's check shows that
-// the commitments, its own among them, mix to the V that the round opens.
-func TestADealerThatRefusesChangesNothing(t *testing.T) {
-	net := chaintest.New(1, 4, beacon.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 500, Cap: 2, LookaheadMS: 1000})
+// start runs four members, each with its own links, and returns the addresses of their APIs.
+func start(t *testing.T, net *chaintest.Network, links func(int, wire.Network) wire.Network) (context.Context, []string) {
 	peers, public := make([]string, 4), make([]string, 4)
 	for i := range peers {
 		peers[i], public[i] = freeAddress(), freeAddress()
@@ -63,7 +61,7 @@ func TestADealerThatRefusesChangesNothing(t *testing.T) {
 			Chain: net.Chain, Keys: net.Keys[i], Record: filepath.Join(t.TempDir(), "record"), Dir: t.TempDir(),
 			Listen: peers[i], HTTP: public[i], Dial: node.DialTCP(peers), Log: slog.New(slog.NewTextHandler(t.Output(), nil)),
 			Links: func(out wire.Network, in node.Receiver) (wire.Network, node.Receiver) {
-				return []wire.Network{mute{out}, out, out, undealt{out}}[i], in
+				return links(i, out), in
 			},
 		}
 		if err := record.Create(cfg.Record); err != nil {
@@ -75,8 +73,17 @@ func TestADealerThatRefusesChangesNothing(t *testing.T) {
 			}
 		})
 	}
-	defer running.Wait()
-	defer stop()
+	t.Cleanup(func() { stop(); running.Wait() })
+	return ctx, public
+}
+
+// Member 0 deals, and never reveals anything. The transcript's check shows that
+// the commitments, its own among them, mix to the V that the round opens.
+func TestADealerThatRefusesChangesNothing(t *testing.T) {
+	net := chaintest.New(1, 4, beacon.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 500, Cap: 2, LookaheadMS: 1000})
+	ctx, public := start(t, net, func(member int, out wire.Network) wire.Network {
+		return []wire.Network{mute{out}, out, out, undealt{out}}[member]
+	})
 
 	for round := 1; round <= 3; round++ {
 		transcript, err := net.VerifyTranscript(await(ctx, t, fmt.Sprintf("http://%s/v1/rounds/%d/transcript", public[1], round)))

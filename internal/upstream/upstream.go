@@ -31,7 +31,8 @@ const (
 
 // A Server is a node or a mirror.
 type Server struct {
-	URL  string
+	URL  string // without any password, since it is logged
+	base string
 	http *http.Client
 }
 
@@ -45,7 +46,7 @@ func New(address string) (*Server, error) {
 	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes, transport.DisableCompression = 16, 16<<10, true
 	// A server must not be able to aim its followers at somebody else.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
-	return &Server{strings.TrimRight(address, "/"), &http.Client{Transport: transport, CheckRedirect: stay}}, nil
+	return &Server{strings.TrimRight(u.Redacted(), "/"), strings.TrimRight(address, "/"), &http.Client{Transport: transport, CheckRedirect: stay}}, nil
 }
 
 // Close drops idle connections.
@@ -62,7 +63,7 @@ func (r *Refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.Sta
 func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait+patience+time.Duration(limit/slowestLink)*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.URL+path, nil)
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.base+path, nil)
 	if err != nil {
 		return nil, err
 	}

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"slices"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -56,5 +57,19 @@ func TestARedirectIsNotFollowed(t *testing.T) {
 	defer liar.Close()
 	if _, err := chaintest.Must(upstream.New(liar.URL)).Openings(t.Context(), 1, 1, 0); err == nil {
 		t.Error("a redirect passed as an answer")
+	}
+}
+
+func TestAPasswordIsSentAndNeverShown(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if _, password, _ := r.BasicAuth(); password != "hunter2" {
+			t.Errorf("the password came as %q", password)
+		}
+		panic(http.ErrAbortHandler)
+	}))
+	defer server.Close()
+	s := chaintest.Must(upstream.New("http://me:hunter2@" + server.Listener.Addr().String()))
+	if _, err := s.Status(t.Context()); strings.Contains(s.URL+err.Error(), "hunter2") {
+		t.Errorf("%s: %v", s.URL, err)
 	}
 }

@@ -1,0 +1,48 @@
+# What the margin counts
+
+## The problem
+A drand test network decayed to one member above its threshold, and then stopped
+during an upgrade. We want a number that shows this coming, within 10 s of a failure,
+at almost no cost a round.
+
+## Options
+| count a member while | a kill shows in | a pause in | withheld shares | cost |
+| --- | --- | --- | --- | --- |
+| its links are up | 1 s | over 10 s, when the link times out | never | none |
+| it answers a ping every 2 s | 2 s | about 5 s | never | two more messages a link a round: three times as many |
+| **its current shares arrive** | 1 s | 5 to 6 s | 5 to 6 s | a lock and a clock reading a share |
+
+The costs and the first two rows are calculated. Only the third was built. It asks
+the right question: shares are what opens a round. On real processes a pause showed
+after 4 s, and a partition after 5 s through a mirror.
+
+## What that needed
+- **No blame when no share is due.** With nothing sealed, nobody sends one. So a member
+  owes a share only while we send ours. In such a halt every live member asks for the
+  round each second, and that silence is used in its place.
+- **A halt must name its cause.** The first idea was to compare each member's last share with our
+  newest round. But the member whose pause causes the halt has sent exactly that round. So we compare times.
+- **Stale and far-future shares do not count.** A member that is catching up sends old ones.
+- **Abstainers count as failed.** They reveal, but 40 of them halt the beacon one lookahead
+  later. A negative margin with rounds still coming is the warning that we want.
+- **Liars count as failed,** for as long as reveal holds its grudge. It checks single shares
+  only when an opening fails, so one that is never among the first 81 is not seen.
+
+## Clocks and versions
+One pulse a link every 30 s, which is 7% more messages than the shares (calculated). It
+echoes the last pulse that came the other way, as NTP's symmetric mode does, so it needs no
+answer. A stepped clock gives an impossible round trip, and the sample is taken again at once.
+Offsets are relative to the observer. Its own error is against the median, which 39 cannot drag.
+
+## Mirrors
+A mirror fetches a view only when asked, and keeps it half a second. It prefers a member
+that keeps up with it: one that is cut off reports a halt that is only its own.
+
+## Evidence
+Checking every vote's signature a second time would double that work. So ballots are kept
+unverified, and checked only when two conflict. Then anybody can forge a conflict. So only
+a member's own messages enter its 16 slots, each sender has a budget of checks, and the
+checking is off the links' goroutines. One proof of each kind a member bounds the disk.
+
+Wrong shares cannot be evidence, since they are not signed. Signing them would add 120
+verifications to every round. Two dealings for an epoch are not either: a restart causes that.

@@ -1,0 +1,43 @@
+# Running it for years
+
+## Settings are flags
+The file and the environment only fill in flags that were not given. So a setting has one
+name, one parser and one line of help, and a test holds the example file to the flags.
+Viper would do this too, but by default it ignores a misspelt key, and an ignored `metrics`
+is found during an outage. TOML, because the file must carry comments.
+
+## Naming a member of another version
+At first the version and chain were in the TLS protocol name. A mismatch then fails the
+handshake before either key is seen, so the log can name only an address, and any stranger
+can cause the line. Now both ends also offer an *introduction*, which never changes: the
+keys are checked, each side says its version, chain and time, and they hang up. The line names
+a member, and comes once in 10 minutes.
+
+`doctor` got its probe from this. A real link with the member's key would have replaced the
+running member's own. A bare TCP connection would prove no key and tell no time.
+
+## A format is not damage
+The store repairs whatever it cannot read by dropping it, and a bad signing record is
+replaced. After a downgrade both would destroy good data. But a flipped bit must still be
+repaired with no manual step. So both formats carry a checksum: a wrong one is damage, and
+a right one with another number is refused.
+
+## Moving
+Options: a signal to reload; members announce their own address; read the file again when
+dialling. Announcing needs no operator, but lets a member aim 119 others at any host, and
+allow-lists need the edit anyway. Reading on a dial costs nothing in health, and a member that
+moved is always being dialled. Host names are looked up each time, so most moves need no edit.
+
+## What following the guide found
+Its blocks were run on ten machines, under systemd. [The results](../docs/OPERATING.md#how-this-guide-was-tested)
+are in the guide.
+
+- Two rolling restarts of all members missed no round, and did not show in the lag.
+- Restarting mirrors did: 3.5 s at worst, since each took 4 s to stop. I first blamed the
+  wiped member in the same run. A second run, with the two apart, cleared it. I then guessed at a
+  hang in the HTTP server. The same binary stopped in 72 ms on the build machine, so the cause is open.
+- A mirror's `doctor` printed a clock offset of 500 ms that was only the age of a report.
+- `status` said that rounds were sealed 27 s ahead when none was.
+
+Reading the logs for secrets found one that was no key: a password in an upstream's URL
+went into log lines and metric labels.
