@@ -38,6 +38,9 @@ func (p *Process) address(port int) string {
 	return net.JoinHostPort(p.host, strconv.Itoa(p.slot+port))
 }
 
+// ReservedURL returns a node's way in for mirrors, which the public's limits do not touch.
+func (p *Process) ReservedURL() string { return "http://" + p.address(reservedPort) }
+
 // listen returns what the process binds: loopback, or else every interface.
 func (p *Process) listen(port int) string {
 	if ip := net.ParseIP(p.host); ip != nil && ip.IsLoopback() {
@@ -153,7 +156,7 @@ func (n *Net) setCommands() {
 		p.Argv = []string{n.binary(), "mirror", "--chain", n.Chain.Hash().String(), "--genesis", genesis,
 			"--dir", p.Dir, "--http", p.listen(httpPort), "--metrics", p.listen(metricsPort)}
 		for k := range upstreams {
-			p.Argv = append(p.Argv, "--upstream", "http://"+n.Nodes[(i*upstreams+k)%len(n.Nodes)].address(reservedPort))
+			p.Argv = append(p.Argv, "--upstream", n.Nodes[(i*upstreams+k)%len(n.Nodes)].ReservedURL())
 		}
 	}
 }

@@ -146,6 +146,9 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 func (b *bench) startReaders(ctx context.Context, readers *sync.WaitGroup) error {
 	for _, p := range b.up {
 		reader := history.Reader{History: b.history, Chain: b.chain, Server: p.Name, URL: p.URL}
+		if b.Flood {
+			reader.URL = p.ReservedURL()
+		}
 		readers.Go(func() { reader.Follow(ctx, 1, b.last) })
 	}
 	for _, p := range b.net.Mirrors {
