@@ -2,6 +2,7 @@ package byzantine
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"log/slog"
 	"net"
@@ -80,24 +81,30 @@ func mutants(t *traitor) {
 	note := func(m wire.Message) { data := wire.Encode(m); recent[data[0]] = data }
 	onHear(t, func(_ int, m wire.Message) { note(m) })
 	onSay(t, func(m wire.Message, _ []int) { note(m) })
-	t.every(100*time.Millisecond, func() {
+	t.every(time.Millisecond*time.Duration(len(t.gang))*5, func() {
 		for _, data := range recent {
 			if len(data) > mesh.MaxFastMessage && t.Rand.IntN(20) > 0 {
 				continue
 			}
-			data = slices.Clone(data)
-			at := 1 + t.Rand.IntN(min(len(data)-1, pick(t, 16, 200, len(data))))
-			copy(data[at:], slices.Repeat([]byte{pick[byte](t, 0, 1, 0x7f, 0x80, 0xff)}, pick(t, 1, 2, 4, 8)))
-			m, err := wire.Parse(data)
-			if err != nil {
-				continue
+			if m, err := wire.Parse(t.mutate(data)); err == nil {
+				if v, ok := m.(*wire.Vote); ok && int(v.Member) < t.Members {
+					*v = t.sign(t.Self, v.Position, v.Step, v.Block)
+				}
+				t.net.Send(m, t.targets()...)
 			}
-			if v, ok := m.(*wire.Vote); ok {
-				*v = t.sign(t.Self, v.Position, v.Step, v.Block)
-			}
-			t.net.Send(m, t.targets()...)
 		}
 	})
+}
+
+func (t *traitor) mutate(data []byte) []byte {
+	data = slices.Clone(data)
+	// Most messages begin with a height, and would be dropped unread for an old one.
+	if len(data) > 8 && t.Rand.IntN(4) > 0 {
+		binary.BigEndian.PutUint64(data[1:], t.height+pick[uint64](t, 0, 1, 1))
+	}
+	at := 1 + t.Rand.IntN(min(len(data)-1, pick(t, 16, 100, len(data))))
+	copy(data[at:], slices.Repeat([]byte{pick[byte](t, 0, 1, 0x7f, 0x80, 0xff)}, pick(t, 1, 2, 4, 8)))
+	return data
 }
 
 // garbage takes over the traitor's links to the targets, again and again, and
