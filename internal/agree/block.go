@@ -67,9 +67,17 @@ func (t tip) height(c *beacon.Chain) uint64 {
 	return c.HeightOf(t[0].Header.Epoch)
 }
 
+// verifiers returns one for each epoch of the block after t.
+func (t tip) verifiers(c *beacon.Chain) (verifiers []*dealing.Verifier) {
+	for i := range uint64(c.Cap) {
+		verifiers = append(verifiers, c.Scheme().NewVerifier(c.FirstEpoch(t.height(c)+1)+i))
+	}
+	return verifiers
+}
+
 // check is the whole rule for the block after t: every certificate, every
 // commitment and every share. It returns each epoch's V.
-func (t tip) check(c *beacon.Chain, data []byte) (v [][]byte, err error) {
+func (t tip) check(c *beacon.Chain, verifiers []*dealing.Verifier, data []byte) (v [][]byte, err error) {
 	height := t.height(c) + 1
 	b, err := ParseBlock(c, height, data)
 	if err != nil {
@@ -83,7 +91,7 @@ func (t tip) check(c *beacon.Chain, data []byte) (v [][]byte, err error) {
 	v = make([][]byte, c.Cap)
 	return v, background.Each(c.Cap, func(i int) (err error) {
 		epoch := c.FirstEpoch(height) + uint64(i)
-		if v[i], err = c.Scheme().Verify(epoch, b.Sets[i]); err != nil {
+		if v[i], err = verifiers[i].Verify(b.Sets[i]); err != nil {
 			return fmt.Errorf("epoch %d: %w", epoch, err)
 		}
 		return nil

@@ -14,6 +14,7 @@ import (
 func TestWhatABlockMustHold(t *testing.T) {
 	net := chaintest.New(1, 4, beacon.Params{Cap: 2})
 	before := tip(net.Seal(1).Epochs)
+	verifiers := before.verifiers(net.Chain)
 	for name, c := range map[string]struct {
 		change func(*Block)
 		valid  bool
@@ -33,7 +34,7 @@ func TestWhatABlockMustHold(t *testing.T) {
 			b.Certificates, b.Sets = append(b.Certificates, e.Certificate), append(b.Sets, set)
 		}
 		c.change(&b)
-		if _, err := before.check(net.Chain, b.Bytes()); (err == nil) != c.valid {
+		if _, err := before.check(net.Chain, verifiers, b.Bytes()); (err == nil) != c.valid {
 			t.Errorf("%s: check says %v", name, err)
 		}
 	}

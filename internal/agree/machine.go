@@ -98,8 +98,9 @@ func (m *Machine) enter(t tip) {
 	delete(m.dealer.askers, m.height)
 	m.tip, m.height, m.proposal, m.decided = t, t.height(m.Chain)+1, nil, nil
 	m.catchUp = catchUp{claims: m.catchUp.claims, poll: m.catchUp.poll, asked: map[int]int{}}
+	verifiers := t.verifiers(m.Chain)
 	m.Ordering.Enter(m.height, func(block []byte) error {
-		v, err := t.check(m.Chain, block)
+		v, err := t.check(m.Chain, verifiers, block)
 		if err == nil {
 			m.checked.Store(&checked{sha256.Sum256(block), v})
 		}

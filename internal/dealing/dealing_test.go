@@ -109,6 +109,23 @@ func TestAChooserChecksAGoodDealingOnce(t *testing.T) {
 	}
 }
 
+func TestAVerifierTrustsOnlyTheVeryBytesThatItHasChecked(t *testing.T) {
+	net := network(4, 1)
+	set, _ := net.Scheme().Choose(epoch, dealAll(net))
+	verifier := net.Scheme().NewVerifier(epoch)
+	first := chaintest.Must(verifier.Verify(*set))
+	for at := range dealing.CommitmentSize {
+		set.Commitments[at] ^= 1
+		if _, err := verifier.Verify(*set); err == nil {
+			t.Fatalf("byte %d can change", at)
+		}
+		set.Commitments[at] ^= 1
+	}
+	if again := chaintest.Must(verifier.Verify(*set)); !bytes.Equal(first, again) {
+		t.Error("the same set gave another V")
+	}
+}
+
 func TestEveryRoundOfASetOpens(t *testing.T) {
 	for i, size := range slices.Repeat([][2]int{{4, 1}, {4, 2}, {5, 3}, {7, 3}}, 2) {
 		net := chaintest.New(1, size[0], beacon.Params{RoundsPerEpoch: size[1], Form: forms[i/4]})
@@ -199,7 +216,7 @@ func BenchmarkAt120(b *testing.B) {
 func benchmarkEpoch(b *testing.B, net *chaintest.Network) {
 	s, dealings, random := net.Scheme(), dealAll(net), chaintest.Random(0)
 	set, _ := s.Choose(epoch, dealings)
-	spoiled := slices.Clone(dealings)
+	spoiled, verifier := slices.Clone(dealings), s.NewVerifier(epoch)
 	for i := range beacon.Faults(120) {
 		sharing, proof := s.Committee.Deal(s.Context(epoch, i), random)
 		sharing.C[0] = curve.Gen1
@@ -213,6 +230,7 @@ func benchmarkEpoch(b *testing.B, net *chaintest.Network) {
 		{"Choose", func() { s.Choose(epoch, dealings) }},
 		{"ChooseAmongCheats", func() { s.Choose(epoch, spoiled) }},
 		{"Verify", func() { chaintest.Must(s.Verify(epoch, *set)) }},
+		{"VerifyAgain", func() { chaintest.Must(verifier.Verify(*set)) }},
 		{"VerifyCommitments", func() { chaintest.Must(s.VerifyCommitments(epoch, set.Commitments)) }},
 		{"OwnColumn", func() { chaintest.Must(s.R(*set)); chaintest.Must(s.Encrypted(*set, 0)) }},
 	} {

@@ -1,9 +1,11 @@
 package dealing
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/pvss"
@@ -108,14 +110,41 @@ func (s *Scheme) sift(batch []parsed) (good []parsed, bad []int) {
 // VerifyCommitments checks that q distinct members signed and proved the
 // commitments for this epoch, and returns each round's V, encoded.
 func (s *Scheme) VerifyCommitments(epoch uint64, commitments []byte) (v []byte, err error) {
-	sharings, err := s.verifyCommitments(epoch, commitments)
+	sharings, err := s.NewVerifier(epoch).commitments(commitments)
 	if err != nil {
 		return nil, err
 	}
 	return encodeV(s.mix(sharings)), nil
 }
 
-func (s *Scheme) verifyCommitments(epoch uint64, commitments []byte) ([]pvss.Sharing, error) {
+// A Verifier checks the sets proposed for one epoch. Most of their commitments are
+// the same, so it remembers each dealer's last. It is safe for concurrent use.
+type Verifier struct {
+	scheme *Scheme
+	epoch  uint64
+	known  []atomic.Pointer[parsed] // by dealer
+}
+
+// NewVerifier returns a verifier that has seen nothing yet.
+func (s *Scheme) NewVerifier(epoch uint64) *Verifier {
+	return &Verifier{s, epoch, make([]atomic.Pointer[parsed], len(s.Dealers))}
+}
+
+func (ver *Verifier) commitment(c []byte) (pvss.Sharing, error) {
+	if Dealer(c) < len(ver.known) {
+		if known := ver.known[Dealer(c)].Load(); known != nil && bytes.Equal(known.bytes, c) {
+			return known.sharing, nil
+		}
+	}
+	sharing, err := ver.scheme.verifyCommitment(ver.epoch, c)
+	if err == nil {
+		ver.known[Dealer(c)].Store(&parsed{slices.Clone(c), sharing})
+	}
+	return sharing, err
+}
+
+func (ver *Verifier) commitments(commitments []byte) ([]pvss.Sharing, error) {
+	s := ver.scheme
 	if len(commitments) != s.CommitmentsSize() {
 		return nil, fmt.Errorf("a dealer set needs exactly %d commitments", s.Committee.Threshold())
 	}
@@ -126,7 +155,7 @@ func (s *Scheme) verifyCommitments(epoch uint64, commitments []byte) ([]pvss.Sha
 			return nil, errors.New("the dealers are not in strictly increasing order")
 		}
 		last = Dealer(c)
-		sharing, err := s.verifyCommitment(epoch, c)
+		sharing, err := ver.commitment(c)
 		if err != nil {
 			return nil, err
 		}
@@ -137,7 +166,13 @@ func (s *Scheme) verifyCommitments(epoch uint64, commitments []byte) ([]pvss.Sha
 
 // Verify is the whole public check: VerifyCommitments, and every share.
 func (s *Scheme) Verify(epoch uint64, set Set) (v []byte, err error) {
-	sharings, err := s.verifyCommitments(epoch, set.Commitments)
+	return s.NewVerifier(epoch).Verify(set)
+}
+
+// Verify is [Scheme.Verify].
+func (ver *Verifier) Verify(set Set) (v []byte, err error) {
+	s := ver.scheme
+	sharings, err := ver.commitments(set.Commitments)
 	if err != nil {
 		return nil, err
 	}
