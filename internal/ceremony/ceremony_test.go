@@ -106,8 +106,11 @@ func TestBadFilesSayWhatIsWrong(t *testing.T) {
 		_, err := LoadPeers(path, chain)
 		wantError(t, err, words)
 	}
+	os.Truncate(path, maxFile+1)
+	_, err := LoadGenesis(path)
+	wantError(t, err, "too large")
 	os.Truncate(SeedPath(dirs[0]), 40)
-	_, err := LoadKeys(dirs[0])
+	_, err = LoadKeys(dirs[0])
 	wantError(t, err, "is damaged")
 	_, err = LoadKeys(t.TempDir())
 	wantError(t, err, "holds no keys")
