@@ -125,6 +125,7 @@ func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
 }
 
 func (r *Run) begin(reading context.Context, readers *sync.WaitGroup) {
+	readers.Go(func() { r.result.Saturated = watchMachine(reading) })
 	r.enlist()
 	r.must(r.Net.StartAll())
 	r.Logf("started; round 1 is due in %v", time.Until(r.Due(1)).Round(time.Second))

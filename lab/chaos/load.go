@@ -3,7 +3,11 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"time"
 
+	"github.com/prometheus/procfs"
+
+	"tallyglass.example/tallyglass/lab/history"
 	"tallyglass.example/tallyglass/lab/load"
 )
 
@@ -31,4 +35,21 @@ func (r *Run) judgeLoad() {
 		r.result.Failures = append(r.result.Failures,
 			fmt.Sprintf("the load got %d wrong answers and %d stale ones: %q", r.loaded.Wrong, r.loaded.Stale, r.loaded.Examples))
 	}
+}
+
+// watchMachine returns the share of seconds, until ctx ends, in which no core was idle.
+func watchMachine(ctx context.Context) (saturated float64) {
+	proc, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0
+	}
+	var seconds float64
+	for before, _ := proc.Stat(); history.Sleep(ctx, time.Second); seconds++ {
+		now, _ := proc.Stat()
+		if now.CPUTotal.Idle+now.CPUTotal.Iowait-before.CPUTotal.Idle-before.CPUTotal.Iowait < 0.05*float64(len(now.CPU)) {
+			saturated++
+		}
+		before = now
+	}
+	return saturated / max(seconds, 1)
 }

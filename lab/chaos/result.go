@@ -17,6 +17,9 @@ type Result struct {
 	Notes    []string `json:"notes,omitzero"`
 	Skipped  string   `json:"skipped,omitzero"` // why this machine cannot run it
 	Loaded   int64    `json:"load_reads"`       // answered and checked, beside the recorded ones
+	// Saturated is the share of the run in which the machine had no core to spare.
+	// It excuses nothing, but tells a starved cluster from a slow one.
+	Saturated float64 `json:"machine_saturated"`
 	check.Report
 }
 
@@ -45,7 +48,7 @@ func (r *Result) Print(w io.Writer, verdicts bool) {
 	default:
 		fmt.Fprintln(w)
 		r.Report.Print(w)
-		fmt.Fprintf(w, "  %d more reads by the load\n", r.Loaded)
+		fmt.Fprintf(w, "  %d more reads by the load; the machine was saturated %.0f%% of the time\n", r.Loaded, 100*r.Saturated)
 		for _, note := range r.Notes {
 			fmt.Fprintf(w, "  %s\n", note)
 		}
