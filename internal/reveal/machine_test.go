@@ -97,8 +97,10 @@ func TestOverdueRoundsSpareTheReserve(t *testing.T) {
 	s.runUntil(s.now.Add(2 * plan.Pace()))
 	s.wantRounds(0, fast+2)
 	s.sealed = 120
-	s.runUntil(s.now.Add(1500 * time.Millisecond))
-	s.wantRounds(0, int(s.RoundAt(s.now)))
+	s.runUntil(s.now.Add(time.Second))
+	s.wantRounds(0, 44) // the whole backlog; round 45 falls due at this very moment
+	s.justAfter(45)
+	s.wantRounds(0, 45)
 }
 
 // counting notes how often the slow path is taken.
