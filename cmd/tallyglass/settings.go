@@ -14,6 +14,8 @@ import (
 	"github.com/BurntSushi/toml"
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
+
+	"tallyglass.example/tallyglass/internal/ceremony"
 )
 
 // configurable lets a section of the configuration file, and over that the
@@ -56,8 +58,12 @@ func applyEnvironment(flags *pflag.FlagSet, prefix string) error {
 }
 
 func applyFile(flags *pflag.FlagSet, path, section string) error {
+	data, err := ceremony.ReadFile(path)
+	if err != nil {
+		return err
+	}
 	var sections map[string]any
-	if _, err := toml.DecodeFile(path, &sections); err != nil {
+	if err := toml.Unmarshal(data, &sections); err != nil {
 		if syntax, ok := errors.AsType[toml.ParseError](err); ok { // its text quotes the file, which may be a key
 			return fmt.Errorf("line %d is not TOML; put text in double quotes, and set nothing twice", syntax.Position.Line)
 		}

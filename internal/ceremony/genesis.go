@@ -26,7 +26,7 @@ type Card struct {
 
 // LoadCard reads a card, and checks its keys and proofs.
 func LoadCard(path string) (Card, error) {
-	data, err := readFile(path)
+	data, err := ReadFile(path)
 	if err != nil {
 		return Card{}, err
 	}
@@ -79,7 +79,7 @@ func Publish(dir string, chain *beacon.Chain, addresses []string) error {
 		data []byte
 	}{{PeersPath(dir), PeersFile(chain, addresses)}, {GenesisPath(dir), chain.Info()}}
 	for _, f := range slices.Backward(files) {
-		old, err := readFile(f.path)
+		old, err := ReadFile(f.path)
 		if err == nil && !bytes.Equal(old, f.data) {
 			return fmt.Errorf("%s exists and differs; move it away or choose another folder", f.path)
 		} else if err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -99,7 +99,7 @@ func Publish(dir string, chain *beacon.Chain, addresses []string) error {
 
 // LoadGenesis reads and checks a genesis file.
 func LoadGenesis(path string) (*beacon.Chain, error) {
-	data, err := readFile(path)
+	data, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -113,8 +113,8 @@ func LoadGenesis(path string) (*beacon.Chain, error) {
 // maxFile is several times the genesis of the most members.
 const maxFile = 8 << 20
 
-// readFile stops at a bound, so that naming a disk or /dev/zero by mistake costs no memory.
-func readFile(path string) ([]byte, error) {
+// ReadFile stops at a bound, so that naming a disk or /dev/zero by mistake costs no memory.
+func ReadFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
@@ -122,7 +122,7 @@ func readFile(path string) ([]byte, error) {
 	defer f.Close()
 	data, err := io.ReadAll(io.LimitReader(f, maxFile+1))
 	if len(data) > maxFile {
-		return nil, fmt.Errorf("%s is far too large to be a file of the ceremony; check the path", path)
+		return nil, fmt.Errorf("%s is far too large for its purpose; check the path", path)
 	}
 	return data, err
 }

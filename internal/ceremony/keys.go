@@ -61,7 +61,7 @@ func Keygen(dir, name, address string) (Card, error) {
 
 // LoadKeys reads the private keys that [Keygen] left in dir.
 func LoadKeys(dir string) (*keys.Private, error) {
-	data, err := readFile(SeedPath(dir))
+	data, err := ReadFile(SeedPath(dir))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no keys; name the folder that \"tallyglass keygen\" made", dir)
 	} else if err != nil {

@@ -32,7 +32,7 @@ func PeersFile(chain *beacon.Chain, addresses []string) []byte {
 // LoadPeers reads a peers file, a JSON object from each member's name to its
 // host:port, and returns the addresses by member number.
 func LoadPeers(path string, chain *beacon.Chain) ([]string, error) {
-	data, err := readFile(path)
+	data, err := ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
