@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -70,6 +71,14 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := schedule.Of(cfg.Chain).Shortfall(); err != nil {
 		cfg.Log.Warn(err.Error())
 	}
+	// Two members on one record would each trust their own copy of it, and sign twice.
+	lock := flock.New(cfg.Record + ".lock")
+	if held, err := lock.TryLock(); err != nil {
+		return fmt.Errorf("locking the signing record: %w", err)
+	} else if !held {
+		return fmt.Errorf("a member is already running on the keys in %s; stop it first", filepath.Dir(cfg.Record))
+	}
+	defer lock.Close()
 	if err := version.ClaimDir(cfg.Dir); err != nil {
 		return err
 	}
@@ -105,6 +114,11 @@ type member struct {
 }
 
 func (m *member) run(ctx context.Context) error {
+	if tip, err := m.store.Tip(); err != nil {
+		return err
+	} else if tip == nil && m.store.Head().Sealed > 0 {
+		return fmt.Errorf("%s is a mirror's folder, which a member cannot go on from; use an empty one", m.Dir)
+	}
 	var listeners [4]net.Listener
 	for i, address := range []string{m.Listen, m.HTTP, m.Metrics, m.Reserved} {
 		if address == "" && i >= 2 {
