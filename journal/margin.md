@@ -13,8 +13,19 @@ at almost no cost a round.
 | **its current shares arrive** | 1 s | 5 to 6 s | 5 to 6 s | a lock and a clock reading a share |
 
 The costs and the first two rows are calculated. Only the third was built. It asks
-the right question: shares are what opens a round. On real processes a pause showed
-after 4 s, and a partition after 5 s through a mirror.
+the right question: shares are what opens a round.
+
+Measured once on 120 real processes, on a machine that was heavily loaded:
+
+| event | margin | shown by a member after | by a mirror after |
+| --- | --- | --- | --- |
+| 15 s of health | 39 throughout | | |
+| 20 killed | 19 | 0.9 s | 1.1 s |
+| 19 more paused | 0 | 3.7 s | 4.1 s |
+| one more paused: a halt | −1 | 3.5 s | 3.7 s |
+| the 20 resumed | 19 | 3.5 s | 3.9 s |
+
+A pause is timed from the last share, so it shows up to a period sooner than the rule's 5 s.
 
 ## What that needed
 - **No blame when no share is due.** With nothing sealed, nobody sends one. So a member

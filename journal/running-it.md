@@ -41,3 +41,7 @@ are in the guide.
 
 Reading the logs for secrets found one that was no key: a password in an upstream's URL
 went into log lines and metric labels.
+
+## Releases
+`.ci/run release` builds twice, in two folders and from two empty caches, and the bytes were
+equal. Both builds were on one machine, with one copy of the compiler.
