@@ -13,7 +13,10 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/chaintest"
 	"tallyglass.example/tallyglass/internal/node"
+	"tallyglass.example/tallyglass/internal/order"
+	"tallyglass.example/tallyglass/internal/record"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/wire"
 )
 
 // alone describes a member that reaches nobody. It calls dialling once it runs.
@@ -61,4 +64,21 @@ func TestAMirrorsFolderIsRefused(t *testing.T) {
 	}
 	mirrored.Close()
 	wantRefusal(t, cfg, "a mirror's folder")
+}
+
+// Such a member would sign nothing below the old chain's height, and not say why.
+func TestKeysThatSignedForAnotherChainAreRefused(t *testing.T) {
+	rehearsal := chaintest.New(1, 4, beacon.Params{})
+	cfg := alone(t, chaintest.New(1, 4, beacon.Params{StartMS: 1}), nil)
+	last := record.Position{Height: 9, Step: record.Precommit}
+	vote := order.NewCommittee(rehearsal.Chain).Sign(0, rehearsal.Keys[0].Consensus, wire.Ballot{Position: last})
+	if err := (record.Record{Last: last, Vote: wire.Encode(&vote)}).Save(cfg.Record); err != nil {
+		t.Fatal(err)
+	}
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second) // spent only on failure
+	defer stop()
+	cfg.Dial = func(context.Context, int) (net.Conn, error) { return nil, net.ErrClosed }
+	if err := node.Run(ctx, cfg); err == nil || !strings.Contains(err.Error(), "another chain") {
+		t.Errorf("got %v, and not a refusal", err)
+	}
 }

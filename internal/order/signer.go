@@ -40,6 +40,10 @@ func (s *signer) load() error {
 	if errors.Is(err, fs.ErrNotExist) || errors.Is(err, record.ErrDamaged) {
 		r, err = record.Record{Abstain: forever}, nil
 	}
+	if v, ok := recorded(r.Vote); ok && (int(v.Member) != s.self || !s.committee.Valid(v)) {
+		// Its heights mean nothing here, and would keep the member silent.
+		return fmt.Errorf("%s holds a vote for another chain or member; check the genesis, and make new keys for each chain", s.path)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.record = r
