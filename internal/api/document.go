@@ -72,6 +72,17 @@ func (x *exchange) sendLarge(caching string, render func() (*document, error)) e
 	return nil
 }
 
+// sendAtOnce is for the small documents that keep mirrors up to date.
+func (x *exchange) sendAtOnce(caching string, render func() (*document, error)) error {
+	doc, err := render()
+	if err != nil {
+		return err
+	}
+	x.charge(len(doc.body))
+	x.send(doc, caching)
+	return nil
+}
+
 // A rendered round is in every form that a reader can ask for.
 type rendered struct {
 	number       uint64

@@ -95,8 +95,9 @@ func (x *exchange) getSeals() error {
 	if err := x.awaitSeal(q.from, q.wait); err != nil {
 		return err
 	}
-	last, caching := clip(last, x.Store.Head().Sealed)
-	return x.sendLarge(caching, func() (*document, error) {
+	head := x.Store.Head().Sealed
+	last, caching := clip(last, head)
+	render := func() (*document, error) {
 		body := make([]byte, 0, int(last-q.from+1)*x.Chain.SealSize())
 		for height := q.from; height <= last; height++ {
 			seal, err := x.Store.Seal(height)
@@ -106,7 +107,13 @@ func (x *exchange) getSeals() error {
 			body = append(body, seal.Bytes()...)
 		}
 		return newDocument(body, Binary), nil
-	})
+	}
+	if q.from < head {
+		return x.sendLarge(caching, render)
+	}
+	// Without the newest seal the mirrors below this server would stop, so
+	// readers that stall on large answers must not be able to hold it up.
+	return x.sendAtOnce(caching, render)
 }
 
 // fewOpenings are sent without queueing behind large reads: that is how the
@@ -139,10 +146,5 @@ func (x *exchange) getOpenings() error {
 	if head-q.from >= fewOpenings {
 		return x.sendLarge(caching, render)
 	}
-	doc, err := render()
-	if err != nil {
-		return err
-	}
-	x.send(doc, caching)
-	return nil
+	return x.sendAtOnce(caching, render)
 }

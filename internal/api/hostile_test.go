@@ -121,6 +121,8 @@ func TestStalledLargeReadsDelayNoRound(t *testing.T) {
 	s.Open(13)
 	expect(t, "the newest round", ask("/v1/rounds/13"), 200, round(13).JSON())
 	expect(t, "a mirror's opening", ask("/v1/openings?from=13"), 200, round(13).Proof.Opening[:])
+	newest := s.Store.Head().Sealed
+	expect(t, "a mirror's seal", ask(fmt.Sprint("/v1/seals?from=", newest)), 200, network.Seal(newest).Bytes())
 	for _, c := range deaf {
 		c.Close()
 	}
