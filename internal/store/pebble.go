@@ -43,6 +43,9 @@ func (s *Store) options(t *table) *pebble.Options {
 			},
 		},
 	}
+	// The usual scheduler wakes ten times a second, to see whether more compactions
+	// may run at once. Ours never may, and the wake-ups were most of an idle node's CPU.
+	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
 	o.TargetFileSizes[0] = int64(t.memory)
 	// Curve points and hashes do not compress.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
