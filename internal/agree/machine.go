@@ -132,7 +132,7 @@ func (m *Machine) Receive(from int, message wire.Message) error {
 }
 
 // Advance does the work that has become possible, and repeats what went
-// unanswered. Call it a few times a second at least.
+// unanswered. Call it a few times a second at least, unless Idle.
 func (m *Machine) Advance(now time.Time) error {
 	m.deal()
 	m.propose(now)
@@ -141,6 +141,12 @@ func (m *Machine) Advance(now time.Time) error {
 	}
 	m.seekHistory(now)
 	return nil
+}
+
+// Idle reports whether the machine only waits for the ordering, so that once a
+// second is often enough for Advance.
+func (m *Machine) Idle() bool {
+	return (m.proposal == nil || m.proposal.offered) && m.decided == nil && m.catchUp.behindSince.IsZero()
 }
 
 // putShares stores the dealer sets of the height being decided.

@@ -53,14 +53,13 @@ func (s *Service) Certified() uint64 { return s.certified.Load() }
 // Run returns nil when ctx ends, or the error that stopped the machine.
 func (s *Service) Run(ctx context.Context) error {
 	m, err := NewMachine(s.config)
-	ticker := time.NewTicker(tick)
-	defer ticker.Stop()
+	timer := time.NewTimer(0)
 	for err == nil {
 		s.certified.Store(m.Certified())
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-timer.C:
 		case ticket := <-s.messages.C:
 			err = s.messages.Drain(ticket, m.Receive)
 		case event := <-s.events:
@@ -68,6 +67,9 @@ func (s *Service) Run(ctx context.Context) error {
 		}
 		if err == nil {
 			err = m.Advance(s.now())
+		}
+		if timer.Reset(tick); m.Idle() {
+			timer.Reset(pollEvery)
 		}
 	}
 	return err

@@ -10,7 +10,6 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"log/slog"
-	"math/rand/v2"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -34,8 +33,8 @@ const (
 	MaxFastMessage = 16 << 10
 
 	handshakeTimeout = 5 * time.Second
-	minRedial        = 50 * time.Millisecond
-	maxRedial        = time.Second
+	minRedial        = maxRedial / 32
+	maxRedial        = 2 * time.Second
 )
 
 // Config describes one member's end of the mesh.
@@ -61,6 +60,7 @@ type Mesh struct {
 	links          [][lanes]atomic.Pointer[link]
 	sent, received atomic.Uint64
 	running        sync.WaitGroup
+	born           time.Time
 
 	refusalsMu sync.Mutex
 	refusals   []refusal // by member
@@ -70,7 +70,7 @@ type Mesh struct {
 func New(cfg Config) (*Mesh, error) {
 	identity, err := certificate(cfg.Key)
 	n := cfg.Chain.Size()
-	return &Mesh{Config: cfg, identity: identity, links: make([][lanes]atomic.Pointer[link], n), refusals: make([]refusal, n)}, err
+	return &Mesh{Config: cfg, born: time.Now(), identity: identity, links: make([][lanes]atomic.Pointer[link], n), refusals: make([]refusal, n)}, err
 }
 
 // Run keeps the links up until ctx ends, and then closes them and the listener.
@@ -79,7 +79,6 @@ func (m *Mesh) Run(ctx context.Context) {
 	context.AfterFunc(ctx, func() { m.Listener.Close() })
 	for peer := m.Self + 1; peer < len(m.links); peer++ {
 		m.running.Go(func() { m.redial(ctx, peer, Fast) })
-		m.running.Go(func() { m.redial(ctx, peer, Bulk) })
 	}
 	m.running.Go(func() { m.watch(ctx) })
 	m.accept(ctx)
@@ -107,22 +106,27 @@ func (m *Mesh) Peers() []int {
 // Traffic returns the bytes sent and received on links, TLS included.
 func (m *Mesh) Traffic() (sent, received uint64) { return m.sent.Load(), m.received.Load() }
 
+// redial keeps one lane up. The bulk lane is dialled only while the fast one is
+// up, so a dead peer costs one dial.
 func (m *Mesh) redial(ctx context.Context, peer int, lane Lane) {
 	for wait := minRedial; ctx.Err() == nil; wait = min(2*wait, maxRedial) {
-		// The fast lane probes for both, so a dead peer costs one dial.
-		if lane == Fast || m.links[peer][Fast].Load() != nil {
-			if conn, err := m.handshake(ctx, peer, lane); err != nil {
-				m.Log.Debug("dial failed", "member", m.Chain.Members[peer].Name, "error", err)
-			} else if conn.ConnectionState().NegotiatedProtocol == introduction {
-				m.refuse(ctx, conn, peer, true)
-			} else {
-				start := time.Now()
-				if m.serve(ctx, conn, peer, lane); time.Since(start) > maxRedial {
-					wait = minRedial
-				}
+		if conn, err := m.handshake(ctx, peer, lane); err != nil {
+			m.Log.Debug("dial failed", "member", m.Chain.Members[peer].Name, "error", err)
+		} else if conn.ConnectionState().NegotiatedProtocol == introduction {
+			m.refuse(ctx, conn, peer, true)
+		} else {
+			start := time.Now()
+			linked, unlink := context.WithCancel(ctx)
+			if lane == Fast {
+				m.running.Go(func() { m.redial(linked, peer, Bulk) })
+			}
+			m.serve(linked, conn, peer, lane)
+			if unlink(); time.Since(start) > maxRedial {
+				wait = minRedial
 			}
 		}
-		sleep(ctx, wait/2+rand.N(wait/2))
+		// All of a member's dials fall on one beat, and share a wake-up.
+		sleep(ctx, wait-time.Since(m.born)%wait)
 	}
 }
 
