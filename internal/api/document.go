@@ -55,18 +55,18 @@ func (x *exchange) send(doc *document, caching string) {
 func (x *exchange) sendLarge(caching string, render func() (*document, error)) error {
 	var doc *document
 	err := x.large.run(func() (err error) {
-		if x.largeBytes.Load() >= int64(x.limits.LargeBytes) {
+		if !x.outgoing.makeRoom(x.limits.LargeBytes) {
 			return errBusy
 		}
 		if doc, err = render(); err == nil {
-			x.largeBytes.Add(int64(len(doc.body)))
+			x.outgoing.add(x.conn, len(doc.body))
 		}
 		return err
 	})
 	if err != nil {
 		return err
 	}
-	defer x.largeBytes.Add(-int64(len(doc.body)))
+	defer x.outgoing.remove(x.conn)
 	x.charge(len(doc.body))
 	x.send(doc, caching)
 	return nil

@@ -129,6 +129,24 @@ func TestStalledLargeReadsDelayNoRound(t *testing.T) {
 	apitest.Eventually(t, "the budget is back", func() bool { return ask("/v1/rounds/1/transcript").Status == 200 })
 }
 
+func TestStalledReadersLoseTheBudgetToOthers(t *testing.T) {
+	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout = 1, time.Hour })
+	s.Open(12)
+	status := func() int {
+		c := dial()
+		defer c.Close()
+		request(c, "/v1/rounds/1/transcript")
+		return answer(c).Status
+	}
+	apitest.Eventually(t, "the budget is spent", func() bool {
+		deaf := dial()
+		t.Cleanup(func() { deaf.Close() })
+		go io.WriteString(deaf, strings.Repeat("GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n", 50))
+		return status() == 503 && status() == 503 && status() == 503
+	})
+	apitest.Eventually(t, "another reader is served", func() bool { return status() == 200 })
+}
+
 func TestAReaderThatNeverReadsIsCutOff(t *testing.T) {
 	s := start(t, func(c *api.Config) { c.Limits.WriteTimeout = 50 * time.Millisecond })
 	s.Open(12)

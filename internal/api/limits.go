@@ -5,6 +5,8 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -78,12 +80,12 @@ func fitFileLimit(wanted int, log *slog.Logger) int {
 // A door is one way in, with its own budgets.
 type door struct {
 	*server
-	limits     Limits
-	roster     roster
-	rate       *rate.Limiter // nil for no limit
-	disk       *queue        // for old rounds
-	large      *queue
-	largeBytes atomic.Int64
+	limits   Limits
+	roster   roster
+	rate     *rate.Limiter // nil for no limit
+	disk     *queue        // for old rounds
+	large    *queue
+	outgoing outgoing
 }
 
 func (s *server) newDoor(l Limits) *door {
@@ -100,6 +102,50 @@ func (d *door) charge(bytes int) {
 	if d.rate != nil {
 		d.rate.ReserveN(time.Now(), min(bytes/bytesPerToken, d.rate.Burst()))
 	}
+}
+
+// slowAfter is how long a reader may take over a large answer while others need its room.
+const slowAfter = 2 * time.Second
+
+// outgoing is the large answers on their way to readers, oldest first.
+type outgoing struct {
+	mu      sync.Mutex
+	answers []largeAnswer
+	bytes   int
+}
+
+type largeAnswer struct {
+	conn  net.Conn
+	bytes int
+	since time.Time
+}
+
+func (o *outgoing) add(c net.Conn, bytes int) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.answers, o.bytes = append(o.answers, largeAnswer{c, bytes, time.Now()}), o.bytes+bytes
+}
+
+func (o *outgoing) remove(c net.Conn) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	if i := slices.IndexFunc(o.answers, func(a largeAnswer) bool { return a.conn == c }); i >= 0 {
+		o.bytes -= o.answers[i].bytes
+		o.answers = slices.Delete(o.answers, i, i+1)
+	}
+}
+
+// makeRoom reports whether another answer fits the budget. It cuts off the
+// slowest readers if need be, or a few that never read would hold it all.
+func (o *outgoing) makeRoom(budget int) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	for o.bytes >= budget && len(o.answers) > 0 && time.Since(o.answers[0].since) > slowAfter {
+		go o.answers[0].conn.Close() // closing TLS may block
+		o.bytes -= o.answers[0].bytes
+		o.answers = slices.Delete(o.answers, 0, 1)
+	}
+	return o.bytes < budget
 }
 
 // A queue runs a few jobs at once, and lets a bounded number wait a bounded time.
