@@ -17,9 +17,11 @@ import (
 	"tallyglass.example/tallyglass/internal/chaintest"
 )
 
-func live(t *testing.T) (*chaintest.Network, string) {
-	network := chaintest.New(1, 4, beacon.Params{StartMS: time.Now().UnixMilli() - 1000, PeriodMS: 200, RoundsPerEpoch: 2, Cap: 1})
-	url, stop := apitest.Live(network, math.MaxUint64)
+// serve publishes six rounds from a start, whose epochs it has decided beforehand.
+func serve(t *testing.T, start time.Time) (*chaintest.Network, string) {
+	network := chaintest.New(1, 4, beacon.Params{StartMS: start.UnixMilli(), PeriodMS: 200, RoundsPerEpoch: 2, Cap: 1})
+	network.Epoch(3)
+	url, stop := apitest.Live(network, 6)
 	t.Cleanup(stop)
 	return network, url
 }
@@ -30,8 +32,15 @@ func brief(urls ...string) Config {
 
 func TestReadersOutliveADeadServer(t *testing.T) {
 	t.Parallel()
-	network, url := live(t)
-	r := chaintest.Must(Run(t.Context(), network.Chain, brief("http://127.0.0.1:1", url)))
+	// The start is in the chain's hash, so a slow machine needs a later one.
+	network, url := serve(t, time.Now())
+	for lead := time.Second; time.Now().After(network.Due(1)); lead *= 2 {
+		network, url = serve(t, time.Now().Add(lead))
+	}
+	apitest.Get(url + "/v1/rounds/1?wait=60s")
+	c := brief("http://127.0.0.1:1", url)
+	c.Start = network.Due(2)
+	r := chaintest.Must(Run(t.Context(), network.Chain, c))
 	if r.Wrong+r.Failed+r.Missed+r.Stale > 0 || r.Answered < 100 || r.Deliveries != 40 || r.Moved == 0 || r.Retried == 0 || r.Verified < 5 {
 		t.Errorf("%+v", r)
 	}
@@ -39,7 +48,8 @@ func TestReadersOutliveADeadServer(t *testing.T) {
 
 func TestEveryKindOfWrongAnswerIsCaught(t *testing.T) {
 	t.Parallel()
-	network, url := live(t)
+	network, url := serve(t, time.Now().Add(-2*time.Second))
+	second := network.Open(2).JSON()
 	var served atomic.Int64
 	flip := func(body []byte, field string) []byte {
 		if i := bytes.LastIndex(body, []byte(field)); i >= 0 {
@@ -53,7 +63,7 @@ func TestEveryKindOfWrongAnswerIsCaught(t *testing.T) {
 		"two different": func(_ http.Header, _ string, body []byte) []byte {
 			return append(body, " "[:served.Add(1)/50%2]...)
 		},
-		"answered with": func(http.Header, string, []byte) []byte { return network.Open(2).JSON() },
+		"answered with": func(http.Header, string, []byte) []byte { return second },
 		"before it was due": func(_ http.Header, path string, body []byte) []byte {
 			if strings.HasSuffix(path, "latest") {
 				return []byte(`{"round":9999}`)
