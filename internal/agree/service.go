@@ -5,6 +5,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/background"
 	"tallyglass.example/tallyglass/internal/inbox"
 	"tallyglass.example/tallyglass/internal/wire"
 )
@@ -56,6 +57,7 @@ func (s *Service) Run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	for err == nil {
 		s.certified.Store(m.Certified())
+		background.Hurry(m.schedule.Urgent(m.height, s.now()))
 		select {
 		case <-ctx.Done():
 			return nil

@@ -2,11 +2,21 @@
 // cannot delay opening a round, which has milliseconds.
 package background
 
-import "runtime"
+import (
+	"runtime"
+	"sync/atomic"
+)
 
 // slots leaves one of Go's processors free: a thread keeps its processor even
 // while the kernel holds it back.
 var slots = make(chan struct{}, max(1, runtime.GOMAXPROCS(0)-1))
+
+// Priorities are a matter of the whole process, and so is this.
+var hurried atomic.Bool
+
+// Hurry says whether the minutes to spare have run out. Work begun in a hurry
+// keeps the usual priority: a round opened a little late is better than none sealed.
+func Hurry(now bool) { hurried.Store(now) }
 
 // Each calls work(0) to work(count − 1) on threads of low priority, waits for
 // them all, and returns the first error. work must not call Each.
@@ -17,8 +27,9 @@ func Each(count int, work func(i int) error) (first error) {
 		go func() {
 			// Never unlocked, so the thread ends with this goroutine: a priority
 			// cannot be raised again without privilege.
-			runtime.LockOSThread()
-			lowerThreadPriority()
+			if runtime.LockOSThread(); !hurried.Load() {
+				lowerThreadPriority()
+			}
 			results <- work(i)
 			<-slots
 		}()

@@ -32,3 +32,15 @@ func TestOnlyTheWorkRunsAtLowPriority(t *testing.T) {
 		}
 	}
 }
+
+func TestWorkInAHurryKeepsItsPriority(t *testing.T) {
+	Hurry(true)
+	defer Hurry(false)
+	before := nice()
+	Each(4, func(int) error {
+		if got := nice(); got != before {
+			t.Errorf("work runs at %d, want %d", got, before)
+		}
+		return nil
+	})
+}

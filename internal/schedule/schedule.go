@@ -146,6 +146,14 @@ func (s Schedule) Start(height uint64) time.Time {
 	return s.Due(s.FirstRound(s.FirstEpoch(height))).Add(-s.Lookahead())
 }
 
+// Urgent reports whether a height has used up half of the time between its start
+// and the first round that it seals. So it is after a long halt, on a busy
+// machine, and just before genesis.
+func (s Schedule) Urgent(height uint64, now time.Time) bool {
+	needed := s.Due(s.FirstRound(s.FirstEpoch(max(height, 2) - 1)))
+	return needed.Sub(now) < (s.Lookahead()-s.Span())/2
+}
+
 // Shortfall says why faulty proposers could stall this schedule, or returns
 // nil if they cannot. Safety never depends on it.
 func (s Schedule) Shortfall() error {

@@ -188,3 +188,22 @@ func TestDeriveKeepsWhatIsGivenAndRefusesNonsense(t *testing.T) {
 		}
 	}
 }
+
+func TestAHeightIsUrgentOnlyOnceTheBufferIsHalfGone(t *testing.T) {
+	s := schedule.Schedule{Params: beacon.Params{StartMS: 1e12, PeriodMS: 2000, RoundsPerEpoch: 30, Cap: 1, LookaheadMS: 180_000}}
+	for _, c := range []struct {
+		height uint64
+		now    time.Time
+		want   bool
+	}{
+		{9, s.Start(9), false},
+		{9, s.Start(9).Add(59 * time.Second), false},
+		{9, s.Start(9).Add(61 * time.Second), true},
+		{1, s.Due(1).Add(-time.Hour), false},
+		{1, s.Due(1).Add(-time.Second), true},
+	} {
+		if got := s.Urgent(c.height, c.now); got != c.want {
+			t.Errorf("height %d, %v after its start: %v", c.height, c.now.Sub(s.Start(c.height)), got)
+		}
+	}
+}
