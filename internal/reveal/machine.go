@@ -207,7 +207,9 @@ func (m *Machine) releaseAt(r uint64, now time.Time) time.Time {
 		// keeps a few fast ones from opening the whole lookahead.
 		return due.Add(-m.chain.Period())
 	}
-	if now.Before(due.Add(m.chain.Period())) || m.sealed >= r+m.schedule.Reserve() {
+	// A round that falls due during a halt will be overdue when it opens.
+	halted := now.After(m.chain.Due(m.next).Add(m.chain.Period() + stalled))
+	if now.Before(due.Add(m.chain.Period())) && !halted || m.sealed >= r+m.schedule.Reserve() {
 		return due
 	}
 	// Overdue, and eating into the reserve: make it last.

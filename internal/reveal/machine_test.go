@@ -103,6 +103,22 @@ func TestOverdueRoundsSpareTheReserve(t *testing.T) {
 	s.wantRounds(0, 45)
 }
 
+// Rounds that fall due during a halt are on time by the clock, and must spare the reserve all the same.
+func TestAHaltDoesNotSpendTheReserve(t *testing.T) {
+	s := seven(t)
+	s.sealed = 12
+	s.justAfter(1)
+	for _, m := range s.members[4:] {
+		m.stop()
+	}
+	s.justAfter(20)
+	for _, m := range s.members[4:] {
+		m.start()
+	}
+	s.runUntil(s.now.Add(1500 * time.Millisecond))
+	s.wantRounds(0, int(s.sealed-schedule.Of(s.Chain).Reserve()))
+}
+
 // counting notes how often the slow path is taken.
 type counting struct {
 	Epoch
