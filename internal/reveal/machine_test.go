@@ -155,7 +155,11 @@ func TestALiarIsFoundOnceAndRemembered(t *testing.T) {
 		share(3, from, s.share(3, from))
 	}
 	m.Advance(s.Due(3))
-	if opened, _ := m.Advance(s.Due(3).Add(patience)); len(opened) != 1 {
+	// But honest shares that are merely slow must not have it checked in every round.
+	if m.Advance(s.Due(3).Add(2 * patience)); singles > 0 {
+		t.Error("a known liar was heard while the others could still come")
+	}
+	if opened, _ := m.Advance(s.Due(3).Add(stalled)); len(opened) != 1 {
 		t.Error("a former liar's right share was not used")
 	}
 }

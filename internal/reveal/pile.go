@@ -57,7 +57,7 @@ func (m *Machine) interpolate(now time.Time) (curve.G1, bool) {
 				return s, true
 			}
 			doubtful = usable[:q]
-		} else if within(now, p.releasedAt, patience/2) {
+		} else if within(now, p.releasedAt, stalled) {
 			break // a known liar gets a hearing only if the others stay silent
 		}
 		if !m.examine(p, doubtful) {
@@ -75,13 +75,18 @@ func (m *Machine) examine(p *pile, shares []pvss.Share) (learned bool) {
 	for _, s := range shares {
 		p.state[s.Member] = checked
 	}
-	for _, s := range e.Suspects(j, shares) {
+	learned = len(shares) > 0
+	// Halving pays only where most shares are right.
+	if slices.ContainsFunc(shares, func(s pvss.Share) bool { return m.suspect[s.Member] <= m.next }) {
+		shares = e.Suspects(j, shares)
+	}
+	for _, s := range shares {
 		if !e.Decrypts(j, s) {
 			m.blame(s.Member)
 			p.shares = slices.DeleteFunc(p.shares, func(o pvss.Share) bool { return o.Member == s.Member })
 		}
 	}
-	return len(shares) > 0
+	return learned
 }
 
 func (m *Machine) blame(member int) {
