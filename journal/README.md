@@ -1,0 +1,41 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, what failed, and the wrong guesses.
+
+**Before the first line**
+- [The job, and the one number](job-and-target.md)
+- [Which sharing scheme](sharing-scheme.md)
+- [Attacking the design before building it](attacking-the-design.md)
+
+**Agreement**
+- [Blocks of a fixed size, and a proposer order that colluders cannot crowd](schedule.md)
+- [One CometBFT instance a height, carried over our own links](embedding-cometbft.md)
+- [The record holds the lock](signing-record.md)
+
+**Speed**
+- [The baseline](baseline.md)
+- [Raw or mixed blocks](raw-or-mixed.md)
+- [Keeping epoch work out of a round's way](epoch-work.md)
+
+**Serving**
+- [How history lies on disk](storage-layout.md)
+- [Which HTTP engine](http-engine.md)
+- [How a mirror follows](mirror-following.md)
+- [Shielding members from readers](shielding-members.md)
+
+**Readers**
+- [How the Go client lives with bad servers](client-hedging.md)
+- [A second verifier, from the specifications alone](second-verifier.md)
+- [What a draw binds, and how it chooses](draw-design.md)
+- [Ten million entrants](ten-million-entrants.md)
+- [The page](page.md)
+
+**Attacking it**
+- [The devnet: ports, children and the genesis time](devnet.md)
+- [How to attack the cluster, and how to know that the attack could have won](fault-laboratory.md)
+- [Attacking the members with their own keys](attacking-the-members.md)
+- [How to show that a bit cannot be forced](bias-experiment.md)
+
+**Operating it**
+- [What the margin counts](margin.md)
+- [Running it for years](running-it.md)
