@@ -19,7 +19,6 @@ Measured at 120 members. The times are `go test ./internal/dealing -bench At120`
 | sent to peers, a node a round | 34 KB | 25 KB |
 | disk kept, a node a round | 16.4 KB | 7.0 KB |
 | five years (calculated) | 1.3 TB | 0.55 TB |
-| the least cap that 240 members need fits in 8 MB | no | yes |
 | an auditor can check that each round was recoverable | yes | yes |
 | an auditor can check each dealer's own shares | yes | no |
 

@@ -28,8 +28,9 @@ const (
 	slotSize
 )
 
-// Slots on loopback lie below the ports that systems give to outgoing connections.
-const firstSlot, slots = 20000, 2500
+// Slots on loopback lie below the ports that systems give to outgoing connections,
+// which start as low as 16384, and above those that browsers refuse.
+const firstSlot, slots = 10100, 1250
 
 // DefaultBasePort is where the slots of a layout over several hosts begin.
 const DefaultBasePort = 7100
