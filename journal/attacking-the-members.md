@@ -63,6 +63,13 @@ turn. Besides the cheaper check, a proposer now gets up to five turns' notice on
 Halving loses when all 39 lie in one round. It was chosen because a liar is remembered for 2,000 rounds: lying together
 slows one round in 2,000, and lying one by one slows 2% of them, which is what p99 sees.
 
+It was first applied to known liars too, who were heard after 200 ms. On a slow machine that made every slow round
+slower. They are now checked singly, and only after a second.
+
+## A wrong way to measure
+The runs at 120 members were started side by side, on a machine that was already full. They starved each other, and
+most say more about that than about the attacks. Fewer runs, one at a time, would have shown more.
+
 ## What is left
 - A wasted turn includes a block's check, which no timeout bounds. The schedule allows 1.9 s for it, and about 5 s
   with its slack; one core takes 0.6 s. A quorum that slow, during the worst schedule, stalls the beacon. Giving up
