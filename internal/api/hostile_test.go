@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -142,7 +143,7 @@ func TestStalledReadersLoseTheBudgetToOthers(t *testing.T) {
 		deaf := dial()
 		t.Cleanup(func() { deaf.Close() })
 		go io.WriteString(deaf, strings.Repeat("GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n", 50))
-		return status() == 503 && status() == 503 && status() == 503
+		return slices.Equal([]int{status(), status(), status()}, []int{503, 503, 503})
 	})
 	apitest.Eventually(t, "another reader is served", func() bool { return status() == 200 })
 }
