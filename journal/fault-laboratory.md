@@ -49,3 +49,14 @@ product itself (measured, n = 7):
 - That the warm-up could assume the whole machine. With 29 clusters starting at once, five had not
   sealed round 1 when it was due, and failed on time before any fault. The estimate now counts
   neighbours, and the devnet links its program instead of copying 60 MB ahead of the first fsync.
+- That a busy machine only adds noise. Shared with other work, at 500 to 1,700 runnable threads on 32
+  cores, it failed many runs on time, and two of the causes were the system's own: epoch work at low
+  priority starved when it was most needed, and a halt spent the reserve. See
+  [the results](../docs/results/faults.md). Each result now says how saturated the machine was. That
+  figure excuses nothing: the run still fails.
+
+## Priority of epoch work
+Epoch work ran ten steps below normal, so as not to delay rounds. On two cores beside six busy loops, a
+devnet of 7 then opened 0, 0 and 0 of its first 6 rounds (measured). Always using normal priority would
+give up the gain in lag, and slow the clearing of a short backlog. So it keeps normal priority only once
+a height has used half of its time. The same test then opened 5, 6 and 1. Beside 16 busy loops both fail.
