@@ -49,7 +49,7 @@ start that host's part there with --host.`,
 	f.IntVar(&c.Mirrors, "mirrors", 1, "how many mirrors")
 	f.DurationVar(&c.Warmup, "warmup", 0, "the time until genesis, in which to seal rounds ahead (default estimated from the cores)")
 	f.StringSliceVar(&c.Hosts, "hosts", nil, "lay the network out over these hosts, and start nothing")
-	f.IntVar(&c.BasePort, "base-port", devnet.DefaultBasePort, "the first port of a layout over --hosts; each process takes four")
+	f.IntVar(&c.BasePort, "base-port", devnet.DefaultBasePort, "the first port of a layout over --hosts; each process takes five")
 	f.StringVar(&c.Host, "host", "", "start this host's part of the layout in --dir")
 	c.AddFlags(f)
 	cmd.MarkFlagsMutuallyExclusive("hosts", "host")

@@ -52,7 +52,7 @@ records, and give them all to "bias report".`,
 	f.StringVar(&c.Binary, "bin", "", "the tallyglass `program` (default built from the source in this folder)")
 	f.StringSliceVar(&c.Hosts, "hosts", nil, "lay the honest members out over these hosts, and start nothing")
 	f.StringSliceVar(&c.CoalitionHosts, "coalition-hosts", nil, "and the colluders over these")
-	f.IntVar(&c.BasePort, "base-port", devnet.DefaultBasePort, "the first port of a layout over --hosts; each member takes four")
+	f.IntVar(&c.BasePort, "base-port", devnet.DefaultBasePort, "the first port of a layout over --hosts; each member takes five")
 	f.StringVar(&c.Host, "host", "", "start this host's part of the layout in --dir")
 	c.AddFlags(f)
 	cmd.MarkFlagsMutuallyExclusive("hosts", "host")

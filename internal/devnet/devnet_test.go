@@ -75,7 +75,7 @@ func TestALayoutOverHosts(t *testing.T) {
 	for _, p := range open(t, c).Local() {
 		got = append(got, p.Name, p.URL, p.Argv[slices.Index(p.Argv, "--listen")+1])
 	}
-	if want := []string{"node-1", "http://bee:7106", ":7105", "node-3", "http://bee:7114", ":7113"}; !slices.Equal(got, want) {
+	if want := []string{"node-1", "http://bee:7107", ":7106", "node-3", "http://bee:7117", ":7116"}; !slices.Equal(got, want) {
 		t.Errorf("bee runs %v, not %v", got, want)
 	}
 	c.Host = "cat"
