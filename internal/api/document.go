@@ -55,7 +55,7 @@ func (x *exchange) send(doc *document, caching string) {
 func (x *exchange) sendLarge(caching string, render func() (*document, error)) error {
 	var doc *document
 	err := x.large.run(func() (err error) {
-		if !x.outgoing.makeRoom(x.limits.LargeBytes) {
+		if !x.outgoing.makeRoom(x.limits.LargeBytes, x.limits.SlowAfter) {
 			return errBusy
 		}
 		if doc, err = render(); err == nil {

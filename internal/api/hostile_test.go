@@ -95,7 +95,7 @@ func startOnPipes(t testing.TB, change func(*api.Limits)) (s *apitest.Server, di
 }
 
 func TestStalledLargeReadsDelayNoRound(t *testing.T) {
-	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout = 1, time.Hour })
+	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout, l.SlowAfter = 1, time.Hour, time.Hour })
 	s.Open(12)
 	ask := func(path string) apitest.Answer {
 		c := dial()

@@ -28,13 +28,14 @@ type Limits struct {
 
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
 	WriteTimeout time.Duration // for an answer to be taken
+	SlowAfter    time.Duration // for a large one, while others need its share of LargeBytes
 }
 
 // MirrorLimits suit a process that does nothing but serve.
 func MirrorLimits() Limits {
 	return Limits{
 		Connections: 18000, Workers: max(1, runtime.GOMAXPROCS(0)/4), LargeBytes: 64 << 20, CachedRounds: 8192,
-		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
+		SlowAfter: 2 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 	}
 }
 
@@ -42,13 +43,13 @@ func MirrorLimits() Limits {
 func MemberLimits() Limits {
 	return Limits{
 		Connections: 256, PerAddress: 128, Rate: 1000, Workers: 1, LargeBytes: 16 << 20, CachedRounds: 256,
-		ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second,
+		SlowAfter: 2 * time.Second, ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second,
 	}
 }
 
 var reservedLimits = Limits{
 	Connections: 256, Workers: 1, LargeBytes: 16 << 20,
-	ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
+	SlowAfter: 2 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
 }
 
 const (
@@ -104,9 +105,6 @@ func (d *door) charge(bytes int) {
 	}
 }
 
-// slowAfter is how long a reader may take over a large answer while others need its room.
-const slowAfter = 2 * time.Second
-
 // outgoing is the large answers on their way to readers, oldest first.
 type outgoing struct {
 	mu      sync.Mutex
@@ -137,7 +135,7 @@ func (o *outgoing) remove(c net.Conn) {
 
 // makeRoom reports whether another answer fits the budget. It cuts off the
 // slowest readers if need be, or a few that never read would hold it all.
-func (o *outgoing) makeRoom(budget int) bool {
+func (o *outgoing) makeRoom(budget int, slowAfter time.Duration) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	for o.bytes >= budget && len(o.answers) > 0 && time.Since(o.answers[0].since) > slowAfter {

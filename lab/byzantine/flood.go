@@ -81,7 +81,7 @@ func mutants(t *traitor) {
 	note := func(m wire.Message) { data := wire.Encode(m); recent[data[0]] = data }
 	onHear(t, func(_ int, m wire.Message) { note(m) })
 	onSay(t, func(m wire.Message, _ []int) { note(m) })
-	t.every(time.Millisecond*time.Duration(len(t.gang))*5, func() {
+	t.every(min(100*time.Millisecond, time.Millisecond*time.Duration(len(t.gang))*5), func() {
 		for _, data := range recent {
 			if len(data) > mesh.MaxFastMessage && t.Rand.IntN(20) > 0 {
 				continue
