@@ -35,7 +35,10 @@ whether more compactions may run at once, and ours never may, so it now has no t
 a second and not a quarter.
 
 With 39 down a node cost 75 ms a round. Each dead peer had two goroutines waking on their own jittered timers.
-Now the bulk lane is dialled only while the fast one is up, and all dials share one beat, every 2 s.
+Now the bulk lane is dialled only while the fast one is up, and all dials share one beat, every 2 s. With both changes that fell to 35 ms.
+
+Low priority had a price, which a busy machine showed: agreement starved. So a height that has used half its time
+keeps the usual priority.
 
 ## What is left
 A profile at a period of 1 s: checking blocks 28%, opening 16%, sending shares 12%, Go's scheduler 14%, reading
