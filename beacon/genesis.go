@@ -100,6 +100,9 @@ func (p Params) HeightOf(epoch uint64) uint64 { return epoch/uint64(p.Cap) + 1 }
 // FirstEpoch returns the first epoch of the block at a height.
 func (p Params) FirstEpoch(height uint64) uint64 { return (height - 1) * uint64(p.Cap) }
 
+// RoundsThrough returns the last round of the block at a height, or 0 for height 0.
+func (p Params) RoundsThrough(height uint64) uint64 { return p.FirstRound(p.FirstEpoch(height+1)) - 1 }
+
 // A Chain is a verified genesis. It is safe for concurrent use, and must not be changed.
 type Chain struct {
 	Genesis

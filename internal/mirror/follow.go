@@ -136,7 +136,7 @@ func (m *mirror) fetchSeals(ctx context.Context, u *source) error {
 
 func (m *mirror) fetchOpenings(ctx context.Context, u *source) error {
 	head := m.store.Head()
-	from, unsealed := head.Round+1, m.Chain.FirstRound(m.Chain.FirstEpoch(head.Sealed+1))
+	from, unsealed := head.Round+1, m.Chain.RoundsThrough(head.Sealed)+1
 	if from == unsealed {
 		select {
 		case <-head.Changed:

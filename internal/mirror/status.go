@@ -75,7 +75,7 @@ func (m *mirror) watch(ctx context.Context) error {
 		}
 		m.metrics.lag.Set(max(0, late, m.Now().Sub(m.Chain.Due(head.Round+1))).Seconds())
 		m.metrics.round.Set(float64(head.Round))
-		m.metrics.sealed.Set(float64(m.Chain.FirstRound(m.Chain.FirstEpoch(head.Sealed+1)) - 1))
+		m.metrics.sealed.Set(float64(m.Chain.RoundsThrough(head.Sealed)))
 		select {
 		case <-head.Changed:
 			continue

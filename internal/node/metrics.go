@@ -20,7 +20,7 @@ func (m *member) metrics() *prometheus.Registry {
 		r.MustRegister(prometheus.NewCounterFunc(opts, func() float64 { return float64(value()) }))
 	}
 	gauge("round", "The newest stored round.", func() float64 { return float64(m.store.Head().Round) })
-	sealed := func() uint64 { return m.Chain.FirstRound(m.Chain.FirstEpoch(m.store.Head().Sealed+1)) - 1 }
+	sealed := func() uint64 { return m.Chain.RoundsThrough(m.store.Head().Sealed) }
 	gauge("sealed_round", "The newest sealed round.", func() float64 { return float64(sealed()) })
 	gauge("sealed_ahead_seconds", "How long the sealed rounds last; negative when overdue.", func() float64 {
 		return m.Chain.Due(sealed()).Sub(m.Now()).Seconds()

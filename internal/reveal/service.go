@@ -99,7 +99,7 @@ func (s *Service) step(ctx context.Context) error {
 			m.Add(e)
 			preparing = false
 		}
-		m.Sealed(s.Chain.FirstRound(s.Chain.FirstEpoch(s.Store.Head().Sealed+1)) - 1)
+		m.Sealed(s.Chain.RoundsThrough(s.Store.Head().Sealed))
 		opened, wake := m.Advance(s.Now())
 		if !m.CaughtUp() {
 			s.level.Store(-1)

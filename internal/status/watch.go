@@ -104,7 +104,7 @@ func (w *Watch) Run(ctx context.Context) {
 
 func (w *Watch) update(linked []int) {
 	now, c := w.Now(), w.Chain
-	sealed := c.FirstRound(c.FirstEpoch(w.Head().Sealed+1)) - 1
+	sealed := c.RoundsThrough(w.Head().Sealed)
 	overdue := now.Sub(c.Due(w.round + 1))
 	r := &Report{
 		Chain: c.Hash(), ViewOf: c.Members[w.Self].Name, Time: stamp(now), Started: stamp(w.started),

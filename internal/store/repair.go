@@ -180,7 +180,7 @@ func (s *Store) reconcile() error {
 			return err
 		}
 	}
-	unsealed := s.chain.FirstRound(s.chain.FirstEpoch(s.Head().Sealed + 1))
+	unsealed := s.chain.RoundsThrough(s.Head().Sealed) + 1
 	if err := s.keepPrefix(&s.openings, 1, unsealed); err != nil {
 		return err
 	}
