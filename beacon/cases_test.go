@@ -107,6 +107,7 @@ func roundVectors() []vector {
 		f.vector("unknown key", malformed, edit(good, `"epoch"`, `"note":1,"epoch"`)),
 		f.vector("missing key", malformed, edit(good, `"epoch":1,`, "")),
 		f.vector("repeated key", malformed, edit(good, `"round"`, `"round":6,"round"`)),
+		f.vector("repeated key, behind a number that no float holds", malformed, behindHugeNumber(good)),
 		f.vector("key in another case", malformed, edit(good, `"round"`, `"Round"`)),
 		f.vector("number with a fraction", malformed, edit(good, `"round":5`, `"round":5.0`)),
 		f.vector("number as a string", malformed, edit(good, `"round":5`, `"round":"5"`)),

@@ -37,6 +37,13 @@ func edit(doc []byte, pattern, replacement string) []byte {
 // shorten drops the first byte of the first hexadecimal string under a key.
 func shorten(doc []byte, key string) []byte { return edit(doc, `("`+key+`":\[?")..`, "$1") }
 
+// behindHugeNumber puts a false proof before a round's own. A verifier that looks
+// for repeats by counting tokens, and stops at 1e999, finds the count that it expects.
+func behindHugeNumber(round []byte) []byte {
+	const start, tokensInStart = `{"proof":{"x":[`, 5
+	return slices.Concat([]byte(start), bytes.Repeat([]byte("0,"), len(tokens(round))-tokensInStart), []byte("1e999]},"), round[1:])
+}
+
 func flip(b []byte, at int) []byte {
 	b = bytes.Clone(b)
 	b[at] ^= 1

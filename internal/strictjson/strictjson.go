@@ -26,15 +26,22 @@ func Unmarshal(data []byte, v any) error {
 	return nil
 }
 
-func tree(data []byte) (v any) {
+// decoder leaves numbers as text. Otherwise it would round them, and stop at one
+// that is too large for a float64, with the rest of the document unseen.
+func decoder(data []byte) *json.Decoder {
 	d := json.NewDecoder(bytes.NewReader(data))
 	d.UseNumber()
-	_ = d.Decode(&v) // data is known to be JSON
+	return d
+}
+
+func tree(data []byte) (v any) {
+	_ = decoder(data).Decode(&v) // data is known to be JSON
 	return v
 }
 
+// countTokens sees repeated keys, of which a tree keeps only the last.
 func countTokens(data []byte) (count int) {
-	for d := json.NewDecoder(bytes.NewReader(data)); ; count++ {
+	for d := decoder(data); ; count++ {
 		if _, err := d.Token(); err != nil {
 			return count
 		}
