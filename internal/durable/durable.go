@@ -1,5 +1,4 @@
-// Package durable writes small files so that they survive a power cut whole,
-// or not at all.
+// Package durable writes small files and folders so that they survive a power cut.
 package durable
 
 import (
@@ -10,7 +9,7 @@ import (
 )
 
 // Replace puts data at path, over whatever is there. When it returns nil, the
-// file and its name are on the disk.
+// file and its name are on the disk. A crash leaves the old file or the new, whole.
 func Replace(path string, data []byte, perm fs.FileMode) error {
 	temp := path + ".tmp"
 	if err := write(temp, data, os.O_TRUNC, perm); err != nil {
@@ -56,7 +55,10 @@ func write(path string, data []byte, flag int, perm fs.FileMode) error {
 	if _, err = f.Write(data); err == nil {
 		err = f.Sync()
 	}
-	return errors.Join(err, f.Close())
+	if err = errors.Join(err, f.Close()); err != nil {
+		_ = os.Remove(path) // or a part of it would stand in the way of the next try
+	}
+	return err
 }
 
 func syncDir(path string) error {
