@@ -83,7 +83,7 @@ func ask[T any](ctx context.Context, c *Client, q query[T]) (none T, err error) 
 			if failed[r.server] == nil {
 				launch(1)
 			}
-			fault := &ServerError{r.server, r.err}
+			fault := &ServerError{redacted(r.server), r.err}
 			failed[r.server] = fault
 			c.report(fault)
 			if q.due.IsZero() && q.plausible != nil && q.plausible(r.err) {

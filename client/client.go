@@ -61,7 +61,7 @@ func WithReport(report func(*ServerError)) Option { return func(c *Client) { c.r
 // Dial fetches and checks the genesis of the chain with the given hash, and
 // returns a client for it.
 func Dial(ctx context.Context, hash beacon.Hash, urls []string, options ...Option) (*Client, error) {
-	c, err := New(nil, urls, options...)
+	c, err := configure(urls, options)
 	if err != nil {
 		return nil, err
 	}
@@ -84,11 +84,24 @@ func verifyInfo(hash beacon.Hash, body []byte) (*beacon.Chain, error) {
 
 // New is [Dial] for a caller that already has the chain. It sends nothing.
 func New(chain *beacon.Chain, urls []string, options ...Option) (*Client, error) {
-	c := &Client{chain: chain, http: http.DefaultClient, now: time.Now, report: func(*ServerError) {}}
+	if chain == nil {
+		return nil, errors.New("a client needs a chain; with only its hash, use Dial")
+	}
+	c, err := configure(urls, options)
+	if err != nil {
+		return nil, err
+	}
+	c.chain = chain
+	return c, nil
+}
+
+// configure returns a client that lacks only its chain.
+func configure(urls []string, options []Option) (*Client, error) {
+	c := &Client{http: http.DefaultClient, now: time.Now, report: func(*ServerError) {}}
 	for _, raw := range urls {
 		u, err := url.Parse(raw)
 		if err != nil || u.Scheme != "http" && u.Scheme != "https" || u.Host == "" || strings.ContainsAny(raw, "?#") {
-			return nil, fmt.Errorf("%q is not a server's URL, such as https://mirror.example", raw)
+			return nil, fmt.Errorf("%q is not a server's URL, such as https://mirror.example", redacted(raw))
 		}
 		if server := strings.TrimRight(raw, "/"); !slices.Contains(c.servers, server) {
 			c.servers = append(c.servers, server)

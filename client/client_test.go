@@ -179,6 +179,27 @@ func TestDialTrustsOnlyTheHash(t *testing.T) {
 			t.Errorf("%q was accepted", urls)
 		}
 	}
+	if _, err := client.New(nil, []string{"http://host"}); err == nil {
+		t.Error("a client was made without a chain")
+	}
+}
+
+func TestAPasswordInAURLIsNotRepeated(t *testing.T) {
+	var said []string
+	f := newFleet(func(r *http.Request) (*http.Response, error) {
+		if _, password, _ := r.BasicAuth(); password != "hunter2" {
+			t.Errorf("the server was given the password %q", password)
+		}
+		return dead(r)
+	})
+	report := client.WithReport(func(fault *client.ServerError) { said = append(said, fault.URL) })
+	for _, url := range []string{"http://ann:hunter2@0", "htp://ann:hunter2@0", "http://ann:hunter2@0:port"} {
+		_, err := client.Dial(t.Context(), network().Hash(), []string{url}, f.option(), report)
+		said = append(said, err.Error())
+	}
+	if all := strings.Join(said, "\n"); strings.Contains(all, "hunter2") || strings.Count(all, "@0") != 4 {
+		t.Error(all)
+	}
 }
 
 func TestWaitIsPrompt(t *testing.T) {

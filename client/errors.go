@@ -3,6 +3,7 @@ package client
 import (
 	"errors"
 	"fmt"
+	"regexp"
 	"strings"
 	"time"
 
@@ -36,12 +37,17 @@ func (e *StaleError) Error() string {
 
 // A ServerError is one server's failure.
 type ServerError struct {
-	URL string
+	URL string // without any password
 	Err error
 }
 
 func (e *ServerError) Error() string { return e.URL + ": " + e.Err.Error() }
 func (e *ServerError) Unwrap() error { return e.Err }
+
+var password = regexp.MustCompile(`(//[^/:]*:)[^/]*@`)
+
+// redacted makes a URL fit for a log, even one that cannot be parsed.
+func redacted(url string) string { return password.ReplaceAllString(url, "${1}xxxxx@") }
 
 // failures is why no server gave an answer, on one line.
 type failures []error

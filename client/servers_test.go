@@ -111,7 +111,10 @@ func stuckAt(round uint64) server { return upTo(func() uint64 { return min(round
 func slow(d time.Duration, s server) server {
 	return func(r *http.Request) (*http.Response, error) {
 		response, err := s(r)
-		return response, cmp.Or(err, pause(r, d))
+		if err := cmp.Or(err, pause(r, d)); err != nil {
+			return nil, err
+		}
+		return response, nil
 	}
 }
 
