@@ -85,6 +85,10 @@ func TestAFailedReadIsNotAShortList(t *testing.T) {
 			t.Errorf("after %q: got %v", start, err)
 		}
 	}
+	// This one fails once, while the list is searched for a byte order mark, and then ends.
+	if _, err := ReadList(iotest.TimeoutReader(strings.NewReader("A")), Text); !errors.Is(err, iotest.ErrTimeout) {
+		t.Errorf("got %v", err)
+	}
 }
 
 type countingFile struct {
@@ -117,6 +121,26 @@ func TestVerifyFileStreams(t *testing.T) {
 	}
 	if lists > 4 {
 		t.Errorf("four checks read the list %d times", lists)
+	}
+}
+
+// A blankDisk is zeros without end. It fails a test that reads far into them.
+type blankDisk struct {
+	t    *testing.T
+	read int
+}
+
+func (d *blankDisk) ReadAt(b []byte, _ int64) (int, error) {
+	if d.read += len(b); d.read > 2*maxTail {
+		d.t.Fatal("a huge file is being read whole")
+	}
+	clear(b)
+	return len(b), nil
+}
+
+func TestVerifyFileDoesNotLoadAHugeFile(t *testing.T) {
+	if _, err := VerifyFile(&blankDisk{t: t}, 100<<30, network().Hash(), nil); err == nil || class(err) != "neither" {
+		t.Errorf("got %v, want no verdict", err)
 	}
 }
 

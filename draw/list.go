@@ -65,7 +65,9 @@ func ReadList(r io.Reader, format Format) (*List, error) {
 	}
 	b := builder{List: &List{summary: Summary{Format: format}}}
 	in := bufio.NewReaderSize(r, maxLine)
-	if start, _ := in.Peek(3); string(start) == "\ufeff" {
+	if start, err := in.Peek(3); err != nil && err != io.EOF {
+		return nil, err
+	} else if string(start) == "\ufeff" {
 		_, _ = in.Discard(3) // they were just seen
 	}
 	for number, more := 1, true; more; number++ {
