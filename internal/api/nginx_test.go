@@ -42,9 +42,10 @@ func startNginx(t *testing.T, upstream string) (url string) {
 }
 
 func TestThroughNginx(t *testing.T) {
-	s := start(t)
+	s := start(t, func(c *api.Config) { c.Page.HTML = "the page" })
 	s.Open(1)
 	url := startNginx(t, s.URL)
+	expect(t, "the page", get(url+"/"), 200, []byte("the page"))
 	stream := events(t, url+"/v1/stream", "1")
 	for number := uint64(2); number <= 6; number++ {
 		path, want := fmt.Sprint(url, "/v1/rounds/", number), round(number)
