@@ -23,6 +23,7 @@ type auditFlags struct {
 	chain, genesis, dir, depth string
 	urls                       []string
 	from, to                   uint64
+	pinned                     bool // --chain was given, even if empty
 }
 
 // depths are in the order of audit.Depth.
@@ -39,6 +40,7 @@ from the data folder of a stopped node or mirror. It changes nothing.
 Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be made.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			f.pinned = cmd.Flags().Changed("chain")
 			err := f.run(cmd)
 			if errors.Is(err, store.ErrDamaged) {
 				return invalid{fmt.Errorf("%w; start its node or mirror, which repairs it", err)}
@@ -105,7 +107,7 @@ func (f *auditFlags) server(ctx context.Context) (chain *beacon.Chain, source au
 		return nil, nil, err
 	}
 	if f.genesis != "" {
-		chain, err = trustedGenesis(f.genesis, f.chain, f.chain != "")
+		chain, err = trustedGenesis(f.genesis, f.chain, f.pinned)
 		return chain, audit.Remote{Chain: chain, Servers: servers}, err
 	}
 	hash, err := chainFlag(f.chain)
@@ -126,7 +128,7 @@ func (f *auditFlags) folder() (*beacon.Chain, *store.Store, error) {
 	if _, err := os.Stat(path); err != nil && f.genesis == "" {
 		return nil, nil, fmt.Errorf("%s holds no genesis; check --dir, or name one with --genesis", f.dir)
 	}
-	chain, err := trustedGenesis(path, f.chain, f.chain != "" || f.genesis == "")
+	chain, err := trustedGenesis(path, f.chain, f.pinned || f.genesis == "")
 	if err != nil {
 		return nil, nil, err
 	}

@@ -19,6 +19,9 @@ and is safe while that runs. Run it as the same user. The exit status is 1 if a
 check fails.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if err := f.check(cmd); err != nil {
+				return err
+			}
 			return diagnose(cmd.OutOrStdout(), doctor.Member(cmd.Context(), doctor.Files{
 				Genesis: f.genesis, Peers: f.peers, Keys: f.keys, Dir: f.Dir,
 			}, f.Limits))

@@ -16,9 +16,10 @@ func evidenceCommand() *cobra.Command {
 		Long: `Check a proof that a member signed two ballots for one step, or a dealing that
 fails the public check. Members keep such proofs in evidence/ under their --dir,
 list them in "tallyglass status", and serve them at /v1/evidence/NAME.`,
-		Args: oneFile("proof"),
+		Args:   oneFile("proof"),
+		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			chain, err := trustedGenesis(genesis, hash, hash != "")
+			chain, err := trustedGenesis(genesis, hash, cmd.Flags().Changed("chain"))
 			if err != nil {
 				return err
 			}

@@ -25,6 +25,8 @@ func (e invalid) Unwrap() error { return e.error }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	// A second Ctrl-C ends even a command that is blocked, and cannot see the first.
+	context.AfterFunc(ctx, func() { signal.Reset(os.Interrupt) })
 	err := rootCommand().ExecuteContext(ctx)
 	stop()
 	if err == nil {

@@ -78,6 +78,9 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 	case f.limits.Connections < 1 || f.limits.PerAddress < 0:
 		return c, errors.New("--max-connections and --max-per-address must be positive")
 	}
+	if err := addressFlag("--http", f.http); err != nil {
+		return c, err
+	}
 	if c.Upstreams, err = upstreams("--upstream", f.upstreams); err != nil {
 		return c, err
 	}

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/spf13/cobra"
@@ -49,11 +50,17 @@ func (f *nodeFlags) addFlags(cmd *cobra.Command) {
 	configurable(cmd, "node", "genesis", "peers", "keys", "dir")
 }
 
-func (f *nodeFlags) run(cmd *cobra.Command) (err error) {
+// check refuses the settings that are wrong whatever the files hold, and makes the logger.
+func (f *nodeFlags) check(cmd *cobra.Command) (err error) {
 	if min(f.Limits.Connections, f.Limits.PerAddress, f.Limits.Rate) < 1 {
 		return errors.New("--max-connections, --max-per-address and --max-rate must be positive")
 	}
-	if f.Log, err = f.logger(cmd.ErrOrStderr()); err != nil {
+	f.Log, err = f.logger(cmd.ErrOrStderr())
+	return cmp.Or(err, addressFlag("--listen", f.Listen), addressFlag("--http", f.HTTP))
+}
+
+func (f *nodeFlags) run(cmd *cobra.Command) (err error) {
+	if err := f.check(cmd); err != nil {
 		return err
 	}
 	if f.Chain, err = ceremony.LoadGenesis(f.genesis); err != nil {
