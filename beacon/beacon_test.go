@@ -29,7 +29,7 @@ func TestEveryLevelVerifiesForEveryShapeOfTree(t *testing.T) {
 			}
 		}
 		chaintest.Must(c.VerifyTranscript(c.Transcript(net.Open(c.FirstRound(1)), set.Commitments).JSON()))
-		chaintest.Must(c.VerifyShares(e.Header, c.SharesJSON(&beacon.Shares{Epoch: 1, Commitments: set.Commitments, Encrypted: set.Shares})))
+		chaintest.Must(c.VerifyShares(e.Header, c.SharesJSON(net.Shares(1))))
 		chaintest.Must(c.VerifySeal(net.Seal(2).JSON()))
 	}
 }
@@ -202,7 +202,7 @@ func BenchmarkAt120(b *testing.B) {
 	r := net.Open(1)
 	e, set := net.Epoch(0)
 	info, round, transcript := net.Info(), r.JSON(), net.Transcript(r, set.Commitments).JSON()
-	shares := net.SharesJSON(&beacon.Shares{Commitments: set.Commitments, Encrypted: set.Shares})
+	shares := net.SharesJSON(net.Shares(0))
 	// A chain remembers one certificate an epoch, so two in turn are always new.
 	turns := [][]byte{round, net.Round(beacon.Epoch{Header: e.Header, Certificate: net.Certify(e.Header, net.QuorumFrom(9)), V: e.V}, 1, r.Proof.Opening).JSON()}
 	for _, bench := range []struct {

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tallyglass.example/tallyglass/internal/strictjson"
 )
@@ -79,3 +80,22 @@ func (c *cursor) next(n int) []byte {
 }
 
 func (c *cursor) hash() Hash { return Hash(c.next(len(Hash{}))) }
+
+// join concatenates exactly count items of the given size.
+func join(items []Hex, count, size int) (b []byte, ok bool) {
+	for _, item := range items {
+		if len(item) != size {
+			return nil, false
+		}
+		b = append(b, item...)
+	}
+	return b, len(items) == count
+}
+
+// split is the inverse of join.
+func split(b []byte, size int) (items []Hex) {
+	for item := range slices.Chunk(b, size) {
+		items = append(items, item)
+	}
+	return items
+}

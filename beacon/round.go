@@ -110,7 +110,7 @@ func (c *Chain) VerifyRound(data []byte) (*Round, error) {
 func (c *Chain) verifyRound(doc roundJSON) (*Round, error) {
 	p := doc.Proof
 	if len(p.Opening) != curve.G1Size || len(p.V) != curve.G2Size || len(p.Header) != HeaderSize ||
-		p.Path == nil || len(p.Path) != c.depth() || len(p.Certificate) != c.CertificateSize() {
+		p.Path == nil || len(p.Path) != c.depth() || len(p.Certificate) != c.CertificateSize() { // null is not an empty path
 		return nil, malformed("round", "a part of the proof has the wrong length for this chain")
 	}
 	header := cursor(p.Header)

@@ -102,6 +102,7 @@ func ask[T any](ctx context.Context, c *Client, q query[T]) (none T, err error) 
 	return none, q.failure(nil, servers, failed)
 }
 
+// failure names what was wanted, and then why and each server's fault, in the order of asking.
 func (q query[T]) failure(why failures, servers []string, failed map[string]error) error {
 	for _, server := range servers {
 		if err := failed[server]; err != nil {
@@ -184,6 +185,7 @@ func unavailable(err error) error {
 	return fmt.Errorf("%w (%v)", ErrUnavailable, err)
 }
 
+// prefer has a server asked first from now on.
 func (c *Client) prefer(server string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -208,6 +208,7 @@ func (c *Client) stale(r *beacon.Round) error {
 	return &StaleError{Round: r, Late: c.now().Sub(c.Due(r.Number + 1))}
 }
 
+// see remembers a round, if it is the newest so far.
 func (c *Client) see(verified *beacon.Round) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

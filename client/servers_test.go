@@ -39,11 +39,7 @@ func served(round uint64) []byte {
 	return body.([]byte)
 }
 
-func shares(round uint64) *beacon.Shares {
-	epoch := network().EpochOf(round)
-	_, set := network().Epoch(epoch)
-	return &beacon.Shares{Epoch: epoch, Commitments: set.Commitments, Encrypted: set.Shares}
-}
+func shares(round uint64) *beacon.Shares { return network().Shares(network().EpochOf(round)) }
 
 // advanceTo moves the bubble's clock to the middle of a round's period.
 func advanceTo(round uint64) { time.Sleep(time.Until(network().Due(round).Add(period / 2))) }

@@ -10,9 +10,10 @@ import (
 // columns reads CSV lines. encoding/csv would not do: which files are accepted
 // decides who wins, so it has to be a rule that any language can repeat.
 type columns struct {
-	count, name, weight int
-	weighted            bool
-	fields              [][]byte // of the last line
+	count        int // 0 until the header is read
+	name, weight int // the places of these columns
+	weighted     bool
+	fields       [][]byte // of the last line
 }
 
 func (c *columns) readHeader(line []byte) (ignored []string, err error) {
@@ -54,6 +55,7 @@ func (c *columns) readRecord(line []byte) (name []byte, weight uint64, err error
 	return c.fields[c.name], weight, nil
 }
 
+// cut sets c.fields to those of a line, which it overwrites.
 func (c *columns) cut(line []byte) (err error) {
 	c.fields = c.fields[:0]
 	for more := true; more; {

@@ -32,11 +32,11 @@ const (
 
 // A List is the entrants of a draw, in order. It is safe for concurrent use.
 type List struct {
-	summary  Summary
-	pages    []*page
-	ignored  []string
-	weighted int // the first line whose weight is not 1, or 0
-	tree     tree
+	summary    Summary
+	pages      []*page
+	ignored    []string
+	weightedAt int // the first line whose weight is not 1, or 0
+	tree       tree
 }
 
 // pageSize is a power of two, so that each page is a subtree under the root.
@@ -44,9 +44,10 @@ type List struct {
 const pageSize = 1 << 12
 
 type page struct {
-	names       string // concatenated
-	ends, lines []uint32
-	weights     []uint64 // nil in a list that has no weight column
+	names   string   // concatenated
+	ends    []uint32 // of each name, after a first 0
+	lines   []uint32 // in the file, for errors
+	weights []uint64 // nil in a list that has no weight column
 }
 
 // A LineError is what is wrong with a list, and where.
@@ -194,8 +195,8 @@ func (b *builder) add(number int, name []byte, weight uint64) {
 	if p.weights != nil {
 		p.weights = append(p.weights, weight)
 	}
-	if weight != 1 && b.weighted == 0 {
-		b.weighted = number
+	if weight != 1 && b.weightedAt == 0 {
+		b.weightedAt = number
 	}
 	b.summary.Count++
 	b.summary.Weight += weight

@@ -1,19 +1,3 @@
-// Package draw turns a round of the beacon into winners, a sample, an order, a
-// bracket or integers, in a way that a loser can check. It does no networking.
-//
-// Before the round, [Commit] binds the entrants, the method and the round into
-// a [Plan], and the organiser publishes [Plan.Hash]. Once the round is out,
-// [Plan.Run] gives a [Receipt]. Anybody can then [Verify] it, offline.
-// [Plan.Prove] shows one entrant that they are on a list that stays private.
-//
-// Every method is exactly uniform, and plans that differ in anything, if only
-// the title, draw independently from the same round.
-//
-// A receipt cannot show that its plan was published before the round, or that
-// it was the only plan. Compare its hash with the one that was published.
-// docs/DRAWS.md says how organisers can show both, and defines every byte.
-//
-// A refused document wraps [beacon.ErrMalformed] or [beacon.ErrInvalid].
 package draw
 
 import (
@@ -103,7 +87,7 @@ func Commit(chain *beacon.Chain, round uint64, now time.Time, rules Rules, list 
 	}
 	switch err := p.check(); {
 	case errors.Is(err, errWeighted):
-		return nil, &LineError{list.weighted, err}
+		return nil, &LineError{list.weightedAt, err}
 	case errors.Is(err, errTooFew):
 		return nil, &LineError{list.line(list.Len() - 1), err}
 	case err != nil:

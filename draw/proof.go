@@ -62,6 +62,7 @@ func VerifyProof(data []byte, plan beacon.Hash) (*Proof, error) {
 	return p, nil
 }
 
+// reaches reports whether the path leads from the entrant to the root, with nothing left over.
 func (p *Proof) reaches(list *Summary) bool {
 	node, path := leaf(p.Salt, p.Name, p.Weight), p.Path
 	for i, m := p.Position, list.Count; m > 1; i, m = i/2, (m+1)/2 {

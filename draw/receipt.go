@@ -5,9 +5,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"slices"
-	"sync"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/curve"
@@ -124,51 +122,7 @@ func Verify(data []byte, chain beacon.Hash, entrants func(Format) (*List, error)
 	return r, nil
 }
 
-// maxDecoded bounds a receipt that has to be decoded, which takes many times its size.
-const maxDecoded = 512 << 20
-
-// VerifyFile is [Verify] for a receipt that may be huge. One that is still
-// exactly as [Receipt.WriteTo] wrote it is never held in memory. Any other is
-// read whole, or left without a verdict if it is over 512 MiB.
-func VerifyFile(file io.ReaderAt, size int64, chain beacon.Hash, entrants func(Format) (*List, error)) (*Receipt, error) {
-	var doc receiptJSON
-	if json.Unmarshal(withoutResult(file, size), &doc) == nil {
-		if entrants != nil && doc.Plan.Entrants != nil {
-			entrants = remember(doc.Plan.Entrants.Format, entrants)
-		}
-		r, err := doc.repeat(chain, entrants)
-		if err == nil && r.isWrittenIn(file, size) {
-			return r, nil
-		} else if err != nil && size > maxDecoded {
-			return nil, err
-		}
-	}
-	if size > maxDecoded {
-		return nil, errors.New("the receipt is over 512 MiB, and is not byte for byte what its plan gives; run the plan again, and compare")
-	}
-	data, err := io.ReadAll(io.NewSectionReader(file, 0, size))
-	if err != nil {
-		return nil, err
-	}
-	return Verify(data, chain, entrants)
-}
-
-func (r *Receipt) isWrittenIn(file io.ReaderAt, size int64) bool {
-	n, err := r.WriteTo(&comparer{want: io.NewSectionReader(file, 0, size)})
-	return err == nil && n == size
-}
-
-// remember reads the list once in the expected format: it may come from a pipe.
-func remember(expected Format, entrants func(Format) (*List, error)) func(Format) (*List, error) {
-	once := sync.OnceValues(func() (*List, error) { return entrants(expected) })
-	return func(format Format) (*List, error) {
-		if format == expected {
-			return once()
-		}
-		return entrants(format)
-	}
-}
-
+// repeat checks all of a receipt but its result, and draws again.
 func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Format) (*List, error)) (*Receipt, error) {
 	p := &doc.Plan
 	if err := p.check(); err != nil {

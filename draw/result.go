@@ -68,6 +68,8 @@ func (l *List) names(positions []uint64) []string {
 	return names
 }
 
+// bracket ranks the seeds by the list and the rest by lot. Each match then pairs
+// a rank with its mirror image, which is a bye if the list is too short for it.
 func (below chooser) bracket(l *List, seeds uint64) []Match {
 	n := l.summary.Count
 	unseeded := below.pick(n-seeds, n-seeds)

@@ -12,6 +12,7 @@ import (
 // nothing else, so tests can walk every sequence of choices and count.
 type chooser func(bound uint64) uint64
 
+// newChooser draws on the stream of a seed: SHA-256 in counter mode, cut into 64-bit words.
 func newChooser(seed beacon.Hash) chooser {
 	var block beacon.Hash
 	var words uint64

@@ -102,7 +102,7 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 }
 
 func (f *auditFlags) server(ctx context.Context) (chain *beacon.Chain, source audit.Source, err error) {
-	servers, err := upstreams("--url", f.urls)
+	servers, err := serversFlag("--url", f.urls)
 	if err != nil {
 		return nil, nil, err
 	}

@@ -62,7 +62,7 @@ func verifyReceipt(path string, chain beacon.Hash, entrants string) (*draw.Recei
 	switch {
 	case errors.As(err, new(*draw.LineError)):
 		return nil, invalid{fmt.Errorf("%w; so this is not the plan's list", err)}
-	case errors.Is(err, beacon.ErrInvalid) || errors.Is(err, beacon.ErrMalformed):
+	case refused(err):
 		return nil, invalid{fmt.Errorf("%s: %w", path, err)}
 	case err == nil && r.Plan.Entrants == nil && entrants != "":
 		return nil, errNoEntrants
@@ -70,6 +70,7 @@ func verifyReceipt(path string, chain beacon.Hash, entrants string) (*draw.Recei
 	return r, err
 }
 
+// readReceipt streams a regular file, and reads a pipe or standard input whole.
 func readReceipt(path string, chain beacon.Hash, entrants func(draw.Format) (*draw.List, error)) (*draw.Receipt, error) {
 	info, err := os.Stat(path)
 	if err != nil || !info.Mode().IsRegular() {

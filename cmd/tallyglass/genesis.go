@@ -1,7 +1,6 @@
 package main
 
 import (
-	"errors"
 	"fmt"
 	"io"
 	"time"
@@ -27,10 +26,8 @@ Choose a start that leaves time for every node to be up some minutes before it.`
 		Example: "  tallyglass genesis --start 2030-01-01T12:00:00Z cards/*.json",
 		RunE: func(cmd *cobra.Command, paths []string) error {
 			chain, addresses, err := assemble(settings, start, paths)
-			if errors.Is(err, beacon.ErrInvalid) {
-				return invalid{err}
-			} else if err != nil {
-				return err
+			if err != nil {
+				return verdict(err)
 			}
 			if err := ceremony.Publish(out, chain, addresses); err != nil {
 				return err

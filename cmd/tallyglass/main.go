@@ -16,12 +16,31 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
 )
 
 // invalid marks an error as a verdict on the input, for exit status 1.
 type invalid struct{ error }
 
 func (e invalid) Unwrap() error { return e.error }
+
+// refused reports whether a verifier found fault with a document.
+func refused(err error) bool {
+	return errors.Is(err, beacon.ErrInvalid) || errors.Is(err, beacon.ErrMalformed)
+}
+
+// verdict marks such an error for exit status 1, and leaves any other as it is.
+func verdict(err error) error {
+	if refused(err) {
+		return invalid{err}
+	}
+	return err
+}
+
+// offline lets Ctrl-C end a command at once. It has nothing to wind down, and
+// may be blocked on its input.
+func offline(*cobra.Command, []string) { signal.Reset(os.Interrupt, syscall.SIGTERM) }
 
 func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)

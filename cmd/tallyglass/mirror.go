@@ -16,7 +16,6 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/machine"
 	"tallyglass.example/tallyglass/internal/mirror"
-	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 type mirrorFlags struct {
@@ -81,7 +80,7 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 	if err := addressFlag("--http", f.http); err != nil {
 		return c, err
 	}
-	if c.Upstreams, err = upstreams("--upstream", f.upstreams); err != nil {
+	if c.Upstreams, err = serversFlag("--upstream", f.upstreams); err != nil {
 		return c, err
 	}
 	if c.KeepShares, err = keepFlag(f.keepShares); err != nil {
@@ -120,18 +119,7 @@ func (f *mirrorFlags) run(ctx context.Context) error {
 	return group.Wait()
 }
 
-func upstreams(flag string, urls []string) (servers []*upstream.Server, err error) {
-	for _, url := range urls {
-		s, err := upstream.New(url)
-		if err != nil {
-			return nil, fmt.Errorf("%s: %w", flag, err)
-		}
-		servers = append(servers, s)
-	}
-	return servers, nil
-}
-
-// keepFlag returns 0 for "forever", and so the shortest time for "0".
+// keepFlag reads --keep-shares. A mirror takes 0 for "forever", so "0" becomes a nanosecond.
 func keepFlag(text string) (time.Duration, error) {
 	if text == "forever" {
 		return 0, nil

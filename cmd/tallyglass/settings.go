@@ -127,15 +127,6 @@ func fill(flags *pflag.FlagSet, name string, values ...string) error {
 	return nil
 }
 
-// addressFlag refuses an empty address. It would turn nothing off, as it does for
-// --metrics, but listen on every interface.
-func addressFlag(flag, address string) error {
-	if address == "" {
-		return fmt.Errorf("%s takes an address such as 127.0.0.1:8080, and cannot be turned off", flag)
-	}
-	return nil
-}
-
 // logging is the flags of the commands that run for years.
 type logging struct{ level, format string }
 

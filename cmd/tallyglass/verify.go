@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -55,28 +54,6 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
 	cmd.Flags().StringVar(&hash, "chain", "", "the `HASH` that the genesis must have")
 	cmd.Flags().StringVar(&shares, "shares", "", "also check this `FILE` of the epoch's encrypted shares")
 	return cmd
-}
-
-func trustedGenesis(path, hash string, pinned bool) (*beacon.Chain, error) {
-	if path == "" {
-		return nil, errors.New(`name the chain's genesis with --genesis; "tallyglass get --info" prints it`)
-	}
-	data, err := readDocument(path)
-	if err != nil {
-		return nil, err
-	}
-	chain, err := beacon.ParseInfo(data)
-	if err != nil {
-		return nil, fmt.Errorf("%s: %w; --genesis takes the body of /v1/info", path, err)
-	}
-	if !pinned {
-		return chain, nil
-	}
-	want, err := chainFlag(hash)
-	if err == nil && chain.Hash() != want {
-		err = fmt.Errorf("%s is the genesis of chain %v, not of --chain; fetch the right one", path, chain.Hash())
-	}
-	return chain, err
 }
 
 // verifyAnswer checks a round or a transcript, and says what it has shown.

@@ -39,10 +39,7 @@ func Round(number uint64) *beacon.Round {
 }
 
 // Shares returns the shares of an epoch of [Network].
-func Shares(epoch uint64) *beacon.Shares {
-	_, set := Network().Epoch(epoch)
-	return &beacon.Shares{Epoch: epoch, Commitments: set.Commitments, Encrypted: set.Shares}
-}
+func Shares(epoch uint64) *beacon.Shares { return Network().Shares(epoch) }
 
 // A Server is a store of [Network] behind the API, on a clock that the test sets.
 type Server struct {

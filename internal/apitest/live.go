@@ -6,7 +6,6 @@ import (
 	"sync"
 	"time"
 
-	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/chaintest"
 	"tallyglass.example/tallyglass/internal/store"
@@ -49,8 +48,7 @@ func putSeal(network *chaintest.Network, history *store.Store, height uint64) {
 	s := network.Seal(height)
 	check(history.PutSeals(s))
 	for _, e := range s.Epochs {
-		_, set := network.Epoch(e.Header.Epoch)
-		check(history.PutShares(&beacon.Shares{Epoch: e.Header.Epoch, Commitments: set.Commitments, Encrypted: set.Shares}))
+		check(history.PutShares(network.Shares(e.Header.Epoch)))
 	}
 }
 

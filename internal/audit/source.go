@@ -46,7 +46,7 @@ type Remote struct {
 	Servers []*upstream.Server
 }
 
-// passes over the servers, a second apart, before a busy or absent one counts as gone.
+// passes is how often the servers are tried, a second apart, before a busy or absent one counts as gone.
 const passes = 5
 
 func ask[T any](ctx context.Context, r Remote, get func(*upstream.Server) (T, error)) (value T, err error) {

@@ -39,7 +39,7 @@ func LoadCard(path string) (Card, error) {
 	if err := in.Decode(&card); err != nil || !json.Valid(data) {
 		return Card{}, fmt.Errorf("%s is not a public.json from \"tallyglass keygen\"", path)
 	}
-	if err := errors.Join(card.Member.Verify(), CheckAddress(card.Address)); err != nil {
+	if err := errors.Join(card.Member.Verify(), checkAddress(card.Address)); err != nil {
 		return Card{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return card, nil
@@ -78,6 +78,8 @@ func Publish(dir string, chain *beacon.Chain, addresses []string) error {
 		path string
 		data []byte
 	}{{PeersPath(dir), PeersFile(chain, addresses)}, {GenesisPath(dir), chain.Info()}}
+	// The genesis is compared first, as the likelier to explain a difference. It is
+	// written last, so that a folder that has it has both.
 	for _, f := range slices.Backward(files) {
 		old, err := ReadFile(f.path)
 		if err == nil && !bytes.Equal(old, f.data) {
@@ -113,7 +115,8 @@ func LoadGenesis(path string) (*beacon.Chain, error) {
 // maxFile is several times the genesis of the most members.
 const maxFile = 8 << 20
 
-// ReadFile stops at a bound, so that naming a disk or /dev/zero by mistake costs no memory.
+// ReadFile reads an operator's file. It stops at a bound, so that naming a disk
+// or /dev/zero by mistake costs no memory.
 func ReadFile(path string) ([]byte, error) {
 	f, err := os.Open(path)
 	if err != nil {

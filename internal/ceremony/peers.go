@@ -11,8 +11,8 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 )
 
-// CheckAddress reports whether address is a host and port that can be dialled.
-func CheckAddress(address string) error {
+// checkAddress reports whether address is a host and port that can be dialled.
+func checkAddress(address string) error {
 	host, port, _ := net.SplitHostPort(address)
 	if number, err := strconv.ParseUint(port, 10, 16); host == "" || err != nil || number == 0 {
 		return fmt.Errorf("the address %q must be HOST:PORT, such as beacon.example.org:7100", address)
@@ -46,7 +46,7 @@ func LoadPeers(path string, chain *beacon.Chain) ([]string, error) {
 		if !ok {
 			return nil, fmt.Errorf("%s has no address for the member %s; add one", path, m.Name)
 		}
-		if err := CheckAddress(address); err != nil {
+		if err := checkAddress(address); err != nil {
 			return nil, fmt.Errorf("%s: %s: %w", path, m.Name, err)
 		}
 		addresses = append(addresses, address)

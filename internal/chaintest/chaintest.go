@@ -123,6 +123,12 @@ func (n *Network) Seal(height uint64) *beacon.Seal {
 	return s
 }
 
+// Shares returns an epoch's dealer set as it is stored and served.
+func (n *Network) Shares(epoch uint64) *beacon.Shares {
+	_, set := n.Epoch(epoch)
+	return &beacon.Shares{Epoch: epoch, Commitments: set.Commitments, Encrypted: set.Shares}
+}
+
 // Share returns a member's decrypted share of a round.
 func (n *Network) Share(round uint64, member int) pvss.Share {
 	_, set := n.Epoch(n.EpochOf(round))

@@ -20,6 +20,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"time"
 
@@ -139,7 +140,7 @@ func (n *Net) resume(c *Config) (old *Manifest, err error) {
 		}
 	}
 	if old, err = ReadManifest(n.Dir); errors.Is(err, fs.ErrNotExist) {
-		old = &Manifest{Mirrors: []*Process{{}}}
+		old = &Manifest{Mirrors: []*Process{{}}} // the default of one, with no ports to recall
 	} else if err != nil {
 		return nil, err
 	}
@@ -175,7 +176,7 @@ func (n *Net) WriteManifest() error {
 }
 
 // All returns the nodes, then the mirrors.
-func (n *Net) All() []*Process { return append(n.Nodes[:len(n.Nodes):len(n.Nodes)], n.Mirrors...) }
+func (n *Net) All() []*Process { return slices.Concat(n.Nodes, n.Mirrors) }
 
 // Local returns the processes that belong on this machine.
 func (n *Net) Local() (local []*Process) {

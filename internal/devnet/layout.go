@@ -122,6 +122,7 @@ func (n *Net) claim(p *Process, next *int) error {
 	return errors.New("no ports are free on " + loopback + "; stop another devnet, or raise the limit on open files")
 }
 
+// hold returns the guard of the process's slot, or nil if any port of it is taken.
 func (p *Process) hold() io.Closer {
 	if p.slot <= 0 {
 		return nil

@@ -89,7 +89,7 @@ func (n *Net) mourn(ctx context.Context, p *Process, lines chan<- string, refuse
 
 // reportProgress says, when it changes and every few seconds, what the first round waits for.
 func (n *Net) reportProgress(ctx context.Context, lines chan<- string) {
-	witnesses := slices.Concat(n.Local(), n.Nodes)
+	witnesses := slices.Concat(n.Local(), n.Nodes) // the nodes, this machine's first
 	witnesses = slices.DeleteFunc(witnesses, func(p *Process) bool { return p.Keys == "" })
 	var last string
 	var lastAt time.Time

@@ -22,11 +22,11 @@ const (
 
 // A peer is what has been heard from one member.
 type peer struct {
-	pulses *rate.Limiter
+	pulses *rate.Limiter // slows a flood of them
 
 	mu                       sync.Mutex
 	heardAt, shareAt, liedAt time.Time
-	share                    uint64
+	share                    uint64    // the round of its last
 	failedAt                 time.Time // by the wall clock; zero while it is OK
 
 	version        string
@@ -34,7 +34,8 @@ type peer struct {
 	offsetMS       *int64
 	sent, received uint64 // its last pulse, by its clock and by ours
 	linked         bool   // at the last tick
-	asks, asked    bool   // it wants a pulse soon; we do
+	asks           bool   // it wants a pulse soon
+	remeasure      bool   // its last pulse gave no offset, so we want another
 }
 
 func (p *peer) init(started time.Time) {
@@ -103,7 +104,7 @@ func (p *peer) take(m *wire.Pulse, now uint64) {
 	// Half a minute of drift can make a short trip slightly negative. A clock
 	// that was stepped, or a process that was paused, spoils the sample.
 	if trip := out + back; trip < -20_000 || trip > maxRoundTrip.Microseconds() {
-		p.asked = true
+		p.remeasure = true
 		return
 	}
 	p.offsetMS = new((out - back) / 2 / 1000)
@@ -122,9 +123,9 @@ func (w *Watch) pulse(linked []int) {
 		p.mu.Lock()
 		was := p.linked
 		p.linked = slices.Contains(linked, i)
-		m := &wire.Pulse{EchoSent: p.sent, EchoReceived: p.received, Asks: p.asked || !was, Abstains: !voting, Version: own}
+		m := &wire.Pulse{EchoSent: p.sent, EchoReceived: p.received, Asks: p.remeasure || !was, Abstains: !voting, Version: own}
 		due := p.linked && (all || p.asks || m.Asks)
-		p.asks, p.asked = false, false
+		p.asks, p.remeasure = false, false
 		p.mu.Unlock()
 		if due {
 			m.Sent = uint64(w.Now().UnixMicro())

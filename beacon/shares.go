@@ -1,0 +1,53 @@
+package beacon
+
+import "tallyglass.example/tallyglass/internal/dealing"
+
+// Shares are an epoch's encrypted shares, with the commitments that they answer to.
+type Shares struct {
+	Epoch       uint64
+	Commitments []byte
+	Encrypted   []byte
+}
+
+type sharesJSON struct {
+	Epoch       uint64 `json:"epoch"`
+	Commitments []Hex  `json:"commitments"`
+	Shares      []Hex  `json:"shares"`
+}
+
+// SharesJSON returns the shares exactly as every server serves them.
+func (c *Chain) SharesJSON(s *Shares) []byte {
+	return render(sharesJSON{s.Epoch, split(s.Commitments, dealing.CommitmentSize), split(s.Encrypted, c.scheme.RowSize())})
+}
+
+// VerifyShares decodes the JSON of an epoch's shares, and repeats the public
+// check that the members made. h must come from a verified round or seal.
+func (c *Chain) VerifyShares(h Header, data []byte) (*Shares, error) {
+	var doc sharesJSON
+	if err := parseJSON("shares", data, &doc); err != nil {
+		return nil, err
+	}
+	row := c.scheme.RowSize()
+	commitments, ok1 := join(doc.Commitments, c.Quorum(), dealing.CommitmentSize)
+	encrypted, ok2 := join(doc.Shares, c.scheme.SharesSize()/row, row)
+	if !ok1 || !ok2 {
+		return nil, malformed("shares", "wrong number or length")
+	}
+	s := &Shares{doc.Epoch, commitments, encrypted}
+	if err := c.CheckShares(h, s); err != nil {
+		return nil, err
+	}
+	return s, nil
+}
+
+// CheckShares is VerifyShares for decoded shares.
+func (c *Chain) CheckShares(h Header, s *Shares) error {
+	if s.Epoch != h.Epoch || HashCommitments(s.Commitments) != h.Commitments || HashShares(s.Encrypted) != h.Shares {
+		return invalid("shares", "they are not the ones that the header holds")
+	}
+	v, err := c.scheme.Verify(h.Epoch, dealing.Set{Commitments: s.Commitments, Shares: s.Encrypted})
+	if err != nil {
+		return invalid("shares", err)
+	}
+	return c.checkRoot(h, v)
+}

@@ -1,0 +1,105 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strconv"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/upstream"
+)
+
+// This file reads the flags, arguments and files that several commands take.
+
+func chainFlag(text string) (hash beacon.Hash, err error) {
+	if text == "" {
+		return hash, errors.New("give the chain's hash with --chain; take it from the beacon's operators, not from a mirror")
+	}
+	if err := hash.UnmarshalText([]byte(text)); err != nil {
+		return hash, fmt.Errorf("--chain: %w", err)
+	}
+	return hash, nil
+}
+
+func roundArgument(text string) (uint64, error) {
+	round, err := strconv.ParseUint(text, 10, 64)
+	if err != nil || round == 0 {
+		return 0, fmt.Errorf("a round is a number from 1 up, not %q", text)
+	}
+	return round, nil
+}
+
+// oneFile wants a single argument, and says what it is for.
+func oneFile(what string) cobra.PositionalArgs {
+	return func(cmd *cobra.Command, args []string) error {
+		if len(args) != 1 {
+			return fmt.Errorf("name one %s; see %q", what, cmd.CommandPath()+" --help")
+		}
+		return nil
+	}
+}
+
+// addressFlag refuses an empty address. It would turn nothing off, as it does for
+// --metrics, but listen on every interface.
+func addressFlag(flag, address string) error {
+	if address == "" {
+		return fmt.Errorf("%s takes an address such as 127.0.0.1:8080, and cannot be turned off", flag)
+	}
+	return nil
+}
+
+// serversFlag checks the URLs that were given for a flag.
+func serversFlag(flag string, urls []string) (servers []*upstream.Server, err error) {
+	for _, url := range urls {
+		s, err := upstream.New(url)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", flag, err)
+		}
+		servers = append(servers, s)
+	}
+	return servers, nil
+}
+
+// readDocument reads a JSON document from a file, or from standard input for "-".
+func readDocument(path string) (_ []byte, err error) {
+	const limit = 512 << 20 // the shares of the largest committee fit
+	in := os.Stdin
+	if path != "-" {
+		if in, err = os.Open(path); err != nil {
+			return nil, err
+		}
+		defer in.Close()
+	}
+	data, err := io.ReadAll(io.LimitReader(in, limit))
+	if len(data) == limit {
+		return nil, fmt.Errorf("%s is over 512 MiB, which is more than tallyglass reads", path)
+	}
+	return data, err
+}
+
+// trustedGenesis reads --genesis and, if pinned, holds it to the hash in --chain.
+func trustedGenesis(path, hash string, pinned bool) (*beacon.Chain, error) {
+	if path == "" {
+		return nil, errors.New(`name the chain's genesis with --genesis; "tallyglass get --info" prints it`)
+	}
+	data, err := readDocument(path)
+	if err != nil {
+		return nil, err
+	}
+	chain, err := beacon.ParseInfo(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; --genesis takes the body of /v1/info", path, err)
+	}
+	if !pinned {
+		return chain, nil
+	}
+	want, err := chainFlag(hash)
+	if err == nil && chain.Hash() != want {
+		err = fmt.Errorf("%s is the genesis of chain %v, not of --chain; fetch the right one", path, chain.Hash())
+	}
+	return chain, err
+}
