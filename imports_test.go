@@ -3,6 +3,7 @@ package tallyglass_test
 import (
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -11,8 +12,8 @@ import (
 
 const module = "tallyglass.example/tallyglass/"
 
-// rows reads the table of folders on the architecture page, so that the page
-// cannot drift from the tree.
+// rows returns each folder's row in the table on the architecture page. The rule
+// is read from the page, so that the page cannot drift from the tree.
 func rows(t *testing.T) map[string]int {
 	page, err := os.ReadFile("docs/ARCHITECTURE.md")
 	if err != nil {
@@ -31,7 +32,11 @@ func rows(t *testing.T) map[string]int {
 	return row
 }
 
+// list runs "go list", and returns its lines with this module's paths made relative.
 func list(t *testing.T, args ...string) []string {
+	// A pass is cached until something that the test itself opened has changed.
+	// So open every package's folder, or a new import would go unnoticed.
+	filepath.Glob("[a-z]*/*/*")
 	out, err := exec.Command("go", append([]string{"list"}, args...)...).Output()
 	if err != nil {
 		t.Fatal(err)
