@@ -1,10 +1,11 @@
 // Package volume gives processes a real file system that can fill up, hang,
-// fail and lose power: ext4 on a loop device. It needs root and mkfs.ext4.
+// fail and lose power: ext4 on a loop device. It needs Linux, root and mkfs.ext4.
 package volume
 
 import (
 	"errors"
 	"fmt"
+	"io"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,7 +18,7 @@ const (
 	ioctlFreeze   = 0xC0045877
 	ioctlThaw     = 0xC0045878
 	ioctlShutdown = 0x8004587D
-	withoutFlush  = 2 // of data or of the journal
+	withoutFlush  = 2 // shut down, and flush neither data nor the journal
 )
 
 // A Volume is a mounted file system of its own.
@@ -62,7 +63,7 @@ func (v *Volume) control(f func(fd int) error) error {
 }
 
 // Sync puts all that was written on the disk.
-func (v *Volume) Sync() error { return v.control(unix.Syncfs) }
+func (v *Volume) Sync() error { return v.control(syncfs) }
 
 // Fill takes all the free space. It may be called again, for what has come free since.
 func (v *Volume) Fill() error {
@@ -71,9 +72,9 @@ func (v *Volume) Fill() error {
 		return err
 	}
 	defer f.Close()
-	size, err := f.Seek(0, 2)
+	size, err := f.Seek(0, io.SeekEnd)
 	for step := int64(1 << 30); err == nil && step >= 4096; {
-		if err = unix.Fallocate(int(f.Fd()), 0, size, step); err == nil {
+		if err = allocate(int(f.Fd()), size, step); err == nil {
 			size += step
 		} else if errors.Is(err, unix.ENOSPC) {
 			step, err = step/2, nil
