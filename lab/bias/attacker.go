@@ -18,9 +18,10 @@ import (
 	"tallyglass.example/tallyglass/internal/pvss"
 )
 
-// Offsets in a commitment, from docs/SPEC.md.
+// The offsets of V and R in a commitment, from docs/SPEC.md.
 const atV, atR = 2, 98
 
+// stockSize is how many dealings of its own the coalition can choose among.
 const stockSize = 64
 
 // An attacker is the colluders' pooled keys, and the mathematics that they
@@ -272,7 +273,7 @@ func (a *attacker) forge(seats []seat) {
 	}
 }
 
-// assemble is Scheme.Choose without its scruples.
+// assemble builds a dealer set from seats as an honest proposer would, but checks nothing.
 func (a *attacker) assemble(epoch uint64, seats []seat, t tactic) (set dealing.Set) {
 	if t == cancel {
 		a.forge(seats)

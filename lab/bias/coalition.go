@@ -25,7 +25,7 @@ type coalition struct {
 	*attacker
 	log    *logbook
 	meshes map[int]*mesh.Mesh
-	ear    int           // hears for all what is sent to everybody
+	ear    int           // the one colluder here that listens to what is sent to everybody
 	newest atomic.Uint64 // the last round that an honest share was heard of
 
 	agreement, shares chan letter
@@ -33,6 +33,7 @@ type coalition struct {
 	studies           chan *study
 }
 
+// A letter is a message from an honest member to a colluder.
 type letter struct {
 	from, to int
 	message  wire.Message

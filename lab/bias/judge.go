@@ -32,8 +32,8 @@ func (r *rate) add(hit bool) {
 
 func (r rate) value() float64 { return float64(r.hits) / float64(r.of) }
 
-// allowed is the band, widened for fewer trials than Rounds. Chance passes it
-// once in about 640 runs, whatever their length.
+// allowed is the band, widened for fewer trials than Rounds. A fair coin falls
+// outside it once in about 640 runs, whatever their length.
 func (r rate) allowed() float64 { return band * math.Sqrt(Rounds/float64(r.of)) }
 
 // interval is Wilson's, at 95%.
@@ -55,10 +55,10 @@ type Result struct {
 	bit      rate
 	byTactic map[tactic]*rate
 	guesses  map[event]*rate
-	computed rate            // hits are the ones that were published
-	lead     time.Duration   // the most by which a value was computed before it was due
-	lags     []time.Duration // of each computed value, sorted
-	chances  map[string]map[uint64]bool
+	computed rate                       // hits are the ones that were published
+	lead     time.Duration              // the most by which a value was computed before it was due
+	lags     []time.Duration            // of each computed value, sorted
+	chances  map[string]map[uint64]bool // by event: the rounds or heights at which it happened
 }
 
 // Load judges a finished run, from the records of all its hosts.

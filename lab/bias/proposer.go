@@ -33,8 +33,8 @@ type attempt struct {
 	dealings map[int][]byte // of honest members
 	taken    map[uint32]bool
 	verdicts map[uint32]bool // on honest proposals: whether they suit
-	own      *wire.Proposal  // the newest
-	spread   bool
+	own      *wire.Proposal  // the coalition's newest
+	spread   bool            // whether own has been sent
 
 	polled, fetched, asked, repeated time.Time
 }
@@ -55,6 +55,7 @@ func (p *proposer) note(e event) {
 	p.log.note(entry{event: e, number: p.height, detail: string(p.tactic())})
 }
 
+// every reports whether d has passed since last, and if so sets last to now.
 func every(d time.Duration, last *time.Time) bool {
 	if time.Since(*last) < d {
 		return false

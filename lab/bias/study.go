@@ -21,6 +21,7 @@ type study struct {
 	acted  []bool
 }
 
+// A place is a colluder's position in a dealer set, and the secret that it dealt.
 type place struct {
 	index, member int
 	secret        curve.Scalar

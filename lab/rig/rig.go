@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 
 	"github.com/spf13/pflag"
 
@@ -50,9 +51,11 @@ func Prepare(ctx context.Context, c *devnet.Config) (remove func(), err error) {
 	return remove, nil
 }
 
-// Build compiles the product as it is released, from the module around the working folder.
-func Build(ctx context.Context, path string) error {
-	build := exec.CommandContext(ctx, "go", "build", "-o", path, "tallyglass.example/tallyglass/cmd/tallyglass")
+// Build compiles the product without cgo, as it is released, from the module
+// around the working folder. Any flags are for "go build".
+func Build(ctx context.Context, path string, flags ...string) error {
+	args := slices.Concat([]string{"build", "-o", path}, flags, []string{"tallyglass.example/tallyglass/cmd/tallyglass"})
+	build := exec.CommandContext(ctx, "go", args...)
 	build.Env = append(os.Environ(), "CGO_ENABLED=0")
 	if output, err := build.CombinedOutput(); err != nil {
 		return fmt.Errorf("building tallyglass: %v: %s; run this in the source tree, or give --bin", err, output)
