@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"log/slog"
 
 	"github.com/spf13/cobra"
@@ -12,13 +13,16 @@ import (
 func memberCommand() *cobra.Command {
 	var c member.Config
 	var level slog.Level
+	var attack string
 	cmd := &cobra.Command{
 		Use:   "member",
 		Short: "Run a node with a wrong clock, bad links or an attacker in charge; chaos starts these",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			c.Log = slog.New(slog.NewTextHandler(cmd.ErrOrStderr(), &slog.HandlerOptions{Level: level}))
-			member.Adversaries = byzantine.Adversaries()
+			if c.Adversary = byzantine.Adversaries()[attack]; c.Adversary == nil && attack != "" {
+				return fmt.Errorf("there is no adversary %q", attack)
+			}
 			return member.Run(cmd.Context(), c)
 		},
 	}
@@ -34,7 +38,7 @@ func memberCommand() *cobra.Command {
 	f.BoolVar(&c.Wired, "wired", false, "apply the conditions to links, and not only to the clock")
 	f.StringVar(&c.Sent, "sent", "", "the `file` for a record of the votes, proposals, headers and shares that it sends")
 	f.BoolVar(&c.Witness, "witness", false, "also record those that others send it")
-	f.StringVar(&c.Adversary, "adversary", "", "the `name` of the attack to play")
+	f.StringVar(&attack, "adversary", "", "the `name` of the attack to play")
 	f.IntSliceVar(&c.Colluders, "colluders", nil, "the members in the attacker's hands")
 	f.Uint64Var(&c.Seed, "seed", 1, "for the attacker's choices")
 	return cmd

@@ -5,6 +5,9 @@
 // questions, which keeps it abreast of the chain, and all else that it says is
 // for the tricks to use. So every attack also leaves exactly a quorum honest,
 // and one honest member that is confused or slowed stops them all.
+//
+// A polka is Tendermint's word for a quorum of prevotes for one block. A member
+// that sees one locks on that block.
 package byzantine
 
 import (
@@ -122,8 +125,9 @@ func (t *traitor) Send(m wire.Message, to ...int) {
 	}
 }
 
-// WantBlock is left out. With a colluder's block, the node would see a polka that
-// nobody else does, and propose that block again in place of a new, costlier one.
+// question reports whether a traitor's node may still send m, to keep up with the
+// chain. WantBlock is left out: with a colluder's block, the node would see a polka
+// that nobody else does, and propose that block again in place of a new, costlier one.
 func question(m wire.Message) bool {
 	switch m.(type) {
 	case *wire.WantRounds, *wire.WantDealings, *wire.WantHistory, *wire.Progress, *wire.Hello, *wire.Status:

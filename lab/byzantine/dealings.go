@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/chaintest"
 	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/pvss"
 	"tallyglass.example/tallyglass/internal/wire"
@@ -61,8 +62,7 @@ func (t *traitor) wrongShare(s *pvss.Sharing) {
 	victim.Add(victim, &pvss.H)
 }
 
-// smallOrder is (0, 2): on the curve, of order 3, and invisible to a pairing.
-var smallOrder = func() (p curve.G1) { p.Y.SetUint64(2); return p }()
+var smallOrder = chaintest.SmallOrder()
 
 // badSignatures signs headers wrongly, and in time to be among the first q. Half
 // the colluders are right about all headers but the last, or right to one member only.

@@ -28,7 +28,8 @@ func (t *traitor) proposal(at record.Position, block []byte) *wire.Proposal {
 	return &wire.Proposal{Head: t.sign(t.Self, at, record.Propose, t.committee.BlockID(at.Height, block)), Block: block}
 }
 
-// decoy is a proposal whose block does not exist. Who takes it first takes no other.
+// decoy is a proposal whose block does not exist. A member that gets it
+// first accepts no other in that turn.
 func (t *traitor) decoy(at record.Position) *wire.Proposal {
 	return &wire.Proposal{Head: t.sign(t.Self, at, record.Propose, t.madeUp())}
 }

@@ -9,6 +9,7 @@ import (
 	"tallyglass.example/tallyglass/internal/wire"
 )
 
+// wide encodes a point uncompressed, as shares travel.
 func wide(p curve.G1) []byte { b := p.RawBytes(); return b[:] }
 
 // badShares spends the colluders' good names one at a time, since a liar is

@@ -79,8 +79,8 @@ type Run struct {
 
 // state is what the script has done to a member.
 type state struct {
-	lab       bool
-	wired     bool
+	lab       bool // it runs "tallylab member", and not the product
+	wired     bool // the script can spoil its links
 	adversary string
 	down      bool
 	restarted bool
@@ -103,7 +103,7 @@ func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
 	r.Victims = r.Pick(r.F, r.All())
 	reading, stopReading := context.WithCancel(ctx)
 	var script, readers sync.WaitGroup
-	script.Go(func() { // of its own, so that Fatalf can end it
+	script.Go(func() { // on a goroutine of its own, which Fatalf can end
 		if s.Setup != nil {
 			s.Setup(r)
 		}

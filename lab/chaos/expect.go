@@ -48,8 +48,9 @@ func (r *Run) awaitEach(what string, m Members, deadline time.Time, test func(i 
 	}
 }
 
-// Lapse ends the time in which the beacon owes its schedule, which it does from
-// genesis on. Call it just before making more than F members faulty.
+// Lapse excuses the beacon from keeping its schedule, which it owes from genesis
+// on. Call it just before making more than F members faulty.
+// [Run.ExpectRecovery] ends the excuse.
 func (r *Run) Lapse() {
 	if !r.calm.IsZero() {
 		r.history.AddClaim(history.Claim{Duty: history.OnSchedule, From: r.calm, To: time.Now()})
@@ -83,7 +84,8 @@ func (r *Run) ExpectServing(m Members, limit time.Duration) {
 }
 
 // ExpectVoting has members sign a vote in one of the next so many heights. A
-// member with its record needs one; without, the design has it sit out three.
+// member that has its signing record must vote in the first. One that has lost it
+// abstains for two or three.
 func (r *Run) ExpectVoting(m Members, heights uint64) {
 	before := map[int]float64{}
 	for _, i := range m {

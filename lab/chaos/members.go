@@ -20,6 +20,11 @@ func (m Members) Without(others ...Members) Members {
 	return slices.DeleteFunc(slices.Clone(m), func(i int) bool { return slices.Contains(out, i) })
 }
 
+// Part deals m out into so many groups in turn, and returns one of them.
+func (m Members) Part(part, of int) Members {
+	return slices.DeleteFunc(slices.Clone(m), func(i int) bool { return slices.Index(m, i)%of != part })
+}
+
 func (m Members) String() string {
 	if len(m) > 6 {
 		return fmt.Sprintf("%d members", len(m))
@@ -75,7 +80,7 @@ func (r *Run) Wire() {
 	}
 }
 
-// Corrupt puts members in the attacker's hands, to play one of [member.Adversaries],
+// Corrupt puts members in the attacker's hands, to play one of byzantine.Adversaries,
 // or with "" to run honest code in whatever conditions the script sets. It is for Setup.
 func (r *Run) Corrupt(m Members, adversary string) {
 	for _, i := range m {

@@ -7,7 +7,8 @@ import (
 	"tallyglass.example/tallyglass/lab/member"
 )
 
-// These need [Run.Wire], but for Skew, which needs [Run.Build].
+// A scenario that spoils links must call [Run.Wire] in its Setup. One that only
+// sets clocks must call [Run.Build].
 
 func (r *Run) apply() {
 	r.must(r.conditions.Save(r.conditionsPath()))

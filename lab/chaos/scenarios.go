@@ -97,6 +97,8 @@ var crashScenarios = []Scenario{
 	}},
 }
 
+// restartAll crashes the whole cluster several times, in turn as a round opens
+// and in the middle of a block, and expects it to recover each time.
 func restartAll(r *Run, crash func()) {
 	for k := range r.repeats(4) + 1 {
 		sealed := r.Sealed()

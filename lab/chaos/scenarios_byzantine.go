@@ -26,6 +26,8 @@ var byzantineScenarios = []Scenario{
 	plot("everything", "propose just in time, and deal, sign, relay, share and claim wrongly", adjacent, twoBlocks),
 }
 
+// plot makes the scenario for an attacker. place chooses the colluders, and play
+// is what is expected of the others while they attack.
 func plot(name, summary string, place func(*Run) Members, play func(*Run)) Scenario {
 	return Scenario{Name: name, Summary: "f colluders " + summary, Setup: func(r *Run) {
 		r.Victims = place(r)
@@ -38,6 +40,8 @@ func plot(name, summary string, place func(*Run) Members, play func(*Run)) Scena
 	}}
 }
 
+// Where the colluders are: drawn by the seed; the lowest numbers, who dial all
+// the others; proposers in a row; and every second proposer.
 func anywhere(r *Run) Members { return r.Victims }
 func lowest(r *Run) Members   { return r.All()[:r.F] }
 func adjacent(r *Run) Members { return r.Proposers(r.firstFullHeight(), r.F) }
@@ -71,6 +75,7 @@ func twoBlocks(r *Run) { r.expectBlocks(uint64(r.repeats(2)), 0) }
 
 func twoLookaheads(r *Run) { r.expectBlocks(3, 2*r.Lookahead()+r.Period()) }
 
+// everyLiar lasts until each colluder has begun to lie, which one more does each round.
 func everyLiar(r *Run) { r.Wait(time.Duration(r.F+10) * r.Period()) }
 
 func misleadOne(r *Run) {
@@ -85,8 +90,9 @@ func misleadOne(r *Run) {
 	}
 }
 
-// besiege also bounds what the targets hold, by what the queues allow: for each
-// colluder a few of the largest messages, twice over for the garbage collector.
+// besiege is twoBlocks for floods. It also bounds what the targets hold, by what
+// the queues allow: for each colluder a few of the largest messages, twice over for
+// the garbage collector.
 func besiege(r *Run) {
 	const memory, files = "process_resident_memory_bytes", "process_open_fds"
 	targets := byzantine.Targets(r.Honest())

@@ -41,11 +41,11 @@ var mixture = Scenario{Name: "mixture", Summary: "waves of random faults, each o
 				r.AnyMoment()
 			}
 			chosen = append(chosen, ailments[r.Rand.IntN(len(ailments))])
-			chosen[part].inflict(r, every(parts, part, r.Victims))
+			chosen[part].inflict(r, r.Victims.Part(part, parts))
 		}
 		for _, part := range r.Rand.Perm(parts) {
 			r.Wait(r.Between(0, 8*time.Second))
-			chosen[part].cure(r, every(parts, part, r.Victims))
+			chosen[part].cure(r, r.Victims.Part(part, parts))
 		}
 		r.ExpectServing(r.Victims, RejoinEmpty)
 		// A member is faulty until it is back in touch with all the others.

@@ -1,7 +1,6 @@
 package chaos
 
 import (
-	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/lab/member"
@@ -97,7 +96,7 @@ var clockScenarios = []Scenario{
 		for _, shift := range r.Rand.Perm(len(jumps))[:3] {
 			r.AnyMoment()
 			for k, jump := range jumps {
-				r.Skew(every(len(jumps), (k+shift)%len(jumps), r.Victims), jump)
+				r.Skew(r.Victims.Part((k+shift)%len(jumps), len(jumps)), jump)
 			}
 			r.Wait(3 * r.Period())
 		}
@@ -114,9 +113,4 @@ var clockScenarios = []Scenario{
 		r.Kill(r.Victims)
 		r.ExpectSecrecy(func() { r.ExpectBlock(r.NextHeight(), r.Others()) })
 	}},
-}
-
-// every returns one of so many equal parts of a group.
-func every(parts, part int, m Members) Members {
-	return slices.DeleteFunc(slices.Clone(m), func(i int) bool { return slices.Index(m, i)%parts != part })
 }

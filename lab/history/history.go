@@ -8,6 +8,7 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"net/http"
 	"os"
 	"sync"
 	"time"
@@ -55,6 +56,8 @@ type Read struct {
 	Body     beacon.Hash `json:"body,omitzero"`
 }
 
+func (r Read) gaveRound() bool { return r.Status == http.StatusOK && r.Document == Round }
+
 // A Message is a kind of thing that a member commits itself to.
 type Message string
 
@@ -73,7 +76,7 @@ type Sent struct {
 	Message Message   `json:"message"`
 	Number  uint64    `json:"number"` // the height; for a share, the round
 	Turn    int       `json:"turn,omitzero"`
-	Content string    `json:"content"` // what it is for: two that differ conflict
+	Content string    `json:"content"` // a digest of what it backs; two that differ conflict
 	At      time.Time `json:"at"`
 }
 
@@ -124,15 +127,15 @@ func New(chain *beacon.Chain) *History {
 
 // AddRead records a request, and the body of its answer if the status is 200.
 func (h *History) AddRead(r Read, body []byte) {
-	if r.Status == 200 {
+	if r.Status == http.StatusOK {
 		r.Body = sha256.Sum256(body)
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if _, known := h.Bodies[r.Body]; r.Status == 200 && !known {
+	if _, known := h.Bodies[r.Body]; r.Status == http.StatusOK && !known {
 		h.Bodies[r.Body] = string(body)
 	}
-	if r.Status == 200 && r.Document == Round {
+	if r.gaveRound() {
 		h.newest = max(h.newest, r.Round)
 	}
 	h.Reads = append(h.Reads, r)
@@ -150,7 +153,7 @@ func (h *History) NewestAt(server string) (newest uint64) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	for _, r := range h.Reads {
-		if r.Server == server && r.Status == 200 && r.Document == Round {
+		if r.Server == server && r.gaveRound() {
 			newest = max(newest, r.Round)
 		}
 	}
@@ -163,7 +166,7 @@ func (h *History) Deliveries(server string) map[uint64]time.Time {
 	defer h.mu.Unlock()
 	first := map[uint64]time.Time{}
 	for _, r := range h.Reads {
-		if r.Server == server && r.Status == 200 && r.Document == Round && first[r.Round].IsZero() {
+		if r.Server == server && r.gaveRound() && first[r.Round].IsZero() {
 			first[r.Round] = r.Answered
 		}
 	}

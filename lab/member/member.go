@@ -7,7 +7,6 @@ package member
 import (
 	"context"
 	"errors"
-	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"net"
@@ -28,7 +27,7 @@ type Config struct {
 	Sent       string // the file to append its own signed messages to
 	Witness    bool   // and those that other members send it
 
-	Adversary string // one of [Adversaries]; empty for an honest member
+	Adversary Adversary // nil for an honest member
 	Colluders []int
 	Seed      uint64
 
@@ -46,9 +45,6 @@ type Plot struct {
 // by setting Links. Goroutines that it starts must end with ctx.
 type Adversary func(ctx context.Context, plot Plot, c *node.Config)
 
-// Adversaries are the ways to be Byzantine, by name.
-var Adversaries = map[string]Adversary{}
-
 // Run runs a member until ctx ends.
 func Run(ctx context.Context, c Config) (err error) {
 	n := node.Config{Record: ceremony.RecordPath(c.Keys), Dir: c.Dir, Listen: c.Listen, HTTP: c.HTTP, Metrics: c.Metrics, Reserved: c.Reserved, Log: c.Log}
@@ -62,17 +58,14 @@ func Run(ctx context.Context, c Config) (err error) {
 	self, _ := n.Keys.Find(n.Chain) // node.Run refuses a stranger
 	conditions := &gauge{path: c.Conditions, current: Fair(n.Chain.Size())}
 	n.Now = func() time.Time { return time.Now().Add(conditions.read().Skew[self]) }
-	if n.Dial = node.DialTCP(addresses); c.Wired {
+	n.Dial = node.DialTCP(addresses)
+	if c.Wired {
 		n.Dial = func(ctx context.Context, peer int) (net.Conn, error) {
 			return link{conditions, self, peer}.dial(ctx, addresses[peer])
 		}
 	}
-	if c.Adversary != "" {
-		adversary, ok := Adversaries[c.Adversary]
-		if !ok {
-			return fmt.Errorf("there is no adversary %q", c.Adversary)
-		}
-		adversary(ctx, Plot{self, c.Colluders, rand.New(rand.NewPCG(c.Seed, uint64(self)))}, &n)
+	if c.Adversary != nil {
+		c.Adversary(ctx, Plot{self, c.Colluders, rand.New(rand.NewPCG(c.Seed, uint64(self)))}, &n)
 	} else if c.Sent != "" {
 		t, err := openTap(c.Sent, self, c.Witness)
 		if err != nil {

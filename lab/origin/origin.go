@@ -40,7 +40,8 @@ func New(history uint64) *Origin {
 	random := chaintest.Random(1)
 	secret := curve.RandomScalar(random)
 	o := &Origin{Chain: network.Chain, signers: network.QuorumFrom(0), v: curve.Mul2(curve.Gen2, secret), s: curve.Mul1(pvss.H, secret)}
-	// Two answers to one Schnorr commitment give a key away.
+	// A private key does not show its scalar, but two Schnorr responses with one
+	// nonce, to the challenges 1 and 0, differ by exactly that.
 	var zero, one curve.Scalar
 	nonce := curve.NewSecret(random)
 	for _, i := range o.signers {
