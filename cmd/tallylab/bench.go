@@ -35,12 +35,7 @@ byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
 			if err != nil {
 				return err
 			}
-			if asJSON {
-				result.Print(cmd.ErrOrStderr())
-				err = printJSON(cmd.OutOrStdout(), result)
-			} else {
-				result.Print(cmd.OutOrStdout())
-			}
+			err = printResult(cmd, result, asJSON)
 			if len(result.Broken) > 0 || result.Load != nil && (result.Load.Wrong > 0 || result.Load.Missed > 0 && !c.Flood) {
 				return errBroken
 			}

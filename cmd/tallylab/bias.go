@@ -62,7 +62,8 @@ records, and give them all to "bias report".`,
 }
 
 func printBias(w io.Writer, r *bias.Result) error {
-	if r.Print(w); r.Weakness == bias.Sound && r.Broken() != nil {
+	r.Print(w)
+	if r.Weakness == bias.Sound && r.Broken() != nil {
 		return errBroken
 	}
 	return r.Void()
@@ -83,8 +84,9 @@ func biasControlsCommand() *cobra.Command {
 				return err
 			}
 			defer os.RemoveAll(dir)
-			for _, c.Weakness = range bias.Controls {
-				c.Dir, c.Progress = filepath.Join(dir, string(c.Weakness)), cmd.ErrOrStderr()
+			c.Progress = cmd.ErrOrStderr()
+			for _, weakness := range bias.Controls {
+				c.Weakness, c.Dir = weakness, filepath.Join(dir, string(weakness))
 				result, err := bias.Run(cmd.Context(), c)
 				if err == nil {
 					err = printBias(cmd.OutOrStdout(), result)

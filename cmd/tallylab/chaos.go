@@ -101,7 +101,8 @@ func (c chaosFlags) playAll(ctx context.Context, scenarios []chaos.Scenario, out
 		s, config, story := scenarios[k%len(scenarios)], c.Config, new(bytes.Buffer)
 		config.Seed += uint64(k / len(scenarios))
 		config.Dir = filepath.Join(c.Dir, fmt.Sprintf("%s-%d", s.Name, config.Seed))
-		if config.Progress = progress; c.Beside > 0 {
+		config.Progress = progress
+		if c.Beside > 0 {
 			config.Progress = story // told only if the run fails
 		}
 		runs.Go(func() error {
@@ -114,7 +115,8 @@ func (c chaosFlags) playAll(ctx context.Context, scenarios []chaos.Scenario, out
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			if tally[result.Outcome()]++; !result.Passed() {
+			tally[result.Outcome()]++
+			if !result.Passed() {
 				story.WriteTo(progress)
 			}
 			if c.asJSON {

@@ -1,17 +1,8 @@
 package main
 
 import (
-	"context"
-	"errors"
-	"math"
-	"math/rand/v2"
-	"sync"
-	"time"
-
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/internal/ceremony"
-	"tallyglass.example/tallyglass/internal/devnet"
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/history"
 )
@@ -21,7 +12,13 @@ func checkCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "check HISTORY",
 		Short: "Judge a recorded history against each promise",
-		Args:  cobra.ExactArgs(1),
+		Long: `Judge the history that "tallylab chaos" or "tallylab record" saved.
+
+Some promises hold only at some times, and are judged only where the history
+claims that they were owed. If another tool made the faults, give those claims in
+a file, such as [{"duty": "halted", "from": TIME, "to": TIME}]. Package
+lab/history lists the duties.`,
+		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			h, err := history.Load(args[0])
 			if err == nil && claims != "" {
@@ -34,49 +31,13 @@ func checkCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
-			if report.Print(cmd.OutOrStdout()); len(report.Broken()) > 0 {
+			report.Print(cmd.OutOrStdout())
+			if len(report.Broken()) > 0 {
 				return errBroken
 			}
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&claims, "claims", "", `a `+"`file`"+` of further claims, such as [{"duty": "halted", "from": TIME, "to": TIME}]`)
-	return cmd
-}
-
-func recordCommand() *cobra.Command {
-	var dir string
-	var length time.Duration
-	cmd := &cobra.Command{
-		Use:   "record --dir DEVNET HISTORY",
-		Short: "Record clients of a running devnet, while something else attacks it",
-		Long: `Follow and probe every node and mirror in a devnet.json, until the time is up or
-Ctrl-C. Then read all history again from each, and save the record for "tallylab check".`,
-		Args: cobra.ExactArgs(1),
-		RunE: func(cmd *cobra.Command, args []string) error {
-			manifest, errManifest := devnet.ReadManifest(dir)
-			chain, errGenesis := ceremony.LoadGenesis(ceremony.GenesisPath(dir))
-			if err := errors.Join(errManifest, errGenesis); err != nil {
-				return err
-			}
-			h := history.New(chain)
-			ctx, cancel := context.WithTimeout(cmd.Context(), length)
-			defer cancel()
-			var readers sync.WaitGroup
-			for i, p := range append(manifest.Nodes, manifest.Mirrors...) {
-				reader := history.Reader{History: h, Chain: chain, Server: p.URL, URL: p.URL}
-				readers.Go(func() { reader.Follow(ctx, 1, math.MaxUint64) })
-				readers.Go(func() {
-					reader.Probe(ctx, rand.New(rand.NewPCG(0, uint64(i))), 250*time.Millisecond)
-					reader.Reread(context.Background(), time.Minute)
-				})
-			}
-			readers.Wait()
-			return h.Save(args[0])
-		},
-	}
-	cmd.Flags().StringVar(&dir, "dir", "", "the devnet's `folder`")
-	cmd.Flags().DurationVar(&length, "for", 10*time.Minute, "how long to record")
-	cmd.MarkFlagRequired("dir")
+	cmd.Flags().StringVar(&claims, "claims", "", "a JSON `file` of further claims")
 	return cmd
 }

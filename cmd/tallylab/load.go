@@ -41,12 +41,7 @@ processes. The result says so if the load itself was the bottleneck.`,
 			if err != nil {
 				return err
 			}
-			if asJSON {
-				result.Print(cmd.ErrOrStderr())
-				err = printJSON(cmd.OutOrStdout(), result)
-			} else {
-				result.Print(cmd.OutOrStdout())
-			}
+			err = printResult(cmd, result, asJSON)
 			if result.Wrong+result.Missed > 0 {
 				return errBroken
 			}

@@ -55,6 +55,17 @@ func rootCommand() *cobra.Command {
 	return root
 }
 
+// printResult writes a result's table. With asJSON the table goes to standard
+// error, and the result as JSON to standard output.
+func printResult(cmd *cobra.Command, result interface{ Print(io.Writer) }, asJSON bool) error {
+	if !asJSON {
+		result.Print(cmd.OutOrStdout())
+		return nil
+	}
+	result.Print(cmd.ErrOrStderr())
+	return printJSON(cmd.OutOrStdout(), result)
+}
+
 func printJSON(w io.Writer, v any) error {
 	out := json.NewEncoder(w)
 	out.SetIndent("", "  ")
