@@ -1,6 +1,8 @@
 # The journal
 
 One file for each decision: the problem, the options with their numbers, what failed, and the wrong guesses.
+[The architecture page](../docs/ARCHITECTURE.md#words) explains the words. Each file gives the figures from when its
+decision was made; the newest are in [the results](../docs/results).
 
 **Before the first line**
 - [The job, and the one number](job-and-target.md)

@@ -10,7 +10,7 @@ paper and against a prototype, and once more while its tests were written. These
 | a member that lost its disk may vote again at a stalled height, after a wait | 39 colluders and 3 wiped disks then seal two sets | without its signing record it abstains, however long the stall |
 | checking the subgroup of the opened point is enough | a share plus a small-order point spoils the opening and passes its own pairing, so the liar is never found | single shares get the check too |
 | deciding a certificate makes all bytes identical | a mirror can be fed another valid certificate | a later header pins it, and mirrors check seals |
-| faulty proposers cost about 78 timeouts | adjacent ones cost 741 (measured), and fill no buffer | the first turn moves on by f a height, and every block is full |
+| faulty proposers cost about 78 timeouts | adjacent ones cost 741 (measured), and could propose blocks too thin to refill the buffer | the first turn moves on by f a height, and every block is full |
 | releasing a share once a majority has is harmless | 22 bad clocks would open the whole lookahead | at most one period early |
 | encrypted shares can go after 30 days | they cannot be recomputed, and an auditor wants them | kept by default |
 
@@ -30,9 +30,10 @@ paper and against a prototype, and once more while its tests were written. These
 
 - The reserve was rounded down. At 7 members it covered 12.0 s of a worst height of 12.07 s.
 - Private keys hid from `%v`, but not from `%d`, `%#v` or a JSON log.
-- We had said that the proof for r is what stops a dealer from steering R. The steering that we could carry out
+- A dealer proves that it knows its secret p(0), and the number ρ that encrypts its shares, where R = ρ·g1.
+  We had said that the proof for ρ is what stops a dealer from steering R. The steering that we could carry out
   also breaks the proof for p(0), because the public check ties the two together. The one attack that only the
-  proof for r stops is reusing the R of an opened round, and we know no harm in that. The proof stays: it
+  proof for ρ stops is reusing the R of an opened round, and we know no harm in that. The proof stays: it
   costs little, and the argument for secrecy uses it.
 - Simulated with every turn at its slowest, 39 adjacent colluders leave 110 s of the buffer. With CometBFT's own
   rotation and the same settings, blocks come up to 30 minutes late (`go test -v ./internal/schedule`).

@@ -16,14 +16,15 @@ Every attacker also withholds all honest help. Exactly a quorum is left, so one 
 or slowed stops everybody. That is also why floods aim at two members: it does the same harm as flooding 81, and
 one machine can carry it.
 
-All 13 attacks passed the first time at 7 members, which proved little. So one check at a time was taken out of the
-product, for nine of them. Eight failed as they should. `garbage` did not: its mutated votes were for the height
+All 13 attacks passed the first time at 7 members, which proved little. So for nine of them, the check that stops
+the attack was taken out of the product. Eight of those scenarios then failed, as they should. `garbage` did not: its mutated votes were for the height
 just finished, and were dropped unread. It now aims at the current height, and finds the planted panic.
 
 The leak was real too. A just-in-time colluder fetched its neighbour's block, counted its own unsent prevote, saw
 a polka, and proposed that block again. Honest members knew it and checked nothing. Colluders now never ask for blocks.
 
 ## A polka that comes too late
+A polka is a quorum of prevotes for one block, and a member that sees one locks on that block.
 Tendermint makes progress because a member that locks has time to tell the next proposer: the last timeout of a
 turn exceeds two network delays. Ours is 0.5 s at 120 members, and a lost vote takes up to a second to repair. So
 colluders can hurry the next proposer on, then show a straggler the polka. It locks, and the honest turn fails.
@@ -60,7 +61,8 @@ Milliseconds of one core at 120 members, measured on a busy machine.
 A block has three epochs, and a proposer had two turns, 8 s, to gather it. So bad dealers could fail every honest
 turn. Besides the cheaper check, a proposer now gets up to five turns' notice once turns have failed.
 
-Halving loses when all 39 lie in one round. It was chosen because a liar is remembered for 2,000 rounds: lying together
+A wrong share is now found by halving the set, and not by checking each. That loses when all 39 lie in one round.
+It was chosen because a liar is remembered for 2,000 rounds: lying together
 slows one round in 2,000, and lying one by one slows 2% of them, which is what p99 sees.
 
 It was first applied to known liars too, who were heard after 200 ms. On a slow machine that made every slow round

@@ -5,6 +5,7 @@ open, store and serve, a mirror follows, and a client verifies. Its blocks are r
 compared with it.
 
 ## Figures
+B is the number of rounds mixed from one dealer set, so B = 1 is a new set for every round.
 Measured with its own `tallylab bench --nodes 120`, on a quiet machine with 32 AMD EPYC cores. Each is the
 median of three runs, with the range.
 
@@ -35,4 +36,4 @@ staying between 469 and 656 s.
 
 Then 39 were killed. The next 110 rounds were all right, but **one gap was 6.7 s**. The machine's load average
 was near 500 on 32 cores by then, and the watching script itself fell three rounds behind, so the run was
-abandoned before the halt. It is repeated on a later commit in `docs/results/speed.md`.
+abandoned before the halt. It is repeated on a later commit in [the speed results](../docs/results/speed.md).

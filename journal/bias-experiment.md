@@ -1,8 +1,8 @@
 # How to show that a bit cannot be forced
 
 **Problem.** An attacker that does nothing also leaves a bit at one half. So the experiment is only as good as
-its attacker, and 100,000 rounds at 120 members must still fit in an hour. The plan is in
-`docs/results/bias-plan.md`. All figures here were measured, on a machine with a load average of 200 to 700.
+its attacker, and 100,000 rounds at 120 members must still fit in an hour. [The plan](../docs/results/bias-plan.md)
+was fixed beforehand. All figures here were measured, on a machine with a load average of 200 to 700.
 
 **How the colluders run.** 39 real nodes behind a filter would each check every block and run an engine, for no
 gain. Ours have real links and keys, but no engine and no disk: they follow the honest votes, and sign what suits

@@ -1,7 +1,7 @@
 # One CometBFT instance a height, carried over our own links
 
 ## The problem
-The trial of a whole CometBFT node at 120 validators worked, at a price. It measured 430 ms of CPU and 6.9 MB
+Before the design was fixed, we tried a whole CometBFT node at 120 validators. It worked, at a price. It measured 430 ms of CPU and 6.9 MB
 sent, a node, for a 200 KB block, and 112 MB of memory. It also left a list of things to work around: a second
 network with a graph of its own, gossip loops that poll when idle, duplicate parts in the log, a log trimmed
 only at 1 GiB, pacing by changing the configuration under the engine, block sync that a liar can hold up, no

@@ -37,8 +37,11 @@ a second and not a quarter.
 With 39 down a node cost 75 ms a round. Each dead peer had two goroutines waking on their own jittered timers.
 Now the bulk lane is dialled only while the fast one is up, and all dials share one beat, every 2 s. With both changes that fell to 35 ms.
 
-Low priority had a price, which a busy machine showed: agreement starved. So a height that has used half its time
-keeps the usual priority.
+## The price of low priority
+On a busy machine, agreement starved. On two cores beside six busy loops, a devnet of 7 opened none of its first 6
+rounds, in three runs (measured). Always using normal priority would give up the gain in lag, and slow the clearing
+of a short backlog. So epoch work keeps normal priority only once a height has used half of its time. The same test
+then opened 5, 6 and 1 of the 6. Beside 16 busy loops it still fails.
 
 ## What is left
 A profile at a period of 1 s: checking blocks 28%, opening 16%, sending shares 12%, Go's scheduler 14%, reading

@@ -12,7 +12,7 @@ processes, records clients, and leaves the judging to a pure checker that sees o
 | the node built by the lab, with its own dialer | chosen |
 
 The lab's member calls the same `node.Run`. Its dialer holds, delays or breaks bytes below TLS. The
-same member can have a wrong clock, a tap and an attacker, so one mechanism serves for all four.
+same member can have a wrong clock, a record of what it sends and an attacker, so one mechanism serves for all four.
 Loss is modelled as TCP shows it: a stall of 200 ms and a round trip. What this cannot show is TCP's
 own back-off after a long partition. The runs on several machines cover that.
 
@@ -51,12 +51,6 @@ product itself (measured, n = 7):
   neighbours, and the devnet links its program instead of copying 60 MB ahead of the first fsync.
 - That a busy machine only adds noise. Shared with other work, at 500 to 1,700 runnable threads on 32
   cores, it failed many runs on time, and two of the causes were the system's own: epoch work at low
-  priority starved when it was most needed, and a halt spent the reserve. See
+  priority [starved](epoch-work.md#the-price-of-low-priority) when it was most needed, and a halt spent the reserve. See
   [the results](../docs/results/faults.md). Each result now says how saturated the machine was. That
   figure excuses nothing: the run still fails.
-
-## Priority of epoch work
-Epoch work ran ten steps below normal, so as not to delay rounds. On two cores beside six busy loops, a
-devnet of 7 then opened 0, 0 and 0 of its first 6 rounds (measured). Always using normal priority would
-give up the gain in lag, and slow the clearing of a short backlog. So it keeps normal priority only once
-a height has used half of its time. The same test then opened 5, 6 and 1. Beside 16 busy loops both fail.

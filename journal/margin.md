@@ -36,7 +36,7 @@ A pause is timed from the last share, so it shows up to a period sooner than the
 - **Stale and far-future shares do not count.** A member that is catching up sends old ones.
 - **Abstainers count as failed.** They reveal, but 40 of them halt the beacon one lookahead
   later. A negative margin with rounds still coming is the warning that we want.
-- **Liars count as failed,** for as long as reveal holds its grudge. It checks single shares
+- **Liars count as failed,** for the 2,000 rounds that `reveal` remembers them. It checks single shares
   only when an opening fails, so one that is never among the first 81 is not seen.
 
 ## Clocks and versions

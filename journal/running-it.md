@@ -34,8 +34,8 @@ are in the guide.
 
 - Two rolling restarts of all members missed no round, and did not show in the lag.
 - Restarting mirrors did: 3.5 s at worst, since each took 4 s to stop. The first run also
-  moved one member and wiped another, so it was repeated with the mirrors' restarts apart. I then guessed at a
-  hang in the HTTP server. The same binary stopped in 72 ms on the build machine, so the cause is open.
+  moved one member and wiped another, so it was repeated with the mirrors' restarts apart. We then guessed at a
+  hang in the HTTP server. The same binary stopped in 72 ms on another machine, so the cause is open.
 - A mirror's `doctor` printed a clock offset of 500 ms that was only the age of a report.
 - `status` said that rounds were sealed 27 s ahead when none was.
 

@@ -5,7 +5,7 @@ The 5-second promise rests on a buffer of sealed rounds. The first design made i
 reasons.
 
 - CometBFT moves the first proposer on by one member a height. 39 adjacent colluders therefore waste 39
-  turns, then 38, then 37: 741 in all. Every height had to be budgeted as the worst, H.
+  turns, then 38, then 37: 741 in all. Every height had to be budgeted at H, the time that the worst one takes.
 - A block could hold any number of epochs. To stop thin blocks it needed a rule based on block time, which
   is one block old. That rule had already deadlocked once on paper.
 

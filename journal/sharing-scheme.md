@@ -15,7 +15,7 @@ each node checks 14,400 proofs a round. We timed that before building anything, 
 
 **Choice.** One set, mixed into 30 rounds. The expensive step is checking dealings, and a set of 81 has at least
 42 honest secrets in it. Summing them into one value wastes 41. Raw dealings were built first, because every
-member then checks every dealer. B = 1 stays as a setting. Threshold BLS has by far the smallest history, but one
+member then checks every dealer, and [mixed blocks](raw-or-mixed.md) later became the default. B = 1 stays as a setting. Threshold BLS has by far the smallest history, but one
 long-lived key fixes every future value, and we wanted each value to come from new secrets.
 
 **The textbook, measured.** `go run ./experiments/textbook`, on one core of a shared machine, two runs. It is
@@ -29,4 +29,4 @@ cryptography only, on edwards25519.
 
 **A wrong guess.** The first estimate was 1,472 ms, from timing 1,000 bare proofs and scaling. The whole protocol
 costs half as much again. The estimate left out the degree test and some encoding of points. So a textbook node
-cannot hold a 2 s period on one core at all.
+needs a whole core or more to hold a 2 s period: a later run took 1,838 and 1,946 ms.

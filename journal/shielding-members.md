@@ -15,4 +15,4 @@ direct readers, which we accept: readers belong on mirrors.
 asks again at once. So a 429 waits 250 ms first, which holds 256 connections to about 1,000 refusals a second. New
 connections are accepted at 250 a second, and the rest stay in the kernel's queue at no cost to us.
 
-The measured flood is in `docs/results/reads.md`.
+[The read results](../docs/results/reads.md) include a measured flood.

@@ -1,8 +1,8 @@
 # The record holds the lock
 
 ## The problem
-CometBFT's guard against double signing is the last height, turn and step. Its lock lives only in its log. A
-member that keeps the first and loses the second can help to decide a second block without ever signing twice.
+CometBFT's guard against double signing is the last height, turn and step. Its lock, the block to which a
+precommit has bound it, lives only in its log. A member that keeps the first and loses the second can help to decide a second block without ever signing twice.
 
 The first design had such a member abstain through the record's height. That is safe, but with exactly 81
 alive it stalls that height for ever. It also needs to know whether a log is whole, and a log that was cut at
