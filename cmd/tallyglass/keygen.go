@@ -21,7 +21,7 @@ The folder gets three files:
   public.json     the name, address and public keys; send it to the other operators
 
 Keep the folder apart from the node's --dir. Nothing is ever overwritten.`,
-		Example: "  tallyglass keygen --keys keys --name alice --address beacon.alice.example:7100",
+		Example: "  tallyglass keygen --keys keys --name alice --address beacon.alice.example:7400",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			card, err := ceremony.Keygen(dir, name, address)
