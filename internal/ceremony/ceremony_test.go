@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/chaintest"
@@ -79,6 +80,12 @@ func TestBadCardsAreRefused(t *testing.T) {
 	_, err := LoadCard(SeedPath(dirs[0]))
 	wantError(t, err, "is a secret key")
 
+	for _, file := range []string{`{"adress": ""}`, string(indented(cards[0])) + "{}"} {
+		os.WriteFile(CardPath(dirs[0]), []byte(file), 0o644)
+		_, err = LoadCard(CardPath(dirs[0]))
+		wantError(t, err, "is not a public.json")
+	}
+
 	stolen := cards[0]
 	stolen.Member.Name = "eve"
 	os.WriteFile(CardPath(dirs[0]), indented(stolen), 0o644)
@@ -90,6 +97,24 @@ func TestBadCardsAreRefused(t *testing.T) {
 	cards[1].Address = cards[0].Address
 	_, _, err = Assemble(params, cards)
 	wantError(t, err, "both have the address")
+}
+
+// An address comes from another operator, and goes to this one's terminal.
+func TestAnAddressIsAHostAndAPort(t *testing.T) {
+	for address, good := range map[string]bool{
+		"beacon-1.Example.org:7400": true, "10.0.0.1:1": true, "[fe80::1%eth0]:65535": true, "in_house:80": true,
+		":7400": false, "host:0": false, "host:65536": false, "https://host:443": false,
+		" host:7400": false, "host/path:7400": false, "\x1bc:7400": false,
+	} {
+		if err := checkAddress(address); (err == nil) != good {
+			t.Errorf("%q: %v", address, err)
+		}
+	}
+}
+
+func TestNoSettingIsRounded(t *testing.T) {
+	_, err := Settings{Period: 1500 * time.Microsecond}.Params(time.UnixMilli(0))
+	wantError(t, err, "whole milliseconds")
 }
 
 func TestBadFilesSayWhatIsWrong(t *testing.T) {

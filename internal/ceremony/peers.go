@@ -5,16 +5,20 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"regexp"
 	"slices"
 	"strconv"
 
 	"tallyglass.example/tallyglass/beacon"
 )
 
+// hostPattern fits names and IP addresses, and nothing that could garble a terminal.
+var hostPattern = regexp.MustCompile(`^[\w.:%-]+$`)
+
 // checkAddress reports whether address is a host and port that can be dialled.
 func checkAddress(address string) error {
 	host, port, _ := net.SplitHostPort(address)
-	if number, err := strconv.ParseUint(port, 10, 16); host == "" || err != nil || number == 0 {
+	if number, err := strconv.ParseUint(port, 10, 16); !hostPattern.MatchString(host) || err != nil || number == 0 {
 		return fmt.Errorf("the address %q must be HOST:PORT, such as beacon.example.org:7100", address)
 	}
 	return nil
