@@ -44,6 +44,8 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 			err := f.run(cmd)
 			if errors.Is(err, store.ErrDamaged) {
 				return invalid{fmt.Errorf("%w; start its node or mirror, which repairs it", err)}
+			} else if errors.Is(err, audit.ErrNotKept) {
+				return fmt.Errorf("%w; try a later --from or a lesser --depth", err)
 			}
 			return err
 		},

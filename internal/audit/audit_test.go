@@ -86,3 +86,17 @@ func TestAnAuditNamesWhatIsWrong(t *testing.T) {
 		}
 	}
 }
+
+func TestDroppedSharesAreNotInvalid(t *testing.T) {
+	mirror := apitest.Start(t)
+	mirror.Open(4)
+	if err := mirror.Store.PruneShares(1); err != nil {
+		t.Fatal(err)
+	}
+	remote := audit.Remote{Chain: chain, Servers: []*upstream.Server{chaintest.Must(upstream.New(mirror.URL))}}
+	for first, want := range map[uint64]error{1: audit.ErrNotKept, 3: nil} {
+		if err := (audit.Audit{Chain: chain, Source: remote, First: first, Last: 4, Depth: audit.Shares}).Run(t.Context()); !errors.Is(err, want) {
+			t.Errorf("from round %d: %v", first, err)
+		}
+	}
+}

@@ -11,6 +11,18 @@ import (
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
+// ErrNotKept reports an epoch whose rounds a mirror has, without all that lies behind them.
+var ErrNotKept = errors.New("the mirror has dropped its shares, or has yet to fetch them or its commitments")
+
+// kept explains why a source lacks a part of a sealed epoch.
+func kept[T any](part T, err error) (T, error) {
+	refusal, refused := errors.AsType[*upstream.Refusal](err)
+	if errors.Is(err, store.ErrNotFound) || refused && refusal.Status == http.StatusGone {
+		err = ErrNotKept
+	}
+	return part, err
+}
+
 // Folder is a store as a [Source].
 type Folder struct{ Store *store.Store }
 
@@ -32,11 +44,11 @@ func (f Folder) Openings(_ context.Context, from, count uint64) ([]beacon.Openin
 }
 
 func (f Folder) Commitments(_ context.Context, epoch uint64) ([]byte, error) {
-	return f.Store.Commitments(epoch)
+	return kept(f.Store.Commitments(epoch))
 }
 
 func (f Folder) Shares(_ context.Context, epoch uint64) (*beacon.Shares, error) {
-	return f.Store.Shares(epoch)
+	return kept(f.Store.Shares(epoch))
 }
 
 // Remote is servers as a [Source]. It asks the next when one has no answer, but
@@ -91,5 +103,5 @@ func (r Remote) Commitments(ctx context.Context, epoch uint64) ([]byte, error) {
 }
 
 func (r Remote) Shares(ctx context.Context, epoch uint64) (*beacon.Shares, error) {
-	return ask(ctx, r, func(s *upstream.Server) (*beacon.Shares, error) { return s.Shares(ctx, r.Chain, epoch) })
+	return kept(ask(ctx, r, func(s *upstream.Server) (*beacon.Shares, error) { return s.Shares(ctx, r.Chain, epoch) }))
 }
