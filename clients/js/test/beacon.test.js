@@ -40,6 +40,15 @@ test("a verified document is written back as servers write it", () => {
   assert.equal(JSON.stringify(chainNamed(chain).info) + "\n", text(`chains/${chain}`));
 });
 
+test("a seal is frozen in either form", () => {
+  const [json, binary] = [vectors("seal")[0], vectors("seal-binary")[0]];
+  const seals = [
+    chainNamed(json.chain).verifySeal(json.input),
+    chainNamed(binary.chain).verifyBinarySeal(bytes(binary.input)),
+  ];
+  assert.ok(seals.every((seal) => Object.isFrozen(seal) && Object.isFrozen(seal.epochs)));
+});
+
 test("a genesis is held to the trusted hash, even when restored", () => {
   const [info, { hash }] = [text("chains/n4"), chainNamed("n4")];
   for (const read of [Chain.verify, Chain.restore]) {

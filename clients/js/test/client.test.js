@@ -154,10 +154,13 @@ test("a watch has no gaps, ends with its signal, and leaves nothing running", as
   assert.equal((await elapse(watching())).error.message, "enough");
   assert.deepEqual(seen, [1, 2, 3]);
 
-  for await (const _ of network("honest").client.watch({ from: 1 })) break;
-  const sent = requests.length;
+  // This one is left at round 1, with round 4 under way, which never comes.
+  const left = network("honest");
+  for await (const _ of left.client.watch({ from: 1 })) break;
+  const sent = () => [requests.length, left.requests.length];
+  const before = sent();
   await elapse(new Promise((resolve) => setTimeout(resolve, 5000)));
-  assert.equal(requests.length, sent);
+  assert.deepEqual(sent(), before);
 });
 
 test("transcripts and shares are verified", async () => {

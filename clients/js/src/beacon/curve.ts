@@ -40,6 +40,7 @@ export const hashToG1 = (tag: string, message: Uint8Array): G1 =>
   bls.G1.hashToCurve(message, { DST: `tallyglass/v1/${tag}/BLS12381G1_XMD:SHA-256_SSWU_RO_` });
 
 let base: G1 | undefined;
+/** The base of every secret. It is hashed when first needed, so that importing costs nothing. */
 export const h = (): G1 => (base ??= hashToG1("base", new Uint8Array()));
 
 /** The encoding of a computed point, which may be the identity. */

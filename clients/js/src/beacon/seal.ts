@@ -21,10 +21,12 @@ export const sealShape = (c: Committee) =>
     evidence: hex(c.certificateSize),
   });
 
+/** Turns the binary form into the usual one, which is still to be checked. */
 export function expandSeal(c: Committee, bytes: Uint8Array): Seal {
   const [epochs, pin, evidence] = cut(bytes, c.genesis.cap * epochSize(c), HEADER_SIZE);
   if (evidence.length !== c.certificateSize) throw malformed("the binary seal has the wrong length");
-  return { epochs: chunks(epochs, epochSize(c)).map(toHex), pin: toHex(pin), evidence: toHex(evidence) };
+  const each = Object.freeze(chunks(epochs, epochSize(c)).map(toHex));
+  return Object.freeze({ epochs: each, pin: toHex(pin), evidence: toHex(evidence) });
 }
 
 export function checkSeal(c: Committee, seal: Seal): void {

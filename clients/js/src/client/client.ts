@@ -31,6 +31,7 @@ const MAX_ROUND = 16 << 10;
 const MAX_DOCUMENT = 2 << 20;
 /** How long after its due time a round may still be on its way in a healthy beacon. */
 const SETTLING = 250;
+/** How many rounds a watch that is far behind asks for at once. */
 const PIPELINE = 4;
 
 /**

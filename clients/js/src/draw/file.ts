@@ -75,6 +75,7 @@ function readColumns(header: Uint8Array[], line: number) {
   return { name, weight, count: titles.length };
 }
 
+/** Whether a name is surely printable, which spares decoding most of them. */
 function plainASCII(name: Uint8Array): boolean {
   for (let i = 0; i < name.length; i++) if (name[i] < 0x20 || name[i] > 0x7e) return false;
   return name.length <= 1024;

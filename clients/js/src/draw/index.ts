@@ -2,6 +2,6 @@
 export { type Entrant, type Format, ListError } from "./file.js";
 export { List } from "./list.js";
 export type { Match, Result } from "./methods.js";
-export { commit, type Draw, parsePlan, type Plan, planHash, type Range } from "./plan.js";
+export { commit, type Draw, parsePlan, type Plan, planHash, type Range, type Summary } from "./plan.js";
 export { type EntryProof, inspectEntry, proveEntry, verifyEntry } from "./proof.js";
-export { checkList, inspectReceipt, type Receipt, run, verifyReceipt } from "./receipt.js";
+export { checkList, type Entrants, inspectReceipt, type Receipt, run, verifyReceipt } from "./receipt.js";

@@ -129,6 +129,7 @@ function hasher(tag: string) {
   };
 }
 
+/** A quick hash for the table of names. Nothing but speed depends on it. */
 function scatter(seed: number, bytes: Uint8Array): number {
   for (let i = 0; i < bytes.length; i++) {
     seed = Math.imul(seed ^ bytes[i], 0x9e3779b1);

@@ -17,11 +17,12 @@ export interface Plan {
   readonly count?: number;
   readonly alternates?: number;
   readonly seeds?: number;
-  readonly entrants?: Entrants;
+  readonly entrants?: Summary;
   readonly range?: Range;
 }
 
-export interface Entrants {
+/** What binds a list without showing it. */
+export interface Summary {
   readonly format: string;
   readonly count: number;
   readonly weight: number;
@@ -55,7 +56,7 @@ export const planShape = object<Plan>(
     count: nonZero,
     alternates: nonZero,
     seeds: nonZero,
-    entrants: object<Entrants>({ format: string, count: int, weight: int, root: hex(32) }),
+    entrants: object<Summary>({ format: string, count: int, weight: int, root: hex(32) }),
     range: object<Range>({ min: signed, max: signed, distinct: boolean }),
   },
   OPTIONAL,

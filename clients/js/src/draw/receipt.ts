@@ -2,7 +2,7 @@
 import { Chain } from "../beacon/chain.js";
 import { type Info, infoShape, trustedHash } from "../beacon/genesis.js";
 import type { Round } from "../beacon/round.js";
-import { check, malformed, TallyglassError, within } from "../errors.js";
+import { check, invalid, malformed, TallyglassError, within } from "../errors.js";
 import {
   anything,
   array,
@@ -136,10 +136,8 @@ export function verifyReceipt(document: Document, chain: string | Chain, entrant
     const [claimed, drawn] = [receipt.result[field] ?? [], truth[field] ?? []];
     for (let i = 0; i < Math.max(claimed.length, drawn.length); i++) {
       if (claimed[i] === drawn[i] || JSON.stringify(claimed[i]) === JSON.stringify(drawn[i])) continue;
-      check(
-        false,
-        `${field}, place ${i + 1}: the receipt says ${show(claimed[i])}, but the draw gives ${show(drawn[i])}`,
-      );
+      const difference = `the receipt says ${show(claimed[i])}, but the draw gives ${show(drawn[i])}`;
+      throw invalid(`${field}, place ${i + 1}: ${difference}`);
     }
   }
   return receipt;
