@@ -47,6 +47,20 @@ func TestABatchOfOpeningsIsAsStrictAsOne(t *testing.T) {
 	}
 }
 
+func TestABatchMustHoldPointsAndAVForEach(t *testing.T) {
+	v, points := openings(2)
+	for name, err := range map[string]error{
+		"no openings":                           beacon.CheckOpenings(nil, nil),
+		"a V too few":                           beacon.CheckOpenings(v[:curve.G2Size], encodeOpenings(points)),
+		"a V too many":                          beacon.CheckOpenings(v, encodeOpenings(points[:1])),
+		"the identity, which would open itself": beacon.CheckOpenings(g2(curve.G2{}), encodeOpenings([]curve.G1{{}})),
+	} {
+		if err == nil {
+			t.Errorf("a batch with %s passed", name)
+		}
+	}
+}
+
 func BenchmarkCheckOpenings(b *testing.B) {
 	v, points := openings(1024)
 	all := encodeOpenings(points)

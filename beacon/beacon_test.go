@@ -91,6 +91,17 @@ func TestEveryByteOfARoundIsChecked(t *testing.T) {
 	group.Wait()
 }
 
+func TestPartsOfTheWrongLengthAreMalformed(t *testing.T) {
+	f := n13()
+	e, _ := f.Epoch(0)
+	_, err := f.ParseEpoch(e.Bytes()[1:])
+	for _, err := range []error{err, f.CheckCertificate(e.Header, e.Certificate[:1])} {
+		if !errors.Is(err, beacon.ErrMalformed) {
+			t.Errorf("got %v", err)
+		}
+	}
+}
+
 func TestTheClock(t *testing.T) {
 	p := beacon.Params{StartMS: 1000, PeriodMS: 250}
 	for _, round := range []uint64{1, 2, 1000, p.LastRound()} {

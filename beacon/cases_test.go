@@ -113,6 +113,7 @@ func roundVectors() []vector {
 		f.vector("number as a string", malformed, edit(good, `"round":5`, `"round":"5"`)),
 		f.vector("upper-case hexadecimal", malformed, edit(good, `("opening":"\d*)[a-f]`, "${1}A")),
 		f.vector("short opening", malformed, shorten(good, "opening")),
+		f.vector("short randomness", malformed, shorten(good, "randomness")),
 		f.vector("short path", malformed, edit(good, `\["\w+",`, "[")),
 		n4().vector("null path", malformed, edit(n4().Open(1).JSON(), `\[\]`, "null")),
 
@@ -405,6 +406,7 @@ func sealVectors() []vector {
 		f.vector("other evidence", valid, seal(func(s *beacon.Seal) { s.Evidence = f.Certify(s.Pin, f.QuorumFrom(3)) })),
 		f.vector("one epoch too few", malformed, seal(func(s *beacon.Seal) { s.Epochs = s.Epochs[1:] })),
 		f.vector("short evidence", malformed, shorten(good, "evidence")),
+		f.vector("a byte moved from the evidence to the pin", malformed, edit(good, `(","evidence":")(..)`, "$2$1")),
 		f.vector("a valid certificate that is not the pinned one", invalid, seal(func(s *beacon.Seal) {
 			s.Epochs[1].Certificate = f.Certify(s.Epochs[1].Header, f.QuorumFrom(0))
 		})),

@@ -91,6 +91,7 @@ func TestErrors(t *testing.T) {
 		{"silent", 5, []server{silent}, client.ErrUnavailable, context.DeadlineExceeded, 5 * time.Second},
 		{"forged", 5, []server{dead, forger}, beacon.ErrInvalid, nil, 0},
 		{"replayed", 5, []server{always(200, served(4))}, beacon.ErrInvalid, nil, 0},
+		{"endless", 5, []server{endless}, client.ErrUnavailable, beacon.ErrMalformed, 0},
 		{"not JSON", 5, []server{always(200, []byte("\x1b[2J\n"))}, beacon.ErrMalformed, nil, 0},
 		{"rude", 5, []server{always(500, []byte(`{"detail":"\u001b[2J\n"}`))}, client.ErrUnavailable, nil, 0},
 	} {

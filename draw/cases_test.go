@@ -213,6 +213,7 @@ func (v *vectors) addBadReceipts() {
 	add("a sample longer than the list", "invalid", "extended sample", `"extra": 4`, `"extra": 9`)
 	add("a bye filled", "invalid", "bracket with seeds and byes", "null", `"Kit"`)
 	add("a match of three", "malformed", "bracket with seeds and byes", "null", "null, null")
+	add("a match of one", "malformed", "bracket with seeds and byes", ", null]", "]")
 	add("an integer as text", "malformed", "dice", `"integers": [`, `"integers": ["1",`)
 	add("extra written as 0", "malformed", "sample", `"result"`, `"extra": 0, "result"`)
 	add("an empty array", "malformed", "winners", `"result": {`, `"result": {"alternates": [],`)

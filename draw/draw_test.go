@@ -24,6 +24,25 @@ func TestCommitNeedsNotice(t *testing.T) {
 	}
 }
 
+func TestMisuseSaysWhatIsWrong(t *testing.T) {
+	chain, round, l := network().Chain, network().Open(testRound), numbered(3)
+	shuffle := must(commit(Rules{Method: Shuffle}, l))
+	dice := must(commit(Rules{Method: Integers, Count: 1, Range: &Range{Max: 5}}, nil))
+	failure := func(_ any, err error) string { return fmt.Sprint(err) }
+	for want, got := range map[string]string{
+		"the chain's last round is":                failure(Commit(chain, chain.LastRound()+1, time.Time{}, Rules{Method: Shuffle}, l)),
+		"needs its list":                           failure(shuffle.Run(chain, round, nil, 0)),
+		"it has 2 entrants, and the plan's has 3":  failure(shuffle.Run(chain, round, numbered(2), 0)),
+		"the plan has no entrants":                 failure(dice.Run(chain, round, l, 0)),
+		"a draw of integers has no entrants":       failure(dice.Prove(nil, "Ann")),
+		`number 2 of the order is "Bo", not "Eve"`: failure(nil, Result{Order: []string{"Ann", "Eve"}}.compare(Result{Order: []string{"Ann", "Bo"}})),
+	} {
+		if !strings.Contains(got, want) {
+			t.Errorf("got %q, want %q", got, want)
+		}
+	}
+}
+
 func TestRunDoesNotTrustItsRound(t *testing.T) {
 	l, round := numbered(2), network().Open(testRound)
 	round.Randomness[0]++

@@ -50,3 +50,30 @@ func Example() {
 	fmt.Println(len(checked.Result.Winners), "winner and", len(checked.Result.Alternates), "alternates")
 	// Output: 1 winner and 2 alternates
 }
+
+// An entrant can check that they were in a draw whose list is private.
+func ExamplePlan_Prove() {
+	now := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
+	chain := chaintest.New(1, 4, beacon.Params{StartMS: now.UnixMilli()}).Chain
+
+	list, err := draw.ReadList(strings.NewReader("name,weight\nAnn,1\nBo,4\nCy,2\n"), draw.CSV)
+	if err != nil {
+		log.Fatal(err)
+	}
+	plan, err := draw.Commit(chain, chain.RoundAt(now.Add(time.Hour)), now, draw.Rules{Method: draw.Winners, Count: 1}, list)
+	if err != nil {
+		log.Fatal(err)
+	}
+	proof, err := plan.Prove(list, "Bo")
+	if err != nil {
+		log.Fatal(err)
+	}
+
+	// Bo has only this file, and the hash that was published.
+	entry, err := draw.VerifyProof(proof.JSON(), plan.Hash())
+	if err != nil {
+		log.Fatal(err)
+	}
+	fmt.Println(entry.Name, "holds", entry.Weight, "of", entry.Plan.Entrants.Weight, "tickets")
+	// Output: Bo holds 4 of 7 tickets
+}

@@ -138,19 +138,20 @@ func (o *operator) checkMetrics() {
 		}
 	}
 	for _, page := range pages {
-		if out, err := promtool(page, "check", "metrics"); err != nil {
-			o.Errorf("promtool: %v\n%s", err, out)
-		}
+		o.Run("promtool", func(t *testing.T) { promtool(t, page, "check", "metrics") })
 	}
 }
 
-// promtool does nothing where it is not installed. .ci/run installs it.
-func promtool(input string, args ...string) ([]byte, error) {
+// promtool skips the test where it is not installed. .ci/run installs it.
+func promtool(t *testing.T, input string, args ...string) {
 	cmd := exec.Command("promtool", args...)
-	if cmd.Stdin = strings.NewReader(input); cmd.Err != nil {
-		return nil, nil
+	if cmd.Err != nil {
+		t.Skip("promtool is not installed")
 	}
-	return cmd.CombinedOutput()
+	cmd.Stdin = strings.NewReader(input)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		t.Errorf("%v\n%s", err, out)
+	}
 }
 
 func (o *operator) checkLogs() {
@@ -204,9 +205,7 @@ func TestEveryDashboardQueryParses(t *testing.T) {
 			rules += fmt.Sprintf("  - {record: panel%d_%d, expr: %q}\n", i, k, strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
 		}
 	}
-	if out, err := promtool(rules, "check", "rules", "/dev/stdin"); err != nil {
-		t.Errorf("%v\n%s", err, out)
-	}
+	promtool(t, rules, "check", "rules", "/dev/stdin")
 }
 
 func TestEveryAlertIsTestedAndHasAnAnswer(t *testing.T) {

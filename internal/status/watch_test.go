@@ -258,6 +258,10 @@ func TestClocksAreComparedAcrossDelayAndSteps(t *testing.T) {
 		if usual, slow := *r.Members[1].ClockOffsetMS, *r.Members[5].ClockOffsetMS; usual != -700 || slow != -3600_700 || own != 700 {
 			s.t.Errorf("offsets of %d and %d ms, and an error of %d", usual, slow, own)
 		}
+		s.set(actor{dead: true}, 1, 2, 3, 4)
+		if ms, known := s.run(2).ClockErrorMS(); known {
+			s.t.Errorf("a minority of clocks gave an error of %d ms", ms)
+		}
 	})
 }
 
