@@ -88,10 +88,10 @@ func prepare(d disk, dir string, chain *beacon.Chain, log *slog.Logger) (*Store,
 	return &Store{
 		chain: chain, log: log, dir: dir, disk: d, lock: lock,
 		cache: pebble.NewCache(cacheBytes), files: pebble.NewFileCache(4, openFiles),
-		epochs:      table{name: "epochs", memory: 4 << 20},
-		openings:    table{name: "openings", memory: 4 << 20},
-		commitments: table{name: "commitments", memory: 4 << 20},
-		shares:      table{name: "shares", memory: 16 << 20},
+		epochs:      table{name: "epochs", size: 1 + chain.EpochSize(), file: 4 << 20},
+		openings:    table{name: "openings", size: len(beacon.Opening{}), file: 4 << 20},
+		commitments: table{name: "commitments", size: chain.Scheme().CommitmentsSize(), file: 4 << 20},
+		shares:      table{name: "shares", size: chain.Scheme().SharesSize(), file: 16 << 20},
 		damaged:     make(chan struct{}), closing: make(chan struct{}),
 	}, nil
 }

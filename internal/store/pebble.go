@@ -28,7 +28,7 @@ func (s *Store) options(t *table) *pebble.Options {
 	log := &pebbleLog{log: s.log, stop: s.disk.stop, quiet: rate.Sometimes{Interval: 10 * time.Second}}
 	o := &pebble.Options{
 		FS: thrifty{s.disk.FS}, Cache: s.cache, FileCache: s.files, Logger: log,
-		FormatMajorVersion: pebble.FormatNewest, MemTableSize: t.memory,
+		FormatMajorVersion: pebble.FormatNewest, MemTableSize: uint64(t.file),
 		// Both would visit every file at every start. The scrub does that instead,
 		// and then one bad file does not cost the whole table.
 		DisableConsistencyCheck: true, DisableTableStats: true,
@@ -46,7 +46,7 @@ func (s *Store) options(t *table) *pebble.Options {
 	// The usual scheduler wakes ten times a second, to see whether more compactions
 	// may run at once. Ours never may, and the wake-ups were most of an idle node's CPU.
 	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	o.TargetFileSizes[0] = int64(t.memory)
+	o.TargetFileSizes[0] = int64(t.file)
 	// Curve points and hashes do not compress.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o

@@ -97,6 +97,9 @@ func (s *Store) mend(t *table, failure error) error {
 	}
 	if failure == nil {
 		err := t.measure()
+		if err == nil {
+			err = t.checkNewest()
+		}
 		if _, noted := s.noted(t, noteDamaged); isDamage(err) || noted {
 			err = s.salvage(t)
 		}
@@ -109,6 +112,16 @@ func (s *Store) mend(t *table, failure error) error {
 		return failure
 	}
 	return s.disk.RemoveAll(s.path(t.name + noteDamaged))
+}
+
+// checkNewest reads a file's worth of the newest records, and so all of a young
+// table. What harms one file often harms several, and each found only later, by
+// the scrub, would have the owner stop and fetch the same history once more.
+func (t *table) checkNewest() error {
+	span := t.held()
+	span.First = max(span.First, span.End-min(span.End, t.perFile()))
+	_, err := t.scan(span, func([]byte) bool { return true })
+	return err
 }
 
 // salvage reads a table from its start, and cuts it before the first fault.

@@ -344,7 +344,7 @@ func (s *Store) get(t *table, number uint64) ([]byte, error) {
 	if !t.held().Has(number) {
 		return nil, ErrNotFound
 	}
-	record, err := t.get(key(number))
+	record, err := t.record(number)
 	if err != nil {
 		return nil, s.failed(t, number, err)
 	}

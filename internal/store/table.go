@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
@@ -26,9 +27,10 @@ func (s Span) Has(number uint64) bool { return s.First <= number && number < s.E
 // its own. It grows only at its ends, so Pebble has next to nothing to rewrite,
 // each file holds one stretch of history, and no table's fsync waits for another's.
 type table struct {
-	name   string
-	memory uint64 // of each memtable, and so about the size of each file
-	db     *pebble.DB
+	name string
+	size int // of a record, about
+	file int // the size that its files are to have
+	db   *pebble.DB
 
 	mu   sync.Mutex // held to write
 	span atomic.Pointer[Span]
@@ -41,14 +43,37 @@ var chainKey = []byte{0}
 
 func key(number uint64) []byte { return binary.BigEndian.AppendUint64([]byte{1}, number) }
 
+// pieceSize bounds Pebble's blocks. At every read of a bad block it searches for
+// a flipped bit, in a time that goes by the square of the block's size: 5 s for
+// an epoch's shares. So a record lies in pieces, and ends with the first that is
+// not of this size. Format 1 had one piece of any size, and reads the same way.
+const pieceSize = 7<<10 - 1
+
+func pieceKey(number uint64, piece uint32) []byte {
+	if piece == 0 {
+		return key(number)
+	}
+	return binary.BigEndian.AppendUint32(key(number), piece)
+}
+
 func numberOf(key []byte) uint64 {
-	if len(key) != 9 {
+	if len(key) < 9 {
 		return 0
 	}
 	return binary.BigEndian.Uint64(key[1:])
 }
 
+func pieceOf(key []byte) uint32 {
+	if len(key) != 13 {
+		return 0
+	}
+	return binary.BigEndian.Uint32(key[9:])
+}
+
 func (t *table) held() Span { return *t.span.Load() }
+
+// perFile returns how many records fill a file.
+func (t *table) perFile() uint64 { return uint64(max(1, t.file/t.size)) }
 
 // measure finds the table's ends.
 func (t *table) measure() error {
@@ -79,10 +104,17 @@ func (t *table) put(first uint64, records [][]byte) error {
 		}
 		span = Span{min(span.First, held.First), max(span.End, held.End)}
 	}
-	b := t.db.NewBatch()
+	size := 0
+	for _, record := range records {
+		size += len(record) + 32*(1+len(record)/pieceSize)
+	}
+	b := t.db.NewBatchWithSize(size)
 	defer b.Close()
 	for i, record := range records {
-		_ = b.Set(key(first+uint64(i)), record, nil) // only an indexed batch can fail
+		for piece := 0; piece*pieceSize <= len(record); piece++ {
+			value := record[piece*pieceSize : min((piece+1)*pieceSize, len(record))]
+			_ = b.Set(pieceKey(first+uint64(i), uint32(piece)), value, nil) // only an indexed batch can fail
+		}
 	}
 	if err := b.Commit(pebble.Sync); err != nil {
 		return err
@@ -92,6 +124,17 @@ func (t *table) put(first uint64, records [][]byte) error {
 }
 
 var errHole = errors.New("a record is missing")
+
+// record reads a whole record.
+func (t *table) record(number uint64) (record []byte, err error) {
+	if t.size < pieceSize { // an iterator costs more
+		if record, err = t.get(key(number)); len(record) != pieceSize {
+			return record, err
+		}
+	}
+	_, err = t.scan(Span{number, number + 1}, func(r []byte) bool { record = r; return false })
+	return record, err
+}
 
 func (t *table) get(key []byte) ([]byte, error) {
 	value, closer, err := t.db.Get(key)
@@ -106,6 +149,7 @@ func (t *table) get(key []byte) ([]byte, error) {
 
 // scan visits a span's records in order, until visit returns false. It returns
 // the first number that it did not visit, and an error if that one is unreadable.
+// Each record's bytes are overwritten by the next.
 func (t *table) scan(span Span, visit func(record []byte) bool) (next uint64, err error) {
 	if span.Empty() {
 		return span.First, nil
@@ -115,21 +159,26 @@ func (t *table) scan(span Span, visit func(record []byte) bool) (next uint64, er
 		return span.First, err
 	}
 	defer it.Close()
-	for next, ok := span.First, it.First(); ; ok = it.Next() {
-		if !ok || numberOf(it.Key()) != next {
-			if err := it.Error(); err != nil {
-				return next, err
-			}
-			return next, errHole
+	next, piece, record := span.First, uint32(0), make([]byte, 0, t.size)
+	for ok := it.First(); ok; ok = it.Next() {
+		if numberOf(it.Key()) < next {
+			continue // left by a longer record that was replaced
+		} else if numberOf(it.Key()) != next || pieceOf(it.Key()) != piece {
+			break
 		}
-		record, err := it.ValueAndErr()
+		value, err := it.ValueAndErr()
 		if err != nil {
 			return next, err
+		}
+		if record, piece = append(record, value...), piece+1; len(value) == pieceSize {
+			continue
 		}
 		if next++; !visit(record) || next == span.End {
 			return next, nil
 		}
+		record, piece = record[:0], 0
 	}
+	return next, cmp.Or(it.Error(), errHole)
 }
 
 // remove drops a span's records. It reads no file that lies wholly inside it.

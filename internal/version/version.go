@@ -18,7 +18,9 @@ const (
 	// Wire changes whenever members could no longer understand each other.
 	Wire = 1
 	// Disk changes whenever an older release could misread a data folder.
-	Disk = 1
+	Disk = 2
+	// oldestDisk is still read. Such a folder is marked as of Disk before it is written to.
+	oldestDisk = 1
 )
 
 // release is set by the linker, in deploy/release.sh.
@@ -54,16 +56,16 @@ func stamp(format int) string {
 
 func stampPath(dir string) string { return filepath.Join(dir, "FORMAT") }
 
-// CheckDir refuses a data folder of another format. It changes nothing.
+// CheckDir refuses a data folder of a format that this release cannot read. It changes nothing.
 func CheckDir(dir string) error {
 	data, err := os.ReadFile(stampPath(dir))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	var format int
-	if _, err := fmt.Sscanf(string(data), stampFormat, &format); err == nil && format != Disk && string(data) == stamp(format) {
-		return fmt.Errorf("%s has format %d, and this release (%s) reads only format %d; run the release that wrote it, or use an empty folder",
-			dir, format, String(), Disk)
+	if _, err := fmt.Sscanf(string(data), stampFormat, &format); err == nil && (format < oldestDisk || format > Disk) && string(data) == stamp(format) {
+		return fmt.Errorf("%s has format %d, and this release (%s) reads only formats %d to %d; run the release that wrote it, or use an empty folder",
+			dir, format, String(), oldestDisk, Disk)
 	}
 	return nil
 }

@@ -17,9 +17,18 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
+func TestAnOlderFormatIsTakenOver(t *testing.T) {
+	dir := t.TempDir()
+	os.WriteFile(stampPath(dir), []byte(stamp(1)), 0o644)
+	err := ClaimDir(dir)
+	if data, _ := os.ReadFile(stampPath(dir)); err != nil || string(data) != stamp(Disk) {
+		t.Errorf("the stamp became %q: %v", data, err)
+	}
+}
+
 func TestDamageIsNotTakenForAnotherFormat(t *testing.T) {
 	dir, good := t.TempDir(), stamp(Disk)
-	for _, damaged := range []string{"", good[:20], strings.Replace(good, "format 1", "format 3", 1)} {
+	for _, damaged := range []string{"", good[:20], strings.Replace(good, "format 2", "format 3", 1)} {
 		os.WriteFile(stampPath(dir), []byte(damaged), 0o644)
 		err := ClaimDir(dir)
 		if data, _ := os.ReadFile(stampPath(dir)); err != nil || string(data) != good {
