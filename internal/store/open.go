@@ -33,11 +33,20 @@ func Open(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	return open(realDisk, dir, chain, log)
+	return open(realDisk, ample, dir, chain, log)
 }
 
-func open(d disk, dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
-	s, err := prepare(d, dir, chain, log)
+// OpenLean is [Open] with buffers so small that they are full within minutes, so
+// that memory stays level. It suits a member, which writes and serves little.
+func OpenLean(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
+	if err := durable.MkdirAll(dir); err != nil {
+		return nil, err
+	}
+	return open(realDisk, lean, dir, chain, log)
+}
+
+func open(d disk, b buffers, dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
+	s, err := prepare(d, b, dir, chain, log)
 	if err != nil {
 		return nil, err
 	}
@@ -54,7 +63,7 @@ func Inspect(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) 
 	if _, err := os.Stat(realDisk.PathJoin(dir, "epochs")); err != nil {
 		return nil, fmt.Errorf("there is no store in %s", dir)
 	}
-	s, err := prepare(realDisk, dir, chain, log)
+	s, err := prepare(realDisk, ample, dir, chain, log)
 	if err != nil {
 		return nil, err
 	}
@@ -78,7 +87,7 @@ func Inspect(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) 
 	return s, nil
 }
 
-func prepare(d disk, dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
+func prepare(d disk, b buffers, dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	lock, err := d.Lock(d.PathJoin(dir, "LOCK"))
 	if errors.As(err, new(*os.PathError)) {
 		return nil, err
@@ -86,12 +95,12 @@ func prepare(d disk, dir string, chain *beacon.Chain, log *slog.Logger) (*Store,
 		return nil, fmt.Errorf("the store in %s is in use; stop the process that has it, or use another folder", dir)
 	}
 	return &Store{
-		chain: chain, log: log, dir: dir, disk: d, lock: lock,
-		cache: pebble.NewCache(cacheBytes), files: pebble.NewFileCache(4, openFiles),
-		epochs:      table{name: "epochs", size: 1 + chain.EpochSize(), file: 4 << 20},
-		openings:    table{name: "openings", size: len(beacon.Opening{}), file: 4 << 20},
-		commitments: table{name: "commitments", size: chain.Scheme().CommitmentsSize(), file: 4 << 20},
-		shares:      table{name: "shares", size: chain.Scheme().SharesSize(), file: 16 << 20},
+		chain: chain, log: log, dir: dir, disk: d, buffers: b, lock: lock,
+		cache: pebble.NewCache(b.cache), files: pebble.NewFileCache(4, b.files),
+		epochs:      table{name: "epochs", size: 1 + chain.EpochSize(), batch: chain.Cap, file: 4 << 20},
+		openings:    table{name: "openings", size: len(beacon.Opening{}), batch: 1, file: 4 << 20},
+		commitments: table{name: "commitments", size: chain.Scheme().CommitmentsSize(), batch: chain.Cap, file: 4 << 20},
+		shares:      table{name: "shares", size: chain.Scheme().SharesSize(), batch: chain.Cap, file: 16 << 20},
 		damaged:     make(chan struct{}), closing: make(chan struct{}),
 	}, nil
 }
@@ -106,9 +115,7 @@ func (s *Store) Close() (err error) {
 	close(s.closing)
 	s.scrubber.Wait()
 	for _, t := range s.tables() {
-		if t.db != nil {
-			err = errors.Join(err, t.db.Close())
-		}
+		err = errors.Join(err, t.close())
 	}
 	s.files.Unref()
 	s.cache.Unref()
@@ -133,6 +140,8 @@ func (s *Store) openTable(t *table, readOnly bool) (err error) {
 	}
 	options := s.options(t)
 	options.ReadOnly = readOnly
+	// A member's tips overlap, so Pebble joins the files of epochs by itself.
+	t.loose = s.buffers.memtable < t.file && t != &s.epochs
 	if t.db, err = pebble.Open(s.path(t.name), options); err != nil {
 		return err
 	}

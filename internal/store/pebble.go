@@ -17,18 +17,29 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// The tables share these. Whoever serves keeps hot rounds rendered, so the
-// cache is mostly for the indexes of files.
-const (
-	cacheBytes = 16 << 20
-	openFiles  = 512
+// buffers are what a store may take of memory. Without cgo they lie on Go's
+// heap, so the collector lets each byte cost two.
+type buffers struct {
+	// memtable bounds each table's, which is otherwise of the size of its files.
+	// Pebble starts at 256 KiB, doubles it as it fills, and keeps a spare.
+	memtable int
+	// The tables share these. Whoever serves keeps hot rounds rendered, so the
+	// cache is mostly for the indexes of files. Memtables count against it.
+	cache int64
+	files int // open at once
+}
+
+var (
+	ample = buffers{memtable: 16 << 20, cache: 16 << 20, files: 512}
+	lean  = buffers{memtable: 256 << 10, cache: 3 << 20, files: 16}
 )
 
 func (s *Store) options(t *table) *pebble.Options {
 	log := &pebbleLog{log: s.log, stop: s.disk.stop, quiet: rate.Sometimes{Interval: 10 * time.Second}}
 	o := &pebble.Options{
 		FS: thrifty{s.disk.FS}, Cache: s.cache, FileCache: s.files, Logger: log,
-		FormatMajorVersion: pebble.FormatNewest, MemTableSize: uint64(t.file),
+		FormatMajorVersion: pebble.FormatNewest, MemTableSize: uint64(min(t.file, s.buffers.memtable)),
+		MaxManifestFileSize: 4 << 20, // it is read at every start, and grows with every flush
 		// Both would visit every file at every start. The scrub does that instead,
 		// and then one bad file does not cost the whole table.
 		DisableConsistencyCheck: true, DisableTableStats: true,
@@ -42,6 +53,13 @@ func (s *Store) options(t *table) *pebble.Options {
 				time.Sleep(100 * time.Millisecond) // Pebble tries again at once, and for ever
 			},
 		},
+	}
+	if s.buffers.memtable < t.file {
+		o.FS = wary{o.FS, func(err error) {
+			if err != nil && s.loaded.Load() {
+				log.Fatalf("%v", err)
+			}
+		}}
 	}
 	// The usual scheduler wakes ten times a second, to see whether more compactions
 	// may run at once. Ours never may, and the wake-ups were most of an idle node's CPU.
@@ -74,6 +92,49 @@ func (t thrifty) ReuseForWrite(old, name string, category vfs.DiskWriteCategory)
 		return nil, err
 	}
 	return thriftyFile{f}, nil
+}
+
+// wary checks every write to a log. A batch that is larger than a memtable
+// starts a new log, and if the disk fails just then Pebble panics past recovery.
+type wary struct {
+	vfs.FS
+	check func(error)
+}
+
+type waryFile struct {
+	vfs.File
+	check func(error)
+}
+
+func (w wary) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := w.FS.Create(name, category)
+	return w.watch(name, f, err)
+}
+
+func (w wary) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	f, err := w.FS.ReuseForWrite(old, name, category)
+	return w.watch(name, f, err)
+}
+
+func (w wary) watch(name string, f vfs.File, err error) (vfs.File, error) {
+	if !strings.HasSuffix(name, ".log") {
+		return f, err
+	} else if w.check(err); err != nil {
+		return nil, err
+	}
+	return waryFile{f, w.check}, nil
+}
+
+func (f waryFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	f.check(err)
+	return n, err
+}
+
+func (f waryFile) SyncData() error {
+	err := f.File.SyncData()
+	f.check(err)
+	return err
 }
 
 type pebbleLog struct {
@@ -126,6 +187,8 @@ func checkManifest(disk vfs.FS, dir string) error {
 		return err
 	} else if !db.Exists {
 		return errors.New("the manifest is missing")
+	} else if disk.PathBase(db.ManifestFilename) == "MANIFEST-000001" {
+		return nil // it starts with no files, and a crash in the first flush leaves it so
 	}
 	f, err := disk.Open(db.ManifestFilename)
 	if err != nil {

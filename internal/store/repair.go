@@ -158,10 +158,7 @@ func (s *Store) salvage(t *table) error {
 func (s *Store) replace(t *table, cause error) error {
 	aside := s.path("set-aside")
 	s.log.Warn("a table cannot be salvaged; starting it again", "table", t.name, "moved_to", aside, "error", brief(cause))
-	if t.db != nil {
-		_ = t.db.Close() // it may well complain
-		t.db = nil
-	}
+	_ = t.close() // it may well complain
 	if err := s.disk.RemoveAll(aside); err != nil {
 		return err
 	}

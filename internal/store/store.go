@@ -53,8 +53,10 @@ type Store struct {
 	dir   string
 	disk  disk
 	lock  io.Closer
-	cache *pebble.Cache
-	files *pebble.FileCache
+
+	buffers buffers
+	cache   *pebble.Cache
+	files   *pebble.FileCache
 
 	// A record of epochs is a role, the epoch, and after a sealed block's last
 	// epoch the seal's Pin and Evidence. A member's tip is the block without them.

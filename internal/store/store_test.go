@@ -52,7 +52,7 @@ func must(t testing.TB, err error) {
 
 func openOn(t testing.TB, fs vfs.FS) *Store {
 	t.Helper()
-	s, err := open(disk{fs, func() { panic("the store stopped the process") }}, "/", net.Chain, quiet)
+	s, err := open(disk{fs, func() { panic("the store stopped the process") }}, lean, "/", net.Chain, quiet)
 	must(t, err)
 	return s
 }
@@ -197,7 +197,7 @@ func TestOpenLeavesAloneWhatIsNotItsOwn(t *testing.T) {
 			}
 			return nil
 		}))
-		if _, err := open(disk{failing, runtime.Goexit}, dir, net.Chain, quiet); !errors.Is(err, errno) {
+		if _, err := open(disk{failing, runtime.Goexit}, ample, dir, net.Chain, quiet); !errors.Is(err, errno) {
 			t.Errorf("%v gave %v", errno, err)
 		}
 	}
@@ -267,7 +267,7 @@ func TestAFullOrFailingDiskShowsNothingUnsynced(t *testing.T) {
 						}
 					}
 					return nil
-				})), runtime.Goexit}, "/", net.Chain, quiet)
+				})), runtime.Goexit}, ample, "/", net.Chain, quiet)
 				must(t, err)
 				mu.Lock()
 				left = allowed

@@ -27,10 +27,15 @@ func (s Span) Has(number uint64) bool { return s.First <= number && number < s.E
 // its own. It grows only at its ends, so Pebble has next to nothing to rewrite,
 // each file holds one stretch of history, and no table's fsync waits for another's.
 type table struct {
-	name string
-	size int // of a record, about
-	file int // the size that its files are to have
-	db   *pebble.DB
+	name  string
+	size  int // of a record, about
+	batch int // the records that a member writes at once
+	file  int // the size that its files are to have
+	db    *pebble.DB
+
+	loose    bool // its memtables are smaller than its files
+	gathered sync.WaitGroup
+	giveUp   func() // on gathering
 
 	mu   sync.Mutex // held to write
 	span atomic.Pointer[Span]
@@ -72,8 +77,8 @@ func pieceOf(key []byte) uint32 {
 
 func (t *table) held() Span { return *t.span.Load() }
 
-// perFile returns how many records fill a file.
-func (t *table) perFile() uint64 { return uint64(max(1, t.file/t.size)) }
+// perFile returns how many records fill a file, in whole batches.
+func (t *table) perFile() uint64 { return uint64(max(1, t.file/t.size/t.batch) * t.batch) }
 
 // measure finds the table's ends.
 func (t *table) measure() error {
@@ -120,7 +125,37 @@ func (t *table) put(first uint64, records [][]byte) error {
 		return err
 	}
 	t.span.Store(&span)
+	if n := t.perFile(); t.loose && span.End/n > held.End/n {
+		return t.gather(Span{held.End / n * n, span.End})
+	}
 	return nil
+}
+
+// gather joins, in the background, the small files that small memtables leave.
+// Pebble would not, since they do not overlap, and five years would be a million.
+// If it fails they stay apart, and Pebble has reported why.
+func (t *table) gather(span Span) error {
+	t.gathered.Wait()
+	if _, err := t.db.AsyncFlush(); err != nil { // so that no file reaches into the next span
+		return err
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	t.giveUp = cancel
+	t.gathered.Go(func() {
+		defer cancel()
+		_ = t.db.Compact(ctx, key(span.First), pieceKey(span.End-1, math.MaxUint32), false)
+	})
+	return nil
+}
+
+func (t *table) close() (err error) {
+	if t.giveUp != nil {
+		t.giveUp()
+	}
+	if t.gathered.Wait(); t.db != nil {
+		err, t.db = t.db.Close(), nil
+	}
+	return err
 }
 
 var errHole = errors.New("a record is missing")
