@@ -99,12 +99,15 @@ func render(r *beacon.Round) *rendered {
 	return &rendered{r.Number, newDocument(event[start:len(event)-1], typeJSON), newDocument(r.Bytes(), Binary), event}
 }
 
-// recentRounds have a cache of their own, which old reads cannot flush.
+// recentRounds have a cache of their own, which old reads cannot flush. It is
+// no larger than that of old rounds, so that a member's is full within minutes.
 const recentRounds = 1024
 
 // A roundCache has one slot for all the rounds that are equal modulo its length.
 // A hit takes no lock; of many who miss together, one renders.
 type roundCache []roundSlot
+
+func (c roundCache) slot(number uint64) *roundSlot { return &c[number%uint64(len(c))] }
 
 type roundSlot struct {
 	held atomic.Pointer[rendered]
@@ -113,10 +116,10 @@ type roundSlot struct {
 
 // round returns a round that the store holds.
 func (d *door) round(number uint64) (*rendered, error) {
-	recent := d.Store.Head().Round-number < recentRounds
-	slot := &d.old[number%uint64(len(d.old))]
+	recent := d.Store.Head().Round-number < uint64(len(d.recent))
+	slot := d.old.slot(number)
 	if recent {
-		slot = &d.recent[number%recentRounds]
+		slot = d.recent.slot(number)
 	}
 	if r := slot.held.Load(); r != nil && r.number == number {
 		return r, nil

@@ -121,7 +121,7 @@ func (s *server) announce() {
 		head := s.Store.Head()
 		if crowd, number := s.herald.turn(head.Round + 1); len(crowd) > 0 {
 			// If this fails, each of the crowd finds that out for itself.
-			if r, err := s.fill(&s.recent[number%recentRounds], number); err == nil {
+			if r, err := s.fill(s.recent.slot(number), number); err == nil {
 				crowd = deliver(r, crowd)
 			}
 			go dismiss(crowd)
