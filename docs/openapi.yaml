@@ -252,6 +252,7 @@ paths:
                 required: [round]
                 properties:
                   round: {type: integer, minimum: 0}
+        "400": {$ref: "#/components/responses/Wrong"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
 components:

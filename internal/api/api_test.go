@@ -118,7 +118,7 @@ func TestWrongRequests(t *testing.T) {
 			"/v1/rounds/0", "/v1/rounds/01", "/v1/rounds/-1", "/v1/rounds/+1", "/v1/rounds/", "/v1/rounds/%31", "/v1/rounds/1/",
 			"/v1/rounds/18446744073709551615", "/v1/rounds/99999999999999999999999", "/v1/epochs/18446744073709551615/shares",
 			"/v1/rounds/1?wait=1h", "/v1/rounds/1?wait=-1s", "/v1/rounds/1?wait=30", "/v1/rounds/1?wait=1s&wait=1s",
-			"/v1/rounds/latest?_=123", "/v1/info?wait=1s", "/v1/rounds", "/v1/rounds?from=1&count=1001", "/v1/rounds?from=1&count=0",
+			"/v1/rounds/latest?_=123", "/v1/info?wait=1s", "/healthz?_=1", "/v1/rounds", "/v1/rounds?from=1&count=1001", "/v1/rounds?from=1&count=0",
 			"/v1/rounds?from=9007199254740991", "/v1/rounds?at=noon", "/v1/rounds?at=1999-01-01T00:00:00Z", "/v1/rounds?from=1&at=2030-01-01T00:00:00Z",
 			"/v1/openings?from=1&count=16385", "/v1/seals?from=1&count=257", "/v1/stream?from=9007199254740991",
 		},

@@ -53,9 +53,13 @@ func (x *exchange) send(doc *document, caching string) {
 // sendLarge renders a document in its turn, and sends it within the budget of
 // bytes, which it holds until the reader has taken them or is cut off.
 func (x *exchange) sendLarge(caching string, render func() (*document, error)) error {
+	return x.sendWithin(x.large, x.limits.LargeBytes, caching, render)
+}
+
+func (x *exchange) sendWithin(q *queue, budget int, caching string, render func() (*document, error)) error {
 	var doc *document
-	err := x.large.run(func() (err error) {
-		if !x.outgoing.makeRoom(x.limits.LargeBytes, x.limits.SlowAfter) {
+	err := q.run(func() (err error) {
+		if !x.outgoing.makeRoom(budget, x.limits.SlowAfter) {
 			return errBusy
 		}
 		if doc, err = render(); err == nil {

@@ -130,6 +130,26 @@ func TestStalledLargeReadsDelayNoRound(t *testing.T) {
 	apitest.Eventually(t, "the budget is back", func() bool { return ask("/v1/rounds/1/transcript").Status == 200 })
 }
 
+func TestStalledRangesLeaveRoomForTranscripts(t *testing.T) {
+	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout, l.SlowAfter = 64<<10, time.Hour, time.Hour })
+	s.Open(12)
+	status := func(path string) int {
+		c := dial()
+		defer c.Close()
+		request(c, path)
+		return answer(c).Status
+	}
+	apitest.Eventually(t, "the budget is spent", func() bool {
+		deaf := dial()
+		t.Cleanup(func() { deaf.Close() })
+		go io.WriteString(deaf, strings.Repeat("GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n", 50))
+		return status("/v1/rounds?from=1") == 503 && status("/v1/rounds?from=1") == 503
+	})
+	if got := status("/v1/rounds/1/transcript"); got != 200 {
+		t.Errorf("a transcript got %d", got)
+	}
+}
+
 func TestStalledReadersLoseTheBudgetToOthers(t *testing.T) {
 	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout = 1, time.Hour })
 	s.Open(12)

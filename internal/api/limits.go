@@ -22,8 +22,8 @@ type Limits struct {
 	// Rate is requests a second, from everybody together; 0 for no limit. A large
 	// answer counts as many, and new connections get a quarter of it.
 	Rate         int
-	Workers      int // large documents rendered at once
-	LargeBytes   int // of large documents on their way to readers
+	Workers      int // large documents rendered at once, and as many transcripts
+	LargeBytes   int // of large documents on their way to readers; transcripts may take it to double
 	CachedRounds int // old rounds kept rendered
 
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
@@ -86,11 +86,12 @@ type door struct {
 	rate     *rate.Limiter // nil for no limit
 	disk     *queue        // for old rounds
 	large    *queue
+	proofs   *queue // for transcripts
 	outgoing outgoing
 }
 
 func (s *server) newDoor(l Limits) *door {
-	d := &door{server: s, limits: l, disk: newQueue(8*l.Workers, 4096), large: newQueue(l.Workers, 1024)}
+	d := &door{server: s, limits: l, disk: newQueue(8*l.Workers, 4096), large: newQueue(l.Workers, 1024), proofs: newQueue(l.Workers, 1024)}
 	d.roster.open, d.roster.byAddress = map[net.Conn]struct{}{}, map[netip.Prefix]int{}
 	if l.Rate > 0 {
 		d.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)

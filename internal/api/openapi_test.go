@@ -56,7 +56,7 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 		s.Behind.Store(behind)
 		for _, path := range []string{
 			"/v1/status", "/v1/evidence/held", "/v1/evidence/other",
-			"/healthz", "/v1/info", "/v1/info?x", "/v1/rounds/latest", "/v1/rounds/1?wait=1s", "/v1/rounds/99", "/v1/rounds/0",
+			"/healthz", "/healthz?x", "/v1/info", "/v1/info?x", "/v1/rounds/latest", "/v1/rounds/1?wait=1s", "/v1/rounds/99", "/v1/rounds/0",
 			"/v1/rounds/1/transcript", "/v1/rounds/99/transcript", "/v1/rounds/0/transcript",
 			"/v1/rounds?from=1&count=1000", "/v1/rounds?from=99", "/v1/rounds?from=1&count=1001", "/v1/rounds?at=2030-01-01T00:00:00Z",
 			"/v1/epochs/0/shares", "/v1/epochs/1/shares", "/v1/epochs/99/shares", "/v1/epochs/x/shares",

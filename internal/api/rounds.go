@@ -33,6 +33,9 @@ func (x *exchange) getInfo() error {
 }
 
 func (x *exchange) getHealth() error {
+	if _, err := x.parseQuery(0); err != nil {
+		return err
+	}
 	head := x.Store.Head().Round
 	if !x.CaughtUp() {
 		return errCatchingUp
@@ -159,7 +162,9 @@ func (x *exchange) getTranscript(name []byte) error {
 	if err != nil {
 		return err
 	}
-	return x.sendLarge(caching, func() (*document, error) {
+	// A transcript is a hundredth of the largest range. With a queue and headroom
+	// of its own, readers who stall on ranges or shares cannot shut it out.
+	return x.sendWithin(x.proofs, 2*x.limits.LargeBytes, caching, func() (*document, error) {
 		slot := &x.transcripts[number%uint64(len(x.transcripts))]
 		if t := slot.Load(); t != nil && t.number == number {
 			return t.document, nil
