@@ -53,7 +53,7 @@ func main() {
 	if flag.Parse(); *dir == "" {
 		log.Fatal("give -dir")
 	}
-	open := store.OpenLean
+	open := store.OpenMember
 	if *mirror {
 		open = store.Open
 	}

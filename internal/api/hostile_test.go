@@ -143,7 +143,7 @@ func TestStalledRangesLeaveRoomForTranscripts(t *testing.T) {
 		deaf := dial()
 		t.Cleanup(func() { deaf.Close() })
 		go io.WriteString(deaf, strings.Repeat("GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n", 50))
-		return status("/v1/rounds?from=1") == 503 && status("/v1/rounds?from=1") == 503
+		return status("/v1/rounds?from=1") == 503 && status("/v1/rounds?from=2") == 503
 	})
 	if got := status("/v1/rounds/1/transcript"); got != 200 {
 		t.Errorf("a transcript got %d", got)

@@ -83,7 +83,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	for {
-		history, err := store.OpenLean(filepath.Join(cfg.Dir, "store"), cfg.Chain, cfg.Log)
+		history, err := store.OpenMember(filepath.Join(cfg.Dir, "store"), cfg.Chain, cfg.Log)
 		if err != nil {
 			return err
 		}

@@ -24,7 +24,7 @@ func largeShares(epoch uint64) *beacon.Shares {
 // largeHistory returns a closed store with a file of large shares for each of two blocks.
 func largeHistory(t testing.TB) *vfs.MemFS {
 	fs := vfs.NewCrashableMem()
-	s := openOn(t, fs)
+	s := openLean(t, fs)
 	for height := uint64(1); height <= 2; height++ {
 		must(t, s.PutSeals(seals(height)))
 		must(t, s.PutShares(largeShares(2*height-2), largeShares(2*height-1)))
@@ -59,7 +59,7 @@ func holdsLargeShares(t *testing.T, s *Store, want Span) {
 
 // Pebble's search of a bad block takes time by the square of its size.
 func TestLargeRecordsLieInSmallBlocks(t *testing.T) {
-	s := openOn(t, largeHistory(t))
+	s := openLean(t, largeHistory(t))
 	defer s.Close()
 	holdsLargeShares(t, s, Span{0, 4})
 	for _, table := range []*table{&s.commitments, &s.shares} {
@@ -77,18 +77,18 @@ func TestLargeRecordsLieInSmallBlocks(t *testing.T) {
 
 func TestWholeRecordsOfFormat1AreRead(t *testing.T) {
 	fs := vfs.NewMem()
-	s := openOn(t, fs)
+	s := openLean(t, fs)
 	must(t, s.commitments.db.Set(key(0), largeShares(0).Commitments, nil))
 	must(t, s.shares.db.Set(key(0), largeShares(0).Encrypted, nil))
 	must(t, s.Close())
-	s = openOn(t, fs)
+	s = openLean(t, fs)
 	defer s.Close()
 	must(t, s.PutShares(largeShares(1)))
 	holdsLargeShares(t, s, Span{0, 2})
 }
 
 func TestARecordOfAnySizeReplacesAnother(t *testing.T) {
-	s := openOn(t, vfs.NewMem())
+	s := openLean(t, vfs.NewMem())
 	defer s.Close()
 	data := largeShares(0).Encrypted
 	for _, size := range []int{3 * pieceSize, pieceSize + 1, pieceSize, pieceSize - 1, 0, 2 * pieceSize} {
@@ -104,7 +104,7 @@ func TestARecordOfAnySizeReplacesAnother(t *testing.T) {
 
 func TestALostPieceIsDamage(t *testing.T) {
 	for _, piece := range []uint32{0, 1, 172_800 / pieceSize} {
-		s := openOn(t, largeHistory(t))
+		s := openLean(t, largeHistory(t))
 		must(t, s.shares.db.Delete(pieceKey(1, piece), nil))
 		if _, err := s.Shares(1); !errors.Is(err, ErrDamaged) {
 			t.Errorf("without piece %d: %v", piece, err)
@@ -113,24 +113,26 @@ func TestALostPieceIsDamage(t *testing.T) {
 	}
 }
 
-// Damage that is found only later would have the owner fetch its history again.
+// Damage that is found only later would have a member fetch its history again.
 func TestOneOpenFindsAllRecentDamage(t *testing.T) {
-	forBothRoles(t, func(t *testing.T, member bool) {
-		whole := history(t, member)
-		for seed := range uint64(20) {
-			fs, random := clone(whole), rand.New(rand.NewPCG(seed, 0))
-			for _, path := range files(t, fs, ".sst") {
-				if random.IntN(6) == 0 {
-					injure(t, fs, path, 2, random.Uint32())
-				}
+	whole := history(t, true)
+	for seed := range uint64(*injuries / 3) {
+		fs, random := clone(whole), rand.New(rand.NewPCG(seed, 0))
+		for _, path := range files(t, fs, "") {
+			if random.IntN(10) == 0 {
+				injure(t, fs, path, uint8(random.IntN(4)), random.Uint32())
 			}
-			s := openOn(t, fs)
-			if !inspect(t, s, member) {
-				t.Errorf("seed %d: damage is left", seed)
-			}
-			must(t, s.Close())
 		}
-	})
+		s := openLean(t, fs)
+		if !inspect(t, s, true) {
+			t.Fatalf("seed %d: damage is left", seed)
+		}
+		must(t, grow(s, true, fullHistory, nil))
+		if !inspect(t, s, true) {
+			t.Fatalf("seed %d: damage came back", seed)
+		}
+		must(t, s.Close())
+	}
 }
 
 // BenchmarkRepair times finding and dropping a record of shares with a flipped bit.
@@ -140,7 +142,7 @@ func BenchmarkRepair(b *testing.B) {
 	for b.Loop() {
 		fs := clone(whole)
 		for sound := false; !sound; {
-			s := openOn(b, fs)
+			s := openLean(b, fs)
 			_, err := s.Shares(2)
 			sound = !errors.Is(err, ErrDamaged)
 			must(b, s.Close())

@@ -11,11 +11,18 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
+func openLean(t testing.TB, fs vfs.FS) *Store {
+	t.Helper()
+	s, err := open(disk{fs, func() { panic("the store stopped the process") }}, lean, "/", net.Chain, quiet)
+	must(t, err)
+	return s
+}
+
 // At 120 members an epoch lasts a minute.
 func TestALeanStoreStaysSmallAndHasFewFiles(t *testing.T) {
 	const minutes = 3 * 96 // three files of shares, and one of commitments
 	fs := vfs.NewMem()
-	s := openOn(t, fs)
+	s := openLean(t, fs)
 	s.commitments.size, s.shares.size = 27_000, 172_800
 	for epoch := uint64(0); epoch < minutes; epoch += 2 {
 		must(t, s.PutShares(largeShares(epoch), largeShares(epoch+1)))
@@ -47,7 +54,7 @@ func TestAPowerCutWhileFilesAreJoined(t *testing.T) {
 	}
 	var seen atomic.Uint64
 	fs, cuts := vfs.NewCrashableMem(), make(chan cut, 1000)
-	s := openOn(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
+	s := openLean(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if n := seen.Load(); n > 0 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWrite {
 			cuts <- cut{n, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(cuts) % 2), RNG: rand.New(rand.NewPCG(n, 0))})}
 		}
@@ -62,7 +69,7 @@ func TestAPowerCutWhileFilesAreJoined(t *testing.T) {
 	must(t, s.Close())
 	close(cuts)
 	for c := range cuts {
-		after := openOn(t, c.disk)
+		after := openLean(t, c.disk)
 		_, held := after.Held()
 		holdsLargeShares(t, after, Span{0, max(c.seen, held.End)})
 		must(t, after.Close())

@@ -36,17 +36,18 @@ func Open(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	return open(realDisk, ample, dir, chain, log)
 }
 
-// OpenLean is [Open] with buffers so small that they are full within minutes, so
-// that memory stays level. It suits a member, which writes and serves little.
-func OpenLean(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
+// OpenMember is [Open] with buffers so small that they are full within minutes, so
+// that memory stays level: a member writes and serves little. It also checks the
+// newest hours of history first.
+func OpenMember(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
 	return open(realDisk, lean, dir, chain, log)
 }
 
-func open(d disk, b buffers, dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
-	s, err := prepare(d, b, dir, chain, log)
+func open(d disk, p profile, dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
+	s, err := prepare(d, p, dir, chain, log)
 	if err != nil {
 		return nil, err
 	}
@@ -87,7 +88,7 @@ func Inspect(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) 
 	return s, nil
 }
 
-func prepare(d disk, b buffers, dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
+func prepare(d disk, p profile, dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	lock, err := d.Lock(d.PathJoin(dir, "LOCK"))
 	if errors.As(err, new(*os.PathError)) {
 		return nil, err
@@ -95,8 +96,8 @@ func prepare(d disk, b buffers, dir string, chain *beacon.Chain, log *slog.Logge
 		return nil, fmt.Errorf("the store in %s is in use; stop the process that has it, or use another folder", dir)
 	}
 	return &Store{
-		chain: chain, log: log, dir: dir, disk: d, buffers: b, lock: lock,
-		cache: pebble.NewCache(b.cache), files: pebble.NewFileCache(4, b.files),
+		chain: chain, log: log, dir: dir, disk: d, profile: p, lock: lock,
+		cache: pebble.NewCache(p.cache), files: pebble.NewFileCache(4, p.files),
 		epochs:      table{name: "epochs", size: 1 + chain.EpochSize(), batch: chain.Cap, file: 4 << 20},
 		openings:    table{name: "openings", size: len(beacon.Opening{}), batch: 1, file: 4 << 20},
 		commitments: table{name: "commitments", size: chain.Scheme().CommitmentsSize(), batch: chain.Cap, file: 4 << 20},
@@ -141,7 +142,7 @@ func (s *Store) openTable(t *table, readOnly bool) (err error) {
 	options := s.options(t)
 	options.ReadOnly = readOnly
 	// A member's tips overlap, so Pebble joins the files of epochs by itself.
-	t.loose = s.buffers.memtable < t.file && t != &s.epochs
+	t.loose = s.profile.memtable < t.file && t != &s.epochs
 	if t.db, err = pebble.Open(s.path(t.name), options); err != nil {
 		return err
 	}

@@ -17,9 +17,9 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// buffers are what a store may take of memory. Without cgo they lie on Go's
-// heap, so the collector lets each byte cost two.
-type buffers struct {
+// A profile is what a store may take of memory, and of time to open. Without
+// cgo its buffers lie on Go's heap, so the collector lets each byte cost two.
+type profile struct {
 	// memtable bounds each table's, which is otherwise of the size of its files.
 	// Pebble starts at 256 KiB, doubles it as it fills, and keeps a spare.
 	memtable int
@@ -27,18 +27,20 @@ type buffers struct {
 	// cache is mostly for the indexes of files. Memtables count against it.
 	cache int64
 	files int // open at once
+
+	thorough bool // the newest records are read before the store is used
 }
 
 var (
-	ample = buffers{memtable: 16 << 20, cache: 16 << 20, files: 512}
-	lean  = buffers{memtable: 256 << 10, cache: 3 << 20, files: 16}
+	ample = profile{memtable: 16 << 20, cache: 16 << 20, files: 512}
+	lean  = profile{memtable: 256 << 10, cache: 3 << 20, files: 16, thorough: true}
 )
 
 func (s *Store) options(t *table) *pebble.Options {
 	log := &pebbleLog{log: s.log, stop: s.disk.stop, quiet: rate.Sometimes{Interval: 10 * time.Second}}
 	o := &pebble.Options{
 		FS: thrifty{s.disk.FS}, Cache: s.cache, FileCache: s.files, Logger: log,
-		FormatMajorVersion: pebble.FormatNewest, MemTableSize: uint64(min(t.file, s.buffers.memtable)),
+		FormatMajorVersion: pebble.FormatNewest, MemTableSize: uint64(min(t.file, s.profile.memtable)),
 		MaxManifestFileSize: 4 << 20, // it is read at every start, and grows with every flush
 		// Both would visit every file at every start. The scrub does that instead,
 		// and then one bad file does not cost the whole table.
@@ -54,7 +56,7 @@ func (s *Store) options(t *table) *pebble.Options {
 			},
 		},
 	}
-	if s.buffers.memtable < t.file {
+	if s.profile.memtable < t.file {
 		o.FS = wary{o.FS, func(err error) {
 			if err != nil && s.loaded.Load() {
 				log.Fatalf("%v", err)

@@ -97,7 +97,7 @@ func (s *Store) mend(t *table, failure error) error {
 	}
 	if failure == nil {
 		err := t.measure()
-		if err == nil {
+		if err == nil && s.profile.thorough {
 			err = t.checkNewest()
 		}
 		if _, noted := s.noted(t, noteDamaged); isDamage(err) || noted {
@@ -116,7 +116,7 @@ func (s *Store) mend(t *table, failure error) error {
 
 // checkNewest reads a file's worth of the newest records, and so all of a young
 // table. What harms one file often harms several, and each found only later, by
-// the scrub, would have the owner stop and fetch the same history once more.
+// the scrub, would have a member drop its links and fetch the same history again.
 func (t *table) checkNewest() error {
 	span := t.held()
 	span.First = max(span.First, span.End-min(span.End, t.perFile()))

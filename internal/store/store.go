@@ -54,7 +54,7 @@ type Store struct {
 	disk  disk
 	lock  io.Closer
 
-	buffers buffers
+	profile profile
 	cache   *pebble.Cache
 	files   *pebble.FileCache
 

@@ -52,7 +52,7 @@ func must(t testing.TB, err error) {
 
 func openOn(t testing.TB, fs vfs.FS) *Store {
 	t.Helper()
-	s, err := open(disk{fs, func() { panic("the store stopped the process") }}, lean, "/", net.Chain, quiet)
+	s, err := open(disk{fs, func() { panic("the store stopped the process") }}, ample, "/", net.Chain, quiet)
 	must(t, err)
 	return s
 }
