@@ -1,8 +1,6 @@
 package beacon
 
 import (
-	"crypto/rand"
-
 	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/pvss"
 )
@@ -30,12 +28,7 @@ func CheckOpenings(v []byte, openings []Opening) error {
 		if !curve.AllInG1(ss) {
 			return wrong
 		}
-		// Secret weights, so that errors cancel with a chance of 2^-128.
-		weights, random := make([]curve.Scalar, len(openings)), make([]byte, 16*len(openings))
-		rand.Read(random)
-		for i := range weights {
-			weights[i].SetBytes(random[16*i:][:16])
-		}
+		weights := curve.Weights(len(openings))
 		s, sumV = curve.Combine1(ss, weights), curve.Combine2(vs, weights)
 	}
 	if !pvss.Opens(s, sumV) {

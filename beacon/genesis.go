@@ -119,17 +119,16 @@ func NewChain(g Genesis) (*Chain, error) {
 	if err := g.Check(len(g.Members)); err != nil {
 		return nil, invalid("genesis", err)
 	}
-	c := &Chain{Genesis: g, scheme: &dealing.Scheme{Rounds: g.RoundsPerEpoch, Mixed: g.Form == FormMixed}}
-	var encryption []pvss.Key
+	encryption, signers, err := verifyMembers(g.Members)
+	if err != nil {
+		return nil, err
+	}
+	c := &Chain{Genesis: g, signers: signers, scheme: &dealing.Scheme{Rounds: g.RoundsPerEpoch, Mixed: g.Form == FormMixed}}
 	var members []byte
 	owners := map[string]string{}
 	for i, m := range g.Members {
 		if i > 0 && m.Name <= g.Members[i-1].Name {
 			return nil, invalid("genesis", fmt.Sprintf("the name %q is repeated or out of order", m.Name))
-		}
-		key, signer, err := m.verify()
-		if err != nil {
-			return nil, err
 		}
 		for _, k := range m.keys() {
 			if owner, taken := owners[string(k)]; taken {
@@ -139,7 +138,6 @@ func NewChain(g Genesis) (*Chain, error) {
 		}
 		id := m.ID()
 		members = append(members, slices.Concat(id[:], m.EncryptionProof, m.CertificateProof)...)
-		encryption, c.signers = append(encryption, key), append(c.signers, signer)
 		c.scheme.Dealers = append(c.scheme.Dealers, ed25519.PublicKey(m.DealingKey))
 	}
 	c.committee = curve.Hash("committee", members)

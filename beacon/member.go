@@ -56,34 +56,46 @@ func (m *Member) ID() Hash {
 
 // Verify checks the member's name, keys and proofs.
 func (m *Member) Verify() error {
-	_, _, err := m.verify()
+	_, _, err := verifyMembers([]Member{*m})
 	return err
 }
 
-func (m *Member) verify() (encryption pvss.Key, certificate curve.G2, err error) {
-	if err := CheckName(m.Name); err != nil {
-		return encryption, certificate, invalid("member", err)
+// verifyMembers returns the members' encryption and certificate keys. It checks the
+// pairings of all together, since every process pays for this as it starts.
+func verifyMembers(members []Member) (encryption []pvss.Key, certificate []curve.G2, err error) {
+	var ids, possession []curve.G1
+	for _, m := range members {
+		if err := CheckName(m.Name); err != nil {
+			return nil, nil, invalid("member", err)
+		}
+		ek, err1 := curve.ParseG1(m.EncryptionKey)
+		ekHat, err2 := curve.ParseG2(m.EncryptionKeyG2)
+		signer, err3 := curve.ParseG2(m.CertificateKey)
+		proof, err4 := curve.ParseG1(m.CertificateProof)
+		if errors.Join(err1, err2, err3, err4) != nil || !primeOrder(m.LinkKey) || !primeOrder(m.DealingKey) || !primeOrder(m.ConsensusKey) {
+			return nil, nil, m.refuse("a key is not a point of prime order")
+		}
+		id := m.ID()
+		encryption, certificate = append(encryption, pvss.Key{EK: ek, EKHat: ekHat}), append(certificate, signer)
+		ids, possession = append(ids, curve.HashToG1("possession", id[:])), append(possession, proof)
 	}
-	var possession curve.G1
-	var errs [4]error
-	encryption.EK, errs[0] = curve.ParseG1(m.EncryptionKey)
-	encryption.EKHat, errs[1] = curve.ParseG2(m.EncryptionKeyG2)
-	certificate, errs[2] = curve.ParseG2(m.CertificateKey)
-	possession, errs[3] = curve.ParseG1(m.CertificateProof)
-	id := m.ID()
-	switch {
-	case errors.Join(errs[:]...) != nil || !primeOrder(m.LinkKey) || !primeOrder(m.DealingKey) || !primeOrder(m.ConsensusKey):
-		err = errors.New("a key is not a point of prime order")
-	case !curve.Signed(certificate, curve.HashToG1("possession", id[:]), possession):
-		err = errors.New("the proof of the certificate key is wrong")
-	default:
-		err = encryption.Verify(id[:], m.EncryptionProof)
+	paired := curve.AllSigned(certificate, ids, possession) && pvss.HalvesMatch(encryption...)
+	for i, m := range members {
+		if !paired && !curve.Signed(certificate[i], ids[i], possession[i]) {
+			return nil, nil, m.refuse("the proof of the certificate key is wrong")
+		}
+		id := m.ID()
+		if err := encryption[i].VerifyProof(id[:], m.EncryptionProof); err != nil {
+			return nil, nil, m.refuse(err)
+		}
+		if !paired && !pvss.HalvesMatch(encryption[i]) {
+			return nil, nil, m.refuse("the two halves of the encryption key differ")
+		}
 	}
-	if err != nil {
-		err = invalid("member "+m.Name, err)
-	}
-	return encryption, certificate, err
+	return encryption, certificate, nil
 }
+
+func (m *Member) refuse(why any) error { return invalid("member "+m.Name, why) }
 
 // primeOrder refuses the Ed25519 keys that verifiers disagree about, or that
 // anybody can sign for.

@@ -133,6 +133,17 @@ func bitsAt(limbs [4]uint64, at, count int) int {
 	return int(word & (1<<count - 1))
 }
 
+// Weights draws secret factors, by which many equations can be checked as
+// their weighted sum. Errors then cancel with a chance of 2^-128.
+func Weights(count int) []Scalar {
+	weights, random := make([]Scalar, count), make([]byte, 16*count)
+	rand.Read(random)
+	for i := range weights {
+		weights[i].SetBytes(random[16*i:][:16])
+	}
+	return weights
+}
+
 // AllInG1 checks many curve points at once, by checking the sums of 80 secret
 // random subsets. Each misses a bad point with probability at most a half.
 func AllInG1(points []G1) bool {

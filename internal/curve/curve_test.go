@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"math/rand/v2"
 	"slices"
 	"strings"
 	"testing"
@@ -171,4 +172,19 @@ func FuzzParseScalar(f *testing.F) {
 			t.Errorf("in range: %v; here: %v", want, err)
 		}
 	})
+}
+
+func TestAllSignedSeesErrorsThatCancel(t *testing.T) {
+	var keys []curve.G2
+	var hashed, sigs []curve.G1
+	for i := range byte(3) {
+		s := curve.NewSecret(rand.NewChaCha8([32]byte{i}))
+		keys, hashed, sigs = append(keys, s.Public2()), append(hashed, curve.HashToG1("test", []byte{i})), append(sigs, s.Sign("test", []byte{i}))
+	}
+	if !curve.AllSigned(keys, hashed, sigs) {
+		t.Fatal("right signatures were refused")
+	}
+	if sigs[0], sigs[2] = sigs[2], sigs[0]; curve.AllSigned(keys, hashed, sigs) {
+		t.Error("swapped signatures were accepted")
+	}
 }

@@ -80,5 +80,15 @@ func Signed(key G2, hashed, sig G1) bool {
 	return sig.IsInSubGroup() && Cancels([]G1{sig, Neg1(hashed)}, []G2{Gen2, key})
 }
 
+// AllSigned is [Signed] for many signatures that are already in G1, at a third of the cost.
+func AllSigned(keys []G2, hashed, sigs []G1) bool {
+	weights := Weights(len(keys))
+	points := []G1{Neg1(Combine1(sigs, weights))}
+	for i := range hashed {
+		points = append(points, Mul1(hashed[i], weights[i]))
+	}
+	return Cancels(points, append([]G2{Gen2}, keys...))
+}
+
 // Format keeps a secret out of logs, whatever the verb.
 func (Secret) Format(f fmt.State, _ rune) { fmt.Fprint(f, "[secret]") }

@@ -71,7 +71,7 @@ func TestOneRogueKeyWouldReadEverySecret(t *testing.T) {
 	works(t, pvss.Opens(curve.Sub1(s.C[rogue], curve.Combine1(s.C[:q], factors)), s.V), "public data should give the secret")
 
 	for _, dk := range []*curve.Secret{w.dk[rogue], w.dk[0]} {
-		if key.Verify(context, pvss.ProveKey(dk, context, w.random)) == nil {
+		if key.VerifyProof(context, pvss.ProveKey(dk, context, w.random)) == nil {
 			t.Error("the rogue key is accepted")
 		}
 	}

@@ -37,9 +37,9 @@ func ProveKey(dk *curve.Secret, owner []byte, random io.Reader) []byte {
 	return append(c.Marshal(), z.Marshal()...)
 }
 
-// Verify checks that k's halves match and that its owner knows dk. Without
-// the proof, one key combined from honest ones would read every secret.
-func (k Key) Verify(owner, proof []byte) error {
+// VerifyProof checks that k's owner knows dk. Without the proof, one key
+// combined from honest ones would read every secret.
+func (k Key) VerifyProof(owner, proof []byte) error {
 	s, err := parseScalars(proof, 2)
 	if err != nil {
 		return err
@@ -48,10 +48,19 @@ func (k Key) Verify(owner, proof []byte) error {
 	if keyChallenge(owner, k.EK, recommit(k.EK, c, z)) != c {
 		return errors.New("the proof of the decryption key is wrong")
 	}
-	if !curve.Cancels([]curve.G1{k.EK, curve.Neg1(curve.Gen1)}, []curve.G2{curve.Gen2, k.EKHat}) {
-		return errors.New("the two halves of the encryption key differ")
-	}
 	return nil
+}
+
+// HalvesMatch reports whether EK and EKHat are of the same dk, in every key.
+// Both must already be in their groups.
+func HalvesMatch(keys ...Key) bool {
+	var ek []curve.G1
+	var ekHat []curve.G2
+	for _, k := range keys {
+		ek, ekHat = append(ek, k.EK), append(ekHat, k.EKHat)
+	}
+	weights := curve.Weights(len(keys))
+	return curve.Cancels([]curve.G1{curve.Combine1(ek, weights), curve.Neg1(curve.Gen1)}, []curve.G2{curve.Gen2, curve.Combine2(ekHat, weights)})
 }
 
 func keyChallenge(owner []byte, ek, nonce curve.G1) curve.Scalar {
@@ -88,7 +97,7 @@ type Committee struct {
 }
 
 // NewCommittee returns a committee in which threshold shares open a secret.
-// Every key must have passed [Key.Verify].
+// Every key must have passed [Key.VerifyProof] and [HalvesMatch].
 func NewCommittee(keys []Key, threshold int) *Committee {
 	c := &Committee{threshold: threshold}
 	for _, k := range keys {

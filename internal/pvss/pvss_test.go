@@ -195,23 +195,33 @@ func TestProofsAreBound(t *testing.T) {
 	w := newWorld(4)
 	s, proof := w.Deal(context, w.random)
 	keyProof := pvss.ProveKey(w.dk[0], []byte("owner"), w.random)
-	if err := w.keys[0].Verify([]byte("owner"), keyProof); err != nil {
+	if err := w.keys[0].VerifyProof([]byte("owner"), keyProof); err != nil {
 		t.Fatal(err)
 	}
 	other := w.deal(1)[0]
 	for name, err := range map[string]error{
-		"another context":    s.VerifyProof([]byte("other"), proof),
-		"another V":          pvss.Sharing{V: other.V, R: s.R}.VerifyProof(context, proof),
-		"another R":          pvss.Sharing{V: s.V, R: other.R}.VerifyProof(context, proof),
-		"a short proof":      s.VerifyProof(context, proof[1:]),
-		"a proof of zeros":   s.VerifyProof(context, make([]byte, pvss.ProofSize)),
-		"another owner":      w.keys[0].Verify([]byte("other"), keyProof),
-		"another key":        w.keys[1].Verify([]byte("owner"), keyProof),
-		"halves that differ": pvss.Key{EK: w.keys[0].EK, EKHat: w.keys[1].EKHat}.Verify([]byte("owner"), keyProof),
+		"another context":  s.VerifyProof([]byte("other"), proof),
+		"another V":        pvss.Sharing{V: other.V, R: s.R}.VerifyProof(context, proof),
+		"another R":        pvss.Sharing{V: s.V, R: other.R}.VerifyProof(context, proof),
+		"a short proof":    s.VerifyProof(context, proof[1:]),
+		"a proof of zeros": s.VerifyProof(context, make([]byte, pvss.ProofSize)),
+		"another owner":    w.keys[0].VerifyProof([]byte("other"), keyProof),
+		"another key":      w.keys[1].VerifyProof([]byte("owner"), keyProof),
 	} {
 		if err == nil {
 			t.Errorf("accepted: %s", name)
 		}
+	}
+}
+
+func TestHalvesMustMatchInEveryKey(t *testing.T) {
+	keys := newWorld(4).keys
+	if !pvss.HalvesMatch(keys...) {
+		t.Fatal("right keys were refused")
+	}
+	keys[0].EKHat, keys[1].EKHat = keys[1].EKHat, keys[0].EKHat // their plain sum is still right
+	if pvss.HalvesMatch(keys[0]) || pvss.HalvesMatch(keys...) {
+		t.Error("swapped halves were accepted")
 	}
 }
 
@@ -222,7 +232,7 @@ func FuzzVerifyProof(f *testing.F) {
 	f.Add(proof)
 	f.Add(keyProof)
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if (s.VerifyProof(context, b) == nil) != bytes.Equal(b, proof) || (w.keys[0].Verify(context, b) == nil) != bytes.Equal(b, keyProof) {
+		if (s.VerifyProof(context, b) == nil) != bytes.Equal(b, proof) || (w.keys[0].VerifyProof(context, b) == nil) != bytes.Equal(b, keyProof) {
 			t.Error("a proof has a second form, or is refused")
 		}
 	})
