@@ -88,6 +88,33 @@ func TestARelayPassesABlockToEachMemberOnce(t *testing.T) {
 	})
 }
 
+func TestAProposerCannotAimEveryRelayAtOneMember(t *testing.T) {
+	scenario(t, 25, func(c *cluster) {
+		const victim = 24
+		copies, block := 0, []byte("block")
+		c.dropWhen(func(_, to int, m wire.Message) bool {
+			if p, ok := m.(*wire.Proposal); ok && p.Block != nil && to == victim {
+				copies++
+			}
+			return true
+		})
+		for _, m := range c.members[1:] {
+			m.start()
+		}
+		time.Sleep(time.Second)
+		head := c.forge(0, record.Propose, NewCommittee(c.Chain).BlockID(1, block))
+		for relay := 1; relay < victim; relay++ {
+			c.tell(0, &wire.Proposal{Head: head, Block: block, Relay: []uint16{victim}}, relay)
+		}
+		time.Sleep(time.Second)
+		c.locked(func() {
+			if copies > 5 {
+				t.Errorf("one member was sent %d copies", copies)
+			}
+		})
+	})
+}
+
 // Bad dealers make every block take over two turns to gather.
 func TestProposersGetMoreNoticeAsTurnsFail(t *testing.T) {
 	scenario(t, 13, func(c *cluster) {

@@ -117,12 +117,9 @@ func (h *height) receiveProposal(from int, p *wire.Proposal) error {
 	}
 	if from == int(head.Member) {
 		h.taken[relay] = true
-		var to []int
-		for _, member := range p.Relay[:min(len(p.Relay), h.Chain.Size()/directUpTo)] {
-			if int(member) < h.Chain.Size() && !slices.Contains(to, int(member)) {
-				to = append(to, int(member))
-			}
-		}
+		to := slices.DeleteFunc(h.Net.Peers(), func(member int) bool {
+			return h.group(member) != h.group(h.Self) || !slices.Contains(p.Relay, uint16(member))
+		})
 		h.Net.Send(&wire.Proposal{Head: head, Block: p.Block}, to...)
 	}
 	if h.shelf.has(head.Block.Name) {

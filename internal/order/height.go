@@ -3,7 +3,6 @@ package order
 import (
 	"context"
 	"math"
-	"math/rand/v2"
 	"time"
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
@@ -13,7 +12,7 @@ import (
 )
 
 // directUpTo is how many members a proposer sends its block to itself. Beyond
-// that, about the square root of them pass it on to the rest.
+// that it sends to one in each group, which passes it on to the rest.
 const directUpTo = 8
 
 // maxNotice is how many turns ahead of its own a member may begin to gather a block.
@@ -199,19 +198,28 @@ func (h *height) propose() error {
 	return h.shelf.put(head.Block.Name, block)
 }
 
-// spread sends a block down a random tree of two levels, and its head to all.
+// group divides the members into about √n groups. A block is passed on only within
+// one, so a faulty proposer cannot have every member send it to the same few.
+func (h *height) group(member int) int {
+	n := float64(h.Chain.Size())
+	return member / int(math.Ceil(min(n/directUpTo, math.Sqrt(n))))
+}
+
+// spread sends a block to a random relay in each group, and its head to all.
 // Whoever is under a faulty relay then knows what to ask for.
 func (h *height) spread(head wire.Vote, block []byte) {
-	peers := h.Net.Peers()
-	rand.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-	relays := min(len(peers), max(directUpTo, int(math.Sqrt(float64(len(peers))))))
-	h.Net.Send(&wire.Proposal{Head: head}, peers[relays:]...)
-	for i, relay := range peers[:relays] {
-		p := &wire.Proposal{Head: head, Block: block}
-		for k := relays + i; k < len(peers); k += relays {
-			p.Relay = append(p.Relay, uint16(peers[k]))
+	var relays, rest []int
+	byGroup := map[int]*wire.Proposal{}
+	for _, peer := range h.somePeers(h.Chain.Size()) {
+		if p := byGroup[h.group(peer)]; p != nil {
+			p.Relay, rest = append(p.Relay, uint16(peer)), append(rest, peer)
+		} else {
+			byGroup[h.group(peer)], relays = &wire.Proposal{Head: head, Block: block}, append(relays, peer)
 		}
-		h.Net.Send(p, relay)
+	}
+	h.Net.Send(&wire.Proposal{Head: head}, rest...)
+	for _, relay := range relays {
+		h.Net.Send(byGroup[h.group(relay)], relay)
 	}
 }
 
