@@ -6,7 +6,9 @@
 package reveal
 
 import (
+	"maps"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -49,7 +51,8 @@ type Machine struct {
 	caught func(member int) // optional
 
 	askedAt, askedAllAt time.Time
-	level               map[int]bool // members that had no newer round to give
+	level               map[int]bool           // members that had no newer round to give
+	offers              map[int]*wire.Openings // by member: what it gave of an epoch not yet prepared
 	caughtUp            bool
 
 	unsent wire.Shares
@@ -63,7 +66,7 @@ func NewMachine(chain *beacon.Chain, self int, newest uint64, net wire.Network, 
 	return &Machine{
 		chain: chain, schedule: schedule.Of(chain), self: self, net: net, random: random,
 		next: newest + 1, released: newest, source: -1,
-		shares: map[uint64]*pile{}, level: map[int]bool{},
+		shares: map[uint64]*pile{}, level: map[int]bool{}, offers: map[int]*wire.Openings{},
 		latest: make([]uint64, chain.Size()), suspect: make([]uint64, chain.Size()),
 	}
 }
@@ -76,7 +79,14 @@ func (m *Machine) Wants() (epoch uint64, ok bool) {
 
 // Add supplies the sealed epoch that Wants named. No share of any other
 // epoch can leave, because the machine has none.
-func (m *Machine) Add(e Epoch) { m.epochs = append(m.epochs, e) }
+func (m *Machine) Add(e Epoch) {
+	m.epochs = append(m.epochs, e)
+	for _, from := range slices.Sorted(maps.Keys(m.offers)) {
+		offer := m.offers[from]
+		delete(m.offers, from)
+		m.receiveOpenings(from, offer)
+	}
+}
 
 // Sealed tells the newest sealed round, which sets the pace of overdue rounds.
 func (m *Machine) Sealed(round uint64) { m.sealed = round }
@@ -128,8 +138,10 @@ func (m *Machine) receiveShares(from int, message *wire.Shares) {
 // receiveOpenings needs no trust in the sender: an opening proves itself.
 func (m *Machine) receiveOpenings(from int, message *wire.Openings) {
 	if len(message.Points) == 0 && message.First == m.next {
+		// Members that lost their disks together may all be waiting at the same
+		// round. Their word must not outweigh one member that offers more.
 		m.level[from] = true
-		m.caughtUp = m.caughtUp || len(m.level) > beacon.Faults(m.chain.Size())
+		m.caughtUp = m.caughtUp || len(m.level) > beacon.Faults(m.chain.Size()) && len(m.offers) == 0
 	}
 	if m.suspect[from] > m.next {
 		return
@@ -140,6 +152,7 @@ func (m *Machine) receiveOpenings(from int, message *wire.Openings) {
 		}
 		e, j := m.round(m.next)
 		if e == nil {
+			m.offers[from] = message
 			return
 		}
 		s, err := curve.Decompress(message.Points[i*curve.G1Size:][:curve.G1Size])
@@ -175,7 +188,7 @@ func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Tim
 	}
 	opened, m.opened = m.opened, nil
 	wake = m.ask(now)
-	if e, _ := m.round(m.released + 1); e != nil && m.released+1 < m.next+pipeline {
+	if e, _ := m.round(m.released + 1); e != nil && m.pipelineLow() {
 		if at := m.releaseAt(m.released+1, now); at.Before(wake) {
 			wake = at
 		}
@@ -185,7 +198,7 @@ func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Tim
 
 // release sends this member's shares before any work that could delay them.
 func (m *Machine) release(now time.Time) {
-	for r := m.released + 1; r < m.next+pipeline; r++ {
+	for r, low := m.released+1, m.pipelineLow(); low && r < m.next+pipeline; r++ {
 		if e, _ := m.round(r); e == nil || now.Before(m.releaseAt(r, now)) {
 			break
 		}
@@ -198,6 +211,10 @@ func (m *Machine) release(now time.Time) {
 		m.unsent = wire.Shares{}
 	}
 }
+
+// pipelineLow reports whether at most half of the pipeline is in use. Refilling it only
+// then lets a backlog's shares travel eight to a message, which costs as much as one.
+func (m *Machine) pipelineLow() bool { return m.released < m.next+pipeline/2 }
 
 // releaseAt returns when the share of sealed round r may leave.
 func (m *Machine) releaseAt(r uint64, now time.Time) time.Time {

@@ -133,10 +133,7 @@ func TestALiarIsFoundOnceAndRemembered(t *testing.T) {
 	m, singles := NewMachine(s.Chain, 0, 0, s.members[0], s.random), 0
 	m.Add(counting{s.epoch(0, 0).(cached).Epoch, &singles})
 	m.Sealed(100)
-	share := func(round uint64, from int, p curve.G1) {
-		wide := p.RawBytes()
-		m.Receive(from, &wire.Shares{First: round, Points: wide[:]})
-	}
+	share := func(round uint64, from int, p curve.G1) { s.give(m, round, from, p) }
 	for round := uint64(1); round <= 2; round++ {
 		singles = 0
 		share(round, 1, pvss.H)
@@ -201,5 +198,78 @@ func TestOneLiarAmongManyCostsOneSingleCheck(t *testing.T) {
 	}
 	if opened, _ := m.Advance(s.Due(2)); len(opened) != 2 || singles != 1 {
 		t.Errorf("%d rounds opened, after %d single checks", len(opened), singles)
+	}
+}
+
+func (s *sim) give(m *Machine, round uint64, from int, p curve.G1) {
+	wide := p.RawBytes()
+	m.Receive(from, &wire.Shares{First: round, Points: wide[:]})
+}
+
+func TestAFormerLiarIsHeardAtOnceWhenRoundsArePaced(t *testing.T) {
+	s := seven(t)
+	m, late := NewMachine(s.Chain, 0, 0, s.members[0], s.random), s.Due(50)
+	m.Add(s.epoch(0, 0))
+	m.Sealed(3)
+	s.give(m, 1, 1, pvss.H)
+	for from := 2; from <= 5; from++ {
+		s.give(m, 1, from, s.share(1, from))
+	}
+	m.Advance(late)
+	for from := 1; from <= 4; from++ {
+		s.give(m, 2, from, s.share(2, from))
+	}
+	if opened, _ := m.Advance(late.Add(m.schedule.Pace())); len(opened) != 1 || opened[0] != s.opening(2) {
+		t.Error("the wait for other shares was added to the pace")
+	}
+}
+
+func TestOneOfferOutweighsManyThatKnowNoMore(t *testing.T) {
+	s := seven(t)
+	m, first := NewMachine(s.Chain, 0, 0, s.members[0], s.random), s.opening(1)
+	m.Receive(1, &wire.Openings{First: 1, Points: first[:]})
+	for from := 2; from < s.Size(); from++ {
+		m.Receive(from, &wire.Openings{First: 1})
+	}
+	if m.Advance(s.Due(9)); m.CaughtUp() {
+		t.Error("a member that is offered a round says that it has them all")
+	}
+	m.Add(s.epoch(0, 0))
+	if opened, _ := m.Advance(s.Due(9)); len(opened) != 1 {
+		t.Error("the offer was not taken once it could be checked")
+	}
+}
+
+func TestAFalseOfferHoldsOnlyUntilItCanBeChecked(t *testing.T) {
+	s := seven(t)
+	m := NewMachine(s.Chain, 0, 0, s.members[0], s.random)
+	m.Receive(1, &wire.Openings{First: 1, Points: curve.AppendG1(nil, pvss.H)})
+	m.Add(s.epoch(0, 0))
+	for from := 2; from <= 4; from++ {
+		m.Receive(from, &wire.Openings{First: 1})
+	}
+	if m.Advance(s.Due(9)); !m.CaughtUp() {
+		t.Error("a liar made a halt look like being behind")
+	}
+}
+
+func TestABacklogsSharesTravelTogether(t *testing.T) {
+	const backlog = 3 * pipeline
+	s := seven(t)
+	s.now = s.Due(backlog)
+	for i := range s.events {
+		s.events[i].at = s.now
+	}
+	messages := 0
+	s.members[0].colludes = true
+	s.tamper = func(to int, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.Shares); ok && to == 1 {
+			messages++
+		}
+		return m
+	}
+	s.runUntil(s.now.Add(time.Second))
+	if s.wantRounds(0, backlog); messages > backlog/4 {
+		t.Errorf("%d rounds took %d messages to each member", backlog, messages)
 	}
 }

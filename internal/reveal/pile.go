@@ -57,8 +57,10 @@ func (m *Machine) interpolate(now time.Time) (curve.G1, bool) {
 				return s, true
 			}
 			doubtful = usable[:q]
-		} else if within(now, p.releasedAt, stalled) {
-			break // a known liar gets a hearing only if the others stay silent
+		} else if within(now, p.releasedAt, stalled) && within(now, m.openedAt, m.schedule.Pace()) {
+			// A known liar gets a hearing only if the others stay silent, or
+			// if waiting for them could make the gap between rounds too long.
+			break
 		}
 		if !m.examine(p, doubtful) {
 			break
