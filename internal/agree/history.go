@@ -13,6 +13,9 @@ import (
 
 const (
 	pollEvery = time.Second
+	// How many members to poll when a height is taking long: perhaps one knows better.
+	// Polling all would double the messages of a beacon that is already struggling.
+	pollWhenSlow = 8
 	// A member one height behind is probably about to finish it by itself.
 	grace = 2 * time.Second
 	// Each further request for one block waits this much longer.
@@ -42,12 +45,12 @@ func (m *Machine) receiveStatus(from int, certified uint64) {
 func (m *Machine) seekHistory(now time.Time) {
 	c := &m.catchUp
 	if c.poll.ready(now, pollEvery) {
-		peers := m.Net.Peers()
-		// Ask everybody when this height is taking long: perhaps one knows better.
-		if len(peers) > 0 && m.decided == nil && now.Before(m.schedule.Start(m.height).Add(2*m.schedule.WorstTurn(0))) {
-			peers = []int{peers[m.Random.IntN(len(peers))]}
+		peers, count := m.Net.Peers(), 1
+		if m.decided != nil || now.After(m.schedule.Start(m.height).Add(2*m.schedule.WorstTurn(0))) {
+			count = pollWhenSlow
 		}
-		m.Net.Send(&wire.Status{Certified: m.Certified()}, peers...)
+		m.Random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+		m.Net.Send(&wire.Status{Certified: m.Certified()}, peers[:min(count, len(peers))]...)
 		if len(peers) == 0 {
 			c.poll = pacer{}
 		}

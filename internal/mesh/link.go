@@ -17,7 +17,7 @@ const (
 	heartbeat    = 2500 * time.Millisecond
 	silence      = 4 * heartbeat
 	minBeat      = 100 * time.Millisecond
-	writeTimeout = 30 * time.Second
+	writeTimeout = time.Minute // or as little as half of it
 	penalty      = time.Second // for a malformed message
 )
 
@@ -103,6 +103,7 @@ func (l *link) send(message []byte) {
 }
 
 func (l *link) write(ctx context.Context) {
+	var extended time.Time // moving a deadline costs a tenth as much as the write
 	for {
 		select {
 		case <-l.wake:
@@ -113,7 +114,10 @@ func (l *link) write(ctx context.Context) {
 		batch := l.queue
 		l.queue, l.queued = nil, 0
 		l.mu.Unlock()
-		l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+		if now := time.Now(); now.Sub(extended) > writeTimeout/2 {
+			extended = now
+			l.conn.SetWriteDeadline(now.Add(writeTimeout))
+		}
 		if writeBatch(l.conn, batch) != nil {
 			return
 		}

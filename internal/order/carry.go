@@ -80,12 +80,12 @@ func (h *height) receiveQuorum(q *wire.Quorum) error {
 	}
 	// A mixed quorum only moves the engine to its turn. A unanimous one may
 	// also outweigh a colluder's other vote.
-	place, news := slot{first.Position, -1}, first.Turn > h.view.turn
+	place, news := slot{first.Position, anyQuorum}, first.Turn > h.view.turn
 	if unanimous(q) {
 		_, known := h.engine.majority(first.Turn, first.Step)
-		place.member, news = -2, !known
+		place.member, news = unanimousQuorum, !known
 		if first.Turn > h.view.turn+1 {
-			place.member = -1 // the engine cannot note the majority yet, so it may need it again
+			place.member = anyQuorum // the engine cannot note the majority yet, so it may need it again
 		}
 	}
 	if news && !h.taken[place] && h.committee.validQuorum(q) {

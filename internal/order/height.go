@@ -47,8 +47,10 @@ type height struct {
 // A slot is the place of one member's vote, or of a whole quorum.
 type slot struct {
 	record.Position
-	member int
+	member int // or one of these:
 }
+
+const anyQuorum, unanimousQuorum = -1, -2
 
 func (s *Service) enter(number uint64, check func([]byte) error) (*height, error) {
 	shelf, err := openShelf(s.Dir, s.committee.state(number))

@@ -225,8 +225,7 @@ func (m *Machine) releaseAt(r uint64, now time.Time) time.Time {
 		return due.Add(-m.chain.Period())
 	}
 	// A round that falls due during a halt will be overdue when it opens.
-	halted := now.After(m.chain.Due(m.next).Add(m.chain.Period() + stalled))
-	if now.Before(due.Add(m.chain.Period())) && !halted || m.sealed >= r+m.schedule.Reserve() {
+	if now.Before(due.Add(m.chain.Period())) && !m.halted(now) || m.sealed >= r+m.schedule.Reserve() {
 		return due
 	}
 	// Overdue, and eating into the reserve: make it last.
@@ -285,15 +284,23 @@ func (m *Machine) ask(now time.Time) time.Time {
 		return m.askedAt.Add(patience)
 	}
 	peers := m.net.Peers()
+	m.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
+	few := min(len(peers), 3)
 	if within(now, m.askedAllAt, stalled) || within(now, m.openedAt, stalled) || within(now, overdue, patience) {
-		m.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
-		peers = peers[:min(len(peers), 3)]
-	} else {
-		m.askedAllAt = now
+		peers = peers[:few]
+	} else if m.askedAllAt = now; !m.halted(now) {
+		// The round may only be slow, and questions that cannot help would slow it more.
+		heard := func(member int) bool { return m.pile(m.next).state[member] != absent }
+		peers = append(peers[:few], slices.DeleteFunc(peers[few:], heard)...)
 	}
 	m.net.Send(want, peers...)
 	m.askedAt = now
 	return now.Add(patience)
+}
+
+// halted reports whether the oldest unopened round is later than a slow one could be.
+func (m *Machine) halted(now time.Time) bool {
+	return now.After(m.chain.Due(m.next).Add(m.chain.Period() + stalled))
 }
 
 // overtaken reports whether an honest member is past the oldest unopened
