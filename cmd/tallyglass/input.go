@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net"
 	"os"
 	"strconv"
 
@@ -43,11 +44,11 @@ func oneFile(what string) cobra.PositionalArgs {
 	}
 }
 
-// addressFlag refuses an empty address. It would turn nothing off, as it does for
-// --metrics, but listen on every interface.
+// addressFlag checks an address that is always listened on. An empty one would
+// not turn it off, as with --metrics, but open some port on every interface.
 func addressFlag(flag, address string) error {
-	if address == "" {
-		return fmt.Errorf("%s takes an address such as 127.0.0.1:8080, and cannot be turned off", flag)
+	if _, _, err := net.SplitHostPort(address); err != nil {
+		return fmt.Errorf("%s takes an address such as 127.0.0.1:8080 or :8080, not %q", flag, address)
 	}
 	return nil
 }

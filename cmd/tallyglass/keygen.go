@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,9 @@ Keep the folder apart from the node's --dir. Nothing is ever overwritten.`,
 		Example: "  tallyglass keygen --keys keys --name alice --address beacon.alice.example:7400",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
+			if dir == "" {
+				return errors.New("name a folder for the keys with --keys")
+			}
 			card, err := ceremony.Keygen(dir, name, address)
 			if err != nil {
 				return err

@@ -54,6 +54,8 @@ func (f *nodeFlags) addFlags(cmd *cobra.Command) {
 func (f *nodeFlags) check(cmd *cobra.Command) (err error) {
 	if min(f.Limits.Connections, f.Limits.PerAddress, f.Limits.Rate) < 1 {
 		return errors.New("--max-connections, --max-per-address and --max-rate must be positive")
+	} else if f.Dir == "" {
+		return errors.New("name a folder for history with --dir")
 	}
 	f.Log, err = f.logger(cmd.ErrOrStderr())
 	return cmp.Or(err, addressFlag("--listen", f.Listen), addressFlag("--http", f.HTTP))
