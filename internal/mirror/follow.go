@@ -5,7 +5,6 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
-	"net/http"
 	"sync/atomic"
 	"time"
 
@@ -60,7 +59,7 @@ func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Conte
 			continue
 		case errors.As(err, new(local)):
 			return err
-		case refused && refusal.Status == http.StatusNotFound: // not yet
+		case refused && refusal.NotYet:
 			pause, worked = minPause, time.Now()
 		case isLie(err):
 			limit = maxLiarPause

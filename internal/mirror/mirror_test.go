@@ -93,6 +93,7 @@ func proxy(t *testing.T, target string, change func(r *http.Request, body []byte
 		if a.Status == 200 {
 			a.Body = change(r, a.Body)
 		}
+		w.Header()["Retry-After"] = a.Header["Retry-After"]
 		w.WriteHeader(max(a.Status, 200))
 		w.Write(a.Body)
 	}))
@@ -190,6 +191,25 @@ func TestBadUpstreamsDelayNobody(t *testing.T) {
 	}
 	if got := m.count("tallyglass_upstream_rounds_total", node.URL); got != 10 || abandoned.Load() > 0 {
 		t.Errorf("the honest upstream gave %v of 10 rounds, after %d timeouts", got, abandoned.Load())
+	}
+}
+
+func TestAMistypedUpstreamIsNotTakenForOneThatWaits(t *testing.T) {
+	node := apitest.Start(t)
+	node.Open(1)
+	var asked atomic.Int64
+	waiting := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		asked.Add(1)
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader(http.StatusNotFound)
+	}))
+	t.Cleanup(waiting.Close)
+	m := start(t, config(t.TempDir(), node.Now, node.URL, node.URL+"/typo", waiting.URL))
+	apitest.Eventually(t, "the typo counts as a failure", func() bool {
+		return m.count("tallyglass_upstream_failures_total", "/typo") > 0 && asked.Load() > 4
+	})
+	if n := m.count("tallyglass_upstream_failures_total", waiting.URL); n > 0 {
+		t.Errorf(`"not yet" counted as %v failures`, n)
 	}
 }
 

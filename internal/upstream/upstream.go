@@ -56,6 +56,7 @@ func (s *Server) Close() { s.http.CloseIdleConnections() }
 type Refusal struct {
 	Status int
 	Detail string
+	NotYet bool // a 404 that says to come back, unlike that of a wrong address
 }
 
 func (r *Refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.Status, r.Detail) }
@@ -77,7 +78,8 @@ func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit
 		body, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
 		var problem struct{ Detail string }
 		_ = json.Unmarshal(body, &problem) // the status says enough without it
-		return nil, &Refusal{response.StatusCode, problem.Detail}
+		notYet := response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != ""
+		return nil, &Refusal{response.StatusCode, problem.Detail, notYet}
 	}
 	body, err := io.ReadAll(io.LimitReader(response.Body, int64(limit)+1))
 	if len(body) > limit {
