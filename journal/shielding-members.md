@@ -16,3 +16,9 @@ asks again at once. So a 429 waits 250 ms first, which holds 256 connections to 
 connections are accepted at 250 a second, and the rest stay in the kernel's queue at no cost to us.
 
 [The read results](../docs/results/reads.md) include a measured flood.
+
+**Transcripts have room of their own.** Readers who ask for large ranges and never read hold the budget of bytes. Cutting
+off the slowest after 2 s does not help if 400 new ones come every 2 s: a mirror then refused 48 of 60 transcripts. Now
+transcripts have their own queue, and may take the budget to double. In the same attack it refused none of 60 (measured,
+12 members). The price is twice the bound on memory. Such readers can still keep ranges and shares from others, and enough
+of them stalled on transcripts could do the same to those; 400 did not.

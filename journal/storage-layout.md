@@ -43,3 +43,30 @@ A write that fails stops the process. After a failed fsync nobody knows what is 
 - Pebble checks and reads every file at each start unless told not to. The scrub does that instead.
 - A first test with 100,000 files took 30 s to open. It had put them all in Pebble's highest level, which a real store
   does not do. In the lowest level, 110,000 open in about a second.
+
+## Large records lie in pieces
+
+**Problem.** At 120 members, `corrupt` rejoined in 37 s and `wipe` in 12. At every read of a bad block Pebble flips each
+bit of its first 40 KB and sums the block again, only to name the bit in its error. An epoch's shares were one block of
+172 KB, and a repair reads it at least twice. No option turns the search off.
+
+**Options.** Our own checksum would come too late, since Pebble's fails first. A fork of Pebble would be ours to keep.
+So a record lies in pieces of 7 KB, and ends with the first piece of another size. A whole record of disk format 1 is
+just such a piece, so old folders are read as they are. Older releases would misread pieces, so the format is now 2.
+
+| measured, on a busy machine | whole | in pieces |
+| --- | --- | --- |
+| find and drop a flipped bit in shares (`BenchmarkRepair`) | 7.8 s | 0.05 s |
+| read an epoch's shares (`BenchmarkShares`) | 0.20 to 0.29 ms | 0.33 to 0.36 ms |
+| read a random round, cold and warm, p50 | 91 to 110 µs, 62 to 68 µs | 97 to 105 µs, 61 to 65 µs |
+| kept, a round | 6,768 B | 6,863 B |
+
+**History was fetched twice** because a start looked only at each table's two ends. A member repaired what it saw there,
+and fetched. Then the scrub found another bad file, and it stopped, cut and fetched again. We did not have that run's
+logs; in a test, damage was left after the start in 35 of 40 sets of injuries. A member now reads the newest 28 MB
+before it starts, which at 120 members is 96 minutes of shares and more of the rest. Older damage is still found by
+the scrub, one table at a time. A mirror starts as before, since it loses no vote by stopping.
+
+**A bug found on the way.** A crash while a new table wrote its very first file looked like a manifest cut short, and
+the table was set aside with all that it had synced. The power-cut test had never written enough to fill a memtable.
+`TestAPowerCutWhileFilesAreJoined` does.

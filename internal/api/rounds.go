@@ -162,7 +162,7 @@ func (x *exchange) getTranscript(name []byte) error {
 	if err != nil {
 		return err
 	}
-	// A transcript is a hundredth of the largest range. With a queue and headroom
+	// A transcript is small beside the largest range. With a queue and headroom
 	// of its own, readers who stall on ranges or shares cannot shut it out.
 	return x.sendWithin(x.proofs, 2*x.limits.LargeBytes, caching, func() (*document, error) {
 		slot := &x.transcripts[number%uint64(len(x.transcripts))]

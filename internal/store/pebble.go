@@ -66,7 +66,7 @@ func (s *Store) options(t *table) *pebble.Options {
 	// The usual scheduler wakes ten times a second, to see whether more compactions
 	// may run at once. Ours never may, and the wake-ups were most of an idle node's CPU.
 	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	o.TargetFileSizes[0] = int64(t.file)
+	o.TargetFileSizes[0] = int64(t.file) * 5 / 4 // so that a full memtable makes one file, not one and a sliver
 	// Curve points and hashes do not compress.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o
