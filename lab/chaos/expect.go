@@ -26,9 +26,18 @@ const (
 	newestRound = "tallyglass_round"
 )
 
-// metrics returns a member's metrics, all zero if it does not answer.
-func (r *Run) metrics(i int) map[string]float64 {
-	m, _ := r.Net.Nodes[i].Metrics(r.ctx)
+// readingPatience is how long a member that should be running is asked for a reading.
+const readingPatience = 5 * time.Second
+
+// metrics returns a reading that has the named metrics, or fails the run: zeros
+// in its place would pass for a member that holds nothing and has signed nothing.
+func (r *Run) metrics(i int, needed ...string) (m map[string]float64) {
+	p := r.Net.Nodes[i]
+	r.await(fmt.Sprintf("a reading of %v from %s", needed, p.Name), time.Now().Add(readingPatience), func() bool {
+		var err error
+		m, err = p.Metrics(r.ctx)
+		return err == nil && !slices.ContainsFunc(needed, func(name string) bool { _, has := m[name]; return !has })
+	})
 	return m
 }
 
@@ -44,7 +53,10 @@ func (r *Run) await(what string, deadline time.Time, done func() bool) {
 // awaitEach waits until every one of the members has been seen to pass a test.
 func (r *Run) awaitEach(what string, m Members, deadline time.Time, test func(i int, metrics map[string]float64) bool) {
 	for _, i := range m {
-		r.await(what+" at "+r.Net.Nodes[i].Name, deadline, func() bool { return test(i, r.metrics(i)) })
+		r.await(what+" at "+r.Net.Nodes[i].Name, deadline, func() bool {
+			metrics, err := r.Net.Nodes[i].Metrics(r.ctx) // it may still be starting
+			return err == nil && test(i, metrics)
+		})
 	}
 }
 
@@ -89,7 +101,7 @@ func (r *Run) ExpectServing(m Members, limit time.Duration) {
 func (r *Run) ExpectVoting(m Members, heights uint64) {
 	before := map[int]float64{}
 	for _, i := range m {
-		before[i] = r.metrics(i)[votesSigned]
+		before[i] = r.metrics(i, votesSigned)[votesSigned]
 	}
 	last := r.NextHeight() + heights - 1
 	r.awaitEach("a vote", m, r.Start(last).Add(r.WorstHeight()), func(i int, metrics map[string]float64) bool {
@@ -118,7 +130,7 @@ func (r *Run) ExpectHalt(d time.Duration) {
 func (r *Run) Sealed() uint64 {
 	var rounds []float64
 	for _, i := range r.fit() {
-		rounds = append(rounds, r.metrics(i)[sealedRound])
+		rounds = append(rounds, r.metrics(i, sealedRound)[sealedRound])
 	}
 	return uint64(slices.Min(rounds))
 }

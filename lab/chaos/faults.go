@@ -67,10 +67,10 @@ func (r *Run) MidBlock() uint64 {
 	height, votes := r.NextHeight(), r.Rand.IntN(3)
 	watched := r.Pick(1, r.fit().Without(r.Victims))[0]
 	r.Wait(time.Until(r.Start(height)) - 50*time.Millisecond)
-	before := r.metrics(watched)
+	before := r.metrics(watched, votesSigned)
 	r.Wait(time.Until(r.Start(height)))
 	for end := time.Now().Add(r.WorstTurn(0)); time.Now().Before(end); r.Wait(2 * time.Millisecond) {
-		if m := r.metrics(watched); m[votesSigned] >= before[votesSigned]+float64(votes) || m[certified] >= float64(height) {
+		if m := r.metrics(watched, votesSigned, certified); m[votesSigned] >= before[votesSigned]+float64(votes) || m[certified] >= float64(height) {
 			break
 		}
 	}

@@ -97,9 +97,9 @@ func besiege(r *Run) {
 	const memory, files = "process_resident_memory_bytes", "process_open_fds"
 	targets := byzantine.Targets(r.Honest())
 	twoBlocks(r)
-	usual := r.metrics(r.Honest()[0])
+	usual := r.metrics(r.Honest()[0], memory, files)
 	for _, i := range targets {
-		got := r.metrics(i)
+		got := r.metrics(i, memory, files)
 		r.Notef("%s holds %.0f MB and %.0f descriptors; a member that is left alone, %.0f MB and %.0f",
 			r.Net.Nodes[i].Name, got[memory]/1e6, got[files], usual[memory]/1e6, usual[files])
 		if got[memory] > usual[memory]+float64(100<<20+12*r.F*node.MaxMessage(r.Net.Chain)) || got[files] > usual[files]+float64(1000+4*r.Members) {
