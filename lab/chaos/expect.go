@@ -63,9 +63,16 @@ func (r *Run) awaitEach(what string, m Members, deadline time.Time, test func(i 
 // Lapse excuses the beacon from keeping its schedule, which it owes from genesis
 // on. Call it just before making more than F members faulty.
 // [Run.ExpectRecovery] ends the excuse.
+//
+// The mirrors owe the schedule whenever the beacon does. Each follows F + 1
+// members, so F faults leave it one that is sound.
 func (r *Run) Lapse() {
 	if !r.calm.IsZero() {
-		r.history.AddClaim(history.Claim{Duty: history.OnSchedule, From: r.calm, To: time.Now()})
+		now := time.Now()
+		r.history.AddClaim(history.Claim{Duty: history.OnSchedule, From: r.calm, To: now})
+		for _, p := range r.Net.Mirrors {
+			r.history.AddClaim(history.Claim{Duty: history.KeepsUp, Server: p.Name, From: r.calm, To: now})
+		}
 		r.calm = time.Time{}
 	}
 }

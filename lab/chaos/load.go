@@ -3,6 +3,7 @@ package chaos
 import (
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -25,7 +26,8 @@ func (r *Run) applyLoad(ctx context.Context) (*load.Result, error) {
 	return load.Run(ctx, r.Net.Chain, c)
 }
 
-// judgeLoad holds the load only to right answers. In a halt its waiters miss rounds, as they must.
+// judgeLoad requires right answers always, and every delivery while the schedule
+// is owed. In a halt the waiters miss rounds, as they must.
 func (r *Run) judgeLoad() {
 	if r.loaded == nil {
 		return
@@ -35,6 +37,22 @@ func (r *Run) judgeLoad() {
 		r.result.Failures = append(r.result.Failures,
 			fmt.Sprintf("the load got %d wrong answers and %d stale ones: %q", r.loaded.Wrong, r.loaded.Stale, r.loaded.Examples))
 	}
+	var missed []uint64
+	for _, round := range r.loaded.Rounds {
+		if due := r.Due(round.Round); round.Lag.Max == load.Never && r.owed(due, due.Add(load.Grace)) {
+			missed = append(missed, round.Round)
+		}
+	}
+	if missed != nil {
+		r.result.Failures = append(r.result.Failures, fmt.Sprintf("some of the load's waiters did not get rounds %v within %v", missed, load.Grace))
+	}
+}
+
+// owed reports whether the beacon owed its schedule for the whole of a time.
+func (r *Run) owed(from, to time.Time) bool {
+	return slices.ContainsFunc(r.history.Claims, func(c history.Claim) bool {
+		return c.Duty == history.OnSchedule && c.From.Before(from) && c.To.After(to)
+	})
 }
 
 // watchMachine returns the share of seconds, until ctx ends, in which no core was idle.

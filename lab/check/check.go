@@ -59,9 +59,10 @@ type Figures struct {
 	Rounds     uint64        `json:"rounds"`
 	Reads      int           `json:"reads"`
 	LongestGap time.Duration `json:"longest_gap_ns,omitzero"`
-	WorstLag   time.Duration `json:"worst_lag_ns,omitzero"` // until the first server had a round
-	Resumed    time.Duration `json:"resumed_ns,omitzero"`   // from a repair until a new round
-	Rejoined   time.Duration `json:"rejoined_ns,omitzero"`  // until a server gave the newest round
+	WorstLag   time.Duration `json:"worst_lag_ns,omitzero"`  // until the first server had a round
+	MirrorLag  time.Duration `json:"mirror_lag_ns,omitzero"` // until every mirror had it
+	Resumed    time.Duration `json:"resumed_ns,omitzero"`    // from a repair until a new round
+	Rejoined   time.Duration `json:"rejoined_ns,omitzero"`   // until a server gave the newest round
 	Clearing   float64       `json:"clearing_per_s,omitzero"`
 }
 
@@ -100,7 +101,7 @@ func (f Figures) String() string {
 	for _, d := range []struct {
 		name  string
 		value time.Duration
-	}{{"longest gap", f.LongestGap}, {"worst lag", f.WorstLag}, {"resumed in", f.Resumed}, {"rejoined in", f.Rejoined}} {
+	}{{"longest gap", f.LongestGap}, {"worst lag", f.WorstLag}, {"at a mirror", f.MirrorLag}, {"resumed in", f.Resumed}, {"rejoined in", f.Rejoined}} {
 		if d.value != 0 {
 			s += fmt.Sprintf(", %s %.2f s", d.name, d.value.Seconds())
 		}

@@ -115,6 +115,7 @@ func TestAGoodHistoryTestsAndKeepsEveryPromise(t *testing.T) {
 	s.answer("c", history.Round, 3, 8.7, 200, bodies()[3])
 	s.answer("c", history.Round, 1, 8.8, 200, bodies()[1])
 	s.claim(history.OnSchedule, "", 2, 9)
+	s.claim(history.KeepsUp, "b", 2, 9)
 	s.claim(history.Halted, "", 9, 44)
 	s.answer("a", history.Round, 1, 20, 200, bodies()[1])
 	s.claim(history.Readable, "a", 9, 44)
@@ -141,7 +142,7 @@ func TestAGoodHistoryTestsAndKeepsEveryPromise(t *testing.T) {
 			t.Errorf("%+v", v)
 		}
 	}
-	if got, want := report.Figures.String(), "22 rounds, 97 reads, longest gap 2.00 s, worst lag 0.10 s, resumed in 1.00 s, rejoined in 1.02 s, cleared 20 rounds/s"; got != want {
+	if got, want := report.Figures.String(), "22 rounds, 97 reads, longest gap 2.00 s, worst lag 0.10 s, at a mirror 0.12 s, resumed in 1.00 s, rejoined in 1.02 s, cleared 20 rounds/s"; got != want {
 		t.Errorf("the figures are\n%s, not\n%s", got, want)
 	}
 }
@@ -208,6 +209,14 @@ var plantedClaims = []plant{
 		s.serve(5, 7, 12, 4)
 		s.claim(history.OnSchedule, "", 2, 21)
 	}, []Promise{OnTime}},
+	{"a mirror that stalls and catches up", func(s story) {
+		s.serve(5, 6, 10.1, 2)
+		s.answer("c", history.Round, 4, 8.2, 200, bodies()[4])
+		s.answer("c", history.Range, 5, 13.1, 200, list(5, 6))
+		s.claim(history.OnSchedule, "", 7, 13.5)
+		s.claim(history.KeepsUp, "c", 7, 13.5)
+	}, []Promise{OnTime}},
+	{"a mirror that gives nothing", func(s story) { s.claim(history.KeepsUp, "c", 2, 9) }, []Promise{OnTime}},
 	{"a round in a halt", func(s story) { s.claim(history.Halted, "", 7, 20) }, []Promise{Halts}},
 	{"no history in a halt", func(s story) {
 		s.answer("a", history.Round, 2, 10, 503, nil)

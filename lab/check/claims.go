@@ -12,6 +12,8 @@ func (j *judge) judgeClaim(c history.Claim) {
 	case history.OnSchedule:
 		j.judgeGaps(c)
 		j.judgeLag(c)
+	case history.KeepsUp:
+		j.judgeKeepingUp(c)
 	case history.Steady:
 		j.judgeGaps(c)
 	case history.Halted:
@@ -69,6 +71,23 @@ func (j *judge) judgeLag(c history.Claim) {
 		lag := at.Sub(j.Due(round))
 		j.Figures.WorstLag = max(j.Figures.WorstLag, lag)
 		j.require(OnTime, lag <= MaxLag, "round %d was not out %v after it was due", round, lag)
+	}
+}
+
+// judgeKeepingUp holds one server to the lag that the beacon is held to, which also bounds its gaps.
+func (j *judge) judgeKeepingUp(c history.Claim) {
+	given := j.highWater(c.Server)
+	for round := j.RoundAt(c.From) + 1; round <= j.RoundAt(c.To); round++ {
+		for len(given) > 0 && given[0].round < round {
+			given = given[1:]
+		}
+		at := c.To
+		if len(given) > 0 && given[0].at.Before(c.To) {
+			at = given[0].at
+		}
+		lag := at.Sub(j.Due(round))
+		j.Figures.MirrorLag = max(j.Figures.MirrorLag, lag)
+		j.require(OnTime, lag <= MaxLag, "%s had not given round %d %v after it was due", c.Server, round, lag)
 	}
 }
 

@@ -87,6 +87,8 @@ type Duty string
 const (
 	// OnSchedule: from From until To, rounds are neither far apart nor late.
 	OnSchedule Duty = "on schedule"
+	// KeepsUp: the server gives each round that is due from From until To, and not late.
+	KeepsUp Duty = "keeps up"
 	// Steady: from From until To, rounds are not far apart, though they may be overdue.
 	Steady Duty = "steady"
 	// Halted: no round that is due after From is seen until To.
