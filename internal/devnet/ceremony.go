@@ -17,7 +17,8 @@ import (
 // copyTime is added to the warm-up of a layout that has yet to reach its hosts.
 const copyTime = 2 * time.Minute
 
-func (c Config) schedule() (schedule.Schedule, error) {
+// Schedule returns the timing that a new chain would have, but for its start.
+func (c Config) Schedule() (schedule.Schedule, error) {
 	p, err := c.Params(time.UnixMilli(0))
 	if err != nil {
 		return schedule.Schedule{}, err
@@ -55,7 +56,7 @@ func (n *Net) holdCeremony(c Config) (*beacon.Chain, error) {
 	if err := operators.Wait(); err != nil {
 		return nil, err
 	}
-	s, err := c.schedule()
+	s, err := c.Schedule()
 	if err != nil {
 		return nil, err
 	}

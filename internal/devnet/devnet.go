@@ -128,7 +128,7 @@ func (n *Net) resume(c *Config) (old *Manifest, err error) {
 		if c.Mirrors < 0 {
 			c.Mirrors = 1
 		}
-		_, err := c.schedule()
+		_, err := c.Schedule()
 		return &Manifest{}, err
 	} else if err != nil {
 		return nil, err

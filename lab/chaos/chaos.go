@@ -36,6 +36,8 @@ import (
 // A Scenario is one attack, for a cluster of any size.
 type Scenario struct {
 	Name, Summary string
+	// Buffer, if any, is the least lookahead that it needs, in rounds.
+	Buffer int
 	// Setup, if any, runs before the processes start. It says which members are
 	// built by the lab, are Byzantine, or live on a volume.
 	Setup func(*Run)
@@ -75,6 +77,7 @@ type Run struct {
 	loaded     *load.Result
 	loadErr    error
 	calm       time.Time // since when the schedule is owed; zero if it is not
+	mustClear  bool      // the run is void unless a backlog is held to check.MinClearing
 }
 
 // state is what the script has done to a member.
@@ -91,6 +94,9 @@ type state struct {
 
 // Play runs a scenario in c.Dir, and leaves the logs and the history there.
 func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
+	if err := c.lookAhead(time.Duration(s.Buffer) * c.Period); err != nil {
+		return nil, err
+	}
 	net, err := devnet.Open(c.Config)
 	if err != nil {
 		return nil, err
@@ -122,6 +128,15 @@ func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
 		return &r.result, nil
 	}
 	return &r.result, r.judge()
+}
+
+// lookAhead lengthens the lookahead, if it would be less than least.
+func (c *Config) lookAhead(least time.Duration) error {
+	s, err := c.Schedule()
+	if err == nil && s.Lookahead() < least {
+		c.Lookahead = least
+	}
+	return err
 }
 
 func (r *Run) begin(reading context.Context, readers *sync.WaitGroup) {
@@ -190,6 +205,9 @@ func (r *Run) judge() error {
 		return err
 	}
 	r.result.Report = *report
+	if r.mustClear && report.Figures.Backlogs == 0 {
+		r.result.Failures = append(r.result.Failures, "no backlog was long enough to time")
+	}
 	return r.history.Save(filepath.Join(r.Net.Dir, "history.json.gz"))
 }
 

@@ -15,10 +15,11 @@ func Scenarios() []Scenario {
 // victims. That saves a start-up for each, and gives later ones a past.
 func Sequence(parts ...Scenario) Scenario {
 	var names []string
+	var buffer int
 	for _, s := range parts {
-		names = append(names, s.Name)
+		names, buffer = append(names, s.Name), max(buffer, s.Buffer)
 	}
-	return Scenario{Name: strings.Join(names, "+"), Setup: func(r *Run) {
+	return Scenario{Name: strings.Join(names, "+"), Buffer: buffer, Setup: func(r *Run) {
 		for _, s := range parts {
 			if s.Setup != nil {
 				s.Setup(r)
@@ -79,6 +80,17 @@ var crashScenarios = []Scenario{
 		r.ExpectHalt(r.Lookahead() + r.Span())
 		r.ExpectRecovery(r.Sealed(), r.Mend)
 		r.ExpectBlock(r.NextHeight()-1, r.All())
+	}},
+	// A small cluster seals too few rounds ahead for any other halt to leave a backlog worth timing.
+	{Name: "backlog", Summary: "f + 1 stand still for 64 sealed rounds; one returns, and exactly a quorum must clear them at speed", Buffer: 96, Play: func(r *Run) {
+		last := r.Pick(1, r.Others())
+		r.AnyMoment()
+		r.Lapse()
+		r.Pause(slices.Concat(r.Victims, last))
+		r.ExpectHalt(64 * r.Period()) // so many that the first batch, which is not timed, counts for little
+		r.mustClear = true
+		r.ExpectRecovery(r.Sealed(), func() { r.Resume(last) })
+		r.ExpectBlock(r.NextHeight(), r.Others())
 	}},
 	{Name: "kill-all", Summary: "every member crashes at once: as a round opens, then in the middle of a block", Play: func(r *Run) {
 		restartAll(r, func() { r.Kill(r.All()) })

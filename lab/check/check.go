@@ -64,6 +64,7 @@ type Figures struct {
 	Resumed    time.Duration `json:"resumed_ns,omitzero"`    // from a repair until a new round
 	Rejoined   time.Duration `json:"rejoined_ns,omitzero"`   // until a server gave the newest round
 	Clearing   float64       `json:"clearing_per_s,omitzero"`
+	Backlogs   int           `json:"backlogs_timed"` // those long enough to be held to MinClearing
 }
 
 // Broken returns the promises that the history breaks.
@@ -106,8 +107,10 @@ func (f Figures) String() string {
 			s += fmt.Sprintf(", %s %.2f s", d.name, d.value.Seconds())
 		}
 	}
-	if f.Clearing != 0 {
-		s += fmt.Sprintf(", cleared %.0f rounds/s", f.Clearing)
+	if f.Backlogs > 0 {
+		s += fmt.Sprintf(", cleared %.0f rounds/s (%d timed)", f.Clearing, f.Backlogs)
+	} else if f.Resumed != 0 {
+		s += ", no backlog long enough to time"
 	}
 	return s
 }

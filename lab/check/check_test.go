@@ -142,7 +142,7 @@ func TestAGoodHistoryTestsAndKeepsEveryPromise(t *testing.T) {
 			t.Errorf("%+v", v)
 		}
 	}
-	if got, want := report.Figures.String(), "22 rounds, 97 reads, longest gap 2.00 s, worst lag 0.10 s, at a mirror 0.12 s, resumed in 1.00 s, rejoined in 1.02 s, cleared 20 rounds/s"; got != want {
+	if got, want := report.Figures.String(), "22 rounds, 97 reads, longest gap 2.00 s, worst lag 0.10 s, at a mirror 0.12 s, resumed in 1.00 s, rejoined in 1.02 s, cleared 20 rounds/s (1 timed)"; got != want {
 		t.Errorf("the figures are\n%s, not\n%s", got, want)
 	}
 }

@@ -115,7 +115,7 @@ func (j *judge) judgeClearing(c history.Claim) {
 			break
 		}
 	}
-	if j.Figures.Clearing == 0 || rate < j.Figures.Clearing {
+	if j.Figures.Backlogs++; j.Figures.Backlogs == 1 || rate < j.Figures.Clearing {
 		j.Figures.Clearing = rate
 	}
 	j.require(Recovers, rate >= MinClearing, "rounds %d to %d cleared at %.1f a second", backlog[0].round, c.Round, rate)
