@@ -105,7 +105,7 @@ func (r *Run) spoil(change func([]byte) []byte) func(string) error {
 }
 
 // Mount moves members' data, keys and records to the run's one [Run.Volume].
-// It is for Setup, and skips the scenario on a machine that cannot mount one.
+// It is for Setup, and skips the scenario on a system that can have none.
 func (r *Run) Mount(m Members) {
 	if r.volume != nil {
 		if !slices.Equal(m, r.mounted) {
@@ -113,11 +113,12 @@ func (r *Run) Mount(m Members) {
 		}
 		return
 	}
-	v, err := volume.New(filepath.Join(r.Net.Dir, "volume"), int64(len(m)+4)*100<<20)
-	if err != nil {
-		r.result.Skipped = "it needs root and a loop device: " + err.Error()
+	if err := volume.Unsupported(); err != nil {
+		r.result.Skipped = err.Error()
 		runtime.Goexit()
 	}
+	v, err := volume.New(filepath.Join(r.Net.Dir, "volume"), int64(len(m)+4)*100<<20)
+	r.must(err)
 	r.volume, r.mounted = v, m
 	for _, i := range m {
 		p := r.Net.Nodes[i]

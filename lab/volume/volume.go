@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 )
@@ -23,6 +24,24 @@ const (
 
 // A Volume is a mounted file system of its own.
 type Volume struct{ Dir string }
+
+// Unsupported says why this system can have no volume at all, or returns nil.
+// Any other failure to make one is a fault of the experiment.
+func Unsupported() error {
+	if runtime.GOOS != "linux" {
+		return errors.New("a volume needs Linux")
+	}
+	if os.Geteuid() != 0 {
+		return errors.New("a volume needs root")
+	}
+	loops, err := os.OpenFile("/dev/loop-control", os.O_RDWR, 0)
+	if err == nil {
+		loops.Close()
+	} else if errors.Is(err, os.ErrNotExist) || errors.Is(err, os.ErrPermission) || errors.Is(err, unix.ENODEV) {
+		return fmt.Errorf("a volume needs loop devices: %w", err)
+	}
+	return nil
+}
 
 // New makes and mounts a volume at dir. Its image is a sparse file beside dir.
 func New(dir string, size int64) (*Volume, error) {
