@@ -65,7 +65,8 @@ type traitor struct {
 	gang      map[int]*keys.Private // every colluder's keys
 
 	mu     sync.Mutex
-	net    wire.Network
+	links  wire.Network                     // for what its node may still say
+	net    wire.Network                     // for the tricks
 	height uint64                           // the newest at which an honest member has voted
 	says   []func(m wire.Message, to []int) // what its node would have sent
 	hears  []func(from int, m wire.Message) // what its node is about to be given
@@ -86,7 +87,7 @@ func playing(tricks ...trick) member.Adversary {
 			t.gang[i] = must(ceremony.LoadKeys(filepath.Join(c.Record, "..", "..", m.Name)))
 		}
 		c.Links = func(out wire.Network, in node.Receiver) (wire.Network, node.Receiver) {
-			t.locked(func() { t.net = out })
+			t.locked(func() { t.links, t.net = out, &deeds{Network: out, t: t} })
 			return t, func(ctx context.Context, from int, m wire.Message, size int) {
 				t.hear(from, m)
 				in(ctx, from, m, size)
@@ -116,7 +117,7 @@ func (t *traitor) Send(m wire.Message, to ...int) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	if !t.attacking() || question(m) {
-		t.net.Send(m, to...)
+		t.links.Send(m, to...)
 	}
 	if t.attacking() {
 		for _, say := range t.says {

@@ -6,29 +6,31 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/node"
+	"tallyglass.example/tallyglass/internal/wire"
 	"tallyglass.example/tallyglass/lab/byzantine"
 )
 
 // Each is named after its attacker in package byzantine, which has f members.
 var byzantineScenarios = []Scenario{
-	plot("bad-dealings", "deal wrongly, late, to some only, or differently to each, and cut their own turns short", adjacent, twoBlocks),
-	plot("bad-shares", "withhold their shares, and one more each round starts to send wrong ones", anywhere, everyLiar),
-	plot("early-shares", "publish their shares eight rounds early, and ask for the others'", anywhere, everyLiar),
-	plot("bad-signatures", "sign headers wrongly, or rightly for one member only", anywhere, twoBlocks),
-	plot("bad-proposals", "propose and vote for invalid, thin and stale blocks, and relay wrong ones", adjacent, twoBlocks),
-	plot("double-votes", "vote every way at once, and forge votes and quorums", anywhere, twoBlocks),
-	plot("split-brain", "give two sides two valid blocks, and lie to the side that is left behind", adjacent, twoBlocks),
-	plot("hidden-polka", "lock members on blocks that the next proposer has not heard of", alternating, twoBlocks),
-	plot("just-in-time", "propose one after another, as slowly as can be, for two lookaheads", adjacent, twoLookaheads),
-	plot("false-history", "lie about heights, blocks and rounds to a member that has lost its disk and record", anywhere, misleadOne),
-	plot("flood", "send two members the costliest messages there are, when it hurts most", lowest, besiege),
-	plot("garbage", "send two members mutated messages, noise and idle connections", lowest, besiege),
-	plot("everything", "propose just in time, and deal, sign, relay, share and claim wrongly", adjacent, twoBlocks),
+	plot("bad-dealings", "deal wrongly, late, to some only, or differently to each, and cut their own turns short", adjacent, twoBlocks, new(wire.Dealings)),
+	plot("bad-shares", "withhold their shares, and one more each round starts to send wrong ones", anywhere, everyLiar, new(wire.Shares)),
+	plot("early-shares", "publish their shares eight rounds early, and ask for the others'", anywhere, everyLiar, new(wire.Shares)),
+	plot("bad-signatures", "sign headers wrongly, or rightly for one member only", anywhere, twoBlocks, new(wire.Signatures)),
+	plot("bad-proposals", "propose and vote for invalid, thin and stale blocks, and relay wrong ones", adjacent, twoBlocks, new(wire.Proposal)),
+	plot("double-votes", "vote every way at once, and forge votes and quorums", anywhere, twoBlocks, new(wire.Vote)),
+	plot("split-brain", "give two sides two valid blocks, and lie to the side that is left behind", adjacent, twoBlocks, new(wire.Proposal)),
+	plot("hidden-polka", "lock members on blocks that the next proposer has not heard of", alternating, twoBlocks, new(wire.Proposal)),
+	plot("just-in-time", "propose one after another, as slowly as can be, for two lookaheads", adjacent, twoLookaheads, new(wire.Proposal)),
+	plot("false-history", "lie about heights, blocks and rounds to a member that has lost its disk and record", anywhere, misleadOne, new(wire.Welcome)),
+	plot("flood", "send two members the costliest messages there are, when it hurts most", lowest, besiege, new(wire.Quorum)),
+	plot("garbage", "send two members mutated messages, noise and idle connections", lowest, besiege, new(wire.Vote)),
+	plot("everything", "propose just in time, and deal, sign, relay, share and claim wrongly", adjacent, twoBlocks, new(wire.Proposal)),
 }
 
 // plot makes the scenario for an attacker. place chooses the colluders, and play
-// is what is expected of the others while they attack.
-func plot(name, summary string, place func(*Run) Members, play func(*Run)) Scenario {
+// is what is expected of the others while they attack. weapon is the kind of message
+// without which there was no attack.
+func plot(name, summary string, place func(*Run) Members, play func(*Run), weapon wire.Message) Scenario {
 	return Scenario{Name: name, Summary: "f colluders " + summary, Setup: func(r *Run) {
 		r.Victims = place(r)
 		r.Corrupt(r.Victims, name)
@@ -37,6 +39,9 @@ func plot(name, summary string, place func(*Run) Members, play func(*Run)) Scena
 		r.Logf("%v turn traitor", r.Victims)
 		defer r.noteLag()
 		r.ExpectSecrecy(func() { play(r) })
+		if !slices.ContainsFunc(r.Victims, func(i int) bool { return byzantine.Did(r.sentPath(i), weapon) }) {
+			r.Fatalf("the attacker did not act: it sent no honest member a %T", weapon)
+		}
 	}}
 }
 

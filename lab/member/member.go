@@ -24,7 +24,7 @@ type Config struct {
 
 	Conditions string // the file of [Conditions]
 	Wired      bool   // whether the conditions apply to links, and not only to the clock
-	Sent       string // the file to append its own signed messages to
+	Sent       string // the file to append its own signed messages to, or an adversary's deeds
 	Witness    bool   // and those that other members send it
 
 	Adversary Adversary // nil for an honest member
@@ -39,6 +39,7 @@ type Plot struct {
 	Self      int
 	Colluders []int // this member among them
 	Rand      *rand.Rand
+	Deeds     string // the file in which to show that it has acted
 }
 
 // An Adversary turns an honest member's configuration into an attacker's, mostly
@@ -65,7 +66,7 @@ func Run(ctx context.Context, c Config) (err error) {
 		}
 	}
 	if c.Adversary != nil {
-		c.Adversary(ctx, Plot{self, c.Colluders, rand.New(rand.NewPCG(c.Seed, uint64(self)))}, &n)
+		c.Adversary(ctx, Plot{self, c.Colluders, rand.New(rand.NewPCG(c.Seed, uint64(self))), c.Sent}, &n)
 	} else if c.Sent != "" {
 		t, err := openTap(c.Sent, self, c.Witness)
 		if err != nil {

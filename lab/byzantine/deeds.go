@@ -1,0 +1,40 @@
+package byzantine
+
+import (
+	"os"
+	"reflect"
+	"slices"
+	"strings"
+
+	"tallyglass.example/tallyglass/internal/wire"
+)
+
+// deeds is the network as tricks have it. It writes down each kind of message that
+// they send to an honest member, because an attacker that is merely silent passes every scenario.
+type deeds struct {
+	wire.Network
+	t     *traitor
+	kinds []string
+}
+
+func (d *deeds) Send(m wire.Message, to ...int) {
+	d.Network.Send(m, to...)
+	if slices.Contains(d.kinds, kind(m)) || !d.t.attacking() {
+		return
+	}
+	if slices.ContainsFunc(d.t.onlyHonest(d.Peers()), func(i int) bool { return slices.Contains(to, i) }) {
+		d.kinds = append(d.kinds, kind(m))
+		file := must(os.OpenFile(d.t.Deeds, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644))
+		defer file.Close()
+		must(file.WriteString(kind(m) + "\n"))
+	}
+}
+
+func kind(m wire.Message) string { return reflect.TypeOf(m).Elem().Name() }
+
+// Did reports whether a traitor's tricks have sent an honest member a message of
+// the same kind as m. path is the traitor's Deeds.
+func Did(path string, m wire.Message) bool {
+	data, _ := os.ReadFile(path) // there is none until the first deed
+	return slices.Contains(strings.Fields(string(data)), kind(m))
+}
