@@ -89,6 +89,20 @@ func applyFile(flags *pflag.FlagSet, path, section string) error {
 			return fmt.Errorf("[%s] %s: %w", section, name, err)
 		}
 	}
+	return checkNames(sections)
+}
+
+// checkNames finds a misspelling in the other command's section too, so that it
+// does not lie in wait for that command's next start.
+func checkNames(sections map[string]any) error {
+	for _, cmd := range []*cobra.Command{nodeCommand(), mirrorCommand()} {
+		settings, _ := sections[cmd.Name()].(map[string]any)
+		for _, name := range slices.Sorted(maps.Keys(settings)) {
+			if cmd.Flags().Lookup(name) == nil {
+				return fmt.Errorf("[%s] %s: there is no such setting; \"tallyglass %[1]s --help\" lists them", cmd.Name(), name)
+			}
+		}
+	}
 	return nil
 }
 
