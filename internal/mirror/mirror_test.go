@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -245,6 +246,30 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 	node.SetClock(net.Due(1010))
 	m.awaitStatus("/v1/rounds/latest", 503)
 	m.matches(20)
+}
+
+// lines is a log that a test can wait on.
+type lines chan string
+
+func (l lines) Write(line []byte) (int, error) {
+	l <- string(line)
+	return len(line), nil
+}
+
+func TestAHaltIsLoggedAsItBeginsAndEnds(t *testing.T) {
+	t.Parallel() // it waits for two of the mirror's ticks
+	node, log := apitest.Start(t), make(lines, 100)
+	node.Open(3)
+	node.SetClock(net.Due(100))
+	c := config(t.TempDir(), node.Now, node.URL)
+	c.Log = slog.New(slog.NewTextHandler(log, nil))
+	start(t, c)
+	await := func(words string) {
+		apitest.Eventually(t, "it logs "+words, func() bool { return len(log) > 0 && strings.Contains(<-log, words) })
+	}
+	await("has halted")
+	node.Open(4)
+	await("the halt is over")
 }
 
 func TestARestartResumesAndNeedsNoUpstream(t *testing.T) {

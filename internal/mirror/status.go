@@ -61,17 +61,22 @@ func (m *mirror) probe(ctx context.Context, u *source) error {
 
 const progressEvery = 5 * time.Second
 
-// watch keeps the metrics, shows progress, and ends the run on damage.
+// watch keeps the metrics, shows progress and halts, and ends the run on damage.
 func (m *mirror) watch(ctx context.Context) error {
 	progress := time.NewTicker(progressEvery)
 	defer progress.Stop()
 	before, syncing := m.store.Head().Round, false
 	stored, late := before, time.Duration(0)
+	halted := false
 	for {
 		head := m.store.Head()
 		commitments, shares := m.store.Held()
 		if head.Round != stored {
 			stored, late = head.Round, m.Now().Sub(m.Chain.Due(head.Round))
+			if halted {
+				halted = false
+				m.Log.Info("the halt is over", "round", head.Round)
+			}
 		}
 		m.metrics.lag.Set(max(0, late, m.Now().Sub(m.Chain.Due(head.Round+1))).Seconds())
 		m.metrics.round.Set(float64(head.Round))
@@ -84,6 +89,11 @@ func (m *mirror) watch(ctx context.Context) error {
 			return store.ErrDamaged
 		case <-ctx.Done():
 			return nil
+		}
+		// It is late, has had no round since the last tick, and an upstream has none newer.
+		if !halted && head.Round == before && !api.OnTime(m.Chain, head.Round, m.Now()) && m.caughtUp() {
+			halted = true
+			m.Log.Warn("the beacon has halted, as far as this mirror can see", "round", head.Round, "since", m.Chain.Due(head.Round+1))
 		}
 		was, goal := syncing, m.newest.Load()
 		syncing = true
