@@ -43,7 +43,28 @@ product itself (measured, n = 7):
 | the signer forgets its record at a restart | `stalled-wipe`, `stalled-amnesia`: no-conflict | 6 of 6 |
 | shares leave 300 ms early | `fast-clocks`: not-early | 1 of 1 |
 
+## Where it could pass when it should not
+A reading of the laboratory found five such places. Each new check was seen to fail once (measured, n = 7).
+
+| the hole | now | planted, and caught |
+| --- | --- | --- |
+| a member that did not answer was read as zeros, which are within every bound | a reading that is needed is retried for 5 s, and then fails the run | a flooded member is stopped |
+| on-time went by the first server to have a round | each mirror must have it within 3 s too, and no waiter of the load may miss it | the mirror is stopped for 8 s: both fail |
+| no backlog at 7 members was long enough to be held to 10 rounds a second | `backlog` seals 96 rounds ahead and halts for 64, and fails if nothing was timed | a store that takes 150 ms a round: 8.1 a second; and `halt`, made to require a timing |
+| any failure to make a volume was a skip | only the lack of Linux, root or loop devices is | `mkfs.ext4` fails |
+| a silent attacker passed every Byzantine scenario | each names a kind of message that a trick must have sent to an honest member | `split-brain` without its proposals |
+
+A mirror is [meant](mirror-following.md) to be on time while one upstream is sound. Here it follows f + 1 members, so
+it owes the schedule whenever the beacon does. `false-history` has f + 1 faulty, but the colluders lie only to
+members, and serve mirrors truly.
+
+The taps could not show an attack: they keep only what honest members commit themselves to. So a traitor writes down
+the kinds of message that its tricks send. That shows that the main trick fired, and not that every trick did.
+
 ## Wrong guesses
+- That a backlog of 30 rounds would do. The slow store, good for 6.7 rounds a second, passed at 12. The clock starts
+  with the first round, which brings a whole batch with it. Over 64 rounds that matters less, but the rate of a short
+  backlog is still flattered.
 - That killing a member in the middle of a block and restarting it tests double signing. On loopback
   the others decide within 200 ms, before it is back. The `stalled-` scenarios keep the height open.
 - That the warm-up could assume the whole machine. With 29 clusters starting at once, five had not
