@@ -21,6 +21,7 @@ decision was made; the newest are in [the results](../docs/results).
 
 **Serving**
 - [How history lies on disk](storage-layout.md)
+- [Why a member's memory grew](level-memory.md)
 - [Which HTTP engine](http-engine.md)
 - [How a mirror follows](mirror-following.md)
 - [Shielding members from readers](shielding-members.md)
