@@ -11,15 +11,24 @@ import (
 )
 
 const (
-	queueLength = 256
-	// A fast lane that has sent nothing for a heartbeat sends an empty message.
-	// One that has heard nothing for `silence` is dead, and so is its twin.
-	heartbeat    = 2500 * time.Millisecond
-	silence      = 4 * heartbeat
+	queueLength  = 256
 	minBeat      = 100 * time.Millisecond
 	writeTimeout = time.Minute // or as little as half of it
 	penalty      = time.Second // for a malformed message
 )
+
+// heartbeat is how long a link may send nothing before it sends an empty message.
+// The bulk lane is idle for minutes and in no hurry, so it can spare the cost.
+func (l Lane) heartbeat() time.Duration {
+	if l == Bulk {
+		return 10 * time.Second
+	}
+	return 2500 * time.Millisecond
+}
+
+// silence is how long a link may hear nothing before it is closed. The fast
+// lane takes its twin with it.
+func (l Lane) silence() time.Duration { return 4 * l.heartbeat() }
 
 // A link is one connection. On it, a message is its length in four bytes and
 // then its bytes.
@@ -60,9 +69,9 @@ func (m *Mesh) read(ctx context.Context, l *link, peer int, lane Lane) error {
 	var head [4]byte
 	var extended, beat time.Time
 	for {
-		if now := time.Now(); lane == Fast && now.Sub(extended) > heartbeat/2 {
+		if now := time.Now(); now.Sub(extended) > lane.heartbeat()/2 {
 			extended = now
-			l.conn.SetReadDeadline(now.Add(silence))
+			l.conn.SetReadDeadline(now.Add(lane.silence()))
 		}
 		if _, err := io.ReadFull(l.conn, head[:]); err != nil {
 			return err
@@ -144,11 +153,11 @@ func writeBatch(w io.Writer, batch [][]byte) error {
 	return err
 }
 
-// watch sends the heartbeats. Shares make them unnecessary while rounds open.
-func (m *Mesh) watch(ctx context.Context) {
-	for ; ctx.Err() == nil; sleep(ctx, heartbeat) {
+// beat sends a lane's heartbeats. On the fast one, shares make them unnecessary while rounds open.
+func (m *Mesh) beat(ctx context.Context, lane Lane) {
+	for ; ctx.Err() == nil; sleep(ctx, lane.heartbeat()) {
 		for i := range m.links {
-			l := m.links[i][Fast].Load()
+			l := m.links[i][lane].Load()
 			if l == nil {
 				continue
 			}

@@ -80,7 +80,9 @@ func (m *Mesh) Run(ctx context.Context) {
 	for peer := m.Self + 1; peer < len(m.links); peer++ {
 		m.running.Go(func() { m.redial(ctx, peer, Fast) })
 	}
-	m.running.Go(func() { m.watch(ctx) })
+	for lane := range lanes {
+		m.running.Go(func() { m.beat(ctx, lane) })
+	}
 	m.accept(ctx)
 }
 

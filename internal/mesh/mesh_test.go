@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,10 +59,22 @@ type wires struct {
 
 type tapped struct {
 	net.Conn
-	w *wires
+	w         *wires
+	forgotten *atomic.Bool // by a firewall, which drops what it carries
+}
+
+func (c tapped) Read(b []byte) (int, error) {
+	for {
+		if n, err := c.Conn.Read(b); err != nil || !c.forgotten.Load() {
+			return n, err
+		}
+	}
 }
 
 func (c tapped) Write(b []byte) (int, error) {
+	if c.forgotten.Load() {
+		return len(b), nil
+	}
 	c.w.mu.Lock()
 	c.w.seen.Write(b)
 	c.w.mu.Unlock()
@@ -76,7 +89,7 @@ func (w *wires) dial(_ context.Context, member int) (net.Conn, error) {
 		near, far := net.Pipe()
 		select {
 		case p.conns <- far:
-			return tapped{near, w}, nil
+			return tapped{near, w, new(atomic.Bool)}, nil
 		case <-p.closed:
 		}
 	}
@@ -118,7 +131,7 @@ func settle() { time.Sleep(3 * maxRedial) }
 func TestMessagesArriveEncryptedAndAttributed(t *testing.T) {
 	scenario(t, func(t *testing.T, w *wires) {
 		a, b := w.member(0), w.member(2)
-		time.Sleep(10 * silence) // heartbeats keep an idle link up
+		time.Sleep(10 * Fast.silence()) // heartbeats keep an idle link up
 		for lane, message := range map[Lane][]byte{Fast: []byte("a share in the clear"), Bulk: bytes.Repeat([]byte("block"), 1e5)} {
 			a.Send(lane, 2, message)
 			b.Send(lane, 0, message)
@@ -182,6 +195,26 @@ func TestAPeerIsRedialledAfterADay(t *testing.T) {
 			t.Error("it was not redialled")
 		}
 	})
+}
+
+// A firewall may forget one connection of the two, and most likely the idler one.
+func TestALaneThatSilentlyStopsIsReplaced(t *testing.T) {
+	for lane := range lanes {
+		scenario(t, func(t *testing.T, w *wires) {
+			a, b := w.member(0), w.member(1)
+			settle()
+			old := a.links[1][lane].Load()
+			if time.Sleep(time.Hour); a.links[1][lane].Load() != old {
+				t.Fatalf("lane %d was dropped for being idle", lane)
+			}
+			old.conn.NetConn().(counted).Conn.(tapped).forgotten.Store(true)
+			time.Sleep(time.Minute)
+			a.Send(lane, 1, []byte("still there?"))
+			if settle(); len(b.got) != 1 {
+				t.Errorf("lane %d stayed dead", lane)
+			}
+		})
+	}
 }
 
 func TestAnOversizedMessageIsNotDeliveredAndAQueueIsBounded(t *testing.T) {
