@@ -16,14 +16,19 @@ const tick = 250 * time.Millisecond
 type Service struct {
 	config    Config
 	now       func() time.Time
+	opened    func() uint64
 	messages  *inbox.Inbox
 	events    chan func(*Machine) error
 	certified atomic.Uint64
 }
 
-// New returns a service that does nothing until it is run.
-func New(cfg Config, now func() time.Time) *Service {
-	return &Service{config: cfg, now: now, messages: inbox.New(cfg.Chain.Size()), events: make(chan func(*Machine) error, 16)}
+// New returns a service that does nothing until it is run. The clock and the
+// newest opened round tell it when to hurry.
+func New(cfg Config, now func() time.Time, opened func() uint64) *Service {
+	return &Service{
+		config: cfg, now: now, opened: opened,
+		messages: inbox.New(cfg.Chain.Size()), events: make(chan func(*Machine) error, 16),
+	}
 }
 
 // Deliver queues a peer's message of the given size. It blocks a peer that is over budget.
@@ -57,7 +62,7 @@ func (s *Service) Run(ctx context.Context) error {
 	timer := time.NewTimer(0)
 	for err == nil {
 		s.certified.Store(m.Certified())
-		background.Hurry(m.schedule.Urgent(m.height, s.now()))
+		background.Hurry(m.schedule.Urgent(m.height, s.opened(), s.now()))
 		select {
 		case <-ctx.Done():
 			return nil

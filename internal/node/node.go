@@ -180,7 +180,7 @@ func (m *member) connect(listener net.Listener) (err error) {
 	m.agree = agree.New(agree.Config{
 		Chain: m.Chain, Self: m.self, Keys: m.Keys, Disk: m.store, Net: out, Ordering: m.order,
 		Secrets: rand.Reader, Random: mathrand.New(mathrand.NewPCG(mathrand.Uint64(), 0)), Rejected: m.locker.Rejected,
-	}, m.Now)
+	}, m.Now, func() uint64 { return m.store.Head().Round })
 	m.reveal = reveal.New(reveal.Config{
 		Chain: m.Chain, Self: m.self, Key: m.Keys.Decryption, Store: m.store, Net: out, Now: m.Now,
 		Caught: func(member int) { m.watch.Caught(member) },

@@ -132,16 +132,25 @@ func (s *Service) prepare(ctx context.Context) error {
 				return nil
 			}
 		}
-		var e Epoch
-		err := background.Each(1, func(int) (err error) {
-			e, err = s.load(number)
-			return err
-		})
+		e, err := s.loadInTime(number)
 		if err != nil {
 			return fmt.Errorf("preparing epoch %d: %w", number, err)
 		}
 		s.prepared <- e
 	}
+}
+
+// loadInTime works in the background, unless the epoch is already due: it must
+// not then queue behind the check of a block.
+func (s *Service) loadInTime(number uint64) (e Epoch, err error) {
+	if s.Chain.FirstRound(number) <= s.Chain.RoundAt(s.Now())+1 {
+		return s.load(number)
+	}
+	err = background.Each(1, func(int) (err error) {
+		e, err = s.load(number)
+		return err
+	})
+	return e, err
 }
 
 func (s *Service) load(number uint64) (Epoch, error) {

@@ -148,10 +148,12 @@ func (s Schedule) Start(height uint64) time.Time {
 
 // Urgent reports whether a height has used up half of the time between its start
 // and the first round that it seals. So it is after a long halt, on a busy
-// machine, and just before genesis.
-func (s Schedule) Urgent(height uint64, now time.Time) bool {
-	needed := s.Due(s.FirstRound(s.FirstEpoch(max(height, 2) - 1)))
-	return needed.Sub(now) < (s.Lookahead()-s.Span())/2
+// machine, and just before genesis. But while more than the reserve is sealed
+// beyond the newest opened round, clearing that backlog comes first.
+func (s Schedule) Urgent(height, opened uint64, now time.Time) bool {
+	needed := s.FirstRound(s.FirstEpoch(max(height, 2) - 1))
+	backlog := opened+1 < s.RoundAt(now) && opened+1+s.Reserve() < needed
+	return s.Due(needed).Sub(now) < (s.Lookahead()-s.Span())/2 && !backlog
 }
 
 // Shortfall says why faulty proposers could stall this schedule, or returns

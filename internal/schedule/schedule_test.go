@@ -202,8 +202,17 @@ func TestAHeightIsUrgentOnlyOnceTheBufferIsHalfGone(t *testing.T) {
 		{1, s.Due(1).Add(-time.Hour), false},
 		{1, s.Due(1).Add(-time.Second), true},
 	} {
-		if got := s.Urgent(c.height, c.now); got != c.want {
+		if got := s.Urgent(c.height, s.RoundAt(c.now), c.now); got != c.want {
 			t.Errorf("height %d, %v after its start: %v", c.height, c.now.Sub(s.Start(c.height)), got)
 		}
+	}
+}
+
+func TestABacklogAboveTheReserveComesBeforeAgreement(t *testing.T) {
+	s, _ := schedule.Derive(beacon.Params{PeriodMS: 2000}, 120)
+	const height = 9
+	sealed, now := s.RoundsThrough(height-2), s.Start(height).Add(time.Hour)
+	if s.Urgent(height, sealed-s.Reserve()-1, now) || !s.Urgent(height, sealed-s.Reserve(), now) {
+		t.Error("agreement must hurry exactly when only the reserve is left")
 	}
 }
