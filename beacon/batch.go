@@ -22,16 +22,7 @@ func CheckOpenings(v []byte, openings []Opening) error {
 			return wrong
 		}
 	}
-	s, sumV := ss[0], vs[0]
-	if len(openings) > 1 {
-		// A sum may be in G1 though its terms are not.
-		if !curve.AllInG1(ss) {
-			return wrong
-		}
-		weights := curve.Weights(len(openings))
-		s, sumV = curve.Combine1(ss, weights), curve.Combine2(vs, weights)
-	}
-	if !pvss.Opens(s, sumV) {
+	if !pvss.AllOpen(ss, vs) {
 		return wrong
 	}
 	return nil

@@ -43,6 +43,16 @@ func Opens(s curve.G1, v curve.G2) bool {
 	return s.IsInSubGroup() && curve.Cancels([]curve.G1{s, curve.Neg1(H)}, []curve.G2{curve.Gen2, v})
 }
 
+// AllOpen is [Opens] for one or more secrets, in two pairings however many there are.
+func AllOpen(secrets []curve.G1, v []curve.G2) bool {
+	if len(secrets) == 1 {
+		return Opens(secrets[0], v[0])
+	}
+	weights := curve.Weights(len(secrets))
+	// A sum may be in G1 though its terms are not.
+	return curve.AllInG1(secrets) && Opens(curve.Combine1(secrets, weights), curve.Combine2(v, weights))
+}
+
 // Decrypts reports whether s is the decryption of its member's encrypted
 // share under r. The subgroup check matters: a share plus a small-order point
 // passes the pairing and still spoils the opening.

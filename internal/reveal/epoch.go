@@ -13,8 +13,9 @@ import (
 type Epoch interface {
 	// Own returns this member's decrypted share.
 	Own(j int) curve.G1
-	// Open returns the secret, unless one of the q shares is wrong.
-	Open(j int, shares []pvss.Share) (s curve.G1, ok bool)
+	// Open takes q shares of each round from j on, and returns the rounds'
+	// secrets, unless one of the shares is wrong.
+	Open(j int, rounds ...[]pvss.Share) (secrets []curve.G1, ok bool)
 	// Opens reports whether s is the secret.
 	Opens(j int, s curve.G1) bool
 	// Suspects returns some of the shares, among which are all the wrong ones.
@@ -64,9 +65,11 @@ func (e *prepared) Own(j int) curve.G1 { return e.own[j] }
 
 func (e *prepared) Opens(j int, s curve.G1) bool { return pvss.Opens(s, e.v[j]) }
 
-func (e *prepared) Open(j int, shares []pvss.Share) (curve.G1, bool) {
-	s := pvss.Interpolate(shares)
-	return s, e.Opens(j, s)
+func (e *prepared) Open(j int, rounds ...[]pvss.Share) (secrets []curve.G1, ok bool) {
+	for _, shares := range rounds {
+		secrets = append(secrets, pvss.Interpolate(shares))
+	}
+	return secrets, pvss.AllOpen(secrets, e.v[j:][:len(rounds)])
 }
 
 func (e *prepared) Suspects(j int, shares []pvss.Share) []pvss.Share {

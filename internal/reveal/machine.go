@@ -20,7 +20,8 @@ import (
 
 const (
 	window   = 128 // rounds for which others' shares are kept
-	pipeline = 16  // overdue rounds released ahead of the oldest unopened one
+	pipeline = 64  // overdue rounds released ahead of the oldest unopened one
+	together = 10  // overdue rounds opened with one check
 	batch    = 128 // openings in a message
 
 	patience = 400 * time.Millisecond // before asking for an overdue round, and between asks
@@ -48,6 +49,8 @@ type Machine struct {
 	latest  []uint64 // by member: the newest round that it sent a share of
 	suspect []uint64 // by member: the round until which it is a known liar
 
+	singlyUntil uint64 // the round after a batch that failed its check
+
 	caught func(member int) // optional
 
 	askedAt, askedAllAt time.Time
@@ -74,7 +77,7 @@ func NewMachine(chain *beacon.Chain, self int, newest uint64, net wire.Network, 
 // Wants returns the epoch to prepare next, if there is room for one.
 func (m *Machine) Wants() (epoch uint64, ok bool) {
 	epoch = m.chain.EpochOf(m.next) + uint64(len(m.epochs))
-	return epoch, m.chain.FirstRound(epoch) < m.next+max(2*pipeline, uint64(prepareAhead/m.chain.Period()))
+	return epoch, m.chain.FirstRound(epoch) < m.next+max(pipeline, uint64(prepareAhead/m.chain.Period()))
 }
 
 // Add supplies the sealed epoch that Wants named. No share of any other
@@ -171,13 +174,20 @@ func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Tim
 	if len(m.opened) > 0 {
 		m.openedAt = now
 	}
-	for {
+	more := false
+	for !more {
 		m.release(now)
-		s, ok := m.interpolate(now)
-		if !ok {
-			break
+		secrets := m.interpolateBacklog()
+		if more = secrets != nil; !more {
+			s, ok := m.interpolate(now)
+			if !ok {
+				break
+			}
+			secrets = append(secrets, s)
 		}
-		m.open(s)
+		for _, s := range secrets {
+			m.open(s)
+		}
 		m.openedAt, m.caughtUp = now, true
 	}
 	switch {
@@ -192,6 +202,9 @@ func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Tim
 		if at := m.releaseAt(m.released+1, now); at.Before(wake) {
 			wake = at
 		}
+	}
+	if more { // but first these can be stored and served
+		wake = now
 	}
 	return opened, wake
 }
@@ -213,7 +226,7 @@ func (m *Machine) release(now time.Time) {
 }
 
 // pipelineLow reports whether at most half of the pipeline is in use. Refilling it only
-// then lets a backlog's shares travel eight to a message, which costs as much as one.
+// then lets a backlog's shares travel many to a message, which costs as much as one.
 func (m *Machine) pipelineLow() bool { return m.released < m.next+pipeline/2 }
 
 // releaseAt returns when the share of sealed round r may leave.

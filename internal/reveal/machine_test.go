@@ -1,9 +1,11 @@
 package reveal
 
 import (
+	"slices"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/pvss"
 	"tallyglass.example/tallyglass/internal/schedule"
@@ -254,7 +256,7 @@ func TestAFalseOfferHoldsOnlyUntilItCanBeChecked(t *testing.T) {
 }
 
 func TestABacklogsSharesTravelTogether(t *testing.T) {
-	const backlog = 3 * pipeline
+	const backlog = pipeline + pipeline/2
 	s := seven(t)
 	s.now = s.Due(backlog)
 	for i := range s.events {
@@ -271,5 +273,27 @@ func TestABacklogsSharesTravelTogether(t *testing.T) {
 	s.runUntil(s.now.Add(time.Second))
 	if s.wantRounds(0, backlog); messages > backlog/4 {
 		t.Errorf("%d rounds took %d messages to each member", backlog, messages)
+	}
+}
+
+// The real mathematics, uncached: one wrong share among a backlog's.
+func TestABacklogIsOpenedTogetherUnlessAShareIsWrong(t *testing.T) {
+	s := seven(t)
+	for _, liar := range []int{0, 1} { // 0 is the member itself, so then nobody lies
+		m := NewMachine(s.Chain, 0, 0, s.members[0], s.random)
+		m.Add(s.epoch(0, 0).(cached).Epoch)
+		m.Sealed(100)
+		if liar != 0 {
+			s.give(m, 3, liar, pvss.H)
+		}
+		for round := uint64(1); round <= 3; round++ {
+			for from := 1; from < s.Size(); from++ {
+				s.give(m, round, from, s.share(round, from))
+			}
+		}
+		opened, _ := m.Advance(s.Due(3))
+		if !slices.Equal(opened, []beacon.Opening{s.opening(1), s.opening(2), s.opening(3)}) {
+			t.Errorf("with liar %d, %d rounds were opened, or wrongly", liar, len(opened))
+		}
 	}
 }

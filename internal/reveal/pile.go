@@ -38,23 +38,54 @@ func (p *pile) add(s pvss.Share) {
 	}
 }
 
+// usable sets apart the shares of known liars, unless they have been checked.
+func (m *Machine) usable(p *pile) (usable, doubtful []pvss.Share) {
+	for _, s := range p.shares {
+		if m.suspect[s.Member] > m.next && p.state[s.Member] != checked {
+			doubtful = append(doubtful, s)
+		} else {
+			usable = append(usable, s)
+		}
+	}
+	return usable, doubtful
+}
+
+// interpolateBacklog opens several of the oldest unopened rounds with one check,
+// or returns nil. If that check fails, those rounds are left to be opened singly.
+func (m *Machine) interpolateBacklog() []curve.G1 {
+	e, j := m.round(m.next)
+	if e == nil || m.next < m.singlyUntil {
+		return nil
+	}
+	var rounds [][]pvss.Share
+	for r := m.next; r < min(m.next+together, m.chain.FirstRound(m.chain.EpochOf(m.next)+1)) && m.shares[r] != nil; r++ {
+		usable, _ := m.usable(m.shares[r])
+		if len(usable) < m.chain.Quorum() {
+			break
+		}
+		rounds = append(rounds, usable[:m.chain.Quorum()])
+	}
+	if len(rounds) < 2 {
+		return nil
+	}
+	secrets, ok := e.Open(j, rounds...)
+	if !ok {
+		m.singlyUntil = m.next + uint64(len(rounds))
+		return nil
+	}
+	return secrets
+}
+
 // interpolate tries to open the oldest unopened round. It checks the result,
 // and single shares only if that fails.
 func (m *Machine) interpolate(now time.Time) (curve.G1, bool) {
 	p, q := m.shares[m.next], m.chain.Quorum()
 	e, j := m.round(m.next)
 	for p != nil && e != nil && len(p.shares) >= q {
-		var usable, doubtful []pvss.Share
-		for _, s := range p.shares {
-			if m.suspect[s.Member] > m.next && p.state[s.Member] != checked {
-				doubtful = append(doubtful, s)
-			} else {
-				usable = append(usable, s)
-			}
-		}
+		usable, doubtful := m.usable(p)
 		if len(usable) >= q {
-			if s, ok := e.Open(j, usable[:q]); ok {
-				return s, true
+			if secrets, ok := e.Open(j, usable[:q]); ok {
+				return secrets[0], true
 			}
 			doubtful = usable[:q]
 		} else if within(now, p.releasedAt, stalled) && within(now, m.openedAt, m.schedule.Pace()) {

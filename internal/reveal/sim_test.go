@@ -80,15 +80,25 @@ func (c cached) Decrypts(j int, s pvss.Share) bool {
 	return remember(c.w, question{"share", c.number, j, s.Member, s.S}, func() bool { return c.Epoch.Decrypts(j, s) })
 }
 
-// Open takes all sets of q right shares as alike, and all others as failing.
-func (c cached) Open(j int, shares []pvss.Share) (curve.G1, bool) {
+func (c cached) Open(j int, rounds ...[]pvss.Share) (secrets []curve.G1, ok bool) {
+	for k, shares := range rounds {
+		s, ok := c.openOne(j+k, shares)
+		if secrets = append(secrets, s); !ok {
+			return nil, false
+		}
+	}
+	return secrets, true
+}
+
+// openOne takes all sets of q right shares as alike, and all others as failing.
+func (c cached) openOne(j int, shares []pvss.Share) (curve.G1, bool) {
 	members := map[int]bool{}
 	for _, s := range shares {
 		if members[s.Member] = true; !c.Decrypts(j, s) {
 			return curve.G1{}, false
 		}
 	}
-	s := remember(c.w, question{what: "open", number: c.number, j: j, member: len(members)}, func() curve.G1 { s, _ := c.Epoch.Open(j, shares); return s })
+	s := remember(c.w, question{what: "open", number: c.number, j: j, member: len(members)}, func() curve.G1 { s, _ := c.Epoch.Open(j, shares); return s[0] })
 	return s, c.Opens(j, s)
 }
 
