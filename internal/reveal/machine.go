@@ -19,14 +19,17 @@ import (
 )
 
 const (
+	// Pipeline is how many overdue rounds a member may release beyond its newest opened one.
+	Pipeline = 64
+	// Grudge is for how many rounds a liar's shares come last, and its openings are ignored.
+	Grudge = 2000
+
 	window   = 128 // rounds for which others' shares are kept
-	pipeline = 64  // overdue rounds released ahead of the oldest unopened one
 	together = 10  // overdue rounds opened with one check
 	batch    = 128 // openings in a message
 
 	patience = 400 * time.Millisecond // before asking for an overdue round, and between asks
 	stalled  = time.Second            // without progress, before asking everybody
-	grudge   = 2000                   // rounds for which a liar's shares come last, and its openings are ignored
 
 	prepareAhead = 3 * time.Second // at least, since preparing may queue behind a block
 )
@@ -77,7 +80,7 @@ func NewMachine(chain *beacon.Chain, self int, newest uint64, net wire.Network, 
 // Wants returns the epoch to prepare next, if there is room for one.
 func (m *Machine) Wants() (epoch uint64, ok bool) {
 	epoch = m.chain.EpochOf(m.next) + uint64(len(m.epochs))
-	return epoch, m.chain.FirstRound(epoch) < m.next+max(pipeline, uint64(prepareAhead/m.chain.Period()))
+	return epoch, m.chain.FirstRound(epoch) < m.next+max(Pipeline, uint64(prepareAhead/m.chain.Period()))
 }
 
 // Add supplies the sealed epoch that Wants named. No share of any other
@@ -126,7 +129,7 @@ func (m *Machine) Receive(from int, message wire.Message) {
 }
 
 func (m *Machine) receiveShares(from int, message *wire.Shares) {
-	for i := range min(len(message.Points)/curve.WideG1Size, pipeline) {
+	for i := range min(len(message.Points)/curve.WideG1Size, Pipeline) {
 		r := message.First + uint64(i)
 		m.latest[from] = max(m.latest[from], r)
 		if r < m.next || r >= m.next+window {
@@ -211,7 +214,7 @@ func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Tim
 
 // release sends this member's shares before any work that could delay them.
 func (m *Machine) release(now time.Time) {
-	for r, low := m.released+1, m.pipelineLow(); low && r < m.next+pipeline; r++ {
+	for r, low := m.released+1, m.pipelineLow(); low && r < m.next+Pipeline; r++ {
 		if e, _ := m.round(r); e == nil || now.Before(m.releaseAt(r, now)) {
 			break
 		}
@@ -227,7 +230,7 @@ func (m *Machine) release(now time.Time) {
 
 // pipelineLow reports whether at most half of the pipeline is in use. Refilling it only
 // then lets a backlog's shares travel many to a message, which costs as much as one.
-func (m *Machine) pipelineLow() bool { return m.released < m.next+pipeline/2 }
+func (m *Machine) pipelineLow() bool { return m.released < m.next+Pipeline/2 }
 
 // releaseAt returns when the share of sealed round r may leave.
 func (m *Machine) releaseAt(r uint64, now time.Time) time.Time {
@@ -252,7 +255,7 @@ func (m *Machine) releaseNext() {
 	m.released++
 	if len(m.unsent.Points) == 0 {
 		m.unsent.First = m.released
-	} else if len(m.unsent.Points) == pipeline*curve.WideG1Size {
+	} else if len(m.unsent.Points) == Pipeline*curve.WideG1Size {
 		m.unsent = wire.Shares{First: m.unsent.First + 1, Points: m.unsent.Points[curve.WideG1Size:]}
 	}
 	m.unsent.Points = m.appendOwn(m.unsent.Points, m.released)

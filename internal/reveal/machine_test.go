@@ -256,7 +256,7 @@ func TestAFalseOfferHoldsOnlyUntilItCanBeChecked(t *testing.T) {
 }
 
 func TestABacklogsSharesTravelTogether(t *testing.T) {
-	const backlog = pipeline + pipeline/2
+	const backlog = Pipeline + Pipeline/2
 	s := seven(t)
 	s.now = s.Due(backlog)
 	for i := range s.events {

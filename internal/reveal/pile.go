@@ -123,7 +123,7 @@ func (m *Machine) examine(p *pile, shares []pvss.Share) (learned bool) {
 }
 
 func (m *Machine) blame(member int) {
-	if m.suspect[member] = m.next + grudge; m.caught != nil {
+	if m.suspect[member] = m.next + Grudge; m.caught != nil {
 		m.caught(member)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/reveal"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/version"
 	"tallyglass.example/tallyglass/internal/wire"
@@ -17,10 +18,6 @@ import (
 
 const (
 	tick = time.Second
-	// A liar's shares go unused, and so unchecked, for about this many rounds.
-	grudge = 2000
-	// In a halt, members release shares of fewer rounds than this past the newest.
-	farAhead = 32
 )
 
 // Config is what a Watch observes.
@@ -143,7 +140,7 @@ func (w *Watch) state(overdue time.Duration) string {
 func (w *Watch) behind() bool {
 	ahead := 0
 	for i := range w.peers {
-		if round, at := w.peers[i].lastShare(); round > w.round+farAhead && time.Since(at) < w.quiet {
+		if round, at := w.peers[i].lastShare(); round > w.round+reveal.Pipeline && time.Since(at) < w.quiet {
 			ahead++
 		}
 	}
@@ -181,7 +178,7 @@ func (w *Watch) judge(member int, linked, halted bool) Member {
 		m.State, ago = Silent, min(time.Since(p.shareAt), w.quiet+tick)
 	case halted && time.Since(p.heardAt) > w.quiet:
 		m.State, ago = Silent, w.quiet
-	case time.Since(p.liedAt) < w.Chain.Period()*grudge:
+	case time.Since(p.liedAt) < w.Chain.Period()*reveal.Grudge:
 		m.State = Lying
 	case p.abstains:
 		m.State = Abstaining
