@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -64,11 +65,7 @@ func (n *Net) Start(p *Process) error {
 	defer log.Close()
 	cmd := exec.Command(p.Argv[0], p.Argv[1:]...)
 	cmd.Stdout, cmd.Stderr, cmd.SysProcAttr = log, log, tether()
-	if p.Keys != "" {
-		// Nodes that each took every core would spend them on idle threads. Our own setting wins.
-		share := max(2, runtime.GOMAXPROCS(0)/len(n.Local()))
-		cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(share)}, os.Environ()...)
-	}
+	cmd.Env = append([]string{"GOMAXPROCS=" + strconv.Itoa(n.share(p))}, os.Environ()...) // our own setting wins
 	done, started := make(chan struct{}), make(chan error)
 	run := &Run{Done: done}
 	n.running.Go(func() {
@@ -88,6 +85,17 @@ func (n *Net) Start(p *Process) error {
 	run.Process = cmd.Process
 	p.PID, p.run = run.Pid, run
 	return nil
+}
+
+// share is how many cores a process may use at once. If each took them all, they
+// would be spent on waking idle threads. The mirrors divide half the machine.
+func (n *Net) share(p *Process) int {
+	rivals := n.Local()
+	if p.Keys != "" {
+		return max(2, runtime.GOMAXPROCS(0)/len(rivals))
+	}
+	rivals = slices.DeleteFunc(rivals, func(p *Process) bool { return p.Keys != "" })
+	return max(2, runtime.GOMAXPROCS(0)/2/len(rivals))
 }
 
 // Run returns the life that [Net.Start] last gave the process, or nil.
