@@ -43,13 +43,13 @@ func (x *exchange) getEpoch(name []byte, part string) error {
 	return x.sendLarge(cacheForever, func() (*document, error) { return render(epoch, binary) })
 }
 
-func (s *server) awaitSeal(height uint64, wait time.Duration) error {
-	if s.await(wait, func(h store.Head) bool { return h.Sealed >= height }) {
+func (x *exchange) awaitSeal(height uint64, wait time.Duration) error {
+	if x.await(wait, func(h store.Head) bool { return h.Sealed >= height }) {
 		return nil
 	}
-	first := s.Chain.FirstEpoch(height)
-	earliest := s.Chain.Due(s.Chain.FirstRound(first)).Add(-time.Duration(s.Chain.LookaheadMS) * time.Millisecond)
-	return s.notYet(fmt.Sprintf("height %d, from epoch %d on, is not sealed yet", height, first), earliest)
+	first := x.Chain.FirstEpoch(height)
+	earliest := x.Chain.Due(x.Chain.FirstRound(first)).Add(-time.Duration(x.Chain.LookaheadMS) * time.Millisecond)
+	return x.notYet(fmt.Sprintf("height %d, from epoch %d on, is not sealed yet", height, first), earliest)
 }
 
 func (s *server) renderSeal(epoch uint64, binary bool) (*document, error) {

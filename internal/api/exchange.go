@@ -3,6 +3,7 @@ package api
 import (
 	"bufio"
 	"bytes"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -10,10 +11,11 @@ import (
 	"strconv"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"tallyglass.example/tallyglass/internal/socket"
 )
 
 // maxRequest is the length of a request's line and headers. None has a body.
@@ -24,9 +26,9 @@ const maxRequest = 4096
 // the herald can write one for a connection whose goroutine is asleep.
 type exchange struct {
 	*door
-	conn net.Conn
-	raw  syscall.RawConn // nil unless bytes can go straight to the socket
-	in   *bufio.Reader
+	socket *socket.Conn
+	conn   net.Conn // the socket, or TLS over it
+	in     *bufio.Reader
 
 	header      fasthttp.RequestHeader
 	path, query []byte // as they were sent: each document has one name, for the sake of caches
@@ -37,14 +39,20 @@ type exchange struct {
 	seat            seat
 }
 
-// converse answers a connection's requests in turn.
-func (d *door) converse(c net.Conn) {
-	x := &exchange{door: d, conn: c, in: bufio.NewReaderSize(c, maxRequest)}
-	if tcp, ok := c.(*net.TCPConn); ok {
-		x.raw, _ = tcp.SyscallConn() // without it, the herald only wakes us
+func (d *door) newExchange(c net.Conn, secure *tls.Config) *exchange {
+	x := &exchange{door: d, socket: socket.New(c)}
+	if x.conn = x.socket; secure != nil {
+		x.conn = tls.Server(x.socket, secure)
 	}
-	x.allow(&x.writeBy, d.limits.WriteTimeout, c.SetWriteDeadline) // a TLS handshake writes too
-	for patience := d.limits.ReadTimeout; !x.closing && !x.broken; patience = idleTimeout {
+	return x
+}
+
+// converse answers a connection's requests in turn.
+func (x *exchange) converse() {
+	c := x.conn
+	x.in = bufio.NewReaderSize(c, maxRequest)
+	x.allow(&x.writeBy, x.limits.WriteTimeout, c.SetWriteDeadline) // a TLS handshake writes too
+	for patience := x.limits.ReadTimeout; !x.closing && !x.broken; patience = idleTimeout {
 		x.allow(&x.readBy, patience, c.SetReadDeadline)
 		if _, err := x.in.Peek(1); err != nil {
 			return
@@ -57,6 +65,14 @@ func (d *door) converse(c net.Conn) {
 			x.refuse(err)
 		}
 	}
+}
+
+// abandoned reports whether the client of a held request has hung up. If so, the
+// connection ends after this request, which frees its place.
+func (x *exchange) abandoned() bool {
+	gone := x.socket.HungUp()
+	x.closing = x.closing || gone
+	return gone
 }
 
 // allow keeps a deadline between a timeout and an eighth more away. Setting it
@@ -146,6 +162,14 @@ func (x *exchange) write(b []byte) bool {
 	_, err := x.conn.Write(b)
 	x.broken = x.broken || err != nil
 	return err == nil
+}
+
+// tryWrite returns what of b cannot be sent without waiting. TLS might always wait.
+func (x *exchange) tryWrite(b []byte) (rest []byte) {
+	if x.conn != x.socket {
+		return b
+	}
+	return b[x.socket.TryWrite(b):]
 }
 
 type date struct {

@@ -56,23 +56,34 @@ func (x *exchange) attend(number uint64, f form, wait time.Duration) (served boo
 	x.metrics.waiting.Inc()
 	defer x.metrics.waiting.Dec()
 	s := &x.seat
-	if s.timer == nil {
-		s.timer = time.NewTimer(wait)
-	} else {
-		s.timer.Reset(wait)
-	}
-	select {
-	case <-s.wake:
-		s.timer.Stop()
-	case <-s.timer.C:
-		if !x.herald.leave(x) {
-			<-s.wake
+	for !s.woken(min(wait, x.limits.GoneAfter)) {
+		if wait = time.Until(end); wait <= 0 || x.abandoned() {
+			if !x.herald.leave(x) {
+				<-s.wake
+			}
+			break
 		}
 	}
 	if s.served {
 		x.write(s.rest)
 	}
 	return s.served
+}
+
+// woken reports whether the herald let the seat go within a time.
+func (s *seat) woken(within time.Duration) bool {
+	if s.timer == nil {
+		s.timer = time.NewTimer(within)
+	} else {
+		s.timer.Reset(within)
+	}
+	select {
+	case <-s.wake:
+		s.timer.Stop()
+		return true
+	case <-s.timer.C:
+		return false
+	}
 }
 
 func (h *herald) join(x *exchange, number uint64, f form) bool {
@@ -151,7 +162,7 @@ func deliver(r *rendered, crowd []*exchange) (done []*exchange) {
 		for first := int(taken.Add(batch)) - batch; first < len(crowd); first = int(taken.Add(batch)) - batch {
 			for i := first; i < min(first+batch, len(crowd)); i++ {
 				s := &crowd[i].seat
-				s.served, s.rest = true, answers[s.form][tryWrite(crowd[i].raw, answers[s.form]):]
+				s.served, s.rest = true, crowd[i].tryWrite(answers[s.form])
 				if len(s.rest) > 0 {
 					crowd[i] = nil
 					s.wake <- struct{}{}

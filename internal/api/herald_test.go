@@ -14,8 +14,9 @@ func TestTheHeraldLeavesAFullSocketToItsOwner(t *testing.T) {
 	defer l.Close()
 	client := chaintest.Must(net.Dial("tcp", l.Addr().String()))
 	defer client.Close()
-	socket := chaintest.Must(l.Accept()).(*net.TCPConn)
-	x := &exchange{raw: chaintest.Must(socket.SyscallConn()), seat: seat{form: asEvent, wake: make(chan struct{}, 1)}}
+	socket := chaintest.Must(l.Accept())
+	x := new(door).newExchange(socket, nil)
+	x.seat = seat{form: asEvent, wake: make(chan struct{}, 1)}
 
 	event := make([]byte, 32<<20) // more than a socket holds
 	io.ReadFull(chaintest.Random(1), event)

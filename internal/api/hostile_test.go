@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -62,6 +63,26 @@ func TestConnectionsAreBoundedAndMirrorsStillGetIn(t *testing.T) {
 		expect(t, "after one has left", get(s.URL+"/v1/rounds/1"), 200, nil)
 		expect(t, "the reserved way in", get("http://"+reserved.Addr().String()+"/v1/rounds/1"), 200, nil)
 	}
+}
+
+func TestAClientThatHangsUpFreesItsPlace(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("only Linux tells")
+	}
+	s := start(t, func(c *api.Config) { c.Limits.GoneAfter = time.Millisecond })
+	s.Open(1)
+	patient := dial(t, s.URL)
+	request(patient, "/v1/rounds/2?wait=60s")
+	for _, path := range []string{"rounds/2?wait=60s", "rounds/9?wait=60s", "openings?from=2&wait=60s", "seals?from=9&wait=60s", "stream?from=2"} {
+		c := dial(t, s.URL)
+		request(c, "/v1/"+path)
+		s.await("waiting", 2)
+		request(c, "/v1/"+path) // unread bytes must not hide the end
+		c.Close()
+		s.await("connections", 1)
+	}
+	s.Open(2)
+	expect(t, "the client that stayed", answer(patient), 200, round(2).JSON())
 }
 
 func TestAFloodIsSlowedAndMirrorsAreNot(t *testing.T) {

@@ -29,13 +29,16 @@ type Limits struct {
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
 	WriteTimeout time.Duration // for an answer to be taken
 	SlowAfter    time.Duration // for a large one, while others need its share of LargeBytes
+	// GoneAfter is how often a held request looks whether its client has hung up.
+	// A mirror's is longer than the usual period, so its crowd never has to look.
+	GoneAfter time.Duration
 }
 
 // MirrorLimits suit a process that does nothing but serve.
 func MirrorLimits() Limits {
 	return Limits{
 		Connections: 18000, Workers: max(1, runtime.GOMAXPROCS(0)/4), LargeBytes: 64 << 20, CachedRounds: 8192,
-		SlowAfter: 2 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
+		SlowAfter: 2 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, GoneAfter: 3 * time.Second,
 	}
 }
 
@@ -43,13 +46,13 @@ func MirrorLimits() Limits {
 func MemberLimits() Limits {
 	return Limits{
 		Connections: 256, PerAddress: 128, Rate: 1000, Workers: 1, LargeBytes: 16 << 20, CachedRounds: 256,
-		SlowAfter: 2 * time.Second, ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second,
+		SlowAfter: 2 * time.Second, ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, GoneAfter: time.Second,
 	}
 }
 
 var reservedLimits = Limits{
 	Connections: 256, Workers: 1, LargeBytes: 16 << 20,
-	SlowAfter: 2 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
+	SlowAfter: 2 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, GoneAfter: 3 * time.Second,
 }
 
 const (

@@ -11,6 +11,8 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
+
+	"tallyglass.example/tallyglass/internal/socket"
 )
 
 // maxRefusing is how many connections may be being told that there is no room.
@@ -31,14 +33,14 @@ func (d *door) serve(ctx context.Context, l net.Listener, secure *tls.Config) er
 	defer d.closeAll()
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
-	boundUnsent(l)
+	socket.BoundUnsent(l)
 	accepts, refusing := rate.NewLimiter(rate.Inf, 0), make(chan struct{}, maxRefusing)
 	if d.limits.Rate > 0 {
 		accepts = rate.NewLimiter(rate.Limit(d.limits.Rate)/4, d.limits.Connections)
 	}
 	// Connections beyond the rate stay in the kernel's queue, at no cost to us.
 	for accepts.Wait(ctx) == nil || ctx.Err() == nil {
-		socket, err := l.Accept()
+		accepted, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) && ctx.Err() == nil {
 			d.stop() // or those who wait would hold this error up
 			return fmt.Errorf("serving on %v: %w", l.Addr(), err)
@@ -46,37 +48,34 @@ func (d *door) serve(ctx context.Context, l net.Listener, secure *tls.Config) er
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
-		c := socket
-		if secure != nil {
-			c = tls.Server(socket, secure)
-		}
-		why := d.admit(socket)
+		x := d.newExchange(accepted, secure)
+		why := d.admit(accepted)
 		if why == nil {
 			conversations.Go(func() {
-				defer d.release(socket)
-				d.converse(c)
+				defer d.release(accepted)
+				x.converse()
 			})
 			continue
 		}
 		select {
 		case refusing <- struct{}{}:
 			go func() {
-				d.turnAway(c, why)
-				socket.Close()
+				x.turnAway(why)
+				accepted.Close()
 				<-refusing
 			}()
 		default:
-			socket.Close()
+			accepted.Close()
 		}
 	}
 	return nil
 }
 
-func (d *door) turnAway(c net.Conn, why error) {
-	x := &exchange{door: d, conn: c, closing: true}
+func (x *exchange) turnAway(why error) {
+	x.closing = true
 	// A client takes an answer that comes before its request for a fault.
-	_ = c.SetDeadline(time.Now().Add(time.Second))
-	_, _ = c.Read(make([]byte, maxRequest))
+	_ = x.conn.SetDeadline(time.Now().Add(time.Second))
+	_, _ = x.conn.Read(make([]byte, maxRequest))
 	x.refuse(why)
 }
 

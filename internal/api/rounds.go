@@ -109,15 +109,15 @@ func (s *server) patience(number uint64, q query) (time.Duration, error) {
 }
 
 // awaitRound returns nil once the store holds a round, or says why it does not.
-func (s *server) awaitRound(number uint64, q query) error {
-	if number <= s.Store.Head().Round {
+func (x *exchange) awaitRound(number uint64, q query) error {
+	if number <= x.Store.Head().Round {
 		return nil
 	}
-	wait, err := s.patience(number, q)
-	if err != nil || s.await(wait, func(h store.Head) bool { return h.Round >= number }) {
+	wait, err := x.patience(number, q)
+	if err != nil || x.await(wait, func(h store.Head) bool { return h.Round >= number }) {
 		return err
 	}
-	return s.roundNotYet(number)
+	return x.roundNotYet(number)
 }
 
 func (s *server) roundNotYet(number uint64) error {
@@ -132,22 +132,26 @@ func (s *server) notYet(detail string, expected time.Time) error {
 	return &problem{http.StatusNotFound, detail, max(time.Second, expected.Sub(s.Now()))}
 }
 
-// await reports whether the store's head became ready within a time.
-func (s *server) await(wait time.Duration, ready func(store.Head) bool) bool {
-	head := s.Store.Head()
+// await reports whether the store's head became ready within a time, and before
+// the client left.
+func (x *exchange) await(wait time.Duration, ready func(store.Head) bool) bool {
+	head := x.Store.Head()
 	if ready(head) || wait <= 0 {
 		return ready(head)
 	}
-	s.metrics.waiting.Inc()
-	defer s.metrics.waiting.Dec()
-	timer := time.NewTimer(wait)
+	x.metrics.waiting.Inc()
+	defer x.metrics.waiting.Dec()
+	end, timer := time.Now().Add(wait), time.NewTimer(min(wait, x.limits.GoneAfter))
 	defer timer.Stop()
-	for ; !ready(head); head = s.Store.Head() {
+	for ; !ready(head); head = x.Store.Head() {
 		select {
 		case <-head.Changed:
 		case <-timer.C:
-			return ready(s.Store.Head())
-		case <-s.stopped:
+			if wait = time.Until(end); wait <= 0 || x.abandoned() {
+				return ready(x.Store.Head())
+			}
+			timer.Reset(min(wait, x.limits.GoneAfter))
+		case <-x.stopped:
 			return false
 		}
 	}

@@ -6,7 +6,7 @@ import (
 )
 
 // heartbeat keeps proxies from closing a stream during a halt, and finds
-// readers that have gone.
+// readers that have gone without a word.
 const heartbeat = 15 * time.Second
 
 func (x *exchange) getStream() error {
@@ -27,7 +27,7 @@ func (x *exchange) getStream() error {
 			next++
 		case next > x.Store.Head().Round:
 			// A server that has fallen behind lets its readers go elsewhere.
-			ok = x.CaughtUp() && x.write([]byte(":\n\n"))
+			ok = x.CaughtUp() && !x.abandoned() && x.write([]byte(":\n\n"))
 		}
 	}
 	return nil // the reader resumes from the last round that it got
