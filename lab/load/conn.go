@@ -14,6 +14,8 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
+
+"tallyglass.example/tallyglass/internal/socket"
 )
 
 type server struct {
@@ -63,14 +65,14 @@ func (c *conn) server() *server { return c.servers[c.at%len(c.servers)] }
 
 func (c *conn) dial() (err error) {
 	s := c.server()
-	socket, err := (&net.Dialer{Timeout: 2 * time.Second, KeepAlive: -1}).DialContext(c.ctx, "tcp", s.address)
+	tcp, err := (&net.Dialer{Timeout: 2 * time.Second, KeepAlive: -1}).DialContext(c.ctx, "tcp", s.address)
 	if err != nil {
 		return err
 	}
-	c.socket, c.deadline = socket, time.Time{}
-	c.release = context.AfterFunc(c.ctx, func() { socket.Close() })
+	c.socket, c.deadline = socket.New(tcp), time.Time{}
+	c.release = context.AfterFunc(c.ctx, func() { tcp.Close() })
 	if s.secure { // answers prove themselves, so any certificate will do
-		c.socket = tls.Client(socket, &tls.Config{InsecureSkipVerify: true})
+		c.socket = tls.Client(c.socket, &tls.Config{InsecureSkipVerify: true})
 	}
 	c.in = bufio.NewReaderSize(c.socket, 4096)
 	return nil

@@ -48,7 +48,11 @@ func RunProcesses(ctx context.Context, chain *beacon.Chain, c Config, argv ...st
 	group, ctx := errgroup.WithContext(ctx)
 	for i, part := range parts {
 		group.Go(func() (err error) {
-			tallies[i], err = runPart(ctx, order{chain.Info(), part}, max(2, runtime.GOMAXPROCS(0)/n), argv)
+			cores := max(2, runtime.GOMAXPROCS(0)/n)
+			if part.Rate == 0 { // a crowd wakes all at once, and must not queue for threads
+				cores *= 2
+			}
+			tallies[i], err = runPart(ctx, order{chain.Info(), part}, cores, argv)
 			return err
 		})
 	}
