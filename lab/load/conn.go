@@ -11,11 +11,12 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/url"
+	"os"
 	"strconv"
 	"sync/atomic"
 	"time"
 
-"tallyglass.example/tallyglass/internal/socket"
+	"tallyglass.example/tallyglass/internal/socket"
 )
 
 type server struct {
@@ -50,6 +51,7 @@ type conn struct {
 	deadline time.Time
 	in       *bufio.Reader
 	out      []byte
+	spare    []byte // holds a body that in cannot
 }
 
 type response struct {
@@ -63,9 +65,9 @@ type response struct {
 
 func (c *conn) server() *server { return c.servers[c.at%len(c.servers)] }
 
-func (c *conn) dial() (err error) {
+func (c *conn) dial(patience time.Duration) error {
 	s := c.server()
-	tcp, err := (&net.Dialer{Timeout: 2 * time.Second, KeepAlive: -1}).DialContext(c.ctx, "tcp", s.address)
+	tcp, err := (&net.Dialer{Timeout: min(patience, 2*time.Second), KeepAlive: -1}).DialContext(c.ctx, "tcp", s.address)
 	if err != nil {
 		return err
 	}
@@ -92,19 +94,21 @@ func (c *conn) failOver() {
 	c.at += 1 + rand.IntN(max(1, len(c.servers)-1))
 }
 
-// allow gives the connection from patience to a second more, which spares a timer a request.
+// allow gives the connection its patience or more, which spares a timer a request.
+// The excess is at most as much again, and at most a second.
 func (c *conn) allow(patience time.Duration) {
-	if limit := time.Now().Add(patience); limit.After(c.deadline) {
-		c.deadline = limit.Add(time.Second)
+	excess := min(patience, time.Second)
+	if left := time.Until(c.deadline); left < patience || left > patience+excess {
+		c.deadline = time.Now().Add(patience + excess)
 		_ = c.socket.SetDeadline(c.deadline) // the next call reports a closed socket
 	}
 }
 
-// ask sends "GET prefix number suffix", without the number if it is 0, and reads the headers.
-func (c *conn) ask(prefix string, number uint64, suffix string, patience time.Duration) (r response, err error) {
+// send asks for "prefix number suffix", without the number if it is 0.
+func (c *conn) send(prefix string, number uint64, suffix string, patience time.Duration) error {
 	if c.socket == nil {
-		if err := c.dial(); err != nil {
-			return r, err
+		if err := c.dial(patience); err != nil {
+			return err
 		}
 	}
 	c.allow(patience)
@@ -114,9 +118,18 @@ func (c *conn) ask(prefix string, number uint64, suffix string, patience time.Du
 	}
 	out = append(append(append(out, suffix...), " HTTP/1.1\r\nHost: "...), c.server().address...)
 	c.out = append(out, "\r\nUser-Agent: tallylab\r\nAccept: */*\r\n\r\n"...)
-	if _, err := c.socket.Write(c.out); err != nil {
-		return r, err
-	}
+	_, err := c.socket.Write(c.out)
+	return err
+}
+
+// silent reports whether patience ran out before an answer began.
+func (c *conn) silent() bool {
+	_, err := c.in.Peek(1)
+	return errors.Is(err, os.ErrDeadlineExceeded)
+}
+
+// head reads an answer's headers.
+func (c *conn) head() (r response, err error) {
 	line, err := c.in.ReadSlice('\n')
 	if err != nil {
 		return r, err
@@ -141,9 +154,12 @@ func (c *conn) ask(prefix string, number uint64, suffix string, patience time.Du
 
 const maxBody = 16 << 20
 
-// get is ask with the body. spare holds one that the connection's own buffer cannot.
-func (c *conn) get(prefix string, number uint64, suffix string, patience time.Duration, spare *[]byte) (response, error) {
-	r, err := c.ask(prefix, number, suffix, patience)
+// receive reads a whole answer.
+func (c *conn) receive() (response, error) {
+	r, err := c.head()
+	if err == nil && r.length > c.in.Buffered() {
+		c.allow(Grace) // a server that has begun is not silent
+	}
 	switch {
 	case err != nil:
 	case r.length < 0 || r.length > maxBody:
@@ -152,10 +168,10 @@ func (c *conn) get(prefix string, number uint64, suffix string, patience time.Du
 		r.body, err = c.in.Peek(r.length)
 		_, _ = c.in.Discard(len(r.body)) // they are in the buffer
 	default:
-		if cap(*spare) < r.length {
-			*spare = make([]byte, r.length)
+		if cap(c.spare) < r.length {
+			c.spare = make([]byte, r.length)
 		}
-		r.body = (*spare)[:r.length]
+		r.body = (c.spare)[:r.length]
 		_, err = io.ReadFull(c.in, r.body)
 	}
 	if r.closing {

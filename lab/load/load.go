@@ -18,13 +18,14 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/beacon"
 )
 
 // Config describes a load.
 type Config struct {
-	URLs []string // a reader whose server fails moves to another
+	URLs []string // a reader whose server fails or is silent moves to another
 
 	Rate        int     // reads a second, on average
 	Connections int     // that carry them; if zero, one for each 100 a second
@@ -89,6 +90,8 @@ type run struct {
 	late    histogram // from a read's time until it was handed to the connections
 	queued  histogram // from then until one was free
 
+	stragglers errgroup.Group // reads that were left at a silent server
+
 	mu     sync.RWMutex
 	rounds map[uint64]*roundTally
 }
@@ -117,6 +120,7 @@ func measure(ctx context.Context, chain *beacon.Chain, c Config) (*tally, error)
 		r.servers = append(r.servers, s)
 	}
 	r.checker = newChecker(chain, r.wrong)
+	r.stragglers.SetLimit(maxStragglers)
 	end := c.Start.Add(cmp.Or(c.Duration, 1<<62))
 	first, last := chain.RoundAt(c.Start)+1, chain.RoundAt(end)
 	ctx, stop := context.WithDeadlineCause(ctx, end.Add(Grace), errOverdue)
@@ -144,6 +148,7 @@ func measure(ctx context.Context, chain *beacon.Chain, c Config) (*tally, error)
 		end, last = now, chain.RoundAt(now.Add(-Grace))
 	}
 	clients.Wait()
+	_ = r.stragglers.Wait() // they return no error
 	r.checker.close()
 	return r.tally(first, last, max(0, end.Sub(c.Start)), used), nil
 }

@@ -46,6 +46,40 @@ func TestReadersOutliveADeadServer(t *testing.T) {
 	}
 }
 
+// A frozen server's kernel still takes connections and requests.
+func TestReadsLeaveASilentServerAndStillCheckIt(t *testing.T) {
+	t.Parallel()
+	network, url := serve(t, time.Now().Add(-2*time.Second))
+	apitest.Get(url + "/v1/rounds/6?wait=60s")
+	second := network.Open(2).JSON()
+	thaw := make(chan struct{})
+	frozen := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		<-thaw
+		w.Header().Set("Content-Length", fmt.Sprint(len(second)))
+		w.Write(second)
+	}))
+	defer frozen.Close()
+	r := &run{chain: network.Chain}
+	r.checker = newChecker(network.Chain, r.wrong)
+	for _, address := range []string{frozen.URL, frozen.URL, frozen.URL, url} {
+		r.servers = append(r.servers, chaintest.Must(newServer(address)))
+	}
+	var tally roundTally
+	queue := make(chan read, 1)
+	queue <- read{kind: numbered, round: 1, at: time.Now().Add(-time.Second), tally: &tally}
+	close(queue)
+	r.work(t.Context(), 0, queue)
+	close(thaw)
+	r.stragglers.Wait()
+	r.checker.close()
+	if took := tally.Reads.times().Max; took < 1250 || took > 1000+Millis(Grace.Milliseconds()) || tally.Reads.total() != 1 {
+		t.Errorf("a read that was a second late, and met a silent server, counts as %v ms", took)
+	}
+	if r.counts[answered].Load() != 1 || r.counts[wrong].Load() == 0 {
+		t.Errorf("it must be answered once, and the late lie caught: %d, %q", r.counts[answered].Load(), r.checker.examples)
+	}
+}
+
 func TestEveryKindOfWrongAnswerIsCaught(t *testing.T) {
 	t.Parallel()
 	network, url := serve(t, time.Now().Add(-2*time.Second))

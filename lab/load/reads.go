@@ -29,6 +29,10 @@ const (
 	// because each new one costs the checker a pairing.
 	oldRounds = 16384
 	tick      = 250 * time.Microsecond
+	// hedge is the Go client's. Ours runs out between once and twice that, so never sooner.
+	hedge = 250 * time.Millisecond
+	// maxStragglers keeps a process within its open files.
+	maxStragglers = 6000
 )
 
 // A schedule draws reads as a Poisson process that is busier after each due time.
@@ -105,8 +109,7 @@ func (r *run) pace(ctx context.Context, end time.Time, queues []chan read) {
 func (r *run) work(ctx context.Context, home int, queue <-chan read) {
 	c := &conn{ctx: ctx, servers: r.servers, at: home}
 	defer c.close()
-	_ = c.dial() // ahead of the window; the first read tries again
-	var spare []byte
+	_ = c.dial(Grace) // ahead of the window; the first read tries again
 	var left time.Time
 	for next := range queue {
 		now := time.Now()
@@ -115,11 +118,17 @@ func (r *run) work(ctx context.Context, home int, queue <-chan read) {
 			c.close()
 			c.at, left = home, now
 		}
-		result := r.read(c, next, &spare)
+		// Each server in turn gets a hedge to answer. If none does, each gets the whole grace.
+		result := r.read(c, next, len(r.servers) > 1)
 		for tries := 1; (result == failed || result == refused) && tries < 3*len(r.servers)-2 && ctx.Err() == nil; tries++ {
 			r.counts[retried].Add(1)
-			c.failOver()
-			left, result = now, r.read(c, next, &spare)
+			if tries == 1 {
+				c.failOver()
+			} else { // in order, so that none is left out
+				c.close()
+				c.at++
+			}
+			left, result = now, r.read(c, next, tries < len(r.servers))
 		}
 		if result == failed && ctx.Err() != nil && context.Cause(ctx) != errOverdue {
 			continue // our caller hung up
@@ -133,16 +142,49 @@ func (r *run) work(ctx context.Context, home int, queue <-chan read) {
 	}
 }
 
-func (r *run) read(c *conn, next read, spare *[]byte) outcome {
-	s, suffix := c.server(), ""
+// read makes one try. If hedged, it leaves a silent server as the Go client does.
+func (r *run) read(c *conn, next read, hedged bool) outcome {
+	suffix, patience := "", Grace
 	switch next.kind {
 	case latest:
 		suffix = "latest"
 	case transcript:
 		suffix = "/transcript"
 	}
-	known := s.newest.Load()
-	answer, err := c.get("/v1/rounds/", next.round, suffix, Grace, spare)
+	if hedged {
+		patience = hedge
+	}
+	known := c.server().newest.Load()
+	if err := c.send("/v1/rounds/", next.round, suffix, patience); err != nil {
+		c.close()
+		return failed
+	}
+	if hedged && c.silent() {
+		if c.allow(Grace - hedge); r.leaveBehind(c, next, known) {
+			return failed
+		}
+	}
+	return r.hear(c, next, known)
+}
+
+// leaveBehind takes c's socket away, if there is room for one more. Its answer
+// will no longer count for the read, but is checked like any other if it comes.
+func (r *run) leaveBehind(c *conn, next read, known uint64) bool {
+	old := *c
+	if !r.stragglers.TryGo(func() error {
+		defer old.close()
+		r.hear(&old, next, known)
+		return nil
+	}) {
+		return false
+	}
+	*c = conn{ctx: c.ctx, servers: c.servers, at: c.at}
+	return true
+}
+
+// hear checks the answer to a read, which was sent when its server had served a known round.
+func (r *run) hear(c *conn, next read, known uint64) outcome {
+	answer, err := c.receive()
 	switch {
 	case err != nil:
 		c.close()
@@ -159,7 +201,7 @@ func (r *run) read(c *conn, next read, spare *[]byte) outcome {
 		}
 	}
 	r.checker.check(document{next.round, next.kind == transcript}, answer.body, time.Now())
-	s.served(next.round)
+	c.server().served(next.round)
 	return answered
 }
 

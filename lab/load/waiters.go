@@ -46,7 +46,10 @@ func (r *run) patience(round uint64) time.Duration {
 
 // poll and stream return the first round that they did not get.
 func (r *run) poll(c *conn, next, _ uint64) (uint64, error) {
-	answer, err := c.get("/v1/rounds/", next, "?wait=30s", r.patience(next), new([]byte))
+	if err := c.send("/v1/rounds/", next, "?wait=30s", r.patience(next)); err != nil {
+		return next, err
+	}
+	answer, err := c.receive()
 	if err != nil {
 		return next, err
 	} else if answer.status != http.StatusOK {
@@ -58,7 +61,10 @@ func (r *run) poll(c *conn, next, _ uint64) (uint64, error) {
 }
 
 func (r *run) stream(c *conn, next, last uint64) (uint64, error) {
-	answer, err := c.ask("/v1/stream?from=", next, "", r.patience(next))
+	if err := c.send("/v1/stream?from=", next, "", r.patience(next)); err != nil {
+		return next, err
+	}
+	answer, err := c.head()
 	if err != nil {
 		return next, err
 	} else if answer.status != http.StatusOK {
