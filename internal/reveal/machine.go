@@ -42,11 +42,12 @@ type Machine struct {
 	net      wire.Network
 	random   *rand.Rand
 
-	next     uint64    // the oldest unopened round
-	released uint64    // the newest round whose share has left
-	sealed   uint64    // the newest sealed round, prepared or not
-	epochs   []Epoch   // prepared, from next's on
-	openedAt time.Time // when next last moved
+	next      uint64    // the oldest unopened round
+	released  uint64    // the newest round whose share has left
+	sealed    uint64    // the newest sealed round, prepared or not
+	epochs    []Epoch   // prepared, from next's on
+	openedAt  time.Time // when next last moved
+	pacedFrom time.Time // when the share of the round before next left, if that was before it opened
 
 	shares  map[uint64]*pile
 	latest  []uint64 // by member: the newest round that it sent a share of
@@ -248,7 +249,13 @@ func (m *Machine) releaseAt(r uint64, now time.Time) time.Time {
 	if r > m.next {
 		return now.Add(m.schedule.Pace())
 	}
-	return m.openedAt.Add(m.schedule.Pace())
+	// Counting from the last opening would add the time that this member took
+	// for it, which after a backlog can be seconds more than the first took.
+	from := m.openedAt
+	if !m.pacedFrom.IsZero() {
+		from = from.Add(-min(m.openedAt.Sub(m.pacedFrom), m.schedule.Pace()/2))
+	}
+	return from.Add(m.schedule.Pace())
 }
 
 func (m *Machine) releaseNext() {
@@ -277,7 +284,7 @@ func (m *Machine) open(s curve.G1) {
 		// the others could still need its share.
 		m.releaseNext()
 	}
-	m.opened = append(m.opened, s.Bytes())
+	m.opened, m.pacedFrom = append(m.opened, s.Bytes()), m.pile(m.next).releasedAt
 	delete(m.shares, m.next)
 	clear(m.level)
 	if m.next++; m.chain.EpochOf(m.next) > m.chain.EpochOf(m.next-1) {

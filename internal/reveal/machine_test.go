@@ -297,3 +297,22 @@ func TestABacklogIsOpenedTogetherUnlessAShareIsWrong(t *testing.T) {
 		}
 	}
 }
+
+// The gap is counted from the first member to open a round, and this one may be the last.
+func TestThePaceDoesNotAddTheTimeThatOpeningTook(t *testing.T) {
+	s := seven(t)
+	m, released := NewMachine(s.Chain, 0, 0, s.members[0], s.random), s.Due(50)
+	m.Add(s.epoch(0, 0))
+	m.Sealed(3)
+	m.Advance(released)
+	for from := 1; from <= 4; from++ {
+		s.give(m, 1, from, s.share(1, from))
+	}
+	m.Advance(released.Add(1500 * time.Millisecond))
+	if m.Advance(released.Add(m.schedule.Pace() - time.Millisecond)); m.released != 1 {
+		t.Error("the next share left before a pace was up")
+	}
+	if m.Advance(released.Add(m.schedule.Pace())); m.released != 2 {
+		t.Error("the next share waited for more than a pace")
+	}
+}

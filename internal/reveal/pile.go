@@ -88,7 +88,7 @@ func (m *Machine) interpolate(now time.Time) (curve.G1, bool) {
 				return secrets[0], true
 			}
 			doubtful = usable[:q]
-		} else if within(now, p.releasedAt, stalled) && within(now, m.openedAt, m.schedule.Pace()) {
+		} else if within(now, p.releasedAt, stalled) && within(now, m.openedAt, m.chain.Period()+stalled) {
 			// A known liar gets a hearing only if the others stay silent, or
 			// if waiting for them could make the gap between rounds too long.
 			break
