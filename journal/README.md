@@ -13,11 +13,13 @@ decision was made; the newest are in [the results](../docs/results).
 - [Blocks of a fixed size, and a proposer order that colluders cannot crowd](schedule.md)
 - [One CometBFT instance a height, carried over our own links](embedding-cometbft.md)
 - [The record holds the lock](signing-record.md)
+- [Bounding a check that no timeout covers](slow-checks.md)
 
 **Speed**
 - [The baseline](baseline.md)
 - [Raw or mixed blocks](raw-or-mixed.md)
 - [Keeping epoch work out of a round's way](epoch-work.md)
+- [Four failures that looked like slow cryptography](message-cost.md)
 
 **Serving**
 - [How history lies on disk](storage-layout.md)

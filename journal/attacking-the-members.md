@@ -72,10 +72,12 @@ slower. They are now checked singly, and only after a second.
 The runs at 120 members were started side by side, on a machine that was already full. They starved each other, and
 most say more about that than about the attacks. Fewer runs, one at a time, would have shown more.
 
+## Aiming the relays
+A proposer used to choose where its relays send, so a faulty one could have all 81 honest members send a block to the
+same 15 victims. A tree fixed by the height and turn would end that, but could not avoid dead relays. Instead the
+members form fixed groups of 11, the proposer picks any live relay in each, and a relay sends only within its group.
+A member now gets at most 10 copies.
+
 ## What is left
-- A wasted turn includes a block's check, which no timeout bounds. The schedule allows 1.9 s for it, and about 5 s
-  with its slack; one core takes 0.6 s. A quorum that slow, during the worst schedule, stalls the beacon. Giving up
-  on a slow check would bound the turn, but a slow network would then never decide at all.
-- A faulty proposer chooses where its relays send. It can have each honest member send one block to the same 15
-  victims, once a turn. A tree fixed by the height and turn would end that. It was not built.
+- A wasted turn includes a block's check. That now has [a bound of its own](slow-checks.md), but slow votes have none.
 - Strangers at many addresses can still take a member's handshakes. An allow-list on the port stops them.
