@@ -21,16 +21,14 @@ const maxNotice = 5
 // A height is the work on one decision. Its fields belong to the service's goroutine.
 type height struct {
 	*Service
-	number  uint64
-	check   func([]byte) error
-	offer   []byte
-	shelf   shelf
-	voter   *voter
-	checker *checker
+	number uint64
+	check  func([]byte) error
+	offer  []byte
+	shelf  shelf
+	voter  *voter
 
 	engine   *engine // from the height's start until its decision
 	view     view
-	began    time.Time       // the view's turn
 	early    []wire.Vote     // before there is an engine
 	recalled record.Position // of the last vote signed before there was
 
@@ -63,17 +61,8 @@ func (s *Service) enter(number uint64, check func([]byte) error) (*height, error
 		Service: s, number: number, check: check, shelf: shelf,
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{},
 	}
-	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}}
-	h.checker = &checker{height: h, overtime: s.schedule.Overtime(), verdicts: map[string]*verdict{}}
+	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}, verdicts: map[string]bool{}}
 	return h, err
-}
-
-// see takes the engine's newest view.
-func (h *height) see(v view) {
-	if v.turn != h.view.turn {
-		h.began = time.Now()
-	}
-	h.view = v
 }
 
 func (h *height) proposer(turn uint32) int { return h.schedule.Proposer(h.number, int(turn)) }
@@ -151,7 +140,7 @@ func (h *height) startIfDue() (err error) {
 		h.recalled = own.Position
 	}
 	h.progress.last = time.Now()
-	h.engine, err = startEngine(h.committee, h.Self, h.shelf.state, h.shelf.dir, hooks{h.checker.accept, h.voter.vote}, h.Log)
+	h.engine, err = startEngine(h.committee, h.Self, h.shelf.state, h.shelf.dir, hooks{h.voter.accept, h.voter.vote}, h.Log)
 	return err
 }
 
@@ -256,7 +245,6 @@ func (h *height) feedBlock() {
 	}
 	if h.fed = need; proposed {
 		h.voter.proposal.Store(&head)
-		h.checker.expect(need.turn, h.began)
 		h.engine.feedProposal(head)
 	}
 	h.engine.feedPart(h.number, need.turn, part)

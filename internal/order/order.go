@@ -7,7 +7,6 @@
 //	signer.go   guards the key, so that no loss of data makes a member contradict itself
 //	rejoin.go   finds out, at every start, whether the signer's record can be trusted
 //	voter.go    keeps a member from locking on a block too late to say so
-//	checker.go  keeps slow checks of blocks from making a height outlast the lookahead
 //	height.go   proposes, feeds the engine, and reports the decision
 //	carry.go    carries votes and blocks, and repairs what was lost
 //
@@ -158,7 +157,7 @@ func (s *Service) Run(ctx context.Context, app Application) error {
 			return nil
 		case err = <-died:
 		case v := <-views:
-			s.height.see(v)
+			s.height.view = v
 		case <-timer.C:
 		case <-s.wake:
 			err = s.takeRequest()

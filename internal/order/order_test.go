@@ -162,12 +162,7 @@ func TestWithoutARecordAMemberAbstainsHoweverLongItTakes(t *testing.T) {
 
 func TestTheServiceEndsWhenItsEngineDies(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
-		c.dropWhen(func(from, _ int, m wire.Message) bool {
-			if v, ok := m.(*wire.Vote); ok && from == 1 && v.Member == 1 { // sent from its engine
-				panic("out of order")
-			}
-			return false
-		})
+		c.members[1].check = func([]byte) error { panic("out of order") }
 		c.start(0, 1, 2, 3)
 		c.decide(1, 2*time.Second)
 		if err := c.members[1].halt(); err == nil || !strings.Contains(err.Error(), "out of order") {

@@ -27,6 +27,8 @@ type voter struct {
 	// From there to the engine's.
 	lost     atomic.Uint32             // one past the last turn that can no longer decide
 	proposal atomic.Pointer[wire.Vote] // the last one fed
+	// For the engine's.
+	verdicts map[string]bool // by digest
 }
 
 // note takes a verified vote.
@@ -43,6 +45,23 @@ func (v *voter) note(vote wire.Vote) {
 	}
 }
 
+// accept checks a block, once.
+func (v *voter) accept(digest []byte) bool {
+	if _, known := v.verdicts[string(digest)]; !known {
+		h := v.height
+		id, _ := envelope(h.shelf.state, digest)
+		block, _ := h.shelf.get(id.Name)
+		if block == nil {
+			return false
+		}
+		err := h.check(block)
+		if v.verdicts[string(digest)] = err == nil; err != nil {
+			h.Log.Warn("refused a proposed block", "height", h.number, "error", err)
+		}
+	}
+	return v.verdicts[string(digest)]
+}
+
 // vote casts the ballot that the engine asks for, or a better one.
 func (v *voter) vote(b wire.Ballot, t tally) (wire.Vote, error) {
 	switch p := v.proposal.Load(); {
@@ -50,7 +69,7 @@ func (v *voter) vote(b wire.Ballot, t tally) (wire.Vote, error) {
 		b.Block = wire.BlockID{}
 	case b.Step == record.Prevote && someBlock(b.Block) && p != nil && p.Turn == b.Turn && p.Block.Name != b.Block.Name:
 		b.Block = wire.BlockID{}
-		if block, _ := v.height.shelf.get(p.Block.Name); block != nil && v.height.checker.accept(digest(block)) {
+		if block, _ := v.height.shelf.get(p.Block.Name); block != nil && v.accept(digest(block)) {
 			b.Block = v.height.shelf.identify(block)
 		}
 	}

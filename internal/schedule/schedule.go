@@ -108,21 +108,12 @@ func (s Schedule) Timeouts() (first, growth Timeouts) {
 	return Timeouts{t, t / 2, t / 8}, Timeouts{g, g / 2, g / 8}
 }
 
-// CheckTime is what a turn allows, beyond its propose timeout, for checking a block.
-func (s Schedule) CheckTime() time.Duration { return time.Duration(s.TimeoutMS) * time.Millisecond / 2 }
-
-// Overtime is how much longer than that a height's checks may take in all: half
-// of the lookahead's slack, and at least two turns.
-func (s Schedule) Overtime() time.Duration {
-	return max((s.Lookahead()-s.Span()-s.WorstHeight())/2, 2*s.WorstTurn(0))
-}
-
 // WorstTurn is the longest that a turn can take: every timeout, the check of
 // a block that comes just in time, and the messages.
 func (s Schedule) WorstTurn(turn int) time.Duration {
 	first, growth := s.Timeouts()
 	sum := func(t Timeouts) time.Duration { return t.Propose + t.Prevote + t.Precommit }
-	return sum(first) + time.Duration(turn)*sum(growth) + s.CheckTime() + min(messages, first.Propose/2)
+	return sum(first) + time.Duration(turn)*sum(growth) + first.Propose/2 + min(messages, first.Propose/2)
 }
 
 // WorstHeight is H: f wasted turns, and the one that decides.
