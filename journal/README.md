@@ -13,7 +13,7 @@ decision was made; the newest are in [the results](../docs/results).
 - [Blocks of a fixed size, and a proposer order that colluders cannot crowd](schedule.md)
 - [One CometBFT instance a height, carried over our own links](embedding-cometbft.md)
 - [The record holds the lock](signing-record.md)
-- [Bounding a check that no timeout covers](slow-checks.md)
+- [A limit on checking blocks, built and taken out](slow-checks.md)
 
 **Speed**
 - [The baseline](baseline.md)

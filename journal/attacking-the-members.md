@@ -79,5 +79,5 @@ members form fixed groups of 11, the proposer picks any live relay in each, and 
 A member now gets at most 10 copies.
 
 ## What is left
-- A wasted turn includes a block's check. That now has [a bound of its own](slow-checks.md), but slow votes have none.
+- A wasted turn includes a block's check. No timeout bounds that, and [a limit made things worse](slow-checks.md).
 - Strangers at many addresses can still take a member's handshakes. An allow-list on the port stops them.

@@ -1,4 +1,4 @@
-# Bounding a check that no timeout covers
+# A limit on checking blocks, built and taken out
 
 ## The problem
 A faulty proposer can make every member check a block and still waste the turn. Tendermint has no timeout for that
@@ -6,29 +6,22 @@ check. The schedule allows 1.9 s for it, and one core takes 0.7 s. But on slow e
 times, and the height outlasts the lookahead. With 120 members on 8 cores it did, and the beacon stalled for 96 s.
 
 ## Options
-All were reasoned, and only the last was built.
+Only the last was built.
 
 | option | verdict |
 | --- | --- |
-| a longer lookahead | moves the edge, and lengthens every start |
+| a longer lookahead | works, and is the operators' choice at genesis; it lengthens every start |
 | a fixed limit on a check | machines slower than the limit never decide, with no attacker at all |
 | check only after a polka | the attacker makes a polka for an invalid block, at the same cost |
 | never wait; the next proposer offers the same block again | colluders between the honest turns replace the block each time |
 | refuse checks while the height is behind its schedule | a halt also puts it behind, and honest turns would fail just when the buffer is dry |
-| **give each height a fixed overtime for checks** | chosen |
+| give each height a fixed overtime for checks | `c69d619` |
 
-## The rule
-A block must be checked by the end of its turn's propose timeout plus the schedule's allowance. Time beyond that is
-drawn from the height's overtime, which is half of the lookahead's slack: 57 s at 120 members. Once that is spent, a
-member stops waiting and prevotes nothing, which is always safe. So slow checks add at most the overtime to those
-turns, however slow they are.
-
-A member within the allowance never gives up, so the rule changes nothing where the schedule's assumptions hold. The
-first turn has no limit, so a network that is merely slow decides as it did. Nor have the turns after the first f,
-so every height is still decided in the end.
+A check that outlasted its turn drew on 57 s of overtime. Once that was spent, a member stopped waiting and prevoted
+nothing. The first turn, and those after the first f, had no limit, so that every height was still decided.
 
 ## What it gave
-Less than we hoped. These are the slowest heights under `everything`, on 8 cores, with 420 s sealed ahead. That is
+On real processes, nothing. These are the slowest heights under `everything`, on 8 cores, with 420 s sealed ahead. That is
 6% over the schedule's worst height, where a default genesis has 30%.
 
 | | a quiet machine | 8 cores of one at a load of 80 to 200 |
@@ -36,11 +29,24 @@ Less than we hoped. These are the slowest heights under `everything`, on 8 cores
 | after [cutting the polls](message-cost.md) | 362 s | 456 s, stalled |
 | and with the overtime | 371 s | 448 s, stalled |
 
-The polls were the cure, and on the quiet machine the difference is noise. On the loaded one, members gave up in
-about 14 turns each, but seldom all in the same turn, so the prevote timeout still ran in full. What remained was
-not checks but votes and their fsyncs, which took longer than the 0.6 s allowed. Nothing bounds those. Both heights
-would have fitted the default slack.
+On the loaded machine members gave up in about 14 turns each, but seldom all in the same turn. So the prevote timeout
+still ran in full.
+
+Then a review found that it made the worst case worse. Colluders split into two runs: the first spends the overtime, all
+honest turns up to f are given up, and the second run meets no limit. Our attackers sit in one row, and could only have
+shown the gain. These heights are from the real rule on a fake clock, with modelled turns; 494 s are sealed ahead.
+
+| a check takes | no limit | overtime, 39 in a row | overtime, two runs |
+| --- | --- | --- | --- |
+| 2 s | 350 s | 350 s | 350 s |
+| 4 s | 430 s | 408 s | 408 s |
+| 5 s | 470 s | 410 s | **613 s** |
+| 8 s | 590 s | 418 s | **817 s** |
+
+## The decision
+No limit. The 5-second promise under the worst proposers needs a quorum that checks a block in about 5 s, which is
+seven times what one core takes. Members who want more slack set a longer `--lookahead`.
 
 ## A trap
 CometBFT holds its lock while it waits for the verdict, and Go's fake clock stands still while anybody waits for a
-lock. Tests of slow checks on a whole cluster passed several times and then hung. The checker is now tested alone.
+lock. Tests of slow checks on a whole cluster passed several times and then hung.
