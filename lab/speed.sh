@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # The runs behind docs/results/speed.md. They need Linux and 32 cores to themselves.
 #
-#   lab/speed.sh healthy | down | raw | load | load-down | periods | small | large ...
+#   lab/speed.sh healthy | down | raw | load | load-down | attack | periods | small | large ...
 set -euo pipefail
 cd "$(dirname "$0")/.."
 CGO_ENABLED=0 go build -o bin/ ./cmd/...
@@ -16,6 +16,7 @@ for name; do
 	raw) bench --nodes 120 --rounds 90 --form raw ;;
 	load) bench --nodes 120 --rounds 90 "${readers[@]}" ;;
 	load-down) bench --nodes 120 --rounds 90 --down 39 "${readers[@]}" ;;
+	attack) bench --nodes 120 --rounds 150 --attack everything "${readers[@]}" ;;
 	periods)
 		for ms in 200 150 100; do
 			bench --nodes 120 --period ${ms}ms --cap 3 --lookahead $((ms * 200))ms --warmup 30s --rounds 270

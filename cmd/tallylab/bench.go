@@ -31,6 +31,7 @@ byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
 			if c.LoadArgv, err = loadArgv(); err != nil {
 				return err
 			}
+			c.Lab = c.LoadArgv[0]
 			result, err := bench.Run(cmd.Context(), c)
 			if err != nil {
 				return err
@@ -45,6 +46,7 @@ byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
 	f := cmd.Flags()
 	rig.AddFlags(f, &c.Config)
 	f.IntVar(&c.Down, "down", 0, "how many members to kill before the window")
+	f.StringVar(&c.Attack, "attack", "", "the `name` of a Byzantine scenario, for f members to play during the window")
 	f.Uint64Var(&c.Rounds, "rounds", 0, "how many rounds to measure (default whole blocks, of 30 s or more)")
 	f.IntVar(&c.Clients, "clients", 4, "verifying clients of each mirror")
 	addLoadFlags(f, &c.Load, 0, 0)

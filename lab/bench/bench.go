@@ -1,5 +1,5 @@
-// Package bench measures a healthy cluster, or one with some members down: how
-// late rounds are, and what each costs. Every answer is verified and compared.
+// Package bench measures a cluster, healthy or with some members down or hostile:
+// how late rounds are, and what each costs. Every answer is verified and compared.
 package bench
 
 import (
@@ -24,6 +24,8 @@ import (
 type Config struct {
 	devnet.Config
 	Down     int       // members to kill at the genesis time
+	Attack   string    // for f members to play, from byzantine.Adversaries
+	Lab      string    // the tallylab program, which runs those
 	Rounds   uint64    // to measure; if zero, whole blocks that cover minWindow
 	Clients  int       // verifying clients of each mirror
 	Progress io.Writer // for people who wait
@@ -67,6 +69,9 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	defer net.Close()
 	b := &bench{Config: c, net: net, chain: net.Chain, history: history.New(net.Chain), up: net.Nodes[:c.Nodes-c.Down]}
 	b.chooseWindow()
+	if err := b.corrupt(); err != nil {
+		return nil, err
+	}
 	if err := b.pin(); err != nil {
 		return nil, err
 	}
@@ -78,7 +83,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 	if !history.Sleep(ctx, time.Until(b.chain.Due(0))) {
 		return nil, ctx.Err()
 	}
-	for _, p := range net.Nodes[len(b.up):] {
+	for _, p := range net.Nodes[c.Nodes-c.Down:] {
 		p.Kill()
 	}
 	if err := b.pinNodes(); err != nil {

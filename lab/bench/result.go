@@ -20,6 +20,7 @@ import (
 type Result struct {
 	Nodes          int    `json:"nodes"`
 	Down           int    `json:"down"`
+	Attack         string `json:"attack,omitempty"`
 	Mirrors        int    `json:"mirrors"`
 	PeriodMS       int64  `json:"period_ms"`
 	RoundsPerEpoch int    `json:"rounds_per_epoch"`
@@ -94,7 +95,7 @@ type Buffer struct {
 
 func (b *bench) newResult() *Result {
 	c := b.chain
-	return &Result{Nodes: c.Size(), Down: b.Down, Mirrors: len(b.net.Mirrors), PeriodMS: c.PeriodMS, RoundsPerEpoch: c.RoundsPerEpoch,
+	return &Result{Nodes: c.Size(), Down: b.Down, Attack: b.Attack, Mirrors: len(b.net.Mirrors), PeriodMS: c.PeriodMS, RoundsPerEpoch: c.RoundsPerEpoch,
 		Cap: c.Cap, Form: c.Form, Rounds: b.Rounds, Cores: runtime.NumCPU(), Broken: []check.Verdict{}}
 }
 
@@ -151,6 +152,9 @@ func summarise(lags []Millis) Lag {
 func (r *Result) Print(w io.Writer) {
 	fmt.Fprintf(w, "nodes %d, down %d, mirrors %d, period %d ms, rounds an epoch %d, cap %d, form %s\n",
 		r.Nodes, r.Down, r.Mirrors, r.PeriodMS, r.RoundsPerEpoch, r.Cap, r.Form)
+	if r.Attack != "" {
+		fmt.Fprintf(w, "under the attack %s\n", r.Attack)
+	}
 	fmt.Fprintf(w, "%d rounds on %d cores, %.0f%% busy\n\n", r.Rounds, r.Cores, 100*r.MachineBusy)
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	row := func(format string, args ...any) { fmt.Fprintf(table, format+"\n", args...) }
