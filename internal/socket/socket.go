@@ -7,23 +7,10 @@ import (
 	"syscall"
 )
 
-// A Conn is a connection that at most one goroutine reads, and one writes.
-//
-// Its system calls never block, so it does not announce them to Go's scheduler.
-// The scheduler would take a slow one for a blocked one, hand the processor to
-// another thread, and send the caller to the back of the queue.
+// A Conn is a connection whose socket can be reached.
 type Conn struct {
 	net.Conn
-	raw           syscall.RawConn // nil unless it is TCP
-	read, written transfer
-}
-
-// A transfer is a call's arguments and results, kept here to spare allocations.
-type transfer struct {
-	b    []byte
-	n    int
-	err  syscall.Errno
-	step func(fd uintptr) (done bool)
+	raw syscall.RawConn // nil unless it is TCP
 }
 
 // New takes over any connection.

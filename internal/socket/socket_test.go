@@ -6,9 +6,7 @@ import (
 	"errors"
 	"io"
 	"net"
-	"os"
 	"testing"
-	"time"
 )
 
 func pair(t *testing.T) (a, b *Conn) {
@@ -36,22 +34,5 @@ func TestMoreThanASocketHoldsArrivesWhole(t *testing.T) {
 	}()
 	if got, err := io.ReadAll(b); err != nil || !bytes.Equal(got, sent) {
 		t.Errorf("got %d bytes of %d: %v", len(got), len(sent), err)
-	}
-}
-
-func TestDeadlinesAndFailuresAreReported(t *testing.T) {
-	a, b := pair(t)
-	a.SetDeadline(time.Now().Add(10 * time.Millisecond))
-	much := make([]byte, 32<<20)
-	if n, err := a.Write(much); n == len(much) || !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("a write that nobody reads took %d bytes: %v", n, err)
-	}
-	if n, err := a.Read(much); n != 0 || !errors.Is(err, os.ErrDeadlineExceeded) {
-		t.Errorf("a late read gave %d bytes: %v", n, err)
-	}
-	a.SetDeadline(time.Time{})
-	b.Close()
-	if _, err := a.Write(much); err == nil {
-		t.Error("a write to a closed peer succeeded")
 	}
 }

@@ -15,8 +15,6 @@ import (
 	"strconv"
 	"sync/atomic"
 	"time"
-
-	"tallyglass.example/tallyglass/internal/socket"
 )
 
 type server struct {
@@ -71,7 +69,7 @@ func (c *conn) dial(patience time.Duration) error {
 	if err != nil {
 		return err
 	}
-	c.socket, c.deadline = socket.New(tcp), time.Time{}
+	c.socket, c.deadline = tcp, time.Time{}
 	c.release = context.AfterFunc(c.ctx, func() { tcp.Close() })
 	if s.secure { // answers prove themselves, so any certificate will do
 		c.socket = tls.Client(c.socket, &tls.Config{InsecureSkipVerify: true})

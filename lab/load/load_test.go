@@ -66,14 +66,14 @@ func TestReadsLeaveASilentServerAndStillCheckIt(t *testing.T) {
 	}
 	var tally roundTally
 	queue := make(chan read, 1)
-	queue <- read{kind: numbered, round: 1, at: time.Now().Add(-time.Second), tally: &tally}
+	queue <- read{kind: numbered, round: 1, at: time.Now().Add(-10 * time.Second), tally: &tally}
 	close(queue)
 	r.work(t.Context(), 0, queue)
 	close(thaw)
 	r.stragglers.Wait()
 	r.checker.close()
-	if took := tally.Reads.times().Max; took < 1250 || took > 1000+Millis(Grace.Milliseconds()) || tally.Reads.total() != 1 {
-		t.Errorf("a read that was a second late, and met a silent server, counts as %v ms", took)
+	if took := tally.Reads.times().Max; took < 10250 || took > 10000+Millis(Grace.Milliseconds()) || tally.Reads.total() != 1 {
+		t.Errorf("a read that was 10 s late, and met a silent server, counts as %v ms", took)
 	}
 	if r.counts[answered].Load() != 1 || r.counts[wrong].Load() == 0 {
 		t.Errorf("it must be answered once, and the late lie caught: %d, %q", r.counts[answered].Load(), r.checker.examples)
