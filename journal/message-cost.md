@@ -15,9 +15,6 @@ a round, twice the shares, and it began exactly when the beacon was in trouble. 
 that knows better is still found, because whoever learns from it can then be asked too. Likewise a slow round now asks
 only the members whose shares are missing. Messages fell to 18% of the machine, and 30% of it was idle.
 
-Socket calls that bypass Go's scheduler gave 28.6 and 28.9 ms of CPU a round, against 30.3. That was not worth code of
-its own, and was dropped. It came back as one line once the read path had `internal/socket`.
-
 ## Starting
 Checking a genesis took 318 ms, with four pairings for each member. They are now checked together, under secret
 weights, in 124 ms. Only if that fails are members checked singly, to name the wrong one. Links no longer use the
@@ -32,7 +29,7 @@ doing other work, after another scenario on the same chain.
 | before | 8.4 | 5.8 | |
 | fewer polls; shares travel 8 to a message | 16 | 12 | 7.4 |
 | a backlog goes ahead of agreement; an overdue epoch does not queue behind a block | 8.8 | 9.5 | 6.3 |
-| 32 to a message from a pipeline of 64; ten rounds to a check | 45, 35 | 22, 25 | LOCAL |
+| 32 to a message from a pipeline of 64; ten rounds to a check | 45, 35 | 22, 25 | 18 |
 
 The first row passed, by luck. Refilling the pipeline only when half empty had also halved what is released during a
 halt, so a backlog of 20 needed three exchanges among 81 members, each waiting for the slowest new link. Now it needs
@@ -43,12 +40,13 @@ The faster backlog then broke another limit: gaps of 5.0 and 5.6 s, in both runs
 is left, rounds are paced 4 s apart, and each member counted that from its own opening of the round before. But the gap
 runs from the first member's opening to the 81st member's release, and after a backlog those openings are over a second
 apart. Earlier runs had shown gaps of up to 4.96 s, which we should have taken as a warning. The pace now counts from the
-release of the round before, and from at most 2 s before its opening.
+release of the round before, and from at most 2 s before its opening. The longest gap was then 4.02, 4.14 and 4.17 s.
 
 The clock of this measure starts at the first round, which arrives with up to nine others. So it flatters short backlogs.
 
 ## What lost
 | option | result |
 | --- | --- |
+| socket calls that bypass Go's scheduler, on members' links | 28.6 and 28.9 ms of CPU a round against 30.3: not worth `unsafe` |
 | shares uncompressed in blocks | not built. It would save 95 of an epoch's 247 ms, but double the block. At the 100 Mbit/s that we ask for, that adds 1 s inside the propose timeout to save 0.3 s outside it (calculated) |
 | a few members open a backlog, and the rest check their openings | not built. It helps only where members share cores, and costs real ones a trip |

@@ -15,7 +15,6 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/chaintest"
-	"tallyglass.example/tallyglass/internal/socket"
 )
 
 var four = sync.OnceValue(func() *chaintest.Network { return chaintest.New(1, 4, beacon.Params{}) })
@@ -208,7 +207,7 @@ func TestALaneThatSilentlyStopsIsReplaced(t *testing.T) {
 			if time.Sleep(time.Hour); a.links[1][lane].Load() != old {
 				t.Fatalf("lane %d was dropped for being idle", lane)
 			}
-			old.conn.NetConn().(counted).Conn.(*socket.Conn).Conn.(tapped).forgotten.Store(true)
+			old.conn.NetConn().(counted).Conn.(tapped).forgotten.Store(true)
 			time.Sleep(time.Minute)
 			a.Send(lane, 1, []byte("still there?"))
 			if settle(); len(b.got) != 1 {
