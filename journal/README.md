@@ -19,6 +19,7 @@ decision was made; the newest are in [the results](../docs/results).
 - [The baseline](baseline.md)
 - [Raw or mixed blocks](raw-or-mixed.md)
 - [Keeping epoch work out of a round's way](epoch-work.md)
+- [The full load on one machine](full-load.md)
 - [Four failures that looked like slow cryptography](message-cost.md)
 
 **Serving**
