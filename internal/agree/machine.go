@@ -12,6 +12,7 @@ import (
 	"fmt"
 	"io"
 	"math/rand/v2"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -98,14 +99,28 @@ func (m *Machine) enter(t tip) {
 	delete(m.dealer.askers, m.height)
 	m.tip, m.height, m.proposal, m.decided = t, t.height(m.Chain)+1, nil, nil
 	m.catchUp = catchUp{claims: m.catchUp.claims, poll: m.catchUp.poll, asked: map[int]int{}}
+	m.Ordering.Enter(m.height, m.checker(t))
+}
+
+// checker returns the check of blocks after t. It remembers the last valid one,
+// even for a caller that asks while that is still being checked.
+func (m *Machine) checker(t tip) func(block []byte) error {
+	var mu sync.Mutex
+	var last *checked
 	verifiers := t.verifiers(m.Chain)
-	m.Ordering.Enter(m.height, func(block []byte) error {
-		v, err := t.check(m.Chain, verifiers, block)
-		if err == nil {
-			m.checked.Store(&checked{sha256.Sum256(block), v})
+	return func(block []byte) error {
+		mu.Lock()
+		defer mu.Unlock()
+		if digest := sha256.Sum256(block); last == nil || last.digest != digest {
+			v, err := t.check(m.Chain, verifiers, block)
+			if err != nil {
+				return err
+			}
+			last = &checked{digest, v}
 		}
-		return err
-	})
+		m.checked.Store(last)
+		return nil
+	}
 }
 
 // near reports whether messages about a height are worth keeping.

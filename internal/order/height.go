@@ -2,6 +2,7 @@ package order
 
 import (
 	"context"
+	"errors"
 	"math"
 	"time"
 
@@ -26,6 +27,9 @@ type height struct {
 	offer  []byte
 	shelf  shelf
 	voter  *voter
+
+	checkAt   time.Time // when to check the first turn's block, if it comes before the start
+	previewed bool
 
 	engine   *engine // from the height's start until its decision
 	view     view
@@ -109,7 +113,7 @@ func (h *height) advance(ctx context.Context, app Application) error {
 		app.Wanted(ctx, h.number)
 	}
 	if h.engine == nil {
-		return h.startIfDue()
+		return errors.Join(h.preview(), h.startIfDue())
 	}
 	delete(h.proposals, h.view.turn-1)
 	h.pushPolka()
@@ -170,21 +174,28 @@ func (h *height) running() bool { return h.engine != nil && h.view.step != 0 }
 // propose takes this member's turn. A block that has had a polka comes before
 // a new one, since members may be locked on it.
 func (h *height) propose() error {
-	turn := h.view.turn
-	if h.proposer(turn) != h.Self || h.view.step != cstypes.RoundStepPropose {
+	if h.view.step != cstypes.RoundStepPropose || !h.mayPropose() {
 		return nil
 	}
-	if held, _ := h.signer.state(); h.number <= held.Abstain || !h.ballot(record.Propose, wire.BlockID{}).After(held.Last) {
-		return nil
+	turn, ok := h.engine.lastMajority(h.view.turn, record.Prevote, someBlock)
+	if !ok {
+		return h.putForward(h.offer, nil)
 	}
-	block := h.offer
-	polka, hasPolka := h.engine.lastMajority(turn, record.Prevote, someBlock)
-	if hasPolka {
-		id, _ := h.engine.majority(polka, record.Prevote)
-		if block, _ = h.shelf.get(id.Name); block == nil {
-			h.seek(id.Name, 0)
-		}
+	id, _ := h.engine.majority(turn, record.Prevote)
+	block, _ := h.shelf.get(id.Name)
+	if block == nil {
+		h.seek(id.Name, 0)
 	}
+	return h.putForward(block, h.engine.votes(turn, record.Prevote))
+}
+
+func (h *height) mayPropose() bool {
+	held, _ := h.signer.state()
+	return h.proposer(h.view.turn) == h.Self && h.number > held.Abstain && h.ballot(record.Propose, wire.BlockID{}).After(held.Last)
+}
+
+// putForward signs and sends a proposal, if there is a block, after its polka, if it has one.
+func (h *height) putForward(block []byte, polka *wire.Quorum) error {
 	if block == nil {
 		return nil
 	}
@@ -192,9 +203,9 @@ func (h *height) propose() error {
 	if err != nil {
 		return nil // the engine timed out meanwhile
 	}
-	h.proposals[turn] = head
-	if hasPolka {
-		h.Net.Send(h.engine.votes(polka, record.Prevote), h.Net.Peers()...) // frees older locks
+	h.proposals[head.Turn] = head
+	if polka != nil {
+		h.Net.Send(polka, h.Net.Peers()...) // frees older locks
 	}
 	h.spread(head, block)
 	return h.shelf.put(head.Block.Name, block)

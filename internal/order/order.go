@@ -7,6 +7,7 @@
 //	signer.go   guards the key, so that no loss of data makes a member contradict itself
 //	rejoin.go   finds out, at every start, whether the signer's record can be trusted
 //	voter.go    keeps a member from locking on a block too late to say so
+//	preview.go  has the first turn's block sent and checked ahead of time
 //	height.go   proposes, feeds the engine, and reports the decision
 //	carry.go    carries votes and blocks, and repairs what was lost
 //
@@ -63,7 +64,7 @@ type Service struct {
 	commits   *commits
 	messages  *inbox.Inbox
 	voting    atomic.Bool
-	stopping  sync.WaitGroup // engines of heights that were left
+	stopping  sync.WaitGroup // previews, and engines of heights that were left
 
 	mu      sync.Mutex
 	request request // the application's newest, so that it never waits for this service
@@ -93,7 +94,7 @@ func New(cfg Config) *Service {
 }
 
 // Enter leaves earlier heights for this one. Voting starts when the schedule
-// says, and is only for blocks that pass check.
+// says, and is only for blocks that pass check, which should remember the last that did.
 func (s *Service) Enter(height uint64, check func(block []byte) error) {
 	s.change(func(r *request) {
 		if r.height != height {
@@ -226,7 +227,7 @@ func (s *Service) sleep() time.Duration {
 		if s.height.reported {
 			return idleTick
 		}
-		if wait := s.schedule.Start(s.height.number).Sub(s.Now()); wait > 0 {
+		if wait := s.height.untilNext(); wait > 0 {
 			return min(wait, idleTick)
 		}
 	}

@@ -141,10 +141,18 @@ func (s Schedule) neededLookahead() time.Duration {
 // Lookahead is the time from the start of a height until its first round is due.
 func (s Schedule) Lookahead() time.Duration { return time.Duration(s.LookaheadMS) * time.Millisecond }
 
-// Start returns when members begin to agree on a height.
+// Start returns when members begin to vote on a height. That is at least a
+// lookahead before its first round, and a quarter of a period after some round
+// is due, so that the votes fall between two rounds.
 func (s Schedule) Start(height uint64) time.Time {
-	return s.Due(s.FirstRound(s.FirstEpoch(height))).Add(-s.Lookahead())
+	quarter := s.Period() / 4
+	periods := (s.Lookahead() + quarter + s.Period() - 1) / s.Period()
+	return s.Due(s.FirstRound(s.FirstEpoch(height))).Add(quarter - periods*s.Period())
 }
+
+// Preview returns when a height's first proposer may send its block, so that
+// members can check it at their leisure before they vote.
+func (s Schedule) Preview(height uint64) time.Time { return s.Start(height).Add(-s.Span() / 6) }
 
 // Urgent reports whether a height has used up half of the time between its start
 // and the first round that it seals. So it is after a long halt, on a busy

@@ -197,8 +197,8 @@ func TestAHeightIsUrgentOnlyOnceTheBufferIsHalfGone(t *testing.T) {
 		want   bool
 	}{
 		{9, s.Start(9), false},
-		{9, s.Start(9).Add(59 * time.Second), false},
-		{9, s.Start(9).Add(61 * time.Second), true},
+		{9, s.Due(s.RoundsThrough(7) + 1).Add(-61 * time.Second), false},
+		{9, s.Due(s.RoundsThrough(7) + 1).Add(-59 * time.Second), true},
 		{1, s.Due(1).Add(-time.Hour), false},
 		{1, s.Due(1).Add(-time.Second), true},
 	} {

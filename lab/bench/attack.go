@@ -24,7 +24,7 @@ func (b *bench) corrupt() error {
 		return errors.New("an attack takes every member that may be faulty, so it cannot go with --down")
 	}
 	s, height := schedule.Of(b.chain), uint64(1)
-	for s.Start(height).Before(s.Due(max(b.first, byzantine.Onset+1))) {
+	for s.Preview(height).Before(s.Due(max(b.first, byzantine.Onset+1))) {
 		height++
 	}
 	var colluders []*devnet.Process

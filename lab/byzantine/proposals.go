@@ -14,7 +14,12 @@ func (t *traitor) onTurn(do func(at record.Position, block []byte)) {
 	onSay(t, func(p *wire.Proposal, _ []int) {
 		if int(p.Head.Member) == t.Self && p.Block != nil && p.Head.After(last) {
 			last = p.Head.Position
-			do(last, p.Block)
+			// A preview would let the others check the block before their time runs.
+			if at, early := last, time.Until(t.Start(last.Height)); early > 0 {
+				t.after(early, func() { do(at, p.Block) })
+			} else {
+				do(at, p.Block)
+			}
 		}
 	})
 }
