@@ -216,3 +216,14 @@ func TestABacklogAboveTheReserveComesBeforeAgreement(t *testing.T) {
 		t.Error("agreement must hurry exactly when only the reserve is left")
 	}
 }
+
+func TestAHeightStartsBetweenRoundsAndNeverLate(t *testing.T) {
+	for lookahead := int64(180_000); lookahead <= 182_000; lookahead += 250 {
+		s := schedule.Schedule{Params: beacon.Params{StartMS: 1e12, PeriodMS: 2000, RoundsPerEpoch: 30, Cap: 1, LookaheadMS: lookahead}}
+		start := s.Start(9)
+		early := s.Due(s.RoundsThrough(8)+1).Sub(start) - s.Lookahead()
+		if after := start.Sub(s.Due(s.RoundAt(start))); after != s.Period()/4 || early < 0 || early >= s.Period() {
+			t.Errorf("with a lookahead of %d ms, a height starts %v after a round and %v early", lookahead, after, early)
+		}
+	}
+}
