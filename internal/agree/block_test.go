@@ -40,6 +40,28 @@ func TestWhatABlockMustHold(t *testing.T) {
 	}
 }
 
+func TestOnlyAValidBlockIsRemembered(t *testing.T) {
+	net := chaintest.New(1, 4, beacon.Params{Cap: 1})
+	_, set := net.Epoch(0)
+	valid := (&Block{Sets: []dealing.Set{set}}).Bytes()
+	invalid := slices.Concat(valid[:len(valid)-48], valid[len(valid)-96:][:48])
+	m := &Machine{Config: Config{Chain: net.Chain}}
+	check := m.checker(nil)
+	if check(valid) != nil {
+		t.Fatal("a valid block was refused")
+	}
+	first := m.checked.Load()
+	if check(invalid) == nil || check(invalid) == nil {
+		t.Error("an invalid block was accepted")
+	}
+	if check(valid) != nil || m.checked.Load() != first {
+		t.Error("the valid block was refused, or checked again")
+	}
+	if m.checker(net.Seal(1).Epochs)(valid) == nil {
+		t.Error("it was remembered at the next height")
+	}
+}
+
 // The dealer signs and proves properly, but one of its shares is wrong.
 func TestAProposerLeavesOutABadDealer(t *testing.T) {
 	s := newSim(t, four(), 1)

@@ -111,6 +111,7 @@ func (h *height) receiveProposal(from int, p *wire.Proposal) error {
 		return nil
 	}
 	h.proposals[head.Turn] = head
+	h.noteVote(head)
 	relay := slot{head.Position, int(head.Member)}
 	if p.Block == nil || h.taken[relay] || h.shelf.identify(p.Block) != head.Block {
 		return nil

@@ -144,6 +144,7 @@ func (h *height) startIfDue() (err error) {
 		h.recalled = own.Position
 	}
 	h.progress.last = time.Now()
+	h.repeatPreview()
 	h.engine, err = startEngine(h.committee, h.Self, h.shelf.state, h.shelf.dir, hooks{h.voter.accept, h.voter.vote}, h.Log)
 	return err
 }

@@ -130,7 +130,7 @@ func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size in
 // Voting reports whether the member would vote at the height it has entered.
 func (s *Service) Voting() bool { return s.voting.Load() }
 
-// Signed counts the votes and proposals signed since the start.
+// Signed counts the votes signed since the start.
 func (s *Service) Signed() uint64 { return s.signer.signed.Load() }
 
 // Run returns nil when ctx ends. It returns an error if the disk fails or the

@@ -3,23 +3,29 @@ package order
 import (
 	"math/rand/v2"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/wire"
 )
 
 // preview does the first turn's slow work before the height starts: the proposer
 // sends its block, and each member checks it at a moment of its own choosing. The
 // application remembers a valid block, so the turn itself is only its votes.
 //
-// Nothing relies on this. A block that comes later is checked in its turn.
+// Nothing relies on this. A block that comes later is checked in its turn. If
+// every member restarts meanwhile, the proposal is forgotten, and costs that turn.
 func (h *height) preview() error {
 	now, start := h.Now(), h.schedule.Start(h.number)
-	if !h.rejoin.done || h.previewed || now.Before(h.schedule.Preview(h.number)) || !now.Before(start) {
+	if !h.rejoin.done || now.Before(h.schedule.Preview(h.number)) || !now.Before(start) {
 		return nil
 	}
 	if h.mayPropose() {
 		return h.putForward(h.offer, nil)
 	}
+	if h.progress.ready(idleTick / 2) {
+		h.repeatPreview()
+	}
 	head, ok := h.proposals[0]
-	if !ok {
+	if !ok || h.previewed {
 		return nil
 	}
 	if h.checkAt.IsZero() {
@@ -36,10 +42,22 @@ func (h *height) preview() error {
 	return nil
 }
 
-// untilNext returns how long it is until this height's preview or, after that, its start.
-func (h *height) untilNext() time.Duration {
-	if wait := h.schedule.Preview(h.number).Sub(h.Now()); wait > 0 {
-		return wait
+// repeatPreview tells members that missed this one's block what to ask for.
+func (h *height) repeatPreview() {
+	if head, ok := h.proposals[0]; ok && int(head.Member) == h.Self {
+		h.Net.Send(&wire.Proposal{Head: head}, h.Net.Peers()...)
 	}
-	return h.schedule.Start(h.number).Sub(h.Now())
+}
+
+// untilNext returns how long this height has nothing to do, which is not above zero from its start on.
+func (h *height) untilNext() time.Duration {
+	now := h.Now()
+	wait := h.schedule.Start(h.number).Sub(now)
+	switch preview := h.schedule.Preview(h.number); {
+	case now.Before(preview):
+		return preview.Sub(now)
+	case !h.checkAt.IsZero() && !h.previewed:
+		return min(wait, busyTick)
+	}
+	return wait
 }

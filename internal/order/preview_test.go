@@ -2,10 +2,12 @@ package order
 
 import (
 	"fmt"
+	"os"
 	"strings"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/chaintest"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/wire"
 )
@@ -72,5 +74,46 @@ func TestRestartsAfterThePreviewDoNotWasteTheFirstTurn(t *testing.T) {
 		if got := c.decide(height, time.Minute); !strings.HasSuffix(got, fmt.Sprintf(" by %d, start 1", first.id)) {
 			t.Errorf("%q was decided", got)
 		}
+	})
+}
+
+func TestALostPreviewIsSentAgain(t *testing.T) {
+	scenario(t, 13, func(c *cluster) {
+		s, height := schedule.Of(c.Chain), c.ahead()
+		fetched := 0
+		c.dropWhen(func(_, _ int, m wire.Message) bool {
+			if _, ok := m.(*wire.Block); ok && time.Now().Before(s.Start(height)) {
+				fetched++
+			}
+			return time.Since(s.Preview(height)).Abs() < 100*time.Millisecond
+		})
+		for turn := range c.Quorum() {
+			c.start(s.Proposer(height, turn))
+		}
+		c.decide(height, time.Until(s.Start(height))+time.Second)
+		c.locked(func() {
+			if fetched == 0 {
+				t.Error("nobody fetched the block before the start")
+			}
+		})
+	})
+}
+
+// The cluster fails the test if the proposer signs a second block.
+func TestAPreviewExposesAnOldRecord(t *testing.T) {
+	scenario(t, 13, func(c *cluster) {
+		s, height := schedule.Of(c.Chain), c.ahead()
+		first := c.members[s.Proposer(height, 0)]
+		old := chaintest.Must(os.ReadFile(first.record))
+		for _, m := range c.members {
+			m.start()
+		}
+		time.Sleep(time.Until(s.Preview(height)) + 200*time.Millisecond)
+		first.crash()
+		if err := os.WriteFile(first.record, old, 0o600); err != nil {
+			t.Fatal(err)
+		}
+		first.start()
+		c.decide(height, time.Minute)
 	})
 }

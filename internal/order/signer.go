@@ -104,7 +104,9 @@ func (s *signer) sign(b wire.Ballot, freed func(lock wire.Ballot) bool) (wire.Vo
 	if s.save(r); s.failed != nil {
 		return wire.Vote{}, s.failed
 	}
-	s.signed.Add(1)
+	if b.Step != record.Propose {
+		s.signed.Add(1)
+	}
 	return v, nil
 }
 

@@ -253,7 +253,7 @@ func (m *Machine) releaseAt(r uint64, now time.Time) time.Time {
 	// for it, which after a backlog can be seconds more than the first took.
 	from := m.openedAt
 	if !m.pacedFrom.IsZero() {
-		from = from.Add(-min(m.openedAt.Sub(m.pacedFrom), m.schedule.Pace()/2))
+		from = from.Add(-min(max(0, m.openedAt.Sub(m.pacedFrom)), m.schedule.Pace()/2))
 	}
 	return from.Add(m.schedule.Pace())
 }

@@ -39,6 +39,7 @@ func Adversaries() map[string]member.Adversary {
 		"early-shares":   playing(earlyShares),
 		"bad-signatures": playing(badSignatures),
 		"bad-proposals":  playing(badProposals, badRelays),
+		"bad-previews":   playing(badPreviews, badRelays, flood),
 		"double-votes":   playing(doubleVotes),
 		"split-brain":    playing(splitBrain, falseHeights),
 		"hidden-polka":   playing(hiddenPolka),

@@ -48,7 +48,8 @@ func flood(t *traitor) {
 	commit := &wire.Quorum{Votes: make([]wire.Vote, 1)}
 	t.every(100*time.Millisecond, func() {
 		height := t.deciding()
-		if time.Since(lastAt) > t.WorstTurn(0) && time.Until(t.Start(height)).Abs() > t.WorstTurn(0) {
+		near := time.Until(t.Preview(height)) <= t.WorstTurn(0) && time.Since(t.Start(height)) <= t.WorstTurn(0)
+		if time.Since(lastAt) > t.WorstTurn(0) && !near {
 			return
 		}
 		if commit.Votes[0].Height != height {

@@ -114,6 +114,25 @@ func badProposals(t *traitor) {
 	})
 }
 
+// badPreviews uses the first turn twice. Ahead of time, a third of the members get an invalid
+// block to check, a third a valid one, and a third a decoy. At the start all are offered the valid one.
+func badPreviews(t *traitor) {
+	var previewed uint64
+	onSay(t, func(p *wire.Proposal, _ []int) {
+		if at := p.Head.Position; int(p.Head.Member) == t.Self && p.Block != nil && at.Turn == 0 && at.Height > previewed {
+			previewed = at.Height
+			kinds := []*wire.Proposal{t.proposal(at, t.flip(p.Block)), t.proposal(at, p.Block), t.decoy(at)}
+			for i, member := range t.honest {
+				t.net.Send(kinds[i%len(kinds)], member)
+			}
+			t.after(time.Until(t.Start(at.Height)), func() {
+				t.net.Send(kinds[1], t.honest...)
+				t.allVote(at, record.Prevote, kinds[0].Head.Block, t.honest)
+			})
+		}
+	})
+}
+
 // badRelays passes on a wrong block in place of an honest proposer's, and gives one to all who ask.
 func badRelays(t *traitor) {
 	onSay(t, func(p *wire.Proposal, to []int) {

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"slices"
 	"syscall"
 	"time"
 
@@ -76,6 +77,17 @@ func (r *Run) MidBlock() uint64 {
 	}
 	r.Wait(r.Between(0, r.busy()+r.conditions.Delay))
 	return height
+}
+
+// MidPreview waits for a moment at which the next height's first block is on its
+// way. It returns that height, and F members that include the block's proposer.
+func (r *Run) MidPreview() (height uint64, victims Members) {
+	if height = r.NextHeight(); r.Preview(height).Before(time.Now()) {
+		height++
+	}
+	r.Wait(time.Until(r.Preview(height)) + r.Between(0, r.busy()))
+	proposer := r.Proposers(height, 1)
+	return height, slices.Concat(proposer, r.Pick(r.F-1, r.All().Without(proposer)))
 }
 
 // Kill crashes members, all at once.

@@ -95,6 +95,21 @@ var crashScenarios = []Scenario{
 	{Name: "kill-all", Summary: "every member crashes at once: as a round opens, then in the middle of a block", Play: func(r *Run) {
 		restartAll(r, func() { r.Kill(r.All()) })
 	}},
+	{Name: "mid-preview", Summary: "as a block is sent ahead, its proposer and f − 1 more crash, pause or are cut off; then all crash", Setup: (*Run).Wire, Play: func(r *Run) {
+		for _, fault := range []func(Members){r.Kill, r.Pause, r.Partition} {
+			height, victims := r.MidPreview()
+			fault(victims)
+			r.ExpectBlock(height, r.All().Without(victims))
+			r.Mend()
+			r.ExpectServing(victims, RejoinPaused)
+		}
+		sealed := r.Sealed()
+		height, _ := r.MidPreview()
+		r.Lapse()
+		r.Kill(r.All())
+		r.ExpectRecovery(sealed, func() { r.Restart(r.All()) })
+		r.ExpectBlock(height, r.All())
+	}},
 	{Name: "bare-quorum", Summary: "with f down, those that are all needed crash one by one in the middle of blocks", Play: func(r *Run) {
 		r.Kill(r.Victims)
 		for range r.repeats(5) {

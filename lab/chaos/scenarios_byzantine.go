@@ -17,6 +17,7 @@ var byzantineScenarios = []Scenario{
 	plot("early-shares", "publish their shares eight rounds early, and ask for the others'", anywhere, everyLiar, new(wire.Shares)),
 	plot("bad-signatures", "sign headers wrongly, or rightly for one member only", anywhere, twoBlocks, new(wire.Signatures)),
 	plot("bad-proposals", "propose and vote for invalid, thin and stale blocks, and relay wrong ones", adjacent, twoBlocks, new(wire.Proposal)),
+	plot("bad-previews", "send different blocks ahead of the first turn, and flood the honest turn that follows", adjacent, twoBlocks, new(wire.Proposal)),
 	plot("double-votes", "vote every way at once, and forge votes and quorums", anywhere, twoBlocks, new(wire.Vote)),
 	plot("split-brain", "give two sides two valid blocks, and lie to the side that is left behind", adjacent, twoBlocks, new(wire.Proposal)),
 	plot("hidden-polka", "lock members on blocks that the next proposer has not heard of", alternating, twoBlocks, new(wire.Proposal)),
