@@ -20,6 +20,7 @@ decision was made; the newest are in [the results](../docs/results).
 - [Raw or mixed blocks](raw-or-mixed.md)
 - [Keeping epoch work out of a round's way](epoch-work.md)
 - [The full load on one machine](full-load.md)
+- [Checking a block before its height starts](preview.md)
 - [Four failures that looked like slow cryptography](message-cost.md)
 
 **Serving**

@@ -1,7 +1,8 @@
 # The full load on one machine
 
 **Problem.** With 120 members, four mirrors and the whole load on 32 cores, delivery lag had a p99 of 324 to 348 ms.
-The target is 250. **It is still missed.** The usual round is faster, but the rounds during a block decide the p99.
+The target is 250. The work here made the usual round faster, but the rounds during a block decide the p99.
+[Moving that work](preview.md) then met the target.
 
 ## The usual round
 A profile of a mirror with 16 threads put 57% of its CPU in Go's scheduler, waking idle threads. Four mirrors with 32 threads
@@ -44,7 +45,7 @@ window holds all four, so its p99 is worse than a long run's.
 | **4 threads, ordinary calls**, on a host that took 3% of the cores | 170 | 393 | 248 | 508, 315, 348, 373 | 1,753 |
 
 During a block, fewer threads did no better for waiters, and worse for reads. The likely reason is that the kernel
-shares a full machine by the thread. What is left to try is in the members: less work in a block, or spread more thinly.
+shares a full machine by the thread. What was left to try was in the members: less work in a block, or spread more thinly.
 
 **Raw calls** skip Go's scheduler, and saved a tenth of the CPU. We suspected them of the 500 to 680 ms rounds, since a
 thread that the kernel holds back then keeps its processor, and took them out. The one run since had no such fourth
