@@ -43,8 +43,8 @@ A proposal now lives for 30 s before anybody votes, and three things had relied 
   proposal's head until the start, and members fetch the block.
 - **A record rolled back after the preview went unnoticed,** and the member proposed twice. Peers now remember a member's
   last proposal as they do its last vote.
-- **If every member restarts** between the preview and the start, the proposal is forgotten, and that turn is lost. This was
-  left: it costs one timeout.
+- **If every member that has the proposal restarts** before the start, it is forgotten, and that turn is lost. That may be the
+  proposer alone, if its preview was lost. This was left: it costs one timeout, as a faulty proposer would.
 
 It also made the fault scenarios easier, since a fault "in the middle of a block" now came after the block's journey.
-`mid-preview` and `bad-previews` put faults and attackers there, and the flood lasts from the preview through the start.
+`--at-preview` moves those faults there, `mid-preview` and `bad-previews` aim at its proposer, and the flood lasts from the preview through the start.

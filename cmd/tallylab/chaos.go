@@ -59,6 +59,7 @@ Without arguments, list the scenarios. With --dir, each run's logs and history a
 	f.IntVar(&c.seeds, "seeds", 1, "how many seeds to try, from --seed on")
 	f.IntVar(&c.parallel, "parallel", 1, "how many clusters to run at once")
 	f.IntVar(&c.Load, "load", 1000, "reads a second from the mirrors, beside the recorded ones")
+	f.BoolVar(&c.AtPreview, "at-preview", false, "strike while a block is sent ahead, and not while it is voted on")
 	f.BoolVar(&c.TapAll, "tap-all", false, "build every member in the lab, to record all that each sends")
 	f.BoolVar(&c.asJSON, "json", false, "print each result as JSON")
 	return cmd

@@ -11,8 +11,8 @@ import (
 // sends its block, and each member checks it at a moment of its own choosing. The
 // application remembers a valid block, so the turn itself is only its votes.
 //
-// Nothing relies on this. A block that comes later is checked in its turn. If
-// every member restarts meanwhile, the proposal is forgotten, and costs that turn.
+// Nothing relies on this. A block that comes later is checked in its turn. The
+// proposal is kept only in memory: if all who have it restart, that turn is lost.
 func (h *height) preview() error {
 	now, start := h.Now(), h.schedule.Start(h.number)
 	if !h.rejoin.done || now.Before(h.schedule.Preview(h.number)) || !now.Before(start) {

@@ -52,9 +52,11 @@ type Config struct {
 	Lab  string // the tallylab program, for members built by the lab
 	// TapAll builds every member in the lab, so that all they send is on record.
 	// Otherwise most are the product, and on record is what witnesses got from them.
-	TapAll   bool
-	Load     int // reads a second, beside the recorded ones
-	Progress io.Writer
+	TapAll bool
+	// AtPreview moves the faults that fall in the middle of a block from its votes to its preview.
+	AtPreview bool
+	Load      int // reads a second, beside the recorded ones
+	Progress  io.Writer
 }
 
 // A Run is a scenario in progress. Only the script's goroutine may use it.

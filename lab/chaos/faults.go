@@ -64,7 +64,12 @@ func (r *Run) NextHeight() uint64 {
 
 // MidBlock waits for a moment at which members are agreeing on the next height,
 // and returns that height. It goes by their votes, so it suits any speed of machine.
+// With [Config.AtPreview] it waits for the block's journey instead.
 func (r *Run) MidBlock() uint64 {
+	if r.config.AtPreview {
+		height, _ := r.MidPreview()
+		return height
+	}
 	height, votes := r.NextHeight(), r.Rand.IntN(3)
 	watched := r.Pick(1, r.fit().Without(r.Victims))[0]
 	r.Wait(time.Until(r.Start(height)) - 50*time.Millisecond)
