@@ -51,8 +51,10 @@ func TestOnlyAValidBlockIsRemembered(t *testing.T) {
 		t.Fatal("a valid block was refused")
 	}
 	first := m.checked.Load()
-	if check(invalid) == nil || check(invalid) == nil {
-		t.Error("an invalid block was accepted")
+	for try := range 2 {
+		if check(invalid) == nil {
+			t.Errorf("an invalid block was accepted at try %d", try)
+		}
 	}
 	if check(valid) != nil || m.checked.Load() != first {
 		t.Error("the valid block was refused, or checked again")
