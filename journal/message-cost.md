@@ -44,6 +44,8 @@ release of the round before, and from at most 2 s before its opening. The longes
 
 The clock of this measure starts at the first round, which arrives with up to nine others. So it flatters short backlogs.
 
+Later runs showed that this is not the end of it: `everything` and `kill-all` [still fail on 8 cores](../docs/results/faults.md#where-it-still-fails), some of the time.
+
 ## What lost
 | option | result |
 | --- | --- |
