@@ -32,6 +32,12 @@ Twelve real members at five rounds a second write shares as fast as 120 do. Medi
 | before | 51.3 | 60.0 | 66.4 | 75.5 | 80.3 | 88.0 |
 | after | 51.3 | 59.1 | 61.3 | 62.2 | 62.6 | 62.6 |
 
+**It is still not flat.** In [the review's hour](../docs/results/promises.md#the-hour) at 120 members, memory rose from 71 to 82 MiB, and
+by 1.4 MiB in each of the later ten minutes. Heap profiles of 81 members, 20 minutes apart in another run, show three things growing:
+rendered answers (1.3 MB a member), Pebble's cache (0.9 MB), and links' TLS read buffers (0.3 MB), which grow when a peer first sends a block.
+All three are bounded. The last fills slowly, since a member gets each block from one peer of 119, and neither probe above had so many
+links. That these explain the whole hour is a guess, until a longer run shows it.
+
 **What it broke.** A block's shares are now larger than a memtable, so each starts a new log. If the disk is full just
 then, Pebble panics, and its own unlocking turns that into a crash that cannot be recovered. A member now checks each
 write to a log, and stops with one line as before.
