@@ -178,22 +178,7 @@ func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Tim
 	if len(m.opened) > 0 {
 		m.openedAt = now
 	}
-	more := false
-	for !more {
-		m.release(now)
-		secrets := m.interpolateBacklog()
-		if more = secrets != nil; !more {
-			s, ok := m.interpolate(now)
-			if !ok {
-				break
-			}
-			secrets = append(secrets, s)
-		}
-		for _, s := range secrets {
-			m.open(s)
-		}
-		m.openedAt, m.caughtUp = now, true
-	}
+	more := m.openReady(now)
 	switch {
 	case m.next > m.chain.RoundAt(now):
 		m.caughtUp = true
@@ -211,6 +196,29 @@ func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Tim
 		wake = now
 	}
 	return opened, wake
+}
+
+// openReady opens the rounds that have their shares. It stops after one batch of
+// a backlog, and then reports that there may be more.
+func (m *Machine) openReady(now time.Time) (more bool) {
+	open := func(secrets ...curve.G1) {
+		for _, s := range secrets {
+			m.open(s)
+		}
+		m.openedAt, m.caughtUp = now, true
+	}
+	for {
+		m.release(now)
+		if secrets := m.interpolateBacklog(); secrets != nil {
+			open(secrets...)
+			return true
+		}
+		s, ok := m.interpolate(now)
+		if !ok {
+			return false
+		}
+		open(s)
+	}
 }
 
 // release sends this member's shares before any work that could delay them.
