@@ -76,7 +76,7 @@ most say more about that than about the attacks. Fewer runs, one at a time, woul
 A proposer used to choose where its relays send, so a faulty one could have all 81 honest members send a block to the
 same 15 victims. A tree fixed by the height and turn would end that, but could not avoid dead relays. Instead the
 members form fixed groups of 11, the proposer picks any live relay in each, and a relay sends only within its group.
-A member now gets at most 10 copies.
+A member now gets at most 10 copies from relays (calculated).
 
 ## What is left
 - A wasted turn includes a block's check. No timeout bounds that, and [a limit made things worse](slow-checks.md).

@@ -36,9 +36,8 @@ func Open(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	return open(realDisk, ample, dir, chain, log)
 }
 
-// OpenMember is [Open] with buffers so small that they are full within minutes, so
-// that memory stays level: a member writes and serves little. It also checks the
-// newest hours of history first.
+// OpenMember is [Open] with small buffers, which bound how far memory can grow: a
+// member writes and serves little. It also checks the newest hours of history first.
 func OpenMember(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
