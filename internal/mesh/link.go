@@ -127,7 +127,7 @@ func (l *link) write(ctx context.Context) {
 			extended = now
 			l.conn.SetWriteDeadline(now.Add(writeTimeout))
 		}
-		if writeBatch(l.conn, batch) != nil {
+		if writeBatch(smallRecords{l.conn}, batch) != nil {
 			return
 		}
 	}

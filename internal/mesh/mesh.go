@@ -139,7 +139,7 @@ func (m *Mesh) handshake(ctx context.Context, peer int, offered ...Lane) (*tls.C
 	if err != nil {
 		return nil, err
 	}
-	conn := tls.Client(counted{raw, m}, m.tlsConfig(func(member int, _ Lane) bool { return member == peer }, offered...))
+	conn := tls.Client(&corked{Conn: counted{raw, m}}, m.tlsConfig(func(member int, _ Lane) bool { return member == peer }, offered...))
 	if err := conn.HandshakeContext(ctx); err != nil {
 		raw.Close()
 		return nil, err
@@ -170,7 +170,7 @@ func (m *Mesh) accept(ctx context.Context) {
 		pending[i] = cancel
 		m.running.Go(func() {
 			defer raw.Close()
-			conn := tls.Server(counted{raw, m}, config)
+			conn := tls.Server(&corked{Conn: counted{raw, m}}, config)
 			err := conn.HandshakeContext(handshake)
 			cancel()
 			if err != nil {

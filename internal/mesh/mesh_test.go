@@ -207,7 +207,7 @@ func TestALaneThatSilentlyStopsIsReplaced(t *testing.T) {
 			if time.Sleep(time.Hour); a.links[1][lane].Load() != old {
 				t.Fatalf("lane %d was dropped for being idle", lane)
 			}
-			old.conn.NetConn().(counted).Conn.(tapped).forgotten.Store(true)
+			old.conn.NetConn().(*corked).Conn.(counted).Conn.(tapped).forgotten.Store(true)
 			time.Sleep(time.Minute)
 			a.Send(lane, 1, []byte("still there?"))
 			if settle(); len(b.got) != 1 {
