@@ -67,9 +67,8 @@ type server struct {
 	stop    func()
 	metrics *metrics
 
-	info, page  *document
-	recent, old roundCache
-	transcripts transcriptCache
+	info, page *document
+	caches
 
 	herald herald
 }
@@ -90,8 +89,7 @@ func Serve(ctx context.Context, c Config) error {
 	defer stop()
 	s := &server{
 		Config: c, stopped: ctx.Done(), stop: stop, metrics: newMetrics(), info: newDocument(c.Chain.Info(), typeJSON),
-		recent: make(roundCache, min(recentRounds, max(1, c.Limits.CachedRounds))), old: make(roundCache, max(1, c.Limits.CachedRounds)),
-		page: newDocument([]byte(c.Page.HTML), "text/html; charset=utf-8"),
+		caches: newCaches(c.Limits), page: newDocument([]byte(c.Page.HTML), "text/html; charset=utf-8"),
 	}
 	defer s.metrics.register(c.Registry)()
 	var group errgroup.Group

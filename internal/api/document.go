@@ -103,9 +103,17 @@ func render(r *beacon.Round) *rendered {
 	return &rendered{r.Number, newDocument(event[start:len(event)-1], typeJSON), newDocument(r.Bytes(), Binary), event}
 }
 
-// recentRounds have a cache of their own, which old reads cannot flush. It is
-// no larger than that of old rounds, so that a member's is full within minutes.
-const recentRounds = 1024
+// caches keep answers rendered. At 120 members a round takes 3 KB, and a transcript 60.
+// A member's are tiny, since its few readers would take hours to fill larger ones.
+type caches struct {
+	recent, old roundCache // apart, so that old reads cannot flush the recent
+	transcripts transcriptCache
+}
+
+func newCaches(l Limits) caches {
+	rounds := max(1, l.CachedRounds)
+	return caches{make(roundCache, min(rounds, 1024)), make(roundCache, rounds), make(transcriptCache, min(1+rounds/64, 64))}
+}
 
 // A roundCache has one slot for all the rounds that are equal modulo its length.
 // A hit takes no lock; of many who miss together, one renders.
@@ -155,7 +163,7 @@ func (s *server) fill(slot *roundSlot, number uint64) (r *rendered, err error) {
 }
 
 // A transcriptCache keeps the transcripts that many ask for at once.
-type transcriptCache [64]atomic.Pointer[transcript]
+type transcriptCache []atomic.Pointer[transcript]
 
 type transcript struct {
 	number uint64

@@ -24,7 +24,7 @@ type Limits struct {
 	Rate         int
 	Workers      int // large documents rendered at once, and as many transcripts
 	LargeBytes   int // of large documents on their way to readers; transcripts may take it to double
-	CachedRounds int // old rounds kept rendered
+	CachedRounds int // old rounds kept rendered; it sizes the other caches too
 
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
 	WriteTimeout time.Duration // for an answer to be taken
@@ -45,7 +45,7 @@ func MirrorLimits() Limits {
 // MemberLimits keep the public to a small part of one core.
 func MemberLimits() Limits {
 	return Limits{
-		Connections: 256, PerAddress: 128, Rate: 1000, Workers: 1, LargeBytes: 16 << 20, CachedRounds: 256,
+		Connections: 256, PerAddress: 128, Rate: 1000, Workers: 1, LargeBytes: 16 << 20, CachedRounds: 32,
 		SlowAfter: 2 * time.Second, ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, GoneAfter: time.Second,
 	}
 }
