@@ -59,6 +59,9 @@ func (m *Machine) interpolateBacklog() []curve.G1 {
 	}
 	var rounds [][]pvss.Share
 	for r := m.next; r < min(m.next+together, m.chain.FirstRound(m.chain.EpochOf(m.next)+1)) && m.shares[r] != nil; r++ {
+		if len(m.shares[r].shares) < m.chain.Quorum() {
+			break // this runs for every share, and the copy below was a third of a member's garbage
+		}
 		usable, _ := m.usable(m.shares[r])
 		if len(usable) < m.chain.Quorum() {
 			break
