@@ -33,7 +33,7 @@ type profile struct {
 
 var (
 	ample = profile{memtable: 16 << 20, cache: 16 << 20, files: 512}
-	lean  = profile{memtable: 256 << 10, cache: 3 << 20, files: 16, thorough: true}
+	lean  = profile{memtable: 256 << 10, cache: 9 << 18, files: 16, thorough: true}
 )
 
 func (s *Store) options(t *table) *pebble.Options {
