@@ -18,9 +18,10 @@ type Block struct {
 	Sets         []dealing.Set
 }
 
-// BlockSize is the length of every block of a chain but the first, which is shorter.
+// BlockSize is the length of every proposed block of a chain but the first, which is shorter.
 func BlockSize(c *beacon.Chain) int {
-	return c.Cap * (c.CertificateSize() + c.Scheme().CommitmentsSize() + c.Scheme().SharesSize())
+	s := c.Scheme()
+	return c.Cap * (c.CertificateSize() + s.CommitmentsSize() + s.HintsSize() + s.SharesSize())
 }
 
 // Bytes returns the block's encoding.
@@ -30,28 +31,41 @@ func (b *Block) Bytes() []byte {
 		parts = append(parts, cert)
 	}
 	for _, set := range b.Sets {
-		parts = append(parts, set.Commitments, set.Shares)
+		parts = append(parts, set.Commitments, set.Hints, set.Shares)
 	}
 	return slices.Concat(parts...)
 }
 
-// ParseBlock cuts up the block of a height, and goes on referring to data.
+// ParseBlock cuts up a block proposed at a height, and goes on referring to data.
 func ParseBlock(c *beacon.Chain, height uint64, data []byte) (*Block, error) {
-	certificates := c.Cap * c.CertificateSize()
-	sets := BlockSize(c) - certificates
+	return parseBlock(c, height, data, c.Scheme().HintsSize())
+}
+
+// ParseCertified is ParseBlock for a block from history, which has no hints:
+// nobody needs to check its shares again.
+func ParseCertified(c *beacon.Chain, height uint64, data []byte) (*Block, error) {
+	return parseBlock(c, height, data, 0)
+}
+
+func parseBlock(c *beacon.Chain, height uint64, data []byte, hints int) (*Block, error) {
+	certificates, commitments := c.Cap*c.CertificateSize(), c.Scheme().CommitmentsSize()
+	setSize := commitments + hints + c.Scheme().SharesSize()
 	if height == 1 {
 		certificates = 0
 	}
-	if len(data) != certificates+sets {
+	if len(data) != certificates+c.Cap*setSize {
 		return nil, errors.New("the block has the wrong length")
 	}
 	b := new(Block)
 	for cert := range slices.Chunk(data[:certificates], c.CertificateSize()) {
 		b.Certificates = append(b.Certificates, cert)
 	}
-	split := c.Scheme().CommitmentsSize()
-	for set := range slices.Chunk(data[certificates:], sets/c.Cap) {
-		b.Sets = append(b.Sets, dealing.Set{Commitments: set[:split:split], Shares: set[split:]})
+	for encoded := range slices.Chunk(data[certificates:], setSize) {
+		set := dealing.Set{Commitments: slices.Clip(encoded[:commitments]), Shares: encoded[commitments+hints:]}
+		if hints > 0 {
+			set.Hints = slices.Clip(encoded[commitments:][:hints])
+		}
+		b.Sets = append(b.Sets, set)
 	}
 	return b, nil
 }

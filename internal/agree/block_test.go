@@ -26,7 +26,9 @@ func TestWhatABlockMustHold(t *testing.T) {
 		"certificates swapped":      {func(b *Block) { slices.Reverse(b.Certificates) }, false},
 		"epochs swapped":            {func(b *Block) { slices.Reverse(b.Sets) }, false},
 		"a set replayed":            {func(b *Block) { _, b.Sets[1] = net.Epoch(1) }, false},
-		"another epoch's shares":    {func(b *Block) { b.Sets[1].Shares = b.Sets[0].Shares }, false},
+		"another epoch's shares":    {func(b *Block) { b.Sets[1].Shares, b.Sets[1].Hints = b.Sets[0].Shares, b.Sets[0].Hints }, false},
+		"another epoch's hints":     {func(b *Block) { b.Sets[1].Hints = b.Sets[0].Hints }, false},
+		"no hints":                  {func(b *Block) { b.Sets[0].Hints, b.Sets[1].Hints = nil, nil }, false},
 	} {
 		var b Block
 		for i, e := range before {

@@ -142,7 +142,7 @@ func (m *Machine) receiveHistory(from int, h *wire.History) error {
 // and checks their certificates. The quorum that signed them decided the block.
 func (m *Machine) checkHistory(h *wire.History) (*Block, []beacon.Epoch, error) {
 	c := m.Chain
-	b, err := ParseBlock(c, h.Height, h.Block)
+	b, err := ParseCertified(c, h.Height, h.Block)
 	if err != nil || len(h.Epochs) != c.Cap*c.EpochSize() {
 		return nil, nil, errors.New("wrong length")
 	}

@@ -73,27 +73,34 @@ func ParseG2(b []byte) (G2, error) {
 }
 
 // Decompress is ParseG1 without the subgroup check, which the caller owes.
-func Decompress(b []byte) (G1, error) {
-	var p G1
-	if !compressed(b, G1Size) {
+func Decompress(b []byte) (p G1, err error) {
+	var square fp.Element
+	if p.X, square, err = parseX(b); err != nil || p.Y.Sqrt(&square) == nil {
 		return p, ErrPoint
 	}
-	x := [G1Size]byte(b)
-	x[0] &^= flags
-	if p.X.SetBytesCanonical(x[:]) != nil {
-		return p, ErrPoint
-	}
-	y2 := fp.NewElement(4)
-	var x3 fp.Element
-	y2.Add(&y2, x3.Square(&p.X).Mul(&x3, &p.X))
-	if p.Y.Sqrt(&y2) == nil {
-		return p, ErrPoint
-	}
-	if p.Y.LexicographicallyLargest() != (b[0]&flagLargerY != 0) {
+	if p.Y.LexicographicallyLargest() != largerY(b) {
 		p.Y.Neg(&p.Y)
 	}
 	return p, nil
 }
+
+// parseX returns a compressed point's x, and what the square of its y must be.
+func parseX(b []byte) (x, square fp.Element, err error) {
+	if !compressed(b, G1Size) {
+		return x, square, ErrPoint
+	}
+	bare := [G1Size]byte(b)
+	bare[0] &^= flags
+	if x.SetBytesCanonical(bare[:]) != nil {
+		return x, square, ErrPoint
+	}
+	square.Square(&x).Mul(&square, &x).Add(&square, &four)
+	return x, square, nil
+}
+
+var four = fp.NewElement(4)
+
+func largerY(b []byte) bool { return b[0]&flagLargerY != 0 }
 
 // ParseWideG1 reads an uncompressed point, which spares a square root. It
 // checks that the point is on the curve; the caller owes the subgroup check.

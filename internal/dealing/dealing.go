@@ -91,7 +91,10 @@ func (s *Scheme) Parse(epoch uint64, dealing []byte) (pvss.Sharing, error) {
 	if err != nil {
 		return sharing, err
 	}
-	sharing.C, err = parseDealtRow(commitment, row)
+	if err := checkDealtRow(commitment, row); err != nil {
+		return sharing, err
+	}
+	sharing.C, err = curve.DecompressAll(row, nil)
 	return sharing, err
 }
 
@@ -121,22 +124,11 @@ func parseCommitment(commitment []byte) (sharing pvss.Sharing, err error) {
 	return sharing, err
 }
 
-func parseDealtRow(commitment, row []byte) ([]curve.G1, error) {
+func checkDealtRow(commitment, row []byte) error {
 	if curve.Hash("row", row) != [32]byte(commitment[atSharesHash:]) {
-		return nil, fmt.Errorf("dealer %d did not sign these shares", Dealer(commitment))
+		return fmt.Errorf("dealer %d did not sign these shares", Dealer(commitment))
 	}
-	return parseRow(row)
-}
-
-func parseRow(row []byte) ([]curve.G1, error) {
-	points := make([]curve.G1, len(row)/curve.G1Size)
-	for i := range points {
-		var err error
-		if points[i], err = curve.Decompress(row[i*curve.G1Size:][:curve.G1Size]); err != nil {
-			return nil, err
-		}
-	}
-	return points, nil
+	return nil
 }
 
 func appendRow(b []byte, points []curve.G1) []byte {

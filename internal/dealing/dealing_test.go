@@ -230,6 +230,7 @@ func benchmarkEpoch(b *testing.B, net *chaintest.Network) {
 		{"Choose", func() { s.Choose(epoch, dealings) }},
 		{"ChooseAmongCheats", func() { s.Choose(epoch, spoiled) }},
 		{"Verify", func() { chaintest.Must(s.Verify(epoch, *set)) }},
+		{"VerifyWithoutHints", func() { chaintest.Must(s.Verify(epoch, dealing.Set{Commitments: set.Commitments, Shares: set.Shares})) }},
 		{"VerifyAgain", func() { chaintest.Must(verifier.Verify(*set)) }},
 		{"VerifyCommitments", func() { chaintest.Must(s.VerifyCommitments(epoch, set.Commitments)) }},
 		{"OwnColumn", func() { chaintest.Must(s.R(*set)); chaintest.Must(s.Encrypted(*set, 0)) }},

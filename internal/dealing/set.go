@@ -15,6 +15,8 @@ import (
 type Set struct {
 	Commitments []byte // q of them, in increasing member order
 	Shares      []byte // a row for each commitment or, if mixed, for each round
+	// Hints, if not nil, make the shares quicker to read. They are proposed, but not kept.
+	Hints []byte
 }
 
 // CommitmentsSize is the length of a set's commitments.
@@ -27,6 +29,9 @@ func (s *Scheme) SharesSize() int {
 	}
 	return s.Committee.Threshold() * s.RowSize()
 }
+
+// HintsSize is the length of a set's hints.
+func (s *Scheme) HintsSize() int { return curve.HintsSize(s.SharesSize() / curve.G1Size) }
 
 // Choose is [Chooser.Choose], for a single attempt.
 func (s *Scheme) Choose(epoch uint64, dealings [][]byte) (set *Set, invalid []int) {
@@ -77,9 +82,8 @@ func (c *Chooser) Choose(dealings [][]byte) (set *Set, invalid []int) {
 	if s.Mixed {
 		rows = pvss.MixRows(rows, s.Rounds)
 	}
-	for _, row := range rows {
-		set.Shares = appendRow(set.Shares, row)
-	}
+	shares := slices.Concat(rows...)
+	set.Shares, set.Hints = appendRow(nil, shares), curve.Hints(shares)
 	return set, invalid
 }
 
@@ -183,15 +187,17 @@ func (ver *Verifier) Verify(set Set) (v []byte, err error) {
 	if s.Mixed {
 		sharings = rounds
 	}
-	for k := range sharings {
-		if row := set.Shares[k*s.RowSize():][:s.RowSize()]; s.Mixed {
-			sharings[k].C, err = parseRow(row)
-		} else {
-			sharings[k].C, err = parseDealtRow(set.Commitments[k*CommitmentSize:], row)
-		}
-		if err != nil {
+	for k := 0; k < len(sharings) && !s.Mixed; k++ {
+		if err := checkDealtRow(set.Commitments[k*CommitmentSize:], set.Shares[k*s.RowSize():][:s.RowSize()]); err != nil {
 			return nil, err
 		}
+	}
+	shares, err := curve.DecompressAll(set.Shares, set.Hints)
+	if err != nil {
+		return nil, err
+	}
+	for k := range sharings {
+		sharings[k].C = shares[k*s.Committee.Size():][:s.Committee.Size()]
 	}
 	if err := s.Committee.Check(sharings...); err != nil {
 		return nil, err
@@ -256,5 +262,5 @@ func column(table []byte, rowSize, offset int) ([]curve.G1, error) {
 	for row := range slices.Chunk(table, rowSize) {
 		points = append(points, row[offset:][:curve.G1Size]...)
 	}
-	return parseRow(points)
+	return curve.DecompressAll(points, nil)
 }

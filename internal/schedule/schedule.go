@@ -87,7 +87,7 @@ func (s Schedule) setSize() int {
 	if s.Form == beacon.FormMixed {
 		rows = s.RoundsPerEpoch
 	}
-	return beacon.Quorum(s.Members)*dealing.CommitmentSize + rows*s.Members*curve.G1Size
+	return beacon.Quorum(s.Members)*dealing.CommitmentSize + rows*s.Members*curve.G1Size + curve.HintsSize(rows*s.Members)
 }
 
 // Proposer returns who has the given turn at a height.

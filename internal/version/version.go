@@ -16,7 +16,7 @@ import (
 
 const (
 	// Wire changes whenever members could no longer understand each other.
-	Wire = 1
+	Wire = 2
 	// Disk changes whenever an older release could misread a data folder.
 	Disk = 2
 	// oldestDisk is still read. Such a folder is marked as of Disk before it is written to.

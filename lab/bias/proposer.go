@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/agree"
+	"tallyglass.example/tallyglass/internal/dealing"
 	"tallyglass.example/tallyglass/internal/order"
 	"tallyglass.example/tallyglass/internal/record"
 	"tallyglass.example/tallyglass/internal/schedule"
@@ -116,14 +117,21 @@ func (p *proposer) receive(ctx context.Context, l letter) error {
 	return nil
 }
 
+func sameSet(a, b dealing.Set) bool {
+	return bytes.Equal(a.Commitments, b.Commitments) && bytes.Equal(a.Shares, b.Shares)
+}
+
 // finish takes a certified block, and moves on to the next height.
 func (p *proposer) finish(ctx context.Context, h *wire.History) error {
-	block, err := agree.ParseBlock(p.Chain, h.Height, h.Block)
+	block, err := agree.ParseCertified(p.Chain, h.Height, h.Block)
 	if err != nil {
 		return err
 	}
-	if p.own != nil && bytes.Equal(p.own.Block, h.Block) {
-		p.note(decided)
+	if p.own != nil {
+		own, err := agree.ParseBlock(p.Chain, h.Height, p.own.Block)
+		if err == nil && slices.EqualFunc(own.Sets, block.Sets, sameSet) {
+			p.note(decided)
+		}
 	}
 	if slices.ContainsFunc(block.Sets, p.holdsForgery) {
 		p.note(forgery)

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/agree"
+	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/record"
 	"tallyglass.example/tallyglass/internal/wire"
 )
@@ -101,8 +103,8 @@ func badProposals(t *traitor) {
 		half := len(block) / 2
 		p := t.proposal(at, pick(t,
 			t.flip(block), t.flip(block),
-			slices.Concat(t.flip(block[:48]), block[48:]),                    // in the first certificate
-			slices.Concat(block[:len(block)-48], block[len(block)-96:][:48]), // one share in another's place
+			slices.Concat(t.flip(block[:48]), block[48:]), // in the first certificate
+			t.misplaceShare(at.Height, block),
 			block[:half], []byte{0}, slices.Concat(block, []byte{0}), // thin, and fat
 			slices.Concat(block[half:], block[:half]), t.noise(len(block)), t.flip(old),
 		))
@@ -112,6 +114,16 @@ func badProposals(t *traitor) {
 		t.allVote(at, record.Prevote, p.Head.Block, t.honest)
 		t.allVote(at, record.Precommit, p.Head.Block, t.honest)
 	})
+}
+
+// misplaceShare puts one share in another's place, and mends the hints, so that only the last step of a check finds it.
+func (t *traitor) misplaceShare(height uint64, block []byte) []byte {
+	b := must(agree.ParseBlock(t.chain, height, slices.Clone(block)))
+	set := &b.Sets[len(b.Sets)-1]
+	last := len(set.Shares) - curve.G1Size
+	copy(set.Shares[last:], set.Shares[last-curve.G1Size:last])
+	set.Hints = curve.Hints(must(curve.DecompressAll(set.Shares, nil)))
+	return b.Bytes()
 }
 
 // badPreviews uses the first turn twice. Ahead of time, a third of the members get an invalid
