@@ -1,8 +1,6 @@
 package reveal
 
 import (
-	"slices"
-
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/curve"
 	"tallyglass.example/tallyglass/internal/dealing"
@@ -36,16 +34,9 @@ type prepared struct {
 	encrypted map[int][]curve.G1 // of a raw set: by member, once a share of theirs was in doubt
 }
 
-// Prepare decrypts a member's shares of a sealed epoch.
-func Prepare(chain *beacon.Chain, sealed beacon.Epoch, set dealing.Set, self int, dk *curve.Secret) (Epoch, error) {
-	e := &prepared{scheme: chain.Scheme(), set: set, encrypted: map[int][]curve.G1{}}
-	for encoded := range slices.Chunk(sealed.V, curve.G2Size) {
-		v, err := curve.ParseG2(encoded)
-		if err != nil {
-			return nil, err
-		}
-		e.v = append(e.v, v)
-	}
+// Prepare decrypts a member's shares of a sealed epoch, for its rounds after opened.
+func Prepare(chain *beacon.Chain, sealed beacon.Epoch, set dealing.Set, self int, dk *curve.Secret, opened uint64) (Epoch, error) {
+	e := &prepared{v: make([]curve.G2, chain.RoundsPerEpoch), scheme: chain.Scheme(), set: set, encrypted: map[int][]curve.G1{}}
 	var err error
 	if e.r, err = e.scheme.R(set); err != nil {
 		return nil, err
@@ -54,6 +45,12 @@ func Prepare(chain *beacon.Chain, sealed beacon.Epoch, set dealing.Set, self int
 		return nil, err
 	}
 	for j := range e.own {
+		if chain.FirstRound(sealed.Header.Epoch)+uint64(j) <= opened {
+			continue
+		}
+		if e.v[j], err = curve.ParseG2(sealed.V[j*curve.G2Size:][:curve.G2Size]); err != nil {
+			return nil, err
+		}
 		if e.own[j], err = pvss.Decrypt(dk, e.r[j], e.own[j]); err != nil {
 			return nil, err
 		}

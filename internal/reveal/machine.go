@@ -39,6 +39,7 @@ type Machine struct {
 	chain    *beacon.Chain
 	schedule schedule.Schedule
 	self     int
+	others   []int // not only the peers: a new link carries shares before it counts as up
 	net      wire.Network
 	random   *rand.Rand
 
@@ -70,8 +71,14 @@ type Machine struct {
 // NewMachine returns the machine of a member that holds rounds up to newest.
 // random only picks whom to ask.
 func NewMachine(chain *beacon.Chain, self int, newest uint64, net wire.Network, random *rand.Rand) *Machine {
+	var others []int
+	for member := range chain.Size() {
+		if member != self {
+			others = append(others, member)
+		}
+	}
 	return &Machine{
-		chain: chain, schedule: schedule.Of(chain), self: self, net: net, random: random,
+		chain: chain, schedule: schedule.Of(chain), self: self, others: others, net: net, random: random,
 		next: newest + 1, released: newest, source: -1,
 		shares: map[uint64]*pile{}, level: map[int]bool{}, offers: map[int]*wire.Openings{},
 		latest: make([]uint64, chain.Size()), suspect: make([]uint64, chain.Size()),
@@ -187,7 +194,7 @@ func (m *Machine) Advance(now time.Time) (opened []beacon.Opening, wake time.Tim
 	}
 	opened, m.opened = m.opened, nil
 	wake = m.ask(now)
-	if e, _ := m.round(m.released + 1); e != nil && m.pipelineLow() {
+	if e, _ := m.round(m.released + 1); e != nil && m.refills(now) {
 		if at := m.releaseAt(m.released+1, now); at.Before(wake) {
 			wake = at
 		}
@@ -223,7 +230,7 @@ func (m *Machine) openReady(now time.Time) (more bool) {
 
 // release sends this member's shares before any work that could delay them.
 func (m *Machine) release(now time.Time) {
-	for r, low := m.released+1, m.pipelineLow(); low && r < m.next+Pipeline; r++ {
+	for r, low := m.released+1, m.refills(now); low && r < m.next+Pipeline; r++ {
 		if e, _ := m.round(r); e == nil || now.Before(m.releaseAt(r, now)) {
 			break
 		}
@@ -232,14 +239,21 @@ func (m *Machine) release(now time.Time) {
 	}
 	if len(m.unsent.Points) > 0 {
 		shares := m.unsent
-		m.net.Send(&shares, m.net.Peers()...)
+		m.net.Send(&shares, m.others...)
 		m.unsent = wire.Shares{}
 	}
 }
 
-// pipelineLow reports whether at most half of the pipeline is in use. Refilling it only
-// then lets a backlog's shares travel many to a message, which costs as much as one.
-func (m *Machine) pipelineLow() bool { return m.released < m.next+Pipeline/2 }
+// refills reports whether the pipeline takes more shares: when it is half empty or, if
+// it is empty, once all overdue epochs that fit in it are prepared. So a backlog's
+// shares travel many to a message, which costs as much as one.
+func (m *Machine) refills(now time.Time) bool {
+	if m.released >= m.next {
+		return m.released < m.next+Pipeline/2
+	}
+	unprepared, _ := m.Wants()
+	return m.chain.FirstRound(unprepared) > min(m.sealed, m.chain.RoundAt(now), m.next+Pipeline-1)
+}
 
 // releaseAt returns when the share of sealed round r may leave.
 func (m *Machine) releaseAt(r uint64, now time.Time) time.Time {
@@ -319,10 +333,13 @@ func (m *Machine) ask(now time.Time) time.Time {
 	few := min(len(peers), 3)
 	if within(now, m.askedAllAt, stalled) || within(now, m.openedAt, stalled) || within(now, overdue, patience) {
 		peers = peers[:few]
-	} else if m.askedAllAt = now; !m.halted(now) {
-		// The round may only be slow, and questions that cannot help would slow it more.
-		heard := func(member int) bool { return m.pile(m.next).state[member] != absent }
-		peers = append(peers[:few], slices.DeleteFunc(peers[few:], heard)...)
+	} else {
+		// Questions that cannot help would slow a slow round more. In a halt, a
+		// member that has sent its share is also asked whether it knows better.
+		heard := func(member int) bool {
+			return m.pile(m.next).state[member] != absent && (m.level[member] || !m.halted(now))
+		}
+		peers, m.askedAllAt = append(peers[:few], slices.DeleteFunc(peers[few:], heard)...), now
 	}
 	m.net.Send(want, peers...)
 	m.askedAt = now

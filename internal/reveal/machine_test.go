@@ -276,6 +276,42 @@ func TestABacklogsSharesTravelTogether(t *testing.T) {
 	}
 }
 
+// A recorder is a network on which members are linked, but no link counts as up yet.
+type recorder struct{ shares map[int][]*wire.Shares }
+
+func (recorder) Peers() []int { return nil }
+
+func (r recorder) Send(message wire.Message, to ...int) {
+	if shares, ok := message.(*wire.Shares); ok {
+		for _, member := range to {
+			r.shares[member] = append(r.shares[member], shares)
+		}
+	}
+}
+
+func TestAMemberThatStartsIntoABacklogSendsItInOneMessage(t *testing.T) {
+	for name, c := range map[string]struct{ due, sealed, epochs, rounds uint64 }{
+		"two epochs are due":     {5, 99, 2, 5},
+		"one is due":             {3, 99, 1, 3},
+		"more than will fit":     {90, 999, Pipeline/3 + 1, Pipeline},
+		"the second, not sealed": {4, 3, 1, 1}, // and the rest are paced
+	} {
+		s, net := seven(t), recorder{map[int][]*wire.Shares{}}
+		m, now := NewMachine(s.Chain, 0, 0, net, s.random), s.Due(c.due)
+		m.Sealed(c.sealed)
+		for epoch := range c.epochs {
+			if _, wake := m.Advance(now); len(net.shares) > 0 || !wake.After(now) {
+				t.Errorf("%s: with %d epochs prepared it sent shares, or would not sleep", name, epoch)
+			}
+			m.Add(s.epoch(epoch, 0))
+		}
+		m.Advance(now)
+		if got := net.shares[6]; len(got) != 1 || len(got[0].Points) != int(c.rounds)*curve.WideG1Size {
+			t.Errorf("%s: got %d messages, want one of %d shares", name, len(got), c.rounds)
+		}
+	}
+}
+
 // The real mathematics, uncached: one wrong share among a backlog's.
 func TestABacklogIsOpenedTogetherUnlessAShareIsWrong(t *testing.T) {
 	s := seven(t)

@@ -162,7 +162,7 @@ func (s *Service) load(number uint64) (Epoch, error) {
 	if err != nil {
 		return nil, err
 	}
-	return Prepare(s.Chain, sealed, dealing.Set{Commitments: shares.Commitments, Shares: shares.Encrypted}, s.Self, s.Key)
+	return Prepare(s.Chain, sealed, dealing.Set{Commitments: shares.Commitments, Shares: shares.Encrypted}, s.Self, s.Key, s.Store.Head().Round)
 }
 
 func (s *Service) write(ctx context.Context) error {

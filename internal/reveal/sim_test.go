@@ -53,7 +53,7 @@ func remember[T any](w *world, key question, compute func() T) T {
 func (w *world) epoch(number uint64, member int) Epoch {
 	return remember(w, question{what: "epoch", number: number, member: member}, func() Epoch {
 		e, set := w.Epoch(number)
-		return cached{chaintest.Must(Prepare(w.Chain, e, set, member, w.Keys[member].Decryption)), w, number}
+		return cached{chaintest.Must(Prepare(w.Chain, e, set, member, w.Keys[member].Decryption, 0)), w, number}
 	})
 }
 
