@@ -73,7 +73,7 @@ func (r *Run) Lapse() {
 		for _, p := range r.Net.Mirrors {
 			r.history.AddClaim(history.Claim{Duty: history.KeepsUp, Server: p.Name, From: r.calm, To: now})
 		}
-		r.calm = time.Time{}
+		r.calm, r.lapsed = time.Time{}, now
 	}
 }
 
@@ -147,13 +147,14 @@ func (r *Run) Sealed() uint64 {
 // schedule kept from then on. sealed is what [Run.Sealed] gave before the repair.
 func (r *Run) ExpectRecovery(sealed uint64, repair func()) {
 	from, stuck := time.Now(), r.history.Newest()
+	old := max(stuck, r.RoundAt(r.lapsed))
 	repair()
-	r.history.AddClaim(history.Claim{Duty: history.Resumes, From: from, To: from.Add(Resumption)})
+	r.history.AddClaim(history.Claim{Duty: history.Resumes, From: from, To: from.Add(Resumption), Old: old})
 	if sealed > r.Reserve() {
-		r.history.AddClaim(history.Claim{Duty: history.Clears, From: from, Round: min(r.RoundAt(from), sealed-r.Reserve())})
+		r.history.AddClaim(history.Claim{Duty: history.Clears, From: from, Round: min(r.RoundAt(from), sealed-r.Reserve()), Old: old})
 	}
 	// Waiting longer than is allowed shows by how much a limit was missed.
-	r.await("a new round", from.Add(4*Resumption), func() bool { return r.history.Newest() > stuck })
+	r.await("a new round", from.Add(4*Resumption), func() bool { return r.history.Newest() > old })
 	resumed, backlog := time.Now(), r.RoundAt(time.Now())-stuck
 	defer func() { r.history.AddClaim(history.Claim{Duty: history.Steady, From: resumed, To: time.Now()}) }()
 	r.await("the end of the backlog", resumed.Add(time.Duration(backlog)*check.MaxGap+r.WorstHeight()), func() bool {

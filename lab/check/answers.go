@@ -204,6 +204,14 @@ func (p progress) since(t time.Time) progress {
 	return p[i:]
 }
 
+// beyond returns the arrivals of later rounds than the one given.
+func (p progress) beyond(round uint64) progress {
+	for len(p) > 0 && p[0].round <= round {
+		p = p[1:]
+	}
+	return p
+}
+
 // before returns the highest round before t, or 0.
 func (p progress) before(t time.Time) uint64 {
 	if i := len(p) - len(p.since(t)); i > 0 {

@@ -51,6 +51,14 @@ func (s story) claim(d history.Duty, server string, from, to float64) {
 	s.AddClaim(history.Claim{Duty: d, Server: server, From: at(from), To: at(to), Round: 22})
 }
 
+// repair follows a crash at the moment when round 5 opened. Nobody saw that round,
+// but the first member to start serves it from its disk.
+func (s story) repair(when float64) {
+	s.AddClaim(history.Claim{Duty: history.Resumes, From: at(when), To: at(when + 15), Old: 5})
+	s.AddClaim(history.Claim{Duty: history.Clears, From: at(when), Round: 22, Old: 5})
+	s.serve(5, 5, when+1, 0)
+}
+
 func (s story) sent(m history.Message, number uint64, turn int, content string, when float64) {
 	s.AddSent(history.Sent{Member: 1, Message: m, Number: number, Turn: turn, Content: content, At: at(when)})
 }
@@ -226,6 +234,18 @@ var plantedClaims = []plant{
 		s.serve(5, 5, 36, 0)
 		s.claim(history.Resumes, "", 20, 35)
 	}, []Promise{Recovers}},
+	{"a late resumption, behind a round from before the crash", func(s story) {
+		s.repair(44)
+		s.serve(6, 22, 59.1, 0.01)
+	}, []Promise{Recovers}},
+	{"a slow backlog, behind a round from before the crash", func(s story) {
+		s.repair(44)
+		s.serve(6, 22, 51, 0.11)
+	}, []Promise{Recovers}},
+	{"none: a quick backlog, behind a round from before the crash", func(s story) {
+		s.repair(44)
+		s.serve(6, 22, 51, 0.09)
+	}, nil},
 	{"a slow backlog", func(s story) {
 		s.serve(5, 22, 45, 0.11)
 		s.claim(history.Clears, "", 44, 0)

@@ -22,7 +22,7 @@ func (j *judge) judgeClaim(c history.Claim) {
 	case history.Readable:
 		j.judgeReadable(c)
 	case history.Resumes:
-		next := j.arrivals.since(c.From)
+		next := j.arrivals.since(c.From).beyond(c.Old)
 		j.require(Recovers, len(next) > 0 && !next[0].at.After(c.To), "no new round within %v of the repair at %v", c.To.Sub(c.From), j.at(c.From))
 		if len(next) > 0 {
 			j.Figures.Resumed = max(j.Figures.Resumed, next[0].at.Sub(c.From))
@@ -103,7 +103,7 @@ func (j *judge) judgeReadable(c history.Claim) {
 }
 
 func (j *judge) judgeClearing(c history.Claim) {
-	backlog := j.arrivals.since(c.From)
+	backlog := j.arrivals.since(c.From).beyond(c.Old)
 	// Over a few rounds, the rate says more about when the last member came back.
 	if len(backlog) == 0 || c.Round < backlog[0].round+MinClearing {
 		return

@@ -114,6 +114,9 @@ type Claim struct {
 	From   time.Time `json:"from"`
 	To     time.Time `json:"to,omitzero"`
 	Round  uint64    `json:"round,omitzero"`
+	// Old is the last round that may have opened before a halt. A disk can give it
+	// with no quorum, so it neither resumes the beacon nor begins a backlog.
+	Old uint64 `json:"old,omitzero"`
 }
 
 // An Event is something done to the cluster. It is for people, and is not judged.
