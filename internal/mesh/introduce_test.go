@@ -12,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/chaintest"
+	"tallyglass.example/tallyglass/internal/version"
 )
 
 // outsider is a member's key with no mesh running.
@@ -41,7 +42,7 @@ func TestALaterReleaseIsRefusedByNameAndSeldomLogged(t *testing.T) {
 		for range 15 {
 			conn := tls.Client(chaintest.Must(w.dial(t.Context(), 1)), later)
 			fmt.Fprintf(conn, "%-128s", fmt.Sprintf("wire 99 chain %v time 0\n", four().Hash()))
-			if reply, _ := io.ReadAll(conn); !bytes.HasPrefix(reply, []byte("wire 1 chain ")) {
+			if reply, _ := io.ReadAll(conn); !bytes.HasPrefix(reply, fmt.Appendf(nil, "wire %d chain ", version.Wire)) {
 				t.Fatalf("the reply is %q", reply)
 			}
 			time.Sleep(time.Minute)
