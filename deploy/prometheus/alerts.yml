@@ -4,7 +4,10 @@ groups:
   - name: tallyglass
     rules:
       - alert: TallyglassHalted
-        expr: tallyglass_lag_seconds > 10 and changes(tallyglass_round[30s]) == 0
+        # A process that is just back has too few samples to show a change.
+        expr: >
+          tallyglass_lag_seconds > 10 and changes(tallyglass_round[30s]) == 0
+          unless min_over_time(up[30s]) == 0
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.instance }} has no new round"

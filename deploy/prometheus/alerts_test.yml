@@ -20,6 +20,22 @@ tests:
         exp_alerts:
           - {exp_labels: {instance: bad, severity: page}, exp_annotations: {summary: bad has no new round}}
 
+  - name: a halt that a member wakes into, but not the waking
+    interval: 10s
+    input_series:
+      - {series: 'up{instance="bad"}', values: 1 0x4 1x9}
+      - {series: 'tallyglass_lag_seconds{instance="bad"}', values: 0 stale _x4 58+10x9}
+      - {series: 'tallyglass_round{instance="bad"}', values: 7 stale _x4 7x9}
+      - {series: 'up{instance="woken"}', values: 1 0x4 1x9}
+      - {series: 'tallyglass_lag_seconds{instance="woken"}', values: 0 stale _x4 58 0x8}
+      - {series: 'tallyglass_round{instance="woken"}', values: 7 stale _x4 7 42+5x8}
+    alert_rule_test:
+      - {alertname: TallyglassHalted, eval_time: 60s}
+      - alertname: TallyglassHalted
+        eval_time: 90s
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: page}, exp_annotations: {summary: bad has no new round}}
+
   - name: the margin, as a network of 120 decays
     interval: 1m
     input_series:

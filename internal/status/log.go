@@ -31,7 +31,7 @@ func (w *Watch) log(r *Report) {
 			missing = append(missing, m.Name)
 		}
 	}
-	if slices.Equal(missing, w.logged.missing) || time.Since(w.logged.at) < logAfter {
+	if w.waking() || slices.Equal(missing, w.logged.missing) || time.Since(w.logged.at) < logAfter {
 		return
 	}
 	if w.logged.at, w.logged.missing = time.Now(), missing; missing == nil {

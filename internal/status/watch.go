@@ -18,6 +18,9 @@ import (
 
 const (
 	tick = time.Second
+	// A longer gap between ticks means that this process was paused. A shorter
+	// pause cannot make a round look as late as a halt does.
+	pause = 2500 * time.Millisecond
 )
 
 // Config is what a Watch observes.
@@ -42,13 +45,14 @@ type Watch struct {
 	report  atomic.Pointer[published]
 
 	// The rest belongs to Run.
-	round      uint64
-	storedAt   time.Time
-	lag        time.Duration
-	ownShareAt time.Time // as of the last tick, so that others' have had time to arrive
-	pulsedAt   time.Time
-	voting     bool // as last told
-	logged     logged
+	tickedAt, wokeAt time.Time // wokeAt ends the last pause, or is the start
+	round            uint64
+	storedAt         time.Time
+	lag              time.Duration
+	ownShareAt       time.Time // as of the last tick, so that others' have had time to arrive
+	pulsedAt         time.Time
+	voting           bool // as last told
+	logged           logged
 }
 
 // New returns a watch whose report has every other member unreachable.
@@ -56,6 +60,7 @@ func New(cfg Config) *Watch {
 	w := &Watch{
 		Config: cfg, started: cfg.Now(), quiet: max(5*time.Second, 2*cfg.Chain.Period()+time.Second),
 		peers: make([]peer, cfg.Chain.Size()), round: cfg.Head().Round, storedAt: time.Now(),
+		tickedAt: time.Now(), wokeAt: time.Now(),
 	}
 	for i := range w.peers {
 		w.peers[i].init(w.started)
@@ -99,6 +104,10 @@ func (w *Watch) Run(ctx context.Context) {
 
 func (w *Watch) update(linked []int) {
 	now, c := w.Now(), w.Chain
+	if time.Since(w.tickedAt) > pause {
+		w.wokeAt = time.Now()
+	}
+	w.tickedAt = time.Now()
 	sealed := c.RoundsThrough(w.Head().Sealed)
 	overdue := now.Sub(c.Due(w.round + 1))
 	r := &Report{
@@ -126,7 +135,7 @@ func (w *Watch) update(linked []int) {
 
 func (w *Watch) state(overdue time.Duration) string {
 	switch late := overdue > 3*time.Second; {
-	case late && time.Since(w.storedAt) > w.quiet && !w.behind():
+	case late && time.Since(w.storedAt) > w.quiet && !w.behind() && !w.waking():
 		return Halted
 	case late:
 		return CatchingUp
@@ -135,6 +144,10 @@ func (w *Watch) state(overdue time.Duration) string {
 	}
 	return OnTime
 }
+
+// waking reports whether this member has yet to listen for long enough since a
+// pause. What it did not hear meanwhile says nothing of the others.
+func (w *Watch) waking() bool { return time.Since(w.wokeAt) <= w.quiet }
 
 // behind reports whether an honest member is far ahead of this one.
 func (w *Watch) behind() bool {

@@ -27,7 +27,8 @@ var chain = sync.OnceValue(func() *beacon.Chain {
 // An actor is how a member behaves.
 type actor struct {
 	dead, paused, mute, abstains, otherVersion bool
-	stale                                      uint64 // rounds by which its shares are behind
+	stale                                      uint64        // rounds by which its shares are behind
+	frozen                                     chan struct{} // until it is closed
 	skew                                       time.Duration
 }
 
@@ -65,7 +66,15 @@ type seat struct {
 	self int
 }
 
+// Peers blocks while the member is frozen, and so stops its watch as a pause would.
 func (s seat) Peers() []int {
+	if thaw := s.actor(s.self).frozen; thaw != nil {
+		<-thaw
+	}
+	return s.linked()
+}
+
+func (s seat) linked() []int {
 	return slices.DeleteFunc([]int{0, 1, 2, 3, 4, 5, 6}, func(i int) bool { return i == s.self || s.actor(i).dead || s.actor(s.self).dead })
 }
 
@@ -92,9 +101,9 @@ func (s *stage) reveal() {
 	}
 	for i := range s.watches {
 		a, from := s.actor(i), seat{s, i}
-		from.Send(&wire.WantRounds{First: head.Round + 1}, from.Peers()...)
+		from.Send(&wire.WantRounds{First: head.Round + 1}, from.linked()...)
 		if head.Sealed > 0 && !a.mute {
-			from.Send(&wire.Shares{First: head.Round + 1 - a.stale, Points: make([]byte, curve.WideG1Size)}, from.Peers()...)
+			from.Send(&wire.Shares{First: head.Round + 1 - a.stale, Points: make([]byte, curve.WideG1Size)}, from.linked()...)
 			if !a.dead && !a.paused && a.stale == 0 {
 				sharing++
 			}
@@ -246,6 +255,43 @@ func TestAMemberThatIsBehindDoesNotCryHalt(t *testing.T) {
 			}
 		}
 		s.want(s.watches[0].Report(), CatchingUp, 2)
+	})
+}
+
+// freeze stops member 0 for a minute in which it stores no round, and wakes it with no link.
+func (s *stage) freeze() {
+	thaw := make(chan struct{})
+	s.set(actor{frozen: thaw}, 0)
+	time.Sleep(time.Minute)
+	s.set(actor{dead: true}, 0)
+	close(thaw)
+	synctest.Wait()
+}
+
+func TestAMemberThatWakesDoesNotCryHalt(t *testing.T) {
+	play(t, func(s *stage) {
+		s.set(actor{dead: true}, 3) // long enough to be logged, but unseen
+		s.run(2)
+		s.freeze()
+		for range 4 {
+			s.want(s.watches[0].Report(), CatchingUp, -4)
+			time.Sleep(time.Second)
+		}
+		s.set(actor{}, 0, 3)
+		if s.want(s.run(10), OnTime, 2); s.log.Len() > 0 {
+			s.t.Errorf("it logged %q", &s.log)
+		}
+	})
+}
+
+func TestAMemberThatWakesIntoAHaltSaysSo(t *testing.T) {
+	play(t, func(s *stage) {
+		s.freeze()
+		s.set(actor{}, 0)
+		s.set(actor{dead: true}, 1, 2, 3)
+		if s.want(s.run(6), Halted, -1); strings.Count(s.log.String(), "has halted") != 1 {
+			s.t.Errorf("it logged %q", &s.log)
+		}
 	})
 }
 
