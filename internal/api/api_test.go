@@ -110,6 +110,23 @@ func TestEveryDocument(t *testing.T) {
 	}
 }
 
+// Its length is announced before it is rendered, across more digits of round and epoch.
+func TestALongRange(t *testing.T) {
+	s := start(t)
+	s.Open(22)
+	var list, binary []byte
+	for number := uint64(2); number <= 22; number++ {
+		list, binary = append(append(list, ','), round(number).JSON()...), append(binary, round(number).Bytes()...)
+	}
+	url := s.URL + "/v1/rounds?from=2&count="
+	for accept, want := range map[string][]byte{"*/*": fmt.Appendf(nil, "[%s]\n", list[1:]), api.Binary: binary} {
+		a := get(url+"21", "Accept", accept)
+		expect(t, accept, a, 200, want)
+		expect(t, "by its tag", get(url+"21", "Accept", accept, "If-None-Match", a.Header.Get("ETag")), 304, []byte{})
+		expect(t, "a shorter one", get(url+"20", "Accept", accept, "If-None-Match", a.Header.Get("ETag")), 200, nil)
+	}
+}
+
 func TestWrongRequests(t *testing.T) {
 	s := start(t)
 	s.Open(3)

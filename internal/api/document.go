@@ -24,67 +24,45 @@ const (
 
 // A document is an answer, rendered.
 type document struct {
-	body         []byte
+	body []byte
+	heading
+}
+
+// A heading is what an answer's headers say of its body.
+type heading struct {
 	etag         string
 	tag, content string // lines of header
 }
 
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
-
-// newDocument derives the tag from the bytes alone, so all servers agree on it.
-// Two checksums give 64 bits, and cost next to nothing even on a megabyte.
 func newDocument(body []byte, mediaType string) *document {
-	etag := fmt.Sprintf(`"%08x%08x"`, crc32.ChecksumIEEE(body), crc32.Checksum(body, castagnoli))
-	return &document{body, etag, "ETag: " + etag + "\r\nVary: Accept\r\n", content(mediaType, body)}
+	return &document{body, newHeading(body, mediaType, len(body))}
 }
 
-func content(mediaType string, body []byte) string {
-	return "Content-Type: " + mediaType + "\r\nContent-Length: " + strconv.Itoa(len(body)) + "\r\n"
+var castagnoli = crc32.MakeTable(crc32.Castagnoli)
+
+// newHeading derives the tag from bytes alone, so all servers agree on it.
+// Two checksums give 64 bits, and cost next to nothing even on a megabyte.
+func newHeading(tagged []byte, mediaType string, length int) heading {
+	etag := fmt.Sprintf(`"%08x%08x"`, crc32.ChecksumIEEE(tagged), crc32.Checksum(tagged, castagnoli))
+	return heading{etag, "ETag: " + etag + "\r\nVary: Accept\r\n", content(mediaType, length)}
+}
+
+func content(mediaType string, length int) string {
+	return "Content-Type: " + mediaType + "\r\nContent-Length: " + strconv.Itoa(length) + "\r\n"
 }
 
 func (x *exchange) send(doc *document, caching string) {
-	if held := x.header.Peek("If-None-Match"); len(held) > 0 && (bytes.Contains(held, []byte(doc.etag)) || string(held) == "*") {
+	if x.holds(doc.heading) {
 		x.reply(http.StatusNotModified, nil, caching, doc.tag)
 	} else {
 		x.reply(http.StatusOK, doc.body, caching, doc.tag, doc.content)
 	}
 }
 
-// sendLarge renders a document in its turn, and sends it within the budget of
-// bytes, which it holds until the reader has taken them or is cut off.
-func (x *exchange) sendLarge(caching string, render func() (*document, error)) error {
-	return x.sendWithin(x.large, x.limits.LargeBytes, caching, render)
-}
-
-func (x *exchange) sendWithin(q *queue, budget int, caching string, render func() (*document, error)) error {
-	var doc *document
-	err := q.run(func() (err error) {
-		if !x.outgoing.makeRoom(budget, x.limits.SlowAfter) {
-			return errBusy
-		}
-		if doc, err = render(); err == nil {
-			x.outgoing.add(x.conn, len(doc.body))
-		}
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	defer x.outgoing.remove(x.conn)
-	x.charge(len(doc.body))
-	x.send(doc, caching)
-	return nil
-}
-
-// sendAtOnce is for the small documents that keep mirrors up to date.
-func (x *exchange) sendAtOnce(caching string, render func() (*document, error)) error {
-	doc, err := render()
-	if err != nil {
-		return err
-	}
-	x.charge(len(doc.body))
-	x.send(doc, caching)
-	return nil
+// holds reports whether the client says that it has the body already.
+func (x *exchange) holds(h heading) bool {
+	held := x.header.Peek("If-None-Match")
+	return len(held) > 0 && (bytes.Contains(held, []byte(h.etag)) || string(held) == "*")
 }
 
 // A rendered round is in every form that a reader can ask for.

@@ -40,7 +40,7 @@ func (x *exchange) getEpoch(name []byte, part string) error {
 		return err
 	}
 	binary := x.wantsBinary()
-	return x.sendLarge(cacheForever, func() (*document, error) { return render(epoch, binary) })
+	return x.sendShelved(x.large, cacheForever, func() (*document, error) { return render(epoch, binary) })
 }
 
 func (x *exchange) awaitSeal(height uint64, wait time.Duration) error {
@@ -97,23 +97,24 @@ func (x *exchange) getSeals() error {
 	}
 	head := x.Store.Head().Sealed
 	last, caching := clip(last, head)
-	render := func() (*document, error) {
-		body := make([]byte, 0, int(last-q.from+1)*x.Chain.SealSize())
-		for height := q.from; height <= last; height++ {
-			seal, err := x.Store.Seal(height)
-			if err != nil {
-				return nil, err
-			}
-			body = append(body, seal.Bytes()...)
-		}
-		return newDocument(body, Binary), nil
-	}
+	seals := series{q.from, last, int(last-q.from+1) * x.Chain.SealSize(), Binary, x.appendSeals}
 	if q.from < head {
-		return x.sendLarge(caching, render)
+		return x.sendSeries(seals, caching)
 	}
-	// Without the newest seal the mirrors below this server would stop, so
-	// readers that stall on large answers must not be able to hold it up.
-	return x.sendAtOnce(caching, render)
+	// Without the newest seal the mirrors below this server would stop, so a
+	// queue of large reads must not be able to hold it up.
+	return x.sendAtOnce(seals, caching)
+}
+
+func (s *server) appendSeals(b []byte, first, last uint64) ([]byte, error) {
+	for height := first; height <= last; height++ {
+		seal, err := s.Store.Seal(height)
+		if err != nil {
+			return nil, err
+		}
+		b = append(b, seal.Bytes()...)
+	}
+	return b, nil
 }
 
 // fewOpenings are sent without queueing behind large reads: that is how the
@@ -135,16 +136,18 @@ func (x *exchange) getOpenings() error {
 	}
 	head := x.Store.Head().Round
 	last, caching := clip(last, head)
-	render := func() (*document, error) {
-		openings, err := x.Store.Openings(q.from, last)
-		body := make([]byte, 0, len(openings)*len(beacon.Opening{}))
-		for _, opening := range openings {
-			body = append(body, opening[:]...)
-		}
-		return newDocument(body, Binary), err
-	}
+	openings := series{q.from, last, int(last-q.from+1) * len(beacon.Opening{}), Binary, x.appendOpenings}
 	if head-q.from >= fewOpenings {
-		return x.sendLarge(caching, render)
+		return x.sendSeries(openings, caching)
 	}
-	return x.sendAtOnce(caching, render)
+	return x.sendAtOnce(openings, caching)
+}
+
+func (s *server) appendOpenings(b []byte, first, last uint64) ([]byte, error) {
+	openings, err := s.Store.Openings(first, last)
+	b = slices.Grow(b, len(openings)*len(beacon.Opening{}))
+	for _, opening := range openings {
+		b = append(b, opening[:]...)
+	}
+	return b, err
 }

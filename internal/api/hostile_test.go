@@ -10,7 +10,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
-	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -115,8 +114,8 @@ func startOnPipes(t testing.TB, change func(*api.Limits)) (s *apitest.Server, di
 	return s, func() net.Conn { return chaintest.Must(l.Dial()) }
 }
 
-func TestStalledLargeReadsDelayNoRound(t *testing.T) {
-	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout, l.SlowAfter = 1, time.Hour, time.Hour })
+func TestStalledReadersDenyNobody(t *testing.T) {
+	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.Workers, l.WriteTimeout = 1, 1, time.Hour })
 	s.Open(12)
 	ask := func(path string) apitest.Answer {
 		c := dial()
@@ -124,69 +123,24 @@ func TestStalledLargeReadsDelayNoRound(t *testing.T) {
 		request(c, path)
 		return answer(c)
 	}
-	// A reader may stall on a small refusal, if a probe held the budget just then.
-	// So each probe brings another.
-	var deaf []net.Conn
-	apitest.Eventually(t, "the budget is spent", func() bool {
-		if ask("/v1/rounds/1/transcript").Status == 503 {
-			return true
+	paths := []string{"/v1/rounds?from=1", "/v1/rounds/1/transcript", "/v1/epochs/1/shares", "/v1/seals?from=1&count=3"}
+	want := map[string][]byte{}
+	for _, path := range paths {
+		want[path] = ask(path).Body
+	}
+	for i := range 20 {
+		deaf := dial()
+		t.Cleanup(func() { deaf.Close() })
+		go io.WriteString(deaf, strings.Repeat("GET "+paths[i%len(paths)]+" HTTP/1.1\r\nHost: x\r\n\r\n", 50))
+		for _, path := range paths {
+			expect(t, path, ask(path), 200, want[path])
 		}
-		c := dial()
-		deaf = append(deaf, c)
-		go func() {
-			for _, err := c.Write(nil); err == nil; {
-				_, err = fmt.Fprint(c, "GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n")
-			}
-		}()
-		return false
-	})
+	}
 	s.Open(13)
 	expect(t, "the newest round", ask("/v1/rounds/13"), 200, round(13).JSON())
 	expect(t, "a mirror's opening", ask("/v1/openings?from=13"), 200, round(13).Proof.Opening[:])
 	newest := s.Store.Head().Sealed
 	expect(t, "a mirror's seal", ask(fmt.Sprint("/v1/seals?from=", newest)), 200, network.Seal(newest).Bytes())
-	for _, c := range deaf {
-		c.Close()
-	}
-	apitest.Eventually(t, "the budget is back", func() bool { return ask("/v1/rounds/1/transcript").Status == 200 })
-}
-
-func TestStalledRangesLeaveRoomForTranscripts(t *testing.T) {
-	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout, l.SlowAfter = 64<<10, time.Hour, time.Hour })
-	s.Open(12)
-	status := func(path string) int {
-		c := dial()
-		defer c.Close()
-		request(c, path)
-		return answer(c).Status
-	}
-	apitest.Eventually(t, "the budget is spent", func() bool {
-		deaf := dial()
-		t.Cleanup(func() { deaf.Close() })
-		go io.WriteString(deaf, strings.Repeat("GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n", 50))
-		return status("/v1/rounds?from=1") == 503 && status("/v1/rounds?from=2") == 503
-	})
-	if got := status("/v1/rounds/1/transcript"); got != 200 {
-		t.Errorf("a transcript got %d", got)
-	}
-}
-
-func TestStalledReadersLoseTheBudgetToOthers(t *testing.T) {
-	s, dial := startOnPipes(t, func(l *api.Limits) { l.LargeBytes, l.WriteTimeout = 1, time.Hour })
-	s.Open(12)
-	status := func() int {
-		c := dial()
-		defer c.Close()
-		request(c, "/v1/rounds/1/transcript")
-		return answer(c).Status
-	}
-	apitest.Eventually(t, "the budget is spent", func() bool {
-		deaf := dial()
-		t.Cleanup(func() { deaf.Close() })
-		go io.WriteString(deaf, strings.Repeat("GET /v1/rounds?from=1 HTTP/1.1\r\nHost: x\r\n\r\n", 50))
-		return slices.Equal([]int{status(), status(), status()}, []int{503, 503, 503})
-	})
-	apitest.Eventually(t, "another reader is served", func() bool { return status() == 200 })
 }
 
 func TestAReaderThatNeverReadsIsCutOff(t *testing.T) {

@@ -5,8 +5,6 @@ import (
 	"net"
 	"net/netip"
 	"runtime"
-	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -23,12 +21,11 @@ type Limits struct {
 	// answer counts as many, and new connections get a quarter of it.
 	Rate         int
 	Workers      int // large documents rendered at once, and as many transcripts
-	LargeBytes   int // of large documents on their way to readers; transcripts may take it to double
+	LargeBytes   int // of large documents kept whole on their way to readers
 	CachedRounds int // old rounds kept rendered; it sizes the other caches too
 
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
-	WriteTimeout time.Duration // for an answer to be taken
-	SlowAfter    time.Duration // for a large one, while others need its share of LargeBytes
+	WriteTimeout time.Duration // for an answer to be taken, or each piece of a large one
 	// GoneAfter is how often a held request looks whether its client has hung up.
 	// A mirror's is longer than the usual period, so its crowd never has to look.
 	GoneAfter time.Duration
@@ -38,7 +35,7 @@ type Limits struct {
 func MirrorLimits() Limits {
 	return Limits{
 		Connections: 18000, Workers: max(1, runtime.GOMAXPROCS(0)/4), LargeBytes: 64 << 20, CachedRounds: 8192,
-		SlowAfter: 2 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, GoneAfter: 3 * time.Second,
+		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, GoneAfter: 3 * time.Second,
 	}
 }
 
@@ -46,13 +43,13 @@ func MirrorLimits() Limits {
 func MemberLimits() Limits {
 	return Limits{
 		Connections: 256, PerAddress: 128, Rate: 1000, Workers: 1, LargeBytes: 16 << 20, CachedRounds: 32,
-		SlowAfter: 2 * time.Second, ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, GoneAfter: time.Second,
+		ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, GoneAfter: time.Second,
 	}
 }
 
 var reservedLimits = Limits{
 	Connections: 256, Workers: 1, LargeBytes: 16 << 20,
-	SlowAfter: 2 * time.Second, ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, GoneAfter: 3 * time.Second,
+	ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, GoneAfter: 3 * time.Second,
 }
 
 const (
@@ -84,18 +81,19 @@ func fitFileLimit(wanted int, log *slog.Logger) int {
 // A door is one way in, with its own budgets.
 type door struct {
 	*server
-	limits   Limits
-	roster   roster
-	rate     *rate.Limiter // nil for no limit
-	disk     *queue        // for old rounds
-	large    *queue
-	proofs   *queue // for transcripts
-	outgoing outgoing
+	limits Limits
+	roster roster
+	rate   *rate.Limiter // nil for no limit
+	disk   *queue        // for old rounds
+	large  *queue
+	proofs *queue // for transcripts
+	shelf  shelf
 }
 
 func (s *server) newDoor(l Limits) *door {
 	d := &door{server: s, limits: l, disk: newQueue(8*l.Workers, 4096), large: newQueue(l.Workers, 1024), proofs: newQueue(l.Workers, 1024)}
 	d.roster.open, d.roster.byAddress = map[net.Conn]struct{}{}, map[netip.Prefix]int{}
+	d.shelf.room = l.LargeBytes
 	if l.Rate > 0 {
 		d.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)
 	}
@@ -103,51 +101,12 @@ func (s *server) newDoor(l Limits) *door {
 }
 
 // charge counts a large answer against the rate, going into debt if need be.
-func (d *door) charge(bytes int) {
-	if d.rate != nil {
-		d.rate.ReserveN(time.Now(), min(bytes/bytesPerToken, d.rate.Burst()))
+// It returns how long the debt will last.
+func (d *door) charge(bytes int) time.Duration {
+	if d.rate == nil {
+		return 0
 	}
-}
-
-// outgoing is the large answers on their way to readers, oldest first.
-type outgoing struct {
-	mu      sync.Mutex
-	answers []largeAnswer
-	bytes   int
-}
-
-type largeAnswer struct {
-	conn  net.Conn
-	bytes int
-	since time.Time
-}
-
-func (o *outgoing) add(c net.Conn, bytes int) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.answers, o.bytes = append(o.answers, largeAnswer{c, bytes, time.Now()}), o.bytes+bytes
-}
-
-func (o *outgoing) remove(c net.Conn) {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	if i := slices.IndexFunc(o.answers, func(a largeAnswer) bool { return a.conn == c }); i >= 0 {
-		o.bytes -= o.answers[i].bytes
-		o.answers = slices.Delete(o.answers, i, i+1)
-	}
-}
-
-// makeRoom reports whether another answer fits the budget. It cuts off the
-// slowest readers if need be, or a few that never read would hold it all.
-func (o *outgoing) makeRoom(budget int, slowAfter time.Duration) bool {
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for o.bytes >= budget && len(o.answers) > 0 && time.Since(o.answers[0].since) > slowAfter {
-		go o.answers[0].conn.Close() // closing TLS may block
-		o.bytes -= o.answers[0].bytes
-		o.answers = slices.Delete(o.answers, 0, 1)
-	}
-	return o.bytes < budget
+	return d.rate.ReserveN(time.Now(), min(bytes/bytesPerToken, d.rate.Burst())).Delay()
 }
 
 // A queue runs a few jobs at once, and lets a bounded number wait a bounded time.
@@ -171,6 +130,15 @@ func (q *queue) run(job func() error) error {
 			return errBusy
 		}
 	}
+	defer func() { <-q.running }()
+	return job()
+}
+
+// resume runs a job for an answer that has begun, and so can no longer be refused.
+func (q *queue) resume(job func() error) error {
+	q.waiting.Add(1)
+	q.running <- struct{}{}
+	q.waiting.Add(-1)
 	defer func() { <-q.running }()
 	return job()
 }

@@ -60,5 +60,5 @@ func (x *exchange) refuse(err error) {
 	} else if p == errMethod {
 		more = "Allow: " + methods + "\r\n"
 	}
-	x.reply(p.Status, body, cacheNever, content(typeProblem, body), more)
+	x.reply(p.Status, body, cacheNever, content(typeProblem, len(body)), more)
 }

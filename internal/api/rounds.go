@@ -43,7 +43,7 @@ func (x *exchange) getHealth() error {
 		return &problem{http.StatusServiceUnavailable, fmt.Sprintf("round %d is late", head+1), time.Second}
 	}
 	body := fmt.Appendf(nil, "{\"round\":%d}\n", head)
-	x.reply(http.StatusOK, body, cacheNever, content(typeJSON, body))
+	x.reply(http.StatusOK, body, cacheNever, content(typeJSON, len(body)))
 	return nil
 }
 
@@ -166,9 +166,8 @@ func (x *exchange) getTranscript(name []byte) error {
 	if err != nil {
 		return err
 	}
-	// A transcript is small beside the largest range. With a queue and headroom
-	// of its own, readers who stall on ranges or shares cannot shut it out.
-	return x.sendWithin(x.proofs, 2*x.limits.LargeBytes, caching, func() (*document, error) {
+	// With a queue of its own, a transcript never waits behind ranges or shares.
+	return x.sendShelved(x.proofs, caching, func() (*document, error) {
 		slot := &x.transcripts[number%uint64(len(x.transcripts))]
 		if t := slot.Load(); t != nil && t.number == number {
 			return t.document, nil
@@ -213,8 +212,14 @@ func (x *exchange) getRange() error {
 		return err
 	}
 	last, caching := clip(last, x.Store.Head().Round)
-	binary := x.wantsBinary()
-	return x.sendLarge(caching, func() (*document, error) { return x.renderRange(q.from, last, binary) })
+	if x.wantsBinary() {
+		return x.sendSeries(series{q.from, last, int(last-q.from+1) * x.Chain.RoundSize(), Binary, x.appendRounds}, caching)
+	}
+	list, err := x.listRounds(q.from, last)
+	if err != nil {
+		return err
+	}
+	return x.sendSeries(list, caching)
 }
 
 // clip cuts a range short at the head. Only a whole range is final.
@@ -225,33 +230,56 @@ func clip(last, head uint64) (uint64, string) {
 	return last, cacheForever
 }
 
-// renderRange returns a JSON array with a round on each line, or the rounds'
-// binary forms end to end.
-func (s *server) renderRange(first, last uint64, binary bool) (*document, error) {
+// appendRounds appends rounds' binary forms, end to end.
+func (s *server) appendRounds(b []byte, first, last uint64) ([]byte, error) {
+	err := s.eachRound(first, last, func(r *beacon.Round) { b = append(b, r.Bytes()...) })
+	return b, err
+}
+
+// listRounds returns a JSON array with a round on each line.
+func (d *door) listRounds(first, last uint64) (series, error) {
+	sample, err := d.round(first)
+	if err != nil {
+		return series{}, err
+	}
+	// Rounds differ in length only by the digits of their number and epoch.
+	digits := func(number uint64) int {
+		return len(strconv.AppendUint(strconv.AppendUint(make([]byte, 0, 40), number, 10), d.Chain.EpochOf(number), 10))
+	}
+	length, fixed := len("]\n"), len(",")+len(sample.json.body)-digits(first)
+	for number := first; number <= last; number++ {
+		length += fixed + digits(number)
+	}
+	return series{first, last, length, typeJSON, func(b []byte, from, through uint64) ([]byte, error) {
+		err := d.eachRound(from, through, func(r *beacon.Round) {
+			separator := byte(',')
+			if r.Number == first {
+				separator = '['
+			}
+			if b = append(append(b, separator), r.JSON()...); r.Number == last {
+				b = append(b, "]\n"...)
+			}
+		})
+		return b, err
+	}}, nil
+}
+
+func (s *server) eachRound(first, last uint64, take func(*beacon.Round)) error {
 	openings, err := s.Store.Openings(first, last)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	var body []byte
 	var epoch beacon.Epoch
-	separator := byte('[')
 	for i, opening := range openings {
 		number := first + uint64(i)
 		if e := s.Chain.EpochOf(number); i == 0 || e != epoch.Header.Epoch {
 			if epoch, err = s.Store.Epoch(e); err != nil {
-				return nil, err
+				return err
 			}
 		}
-		if r := s.Chain.Round(epoch, number, opening); binary {
-			body = append(body, r.Bytes()...)
-		} else {
-			body, separator = append(append(body, separator), r.JSON()...), ','
-		}
+		take(s.Chain.Round(epoch, number, opening))
 	}
-	if binary {
-		return newDocument(body, Binary), nil
-	}
-	return newDocument(append(body, "]\n"...), typeJSON), nil
+	return nil
 }
 
 // redirectByTime points at the newest round that is due at a time.

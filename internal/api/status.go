@@ -31,6 +31,6 @@ func (x *exchange) sendFresh(body []byte, missing *problem) error {
 		return missing
 	}
 	x.charge(len(body))
-	x.reply(http.StatusOK, body, cacheNever, content(typeJSON, body))
+	x.reply(http.StatusOK, body, cacheNever, content(typeJSON, len(body)))
 	return nil
 }
