@@ -36,6 +36,7 @@ type exchange struct {
 	broken      bool   // a write has failed
 
 	readBy, writeBy time.Time // the connection's deadlines
+	vigil           vigil
 	seat            seat
 }
 

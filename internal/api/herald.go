@@ -36,7 +36,6 @@ type seat struct {
 	place int
 	form  form
 	wake  chan struct{}
-	timer *time.Timer
 
 	served bool   // whether the herald has started on the answer
 	rest   []byte // what the socket would not take at once
@@ -53,37 +52,17 @@ func (x *exchange) attend(number uint64, f form, wait time.Duration) (served boo
 		x.await(wait, func(h store.Head) bool { return h.Round >= number })
 		return false
 	}
-	x.metrics.waiting.Inc()
-	defer x.metrics.waiting.Dec()
+	x.beginVigil(wait)
+	defer x.endVigil()
 	s := &x.seat
-	for !s.woken(min(wait, x.limits.GoneAfter)) {
-		if wait = time.Until(end); wait <= 0 || x.abandoned() {
-			if !x.herald.leave(x) {
-				<-s.wake
-			}
-			break
-		}
+	// The herald dismisses its crowd when the server stops, so they share no channel.
+	if !x.signalled(s.wake, nil) && !x.herald.leave(x) {
+		<-s.wake
 	}
 	if s.served {
 		x.write(s.rest)
 	}
 	return s.served
-}
-
-// woken reports whether the herald let the seat go within a time.
-func (s *seat) woken(within time.Duration) bool {
-	if s.timer == nil {
-		s.timer = time.NewTimer(within)
-	} else {
-		s.timer.Reset(within)
-	}
-	select {
-	case <-s.wake:
-		s.timer.Stop()
-		return true
-	case <-s.timer.C:
-		return false
-	}
 }
 
 func (h *herald) join(x *exchange, number uint64, f form) bool {

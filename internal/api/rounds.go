@@ -132,32 +132,6 @@ func (s *server) notYet(detail string, expected time.Time) error {
 	return &problem{http.StatusNotFound, detail, max(time.Second, expected.Sub(s.Now()))}
 }
 
-// await reports whether the store's head became ready within a time, and before
-// the client left.
-func (x *exchange) await(wait time.Duration, ready func(store.Head) bool) bool {
-	head := x.Store.Head()
-	if ready(head) || wait <= 0 {
-		return ready(head)
-	}
-	x.metrics.waiting.Inc()
-	defer x.metrics.waiting.Dec()
-	end, timer := time.Now().Add(wait), time.NewTimer(min(wait, x.limits.GoneAfter))
-	defer timer.Stop()
-	for ; !ready(head); head = x.Store.Head() {
-		select {
-		case <-head.Changed:
-		case <-timer.C:
-			if wait = time.Until(end); wait <= 0 || x.abandoned() {
-				return ready(x.Store.Head())
-			}
-			timer.Reset(min(wait, x.limits.GoneAfter))
-		case <-x.stopped:
-			return false
-		}
-	}
-	return true
-}
-
 func (x *exchange) getTranscript(name []byte) error {
 	number, caching, q, err := x.resolve(name)
 	if err == nil {
