@@ -39,6 +39,16 @@ A pause is timed from the last share, so it shows up to a period sooner than the
 - **Liars count as failed,** for the 2,000 rounds that `reveal` remembers them. It checks single shares
   only when an opening fails, so one that is never among the first 81 is not seen.
 
+## A pause is not a halt
+A member that woke from a pause saw no round for a long time and no peer, and logged a halt: 284 times in 372 pauses.
+`status` said so too, and the alert could fire, since one sample shows no change. Waiting longer before every such line would
+have delayed real halts. Instead the watch notices a gap of over 2.5 s between its own ticks. For the next 5 s it says
+`catching up`, and logs neither a halt nor missing members. The alert ignores a process that failed a scrape in the last 30 s.
+
+Measured with 7 members: 8 pauses of 7 to 35 s gave 7 false lines before, and none now. A real halt showed after 3.5 s
+before and 3.6 s now, and after 6 s at a member that woke into it. Paused mirrors did not make the mistake. The margin of a member
+that has just woken is still negative until its links are back. That is what it sees, and those alerts wait a minute.
+
 ## Clocks and versions
 One pulse a link every 30 s, which is 7% more messages than the shares (calculated). It
 echoes the last pulse that came the other way, as NTP's symmetric mode does, so it needs no
