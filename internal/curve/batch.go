@@ -158,15 +158,7 @@ func AllInG1(points []G1) bool {
 			}
 		}
 		batch.Flush()
-		points = make([]G1, passes*width)
-		for bucket := range 1 << width {
-			for subset := range points {
-				if bucket>>(subset%width)&1 == 1 {
-					batch.Add(&points[subset], &batch.buckets[subset/width<<width|bucket])
-				}
-			}
-			batch.Flush()
-		}
+		points = subsetSums(&batch.Batch, batch.buckets, width)
 	}
 	for i := range points {
 		if !points[i].IsInSubGroup() {
@@ -174,4 +166,28 @@ func AllInG1(points []G1) bool {
 		}
 	}
 	return true
+}
+
+// subsetSums takes passes of 2^width buckets, and returns for each bit of each pass
+// the sum of the buckets that have it. It overwrites the buckets.
+func subsetSums(batch *Batch, buckets []G1, width int) (sums []G1) {
+	// foldOnto adds the upper half of so many buckets to the lower, in every pass.
+	foldOnto := func(first, count int) {
+		for pass := first; pass < len(buckets); pass += 1 << width {
+			for i := range count / 2 {
+				batch.Add(&buckets[pass+i], &buckets[pass+count/2+i])
+			}
+		}
+		batch.Flush()
+	}
+	for bit := 1 << (width - 1); bit > 0; bit /= 2 {
+		foldOnto(0, 2*bit) // the lower half then serves the lower bits
+		for count := bit; count > 1; count /= 2 {
+			foldOnto(bit, count)
+		}
+		for pass := 0; pass < len(buckets); pass += 1 << width {
+			sums = append(sums, buckets[pass+bit])
+		}
+	}
+	return sums
 }

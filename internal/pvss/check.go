@@ -3,6 +3,7 @@ package pvss
 import (
 	"crypto/rand"
 	"errors"
+	"slices"
 
 	"tallyglass.example/tallyglass/internal/curve"
 )
@@ -18,23 +19,23 @@ var ErrShares = errors.New("the encrypted shares do not match their commitment")
 func (c *Committee) Check(sharings ...Sharing) error {
 	word := c.dualWord()
 	var (
-		shares, rs       []curve.G1
-		vs               []curve.G2
-		factors, weights []curve.Scalar
+		rows [][]curve.G1
+		rs   []curve.G1
+		vs   []curve.G2
 	)
 	for _, s := range sharings {
 		if len(s.C) != c.Size() {
 			return ErrShares
 		}
-		// A weight for each sharing, so that errors in two cannot cancel.
-		weight := curve.RandomScalar(rand.Reader)
-		shares, rs, vs, weights = append(shares, s.C...), append(rs, s.R), append(vs, s.V), append(weights, weight)
-		for _, w := range word[1:] {
-			factors = append(factors, *w.Mul(&w, &weight))
-		}
+		rows, rs, vs = append(rows, s.C), append(rs, s.R), append(vs, s.V)
 	}
-	if !curve.AllInG1(shares) || !curve.Cancels(
-		[]curve.G1{curve.Combine1(shares, factors), curve.Mul1(H, word[0]), curve.Neg1(curve.Combine1(rs, weights))},
+	if !curve.AllInG1(slices.Concat(rows...)) {
+		return ErrShares
+	}
+	// A weight for each sharing, so that errors in two cannot cancel.
+	shares, weights := curve.CombineTable(rows, word[1:])
+	if !curve.Cancels(
+		[]curve.G1{shares, curve.Mul1(H, word[0]), curve.Neg1(curve.Combine1(rs, weights))},
 		[]curve.G2{curve.Gen2, curve.Combine2(vs, weights), curve.Combine2(c.ekHat, word[1:])},
 	) {
 		return ErrShares
