@@ -88,6 +88,30 @@ func TestAProposerLeavesOutABadDealer(t *testing.T) {
 	}
 }
 
+// Member 0 asks all the others for their dealings, and answers the proposer with
+// a valid one that would turn a share of the mix into the identity.
+func TestADealerCannotSpoilAnHonestProposersBlock(t *testing.T) {
+	const proposer = 1
+	for _, early := range []int{2, 3} {
+		s := newSim(t, four(), 1)
+		m, advance := s.members[proposer].machine, func(m *Machine) { s.members[m.Self].survive(m.Advance(s.now)) }
+		var dealt [][]byte
+		for _, honest := range s.members[1:] {
+			honest.survive(honest.machine.Receive(0, &wire.WantDealings{Height: 1}))
+			s.flying = nil
+			advance(honest.machine)
+			dealt = append(dealt, chaintest.Must(wire.Parse(s.flying[0].data)).(*wire.Dealings).Dealings)
+		}
+		m.Wanted(1)
+		advance(m)
+		m.receiveDealings(0, &wire.Dealings{Height: 1, Dealings: chaintest.Cancelling(s.Scheme(), 0, 0, s.Keys[0].Dealing, dealt)})
+		m.receiveDealings(early, &wire.Dealings{Height: 1, Dealings: dealt[early-1]})
+		if advance(m); s.decisions[1] == nil || dealing.Dealer(s.decisions[1]) != 0 {
+			t.Error("there is no block, or the cancelling dealing is not in it")
+		}
+	}
+}
+
 func FuzzParseBlock(f *testing.F) {
 	f.Add(uint64(2), make([]byte, BlockSize(four().Chain)))
 	f.Fuzz(func(t *testing.T, height uint64, data []byte) {

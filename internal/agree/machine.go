@@ -149,7 +149,7 @@ func (m *Machine) Receive(from int, message wire.Message) error {
 // Advance does the work that has become possible, and repeats what went
 // unanswered. Call it a few times a second at least, unless Idle.
 func (m *Machine) Advance(now time.Time) error {
-	m.deal()
+	m.answerAskers()
 	m.propose(now)
 	if err := m.certify(now); err != nil {
 		return err

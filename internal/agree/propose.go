@@ -34,29 +34,28 @@ func (m *Machine) receiveWantDealings(from int, want *wire.WantDealings) {
 	}
 }
 
-// deal answers those who asked before there was anything to give.
-func (m *Machine) deal() {
+// answerAskers answers those who asked before there was anything to give.
+func (m *Machine) answerAskers() {
 	for _, height := range []uint64{m.height, m.height + 1} {
 		if askers := m.dealer.askers[height]; askers != nil {
-			m.Net.Send(m.ownDealings(height), slices.Sorted(maps.Keys(askers))...)
+			m.dealer.dealt[height] = m.deal(height)
+			m.Net.Send(&wire.Dealings{Height: height, Dealings: m.dealer.dealt[height]}, slices.Sorted(maps.Keys(askers))...)
 			delete(m.dealer.askers, height)
 		}
 	}
 }
 
-func (m *Machine) ownDealings(height uint64) *wire.Dealings {
-	if m.dealer.dealt[height] == nil {
-		dealings := make([][]byte, m.Chain.Cap)
-		seed := curve.RandomScalar(m.Secrets)
-		_ = background.Each(m.Chain.Cap, func(i int) error {
-			secrets := sha3.NewCSHAKE256(nil, fmt.Append(nil, curve.Domain, "deal/", i)) // a stream for each thread
-			secrets.Write(seed.Marshal())
-			dealings[i] = m.Chain.Scheme().Deal(m.epoch(height, i), m.Self, m.Keys.Dealing, secrets)
-			return nil
-		})
-		m.dealer.dealt[height] = slices.Concat(dealings...)
-	}
-	return &wire.Dealings{Height: height, Dealings: m.dealer.dealt[height]}
+// deal returns a new dealing for each epoch of a height.
+func (m *Machine) deal(height uint64) []byte {
+	dealings := make([][]byte, m.Chain.Cap)
+	seed := curve.RandomScalar(m.Secrets)
+	_ = background.Each(m.Chain.Cap, func(i int) error {
+		secrets := sha3.NewCSHAKE256(nil, fmt.Append(nil, curve.Domain, "deal/", i)) // a stream for each thread
+		secrets.Write(seed.Marshal())
+		dealings[i] = m.Chain.Scheme().Deal(m.epoch(height, i), m.Self, m.Keys.Dealing, secrets)
+		return nil
+	})
+	return slices.Concat(dealings...)
 }
 
 // A proposal is a block being gathered.
@@ -101,7 +100,11 @@ func (m *Machine) propose(now time.Time) {
 	if p.ask.ready(now, askDealingsEvery) {
 		silent := slices.DeleteFunc(m.Net.Peers(), func(member int) bool { return p.heard[member] })
 		m.Net.Send(&wire.WantDealings{Height: m.height}, silent...)
-		m.receiveDealings(m.Self, m.ownDealings(m.height))
+	}
+	if !p.heard[m.Self] {
+		// These go first, and nobody else sees them. A dealer that knew all the rest of a
+		// set could make one of its mixed shares the identity, and so the block invalid.
+		p.heard[m.Self], p.dealings = true, slices.Insert(p.dealings, 0, m.deal(m.height))
 	}
 	if len(p.dealings) < m.Chain.Quorum() || !m.choose(p) {
 		return

@@ -35,6 +35,7 @@ const Onset = 4
 func Adversaries() map[string]member.Adversary {
 	return map[string]member.Adversary{
 		"bad-dealings":   playing(badDealings, badProposals),
+		"cancelling":     playing(cancelling),
 		"bad-shares":     playing(badShares, falseOpenings),
 		"early-shares":   playing(earlyShares),
 		"bad-signatures": playing(badSignatures),

@@ -13,6 +13,7 @@ import (
 // Each is named after its attacker in package byzantine, which has f members.
 var byzantineScenarios = []Scenario{
 	plot("bad-dealings", "deal wrongly, late, to some only, or differently to each, and cut their own turns short", adjacent, twoBlocks, new(wire.Dealings)),
+	plot("cancelling", "keep silent, but for one whose valid dealing is made to cancel the honest ones", anywhere, twoBlocks, new(wire.Dealings)),
 	plot("bad-shares", "withhold their shares, and one more each round starts to send wrong ones", anywhere, everyLiar, new(wire.Shares)),
 	plot("early-shares", "publish their shares eight rounds early, and ask for the others'", anywhere, everyLiar, new(wire.Shares)),
 	plot("bad-signatures", "sign headers wrongly, or rightly for one member only", anywhere, twoBlocks, new(wire.Signatures)),
