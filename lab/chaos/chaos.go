@@ -79,7 +79,6 @@ type Run struct {
 	loaded     *load.Result
 	loadErr    error
 	calm       time.Time // since when the schedule is owed; zero if it is not
-	lapsed     time.Time // when it last ceased to be owed
 	mustClear  bool      // the run is void unless a backlog is held to check.MinClearing
 }
 

@@ -3,9 +3,12 @@ package chaos
 import (
 	"fmt"
 	"net/http"
+	"os"
+	"regexp"
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/devnet"
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/history"
 )
@@ -73,7 +76,7 @@ func (r *Run) Lapse() {
 		for _, p := range r.Net.Mirrors {
 			r.history.AddClaim(history.Claim{Duty: history.KeepsUp, Server: p.Name, From: r.calm, To: now})
 		}
-		r.calm, r.lapsed = time.Time{}, now
+		r.calm = time.Time{}
 	}
 }
 
@@ -147,14 +150,22 @@ func (r *Run) Sealed() uint64 {
 // schedule kept from then on. sealed is what [Run.Sealed] gave before the repair.
 func (r *Run) ExpectRecovery(sealed uint64, repair func()) {
 	from, stuck := time.Now(), r.history.Newest()
-	old := max(stuck, r.RoundAt(r.lapsed))
 	repair()
-	r.history.AddClaim(history.Claim{Duty: history.Resumes, From: from, To: from.Add(Resumption), Old: old})
-	if sealed > r.Reserve() {
-		r.history.AddClaim(history.Claim{Duty: history.Clears, From: from, Round: min(r.RoundAt(from), sealed-r.Reserve()), Old: old})
-	}
+	old := stuck
+	defer func() {
+		r.history.AddClaim(history.Claim{Duty: history.Resumes, From: from, To: from.Add(Resumption), Old: old})
+		if sealed > r.Reserve() {
+			r.history.AddClaim(history.Claim{Duty: history.Clears, From: from, Round: min(r.RoundAt(from), sealed-r.Reserve()), Old: old})
+		}
+	}()
 	// Waiting longer than is allowed shows by how much a limit was missed.
-	r.await("a new round", from.Add(4*Resumption), func() bool { return r.history.Newest() > old })
+	r.await("a new round", from.Add(4*Resumption), func() bool {
+		newest := r.history.Newest()
+		if newest > old && newest <= r.RoundAt(from) && r.startedWith(newest) {
+			old = newest
+		}
+		return newest > old
+	})
 	resumed, backlog := time.Now(), r.RoundAt(time.Now())-stuck
 	defer func() { r.history.AddClaim(history.Claim{Duty: history.Steady, From: resumed, To: time.Now()}) }()
 	r.await("the end of the backlog", resumed.Add(time.Duration(backlog)*check.MaxGap+r.WorstHeight()), func() bool {
@@ -162,6 +173,15 @@ func (r *Run) ExpectRecovery(sealed uint64, repair func()) {
 	})
 	r.Notef("a backlog of %d rounds was cleared %v after the first", backlog, time.Since(resumed).Round(100*time.Millisecond))
 	r.calm = time.Now()
+}
+
+// startedWith reports whether some member has found a round on its disk, as its newest.
+func (r *Run) startedWith(round uint64) bool {
+	line := regexp.MustCompile(fmt.Sprintf(`msg="member started" .* round=%d `, round))
+	return slices.ContainsFunc(r.Net.Nodes, func(p *devnet.Process) bool {
+		log, _ := os.ReadFile(p.Log)
+		return line.Match(log)
+	})
 }
 
 // ExpectSecrecy has no honest member release a share early while f runs. That

@@ -114,7 +114,7 @@ type Claim struct {
 	From   time.Time `json:"from"`
 	To     time.Time `json:"to,omitzero"`
 	Round  uint64    `json:"round,omitzero"`
-	// Old is the last round that may have opened before a halt. A disk can give it
+	// Old is a round that a member had on its disk before a repair. That can be given
 	// with no quorum, so it neither resumes the beacon nor begins a backlog.
 	Old uint64 `json:"old,omitzero"`
 }
