@@ -312,6 +312,30 @@ func TestAMemberThatStartsIntoABacklogSendsItInOneMessage(t *testing.T) {
 	}
 }
 
+// In a halt, member 0 has shares from 1 and 2, of whom only 1 has said that it knows no newer round.
+func TestAHaltedMemberAsksThoseWhoMayKnowBetter(t *testing.T) {
+	s, asked := seven(t), map[int]int{}
+	s.justAfter(0)
+	s.members[0].colludes = true
+	s.tamper = func(to int, m wire.Message) wire.Message {
+		if _, ok := m.(*wire.WantRounds); ok {
+			asked[to]++
+		}
+		return nil
+	}
+	m := s.members[0].machine
+	s.give(m, 1, 1, s.share(1, 1))
+	s.give(m, 1, 2, s.share(1, 2))
+	m.Receive(1, &wire.Openings{First: 1})
+	const sweeps = 20
+	for i := range time.Duration(sweeps) {
+		m.Advance(s.Due(9).Add(i * stalled))
+	}
+	if asked[2] != sweeps || asked[3] != sweeps || asked[1] == 0 || asked[1] == sweeps {
+		t.Errorf("in %d sweeps it asked %v", sweeps, asked)
+	}
+}
+
 // The real mathematics, uncached: one wrong share among a backlog's.
 func TestABacklogIsOpenedTogetherUnlessAShareIsWrong(t *testing.T) {
 	s := seven(t)

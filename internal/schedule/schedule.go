@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// MaxBlockSize bounds the dealer sets of a block, and so every message.
+	// MaxBlockSize bounds the dealer sets of a block, and so every message. Hints add up to a third.
 	MaxBlockSize = 8 << 20
 
 	baseTimeout = 1500 * time.Millisecond
@@ -87,7 +87,7 @@ func (s Schedule) setSize() int {
 	if s.Form == beacon.FormMixed {
 		rows = s.RoundsPerEpoch
 	}
-	return beacon.Quorum(s.Members)*dealing.CommitmentSize + rows*s.Members*curve.G1Size + curve.HintsSize(rows*s.Members)
+	return beacon.Quorum(s.Members)*dealing.CommitmentSize + rows*s.Members*curve.G1Size
 }
 
 // Proposer returns who has the given turn at a height.

@@ -102,9 +102,8 @@ func badProposals(t *traitor) {
 	t.onTurn(func(at record.Position, block []byte) {
 		half := len(block) / 2
 		p := t.proposal(at, pick(t,
-			t.flip(block), t.flip(block),
+			t.flip(block), t.spoilShare(at.Height, block), t.spoilShare(at.Height, block),
 			slices.Concat(t.flip(block[:48]), block[48:]), // in the first certificate
-			t.misplaceShare(at.Height, block),
 			block[:half], []byte{0}, slices.Concat(block, []byte{0}), // thin, and fat
 			slices.Concat(block[half:], block[:half]), t.noise(len(block)), t.flip(old),
 		))
@@ -116,13 +115,18 @@ func badProposals(t *traitor) {
 	})
 }
 
-// misplaceShare puts one share in another's place, and mends the hints, so that only the last step of a check finds it.
-func (t *traitor) misplaceShare(height uint64, block []byte) []byte {
-	b := must(agree.ParseBlock(t.chain, height, slices.Clone(block)))
-	set := &b.Sets[len(b.Sets)-1]
-	last := len(set.Shares) - curve.G1Size
-	copy(set.Shares[last:], set.Shares[last-curve.G1Size:last])
-	set.Hints = curve.Hints(must(curve.DecompressAll(set.Shares, nil)))
+// spoilShare returns a block in which one share is another's, or lies outside G1.
+// It mends the hints, so that only the last steps of a check find it.
+func (t *traitor) spoilShare(height uint64, block []byte) []byte {
+	b := must(agree.ParseBlock(t.chain, height, block))
+	set := &b.Sets[t.Rand.IntN(len(b.Sets))]
+	shares := must(curve.DecompressAll(set.Shares, set.Hints))
+	i := 1 + t.Rand.IntN(len(shares)-1)
+	shares[i] = pick(t, shares[i-1], curve.Add1(shares[i], smallOrder))
+	set.Shares, set.Hints = nil, curve.Hints(shares)
+	for _, share := range shares {
+		set.Shares = curve.AppendG1(set.Shares, share)
+	}
 	return b.Bytes()
 }
 
@@ -133,7 +137,7 @@ func badPreviews(t *traitor) {
 	onSay(t, func(p *wire.Proposal, _ []int) {
 		if at := p.Head.Position; int(p.Head.Member) == t.Self && p.Block != nil && at.Turn == 0 && at.Height > previewed {
 			previewed = at.Height
-			kinds := []*wire.Proposal{t.proposal(at, t.flip(p.Block)), t.proposal(at, p.Block), t.decoy(at)}
+			kinds := []*wire.Proposal{t.proposal(at, t.spoilShare(at.Height, p.Block)), t.proposal(at, p.Block), t.decoy(at)}
 			for i, member := range t.honest {
 				t.net.Send(kinds[i%len(kinds)], member)
 			}
@@ -174,7 +178,7 @@ func splitBrain(t *traitor) {
 				t.net.Send(&wire.Block{Height: at.Height, Block: block}, next) // who will then have two
 				return
 			}
-			other = t.flip(block)
+			other = t.spoilShare(at.Height, block)
 		}
 		tell := func(side []int, p *wire.Proposal) {
 			t.net.Send(p, side...)
