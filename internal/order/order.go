@@ -128,6 +128,7 @@ func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size in
 }
 
 // Voting reports whether the member would vote at the height it has entered.
+// One that started behind does not, until it holds every block that was decided by then.
 func (s *Service) Voting() bool { return s.voting.Load() }
 
 // Signed counts the votes signed since the start.
@@ -218,7 +219,7 @@ func (s *Service) advance(ctx context.Context, app Application) error {
 	if err != nil || s.height == nil {
 		return err
 	}
-	s.voting.Store(s.rejoin.done && s.height.number > r.Abstain && s.height.number >= r.Last.Height)
+	s.voting.Store(s.rejoin.done && s.height.number > max(r.Abstain, s.rejoin.highest) && s.height.number >= r.Last.Height)
 	return s.height.advance(ctx, app)
 }
 

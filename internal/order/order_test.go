@@ -204,3 +204,22 @@ func TestStorms(t *testing.T) {
 		})
 	}
 }
+
+func TestAMemberThatLacksTheNewestBlockDoesNotSayThatItVotes(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		c.start(0, 1, 2, 3)
+		c.decide(1, time.Minute)
+		m := c.members[3]
+		m.crash()
+		m.wipe()
+		m.start()
+		time.Sleep(time.Second)
+		if m.service.Voting() {
+			t.Error("it says so at a height that the others have decided")
+		}
+		c.enter(2)
+		if time.Sleep(time.Second); !m.service.Voting() {
+			t.Error("it does not say so once it has caught up")
+		}
+	})
+}
