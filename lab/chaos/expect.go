@@ -177,7 +177,11 @@ func (r *Run) ExpectRecovery(sealed uint64, repair func()) {
 
 // startedWith reports whether some member has found a round on its disk, as its newest.
 func (r *Run) startedWith(round uint64) bool {
-	line := regexp.MustCompile(fmt.Sprintf(`msg="member started" .* round=%d `, round))
+	return r.logged(regexp.MustCompile(fmt.Sprintf(`msg="member started" .* round=%d `, round)))
+}
+
+// logged reports whether any member has written such a line.
+func (r *Run) logged(line *regexp.Regexp) bool {
 	return slices.ContainsFunc(r.Net.Nodes, func(p *devnet.Process) bool {
 		log, _ := os.ReadFile(p.Log)
 		return line.Match(log)

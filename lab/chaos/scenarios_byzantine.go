@@ -2,6 +2,7 @@ package chaos
 
 import (
 	"math"
+	"regexp"
 	"slices"
 	"time"
 
@@ -13,7 +14,7 @@ import (
 // Each is named after its attacker in package byzantine, which has f members.
 var byzantineScenarios = []Scenario{
 	plot("bad-dealings", "deal wrongly, late, to some only, or differently to each, and cut their own turns short", adjacent, twoBlocks, new(wire.Dealings)),
-	plot("cancelling", "keep silent, but for one whose valid dealing is made to cancel the honest ones", anywhere, twoBlocks, new(wire.Dealings)),
+	plot("cancelling", "keep silent, but for one whose valid dealing is made to cancel the honest ones", anywhere, noRefusals, new(wire.Dealings)),
 	plot("bad-shares", "withhold their shares, and one more each round starts to send wrong ones", anywhere, everyLiar, new(wire.Shares)),
 	plot("early-shares", "publish their shares eight rounds early, and ask for the others'", anywhere, everyLiar, new(wire.Shares)),
 	plot("bad-signatures", "sign headers wrongly, or rightly for one member only", anywhere, twoBlocks, new(wire.Signatures)),
@@ -79,6 +80,15 @@ func (r *Run) expectBlocks(least uint64, d time.Duration) {
 
 // twoBlocks covers an odd and an even height, or one where they are far apart.
 func twoBlocks(r *Run) { r.expectBlocks(uint64(r.repeats(2)), 0) }
+
+// noRefusals is for colluders that propose nothing, so that any block refused is an honest member's.
+// The first block may have been gathered before the attack.
+func noRefusals(r *Run) {
+	r.expectBlocks(uint64(1+r.repeats(8)), 0)
+	if r.logged(regexp.MustCompile("refused a proposed block")) {
+		r.Fatalf("an honest proposer's block was refused")
+	}
+}
 
 func twoLookaheads(r *Run) { r.expectBlocks(3, 2*r.Lookahead()+r.Period()) }
 
