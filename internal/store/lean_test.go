@@ -9,6 +9,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"tallyglass.example/tallyglass/beacon"
 )
 
 func openLean(t testing.TB, fs vfs.FS) *Store {
@@ -32,7 +34,7 @@ func TestALeanStoreStaysSmallAndHasFewFiles(t *testing.T) {
 			m := table.db.Metrics().MemTable
 			held += int64(m.Size + m.ZombieSize)
 		}
-		if held > 6<<20 {
+		if held > 4<<20 {
 			t.Fatalf("after %d minutes its buffers hold %d bytes", epoch, held)
 		}
 	}
@@ -43,6 +45,35 @@ func TestALeanStoreStaysSmallAndHasFewFiles(t *testing.T) {
 	}
 	must(t, s.Close())
 	if tables := strings.Count(strings.Join(files(t, fs, "shares"), ""), ".sst"); tables != 3 {
+		t.Errorf("the shares lie in %d files", tables)
+	}
+}
+
+// A mirror starts from the present, and grows both ways in batches that suit no file.
+func TestAMirrorsStoreStaysSmallAndHasFewFiles(t *testing.T) {
+	const start, batch, batches = 1003, 7, 28 // two files of shares each way
+	fs := vfs.NewMem()
+	s := openOn(t, fs)
+	s.commitments.size, s.shares.size = 27_000, 172_800
+	for i := range uint64(batches) {
+		for _, first := range []uint64{start + i*batch, start - (i+1)*batch} {
+			var epochs []*beacon.Shares
+			for epoch := range uint64(batch) {
+				epochs = append(epochs, largeShares(first+epoch))
+			}
+			must(t, s.PutShares(epochs...))
+		}
+		if m := s.shares.db.Metrics().MemTable; m.Size+m.ZombieSize > 6<<20 { // with batches that await their flush
+			t.Fatalf("its memtables hold %d bytes", m.Size+m.ZombieSize)
+		}
+	}
+	s.shares.gathered.Wait()
+	holdsLargeShares(t, s, Span{start - batches*batch, start + batches*batch})
+	if written := s.shares.db.Metrics().Total().TableBytesCompacted; written > 2*batches*batch*172_800*3/2 {
+		t.Errorf("joining files wrote %d bytes, so most shares twice", written)
+	}
+	must(t, s.Close())
+	if tables := strings.Count(strings.Join(files(t, fs, "shares"), ""), ".sst"); tables > 20 {
 		t.Errorf("the shares lie in %d files", tables)
 	}
 }

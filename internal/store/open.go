@@ -36,8 +36,8 @@ func Open(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	return open(realDisk, ample, dir, chain, log)
 }
 
-// OpenMember is [Open] with small buffers, which bound how far memory can grow: a
-// member writes and serves little. It also checks the newest hours of history first.
+// OpenMember is [Open] with a smaller cache and fewer open files, since
+// a member serves little. It also checks the newest hours of history first.
 func OpenMember(dir string, chain *beacon.Chain, log *slog.Logger) (*Store, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
@@ -140,8 +140,7 @@ func (s *Store) openTable(t *table, readOnly bool) (err error) {
 	}
 	options := s.options(t)
 	options.ReadOnly = readOnly
-	// A member's tips overlap, so Pebble joins the files of epochs by itself.
-	t.loose = s.profile.memtable < t.file && t != &s.epochs
+	t.loose = !s.profile.tips || t != &s.epochs
 	if t.db, err = pebble.Open(s.path(t.name), options); err != nil {
 		return err
 	}

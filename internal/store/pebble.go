@@ -17,30 +17,32 @@ import (
 	"golang.org/x/time/rate"
 )
 
+// memtableSize is that of Pebble's first. It would double each one after that, up to
+// the size of a file, and keep a spare: 56 MiB in all, reached only after days.
+const memtableSize = 256 << 10
+
 // A profile is what a store may take of memory, and of time to open. Without
 // cgo its buffers lie on Go's heap, so the collector lets each byte cost two.
 type profile struct {
-	// memtable bounds each table's, which is otherwise of the size of its files.
-	// Pebble starts at 256 KiB, doubles it as it fills, and keeps a spare.
-	memtable int
-	// The tables share these. Whoever serves keeps hot rounds rendered, so the
-	// cache is mostly for the indexes of files. Memtables count against it.
+	// The tables share these. Memtables take 2 MiB of the cache. The rest is small,
+	// since hot rounds are kept rendered, and the operating system has the files.
 	cache int64
 	files int // open at once
 
 	thorough bool // the newest records are read before the store is used
+	tips     bool // are written; they overlap, so Pebble joins the files of epochs by itself
 }
 
 var (
-	ample = profile{memtable: 16 << 20, cache: 16 << 20, files: 512}
-	lean  = profile{memtable: 256 << 10, cache: 9 << 18, files: 16, thorough: true}
+	ample = profile{cache: 4 << 20, files: 512}
+	lean  = profile{cache: 2<<20 + 256<<10, files: 16, thorough: true, tips: true}
 )
 
 func (s *Store) options(t *table) *pebble.Options {
 	log := &pebbleLog{log: s.log, stop: s.disk.stop, quiet: rate.Sometimes{Interval: 10 * time.Second}}
 	o := &pebble.Options{
 		FS: thrifty{s.disk.FS}, Cache: s.cache, FileCache: s.files, Logger: log,
-		FormatMajorVersion: pebble.FormatNewest, MemTableSize: uint64(min(t.file, s.profile.memtable)),
+		FormatMajorVersion: pebble.FormatNewest, MemTableSize: memtableSize,
 		MaxManifestFileSize: 4 << 20, // it is read at every start, and grows with every flush
 		// Both would visit every file at every start. The scrub does that instead,
 		// and then one bad file does not cost the whole table.
@@ -56,17 +58,15 @@ func (s *Store) options(t *table) *pebble.Options {
 			},
 		},
 	}
-	if s.profile.memtable < t.file {
-		o.FS = wary{o.FS, func(err error) {
-			if err != nil && s.loaded.Load() {
-				log.Fatalf("%v", err)
-			}
-		}}
-	}
+	o.FS = wary{o.FS, func(err error) {
+		if err != nil && s.loaded.Load() {
+			log.Fatalf("%v", err)
+		}
+	}}
 	// The usual scheduler wakes ten times a second, to see whether more compactions
 	// may run at once. Ours never may, and the wake-ups were most of an idle node's CPU.
 	o.Experimental.CompactionScheduler = pebble.NewConcurrencyLimitSchedulerWithNoPeriodicGrantingForTest()
-	o.TargetFileSizes[0] = int64(t.file) * 5 / 4 // so that a full memtable makes one file, not one and a sliver
+	o.TargetFileSizes[0] = int64(t.file) * 5 / 4 // so that a gathered span makes one file, not one and a sliver
 	// Curve points and hashes do not compress.
 	o.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionNone })
 	return o

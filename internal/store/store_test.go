@@ -256,6 +256,7 @@ func TestAFullOrFailingDiskShowsNothingUnsynced(t *testing.T) {
 		for allowed := range 10 {
 			t.Run(fmt.Sprint(failing, "/", allowed), func(t *testing.T) {
 				fs, ended := vfs.NewCrashableMem(), make(chan struct{})
+				end := sync.OnceFunc(func() { close(ended) })
 				var mu sync.Mutex
 				left := 1 << 30
 				s, err := open(disk{errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
@@ -267,13 +268,13 @@ func TestAFullOrFailingDiskShowsNothingUnsynced(t *testing.T) {
 						}
 					}
 					return nil
-				})), runtime.Goexit}, ample, "/", net.Chain, quiet)
+				})), func() { end(); select {} }}, ample, "/", net.Chain, quiet)
 				must(t, err)
 				mu.Lock()
 				left = allowed
 				mu.Unlock()
 				go func() {
-					defer close(ended)
+					defer end()
 					if grow(s, true, 12, nil) == nil {
 						t.Error("no write failed")
 					}

@@ -33,7 +33,7 @@ type table struct {
 	file  int // the size that its files are to have
 	db    *pebble.DB
 
-	loose    bool // its memtables are smaller than its files
+	loose    bool // Pebble would leave its small files apart
 	gathered sync.WaitGroup
 	giveUp   func() // on gathering
 
@@ -125,10 +125,21 @@ func (t *table) put(first uint64, records [][]byte) error {
 		return err
 	}
 	t.span.Store(&span)
-	if n := t.perFile(); t.loose && span.End/n > held.End/n {
-		return t.gather(Span{held.End / n * n, span.End})
+	if stretch := t.filled(held, span); t.loose && !stretch.Empty() {
+		return t.gather(stretch)
 	}
 	return nil
+}
+
+// filled returns the stretch at either end that has just grown to a file's size, if any.
+func (t *table) filled(before, after Span) Span {
+	switch n := t.perFile(); {
+	case after.End/n > before.End/n:
+		return Span{before.End / n * n, after.End}
+	case after.First/n < before.First/n: // a mirror grows backwards too
+		return Span{after.First, before.First/n*n + n}
+	}
+	return Span{}
 }
 
 // gather joins, in the background, the small files that small memtables leave.
