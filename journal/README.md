@@ -14,6 +14,7 @@ decision was made; the newest are in [the results](../docs/results).
 - [One CometBFT instance a height, carried over our own links](embedding-cometbft.md)
 - [The record holds the lock](signing-record.md)
 - [A limit on checking blocks, built and taken out](slow-checks.md)
+- [Halving the check of a block](cheaper-checks.md)
 
 **Speed**
 - [The baseline](baseline.md)
@@ -41,6 +42,7 @@ decision was made; the newest are in [the results](../docs/results).
 - [The devnet: ports, children and the genesis time](devnet.md)
 - [How to attack the cluster, and how to know that the attack could have won](fault-laboratory.md)
 - [Attacking the members with their own keys](attacking-the-members.md)
+- [One valid dealing could have halted the beacon](cancelling-dealer.md)
 - [How to show that a bit cannot be forced](bias-experiment.md)
 
 **Operating it**

@@ -44,7 +44,27 @@ release of the round before, and from at most 2 s before its opening. The longes
 
 The clock of this measure starts at the first round, which arrives with up to nine others. So it flatters short backlogs.
 
-Later runs showed that this is not the end of it: `everything` and `kill-all` [still fail on 8 cores](../docs/results/faults.md#where-it-still-fails), some of the time.
+Later runs showed that this was not the end of it. `everything` still needed [a cheaper check](cheaper-checks.md).
+
+## A backlog after everybody restarts
+`kill-all` went on missing 10 rounds a second, in 3 of 11 runs. We guessed that starting members took the cores from those that
+were opening. A trace of each member showed something narrower. A member sent its shares of the first overdue epoch as soon as that was
+prepared, and those of the second up to 1.6 s later. Two of the failures had backlogs that crossed into a second epoch, and so did the one that we reproduced.
+
+A member with nothing in flight now prepares every overdue epoch that fits the pipeline, skipping rounds already opened, and sends them in one message.
+It sends on links whose second lane is not up yet, and no longer asks again those who have already answered.
+
+| six restarts of 120 members on 8 cores | slowest backlog | from the restart to the backlog's end |
+| --- | --- | --- |
+| before | **9.3** rounds a second | 6.5, 7.1, 7.6, 8.3, 9.0, 8.2 s |
+| after | 20 | 7.5, 7.3, 7.4, 7.1, 8.6, 7.0 s |
+
+So the whole recovery is hardly shorter: nearly all of it is starting 120 processes on 8 cores. What went is the stall in the middle.
+
+The third failure, with its gap of 5.4 s, was the checker's. The kill came 110 ms after a round was due. That round was served 2 s after the restart,
+long before 81 were up, so evidently from a disk. The checker took that for the resumption, which also flattered the 15-second limit. Our first repair excused any
+round due before the fault, and a reviewer showed three bad histories that it let through. Now a round is excused only if a member's log shows that it
+started with it. A second reviewer found that as strict as the original in every other case.
 
 ## What lost
 | option | result |

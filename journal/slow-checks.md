@@ -47,8 +47,7 @@ shown the gain. These heights are from the real rule on a fake clock, with model
 No limit. The 5-second promise under the worst proposers needs a quorum that checks a block in about 5 s, which is
 seven times what one core takes. Members who want more slack set a longer `--lookahead`.
 
-So the scenario [still fails on 8 cores](../docs/results/faults.md#where-it-still-fails) whenever they are a little slow. The next thing to try
-is a cheaper check: 95 of its 247 ms are square roots, and sending the sum of two y coordinates would spare them for a block half as large again.
+So the scenario went on failing on 8 cores whenever they were a little slow, until [the check was made cheaper](cheaper-checks.md).
 
 ## A trap
 CometBFT holds its lock while it waits for the verdict, and Go's fake clock stands still while anybody waits for a
