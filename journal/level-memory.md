@@ -67,6 +67,8 @@ From the third column to the last, the median member gained 3.8% before and 0.6%
 members' changes and crowded cores throughout, gave 1.4% and 4.6%. Half of a member's 71 MiB is the binary's own pages.
 A mirror's store alone (`experiments/memory -mirror`) took 56, 86, 162 and 182 MiB at 10 minutes and 1, 4 and 32 hours. Now it takes 55, 70, 64 and 68.
 
+[The review's second hour](../docs/results/promises.md#the-hour), at the real period, then found 1.1% and 4.2% for members, and 4 to 16% for mirrors.
+
 **The price,** measured on busy cores. Small records add 0.4 ms of CPU to a block's journey, both ends together, and 2% to its bytes (calculated).
 A mirror writes 21 KB a round where it wrote 14, and a day's history with shares took 9 s to store where it took 5. It syncs 100,000 proofs
 in 5.7 s (5.5 and 6.0 before). A read of any of 20,000 old rounds costs it 25 to 39 µs (25 to 31 before), and of the newest 5 to 12 (5 to 11).
