@@ -286,6 +286,11 @@ func TestAFullOrFailingDiskShowsNothingUnsynced(t *testing.T) {
 				if seen, left := s.Head(), after.Head(); seen.Round > left.Round || seen.Sealed > left.Sealed || !inspect(t, after, true) {
 					t.Errorf("%+v was seen, and %+v is left", seen, left)
 				}
+				for i, table := range s.tables() {
+					if seen, left := table.held(), after.tables()[i].held(); seen.End > left.End {
+						t.Errorf("of %s, %v was held, and %v is left", table.name, seen, left)
+					}
+				}
 			})
 		}
 	}
