@@ -49,6 +49,9 @@ func DecompressAll(encoded, hints []byte) ([]G1, error) {
 		}
 	}
 	ys, err := roots(squares, hints)
+	if err != nil {
+		return nil, err
+	}
 	for i, y := range ys {
 		var square fp.Element
 		if *square.Square(&y) != squares[i] || y.LexicographicallyLargest() != largerY(encoded[i*G1Size:]) {
@@ -56,7 +59,7 @@ func DecompressAll(encoded, hints []byte) ([]G1, error) {
 		}
 		points[i].Y = y
 	}
-	return points, err
+	return points, nil
 }
 
 // roots returns the square roots that hints describe, or nonsense if there are none.

@@ -77,7 +77,7 @@ func (s *Scheme) Signed(epoch uint64, dealing []byte) bool {
 		return false
 	}
 	return ed25519.Verify(s.Dealers[Dealer(dealing)], s.signed(epoch, dealing), dealing[atSignature:CommitmentSize]) &&
-		curve.Hash("row", dealing[CommitmentSize:]) == [32]byte(dealing[atSharesHash:])
+		checkDealtRow(dealing, dealing[CommitmentSize:]) == nil
 }
 
 // Parse decodes a dealing and checks its signature and proof. The shares are

@@ -19,6 +19,11 @@ type Set struct {
 	Hints []byte
 }
 
+// PutShares encodes the rows of shares, which lie end to end, and their hints.
+func (set *Set) PutShares(shares []curve.G1) {
+	set.Shares, set.Hints = appendRow(nil, shares), curve.Hints(shares)
+}
+
 // CommitmentsSize is the length of a set's commitments.
 func (s *Scheme) CommitmentsSize() int { return s.Committee.Threshold() * CommitmentSize }
 
@@ -82,8 +87,7 @@ func (c *Chooser) Choose(dealings [][]byte) (set *Set, invalid []int) {
 	if s.Mixed {
 		rows = pvss.MixRows(rows, s.Rounds)
 	}
-	shares := slices.Concat(rows...)
-	set.Shares, set.Hints = appendRow(nil, shares), curve.Hints(shares)
+	set.PutShares(slices.Concat(rows...))
 	return set, invalid
 }
 
@@ -186,10 +190,11 @@ func (ver *Verifier) Verify(set Set) (v []byte, err error) {
 	rounds := s.mix(sharings)
 	if s.Mixed {
 		sharings = rounds
-	}
-	for k := 0; k < len(sharings) && !s.Mixed; k++ {
-		if err := checkDealtRow(set.Commitments[k*CommitmentSize:], set.Shares[k*s.RowSize():][:s.RowSize()]); err != nil {
-			return nil, err
+	} else {
+		for k := range sharings {
+			if err := checkDealtRow(set.Commitments[k*CommitmentSize:], set.Shares[k*s.RowSize():][:s.RowSize()]); err != nil {
+				return nil, err
+			}
 		}
 	}
 	shares, err := curve.DecompressAll(set.Shares, set.Hints)

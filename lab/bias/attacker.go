@@ -288,11 +288,7 @@ func (a *attacker) assemble(epoch uint64, seats []seat, t tactic) (set dealing.S
 	if a.Scheme().Mixed {
 		rows = pvss.MixRows(rows, a.RoundsPerEpoch)
 	}
-	shares := slices.Concat(rows...)
-	for _, share := range shares {
-		set.Shares = curve.AppendG1(set.Shares, share)
-	}
-	set.Hints = curve.Hints(shares)
+	set.PutShares(slices.Concat(rows...))
 	return set
 }
 

@@ -123,10 +123,7 @@ func (t *traitor) spoilShare(height uint64, block []byte) []byte {
 	shares := must(curve.DecompressAll(set.Shares, set.Hints))
 	i := 1 + t.Rand.IntN(len(shares)-1)
 	shares[i] = pick(t, shares[i-1], curve.Add1(shares[i], smallOrder))
-	set.Shares, set.Hints = nil, curve.Hints(shares)
-	for _, share := range shares {
-		set.Shares = curve.AppendG1(set.Shares, share)
-	}
+	set.PutShares(shares)
 	return b.Bytes()
 }
 
