@@ -15,7 +15,7 @@ Forty-seven fault scenarios had missed it, because every bad dealing in them was
 | option | verdict |
 | --- | --- |
 | allow the identity among mixed shares | changes the specification, both verifiers and the hints |
-| deal anew for each asker | lets any peer order 66 ms of work, again and again |
+| deal anew for each asker | lets any peer order 66 ms of work (calculated), again and again |
 | swap a dealer when the mix goes wrong | with 38 silent there is one spare dealing, and the colluder has planned for it |
 | **the proposer includes a dealing of its own that nobody has seen** | 22 ms an epoch, for proposers only |
 

@@ -2,13 +2,15 @@
 
 ## The problem
 Under the `everything` attack, with 120 members on 8 cores, one height took 435 to 501 s, and 420 were sealed ahead.
-[A limit on checks](slow-checks.md) had not helped. A faulty turn is 6.4 s of timeouts on average, and then the time until the last honest member has
+[A limit on checks](slow-checks.md) had not helped. A faulty turn is 6.4 s of timeouts on average (calculated), and then the time until the last honest member has
 checked a block that will never be decided. Only that part can shrink, and it is paid 39 times.
 
 We had suspected the preview. But it touches only the first of the 40 turns, and a trace of each turn showed that one
 about a second longer than the rest.
 
 ## Options
+Only the two in bold were built. Sizes are calculated, and the other gains are estimates.
+
 | option | verdict |
 | --- | --- |
 | shares uncompressed | no square roots, but twice the bytes |
