@@ -36,7 +36,19 @@ func baseConfig() *tls.Config {
 		CurvePreferences: []tls.CurveID{tls.X25519},
 		// The committees are the authority, in VerifyConnection, and not a CA.
 		InsecureSkipVerify: true,
+		VerifyConnection:   requireEd25519,
 	}
+}
+
+var errKindOfKey = errors.New("the other end's key is not Ed25519")
+
+// requireEd25519 runs before TLS checks the other end's signature. A stranger could otherwise
+// name a huge RSA key, and have a member spend 4 ms on finding that its signature is noise.
+func requireEd25519(state tls.ConnectionState) error {
+	if _, ok := state.PeerCertificates[0].PublicKey.(ed25519.PublicKey); !ok {
+		return errKindOfKey
+	}
+	return nil
 }
 
 // serverName is how a caller says which of the other end's link keys it wants to hear from.
@@ -73,7 +85,7 @@ func (m *Mesh) serverConfig() *tls.Config {
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if state.NegotiatedProtocol == callProtocol(m.Chain) {
-			return nil
+			return requireEd25519(state)
 		}
 		_, _, err := m.identify(state)
 		return err
