@@ -374,79 +374,6 @@ paths:
         "304": {description: "`If-None-Match` named the page's tag."}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
-  /v1/stamps:
-    post:
-      operationId: stamp
-      summary: Have the members countersign a plan
-      description: |
-        The request has no body, so a page of any origin may send it. Sending a claim again does no harm.
-        STAMPS.md defines claims and stamps.
-      parameters:
-        - name: claim
-          in: query
-          required: true
-          description: The claim's binary form.
-          schema: {$ref: "#/components/schemas/Hex"}
-      responses:
-        "200":
-          description: The stamp.
-          headers: &unstored
-            Cache-Control: {$ref: "#/components/headers/NoStore"}
-          content:
-            application/json:
-              schema: {$ref: "#/components/schemas/Stamp"}
-        "400": {$ref: "#/components/responses/Wrong"}
-        "409":
-          description: The organiser has claimed another plan for this draw, and `first` is that claim.
-          content: *problem
-        "422":
-          description: The round is due in less than two periods and 2 s, or in more than 31 days.
-          content: *problem
-        "429":
-          description: This address has had its turns for now, or the sponsors' quota for that day is spent.
-          content: *problem
-        "503": {$ref: "#/components/responses/Later"}
-  /v1/stamps/{organiser}/{name}:
-    get:
-      operationId: stamps
-      summary: An organiser's stamps under one name
-      parameters:
-        - {name: organiser, in: path, required: true, schema: {$ref: "#/components/schemas/Hash"}}
-        - {name: name, in: path, required: true, schema: {type: string, pattern: "^[a-z0-9][a-z0-9-]{0,62}$"}}
-        - {name: day, in: query, description: Only this day of UTC., schema: {type: string, format: date}}
-      responses:
-        "200":
-          description: Up to 32 stamps, with the latest day first. A server can leave some out.
-          headers: *unstored
-          content:
-            application/json:
-              schema:
-                type: object
-                additionalProperties: false
-                required: [stamps]
-                properties:
-                  stamps: {type: array, maxItems: 32, items: {$ref: "#/components/schemas/Stamp"}}
-        "400": {$ref: "#/components/responses/Wrong"}
-        "503": {$ref: "#/components/responses/Later"}
-  /v1/stamp-days:
-    get:
-      operationId: stampDays
-      summary: For mirrors, all the stamps that this server holds
-      description: |
-        A server keeps each day's stamps in numbered slots, in the order in which it got them. Without `day`, the answer has
-        16 bytes for each day, the latest first: its number since 1970 (4), its count of slots (4), and a digest (8) that is
-        equal on servers with the same draws. With `day`, it is the binary stamps in 64 slots, end to end.
-      parameters:
-        - {name: day, in: query, schema: {type: string, format: date}}
-        - {name: from, in: query, description: The first slot., schema: {type: integer, minimum: 1, default: 1}}
-      responses:
-        "200":
-          description: The days, or the stamps.
-          headers: *unstored
-          content:
-            application/octet-stream: {}
-        "400": {$ref: "#/components/responses/Wrong"}
-        "503": {$ref: "#/components/responses/Later"}
 components:
   parameters:
     round:
@@ -506,29 +433,6 @@ components:
         status: {type: integer}
         detail: {type: string}
         chain: {$ref: "#/components/schemas/Hash"}
-        first: {$ref: "#/components/schemas/Claim"}
-    Claim:
-      type: object
-      additionalProperties: false
-      required: [organiser, name, round, plan_hash, signature]
-      properties:
-        organiser: {$ref: "#/components/schemas/Hash"}
-        name: {type: string}
-        round: {$ref: "#/components/schemas/Number"}
-        plan_hash: {$ref: "#/components/schemas/Hash"}
-        signature: {$ref: "#/components/schemas/Hex"}
-    Stamp:
-      type: object
-      additionalProperties: false
-      required: [claim, day, committee, index, path, roll, certificate]
-      properties:
-        claim: {$ref: "#/components/schemas/Claim"}
-        day: {type: string, format: date}
-        committee: {type: integer, minimum: 0}
-        index: {type: integer, minimum: 0}
-        path: {type: array, maxItems: 8, items: {$ref: "#/components/schemas/Hash"}}
-        roll: {$ref: "#/components/schemas/Hash"}
-        certificate: {$ref: "#/components/schemas/Hex"}
     Info:
       type: object
       additionalProperties: false

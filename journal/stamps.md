@@ -75,7 +75,7 @@ Writing the first test of a restore showed another bug. Copying ended after 256 
 
 - A stamp at a handover still took 1.8 and 2.9 s in two runs, with 120 members on 8 cores. In a trial, sponsors refused claims while they copied, and the mirror tried them all again. That took 2.3 s, which is no clear gain.
 - Under load, a mirror's second and third sponsors multiply the work. Waiting 2.5 s for the first whenever five claims are under way cut the median from about 2 s to 0.4 s, in one run.
-  But then a silent sponsor would hold up those claims for over 2 s. Letting only one claim at a time try other sponsors might give both. [The results](../docs/results/stamps.md) have the figures.
+  But then a silent sponsor would hold up those claims for over 2 s. Letting only one claim at a time try other sponsors might give both. [The results](../experiments/stamps/results.md) have the figures.
 - A sponsor's batches share the upload budget with the present height's dealings, as equals. Only the processor gives way.
 - A cheating organiser can split the honest members between two plans. Then neither gets a stamp, and only that organiser's name is spent.
 - A colluding sponsor can keep a stamp to itself, so a look-up misses it. It is still the only one.

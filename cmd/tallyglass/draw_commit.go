@@ -19,7 +19,6 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
-	"tallyglass.example/tallyglass/internal/stampstore"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -148,9 +147,6 @@ func (f *commitFlags) save(
 ) (stamp *beacon.Stamp, err error) {
 	var claim *beacon.Claim
 	if !f.noStamp {
-		if c.Due(plan.Round).Sub(now) > stampstore.MaxNotice {
-			return nil, fmt.Errorf(`%w; give --no-stamp now, and use "tallyglass draw stamp" later`, stampstore.ErrTooFar)
-		}
 		claim, err = f.stamp.claim(plan, f.out, stderr)
 		if err != nil {
 			return nil, err

@@ -61,8 +61,6 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&f.limits.Connections, "max-connections", f.limits.Connections, "readers' connections at once")
 	flags.IntVar(&f.limits.PerAddress, "max-per-address", 0,
 		"connections from one address (default: no limit, to suit a proxy in front)")
-	flags.IntVar(&f.limits.StampsPerHour, "stamps-per-hour", f.limits.StampsPerHour,
-		"stamps that one address may ask for; 0 is no limit, for a proxy in front that sets its own")
 	f.logging.addFlags(cmd)
 	configurable(cmd, "mirror", "dir", "genesis", "tls-cert", "tls-key")
 }
@@ -88,8 +86,6 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 		return c, errors.New("give --tls-cert and --tls-key together")
 	case f.limits.Connections < 1 || f.limits.PerAddress < 0:
 		return c, errors.New("--max-connections and --max-per-address must be positive")
-	case f.limits.StampsPerHour < 0 || f.limits.StampsPerHour > 1e9:
-		return c, errors.New("--stamps-per-hour must be from 0 to 1000000000")
 	}
 	if err := addressFlag("--http", f.http); err != nil {
 		return c, err

@@ -8,7 +8,6 @@ import (
 	"log/slog"
 	"path/filepath"
 	"runtime"
-	"time"
 
 	"github.com/spf13/cobra"
 
@@ -16,7 +15,6 @@ import (
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/stampstore"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/version"
 )
@@ -107,9 +105,6 @@ func (f *restoreFlags) run(cmd *cobra.Command) (err error) {
 	out := cmd.OutOrStdout()
 	head := history.Head()
 	fmt.Fprintf(out, "chain       %v\nnewest      round %d, and block %d\n", chain.Hash(), head.Round, head.Certified)
-	if !f.recent {
-		fmt.Fprintln(out, "stamps     ", f.restoreStamps(cmd.Context(), chain, servers, log))
-	}
 	if lacking := copier.Lacking(); lacking != "" {
 		fmt.Fprintln(out, "missing    ", lacking)
 		_, err = fmt.Fprintln(out, "next        start the member with --restore-from, to fetch those as it runs")
@@ -117,21 +112,6 @@ func (f *restoreFlags) run(cmd *cobra.Command) (err error) {
 		_, err = fmt.Fprintln(out, "missing     nothing")
 	}
 	return err
-}
-
-// restoreStamps says what it got. Nothing lists the stamps that exist, so it cannot tell that none is missing.
-func (f *restoreFlags) restoreStamps(
-	ctx context.Context, chain *spec.Chain, servers []*upstream.Server, log *slog.Logger,
-) string {
-	stamps, whole := stampstore.Open(filepath.Join(f.dir, "stamps"), chain), 0
-	for _, server := range servers {
-		if err := stamps.NewCopier(server.Stamps(chain), time.Now).CopyAll(ctx); err != nil {
-			log.Warn("stamps could not be copied", "server", server.URL, "error", err)
-		} else {
-			whole++
-		}
-	}
-	return fmt.Sprintf("%d, with all those of %d of %d servers", stamps.Count(), whole, len(servers))
 }
 
 func (f *restoreFlags) open(chain *spec.Chain, log *slog.Logger) (*store.Store, error) {

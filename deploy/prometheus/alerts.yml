@@ -87,13 +87,6 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} does not vote"
 
-      - alert: TallyglassNotStamping
-        expr: tallyglass_stamping == 0
-        for: 15m
-        labels: {severity: ticket}
-        annotations:
-          summary: "{{ $labels.instance }} signs no stamps"
-
       - alert: TallyglassClockWrong
         expr: abs(tallyglass_clock_error_seconds) > 0.25
         for: 5m

@@ -162,8 +162,6 @@ tests:
       - {series: 'tallyglass_clock_error_seconds{instance="near"}', values: 0.2x20}
       - {series: 'tallyglass_voting{instance="bad"}', values: 0x20}
       - {series: 'tallyglass_voting{instance="rejoining"}', values: 1x12 0x7}
-      - {series: 'tallyglass_stamping{instance="bad"}', values: 0x20}
-      - {series: 'tallyglass_stamping{instance="copying"}', values: 1x4 0x15}
       - {series: 'up{job="tallyglass-member", instance="bad"}', values: 0x20}
       - {series: 'up{job="other", instance="other"}', values: 0x20}
     alert_rule_test:
@@ -175,10 +173,6 @@ tests:
         eval_time: 16m
         exp_alerts:
           - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: bad does not vote}}
-      - alertname: TallyglassNotStamping
-        eval_time: 16m
-        exp_alerts:
-          - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: bad signs no stamps}}
       - alertname: TallyglassDown
         eval_time: 2m
         exp_alerts:

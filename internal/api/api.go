@@ -8,7 +8,6 @@
 package api
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -61,8 +60,6 @@ type Config struct {
 	// or nil. Any reader can have them called, so they must keep their answers.
 	Status   func() []byte
 	Evidence func(name string) []byte
-	// Stamps is for the routes of stamps.
-	Stamps Stamping
 	// Page is served at /.
 	Page Page
 
@@ -131,13 +128,8 @@ func Serve(ctx context.Context, c Config) error {
 }
 
 func (s *server) newEndpoint(l Limits, q *queues) *httpd.Endpoint {
-	stampTurns := httpd.NewAllowance(l.StampsPerHour)
-	endpoint := httpd.NewEndpoint(l.Limits, s.metrics, s.broadcaster, func(conn *httpd.Conn) httpd.Handler {
-		req := &request{conn: conn, queues: q, stampTurns: stampTurns}
+	return httpd.NewEndpoint(l.Limits, s.metrics, s.broadcaster, func(conn *httpd.Conn) httpd.Handler {
+		req := &request{conn: conn, queues: q}
 		return func() *httpd.Problem { return s.handle(req) }
 	})
-	endpoint.TakesPost = func(path []byte) bool {
-		return string(bytes.TrimPrefix(path, s.chainPath)) == stampsPath
-	}
-	return endpoint
 }

@@ -14,8 +14,6 @@ type Limits struct {
 	httpd.Limits
 	Workers      int // large documents rendered at once, and as many transcripts
 	CachedRounds int // old rounds kept rendered; it sizes the cache of recent ones too
-	// StampsPerHour is how many claims one address may have passed on to sponsors. Zero is no limit.
-	StampsPerHour int
 }
 
 // MirrorLimits suit a process that does nothing but serve.
@@ -26,7 +24,7 @@ func MirrorLimits() Limits {
 			ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 10 * time.Minute,
 			IdleWhenFull: 3 * time.Second, // over a period, so that a client which reads every round is safe
 		},
-		Workers: max(1, runtime.GOMAXPROCS(0)/4), CachedRounds: 8192, StampsPerHour: 120,
+		Workers: max(1, runtime.GOMAXPROCS(0)/4), CachedRounds: 8192,
 	}
 }
 
@@ -74,7 +72,6 @@ func newQueues(l Limits) *queues {
 	return &queues{
 		costRecord:     httpd.NewQueue(8*l.Workers, 4096),
 		costTranscript: httpd.NewQueue(l.Workers, 1024),
-		costStamp:      httpd.NewQueue(1, 1024),
 		costBulk:       httpd.NewQueue(l.Workers, 1024),
 	}
 }

@@ -3,7 +3,6 @@ package api_test
 import (
 	"bytes"
 	"cmp"
-	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -16,7 +15,6 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -57,17 +55,6 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 	s.Open(7)
 	if err := s.Store.PruneShares(1); err != nil {
 		t.Fatal(err)
-	}
-	claim, forged := network.Claim("a", 99, 1), network.Claim("b", 99, 1)
-	forged.Plan[1]++
-	for _, c := range []*spec.Claim{claim, network.Claim("a", 99, 2), network.Claim("b", 1, 1), forged} {
-		try("POST", fmt.Sprintf("/v1/stamps?claim=%x", c.Bytes()))
-	}
-	for _, path := range []string{"/a", "/b", "/a?day=2027-01-15", "/a?day=x", "/A"} {
-		try("GET", "/v1/stamps/"+claim.Organiser.String()+path)
-	}
-	for _, query := range []string{"", "?day=2027-01-15&from=1", "?from=0"} {
-		try("GET", "/v1/stamp-days"+query)
 	}
 	try("HEAD", "/v1/stream?from=2")
 	try("GET", "/v1/stream?from=0")

@@ -2,14 +2,11 @@ package api
 
 import (
 	"bytes"
-	"encoding/hex"
 	"strconv"
 	"strings"
 	"time"
 
 	"github.com/valyala/fasthttp"
-
-	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A query is a request's parameters. given says which were there.
@@ -19,8 +16,6 @@ type query struct {
 	from, count uint64
 	at          time.Time
 	changes     bool
-	day         spec.Day
-	claim       []byte
 }
 
 type parameters uint8
@@ -31,14 +26,11 @@ const (
 	countParameter
 	atParameter
 	changesParameter
-	dayParameter
-	claimParameter
 	uncheckedParameters // the handler deals with any query itself
 )
 
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
-	"day": dayParameter, "claim": claimParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -63,10 +55,6 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.at, err = parseTime(value)
 		case changesParameter:
 			q.changes, err = true, wantTrue("changes", value)
-		case dayParameter:
-			q.day, err = parseDay(value)
-		case claimParameter:
-			q.claim = parseHex(value)
 		}
 		if p&allowed&^q.given == 0 {
 			return q, badRequest("the parameter %.40q is repeated, or means nothing here", name)
@@ -106,23 +94,6 @@ func wantTrue(what string, text []byte) error {
 		return badRequest("%s must be true, or left out", what)
 	}
 	return nil
-}
-
-func parseDay(text []byte) (spec.Day, error) {
-	day, err := spec.ParseDay(string(text))
-	if err != nil {
-		return 0, badRequest("%v", err)
-	}
-	return day, nil
-}
-
-// parseHex returns nil for anything else, which the handler then refuses at its own pace.
-func parseHex(text []byte) []byte {
-	data, err := hex.AppendDecode(nil, text)
-	if err != nil {
-		return nil
-	}
-	return data
 }
 
 func parseWait(text []byte) (time.Duration, error) {

@@ -33,7 +33,6 @@ const (
 	costRecord                      // one small read from the disk
 	costTranscript                  // about 60 KB
 	costBulk                        // up to megabytes
-	costStamp                       // a signature to check or a stamp to read, which waits until no round is due
 	costClasses
 )
 
@@ -60,9 +59,6 @@ var routes = []route{
 	newRoute("/v1/openings", rangeParameters, costBulk, immutable, (*server).getOpenings),
 	newRoute("/v1/seals", rangeParameters, costBulk, immutable, (*server).getSeals),
 	newRoute("/v1/lineage", fromParameter|changesParameter, costBulk, revalidate, (*server).getLineage),
-	newRoute(stampsPath, claimParameter, costStamp, noStore, (*server).postStamp),
-	newRoute("/v1/stamps/{organiser}/{name}", dayParameter, costStamp, noStore, (*server).getStamps),
-	newRoute("/v1/stamp-days", dayParameter|fromParameter, costStamp, noStore, (*server).getStampDays),
 	newRoute("/v1/holdings", 0, costRecord, revalidate, (*server).getHoldings),
 	newRoute("/v1/tip", 0, costRecord, revalidate, (*server).getTip),
 	newRoute("/v1/info", 0, costNone, immutable, (*server).getInfo),
@@ -93,9 +89,8 @@ const chainsPrefix = "/chains/"
 
 // A request is what dispatch has made of the one that a connection is on.
 type request struct {
-	conn       *httpd.Conn
-	queues     *queues
-	stampTurns *httpd.Allowance
+	conn   *httpd.Conn
+	queues *queues
 
 	route      *route
 	name       []byte // what stands in the braces of the route's path

@@ -17,7 +17,6 @@ func (s *Services) Condition() wire.Condition {
 		Ready:         s.backfill.Ready() || notBegun,
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
-		LacksNotes:    !s.stamping.HasNotes(),
 	}
 }
 

@@ -121,7 +121,6 @@ func (m *member) run(ctx context.Context) error {
 			Now: m.Now, CaughtUp: m.reveal.CaughtUp, OnReader: m.NoteReader,
 			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
 			Status: m.monitor.JSON, Evidence: m.evidence.File,
-			Stamps: api.Stamping{Store: m.stamping.Stamps, Submit: m.stamping.Submit},
 		})
 	})
 	if len(m.RestoreFrom) > 0 {
@@ -129,7 +128,6 @@ func (m *member) run(ctx context.Context) error {
 			Chain: m.Chain, Store: m.store, Servers: m.RestoreFrom, Cores: 1, Failed: download.WarnOf(m.Log),
 		})
 		g.Go(func() error { return copier.Follow(ctx, m.Log) })
-		g.Go(func() error { m.restoreStamps(ctx); return nil })
 	}
 	if private != nil {
 		g.Go(func() error { return api.ServeMetrics(ctx, private, registry) })

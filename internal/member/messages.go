@@ -13,7 +13,6 @@ type service func(*Services) Receiver
 func toReveal(s *Services) Receiver   { return s.reveal.Deliver }
 func toBackfill(s *Services) Receiver { return s.backfill.Deliver }
 func toChanges(s *Services) Receiver  { return s.changes.Deliver }
-func toStamp(s *Services) Receiver    { return s.stamping.Deliver }
 func toMonitor(*Services) Receiver    { return discard } // it observes every message anyway
 
 var (
@@ -56,19 +55,6 @@ var routes = indexRoutes([]route{
 	{&wire.WantLineage{}, toChanges, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.CatchUp)},
 	{&wire.Lineage{}, toChanges, mesh.Bulk, mesh.CatchUp, nil},
 	{&wire.Request{}, toChanges, mesh.Bulk, mesh.History, nil},
-
-	// Stamps keep off the fast lane, so that no share ever waits behind one.
-	{&wire.Claims{}, toStamp, mesh.Bulk, mesh.ThisHeight, nil},
-	{&wire.ClaimsAdmitted{}, toStamp, mesh.Bulk, mesh.CatchUp, nil},
-	{&wire.Admission{}, toStamp, mesh.Bulk, mesh.ThisHeight, nil},
-	{&wire.ClaimsNoted{}, toStamp, mesh.Bulk, mesh.CatchUp, nil},
-	{&wire.ClaimsRoll{}, toStamp, mesh.Bulk, mesh.ThisHeight, nil},
-	{&wire.ClaimsSigned{}, toStamp, mesh.Bulk, mesh.CatchUp, nil},
-	{&wire.ClaimsStamped{}, toStamp, mesh.Bulk, mesh.ThisHeight, nil},
-	{&wire.WantNotes{}, toStamp, mesh.Bulk, mesh.CatchUp, answeredIn(mesh.History)},
-	{&wire.Notes{}, toStamp, mesh.Bulk, mesh.History, nil},
-	{&wire.WantStamps{}, toStamp, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.History)},
-	{&wire.Stamps{}, toStamp, mesh.Bulk, mesh.History, nil},
 
 	{&wire.WantDealings{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, answeredIn(mesh.ThisHeight)},
 	{&wire.Dealings{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},

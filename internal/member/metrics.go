@@ -43,9 +43,6 @@ func (m *member) metrics() *prometheus.Registry {
 	gauge("peers_connected", "Members to which both lanes are up.", func() float64 { return float64(len(m.mesh.Peers())) })
 	flag("voting", "1 if this member votes, 0 while it rejoins or abstains.", m.voting)
 	flag("active", "1 if this member gets every share, 0 while it has no readers and is quiet.", m.reveal.Active)
-	flag("stamping", "1 if this member signs stamps, 0 while it copies the others' notes.", m.stamping.Signing)
-	gauge("stamp_notes", "Claims noted for days that are not over.", func() float64 { return float64(m.stamping.Notes()) })
-	gauge("stamps", "Stamps held for look-ups.", func() float64 { return float64(m.stamping.Stamps.Count()) })
 	counter("votes_signed_total", "Consensus votes signed.", m.votesSigned)
 	counter("peer_sent_bytes_total", "Bytes sent to members, TLS included.", func() uint64 {
 		sent, _ := m.mesh.Traffic()

@@ -25,7 +25,6 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/reveal"
 	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/member/stamp"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -61,7 +60,6 @@ type Services struct {
 	changes   *changes.Service
 	reveal    *reveal.Service
 	backfill  *backfill.Service
-	stamping  *stamp.Service
 	monitor   *monitor.Monitor
 	evidence  *evidence.Store
 
@@ -154,11 +152,6 @@ func (s *Services) build() error {
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
 		Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
 	})
-	stamping, err := s.newStamping()
-	if err != nil {
-		return err
-	}
-	s.stamping = stamping
 	if err := s.updateAgreement(head); err != nil {
 		return err
 	}
@@ -191,7 +184,6 @@ func (s *Services) Run(ctx context.Context) error {
 	g.Go(func() error { return s.reveal.Run(ctx) })
 	g.Go(func() error { return s.backfill.Run(ctx) })
 	g.Go(func() error { return s.changes.Run(ctx) })
-	g.Go(func() error { s.stamping.Run(ctx); return nil })
 	if err := g.Wait(); !errors.Is(err, errLeft) {
 		return err
 	}

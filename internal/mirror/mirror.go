@@ -15,12 +15,10 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"maps"
 	"net"
 	"os"
 	"path/filepath"
 	"runtime"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -64,7 +62,6 @@ type mirror struct {
 	copier  *download.Copier
 	metrics *metrics
 	relay   relay
-	stamps  *stamps
 
 	agreement agreement
 
@@ -106,7 +103,6 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	c.Log.Info("mirror started", "chain", c.Hash, "version", version.String())
 	m := &mirror{Config: c, metrics: metrics, cutOffLog: rate.Sometimes{Interval: remindEvery}}
-	m.stamps = m.openStamps()
 	m.store, err = store.Open(filepath.Join(c.Dir, "store"), c.Chain, c.Log)
 	if err != nil {
 		return err
@@ -144,7 +140,6 @@ func (m *mirror) run(ctx context.Context) error {
 		group.Go(func() error { return m.follow(ctx, u, m.compareLineage) })
 		defer u.Close()
 	}
-	group.Go(func() error { m.stamps.copy(ctx, slices.Collect(maps.Values(sources))); return nil })
 	group.Go(func() error { return m.prepareChecks(ctx) })
 	group.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	group.Go(func() error { return m.copier.Fill(ctx) })
@@ -156,7 +151,7 @@ func (m *mirror) run(ctx context.Context) error {
 func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() []byte) error {
 	return api.Serve(ctx, api.Config{
 		Chain: m.Chain, Store: m.store, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
-		CaughtUp: caughtUp, Status: status, Stamps: m.stamps.forAPI(),
+		CaughtUp: caughtUp, Status: status,
 		Log: m.Log, Registry: m.Registry, Now: m.Now,
 		Page: api.Page{HTML: web.Page, Policy: web.Policy()},
 	})

@@ -48,8 +48,6 @@ type Config struct {
 	Load     load.Config `json:"-"`
 	LoadArgv []string    // see [load.RunProcesses]
 	Flood    bool        // aim the load straight at the members
-	// Stamps is how many claims a second go to the mirrors, and StampFlood how many connections send them bad ones.
-	Stamps, StampFlood int
 	// Cores, if given, are how many the members, the mirrors and the load each get
 	// to themselves, as if they had machines of their own.
 	Cores []int
@@ -114,7 +112,6 @@ func open(c Config) (*bench, error) {
 	b.up, b.mirrors = net.Members[:c.Members-c.Down], net.Mirrors
 	b.chooseWindow()
 	b.chooseUpstreams()
-	b.allowStamps()
 	if err := cmp.Or(b.corrupt(), b.pin()); err != nil {
 		net.Close()
 		return nil, err
@@ -199,9 +196,6 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	var loadErr error
 	if b.loaded() {
 		readers.Go(func() { loadErr = b.applyLoad(ctx, result, begin, end) })
-	}
-	if b.stamping() && len(b.mirrors) > 0 {
-		readers.Go(func() { result.Stamps = b.applyStamps(ctx, begin, end) })
 	}
 	delay.Sleep(ctx, time.Until(begin))
 	before, err := b.readMeters(ctx)

@@ -47,7 +47,6 @@ type Result struct {
 	Buffer     Buffer `json:"sealed_ahead_s"`
 
 	Load        *load.Result `json:"load,omitempty"`
-	Stamps      *Stamps      `json:"stamps,omitempty"`
 	MirrorsUsed *Mirrors     `json:"mirrors_used,omitempty"`
 
 	Answers int             `json:"answers_checked"`
@@ -198,9 +197,6 @@ func (r *Result) Print(w io.Writer) {
 	}
 	for _, v := range r.Broken {
 		row("BROKEN: %s\t%d times, such as: %s", v.Promise, v.Violations, v.Examples[0])
-	}
-	if s := r.Stamps; s != nil {
-		row("stamps\t%d of %d, p50 %v ms, p99 %v ms, max %v ms; %d bad requests", s.Stamped, s.Asked, s.P50, s.P99, s.Max, s.Flood)
 	}
 	if m := r.MirrorsUsed; m != nil {
 		row("mirrors\t%.1f cores in all; peak %.0f MiB in one", m.Cores, m.PeakMemory/(1<<20))

@@ -35,12 +35,7 @@ func (f forger) index(kind string) int {
 	return slices.IndexFunc(f.Spans, func(s span) bool { return s.Kind == kind })
 }
 
-func (f forger) due(round uint64) time.Time {
-	chain, _ := parseChain(f.Info)
-	return chain.Due(round)
-}
-
-// changeForgeries doctor the record of a run with a renewal, a motion and stamps.
+// changeForgeries doctor the record of a run with a renewal and a motion.
 var changeForgeries = []forgery{
 	{"another handover", oneLineage, func(f forger) { f.spoil(f.last(askLineage)) }},
 	{"a false handover", verifies, func(f forger) { f.spoil(f.last(askLineage)) }},
@@ -73,37 +68,5 @@ var changeForgeries = []forgery{
 	}},
 	{"a newcomer that serves nothing", agrees, func(f forger) {
 		f.drop(func(rd read) bool { return f.Servers[rd.Server] == joiner })
-	}},
-	{"two stamps for a draw", oneStamp, func(f forger) {
-		rd := *f.last(askStamp)
-		old := rd.claim().planHash()
-		rd.Plan++
-		other := rd.claim().planHash()
-		f.replace(&rd, hex.EncodeToString(old[:]), hex.EncodeToString(other[:]))
-		f.Reads = append(f.Reads, rd)
-	}},
-	{"a late stamp", stampEarly, func(f forger) {
-		rd := f.last(askStamp)
-		rd.Sent = f.due(rd.Number - 2).Add(time.Millisecond)
-	}},
-	{"a stamp that nobody claimed", stampEarly, func(f forger) { f.last(askStamp).Plan++ }},
-	{"a false stamp", verifies, func(f forger) { f.spoil(f.last(askStamp)) }},
-	{"the wrong stamp", verifies, func(f forger) { f.last(askStamp).Name = "another" }},
-	{"a refusal without a rival", verifies, func(f forger) {
-		f.Reads[slices.IndexFunc(f.Reads, func(rd read) bool { return rd.Status == http.StatusConflict })].Name = "another"
-	}},
-	{"a stamp that a mirror lacks", stampFound, func(f forger) {
-		name := f.last(askStamp).Name
-		f.drop(func(rd read) bool { return rd.Ask == askFind && rd.Name == name && f.Servers[rd.Server] == "mirror-1" })
-	}},
-	{"no stamps after a handover", stamping, func(f forger) {
-		f.drop(func(rd read) bool { return rd.Ask == askStamp && rd.Got.After(f.span(spanChange).To) })
-	}},
-	{"no stamps after the last fault", stamping, func(f forger) {
-		f.Spans = append(f.Spans, span{Kind: spanFault, To: f.last(askStamp).Got})
-	}},
-	{"a pause in the stamps", stamping, func(f forger) {
-		f.Spans[f.index(spanFind)].From = f.End.Add(stampLimit)
-		f.Spans[f.index(spanFind)].To = never
 	}},
 }

@@ -84,7 +84,6 @@ func check(rec *record, v *verifier) (_ verdicts, err error) {
 	lineage, seen := c.checkLineage()
 	c.checkCommittees(lineage)
 	c.checkChanges(lineage, seen)
-	c.checkStamps(lineage)
 	return c.verdicts, nil
 }
 
@@ -129,11 +128,9 @@ func (c *checker) spans(kind string) []span {
 
 func asksForEpoch(rd read) bool { return rd.Ask == askSeal || rd.Ask == askShares }
 
-func asksForStamps(rd read) bool { return rd.Ask == askStamp || rd.Ask == askFind }
-
 // rounds returns the numbers of the rounds that a read brought.
 func (c *checker) rounds(rd read) (list []uint64) {
-	if asksForEpoch(rd) || asksForStamps(rd) || rd.Ask == askLineage {
+	if asksForEpoch(rd) || rd.Ask == askLineage {
 		return nil
 	}
 	for _, s := range sources(rd) {
@@ -166,7 +163,7 @@ func (c *checker) checkAnswer(rd read) {
 		d := c.documents[s]
 		c.expectOf(verifies, d.err == nil, rd, "%v", d.err)
 		switch rd.Ask {
-		case askLatest, askStamp:
+		case askLatest:
 		case askRange, askStream:
 			c.expectOf(gapFree, d.number == rd.Number+uint64(i), rd, "round %d is in place %d", d.number, i)
 		case askSeal:
@@ -211,7 +208,7 @@ func (c *checker) checkHTTP(rd read) {
 	switch rd.Status {
 	case 0:
 	case http.StatusOK:
-		final := (rd.Number > 0 || asksForEpoch(rd)) && !asksForStamps(rd)
+		final := rd.Number > 0 || asksForEpoch(rd)
 		if rd.Ask == askRange {
 			brought := len(sources(rd))
 			final = brought == rd.Count || c.chain.lengthChangesAt(rd.Number+uint64(brought))
@@ -219,8 +216,6 @@ func (c *checker) checkHTTP(rd read) {
 		c.expectOf(httpRules, final || !strings.Contains(rd.Cache, "max-age"), rd, "Cache-Control is %q", rd.Cache)
 	case http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable:
 		c.expectOf(httpRules, rd.Cache == "no-store", rd, "Cache-Control is %q", rd.Cache)
-	case http.StatusConflict, http.StatusUnprocessableEntity:
-		c.expectOf(httpRules, rd.Ask == askStamp && rd.Cache == "no-store", rd, "Cache-Control is %q", rd.Cache)
 	default:
 		c.expectOf(httpRules, false, rd, "that status is not documented for it")
 	}
@@ -264,7 +259,7 @@ func (c *checker) checkHalt(halt span) {
 		for _, round := range c.rounds(rd) {
 			c.expectOf(halts, round <= last, rd, "round %d fell due after the members had stopped", round)
 		}
-		if slices.Contains(halt.Servers, rd.Server) || rd.Status == http.StatusTooManyRequests || rd.Ask == askStamp {
+		if slices.Contains(halt.Servers, rd.Server) || rd.Status == http.StatusTooManyRequests {
 			continue
 		}
 		switch {
@@ -398,17 +393,11 @@ func (c *checker) checkGaps(p promise, seen progress, excuses []span, where stri
 }
 
 func summarize(w io.Writer, rec *record) {
-	statuses, claims := map[int]int{}, map[int]int{}
+	statuses := map[int]int{}
 	for _, rd := range rec.Reads {
 		statuses[rd.Status]++
-		if rd.Ask == askStamp {
-			claims[rd.Status]++
-		}
 	}
 	fmt.Fprintf(w, "\n%d reads, by status (0 is no answer): %v\n", len(rec.Reads), statuses)
-	if len(claims) > 0 {
-		fmt.Fprintf(w, "of those, claims for a stamp: %v\n", claims)
-	}
 	for _, s := range rec.Spans {
 		if s.Kind == spanStep {
 			fmt.Fprintf(w, "  %s  %-12s  %v\n", s.From.Format(time.TimeOnly), s.Name, s.To.Sub(s.From).Round(time.Second))

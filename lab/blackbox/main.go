@@ -17,7 +17,6 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"time"
 )
@@ -30,7 +29,7 @@ const (
 
 type options struct {
 	bin, dir, plan, devnetFlags, check string
-	nodes, rate, draws                 int
+	nodes, rate                        int
 	seed                               uint64
 	duration, aim                      time.Duration
 }
@@ -47,7 +46,6 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 0, "begin no fault later than this after round 1 (default no limit)")
 	flag.DurationVar(&o.aim, "aim", 40*time.Second, "how long a fault may wait, to strike while a block is agreed")
 	flag.IntVar(&o.rate, "rate", 500, "random reads a second, besides a stream and a long poll at every server")
-	flag.IntVar(&o.draws, "draws", 0, "draws a second for which organisers ask for stamps, most of them dishonestly")
 	flag.StringVar(&o.devnetFlags, "devnet-flags", "", "more `flags` for tallyglass devnet, such as \"--warmup 1m\"")
 	flag.StringVar(&o.check, "check", "", "only judge this saved `record`")
 	flag.Parse()
@@ -122,18 +120,8 @@ func run(ctx context.Context, o options) (*record, error) {
 	if o.plays("renew") || o.plays("reseat") {
 		d.readers.followLineages(reading)
 	}
-	claiming, stopClaiming := context.WithCancel(reading)
-	var organisers sync.WaitGroup
-	if o.draws > 0 {
-		organisers.Go(func() { d.readers.claimAtRandom(claiming, o.draws, rand.New(rand.NewPCG(o.seed, 2))) })
-	}
 	err = d.play(reading, o)
 	d.finish(reading)
-	stopClaiming()
-	organisers.Wait()
-	if o.draws > 0 {
-		d.readers.findStamps(reading, d.members())
-	}
 	rec.record.End = now()
 	stopReading()
 	d.readers.running.Wait()

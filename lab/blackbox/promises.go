@@ -19,7 +19,6 @@ const (
 	alarmLimit    = 10 * time.Second // for status to say "halted": a period, the stated 5 s, and 3 s of slack
 	returnLimit   = time.Minute      // from the return of a quorum to a new round
 	recoveryLimit = 3 * time.Minute  // from the end of a fault until every server is well again
-	stampLimit    = 3 * time.Minute  // between stamps, while organisers keep asking
 )
 
 // A promise is one checkable statement. README.md says where each is made.
@@ -45,10 +44,6 @@ var (
 	oneLineage     = promise{"lineage", false, "every server gives the same handovers, and never fewer than it had or needs"}
 	rightCommittee = promise{"committee", false, "each round is of the committee that the lineage gives it"}
 	asAsked        = promise{"changes", false, "the lineage has each change that was handed in, once, and no other"}
-	oneStamp       = promise{"one-stamp", false, "no draw has stamps for two plans"}
-	stampEarly     = promise{"in-time", false, "no stamp is of a claim that was sent under two periods before its round"}
-	stampFound     = promise{"found", false, "at the end, a look-up finds each stamp at every mirror and at a member"}
-	stamping       = promise{"stamping", true, "stamps never stop for 3 minutes, and go on after the last fault and handover"}
 	cadence        = promise{"cadence", true, "with at most f faulty, a new round appears every 5 s"}
 	delivery       = promise{"delivery", true, "and it does so on each member and mirror that was left alone"}
 	returns        = promise{"returns", true, "a new round appears within a minute of a quorum's return"}
@@ -56,8 +51,7 @@ var (
 
 	promises = []promise{
 		oneValue, verifies, notEarly, gapFree, durable, noRetreat, halts, readable, alarms, httpRules, staysUp, agrees,
-		oneLineage, rightCommittee, asAsked, oneStamp, stampEarly, stampFound,
-		stamping, cadence, delivery, returns, recovers,
+		oneLineage, rightCommittee, asAsked, cadence, delivery, returns, recovers,
 	}
 )
 

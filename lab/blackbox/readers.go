@@ -24,18 +24,16 @@ const (
 // readers are the clients. They believe nothing and judge nothing: they only record.
 type readers struct {
 	*recorder
-	chain      *chain
-	urls       []string
-	client     *http.Client
-	organisers *http.Client
-	newest     atomic.Uint64 // the highest round that any server has sent
-	running    sync.WaitGroup
+	chain   *chain
+	urls    []string
+	client  *http.Client
+	newest  atomic.Uint64 // the highest round that any server has sent
+	running sync.WaitGroup
 }
 
 func newReaders(c *cluster, rec *recorder) *readers {
 	transport := &http.Transport{MaxIdleConnsPerHost: inFlight, DisableCompression: true}
 	r := &readers{recorder: rec, chain: c.chain, client: &http.Client{Transport: transport}}
-	r.organisers = newOrganisersClient()
 	for _, s := range c.servers {
 		r.urls = append(r.urls, s.URL)
 	}
@@ -76,10 +74,6 @@ func (r *readers) path(rd read) string {
 		return chain + "/v1/stream"
 	case askLineage:
 		return chain + "/v1/lineage?changes=true"
-	case askStamp:
-		return chain + "/v1/stamps?claim=" + rd.claim().signed(r.chain.Hash())
-	case askFind:
-		return fmt.Sprintf("%s/v1/stamps/%x/%s", chain, organiser.Public(), rd.Name)
 	case askPoll:
 		return fmt.Sprintf("%s/v1/rounds/%d?wait=10s", chain, rd.Number)
 	case askRange:
@@ -102,9 +96,6 @@ func (r *readers) send(ctx context.Context, rd read) (*http.Response, error) {
 		request.Header.Set("Accept", "application/octet-stream")
 	case askStream:
 		request.Header.Set("Last-Event-ID", strconv.FormatUint(rd.Number-1, 10))
-	case askStamp:
-		request.Method = http.MethodPost
-		return r.organisers.Do(request)
 	}
 	return r.client.Do(request)
 }

@@ -25,8 +25,6 @@ const (
 	askHealth     = "health"
 	askStatus     = "status"
 	askLineage    = "lineage"
-	askStamp      = "stamp" // Name, Number and Plan are the claim
-	askFind       = "find"  // the stamps under a Name
 )
 
 // A read is one request and its answer.
@@ -35,8 +33,6 @@ type read struct {
 	Ask       string
 	Number    uint64 `json:",omitempty"` // a round or an epoch
 	Count     int    `json:",omitempty"`
-	Name      string `json:",omitempty"` // of a draw
-	Plan      uint64 `json:",omitempty"`
 	Sent, Got time.Time
 	Status    int    `json:",omitempty"` // 0 if no whole answer came
 	Cache     string `json:",omitempty"`
@@ -54,7 +50,6 @@ const (
 	spanAudit    = "audit"    // and for every epoch's seal, shares and first transcript
 	spanRunning  = "running"  // these servers were looked at; Failed says that they had ended by themselves
 	spanChange   = "change"   // an operator handed in the change that Name gives
-	spanFind     = "find"     // every stamp was looked up
 )
 
 type span struct {

@@ -24,7 +24,6 @@ type document struct {
 
 	header    *header // of a round
 	handovers []handover
-	stamps    []stamp
 }
 
 type digest = [sha256.Size]byte
@@ -70,7 +69,7 @@ func (v *verifier) verifyAll(rec *record) map[source]*document {
 			}
 		}
 	}
-	// Rounds and stamps are checked against the lineage, so it goes first.
+	// Rounds are checked against the lineage, so it goes first.
 	for s, d := range documents {
 		if s.form == askLineage {
 			d.handovers, d.err = v.chain.readLineage(rec.Bodies[s.body])
@@ -112,10 +111,6 @@ func (v *verifier) verifyOnce(form string, body []byte) *document {
 		d.err = v.verifySeal(d, body)
 	case askShares:
 		d.err = v.verifyShares(d, body)
-	case askStamp:
-		d.err = v.verifyStamp(d, body)
-	case askFind:
-		d.err = v.verifyStamps(d, body)
 	}
 	v.known.Store(key, d)
 	return d

@@ -68,7 +68,6 @@ func Adversaries() map[string]harness.Adversary {
 		"liars":            liars,
 		"censors":          censors,
 		"usurpers":         usurpers,
-		"double-stampers":  doubleStampers,
 		"thieves":          thieves,
 		"everything": playing(hiddenVoucher, justInTime, badDealings, changeTokens, wrongVouches, wrongBlocks,
 			badShares, falseOpenings, badSignatures, falseHeights),

@@ -9,7 +9,7 @@ import (
 // Scenarios returns every scenario, in the order of a report.
 func Scenarios() []Scenario {
 	return slices.Concat(crashScenarios, networkScenarios, diskScenarios, damageScenarios, recordScenarios, restoreScenarios, forkScenarios,
-		clockScenarios, byzantineScenarios, linkScenarios, quietScenarios, handoverScenarios, stampScenarios, []Scenario{mixture})
+		clockScenarios, byzantineScenarios, linkScenarios, quietScenarios, handoverScenarios, []Scenario{mixture})
 }
 
 // Sequence plays scenarios one after another on one cluster, with the same

@@ -142,7 +142,6 @@ type Claims struct {
 	Ready         bool   `json:"ready"`
 	HasRecord     bool   `json:"has_record"`
 	Votes         bool   `json:"votes"`
-	LacksNotes    bool   `json:"lacks_stamp_notes"`
 }
 
 // TakesPart reports whether a member counts towards the margin.
@@ -184,21 +183,16 @@ func (r Report) Alarm() error {
 }
 
 // CanSpare says why so many more members could not lose their disks, or returns nil.
-// A quorum, an honest holder of the past, and a quorum with the notes of stamps would have to be left.
+// A quorum, and an honest holder of the past, would have to be left.
 func (r Report) CanSpare(members int) error {
 	faults := len(r.Members) - r.Quorum
 	needed := faults + 1 + members
-	withNotes := len(r.Names(func(m Member) bool { return m.TakesPart() && m.Says != nil && !m.Says.LacksNotes }))
 	switch {
 	case r.Margin < members:
 		return fmt.Errorf("the margin is %d, and %d is wanted", r.Margin, members)
 	case r.complete() < needed:
 		return fmt.Errorf("only %d members hold all of the past, and %d are wanted; wait until more have fetched it",
 			r.complete(), needed)
-	// With too few to copy from, the notes are lost already, and waiting would only hold up repairs.
-	case withNotes > 2*faults && withNotes < r.Quorum+members:
-		return fmt.Errorf("only %d members hold the notes of stamps, and %d are wanted; wait until more have copied them",
-			withNotes, r.Quorum+members)
 	}
 	return nil
 }

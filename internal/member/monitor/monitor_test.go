@@ -35,7 +35,6 @@ var network = sync.OnceValue(func() *chaintest.Network {
 type actor struct {
 	dead, paused, mute, otherVersion bool
 	abstains, recordless, unready    bool
-	noteless                         bool
 	stale, missing                   uint64 // rounds by which its shares are behind; rounds of the past
 	blocksBehind                     int
 	born                             time.Time     // its links are as old
@@ -83,7 +82,7 @@ func (s seat) condition() wire.Condition {
 	a := s.actor(s.self)
 	return wire.Condition{
 		Certified: uint64(int(s.head().Sealed) + 1 - a.blocksBehind), MissingRounds: a.missing,
-		Ready: !a.unready, HasRecord: !a.recordless, Votes: !a.abstains && !a.recordless, LacksNotes: a.noteless,
+		Ready: !a.unready, HasRecord: !a.recordless, Votes: !a.abstains && !a.recordless,
 	}
 }
 
@@ -436,24 +435,6 @@ func TestMembersThatFetchThePastCountButCannotBeReliedOnForIt(t *testing.T) {
 		}
 		if r.CanSpare(1) != nil || r.CanSpare(2) == nil {
 			s.t.Errorf("of 4 copies, losing one gives %v, and two %v", r.CanSpare(1), r.CanSpare(2))
-		}
-	})
-}
-
-// Waves of emptied members, each allowed by the margin, once ended all stamping for 33 days.
-func TestMembersThatStillCopyNotesCannotBeSpared(t *testing.T) {
-	play(t, func(s *stage) {
-		s.set(actor{noteless: true}, 1)
-		if r := s.run(3); r.CanSpare(1) != nil || r.CanSpare(2) == nil {
-			s.t.Errorf("with 6 of 7 holding notes, losing one gives %v, and two %v", r.CanSpare(1), r.CanSpare(2))
-		}
-		s.set(actor{noteless: true}, 2)
-		if s.run(3).CanSpare(1) == nil {
-			s.t.Error("one of the last five holders can be spared")
-		}
-		s.set(actor{noteless: true}, 3)
-		if err := s.run(3).CanSpare(2); err != nil {
-			s.t.Errorf("notes that are beyond saving hold up repairs: %v", err)
 		}
 	})
 }

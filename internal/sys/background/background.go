@@ -21,16 +21,9 @@ var urgent atomic.Bool
 // keeps the usual priority: a round opened a little late is better than none sealed.
 func SetUrgent(now bool) { urgent.Store(now) }
 
-var running atomic.Int64 // calls of Each
-
-// Pressed reports whether there is epoch work to do, and no time to spare for it. Other work should then wait.
-func Pressed() bool { return urgent.Load() && running.Load() > 0 }
-
 // Each calls work(0) to work(count − 1) on threads of low priority, waits for
 // them all, and returns the first error. work must not call Each.
 func Each(count int, work func(i int) error) (first error) {
-	running.Add(1)
-	defer running.Add(-1)
 	results := make(chan error, count)
 	for i := range count {
 		slots <- struct{}{}

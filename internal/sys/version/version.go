@@ -16,7 +16,7 @@ import (
 
 const (
 	// Wire changes whenever members could no longer understand each other.
-	Wire = 8
+	Wire = 9
 	// Disk changes whenever an older release could misread a data folder.
 	Disk = 3
 )

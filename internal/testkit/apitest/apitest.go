@@ -60,7 +60,7 @@ func Start(t testing.TB, change ...func(*api.Config)) *Server {
 	s.SetClock(Network().Due(0))
 	c := api.Config{
 		Chain: Network().Chain, Store: s.Store, Listener: Listen(), Log: Quiet, Limits: api.MirrorLimits(),
-		Now: s.Now, CaughtUp: func() bool { return !s.Behind.Load() }, Stamps: Stamping(Network(), t.TempDir()),
+		Now: s.Now, CaughtUp: func() bool { return !s.Behind.Load() },
 	}
 	for _, f := range change {
 		f(&c)

@@ -37,7 +37,7 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	publish(network.RoundAt(time.Now()))
 	var wg sync.WaitGroup
 	wg.Go(func() { publish(last) })
-	c := api.Config{Chain: chain, Store: history, Listener: listener, Stamps: Stamping(network, dir+"/stamps")}
+	c := api.Config{Chain: chain, Store: history, Listener: listener}
 	wg.Go(func() { check(api.Serve(ctx, c)) })
 	return "http://" + listener.Addr().String(), func() {
 		cancel()

@@ -134,7 +134,6 @@ func (m *Heartbeat) code(c *codec) {
 	c.flag(&m.Condition.Ready)
 	c.flag(&m.Condition.HasRecord)
 	c.flag(&m.Condition.Votes)
-	c.flag(&m.Condition.LacksNotes)
 	c.bytes(&m.Version)
 }
 

@@ -19,7 +19,6 @@ const vectorsPath = "../../../../docs/vectors/members/messages.txt"
 // Each sample's numbers all differ, so two that change places change its bytes. These do that for the flags.
 var flagSamples = []Message{
 	&Heartbeat{Asks: true}, &Heartbeat{Condition: Condition{Ready: true}}, &Heartbeat{Condition: Condition{HasRecord: true}},
-	&Heartbeat{Condition: Condition{LacksNotes: true}},
 }
 
 // If this fails, members on the two versions cannot understand each other. Raise version.Wire, and run it with -update.

@@ -228,7 +228,6 @@ type Condition struct {
 	Ready         bool   // it holds the newest block, and the shares of every unopened round
 	HasRecord     bool
 	Votes         bool
-	LacksNotes    bool // it has yet to copy the notes that keep stamps unique
 }
 
 // kinds lists the messages by their first byte. Only append to it.
@@ -239,8 +238,6 @@ var kinds = []Message{
 	(*Poll)(nil), (*PollReply)(nil), (*Heartbeat)(nil), (*Newest)(nil),
 	(*Candidate)(nil), (*Checked)(nil), (*Roll)(nil), (*Vouch)(nil), (*Value)(nil),
 	(*WantShares)(nil), (*Opened)(nil), (*WantLineage)(nil), (*Lineage)(nil), (*Request)(nil),
-	(*Claims)(nil), (*ClaimsNoted)(nil), (*ClaimsRoll)(nil), (*ClaimsSigned)(nil), (*ClaimsStamped)(nil),
-	(*WantNotes)(nil), (*Notes)(nil), (*WantStamps)(nil), (*Stamps)(nil), (*ClaimsAdmitted)(nil), (*Admission)(nil),
 }
 
 // Kinds returns a nil message of each kind.

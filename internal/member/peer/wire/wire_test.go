@@ -23,13 +23,7 @@ var samples = []Message{
 	&Progress{1, true, 2, false, 3, []byte{4}, []byte{5}},
 	&WantLineage{1}, &Lineage{1, [][]byte{{2}, {3}}}, &Request{[]byte{1}},
 	&Poll{[16]byte{1}}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, [64]byte{3}},
-	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false}, []byte{4}},
-	&Claims{BatchID{1, StampToken{2}}, [][]byte{{3}, {4}}}, &ClaimsNoted{BatchID{1, StampToken{2}}, StampToken{3}, [][]byte{{4}}},
-	&ClaimsRoll{BatchID{1, StampToken{2}}, 3, 4, []byte{5}}, &ClaimsSigned{BatchID{1, StampToken{2}}, 3, [48]byte{4}},
-	&ClaimsStamped{BatchID{1, StampToken{2}}, 3, [32]byte{4}, []byte{5}},
-	&WantNotes{1, true, StampToken{2}, DrawKey{3}, [32]byte{4}}, &Notes{1, StampToken{2}, StampToken{3}, DrawKey{4}, [][]byte{{5}}},
-	&WantStamps{1, 2}, &Stamps{WantStamps{1, 2}, []byte{3}},
-	&ClaimsAdmitted{BatchID{1, StampToken{2}}, [48]byte{3}}, &Admission{BatchID{1, StampToken{2}}, []byte{3}},
+	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true}, []byte{4}},
 }
 
 func TestEveryKindSurvivesAndNothingShorterOrLongerDoes(t *testing.T) {
