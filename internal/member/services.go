@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"time"
@@ -86,7 +87,8 @@ func OpenServices(cfg Config, transport Transport) (*Services, error) {
 		}
 	}
 	cfg.Seed = cmp.Or(cfg.Seed, mathrand.Uint64())
-	s := &Services{Config: cfg, transport: transport, roster: roster.New(), lock: flock.New(cfg.Record + ".lock")}
+	s := &Services{Config: cfg, transport: transport, roster: roster.New()}
+	s.lock = flock.New(filepath.Dir(cfg.Record), flock.SetFlag(os.O_RDONLY)) // a file for the lock could be damaged
 	s.strandedLog.Interval = time.Hour
 	if err := s.loadKeys(); err != nil {
 		return nil, err

@@ -6,7 +6,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -72,32 +71,11 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// isDamage tells bytes that are gone or unreadable from trouble that fetching
-// them again would not cure.
-func isDamage(err error) bool {
-	others := []error{
-		fs.ErrPermission, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS,
-	}
-	for _, other := range others {
-		if errors.Is(err, other) {
-			return false
-		}
-	}
-	return err != nil
-}
-
-func unlessDamage(err error) error {
-	if isDamage(err) {
-		return nil
-	}
-	return err
-}
-
 // openToWrite opens a file, or makes an empty one with a durable name. A file
 // that is too damaged to open is renamed, or it would stop every start.
 func openToWrite(d disk, path string) (file, error) {
 	f, err := d.Open(path, os.O_RDWR)
-	if !isDamage(err) {
+	if !durable.IsDamage(err) {
 		return f, err
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
@@ -145,7 +123,7 @@ func writeAt(d disk, path string, data []byte, offset int64) error {
 func flush(d disk, path string) error {
 	f, err := d.Open(path, os.O_RDONLY)
 	if err != nil {
-		return unlessDamage(err)
+		return durable.UnlessDamage(err)
 	}
 	defer f.Close()
 	if err := f.Sync(); err != nil {

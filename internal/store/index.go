@@ -8,6 +8,8 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 const (
@@ -162,7 +164,7 @@ func (t *table) recoverWrites(x index) error {
 // presumeHeld corrects an index by the list of files, without reading a record.
 func (t *table) presumeHeld(x index) (spans, error) {
 	files, err := t.listFiles()
-	if unlessDamage(err) != nil {
+	if durable.UnlessDamage(err) != nil {
 		return nil, err
 	}
 	held := x.held

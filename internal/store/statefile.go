@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 // A stateFile is a value that is replaced as a whole. Its copies are written one
@@ -47,7 +48,7 @@ func (f *stateFile) load() error {
 	versions := make([]uint64, f.copies)
 	for i := range versions {
 		version, value, err := f.readCopy(i)
-		if unlessDamage(err) != nil {
+		if durable.UnlessDamage(err) != nil {
 			return err
 		}
 		versions[i] = version

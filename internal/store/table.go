@@ -7,6 +7,8 @@ import (
 	"os"
 	"sync"
 	"sync/atomic"
+
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 // A table is the records of one kind. Each has its own files and its own lock,
@@ -69,7 +71,7 @@ func (t *table) read(span Span, uncached bool) (run, error) {
 	r := t.newRun(span)
 	f, err := t.store.disk.Open(t.path(span.First), os.O_RDONLY)
 	if err != nil {
-		return r, unlessDamage(err)
+		return r, durable.UnlessDamage(err)
 	}
 	defer f.Close()
 	if uncached {
@@ -79,13 +81,13 @@ func (t *table) read(span Span, uncached bool) (run, error) {
 	_, err = f.ReadAt(r.data, t.offset(span.First))
 	if err == nil || errors.Is(err, io.EOF) {
 		return r, nil
-	} else if !isDamage(err) {
+	} else if !durable.IsDamage(err) {
 		return r, err
 	}
 	// One bad sector fails a whole read, so read around it.
 	for next := span.First; next < span.End; {
 		part := group(next, t.perSector).intersect(span)
-		if _, err := f.ReadAt(r.slots(part), t.offset(next)); unlessDamage(err) != nil {
+		if _, err := f.ReadAt(r.slots(part), t.offset(next)); durable.UnlessDamage(err) != nil {
 			return r, err
 		}
 		next = part.End
@@ -160,7 +162,7 @@ func (t *table) filled(slots Span) (Span, error) {
 	e := t.eraOf(slots.First)
 	padding := e.slot - e.size - checksumSize
 	count := uint64(size+int64(padding)) / uint64(e.slot)
-	return Span{slots.First, min(slots.End, slots.First+count)}, unlessDamage(err)
+	return Span{slots.First, min(slots.End, slots.First+count)}, durable.UnlessDamage(err)
 }
 
 // put durably stores records by their numbers, except those that are held and sound.
@@ -248,8 +250,8 @@ func (t *table) prune(before uint64) error {
 	files, err := t.listFiles()
 	for _, slots := range files {
 		if slots.End <= before {
-			err = errors.Join(err, unlessDamage(t.store.disk.Remove(t.path(slots.First))))
+			err = errors.Join(err, durable.UnlessDamage(t.store.disk.Remove(t.path(slots.First))))
 		}
 	}
-	return unlessDamage(err)
+	return durable.UnlessDamage(err)
 }

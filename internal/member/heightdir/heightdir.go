@@ -7,8 +7,6 @@
 package heightdir
 
 import (
-	"bytes"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -40,8 +38,7 @@ func (d Dir) Path(height uint64, name string) (string, error) {
 func (d Dir) Put(height uint64, name string, data []byte) error {
 	path, err := d.Path(height, name)
 	if err == nil {
-		sum := sha256.Sum256(data)
-		err = durable.Replace(path, slices.Concat(sum[:], data), 0o600)
+		err = durable.Save(path, data)
 	}
 	if err != nil {
 		return fmt.Errorf("saving the work on height %d: %w", height, err)
@@ -51,14 +48,7 @@ func (d Dir) Put(height uint64, name string, data []byte) error {
 
 // Get returns what Put saved, or nil.
 func (d Dir) Get(height uint64, name string) []byte {
-	file, err := os.ReadFile(filepath.Join(d.folder(height), name))
-	if err != nil || len(file) < sha256.Size {
-		return nil
-	}
-	data := file[sha256.Size:]
-	if sum := sha256.Sum256(data); !bytes.HasPrefix(file, sum[:]) {
-		return nil
-	}
+	data, _ := durable.Load(filepath.Join(d.folder(height), name))
 	return data
 }
 
@@ -91,13 +81,34 @@ func (d Dir) Heights() (heights []uint64, err error) {
 	return heights, err
 }
 
+// Repair sets aside every folder that cannot be listed, since nothing could be saved in it either.
+// Its files are then lost. Only the member may call this, and before it uses the folders.
+func (d Dir) Repair() error {
+	if err := setAsideIfUnreadable(string(d)); err != nil {
+		return err
+	}
+	heights, err := d.Heights()
+	for _, height := range heights {
+		err = errors.Join(err, setAsideIfUnreadable(d.folder(height)))
+	}
+	return err
+}
+
+func setAsideIfUnreadable(folder string) error {
+	if _, err := os.ReadDir(folder); durable.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
+		return durable.SetAside(folder)
+	}
+	return nil
+}
+
 // Prune removes the heights below the given one. Later ones stay, since a member
 // whose store was lost may be behind a height that it has worked on.
 func (d Dir) Prune(below uint64) error {
 	heights, err := d.Heights()
 	for _, height := range heights {
 		if height < below {
-			err = errors.Join(err, os.RemoveAll(d.folder(height)))
+			// What is too damaged to remove is never read again, and so does no harm.
+			err = errors.Join(err, durable.UnlessDamage(os.RemoveAll(d.folder(height))))
 		}
 	}
 	return err

@@ -5,7 +5,6 @@ import (
 	"bytes"
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"reflect"
 	"unsafe"
@@ -25,17 +24,14 @@ type writeAheadLog struct {
 	replay  []byte
 }
 
-// useLog gives a new engine the log at path, without a torn or damaged tail.
+// useLog gives a new engine the log at path, as far as that is sound and can be read.
 func useLog(state *consensus.State, path string) error {
 	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		err = durable.Create(path, nil, 0o600)
-	}
-	if err != nil {
+	if durable.UnlessDamage(err) != nil {
 		return err
 	}
 	l := &writeAheadLog{replay: soundPrefix(data)}
-	if err := os.Truncate(path, int64(len(l.replay))); err != nil {
+	if err := durable.Replace(path, l.replay, 0o600); err != nil {
 		return err
 	}
 	l.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)

@@ -108,6 +108,9 @@ func New(cfg Config) (*Service, error) {
 	if err := s.signer.load(); err != nil {
 		return nil, err
 	}
+	if err := s.Heights.Repair(); err != nil {
+		return nil, err
+	}
 	s.discardIfProvisional()
 	s.lostLater = slices.DeleteFunc(slices.Clone(cfg.Later), func(path string) bool {
 		_, err := signstate.Load(path)

@@ -37,9 +37,10 @@ func (c *cluster) wantVoting(want bool, ids ...int) {
 // If it gave in after a wait, colluders and a few wiped disks could seal two blocks.
 func TestWithoutARecordAMemberSitsOutAnOpenHeightHoweverLongItTakes(t *testing.T) {
 	for name, lose := range map[string]func(path string, old []byte){
-		"missing": func(path string, _ []byte) { os.Remove(path) },
-		"damaged": func(path string, old []byte) { os.WriteFile(path, old[1:], 0o600) },
-		"stale":   func(path string, old []byte) { os.WriteFile(path, old, 0o600) },
+		"missing":    func(path string, _ []byte) { os.Remove(path) },
+		"damaged":    func(path string, old []byte) { os.WriteFile(path, old[1:], 0o600) },
+		"unreadable": func(path string, _ []byte) { chaintest.MakeUnreadable(path) },
+		"stale":      func(path string, old []byte) { os.WriteFile(path, old, 0o600) },
 	} {
 		t.Run(name, func(t *testing.T) {
 			scenario(t, 4, func(c *cluster) {
@@ -399,5 +400,48 @@ func TestAMemberWithoutARecordSoonRepeatsALostQuestion(t *testing.T) {
 		if time.Sleep(2 * time.Second); !c.members[0].service.HasRecord() {
 			t.Errorf("it has no record, after asking %d times", asked.Load())
 		}
+	})
+}
+
+// While the disk cannot read its record, the member helps to make a value for height 2. If the record
+// came back, it would tell those who poll that it had not, and one of them could vote there a second time.
+func TestARecordThatWasUnreadableNeverComesBackToDenyANote(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		m := c.members[0]
+		c.start(0, 1, 2, 3)
+		c.decide(1, 2*time.Second)
+		m.crash()
+		heal := chaintest.MakeUnreadable(m.record)
+		c.dropWhen(func(_, to int, _ wire.Message) bool { return to == 0 })
+		c.enter(2)
+		c.start(0)
+		m.crash()
+		heal()
+		if r, err := signstate.Load(m.record); err == nil && r.Noted < 2 {
+			t.Errorf("the next start would go by the record %+v", r)
+		}
+	})
+}
+
+func TestARecordThatWasUnreadableIsKeptIfNothingHappenedWithoutIt(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		m := c.members[0]
+		heal := chaintest.MakeUnreadable(m.record)
+		c.await(1)
+		c.start(0)
+		time.Sleep(time.Minute)
+		m.crash()
+		heal()
+		if m.start(); !m.service.HasRecord() {
+			t.Error("a sound record was thrown away")
+		}
+	})
+}
+
+func TestAnUnreadableLogCostsOnlyTime(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		chaintest.MakeUnreadable(chaintest.Must(heightdir.Dir(c.members[0].dir).Path(1, "log")))
+		c.start(0, 1, 2)
+		c.decide(1, 2*time.Second)
 	})
 }

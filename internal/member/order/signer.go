@@ -88,8 +88,10 @@ func (s *signer) note(height uint64) error {
 	s.held.Noted = height
 	if s.held.exists {
 		s.save(s.held.Record)
-	} else if resumed, err := signstate.Load(s.path); err == nil && resumed.Noted < height {
-		s.overwrite() // it has not been taken up yet, and after a crash it would deny this note
+	} else if onDisk, _ := signstate.Load(s.path); onDisk.Noted < height {
+		// The file may be a resumed record that is not taken up yet, or one that the disk cannot
+		// read just now. If the next start went by it, it would deny this note to members that poll.
+		s.overwrite()
 	}
 	return s.held.failed
 }
@@ -118,7 +120,7 @@ func (s *signer) discard() {
 }
 
 func (s *signer) overwrite() {
-	s.fail(durable.Replace(s.path, []byte("This signing record was out of date, and has been discarded.\n"), 0o600))
+	s.fail(durable.Replace(s.path, []byte("This signing record was unsound, and has been discarded.\n"), 0o600))
 }
 
 func (s *signer) save(r signstate.Record) {

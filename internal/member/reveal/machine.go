@@ -142,9 +142,28 @@ func (m *Machine) Next() uint64 { return m.next }
 // Sealed tells the newest sealed round, which sets the pace of overdue rounds.
 func (m *Machine) Sealed(round uint64) { m.sealed = round }
 
-// CaughtUp reports whether the newest opened round is, as far as this member
-// can tell, the newest there is. It stays true during a halt.
+// CaughtUp reports whether the newest opened round was the newest there was, when this member
+// last had news. It stays true while no round comes, whether the beacon has halted or this member is stuck.
 func (m *Machine) CaughtUp() bool { return m.caughtUp && m.settled }
+
+// HaltConfirmed reports whether other members have just shown that the oldest unopened round is not out.
+// Those that lack it, with this one, must leave fewer than a quorum for the rest. And no honest member
+// may be past it: overdue shares leave many at a time, so that is one who sends later shares and does not say
+// that it lacks the round.
+func (m *Machine) HaltConfirmed() bool {
+	if len(m.noNewerRound) == 0 {
+		return false
+	}
+	lacking, ahead := 1, 0
+	for _, member := range m.net.Peers() {
+		if m.noNewerRound[member] {
+			lacking++
+		} else if m.latest[member] > m.next {
+			ahead++
+		}
+	}
+	return m.committee.Size()-lacking < m.committee.Quorum() && ahead <= spec.Faults(m.committee.Size())
+}
 
 // settle keeps a member that began with no rounds from trusting its first impression. If most members
 // have lost their stores, they open old rounds together until they hear from one that has kept more.
@@ -389,6 +408,11 @@ func (m *Machine) ask(now time.Time) time.Time {
 			return m.sharesOf(m.next).state[member] != absent && (m.noNewerRound[member] || !m.halted(now))
 		}
 		peers, m.askedAllAt = append(peers[:few], slices.DeleteFunc(peers[few:], heard)...), now
+	}
+	if m.caughtUp {
+		for _, member := range peers {
+			delete(m.noNewerRound, member) // the halt may be over, so its word counts only if it gives it again
+		}
 	}
 	m.net.Send(want, peers...)
 	m.askedAt = now

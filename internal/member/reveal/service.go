@@ -25,6 +25,8 @@ import (
 const (
 	maxUnwritten = 4096                   // rounds that may wait for the disk
 	maxSleep     = 500 * time.Millisecond // so that a clock that jumps is noticed
+	// confirmWithin is how long it takes, after a round is a period late, to ask everybody for it and hear back.
+	confirmWithin = 3 * time.Second
 )
 
 // Config is what a Service needs.
@@ -52,6 +54,8 @@ type Service struct {
 	lastOpened         atomic.Uint64 // the newest round that was opened here, and not skipped
 	caughtUpAt         atomic.Int64  // the newest round when last caught up, or -1
 	lost               *lostRounds
+	// levelAt is when the store last got a new round, or the others last confirmed that there is none.
+	levelAt atomic.Pointer[time.Time]
 
 	active     atomic.Bool
 	readerSeen atomic.Bool   // since the last round was opened
@@ -73,6 +77,7 @@ func New(cfg Config) *Service {
 	s.lost = newLostRounds(s)
 	s.next.Store(cfg.Store.Head().Round + 1)
 	s.caughtUpAt.Store(-1)
+	s.levelAt.Store(new(time.Time))
 	return s
 }
 
@@ -114,11 +119,20 @@ func (s *Service) Linked(ctx context.Context, peer int) {
 	s.messages.Offer(ctx, peer, &wire.WantRounds{}, 0)
 }
 
-// CaughtUp is [Machine.CaughtUp], once those rounds are in the store.
+// CaughtUp reports whether the store holds the newest round there is, as far as this member can tell.
+// Once the next round is overdue, that takes recent proof that it is a halt. A member that is cut off, paused,
+// short of a block or waiting for its disk would otherwise tell readers that published rounds do not exist.
 func (s *Service) CaughtUp() bool {
-	level := s.caughtUpAt.Load()
-	return level >= 0 && s.Store.Head().Round >= uint64(level)
+	level, head := s.caughtUpAt.Load(), s.Store.Head().Round
+	if level < 0 || head < uint64(level) {
+		return false
+	}
+	patience := s.Chain.Period() + confirmWithin
+	return s.Now().Before(s.Chain.Due(head+1).Add(patience)) || time.Since(*s.levelAt.Load()) < patience
 }
+
+// noteLevel records that the store was level with the beacon just now.
+func (s *Service) noteLevel() { s.levelAt.Store(new(time.Now())) }
 
 // Run returns nil when ctx ends, or the error of a disk that has failed.
 func (s *Service) Run(ctx context.Context) error {
@@ -245,6 +259,9 @@ func (s *Service) publish(ctx context.Context, m *Machine, opened []spec.Opening
 	s.active.Store(m.Active())
 	s.noteCaughtUp(m.CaughtUp(), m.Next()-1)
 	s.queueForDisk(ctx, m.Next(), opened)
+	if m.HaltConfirmed() && s.Store.Head().Round+1 == m.Next() {
+		s.noteLevel()
+	}
 }
 
 func (s *Service) noteCaughtUp(caughtUp bool, newest uint64) {
@@ -413,6 +430,7 @@ func (s *Service) write(ctx context.Context) error {
 		if err := s.Store.PutOpenings(first, run...); err != nil {
 			return fmt.Errorf("storing a round: %w", err)
 		}
+		s.noteLevel()
 	}
 }
 

@@ -209,6 +209,55 @@ func TestServicesThatAreBehindDoNotCallEachOtherCaughtUp(t *testing.T) {
 	})
 }
 
+func TestAMemberThatIsStuckStopsCallingItselfCaughtUp(t *testing.T) {
+	for name, stick := range map[string]func(c *cluster){
+		"it lacks the next block": func(c *cluster) {
+			for _, h := range c.hosts[1:] {
+				h.putBlock(2)
+			}
+		},
+		"it hears nothing": func(c *cluster) {
+			c.hosts[0].set(nil)
+			for _, h := range c.hosts {
+				h.putBlock(2)
+			}
+		},
+	} {
+		for _, haltFirst := range []uint64{0, 10} {
+			synctest.Test(t, func(t *testing.T) {
+				c := newCluster(t, 1)
+				c.startAll()
+				stuck := c.hosts[0].service
+				c.justAfter(16 + haltFirst)
+				if !stuck.CaughtUp() {
+					t.Fatalf("%s: it was not caught up before", name)
+				}
+				stick(c)
+				c.justAfter(16 + haltFirst + 4)
+				if c.hosts[1].store.Head().Round <= 16 || stuck.CaughtUp() {
+					t.Errorf("%s, after a halt of %d rounds: it denies round 17", name, haltFirst)
+				}
+			})
+		}
+	}
+}
+
+// Readers must be able to get the latest round throughout a halt.
+func TestAHaltNeverLooksLikeBeingBehind(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		c.startAll()
+		c.justAfter(3)
+		c.hosts[2].stop()
+		c.hosts[3].stop()
+		for range 600 {
+			if time.Sleep(100 * time.Millisecond); !c.hosts[0].service.CaughtUp() {
+				t.Fatalf("%v into the halt, it is not caught up", time.Since(c.Due(4)))
+			}
+		}
+	})
+}
+
 func TestDamagedSharesHoldUpOnlyTheirOwnRoundsAndOnlyUntilFetched(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c := newCluster(t, 2)

@@ -4,21 +4,14 @@
 package signstate
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
-	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
-	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
-
-// ErrDamaged reports a file that is not a whole record.
-var ErrDamaged = errors.New("the signing record is damaged")
 
 // ErrVersion reports a whole record that another release wrote. It must not be replaced.
 var ErrVersion = errors.New("the signing record has a format that this release does not know; " +
@@ -80,13 +73,9 @@ func (r Record) Covers(vote Position) bool {
 	return !vote.After(r.Last) || vote.Height <= max(r.Abstain, r.Resumed)
 }
 
-const version = 3
+const version = 4
 
-// blank is the body of a record that holds nothing, in the layout of version 1. Keys that
-// have never signed thus work with either version, and one laboratory can compare the two.
-var blank = []byte{0: 1, 25: 0}
-
-// Bytes returns the record's encoding, which ends in a checksum.
+// Bytes returns the contents of the record's file, which end in a checksum.
 func (r Record) Bytes() []byte {
 	var b cryptobyte.Builder
 	b.AddUint8(version)
@@ -101,25 +90,20 @@ func (r Record) Bytes() []byte {
 		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(field) })
 	}
 	b.AddBytes(r.Polka)
-	body := b.BytesOrPanic()
-	if r.isBlank() {
-		body = blank
-	}
-	sum := curve.Hash("record", body)
-	return slices.Concat(body, sum[:])
-}
-
-func (r Record) isBlank() bool {
-	heights := max(r.Noted, r.Abstain, r.Resumed, r.Provisional)
-	return r.Last == Position{} && heights == 0 && len(r.Vote)+len(r.Lock)+len(r.Polka) == 0
+	return durable.AddChecksum(b.BytesOrPanic())
 }
 
 // Parse is the inverse of Bytes.
-func Parse(data []byte) (r Record, err error) {
-	if bytes.Equal(data, Record{}.Bytes()) {
-		return Record{}, nil
+func Parse(file []byte) (Record, error) {
+	data, err := durable.StripChecksum(file)
+	if err != nil {
+		return Record{}, err
 	}
-	if end := len(data) - 32; end > 0 && data[0] != version && curve.Hash("record", data[:end]) == [32]byte(data[end:]) {
+	return decode(data)
+}
+
+func decode(data []byte) (r Record, err error) {
+	if len(data) > 0 && data[0] != version {
 		return Record{}, ErrVersion
 	}
 	in := cryptobyte.String(data)
@@ -127,11 +111,11 @@ func Parse(data []byte) (r Record, err error) {
 		in.ReadUint8((*uint8)(&r.Last.Step)) &&
 		in.ReadUint64(&r.Noted) && in.ReadUint64(&r.Abstain) && in.ReadUint64(&r.Resumed) && in.ReadUint64(&r.Provisional) &&
 		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Vote)) &&
-		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Lock)) &&
-		in.ReadBytes(&r.Polka, len(in)-32)
-	if !ok || !bytes.Equal(r.Bytes(), data) {
-		return Record{}, ErrDamaged
+		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Lock))
+	if !ok {
+		return Record{}, durable.ErrLost
 	}
+	r.Polka = in
 	return r, nil
 }
 
@@ -155,15 +139,15 @@ func Resume(path string, height uint64) error {
 }
 
 // Lost reports whether an error from [Load] means that there is no record to go by.
-func Lost(err error) bool { return errors.Is(err, fs.ErrNotExist) || errors.Is(err, ErrDamaged) }
+func Lost(err error) bool { return errors.Is(err, durable.ErrLost) }
 
-// Load reads a record.
+// Load reads a record. One that is missing, unreadable or damaged is [Lost].
 func Load(path string) (Record, error) {
-	data, err := os.ReadFile(path)
+	data, err := durable.Load(path)
 	if err != nil {
 		return Record{}, err
 	}
-	return Parse(data)
+	return decode(data)
 }
 
 // Save replaces the record. Nothing that r describes may be sent before it returns nil.

@@ -2,7 +2,6 @@ package signstate_test
 
 import (
 	"bytes"
-	"encoding/hex"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -10,8 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
-	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 var sample = signstate.Record{
@@ -32,23 +31,10 @@ func damageEveryByte(t *testing.T, sample []byte) {
 		flipped := bytes.Clone(sample)
 		flipped[at] ^= 1
 		for _, damaged := range [][]byte{flipped, sample[:at], append(bytes.Clone(sample), sample[:at+1]...)} {
-			if _, err := signstate.Parse(damaged); !errors.Is(err, signstate.ErrDamaged) {
+			if _, err := signstate.Parse(damaged); !signstate.Lost(err) {
 				t.Errorf("damage at byte %d: %v", at, err)
 			}
 		}
-	}
-}
-
-// Versions are compared by running each one's binary on keys that today's devnet made.
-func TestAFreshRecordIsThatOfVersion1(t *testing.T) {
-	const writtenByVersion1 = "0100000000000000000000000000000000000000000000000000" +
-		"a4bddaa1fe7ac73f6e71ac5bf79ac40911808f4d4a3058e432b58fd2ab8ea092"
-	path := filepath.Join(t.TempDir(), "record")
-	if err := signstate.Create(path); err != nil {
-		t.Fatal(err)
-	}
-	if data, _ := os.ReadFile(path); hex.EncodeToString(data) != writtenByVersion1 {
-		t.Errorf("a fresh record is %x", data)
 	}
 }
 
@@ -69,8 +55,7 @@ func FuzzParse(f *testing.F) {
 	f.Add(sample[:len(sample)-32])
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, body []byte) {
-		sum := curve.Hash("record", body)
-		data := append(bytes.Clone(body), sum[:]...)
+		data := durable.AddChecksum(body)
 		if r, err := signstate.Parse(data); err == nil && !bytes.Equal(r.Bytes(), data) {
 			t.Error("a record has a second encoding")
 		}
@@ -79,9 +64,8 @@ func FuzzParse(f *testing.F) {
 
 func TestAnotherReleasesRecordIsNotTakenForDamage(t *testing.T) {
 	usedByVersion1 := []byte{0: 1, 8: 7, 25: 0}
-	for _, body := range [][]byte{usedByVersion1, []byte("\x04 whatever a later release keeps")} {
-		sum := curve.Hash("record", body)
-		if _, err := signstate.Parse(append(body, sum[:]...)); !errors.Is(err, signstate.ErrVersion) {
+	for _, body := range [][]byte{usedByVersion1, []byte("\x05 whatever a later release keeps")} {
+		if _, err := signstate.Parse(durable.AddChecksum(body)); !errors.Is(err, signstate.ErrVersion) {
 			t.Errorf("version %d: got %v", body[0], err)
 		}
 	}

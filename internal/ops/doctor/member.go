@@ -3,8 +3,6 @@ package doctor
 import (
 	"context"
 	"crypto/ed25519"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"net"
 	"strings"
@@ -63,7 +61,7 @@ func (f *findings) record(dir string) {
 	switch {
 	case unwritable != nil:
 		f.add("record", Fail, "%v; let this user write in %s", unwritable, dir)
-	case errors.Is(err, fs.ErrNotExist) || errors.Is(err, signstate.ErrDamaged):
+	case signstate.Lost(err):
 		f.add("record", Warn, "it is lost or damaged, so the member votes only once the others have let it make a new one; "+
 			"restore no old copy, and resume only if status says so")
 	case err != nil:

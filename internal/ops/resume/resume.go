@@ -171,6 +171,11 @@ func (r Request) askOwnMember(ctx context.Context) (Findings, error) {
 	if says == nil {
 		return Findings{}, fmt.Errorf("%w answer: %s says nothing of itself", spec.ErrMalformed, own.URL)
 	}
+	// A record that cannot be read may still be in use. A resumed one in its place would forget its votes.
+	if says.HasRecord {
+		return Findings{}, refuse("this member still has its signing record in memory, and writes it again with its " +
+			"next vote; leave it running, and check its disk")
+	}
 	if says.Certified+1 != r.Height {
 		return Findings{}, refuse("this member waits at height %d, and not at %d; see tallyglass status",
 			says.Certified+1, r.Height)

@@ -99,6 +99,7 @@ func TestWhatPreventsAResume(t *testing.T) {
 		isClaim bool // so that it can be ignored
 	}{
 		"a sound record":   {func(s *scene) { signstate.Create(ceremony.RecordPath(s.Keys)) }, "sound signing record", false},
+		"a record in use":  {func(s *scene) { s.ownView.Members[0].Says.HasRecord = true }, "in memory", false},
 		"a height too low": {func(s *scene) { s.Height = 3 }, "waits at height 4", false},
 		"one too high":     {func(s *scene) { s.Height = 40 }, "waits at height 4", false},
 		"later work":       {func(s *scene) { heightdir.Beside(s.Keys).Put(5, "block", nil) }, "worked on height 5", false},

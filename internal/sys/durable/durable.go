@@ -1,4 +1,5 @@
-// Package durable writes small files and folders so that they survive a power cut.
+// Package durable writes small files and folders so that they survive a power cut, and has
+// the one rule for reading them: an I/O error is damage, just as a wrong checksum is.
 package durable
 
 import (
@@ -26,6 +27,7 @@ func ReplaceShared(path string, content io.WriterTo, perm fs.FileMode) error {
 }
 
 func replace(path, temp string, content io.WriterTo, perm fs.FileMode) error {
+	_ = os.Remove(temp) // one that a crash left behind may be too damaged to open
 	if err := write(temp, content, os.O_TRUNC, perm); err != nil {
 		return err
 	}

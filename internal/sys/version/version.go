@@ -2,10 +2,8 @@
 package version
 
 import (
-	"errors"
 	"fmt"
 	"hash/crc32"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -57,7 +55,7 @@ func stampPath(dir string) string { return filepath.Join(dir, "FORMAT") }
 // CheckDir refuses a data folder of a format that this release cannot read. It changes nothing.
 func CheckDir(dir string) error {
 	data, err := os.ReadFile(stampPath(dir))
-	if errors.Is(err, fs.ErrPermission) {
+	if durable.UnlessDamage(err) != nil {
 		return err
 	}
 	// A stamp that is absent, unreadable or damaged says nothing, and ClaimDir replaces it.
