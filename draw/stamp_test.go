@@ -40,7 +40,7 @@ func TestStampedReceipts(t *testing.T) {
 	unstamped := file(r)
 	stamped := func(committee, round uint64, hash beacon.Hash) string {
 		claim := spec.NewClaim(net.Hash(), organiser.key, "spring", round, spec.Hash(hash))
-		r.Stamp = must(chain.VerifyStamp(net.StampJSON(net.Stamp(committee, claim)[0])))
+		r.Stamp = must(chain.VerifyStamp(net.StampJSON(net.Countersign(committee, claim)[0])))
 		return file(r)
 	}
 	good, hash := stamped(2, 14, plan.Hash()), plan.Hash()

@@ -18,15 +18,16 @@ type Header struct {
 	Commitments   Hash
 	Shares        Hash
 	Certificates  Hash // running hash of the certificates of all earlier blocks
+	Claims        Hash // running hash of the draws that are registered in this block and the earlier ones
 }
 
 // HeaderSize is the length of an encoded header.
-const HeaderSize = 8 + 8*len(Hash{})
+const HeaderSize = 8 + 9*len(Hash{})
 
 // Bytes returns the header's encoding.
 func (h Header) Bytes() []byte {
 	return slices.Concat(h.Chain[:], u64(h.Epoch), h.Committee[:], h.NextCommittee[:], h.Previous[:],
-		h.Root[:], h.Commitments[:], h.Shares[:], h.Certificates[:])
+		h.Root[:], h.Commitments[:], h.Shares[:], h.Certificates[:], h.Claims[:])
 }
 
 // Hash returns what the next header names as Previous.
@@ -51,6 +52,7 @@ func (c *cursor) header() Header {
 		Commitments:   c.hash(),
 		Shares:        c.hash(),
 		Certificates:  c.hash(),
+		Claims:        c.hash(),
 	}
 }
 

@@ -11,10 +11,10 @@ import (
 func stampVectors() []vector {
 	f := changing()
 	one := func(name, expect string, committee uint64, claim *spec.Claim) vector {
-		return f.vector(name, expect, f.StampJSON(f.Stamp(committee, claim)[0]))
+		return f.vector(name, expect, f.StampJSON(f.Countersign(committee, claim)[0]))
 	}
 	batch := func() []*spec.Stamp {
-		return f.Stamp(0, f.Claim("a", 5, 1), f.Claim("spring-raffle", 6, 2), f.Claim("c", 50000, 3))
+		return f.Countersign(0, f.Claim("a", 5, 1), f.Claim("spring-raffle", 6, 2), f.Claim("c", 50000, 3))
 	}
 	changed := func(name, expect string, change func(*spec.Stamp)) vector {
 		s := batch()[1]
@@ -67,7 +67,7 @@ func stampVectors() []vector {
 
 func FuzzStampsHaveOneEncoding(f *testing.F) {
 	net := chaintest.New(1, 4, spec.Params{})
-	stamps := net.Stamp(0, net.Claim("a", 5, 1), net.Claim("b", 5, 1))
+	stamps := net.Countersign(0, net.Claim("a", 5, 1), net.Claim("b", 5, 1))
 	f.Add(append(stamps[0].Bytes(), stamps[1].Bytes()...))
 	f.Add(stamps[0].Claim.Bytes())
 	f.Fuzz(func(t *testing.T, data []byte) {

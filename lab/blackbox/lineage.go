@@ -14,7 +14,7 @@ import (
 
 // The specification's sizes, in bytes.
 const (
-	headerSize = 264
+	headerSize = 296
 	keySize    = 96
 )
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/background"
 )
@@ -164,9 +165,14 @@ func (t tip) next(c *spec.Committee, b *Block, v [][]byte) []spec.Epoch {
 	for _, cert := range b.Certificates {
 		pinned = cert.Pin(pinned)
 	}
-	epochs := make([]spec.Epoch, c.EpochsPerBlock)
+	var record registry.Record
+	if previous != nil {
+		record.Before = previous.Claims
+	}
+	epochs, claims := make([]spec.Epoch, c.EpochsPerBlock), record.Hash(c.Chain().Hash())
 	for i, set := range b.Sets {
 		epochs[i] = c.NewEpoch(previous, pinned, v[i], set.Commitments, set.Shares)
+		epochs[i].Header.Claims = claims
 		previous = &epochs[i].Header
 	}
 	return epochs

@@ -43,7 +43,7 @@ func (v Value) voucher() []byte { return v[vouchedSize:] }
 func (v Value) couldName(b *Block) bool {
 	const size = len(spec.Hash{})
 	set := b.Sets[len(b.Sets)-1]
-	hashes := v[spec.HeaderSize-3*size:]
+	hashes := v[spec.HeaderSize-4*size:]
 	return spec.Hash(hashes) == spec.HashCommitments(set.Commitments) &&
 		spec.Hash(hashes[size:]) == spec.HashShares(set.Shares)
 }

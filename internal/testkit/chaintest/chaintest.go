@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -37,6 +38,9 @@ type Network struct {
 	sets   []dealing.Set
 	pinned spec.Hash
 
+	waiting map[uint64][]registry.Signed // for blocks that are not decided yet, by height
+	records []*registry.Record
+
 	keysMu    sync.Mutex
 	keyRandom io.Reader                     // apart, so that making keys changes no dealing
 	nodeKeys  map[string]*keys.Private      // by certificate key
@@ -52,6 +56,7 @@ func New(seed uint64, n int, p spec.Params) *Network {
 	net := &Network{
 		random: Random(seed), keyRandom: Random(^seed),
 		nodeKeys: map[string]*keys.Private{}, operators: map[string]ed25519.PrivateKey{},
+		waiting: map[uint64][]registry.Signed{},
 	}
 	g := spec.Genesis{Params: Must(schedule.Derive(p, n)).Params}
 	for i := range n {
@@ -140,6 +145,7 @@ func (n *Network) decide(next *spec.Hash) {
 	}
 	set, _ := c.Scheme().Choose(uint64(number), dealings)
 	e := c.NewEpoch(previous, n.pinned, Must(c.Scheme().V(*set)), set.Commitments, set.Shares)
+	e.Header.Claims = n.decideClaims(n.HeightOf(uint64(number)))
 	if next != nil {
 		e.Header.NextCommittee = *next
 	}

@@ -16,8 +16,8 @@ func (n *Network) Claim(name string, round uint64, plan byte) *spec.Claim {
 	return spec.NewClaim(n.Hash(), Organiser(0), name, round, spec.Hash{plan})
 }
 
-// Stamp has a quorum of a committee stamp a batch, without a look at it.
-func (n *Network) Stamp(committee uint64, batch ...*spec.Claim) []*spec.Stamp {
+// Countersign has a quorum of a committee stamp a batch, without a look at it.
+func (n *Network) Countersign(committee uint64, batch ...*spec.Claim) []*spec.Stamp {
 	c, roll := n.Committee(committee), spec.Hash{'r'}
 	message := c.StampMessage(spec.Batch(batch).Root(n.Hash()), roll)
 	return spec.Batch(batch).Stamps(c, roll, n.SignAs(c, spec.StampTag, message, QuorumOf(c, 0)))

@@ -1,0 +1,65 @@
+package registry
+
+import (
+	"slices"
+
+	"tallyglass.example/tallyglass/internal/spec"
+)
+
+const (
+	// MaxClaims is the most that a block holds. It gives each of 120 seats at least one place.
+	MaxClaims = 1 << maxDepth
+	// MaxOffer is the most that one seat may offer the maker of a block.
+	MaxOffer = 32
+)
+
+// CheckBlock is all that a member checks of a block's claims before it vouches for the block.
+// It needs no memory of earlier blocks: a second claim for an ID is allowed, and counts for nothing.
+func CheckBlock(c *spec.Chain, height uint64, claims []Signed) error {
+	if len(claims) > MaxClaims {
+		return invalid("block", "it has too many claims")
+	}
+	for i := range claims {
+		if i > 0 && claims[i-1].ID(c.Hash()).Compare(claims[i].ID(c.Hash())) >= 0 {
+			return invalid("block", "the IDs of its claims do not rise")
+		}
+		if err := claims[i].checkFor(c, height); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Signed) checkFor(c *spec.Chain, height uint64) error {
+	if !s.ID(c.Hash()).Timely(c.Params, height) {
+		return invalid("claim", "this block is outside its window")
+	}
+	return s.Check(c.Hash())
+}
+
+// Select is the maker's choice of a block's claims, which passes [CheckBlock] whatever was offered.
+// It takes one from each seat in turn, so that a seat's flood fills only that seat's places. A seat
+// is heard no more after a bad claim, so that each liar costs the maker at most one wasted check.
+func Select(c *spec.Chain, height uint64, offers [][]Signed) []Signed {
+	var chosen []Signed
+	taken, left := map[ID]bool{}, make([][]Signed, len(offers))
+	for seat, offer := range offers {
+		left[seat] = offer[:min(len(offer), MaxOffer)]
+	}
+	for range MaxOffer {
+		for seat, offer := range left {
+			// A claim that another seat has brought does not use up this seat's turn.
+			for len(offer) > 0 && taken[offer[0].ID(c.Hash())] {
+				offer = offer[1:]
+			}
+			if len(offer) == 0 || len(chosen) == MaxClaims || offer[0].checkFor(c, height) != nil {
+				left[seat] = nil
+				continue
+			}
+			taken[offer[0].ID(c.Hash())] = true
+			chosen, left[seat] = append(chosen, offer[0]), offer[1:]
+		}
+	}
+	slices.SortFunc(chosen, func(a, b Signed) int { return a.ID(c.Hash()).Compare(b.ID(c.Hash())) })
+	return chosen
+}
