@@ -83,7 +83,7 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 	}, func(l *spec.Lineage) error {
 		c.lineage.verifying.Lock()
 		defer c.lineage.verifying.Unlock()
-		return chain.VerifyLineage(l.JSON())
+		return chain.VerifyLineage(newsIn(l, chain.Committees()).JSON())
 	})
 	if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {
 		if trusted, reached := c.lineage.trustedIn(chain); !reached || conflict.Committee < trusted {
@@ -95,6 +95,19 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 		return fmt.Errorf("the lineage: %w", err)
 	}
 	return nil
+}
+
+// newsIn leaves out the handovers that could teach nothing. A new client reads the same lineage from all
+// its servers at once, and would otherwise pay for each certificate as many times as it has servers.
+func newsIn(l *spec.Lineage, known []beacon.Committee) *spec.Lineage {
+	detailed := map[spec.Hash]bool{}
+	for _, c := range known {
+		detailed[spec.Hash(c.Hash)] = c.Members != nil
+	}
+	return &spec.Lineage{Handovers: slices.DeleteFunc(slices.Clone(l.Handovers), func(h *spec.Handover) bool {
+		hasMembers, held := detailed[h.Header.NextCommittee]
+		return held && (hasMembers || h.Changes == nil)
+	})}
 }
 
 var errLacksTrusted = fmt.Errorf("%w lineage: it lacks the committee that this client trusts", beacon.ErrInvalid)

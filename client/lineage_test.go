@@ -191,3 +191,15 @@ func BenchmarkANewClientAfter65Handovers(b *testing.B) {
 		})
 	}
 }
+
+func BenchmarkANewClientAfterFiveYearsOfColludersRenewals(b *testing.B) {
+	n := chaintest.Churning(chaintest.MostHandoversInFiveYears)
+	all := serving(n, n.Newest().Number)
+	f := newFleet(all, all, all)
+	for b.Loop() {
+		c := chaintest.Must(client.Dial(b.Context(), beacon.Hash(n.Hash()), f.urls(), f.option()))
+		for len(c.Chain().Committees()) < len(n.Committees()) {
+			time.Sleep(20 * time.Millisecond)
+		}
+	}
+}

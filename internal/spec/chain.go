@@ -24,11 +24,12 @@ type Chain struct {
 	schemes     [16]atomic.Pointer[dealing.Scheme] // of later committees, by number
 
 	mu        sync.Mutex
-	accepted  uint64             // the epoch after the latest whose certificate has passed
-	certified [64]Hash           // recent good (header, certificate) pairs, by epoch
-	prepared  [32]*preparedRound // by round
-	stamped   [256]Hash          // recent good batches of stamps
-	proved    map[Hash]bool      // recent members whose keys and proofs were good
+	accepted  uint64              // the epoch after the latest whose certificate has passed
+	certified [64]Hash            // recent good (header, certificate) pairs, by epoch
+	prepared  [32]*preparedRound  // by round
+	stamped   [256]Hash           // recent good batches of stamps
+	proved    map[Hash]bool       // recent members whose keys and proofs were good
+	owners    map[string]keyOwner // of every key that the lineage has ever held
 }
 
 // maxProved is more than the requests that can be pending at once.
@@ -36,6 +37,8 @@ const maxProved = 2 * MaxMembers
 
 func (c *Chain) begin(first *Committee) {
 	first.chain, c.firstScheme = c, sync.OnceValue(first.newScheme)
+	c.owners = map[string]keyOwner{}
+	c.noteOwners(first)
 	c.committees.Store(&[]*Committee{first})
 }
 

@@ -9,8 +9,6 @@ import (
 	"strings"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
-	"tallyglass.example/tallyglass/internal/crypto/multisig"
-	"tallyglass.example/tallyglass/internal/crypto/pvss"
 )
 
 // Next checks the changes in this committee's block at a height, by every rule, and returns the
@@ -79,7 +77,7 @@ func (c *Committee) trim(m *Motion) *Motion {
 // voters returns the names of those who have a say in a motion, by operator key.
 func (c *Committee) voters(m *Motion) map[string]string {
 	names := map[string]string{}
-	for _, member := range slices.Concat(c.Members, m.Add) {
+	for _, member := range slices.Concat(c.Members, m.Newcomers()) {
 		names[string(member.OperatorKey)] = member.Name
 	}
 	return names
@@ -153,7 +151,7 @@ func (c *Committee) checkRenewalTerms(height uint64, r Renewal) error {
 	case m.Version.Term > term:
 		return refuse("it is for term %d, and this is only term %d", m.Version.Term, term)
 	}
-	switch seat := &c.Members[number]; {
+	switch seat := c.Members[number]; {
 	case !m.Version.Above(seat.Version):
 		return refuse("its version %v is not above the seat's, %v", m.Version, seat.Version)
 	case m.SameNodeKeys(seat) && bytes.Equal(m.OperatorKey, seat.OperatorKey):
@@ -208,7 +206,7 @@ func (c *Committee) checkApprovals(m *Motion) error {
 	if approvals := c.Size() - len(m.Missing(c.Members)); approvals < c.Quorum() {
 		return m.refuse("%d members have approved it, and %d must", approvals, c.Quorum())
 	}
-	if missing := m.Missing(m.Add); len(missing) > 0 {
+	if missing := m.Missing(m.Newcomers()); len(missing) > 0 {
 		return m.refuse("the newcomer %s has not approved it", missing[0])
 	}
 	for _, a := range m.Approvals {
@@ -236,8 +234,8 @@ func (c *Committee) checkTogether(ch Changes) error {
 		return invalid("changes", "they are too long for one block")
 	}
 	unchanged := 0
-	for i := range members {
-		if _, same := c.withNodeKeys(&members[i]); same {
+	for _, m := range members {
+		if _, same := c.withNodeKeys(m); same {
 			unchanged++
 		}
 	}
@@ -251,7 +249,7 @@ func (c *Committee) checkTogether(ch Changes) error {
 // withNodeKeys returns the number of the member that has m's name and node keys.
 func (c *Committee) withNodeKeys(m *Member) (member int, ok bool) {
 	member, ok = c.Find(m.Name)
-	return member, ok && m.SameNodeKeys(&c.Members[member])
+	return member, ok && m.SameNodeKeys(c.Members[member])
 }
 
 // checkKeysAreNew lets a seat keep all its node keys, and a renewed seat its operator key. No other
@@ -269,8 +267,7 @@ func (c *Committee) checkKeysAreNew(ch Changes) error {
 			fresh = append(fresh, m.OperatorKey)
 		}
 		for _, key := range fresh {
-			old, _ := c.ownerOf(key)
-			if owner := cmp.Or(old, owners[string(key)]); owner != "" {
+			if owner := cmp.Or(c.ownerOf(key), owners[string(key)]); owner != "" {
 				return m.refuse("one of its new keys is or was a key of " + owner)
 			}
 			owners[string(key)] = m.Name
@@ -280,7 +277,7 @@ func (c *Committee) checkKeysAreNew(ch Changes) error {
 }
 
 // seatsAfter returns the members and the settings that changes lead to.
-func (c *Committee) seatsAfter(ch Changes) ([]Member, Params, error) {
+func (c *Committee) seatsAfter(ch Changes) ([]*Member, Params, error) {
 	members, p := slices.Clone(c.Members), c.Params
 	m := cmp.Or(ch.Motion, new(Motion))
 	for i, r := range ch.Renewals {
@@ -292,7 +289,7 @@ func (c *Committee) seatsAfter(ch Changes) ([]Member, Params, error) {
 		if i > 0 && name <= ch.Renewals[i-1].Member.Name {
 			return nil, p, invalid("changes", "a renewal is repeated or out of order")
 		}
-		members[member] = r.Member
+		members[member] = &ch.Renewals[i].Member
 	}
 	for i, name := range m.Remove {
 		if i > 0 && name <= m.Remove[i-1] {
@@ -312,7 +309,7 @@ func (c *Committee) seatsAfter(ch Changes) ([]Member, Params, error) {
 		if seated {
 			return nil, p, m.refuse("it adds %q, who is a member already", added.Name)
 		}
-		members = slices.Insert(members, member, added)
+		members = slices.Insert(members, member, &m.Add[i])
 	}
 	p.LookaheadMS, p.TimeoutMS = cmp.Or(m.LookaheadMS, p.LookaheadMS), cmp.Or(m.TimeoutMS, p.TimeoutMS)
 	return members, p, nil
@@ -327,50 +324,25 @@ func (c *Committee) apply(height uint64, ch Changes) (*Committee, error) {
 	if err := p.Check(len(members)); err != nil {
 		return nil, invalid("changes", err)
 	}
-	next := c.successor(height, certificateKeys(members), hashChanges(ch.Bytes()))
+	keys := make([]*keySet, len(members))
+	for i, m := range members {
+		if member, same := c.withNodeKeys(m); same {
+			keys[i] = c.keys[member]
+		} else {
+			keys[i] = newKeySet(m, c.FirstEpoch(height+1))
+		}
+	}
+	next := c.successor(height, keys, hashChanges(ch.Bytes()))
 	next.Params, next.Members, next.changes, next.Motions = p, members, ch, c.Motions
 	if ch.Motion != nil {
 		next.Motions++
-	}
-	for i := range members {
-		if err := next.seat(&members[i]); err != nil {
-			return nil, err
-		}
-	}
-	next.newKeys = map[string]string{}
-	for _, m := range ch.seats() {
-		for _, key := range m.keys() {
-			next.newKeys[string(key)] = m.Name
-		}
 	}
 	return next, nil
 }
 
 // successor begins the committee that follows the block at a height.
-func (c *Committee) successor(height uint64, keys [][]byte, changes Hash) *Committee {
+func (c *Committee) successor(height uint64, keys []*keySet, changes Hash) *Committee {
 	next := &Committee{Params: c.Params, Number: c.Number + 1, Since: c.FirstEpoch(height + 1), previous: c, keys: keys}
-	next.id = hashCommittee(c.id, next.Since, keys, changes)
-	next.signers = multisig.Keys{Quorum: next.Quorum()}
-	next.chain = c.chain
+	next.id, next.chain = hashCommittee(c.id, next.Since, next.certificateKeys(), changes), c.chain
 	return next
-}
-
-// seat adds the next member's points. It decodes only new keys, since that is the costly part.
-func (c *Committee) seat(m *Member) error {
-	var encryption []pvss.Key
-	var signer []curve.G2
-	var err error
-	since, before := c.Since, c.previous
-	if member, same := before.withNodeKeys(m); same {
-		encryption, signer = before.encryption[member:], before.signers.Members[member:]
-		since = before.keysSince[member]
-	} else {
-		encryption, signer, err = parseKeys([]Member{*m})
-	}
-	if err != nil {
-		return err
-	}
-	c.encryption, c.signers.Members = append(c.encryption, encryption[0]), append(c.signers.Members, signer[0])
-	c.keysSince = append(c.keysSince, since)
-	return nil
 }

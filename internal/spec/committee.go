@@ -17,23 +17,18 @@ import (
 // A committee that was learned from a brief handover has only what checks a certificate. It is
 // not [Committee.Detailed], and has no Members, Scheme, Changes, Motions or timing of its own.
 type Committee struct {
-	Params           // with this committee's lookahead and timeout
-	Number  uint64   // its place in the lineage; the genesis has committee 0
-	Since   uint64   // its first epoch
-	Members []Member // in increasing order of name, so a member's number can differ between committees
-	Motions uint64   // how many have been carried so far
+	Params            // with this committee's lookahead and timeout
+	Number  uint64    // its place in the lineage; the genesis has committee 0
+	Since   uint64    // its first epoch
+	Members []*Member // in increasing order of name, so a member's number can differ between committees
+	Motions uint64    // how many have been carried so far
 
 	chain    *Chain
 	previous *Committee
 	id       Hash
 	handover *Handover // that brought it in; nil in the genesis, and before it is certified
-	keys     [][]byte  // the certificate keys, encoded
-	signers  multisig.Keys
-
-	changes    Changes
-	encryption []pvss.Key
-	keysSince  []uint64          // by member
-	newKeys    map[string]string // the keys that it brought in, and their owners
+	keys     []*keySet // by member
+	changes  Changes
 }
 
 func hashCommittee(previous Hash, since uint64, keys [][]byte, details Hash) Hash {
@@ -41,22 +36,17 @@ func hashCommittee(previous Hash, since uint64, keys [][]byte, details Hash) Has
 	return curve.Hash("committee", previous[:], u64(since), all[:], details[:])
 }
 
-func certificateKeys(members []Member) (keys [][]byte) {
-	for _, m := range members {
-		keys = append(keys, m.CertificateKey)
-	}
-	return keys
-}
-
 func (c *Committee) newScheme() *dealing.Scheme {
 	s := &dealing.Scheme{Chain: c.chain.hash, Rounds: c.RoundsPerEpoch, Mixed: c.Form == FormMixed}
 	if c.Number > 0 { // or a sound dealing would prove its dealer a cheat, to one who knew only the committee before
 		s.Chain = c.id
 	}
-	s.Committee = pvss.NewCommittee(c.encryption, c.Quorum())
-	for _, m := range c.Members {
+	var encryption []pvss.Key
+	for member, m := range c.Members {
+		encryption = append(encryption, c.keys[member].points().encryption)
 		s.Dealers = append(s.Dealers, ed25519.PublicKey(m.DealingKey))
 	}
+	s.Committee = pvss.NewCommittee(encryption, c.Quorum())
 	return s
 }
 
@@ -103,7 +93,13 @@ func (c *Committee) Scheme() *dealing.Scheme {
 func (c *Committee) CommitmentsSize() int { return c.Quorum() * dealing.CommitmentSize }
 
 // SigningKeys returns the keys of the committee's vouchers and certificates.
-func (c *Committee) SigningKeys() multisig.Keys { return c.signers }
+func (c *Committee) SigningKeys() multisig.Keys {
+	keys := multisig.Keys{Members: make([]curve.G2, c.Size()), Quorum: c.Quorum()}
+	for member, k := range c.keys {
+		keys.Members[member] = k.points().signer
+	}
+	return keys
+}
 
 // Changes returns what made this committee out of the one before.
 func (c *Committee) Changes() Changes { return c.changes }
@@ -112,19 +108,13 @@ func (c *Committee) Changes() Changes { return c.changes }
 func (c *Committee) Handover() *Handover { return c.handover }
 
 // KeysSince returns the first epoch of a member's present node keys.
-func (c *Committee) KeysSince(member int) uint64 { return c.keysSince[member] }
+func (c *Committee) KeysSince(member int) uint64 { return c.keys[member].since }
 
 // Find returns the number of the member that has a name.
 func (c *Committee) Find(name string) (member int, ok bool) { return findMember(c.Members, name) }
 
-func findMember(members []Member, name string) (int, bool) {
-	return slices.BinarySearchFunc(members, name, func(m Member, name string) int { return strings.Compare(m.Name, name) })
-}
-
-// ownerOf returns who has a key in this committee, or had it in an earlier one.
-func (c *Committee) ownerOf(key []byte) (name string, used bool) {
-	for ; c != nil && !used; c = c.previous {
-		name, used = c.newKeys[string(key)]
-	}
-	return name, used
+func findMember(members []*Member, name string) (int, bool) {
+	return slices.BinarySearchFunc(members, name, func(m *Member, name string) int {
+		return strings.Compare(m.Name, name)
+	})
 }

@@ -8,7 +8,6 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
-	"tallyglass.example/tallyglass/internal/crypto/multisig"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 )
 
@@ -138,9 +137,7 @@ func newChain(g Genesis, readKeys func([]Member) ([]pvss.Key, []curve.G2, error)
 	if err != nil {
 		return nil, err
 	}
-	first := &Committee{Params: g.Params, Members: g.Members, keys: certificateKeys(g.Members), encryption: encryption}
-	first.signers = multisig.Keys{Members: signers, Quorum: Quorum(len(signers))}
-	first.keysSince, first.newKeys = make([]uint64, len(signers)), map[string]string{}
+	first, owners := &Committee{Params: g.Params}, map[string]string{}
 	for i, m := range g.Members {
 		if i > 0 && m.Name <= g.Members[i-1].Name {
 			return nil, invalid("genesis", fmt.Sprintf("the name %q is repeated or out of order", m.Name))
@@ -149,11 +146,13 @@ func newChain(g Genesis, readKeys func([]Member) ([]pvss.Key, []curve.G2, error)
 			return nil, invalid("genesis", fmt.Sprintf("the keys of %s have a version", m.Name))
 		}
 		for _, k := range m.keys() {
-			if owner, taken := first.newKeys[string(k)]; taken {
+			if owner, taken := owners[string(k)]; taken {
 				return nil, invalid("genesis", fmt.Sprintf("%s and %s have a key in common", owner, m.Name))
 			}
-			first.newKeys[string(k)] = m.Name
+			owners[string(k)] = m.Name
 		}
+		decoded := func() (keyPoints, error) { return keyPoints{signers[i], encryption[i]}, nil }
+		first.Members, first.keys = append(first.Members, &m), append(first.keys, &keySet{m.CertificateKey, 0, decoded})
 	}
 	c := &Chain{Genesis: g}
 	first.id, c.hash = g.hashes()
@@ -164,7 +163,11 @@ func newChain(g Genesis, readKeys func([]Member) ([]pvss.Key, []curve.G2, error)
 // hashes returns the first committee's hash and the chain's. It checks nothing.
 func (g Genesis) hashes() (committee, chain Hash) {
 	members := curve.Hash("members", encodeList(g.Members, encodeMember))
-	committee = hashCommittee(Hash{}, 0, certificateKeys(g.Members), members)
+	var keys [][]byte
+	for _, m := range g.Members {
+		keys = append(keys, m.CertificateKey)
+	}
+	committee = hashCommittee(Hash{}, 0, keys, members)
 	chain = curve.Hash("chain", committee[:], u64(uint64(g.StartMS)), u64(uint64(g.PeriodMS)),
 		u64(uint64(g.RoundsPerEpoch)), u64(uint64(g.EpochsPerBlock)), u64(uint64(g.LookaheadMS)),
 		u64(uint64(g.TimeoutMS)), u64(g.BlocksPerTerm), []byte(g.Form))

@@ -33,26 +33,17 @@ const MaxHandoverSize = HeaderSize + MaxCertificateSize + MaxMembers*(4+curve.G2
 func (c *Committee) NewHandover(last Header, cert Certificate) *Handover {
 	h := &Handover{Header: last, Certificate: cert, Changes: c.changes.Bytes()}
 	h.ChangesHash = hashChanges(h.Changes)
-	before, after := placesOf(c.previous.keys), placesOf(c.keys)
-	for member, key := range c.previous.keys {
-		if _, stays := after[string(key)]; !stays {
+	for member, k := range c.previous.keys {
+		if !slices.Contains(c.keys, k) {
 			h.Removed = append(h.Removed, member)
 		}
 	}
-	for member, key := range c.keys {
-		if _, old := before[string(key)]; !old {
-			h.Added = append(h.Added, AddedKey{member, key})
+	for member, k := range c.keys {
+		if k.since == c.Since {
+			h.Added = append(h.Added, AddedKey{member, k.certificate})
 		}
 	}
 	return h
-}
-
-func placesOf(keys [][]byte) map[string]int {
-	places := make(map[string]int, len(keys))
-	for member, key := range keys {
-		places[string(key)] = member
-	}
-	return places
 }
 
 // Brief returns the handover without its changes.
@@ -91,94 +82,96 @@ func ParseHandover(data []byte) (*Handover, error) {
 // Follow checks a handover from this committee, and returns the next one. The chain is not
 // extended. It takes the quorum's word that the changes were valid, and checks no operator's signature.
 func (c *Committee) Follow(h *Handover) (*Committee, error) {
-	keys, err := c.checkHandover(h)
-	if err != nil {
-		return nil, err
-	}
-	next, err := c.successorBy(h, keys)
-	if err != nil {
-		return nil, err
-	}
-	next.handover = h
-	return next, nil
-}
-
-// checkHandover makes all the checks that decode no key, and returns the next committee's certificate keys.
-func (c *Committee) checkHandover(h *Handover) ([][]byte, error) {
 	if h.Header.NextCommittee == h.Header.Committee {
 		return nil, invalid("handover", "its header names no new committee")
 	}
 	if err := c.CheckCertificate(h.Header, h.Certificate); err != nil {
 		return nil, err
 	}
+	next, err := c.successorBy(h)
+	if err != nil {
+		return nil, err
+	}
+	if err := next.decodeNewKeys(); err != nil {
+		return nil, err
+	}
+	return next, nil
+}
+
+// successorBy returns the committee of a handover, with its details if both sides have them.
+// It makes all the checks that need only hashing, which take a twentieth of the time.
+func (c *Committee) successorBy(h *Handover) (*Committee, error) {
+	if h.Header.Epoch >= c.EpochOf(c.LastRound()+1) {
+		return nil, invalid("handover", "it is after the chain's last round")
+	}
 	keys, ok := h.keysAfter(c.keys)
 	if !ok {
 		return nil, invalid("handover", "its lists of keys do not fit the committee")
 	}
-	if hashCommittee(c.id, h.Header.Epoch+1, keys, h.ChangesHash) != h.Header.NextCommittee {
+	height := c.HeightOf(h.Header.Epoch)
+	next := c.successor(height, keys, h.ChangesHash)
+	if next.id != h.Header.NextCommittee {
 		return nil, invalid("handover", "it does not hash to the committee that its header names")
 	}
 	if h.Changes != nil && hashChanges(h.Changes) != h.ChangesHash {
 		return nil, invalid("handover", "its changes are not the ones that it hashes")
 	}
-	if h.Header.Epoch >= c.EpochOf(c.LastRound()+1) {
-		return nil, invalid("handover", "it is after the chain's last round")
-	}
-	return keys, nil
-}
-
-// keysAfter allows one way to write each change of keys: the lists rise, and no key is added that was there.
-func (h *Handover) keysAfter(old [][]byte) (keys [][]byte, ok bool) {
-	removed := h.Removed
-	for member, key := range old {
-		if len(removed) > 0 && removed[0] == member {
-			removed = removed[1:]
-			continue
-		}
-		keys = append(keys, key)
-	}
-	if n := len(keys) + len(h.Added); len(removed) > 0 || n < MinMembers || n > MaxMembers {
-		return nil, false
-	}
-	seen := placesOf(old)
-	for i, a := range h.Added {
-		_, repeated := seen[string(a.Key)]
-		if repeated || a.Member > len(keys) || (i > 0 && a.Member <= h.Added[i-1].Member) {
-			return nil, false
-		}
-		seen[string(a.Key)] = a.Member
-		keys = slices.Insert(keys, a.Member, a.Key)
-	}
-	return keys, true
-}
-
-// successorBy returns the committee of a checked handover, with its details if both sides have them.
-func (c *Committee) successorBy(h *Handover, keys [][]byte) (*Committee, error) {
-	height := c.HeightOf(h.Header.Epoch)
 	if h.Changes != nil && c.Detailed() {
 		ch, err := ParseChanges(h.Changes)
 		if err != nil {
 			return nil, err
 		}
-		next, err := c.apply(height, ch)
-		if err == nil && next.id != h.Header.NextCommittee {
+		next, err = c.apply(height, ch)
+		if err != nil {
+			return nil, err
+		}
+		if next.id != h.Header.NextCommittee {
 			return nil, invalid("handover", "its changes lead to other keys")
 		}
-		return next, err
 	}
-	next, places := c.successor(height, keys, h.ChangesHash), placesOf(c.keys)
-	for _, key := range keys {
-		if member, old := places[string(key)]; old {
-			next.signers.Members = append(next.signers.Members, c.signers.Members[member])
+	next.handover = h
+	return next, nil
+}
+
+// keysAfter allows one way to write each change of keys: the lists rise, and no key is added that was there.
+func (h *Handover) keysAfter(old []*keySet) (keys []*keySet, ok bool) {
+	removed, keys := h.Removed, make([]*keySet, 0, len(old))
+	for member, k := range old {
+		if len(removed) > 0 && removed[0] == member {
+			removed = removed[1:]
 			continue
 		}
-		point, err := curve.DecompressG2(key) // the quorum has checked its subgroup
-		if err != nil {
-			return nil, invalid("handover", "a key is not on the curve")
-		}
-		next.signers.Members = append(next.signers.Members, point)
+		keys = append(keys, k)
 	}
-	return next, nil
+	if n := len(keys) + len(h.Added); len(removed) > 0 || n < MinMembers || n > MaxMembers {
+		return nil, false
+	}
+	for i, a := range h.Added {
+		same := func(k *keySet) bool { return bytes.Equal(k.certificate, a.Key) }
+		repeated := slices.ContainsFunc(old, same) || slices.ContainsFunc(keys, same)
+		if repeated || a.Member > len(keys) || (i > 0 && a.Member <= h.Added[i-1].Member) {
+			return nil, false
+		}
+		keys = slices.Insert(keys, a.Member, newBriefKeySet(a.Key, h.Header.Epoch+1))
+	}
+	return keys, true
+}
+
+// Knows reports whether a handover can teach the chain nothing, because it names two committees
+// that are known to follow each other. It does not look at the certificate, which would cost a pairing.
+func (c *Chain) Knows(h *Handover) bool {
+	known := c.CommitteeAt(h.Header.Epoch + 1)
+	return known.Number > 0 && known.handover.Header == h.Header && (known.Detailed() || h.Changes == nil)
+}
+
+// Recall is [Chain.Extend] for a handover that the caller has checked before, and has kept where
+// nobody else could change it. It checks the hashes, but no certificate, and decodes no key.
+func (c *Chain) Recall(h *Handover) error {
+	next, err := c.CommitteeAt(h.Header.Epoch).successorBy(h)
+	if err != nil {
+		return err
+	}
+	return c.Add(next)
 }
 
 // CheckHandover returns the committee that [Chain.Extend] would learn from a handover, or has already.
@@ -190,14 +183,12 @@ func (c *Chain) CheckHandover(h *Handover) (*Committee, error) {
 	if from == nil {
 		return nil, fmt.Errorf("%w: a handover does not follow from the known lineage", ErrUnknownCommittee)
 	}
-	known := c.Committee(from.Number + 1)
-	if known != nil && known.id == h.Header.NextCommittee && (known.Detailed() || h.Changes == nil) {
-		_, err := from.checkHandover(h)
-		return known, err
-	}
 	next, err := from.Follow(h)
 	if err != nil {
 		return nil, err
+	}
+	if c.Knows(h) {
+		return c.Committee(next.Number), nil
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -256,6 +247,7 @@ func (c *Chain) Add(next *Committee) error {
 	} else if next.Detailed() && !committees[next.Number].Detailed() {
 		committees[next.Number] = next
 	}
+	c.noteOwners(next)
 	c.committees.Store(&committees)
 	return nil
 }

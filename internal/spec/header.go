@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/crypto/multisig"
 )
 
 // A Header fixes one epoch.
@@ -73,14 +74,14 @@ const CertificateTag = "certificate"
 const MaxCertificateSize = MaxMembers/8 + curve.G1Size
 
 // CertificateSize is the length of this committee's certificates.
-func (c *Committee) CertificateSize() int { return c.signers.Size() }
+func (c *Committee) CertificateSize() int { return multisig.Size(c.Size()) }
 
 // Pin extends a running hash of certificates by this one.
 func (cert Certificate) Pin(running Hash) Hash { return curve.Hash("pin", running[:], cert) }
 
 // NewCertificate encodes an aggregate signature by the given members.
 func (c *Committee) NewCertificate(signers []int, aggregate []byte) Certificate {
-	return c.signers.Encode(signers, aggregate)
+	return c.SigningKeys().Encode(signers, aggregate)
 }
 
 // CheckCertificate checks that h belongs to this committee and that exactly a quorum signed it.
@@ -105,7 +106,7 @@ func (c *Committee) CheckCertificate(h Header, cert Certificate) error {
 	if known {
 		return nil
 	}
-	if err := c.signers.Verify(CertificateTag, h.Bytes(), cert); err != nil {
+	if err := c.SigningKeys().Verify(CertificateTag, h.Bytes(), cert); err != nil {
 		return invalid("certificate", err)
 	}
 	memory.mu.Lock()

@@ -233,7 +233,7 @@ func changesVectors() []vector {
 		return changes(name, expect, spec.Changes{Renewals: r})
 	}
 	// renewal changes member 1's new seat, and then has it proved and signed as well as its operator can.
-	seat, operator := c.Members[1], f.OperatorOf(c.Members[1])
+	seat, operator := *c.Members[1], f.OperatorOf(*c.Members[1])
 	renewal := func(name, expect string, change func(m *spec.Member)) vector {
 		r := f.Renew(height, 1)[0]
 		own := f.NodeKeysOf(r.Member)
@@ -315,7 +315,7 @@ func changesVectors() []vector {
 		renewal("a renewal that changes no key", invalid, keysOf(seat)),
 		renewal("a renewal of one who has left", invalid, func(m *spec.Member) { m.Name = "zoe" }),
 		renewal("the seat's own retired keys", invalid, keysOf(f.Members[1])),
-		renewal("another member's node keys", invalid, keysOf(c.Members[2])),
+		renewal("another member's node keys", invalid, keysOf(*c.Members[2])),
 		renewal("another member's operator key", invalid, func(m *spec.Member) { m.OperatorKey = c.Members[2].OperatorKey }),
 		renewal("a key of one who has left", invalid, func(m *spec.Member) { m.LinkKey = f.Members[0].DealingKey }),
 		renewal("only some node keys are new", invalid, func(m *spec.Member) { m.LinkKey = seat.LinkKey }),
@@ -324,7 +324,7 @@ func changesVectors() []vector {
 		renewal("halves of the encryption key differ", invalid, func(m *spec.Member) { m.EncryptionKeyG2 = g2(curve.Gen2) }),
 		renewal("a link key that somebody else is about to use", invalid, func(m *spec.Member) { m.LinkKey = growth.Add[0].LinkKey }),
 		signed("signed by a node key", func(r *spec.Renewal) { c.SignRenewal(r, f.NodeKeysOf(seat).Link) }),
-		signed("signed by another operator", func(r *spec.Renewal) { c.SignRenewal(r, f.OperatorOf(c.Members[2])) }),
+		signed("signed by another operator", func(r *spec.Renewal) { c.SignRenewal(r, f.OperatorOf(*c.Members[2])) }),
 		signed("planned before the seat's last renewal", func(r *spec.Renewal) { f.Committee(0).SignRenewal(r, operator) }),
 		signed("signed for another chain", func(r *spec.Renewal) { r.Chain = n4().Hash(); c.SignRenewal(r, operator) }),
 		signed("proofs made for a genesis", func(r *spec.Renewal) {

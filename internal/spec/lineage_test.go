@@ -47,7 +47,7 @@ func TestApprovalsAreCollectedAsFiles(t *testing.T) {
 		own.Approve(n.OperatorOf(member))
 		chaintest.Must(0, motion.Merge(chaintest.Must(spec.ParseMotion(own.JSON()))))
 	}
-	if missing := motion.Missing(n.Members); n.Newest().CheckMotion(1, motion) != nil || len(missing) != 1 {
+	if missing := motion.Missing(n.Newest().Members); n.Newest().CheckMotion(1, motion) != nil || len(missing) != 1 {
 		t.Errorf("it did not pass, with %v missing", missing)
 	}
 	if motion.Merge(n.Move(nil, []string{"bob"})) == nil {

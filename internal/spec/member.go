@@ -73,9 +73,13 @@ func (m *Member) nodeKeys() [][]byte {
 
 func (m *Member) keys() [][]byte { return append(m.nodeKeys(), m.OperatorKey) }
 
+func (m *Member) hasKey(key []byte) bool {
+	return slices.ContainsFunc(m.keys(), func(own []byte) bool { return bytes.Equal(own, key) })
+}
+
 // SameNodeKeys reports whether two members have all their node keys in common.
 func (m *Member) SameNodeKeys(other *Member) bool {
-	return slices.EqualFunc(m.nodeKeys(), other.nodeKeys(), bytes.Equal)
+	return m == other || slices.EqualFunc(m.nodeKeys(), other.nodeKeys(), bytes.Equal)
 }
 
 type sizedField struct {

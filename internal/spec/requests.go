@@ -38,7 +38,7 @@ func (c *Committee) followedBy(r *Renewal) []byte {
 		if !seated {
 			break
 		}
-		if seat := &c.Members[member]; seat.Version.Term < r.Member.Version.Term {
+		if seat := c.Members[member]; seat.Version.Term < r.Member.Version.Term {
 			id := seat.ID(c.chain.hash)
 			return id[:]
 		}
@@ -143,8 +143,16 @@ func (m *Motion) find(key Hex) (int, bool) {
 	})
 }
 
+// Newcomers returns the seats to add, in the form of a committee's members.
+func (m *Motion) Newcomers() (members []*Member) {
+	for i := range m.Add {
+		members = append(members, &m.Add[i])
+	}
+	return members
+}
+
 // Missing returns the names of those members whose approval the motion lacks.
-func (m *Motion) Missing(members []Member) (names []string) {
+func (m *Motion) Missing(members []*Member) (names []string) {
 	for _, member := range members {
 		if _, found := m.find(member.OperatorKey); !found {
 			names = append(names, member.Name)

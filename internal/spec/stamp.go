@@ -132,7 +132,7 @@ func (c *Committee) checkBatch(tag string, root, roll Hash, certificate Certific
 	if known {
 		return nil
 	}
-	if err := c.signers.Verify(tag, message, certificate); err != nil {
+	if err := c.SigningKeys().Verify(tag, message, certificate); err != nil {
 		return invalid("stamp", err)
 	}
 	memory.mu.Lock()

@@ -17,23 +17,24 @@ func newLineageFile(d disk, dir string, chain *spec.Chain) stateFile {
 }
 
 // LoadLineage extends a chain by the lineage of the store in dir, if there is one.
-// It changes nothing on the disk, and the store may be in use.
+// It changes nothing on the disk, and the store may be in use. The store checked each certificate
+// before it wrote the handover, so that is not done again, and dir must be the caller's own.
 func LoadLineage(dir string, chain *spec.Chain) error {
 	f := newLineageFile(osDisk{}, dir, chain)
 	if err := f.load(); err != nil {
 		return err
 	}
-	_, err := extend(chain, f.value)
+	_, err := extend(chain, f.value, chain.Recall)
 	return err
 }
 
 // extend takes a value whose checksum was right, and returns how many handovers it holds.
-func extend(chain *spec.Chain, value []byte) (count int, err error) {
+func extend(chain *spec.Chain, value []byte, take func(*spec.Handover) error) (count int, err error) {
 	for ; len(value) > 0; count++ {
 		end := 4 + binary.BigEndian.Uint32(value)
 		h, err := spec.ParseHandover(value[4:end])
-		if err == nil {
-			err = chain.Extend(h)
+		if err == nil && !chain.Knows(h) {
+			err = take(h)
 		}
 		if err != nil {
 			return count, fmt.Errorf("the stored lineage: %w", err)
@@ -89,6 +90,9 @@ func (s *Store) checkHandovers(handovers []*spec.Handover) (committees []*spec.C
 	for _, h := range handovers {
 		if h.Changes == nil {
 			return committees, fmt.Errorf("%w handover: a server needs its changes too", spec.ErrMalformed)
+		}
+		if len(committees) == 0 && s.chain.Knows(h) {
+			continue
 		}
 		next, err := check(h)
 		if err != nil {

@@ -23,6 +23,9 @@ const maxReaders = 128
 // process has open, or that holds another chain. Damage does not make it fail.
 // It extends the chain by the stored lineage.
 func Open(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
+	if err := LoadLineage(dir, chain); err != nil {
+		return nil, err
+	}
 	s, err := openLocked(dir, chain, log, historyGeometry)
 	if err != nil {
 		return nil, err
@@ -34,7 +37,8 @@ func Open(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 // OpenMember is [Open] with a second copy of the newest blocks in pendingDir, which
 // should be on another disk. Each copy first gets what only the other has.
 func OpenMember(dir, pendingDir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
-	// Neither copy can find its records without the lineage, which either may have lost.
+	// Neither copy can find its records without the lineage, which either may have lost. Only the copy
+	// beside the keys is taken on trust, since the other folder may have been copied from somebody else.
 	if err := LoadLineage(pendingDir, chain); err != nil {
 		return nil, err
 	}
@@ -120,7 +124,7 @@ func (s *Store) load() error {
 	if err := s.loadStateFiles(); err != nil {
 		return err
 	}
-	saved, err := extend(s.chain, s.lineageFile.value)
+	saved, err := extend(s.chain, s.lineageFile.value, s.chain.Extend)
 	if err != nil {
 		return err
 	}

@@ -200,7 +200,7 @@ func (r *Run) seatOf(i int) spec.Member {
 	if !seated {
 		r.Fatalf("%s has no seat", r.changes.seats[i])
 	}
-	return r.committee().Members[number]
+	return *r.committee().Members[number]
 }
 
 // A request is a signed file, and the test of whether it is in force.
@@ -240,7 +240,7 @@ func (r *Run) renewal(f folder) request {
 
 func (r *Run) keysSeat(c *spec.Committee, m spec.Member) (number int, ok bool) {
 	number, ok = c.Find(m.Name)
-	return number, ok && m.SameNodeKeys(&c.Members[number])
+	return number, ok && m.SameNodeKeys(c.Members[number])
 }
 
 // Renew makes new keys on the machines, and hands each its renewal.
@@ -315,7 +315,7 @@ func (r *Run) learn() {
 // retire notes the keys that a committee has dropped, and the machines that have lost their seats.
 func (r *Run) retire(c *spec.Committee) {
 	for _, old := range c.Previous().Members {
-		if _, kept := r.keysSeat(c, old); kept {
+		if _, kept := r.keysSeat(c, *old); kept {
 			continue
 		}
 		f := r.changes.folders[string(old.LinkKey)]

@@ -124,7 +124,7 @@ func (s *simulation) allOldKeysFaults() {
 	}
 	forged := spec.Motion{Chain: s.Hash(), Number: 1, LastRound: s.LastRound(), TimeoutMS: 2 * s.TimeoutMS}
 	for _, m := range s.Committee(0).Members {
-		forged.Approve(s.OperatorOf(m))
+		forged.Approve(s.OperatorOf(*m))
 	}
 	s.putRequest(ghosts[0], forged.JSON())
 	if s.runUntil(s.span(), func() bool { return ghosts[0].process.chain.Newest().Number > 0 }) {
@@ -229,7 +229,7 @@ func (s *simulation) checkOldKeys() {
 	}
 	for _, m := range s.honest {
 		for _, l := range m.process.peers {
-			current := func(seat spec.Member) bool { return bytes.Equal(seat.LinkKey, l.other[:]) }
+			current := func(seat *spec.Member) bool { return bytes.Equal(seat.LinkKey, l.other[:]) }
 			if s.deciding.Previous() == before && !slices.ContainsFunc(s.deciding.Members, current) {
 				s.fail(keptLink, "%v still takes a link from keys that retired by round %d", m, last)
 			}

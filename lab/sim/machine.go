@@ -172,8 +172,8 @@ func (p *process) alive() bool { return p.process == p }
 // numberAt returns a member's number at a height, as far as it knows the lineage, or -1.
 func (p *process) numberAt(height uint64) int {
 	c := p.chain.CommitteeOfHeight(height)
-	return slices.IndexFunc(c.Members, func(m spec.Member) bool {
-		return slices.ContainsFunc(p.keys, func(k *keySet) bool { return k.Owns(&m) })
+	return slices.IndexFunc(c.Members, func(m *spec.Member) bool {
+		return slices.ContainsFunc(p.keys, func(k *keySet) bool { return k.Owns(m) })
 	})
 }
 

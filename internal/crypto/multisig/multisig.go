@@ -21,9 +21,12 @@ type Keys struct {
 }
 
 // Size is the length of a sum.
-func (k Keys) Size() int { return k.bitmapSize() + curve.G1Size }
+func (k Keys) Size() int { return Size(len(k.Members)) }
 
-func (k Keys) bitmapSize() int { return (len(k.Members) + 7) / 8 }
+// Size is the length of a sum among so many members.
+func Size(members int) int { return (members+7)/8 + curve.G1Size }
+
+func (k Keys) bitmapSize() int { return k.Size() - curve.G1Size }
 
 // Encode returns a sum, given its signers and its point.
 func (k Keys) Encode(signers []int, point []byte) []byte {

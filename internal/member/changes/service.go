@@ -363,26 +363,28 @@ func (s *Service) lineage(after uint64) *wire.Lineage {
 }
 
 // learn stores the handovers that follow the newest known committee, up to the first false one.
+// It stores them together, since the store writes the whole lineage each time.
 func (s *Service) learn(m *wire.Lineage) (learned bool, err error) {
+	newest := s.Chain.Newest()
+	var handovers []*spec.Handover
 	for i, data := range m.Handovers {
-		if m.After+uint64(i) != s.Chain.Newest().Number {
+		if m.After+uint64(i) != newest.Number+uint64(len(handovers)) {
 			continue
 		}
 		h, err := spec.ParseHandover(data)
 		// A brief handover is valid, but would leave this member without its peers' keys.
-		if err != nil || h.Changes == nil || h.Header.Committee != s.Chain.Newest().ID() {
+		if err != nil || h.Changes == nil {
 			break
 		}
-		err = s.Store.PutHandovers(h)
-		if isRefusal(err) {
-			break
-		}
-		if err != nil {
-			return false, fmt.Errorf("storing a handover: %w", err)
-		}
-		learned = true
+		handovers = append(handovers, h)
 	}
-	return learned, nil
+	if len(handovers) == 0 || handovers[0].Header.Committee != newest.ID() {
+		return false, nil
+	}
+	if err := s.Store.PutHandovers(handovers...); err != nil && !isRefusal(err) {
+		return false, fmt.Errorf("storing a handover: %w", err)
+	}
+	return s.Chain.Newest() != newest, nil
 }
 
 func isRefusal(err error) bool {

@@ -17,6 +17,7 @@ import (
 
 // A world is the store and the peers of one service.
 type world struct {
+	writes int // of the lineage
 	*Service
 	mu        sync.Mutex
 	certified uint64
@@ -41,7 +42,10 @@ func (w *world) Send(m wire.Message, _ ...int) {
 	w.sent = append(w.sent, m)
 }
 
-func (w *world) PutHandovers(handovers ...*spec.Handover) error { return w.Chain.Extend(handovers[0]) }
+func (w *world) PutHandovers(handovers ...*spec.Handover) error {
+	w.writes++
+	return w.Chain.ExtendBy(&spec.Lineage{Handovers: handovers})
+}
 
 func request(renewals ...spec.Renewal) *wire.Request {
 	return &wire.Request{Changes: spec.Changes{Renewals: renewals}.Bytes()}
@@ -103,6 +107,17 @@ func TestOnlyTrueAndWholeHandoversAreLearned(t *testing.T) {
 		if learned, err := w.learn(&wire.Lineage{Handovers: [][]byte{data}}); learned || err != nil {
 			t.Errorf("%s: learned = %v, with the error %v", name, learned, err)
 		}
+	}
+}
+
+// The store writes the whole lineage each time. After five years of colluders'
+// renewals, a newcomer that stored one handover at a time would write 28 GB.
+func TestTheHandoversOfOneAnswerAreStoredTogether(t *testing.T) {
+	net := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1})
+	w := newWorld(net.AtGenesis())
+	learned, err := w.learn(newWorld(net.Chain).lineage(0))
+	if !learned || err != nil || w.Chain.Newest().Number != 3 || w.writes != 1 {
+		t.Errorf("it learned %d handovers in %d writes: %v", w.Chain.Newest().Number, w.writes, err)
 	}
 }
 

@@ -16,7 +16,7 @@ type Set struct {
 
 // SeatIn returns the number of the member that has these keys in a committee.
 func (k *Private) SeatIn(c *spec.Committee) (member int, ok bool) {
-	member = slices.IndexFunc(c.Members, func(m spec.Member) bool { return k.Owns(&m) })
+	member = slices.IndexFunc(c.Members, k.Owns)
 	return member, member >= 0
 }
 

@@ -181,7 +181,10 @@ func (l *lostRounds) reopen(ctx context.Context) error {
 // lostBefore returns the newest run of missing rounds before end,
 // within one epoch whose seal, shares and keys are held.
 func (l *lostRounds) lostBefore(end uint64) (store.Span, bool) {
-	c := l.Chain
+	c, holes := l.Chain, l.Store.Missing(store.Openings)
+	if len(holes) == 0 {
+		return store.Span{}, false
+	}
 	var unusable []store.Span
 	for _, heights := range l.Store.Missing(store.Seals) {
 		first, last := c.RoundsThrough(heights.First-1)+1, c.RoundsThrough(heights.End-1)
@@ -196,7 +199,7 @@ func (l *lostRounds) lostBefore(end uint64) (store.Span, bool) {
 			unusable = append(unusable, store.Span{First: c.FirstRound(committee.Since), End: last + 1})
 		}
 	}
-	for _, hole := range slices.Backward(l.Store.Missing(store.Openings)) {
+	for _, hole := range slices.Backward(holes) {
 		for end = min(end, hole.End); end > hole.First; {
 			i := slices.IndexFunc(unusable, func(s store.Span) bool { return s.First < end && end <= s.End })
 			if i < 0 {

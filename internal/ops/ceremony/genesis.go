@@ -147,8 +147,9 @@ func LoadGenesis(path string) (*spec.Chain, error) {
 	return chain, nil
 }
 
-// maxFile is several times the genesis of the most members, with years of lineage.
-const maxFile = 16 << 20
+// maxFile has room for the largest file, a draft. That holds the lineage, to which
+// 39 colluders can add 1.6 MB a year, and no lineage may stop an operator from renewing its keys.
+const maxFile = 128 << 20
 
 // ReadFile reads an operator's file. It stops at a bound, so that naming a disk
 // or /dev/zero by mistake costs no memory.

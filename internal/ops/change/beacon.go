@@ -124,7 +124,7 @@ func (b *Beacon) seatToRenew(name string) (*spec.Member, error) {
 	if !seated {
 		return nil, refuse("no member is called %+q; only a motion can add one", name)
 	}
-	return &b.Committee.Members[number], nil
+	return b.Committee.Members[number], nil
 }
 
 // nextVersion is above the renewals that were handed in before, so that this one wins over them.

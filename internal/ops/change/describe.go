@@ -58,7 +58,7 @@ func describeCard(card ceremony.Card) string {
 
 func describeRenewal(c *spec.Committee, m *spec.Member) string {
 	number, _ := c.Find(m.Name)
-	old, chain := &c.Members[number], c.Chain().Hash()
+	old, chain := c.Members[number], c.Chain().Hash()
 	d := describe("A renewal: the seat of %s gets other keys, and those that they replace stop counting.", m.Name)
 	d.row("chain", "%v", chain)
 	d.row("fingerprint", "%v", m.ID(chain))
@@ -134,7 +134,7 @@ type Tally struct {
 // Count tallies the signatures of a motion from [Collect]. Those by keys that have no say are not counted.
 func Count(c *spec.Committee, m *spec.Motion) Tally {
 	missing := m.Missing(c.Members)
-	return Tally{c.Size() - len(missing), c.Quorum(), missing, m.Missing(m.Add)}
+	return Tally{c.Size() - len(missing), c.Quorum(), missing, m.Missing(m.Newcomers())}
 }
 
 // Err says what the motion still lacks, or is nil.

@@ -94,7 +94,7 @@ func (r Keyring) signMotion(c *spec.Committee, request spec.Changes) (s Signed, 
 	if err := CheckDraft(c, request); err != nil {
 		return Signed{}, err
 	}
-	for _, voter := range slices.Concat(c.Members, m.Add) {
+	for _, voter := range slices.Concat(c.Members, m.Newcomers()) {
 		if key := r.find(voter.OperatorKey); key != nil {
 			m.Approve(key)
 			s.Signer = voter.Name

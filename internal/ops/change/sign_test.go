@@ -29,10 +29,10 @@ func TestADraftCannotPassTheSeatToAKeyThatTheSignerLacks(t *testing.T) {
 	victim, thief := net.Newest().Members[0], net.NewOperator()
 	renewal := spec.Renewal{Chain: net.Hash(), Member: net.NewSeat(victim.Name, spec.KeyVersion{Level: 1}, thief)}
 	draft := change.Draft{Changes: spec.Changes{Renewals: []spec.Renewal{renewal}}, Chain: net.Chain}
-	if _, err := sign(t, draft.JSON(), net.OperatorOf(victim)); !errors.Is(err, change.ErrRefused) {
+	if _, err := sign(t, draft.JSON(), net.OperatorOf(*victim)); !errors.Is(err, change.ErrRefused) {
 		t.Errorf("got %v, and not a refusal", err)
 	}
-	if _, err := sign(t, draft.JSON(), net.OperatorOf(victim), thief); err != nil {
+	if _, err := sign(t, draft.JSON(), net.OperatorOf(*victim), thief); err != nil {
 		t.Errorf("with both keys: %v", err)
 	}
 }
@@ -40,7 +40,7 @@ func TestADraftCannotPassTheSeatToAKeyThatTheSignerLacks(t *testing.T) {
 // Otherwise a signer could be shown the size and the settings of a committee that is long gone.
 func TestAMotionIsDescribedByTheVerifiedLineage(t *testing.T) {
 	net := chaintest.Changing(1, spec.Params{})
-	key := net.OperatorOf(net.Newest().Members[1])
+	key := net.OperatorOf(*net.Newest().Members[1])
 	draft := change.Draft{Changes: spec.Changes{Motion: net.Move(nil, []string{"zed"})}, Chain: net.Chain}
 	signed, err := sign(t, draft.JSON(), key)
 	if err != nil || !strings.Contains(signed.Text, "7, instead of 6") {
@@ -66,7 +66,7 @@ func TestASignerIsShownNoControlCharacters(t *testing.T) {
 	renewal[0].Member.Name, added.Add[0].Name = trick, trick
 	for _, request := range []spec.Changes{{Renewals: renewal}, {Motion: added}, {Motion: net.Move([]string{trick}, nil)}} {
 		draft := change.Draft{Changes: request, Chain: net.Chain}
-		_, err := sign(t, draft.JSON(), net.OperatorOf(net.Newest().Members[0]))
+		_, err := sign(t, draft.JSON(), net.OperatorOf(*net.Newest().Members[0]))
 		if err == nil || strings.Contains(err.Error(), "\x1b") {
 			t.Errorf("got %q", err)
 		}

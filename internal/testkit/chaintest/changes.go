@@ -49,7 +49,7 @@ func (n *Network) NodeKeysOf(m spec.Member) *keys.Private {
 // KeysOf returns the node keys of a committee, by member.
 func (n *Network) KeysOf(c *spec.Committee) (private []*keys.Private) {
 	for _, m := range c.Members {
-		private = append(private, n.NodeKeysOf(m))
+		private = append(private, n.NodeKeysOf(*m))
 	}
 	return private
 }
@@ -62,7 +62,7 @@ func (n *Network) NewSeat(name string, version spec.KeyVersion, operator ed25519
 // Renew returns renewals of node keys, for members of the newest committee and a block at a height.
 func (n *Network) Renew(height uint64, members ...int) (renewals []spec.Renewal) {
 	for _, member := range slices.Sorted(slices.Values(members)) {
-		seat := n.Newest().Members[member]
+		seat := *n.Newest().Members[member]
 		version := spec.KeyVersion{Term: n.TermOf(height)}
 		if !version.Above(seat.Version) {
 			version.Level = seat.Version.Level + 1
@@ -88,8 +88,8 @@ func (n *Network) Move(remove, add []string) *spec.Motion {
 func (n *Network) Approve(m *spec.Motion) *spec.Motion {
 	c := n.Newest()
 	m.Approvals = nil
-	for _, member := range slices.Concat(c.Members[:c.Quorum()], m.Add) {
-		m.Approve(n.OperatorOf(member))
+	for _, member := range slices.Concat(c.Members[:c.Quorum()], m.Newcomers()) {
+		m.Approve(n.OperatorOf(*member))
 	}
 	return m
 }
@@ -138,3 +138,21 @@ func Changing(seed uint64, p spec.Params) *Network {
 	n.Change(5, spec.Changes{Motion: n.Move(leavers, nil), Renewals: n.Renew(5, 0)})
 	return n
 }
+
+// Churning returns a network of 120 members whose 39 colluders have caused so many handovers, as fast as they may.
+// Each renews four times a term, in a block of its own. Only the handovers are made, and no blocks.
+func Churning(handovers uint64) *Network {
+	const colluders, perTerm = 39, 39 * (spec.MaxLevel + 1)
+	n := New(1, 120, spec.Params{})
+	certify := n.QuorumSigner() // members 0 to 80, who keep their keys
+	for number := range handovers {
+		old, height := n.Newest(), (1+number/perTerm)*n.BlocksPerTerm+1+number%perTerm
+		next := Must(old.Next(height, spec.Changes{Renewals: n.Renew(height, 81+int(number%colluders))}))
+		last := spec.Header{Chain: n.Hash(), Epoch: next.Since - 1, Committee: old.ID(), NextCommittee: next.ID()}
+		Must(0, n.Extend(next.NewHandover(last, certify(last))))
+	}
+	return n
+}
+
+// MostHandoversInFiveYears is what [Churning] colluders cause in 21 terms of 90 days.
+const MostHandoversInFiveYears = 21 * 39 * (spec.MaxLevel + 1)
