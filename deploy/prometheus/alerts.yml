@@ -119,6 +119,13 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has found damaged {{ $labels.kind }} on its disk"
 
+      - alert: TallyglassUnreadableFile
+        expr: tallyglass_store_unreadable_records > 0
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.instance }} cannot read back the {{ $labels.kind }} that it has repaired"
+
       # One kind may wait for another, so progress in any of them counts.
       - alert: TallyglassHistoryMissing
         expr: >

@@ -193,6 +193,17 @@ tests:
           - {exp_labels: {instance: at-start, kind: shares, severity: ticket}, exp_annotations: {summary: at-start has found damaged shares on its disk}}
       - {alertname: TallyglassStoreDamaged, eval_time: 26h}
 
+  - name: unreadable
+    interval: 30s
+    input_series:
+      - {series: 'tallyglass_store_unreadable_records{instance="once", kind="seals"}', values: 0 1 0x10}
+      - {series: 'tallyglass_store_unreadable_records{instance="bad", kind="shares"}', values: 0 7x11}
+    alert_rule_test:
+      - alertname: TallyglassUnreadableFile
+        eval_time: 3m
+        exp_alerts:
+          - {exp_labels: {instance: bad, kind: shares, severity: ticket}, exp_annotations: {summary: bad cannot read back the shares that it has repaired}}
+
   - name: holes
     interval: 1m
     input_series:

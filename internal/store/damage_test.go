@@ -160,6 +160,32 @@ func TestAnyDamageIsFoundAndRepaired(t *testing.T) {
 	}
 }
 
+func TestARepairThatCannotBeReadBackStaysAHole(t *testing.T) {
+	for _, kind := range kinds {
+		d := history(t, 10)
+		s := openOn(t, d)
+		file := s.tables[kind].path(1)
+		d.before = func(op, path string) error {
+			if op == "read" && path == file {
+				return syscall.EIO
+			}
+			return nil
+		}
+		must(t, s.Scrub(t.Context()))
+		holes := s.Missing(kind)
+		must(t, refill(s))
+		if len(holes) == 0 || !slices.Equal(s.Missing(kind), holes) || !slices.Equal(s.Unreadable(kind), holes) {
+			t.Errorf("of the %s %v, %v are missing and %v unreadable", kind, holes, s.Missing(kind), s.Unreadable(kind))
+		}
+		d.before = nil
+		must(t, s.Scrub(t.Context()))
+		if left := s.Unreadable(kind); len(left) > 0 {
+			t.Errorf("the %s %v count as unreadable on a disk that has recovered", kind, left)
+		}
+		wantWhole(t, s)
+	}
+}
+
 // FuzzDisk reaches every decoder of the bytes on a disk.
 func FuzzDisk(f *testing.F) {
 	p := newPatient(f)

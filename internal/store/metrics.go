@@ -7,10 +7,11 @@ func describe(name, help string) *prometheus.Desc {
 }
 
 var (
-	damagedDesc  = describe("damaged_records_total", "Records that were found damaged.")
-	missingDesc  = describe("missing_records", "Records up to the head that are damaged, or were never fetched.")
-	progressDesc = describe("scrub_progress_ratio", "How far the scrub is through its present pass.")
-	passesDesc   = describe("scrub_passes_total", "Passes that the scrub has finished.")
+	damagedDesc    = describe("damaged_records_total", "Records that were found damaged.")
+	missingDesc    = describe("missing_records", "Records up to the head that are damaged, or were never fetched.")
+	unreadableDesc = describe("unreadable_records", "Damaged records that were written again, and still cannot be read.")
+	progressDesc   = describe("scrub_progress_ratio", "How far the scrub is through its present pass.")
+	passesDesc     = describe("scrub_passes_total", "Passes that the scrub has finished.")
 )
 
 // Describe implements [prometheus.Collector].
@@ -30,6 +31,7 @@ func (s *Store) Collect(out chan<- prometheus.Metric) {
 		scrubbed, all := Span{c.floor, t.scrubNext.Load()}, Span{c.floor, c.end}
 		send(damagedDesc, prometheus.CounterValue, float64(damaged))
 		send(missingDesc, prometheus.GaugeValue, float64(spans(s.Missing(t.kind)).count()))
+		send(unreadableDesc, prometheus.GaugeValue, float64(c.unreadable.count()))
 		send(progressDesc, prometheus.GaugeValue, float64(scrubbed.Len())/float64(max(1, all.Len())))
 		send(passesDesc, prometheus.CounterValue, float64(t.scrubPasses.Load()))
 	}

@@ -28,7 +28,6 @@ func (t *table) writeShared(r run, wanted spans) error {
 		return errors.Join(err, f.Close())
 	}
 	t.unsynced = f
-	t.publish(wanted, nil)
 	select {
 	case t.store.wroteOpenings <- struct{}{}:
 	default:

@@ -148,6 +148,12 @@ func (s *Store) Missing(kind Kind) []Span {
 	return expected.minus(s.tables[kind].contents.Load().held)
 }
 
+// Unreadable returns the holes that were filled, and could not be read back. They stay holes until
+// a later repair can be read, or the scrub finds that the disk gives them after all.
+func (s *Store) Unreadable(kind Kind) []Span {
+	return slices.Clone(s.tables[kind].contents.Load().unreadable)
+}
+
 // A batch is records of one kind, by number.
 type batch map[uint64][]byte
 

@@ -33,10 +33,11 @@ type table struct {
 
 // contents is what a table holds at one moment. It never changes once published.
 type contents struct {
-	held    spans  // durable, and sound as far as is known
-	damaged spans  // found damaged by this process, and not yet replaced
-	end     uint64 // the number after the highest that was ever held
-	floor   uint64 // records below it are pruned
+	held       spans  // durable, and sound as far as is known
+	damaged    spans  // found damaged by this process, and not yet replaced
+	unreadable spans  // damaged, and still so after they were written again
+	end        uint64 // the number after the highest that was ever held
+	floor      uint64 // records below it are pruned
 }
 
 // publish adds and removes records, for all readers to see. The caller holds t.mu.
@@ -47,6 +48,7 @@ func (t *table) publish(gained, lost spans) {
 	c := *t.contents.Load()
 	c.held = c.held.minus(lost).union(gained)
 	c.damaged = c.damaged.union(lost).minus(gained)
+	c.unreadable = c.unreadable.minus(gained)
 	c.end = max(c.end, gained.end())
 	t.contents.Store(&c)
 	t.reportDamage(lost)
@@ -202,10 +204,42 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 			r.set(number, record(number))
 		}
 	}
-	return t.store.fail(t.write(r, wanted))
+	if err := t.store.fail(t.write(r, wanted)); err != nil {
+		return err
+	}
+	if len(Intersect(wanted, t.contents.Load().damaged)) > 0 {
+		return t.readBack(r.Span, wanted)
+	}
+	t.publish(wanted, nil)
+	return nil
 }
 
-// write stores some of a run's records, and publishes them once they are durable.
+// readBack publishes those records of a repair that the disk gives back. A file may take writes and
+// fail every read. If its records counted as repaired, the next read would have them fetched again.
+func (t *table) readBack(slots Span, repaired spans) error {
+	if err := t.syncShared(); err != nil {
+		return err
+	}
+	r, err := t.read(slots, true)
+	if err != nil {
+		return err
+	}
+	failed := repaired.minus(r.sound())
+	t.publish(repaired.minus(failed), nil)
+	if len(failed) == 0 {
+		return nil
+	}
+	c := *t.contents.Load()
+	if len(c.unreadable) == 0 {
+		t.store.log.Error("records were written again and still cannot be read; replace the disk",
+			"kind", t.kind.String(), "file", t.path(slots.First))
+	}
+	c.damaged, c.unreadable = c.damaged.union(failed), c.unreadable.union(failed)
+	t.contents.Store(&c)
+	return nil
+}
+
+// write stores some of a run's records durably.
 func (t *table) write(r run, wanted spans) error {
 	if err := t.syncShared(); err != nil {
 		return err
@@ -221,7 +255,6 @@ func (t *table) write(r run, wanted spans) error {
 			return err
 		}
 	}
-	t.publish(wanted, nil)
 	return nil
 }
 
@@ -239,6 +272,7 @@ func (t *table) prune(before uint64) error {
 	freesAFile := t.fileOf(before) != t.fileOf(c.floor)
 	dropped := spansOf(Span{0, before})
 	c.held, c.damaged, c.floor = c.held.minus(dropped), c.damaged.minus(dropped), before
+	c.unreadable = c.unreadable.minus(dropped)
 	t.contents.Store(&c)
 	if !freesAFile {
 		return nil
