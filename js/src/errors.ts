@@ -5,8 +5,9 @@ export type ErrorCode =
   | "unknown" // it cannot be judged without more of the lineage, which proves no lie
   | "conflict" // the members' keys have certified two different lineages, so nothing more can be trusted
   | "wrong-chain" // of a chain other than the trusted one
-  | "unproven" // a draw with no fault, whose plan is not shown to be older than its round
-  | "taken" // the organiser has claimed another plan for the same draw
+  | "unproven" // a draw with no fault, which is not shown to be the one that was published
+  | "taken" // another plan was registered first for the same draw ID
+  | "void" // no plan was registered for the draw ID in time
   | "not-yet" // not published yet
   | "stale" // verified, but not current
   | "unavailable" // no answer
@@ -23,8 +24,6 @@ export class TallyglassError extends Error {
   override name = "TallyglassError";
   /** The HTTP status, if a server answered that it was unavailable. */
   status?: number;
-  /** @internal The body that came with that status. */
-  problem?: Uint8Array;
 
   constructor(
     readonly code: ErrorCode,

@@ -17,7 +17,6 @@ const verifiers = {
   shares: (c) => void chainFor(c).verifyShares(c.input, c.header),
   seal: (c) => void chainFor(c).verifySeal(c.input),
   "seal-binary": (c) => void chainFor(c).verifyBinarySeal(bytes(c.input)),
-  stamp: (c) => chainFor(c).verifyStamp(c.input).claim.plan_hash,
   lineage: (c) => {
     const chain = chainFor(c);
     chain.extend(c.input);
@@ -44,7 +43,7 @@ test("no file of vectors goes untested", () => {
   const files = readdirSync(new URL("../../docs/vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
   assert.deepEqual(
     files.sort(),
-    [...Object.keys(verifiers), "draws", "receipt-lineage", "receipt-stamp", "steps"]
+    [...Object.keys(verifiers), "draws", "receipt-lineage", "receipt-stamp", "stamp", "steps"]
       .map((name) => `${name}.json`)
       .sort(),
   );

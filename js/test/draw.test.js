@@ -39,7 +39,7 @@ const checks = {
     const file = fileOf(named("lists", c.list));
     const { plan, round, extra } = draw.verifyReceipt(c.receipt, { chain: all.chain, plan: c.plan_hash }, file);
     assert.throws(() => draw.verifyReceipt(c.receipt, { chain }, file), { name: "UnprovenError", code: "unproven" });
-    assert.equal(Buffer.from(seedOf(plan, round.randomness)).toString("hex"), c.seed);
+    assert.equal(Buffer.from(seedOf(c.plan_hash, round.randomness)).toString("hex"), c.seed);
     assert.deepEqual(draw.run(chain, plan, round, file, { extra }), JSON.parse(c.receipt));
   },
   proofs(c) {

@@ -2,7 +2,7 @@
 
 export function brief(handover) {
   const bytes = Buffer.from(handover, "hex");
-  let at = 264;
+  let at = 296;
   for (const size of [1, 2, 98]) at += 2 + size * bytes.readUint16BE(at);
   return handover.slice(0, 2 * (at + 32));
 }

@@ -7,7 +7,7 @@ import { chainNamed, vectors } from "./vectors.js";
 
 const chain = chainNamed("n4");
 const seal = JSON.parse(vectors("seal").find((c) => c.expect === "valid" && c.chain === "n4").input);
-const certificate = seal.epochs[0].slice(528, 528 + seal.evidence.length);
+const certificate = seal.epochs[0].slice(seal.pin.length, seal.pin.length + seal.evidence.length);
 const sealOf = (epoch) => seal.epochs[0].slice(0, 64) + epoch.toString(16).padStart(16, "0") + seal.epochs[0].slice(80);
 const parse = (body) => JSON.parse(Buffer.from(body));
 mock.method(chain, "verifyRound", parse);

@@ -1,6 +1,7 @@
 import { fromHex } from "../bytes.js";
 import { check, hasCode, invalid } from "../errors.js";
 import { type Document, object, parse } from "../json.js";
+import { checkStamp, type Stamp } from "../registry/stamp.js";
 import { atOnce, type Steps } from "../steps.js";
 import type { Changes } from "./changes.js";
 import { type Info, infoShape, Params, trustedHash } from "./genesis.js";
@@ -11,7 +12,6 @@ import { checkKeys } from "./member.js";
 import { checkRound, expandRound, prepareRound, type Round, roundFields } from "./round.js";
 import { checkSeal, expandSeal, type Seal, sealShape } from "./seal.js";
 import { checkShares, type Shares, sharesShape } from "./shares.js";
-import { checkStamp, type Stamp, stampShape } from "./stamp.js";
 import { checkTranscript, type Transcript, transcriptShape } from "./transcript.js";
 
 /** The members who make the rounds, from one handover until the next. */
@@ -138,16 +138,17 @@ export class Chain {
     return round;
   }
 
-  /** @internal The brief handovers that a verified round needs: those up to the end of its epoch. */
-  handoversFor({ proof }: Round, lineage = this.lineage): string[] {
-    return lineage.handovers.slice(0, lineage.holder(proof.epoch + 1).number).map(({ brief }) => brief);
+  /** @internal The brief handovers that a verified round and stamp need: those up to the end of the later epoch. */
+  handoversFor({ proof }: Round, stamp?: Stamp, lineage = this.lineage): string[] {
+    const epoch = Math.max(proof.epoch, stamp?.epoch ?? 0);
+    return lineage.handovers.slice(0, lineage.holder(epoch + 1).number).map(({ brief }) => brief);
   }
 
   /**
-   * @internal Checks a round that comes with exactly the handovers that it needs, and any stamp. They are held to what this chain
-   * knows, so that a committee which has retired can forge nothing. But this chain learns nothing from them.
+   * @internal Checks a round and any stamp, which come with exactly the handovers that they need. Those are held to what
+   * this chain knows, so that a committee which has retired can forge nothing. But this chain learns nothing from them.
    */
-  verifyRoundWith(document: Document, handovers: readonly string[], stamp?: Stamp): Round {
+  verifyRoundWith(document: Document, handovers: readonly string[], stamped?: { id: string; bytes: Uint8Array }) {
     const lineage = this.lineage.copy();
     try {
       handovers.map(readHandover).forEach((handover, i) => {
@@ -155,10 +156,10 @@ export class Chain {
         check(lineage.take(handover) === i + 1, "a handover is repeated or out of order");
       });
       const round = this.#verifyRound(document, lineage);
-      const needed = this.handoversFor(round, lineage).length;
+      const stamp = stamped && checkStamp(lineage, stamped.id, stamped.bytes);
+      const needed = this.handoversFor(round, stamp, lineage).length;
       check(handovers.length === needed, `it needs ${needed} handovers, and comes with ${handovers.length}`);
-      if (stamp) checkStamp(lineage, stamp);
-      return round;
+      return { round, stamp };
     } catch (error) {
       throw hasCode(error, "unknown") ? invalid("a handover that it needs is missing") : error;
     }
@@ -192,11 +193,9 @@ export class Chain {
     return shares;
   }
 
-  /** Checks that a document is some stamp of this chain. See for yourself that it is of your draw and your plan. */
-  verifyStamp(document: Document): Stamp {
-    const stamp = stampShape(parse(document), "stamp");
-    checkStamp(this.lineage, stamp);
-    return stamp;
+  /** Checks a stamp against the draw ID that your user gave, and says what it proves. */
+  verifyStamp(id: string, bytes: Uint8Array): Stamp {
+    return checkStamp(this.lineage, id, bytes);
   }
 
   verifySeal(document: Document): Seal {

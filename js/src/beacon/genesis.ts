@@ -109,6 +109,10 @@ export class Params {
     return Math.floor((round - 1) / this.B);
   }
 
+  get roundsPerBlock(): number {
+    return this.genesis.cap * this.B;
+  }
+
   /** The last round that is due before the year 10000. */
   get lastRound(): number {
     return Math.floor((END - this.genesis.genesis_unix_ms) / this.genesis.period_ms);

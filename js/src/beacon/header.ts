@@ -2,13 +2,14 @@
 import { cut, hash, readU64, toHex, u64 } from "../bytes.js";
 import type { Params } from "./genesis.js";
 
-export const HEADER_SIZE = 264;
+export const HEADER_SIZE = 296;
 
 export function readHeader(bytes: Uint8Array) {
-  const fields = cut(bytes, 32, 8, 32, 32, 32, 32, 32, 32);
-  const [chain, epoch, committee, next, previous, root, commitments, shares, certificates] = fields;
+  const fields = cut(bytes, 32, 8, 32, 32, 32, 32, 32, 32, 32);
+  const [chain, epoch, committee, next, previous, root, commitments, shares, certificates, claims] = fields;
   const committees = { committee: toHex(committee), next: toHex(next) };
-  return { bytes, chain, epoch: readU64(epoch), ...committees, previous, root, commitments, shares, certificates };
+  const hashes = { previous, root, commitments, shares, certificates, claims };
+  return { bytes, chain, epoch: readU64(epoch), ...committees, ...hashes };
 }
 
 export type Header = ReturnType<typeof readHeader>;

@@ -2,20 +2,29 @@ import { Chain, type Committee } from "../beacon/chain.js";
 import { trustedHash } from "../beacon/genesis.js";
 import type { Round } from "../beacon/round.js";
 import type { Shares } from "../beacon/shares.js";
-import type { Claim, Stamp } from "../beacon/stamp.js";
 import type { Transcript } from "../beacon/transcript.js";
+import { fromHex } from "../bytes.js";
 import { TallyglassError } from "../errors.js";
+import { hex } from "../json.js";
+import { CLAIM_SIZE, readClaim } from "../registry/claim.js";
+import { parseId } from "../registry/id.js";
+import type { Stamp } from "../registry/stamp.js";
 import { inSlices } from "../steps.js";
 import { Handovers } from "./handovers.js";
 import { sleep } from "./http.js";
 import { between, Pace } from "./pace.js";
+import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
 import { type ClientOptions, type Get, LEAD, type Query, Servers, TOLERANCE, type Wait } from "./servers.js";
-import { Stamps } from "./stamps.js";
 
 export interface CallOptions {
   /** Ends the call, which then throws the signal's reason. AbortSignal.timeout makes a deadline. */
   signal?: AbortSignal;
+}
+
+export interface WaitOptions extends CallOptions {
+  /** Hears after each try that there is no final stamp yet. */
+  onWait?: (waiting: Waiting) => void;
 }
 
 /** The newest round to be had is not current: the beacon has halted, the servers are behind, or the clock is fast. */
@@ -57,7 +66,7 @@ export class Client {
   readonly #servers: Servers;
   readonly #handovers: Handovers;
   readonly #seals: Seals;
-  readonly #stamps: Stamps;
+  readonly #registry: Registry;
   readonly #pace = new Pace();
   #newest?: Round;
 
@@ -69,7 +78,7 @@ export class Client {
     const required = options.committee === undefined ? undefined : trustedHash(options.committee, "committee");
     this.#handovers = new Handovers(chain.lineage, this.#servers, required);
     this.#seals = new Seals(chain, this.#handovers);
-    this.#stamps = new Stamps(chain, this.#servers, this.#handovers);
+    this.#registry = new Registry(chain, this.#servers, this.#handovers);
   }
 
   /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
@@ -232,21 +241,32 @@ export class Client {
   }
 
   /**
-   * Has the members stamp a claim. It throws a RivalError if the draw already has another plan. After any other
-   * failure send the same claim again, and not a new plan: some members may have noted this one.
+   * What the chain holds for a draw ID so far. If the stamp is not final, it is one whose last round is still to come,
+   * or else the newest that any server has. `find`, in tallyglass/draw, turns it into an answer.
    */
-  async stamp(claim: Claim, { signal }: CallOptions = {}): Promise<Stamp> {
+  async stamp(id: string, { signal }: CallOptions = {}): Promise<Stamp> {
     this.#handovers.survey();
-    return this.#stamps.request(claim, signal);
+    return this.#registry.lookUp(parseId(id), signal);
+  }
+
+  /** The same, as soon as it is final. Like wait, this outlasts every failure. */
+  async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
+    this.#handovers.survey();
+    return this.#registry.settle(parseId(id), undefined, onWait, signal);
   }
 
   /**
-   * The stamps of an organiser's draws of one name, with the latest day first, from all the servers together.
-   * A server can leave one out, so finding none proves nothing.
+   * Sends a signed claim again and again until a stamp proves that it is registered, which takes about two blocks. It
+   * fails only if a stamp proves that it never will be, as `taken` or `void`. Ending it and calling it again does no harm.
    */
-  async stamps(organiser: string, name: string, { day, signal }: CallOptions & { day?: string } = {}) {
+  async register(signed: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
+    const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
+    const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
     this.#handovers.survey();
-    return this.#stamps.find(organiser, name, day, signal);
+    const stamp = await this.#registry.settle(id, signed, onWait, signal);
+    if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
+    if (stamp.claim.hash === hash) return stamp;
+    throw new TallyglassError("taken", `the draw ${id} already has a plan with another list, ${stamp.claim.hash}`);
   }
 
   /** Rounds need only brief handovers. Names, and the keys of transcripts and shares, are in their changes. */

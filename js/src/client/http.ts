@@ -18,7 +18,7 @@ const CLOSED = ["ECONNRESET", "EPIPE", "UND_ERR_SOCKET"];
 
 const unavailable = (why: string) => new TallyglassError("unavailable", why);
 
-/** The body of a 200. Anything else is thrown as not-yet, wrong-chain or unavailable. */
+/** The body of a 200, or of a 202 to a POST. Anything else is thrown as not-yet, wrong-chain or unavailable. */
 export async function download(
   send: typeof fetch,
   { url, limit, allowed, signal, once, method }: Request,
@@ -38,7 +38,7 @@ export async function download(
     });
     const body = await readAtMost(response, limit);
     if (countValues(body) > MAX_VALUES) throw malformed("it has too many values");
-    if (response.status === 200) return body;
+    if (response.status === (method === "POST" ? 202 : 200)) return body;
     if (response.status === 404 && response.headers.has("Retry-After")) {
       throw new TallyglassError("not-yet", "not published yet");
     }
@@ -83,7 +83,7 @@ function refusal(status: number, body: Uint8Array): TallyglassError {
   const { chain, detail } = problemIn(body);
   if (typeof chain === "string") return new TallyglassError("wrong-chain", `it serves chain ${quote(chain, 64)}`);
   const why = typeof detail === "string" ? `, ${quote(detail, 200)}` : "";
-  return Object.assign(unavailable(`status ${status}${why}`), { status, problem: body });
+  return Object.assign(unavailable(`status ${status}${why}`), { status });
 }
 
 function problemIn(body: Uint8Array): { chain?: unknown; detail?: unknown } {

@@ -118,38 +118,18 @@ export class Servers {
     await Promise.allSettled(this.urls.map(at));
   }
 
-  /** What every server has, for a question that one could answer falsely by leaving something out. */
-  async askAll<T>(what: string, work: (get: Get) => Promise<T>, signal = new AbortController().signal): Promise<T[]> {
-    const failures = new Map<string, TallyglassError>();
-    const at = (url: string, place: number) =>
-      work(this.#getter(url, signal, { once: place > 0 })).then(
-        (answer) => [answer],
-        (error) => (this.#noteFailure(failures, url, error, signal), []),
-      );
-    const answers = (await Promise.all(this.urls.map(at))).flat(1) as T[];
-    if (answers.length === 0) throw summarise(what, failures);
-    return answers;
-  }
-
-  /** Asks one server at a time, for work that costs each server a share of a quota. */
-  async askInTurn<T>(what: string, work: (get: Get, post: Get) => Promise<T>, signal = new AbortController().signal) {
-    const failures = new Map<string, TallyglassError>();
-    for (const url of [...this.urls]) {
-      try {
-        return await work(this.#getter(url, signal), this.#getter(url, signal, { method: "POST" }));
-      } catch (error) {
-        this.#noteFailure(failures, url, error, signal);
-      }
+  /** Does some work at the one server whose turn it is, and returns its failure, unless that is everybody's. */
+  async tryInTurn(turn: number, signal = new AbortController().signal, work: (get: Get, post: Get) => Promise<void>) {
+    const url = this.urls[turn % this.urls.length];
+    try {
+      await work(this.#getter(url, signal), this.#getter(url, signal, { method: "POST" }));
+      return undefined;
+    } catch (error) {
+      signal.throwIfAborted();
+      if (!(error instanceof TallyglassError) || error.code === "conflict") throw error;
+      this.#options.onFailure?.({ url, error });
+      return { url, error };
     }
-    throw summarise(what, failures);
-  }
-
-  /** Throws an error that no other server could make up for. */
-  #noteFailure(failures: Map<string, TallyglassError>, url: string, error: unknown, signal: AbortSignal): void {
-    signal.throwIfAborted();
-    if (!(error instanceof TallyglassError) || error.code === "conflict" || error.code === "taken") throw error;
-    failures.set(url, error);
-    this.#options.onFailure?.({ url, error });
   }
 
   /** The first answer that verifies. No request or timer outlasts it, except a watcher's, by at most LINGER. */

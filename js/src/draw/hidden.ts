@@ -1,5 +1,4 @@
 // DRAWS.md, section 9.
-import { trustedHash } from "../beacon/genesis.js";
 import { fromHex, hash, toHex, u64 } from "../bytes.js";
 import { check } from "../errors.js";
 import { array, type Document, hex, int, object, parse, quote } from "../json.js";
@@ -7,7 +6,7 @@ import { type Result, resultOf } from "./methods.js";
 import { checkPlan, type Plan, planHash, planShape } from "./plan.js";
 import {
   checkAllButResult,
-  checkChain,
+  checkAlone,
   checkList,
   type Entrants,
   judge,
@@ -89,10 +88,8 @@ export function inspectHiddenList(document: Document): HiddenList {
 
 /** Checks a hidden list against the plan's published hash, and the chain. */
 export function verifyHiddenList(document: Document, trust: PlanTrust): HiddenList {
-  const published = trustedHash(trust.plan, "plan");
   const hidden = inspectHiddenList(document);
-  check(planHash(hidden.plan) === published, `the hidden list is for another plan, ${planHash(hidden.plan)}`);
-  checkChain(hidden.plan, trust.chain);
+  checkAlone(hidden.plan, trust, "the hidden list");
   return hidden;
 }
 
@@ -106,7 +103,7 @@ export function findHidden({ entries }: HiddenList, name: string): number | "abs
 /** @internal The result for a verified value of the plan's round, with each position, from 0, in place of its name. */
 export function drawPositions({ plan, entries }: HiddenList, randomness: string, extra = 0): Result {
   const numbered = { ...plan.entrants!, nameAt: String, weightAt: (position: number) => entries[position].weight };
-  return resultOf(plan, randomness, numbered, extra);
+  return resultOf(plan, planHash(plan), randomness, numbered, extra);
 }
 
 /** verifyReceipt, with the file of a hidden list in place of the list. */

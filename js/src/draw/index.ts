@@ -1,5 +1,6 @@
 // Fair draws from a round, as docs/DRAWS.md defines them.
 export { type Entrant, ListError, readTitles } from "./file.js";
+export { type Answer, answerOf, find } from "./find.js";
 export {
   findHidden,
   type HiddenEntry,
@@ -11,14 +12,25 @@ export {
 } from "./hidden.js";
 export { type Format, guessLayout, type Layout } from "./layout.js";
 export { List } from "./list.js";
-export type { Match, Result } from "./methods.js";
-export { Organiser } from "./organiser.js";
-export { commit, type Draw, type Drum, parsePlan, type Plan, planHash, type Range, type Summary } from "./plan.js";
+export type { Match, Outcome, Result } from "./methods.js";
+export { Organiser, type Schedule, soonestClosing } from "./organiser.js";
+export {
+  commit,
+  type Draw,
+  drawId,
+  type Drum,
+  parsePlan,
+  type Plan,
+  planHash,
+  type Range,
+  type Registration,
+  type Rules,
+  type Summary,
+} from "./plan.js";
 export { type EntryProof, inspectEntry, proveEntry, verifyEntry } from "./proof.js";
 export {
   checkChain,
   checkList,
-  checkStampOf,
   type Entrants,
   inspectReceipt,
   type Receipt,

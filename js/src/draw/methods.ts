@@ -1,7 +1,7 @@
 // DRAWS.md, section 6.
 import { fromHex, hash } from "../bytes.js";
 import type { List } from "./list.js";
-import { type Plan, planHash, type Range } from "./plan.js";
+import type { Range, Rules } from "./plan.js";
 import { Stream } from "./stream.js";
 
 /** A first-round match. null is a bye. */
@@ -19,21 +19,67 @@ export interface Result {
   readonly drums?: readonly (readonly number[])[];
 }
 
+/** As much of a result as needs no list. It is empty if the entrants have weights. */
+export interface Outcome {
+  /** Each drum's numbers. A draw of integers has one drum. */
+  readonly numbers?: readonly (readonly number[])[];
+  /** Places on the list, from 0, in the order drawn. For a bracket, they are the unseeded in order of rank. */
+  readonly positions?: readonly number[];
+  /** The draw goes on beyond these. */
+  readonly more?: true;
+}
+
 /** What the methods need of a list. */
 type Entries = Pick<List, "count" | "weight" | "nameAt" | "weightAt">;
 
-export const seedOf = (plan: Plan, randomness: string) => hash("draw", fromHex(planHash(plan)), fromHex(randomness));
+export const seedOf = (planHash: string, randomness: string) => hash("draw", fromHex(planHash), fromHex(randomness));
 
-/** The result of a valid plan, with its own list. */
-export function resultOf(plan: Plan, randomness: string, list: Entries | undefined, extra: number): Result {
-  return applyMethod(plan, new Stream(seedOf(plan, randomness)), list, extra);
+/** The result of valid rules, with their own list. */
+export function resultOf(rules: Rules, planHash: string, randomness: string, list?: Entries, extra = 0): Result {
+  return applyMethod(rules, new Stream(seedOf(planHash, randomness)), list, extra);
+}
+
+/** The first `most` of a draw, at a cost that does not grow with the list. */
+export function outcomeOf(rules: Rules, planHash: string, randomness: string, most: number): Outcome {
+  const stream = new Stream(seedOf(planHash, randomness));
+  const { method, count = 0, alternates = 0, seeds = 0, range, entrants } = rules;
+  const drums = range ? [{ count, ...range }] : rules.drums;
+  if (drums) {
+    let left = most;
+    const numbers: number[][] = [];
+    for (const drum of drums) {
+      if (left > 0) numbers.push(integers(stream, Math.min(drum.count, left), drum));
+      left -= drum.count;
+    }
+    return { numbers, ...(left < 0 && { more: true }) };
+  }
+  const { count: n, weight } = entrants!;
+  if (weight > n) return {};
+  const total = count > 0 ? count + alternates : n - seeds;
+  const shown = Math.min(total, most);
+  let positions: number[];
+  if (method === "winners") positions = withOneTicketEach(stream, shown, n);
+  else if (rules.replacement) positions = Array.from({ length: shown }, () => stream.below(n));
+  else positions = stream.pick(shown, n - seeds).map((position) => seeds + position);
+  return { positions, ...(shown < total && { more: true }) };
+}
+
+/** What byWeight gives if every weight is 1: a ticket is a place among those who have not been drawn. */
+function withOneTicketEach(stream: Stream, count: number, n: number): number[] {
+  const rising: number[] = [];
+  return Array.from({ length: count }, (_, drawn) => {
+    let [position, passed] = [stream.below(n - drawn), 0];
+    for (; passed < drawn && rising[passed] <= position; passed++) position++;
+    rising.splice(passed, 0, position);
+    return position;
+  });
 }
 
 /** It takes nothing from the stream but below, so a test can walk every sequence of choices and count. */
-export function applyMethod(plan: Plan, stream: Stream, list: Entries | undefined, extra: number): Result {
+export function applyMethod(plan: Rules, stream: Stream, list: Entries | undefined, extra: number): Result {
   const { count = 0, alternates = 0, seeds = 0 } = plan;
   if (plan.drums) return { drums: plan.drums.map((drum) => integers(stream, drum.count, drum)) };
-  if (!list) return { integers: integers(stream, count, plan.range!) };
+  if (plan.range || !list) return { integers: integers(stream, count, plan.range!) };
   const named = (positions: number[]) => positions.map((position) => list.nameAt(position));
   switch (plan.method) {
     case "sample":

@@ -1,17 +1,38 @@
-// STAMPS.md, section 2.
+// Who registers a draw.
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { randomBytes } from "@noble/hashes/utils.js";
-import { checkDrawName, type Claim, claimLeaf } from "../beacon/stamp.js";
-import { fromHex, toHex } from "../bytes.js";
+import type { Chain } from "../beacon/chain.js";
+import { concat, fromHex, hash, toHex, u32 } from "../bytes.js";
 import { check } from "../errors.js";
 import { type Document, hex, object, parse } from "../json.js";
-import { type Plan, planHash } from "./plan.js";
+import { MINUTE } from "../registry/id.js";
+import { claimBytes, type Draw, makePlan, type Plan, planHash } from "./plan.js";
+import { str } from "./text.js";
 
 const keyFileShape = object<{ organiser: string; seed: string }>({ organiser: hex(32), seed: hex(32) });
 
+/** When a registered draw is, and what tells it from the organiser's others. */
+export interface Schedule {
+  /** Two draws with the same name, closing time, title and numbers have one ID, and only the first counts. */
+  name?: string;
+  /** A whole minute. By default it is the soonest for which a plan can be registered at once. */
+  closes?: Date;
+  /** The draw is at least this many rounds after the earliest that its closing time allows. */
+  wait?: number;
+}
+
+/**
+ * Blocks are made one lookahead before their rounds, so a draw that closes then can go into the block that is being
+ * made now. The clock is the organiser's own, since a mirror that chose the time would choose the ID.
+ */
+export function soonestClosing(chain: Chain, now = Date.now()): Date {
+  const withinLookahead = Math.floor((now + chain.info.genesis.lookahead_ms) / MINUTE);
+  return new Date(MINUTE * Math.max(withinLookahead, Math.floor(now / MINUTE) + 1));
+}
+
 /** An organiser's secret key. Only keyFile reveals it, so logging an Organiser is safe. */
 export class Organiser {
-  /** The public key, with which each of this organiser's draws begins. */
+  /** The public key. */
   readonly key: string;
   readonly #seed: Uint8Array;
 
@@ -32,16 +53,24 @@ export class Organiser {
     return loaded;
   }
 
-  /** Keep it secret. Whoever has it can use up the names of your draws. */
+  /** Keep it secret. Whoever has it can register a list of their own under an ID that you have announced. */
   keyFile(): string {
     return JSON.stringify({ organiser: this.key, seed: toHex(this.#seed) }) + "\n";
   }
 
-  /** Claims a name, on the day of a plan's round, for that plan. Give the claim to Client.stamp. */
-  claim(name: string, plan: Plan): Claim {
-    checkDrawName(name);
-    const claim = { organiser: this.key, name, round: plan.round, plan_hash: planHash(plan) };
-    const signature = ed25519.sign(claimLeaf(fromHex(plan.chain), claim), this.#seed);
-    return Object.freeze({ ...claim, signature: toHex(signature) });
+  /** Makes a plan to register. The same choices give the same plan again, and with any other list the same ID. */
+  plan(chain: Chain, draw: Draw & Schedule): Plan {
+    const { name = "", closes = soonestClosing(chain), wait = 0, ...choices } = draw;
+    if (!(closes instanceof Date)) throw new TypeError("a closing time is a Date");
+    const salt = toHex(hash("draw-salt", this.#seed, fromHex(chain.hash), u32(+closes / MINUTE), str(name)));
+    return makePlan(chain, choices, {
+      registration: { organiser: this.key, name, salt, closes: closes.toJSON(), wait },
+    });
+  }
+
+  /** The plan's signed claim in hexadecimal, for Client.register. It holds no secret, so anybody may send it on. */
+  sign(plan: Plan): string {
+    check(plan.registration?.organiser === this.key, "the plan is not one that this key is to register");
+    return toHex(concat(claimBytes(plan), ed25519.sign(fromHex(planHash(plan)), this.#seed)));
   }
 }

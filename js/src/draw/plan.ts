@@ -1,30 +1,50 @@
 // DRAWS.md, section 4.
 import type { Chain } from "../beacon/chain.js";
-import { fromHex, hash, toHex, u64, u8 } from "../bytes.js";
+import { concat, fromHex, hash, toHex, u32, u64, u8 } from "../bytes.js";
 import { check, malformed } from "../errors.js";
 import { array, boolean, type Document, hex, int, object, parse, quote, type Shape, signed, string } from "../json.js";
+import { readClaim } from "../registry/claim.js";
+import { MINUTE } from "../registry/id.js";
 import { checkLayout, type Layout } from "./layout.js";
 import type { List } from "./list.js";
+import { encodeNumbers } from "./numbers.js";
 import { MAX, MAX_ENTRANTS, str, unprintable } from "./text.js";
 
-/** What is to be drawn, from whom, and by which round. */
-export interface Plan {
-  readonly version: number;
-  readonly title: string;
-  readonly chain: string;
-  readonly round: number;
-  readonly due: string;
+/** What is to be drawn, and from how many. A claim says this much, and no more. */
+export interface Rules {
   readonly method: string;
   readonly count?: number;
   readonly alternates?: number;
   readonly seeds?: number;
   /** The only numbers of entrants that may be added to a sample, in rising order. */
   readonly extensions?: readonly number[];
-  readonly entrants?: Summary;
+  /** With integers or drums, they are the bets. */
+  readonly entrants?: Pick<Summary, "count" | "weight" | "root">;
   readonly range?: Range;
   readonly drums?: readonly Drum[];
   /** Whether a sample may have an entrant more than once. */
   readonly replacement?: boolean;
+}
+
+/** What is to be drawn, from whom, and when. It has a registration, or else a round and its due time. */
+export interface Plan extends Rules {
+  readonly version: number;
+  readonly title: string;
+  readonly chain: string;
+  readonly entrants?: Summary;
+  readonly round?: number;
+  readonly due?: string;
+  readonly registration?: Registration;
+}
+
+/** The part of a plan that is there only if it is to be registered. It does not show that it was. */
+export interface Registration {
+  readonly organiser: string;
+  readonly name: string;
+  /** It keeps the chain's readers from guessing the name and the title. */
+  readonly salt: string;
+  readonly closes: string;
+  readonly wait: number;
 }
 
 /** What binds a list without showing it. */
@@ -47,7 +67,7 @@ export interface Drum extends Range {
 }
 
 /** An optional value, which is left out rather than written as empty or false. */
-function given<T>(shape: Shape<T>): Shape<T> {
+export function given<T>(shape: Shape<T>): Shape<T> {
   return (value, where) => {
     if (value === "" || value === false) throw malformed(`${where} must be left out when it is empty or false`);
     return shape(value, where);
@@ -77,8 +97,8 @@ export const planShape = object<Plan>(
     version: int,
     title: string,
     chain: hex(32),
-    round: int,
-    due: string,
+    round: nonZero,
+    due: given(string),
     method: string,
     count: nonZero,
     alternates: nonZero,
@@ -100,8 +120,9 @@ export const planShape = object<Plan>(
     range: object<Range>({ min: signed, max: signed, distinct: boolean }),
     drums: filled(object<Drum>({ count: int, min: signed, max: signed, distinct: boolean })),
     replacement: given(boolean),
+    registration: object<Registration>({ organiser: hex(32), name: string, salt: hex(32), closes: string, wait: int }),
   },
-  OPTIONAL,
+  [...OPTIONAL, "round", "due", "registration"],
 );
 
 const METHODS = new Map<string, { needs: Optional[]; may?: Optional[] }>([
@@ -113,26 +134,53 @@ const METHODS = new Map<string, { needs: Optional[]; may?: Optional[] }>([
   ["drums", { needs: ["drums"] }],
 ]);
 
+const isTime = (text: string) => /^\d{4}-/.test(text) && new Date(text).toJSON() === text;
+
+/** Whether the result is numbers. The list of such a draw, if it has one, holds the bets. */
+export const drawsNumbers = ({ method }: Rules) => method === "integers" || method === "drums";
+
 export function checkPlan(plan: Plan): void {
-  const { method, due, count = 0, alternates = 0, seeds = 0, extensions = [], entrants, range, drums = [] } = plan;
+  const { round, due, registration, entrants } = plan;
   check(plan.version === 1, `the plan is of version ${plan.version}, and only 1 is known`);
   const fault = unprintable(plan.title);
   check(!fault, `the plan's title ${fault}`);
-  check(plan.round >= 1 && plan.round <= MAX, `there is no round ${plan.round}`);
-  check(/^\d{4}-/.test(due) && new Date(due).toJSON() === due, "the plan's due time is not written as a round's");
-  const rules = METHODS.get(method);
-  check(rules, `the method ${quote(method)} is unknown`);
+  checkRules(plan, { registered: !!registration });
+  if (entrants) checkLayout(entrants);
+  check(!entrants || !drawsNumbers(plan) || entrants.format === "text", "a file of bets must be read as text");
+  if (registration) {
+    check(round === undefined && due === undefined, "a registered plan names no round, since its stamp does");
+    checkRegistration(registration);
+    encodeNumbers(plan); // which refuses numbers that do not fit in a claim
+    return;
+  }
+  check(round !== undefined && due !== undefined, "a plan needs a registration, or else a round and its due time");
+  check(round <= MAX, `there is no round ${round}`);
+  check(isTime(due), "the plan's due time is not written as a round's");
+}
+
+function checkRegistration({ name, closes, wait }: Registration): void {
+  const fault = unprintable(name);
+  check(!fault, `the draw's name ${fault}`);
+  const closing = Date.parse(closes);
+  check(isTime(closes) && closing >= 0 && closing % MINUTE === 0, "a closing time is a whole minute, from 1970 on");
+  check(wait < 2 ** 32, "the wait is too long");
+}
+
+export function checkRules(rules: Rules, { registered }: { registered: boolean }): void {
+  const { method, count = 0, alternates = 0, seeds = 0, extensions = [], entrants, range, drums = [] } = rules;
+  const fields = METHODS.get(method);
+  check(fields, `the method ${quote(method)} is unknown`);
+  const may = [...(fields.may ?? []), ...(registered && drawsNumbers(rules) ? ["entrants"] : [])];
   for (const field of OPTIONAL) {
-    if (rules.needs.includes(field)) check(field in plan, `the method ${method} needs ${field}`);
-    else check(!(field in plan) || rules.may?.includes(field), `the method ${method} takes no ${field}`);
+    if (fields.needs.includes(field)) check(field in rules, `the method ${method} needs ${field}`);
+    else check(!(field in rules) || may.includes(field), `the method ${method} takes no ${field}`);
   }
   if (entrants) {
     const { count: n, weight } = entrants;
-    const [most, source] = plan.replacement ? [1_000_000, "with replacement"] : [n, `from ${n} entrants`];
-    checkLayout(entrants);
+    const [most, source] = rules.replacement ? [1_000_000, "with replacement"] : [n, `from ${n} entrants`];
     check(n >= 1 && n <= MAX_ENTRANTS && n <= weight && weight <= MAX, "no list has the plan's count and weight");
     check(method === "winners" || method === "sample" || weight === n, `the method ${method} takes no weights`);
-    check(count + alternates <= most, `${count + alternates} cannot be drawn ${source}`);
+    check(drawsNumbers(rules) || count + alternates <= most, `${count + alternates} cannot be drawn ${source}`);
     check(method !== "bracket" || seeds + 2 <= n, "a bracket needs at least two entrants who are not seeded");
     check(extensions.length <= 16, "a sample has at most 16 extensions");
     for (const [i, extra] of extensions.entries()) {
@@ -162,12 +210,29 @@ export function parsePlan(document: Document): Plan {
   return plan;
 }
 
-/** What the organiser must publish before the round is due. */
+/** The bytes of a valid plan that go on the chain. */
+export function claimBytes(plan: Plan): Uint8Array {
+  const { registration, entrants } = plan;
+  check(registration, "a plan with no registration has no claim and no ID");
+  const { organiser, name, salt, closes, wait } = registration;
+  const label = hash("draw-label", fromHex(salt), str(name), str(plan.title));
+  const terms = [fromHex(organiser), u32(Date.parse(closes) / MINUTE), u32(wait), label, encodeNumbers(plan)];
+  if (!entrants) return concat(...terms, new Uint8Array(32 + 32 + 4 + 8));
+  return concat(...terms, fromHex(entrants.root), layoutHash(entrants), u32(entrants.count), u64(entrants.weight));
+}
+
+export const layoutHash = (layout: Layout) => hash("draw-layout", str(layout.format), ...layoutOptions(layout).flat());
+
+/** The ID of a plan that has a registration. It fixes all of the plan but its list. */
+export const drawId = (plan: Plan): string => readClaim(fromHex(plan.chain), claimBytes(plan)).id;
+
+/** It fixes all of a plan. With no registration, it is what the organiser must publish before the round is due. */
 export function planHash(plan: Plan): string {
+  if (plan.registration) return readClaim(fromHex(plan.chain), claimBytes(plan)).hash;
   const { entrants = { format: "", count: 0, weight: 0, root: "00".repeat(32) } } = plan;
   const { count = 0, alternates = 0, seeds = 0, extensions = [], range = { min: 0, max: 0, distinct: false } } = plan;
   const parts = [
-    [u64(plan.version), str(plan.title), fromHex(plan.chain), u64(plan.round), str(plan.due), str(plan.method)],
+    [u64(plan.version), str(plan.title), fromHex(plan.chain), u64(plan.round!), str(plan.due!), str(plan.method)],
     [u64(count), u64(alternates), u64(seeds)],
     [extensions.length, ...extensions].map(u64),
     [str(entrants.format), u64(entrants.count), u64(entrants.weight), fromHex(entrants.root)],
@@ -179,57 +244,65 @@ export function planHash(plan: Plan): string {
 
 const rangeBytes = ({ min, max, distinct }: Range) => [u64(min), u64(max), u8(+distinct)];
 
-/** The fields that count towards the hash only if a plan has them. */
-function optionsOf({ entrants, replacement, drums = [] }: Plan): Uint8Array[][] {
+function layoutOptions({ encoding, separator, name_columns = [], weight_column }: Layout): Uint8Array[][] {
   const option = (key: string, value?: string) => (value ? [str(key), str(value)] : []);
   return [
-    option("encoding", entrants?.encoding),
-    option("separator", entrants?.separator),
-    ...(entrants?.name_columns ?? []).map((title) => option("name_column", title)),
-    option("weight_column", entrants?.weight_column),
+    option("encoding", encoding),
+    option("separator", separator),
+    ...name_columns.map((title) => option("name_column", title)),
+    option("weight_column", weight_column),
+  ];
+}
+
+/** The fields that count towards the hash only if a plan has them. */
+function optionsOf({ entrants, replacement, drums = [] }: Plan): Uint8Array[][] {
+  return [
+    ...(entrants ? layoutOptions(entrants) : []),
     replacement ? [str("replacement")] : [],
     ...drums.map((drum) => [str("drum"), u64(drum.count), ...rangeBytes(drum)]),
   ];
 }
 
 /** What an organiser chooses. */
-export type Draw = { title?: string; round: number } & (
+export type Draw = { title?: string } & (
   | { method: "winners"; entrants: List; count: number; alternates?: number }
   | { method: "sample"; entrants: List; count: number; extensions?: readonly number[]; replacement?: boolean }
   | { method: "shuffle"; entrants: List }
   | { method: "bracket"; entrants: List; seeds?: number }
-  | { method: "integers"; count: number; range: { min: number; max: number; distinct?: boolean } }
-  | { method: "drums"; drums: readonly Drum[] }
+  | { method: "integers"; count: number; range: { min: number; max: number; distinct?: boolean }; bets?: List }
+  | { method: "drums"; drums: readonly Drum[]; bets?: List }
 );
 
+/** Leaves out the fields that a plan never writes: those that are 0, false or empty. */
+export const withoutDefaults = (fields: object): object =>
+  Object.fromEntries(Object.entries(fields).filter(([, value]) => ![0, false].includes(value) && value?.length !== 0));
+
+export function makePlan(chain: Chain, draw: Draw, when: Pick<Plan, "round" | "due" | "registration">): Plan {
+  type Choices = Draw & { entrants?: List; bets?: List; range?: Range };
+  const { title = "", bets, entrants = bets, range, ...numbers } = draw as Choices;
+  const plan = {
+    ...withoutDefaults(numbers),
+    version: 1,
+    title,
+    chain: chain.hash,
+    entrants: entrants && { ...entrants.layout, count: entrants.count, weight: entrants.weight, root: entrants.root },
+    range: range && { ...range, distinct: range.distinct ?? false },
+    ...when,
+  };
+  return parsePlan(JSON.stringify(plan));
+}
+
 /**
- * Binds a draw to a round that is safely in the future. Publish planHash of the result before that round is due.
- * Give the newest round too, if you have it: it protects you from a slow clock.
+ * Makes a plan with no registration, for a round that is safely in the future. Publish planHash of it before that
+ * round is due. Give the newest round too, if you have it: it protects you from a slow clock.
  */
-export function commit(chain: Chain, draw: Draw, { now = Date.now(), newest = 0 } = {}): Plan {
-  type Choices = Draw & { entrants?: List; range?: Range; extensions?: readonly number[] };
-  const { title = "", round, entrants, range, extensions, ...numbers } = draw as Choices;
+export function commit(chain: Chain, draw: Draw & { round: number }, { now = Date.now(), newest = 0 } = {}): Plan {
+  const { round } = draw;
   check(Number.isInteger(round) && round >= 1 && round <= chain.lastRound, `there is no round ${round}`);
   const earliest = Math.max(now, newest > 0 ? +chain.due(newest) : now) + 2 * chain.period + 5000;
   check(
     +chain.due(round) >= earliest,
     `round ${round} is too near; choose ${chain.roundAt(earliest - 1) + 1} or later`,
   );
-  const plan = {
-    ...Object.fromEntries(Object.entries(numbers).filter(([, value]) => ![0, false].includes(value as never))),
-    version: 1,
-    title,
-    chain: chain.hash,
-    round,
-    due: chain.due(round),
-    extensions: extensions?.length === 0 ? undefined : extensions,
-    entrants: entrants && {
-      ...entrants.layout,
-      count: entrants.count,
-      weight: entrants.weight,
-      root: entrants.root,
-    },
-    range: range && { ...range, distinct: range.distinct ?? false },
-  };
-  return parsePlan(JSON.stringify(plan));
+  return makePlan(chain, draw, { round, due: chain.due(round).toISOString() });
 }

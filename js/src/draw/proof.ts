@@ -1,10 +1,9 @@
 // DRAWS.md, section 8.
-import { trustedHash } from "../beacon/genesis.js";
 import { fromHex, hash, toHex, u64 } from "../bytes.js";
 import { check } from "../errors.js";
 import { array, type Document, hex, int, object, parse, quote, string } from "../json.js";
-import { checkPlan, type Plan, planHash, planShape } from "./plan.js";
-import { checkChain, checkList, type Entrants, type PlanTrust } from "./receipt.js";
+import { checkPlan, type Plan, planShape } from "./plan.js";
+import { checkAlone, checkList, type Entrants, type PlanTrust } from "./receipt.js";
 import { str, unprintable } from "./text.js";
 
 /** Shows one entrant that a plan's list has them, and names nobody else. JSON.stringify gives its file. */
@@ -36,10 +35,8 @@ export function proveEntry(plan: Plan, entrants: Entrants, name: string): EntryP
 
 /** Checks a proof of entry against the plan's published hash, and the chain: the organiser could rig any other. */
 export function verifyEntry(document: Document, trust: PlanTrust): EntryProof {
-  const published = trustedHash(trust.plan, "plan");
   const proof = inspectEntry(document);
-  check(planHash(proof.plan) === published, `the proof is for another plan, ${planHash(proof.plan)}`);
-  checkChain(proof.plan, trust.chain);
+  checkAlone(proof.plan, trust, "the proof");
   return proof;
 }
 
@@ -48,7 +45,7 @@ export function inspectEntry(document: Document): EntryProof {
   const proof = proofShape(parse(document), "proof");
   const { plan, position, name, weight } = proof;
   checkPlan(plan);
-  check(plan.entrants, "a draw of integers has no list");
+  check(plan.entrants, "the plan has no list");
   check(name.trim() !== "" && !unprintable(name), "the name could not be on a list");
   check(weight >= 1 && weight <= plan.entrants.weight, "the weight could not be on the plan's list");
   check(position < plan.entrants.count, "the position is past the end of the list");

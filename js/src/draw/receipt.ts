@@ -2,7 +2,7 @@
 import { Chain } from "../beacon/chain.js";
 import { type Info, infoShape, trustedHash } from "../beacon/genesis.js";
 import type { Round } from "../beacon/round.js";
-import { drawOf, isDraw, type Stamp, stampShape } from "../beacon/stamp.js";
+import { fromHex } from "../bytes.js";
 import { check, invalid, TallyglassError, within } from "../errors.js";
 import {
   anyHex,
@@ -18,10 +18,23 @@ import {
   string,
   unparse,
 } from "../json.js";
+import { parseId } from "../registry/id.js";
+import type { Stamp } from "../registry/stamp.js";
 import { layoutOf } from "./layout.js";
 import { List } from "./list.js";
 import { type Match, type Result, resultOf } from "./methods.js";
-import { checkPlan, filled, nonZero, parsePlan, type Plan, planHash, planShape } from "./plan.js";
+import {
+  checkPlan,
+  drawId,
+  drawsNumbers,
+  filled,
+  given,
+  nonZero,
+  parsePlan,
+  type Plan,
+  planHash,
+  planShape,
+} from "./plan.js";
 
 /** A draw and all that is needed to check it, but for the list. JSON.stringify gives its file. */
 export interface Receipt {
@@ -32,9 +45,10 @@ export interface Receipt {
   readonly result: Result;
   readonly round: Round;
   readonly info: Info;
-  /** The handovers from the genesis to the round's committee, if there are any. */
+  /** The handovers that the round and the stamp need, if there are any. */
   readonly lineage?: readonly string[];
-  readonly stamp?: Stamp;
+  /** It is there exactly if the plan has a registration. */
+  readonly stamp?: string;
 }
 
 /** A list, or its file, which is then read in the plan's layout. */
@@ -46,12 +60,15 @@ export interface Trust {
   readonly chain: string | Chain;
   /** The plan's hash, as it was published before the round. */
   readonly plan?: string;
-  /** The draw, KEY/NAME/DAY, as it was published before the round. It needs a stamp, and serves in place of the hash. */
+  /** The draw ID, as it was known before its closing time. It serves in place of the hash. */
   readonly draw?: string;
 }
 
-/** For documents that hold no stamp. */
-export type PlanTrust = Required<Omit<Trust, "draw">>;
+/**
+ * For documents that hold no stamp. An ID does not fix the list, so it cannot serve alone here: look it up with `find`,
+ * whose answer has the hash.
+ */
+export type PlanTrust = Trust & { readonly plan: string };
 
 /** A receipt with no fault, which is not shown to be of the plan or the draw that was published. */
 export class UnprovenError extends TallyglassError {
@@ -60,7 +77,7 @@ export class UnprovenError extends TallyglassError {
   /** `claimed` must not be shown as a fair draw. */
   constructor(readonly claimed: Receipt) {
     const why = claimed.stamp
-      ? `its plan is the only one for the draw ${drawOf(claimed.stamp)}, but that may not be the published draw`
+      ? `its plan is the only one for the draw ${drawId(claimed.plan)}, but that may not be the published draw`
       : "a plan that is made after the round can give any result";
     super("unproven", `the draw is not shown to be fair: ${why}`);
   }
@@ -96,7 +113,7 @@ const receiptShape = object<Omit<Receipt, "round"> & { round: string }>(
     round: unparse,
     info: infoShape,
     lineage: filled(anyHex),
-    stamp: stampShape,
+    stamp: given(anyHex),
   },
   ["extra", "lineage", "stamp"],
 );
@@ -106,7 +123,7 @@ export function checkChain(plan: Plan, trusted: string | Chain): void {
   if (plan.chain !== hashOf(trusted)) {
     throw new TallyglassError("wrong-chain", `the plan is for another chain, ${plan.chain}`);
   }
-  if (!(trusted instanceof Chain)) return;
+  if (!(trusted instanceof Chain) || plan.round === undefined) return;
   check(plan.round <= trusted.lastRound, `there is no round ${plan.round}`);
   const due = trusted.due(plan.round).toISOString();
   check(due === plan.due, `the plan says that its round is due at ${plan.due}, but it is due at ${due}`);
@@ -114,15 +131,42 @@ export function checkChain(plan: Plan, trusted: string | Chain): void {
 
 const hashOf = (chain: string | Chain) => (chain instanceof Chain ? chain.hash : trustedHash(chain));
 
-/** Checks that a verified stamp is a plan's. Members take the round on trust, so it is compared as well as the hash. */
-export function checkStampOf(plan: Plan, { claim }: Stamp): void {
-  check(claim.plan_hash === planHash(plan), `the stamp is of another plan, ${claim.plan_hash}`);
-  check(claim.round === plan.round, `the stamp is for round ${claim.round}, and the plan names round ${plan.round}`);
+/** Checks that a plan is the one that was published, by each of the hash and the ID that is given. */
+function checkPublished(plan: Plan, trust: Trust, what: string): void {
+  if (trust.plan !== undefined) {
+    const hash = planHash(plan);
+    check(hash === trustedHash(trust.plan, "plan"), `${what} is of the plan ${hash}, not of the published one`);
+  }
+  if (trust.draw === undefined) return;
+  const published = parseId(trust.draw);
+  check(plan.registration, `a draw ID was published, and ${what} is of a plan with no registration`);
+  check(drawId(plan) === published, `${what} is of the draw ${drawId(plan)}, not of the published one`);
 }
 
-function checkRound(plan: Plan, round: Round, extra: number): void {
-  check(round.round === plan.round, `the plan names round ${plan.round}, but round ${round.round} was used`);
-  check(round.due === plan.due, `the plan says that its round is due at ${plan.due}, but it was due at ${round.due}`);
+/** The checks of a plan that comes with no stamp. */
+export function checkAlone(plan: Plan, trust: PlanTrust, what: string): void {
+  if (trust.plan === undefined) throw new TypeError(`${what} needs the plan's hash, since an ID does not fix the list`);
+  checkPublished(plan, trust, what);
+  checkChain(plan, trust.chain);
+}
+
+/** A stamp is verified for the ID of its plan. */
+function stampToCheck(plan: Plan, stamp?: string) {
+  check(!plan.registration || stamp, "a registered plan needs its stamp");
+  check(plan.registration || !stamp, "a plan with no registration has no stamp");
+  return stamp ? { id: drawId(plan), bytes: fromHex(stamp) } : undefined;
+}
+
+/** Checks that a verified round is the plan's, which for a registered plan its verified stamp says. */
+function checkRound(plan: Plan, stamp: Stamp | undefined, round: Round, extra: number): void {
+  if (stamp) {
+    check(stamp.claim, "the stamp does not show that the plan was registered");
+    check(stamp.claim.hash === planHash(plan), `the plan that was registered has another list: ${stamp.claim.hash}`);
+    check(round.round === stamp.round, `the stamp names round ${stamp.round}, but round ${round.round} was used`);
+  } else {
+    check(round.round === plan.round, `the plan names round ${plan.round}, but round ${round.round} was used`);
+    check(round.due === plan.due, `the plan says that its round is due at ${plan.due}, but it was due at ${round.due}`);
+  }
   if (extra === 0) return;
   check(plan.method === "sample", "only a sample can be extended");
   check(plan.extensions, "the plan allows no extension, and one that is chosen after the round could be rigged");
@@ -132,7 +176,7 @@ function checkRound(plan: Plan, round: Round, extra: number): void {
 
 /** Reads a list, and checks that it is the one that a plan was made for. */
 export function checkList({ entrants: planned }: Plan, entrants: Entrants): List {
-  check(planned, "a draw of integers has no list");
+  check(planned, "the plan has no list");
   const list = entrants instanceof List ? entrants : new List(entrants, planned);
   check(list.format === planned.format, `the list was read as ${list.format}, and the plan's is ${planned.format}`);
   const sameLayout = JSON.stringify(list.layout) === JSON.stringify(layoutOf(planned));
@@ -148,11 +192,15 @@ export function checkList({ entrants: planned }: Plan, entrants: Entrants): List
 
 function listOf(plan: Plan, entrants?: Entrants): List | undefined {
   if (!plan.entrants) return undefined;
-  if (entrants === undefined) throw new TypeError(`the method ${plan.method} needs the list of entrants`);
-  return checkList(plan, entrants);
+  if (entrants !== undefined) return checkList(plan, entrants);
+  if (drawsNumbers(plan)) return undefined; // the numbers do not depend on the bets
+  throw new TypeError(`the method ${plan.method} needs the list of entrants`);
 }
 
-/** Makes the draw that a plan describes. `extra` is one of a sample's extensions, and leaves its start as it was. */
+/**
+ * Makes the draw that a plan describes. A registered plan needs its `stamp`. `extra` is one of a sample's extensions,
+ * and leaves its start as it was.
+ */
 export function run(
   chain: Chain,
   plan: Plan,
@@ -161,31 +209,37 @@ export function run(
   { extra = 0, stamp }: { extra?: number; stamp?: Stamp } = {},
 ): Receipt {
   if (!Number.isSafeInteger(extra) || extra < 0) throw new TypeError("extra is a whole number from 0 up");
-  // Both are plain objects, which could have come from anywhere.
+  // These are plain objects, which could have come from anywhere.
   plan = parsePlan(JSON.stringify(plan));
   checkChain(plan, chain.hash);
   round = chain.verifyRound(JSON.stringify(round, (key, value) => (key === "dealers" ? undefined : value)));
-  checkRound(plan, round, extra);
-  if (stamp) checkStampOf(plan, (stamp = chain.verifyStamp(JSON.stringify(stamp))));
-  const result = resultOf(plan, round.randomness, listOf(plan, entrants), extra);
-  const lineage = chain.handoversFor(round);
-  const proof = { round, info: chain.info, ...(lineage.length > 0 && { lineage }), ...(stamp && { stamp }) };
-  return { plan_hash: planHash(plan), plan, ...(extra > 0 && { extra }), result, ...proof };
+  const stamped = stampToCheck(plan, stamp?.bytes);
+  stamp = stamped && chain.verifyStamp(stamped.id, stamped.bytes);
+  checkRound(plan, stamp, round, extra);
+  const plan_hash = planHash(plan);
+  const result = resultOf(plan, plan_hash, round.randomness, listOf(plan, entrants), extra);
+  return { plan_hash, plan, ...(extra > 0 && { extra }), result, ...proofOf(chain, round, stamp) };
+}
+
+/** @internal The part of a receipt that comes from the beacon. */
+export function proofOf(chain: Chain, round: Round, stamp?: Stamp) {
+  const lineage = chain.handoversFor(round, stamp);
+  return { round, info: chain.info, ...(lineage.length > 0 && { lineage }), ...(stamp && { stamp: stamp.bytes }) };
 }
 
 export function checkAllButResult(document: Document, trusted: string | Chain): Receipt {
   const hash = hashOf(trusted);
   const receipt = receiptShape(parse(document), "receipt");
-  const { plan, extra = 0, lineage = [], stamp } = receipt;
+  const { plan, extra = 0, lineage = [] } = receipt;
   checkPlan(plan);
   check(planHash(plan) === receipt.plan_hash, "the plan does not have the hash that the receipt claims");
   checkChain(plan, hash);
   const read = trusted instanceof Chain ? Chain.restore : Chain.verify;
   const own = within("the genesis", () => read(JSON.stringify(receipt.info), hash));
   const chain = trusted instanceof Chain ? trusted : own;
-  const round = within("the beacon's proof", () => chain.verifyRoundWith(receipt.round, lineage, stamp));
-  checkRound(plan, round, extra);
-  if (stamp) checkStampOf(plan, stamp);
+  const stamped = stampToCheck(plan, receipt.stamp);
+  const { round, stamp } = within("the beacon's proof", () => chain.verifyRoundWith(receipt.round, lineage, stamped));
+  checkRound(plan, stamp, round, extra);
   return Object.freeze({ ...receipt, round });
 }
 
@@ -199,19 +253,17 @@ export function inspectReceipt(document: Document, chain: string | Chain): Omit<
  * Checks a receipt, offline, against the chain and the plan that you trust.
  *
  * A receipt cannot show that its plan was published before its round, or was the only one. A stamp shows both, but
- * only for the draw that it names. So without the hash or the draw that the organiser published,
+ * only for its own ID, and an organiser can register many. So without the hash or the ID that was published,
  * the best that it can get is an UnprovenError.
  */
 export function verifyReceipt(document: Document, trust: Trust, entrants?: Entrants): Receipt {
   const receipt = checkAllButResult(document, trust.chain);
-  const { plan, round, extra = 0 } = receipt;
-  return judge(receipt, resultOf(plan, round.randomness, listOf(plan, entrants), extra), trust);
+  const { plan, plan_hash, round, extra } = receipt;
+  return judge(receipt, resultOf(plan, plan_hash, round.randomness, listOf(plan, entrants), extra), trust);
 }
 
 /** Gives the verdict on a receipt that is sound but for its result, which must be the true one. */
 export function judge(receipt: Receipt, truth: Result, trust: Trust): Receipt {
-  const published = trust.plan === undefined ? undefined : trustedHash(trust.plan, "plan");
-  if (trust.draw !== undefined && !isDraw(trust.draw)) throw new TypeError("a draw is written KEY/NAME/DAY");
   for (const field of FIELDS) {
     const [claimed, drawn] = [receipt.result[field] ?? [], truth[field] ?? []];
     for (let i = 0; i < Math.max(claimed.length, drawn.length); i++) {
@@ -220,12 +272,8 @@ export function judge(receipt: Receipt, truth: Result, trust: Trust): Receipt {
       throw invalid(`${field}, place ${i + 1}: ${difference}`);
     }
   }
-  if (published === undefined && trust.draw === undefined) throw new UnprovenError(receipt);
-  const { plan_hash, stamp } = receipt;
-  check(plan_hash === (published ?? plan_hash), `the receipt is of the plan ${plan_hash}, not of the published one`);
-  if (trust.draw === undefined) return receipt;
-  check(stamp, "a draw was published, and the receipt has no stamp");
-  check(drawOf(stamp) === trust.draw, `the receipt is of the draw ${drawOf(stamp)}, not of the published one`);
+  if (trust.plan === undefined && trust.draw === undefined) throw new UnprovenError(receipt);
+  checkPublished(receipt.plan, trust, "the receipt");
   return receipt;
 }
 

@@ -1,0 +1,100 @@
+// Looking a draw ID up, and getting a claim registered. Only a verified stamp settles anything: what a server says
+// about a claim, whether it accepts or refuses, proves nothing.
+import type { Chain } from "../beacon/chain.js";
+import { fromHex } from "../bytes.js";
+import { hasCode, malformed, type ServerFailure, TallyglassError } from "../errors.js";
+import { anyHex, parse } from "../json.js";
+import { closingTime } from "../registry/id.js";
+import { MAX_STAMP, type Stamp } from "../registry/stamp.js";
+import type { Handovers } from "./handovers.js";
+import { sleep } from "./http.js";
+import type { Get, Query, Servers } from "./servers.js";
+
+/** How far a wait for a final stamp has come. */
+export interface Waiting {
+  /** The newest stamp so far, which proves that the ID has no claim through its block. */
+  readonly stamp?: Stamp;
+  /** How many times a server has said that it took the claim. */
+  readonly accepted: number;
+  /** What went wrong at the last try, if anything. It is tried again. */
+  readonly failure?: ServerFailure;
+}
+
+/** Besides the stamp, an answer has a round and a result, for readers who verify nothing. */
+const MAX_ANSWER = 2 * MAX_STAMP + (64 << 10);
+const MAX_REPLY = 4 << 10;
+
+/** The pause between tries, in milliseconds: at least, at most, and while the ID's window is still far off. */
+const [SHORTEST_PAUSE, LONGEST_PAUSE, EARLY_PAUSE] = [250, 5000, 60_000];
+
+const newer = (a: Stamp | undefined, b: Stamp) => (a && !b.final && a.height >= b.height ? a : b);
+
+export class Registry {
+  constructor(
+    readonly chain: Chain,
+    readonly servers: Servers,
+    readonly handovers: Handovers,
+  ) {}
+
+  /** An answer of "none yet" is stale once its last round is due, since the draw could then be over already. */
+  #isStale(stamp: Stamp): boolean {
+    return !stamp.final && +this.chain.due(stamp.through) <= this.servers.now();
+  }
+
+  #verify(id: string, body: Uint8Array, get: Get): Promise<Stamp> {
+    const fields = parse(body);
+    if (!(fields instanceof Map)) throw malformed("the answer must be an object");
+    const stamp = anyHex(fields.get("stamp") ?? null, "the stamp");
+    return this.handovers.following(get, () => this.chain.verifyStamp(id, fromHex(stamp)));
+  }
+
+  /** The first stamp that is not stale, or else the newest that any server has. */
+  async lookUp(id: string, signal?: AbortSignal): Promise<Stamp> {
+    let newest: Stamp | undefined;
+    const query: Query<void> = {
+      what: `the draw ${id}`,
+      path: `/v1/draws/${id}`,
+      limit: MAX_ANSWER,
+      screen: async (body, get) => {
+        const stamp = await this.#verify(id, body, get);
+        newest = newest?.final ? newest : newer(newest, stamp);
+        if (this.#isStale(stamp)) throw new TallyglassError("stale", `its stamp ends at round ${stamp.through}`);
+      },
+      verify: () => {},
+    };
+    await this.servers.ask(query, signal).catch((error) => {
+      if (!hasCode(error, "stale")) throw error;
+    });
+    return newest!;
+  }
+
+  /**
+   * Asks the servers in turn until one gives a final stamp. Meanwhile it sends the claim, if there is one, once a block
+   * and each time to another server, since any of them could say that it has taken the claim and then drop it.
+   */
+  async settle(id: string, claim?: string, onWait?: (waiting: Waiting) => void, signal?: AbortSignal): Promise<Stamp> {
+    const { chain, servers } = this;
+    const block = chain.lineage.params.roundsPerBlock * chain.period;
+    const nearsAt = +closingTime(id) - 2 * (chain.info.genesis.lookahead_ms + block + EARLY_PAUSE);
+    let stamp: Stamp | undefined;
+    let [sent, accepted, sendAt] = [0, 0, 0];
+    for (let turn = 0; ; turn++) {
+      let failure = await servers.tryInTurn(turn, signal, async (get) => {
+        const body = await get(`/v1/draws/${id}`, MAX_ANSWER);
+        stamp = newer(stamp, await this.#verify(id, body, get));
+      });
+      if (stamp?.final) return stamp;
+      if (claim && performance.now() >= sendAt) {
+        const refusal = await servers.tryInTurn(sent++, signal, async (_, post) => {
+          await post(`/v1/draws?claim=${claim}`, MAX_REPLY);
+          accepted++;
+          sendAt = performance.now() + block;
+        });
+        failure ??= refusal;
+      }
+      onWait?.({ stamp, accepted, failure });
+      const pause = Math.min(Math.max(block / 2, SHORTEST_PAUSE), LONGEST_PAUSE);
+      await sleep(servers.now() < nearsAt ? EARLY_PAUSE : pause, signal);
+    }
+  }
+}

@@ -1,0 +1,79 @@
+// What became of a draw, from its ID alone.
+import type { Chain } from "../beacon/chain.js";
+import type { Round } from "../beacon/round.js";
+import { fromHex, toHex } from "../bytes.js";
+import type { CallOptions, Client } from "../client/client.js";
+import { check, hasCode } from "../errors.js";
+import type { Claim } from "../registry/claim.js";
+import { closingTime } from "../registry/id.js";
+import type { Stamp } from "../registry/stamp.js";
+import { type Outcome, outcomeOf } from "./methods.js";
+import { decodeNumbers, encodeNumbers } from "./numbers.js";
+import { checkRules, type Rules, withoutDefaults } from "./plan.js";
+
+/** One of the four answers for an ID. All but `pending` are final, and `registered` turns into `drawn`. */
+export type Answer = { readonly id: string; readonly closes: Date; readonly stamp: Stamp } & (
+  | {
+      readonly status: "pending";
+      /** The draw has no round up to this time. If that is past, the answer is stale: the draw may be over. */
+      readonly asOf: Date;
+    }
+  | { readonly status: "void"; readonly why: string }
+  | ({ readonly status: "registered" } & Registered)
+  | ({ readonly status: "drawn"; readonly randomness: string; readonly outcome: Outcome } & Registered)
+);
+
+interface Registered {
+  readonly rules: Rules;
+  /** The hash of the one plan that counts. Proofs of entry and hidden lists are checked against it. */
+  readonly plan: string;
+  readonly round: number;
+  readonly due: Date;
+}
+
+/** A claim can ask for a hundred million positions, so an answer has only the first of them. */
+const MOST_DRAWN = 1000;
+
+/** What a claim says to draw. It is refused as invalid if it is senseless. */
+export function rulesOf({ numbers, root, layout, count, weight }: Claim): Rules {
+  check(count > 0 || (weight === 0 && !/[^0]/.test(root + layout)), "it has a list with nobody on it");
+  const entrants = count > 0 && { count, weight, root };
+  const rules = withoutDefaults({ ...decodeNumbers(fromHex(numbers)), entrants }) as Rules;
+  checkRules(rules, { registered: true });
+  check(toHex(encodeNumbers(rules)) === numbers, "its numbers are not written in the one way that is allowed");
+  return rules;
+}
+
+/** The answer that a verified stamp gives, with the draw's verified round if that has come. */
+export function answerOf(chain: Chain, stamp: Stamp, value?: Round): Answer {
+  const { id, claim, round = 0 } = stamp;
+  const known = { id, closes: closingTime(id), stamp };
+  if (!stamp.final) return { ...known, status: "pending", asOf: chain.due(stamp.through) };
+  if (!claim) return { ...known, status: "void", why: "no plan was registered for it in time" };
+  let rules: Rules;
+  try {
+    rules = rulesOf(claim);
+    check(round <= chain.lastRound, "its round will never come");
+  } catch (error) {
+    if (!hasCode(error, "invalid")) throw error;
+    return { ...known, status: "void", why: `its plan is senseless: ${(error as Error).message}` };
+  }
+  const registered = { ...known, rules, plan: claim.hash, round, due: chain.due(round) };
+  if (!value) return { ...registered, status: "registered" };
+  check(value.round === round, `the draw is by round ${round}, not ${value.round}`);
+  const { randomness } = value;
+  return { ...registered, status: "drawn", randomness, outcome: outcomeOf(rules, claim.hash, randomness, MOST_DRAWN) };
+}
+
+/** Looks a draw up by the ID on a ticket. It does not wait: see Client.finalStamp and Client.wait for that. */
+export async function find(client: Client, id: string, options: CallOptions = {}): Promise<Answer> {
+  const stamp = await client.stamp(id, options);
+  const answer = answerOf(client.chain, stamp);
+  if (answer.status !== "registered" || answer.round > client.roundAt()) return answer;
+  try {
+    return answerOf(client.chain, stamp, await client.get(answer.round, options));
+  } catch (error) {
+    if (hasCode(error, "not-yet")) return answer;
+    throw error;
+  }
+}
