@@ -75,14 +75,3 @@ func TestOnlyAStoresOwnLineageIsTakenOnTrust(t *testing.T) {
 		must(t, s.Close())
 	}
 }
-
-func BenchmarkOpeningAfterFiveYearsOfColludersRenewals(b *testing.B) {
-	net := chaintest.Churning(chaintest.MostHandoversInFiveYears)
-	dir := storeLineage(net, b.TempDir())
-	for b.Loop() {
-		s := reopen(net, dir)
-		s.chain.Newest().Scheme() // which decodes the keys that are in use
-		chaintest.Must(0, s.Close())
-	}
-	b.ReportMetric(float64(heldByOpening(net, dir))/(1<<20), "MiB-held")
-}

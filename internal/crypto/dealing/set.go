@@ -282,6 +282,21 @@ func (s *Scheme) R(set Set) ([]curve.G1, error) {
 	return pvss.Mix1(rs, s.Rounds), nil
 }
 
+// ProvedR is [Scheme.R] for a member that is about to decrypt. A share is the decryption key times R,
+// whoever chose R, so the member takes no quorum's word for it. It checks that the dealers have proved
+// what went into R, for this chain and epoch. A set that was copied from elsewhere then gets no shares.
+func (s *Scheme) ProvedR(epoch uint64, set Set) ([]curve.G1, error) {
+	dealers, err := s.NewVerifier(epoch).commitments(set.Commitments)
+	if err != nil {
+		return nil, err
+	}
+	rs := make([]curve.G1, len(dealers))
+	for k, d := range dealers {
+		rs[k] = d.R
+	}
+	return pvss.Mix1(rs, s.Rounds), nil
+}
+
 // Encrypted returns a member's encrypted share of each round, for a verified set.
 func (s *Scheme) Encrypted(set Set, member int) ([]curve.G1, error) {
 	shares, err := column(set.Shares, s.RowSize(), member*curve.G1Size)

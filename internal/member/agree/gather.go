@@ -2,7 +2,6 @@ package agree
 
 import (
 	"crypto/sha3"
-	"fmt"
 	"maps"
 	"slices"
 
@@ -49,9 +48,12 @@ func (h *height) prepareDeal() func() []byte {
 	return func() []byte {
 		dealings := make([][]byte, h.Committee.EpochsPerBlock)
 		_ = background.Each(h.Committee.EpochsPerBlock, func(i int) error {
-			secrets := sha3.NewCSHAKE256(nil, fmt.Append(nil, curve.Domain, "deal/", i)) // a stream for each thread
+			// A machine that is restored from a snapshot may draw the same seed again. The stream therefore
+			// also depends on the chain, the epoch and the dealer, so that no secret serves two of them.
+			scheme, secrets := h.Committee.Scheme(), sha3.NewCSHAKE256(nil, []byte(curve.Domain+"deal"))
 			secrets.Write(seed.Marshal())
-			dealings[i] = h.Committee.Scheme().Deal(h.epoch(i), h.Self, h.Keys.Dealing, secrets)
+			secrets.Write(scheme.Context(h.epoch(i), h.Self))
+			dealings[i] = scheme.Deal(h.epoch(i), h.Self, h.Keys.Dealing, secrets)
 			return nil
 		})
 		return slices.Concat(dealings...)

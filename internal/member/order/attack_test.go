@@ -231,3 +231,28 @@ func TestAPeerThatSendsAForgedVoteIsNotHeardAgainAtThatHeight(t *testing.T) {
 		})
 	}
 }
+
+// A forged proposal costs a signature's check, and is not kept, so it could be sent again without end.
+func TestAPeerThatSendsAForgedProposalIsNotHeardAgainAtThatHeight(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		c.dropWhen(func(_, _ int, m wire.Message) bool { return carries(m, signstate.Prevote) })
+		c.start(1, 2, 3)
+		time.Sleep(time.Second)
+		commit := &wire.Quorum{Value: []byte("height 1 by the colluder")}
+		id := NewCommittee(c.Chain.Committee(0)).BlockID(1, commit.Value)
+		for member := range 3 {
+			commit.Votes = append(commit.Votes, c.forge(member, signstate.Precommit, id))
+		}
+		forgery := &wire.Proposal{Head: c.forge(0, signstate.Propose, id), Value: commit.Value}
+		forgery.Head.Signature[0]++
+		c.tell(0, forgery, 3)
+		c.tell(0, commit, 3)
+		if time.Sleep(100 * time.Millisecond); c.has(1) != "" {
+			t.Fatal("the forger was heard")
+		}
+		c.tell(1, commit, 3)
+		if time.Sleep(100 * time.Millisecond); c.has(1) == "" {
+			t.Error("another peer was not heard")
+		}
+	})
+}

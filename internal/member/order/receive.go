@@ -24,7 +24,7 @@ func (h *height) receive(from int, m wire.Message) error {
 	case *wire.Quorum:
 		return h.receiveQuorum(from, m)
 	case *wire.Proposal:
-		return h.receiveProposal(m)
+		return h.receiveProposal(from, m)
 	}
 	return nil
 }
@@ -159,7 +159,7 @@ func (h *height) takeQuorum(from int, q *wire.Quorum) error {
 }
 
 // receiveProposal takes a proposer's first proposal that comes with its valid value.
-func (h *height) receiveProposal(p *wire.Proposal) error {
+func (h *height) receiveProposal(from int, p *wire.Proposal) error {
 	head := p.Head
 	if head.Height != h.number {
 		return nil
@@ -171,7 +171,11 @@ func (h *height) receiveProposal(p *wire.Proposal) error {
 	if known || h.order == nil || head.Turn-h.view.turn > 1 || head.Step != signstate.Propose {
 		return nil
 	}
-	if int(head.Member) != h.order.Proposer(head.Turn) || !h.committee.Valid(head) {
+	if int(head.Member) != h.order.Proposer(head.Turn) {
+		return nil
+	}
+	if !h.committee.Valid(head) {
+		h.forgers[from] = true // honest members pass on only the proposals that they have checked
 		return nil
 	}
 	h.noteVote(head)

@@ -45,7 +45,7 @@ func Prepare(
 	}
 	e.verifiers = make([]*pvss.Verifier, committee.RoundsPerEpoch)
 	var err error
-	e.r, err = e.scheme.R(set)
+	e.r, err = e.scheme.ProvedR(sealed.Header.Epoch, set)
 	if err != nil {
 		return nil, err
 	}

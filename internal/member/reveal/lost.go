@@ -194,7 +194,7 @@ func (l *lostRounds) lostBefore(end uint64) (store.Span, bool) {
 		unusable = append(unusable, store.Span{First: c.FirstRound(epochs.First), End: c.FirstRound(epochs.End)})
 	}
 	for _, committee := range c.Committees() {
-		if l.Roster.SeatIn(committee) == nil {
+		if !l.Roster.HasSeatIn(committee) {
 			last := min(schedule.LastRound(committee), end)
 			unusable = append(unusable, store.Span{First: c.FirstRound(committee.Since), End: last + 1})
 		}

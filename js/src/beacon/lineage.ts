@@ -76,6 +76,12 @@ export class Lineage {
     throw unknown(`the members of committee ${number} are not known without the lineage's changes`);
   }
 
+  /** A handover's number if it could teach nothing, since its committee is known in as much detail as it gives. */
+  numberIfKnown({ header, requests }: Handover): number | undefined {
+    const next = this.named(header.next);
+    return next && (!requests || next.number < this.rosters.length) ? next.number : undefined;
+  }
+
   /**
    * Checks a handover, learns what it can from it, and returns its number. The certificate may be left unchecked
    * only by a caller that then compares the newest committee's hash with one that it has verified before. A

@@ -128,7 +128,9 @@ export class Handovers {
       const { handovers, total } = readAnswer(body);
       for (const text of handovers) {
         await nextTask();
-        const number = lineage.take(readHandover(text), { trusted: this.required });
+        // Every server sends the whole lineage, with certificates of its own, and one check of each handover is enough.
+        const handover = readHandover(text);
+        const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: this.required });
         check(number === next, `it sent another handover in place of number ${next}`);
         this.#reached = Math.max(this.#reached, number);
         next++;

@@ -76,6 +76,11 @@ func (r *Roster) SeatIn(c *spec.Committee) *Seat {
 	return seat
 }
 
+// HasSeatIn reports whether [Roster.SeatIn] would return a seat. It keeps nothing, so it suits a walk of the lineage.
+func (r *Roster) HasSeatIn(c *spec.Committee) bool {
+	return slices.ContainsFunc(r.Sets(), func(set keys.Set) bool { _, ok := set.SeatIn(c); return ok })
+}
+
 func (r *Roster) newSeat(c *spec.Committee, self int, set keys.Set) *Seat {
 	s := &Seat{Committee: c, Self: self, Keys: set, members: map[int]int{}}
 	for member, m := range c.Members {
