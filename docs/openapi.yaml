@@ -266,7 +266,7 @@ paths:
       summary: The newest block that is certified but not yet sealed, for mirrors to keep
       responses:
         "200":
-          description: Its epochs, end to end. Their certificates differ between servers, and never enter a round.
+          description: Its epochs, end to end, and then its record of claims. Their certificates differ between servers, and never enter a round.
           headers: *cached
           content:
             application/octet-stream: *binary

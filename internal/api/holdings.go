@@ -91,7 +91,7 @@ func (s *server) getHoldings(req *request) error {
 	return req.conn.SendShared(req.queue(), shared, req.caching(false))
 }
 
-// getTip serves the newest certified block, so that mirrors keep a copy of it.
+// getTip serves the newest certified block and its claims, so that mirrors keep a copy of it.
 // Its dealer sets are decided, so it shows nothing that could bias a value.
 func (s *server) getTip(req *request) error {
 	height := s.Store.Head().Certified
@@ -103,11 +103,15 @@ func (s *server) getTip(req *request) error {
 		if err != nil {
 			return nil, err
 		}
+		claims, err := s.Store.Claims(s.Chain.HeightOf(tip[0].Header.Epoch))
+		if err != nil {
+			return nil, err
+		}
 		var body []byte
 		for _, e := range tip {
 			body = append(body, e.Bytes()...)
 		}
-		return httpd.NewDocument(body, Binary), nil
+		return httpd.NewDocument(append(body, claims.Bytes()...), Binary), nil
 	}
 	shared := httpd.SharedBody{Kind: "tip", Number: height, Urgent: true, Render: render}
 	return req.conn.SendShared(req.queue(), shared, req.caching(false))

@@ -56,7 +56,7 @@ func TestTheTipIsServedButNoRoundOfIt(t *testing.T) {
 	s := start(t)
 	s.Open(4)
 	tip := network.Block(2)
-	expect(t, "the tip", get(s.URL+"/v1/tip"), 200, slices.Concat(tip[0].Bytes(), tip[1].Bytes()))
+	expect(t, "the tip", get(s.URL+"/v1/tip"), 200, slices.Concat(tip[0].Bytes(), tip[1].Bytes(), network.Record(2).Bytes()))
 	expect(t, "its shares", get(s.URL+"/v1/epochs/3/shares"), 200, network.SharesJSON(apitest.Shares(3)))
 	expect(t, "its seal", get(s.URL+"/v1/epochs/3/seal"), 404, nil)
 	expect(t, "its round", get(s.URL+"/v1/rounds/5?wait=0s"), 404, nil)

@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -50,6 +51,7 @@ func (s *Services) newAgreement(seat *roster.Seat) (a *agreement, err error) {
 	a.agree = agree.New(agree.Config{
 		Committee: seat.Committee, Self: seat.Self, Keys: seat.Keys.Private, History: s.store, Heights: heights, Net: net,
 		Ordering: a.order, Order: s.Order, Requests: s.changes.Requests,
+		Claims:  func(uint64) []registry.Signed { return nil },
 		Secrets: rand.Reader, Random: mathrand.New(mathrand.NewPCG(s.Seed+3, seat.Number)),
 		Rejected: a.evidence.Rejected,
 		Refused: func(height uint64, maker int, err error) {

@@ -57,6 +57,7 @@ var routes = indexRoutes([]route{
 	{&wire.Request{}, toChanges, mesh.Bulk, mesh.History, nil},
 
 	{&wire.WantDealings{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, answeredIn(mesh.ThisHeight)},
+	{&wire.Offer{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},
 	{&wire.Dealings{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},
 	{&wire.Candidate{}, toAgree, mesh.Bulk, mesh.OwnBlock, nil},
 	{&wire.Checked{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},

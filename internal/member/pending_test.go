@@ -22,7 +22,8 @@ func TestSealedBlocksOutlastTheDataFolder(t *testing.T) {
 	cfg := alone(t, chain, func() {})
 	history := chaintest.Must(store.Open(filepath.Join(cfg.Dir, "store"), chain.Chain, cfg.Log))
 	err := errors.Join(
-		history.PutShares(chain.Shares(0), chain.Shares(1)), history.PutTip(chain.Seal(2).Epochs, chain.Seal(1)),
+		history.PutShares(chain.Shares(0), chain.Shares(1)), history.PutClaims(2, chain.Record(2)),
+		history.PutTip(chain.Seal(2).Epochs, chain.Seal(1)),
 		history.Close(),
 	)
 	if err != nil {

@@ -65,7 +65,7 @@ func unharmed(s *Store, whole, injured *memDisk) (v view) {
 		for _, span := range s.Held(t.kind) {
 			for number := span.First; number < span.End; number++ {
 				from := int(t.offset(number))
-				to := from + t.eraOf(0).size + checksumSize
+				to := from + t.recordStart() + len(wantedRecord(t, number)) + checksumSize
 				f := injured.files[t.path(number)]
 				sound := f != nil && !f.unopenable && len(f.cached) >= to &&
 					bytes.Equal(f.cached[from:to], whole.files[t.path(number)].cached[from:to])

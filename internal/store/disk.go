@@ -104,17 +104,24 @@ func syncFolder(d disk, dir string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-// writeAt writes durably.
-func writeAt(d disk, path string, data []byte, offset int64) error {
+// A part is some whole sectors of a file.
+type part struct {
+	offset int64
+	data   []byte
+}
+
+// writeParts writes durably.
+func writeParts(d disk, path string, parts ...part) error {
 	f, err := openToWrite(d, path)
 	if err != nil {
 		return err
 	}
-	_, err = f.WriteAt(data, offset)
-	if err == nil {
-		err = f.Sync()
+	for _, p := range parts {
+		if _, err := f.WriteAt(p.data, p.offset); err != nil {
+			return errors.Join(err, f.Close())
+		}
 	}
-	return errors.Join(err, f.Close())
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // flush makes a file or folder read as it would after a power cut. A process

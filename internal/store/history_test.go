@@ -9,6 +9,7 @@ import (
 	"runtime/debug"
 	"testing"
 
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -18,7 +19,7 @@ import (
 var (
 	chain = chaintest.New(1, 40, spec.Params{RoundsPerEpoch: 14, EpochsPerBlock: 2}).Chain
 	quiet = slog.New(slog.DiscardHandler)
-	kinds = []Kind{Seals, Openings, Commitments, Shares}
+	kinds = []Kind{Seals, Openings, Commitments, Shares, Claims}
 	// Ten blocks reach into a second file of every kind.
 	small = geometry{zoneBytes: 2 * sectorSize, zonesPerFile: 2}
 )
@@ -55,9 +56,18 @@ func shares(epoch uint64) *spec.EncryptedShares {
 	}
 }
 
+// claims returns records of one sector, of two, and of all seven.
+func claims(height uint64) *registry.Record {
+	count := []int{0, 30, 1, registry.MaxClaims}[height%4]
+	return chaintest.Must(registry.ParseRecord(randomBytes(Claims, height, len(spec.Hash{})+count*registry.ClaimSize)))
+}
+
 func wantedRecord(t *table, number uint64) []byte {
-	if t.kind == Seals {
+	switch t.kind {
+	case Seals:
 		return seal(number).Bytes()
+	case Claims:
+		return claims(number).Bytes()
 	}
 	return randomBytes(t.kind, number, t.recordSize(number))
 }
@@ -101,6 +111,9 @@ func certify(s *Store, height uint64) error {
 	if err := s.PutShares(shares(2*height-2), shares(2*height-1)); err != nil {
 		return err
 	}
+	if err := s.PutClaims(height, claims(height)); err != nil {
+		return err
+	}
 	if height == 1 {
 		return s.PutTip(seal(1).Epochs)
 	}
@@ -140,6 +153,7 @@ func refill(s *Store) (err error) {
 func fill(s *Store, kind Kind, hole Span) error {
 	var seals []*spec.Seal
 	var epochs []*spec.EncryptedShares
+	var records []*registry.Record
 	for number := hole.First; number < hole.End; number++ {
 		switch kind {
 		case Seals:
@@ -150,7 +164,12 @@ func fill(s *Store, kind Kind, hole Span) error {
 			epochs = append(epochs, &spec.EncryptedShares{Epoch: number, Commitments: shares(number).Commitments})
 		case Shares:
 			epochs = append(epochs, &spec.EncryptedShares{Epoch: number, Encrypted: shares(number).Encrypted})
+		case Claims:
+			records = append(records, claims(number))
 		}
+	}
+	if records != nil {
+		return s.PutClaims(hole.First, records...)
 	}
 	if err := s.PutSeals(seals...); err != nil {
 		return err

@@ -7,14 +7,16 @@ import (
 	"fmt"
 	"math"
 	"path/filepath"
+	"slices"
 	"sort"
 	"strconv"
 	"sync/atomic"
 
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// A Kind is one of the four series of records that make up history.
+// A Kind is one of the five series of records that make up history.
 type Kind int
 
 const (
@@ -22,21 +24,25 @@ const (
 	Openings                // by round, from 1
 	Commitments             // by epoch, from 0
 	Shares                  // the encrypted ones, by epoch, from 0
+	Claims                  // those that a block registers, by height, from 1
 )
 
-var kindNames = [...]string{"seals", "openings", "commitments", "shares"}
+var kindNames = [...]string{"seals", "openings", "commitments", "shares", "claims"}
 
 func (k Kind) String() string { return kindNames[k] }
 
 // first returns the lowest number that a record can have.
 func (k Kind) first() uint64 {
-	if k == Seals || k == Openings {
+	if k == Seals || k == Openings || k == Claims {
 		return 1
 	}
 	return 0
 }
 
-const checksumSize = 16
+const (
+	checksumSize = 16
+	lengthSize   = 2 // before a record of claims
+)
 
 // geometry says how records are grouped. A zone is the most that is written or
 // checked in one step, and no zone lies in two files.
@@ -55,6 +61,10 @@ var (
 // Openings fill 64 bytes. Any other slot is of whole sectors, so that writing it
 // cannot harm a neighbour.
 //
+// Records of claims vary in length, so each has its length before it, and a slot with room for the
+// longest. Only the sectors in use are written, and the rest take no space in a sparse file. A block
+// with no claims has a record too, or a lost record would read as an empty block.
+//
 // A record's size depends on the size of its committee, so the lineage divides the numbers
 // into eras. No zone or file lies in two eras, and a new era moves no record of an earlier one.
 type layout struct {
@@ -69,7 +79,7 @@ type layout struct {
 // An era is a run of records of one size.
 type era struct {
 	Span
-	size, slot       int // in bytes
+	size, slot       int // in bytes; for claims, size is the most that a record can have
 	perZone, perFile uint64
 }
 
@@ -91,12 +101,22 @@ func (l *layout) recordSize(number uint64) int {
 		return l.chain.SealSizeAt(max(1, number))
 	case Openings:
 		return len(spec.Opening{})
+	case Claims:
+		return registry.MaxRecordSize
 	}
 	c := l.chain.CommitteeAt(number)
 	if l.kind == Commitments {
 		return c.CommitmentsSize()
 	}
 	return c.SetSize(c.Size()) - c.CommitmentsSize()
+}
+
+// recordStart returns where in its slot a record begins.
+func (l *layout) recordStart() int {
+	if l.kind == Claims {
+		return lengthSize
+	}
+	return 0
 }
 
 // eraOf returns the era that holds a number. The last has no end, until a handover gives it one.
@@ -128,7 +148,7 @@ func (l *layout) findEras(committees []*spec.Committee) []era {
 
 func (l *layout) newEra(first uint64) era {
 	e := era{Span: Span{first, math.MaxUint64}, size: l.recordSize(first)}
-	e.slot = e.size + checksumSize
+	e.slot = l.recordStart() + e.size + checksumSize
 	if l.kind != Openings {
 		e.slot = wholeSectors(e.slot)
 	}
@@ -212,19 +232,38 @@ func (r run) slots(s Span) []byte {
 }
 
 func (r run) slotOf(number uint64) []byte { return r.slots(Span{number, number + 1}) }
-func (r run) record(number uint64) []byte { return r.slotOf(number)[:r.size:r.size] }
+
+// recordEnd returns where in its slot a record ends, and its checksum begins.
+func (r run) recordEnd(number uint64) int {
+	if r.kind == Claims {
+		return lengthSize + min(r.size, int(binary.BigEndian.Uint16(r.slotOf(number))))
+	}
+	return r.size
+}
+
+func (r run) record(number uint64) []byte {
+	return slices.Clip(r.slotOf(number)[r.recordStart():r.recordEnd(number)])
+}
+
+// used returns the sectors that hold a record, if it shares them with no other.
+func (r run) used(number uint64) []byte {
+	return r.slotOf(number)[:wholeSectors(r.recordEnd(number)+checksumSize)]
+}
 
 func (r run) set(number uint64, record []byte) {
 	slot, sum := r.slotOf(number), r.checksum(number, record)
 	clear(slot)
-	copy(slot, record)
-	copy(slot[r.size:], sum[:])
+	if r.kind == Claims {
+		binary.BigEndian.PutUint16(slot, uint16(len(record)))
+	}
+	copy(slot[r.recordStart():], record)
+	copy(slot[r.recordEnd(number):], sum[:])
 }
 
 // sound returns the numbers whose checksums are right.
 func (r run) sound() (set spans) {
 	for number := r.First; number < r.End; number++ {
-		stored := r.slotOf(number)[r.size:][:checksumSize]
+		stored := r.slotOf(number)[r.recordEnd(number):][:checksumSize]
 		if [checksumSize]byte(stored) == [checksumSize]byte{} {
 			continue // never written, and most of a young zone is like that
 		}

@@ -33,6 +33,7 @@ func follow(s *Store) (err error) {
 	net := changing()
 	for height := s.Head().Certified + 1; height <= changingHeights && err == nil; height++ {
 		err = s.PutShares(net.Shares(2*height-2), net.Shares(2*height-1))
+		err = errors.Join(err, s.PutClaims(height, net.Record(height)))
 		if next := net.CommitteeOfHeight(height + 1); next != net.CommitteeOfHeight(height) {
 			err = errors.Join(err, s.PutHandovers(next.Handover()))
 		}
@@ -88,7 +89,7 @@ func TestAnyOneCopyOfTheLineageIsEnough(t *testing.T) {
 	for sound := range copies { // each start must also repair the others, for the next
 		for i, name := range copies {
 			if i != sound {
-				must(t, writeAt(osDisk{}, filepath.Join(whole, name), []byte("bad"), 500))
+				must(t, writeParts(osDisk{}, filepath.Join(whole, name), part{500, []byte("bad")}))
 			}
 		}
 		s = open()

@@ -8,14 +8,14 @@ import (
 )
 
 // A member's second copy is a store of its own, beside the keys. It gets every
-// seal, tip and share before the first does, and keeps only the newest. Mirrors
+// seal, tip, share and claim before the first does, and keeps only the newest. Mirrors
 // can bring back the past, but nobody else is sure to have the rounds to come.
 
 // pendingRounds is how long a block stays in the second copy after its last round.
 // Members open at most 64 rounds ahead of each other, so by then enough have them.
 const pendingRounds = 128
 
-var pendingKinds = []Kind{Commitments, Shares, Seals} // shares first, as always
+var pendingKinds = []Kind{Commitments, Shares, Claims, Seals} // what a block holds goes first, as always
 
 // attachPending gives each copy what only the other has, and joins them.
 func (s *Store) attachPending(pending *Store) error {
@@ -119,5 +119,6 @@ func (s *Store) prunePending() error {
 	}
 	height := s.chain.HeightOf(s.chain.EpochOf(opened - pendingRounds + 1))
 	epoch, tables := s.chain.FirstEpoch(height), s.pending.tables
-	return errors.Join(tables[Seals].prune(height), tables[Commitments].prune(epoch), tables[Shares].prune(epoch))
+	return errors.Join(tables[Seals].prune(height), tables[Claims].prune(height),
+		tables[Commitments].prune(epoch), tables[Shares].prune(epoch))
 }

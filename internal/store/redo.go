@@ -87,5 +87,5 @@ func (t *table) replayRedo() error {
 	for _, s := range lacking {
 		copy(r.slots(s), redo.slots(s))
 	}
-	return writeAt(t.store.disk, t.path(r.First), r.data, t.offset(r.First))
+	return writeParts(t.store.disk, t.path(r.First), part{t.offset(r.First), r.data})
 }

@@ -8,10 +8,10 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
-// The scrub reads 4 MiB a second, shared among the tables that are not resting.
+// The scrub reads 5 MiB a second, shared among the tables that are not resting.
 // That is five years of seals and openings in three hours, and everything in two days.
 const (
-	scrubPause = 250 * time.Millisecond // before each zone
+	scrubPause = 200 * time.Millisecond // before each zone
 	scrubRest  = 5 * time.Minute        // after each pass over a table
 	// saveEvery is the most of the scrub's progress that a crash can lose.
 	saveEvery = time.Minute

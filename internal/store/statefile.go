@@ -124,7 +124,7 @@ func (f *stateFile) repair() error {
 	data = append(data, f.value...)
 	copy(data, f.checksum(data[32:]))
 	for _, i := range f.stale {
-		if err := writeAt(f.disk, f.copyPath(i), data[:cap(data)], 0); err != nil {
+		if err := writeParts(f.disk, f.copyPath(i), part{0, data[:cap(data)]}); err != nil {
 			return err
 		}
 	}

@@ -1,5 +1,5 @@
 // Package store keeps a chain's history on disk, for members and mirrors alike.
-// Records have known sizes and lie in flat files, each with its own checksum.
+// Records have known places in flat files, each with its own checksum.
 // They may be stored in any order, so history may have holes anywhere.
 //
 // Durability: a record is on the disk before any reader can see it, and before
@@ -28,6 +28,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -133,6 +134,8 @@ func (s *Store) expected(kind Kind) Span {
 		return Span{1, head.Sealed + 1}
 	case Openings:
 		return Span{1, head.Round + 1}
+	case Claims:
+		return Span{1, head.Certified + 1}
 	}
 	return Span{s.tables[kind].contents.Load().floor, s.chain.FirstEpoch(head.Certified + 1)}
 }
@@ -141,8 +144,8 @@ func (s *Store) expected(kind Kind) Span {
 func (s *Store) Held(kind Kind) []Span { return slices.Clone(s.tables[kind].contents.Load().held) }
 
 // Missing returns the holes up to the head, oldest first: records that were never
-// stored or were found damaged, but not those that were pruned. Commitments and
-// shares count through the tip.
+// stored or were found damaged, but not those that were pruned. Commitments,
+// shares and claims count through the tip.
 func (s *Store) Missing(kind Kind) []Span {
 	expected := spansOf(s.expected(kind)) // first, so that a record added meanwhile is not taken for a hole
 	return expected.minus(s.tables[kind].contents.Load().held)
@@ -162,7 +165,7 @@ func (s *Store) put(kind Kind, b batch) error {
 	t := s.tables[kind]
 	var numbers spans
 	for _, number := range slices.Sorted(maps.Keys(b)) {
-		if size := t.eraOf(number).size; len(b[number]) != size {
+		if size := t.eraOf(number).size; len(b[number]) > size || (len(b[number]) < size && kind != Claims) {
 			return fmt.Errorf("%s at %d have %d bytes, not %d", kind, number, len(b[number]), size)
 		}
 		numbers = numbers.push(Span{number, number + 1})
@@ -236,6 +239,18 @@ func (s *Store) PutShares(epochs ...*spec.EncryptedShares) error {
 		return err
 	}
 	return s.put(Shares, encrypted)
+}
+
+// PutClaims stores the claims of consecutive heights, even beyond the head. They are never pruned.
+func (s *Store) PutClaims(first uint64, records ...*registry.Record) error {
+	if first < 1 || first > s.chain.LastRound() {
+		return fmt.Errorf("there is no block at height %d", first)
+	}
+	b := batch{}
+	for i, record := range records {
+		b[first+uint64(i)] = record.Bytes()
+	}
+	return s.put(Claims, b)
 }
 
 // PruneShares gives up a mirror's encrypted shares of the epochs before one. Until
@@ -326,6 +341,16 @@ func (s *Store) Round(round uint64) (*spec.Round, error) {
 		return nil, err
 	}
 	return s.chain.Round(e, round, opening), nil
+}
+
+// Claims returns the claims of the block at a height. If their record is not held
+// it fails, since that block may have registered any draw.
+func (s *Store) Claims(height uint64) (*registry.Record, error) {
+	record, err := s.get(Claims, height)
+	if err != nil {
+		return nil, err
+	}
+	return registry.ParseRecord(record)
 }
 
 // Commitments returns an epoch's commitments.

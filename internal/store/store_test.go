@@ -13,6 +13,7 @@ import (
 	"syscall"
 	"testing"
 
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -49,16 +50,17 @@ func TestTheNewestMayComeFirst(t *testing.T) {
 		}
 		for kind, want := range map[Kind][]Span{
 			Seals: {{1, 3}, {4, 9}}, Openings: {{1, 250}}, Commitments: {{0, 6}, {8, 18}}, Shares: {{0, 6}, {8, 18}},
+			Claims: {{1, 4}, {5, 10}},
 		} {
 			if got := s.Missing(kind); !slices.Equal(got, want) {
 				t.Errorf("%s %v are missing, want %v", kind, got, want)
 			}
 		}
 		for want, errs := range map[error][]error{
-			ErrMissing: {second(s.Round(249)), second(s.Openings(249, 251)), second(s.Seal(8)), second(s.Shares(0))},
+			ErrMissing: {second(s.Round(249)), second(s.Openings(249, 251)), second(s.Seal(8)), second(s.Shares(0)), second(s.Claims(9))},
 			ErrNotFound: {
 				second(s.Round(0)), second(s.Round(252)), second(s.Openings(251, 252)),
-				second(s.Seal(0)), second(s.Seal(10)), second(s.Epoch(18)), second(s.Shares(20)),
+				second(s.Seal(0)), second(s.Seal(10)), second(s.Epoch(18)), second(s.Shares(20)), second(s.Claims(0)), second(s.Claims(11)),
 				second(s.Round(math.MaxUint64)), second(s.Epoch(math.MaxUint64)),
 			},
 		} {
@@ -98,13 +100,16 @@ func TestMisshapenRecordsAreRefused(t *testing.T) {
 	short.Epochs[1].V = nil
 	shifted.Epochs[0].Header.Epoch = 1
 	for name, err := range map[string]error{
-		"round 0":          s.PutOpenings(0, spec.Opening{}),
-		"a round too far":  s.PutOpenings(math.MaxUint64, spec.Opening{}),
-		"a short seal":     s.PutSeals(short),
-		"a shifted seal":   s.PutSeals(shifted),
-		"a short tip":      s.PutTip(short.Epochs),
-		"half a tip":       s.PutTip(seal(1).Epochs[:1]),
-		"too short shares": s.PutShares(&spec.EncryptedShares{Encrypted: []byte{1}}),
+		"round 0":              s.PutOpenings(0, spec.Opening{}),
+		"a round too far":      s.PutOpenings(math.MaxUint64, spec.Opening{}),
+		"a short seal":         s.PutSeals(short),
+		"a shifted seal":       s.PutSeals(shifted),
+		"a short tip":          s.PutTip(short.Epochs),
+		"a tip with no claims": s.PutTip(seal(1).Epochs),
+		"claims at height 0":   s.PutClaims(0, claims(1)),
+		"too many claims":      s.PutClaims(1, &registry.Record{Claims: make([]registry.Claim, registry.MaxClaims+1)}),
+		"half a tip":           s.PutTip(seal(1).Epochs[:1]),
+		"too short shares":     s.PutShares(&spec.EncryptedShares{Encrypted: []byte{1}}),
 	} {
 		if err == nil {
 			t.Errorf("%s was stored", name)
@@ -112,6 +117,23 @@ func TestMisshapenRecordsAreRefused(t *testing.T) {
 	}
 	must(t, grow(s, 1))
 	wantWhole(t, s)
+}
+
+// Most blocks have few claims, and must not cost the disk as much as a full one.
+func TestClaimsTakeOnlyTheSectorsThatTheyFill(t *testing.T) {
+	for count, sectors := range map[int]int{0: 1, 21: 1, 22: 2, registry.MaxClaims: 7} {
+		d := newMemDisk()
+		s := openOn(t, d)
+		must(t, s.PutClaims(2, &registry.Record{Claims: make([]registry.Claim, count)}))
+		table := s.tables[Claims]
+		if size := len(d.files[table.path(2)].stored) - int(table.offset(2)); size != sectors*sectorSize {
+			t.Errorf("%d claims took %d bytes", count, size)
+		}
+		got, err := openOn(t, d.afterPowerCut(nil)).Claims(2)
+		if err != nil || len(got.Claims) != count {
+			t.Errorf("%d claims did not come back (error: %v)", count, err)
+		}
+	}
 }
 
 func TestOpenLeavesAloneWhatIsNotItsOwn(t *testing.T) {

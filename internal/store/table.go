@@ -87,12 +87,12 @@ func (t *table) read(span Span, uncached bool) (run, error) {
 		return r, err
 	}
 	// One bad sector fails a whole read, so read around it.
-	for next := span.First; next < span.End; {
-		part := group(next, t.perSector).intersect(span)
-		if _, err := f.ReadAt(r.slots(part), t.offset(next)); durable.UnlessDamage(err) != nil {
+	for rest, offset := r.data, t.offset(span.First); len(rest) > 0; {
+		size := min(len(rest), sectorSize-int(offset%sectorSize))
+		if _, err := f.ReadAt(rest[:size], offset); durable.UnlessDamage(err) != nil {
 			return r, err
 		}
-		next = part.End
+		rest, offset = rest[size:], offset+int64(size)
 	}
 	return r, nil
 }
@@ -163,6 +163,9 @@ func (t *table) filled(slots Span) (Span, error) {
 	size, err := sizeOf(t.store.disk, t.path(slots.First))
 	e := t.eraOf(slots.First)
 	padding := e.slot - e.size - checksumSize
+	if t.kind == Claims {
+		padding = e.slot - 1 // a short record ends its file anywhere in its slot
+	}
 	count := uint64(size+int64(padding)) / uint64(e.slot)
 	return Span{slots.First, min(slots.End, slots.First+count)}, durable.UnlessDamage(err)
 }
@@ -250,12 +253,13 @@ func (t *table) write(r run, wanted spans) error {
 	if t.perSector > 1 {
 		return t.writeShared(r, wanted)
 	}
+	var parts []part
 	for _, s := range wanted {
-		if err := writeAt(t.store.disk, t.path(s.First), r.slots(s), t.offset(s.First)); err != nil {
-			return err
+		for number := s.First; number < s.End; number++ {
+			parts = append(parts, part{t.offset(number), r.used(number)})
 		}
 	}
-	return nil
+	return writeParts(t.store.disk, t.path(r.First), parts...)
 }
 
 // prune gives up the records below a number, and deletes the files that hold no others.

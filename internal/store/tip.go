@@ -18,7 +18,8 @@ type tip struct {
 }
 
 // PutTip stores the newest certified block, and any seals. It may skip heights.
-// A tip that is older than the head is ignored. Its shares and its handover must be stored first.
+// A tip that is older than the head is ignored. Its shares, its claims and its handover must be
+// stored first: colluders could otherwise move everybody past a block, and keep those to themselves.
 func (s *Store) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
 	if len(block) == 0 {
 		return s.PutSeals(seals...)
@@ -38,6 +39,10 @@ func (s *Store) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
 	value = append(value, others[height-1]...)
 	if _, _, err := s.parseTip(value); err != nil {
 		return fmt.Errorf("the block at height %d: %w", height, err)
+	}
+	// Claims that were stored and then found damaged are a hole like any other.
+	if c := s.tables[Claims].contents.Load(); !c.held.union(c.damaged).covers(Span{height, height + 1}) {
+		return fmt.Errorf("the claims of the block at height %d: %w", height, ErrMissing)
 	}
 	delete(others, height-1)
 	if err := s.put(Seals, others); err != nil {

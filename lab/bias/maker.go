@@ -12,6 +12,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/agree"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -46,16 +47,18 @@ func (p *proposer) lastHeader(b *agree.Block) (spec.Header, error) {
 		return spec.Header{}, err
 	}
 	var previous *spec.Header
-	var pinned spec.Hash
+	var pinned, claims spec.Hash
 	if len(p.tip) > 0 {
 		previous = &p.tip[len(p.tip)-1].Header
-		pinned = previous.Certificates
+		pinned, claims = previous.Certificates, previous.Claims
 	}
 	for _, certificate := range b.Certificates {
 		pinned = certificate.Pin(pinned)
 	}
+	claims = registry.NewRecord(claims, b.Claims).Hash(p.Chain.Hash())
 	for i, set := range b.Sets {
 		previous = new(p.NewEpoch(previous, pinned, v[i], set.Commitments, set.Shares).Header)
+		previous.Claims = claims
 	}
 	return *previous, nil
 }

@@ -21,6 +21,7 @@ import (
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/version"
@@ -125,6 +126,7 @@ type generator struct {
 	tip     []spec.Epoch
 	tipSets []*set
 	pinned  spec.Hash
+	record  *registry.Record // of tip, which like every block here has no claims
 }
 
 func (g *generator) newSet(epoch uint64) *set {
@@ -160,14 +162,17 @@ func (g *generator) pooledSet(epoch uint64) *set {
 // one before, so only those of one block can be made side by side.
 func (g *generator) decide(ctx context.Context, setOf func(epoch uint64) *set) error {
 	var previous *spec.Header
+	g.record = new(registry.Record)
 	for _, e := range g.tip {
-		previous, g.pinned = &e.Header, e.Certificate.Pin(g.pinned)
+		previous, g.pinned, g.record.Before = &e.Header, e.Certificate.Pin(g.pinned), e.Header.Claims
 	}
+	claims := g.record.Hash(g.Hash())
 	g.height++
 	g.tip, g.tipSets = make([]spec.Epoch, g.EpochsPerBlock), make([]*set, g.EpochsPerBlock)
 	for i := range g.tip {
 		s := setOf(g.FirstEpoch(g.height) + uint64(i))
 		g.tip[i], g.tipSets[i] = g.NewEpoch(previous, g.pinned, s.v, s.Commitments, s.Shares), s
+		g.tip[i].Header.Claims = claims
 		previous = &g.tip[i].Header
 	}
 	return upstream.Each(ctx, g.EpochsPerBlock, func(i int) error {
@@ -181,7 +186,11 @@ func (g *generator) extend(ctx context.Context, through uint64, setOf func(uint6
 	var seals []*spec.Seal
 	var shares []*spec.EncryptedShares
 	var openings []spec.Opening
+	var records []*registry.Record
 	collectTip := func() {
+		if g.record != nil {
+			records = append(records, g.record)
+		}
 		for i, s := range g.tipSets {
 			if epoch := g.tip[i].Header.Epoch; epoch >= g.oldestShares {
 				shares = append(shares, &spec.EncryptedShares{Epoch: epoch, Commitments: s.Commitments, Encrypted: s.Shares})
@@ -204,6 +213,9 @@ func (g *generator) extend(ctx context.Context, through uint64, setOf func(uint6
 	end := max(first, 1+min(g.RoundAt(time.Now()), g.RoundsThrough(g.height-1)))
 	for _, s := range stores {
 		if err := s.PutShares(shares...); err != nil {
+			return err
+		}
+		if err := s.PutClaims(g.height+1-uint64(len(records)), records...); err != nil {
 			return err
 		}
 		if err := s.PutTip(g.tip, seals...); err != nil {

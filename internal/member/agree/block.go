@@ -11,20 +11,25 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
-// A Block is what one height decides: which certificates of the block before
-// are pinned, the dealer sets of its own epochs, and any changes to the committee. But for those its size is fixed,
-// so a maker cannot offer a thin one, and no clock bears on its validity.
+// A Block is what one height decides: which certificates of the block before are pinned, the
+// dealer sets of its own epochs, the draws that it registers, and any changes to the committee. But for
+// the last two its size is fixed, so a maker cannot make a thin one. No clock bears on its validity.
+//
+// Its headers hash the claims, but not their signatures, so two blocks can have the same headers. That
+// does no harm. Signatures matter only to those who vouch, and each of them checks its own copy.
 type Block struct {
 	Certificates []spec.Certificate // none at height 1
 	Sets         []dealing.Set
+	Claims       []registry.Signed
 	Changes      []byte // see [spec.Changes]
 }
 
-// BlockSize is the length of a committee's blocks that hold no changes. Its first block
+// BlockSize is the length of a committee's blocks that are full of claims, and hold no changes. Its first block
 // can differ a little, since it pins the certificates of the committee before, or none.
 func BlockSize(c *spec.Committee) int {
 	s := c.Scheme()
-	return c.EpochsPerBlock * (c.CertificateSize() + s.CommitmentsSize() + s.HintsSize() + s.SharesSize())
+	epoch := c.CertificateSize() + s.CommitmentsSize() + s.HintsSize() + s.SharesSize()
+	return c.EpochsPerBlock*epoch + 1 + registry.MaxClaims*registry.SignedSize
 }
 
 // Bytes returns the block's encoding.
@@ -36,8 +41,10 @@ func (b *Block) Bytes() []byte {
 	for _, set := range b.Sets {
 		parts = append(parts, set.Commitments, set.Hints, set.Shares)
 	}
-	return slices.Concat(append(parts, b.Changes)...)
+	return slices.Concat(append(parts, []byte{byte(len(b.Claims))}, registry.JoinSigned(b.Claims), b.Changes)...)
 }
+
+var errLength = errors.New("the block has the wrong length")
 
 // ParseBlock cuts up a block made for a height, and goes on referring to data.
 func ParseBlock(c *spec.Committee, height uint64, data []byte) (*Block, error) {
@@ -52,10 +59,15 @@ func ParseBlock(c *spec.Committee, height uint64, data []byte) (*Block, error) {
 		certificates = 0
 	}
 	end := certificates + c.EpochsPerBlock*setSize
-	if len(data) < end || len(data) > end+spec.MaxChangesSize {
-		return nil, errors.New("the block has the wrong length")
+	if len(data) <= end || data[end] > registry.MaxClaims {
+		return nil, errLength
 	}
-	b := &Block{Changes: data[end:]}
+	changes := end + 1 + int(data[end])*registry.SignedSize
+	if len(data) < changes || len(data) > changes+spec.MaxChangesSize {
+		return nil, errLength
+	}
+	b := &Block{Changes: data[changes:]}
+	b.Claims, _ = registry.ParseSigned(data[end+1 : changes]) // it fails only for a wrong length
 	for cert := range slices.Chunk(data[:certificates], certificateSize) {
 		b.Certificates = append(b.Certificates, cert)
 	}
@@ -105,7 +117,7 @@ func (t tip) verifiers(c *spec.Committee) (verifiers []*dealing.Verifier) {
 	return verifiers
 }
 
-// check is the whole rule for the block after t: every certificate, every change, every
+// check is the whole rule for the block after t: every certificate, every claim, every change, every
 // commitment and every share. It returns the block's uncertified epochs.
 func (t tip) check(c *spec.Committee, verifiers []*dealing.Verifier, data []byte) ([]spec.Epoch, error) {
 	b, err := ParseBlock(c, t.height(c)+1, data)
@@ -116,6 +128,10 @@ func (t tip) check(c *spec.Committee, verifiers []*dealing.Verifier, data []byte
 		if err := c.Chain().CheckCertificate(t[i].Header, cert); err != nil {
 			return nil, err
 		}
+	}
+	err = background.Each(1, func(int) error { return registry.CheckBlock(c.Chain(), t.height(c)+1, b.Claims) })
+	if err != nil {
+		return nil, err
 	}
 	return t.epochs(c, b, func(i int) ([]byte, error) { return verifiers[i].Verify(b.Sets[i]) })
 }
@@ -165,17 +181,22 @@ func (t tip) next(c *spec.Committee, b *Block, v [][]byte) []spec.Epoch {
 	for _, cert := range b.Certificates {
 		pinned = cert.Pin(pinned)
 	}
-	var record registry.Record
-	if previous != nil {
-		record.Before = previous.Claims
-	}
-	epochs, claims := make([]spec.Epoch, c.EpochsPerBlock), record.Hash(c.Chain().Hash())
+	epochs, claims := make([]spec.Epoch, c.EpochsPerBlock), t.record(b).Hash(c.Chain().Hash())
 	for i, set := range b.Sets {
 		epochs[i] = c.NewEpoch(previous, pinned, v[i], set.Commitments, set.Shares)
 		epochs[i].Header.Claims = claims
 		previous = &epochs[i].Header
 	}
 	return epochs
+}
+
+// record returns what is kept of the claims in the block after t.
+func (t tip) record(b *Block) *registry.Record {
+	var before spec.Hash
+	if len(t) > 0 {
+		before = last(t).Claims
+	}
+	return registry.NewRecord(before, b.Claims)
 }
 
 // seals returns t's seal, given the certificates and the first certified

@@ -100,6 +100,9 @@ func (h *height) finish(c *certifying) error {
 	if err := h.History.PutShares(shares...); err != nil {
 		return fmt.Errorf("storing height %d: %w", h.number, err)
 	}
+	if err := h.History.PutClaims(h.number, h.tip.record(c.block)); err != nil {
+		return fmt.Errorf("storing the claims of height %d: %w", h.number, err)
+	}
 	if err := h.handOver(c); err != nil {
 		return fmt.Errorf("handing over at height %d: %w", h.number, err)
 	}

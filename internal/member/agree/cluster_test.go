@@ -13,6 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/heightdir"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -65,6 +66,8 @@ type member struct {
 
 	opened    uint64
 	shares    map[uint64]*spec.EncryptedShares
+	records   map[uint64]*registry.Record
+	claims    []registry.Signed // that it offers
 	tip       []spec.Epoch
 	handovers []*spec.Handover
 	renewals  []spec.Renewal // that it knows of
@@ -91,7 +94,7 @@ func newCluster(t *testing.T, net *chaintest.Network, seed uint64) *cluster {
 
 func (m *member) wipe() {
 	os.RemoveAll(string(m.heights))
-	m.shares, m.tip = map[uint64]*spec.EncryptedShares{}, nil
+	m.shares, m.records, m.tip = map[uint64]*spec.EncryptedShares{}, map[uint64]*registry.Record{}, nil
 	m.restart()
 }
 
@@ -105,6 +108,7 @@ func (m *member) restart() {
 		Order:   func(uint64, []byte) schedule.Order { return inOrder },
 		Secrets: chaintest.Random(m.random.Uint64()), Random: m.random,
 		Requests: func() ([]*spec.Motion, []spec.Renewal) { return nil, m.renewals },
+		Claims:   func(uint64) []registry.Signed { return m.claims },
 		Rejected: func(uint64, []byte) {},
 		Refused:  func(_ uint64, maker int, _ error) { m.refused = append(m.refused, maker) },
 	}, m.signers)
@@ -160,6 +164,10 @@ func (m *member) PutShares(epochs ...*spec.EncryptedShares) error {
 	})
 }
 
+func (m *member) PutClaims(height uint64, records ...*registry.Record) error {
+	return m.write(func() { m.records[height] = records[0] })
+}
+
 func (m *member) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
 	if err := m.CheckBlock(block); err != nil {
 		m.t.Fatalf("member %d stored a bad tip: %v", m.id, err)
@@ -167,6 +175,9 @@ func (m *member) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
 	for _, e := range block {
 		if held := m.shares[e.Header.Epoch]; held == nil || spec.HashShares(held.Encrypted) != e.Header.Shares {
 			m.t.Fatalf("member %d stored epoch %d without its shares", m.id, e.Header.Epoch)
+		}
+		if held := m.records[m.Chain.HeightOf(e.Header.Epoch)]; held == nil || held.Check(e.Header) != nil {
+			m.t.Fatalf("member %d stored epoch %d without its claims", m.id, e.Header.Epoch)
 		}
 	}
 	if h := last(block); h.NextCommittee != h.Committee && len(m.handovers) == 0 {

@@ -4,10 +4,12 @@ import (
 	"crypto/sha3"
 	"maps"
 	"slices"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/background"
 	"tallyglass.example/tallyglass/internal/sys/delay"
@@ -19,11 +21,26 @@ type dealer struct {
 	begun    bool
 	dealt    *wire.Dealings
 	answered []delay.Pacer // by member
+	waiting  []int         // makers that have had the offer, and not yet the dealings
 }
 
+// answerAskers sends each maker this member's offer of claims at once, and its dealings when they are
+// ready. A maker goes on with the first q dealings, so claims that came with the others would be lost.
+// Even an empty offer is sent, so that the maker need not wait for it.
 func (h *height) answerAskers() {
 	d := &h.dealer
-	if len(h.askers) > 0 && !d.begun {
+	var makers []int
+	for _, asker := range slices.Sorted(maps.Keys(h.askers)) {
+		if !slices.Contains(d.waiting, asker) && d.answered[asker].Ready(h.now, h.schedule.Wave()/2) {
+			makers = append(makers, asker)
+		}
+	}
+	clear(h.askers)
+	if len(makers) > 0 {
+		h.Net.Send(&wire.Offer{Height: h.number, Claims: registry.JoinSigned(h.Claims(h.number))}, makers...)
+		d.waiting = append(d.waiting, makers...)
+	}
+	if len(d.waiting) > 0 && !d.begun {
 		d.begun = true
 		deal := h.prepareDeal()
 		h.run(func() func() error {
@@ -31,15 +48,10 @@ func (h *height) answerAskers() {
 			return func() error { d.dealt = dealt; return nil }
 		})
 	}
-	if d.dealt == nil {
-		return
+	if len(d.waiting) > 0 && d.dealt != nil {
+		h.Net.Send(d.dealt, d.waiting...)
+		d.waiting = nil
 	}
-	for _, asker := range slices.Sorted(maps.Keys(h.askers)) {
-		if d.answered[asker].Ready(h.now, h.schedule.Wave()/2) {
-			h.Net.Send(d.dealt, asker)
-		}
-	}
-	clear(h.askers)
 }
 
 // prepareDeal draws a secret, and returns the slow work of dealing for each epoch of the height.
@@ -62,11 +74,15 @@ func (h *height) prepareDeal() func() []byte {
 
 func (h *height) epoch(i int) uint64 { return h.Committee.FirstEpoch(h.number) + uint64(i) }
 
-// A gathering is this member's own block, while it collects dealings for it.
+// A gathering is this member's own block, while it collects dealings and claims for it.
 type gathering struct {
 	heard    []bool   // by member; only its first answer counts
 	dealings [][]byte // each member's, in order of arrival, without those found invalid
 	ask      delay.Pacer
+	mixed    bool // every epoch has its dealer set
+
+	began  time.Duration             // in the height's elapsed time
+	offers map[int][]registry.Signed // by member; not yet checked
 
 	busy     bool               // a job is running, and owns the fields below
 	own      []byte             // this member's dealings
@@ -88,27 +104,34 @@ func (h *height) receiveDealings(from int, d *wire.Dealings) {
 	g.dealings = append(g.dealings, d.Dealings)
 }
 
+func (h *height) receiveOffer(from int, o *wire.Offer) {
+	if g := h.gathering; g != nil && o.Height == h.number && len(o.Claims) <= registry.MaxOffer*registry.SignedSize {
+		g.offers[from], _ = registry.ParseSigned(o.Claims) // a malformed offer is an empty one
+	}
+}
+
 // gather makes a block, once this member's wave has come.
 func (h *height) gather() {
-	if h.offering != nil || !h.mayMake() {
+	if h.candidacy != nil || !h.mayMake() {
 		return
 	}
 	if h.gathering == nil {
 		h.beginGathering()
 	}
-	g := h.gathering
-	if g.busy {
-		return
-	}
-	if len(g.dealings)+1 >= h.Committee.Quorum() {
+	switch g := h.gathering; {
+	case g.busy:
+	case !g.mixed && len(g.dealings)+1 >= h.Committee.Quorum():
 		h.tryToMix(g)
-	} else {
+	case !g.mixed:
 		h.askForDealings(g)
+	case !h.awaitsOffers(g):
+		h.completeBlock(g)
 	}
 }
 
 func (h *height) beginGathering() {
 	g := &gathering{heard: make([]bool, h.Committee.Size()), busy: true}
+	g.began, g.offers = h.elapsed, map[int][]registry.Signed{}
 	g.sets = make([]*dealing.Set, h.Committee.EpochsPerBlock)
 	for i := range h.Committee.EpochsPerBlock {
 		g.choosers = append(g.choosers, h.Committee.Scheme().NewChooser(h.epoch(i)))
@@ -131,7 +154,7 @@ func (h *height) askForDealings(g *gathering) {
 	}
 }
 
-// tryToMix checks the dealings so far, and offers the block if enough of them are valid.
+// tryToMix checks the dealings so far, and mixes them if enough are valid.
 func (h *height) tryToMix(g *gathering) {
 	usual, distrusted := [][]byte{g.own}, [][]byte(nil)
 	for _, all := range g.dealings {
@@ -144,24 +167,47 @@ func (h *height) tryToMix(g *gathering) {
 	g.busy = true
 	h.run(func() func() error {
 		invalid := h.choose(g, append(usual, distrusted...))
-		if slices.Contains(g.sets, nil) {
-			return func() error { h.dropDealers(g, invalid); return nil }
+		return func() error {
+			g.busy, g.mixed = false, !slices.Contains(g.sets, nil)
+			h.dropDealers(g, invalid)
+			return nil
 		}
+	})
+}
+
+// awaitsOffers reports whether a linked member's offer may still be on its way. The maker of a late
+// height waits too. A backlog can outlast a claim's window, and makers that went on at once
+// would never hear the farthest members. The wait costs no wave, since dealings need the same two trips.
+func (h *height) awaitsOffers(g *gathering) bool {
+	silent := func(member int) bool { _, heard := g.offers[member]; return !heard }
+	return h.elapsed < g.began+h.schedule.OfferWait() && slices.ContainsFunc(h.Net.Peers(), silent)
+}
+
+// completeBlock adds the claims and the changes last, so that few miss the block.
+func (h *height) completeBlock(g *gathering) {
+	g.busy, g.offers[h.Self] = true, h.Claims(h.number)
+	var offers [][]registry.Signed
+	for _, member := range h.order {
+		offers = append(offers, g.offers[member])
+	}
+	h.run(func() func() error {
 		block := h.assemble(g.sets)
+		_ = background.Each(1, func(int) error {
+			block.Claims = registry.Select(h.Committee.Chain(), h.number, offers)
+			return nil
+		})
 		block.Changes = h.selectChanges().Bytes()
 		epochs, err := h.tip.derive(h.Committee, block)
 		return func() error {
-			h.dropDealers(g, invalid)
 			if err != nil || !h.making() {
 				return err
 			}
-			return h.beginOffering(block.Bytes(), epochs)
+			return h.beginCandidacy(block.Bytes(), epochs)
 		}
 	})
 }
 
 func (h *height) dropDealers(g *gathering, invalid []int) {
-	g.busy = false
 	for _, member := range invalid {
 		h.badDealers[member] = true
 	}
@@ -192,7 +238,6 @@ func (h *height) choose(g *gathering, members [][]byte) []int {
 	return slices.Concat(invalid...)
 }
 
-// selectChanges takes the requests as late as it can, so that few miss the block.
 func (h *height) selectChanges() spec.Changes {
 	if h.Requests == nil {
 		return spec.Changes{}

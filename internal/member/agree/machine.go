@@ -22,6 +22,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
@@ -48,6 +49,7 @@ type History interface {
 	Tip() ([]spec.Epoch, error)
 	Opening(round uint64) (spec.Opening, error)
 	PutShares(...*spec.EncryptedShares) error
+	PutClaims(first uint64, records ...*registry.Record) error
 	PutHandovers(...*spec.Handover) error
 	PutTip([]spec.Epoch, ...*spec.Seal) error
 }
@@ -65,6 +67,9 @@ type Config struct {
 	Order func(height uint64, seed []byte) schedule.Order
 	// Requests, if set, returns the changes that operators have asked for.
 	Requests func() ([]*spec.Motion, []spec.Renewal)
+	// Claims returns this member's offer: at most [registry.MaxOffer] claims that it wants
+	// in the block at a height, the most pressing first. It must not block.
+	Claims func(height uint64) []registry.Signed
 	// Secrets is the source of dealt secrets and of tokens: crypto/rand, outside simulations.
 	Secrets io.Reader
 	// Random only picks whom to ask, and whom to send to first.
@@ -105,7 +110,7 @@ type height struct {
 
 	dealer    dealer
 	gathering *gathering // this member's own block, until it is made
-	offering  *offering  // and from then on
+	candidacy *candidacy // and from then on
 	checker   checker
 	saved     map[spec.Hash][]spec.Epoch // the blocks on the disk, by their last header
 
@@ -285,6 +290,8 @@ func (m *Machine) Receive(from int, message wire.Message) {
 		}
 	case *wire.Dealings:
 		h.receiveDealings(from, message)
+	case *wire.Offer:
+		h.receiveOffer(from, message)
 	case *wire.Checked:
 		h.receiveChecked(from, message)
 	case *wire.Roll:
@@ -311,7 +318,7 @@ func (m *Machine) send(message wire.Message, to int) {
 func (m *Machine) Holding(height uint64, value Value) {
 	if h := m.height; h != nil && h.number == height && h.value == nil {
 		h.value, h.valueSince = value, m.now
-		h.gathering, h.offering = nil, nil
+		h.gathering, h.candidacy = nil, nil
 	}
 }
 
@@ -377,7 +384,7 @@ func (h *height) advance() error {
 	if err := h.drawToken(); err != nil {
 		return err
 	}
-	h.offer()
+	h.collectVouches()
 	return nil
 }
 
@@ -405,7 +412,7 @@ func (m *Machine) Sleep() time.Duration {
 		return offpeak.UntilBeat(m.schedule.Params, m.now, time.Second)
 	case h.making() && h.pause() > 0:
 		return h.pause()
-	case h.offering != nil:
+	case h.candidacy != nil || (h.gathering != nil && h.gathering.mixed):
 		return min(m.schedule.Hop()/4, time.Second/4)
 	case h.making() && h.gathering == nil && !h.checker.busy && h.spreading(0):
 		// Only the end of the spread is awaited. A longer sleep would not all count as time passed.

@@ -409,7 +409,7 @@ func TestQuestionsAreAnsweredAtABoundedRate(t *testing.T) {
 		c.members[1].machine.Receive(3, &wire.WantBlock{Height: 1, Header: header})
 		c.step()
 	}
-	if want := map[string]int{"*wire.Dealings": 2, "*wire.Block": 1}; !maps.Equal(answers, want) {
+	if want := map[string]int{"*wire.Offer": 2, "*wire.Dealings": 2, "*wire.Block": 1}; !maps.Equal(answers, want) {
 		t.Errorf("one wave of questions got %v", answers)
 	}
 }
@@ -417,15 +417,22 @@ func TestQuestionsAreAnsweredAtABoundedRate(t *testing.T) {
 // lie returns a message with its last point replaced, or with another token.
 func lie(message wire.Message) wire.Message {
 	spoil := func(b []byte) []byte { return curve.AppendG1(slices.Clone(b[:len(b)-curve.G1Size]), pvss.H) }
+	spoilBlock := func(height uint64, data []byte) []byte {
+		b := chaintest.Must(ParseBlock(four().Chain.Committee(0), height, data))
+		b.Sets[0].Shares = spoil(b.Sets[0].Shares)
+		return b.Bytes()
+	}
 	switch m := message.(type) {
 	case *wire.Dealings:
 		return &wire.Dealings{Height: m.Height, Dealings: spoil(m.Dealings)}
+	case *wire.Offer:
+		return &wire.Offer{Height: m.Height, Claims: spoil(m.Claims)}
 	case *wire.Signatures:
 		return &wire.Signatures{Height: m.Height, Signatures: spoil(m.Signatures)}
 	case *wire.Candidate:
-		return &wire.Candidate{Height: m.Height, Block: spoil(m.Block)}
+		return &wire.Candidate{Height: m.Height, Block: spoilBlock(m.Height, m.Block)}
 	case *wire.Block:
-		return &wire.Block{Height: m.Height, Block: spoil(m.Block)}
+		return &wire.Block{Height: m.Height, Block: spoilBlock(m.Height, m.Block)}
 	case *wire.Checked:
 		return &wire.Checked{Height: m.Height, Header: m.Header, Token: wire.Token{1}}
 	case *wire.Vouch:
@@ -445,6 +452,7 @@ func TestSimulation(t *testing.T) {
 func simulate(t *testing.T, seed uint64) {
 	c := newCluster(t, four(), seed)
 	c.last, c.loss = 3, c.random.Float64()/2
+	c.giveClaims(1)
 	liar, lying, withholding := c.random.IntN(3), c.random.Float64(), c.random.Float64()
 	c.tamper = func(from, _ int, m wire.Message) wire.Message {
 		switch {

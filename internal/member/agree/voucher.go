@@ -38,14 +38,12 @@ func (v Value) Header() spec.Hash { return curve.Hash("header", v[:spec.HeaderSi
 
 func (v Value) voucher() []byte { return v[vouchedSize:] }
 
-// couldName is the cheap part of comparing a block with a value: the header's last
-// three hashes are of its commitments, its shares and the certificates before it.
+// couldName is the cheap part of comparing a block with a value. It only saves work,
+// since the whole header is compared afterwards.
 func (v Value) couldName(b *Block) bool {
-	const size = len(spec.Hash{})
+	header, _ := spec.ParseHeader(v) // the value has passed CheckValue
 	set := b.Sets[len(b.Sets)-1]
-	hashes := v[spec.HeaderSize-4*size:]
-	return spec.Hash(hashes) == spec.HashCommitments(set.Commitments) &&
-		spec.Hash(hashes[size:]) == spec.HashShares(set.Shares)
+	return header.Commitments == spec.HashCommitments(set.Commitments) && header.Shares == spec.HashShares(set.Shares)
 }
 
 // CheckValue fails unless a value may be decided at a height.

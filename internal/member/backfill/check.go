@@ -57,6 +57,9 @@ func checkBlock(c *spec.Chain, s Store, h *wire.History) (put func() error, err 
 			return nil, errFalse
 		}
 	}
+	if b.Claims.Check(b.Epochs[0].Header) != nil {
+		return nil, errFalse
+	}
 	var seals []*spec.Seal
 	if b.Before != nil {
 		if b.Before.NextHeader != b.Epochs[0].Header || c.CheckSeal(b.Before) != nil {
@@ -66,6 +69,9 @@ func checkBlock(c *spec.Chain, s Store, h *wire.History) (put func() error, err 
 	}
 	return func() error {
 		if err := s.PutShares(b.Shares...); err != nil {
+			return err
+		}
+		if err := s.PutClaims(h.First, b.Claims); err != nil {
 			return err
 		}
 		return s.PutTip(b.Epochs, seals...)

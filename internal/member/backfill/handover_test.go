@@ -23,9 +23,9 @@ func changingStore(t *testing.T) (*chaintest.Network, *spec.Chain, *store.Store)
 		err = errors.Join(err, s.PutShares(net.Shares(epoch)))
 	}
 	for height := range uint64(5) {
-		err = errors.Join(err, s.PutSeals(net.Seal(height+1)))
+		err = errors.Join(err, s.PutSeals(net.Seal(height+1)), s.PutClaims(height+1, net.Record(height+1)))
 	}
-	if err := errors.Join(err, s.PutTip(net.Block(6))); err != nil {
+	if err := errors.Join(err, s.PutClaims(6, net.Record(6)), s.PutTip(net.Block(6))); err != nil {
 		t.Fatal(err)
 	}
 	return net, chain, s

@@ -7,6 +7,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )
@@ -27,6 +28,8 @@ type Store interface {
 	Opening(round uint64) (spec.Opening, error)
 	Commitments(epoch uint64) ([]byte, error)
 	Shares(epoch uint64) (*spec.EncryptedShares, error)
+	Claims(height uint64) (*registry.Record, error)
+	PutClaims(first uint64, records ...*registry.Record) error
 	PutTip([]spec.Epoch, ...*spec.Seal) error
 	PutSeals(...*spec.Seal) error
 	PutOpenings(first uint64, openings ...spec.Opening) error
@@ -44,7 +47,7 @@ var storeKinds = [wire.Parts]store.Kind{
 }
 
 // recordSize is the length of one record of a part in a [wire.History]. It is sure only
-// if the chain has the lineage up to that record.
+// if the chain has the lineage up to that record. It leaves out a block's claims, which come last.
 func recordSize(c *spec.Chain, part wire.Part, number uint64) int {
 	switch part {
 	case wire.PartSeals:
@@ -108,7 +111,7 @@ func split(c *spec.Chain, h *wire.History) (records [][]byte, ok bool) {
 // MaxMessage bounds the messages of this package, given the largest committee that there has been.
 func MaxMessage(largest *spec.Committee) int {
 	seal := largest.EpochsPerBlock*largest.EpochSize() + spec.HeaderSize + largest.CertificateSize()
-	return len(wire.Encode(&wire.History{})) + max(batchBytes, epochsSize(largest)+seal)
+	return len(wire.Encode(&wire.History{})) + max(batchBytes, epochsSize(largest)+seal+registry.MaxRecordSize)
 }
 
 // lacking reports whether a read failed only because the store lacks the record.
@@ -184,11 +187,12 @@ func read(c *spec.Chain, s Store, part wire.Part, number uint64) ([]byte, error)
 
 // A Block is the record of a [wire.PartBlock]. Its parts travel together, because colluders
 // may be the first to hold its certificates. Members that took only the headers from them would
-// leave agreement's height without the shares, or without the seal that the block decides.
+// leave agreement's height without the shares, the claims, or the seal that the block decides.
 type Block struct {
 	Epochs []spec.Epoch
 	Shares []*spec.EncryptedShares
 	Before *spec.Seal // nil at height 1
+	Claims *registry.Record
 }
 
 func readBlock(c *spec.Chain, s Store, height uint64) ([]byte, error) {
@@ -204,14 +208,18 @@ func readBlock(c *spec.Chain, s Store, height uint64) ([]byte, error) {
 		}
 		record = append(record, slices.Concat(e.Bytes(), shares.Commitments, shares.Encrypted)...)
 	}
-	if height == 1 {
-		return record, nil
+	if height > 1 {
+		before, err := s.Seal(height - 1)
+		if err != nil {
+			return nil, err
+		}
+		record = append(record, before.Bytes()...)
 	}
-	before, err := s.Seal(height - 1)
+	claims, err := s.Claims(height)
 	if err != nil {
 		return nil, err
 	}
-	return append(record, before.Bytes()...), nil
+	return append(record, claims.Bytes()...), nil
 }
 
 // ParseBlock checks only a record's length, and goes on referring to it. It
@@ -226,7 +234,8 @@ func ParseBlock(c *spec.Chain, record []byte) (*Block, error) {
 		return nil, refusal(err)
 	}
 	height := c.HeightOf(first.Header.Epoch)
-	if len(record) != recordSize(c, wire.PartBlock, height) || len(record) < epochsSize(committee) {
+	size := recordSize(c, wire.PartBlock, height)
+	if len(record) < size || size < epochsSize(committee) {
 		return nil, errFalse
 	}
 	b, sets := new(Block), record[:epochsSize(committee)]
@@ -238,8 +247,9 @@ func ParseBlock(c *spec.Chain, record []byte) (*Block, error) {
 		shares := &spec.EncryptedShares{Epoch: e.Header.Epoch, Commitments: set[:cut:cut], Encrypted: set[cut:]}
 		b.Shares = append(b.Shares, shares)
 	}
-	if height > 1 {
-		b.Before, err = c.ParseSeal(record[len(sets):])
+	b.Claims, err = registry.ParseRecord(record[size:])
+	if err == nil && height > 1 {
+		b.Before, err = c.ParseSeal(record[len(sets):size])
 	}
 	if err != nil {
 		return nil, errFalse

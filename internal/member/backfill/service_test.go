@@ -43,6 +43,9 @@ func fullStore(t *testing.T, dir string) *store.Store {
 	for height := uint64(1); height < newestHeight; height++ {
 		seals = append(seals, net.Seal(height))
 	}
+	for height := uint64(1); height <= newestHeight; height++ {
+		errs = append(errs, s.PutClaims(height, net.Record(height)))
+	}
 	errs = append(errs, s.PutTip(net.Seal(newestHeight).Epochs, seals...))
 	for round := uint64(1); round <= newestRound; round++ {
 		errs = append(errs, s.PutOpenings(round, net.Open(round).Proof.Opening))
@@ -90,7 +93,7 @@ func TestATipNeverComesWithoutTheSealBeforeIt(t *testing.T) {
 	h := chaintest.Must(answer(c, from, wire.WantHistory{Part: wire.PartBlock, First: 1, End: endless}))
 	older := &wire.History{Want: h.Want, First: h.First, Records: slices.Clone(h.Records)}
 	seal := small().Seal(1).Bytes()
-	copy(older.Records[len(older.Records)-len(seal):], seal) // the seal comes last
+	copy(older.Records[epochsSize(c.Committee(0)):], seal)
 	if _, err := check(c, to, older); !errors.Is(err, errFalse) {
 		t.Errorf("a tip with an older seal gave %v", err)
 	}

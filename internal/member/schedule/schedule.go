@@ -195,6 +195,10 @@ func (s Schedule) Spread() time.Duration {
 	return min(time.Duration(s.Members)*150*time.Millisecond, 9*s.Period(), s.Span()/3)
 }
 
+// OfferWait is how long after asking a maker waits for the members' offers of claims, if some do not
+// come. It is a trip each way, unless blocks are so short that silent members could slow the chain by it.
+func (s Schedule) OfferWait() time.Duration { return min(2*s.Hop(), s.Spread()/2) }
+
 // FirstWave is wave 0 of a height that is not late. It also allows for the spread, and for a period
 // in which the work waits out a due time, or the votes are held back until a round has just been opened.
 func (s Schedule) FirstWave() time.Duration {

@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/mirror/download"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -155,7 +156,7 @@ func TestALiarThatIsAskedFirstChangesNothing(t *testing.T) {
 	otherCertificate := func([]byte) []byte {
 		tip := net.Block(5)
 		tip[1].Certificate = tip[0].Certificate
-		return slices.Concat(tip[0].Bytes(), tip[1].Bytes())
+		return slices.Concat(tip[0].Bytes(), tip[1].Bytes(), net.Record(5).Bytes())
 	}
 	for name, lie := range map[string]struct {
 		path   string
@@ -167,7 +168,8 @@ func TestALiarThatIsAskedFirstChangesNothing(t *testing.T) {
 		"shares":            {"/epochs/1/shares", flip},
 		"their commitments": {"/epochs/1/shares", func(b []byte) []byte { b[0] ^= 1; return b }},
 		"the tip's seal":    {"/seals?from=4&", flip},
-		"the tip's V":       {"/tip", flip},
+		"the tip's V":       {"/tip", func(b []byte) []byte { flip(b[:len(b)-len(net.Record(5).Bytes())]); return b }},
+		"its claims":        {"/tip", func(b []byte) []byte { return append(b, make([]byte, registry.ClaimSize)...) }},
 		"its certificate":   {"/tip", otherCertificate},
 		"its shares":        {"/epochs/9/shares", flip},
 		"the holdings":      {"/holdings", flip},
@@ -283,6 +285,7 @@ func TestAServerThatStallsDoesNotHoldUpARepair(t *testing.T) {
 	for height := uint64(1); height <= 4; height++ {
 		chaintest.Must(0, c.Store.PutShares(net.Shares(2*height-2), net.Shares(2*height-1)))
 	}
+	chaintest.Must(0, c.Store.PutClaims(4, net.Record(4)))
 	chaintest.Must(0, c.Store.PutTip(net.Block(4), net.Seal(1), net.Seal(2), net.Seal(3)))
 	for _, round := range []uint64{1, 2, 4, 5, 6} {
 		chaintest.Must(0, c.Store.PutOpenings(round, apitest.Round(round).Proof.Opening))
@@ -313,6 +316,7 @@ func TestTheNextEpochToBeOpenedIsFetchedFirst(t *testing.T) {
 	for height := uint64(1); height <= s.Store.Head().Sealed; height++ {
 		chaintest.Must(0, c.Store.PutSeals(net.Seal(height)))
 	}
+	chaintest.Must(0, c.Store.PutClaims(s.Store.Head().Certified, net.Record(s.Store.Head().Certified)))
 	chaintest.Must(0, c.Store.PutTip(net.Block(s.Store.Head().Certified)))
 	for _, e := range net.Block(s.Store.Head().Certified) {
 		chaintest.Must(0, c.Store.PutShares(apitest.Shares(e.Header.Epoch)))

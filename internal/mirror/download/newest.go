@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )
@@ -135,10 +136,13 @@ func (c *Copier) lacksNewest() bool {
 	return c.knownHeight() > c.Store.Head().Certified || c.lacksTip()
 }
 
-// lacksTip reports whether the store lacks the block at its own head, or some of its shares.
+// lacksTip reports whether the store lacks the block at its own head, or some of its shares, or its claims.
 func (c *Copier) lacksTip() bool {
 	tip, _ := c.Store.Tip()
 	if len(tip) == 0 {
+		return true
+	}
+	if _, err := c.Store.Claims(c.Chain.HeightOf(tip[0].Header.Epoch)); err != nil {
 		return true
 	}
 	epochs := []store.Span{{First: tip[0].Header.Epoch, End: tip[0].Header.Epoch + uint64(len(tip))}}
@@ -164,6 +168,7 @@ type block struct {
 	epochs []spec.Epoch
 	seals  []*spec.Seal // that of the block before, unless there is none or the store holds it
 	shares []*spec.EncryptedShares
+	claims *registry.Record
 }
 
 func (t *tipTask) step(ctx context.Context, heights []store.Span) error {
@@ -178,13 +183,20 @@ func (t *tipTask) step(ctx context.Context, heights []store.Span) error {
 	if err := t.Store.PutShares(tip.shares...); err != nil {
 		return Stored(err)
 	}
+	if err := t.Store.PutClaims(t.Chain.HeightOf(tip.epochs[0].Header.Epoch), tip.claims); err != nil {
+		return Stored(err)
+	}
 	return Stored(t.Store.PutTip(tip.epochs, tip.seals...))
 }
 
 // fetchTip returns a server's tip, if that is of a height or later. sealed are
 // the seals that need not be fetched.
 func (c *Copier) fetchTip(ctx context.Context, s *upstream.Server, height uint64, sealed []store.Span) (block, error) {
-	epochs, err := following(ctx, c, s, func() ([]spec.Epoch, error) { return s.Tip(ctx, c.Chain) })
+	var claims *registry.Record
+	epochs, err := following(ctx, c, s, func() (epochs []spec.Epoch, err error) {
+		epochs, claims, err = s.Tip(ctx, c.Chain)
+		return epochs, err
+	})
 	if err != nil {
 		return block{}, err
 	} else if epochs[0].Header.Epoch < c.Chain.FirstEpoch(height) {
@@ -203,7 +215,7 @@ func (c *Copier) fetchTip(ctx context.Context, s *upstream.Server, height uint64
 		shares[i], err = s.Shares(ctx, c.Chain, epochs[i].Header.Epoch)
 		return err
 	})
-	return block{epochs, seals, shares}, err
+	return block{epochs, seals, shares, claims}, err
 }
 
 func (c *Copier) checkTip(tip block) error {
@@ -227,5 +239,5 @@ func (c *Copier) checkTip(tip block) error {
 			return err
 		}
 	}
-	return nil
+	return tip.claims.Check(first)
 }

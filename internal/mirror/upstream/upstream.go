@@ -21,6 +21,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -142,22 +143,33 @@ func (s *Server) Holdings(ctx context.Context, c *spec.Chain) (api.Holdings, err
 	return api.ParseHoldings(c, body)
 }
 
-// Tip returns the server's newest certified block.
-func (s *Server) Tip(ctx context.Context, c *spec.Chain) (block []spec.Epoch, err error) {
-	body, err := s.get(ctx, pathOn(c, "tip"), 0, c.MaxSealSize())
+// Tip returns the server's newest certified block, and that block's claims.
+func (s *Server) Tip(ctx context.Context, c *spec.Chain) (block []spec.Epoch, claims *registry.Record, err error) {
+	body, err := s.get(ctx, pathOn(c, "tip"), 0, c.MaxSealSize()+registry.MaxRecordSize)
 	if err != nil {
-		return nil, err
-	} else if len(body) == 0 || len(body)%c.EpochsPerBlock != 0 {
-		return nil, wrongLength("the tip")
+		return nil, nil, err
 	}
-	for data := range slices.Chunk(body, len(body)/c.EpochsPerBlock) {
-		e, err := c.ParseEpoch(data)
-		if err != nil {
-			return nil, err
-		}
+	first, err := spec.ParseHeader(body)
+	if err != nil {
+		return nil, nil, err
+	}
+	committee, err := c.CommitteeOf(first)
+	if err != nil {
+		return nil, nil, err
+	}
+	size := c.EpochsPerBlock * committee.EpochSize()
+	if len(body) < size {
+		return nil, nil, wrongLength("the tip")
+	}
+	for data := range slices.Chunk(body[:size], committee.EpochSize()) {
+		e, _ := c.ParseEpoch(data) // the length is right
 		block = append(block, e)
 	}
-	return block, c.Reaches(block[len(block)-1].Header)
+	claims, err = registry.ParseRecord(body[size:])
+	if err != nil {
+		return nil, nil, err
+	}
+	return block, claims, c.Reaches(block[len(block)-1].Header)
 }
 
 // Status returns a member's view of the beacon, which nothing can prove.

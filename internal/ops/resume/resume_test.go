@@ -134,6 +134,7 @@ func TestMembersThatLostEverythingCannotBeginTheChainAgain(t *testing.T) {
 	_, err := s.Check(t.Context())
 	check(t, err) // the chain has really not begun
 	check(t, s.mirror.Store.PutShares(apitest.Shares(0), apitest.Shares(1)))
+	check(t, s.mirror.Store.PutClaims(1, net.Record(1)))
 	check(t, s.mirror.Store.PutTip(net.Seal(1).Epochs))
 	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) {
 		t.Errorf("with a mirror that has the first block: %v", err)

@@ -14,9 +14,9 @@ import (
 
 const (
 	// Wire changes whenever members could no longer understand each other.
-	Wire = 9
+	Wire = 10
 	// Disk changes whenever an older release could misread a data folder.
-	Disk = 3
+	Disk = 4
 )
 
 // release is set by the linker, in deploy/release.sh.

@@ -53,6 +53,7 @@ func putSeal(network *chaintest.Network, history *store.Store, height uint64) {
 		shares = append(shares, network.Shares(epoch))
 	}
 	check(history.PutShares(shares...))
+	check(history.PutClaims(height, network.Record(height), network.Record(height+1)))
 	check(history.PutHandovers(network.Handovers(1)[:network.CommitteeOfHeight(height+2).Number]...))
 	check(history.PutTip(network.Block(height+1), network.Seal(height)))
 }

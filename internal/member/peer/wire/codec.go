@@ -15,6 +15,7 @@ func (m *Block) code(c *codec)          { number(c, &m.Height, 8); c.bytes(&m.Bl
 func (m *Poll) code(c *codec)           { c.fixed(m.Nonce[:]) }
 
 func (m *Candidate) code(c *codec) { number(c, &m.Height, 8); c.bytes(&m.Block) }
+func (m *Offer) code(c *codec)     { number(c, &m.Height, 8); c.bytes(&m.Claims) }
 func (m *Value) code(c *codec)     { number(c, &m.Height, 8); c.bytes(&m.Value) }
 
 func (m *WantLineage) code(c *codec) { number(c, &m.After, 8) }

@@ -62,6 +62,11 @@ type (
 		Height   uint64
 		Dealings []byte
 	}
+	// An Offer answers WantDealings at once, with the signed claims that the sender wants in the block.
+	Offer struct {
+		Height uint64
+		Claims []byte
+	}
 	// A Candidate is a block that the sender has made, and asks members to vouch for.
 	Candidate struct {
 		Height uint64
@@ -112,7 +117,7 @@ const (
 	PartOpenings                // by round
 	PartCommitments             // by epoch
 	PartShares                  // by epoch, encrypted
-	PartBlock                   // by height: certified epochs with their shares, and the seal before
+	PartBlock                   // by height: certified epochs with their shares, the seal before, and the claims
 	Parts                       // how many there are
 )
 
@@ -237,7 +242,7 @@ var kinds = []Message{
 	(*Vote)(nil), (*Quorum)(nil), (*Proposal)(nil), (*Progress)(nil), (*WantBlock)(nil), (*Block)(nil),
 	(*Poll)(nil), (*PollReply)(nil), (*Heartbeat)(nil), (*Newest)(nil),
 	(*Candidate)(nil), (*Checked)(nil), (*Roll)(nil), (*Vouch)(nil), (*Value)(nil),
-	(*WantShares)(nil), (*Opened)(nil), (*WantLineage)(nil), (*Lineage)(nil), (*Request)(nil),
+	(*WantShares)(nil), (*Opened)(nil), (*WantLineage)(nil), (*Lineage)(nil), (*Request)(nil), (*Offer)(nil),
 }
 
 // Kinds returns a nil message of each kind.

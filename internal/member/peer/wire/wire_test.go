@@ -17,7 +17,7 @@ var samples = []Message{
 	&WantShares{1}, &Opened{1, [48]byte{2}, []byte{3}},
 	&WantDealings{1}, &Dealings{1, []byte{2}}, &Signatures{1, []byte{2}},
 	&HeightClaim{1, 2, true}, &WantHistory{PartShares, 11, 12}, &History{WantHistory{PartBlock, 11, 12}, 13, []byte{4}}, &Newest{[]byte{1}},
-	&Candidate{1, []byte{2}}, &Checked{1, [32]byte{2}, Token{3}}, &Roll{1, [32]byte{2}, []byte{3}},
+	&Offer{1, []byte{2}}, &Candidate{1, []byte{2}}, &Checked{1, [32]byte{2}, Token{3}}, &Roll{1, [32]byte{2}, []byte{3}},
 	&Vouch{1, [32]byte{2}, [48]byte{3}}, &WantBlock{1, [32]byte{2}}, &Block{1, []byte{2}},
 	&Value{1, []byte{2}}, &vote, &Quorum{[]Vote{vote, vote, nothing}, []byte{4}}, &Proposal{vote, []byte{2}},
 	&Progress{1, true, 2, false, 3, []byte{4}, []byte{5}},
