@@ -292,7 +292,9 @@ paths:
                   time: {type: string, format: date-time}
                   state:
                     type: string
-                    description: One of waiting, on time, catching up, agreement overdue, agreement stopped and halted.
+                    description: >
+                      One of waiting, on time, catching up, agreement overdue, agreement stopped and halted.
+                      A member without a seat lists no members, and says waiting for a seat, has left or keys replaced.
                   agreement:
                     type: object
                     description: Whether new blocks are being agreed. Rounds go on for some minutes after that stops.
@@ -300,7 +302,7 @@ paths:
                     properties:
                       state: {type: string, description: "One of running, overdue and stopped."}
                       height: {type: integer, description: The next block to be certified.}
-                      rounds_stop_in_ms: {type: integer, description: How long rounds would go on without a new block.}
+                      rounds_stop_in_ms: {type: integer, description: How long rounds would go on without a new block. It is 0 in a halt.}
                       since: {type: string, format: date-time}
                       why: {type: string}
                       resume:

@@ -111,5 +111,8 @@ Checked: %[1]s has no record and waits at height %[2]d. No server that was asked
 		fmt.Fprintf(out, "NOT CHECKED: these members are not heard from, and may hold it: %s.\n",
 			strings.Join(found.Absent, ", "))
 	}
+	if found.ForkWarning != "" {
+		fmt.Fprintf(out, "\n%s\n", found.ForkWarning)
+	}
 	fmt.Fprintln(out)
 }

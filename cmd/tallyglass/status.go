@@ -30,7 +30,8 @@ While members or keys change, two committees may have rounds to open, and each h
 a margin. The view also lists the changes that wait, and the age of each seat's keys.
 
 The exit status is 1 if the beacon has halted, or if agreement on new blocks is
-overdue or has stopped, even though sealed rounds still come.`,
+overdue or has stopped, even though sealed rounds still come. It is also 1 for a
+member whose keys were replaced, and that can therefore never take part again.`,
 		Example: "  tallyglass status --url http://127.0.0.1:7401\n" +
 			"  tallyglass status --min-margin 20 && systemctl restart tallyglass-member",
 		Args: cobra.NoArgs,

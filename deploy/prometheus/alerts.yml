@@ -10,7 +10,7 @@ groups:
           and last_over_time(tallyglass_agreement_stopped[1m]) == 1
         labels: {severity: page}
         annotations:
-          summary: "AGREEMENT HAS STOPPED: rounds stop in {{ $value | humanizeDuration }}"
+          summary: "AGREEMENT HAS STOPPED: rounds {{ if gt $value 0.0 }}stop in {{ $value | humanizeDuration }}{{ else }}have stopped{{ end }}"
 
       - alert: TallyglassAgreementOverdue
         expr: >
@@ -19,7 +19,7 @@ groups:
           unless last_over_time(tallyglass_agreement_stopped[1m]) == 1
         labels: {severity: page}
         annotations:
-          summary: "Agreement is overdue: rounds stop in {{ $value | humanizeDuration }}"
+          summary: "Agreement is overdue: rounds {{ if gt $value 0.0 }}stop in {{ $value | humanizeDuration }}{{ else }}have stopped{{ end }}"
 
       - alert: TallyglassResumeNeeded
         expr: tallyglass_resumes_needed > 0
@@ -67,11 +67,14 @@ groups:
           summary: "Rounds reach {{ $labels.instance }} {{ $value | humanizeDuration }} late"
 
       - alert: TallyglassSealedBufferLow
-        expr: tallyglass_sealed_ahead_seconds < 0.5 * tallyglass_sealed_ahead_least_seconds
+        # In a halt no sealed round is used up, and the halt has an alert of its own.
+        expr: >
+          tallyglass_sealed_ahead_seconds < 0.5 * tallyglass_sealed_ahead_least_seconds
+          unless (tallyglass_halted == 1 or tallyglass_seated == 0)
         for: 20s
         labels: {severity: page}
         annotations:
-          summary: "The sealed rounds run out in {{ $value | humanizeDuration }}"
+          summary: "{{ if gt $value 0.0 }}The sealed rounds run out in {{ $value | humanizeDuration }}{{ else }}Every sealed round is overdue{{ end }}"
 
       - alert: TallyglassFetchingStalled
         expr: min_over_time(tallyglass_member_missing_rounds[1h]) > 0 and delta(tallyglass_member_missing_rounds[1h]) >= 0
@@ -81,11 +84,24 @@ groups:
           summary: "{{ $labels.member }} lacks {{ $value }} rounds, and is not getting them"
 
       - alert: TallyglassNotVoting
-        expr: tallyglass_voting == 0
+        expr: tallyglass_voting == 0 unless tallyglass_seated == 0
         for: 5m
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.instance }} does not vote"
+
+      # A third of the members, if they are dead, fail half a turn for each block.
+      - alert: TallyglassTurnsFailing
+        expr: increase(tallyglass_failed_turns_total[1h]) / clamp_min(delta(tallyglass_certified_height[1h]), 20) > 1
+        labels: {severity: ticket}
+        annotations:
+          summary: '{{ printf "%.1f" $value }} turns of agreement fail for each block'
+
+      - alert: TallyglassKeysReplaced
+        expr: tallyglass_keys_replaced == 1
+        labels: {severity: page}
+        annotations:
+          summary: "The seat of {{ $labels.instance }} has keys that it does not hold"
 
       - alert: TallyglassClockWrong
         expr: abs(tallyglass_clock_error_seconds) > 0.25

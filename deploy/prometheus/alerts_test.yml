@@ -254,3 +254,53 @@ tests:
         eval_time: 32m
         exp_alerts:
           - {exp_labels: {instance: stuck, severity: ticket}, exp_annotations: {summary: 1 renewals or motions wait for a block}}
+
+  - name: rounds that have stopped are not said to stop later
+    interval: 10s
+    input_series:
+      - {series: 'tallyglass_rounds_stop_in_seconds{instance="halted"}', values: 0x9}
+      - {series: 'tallyglass_agreement_stopped{instance="halted"}', values: 1x9}
+      - {series: 'tallyglass_halted{instance="halted"}', values: 1x9}
+      - {series: 'tallyglass_sealed_ahead_seconds{instance="halted"}', values: 24x9}
+      - {series: 'tallyglass_sealed_ahead_least_seconds{instance="halted"}', values: 470x9}
+      - {series: 'tallyglass_sealed_ahead_seconds{instance="recovering"}', values: -26x9}
+      - {series: 'tallyglass_sealed_ahead_least_seconds{instance="recovering"}', values: 470x9}
+    alert_rule_test:
+      - alertname: TallyglassAgreementStopped
+        eval_time: 1m
+        exp_alerts:
+          - {exp_labels: {instance: halted, severity: page}, exp_annotations: {summary: "AGREEMENT HAS STOPPED: rounds have stopped"}}
+      - alertname: TallyglassSealedBufferLow
+        eval_time: 1m
+        exp_alerts:
+          - {exp_labels: {instance: recovering, severity: page}, exp_annotations: {summary: Every sealed round is overdue}}
+
+  - name: replaced keys, but not a newcomer that waits for its seat
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_keys_replaced{instance="bad"}', values: 1x9}
+      - {series: 'tallyglass_keys_replaced{instance="newcomer"}', values: 0x9}
+      - {series: 'tallyglass_seated{instance="newcomer"}', values: 0x9}
+      - {series: 'tallyglass_voting{instance="newcomer"}', values: 0x9}
+      - {series: 'tallyglass_sealed_ahead_seconds{instance="newcomer"}', values: -9000x9}
+      - {series: 'tallyglass_sealed_ahead_least_seconds{instance="newcomer"}', values: 470x9}
+    alert_rule_test:
+      - {alertname: TallyglassNotVoting, eval_time: 8m}
+      - {alertname: TallyglassSealedBufferLow, eval_time: 8m}
+      - alertname: TallyglassKeysReplaced
+        eval_time: 8m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: page}, exp_annotations: {summary: The seat of bad has keys that it does not hold}}
+
+  - name: turns that fail, but not those of dead members
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_failed_turns_total{instance="bad"}', values: 0+2x70}
+      - {series: 'tallyglass_certified_height{instance="bad"}', values: 0+1x70}
+      - {series: 'tallyglass_failed_turns_total{instance="a-third-dead"}', values: 0+0.5x70}
+      - {series: 'tallyglass_certified_height{instance="a-third-dead"}', values: 0+1x70}
+    alert_rule_test:
+      - alertname: TallyglassTurnsFailing
+        eval_time: 65m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: 2.0 turns of agreement fail for each block}}

@@ -44,6 +44,7 @@ func (s *Services) newAgreement(seat *roster.Seat) (a *agreement, err error) {
 	a.order, err = order.New(order.Config{
 		Committee: seat.Committee, Self: seat.Self, Key: seat.Keys.Consensus, Record: seat.Keys.Record,
 		Later: s.laterRecords(seat), Heights: heights, Net: net, Log: s.Log, Seed: s.Seed + 2,
+		Counts: &s.counts,
 	})
 	if err != nil {
 		return nil, err

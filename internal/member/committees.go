@@ -152,7 +152,6 @@ func (s *Services) updateAgreement(head store.Head) error {
 	if old != nil {
 		s.agreement.Store(nil)
 		old.end()
-		s.signedBefore.Add(old.order.Signed())
 	}
 	if seat == nil {
 		return nil
@@ -164,7 +163,7 @@ func (s *Services) updateAgreement(head store.Head) error {
 
 // eraseOldKeys erases the keys that no round can need any more.
 func (s *Services) eraseOldKeys() error {
-	s.warnIfStranded()
+	standing := s.monitor.Standing() // which only the keys can tell
 	for _, set := range s.roster.Sets() {
 		if !s.mayErase(set) {
 			continue
@@ -179,24 +178,10 @@ func (s *Services) eraseOldKeys() error {
 		s.reveal.Forget()
 	}
 	if len(s.roster.Sets()) == 0 {
+		s.Log.Info("this member holds no keys any more, and stops for good", "why", standing.Kind)
 		return errLeft
 	}
 	return nil
-}
-
-// warnIfStranded is for a member that was away while it lost its seat. The others
-// have closed its links, so it can never fetch the rounds that would let it erase its keys.
-func (s *Services) warnIfStranded() {
-	newest := s.Chain.Newest()
-	overdue := s.Chain.RoundAt(s.Now()) > newest.FirstRound(newest.Since)+unlinkAfter
-	if newest.Number == 0 || !overdue || s.roster.SeatIn(newest) != nil || len(s.transport.Peers()) > 0 {
-		return
-	}
-	s.strandedLog.Do(func() {
-		s.Log.Warn("these keys have no seat and no links; unless a request is to give them one, "+
-			"stop this member and erase them by hand once the beacon has passed the round named here",
-			"round", newest.FirstRound(newest.Since)+EraseAfter)
-	})
 }
 
 // mayErase is false for keys that have never had a seat. They can forge nothing, and may yet get one.

@@ -17,21 +17,13 @@ func (s *Services) Condition() wire.Condition {
 		Ready:         s.backfill.Ready() || notBegun,
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
+		Resumed:       a != nil && a.order.ResumedAt() > certified,
 	}
 }
 
 func (s *Services) voting() bool {
 	a := s.agreement.Load()
 	return a != nil && a.order.Voting()
-}
-
-// votesSigned counts since the start.
-func (s *Services) votesSigned() uint64 {
-	signed := s.signedBefore.Load()
-	if a := s.agreement.Load(); a != nil {
-		signed += a.order.Signed()
-	}
-	return signed
 }
 
 // missingRounds counts the rounds that lack the kind of record of which most is missing.

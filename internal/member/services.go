@@ -13,7 +13,6 @@ import (
 
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/time/rate"
 
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/backfill"
@@ -21,6 +20,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/evidence"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/monitor"
+	"tallyglass.example/tallyglass/internal/member/order"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -64,15 +64,14 @@ type Services struct {
 	monitor   *monitor.Monitor
 	evidence  *evidence.Store
 
-	agreement    atomic.Pointer[agreement] // nil unless the member has a seat at the next height
-	signedBefore atomic.Uint64             // votes, in earlier agreements
+	agreement atomic.Pointer[agreement] // nil unless the member has a seat at the next height
+	counts    order.Counts              // of all agreements
 
 	// For the goroutine that follows the committees.
 	keyFolder      keyFolder
 	linkedSeats    []*roster.Seat
 	linkedPressing []*roster.Seat
 	linkedNewest   *spec.Committee
-	strandedLog    rate.Sometimes
 }
 
 // OpenServices takes hold of a member's files. It ignores what cfg says of
@@ -89,7 +88,6 @@ func OpenServices(cfg Config, transport Transport) (*Services, error) {
 	cfg.Seed = cmp.Or(cfg.Seed, mathrand.Uint64())
 	s := &Services{Config: cfg, transport: transport, roster: roster.New()}
 	s.lock = flock.New(filepath.Dir(cfg.Record), flock.SetFlag(os.O_RDONLY)) // a file for the lock could be damaged
-	s.strandedLog.Interval = time.Hour
 	if err := s.loadKeys(); err != nil {
 		return nil, err
 	}
@@ -113,7 +111,8 @@ func (s *Services) loadKeys() error {
 		return err
 	}
 	if len(s.roster.Sets()) == 0 {
-		return fmt.Errorf("%s holds no keys; name the folder that \"tallyglass keygen\" made", dir)
+		return fmt.Errorf("%s holds no keys; a member that has left erases them, and is not to be started again; "+
+			"otherwise name the folder that \"tallyglass keygen\" made", dir)
 	}
 	return nil
 }
@@ -144,10 +143,6 @@ func (s *Services) build() error {
 		s.out, s.Deliver = s.Links(s.out, s.Deliver)
 	}
 	head := s.store.Head()
-	if len(s.liveSeats(head)) == 0 {
-		s.Log.Warn("these keys have no seat in the committees known so far, so the member waits for one; " +
-			"if it should have one already, check the keys folder and the genesis file")
-	}
 	s.evidence = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
 	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir), log: s.Log}
 	s.changes = changes.New(changes.Config{
@@ -189,7 +184,6 @@ func (s *Services) Run(ctx context.Context) error {
 	if err := g.Wait(); !errors.Is(err, errLeft) {
 		return err
 	}
-	s.Log.Info("this member has left the beacon, and holds no keys any more")
 	return nil
 }
 

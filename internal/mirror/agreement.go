@@ -7,6 +7,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
@@ -35,9 +36,14 @@ func (m *mirror) watchAgreement(ctx context.Context) error {
 	// A seal shows that the block after it is certified.
 	timer := status.NewBlockTimer(m.Chain, m.store.Head().Sealed+1, m.Now())
 	var alarms status.AgreementLog
+	round, roundAt := m.store.Head().Round, time.Now()
 	for alarmingTicks := 0; delay.Sleep(ctx, time.Second); {
 		head := m.store.Head()
-		a := timer.Judge(m.Now(), head.Sealed+1, head.Round)
+		if head.Round != round {
+			round, roundAt = head.Round, time.Now()
+		}
+		halted := !api.OnTime(m.Chain, round, m.Now()) && time.Since(roundAt) > status.HaltAfter(m.Chain)
+		a := timer.Judge(m.Now(), head.Sealed+1, round, halted)
 		switch {
 		case !a.Alarming():
 			alarmingTicks = 0

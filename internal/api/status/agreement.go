@@ -25,7 +25,7 @@ type Agreement struct {
 	State string `json:"state"`
 	// Height is that of the next block to be certified.
 	Height uint64 `json:"height"`
-	// LeftMS is how long rounds would go on if no block were agreed any more.
+	// LeftMS is how long rounds would go on if no block were agreed any more. In a halt it is zero.
 	LeftMS int64 `json:"rounds_stop_in_ms"`
 
 	Since  time.Time `json:"since,omitzero"`
@@ -54,7 +54,7 @@ func (a Agreement) left() time.Duration { return millis(a.LeftMS).Round(time.Sec
 
 func (a Agreement) timeLeft() string {
 	if a.LeftMS <= 0 {
-		return "no sealed round is left"
+		return "rounds have stopped"
 	}
 	return fmt.Sprintf("rounds stop in %v", a.left())
 }
@@ -96,8 +96,9 @@ func NewBlockTimer(chain *spec.Chain, certified uint64, now time.Time) *BlockTim
 	return t
 }
 
-// Judge takes the newest certified height and the newest round. Call it every second.
-func (t *BlockTimer) Judge(now time.Time, certified, round uint64) Agreement {
+// Judge takes the newest certified height and the newest round, and whether rounds have stopped coming.
+// Call it every second.
+func (t *BlockTimer) Judge(now time.Time, certified, round uint64, halted bool) Agreement {
 	s := schedule.OfCommittee(t.chain.CommitteeOfHeight(certified + 1))
 	start := s.Due(s.RoundsThrough(certified) + 1).Add(-s.Lookahead())
 	// A height begins once the round that was due at its start is open. So after a halt
@@ -109,7 +110,10 @@ func (t *BlockTimer) Judge(now time.Time, certified, round uint64) Agreement {
 	if !t.movedAt.IsZero() {
 		waited = min(waited, time.Since(t.movedAt))
 	}
-	a := Agreement{State: Running, Height: certified + 1, LeftMS: t.left(now, certified, round).Milliseconds()}
+	a := Agreement{State: Running, Height: certified + 1}
+	if !halted { // sealed rounds are of no use if too few members are up to open them
+		a.LeftMS = t.left(now, certified, round).Milliseconds()
+	}
 	switch worst := s.WorstHeight(); {
 	case waited > worst:
 		a.State, a.Why = Stopped, "that is longer than faulty members could make a block take"
@@ -154,11 +158,30 @@ func (r Report) Advice() (steps []string) {
 	if absent > 0 {
 		condition = "If that fails or is not enough, operators agree"
 	}
-	return append(steps,
+	steps = append(steps,
 		"If most members have lost their data too, first run \"tallyglass restore\" on one of them.",
 		fmt.Sprintf("%s on exactly %d of the members that have no record. The others return by themselves afterwards.",
 			condition, a.Resume.Needed),
-		fmt.Sprintf("Each of those %d runs, beside its running member: "+
-			"tallyglass resume --keys DIR --height %d --url ITS_API --url A_MIRROR", a.Resume.Needed, a.Height),
 	)
+	if warning := r.ForkWarning(a.Resume.Needed); warning != "" {
+		steps = append(steps, warning)
+	}
+	return append(steps, fmt.Sprintf("Each of those %d runs, beside its running member: "+
+		"tallyglass resume --keys DIR --height %d --url ITS_API --url A_MIRROR", a.Resume.Needed, a.Height))
+}
+
+// ForkWarning says that so many more resumes would be enough for a fork, or is empty if they would not.
+//
+// Two quorums have 2q − n members in common. A fork needs all of those to vote twice, which only colluders and
+// resumed members do. Colluders can bring the advice to resume about, by saying that they have lost their records too.
+func (r Report) ForkWarning(more int) string {
+	size := len(r.Members)
+	resumed := more + len(r.Names(func(m Member) bool { return m.Says != nil && m.Says.Resumed }))
+	colluders := max(0, 2*r.Quorum-size-resumed)
+	if colluders > spec.Faults(size) {
+		return ""
+	}
+	return fmt.Sprintf("WARNING: that is enough for a fork. With %d resumed at this height, %d colluders could give "+
+		"its rounds two values, and they may only be pretending to have lost their records. So first ask the "+
+		"operator of each member without a record how it was lost. Waiting loses no round.", resumed, colluders)
 }

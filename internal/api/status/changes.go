@@ -35,11 +35,7 @@ func ageText(age time.Duration) string {
 
 func (r Report) writeMargin(w io.Writer) {
 	const counts = "%d (%d of %d members take part, and %d are needed)"
-	switch {
-	case r.ViewOf == NoSeat:
-		fmt.Fprintln(w, "margin\tunknown, since these keys have no seat in a committee that has rounds to open")
-		return
-	case len(r.Committees) < 2:
+	if len(r.Committees) < 2 {
 		fmt.Fprintf(w, "margin\t"+counts+"\n", r.Margin, r.Quorum+r.Margin, len(r.Members), r.Quorum)
 		return
 	}
@@ -59,8 +55,12 @@ func (r Report) writeMargin(w io.Writer) {
 }
 
 func (r Report) writeChanges(w io.Writer) {
-	if len(r.Committees) == 1 && r.Committees[0].LastRound > 0 {
-		fmt.Fprintf(w, "leaving\t%s has a seat only through round %d\n", r.ViewOf, r.Committees[0].LastRound)
+	if r.Standing != nil {
+		label := "seat"
+		for _, line := range wrap(r.Standing.String(), bannerWidth) {
+			fmt.Fprintf(w, "%s\t%s\n", label, strings.TrimSpace(line))
+			label = ""
+		}
 	}
 	for _, request := range r.Requests {
 		if request.Refused == "" {

@@ -31,6 +31,12 @@ const (
 	ListenTicks = 6
 )
 
+// HaltAfter returns for how long no round must have come, for that to be a halt. It is longer
+// than any gap between a sound member's shares, even while overdue rounds are paced.
+func HaltAfter(chain *spec.Chain) time.Duration {
+	return max(5*time.Second, 2*chain.Period()+time.Second)
+}
+
 // The states of a beacon.
 const (
 	Waiting    = "waiting" // for the first round to be due
@@ -86,9 +92,12 @@ type Report struct {
 	// Committees are those with unopened rounds in which ViewOf has a seat, oldest first. Margin is the least of theirs.
 	Committees []Committee `json:"committees,omitempty"`
 	Requests   []Request   `json:"requests,omitempty"`
+	// Standing is nil if ViewOf has a seat in the newest committee.
+	Standing *Standing `json:"standing,omitempty"`
 }
 
-// NoSeat is the ViewOf of a member that is waiting for its keys to be given a seat.
+// NoSeat is the ViewOf of a member that has no view, since it has yet to get a seat or has lost it. Its report
+// has a Standing, and no Members.
 const NoSeat = "(no seat)"
 
 // A Committee tells how near one committee is to failing its rounds.
@@ -142,6 +151,7 @@ type Claims struct {
 	Ready         bool   `json:"ready"`
 	HasRecord     bool   `json:"has_record"`
 	Votes         bool   `json:"votes"`
+	Resumed       bool   `json:"resumed"`
 }
 
 // TakesPart reports whether a member counts towards the margin.
@@ -171,9 +181,11 @@ func (r Report) Absent() []string { return r.Names(func(m Member) bool { return 
 // complete counts the members that take part and hold all of the past.
 func (r Report) complete() int { return len(r.Names(func(m Member) bool { return m.State == OK })) }
 
-// Alarm says why rounds have stopped or are about to, or returns nil.
+// Alarm says why rounds have stopped or are about to, or why ViewOf can never take part again, or returns nil.
 func (r Report) Alarm() error {
 	switch {
+	case r.State == KeysReplaced:
+		return errors.New("this member's keys were replaced")
 	case r.Agreement.Alarming():
 		return errors.New(r.Agreement.verdict() + ": " + r.Agreement.timeLeft())
 	case r.Halt != nil:
@@ -206,12 +218,16 @@ func (r Report) JSON() []byte {
 // Parse reads a report from a server that may lie. What it returns is safe to print.
 func Parse(data []byte) (r Report, err error) {
 	err = json.Unmarshal(data, &r)
-	if err != nil || r.ViewOf == "" || r.Relays < 0 || len(r.Members) == 0 || len(r.Members) > spec.MaxMembers {
+	empty := len(r.Members) == 0 && r.Standing == nil
+	if err != nil || r.ViewOf == "" || r.Relays < 0 || empty || len(r.Members) > spec.MaxMembers {
 		return Report{}, fmt.Errorf("%w answer: it is not a status report", spec.ErrMalformed)
 	}
 	texts := []string{r.ViewOf, r.State, r.Agreement.State, r.Agreement.Why}
 	if resume := r.Agreement.Resume; resume != nil {
 		texts = append(texts, resume.Candidates...)
+	}
+	if r.Standing != nil {
+		texts = append(texts, r.Standing.Name)
 	}
 	if r.Halt != nil {
 		texts = append(append(texts, r.Halt.Why), r.Halt.Missing...)

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"fmt"
+	"io"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -23,6 +24,20 @@ func (r Report) Table() string {
 		fmt.Fprint(w, ", passed on by a mirror")
 	}
 	fmt.Fprintf(w, "\nstate\t%s\n", r.State)
+	if r.ViewOf == NoSeat {
+		r.writeChanges(w)
+	} else {
+		r.writeView(w)
+	}
+	w.Flush()
+	var lines []string
+	for line := range strings.Lines(b.String()) {
+		lines = append(lines, strings.TrimRight(line, " \n")+"\n")
+	}
+	return strings.Join(lines, "")
+}
+
+func (r Report) writeView(w io.Writer) {
 	fmt.Fprintf(w, "round\t%d, lag %v\n", r.Round, millis(r.LagMS))
 	if r.SealedRound > r.Round && r.SealedAheadMS > 0 {
 		fmt.Fprintf(w, "sealed\tthrough round %d, %v ahead\n", r.SealedRound, millis(r.SealedAheadMS).Round(time.Second))
@@ -48,12 +63,6 @@ func (r Report) Table() string {
 			fmt.Fprintln(w, r.row(m))
 		}
 	}
-	w.Flush()
-	var lines []string
-	for line := range strings.Lines(b.String()) {
-		lines = append(lines, strings.TrimRight(line, " \n")+"\n")
-	}
-	return strings.Join(lines, "")
 }
 
 const (

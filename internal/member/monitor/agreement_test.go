@@ -38,7 +38,7 @@ func TestAgreementThatIsStuckForNoVisibleReasonIsNoticedWithMinutesLeft(t *testi
 		if miss := took + more - left; miss < 0 || miss > 8*time.Second {
 			s.t.Errorf("%v were said to be left, and the halt showed after %v", left, took+more)
 		}
-		if !strings.HasPrefix(r.Table(), "!!! AGREEMENT HAS STOPPED: no sealed round is left") || r.Agreement.Resume != nil {
+		if !strings.HasPrefix(r.Table(), "!!! AGREEMENT HAS STOPPED: rounds have stopped") || r.Agreement.Resume != nil {
 			s.t.Error(r.Table())
 		}
 		s.stick(false)
@@ -78,6 +78,45 @@ func TestLostRecordsAreExplainedWithinSeconds(t *testing.T) {
 		s.set(actor{}, 1, 2, 3, 4)
 		s.until(status.OnTime, 2*time.Second)
 	})
+}
+
+func TestAHaltIsNotAnnouncedAsStillToCome(t *testing.T) {
+	play(t, func(s *stage) {
+		s.stick(true)
+		s.set(actor{dead: true}, 4, 5, 6)
+		r := s.run(60)
+		if r.SealedRound <= r.Round || r.Agreement.LeftMS != 0 || !strings.HasPrefix(r.Table(), "!!! AGREEMENT HAS STOPPED: rounds have stopped") {
+			s.t.Error(r.Table())
+		}
+	})
+}
+
+// Members 5 and 6 collude, and only say that they have lost their records. One honest loss then has the
+// status ask for one resume, and a fork of seven members takes just those three.
+func TestAdviceThatColludersCanBringAboutWarnsOfAFork(t *testing.T) {
+	play(t, func(s *stage) {
+		s.stick(true)
+		s.set(actor{recordless: true}, 1, 5, 6)
+		r := s.run(10)
+		if advice := strings.Join(r.Advice(), " "); !strings.Contains(advice, "exactly 1 ") ||
+			!strings.Contains(advice, "enough for a fork. With 1 resumed at this height, 2 colluders") {
+			s.t.Error(r.Table())
+		}
+	})
+}
+
+func TestAForkOf120TakesThreeResumesHoweverTheyAreSpread(t *testing.T) {
+	for earlier := range 4 {
+		r := status.Report{Quorum: 81, Members: make([]status.Member, 120)}
+		for i := range earlier {
+			r.Members[i].Says = &status.Claims{Resumed: true}
+		}
+		for more := 1; more <= 4; more++ {
+			if warning := r.ForkWarning(more); (warning != "") != (earlier+more >= 3) {
+				t.Errorf("%d resumes after %d: %q", more, earlier, warning)
+			}
+		}
+	}
 }
 
 // Each resume too many is a step towards a fork.
@@ -158,16 +197,16 @@ func TestTheTimerAfterAHalt(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		time.Sleep(time.Hour)
 		// Height 11 begins when round 151 is open.
-		if a := status.NewBlockTimer(c, 10, time.Now()).Judge(time.Now(), 10, 151); a.State != status.Stopped {
+		if a := status.NewBlockTimer(c, 10, time.Now()).Judge(time.Now(), 10, 151, false); a.State != status.Stopped {
 			t.Errorf("a server that starts long after the height did says %+v", a)
 		}
 		timer := status.NewBlockTimer(c, 10, time.Now())
-		if a := timer.Judge(time.Now(), 10, 150); a.Alarming() {
+		if a := timer.Judge(time.Now(), 10, 150, false); a.Alarming() {
 			t.Errorf("while the members wait for a round: %+v", a)
 		}
 		for certified := uint64(10); certified < 20; certified++ {
 			time.Sleep(20 * time.Second)
-			if a := timer.Judge(time.Now(), certified, c.RoundsThrough(certified-2)); a.Alarming() || a.LeftMS == 0 {
+			if a := timer.Judge(time.Now(), certified, c.RoundsThrough(certified-2), false); a.Alarming() || a.LeftMS == 0 {
 				t.Errorf("while they work off the backlog: %+v", a)
 			}
 		}

@@ -6,6 +6,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // seats returns this member's seats in the committees that have rounds after the given one, oldest first.
@@ -49,12 +50,37 @@ func (mon *Monitor) describeCommittees(r *status.Report, seats []*roster.Seat, l
 	}
 }
 
-// describeUnseated is for a member that has yet to get its seat, or has opened its last round. It judges nothing.
-func (mon *Monitor) describeUnseated(r *status.Report) {
-	c := mon.Chain.Newest()
-	r.ViewOf, r.State, r.Quorum = status.NoSeat, status.Waiting, c.Quorum()
-	r.Agreement = status.Agreement{State: status.Running, Height: mon.Head().Certified + 1}
-	for _, m := range c.Members {
-		r.Members = append(r.Members, status.Member{Name: m.Name, State: status.Unreachable})
+// Standing returns nil for a member that has a seat in the newest committee.
+func (mon *Monitor) Standing() *status.Standing {
+	seat := mon.Roster.LastSeat(mon.Chain)
+	if seat == nil {
+		return &status.Standing{Kind: status.AwaitingSeat}
 	}
+	return StandingOf(seat.Committee, seat.Name())
+}
+
+// StandingOf is [Monitor.Standing] for keys whose last seat was in a given committee.
+func StandingOf(last *spec.Committee, name string) *status.Standing {
+	newest := last.Chain().Newest()
+	if last.Number == newest.Number {
+		return nil
+	}
+	standing := &status.Standing{Kind: status.Left, Name: name, LastRound: schedule.LastRound(last)}
+	if _, seated := newest.Find(name); seated {
+		standing.Kind = status.KeysReplaced
+	}
+	return standing
+}
+
+// stranded reports whether a member has lost both its seat and its links, as when it is started from an old backup.
+// It lacks rounds because nobody talks to it any more, and must not take that for a halt.
+func (mon *Monitor) stranded(standing *status.Standing, linked []int) bool {
+	over := standing != nil && mon.Chain.RoundAt(mon.Now()) > standing.LastRound
+	return over && len(linked) <= mon.Chain.Newest().Faults()
+}
+
+// describeUnseated is for a member that has no view of the beacon. It judges nothing, and so lists nobody.
+func (mon *Monitor) describeUnseated(r *status.Report) {
+	r.ViewOf, r.State, r.Members = status.NoSeat, r.Standing.Kind, []status.Member{}
+	r.Agreement = status.Agreement{State: status.Running, Height: mon.Head().Certified + 1}
 }

@@ -17,11 +17,20 @@ type logged struct {
 	missing []string
 	halted  bool
 
+	standing status.Standing
+
 	agreement status.AgreementLog
 }
 
 // log says nothing in health, and a line a change otherwise.
 func (mon *Monitor) log(r *status.Report) {
+	if r.Standing != nil && *r.Standing != mon.logged.standing {
+		mon.logged.standing = *r.Standing
+		mon.Log.Warn(r.Standing.String())
+	}
+	if r.ViewOf == status.NoSeat {
+		return
+	}
 	mon.logged.agreement.Log(mon.Log, r.Agreement, "advice", strings.Join(r.Advice(), " "))
 	switch {
 	case r.Halt != nil && !mon.logged.halted:

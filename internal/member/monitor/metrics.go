@@ -19,6 +19,9 @@ var (
 	clockError = describe("clock_error_seconds", "How far this clock is ahead of the median member's.")
 	halted     = describe("halted", "1 if this member has listened for long enough, and no round came.")
 
+	seated       = describe("seated", "0 while this member has no seat, and so no view of the beacon.")
+	keysReplaced = describe("keys_replaced", "1 if this member's seat has been given keys that it does not hold.")
+
 	resumesNeeded = describe("resumes_needed", "How many members must resume for agreement to go on.")
 
 	committeeMargin = describe("committee_margin", "The margin of a committee that has rounds to open.", "committee")
@@ -36,7 +39,7 @@ var (
 func (mon *Monitor) Describe(out chan<- *prometheus.Desc) {
 	status.DescribeAgreement(out)
 	for _, d := range []*prometheus.Desc{
-		margin, faults, lag, clockError, halted, resumesNeeded, committeeMargin, changesPending,
+		margin, faults, lag, clockError, halted, seated, keysReplaced, resumesNeeded, committeeMargin, changesPending,
 		memberKeyAge, memberOK, memberMissing, memberClock, memberVersion, memberEvidence,
 	} {
 		out <- d
@@ -49,6 +52,11 @@ func (mon *Monitor) Collect(out chan<- prometheus.Metric) {
 		out <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, labels...)
 	}
 	r := mon.Report()
+	gauge(seated, status.GaugeOf(r.ViewOf != status.NoSeat))
+	gauge(keysReplaced, status.GaugeOf(r.Standing != nil && r.Standing.Kind == status.KeysReplaced))
+	if r.ViewOf == status.NoSeat {
+		return
+	}
 	gauge(margin, float64(r.Margin))
 	gauge(faults, float64(len(r.Members)-r.Quorum))
 	gauge(lag, float64(r.LagMS)/1000)

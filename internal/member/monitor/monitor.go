@@ -3,6 +3,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -37,8 +38,8 @@ type Config struct {
 	LinkedAt  func(peer int) time.Time // when its present link came up, or zero
 	Refused   func(peer int) error
 	Evidence  func(name string) []string
-	Requests  func() []status.Request // optional
-	Now       func() time.Time        // the wall clock; intervals are by the monotonic one
+	Requests  func() []status.Request
+	Now       func() time.Time // the wall clock; intervals are by the monotonic one
 	Log       *slog.Logger
 }
 
@@ -74,7 +75,7 @@ type Monitor struct {
 func New(cfg Config) *Monitor {
 	certified := cfg.Condition().Certified
 	mon := &Monitor{
-		Config: cfg, started: cfg.Now(), maxShareGap: max(5*time.Second, 2*cfg.Chain.Period()+time.Second),
+		Config: cfg, started: cfg.Now(), maxShareGap: status.HaltAfter(cfg.Chain),
 		round: cfg.Head().Round, storedAt: time.Now(), tickedAt: time.Now(),
 		toListen: status.ListenTicks, pauseAllowed: true, alarmingSince: cfg.Now(),
 		heights: slices.Repeat([]uint64{certified}, status.ListenTicks),
@@ -158,12 +159,13 @@ func (mon *Monitor) tick(linked []int) {
 	defer mon.mu.Unlock()
 	mon.notePause()
 	mon.tickedAt = time.Now()
-	if len(mon.seats(mon.round)) > 0 { // a newcomer can hear nobody until it has its seat
-		mon.toListen = max(0, mon.toListen-1)
-	}
+	mon.toListen = max(0, mon.toListen-1)
 	mon.countMissedShares()
 	mon.sendHeartbeats(linked)
 	r, suspected := mon.report(linked)
+	if r.ViewOf == status.NoSeat {
+		mon.toListen = status.ListenTicks // it can hear nobody until it has a seat
+	}
 	mon.heights = append(mon.heights[1:], r.Agreement.Height-1)
 	mon.height.Store(r.Agreement.Height - 1)
 	if suspected.Alarming() {
@@ -185,13 +187,14 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 		Time:  status.Timestamp(now), Started: status.Timestamp(mon.started),
 		State: mon.state(overdue), Round: mon.round, LagMS: max(0, mon.lag, overdue).Milliseconds(),
 		SealedRound: sealed, SealedAheadMS: c.Due(sealed).Sub(now).Milliseconds(),
-	}
-	if mon.Requests != nil {
-		r.Requests = mon.Requests()
+		Requests: mon.Requests(),
 	}
 	mon.self.describeSelf(mon.Condition(), mon.height.Load())
 	seats := mon.seats(mon.round)
-	if len(seats) == 0 {
+	r.Standing = mon.Standing()
+	// The standing is read last, so it is nil with no seats only if keys have come between the two.
+	if len(seats) == 0 || mon.stranded(r.Standing, linked) {
+		r.Standing = cmp.Or(r.Standing, &status.Standing{Kind: status.AwaitingSeat})
 		mon.describeUnseated(r)
 		return r, r.Agreement
 	}
@@ -202,8 +205,8 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 		weakest := slices.MinFunc(r.Committees, func(a, b status.Committee) int { return a.Margin - b.Margin })
 		r.Halt = &status.Halt{Since: status.Timestamp(since), Why: explain(r, weakest), Missing: weakest.Missing}
 	}
-	suspected = mon.timer.Judge(now, mon.newestHeight(r), mon.round)
-	if seats[len(seats)-1].Number == c.Newest().Number { // a leaver does not see who votes
+	suspected = mon.timer.Judge(now, mon.newestHeight(r), mon.round, r.State == status.Halted)
+	if r.Standing == nil { // a leaver does not see who votes
 		suspected = countVotes(r, suspected, now.After(c.Due(1)))
 	}
 	if suspected.Since.IsZero() || suspected.Since.After(mon.alarmingSince) {

@@ -186,7 +186,8 @@ func play(t *testing.T, scene func(*stage)) {
 			s.monitors = append(s.monitors, New(Config{
 				Chain: chain(), Roster: roster.New(keys.Set{Private: network().Keys[i]}), Net: seat{s, i}, Head: s.head, Log: log,
 				Condition: seat{s, i}.condition, LinkedAt: seat{s, i}.linkedAt, Evidence: func(string) []string { return nil },
-				Now: func() time.Time { return time.Now().Add(s.actor(i).skew) },
+				Requests: func() []status.Request { return nil },
+				Now:      func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {
 					return map[bool]error{true: errors.New("it speaks wire version 9")}[s.actor(member).otherVersion]
 				},
@@ -346,6 +347,11 @@ func TestANewcomerDoesNotCryHalt(t *testing.T) {
 		newcomer := New(cfg)
 		go newcomer.Run(s.t.Context())
 		s.run(60)
+		if table := newcomer.Report().Table(); !strings.Contains(table, status.AwaitingSeat) || strings.Contains(table, "MEMBER") ||
+			strings.Count(log.String(), "\n") != 1 {
+			t.Errorf("it logged %q, and says\n%s", &log, table)
+		}
+		log.Reset()
 		cfg.Roster.Add(keys.Set{Private: network().Keys[0]})
 		if s.run(4); newcomer.Report().State != status.CatchingUp || log.Len() > 0 {
 			t.Errorf("it is %s, and logged %q", newcomer.Report().State, &log)
@@ -354,6 +360,37 @@ func TestANewcomerDoesNotCryHalt(t *testing.T) {
 			t.Errorf("with no link after all, it is %s", newcomer.Report().State)
 		}
 	})
+}
+
+// The member is started from an old backup, long after it lost its seat. It learns the lineage, and gets no link.
+func TestAMemberWithoutItsSeatIsToldWhyAndDoesNotCryHalt(t *testing.T) {
+	for want, change := range map[string]func(*chaintest.Network) spec.Changes{
+		status.KeysReplaced: func(n *chaintest.Network) spec.Changes { return spec.Changes{Renewals: n.Renew(2, 0)} },
+		status.Left: func(n *chaintest.Network) spec.Changes {
+			return spec.Changes{Motion: n.Move([]string{n.Members[0].Name}, nil)}
+		},
+	} {
+		changed := chaintest.New(1, 7, chain().Params)
+		changed.Change(2, change(changed))
+		play(t, func(s *stage) {
+			s.set(actor{dead: true}, 0)
+			s.run(600)
+			var log bytes.Buffer
+			cfg := s.monitors[0].Config
+			cfg.Chain, cfg.Log = changed.Chain, slog.New(slog.NewTextHandler(&log, nil))
+			cfg.Roster, cfg.Head = roster.New(keys.Set{Private: changed.Keys[0]}), func() store.Head { return store.Head{} }
+			old := New(cfg)
+			go old.Run(s.t.Context())
+			s.run(120)
+			r, err := status.Parse(old.JSON())
+			if err != nil || r.State != want || (r.Alarm() != nil) != (want == status.KeysReplaced) || r.Agreement.Alarming() {
+				t.Errorf("%v:\n%s", err, r.Table())
+			}
+			if strings.Count(log.String(), "\n") != 1 || !strings.Contains(log.String(), "after round") {
+				t.Errorf("it logged %q", &log)
+			}
+		})
+	}
 }
 
 func TestAMemberThatWakesIntoAHaltSaysSo(t *testing.T) {

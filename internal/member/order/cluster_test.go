@@ -100,7 +100,7 @@ func (m *member) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := chaintest.Must(New(Config{
 		Committee: m.committee(), Self: m.id, Key: m.Keys[m.id].Consensus, Record: m.record, Heights: heightdir.Dir(m.dir),
-		Later: m.waiting, Net: m, Log: slog.New(slog.DiscardHandler),
+		Later: m.waiting, Net: m, Log: slog.New(slog.DiscardHandler), Counts: new(Counts),
 	}))
 	ended := make(chan error, 1)
 	m.locked(func() {

@@ -64,6 +64,13 @@ type Config struct {
 	Net     wire.Network
 	Log     *slog.Logger
 	Seed    uint64 // picks which peers are told of progress
+	Counts  *Counts
+}
+
+// Counts are for metrics. Each committee's service adds to the same ones.
+type Counts struct {
+	Votes       atomic.Uint64 // that this member has signed
+	FailedTurns atomic.Uint64 // that it has seen end without a decision
 }
 
 // A Service orders values, on one goroutine.
@@ -100,7 +107,7 @@ func New(cfg Config) (*Service, error) {
 	c := NewCommittee(cfg.Committee)
 	s := &Service{
 		Config: cfg, committee: c, schedule: schedule.OfCommittee(cfg.Committee),
-		signer:   &signer{committee: c, self: cfg.Self, key: cfg.Key, path: cfg.Record},
+		signer:   &signer{committee: c, self: cfg.Self, key: cfg.Key, path: cfg.Record, signed: &cfg.Counts.Votes},
 		messages: inbox.New(cfg.Committee.Size()), wake: make(chan struct{}, 1),
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
 		poll:   newPoll(), lastVotes: make([]wire.Vote, cfg.Committee.Size()),
@@ -163,8 +170,8 @@ func (s *Service) Voting() bool { return s.voting.Load() }
 // HasRecord reports whether the member has a signing record.
 func (s *Service) HasRecord() bool { return s.signer.state().exists }
 
-// Signed counts the votes signed since the start.
-func (s *Service) Signed() uint64 { return s.signer.signed.Load() }
+// ResumedAt returns the height at which an operator resumed the member, or zero.
+func (s *Service) ResumedAt() uint64 { return s.signer.state().Resumed }
 
 // Run returns nil when ctx ends. It returns an error if the disk fails or the
 // engine dies, and the process must then end too.
@@ -186,6 +193,7 @@ func (s *Service) Run(ctx context.Context, app Application) error {
 			return nil
 		case err = <-died:
 		case v := <-views:
+			s.Counts.FailedTurns.Add(uint64(v.turn - min(v.turn, s.height.view.turn)))
 			s.height.view = v
 		case <-timer.C:
 		case <-s.wake:

@@ -445,3 +445,36 @@ func TestAnUnreadableLogCostsOnlyTime(t *testing.T) {
 		c.decide(1, 2*time.Second)
 	})
 }
+
+// Member 3 colludes. Member 0 decides with it and with member 1, and is then cut off. Member 1 loses its record, and is
+// resumed. This is the fork of which the status and the command warn: with four members, one resume is enough.
+func TestAResumedMemberAndAColluderCanDecideASecondValue(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		support := func(from, _ int, m wire.Message) bool {
+			if v, ok := m.(*wire.Vote); ok {
+				same := NewCommittee(c.Chain.Committee(0)).Sign(3, c.Keys[3].Consensus, v.Ballot)
+				go c.members[from].service.Deliver(c.members[from].ctx, 3, &same, 100)
+			}
+			if question, ok := m.(*wire.Poll); ok {
+				go c.members[from].service.Deliver(c.members[from].ctx, 3, &wire.PollReply{Nonce: question.Nonce}, 100)
+			}
+			return false
+		}
+		c.dropWhen(support)
+		c.start(0, 1)
+		first := c.decide(1, time.Minute)
+		c.members[0].crash()
+		c.members[1].crash()
+		c.members[1].wipe()
+		os.Remove(c.members[1].record)
+		c.locked(func() { clear(c.decided); clear(c.signed) }) // or the cluster would fail the test
+		signstate.Resume(c.members[1].record, 1)
+		c.start(1, 2)
+		if second := c.decide(1, 10*time.Minute); second == first {
+			t.Errorf("both decided %q", first)
+		}
+		if s := c.members[1].service; s.ResumedAt() != 1 || s.Counts.FailedTurns.Load() != 1 {
+			t.Errorf("it resumed at %d, and saw %d turns fail, of which member 0's must have", s.ResumedAt(), s.Counts.FailedTurns.Load())
+		}
+	})
+}

@@ -23,7 +23,7 @@ type signer struct {
 	self      int
 	key       ed25519.PrivateKey
 	path      string
-	signed    atomic.Uint64
+	signed    *atomic.Uint64
 
 	mu   sync.Mutex
 	held signerState

@@ -43,6 +43,9 @@ func (f *findings) add(check string, grade Grade, format string, args ...any) {
 
 // beacon passes on what a member says of the whole beacon.
 func (f *findings) beacon(r status.Report) {
+	if r.ViewOf == status.NoSeat {
+		return // the check of its keys says why
+	}
 	if alarm := r.Alarm(); alarm != nil {
 		f.add("beacon", Fail, "%v, as %s sees it; tallyglass status says what to do", alarm, r.ViewOf)
 	} else {

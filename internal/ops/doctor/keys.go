@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/member/monitor"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -66,10 +66,11 @@ func awaitsSeat(dir string, chain *spec.Chain) bool {
 func (f *findings) seat(seat *ceremony.Seat) {
 	c := seat.Committee
 	since := c.Due(c.FirstRound(c.KeysSince(seat.Number)))
-	switch {
-	case c != c.Chain().Newest():
-		f.add("keys", Warn, "they are %s's only through round %d; if you did not mean to leave or to renew elsewhere, "+
-			"your operator key may be stolen", seat.Name(), schedule.LastRound(c))
+	switch standing := monitor.StandingOf(c, seat.Name()); {
+	case standing != nil && standing.Kind == status.KeysReplaced:
+		f.add("keys", Fail, "%v", standing)
+	case standing != nil:
+		f.add("keys", Warn, "%v", standing)
 	case time.Since(since) > status.OldKeys:
 		f.add("keys", Warn, "they are %s's, and over a year old; run tallyglass renew", seat.Name())
 	default:

@@ -28,7 +28,9 @@ func Member(ctx context.Context, files Files, limits api.Limits) []Finding {
 	chain := f.genesis(files)
 	if seat := f.keys(files, chain); seat != nil {
 		f.record(seat.Folder)
-		f.peers(ctx, files.Peers, seat)
+		if seat.Committee.Number == chain.Newest().Number { // the others soon stop answering keys that have no seat
+			f.peers(ctx, files.Peers, seat)
+		}
 		f.running(ctx, files.HTTP, chain.Hash())
 	}
 	f.disk(files.Dir, chain)

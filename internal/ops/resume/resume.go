@@ -49,6 +49,8 @@ type Findings struct {
 	Needed  int            // resumes, this one included; 0 if claims were ignored
 	Absent  []string       // members that may hold the height unseen
 	Mirrors int            // among the servers
+	// ForkWarning is set if this resume, with those that have been made and are still needed, is enough for a fork.
+	ForkWarning string
 }
 
 // Do checks a request, and then writes the member's record. Findings from before are
@@ -184,6 +186,7 @@ func (r Request) askOwnMember(ctx context.Context) (Findings, error) {
 	if resume := view.Agreement.Resume; resume != nil && !r.IgnoreClaims {
 		found.Needed = resume.Needed
 	}
+	found.ForkWarning = view.ForkWarning(max(1, found.Needed))
 	return found, r.checkClaims(view)
 }
 

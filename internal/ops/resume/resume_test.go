@@ -45,7 +45,7 @@ func (s *scene) serveViews() { s.served.Store(&[2][]byte{s.ownView.JSON(), s.mir
 
 func view(of, relays int, height uint64) status.Report {
 	r := status.Report{
-		Chain: net.Hash(), ViewOf: net.Members[of].Name, Relays: relays,
+		Chain: net.Hash(), ViewOf: net.Members[of].Name, Relays: relays, Quorum: net.Quorum(),
 		Agreement: status.Agreement{State: status.Stopped, Height: height, Resume: &status.Resume{Needed: 3}},
 	}
 	for _, m := range net.Members {
@@ -84,7 +84,8 @@ func TestAResumeWritesOneRecord(t *testing.T) {
 	found, err := s.Do(t.Context())
 	check(t, err)
 	r := chaintest.Must(signstate.Load(path))
-	if r.Resumed != 4 || found.Needed != 3 || found.Mirrors != 1 || len(found.Absent) != 1 {
+	if r.Resumed != 4 || found.Needed != 3 || found.Mirrors != 1 || len(found.Absent) != 1 ||
+		!strings.Contains(found.ForkWarning, "With 3 resumed") {
 		t.Errorf("the record is %+v, after %+v", r, found)
 	}
 	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) {

@@ -81,6 +81,16 @@ func (r *Roster) HasSeatIn(c *spec.Committee) bool {
 	return slices.ContainsFunc(r.Sets(), func(set keys.Set) bool { _, ok := set.SeatIn(c); return ok })
 }
 
+// LastSeat returns this member's seat in the newest of a chain's committees in which it has one, or nil.
+func (r *Roster) LastSeat(chain *spec.Chain) *Seat {
+	for _, c := range slices.Backward(chain.Committees()) {
+		if seat := r.SeatIn(c); seat != nil {
+			return seat
+		}
+	}
+	return nil
+}
+
 func (r *Roster) newSeat(c *spec.Committee, self int, set keys.Set) *Seat {
 	s := &Seat{Committee: c, Self: self, Keys: set, members: map[int]int{}}
 	for member, m := range c.Members {

@@ -135,6 +135,7 @@ func (m *Heartbeat) code(c *codec) {
 	c.flag(&m.Condition.Ready)
 	c.flag(&m.Condition.HasRecord)
 	c.flag(&m.Condition.Votes)
+	c.flag(&m.Condition.Resumed)
 	c.bytes(&m.Version)
 }
 

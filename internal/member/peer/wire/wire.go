@@ -233,6 +233,7 @@ type Condition struct {
 	Ready         bool   // it holds the newest block, and the shares of every unopened round
 	HasRecord     bool
 	Votes         bool
+	Resumed       bool // its operator has let it vote at the next height, where it may have voted before
 }
 
 // kinds lists the messages by their first byte. Only append to it.
