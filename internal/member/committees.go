@@ -31,9 +31,6 @@ const (
 	// unlinkAfter is longer, since a leaver needs its links in order to see that round.
 	unlinkAfter = EraseAfter + reveal.Pipeline
 
-	// linkAhead is how many rounds before its first a committee's links stop waiting for their turn.
-	linkAhead = 8
-
 	lookForKeysEvery = time.Second
 )
 
@@ -101,30 +98,21 @@ func mayUnlink(c *spec.Committee, head store.Head) bool {
 		schedule.Opened(c.Chain(), head.Certified) >= schedule.LastRound(c)+c.RoundsThrough(1)
 }
 
-// pressingSeats returns those that have rounds to open, which are overdue or soon due.
-func (s *Services) pressingSeats(seats []*roster.Seat, head store.Head) []*roster.Seat {
-	soon := max(head.Round, s.Chain.RoundAt(s.Now())) + linkAhead
-	return slices.DeleteFunc(slices.Clone(seats), func(seat *roster.Seat) bool {
-		return schedule.LastRound(seat.Committee) <= head.Round || seat.FirstRound(seat.Since) > soon
-	})
-}
-
 func (s *Services) updateLinks(head store.Head) error {
-	seats := s.liveSeats(head)
-	pressing, newest := s.pressingSeats(seats, head), s.Chain.Newest()
-	if slices.Equal(seats, s.linkedSeats) && slices.Equal(pressing, s.linkedPressing) && newest == s.linkedNewest {
+	seats, newest := s.liveSeats(head), s.Chain.Newest()
+	if slices.Equal(seats, s.linkedSeats) && newest == s.linkedNewest {
 		return nil
 	}
 	if seat := s.roster.SeatIn(newest); seat != nil && newest.Number > 0 && !slices.Contains(s.linkedSeats, seat) {
 		s.Log.Info("this member has a seat in a new committee", "name", seat.Name(), "committee", newest.Number,
 			"members", newest.Size(), "first_round", newest.FirstRound(newest.Since))
 	}
-	s.linkedSeats, s.linkedPressing, s.linkedNewest = seats, pressing, newest
+	s.linkedSeats, s.linkedNewest = seats, newest
 	sizes := mesh.Sizes{Members: newest.Size(), MaxBulkMessage: usualMaxMessage(s.Chain), Headroom: changes.MaxMessage}
 	for _, seat := range seats {
 		sizes.Members = max(sizes.Members, seat.Size())
 	}
-	return s.transport.SetPeers(roster.Links(seats, pressing), sizes)
+	return s.transport.SetPeers(roster.Links(seats), sizes)
 }
 
 // MaxMessage bounds a chain's messages, as far as its lineage is known.

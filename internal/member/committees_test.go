@@ -4,12 +4,9 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
-	"slices"
 	"testing"
-	"time"
 
 	"tallyglass.example/tallyglass/internal/member/keys"
-	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -61,50 +58,4 @@ func TestALeaversLinksOutlastTheBlockThatLetsItEraseItsKeys(t *testing.T) {
 			t.Errorf("at height %d, there are links for %d committees", certified, len(live))
 		}
 	}
-}
-
-// Member 3 leaves after round 64, and a newcomer takes its place.
-func TestOnlyLinksThatNoRoundNeedsCanWait(t *testing.T) {
-	net := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 32})
-	net.Change(1, spec.Changes{Motion: net.Move([]string{"member-003"}, []string{"zoe"})})
-	for _, c := range []struct {
-		opened, due uint64
-		waiting     []string
-	}{
-		{10, 10, []string{"zoe"}},
-		{64 - linkAhead, 64 - linkAhead, []string{"zoe"}},
-		{65 - linkAhead, 65 - linkAhead, nil},
-		{10, 100, nil}, // in a halt
-		{63, 64, nil},
-		{64, 64, []string{"member-003"}},
-	} {
-		s := &Services{
-			Config: Config{Chain: net.Chain, Now: func() time.Time { return net.Due(c.due) }},
-			roster: roster.New(keys.Set{Private: net.Keys[0]}), transport: new(peerList),
-		}
-		s.Log = slog.New(slog.DiscardHandler)
-		for _, round := range []uint64{0, c.opened} {
-			if err := s.updateLinks(store.Head{Round: round}); err != nil {
-				t.Fatal(err)
-			}
-		}
-		if waiting := s.transport.(*peerList).waiting; !slices.Equal(waiting, c.waiting) {
-			t.Errorf("with round %d opened and %d due, the links to %v wait", c.opened, c.due, waiting)
-		}
-	}
-}
-
-type peerList struct {
-	Transport
-	waiting []string
-}
-
-func (l *peerList) SetPeers(peers map[int]mesh.Peer, _ mesh.Sizes) error {
-	l.waiting = nil
-	for _, p := range peers {
-		if p.CanWait {
-			l.waiting = append(l.waiting, p.Name)
-		}
-	}
-	return nil
 }

@@ -68,10 +68,9 @@ type Services struct {
 	counts    order.Counts              // of all agreements
 
 	// For the goroutine that follows the committees.
-	keyFolder      keyFolder
-	linkedSeats    []*roster.Seat
-	linkedPressing []*roster.Seat
-	linkedNewest   *spec.Committee
+	keyFolder    keyFolder
+	linkedSeats  []*roster.Seat
+	linkedNewest *spec.Committee
 }
 
 // OpenServices takes hold of a member's files. It ignores what cfg says of

@@ -6,14 +6,11 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
-const (
-	headStart     = time.Second // of one end, if either may dial; a handshake across the world takes half as long
-	turnsPerRound = 10          // for dials that can wait
-)
+// headStart is that of one end, if either may dial. A handshake across the world takes half as long.
+const headStart = time.Second
 
 // redial keeps one lane up. The bulk lane is dialled only while the fast one is
 // up, so a dead peer costs one dial.
@@ -52,7 +49,6 @@ func (m *Mesh) awaitTurn(ctx context.Context, p *peer) bool {
 		if p.waits() {
 			delay.Sleep(ctx, headStart+rand.N(headStart))
 		}
-		m.waitInLine(ctx, p)
 		l := p.links[Fast].Load()
 		if l == nil {
 			break
@@ -63,54 +59,6 @@ func (m *Mesh) awaitTurn(ctx context.Context, p *peer) bool {
 		}
 	}
 	return ctx.Err() == nil
-}
-
-// waitInLine spreads out the dials that can wait. A handover makes thousands of new pairs of keys, and
-// a restart after several has them all. Shaking hands on those at once would hold up the rounds.
-func (m *Mesh) waitInLine(ctx context.Context, p *peer) {
-	for ctx.Err() == nil && p.links[Fast].Load() == nil {
-		t := m.table.Load()
-		if !t.canWait[p.number] {
-			return
-		}
-		select {
-		case m.dialTurn <- struct{}{}:
-			m.takeTurn(ctx, p)
-			return
-		case <-t.replaced:
-		case <-ctx.Done():
-		}
-	}
-}
-
-// takeTurn sees to it that the turn is passed on, which is at once if the other end has dialled meanwhile.
-func (m *Mesh) takeTurn(ctx context.Context, p *peer) {
-	pass := func() { <-m.dialTurn }
-	if p.links[Fast].Load() != nil {
-		pass()
-		return
-	}
-	delay.Sleep(ctx, offpeak.Delay(m.Chain.Params, time.Now()))
-	length := m.Chain.Period() / turnsPerRound
-	if m.table.Load().lacksNeededLinks() {
-		length = m.Chain.Period() // and no longer, since the others may be reachable only by new keys
-	}
-	time.AfterFunc(length, pass)
-}
-
-// lacksNeededLinks reports whether over a third of the links that cannot wait are down.
-func (t *table) lacksNeededLinks() bool {
-	needed, down := 0, 0
-	for _, p := range t.peers {
-		if t.canWait[p.number] || (!p.Dials && !p.Accepts) {
-			continue
-		}
-		needed++
-		if p.links[Fast].Load() == nil {
-			down++
-		}
-	}
-	return 3*down > needed
 }
 
 func (m *Mesh) handshake(ctx context.Context, peer *peer, offered ...Lane) (*tls.Conn, error) {

@@ -86,8 +86,7 @@ type Mesh struct {
 	refusalsMu     sync.Mutex
 
 	table    atomic.Pointer[table]
-	changing sync.Mutex    // held to replace the table
-	dialTurn chan struct{} // held for a while by each dial that could have waited
+	changing sync.Mutex // held to replace the table
 }
 
 // New returns a mesh that has no links until it is run.
@@ -95,7 +94,7 @@ func New(cfg Config) (m *Mesh, err error) {
 	cfg.UplinkMbit = cmp.Or(cfg.UplinkMbit, DefaultUplinkMbit)
 	paced := pacedPart * cfg.speed()
 	m = &Mesh{
-		Config: cfg, startedAt: time.Now(), dialTurn: make(chan struct{}, 1),
+		Config: cfg, startedAt: time.Now(),
 		uplink: newUplink(paced), downlink: newTokenBucket(paced, paced*downlinkBurst.Seconds()),
 	}
 	m.callers.limiter = newHandshakeLimiter(callsPerSec, 4*callsPerSec)

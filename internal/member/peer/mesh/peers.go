@@ -19,8 +19,6 @@ type Peer struct {
 	Own  ed25519.PrivateKey
 	// Dials and Accepts say which ends may begin the link. With neither, there is none.
 	Dials, Accepts bool
-	// CanWait says that no round needs the link just now, so it is dialled in its turn (dial.go).
-	CanWait bool
 }
 
 // Sizes are those of the largest committee that the links serve.
@@ -64,12 +62,11 @@ type table struct {
 	Sizes
 	peers    []*peer // in order of number
 	byNumber map[int]*peer
-	canWait  map[int]bool  // kept here, since a peer outlasts the table
 	replaced chan struct{} // closed once there is a newer table
 }
 
 func newTable(sizes Sizes) *table {
-	return &table{Sizes: sizes, byNumber: map[int]*peer{}, canWait: map[int]bool{}, replaced: make(chan struct{})}
+	return &table{Sizes: sizes, byNumber: map[int]*peer{}, replaced: make(chan struct{})}
 }
 
 func (t *table) find(match func(*peer) bool) *peer {
@@ -117,7 +114,6 @@ func (m *Mesh) SetPeers(peers map[int]Peer, sizes Sizes) error {
 		}
 		m.sizeBudget(&p.budget, sizes, links[described.Name])
 		next.peers, next.byNumber[number] = append(next.peers, p), p
-		next.canWait[number] = described.CanWait
 	}
 	slices.SortFunc(next.peers, func(a, b *peer) int { return a.number - b.number })
 	m.table.Store(next)

@@ -6,7 +6,6 @@ import (
 	"crypto/ed25519"
 	"net"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -132,53 +131,5 @@ func TestAStrangerGetsAnAnswerAndNoLink(t *testing.T) {
 		if answered != 100 || speed > callsPart*member.speed() || len(member.Peers()) > 0 {
 			t.Errorf("%d calls were answered, at %.0f bytes a second", answered, speed)
 		}
-	})
-}
-
-// Member 0 needs a link to member 1. It has 40 more peers, which can wait, and never answer.
-func TestLinksThatCanWaitAreDialledInTurnUntilTheyAreNeeded(t *testing.T) {
-	scenario(t, func(t *testing.T, w *wires) {
-		var mu sync.Mutex
-		dialled := map[int]bool{}
-		w.configure = func(c *Config) {
-			c.Dial = func(ctx context.Context, peer int) (net.Conn, error) {
-				if peer < 100 {
-					return w.dial(ctx, peer)
-				}
-				mu.Lock()
-				defer mu.Unlock()
-				dialled[peer] = true
-				return nil, net.ErrClosed
-			}
-		}
-		a := w.member(0)
-		set := func(canWait bool) {
-			peers := map[int]Peer{1: GenesisPeers(a.Chain, 0, a.Key)[1]}
-			for number := 100; number < 140; number++ {
-				peers[number] = Peer{Own: a.Key, Dials: true, CanWait: canWait}
-			}
-			a.SetPeers(peers, small)
-		}
-		expect := func(when string, after time.Duration, least, most int) {
-			mu.Lock()
-			clear(dialled)
-			mu.Unlock()
-			time.Sleep(after)
-			mu.Lock()
-			defer mu.Unlock()
-			if len(dialled) < least || len(dialled) > most {
-				t.Errorf("%s, %d peers were dialled in %v", when, len(dialled), after)
-			}
-		}
-		period := a.Chain.Period()
-		set(true)
-		time.Sleep(period)
-		expect("while the link that is needed is down", 4*period, 3, 5)
-		w.member(1)
-		time.Sleep(maxRedial + 2*period)
-		expect("once it is up", period, turnsPerRound/2, turnsPerRound+1)
-		expect("in time", 10*period, 40, 40)
-		set(false)
-		expect("once they are needed", maxRedial+time.Millisecond, 40, 40)
 	})
 }

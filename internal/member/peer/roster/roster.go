@@ -125,18 +125,16 @@ func (s *Seat) Member(peer int) (member int, ok bool) {
 	return member, ok
 }
 
-// Links returns the links that the seats need, by peer. Those of the seats that are pressing cannot wait.
-func Links(seats, pressing []*Seat) map[int]mesh.Peer {
+// Links returns the links that the seats need, by peer.
+func Links(seats []*Seat) map[int]mesh.Peer {
 	links := map[int]mesh.Peer{}
 	for _, s := range seats {
 		for member, m := range s.Members {
 			// The ceremony gave all members each other's addresses. Later, only one end may know the other's.
 			either := member != s.Self && max(s.KeysSince(member), s.KeysSince(s.Self)) > 0
-			uses := func(other *Seat) bool { _, ok := other.Member(s.Peer(member)); return ok }
 			links[s.Peer(member)] = mesh.Peer{
 				Name: m.Name, Key: ed25519.PublicKey(m.LinkKey), Own: s.Keys.Link,
 				Dials: either || s.Self < member, Accepts: either || s.Self > member,
-				CanWait: !slices.ContainsFunc(pressing, uses),
 			}
 		}
 	}
