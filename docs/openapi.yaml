@@ -272,6 +272,62 @@ paths:
             application/octet-stream: *binary
         "404": {$ref: "#/components/responses/NotYet"}
         <<: *common
+  /v1/draws:
+    post:
+      operationId: register
+      summary: Hand in the claim for a draw
+      description: |
+        The request has no body, so a page of any origin may send it. No answer proves anything, so send the claim again
+        for each block until a look-up gives its stamp. REGISTRY.md defines IDs, claims and stamps.
+      parameters:
+        - name: claim
+          in: query
+          required: true
+          description: The claim and its signature, which are 256 bytes.
+          schema: {$ref: "#/components/schemas/Hex"}
+      responses:
+        "202": {description: "The server keeps a claim for this ID, and will offer it for the next blocks."}
+        "400": {$ref: "#/components/responses/Wrong"}
+        "409":
+          description: A block holds a claim for this ID already.
+          content: &problem
+            application/problem+json:
+              schema: {$ref: "#/components/schemas/Problem"}
+        "410": {description: "The last block that could have held it has passed.", content: *problem}
+        "425": {description: "The first block that can hold it is still some way off.", content: *problem}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
+  /v1/draws/{id}:
+    get:
+      operationId: draw
+      summary: Look a draw up by its ID
+      parameters:
+        - &drawID {name: id, in: path, required: true, schema: {type: string}}
+      responses:
+        "200":
+          description: |
+            What the chain holds for the ID. Only the stamp and the round prove themselves. A program must verify
+            the stamp for the ID that its user gave, and work the other fields out for itself.
+          headers: *cached
+          content:
+            application/json:
+              schema:
+                type: object
+                additionalProperties: false
+                required: [id, status, stamp]
+                properties:
+                  id: {type: string}
+                  status: {type: string, enum: [pending, void, registered, drawn]}
+                  due: {type: string, format: date-time, description: When the draw's round is due.}
+                  result:
+                    type: object
+                    description: Up to 1,000 of the numbers drawn, or of the positions on a list that has no weights.
+                  stamp: {$ref: "#/components/schemas/Hex"}
+                  round: {$ref: "#/components/schemas/Round"}
+        "304": {description: "`If-None-Match` named the answer's tag."}
+        "400": {$ref: "#/components/responses/Wrong"}
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
   /v1/status:
     get:
       operationId: status
@@ -331,11 +387,7 @@ paths:
               schema: {type: object}
         "404":
           description: This server holds no such proof.
-          content: &problem
-            application/problem+json:
-              schema: {$ref: "#/components/schemas/Problem"}
-        "429": {$ref: "#/components/responses/Later"}
-        "503": {$ref: "#/components/responses/Later"}
+          content: *problem
   /healthz:
     get:
       operationId: health
@@ -365,7 +417,7 @@ paths:
       operationId: page
       summary: A page for browsers, from mirrors only
       servers: [{url: /}]
-      responses:
+      responses: &page
         "200":
           description: The page. It needs no other file.
           headers: *cached
@@ -376,6 +428,13 @@ paths:
         "304": {description: "`If-None-Match` named the page's tag."}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
+  /d/{id}:
+    get:
+      operationId: drawPage
+      summary: The same page, which shows the draw with this ID
+      servers: [{url: /}]
+      parameters: [*drawID]
+      responses: *page
 components:
   parameters:
     round:

@@ -26,6 +26,18 @@ func chainFlag(text string) (hash spec.Hash, err error) {
 	return hash, nil
 }
 
+const organiserHelp = "the public `KEY` of an organiser whose draws are registered before all others; repeat it"
+
+func organisersFlag(texts []string) ([]spec.Hash, error) {
+	keys := make([]spec.Hash, len(texts))
+	for i, text := range texts {
+		if keys[i].UnmarshalText([]byte(text)) != nil {
+			return nil, fmt.Errorf("--organiser takes a public key of 64 hexadecimal digits, not %.80q", text)
+		}
+	}
+	return keys, nil
+}
+
 func roundArgument(text string) (uint64, error) {
 	round, err := strconv.ParseUint(text, 10, 64)
 	if err != nil || round == 0 {

@@ -14,8 +14,8 @@ import (
 
 type memberFlags struct {
 	member.Config
-	genesis, peers, keys string
-	restoreFrom          []string
+	genesis, peers, keys    string
+	restoreFrom, organisers []string
 	logging
 }
 
@@ -46,6 +46,7 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` for history, which is fetched again if lost")
 	flags.StringSliceVar(&f.restoreFrom, "restore-from", nil,
 		"the `URL` of a mirror from which, besides the other members, to fetch missing history; repeat it")
+	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
 	flags.StringVar(&f.Listen, "listen", ":7400", "the `ADDRESS` for other members")
 	flags.IntVar(&f.UplinkMbit, "uplink-mbit", mesh.DefaultUplinkMbit,
 		"the `SPEED` of the network link in Mbit/s; blocks and history use three quarters of it at most")
@@ -85,6 +86,10 @@ func (f *memberFlags) check(cmd *cobra.Command) (err error) {
 		return errors.New("name a folder for history with --dir")
 	}
 	f.RestoreFrom, err = serversFlag("--restore-from", f.restoreFrom)
+	if err != nil {
+		return err
+	}
+	f.Organisers, err = organisersFlag(f.organisers)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,7 @@ import (
 type mirrorFlags struct {
 	chain, genesis, dir, keepShares string
 	http, metrics, cert, key        string
-	upstreams                       []string
+	upstreams, organisers           []string
 	retired                         bool
 	limits                          api.Limits
 	logging
@@ -50,6 +50,7 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
 	flags.StringSliceVar(&f.upstreams, "upstream", nil, "the `URL` of a member or mirror to follow; repeat it")
+	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
 	flags.BoolVar(&f.retired, "retired", false, "follow nobody, and serve the history in --dir of a chain that has ended")
 	flags.StringVar(&f.dir, "dir", "", "the `FOLDER` for history")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: ask the upstreams)")
@@ -91,6 +92,10 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 		return c, err
 	}
 	c.Upstreams, err = serversFlag("--upstream", f.upstreams)
+	if err != nil {
+		return c, err
+	}
+	c.Organisers, err = organisersFlag(f.organisers)
 	if err != nil {
 		return c, err
 	}

@@ -8,6 +8,7 @@
 package api
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -19,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )
@@ -40,6 +42,7 @@ const typeJSON = "application/json"
 type Config struct {
 	Chain    *spec.Chain
 	Store    *store.Store
+	Pool     *pool.Pool // of that store
 	Listener net.Listener
 
 	// Limits apply to Listener. The zero value is [MirrorLimits].
@@ -128,8 +131,10 @@ func Serve(ctx context.Context, c Config) error {
 }
 
 func (s *server) newEndpoint(l Limits, q *queues) *httpd.Endpoint {
-	return httpd.NewEndpoint(l.Limits, s.metrics, s.broadcaster, func(conn *httpd.Conn) httpd.Handler {
+	endpoint := httpd.NewEndpoint(l.Limits, s.metrics, s.broadcaster, func(conn *httpd.Conn) httpd.Handler {
 		req := &request{conn: conn, queues: q}
 		return func() *httpd.Problem { return s.handle(req) }
 	})
+	endpoint.TakesPost = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == drawsPath }
+	return endpoint
 }

@@ -72,6 +72,9 @@ func newQueues(l Limits) *queues {
 	return &queues{
 		costRecord:     httpd.NewQueue(8*l.Workers, 4096),
 		costTranscript: httpd.NewQueue(l.Workers, 1024),
-		costBulk:       httpd.NewQueue(l.Workers, 1024),
+		costDraw:       httpd.NewQueue(1, 1024),
+		// So few that all are served in time. A flood's network loses its places to anybody else.
+		costSearch: httpd.NewQueue(1, 16),
+		costBulk:   httpd.NewQueue(l.Workers, 1024),
 	}
 }

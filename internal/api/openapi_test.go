@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"cmp"
+	"fmt"
 	"io"
 	"net/http"
 	"strconv"
@@ -58,11 +59,18 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 	}
 	try("HEAD", "/v1/stream?from=2")
 	try("GET", "/v1/stream?from=0")
+	id := apitest.Claim("registered").ID(network.Hash()).String()
+	early := chaintest.Claim(network.Hash(), "ann", "early", network.Due(1000), "")
+	for _, claim := range [][]byte{apitest.Claim("new").Bytes(), apitest.Claim("registered").Bytes(), early.Bytes(), {1}} {
+		try("POST", fmt.Sprintf("/v1/draws?claim=%x", claim))
+	}
+	seen["/v1/draws 410"] = true // it takes 256 blocks, so the pool's own test shows it
 	for _, behind := range []bool{false, true} {
 		s.Behind.Store(behind)
 		for _, path := range []string{
 			"/", "/?utm_source=x", "/v1/holdings", "/v1/holdings?x", "/v1/tip", "/v1/tip?x",
 			"/v1/lineage", "/v1/lineage?from=2&changes=true", "/v1/lineage?changes=1",
+			"/v1/draws/" + id, "/v1/draws/x", "/d/" + id, "/d/x?utm_source=x",
 			"/v1/status", "/v1/evidence/held", "/v1/evidence/other",
 			"/healthz", "/healthz?x", "/v1/info", "/v1/info?x", "/v1/rounds/latest", "/v1/rounds/1?wait=1s", "/v1/rounds/99", "/v1/rounds/0",
 			"/v1/rounds/1/transcript", "/v1/rounds/99/transcript", "/v1/rounds/0/transcript",

@@ -2,6 +2,7 @@ package api
 
 import (
 	"bytes"
+	"encoding/hex"
 	"strconv"
 	"strings"
 	"time"
@@ -16,6 +17,7 @@ type query struct {
 	from, count uint64
 	at          time.Time
 	changes     bool
+	claim       []byte
 }
 
 type parameters uint8
@@ -26,11 +28,13 @@ const (
 	countParameter
 	atParameter
 	changesParameter
+	claimParameter
 	uncheckedParameters // the handler deals with any query itself
 )
 
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
+	"claim": claimParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -55,6 +59,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.at, err = parseTime(value)
 		case changesParameter:
 			q.changes, err = true, wantTrue("changes", value)
+		case claimParameter:
+			q.claim, err = parseHex("claim", value)
 		}
 		if p&allowed&^q.given == 0 {
 			return q, badRequest("the parameter %.40q is repeated, or means nothing here", name)
@@ -87,6 +93,14 @@ func parseNumber(what string, text []byte, least, most uint64) (uint64, error) {
 		return 0, badRequest("%s must be a whole number from %d to %d", what, least, most)
 	}
 	return n, nil
+}
+
+func parseHex(what string, text []byte) ([]byte, error) {
+	data, err := hex.AppendDecode(nil, text)
+	if err != nil {
+		return nil, badRequest("%s must be hexadecimal", what)
+	}
+	return data, nil
 }
 
 func wantTrue(what string, text []byte) error {

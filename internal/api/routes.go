@@ -33,6 +33,8 @@ const (
 	costRecord                      // one small read from the disk
 	costTranscript                  // about 60 KB
 	costBulk                        // up to megabytes
+	costDraw                        // a claim to check, or a look-up in the blocks that are kept in memory
+	costSearch                      // a look-up in older blocks, of which it may read 6 MB
 	costClasses
 )
 
@@ -61,11 +63,14 @@ var routes = []route{
 	newRoute("/v1/lineage", fromParameter|changesParameter, costBulk, revalidate, (*server).getLineage),
 	newRoute("/v1/holdings", 0, costRecord, revalidate, (*server).getHoldings),
 	newRoute("/v1/tip", 0, costRecord, revalidate, (*server).getTip),
+	newRoute(drawsPath+"/{id}", 0, costDraw, revalidate, offPeak((*server).getDraw)),
+	newRoute(drawsPath, claimParameter, costDraw, noStore, offPeak((*server).postClaim)),
 	newRoute("/v1/info", 0, costNone, immutable, (*server).getInfo),
 	newRoute("/v1/status", 0, costNone, noStore, (*server).getStatus),
 	newRoute("/v1/evidence/{name}", 0, costNone, noStore, (*server).getEvidence),
 	newRoute("/healthz", 0, costNone, noStore, (*server).getHealth),
 	newRoute("/", uncheckedParameters, costNone, revalidate, (*server).getPage),
+	newRoute("/d/{id}", uncheckedParameters, costNone, revalidate, (*server).getPage),
 }
 
 func newRoute(path string, p parameters, cost costClass, caching cachePolicy, h handler) route {

@@ -52,7 +52,7 @@ func (s *Services) newAgreement(seat *roster.Seat) (a *agreement, err error) {
 	a.agree = agree.New(agree.Config{
 		Committee: seat.Committee, Self: seat.Self, Keys: seat.Keys.Private, History: s.store, Heights: heights, Net: net,
 		Ordering: a.order, Order: s.Order, Requests: s.changes.Requests,
-		Claims:  func(uint64) []registry.Signed { return nil },
+		Claims:  func(height uint64) []registry.Signed { return s.pool.Offer(height, registry.MaxOffer) },
 		Secrets: rand.Reader, Random: mathrand.New(mathrand.NewPCG(s.Seed+3, seat.Number)),
 		Rejected: a.evidence.Rejected,
 		Refused: func(height uint64, maker int, err error) {

@@ -44,6 +44,8 @@ type Config struct {
 	UplinkMbit int
 	// RestoreFrom are mirrors from which missing history is fetched, as well as from peers.
 	RestoreFrom []*upstream.Server
+	// Organisers are the keys of those whose claims this member offers before all others.
+	Organisers []spec.Hash
 	// Dial connects to another member's Listen address.
 	Dial func(ctx context.Context, name string) (net.Conn, error)
 	// Contacts returns the names that Dial knows. Nil means those of the newest known committee.
@@ -117,7 +119,7 @@ func (m *member) run(ctx context.Context) error {
 	g.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	g.Go(func() error {
 		return api.Serve(ctx, api.Config{
-			Chain: m.Chain, Store: m.store, Listener: public, Log: m.Log, Registry: registry,
+			Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: public, Log: m.Log, Registry: registry,
 			Now: m.Now, CaughtUp: m.reveal.CaughtUp, OnReader: m.NoteReader,
 			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
 			Status: m.monitor.JSON, Evidence: m.evidence.File,

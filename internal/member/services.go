@@ -27,6 +27,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/reveal"
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/version"
@@ -59,6 +60,7 @@ type Services struct {
 	lock      *flock.Flock
 	store     *store.Store
 	changes   *changes.Service
+	pool      *pool.Pool // belongs to no committee, so claims wait through a handover
 	reveal    *reveal.Service
 	backfill  *backfill.Service
 	monitor   *monitor.Monitor
@@ -132,6 +134,9 @@ func (s *Services) openFiles() error {
 	return err
 }
 
+// Pool returns the claims that this member offers to the makers of blocks.
+func (s *Services) Pool() *pool.Pool { return s.pool }
+
 func (s *Services) pending(name string) string {
 	return filepath.Join(filepath.Dir(s.Record), "pending", name)
 }
@@ -143,6 +148,7 @@ func (s *Services) build() error {
 	}
 	head := s.store.Head()
 	s.evidence = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
+	s.pool = pool.New(s.Chain, s.store, s.Organisers)
 	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir), log: s.Log}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,

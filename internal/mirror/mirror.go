@@ -14,6 +14,7 @@ import (
 	"context"
 	"crypto/tls"
 	"fmt"
+	"hash/maphash"
 	"log/slog"
 	"net"
 	"os"
@@ -32,6 +33,7 @@ import (
 	"tallyglass.example/tallyglass/internal/mirror/download"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
@@ -49,6 +51,7 @@ type Config struct {
 
 	Chain      *spec.Chain   // fetched, if nil and not in Dir
 	KeepShares time.Duration // how far back; 0 is for ever
+	Organisers []spec.Hash   // whose claims are served first
 	Limits     api.Limits
 	TLS        *tls.Config
 	Log        *slog.Logger
@@ -59,6 +62,7 @@ type Config struct {
 type mirror struct {
 	Config
 	store   *store.Store
+	pool    *pool.Pool
 	copier  *download.Copier
 	metrics *metrics
 	relay   relay
@@ -107,6 +111,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if err != nil {
 		return err
 	}
+	m.pool = pool.New(c.Chain, m.store, c.Organisers)
 	if c.Registry != nil {
 		c.Registry.MustRegister(m.store)
 	}
@@ -140,6 +145,10 @@ func (m *mirror) run(ctx context.Context) error {
 		group.Go(func() error { return m.follow(ctx, u, m.compareLineage) })
 		defer u.Close()
 	}
+	seed := maphash.MakeSeed()
+	for i := range m.Upstreams {
+		group.Go(func() error { m.handOnClaims(ctx, i, seed); return nil })
+	}
 	group.Go(func() error { return m.prepareChecks(ctx) })
 	group.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	group.Go(func() error { return m.copier.Fill(ctx) })
@@ -150,7 +159,7 @@ func (m *mirror) run(ctx context.Context) error {
 
 func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() []byte) error {
 	return api.Serve(ctx, api.Config{
-		Chain: m.Chain, Store: m.store, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
+		Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
 		CaughtUp: caughtUp, Status: status,
 		Log: m.Log, Registry: m.Registry, Now: m.Now,
 		Page: api.Page{HTML: web.Page, Policy: web.Policy()},

@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
+	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -99,7 +100,8 @@ func (o *Origin) Serve(ctx context.Context, dir string, l net.Listener, ready fu
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return api.Serve(ctx, api.Config{Chain: o.Chain, Store: s, Listener: l}) })
+	c := api.Config{Chain: o.Chain, Store: s, Pool: pool.New(o.Chain, s, nil), Listener: l}
+	group.Go(func() error { return api.Serve(ctx, c) })
 	group.Go(func() error {
 		for next := s.Head().Round + 1; ; next++ {
 			select {

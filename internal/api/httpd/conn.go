@@ -88,6 +88,9 @@ func (c *Conn) Header(name string) []byte {
 	return c.in.header.Peek(name)
 }
 
+// Network returns the widest network by which the client's fair shares are counted.
+func (c *Conn) Network() netip.Prefix { return prefixesOf(c.from)[0] }
+
 // IsPost reports whether the request's method is POST.
 func (c *Conn) IsPost() bool { return c.in.header.IsPost() }
 
@@ -175,7 +178,7 @@ func (c *Conn) answer() {
 		c.refuse(wrong)
 		linger(c.stream)
 	case !c.withinRate():
-		c.pause(RefusalWait)
+		c.Pause(RefusalWait)
 		c.finish(errRate)
 	case c.in.header.IsOptions():
 		c.Reply(http.StatusNoContent, nil, preflight)

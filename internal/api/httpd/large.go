@@ -101,7 +101,7 @@ func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
 			return nil
 		}
 		doc := bodies.use(entry)
-		if doc == nil && c.pause(c.Charge(length)) {
+		if doc == nil && c.Pause(c.Charge(length)) {
 			doc = s.reload(bodies, entry, q)
 		}
 		if doc == nil || doc.etag != headers.etag {

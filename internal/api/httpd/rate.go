@@ -30,11 +30,11 @@ func (c *Conn) Charge(bytes int) time.Duration {
 // Throttle waits until the endpoint's rate has room for the work of one more
 // request. It reports whether the connection is still open.
 func (c *Conn) Throttle() bool {
-	return c.endpoint.rate == nil || c.pause(c.endpoint.rate.Reserve().Delay())
+	return c.endpoint.rate == nil || c.Pause(c.endpoint.rate.Reserve().Delay())
 }
 
-// pause reports whether a time has passed without the connection being closed.
-func (c *Conn) pause(d time.Duration) bool {
+// Pause reports whether a time has passed without the connection being closed.
+func (c *Conn) Pause(d time.Duration) bool {
 	c.Detach()
 	return delay.SleepUnless(c.closed, d)
 }

@@ -305,7 +305,7 @@ func TestNoConnectionHoldsUpAnother(t *testing.T) {
 				case "/await":
 					c.Await(time.Hour, func() (bool, <-chan struct{}) { return false, nil })
 				case "/pause":
-					c.pause(time.Hour)
+					c.Pause(time.Hour)
 				case "/large":
 					c.Send(large, "")
 				}

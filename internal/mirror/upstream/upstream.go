@@ -27,6 +27,7 @@ import (
 
 const (
 	maxRoundBytes    = 1 << 10
+	maxProblemBytes  = 4 << 10
 	maxInfoBytes     = 4 << 20
 	maxHoldingsBytes = 4 << 20 // about 200,000 holes
 	// An answer has this long to arrive, on top of its wait, and a second more
@@ -89,7 +90,7 @@ func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit
 	}
 	defer response.Body.Close()
 	if response.StatusCode != http.StatusOK {
-		body, _ := io.ReadAll(io.LimitReader(response.Body, 4096))
+		body, _ := io.ReadAll(io.LimitReader(response.Body, maxProblemBytes))
 		var problem struct{ Detail string }
 		_ = json.Unmarshal(body, &problem) // the status says enough without it
 		notYet := response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != ""

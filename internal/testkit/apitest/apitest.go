@@ -15,6 +15,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -25,8 +27,16 @@ var Quiet = slog.New(slog.DiscardHandler)
 
 // Network is one small chain for all tests to share: 2 rounds an epoch, and 4 a block.
 var Network = sync.OnceValue(func() *chaintest.Network {
-	return chaintest.New(1, 4, spec.Params{StartMS: 1_800_000_000_000, RoundsPerEpoch: 2, EpochsPerBlock: 2})
+	network := chaintest.New(1, 4, spec.Params{StartMS: 1_800_000_000_000, RoundsPerEpoch: 2, EpochsPerBlock: 2})
+	network.Register(3, chaintest.Claim(network.Hash(), "ann", "registered", network.Due(0), ""))
+	return network
 })
+
+// Claim returns a claim of the organiser "ann" on [Network], whose window begins with
+// block 2. The one that is named "registered" is in block 3, and no other is in any.
+func Claim(name string) *registry.Signed {
+	return new(chaintest.Claim(Network().Hash(), "ann", name, Network().Due(0), ""))
+}
 
 var rounds sync.Map
 
@@ -46,6 +56,7 @@ func Shares(epoch uint64) *spec.EncryptedShares { return Network().Shares(epoch)
 type Server struct {
 	URL, Dir string
 	Store    *store.Store
+	Pool     *pool.Pool
 	Behind   atomic.Bool // whether it says that it is catching up
 	Stop     func()      // also runs when the test ends
 
@@ -57,9 +68,10 @@ type Server struct {
 func Start(t testing.TB, change ...func(*api.Config)) *Server {
 	s := &Server{t: t, Dir: t.TempDir()}
 	s.Store = chaintest.Must(store.Open(s.Dir, Network().Chain, Quiet))
+	s.Pool = pool.New(Network().Chain, s.Store, nil)
 	s.SetClock(Network().Due(0))
 	c := api.Config{
-		Chain: Network().Chain, Store: s.Store, Listener: Listen(), Log: Quiet, Limits: api.MirrorLimits(),
+		Chain: Network().Chain, Store: s.Store, Pool: s.Pool, Listener: Listen(), Log: Quiet, Limits: api.MirrorLimits(),
 		Now: s.Now, CaughtUp: func() bool { return !s.Behind.Load() },
 	}
 	for _, f := range change {

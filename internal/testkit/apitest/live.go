@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -37,7 +38,7 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	publish(network.RoundAt(time.Now()))
 	var wg sync.WaitGroup
 	wg.Go(func() { publish(last) })
-	c := api.Config{Chain: chain, Store: history, Listener: listener}
+	c := api.Config{Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener}
 	wg.Go(func() { check(api.Serve(ctx, c)) })
 	return "http://" + listener.Addr().String(), func() {
 		cancel()

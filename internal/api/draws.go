@@ -1,0 +1,123 @@
+package api
+
+import (
+	"encoding/json"
+	"errors"
+	"net/http"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/registry/pool"
+	"tallyglass.example/tallyglass/internal/spec"
+)
+
+const drawsPath = "/v1/draws"
+
+var (
+	errNotPost  = httpd.Refuse(http.StatusBadRequest, "send a claim with a POST that has the parameter claim")
+	errNoBlocks = httpd.Later(http.StatusServiceUnavailable, "this server holds no sealed block yet")
+
+	poolProblems = map[error]*httpd.Problem{
+		pool.ErrTaken: httpd.Refuse(http.StatusConflict, pool.ErrTaken.Error()),
+		pool.ErrLate:  httpd.Refuse(http.StatusGone, pool.ErrLate.Error()),
+		pool.ErrEarly: httpd.Later(http.StatusTooEarly, pool.ErrEarly.Error()),
+		pool.ErrFull:  httpd.Later(http.StatusServiceUnavailable, pool.ErrFull.Error()),
+	}
+)
+
+// sitOutPeak holds a request for a time, and then until no round is being delivered. Nothing about
+// a draw is urgent to a fraction of a second, so a flood of such requests need never delay a round.
+func (s *server) sitOutPeak(req *request, first time.Duration) {
+	req.conn.Pause(first + offpeak.Delay(s.Chain.Params, s.Now().Add(first)))
+}
+
+// offPeak runs a handler for draws. A refusal comes late, which makes a flood of bad requests cheap.
+func offPeak(h handler) handler {
+	return func(s *server, req *request) error {
+		s.sitOutPeak(req, 0)
+		err := h(s, req)
+		if err != nil {
+			s.sitOutPeak(req, httpd.RefusalWait)
+		}
+		return err
+	}
+}
+
+func (s *server) postClaim(req *request) error {
+	claims, err := registry.ParseSigned(req.query.claim)
+	if !req.conn.IsPost() {
+		return errNotPost
+	} else if err != nil || len(claims) != 1 {
+		return badRequest("claim must be one signed claim of %d bytes, in hexadecimal", registry.SignedSize)
+	}
+	err = req.queue().Run(req.conn, func() error { return s.Pool.Add(claims[0], req.conn.Network()) })
+	if problem, ok := poolProblems[err]; ok {
+		return problem
+	} else if errors.Is(err, spec.ErrInvalid) {
+		return badRequest("%v", err)
+	} else if err == nil {
+		req.conn.Reply(http.StatusAccepted, nil, req.caching(false), "Content-Length: 0\r\n")
+	}
+	return err
+}
+
+func (s *server) getDraw(req *request) error {
+	id, err := registry.ParseID(string(req.name))
+	head := s.Store.Head()
+	if err != nil {
+		return badRequest("%v", err)
+	} else if head.Sealed == 0 {
+		return errNoBlocks
+	}
+	queue := req.queue()
+	if !s.Pool.Recent(id) {
+		queue = req.queues[costSearch]
+	}
+	render := func() (*httpd.Document, error) {
+		// A search of old blocks may have waited in its queue until the next round is nearly due.
+		time.Sleep(offpeak.Delay(s.Chain.Params, s.Now()))
+		stamp, err := s.Pool.Stamp(id, head.Sealed)
+		if err != nil {
+			return nil, err
+		}
+		if stamp.Claim == nil && !stamp.Void && !s.CaughtUp() {
+			return nil, errCatchingUp // the blocks that it lacks may hold the claim
+		}
+		if queue != req.queue() {
+			req.conn.Charge(int(stamp.Height+1-id.FirstHeight(s.Chain.Params)) * registry.MaxRecordSize)
+		}
+		return s.renderDraw(stamp, head.Round)
+	}
+	body := httpd.SharedBody{Kind: "draw " + id.String(), Number: head.Sealed + head.Round, Render: render}
+	return req.conn.SendShared(queue, body, req.caching(false))
+}
+
+// drawJSON is the answer to a look-up. The stamp proves all the rest, which is for people who use curl.
+type drawJSON struct {
+	ID     string          `json:"id"`
+	Status string          `json:"status"`
+	Due    string          `json:"due,omitempty"`
+	Stamp  spec.Hex        `json:"stamp"`
+	Round  json.RawMessage `json:"round,omitempty"`
+}
+
+func (s *server) renderDraw(stamp *registry.Stamp, newest uint64) (*httpd.Document, error) {
+	doc := drawJSON{ID: stamp.ID.String(), Status: "pending", Stamp: stamp.Bytes()}
+	switch {
+	case stamp.Void || stamp.Round > s.Chain.LastRound():
+		doc.Status = "void"
+	case stamp.Claim != nil:
+		doc.Status, doc.Due = "registered", s.Chain.Due(stamp.Round).Format(spec.TimeLayout)
+	}
+	if doc.Status == "registered" && stamp.Round <= newest {
+		round, err := s.Store.Round(stamp.Round)
+		if err != nil {
+			return nil, err
+		}
+		doc.Status, doc.Round = "drawn", round.JSON()
+	}
+	body, err := json.Marshal(doc)
+	return httpd.NewDocument(append(body, '\n'), typeJSON), err
+}

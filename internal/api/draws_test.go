@@ -1,0 +1,95 @@
+package api_test
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strings"
+	"testing"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+func TestALookUpFollowsADrawToItsRound(t *testing.T) {
+	s := start(t)
+	id := apitest.Claim("registered").ID(network.Hash())
+	address := s.URL + named + "/v1/draws/" + strings.ToLower(id.String())
+	look := func(status string, height uint64) {
+		t.Helper()
+		var doc struct {
+			Status string
+			Stamp  spec.Hex
+		}
+		a := get(address)
+		if err := json.Unmarshal(a.Body, &doc); err != nil || doc.Status != status || a.Header.Get("Cache-Control") != "no-cache" {
+			t.Fatalf("want %s, got %d %.200s", status, a.Status, a.Body)
+		}
+		if stamp, err := registry.VerifyStamp(network.Chain, id, doc.Stamp); err != nil || stamp.Height != height {
+			t.Fatalf("%s: %+v, %v", status, stamp, err)
+		}
+	}
+	expect(t, "with no block", get(address), 503, nil)
+	s.Seal(1)
+	look("pending", 1)
+	s.Seal(2) // the tip holds the claim now
+	look("pending", 2)
+	s.Behind.Store(true)
+	expect(t, "while catching up", get(address), 503, nil)
+	s.Seal(4)
+	look("registered", 3)
+	s.Open(9)
+	look("drawn", 3)
+}
+
+func TestALostBlockIsNotTakenForAnEmptyOne(t *testing.T) {
+	s := start(t)
+	s.Seal(4)
+	apitest.Damage(s.Dir, store.Claims, 3)
+	expect(t, "a look-up", get(fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash()))), 503, nil)
+}
+
+func TestOnlyAPostOfOneSignedClaimReachesThePool(t *testing.T) {
+	s := start(t)
+	s.Seal(2)
+	good, forged := apitest.Claim("good"), apitest.Claim("forged")
+	forged.Count++
+	for _, c := range []struct {
+		method, claim string
+		status        int
+	}{
+		{"GET", fmt.Sprintf("%x", good.Bytes()), 400},
+		{"POST", fmt.Sprintf("%x%x", good.Bytes(), good.Bytes()), 400},
+		{"POST", fmt.Sprintf("%xz", good.Bytes()), 400},
+		{"POST", fmt.Sprintf("%x", forged.Bytes()), 400},
+		{"POST", "", 400},
+		{"POST", fmt.Sprintf("%x", apitest.Claim("registered").Bytes()), 409},
+		{"POST", fmt.Sprintf("%x", good.Bytes()), 202},
+	} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			expect(t, c.claim, apitest.Do(c.method, s.URL+named+"/v1/draws?claim="+c.claim), c.status, nil)
+		})
+	}
+	t.Cleanup(func() {
+		if offer := s.Pool.Offer(4, 9); len(offer) != 1 || offer[0] != *good {
+			t.Errorf("the pool offers %d claims", len(offer))
+		}
+	})
+}
+
+func TestThePageOfADrawDropsItsQuery(t *testing.T) {
+	s := start(t, func(c *api.Config) { c.Page.HTML = "the page" })
+	expect(t, "the page", get(s.URL+"/d/typo%20here"), 200, []byte("the page"))
+	for _, path := range []string{"/", "/d/typo%20here", "/d/javascript:x", "/d//example.org"} {
+		a := get(s.URL + path + "?utm_source=x")
+		from := chaintest.Must(url.Parse(s.URL + path))
+		if to := chaintest.Must(from.Parse(a.Header.Get("Location"))); a.Status != 404 && to.String() != from.String() {
+			t.Errorf("%s leads to %v", path, to)
+		}
+	}
+}

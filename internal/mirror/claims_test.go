@@ -1,0 +1,68 @@
+package mirror_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+func TestAClaimGoesToTheFirstUpstreamAndOneMoreForEachBlock(t *testing.T) {
+	var members []*apitest.Server
+	var urls []string
+	for range 4 {
+		member := apitest.Start(t)
+		member.Open(1)
+		members, urls = append(members, member), append(urls, member.URL)
+	}
+	claim := apitest.Claim("new")
+	holders := func() (holders []int) {
+		for i, member := range members {
+			if slices.Contains(member.Pool.Offer(9, registry.MaxOffer), *claim) {
+				holders = append(holders, i)
+			}
+		}
+		return holders
+	}
+	m := start(t, config(t.TempDir(), members[0].Now, urls...))
+	m.awaitStatus("/v1/rounds/1", 200)
+	m.post(*claim)
+	for block := range uint64(3) {
+		apitest.Eventually(t, "another upstream has the claim", func() bool { return len(holders()) >= 2+int(block) })
+		if got := holders(); len(got) != 2+int(block) || got[0] != 0 {
+			t.Fatalf("after %d more blocks, upstreams %v have the claim", block, got)
+		}
+		members[0].Seal(2 + block)
+	}
+}
+
+func TestAListedOrganisersClaimPassesAFlood(t *testing.T) {
+	member := apitest.Start(t)
+	member.Open(1)
+	member.SetClock(net.Due(1).Add(net.Period() / 2)) // away from the peak, for which each request would wait
+	c := config(t.TempDir(), member.Now, member.URL)
+	c.Organisers = []spec.Hash{apitest.Claim("").Organiser}
+	m := start(t, c)
+	m.awaitStatus("/v1/rounds/1", 200)
+	for i := range 2 * registry.MaxClaims {
+		m.post(chaintest.Claim(net.Hash(), "eve", fmt.Sprint(i), net.Due(0), ""))
+	}
+	m.post(*apitest.Claim("new"))
+	apitest.Eventually(t, "the member has the claim", func() bool {
+		return slices.Contains(member.Pool.Offer(3, 999), *apitest.Claim("new"))
+	})
+	if waiting, _ := member.Pool.Len(); waiting > registry.MaxClaims+1 {
+		t.Errorf("the mirror has handed on %d claims for one block", waiting)
+	}
+}
+
+func (m running) post(claim registry.Signed) {
+	m.t.Helper()
+	if a := apitest.Do("POST", fmt.Sprintf("%s/v1/draws?claim=%x", m.url, claim.Bytes())); a.Status != 202 {
+		m.t.Fatalf("%d %s", a.Status, a.Body)
+	}
+}

@@ -1,0 +1,213 @@
+// Package pool holds the claims that wait for a block, and looks IDs up in the blocks that a store holds.
+// A member offers its pool's claims to the maker of each block, and a mirror hands its own on to members.
+//
+// A pool is only memory, and promises nothing. An organiser sends its claim again until
+// it has a stamp, so a claim that is lost here costs time and nothing else.
+package pool
+
+import (
+	"errors"
+	"net/netip"
+	"slices"
+	"sync"
+
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
+)
+
+const (
+	// Capacity is how many claims a pool holds, which is eight full blocks of them.
+	Capacity = 8 * registry.MaxClaims
+	// Notice is by how many blocks a claim may be early. It allows for a sender that knows of
+	// a newer block than this server does. With more, claims for next year could fill the pool.
+	Notice = 2
+)
+
+// The reasons for which [Pool.Add] refuses a claim that is properly signed.
+var (
+	ErrEarly = errors.New("no block can hold this claim yet; send it again nearer its closing time")
+	ErrLate  = errors.New("the last block that could have held this claim has passed")
+	ErrTaken = errors.New("a block holds a claim for this ID already; look the ID up")
+	ErrFull  = errors.New("too many claims are waiting at this server; try again, or ask another")
+)
+
+// A Pool is safe for concurrent use.
+type Pool struct {
+	chain  *spec.Chain
+	blocks *blocks
+	listed []spec.Hash
+
+	mu      sync.Mutex
+	lines   []*line // the one whose turn is next comes first
+	waiting map[registry.ID]bool
+	settled uint64        // the height through which registered claims have been removed
+	added   chan struct{} // closed and replaced when a claim is added
+}
+
+// A line is the claims of one sender, oldest first. Lines take turns, so a flood delays mostly itself.
+type line struct {
+	sender
+	claims []entry
+}
+
+// A sender is an organiser whom the operator has listed, or else the network from which a claim came.
+// Other organisers cannot be told apart by their keys, because a key costs nothing to make.
+type sender struct {
+	listed    bool
+	organiser spec.Hash
+	network   netip.Prefix
+}
+
+type entry struct {
+	registry.Signed
+	id registry.ID
+}
+
+// New returns an empty pool, in which the listed organisers are served before all others.
+func New(chain *spec.Chain, history *store.Store, listed []spec.Hash) *Pool {
+	return &Pool{
+		chain: chain, blocks: newBlocks(chain, history), listed: listed,
+		waiting: map[registry.ID]bool{}, added: make(chan struct{}),
+	}
+}
+
+// Add checks a claim that came from a network, and keeps it until a block holds a claim for its ID.
+// If one for that ID is waiting already, that one stays, and Add succeeds.
+func (p *Pool) Add(claim registry.Signed, from netip.Prefix) error {
+	if err := claim.Check(p.chain.Hash()); err != nil {
+		return err
+	}
+	e, next := entry{claim, claim.ID(p.chain.Hash())}, p.NextHeight()
+	switch {
+	case e.id.FirstHeight(p.chain.Params) > next+Notice:
+		return ErrEarly
+	case e.id.LastHeight(p.chain.Params) < next:
+		return ErrLate
+	}
+	// Anybody who has seen a claim can send it again, and would otherwise use up its organiser's turns.
+	for height := e.id.FirstHeight(p.chain.Params); height < next; height++ {
+		if tree, err := p.blocks.Tree(height); err == nil && tree.Holds(e.id) {
+			return ErrTaken
+		}
+	}
+	who := sender{network: from}
+	if slices.Contains(p.listed, claim.Organiser) {
+		who = sender{listed: true, organiser: claim.Organiser}
+	}
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.settle(next - 1)
+	return p.insert(e, who)
+}
+
+func (p *Pool) insert(e entry, who sender) error {
+	if p.waiting[e.id] {
+		return nil
+	}
+	own := &line{sender: who}
+	if i := slices.IndexFunc(p.lines, func(l *line) bool { return l.sender == who }); i >= 0 {
+		own = p.lines[i]
+	}
+	if len(p.waiting) == Capacity && !p.makeRoom(own) {
+		return ErrFull
+	}
+	if len(own.claims) == 0 {
+		p.lines = append(p.lines, own)
+	}
+	own.claims, p.waiting[e.id] = append(own.claims, e), true
+	close(p.added)
+	p.added = make(chan struct{})
+	return nil
+}
+
+// makeRoom drops the newest claim of the line with the least right to it, if own has a better right.
+func (p *Pool) makeRoom(own *line) bool {
+	victim := p.lines[0]
+	for _, l := range p.lines {
+		if (victim.listed && !l.listed) || (victim.listed == l.listed && len(l.claims) >= len(victim.claims)) {
+			victim = l
+		}
+	}
+	if (victim.listed && !own.listed) || (victim.listed == own.listed && len(victim.claims) <= len(own.claims)+1) {
+		return false
+	}
+	last := len(victim.claims) - 1
+	delete(p.waiting, victim.claims[last].id)
+	victim.claims = slices.Clone(victim.claims[:last]) // or each line could keep the room of its longest day
+	p.lines = slices.DeleteFunc(p.lines, (*line).empty)
+	return true
+}
+
+func (l *line) empty() bool { return len(l.claims) == 0 }
+
+// settle removes the claims whose IDs the blocks through a height have taken, or whose time they have
+// used up. A line that loses one has had its turn, and goes to the back. A block that the store lacks
+// is passed over: at worst a claim is then registered a second time, which counts for nothing.
+func (p *Pool) settle(through uint64) {
+	for height := max(p.settled, through-min(through, registry.Window)) + 1; height <= through; height++ {
+		if len(p.lines) == 0 {
+			break
+		}
+		tree, err := p.blocks.Tree(height)
+		var served []*line
+		p.lines = slices.DeleteFunc(p.lines, func(l *line) bool {
+			before := len(l.claims)
+			l.claims = slices.DeleteFunc(l.claims, func(e entry) bool {
+				over := (err == nil && tree.Holds(e.id)) || e.id.LastHeight(p.chain.Params) <= height
+				if over {
+					delete(p.waiting, e.id)
+				}
+				return over
+			})
+			if len(l.claims) < before && !l.empty() {
+				l.claims, served = slices.Clone(l.claims), append(served, l)
+			}
+			return len(l.claims) < before
+		})
+		p.lines = append(p.lines, served...)
+	}
+	p.settled = max(p.settled, through)
+}
+
+// NextHeight returns the height of the first block that the store does not know to be decided.
+func (p *Pool) NextHeight() uint64 { return p.blocks.decided() + 1 }
+
+// Offer returns up to most claims that the block at a height may hold, with the most deserving first:
+// those of the listed organisers, in turn, and then those of each network, in turn.
+func (p *Pool) Offer(height uint64, most int) (offer []registry.Signed) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.settle(p.blocks.decided())
+	for _, listed := range []bool{true, false} {
+		var rests [][]entry
+		for _, l := range p.lines {
+			if l.listed == listed {
+				rests = append(rests, l.claims)
+			}
+		}
+		for ; len(rests) > 0 && len(offer) < most; rests = rests[1:] {
+			timely := func(e entry) bool { return e.id.Timely(p.chain.Params, height) }
+			if i := slices.IndexFunc(rests[0], timely); i >= 0 {
+				offer, rests = append(offer, rests[0][i].Signed), append(rests, rests[0][i+1:])
+			}
+		}
+	}
+	return offer
+}
+
+// Len returns how many claims are waiting, and a channel that is closed when another is added.
+func (p *Pool) Len() (waiting int, added <-chan struct{}) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.settle(p.blocks.decided())
+	return len(p.waiting), p.added
+}
+
+// Stamp searches the store's sealed blocks for an ID. Its errors are those of the store.
+func (p *Pool) Stamp(id registry.ID, sealed uint64) (*registry.Stamp, error) {
+	return registry.Search(p.chain.Params, id, sealed, p.blocks)
+}
+
+// Recent reports whether a look-up of an ID reads only blocks that the pool keeps in memory.
+func (p *Pool) Recent(id registry.ID) bool { return p.blocks.recent(id.FirstHeight(p.chain.Params)) }
