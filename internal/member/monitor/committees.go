@@ -10,8 +10,9 @@ import (
 )
 
 // seats returns this member's seats in the committees that have rounds after the given one, oldest first.
+// It leaves out those that the lineage shows to be over, since a member with an empty disk may be thousands behind.
 func (mon *Monitor) seats(round uint64) (seats []*roster.Seat) {
-	first := mon.Chain.CommitteeOfRound(round + 1)
+	first := mon.Chain.CommitteeOfRound(max(round, schedule.Opened(mon.Chain, 0)) + 1)
 	for _, c := range mon.Chain.Committees()[first.Number:] {
 		if seat := mon.Roster.SeatIn(c); seat != nil {
 			seats = append(seats, seat)
