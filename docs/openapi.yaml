@@ -388,6 +388,8 @@ paths:
         "404":
           description: This server holds no such proof.
           content: *problem
+        "429": {$ref: "#/components/responses/Later"}
+        "503": {$ref: "#/components/responses/Later"}
   /healthz:
     get:
       operationId: health

@@ -37,7 +37,7 @@ func TestTheRoutesAreTheDescribedOnes(t *testing.T) {
 		if taken := r.parameters &^ uncheckedParameters; listed != taken {
 			t.Errorf("%s takes the parameters %04b, but openapi.yaml lists %04b", r.path, taken, listed)
 		}
-		_, tagged := operation.Responses.Status(200).Value.Headers["ETag"]
+		_, tagged := cmp.Or(operation.Responses.Status(200), operation.Responses.Status(202)).Value.Headers["ETag"]
 		if tagged != (r.caching != noStore) {
 			t.Errorf("%s: the table and openapi.yaml differ on whether a cache may keep it", r.path)
 		}
