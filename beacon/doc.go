@@ -38,6 +38,11 @@
 // A round has only one value, but it can have more than one valid proof. A reader
 // that needs the same bytes as every other reader also checks the round's [Seal].
 //
+// # Registered draws
+//
+// Blocks also hold organisers' claims to draws. [Chain.VerifyStamp] shows which claim,
+// if any, counts for a [DrawID]. Package draw makes claims, and reads them.
+//
 // # Compatibility
 //
 // From the first release on, a later version with the same major number keeps

@@ -1,63 +1,72 @@
 package beacon
 
-import "tallyglass.example/tallyglass/internal/spec"
+import (
+	"bytes"
+	"time"
 
-// A Claim is an organiser's signed word that a plan is its only one under a name,
-// on the day of the plan's round. Package draw makes claims.
-type Claim struct {
-	Organiser Hash // an Ed25519 key
-	Name      string
-	Round     uint64
-	Plan      Hash
-	Signature [64]byte
+	"tallyglass.example/tallyglass/internal/registry"
+)
+
+// A DrawID names one registered draw. It fixes the draw's organiser, name, closing time and
+// terms, and is short enough to print on a ticket. Package draw makes them.
+type DrawID [24]byte
+
+// ParseDrawID reads an ID as a person may have typed it, and refuses one with a typing error.
+func ParseDrawID(text string) (DrawID, error) {
+	id, err := registry.ParseID(text)
+	return DrawID(id), err
 }
 
-// A Stamp is a claim that the members have countersigned. It proves that the plan existed before anybody
-// could know its round's value, and that no other plan has a stamp for that organiser, name and day.
+// String returns the ID as a ticket prints it, which begins with the closing time in UTC.
+func (id DrawID) String() string { return registry.ID(id).String() }
+
+// Closes returns the closing time, at which nobody can yet know the draw's value.
+// An ID shows a draw to be fair only to those who had it before then.
+func (id DrawID) Closes() time.Time { return registry.ID(id).Closes() }
+
+// EarliestRound returns the first round that the draw with an ID may use.
+func (c *Chain) EarliestRound(id DrawID) uint64 { return registry.ID(id).Earliest(c.spec.Params) }
+
+// Lookahead returns how long before its rounds are due a block is made. A plan is registered in
+// a block, so that is also about how long a draw comes after its plan was sent.
+func (c *Chain) Lookahead() time.Duration {
+	return time.Duration(c.spec.LookaheadMS) * time.Millisecond
+}
+
+// RoundsPerBlock returns how many rounds one block has.
+func (c *Chain) RoundsPerBlock() uint64 { return c.spec.RoundsThrough(1) }
+
+// A Stamp proves what the chain holds for a [DrawID]. Package draw reads its claim.
 type Stamp struct {
-	Claim Claim
-	Day   string // of UTC, such as 2030-01-31
+	ID DrawID
+	// Claim is the part of a plan that goes on the chain, or nil if the ID has none.
+	Claim []byte
+	// Round is the draw's, if there is a claim.
+	Round uint64
+	// Final is false if there is no claim so far, but a later block may still bring one.
+	Final bool
+	// Through is the last round of the last block that the stamp covers.
+	Through uint64
+	// Epoch is the one that a lineage must reach for the stamp to be checked.
+	Epoch uint64
 
-	document []byte
+	encoded []byte
 }
 
-// JSON returns the stamp with its proof, as it is served.
-func (s *Stamp) JSON() []byte { return append([]byte(nil), s.document...) }
+// Bytes returns the stamp's encoding, for [Chain.VerifyStamp].
+func (s *Stamp) Bytes() []byte { return bytes.Clone(s.encoded) }
 
-// Draw returns the organiser, the name and the day as one text, which is what a ticket prints.
-func (s *Stamp) Draw() string { return s.Claim.Organiser.String() + "/" + s.Claim.Name + "/" + s.Day }
-
-// VerifyClaim checks a claim's JSON. That shows only that its organiser signed it.
-func (c *Chain) VerifyClaim(data []byte) (*Claim, error) {
-	claim, err := c.spec.VerifyClaim(data)
+// VerifyStamp checks that data is a stamp for the ID. Take the ID from where it was announced,
+// since an organiser can register any number of others.
+func (c *Chain) VerifyStamp(id DrawID, data []byte) (*Stamp, error) {
+	s, err := registry.VerifyStamp(c.spec, registry.ID(id), data)
 	if err != nil {
 		return nil, err
 	}
-	return newClaim(claim), nil
-}
-
-// VerifyStamp checks a stamp's JSON. The caller must still see that it is of the plan and the round that it expects.
-func (c *Chain) VerifyStamp(data []byte) (*Stamp, error) {
-	s, err := c.spec.VerifyStamp(data)
-	if err != nil {
-		return nil, err
+	stamp := &Stamp{ID: id, Round: s.Round, Final: s.Void || s.Claim != nil,
+		Through: c.spec.RoundsThrough(s.Height), Epoch: s.Epoch, encoded: s.Bytes()}
+	if s.Claim != nil {
+		stamp.Claim = s.Claim.Bytes()
 	}
-	return c.newStamp(s), nil
-}
-
-// VerifyStamps checks the body of /v1/stamps/{organiser}/{name}. A server can leave stamps out, but not invent them.
-func (c *Chain) VerifyStamps(data []byte) (stamps []*Stamp, err error) {
-	all, err := c.spec.VerifyStamps(data)
-	for _, s := range all {
-		stamps = append(stamps, c.newStamp(s))
-	}
-	return stamps, err
-}
-
-func newClaim(c *spec.Claim) *Claim {
-	return &Claim{Hash(c.Organiser), c.Name, c.Round, Hash(c.Plan), c.Signature}
-}
-
-func (c *Chain) newStamp(s *spec.Stamp) *Stamp {
-	return &Stamp{*newClaim(&s.Claim), c.spec.DayOf(s.Round).String(), c.spec.StampJSON(s)}
+	return stamp, nil
 }

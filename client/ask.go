@@ -160,7 +160,9 @@ func ask[T any](ctx context.Context, c *Client, q query[T]) (none T, err error) 
 			}
 			fault := &ServerError{redacted(r.server), r.err}
 			failed[r.server] = fault
-			c.report(fault)
+			if r.err != errPending {
+				c.report(fault)
+			}
 			if q.due.IsZero() && q.plausible != nil && q.plausible(r.err) {
 				giveUp = refusalDue
 			} else if q.due.IsZero() && giveUp == nil && len(failed) == asked {
@@ -307,6 +309,13 @@ type oneOff struct{}
 
 // fetch returns the body of a 200. The server may hold the request for a time.
 func (c *Client) fetch(ctx context.Context, server, path string, limit int64, hold time.Duration) ([]byte, error) {
+	return c.request(ctx, http.MethodGet, server, path, limit, hold)
+}
+
+// request is fetch with any method.
+func (c *Client) request(
+	ctx context.Context, method, server, path string, limit int64, hold time.Duration,
+) ([]byte, error) {
 	// The URL names the chain, so that no cache can answer with another's rounds.
 	address := server + "/chains/" + c.hash.String() + path
 	if hold > 0 {
@@ -314,7 +323,7 @@ func (c *Client) fetch(ctx context.Context, server, path string, limit int64, ho
 	}
 	ctx, cancel := c.timed(ctx, hold+timeout+time.Duration(limit/slowestBPS)*time.Second)
 	defer cancel()
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, address, nil)
+	request, err := http.NewRequestWithContext(ctx, method, address, nil)
 	if err != nil {
 		return nil, unavailable(err)
 	}
@@ -333,7 +342,7 @@ func (c *Client) fetch(ctx context.Context, server, path string, limit int64, ho
 		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
 	case int64(len(body)) > limit:
 		return nil, unavailable(fmt.Errorf("its answer is longer than %d bytes", limit))
-	case response.StatusCode == http.StatusOK:
+	case response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted:
 		return body, nil
 	case response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != "":
 		return nil, ErrNotYet

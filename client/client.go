@@ -25,8 +25,10 @@
 // all its servers for the changes, at the start and once a day, and stops if two conflict. A
 // program that keeps the newest committee's hash for [WithCommittee] is safe from all older keys.
 //
-// To decide anything, name a future round by the clock with [Client.RoundAt],
-// publish its number, and [Client.Wait] for it. Package draw does the rest.
+// To hold a draw, make a plan with package draw, [Client.Register] it, and
+// [Client.Wait] for its round. Anybody can look it up with [Client.Stamp].
+// To decide anything else, name a future round by the clock with [Client.RoundAt],
+// publish its number, and wait for that.
 // Never use "the round after the latest": if the beacon is behind, its members
 // may know that one already.
 package client

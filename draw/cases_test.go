@@ -42,7 +42,7 @@ func commit(rules Rules, l *List) (*Plan, error) {
 }
 
 func run(p *Plan, l *List, extra uint64) *Receipt {
-	return must(p.Run(testChain(), verifiedRound(p.Round), l, extra))
+	return must(p.Run(testChain(), nil, verifiedRound(p.Round), l, extra))
 }
 
 func file(r *Receipt) string {
@@ -177,7 +177,7 @@ func (v *vectors) addReceipts() {
 			}
 		}
 		r := run(must(commit(rules, l)), l, extra)
-		v.Receipts = append(v.Receipts, receiptVector{name, list, r.Plan.Hash(), r.Plan.seed(r.Round), file(r)})
+		v.Receipts = append(v.Receipts, receiptVector{name, list, r.Plan.Hash(), seed(r.Plan.Hash(), r.Round.Randomness), file(r)})
 	}
 	add("winners", "eleven", Rules{Title: "Spring raffle", Method: Winners, Count: 3}, 0)
 	add("weighted winners", "weighted", Rules{Title: "Zoë's <raffle>", Method: Winners, Count: 2, Alternates: 5}, 0)
@@ -263,7 +263,7 @@ func (v *vectors) addBadReceipts() {
 	forgeFrom := func(name, base string, extra uint64, change func(*Plan)) {
 		p := verified(base).Plan
 		change(p)
-		result := p.result(newChooser(p.seed(r.Round)), must(v.list("eleven")(Layout{Format: Text})), extra)
+		result := p.result(newChooser(seed(p.Hash(), r.Round.Randomness)), must(v.list("eleven")(Layout{Format: Text})), extra)
 		head := func(file string) string { return file[:strings.LastIndex(file, `"round": {`)] }
 		add(name, "invalid", base, head(v.receipt(base).Receipt), head(file(&Receipt{p, extra, result, r.Round, r.Chain, nil})))
 	}
@@ -309,7 +309,7 @@ func (v *vectors) addBadPlans() {
 	add("extensions written as empty", "malformed", "extended sample", "[4,8]", "[]")
 	add("extensions written as null", "malformed", "extended sample", "[4,8]", "null")
 	add("a negative extension", "malformed", "extended sample", "[4,8]", "[-1]")
-	add("round 0", "invalid", "winners", `"round":3`, `"round":0`)
+	add("round 0", "malformed", "winners", `"round":3`, `"round":0`)
 	add("30 February", "invalid", "winners", "-01-15", "-02-30")
 	add("an unknown method", "invalid", "shuffle", "shuffle", "juggle")
 	add("an unknown format", "invalid", "shuffle", `"text"`, `"xlsx"`)

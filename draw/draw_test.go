@@ -31,10 +31,10 @@ func TestMisuseSaysWhatIsWrong(t *testing.T) {
 	failure := func(_ any, err error) string { return fmt.Sprint(err) }
 	for want, got := range map[string]string{
 		"the chain's last round is":                failure(Commit(chain, chain.LastRound()+1, time.Time{}, Rules{Method: Shuffle}, l)),
-		"needs its list":                           failure(shuffle.Run(chain, round, nil, 0)),
-		"it has 2 entrants, and the plan's has 3":  failure(shuffle.Run(chain, round, numbered(2), 0)),
-		"the plan has no entrants":                 failure(dice.Run(chain, round, l, 0)),
-		"a draw of integers has no entrants":       failure(dice.Prove(nil, "Ann")),
+		"needs its list":                           failure(shuffle.Run(chain, nil, round, nil, 0)),
+		"it has 2 entrants, and the plan's has 3":  failure(shuffle.Run(chain, nil, round, numbered(2), 0)),
+		"the plan has no entrants":                 failure(dice.Run(chain, nil, round, l, 0)),
+		"this plan binds no list":                  failure(dice.Prove(nil, "Ann")),
 		`number 2 of the order is "Bo", not "Eve"`: failure(nil, Result{Order: []string{"Ann", "Eve"}}.compare(Result{Order: []string{"Ann", "Bo"}})),
 	} {
 		if !strings.Contains(got, want) {
@@ -46,7 +46,7 @@ func TestMisuseSaysWhatIsWrong(t *testing.T) {
 func TestRunDoesNotTrustItsRound(t *testing.T) {
 	l, round := numbered(2), verifiedRound(testRound)
 	round.Randomness[0]++
-	if _, err := must(commit(Rules{Method: Shuffle}, l)).Run(testChain(), round, l, 0); !errors.Is(err, beacon.ErrInvalid) {
+	if _, err := must(commit(Rules{Method: Shuffle}, l)).Run(testChain(), nil, round, l, 0); !errors.Is(err, beacon.ErrInvalid) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -37,7 +37,7 @@ func Example() {
 	if err != nil {
 		log.Fatal(err)
 	}
-	receipt, err := plan.Run(chain, round, list, 0)
+	receipt, err := plan.Run(chain, nil, round, list, 0)
 	if err != nil {
 		log.Fatal(err)
 	}

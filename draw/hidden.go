@@ -86,7 +86,7 @@ func (h *HiddenList) JSON() []byte {
 }
 
 // VerifyHiddenList decodes a hidden list, and checks that it is the list of the
-// plan whose hash was published, on the trusted chain.
+// plan with the trusted hash (see [Trust]), on the trusted chain.
 func VerifyHiddenList(data []byte, trust Trust) (*HiddenList, error) {
 	h, err := parseHiddenList(data)
 	if err != nil {

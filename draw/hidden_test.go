@@ -69,7 +69,7 @@ func (v *vectors) addHiddenLists() {
 			if badAlone {
 				return
 			}
-			for i, position := range r.Plan.result(newChooser(r.Plan.seed(r.Round)), h.numbered(), 0).Winners {
+			for i, position := range r.Plan.result(newChooser(seed(r.Plan.Hash(), r.Round.Randomness)), h.numbered(), 0).Winners {
 				r.Result.Winners[i] = entrants[position[0]-'0'].Name
 			}
 		})

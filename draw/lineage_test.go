@@ -39,7 +39,7 @@ func TestAReceiptHoldsTheLineageOfItsRound(t *testing.T) {
 	var published []vector
 	for needed, round := range []uint64{6, 7, 14, 30} {
 		plan := must(Commit(chain, round, time.Unix(0, 0), Rules{Title: "a draw", Method: Shuffle}, list))
-		receipt := file(must(plan.Run(chain, must(chain.VerifyRound(net.Open(round).JSON())), list, 0)))
+		receipt := file(must(plan.Run(chain, nil, must(chain.VerifyRound(net.Open(round).JSON())), list, 0)))
 		verify := func(receipt string) error {
 			entrants := func(Layout) (*List, error) { return list, nil }
 			_, err := VerifyFile(strings.NewReader(receipt), int64(len(receipt)), Trust{Chain: chain.Hash(), Plan: plan.Hash()}, entrants)

@@ -10,6 +10,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A Method is a kind of draw.
@@ -21,9 +22,12 @@ const (
 	Sample   Method = "sample"   // Count, and perhaps Extensions and Replacement
 	Shuffle  Method = "shuffle"  // none
 	Bracket  Method = "bracket"  // perhaps Seeds
-	Integers Method = "integers" // Count and Range; it has no list
-	Drums    Method = "drums"    // Drums; it has no list
+	Integers Method = "integers" // Count and Range
+	Drums    Method = "drums"    // Drums
 )
+
+// drawsEntrants is false for the methods that give numbers. Their list, if they have one, is of bets.
+func (m Method) drawsEntrants() bool { return m != Integers && m != Drums }
 
 const (
 	version       = 1
@@ -74,14 +78,15 @@ type Summary struct {
 	Root   beacon.Hash `json:"root"`
 }
 
-// A Plan leaves nothing open but its round's value.
+// A Plan leaves nothing open but its round's value. It has either a Registration, or a Round and its Due time.
 type Plan struct {
 	Version uint64 `json:"version"`
 	Rules
-	Entrants *Summary    `json:"entrants,omitempty"`
-	Chain    beacon.Hash `json:"chain"`
-	Round    uint64      `json:"round"`
-	Due      string      `json:"due"` // in beacon.TimeLayout
+	Entrants     *Summary      `json:"entrants,omitempty"` // or a registered lotto's bets
+	Chain        beacon.Hash   `json:"chain"`
+	Registration *Registration `json:"registration,omitempty"`
+	Round        uint64        `json:"round,omitempty"`
+	Due          string        `json:"due,omitempty"` // in beacon.TimeLayout
 }
 
 // ErrTooSoon reports a round that somebody might know before the plan is fixed.
@@ -91,8 +96,8 @@ var ErrTooSoon = errors.New("the round is not far enough in the future")
 // open a round one period early, and the organiser's clock may be slow.
 func Notice(chain *beacon.Chain) time.Duration { return 2*chain.Period() + 5*time.Second }
 
-// Commit makes the plan of a draw on a round that is due at least [Notice]
-// after now. The list is nil for [Integers] and [Drums].
+// Commit makes the plan of a draw that is not registered, on a round that is due
+// at least [Notice] after now. The list is nil for [Integers] and [Drums].
 func Commit(chain *beacon.Chain, round uint64, now time.Time, rules Rules, list *List) (*Plan, error) {
 	if round > chain.LastRound() {
 		return nil, fmt.Errorf("the chain's last round is %d", chain.LastRound())
@@ -106,15 +111,22 @@ func Commit(chain *beacon.Chain, round uint64, now time.Time, rules Rules, list 
 	if list != nil {
 		p.Entrants = new(list.summary)
 	}
-	switch err := p.check(); {
-	case errors.Is(err, errWeighted):
-		return nil, &LineError{list.weightedAt, err}
-	case errors.Is(err, errTooFew):
-		return nil, &LineError{list.line(list.Len() - 1), err}
-	case err != nil:
+	if err := p.checkWith(list); err != nil {
 		return nil, err
 	}
 	return p, nil
+}
+
+// checkWith checks a new plan, and names the line of its list that is to blame, if one is.
+func (p *Plan) checkWith(list *List) error {
+	err := p.check()
+	switch {
+	case errors.Is(err, errWeighted):
+		return &LineError{list.weightedAt, err}
+	case errors.Is(err, errTooFew):
+		return &LineError{list.line(list.Len() - 1), err}
+	}
+	return err
 }
 
 // ParsePlan decodes a plan, and checks that it is one that can be run.
@@ -132,8 +144,20 @@ func ParsePlan(data []byte) (*Plan, error) {
 // JSON returns the plan's file.
 func (p *Plan) JSON() []byte { return render(p) }
 
-// Hash returns what the organiser publishes before the round is due.
+// ID returns a registered plan's ID, and zero for any other plan.
+func (p *Plan) ID() beacon.DrawID {
+	if p.Registration == nil {
+		return beacon.DrawID{}
+	}
+	return beacon.DrawID(p.claim().ID(spec.Hash(p.Chain)))
+}
+
+// Hash returns what seeds the draw, together with its round's value. The organiser of a plan
+// that is not registered publishes it before that round is due.
 func (p *Plan) Hash() beacon.Hash {
+	if p.Registration != nil {
+		return beacon.Hash(p.claim().Hash(spec.Hash(p.Chain)))
+	}
 	var entrants Summary
 	if p.Entrants != nil {
 		entrants = *p.Entrants
@@ -149,22 +173,27 @@ func (p *Plan) Hash() beacon.Hash {
 	return curve.Hash("plan", u64(p.Version), str(p.Title), p.Chain[:], u64(p.Round), str(p.Due), str(string(p.Method)),
 		u64(p.Count), u64(p.Alternates), u64(p.Seeds), extensions,
 		str(string(entrants.Format)), u64(entrants.Count), u64(entrants.Weight), entrants.Root[:],
-		span.bytes(), p.options(entrants.Layout))
+		span.bytes(), entrants.options(), p.options())
 }
 
-// options encodes the fields that count towards the hash only if a plan has them.
-func (p *Plan) options(layout Layout) (b []byte) {
+// options encodes the fields that count towards a hash only if a layout has them.
+func (l Layout) options() (b []byte) {
 	option := func(key, value string) {
 		if value != "" {
 			b = appendString(appendString(b, key), value)
 		}
 	}
-	option("encoding", layout.Encoding)
-	option("separator", layout.Separator)
-	for _, title := range layout.NameColumns {
+	option("encoding", l.Encoding)
+	option("separator", l.Separator)
+	for _, title := range l.NameColumns {
 		option("name_column", title)
 	}
-	option("weight_column", layout.WeightColumn)
+	option("weight_column", l.WeightColumn)
+	return b
+}
+
+// options encodes the fields that count towards a hash only if the rules have them.
+func (p *Plan) options() (b []byte) {
 	if p.Replacement {
 		b = appendString(b, "replacement")
 	}
@@ -175,11 +204,7 @@ func (p *Plan) options(layout Layout) (b []byte) {
 }
 
 func (r Range) bytes() []byte {
-	distinct := []byte{0}
-	if r.Distinct {
-		distinct[0] = 1
-	}
-	return slices.Concat(u64(uint64(r.Min)), u64(uint64(r.Max)), distinct)
+	return append(slices.Concat(u64(uint64(r.Min)), u64(uint64(r.Max))), byte(bit(r.Distinct)))
 }
 
 func u64(x uint64) []byte { return binary.BigEndian.AppendUint64(nil, x) }
@@ -198,28 +223,47 @@ func (p *Plan) check() error {
 	if err := printable([]byte(p.Title)); err != nil {
 		return fmt.Errorf("the title %w", err)
 	}
+	if p.Registration != nil {
+		return cmp.Or(p.checkRules(), p.checkRegistration())
+	}
 	due, err := time.Parse(beacon.TimeLayout, p.Due)
 	if err != nil || due.Format(beacon.TimeLayout) != p.Due || p.Round < 1 || p.Round > maxNumber {
 		return errors.New("its round or due time is impossible")
 	}
+	return p.checkRules()
+}
+
+// checkRules sees that the method, its numbers and the list go together.
+func (p *Plan) checkRules() error {
 	if err := p.checkFields(); err != nil {
 		return err
 	}
 	switch p.Method {
 	case Integers:
-		return p.Range.check(p.Count)
+		return cmp.Or(p.Range.check(p.Count), p.checkBets())
 	case Drums:
-		return p.checkDrums()
+		return cmp.Or(p.checkDrums(), p.checkBets())
 	}
 	return p.checkEntrants()
+}
+
+// checkBets allows only a text file, in which each whole line is a bet. A proof covers just one column
+// of a table, so with the numbers in another, an organiser could say afterwards what a ticket had bet.
+func (p *Plan) checkBets() error {
+	bets := p.Entrants
+	if bets == nil {
+		return nil
+	} else if bets.Format != Text || bets.Count < 1 || bets.Count > MaxEntrants || bets.Weight != bets.Count {
+		return fmt.Errorf("a file of bets is text, with one bet on each of at most %d lines", MaxEntrants)
+	}
+	return bets.check()
 }
 
 // checkFields sees that the plan has what its method takes, and nothing else.
 func (p *Plan) checkFields() error {
 	m := p.Method
 	counted := m == Winners || m == Sample || m == Integers
-	listed := m == Winners || m == Sample || m == Shuffle || m == Bracket
-	if !listed && m != Integers && m != Drums {
+	if !slices.Contains(methods, m) {
 		return fmt.Errorf("there is no method %.40q", m)
 	}
 	for _, field := range []struct {
@@ -233,7 +277,7 @@ func (p *Plan) checkFields() error {
 		{"a range", p.Range != nil, m == Integers, m == Integers},
 		{"replacement", p.Replacement, false, m == Sample},
 		{"drums", len(p.Drums) > 0, m == Drums, m == Drums},
-		{"entrants", p.Entrants != nil, listed, listed},
+		{"entrants", p.Entrants != nil, m.drawsEntrants(), m.drawsEntrants() || p.Registration != nil},
 	} {
 		if field.has && !field.allowed {
 			return fmt.Errorf("the method %q cannot have %s", m, field.name)

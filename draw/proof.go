@@ -9,6 +9,7 @@ import (
 )
 
 // A Proof shows one entrant that a plan's list has them. It names nobody else.
+// In a file of bets, the name is the whole line, with the ticket and its numbers.
 type Proof struct {
 	Plan     Plan          `json:"plan"`
 	Position uint64        `json:"position"` // from 0
@@ -24,7 +25,10 @@ var ErrNotListed = errors.New("not on the list")
 // Prove returns the proof for the entrant with exactly this name.
 func (p *Plan) Prove(list *List, name string) (*Proof, error) {
 	if p.Entrants == nil {
-		return nil, errors.New("a draw of integers has no entrants")
+		return nil, errors.New("this plan binds no list of entrants or bets")
+	}
+	if list == nil {
+		return nil, ErrNeedList
 	}
 	if err := p.CheckList(list); err != nil {
 		return nil, err
@@ -40,7 +44,7 @@ func (p *Plan) Prove(list *List, name string) (*Proof, error) {
 // JSON returns the proof's file.
 func (p *Proof) JSON() []byte { return render(p) }
 
-// VerifyProof decodes a proof, and checks it against the plan's published hash
+// VerifyProof decodes a proof, and checks it against the plan's hash (see [Trust])
 // and the chain's. Both are needed: a place on the list is worth nothing if the
 // organiser runs the beacon.
 func VerifyProof(data []byte, trust Trust) (*Proof, error) {

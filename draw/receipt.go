@@ -1,6 +1,7 @@
 package draw
 
 import (
+	"bytes"
 	"cmp"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A Receipt is a result with all that is needed to check it, but for the list.
@@ -20,16 +22,20 @@ type Receipt struct {
 	Result Result
 	Round  *beacon.Round
 	Chain  *beacon.Chain
-	Stamp  *beacon.Stamp // nil if the plan has none
+	Stamp  *beacon.Stamp // nil if the plan is not registered
 }
 
 // ErrNeedList reports that the plan has entrants, and none were given.
 var ErrNeedList = errors.New("this draw needs its list of entrants")
 
-// CheckList fails unless list is the one that the plan binds.
+// ErrRival reports that another plan was registered first for the same ID, and is the draw.
+var ErrRival = errors.New("another plan is registered for this ID")
+
+// CheckList fails unless list is the one that the plan binds. A file of bets may be
+// left out, since the numbers can be drawn without it.
 func (p *Plan) CheckList(list *List) error {
 	switch {
-	case p.Entrants == nil && list == nil:
+	case !p.Method.drawsEntrants() && list == nil:
 		return nil
 	case list == nil:
 		return ErrNeedList
@@ -45,16 +51,41 @@ func (p *Plan) CheckList(list *List) error {
 	return nil
 }
 
-// CheckChain fails unless the plan is for this chain, and names its round's true time.
+// CheckChain fails unless the plan is for this chain, and names its round's true time if it names a round.
 func (p *Plan) CheckChain(chain *beacon.Chain) error {
 	if p.Chain != chain.Hash() {
 		return invalid("plan", fmt.Errorf("it is for the chain %v", p.Chain))
 	}
-	if due := chain.Due(p.Round).Format(beacon.TimeLayout); p.Due != due {
+	if due := chain.Due(p.Round).Format(beacon.TimeLayout); p.Registration == nil && p.Due != due {
 		return invalid("plan", fmt.Errorf("round %d is due at %s, not at %s", p.Round, due, p.Due))
 	}
 	return nil
 }
+
+// RoundOf returns the number of the plan's round. A registered plan needs the stamp for its ID, and
+// any other takes nil. If the stamp is not this plan's, the error is [ErrPending], [ErrVoid] or [ErrRival].
+func (p *Plan) RoundOf(chain *beacon.Chain, stamp *beacon.Stamp) (uint64, error) {
+	switch err := p.CheckChain(chain); {
+	case err != nil:
+		return 0, err
+	case p.Registration == nil && stamp == nil:
+		return p.Round, nil
+	case p.Registration == nil || stamp == nil:
+		return 0, errStampOrNone
+	}
+	stamp, err := chain.VerifyStamp(p.ID(), stamp.Bytes()) // the caller's may be for another ID or chain
+	if err != nil {
+		return 0, err
+	}
+	if _, err := ReadStamp(chain, stamp); err != nil {
+		return 0, invalid("plan", err)
+	} else if !bytes.Equal(stamp.Claim, p.claim().Bytes()) {
+		return 0, invalid("plan", ErrRival)
+	}
+	return stamp.Round, nil
+}
+
+var errStampOrNone = invalid("receipt", errors.New("a registered plan needs a stamp, and no other can have one"))
 
 // CheckExtra fails unless the plan lets the draw be extended by so many entrants.
 func (p *Plan) CheckExtra(extra uint64) error {
@@ -69,30 +100,33 @@ func (p *Plan) CheckExtra(extra uint64) error {
 	return fmt.Errorf("the plan lets the sample be extended only by %s, not by %d", p.DescribeExtensions(), extra)
 }
 
-// DescribeExtensions returns the plan's extensions in words, such as "10 or 30".
-func (p *Plan) DescribeExtensions() string {
+// DescribeExtensions returns the extensions in words, such as "10 or 30".
+func (r Rules) DescribeExtensions() string {
 	var numbers []string
-	for _, extra := range p.Extensions {
+	for _, extra := range r.Extensions {
 		numbers = append(numbers, strconv.FormatUint(extra, 10))
 	}
 	return strings.Join(numbers, " or ")
 }
 
-// Run draws. It checks the round's proof, and that the chain, round and list
-// are the plan's. extra is 0, or one of the extensions of a sample.
-func (p *Plan) Run(chain *beacon.Chain, round *beacon.Round, list *List, extra uint64) (*Receipt, error) {
+// Run draws. It checks the round's proof, and that the chain, stamp, round and list are the
+// plan's. The stamp is nil unless the plan is registered. extra is 0, or one of the extensions of a sample.
+func (p *Plan) Run(
+	chain *beacon.Chain, stamp *beacon.Stamp, round *beacon.Round, list *List, extra uint64,
+) (*Receipt, error) {
 	if err := p.check(); err != nil {
 		return nil, invalid("plan", err)
 	}
-	if err := p.CheckChain(chain); err != nil {
-		return nil, err
-	}
-	round, err := chain.VerifyRound(round.JSON())
+	number, err := p.RoundOf(chain, stamp)
 	if err != nil {
 		return nil, err
 	}
-	if round.Number != p.Round {
-		return nil, invalid("round", fmt.Errorf("it is round %d, and the plan names %d", round.Number, p.Round))
+	round, err = chain.VerifyRound(round.JSON())
+	if err != nil {
+		return nil, err
+	}
+	if round.Number != number {
+		return nil, invalid("round", fmt.Errorf("it is round %d, and the plan's is %d", round.Number, number))
 	}
 	if err := p.CheckExtra(extra); err != nil {
 		return nil, invalid("extension", err)
@@ -100,12 +134,12 @@ func (p *Plan) Run(chain *beacon.Chain, round *beacon.Round, list *List, extra u
 	if err := p.CheckList(list); err != nil {
 		return nil, err
 	}
-	return &Receipt{p, extra, p.result(newChooser(p.seed(round)), list, extra), round, chain, nil}, nil
+	result := p.result(newChooser(seed(p.Hash(), round.Randomness)), list, extra)
+	return &Receipt{p, extra, result, round, chain, stamp}, nil
 }
 
-func (p *Plan) seed(round *beacon.Round) beacon.Hash {
-	hash := p.Hash()
-	return curve.Hash("draw", hash[:], round.Randomness[:])
+func seed(plan, randomness beacon.Hash) beacon.Hash {
+	return curve.Hash("draw", plan[:], randomness[:])
 }
 
 type receiptJSON struct {
@@ -116,26 +150,37 @@ type receiptJSON struct {
 	Round    json.RawMessage `json:"round"`
 	Info     json.RawMessage `json:"info"`
 	Lineage  []string        `json:"lineage,omitempty"`
-	Stamp    json.RawMessage `json:"stamp,omitempty"`
+	Stamp    spec.Hex        `json:"stamp,omitempty"`
 }
 
 // Trust is what a checker knows from somewhere other than the document.
 type Trust struct {
-	Chain beacon.Hash // from the beacon's operators
-	Plan  beacon.Hash // as it was published before the round; zero if it is not known
-	// Draw is the organiser, the name and the day, as they were published before the round and as
-	// [beacon.Stamp.Draw] writes them. For a stamped receipt, it can stand in for Plan.
-	Draw string
+	Chain beacon.Hash   // from the beacon's operators
+	Draw  beacon.DrawID // as it was announced before its closing time; zero if it is not known
+	// Plan is the plan's hash, as it was published before the round, or from the [Claim] that
+	// the chain holds for the ID. It is zero if it is not known.
+	Plan beacon.Hash
 }
 
+// checkPlan fails if the plan is not what the checker knows it to be.
 func (t Trust) checkPlan(what string, p *Plan) error {
-	if p.Hash() != t.Plan {
-		return invalid(what, fmt.Errorf("it is of the plan %v, not of the one that was published", p.Hash()))
+	switch knowsDraw := t.Draw != (beacon.DrawID{}); {
+	case knowsDraw && p.Registration == nil:
+		return invalid(what, errors.New("its plan is not registered, so it is not of the draw with that ID"))
+	case knowsDraw && p.ID() != t.Draw:
+		return invalid(what, errors.New("it is of another draw than the one with that ID"))
+	case t.Plan != (beacon.Hash{}) && p.Hash() != t.Plan:
+		return invalid(what, fmt.Errorf("it is of the plan %v, not of the one that counts", p.Hash()))
 	}
 	return nil
 }
 
+// checkPlanAndChain is for a document with no stamp. An ID is not enough for one, because an ID does not
+// fix the list: an organiser could show each entrant a plan of their own, all with the same ID.
 func (t Trust) checkPlanAndChain(what string, p *Plan) error {
+	if t.Plan == (beacon.Hash{}) {
+		return invalid(what, errors.New("it can be checked only by its plan's hash, which a look-up of the ID gives"))
+	}
 	if p.Chain != t.Chain {
 		return invalid(what, fmt.Errorf("its plan is for the chain %v, not the one that you trust", p.Chain))
 	}
@@ -144,15 +189,15 @@ func (t Trust) checkPlanAndChain(what string, p *Plan) error {
 
 // An UnprovenError reports a receipt that has no fault, but is not shown to be of the draw that was announced.
 // Without a stamp, its plan may have been made after the round. With one, its organiser may have
-// had many plans stamped, under other names or keys.
+// registered many plans, under other IDs.
 type UnprovenError struct {
 	Claimed *Receipt // it must not be shown as a fair draw
 }
 
 func (e *UnprovenError) Error() string {
 	if e.Claimed.Stamp != nil {
-		return "the draw is not shown to be the one that was announced: its plan is older than its round, " +
-			"and is the only one under its name, but an organiser can use many names and keys"
+		return "the draw is not shown to be the one that was announced: its plan is the only one for its ID, " +
+			"but an organiser can register many IDs and show the one that it likes"
 	}
 	return "the draw is not shown to be fair: its result follows from its plan, " +
 		"but a plan that is made after the round can give any result"
@@ -160,24 +205,19 @@ func (e *UnprovenError) Error() string {
 
 // judge gives the verdict on a receipt whose result follows from its plan.
 func (t Trust) judge(r *Receipt) (*Receipt, error) {
-	knowsPlan := t.Plan != (beacon.Hash{})
-	switch {
-	case !knowsPlan && t.Draw == "":
+	if t == (Trust{Chain: t.Chain}) {
 		return nil, &UnprovenError{r}
-	case t.Draw != "" && r.Stamp == nil:
-		return nil, invalid("receipt", errors.New("it has no stamp, so it is not of the draw that was published"))
-	case t.Draw != "" && r.Stamp.Draw() != t.Draw:
-		return nil, invalid("receipt", fmt.Errorf("it is of the draw %s, not of the one that was published", r.Stamp.Draw()))
-	case knowsPlan && r.Plan.Hash() != t.Plan:
-		return nil, t.checkPlan("receipt", r.Plan)
+	}
+	if err := t.checkPlan("receipt", r.Plan); err != nil {
+		return nil, err
 	}
 	return r, nil
 }
 
 // Verify checks a receipt's file against what the caller trusts, and repeats
 // the draw. entrants is called for the list if the plan has one, and its error
-// is returned as it is. Without the plan's published hash or draw, the best that a
-// receipt can get is an [*UnprovenError].
+// is returned as it is. For a file of bets it may return nil. Without the announced ID
+// or the plan's published hash, the best that a receipt can get is an [*UnprovenError].
 func Verify(data []byte, trust Trust, entrants func(Layout) (*List, error)) (*Receipt, error) {
 	var doc receiptJSON
 	if err := parse("receipt", data, &doc); err != nil {
@@ -209,11 +249,7 @@ func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Layout) (*List
 	if chain.Hash() != trusted {
 		return nil, invalid("receipt", fmt.Errorf("it is from the chain %v, not the one that you trust", chain.Hash()))
 	}
-	round, err := doc.verifyRound(chain)
-	if err != nil {
-		return nil, err
-	}
-	stamp, err := doc.verifyStamp(chain)
+	round, stamp, err := doc.verifyByLineage(chain)
 	if err != nil {
 		return nil, err
 	}
@@ -224,12 +260,7 @@ func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Layout) (*List
 			return nil, err
 		}
 	}
-	r, err := p.Run(chain, round, list, doc.Extra)
-	if err != nil {
-		return nil, err
-	}
-	r.Stamp = stamp
-	return r, nil
+	return p.Run(chain, stamp, round, list, doc.Extra)
 }
 
 func (r Result) compare(drawn Result) error {

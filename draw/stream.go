@@ -38,7 +38,7 @@ func streamBlock(seed beacon.Hash, number uint64) beacon.Hash {
 
 // Stream returns the endless bytes from whose start the draw took its numbers,
 // for statistical tests. They are public, so they must never be used as keys.
-func (r *Receipt) Stream() io.Reader { return &stream{seed: r.Plan.seed(r.Round)} }
+func (r *Receipt) Stream() io.Reader { return &stream{seed: seed(r.Plan.Hash(), r.Round.Randomness)} }
 
 type stream struct {
 	seed beacon.Hash

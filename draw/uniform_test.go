@@ -149,7 +149,7 @@ func TestPlansOnOneRoundAreIndependent(t *testing.T) {
 	round := verifiedRound(testRound)
 	die := func(title string) int64 {
 		p := must(commit(Rules{Title: title, Method: Integers, Count: 1, Range: &Range{Max: 5}}, nil))
-		return p.result(newChooser(p.seed(round)), nil, 0).Integers[0]
+		return p.result(newChooser(seed(p.Hash(), round.Randomness)), nil, 0).Integers[0]
 	}
 	const each = 100
 	var pairs [36]float64

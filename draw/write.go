@@ -31,11 +31,11 @@ func (r *Receipt) WriteTo(w io.Writer) (int64, error) {
 	})
 	fmt.Fprintf(out, "\n  },\n  \"round\": %s,\n  \"info\": %s",
 		bytes.TrimSpace(r.Round.JSON()), bytes.TrimSpace(r.Chain.Info()))
-	if lineage := lineageOf(r.Chain, r.Round); len(lineage) > 0 {
+	if lineage := lineageOf(r.Chain, r.Round, r.Stamp); len(lineage) > 0 {
 		fmt.Fprintf(out, ",\n  \"lineage\": [\"%s\"]", strings.Join(lineage, `","`))
 	}
 	if r.Stamp != nil {
-		fmt.Fprintf(out, ",\n  \"stamp\": %s", bytes.TrimSpace(r.Stamp.JSON()))
+		fmt.Fprintf(out, ",\n  \"stamp\": \"%x\"", r.Stamp.Bytes())
 	}
 	out.WriteString("\n}\n")
 	err := out.Flush()

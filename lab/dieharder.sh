@@ -12,7 +12,7 @@ tests=(17 203-{32..0} 2 200-{12..1} 201-{5..2} 202-{5..2} 0 1 {3..16} 100 101 10
 
 at=$(date -u -d '30 seconds' +%FT%TZ)
 for test in "${tests[@]}"; do
-	tallyglass draw commit --no-stamp --url "$URL" --chain "$CHAIN" --title "dieharder $test" \
+	tallyglass draw commit --unregistered --url "$URL" --chain "$CHAIN" --title "dieharder $test" \
 		--integers 1 --max 6 --at "$at" --out "$test.plan" >"$test.hash" 2>>log
 done
 for test in "${tests[@]}"; do

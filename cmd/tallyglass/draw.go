@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -21,12 +22,13 @@ func drawCommand() *cobra.Command {
 		Short: "Draw winners, a sample, an order, a bracket or integers, so that a loser can check",
 		Long: `A draw has three steps.
 
-  1. "commit" binds the entrants, the method and a future round into a plan, and has
-     the members stamp it. Publish the draw, KEY/NAME/DAY, before that round is due.
-  2. "run" waits for the round, draws, and writes a receipt.
-  3. "verify" lets anybody repeat the draw from the receipt and what you published, offline.
+  1. "commit" binds the entrants, the method and a closing time into a plan, and
+     registers it on the chain. Your entrants must have its ID before that time.
+  2. "run" waits for the draw's round, draws, and writes a receipt.
+  3. "verify" lets anybody repeat the draw from the receipt and the ID, offline.
 
-"find" looks up a stamped plan, and "key" prints the organiser's key.
+"id" prints the ID before there is a list, for tickets. "find" looks an ID up, and
+shows the result even if no receipt is published.
 
 If the list is private, "prove" gives one entrant a proof of entry to "check".
 Or "hide" makes one file for all, with which "check" and "verify" need no list.`,
@@ -35,15 +37,21 @@ Or "hide" makes one file for all, with which "check" and "verify" need no list.`
 			return errors.New(`name a step: commit, run or verify; see "tallyglass draw --help"`)
 		},
 	}
-	cmd.AddCommand(drawCommitCommand(), drawRunCommand(), drawVerifyCommand())
-	cmd.AddCommand(drawProveCommand(), drawHideCommand(), drawCheckCommand(), drawStreamCommand())
-	cmd.AddCommand(drawKeyCommand(), drawStampCommand(), drawFindCommand())
+	cmd.AddCommand(drawIDCommand(), drawCommitCommand(), drawRunCommand(), drawVerifyCommand(), drawFindCommand())
+	cmd.AddCommand(drawProveCommand(), drawHideCommand(), drawCheckCommand(), drawStreamCommand(), drawKeyCommand())
 	return cmd
+}
+
+// addListFlags has the list named by either of the two words for it.
+func addListFlags(cmd *cobra.Command, path *string) {
+	cmd.Flags().StringVar(path, "entrants", "", "the `FILE` of entrants")
+	cmd.Flags().StringVar(path, "bets", "", "or, for a draw of numbers, the `FILE` with a ticket and its bet on each line")
+	cmd.MarkFlagsMutuallyExclusive("entrants", "bets")
 }
 
 func readEntrants(path string, layout draw.Layout) (*draw.List, error) {
 	if path == "" {
-		return nil, errNoList
+		return nil, nil // package draw says so if the plan cannot do without it
 	}
 	f, err := os.Open(path)
 	if err != nil {
@@ -69,7 +77,7 @@ func inFile(path string, err error) error {
 
 var errNoList = errors.New("name the list of entrants with --entrants")
 
-var errNoEntrants = errors.New("this is a draw of integers, which has no entrants; leave out --entrants")
+var errNoEntrants = errors.New("this plan binds no list; leave out --entrants and --bets")
 
 // readPlan returns a plan, and the list that it binds, if any.
 func readPlan(path, entrants string) (*draw.Plan, *draw.List, error) {
@@ -90,7 +98,9 @@ func readPlan(path, entrants string) (*draw.Plan, *draw.List, error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	if err := plan.CheckList(list); err != nil {
+	if err := plan.CheckList(list); errors.Is(err, draw.ErrNeedList) {
+		return nil, nil, errNoList
+	} else if err != nil {
 		return nil, nil, invalid{fmt.Errorf("%s: %w; use the file that the plan was made from", entrants, err)}
 	}
 	return plan, list, nil
@@ -103,50 +113,95 @@ func planFlag(text string) (hash beacon.Hash, err error) {
 	return hash, nil
 }
 
+func idFlag(text string) (beacon.DrawID, error) {
+	id, err := beacon.ParseDrawID(text)
+	if err != nil {
+		return id, fmt.Errorf("--draw: %v", err) // not wrapped, since it is no verdict on a document
+	}
+	return id, nil
+}
+
+// readersRule is the one thing that no program can check for the holder of an ID.
+const readersRule = "This counts only if you had the ID before its closing time, and entries or bets ended by then."
+
+func describeID(w io.Writer, id beacon.DrawID) {
+	fmt.Fprintf(w, "draw      %v\ncloses    %s\n", id, id.Closes().Format(beacon.TimeLayout))
+}
+
+func describeRound(w io.Writer, chain *beacon.Chain, round uint64) {
+	fmt.Fprintf(w, "round     %d, due at %s\n", round, chain.Due(round).Format(beacon.TimeLayout))
+}
+
+// describePlan leaves out a registered plan's round, which only its stamp gives.
 func describePlan(w io.Writer, p *draw.Plan) {
+	if p.Registration != nil {
+		describeID(w, p.ID())
+	}
 	fmt.Fprintf(w, "plan      %v\n", p.Hash())
+	if p.Registration != nil && p.Registration.Name != "" {
+		fmt.Fprintf(w, "name      %q\n", p.Registration.Name)
+	}
 	if p.Title != "" {
 		fmt.Fprintf(w, "title     %q\n", p.Title)
 	}
-	var method string
-	switch p.Method {
-	case draw.Winners:
-		method = fmt.Sprintf("winners: %d, alternates: %d", p.Count, p.Alternates)
-	case draw.Sample:
-		method = describeSample(p)
-	case draw.Shuffle:
-		method = "a shuffle"
-	case draw.Bracket:
-		method = fmt.Sprintf("a bracket, seeds: %d", p.Seeds)
-	case draw.Integers:
-		method = fmt.Sprintf("integers: %d, from %d to %d", p.Count, p.Range.Min, p.Range.Max)
-		if p.Range.Distinct {
-			method += ", all different"
-		}
-	case draw.Drums:
-		method = describeDrums(p.Drums)
+	list := cmp.Or(p.Entrants, new(draw.Summary))
+	describeRules(w, p.Rules, list.Count, list.Weight)
+	fmt.Fprintf(w, "chain     %v\n", p.Chain)
+	if p.Registration == nil {
+		fmt.Fprintf(w, "round     %d, due at %s\n", p.Round, p.Due)
 	}
-	fmt.Fprintf(w, "method    %s\n", method)
-	if e := p.Entrants; e != nil && e.Weight == e.Count {
-		fmt.Fprintf(w, "entrants  %d, with equal chances\n", e.Count)
-	} else if e != nil {
-		fmt.Fprintf(w, "entrants  %d, with %d tickets in all\n", e.Count, e.Weight)
-	}
-	fmt.Fprintf(w, "chain     %v\nround     %d, due at %s\n", p.Chain, p.Round, p.Due)
 }
 
-func describeSample(p *draw.Plan) string {
-	text := fmt.Sprintf("a sample of %d", p.Count)
-	if p.Entrants.Weight > p.Entrants.Count {
-		text += ", by weight"
+// describeRules also says when no bets are bound, since an ID does not promise that any will be.
+func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {
+	method := describeMethod(r)
+	if r.Method == draw.Sample && weight > count {
+		method = strings.Replace(method, ",", ", by weight,", 1)
 	}
-	if p.Replacement {
+	fmt.Fprintf(w, "method    %s\n", method)
+	switch {
+	case count == 0:
+		fmt.Fprintln(w, "bets      none are bound, so nothing shows which tickets were sold")
+	case drawsNumbers(r.Method):
+		fmt.Fprintf(w, "bets      %d, and no other can win\n", count)
+	case weight == count:
+		fmt.Fprintf(w, "entrants  %d, with equal chances\n", count)
+	default:
+		fmt.Fprintf(w, "entrants  %d, with %d tickets in all\n", count, weight)
+	}
+}
+
+func drawsNumbers(m draw.Method) bool { return m == draw.Integers || m == draw.Drums }
+
+func describeMethod(r draw.Rules) string {
+	switch r.Method {
+	case draw.Winners:
+		return fmt.Sprintf("winners: %d, alternates: %d", r.Count, r.Alternates)
+	case draw.Sample:
+		return describeSample(r)
+	case draw.Shuffle:
+		return "a shuffle"
+	case draw.Bracket:
+		return fmt.Sprintf("a bracket, seeds: %d", r.Seeds)
+	case draw.Drums:
+		return describeDrums(r.Drums)
+	}
+	text := fmt.Sprintf("integers: %d, from %d to %d", r.Count, r.Range.Min, r.Range.Max)
+	if r.Range.Distinct {
+		text += ", all different"
+	}
+	return text
+}
+
+func describeSample(r draw.Rules) string {
+	text := fmt.Sprintf("a sample of %d", r.Count)
+	if r.Replacement {
 		text += ", with replacement"
 	}
-	if len(p.Extensions) == 0 {
+	if len(r.Extensions) == 0 {
 		return text + ", which cannot be extended"
 	}
-	return text + ", which may be extended by " + p.DescribeExtensions()
+	return text + ", which may be extended by " + r.DescribeExtensions()
 }
 
 func describeDrums(drums []draw.Drum) string {
@@ -162,8 +217,8 @@ func describeDrums(drums []draw.Drum) string {
 }
 
 // describeList says how a list was read, and where a list may not mean what its reader takes it to.
-func describeList(w io.Writer, list *draw.List) {
-	if list == nil {
+func describeList(w io.Writer, p *draw.Plan, list *draw.List) {
+	if list == nil || drawsNumbers(p.Method) { // bets are whole lines, and change nobody's chances
 		return
 	}
 	fmt.Fprintf(w, "read as   %s\n", list.Description())

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
-	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -16,7 +15,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -24,28 +22,33 @@ import (
 
 type commitFlags struct {
 	servers
-	given       func(flag string) bool
-	list        listFlags
-	stamp       stampFlags
-	noStamp     bool
-	out, in, at string
-	drums       []string
-	rules       draw.Rules
-	span        draw.Range
-	extensions  []uint
-	round       uint64
+	given        func(flag string) bool
+	list         listFlags
+	rules        draw.Rules
+	drums        []string
+	span         draw.Range
+	extensions   []uint
+	key, name    string
+	closes       string
+	in, at       string
+	out          string
+	announced    string
+	unregistered bool
+	round        uint64
 }
 
 func drawCommitCommand() *cobra.Command {
 	var f commitFlags
 	cmd := &cobra.Command{
-		Use:   "commit --url URL --chain HASH --entrants FILE --winners N --in 10m --out plan.json",
-		Short: "Bind the entrants, the method and a future round into a plan",
-		Long: `Commit writes a plan, and prints its hash on stdout. It also gets the plan a stamp:
-the members' word that it came before its round, and is your only plan under its
-name on that day. Publish the draw, KEY/NAME/DAY, before the round is due.
+		Use:   "commit --url URL --chain HASH --entrants FILE --winners N --out plan.json",
+		Short: "Bind the entrants, the method and the time into a plan, and register it",
+		Long: `Commit writes a plan, registers it on the chain, and prints the draw's ID on stdout.
+That takes about two minutes, and the draw comes about ten minutes later. Your
+entrants must have the ID before the closing time; "draw id" gives it in advance.
+If the command is interrupted, run it again: it goes on with the same plan.
 
-With --no-stamp, publish the hash where you cannot change it, and publish no other.
+With --unregistered, the draw can come within seconds, and the plan's hash is printed.
+Publish it before the round where you cannot change it, and publish no other.
 
 A text FILE has a name on each line. A .csv FILE starts with a header that has a
 "name" column, and perhaps a "weight" column: each entrant's number of tickets.
@@ -57,16 +60,26 @@ No name may hold an invisible character, or look the same as another.`,
 			return f.commit(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
+	f.addFlags(cmd)
+	flags := cmd.Flags()
+	flags.StringVar(&f.announced, "draw", "", "refuse to go on unless the plan has this `ID`, as \"draw id\" printed it")
+	flags.BoolVar(&f.unregistered, "unregistered", false, "do not register the plan; --in then counts from now")
+	flags.Uint64Var(&f.round, "round", 0, "  and use this `ROUND`, in place of --in or --at")
+	return cmd
+}
+
+// addFlags adds those that "commit" shares with "id", so that one command line serves for both.
+func (f *commitFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.SortFlags = false
 	f.given = func(name string) bool { // --shuffle=false does not ask for a shuffle
-		flag := flags.Lookup(name)
-		return flag.Changed && !(flag.Value.Type() == "bool" && flag.Value.String() == "false")
+		set, err := flags.GetBool(name)
+		return flags.Changed(name) && (set || err != nil)
 	}
-	f.addFlags(cmd)
-	f.list.addFlags(flags)
-	flags.StringVar(&f.rules.Title, "title", "",
-		"what the draw is for; it also tells apart draws that are otherwise alike")
+	f.servers.addFlags(cmd)
+	f.list.addFlags(cmd)
+	flags.StringVar(&f.rules.Title, "title", "", "what the draw is for, in words")
+	flags.StringVar(&f.name, "name", "", "a `NAME` that tells apart draws which are otherwise alike")
 	flags.Uint64Var(&f.rules.Count, "winners", 0, "draw `N` winners")
 	flags.Uint64Var(&f.rules.Alternates, "alternates", 0, "  and then `N` ranked alternates")
 	flags.Uint64Var(&f.rules.Count, "sample", 0, "draw a sample of `N`")
@@ -82,26 +95,24 @@ No name may hold an invisible character, or look the same as another.`,
 	flags.BoolVar(&f.span.Distinct, "distinct", false, "  all different")
 	flags.StringArrayVar(&f.drums, "drum", nil,
 		"draw `NUMBERS` such as \"5 of 69\" or \"3 of 0..9 with replacement\"; repeat it for each drum")
-	flags.StringVar(&f.in, "in", "", "use the first round after this `DELAY`, such as 10m, 48h or 7d")
-	flags.StringVar(&f.at, "at", "",
-		"or the first that is due from this `TIME`, such as \"2030-01-31 19:00 Europe/Berlin\"")
-	flags.Uint64Var(&f.round, "round", 0, "or this `ROUND`")
+	flags.StringVar(&f.closes, "closes", "",
+		"the `TIME` at which entries close, such as \"2030-01-31 19:00 Europe/Berlin\" (default: as soon as possible)")
+	flags.StringVar(&f.in, "in", "", "draw no sooner than this `DELAY` after closing, such as 10m, 48h or 7d")
+	flags.StringVar(&f.at, "at", "", "or no sooner than this `TIME`")
 	flags.StringVar(&f.out, "out", "plan.json", "the plan's `FILE`, which is never overwritten")
-	f.stamp.addFlags(flags)
-	flags.BoolVar(&f.noStamp, "no-stamp", false, "do not ask the members for a stamp")
-	return cmd
+	addKeyFlag(flags, &f.key)
 }
 
 func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) error {
-	if err := f.chooseMethod(); err != nil {
+	if err := cmp.Or(f.chooseMethod(), f.checkKind()); err != nil {
 		return err
 	}
-	c, err := f.dial(ctx)
+	c, err := f.dial(ctx, warnings())
 	if err != nil {
 		return err
 	}
 	var list *draw.List
-	if f.hasList() {
+	if !drawsNumbers(f.rules.Method) || f.given("bets") {
 		list, err = f.list.read(f.given)
 		if err != nil {
 			return err
@@ -111,6 +122,26 @@ func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) erro
 	if err != nil {
 		return err
 	}
+	if f.unregistered {
+		return f.commitUnregistered(c, list, now, stdout, stderr)
+	}
+	return f.register(ctx, c, list, now, stdout, stderr)
+}
+
+// checkKind refuses a flag that belongs to the other kind of draw.
+func (f *commitFlags) checkKind() error {
+	registering := []string{"name", "closes", "bets", "draw", "key"}
+	if i := slices.IndexFunc(registering, f.given); i >= 0 && f.unregistered {
+		return fmt.Errorf("--%s does not go with --unregistered", registering[i])
+	} else if f.given("round") && !f.unregistered {
+		return errors.New("--round goes only with --unregistered; give a registered draw a time with --at")
+	}
+	return nil
+}
+
+func (f *commitFlags) commitUnregistered(
+	c *client.Client, list *draw.List, now time.Time, stdout, stderr io.Writer,
+) error {
 	round, err := f.chooseRound(c, now)
 	if err != nil {
 		return err
@@ -121,47 +152,31 @@ func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) erro
 	} else if err != nil {
 		return inFile(f.list.path, err)
 	}
-	stamp, err := f.save(ctx, c, plan, now, stderr)
-	if err != nil {
+	if err := f.write(plan); err != nil {
 		return err
 	}
-	describePlan(stderr, plan)
-	if list != nil {
-		fmt.Fprintf(stderr, "first     %q\nlast      %q\n", list.Name(0), list.Name(list.Len()-1))
-	}
-	describeList(stderr, list)
-	if left := c.Due(round).Sub(now).Truncate(time.Second); stamp == nil {
-		fmt.Fprintf(stderr, "\nWrote %s. Publish this hash within %v, where you cannot change it, and publish no other:\n",
-			f.out, left)
-	} else {
-		fmt.Fprintf(stderr, "draw      %s\n\nWrote %s and %s. Unless your entrants have it already, publish that draw\n"+
-			"within %v. The plan's hash is:\n", stamp.Draw(), f.out, stampPath(f.out), left)
-	}
+	describeNewPlan(stderr, plan, list)
+	fmt.Fprintf(stderr, "\nWrote %s. Publish this hash within %v, where you cannot change it, and publish no other:\n",
+		f.out, c.Due(round).Sub(now).Truncate(time.Second))
 	_, err = fmt.Fprintln(stdout, plan.Hash())
 	return err
 }
 
-// save writes the plan before it asks for a stamp, since the name is spent from then on, whatever else fails.
-func (f *commitFlags) save(
-	ctx context.Context, c *client.Client, plan *draw.Plan, now time.Time, stderr io.Writer,
-) (stamp *beacon.Stamp, err error) {
-	var claim *beacon.Claim
-	if !f.noStamp {
-		claim, err = f.stamp.claim(plan, f.out, stderr)
-		if err != nil {
-			return nil, err
-		}
+func (f *commitFlags) write(plan *draw.Plan) error {
+	err := durable.Create(f.out, plan.JSON(), 0o644)
+	if errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s exists, and may be another plan that you have published; choose another --out", f.out)
 	}
-	if err := durable.Create(f.out, plan.JSON(), 0o644); errors.Is(err, fs.ErrExist) {
-		return nil, fmt.Errorf("%s exists, and may be a plan that you have published; choose another --out", f.out)
-	} else if err != nil || f.noStamp {
-		return nil, err
+	return err
+}
+
+// describeNewPlan also shows the ends of the list, by which an organiser can see that it was misread.
+func describeNewPlan(w io.Writer, plan *draw.Plan, list *draw.List) {
+	describePlan(w, plan)
+	if list != nil {
+		fmt.Fprintf(w, "first     %q\nlast      %q\n", list.Name(0), list.Name(list.Len()-1))
 	}
-	stamp, err = getStamp(ctx, c, claim, f.out)
-	if errors.As(err, new(*client.RivalError)) {
-		_ = os.Remove(f.out) // it can never have this name, and must not be taken for the plan that has
-	}
-	return stamp, err
+	describeList(w, plan, list)
 }
 
 // oneOf returns the only one of these flags that was given.
@@ -202,20 +217,16 @@ func (f *commitFlags) chooseMethod() error {
 	} else if f.given("min") || f.given("max") || f.given("distinct") {
 		return errors.New("--min, --max and --distinct go only with --integers")
 	}
-	if f.hasList() {
-		return nil
-	}
-	if f.list.path != "" {
-		return errNoEntrants
-	}
-	if i := slices.IndexFunc(layoutFlags, f.given); i >= 0 {
-		return fmt.Errorf("--%s goes only with --entrants", layoutFlags[i])
+	layout := slices.IndexFunc(layoutFlags, f.given)
+	switch numbers := drawsNumbers(f.rules.Method); {
+	case numbers && f.given("entrants"):
+		return errors.New("a draw of numbers has no entrants; leave out --entrants, or bind the tickets with --bets")
+	case !numbers && f.given("bets"):
+		return errors.New("--bets goes only with --drum or --integers; name a list of entrants with --entrants")
+	case numbers && layout >= 0 && !f.given("bets"):
+		return fmt.Errorf("--%s goes only with --entrants", layoutFlags[layout])
 	}
 	return nil
-}
-
-func (f *commitFlags) hasList() bool {
-	return f.rules.Method != draw.Integers && f.rules.Method != draw.Drums
 }
 
 const withReplacement = " with replacement"
@@ -239,18 +250,26 @@ func (f *commitFlags) chooseRound(c *client.Client, now time.Time) (uint64, erro
 	if err != nil || when == "round" {
 		return f.round, err
 	}
-	var from time.Time
-	if when == "at" {
-		from, err = draw.ParseTime(f.at)
+	from, err := f.drawTime(now)
+	return c.RoundAt(from.Add(-time.Nanosecond)) + 1, err
+}
+
+// drawTime reads --at, or else --in as a delay after start.
+func (f *commitFlags) drawTime(start time.Time) (at time.Time, err error) {
+	when, err := f.oneOf("in", "at")
+	if err != nil {
+		return at, err
+	} else if when == "at" {
+		at, err = draw.ParseTime(f.at)
 	} else {
 		var delay time.Duration
 		delay, err = draw.ParseDelay(f.in)
-		from = now.Add(delay)
+		at = start.Add(delay)
 	}
 	if err != nil {
-		return 0, fmt.Errorf("--%s: %w", when, err)
+		return at, fmt.Errorf("--%s: %w", when, err)
 	}
-	return c.RoundAt(from.Add(-time.Nanosecond)) + 1, nil
+	return at, nil
 }
 
 // safeNow is the clock, unless the beacon proves that it is later than that.

@@ -10,7 +10,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/spf13/pflag"
+	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/draw"
 )
@@ -30,8 +30,9 @@ var (
 	separators = map[string]string{",": "", ";": ";", "|": "|", "tab": "\t"}
 )
 
-func (f *listFlags) addFlags(flags *pflag.FlagSet) {
-	flags.StringVar(&f.path, "entrants", "", "the `FILE` of entrants")
+func (f *listFlags) addFlags(cmd *cobra.Command) {
+	addListFlags(cmd, &f.path)
+	flags := cmd.Flags()
 	flags.StringVar(&f.format, "format", "", "  read it as `text` or csv (default: csv if its name ends in .csv or .tsv)")
 	flags.StringVar(&f.encoding, "encoding", "", "  in `utf-8` or windows-1252 (default: guessed)")
 	flags.StringVar(&f.separator, "separator", "", "  with this `SIGN` between columns: , ; | or tab (default: guessed)")
@@ -66,6 +67,10 @@ func (f *listFlags) read(given func(flag string) bool) (*draw.List, error) {
 		return nil, err
 	}
 	switch list, err := readList(in, f.path, layout); {
+	case given("bets") && err == nil && !strings.ContainsAny(list.Name(0), "0123456789"):
+		return nil, fmt.Errorf("%s starts with a header; remove it, since every line counts as a bet", f.path)
+	case given("bets"):
+		return list, err
 	case errors.Is(err, draw.ErrHeader):
 		return nil, fmt.Errorf("%w; give --format csv, or remove that line", err)
 	case errors.Is(err, draw.ErrColumns):
@@ -84,7 +89,7 @@ func (f *listFlags) layout(in io.Reader, given func(flag string) bool) (draw.Lay
 	format, extension := draw.Text, strings.ToLower(filepath.Ext(f.path))
 	if given("format") {
 		format = draw.Format(f.format)
-	} else if extension == ".csv" || extension == ".tsv" || slices.ContainsFunc(tableFlags, given) {
+	} else if (!given("bets") && (extension == ".csv" || extension == ".tsv")) || slices.ContainsFunc(tableFlags, given) {
 		format = draw.CSV
 	}
 	layout, err := draw.GuessLayout(in, format)

@@ -14,7 +14,7 @@ func drawProveCommand() *cobra.Command {
 	var entrants, name string
 	cmd := &cobra.Command{
 		Use:    "prove --entrants FILE --name NAME plan.json",
-		Short:  "Print one entrant's proof of entry, which names nobody else",
+		Short:  "Print the proof that one entrant or bet is on the list, which names no other",
 		Args:   oneFile("plan"),
 		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -33,46 +33,69 @@ func drawProveCommand() *cobra.Command {
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&entrants, "entrants", "", "the `FILE` of entrants that the plan was made from")
-	cmd.Flags().StringVar(&name, "name", "", "the entrant's `NAME`")
+	addListFlags(cmd, &entrants)
+	cmd.Flags().StringVar(&name, "name", "", "the entrant's `NAME`, or the whole line of a bet")
 	return cmd
 }
 
 func drawCheckCommand() *cobra.Command {
-	var chain, published, name string
+	var from servers
+	var id, published, name string
 	cmd := &cobra.Command{
-		Use:    "check --chain HASH --plan HASH (proof.json | --name NAME hidden.json)",
-		Short:  "Check a proof of entry, or look a name up in a hidden list, offline",
-		Args:   oneFile("proof"),
-		PreRun: offline,
+		Use:   "check --chain HASH (--draw ID --url URL | --plan HASH) (proof.json | --name NAME hidden.json)",
+		Short: "Check a proof of entry or of a bet, or look a name up in a hidden list",
+		Long: `An ID does not fix the list, so with --draw, check asks the mirrors which plan is
+registered for it. To check offline, give --plan the hash that "draw find" shows,
+or the one that the organiser of an unregistered draw has published.`,
+		Args: oneFile("proof"),
 		RunE: func(cmd *cobra.Command, args []string) error {
-			trusted, err := chainFlag(chain)
+			trust, err := trustPlan(cmd, from, id, published)
 			if err != nil {
 				return err
 			}
-			plan, err := planFlag(published)
-			if err != nil {
-				return err
-			}
+			offline(cmd, args)
 			data, err := readDocument(args[0])
 			if err != nil {
 				return err
 			}
-			p, err := findEntry(data, draw.Trust{Chain: beacon.Hash(trusted), Plan: plan}, name)
+			p, err := findEntry(data, trust, name)
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "listed    %q is number %d on the list, with %d of its %d tickets\n",
 				p.Name, p.Position+1, p.Weight, p.Plan.Entrants.Weight)
 			describePlan(cmd.OutOrStdout(), &p.Plan)
+			if id != "" {
+				fmt.Fprint(cmd.OutOrStdout(), "\n", readersRule)
+			}
 			fmt.Fprintln(cmd.OutOrStdout(), "\nThis does not show who else is on the list, who won, or that the draw was fair.")
 			return nil
 		},
 	}
-	cmd.Flags().StringVar(&chain, "chain", "", "the chain's `HASH`, from a source that you trust")
-	cmd.Flags().StringVar(&published, "plan", "", "the plan's `HASH`, as it was published")
+	from.addFlags(cmd)
+	cmd.Flags().StringVar(&id, "draw", "", "the draw's `ID`, as you had it before its closing time")
+	cmd.Flags().StringVar(&published, "plan", "", "or the plan's `HASH`")
+	cmd.MarkFlagsMutuallyExclusive("draw", "plan")
+	cmd.MarkFlagsOneRequired("draw", "plan")
 	cmd.Flags().StringVar(&name, "name", "", "the `NAME` to look up in a hidden list, exactly as it was entered")
 	return cmd
+}
+
+// trustPlan returns a trust that has the plan's hash, which it looks up if it is given only the ID.
+func trustPlan(cmd *cobra.Command, from servers, id, published string) (draw.Trust, error) {
+	trust, err := readTrust(cmd, from.chain, id, published)
+	if err != nil || published != "" {
+		return trust, err
+	}
+	c, err := from.dial(cmd.Context())
+	if err != nil {
+		return trust, err
+	}
+	claim, _, err := lookUp(cmd.Context(), c, trust.Draw)
+	if err == nil {
+		trust.Plan = claim.Plan
+	}
+	return trust, err
 }
 
 // findEntry checks a proof of entry or, given a name, a hidden list. From that, the proof has no salt or path.

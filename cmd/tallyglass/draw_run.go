@@ -32,14 +32,14 @@ func drawRunCommand() *cobra.Command {
 		Short: "Wait for a plan's round, draw, and write a receipt",
 		Long: `Run waits for the plan's round, prints the result on stdout, and writes a receipt.
 Anybody can run it, at any time, as often as they like: the result is the same.
-The stamp of plan.json goes into the receipt, if it lies beside it as plan.stamp.json.`,
+A registered plan's stamp is fetched from the mirrors, and goes into the receipt.`,
 		Args: oneFile("plan"),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			return f.run(cmd.Context(), args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
 	f.addFlags(cmd)
-	cmd.Flags().StringVar(&f.entrants, "entrants", "", "the `FILE` of entrants that the plan was made from")
+	addListFlags(cmd, &f.entrants)
 	cmd.Flags().StringVar(&f.out, "out", "receipt.json", "the receipt's `FILE`")
 	cmd.Flags().Uint64Var(&f.extend, "extend", 0, "make a sample `N` longer; N must be one of the plan's --extensions")
 	return cmd
@@ -64,25 +64,31 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 	if err := plan.CheckChain(c.Chain()); err != nil {
 		return fmt.Errorf("%s: %w", path, err)
 	}
-	stamp, err := readStamp(ctx, c, plan, path)
-	if err != nil {
+	var stamp *beacon.Stamp
+	if plan.Registration != nil {
+		_, stamp, err = lookUp(ctx, c, plan.ID())
+	}
+	if errors.As(err, new(pending)) {
+		return fmt.Errorf(`%w; if "draw commit" did not finish, run it again`, err)
+	} else if err != nil {
 		return err
+	}
+	number, err := plan.RoundOf(c.Chain(), stamp)
+	if err != nil {
+		return verdict(fmt.Errorf("%s: %w", path, err))
 	}
 	describePlan(stderr, plan)
 	if stamp != nil {
-		fmt.Fprintf(stderr, "draw      %s\n", stamp.Draw())
-	} else {
-		fmt.Fprintf(stderr, "note      there is no %s, so the receipt has no stamp\n", stampPath(path))
+		describeRound(stderr, c.Chain(), number)
 	}
-	round, err := countDown(ctx, c, plan.Round, stderr)
+	round, err := countDown(ctx, c, number, stderr)
 	if err != nil {
 		return errors.New("interrupted; nothing is lost, so run the same command again at any time")
 	}
-	receipt, err := plan.Run(c.Chain(), round, list, f.extend)
+	receipt, err := plan.Run(c.Chain(), stamp, round, list, f.extend)
 	if err != nil {
 		return err
 	}
-	receipt.Stamp = stamp
 	if err := durable.ReplaceShared(f.out, receipt, 0o644); err != nil {
 		return err
 	}
@@ -111,25 +117,37 @@ func checkReceiptPath(path string, plan *draw.Plan) error {
 func countDown(
 	ctx context.Context, c *client.Client, number uint64, stderr io.Writer,
 ) (round *beacon.Round, err error) {
+	start := time.Now()
+	showProgress(stderr, func() { round, err = c.Wait(ctx, number) }, func() string {
+		if left := time.Until(c.Due(number)); left > 0 {
+			return fmt.Sprintf("Round %d is due in %v.", number, left.Round(time.Second))
+		} else if time.Since(start) > time.Second && left < -time.Second {
+			return fmt.Sprintf("Round %d was due %v ago. Still waiting.", number, -left.Round(time.Second))
+		}
+		return ""
+	})
+	return round, err
+}
+
+// showProgress does some work, and meanwhile shows its status: in place on a terminal, and else once a minute.
+func showProgress(stderr io.Writer, work func(), status func() string) {
 	done := make(chan struct{})
 	go func() {
 		defer close(done)
-		round, err = c.Wait(ctx, number)
+		work()
 	}()
 	format, every := "%s\n", time.Minute
 	if isTerminal(stderr) {
 		format, every = "\r\x1b[K%s", time.Second/4
 		defer fmt.Fprintf(stderr, format, "")
 	}
-	for first := true; ; first = false {
-		if left := time.Until(c.Due(number)); left > 0 {
-			fmt.Fprintf(stderr, format, fmt.Sprintf("Round %d is due in %v.", number, left.Round(time.Second)))
-		} else if !first && left < -time.Second {
-			fmt.Fprintf(stderr, format, fmt.Sprintf("Round %d was due %v ago. Still waiting.", number, -left.Round(time.Second)))
+	for {
+		if text := status(); text != "" {
+			fmt.Fprintf(stderr, format, text)
 		}
 		select {
 		case <-done:
-			return round, err
+			return
 		case <-time.After(every):
 		}
 	}

@@ -17,14 +17,15 @@ type drawVerifyFlags struct{ chain, entrants, hidden, plan, draw string }
 func drawVerifyCommand() *cobra.Command {
 	var f drawVerifyFlags
 	cmd := &cobra.Command{
-		Use:   "verify --chain HASH --draw KEY/NAME/DAY --entrants FILE receipt.json",
+		Use:   "verify --chain HASH --draw ID --entrants FILE receipt.json",
 		Short: "Repeat a draw from its receipt, offline",
 		Long: `Verify checks the round in a receipt, repeats the draw, and prints the result.
 
-A stamp in the receipt proves that the plan came before its round, and is the only
-one for its draw. But an organiser can hold many draws, so give --draw the one that
-was announced, as on your ticket. Without a stamp, give --plan the hash that was
-published before the round. Either proves nothing if it is copied from the receipt.
+A registered draw's receipt proves that its plan was fixed before anybody could know
+the value, and is the only one for its ID. But an organiser can register many IDs, so
+give --draw the one that you had before its closing time, as on your ticket. For an
+unregistered draw, give --plan the hash that was published before the round.
+Either proves nothing if it is copied from the receipt.
 
 Exit status 0 means valid; 1, invalid; 2, that the check could not be made; and
 3, that no fault was found, but the draw is not shown to be fair, as you gave neither.`,
@@ -45,33 +46,28 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made; and
 
 func (f *drawVerifyFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
-	cmd.Flags().StringVar(&f.entrants, "entrants", "", "the `FILE` of entrants")
+	addListFlags(cmd, &f.entrants)
 	cmd.Flags().StringVar(&f.hidden, "hidden", "", "or the `FILE` that \"draw hide\" made from them")
-	cmd.MarkFlagsMutuallyExclusive("entrants", "hidden")
-	cmd.Flags().StringVar(&f.plan, "plan", "", "the plan's `HASH`, as it was published before the round")
-	cmd.Flags().StringVar(&f.draw, "draw", "", "or a stamped draw's `KEY/NAME/DAY`, as that was published")
+	cmd.MarkFlagsMutuallyExclusive("entrants", "bets", "hidden")
+	cmd.Flags().StringVar(&f.draw, "draw", "", "the draw's `ID`, as you had it before its closing time")
+	cmd.Flags().StringVar(&f.plan, "plan", "", "or the plan's `HASH`, as it was published before the round")
 }
 
-func (f *drawVerifyFlags) trust(planGiven bool) (trust draw.Trust, err error) {
-	chain, err := chainFlag(f.chain)
-	trust.Chain = beacon.Hash(chain)
-	if err == nil && planGiven {
-		trust.Plan, err = planFlag(f.plan)
+// readTrust reads the flags --chain, --draw and --plan, of which the last two may be left out.
+func readTrust(cmd *cobra.Command, chain, id, plan string) (trust draw.Trust, err error) {
+	hash, err := chainFlag(chain)
+	trust.Chain = beacon.Hash(hash)
+	if err == nil && cmd.Flags().Changed("draw") {
+		trust.Draw, err = idFlag(id)
 	}
-	if err != nil || f.draw == "" {
-		return trust, err
+	if err == nil && cmd.Flags().Changed("plan") {
+		trust.Plan, err = planFlag(plan)
 	}
-	trust.Draw = f.draw
-	if _, _, day, err := draw.ParseDraw(f.draw); err != nil {
-		return trust, fmt.Errorf("--draw: %w", err)
-	} else if day == "" {
-		return trust, errors.New("--draw takes KEY/NAME/DAY, since a name can have another plan on each day")
-	}
-	return trust, nil
+	return trust, err
 }
 
 func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt, *draw.List, error) {
-	trust, err := f.trust(cmd.Flags().Changed("plan"))
+	trust, err := readTrust(cmd, f.chain, f.draw, f.plan)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -89,6 +85,8 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	switch {
 	case errors.As(err, new(*draw.LineError)):
 		return nil, nil, invalid{fmt.Errorf("%w; so this is not the list of a valid draw", err)}
+	case errors.Is(err, draw.ErrNeedList):
+		return nil, nil, errNoList
 	case refused(err):
 		return nil, nil, invalid{fmt.Errorf("%s: %w", path, err)}
 	case err != nil && !isUnproven:
@@ -96,10 +94,8 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	case list == nil && f.entrants != "":
 		return nil, nil, errNoEntrants
 	case isUnproven && unproven.Claimed.Stamp != nil:
-		stamp := unproven.Claimed.Stamp
-		return nil, nil, fmt.Errorf("%s: %w; this one is named %q, on %s; give --draw the KEY/NAME/DAY that was "+
-			"published before %s, or --plan the hash, and do not copy it from the receipt",
-			path, err, stamp.Claim.Name, stamp.Day, unproven.Claimed.Plan.Due)
+		return nil, nil, fmt.Errorf("%s: %w; give --draw the ID that you had before its closing time, %s",
+			path, err, unproven.Claimed.Plan.Registration.Closes)
 	case isUnproven:
 		return nil, nil, fmt.Errorf("%s: %w; give --plan the hash that the organiser published before %s, "+
 			"and do not copy it from the receipt", path, err, unproven.Claimed.Plan.Due)
@@ -109,27 +105,35 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 
 func describeReceipt(w io.Writer, r *draw.Receipt, list *draw.List, byDraw bool) {
 	if byDraw {
-		fmt.Fprintln(w, "valid     this is the result of the draw that you named")
+		fmt.Fprintln(w, "valid     this is the result of the draw whose ID you gave")
 	} else {
 		fmt.Fprintln(w, "valid     this is the result of the plan whose hash you gave")
 	}
 	describePlan(w, r.Plan)
+	if r.Stamp != nil {
+		describeRound(w, r.Chain, r.Round.Number)
+	}
 	if r.Extra > 0 {
 		fmt.Fprintf(w, "extended  by %d\n", r.Extra)
 	}
 	if len(r.Plan.Extensions) > 0 {
 		fmt.Fprintln(w, "note      which of the plan's sizes to stop at could be chosen after the round")
 	}
-	describeList(w, list)
-	if list == nil && r.Plan.Entrants != nil {
+	describeList(w, r.Plan, list)
+	switch {
+	case r.Plan.Entrants == nil:
+	case drawsNumbers(r.Plan.Method) && list == nil:
+		fmt.Fprintln(w, "note      the file of bets was not checked; give it with --bets, or one bet to \"draw check\"")
+	case drawsNumbers(r.Plan.Method):
+		fmt.Fprintln(w, "note      your file of bets is the one that the plan binds")
+	case list == nil:
 		fmt.Fprintln(w, "note      the other names are hidden, and are not shown to be real entrants, each listed once")
 	}
-	if r.Stamp != nil {
-		fmt.Fprintf(w, "draw      %s\n", r.Stamp.Draw())
-		fmt.Fprint(w, "proved    the plan existed before anybody could know the round's value\n"+
-			"proved    it is this organiser's only stamped plan under that name on that day\n"+
-			"\nNot proved: that this is the draw which was announced before the round, and not one of\n"+
-			"many under other names; that the list is honest; that the prizes went as drawn.\n\n")
+	if byDraw {
+		fmt.Fprintf(w, "proved    the plan was fixed before anybody could know the value\n"+
+			"proved    the value is from after the closing time\n"+
+			"proved    no other plan counts for this ID\n"+
+			"\n%s\nNot proved: that the list is honest, or that the prizes went as drawn.\n\n", readersRule)
 		return
 	}
 	fmt.Fprint(w, "\nThe draw was fair only if that hash was published before the round was due, and no other was.\n"+

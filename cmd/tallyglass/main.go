@@ -29,6 +29,9 @@ type invalid struct{ error }
 
 func (e invalid) Unwrap() error { return e.error }
 
+// pending marks a draw that is not shown to be registered, for exit status 3.
+type pending struct{ error }
+
 // refused reports whether a verifier found fault with a document.
 func refused(err error) bool {
 	return errors.Is(err, spec.ErrInvalid) || errors.Is(err, spec.ErrMalformed) || errors.Is(err, spec.ErrConflict)
@@ -61,7 +64,7 @@ func main() {
 	if errors.As(err, new(invalid)) || errors.Is(err, change.ErrRefused) {
 		os.Exit(1)
 	}
-	if errors.As(err, new(*draw.UnprovenError)) {
+	if errors.As(err, new(*draw.UnprovenError)) || errors.As(err, new(pending)) {
 		os.Exit(3)
 	}
 	os.Exit(2)

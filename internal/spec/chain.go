@@ -27,7 +27,6 @@ type Chain struct {
 	accepted  uint64              // the epoch after the latest whose certificate has passed
 	certified [64]Hash            // recent good (header, certificate) pairs, by epoch
 	prepared  [32]*preparedRound  // by round
-	stamped   [256]Hash           // recent good batches of stamps
 	proved    map[Hash]bool       // recent members whose keys and proofs were good
 	owners    map[string]keyOwner // of every key that the lineage has ever held
 }

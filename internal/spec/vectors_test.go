@@ -109,13 +109,6 @@ var kinds = []kind{
 		}
 		return c.Newest().ID().String(), nil
 	}},
-	{"stamp", stampVectors, func(c *spec.Chain, v vector) (string, error) {
-		s, err := c.VerifyStamp([]byte(v.Input))
-		if err != nil {
-			return "", err
-		}
-		return s.Plan.String(), nil
-	}},
 	{"changes", changesVectors, func(c *spec.Chain, v vector) (string, error) {
 		changes, err := spec.ParseChanges(chaintest.Must(hex.DecodeString(v.Input)))
 		if err != nil {

@@ -1,0 +1,111 @@
+package client
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+const (
+	// maxLookUp has room for the longest stamp in hexadecimal, and for the result that comes with it.
+	maxLookUp = 2*int64(registry.MaxStampSize) + 64<<10
+	// looksPerBlock is how often a client that waits for a stamp asks for it.
+	looksPerBlock = 4
+)
+
+// errPending makes a query go on to the other servers. It is no fault, and no caller sees it.
+var errPending = errors.New("not registered yet")
+
+// Stamp looks a draw up, and returns the proof of what the chain holds for its ID.
+//
+// A server can hide a claim by answering from its older blocks. So a stamp that is not final is
+// returned only after every server was asked, and is the one that reaches furthest. If its round
+// Through is already due, then they are all behind or lying, and the draw may have been held.
+func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, error) {
+	var mu sync.Mutex
+	var furthest *beacon.Stamp
+	verify := func(body []byte) (*beacon.Stamp, error) {
+		var doc struct{ Stamp spec.Hex } // the other fields are the server's word, and are not read
+		if json.Unmarshal(body, &doc) != nil {
+			return nil, fmt.Errorf("%w answer: it holds no stamp", beacon.ErrMalformed)
+		}
+		return c.chain.VerifyStamp(id, doc.Stamp)
+	}
+	final, err := ask(ctx, c, query[*beacon.Stamp]{
+		what: fmt.Sprint("the draw ", id), path: fmt.Sprint("/v1/draws/", id), limit: maxLookUp,
+		screen: func(ctx context.Context, server string, body []byte) error {
+			if _, err := verify(body); errors.Is(err, beacon.ErrUnknownCommittee) {
+				return c.learn(ctx, server, c.chain, false)
+			}
+			return nil
+		},
+		verify: func(body []byte) (*beacon.Stamp, error) {
+			stamp, err := verify(body)
+			if err != nil || stamp.Final {
+				return stamp, unproven(err)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			if furthest == nil || stamp.Through > furthest.Through {
+				furthest = stamp
+			}
+			return nil, errPending
+		}})
+	if !errors.Is(err, errPending) || ctx.Err() != nil {
+		return final, err
+	}
+	mu.Lock()
+	defer mu.Unlock()
+	return furthest, c.lineage.conflict()
+}
+
+// Register sends a signed claim, from package draw, until the chain has a final stamp for its ID.
+// That stamp may be of a rival claim, or of none, so the caller must check it against its plan.
+// If the closing time is far off, Register first waits until members take the claim.
+//
+// No server's word is believed, whether it takes the claim or refuses it. So Register fails only
+// if ctx ends or lineages conflict, and it is always safe to call it again with the same claim.
+func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, error) {
+	signed, err := registry.ParseSigned(claim)
+	if err != nil || len(signed) != 1 || signed[0].Check(spec.Hash(c.hash)) != nil {
+		return nil, fmt.Errorf("%w claim: it is not one that is signed for this chain", beacon.ErrInvalid)
+	}
+	id := beacon.DrawID(signed[0].ID(spec.Hash(c.hash)))
+	block := time.Duration(c.chain.RoundsPerBlock()) * c.chain.Period()
+	servers, _ := c.servers.order()
+	var takenAt time.Time
+	pause := id.Closes().Sub(c.now()) - c.chain.Lookahead() - 3*block
+	for turn := 0; delay.Sleep(ctx, pause); pause = block / looksPerBlock {
+		// A server that takes the claim may drop it, so each block it goes to the next one that will have it.
+		for last := turn + len(servers); turn < last && time.Since(takenAt) >= block; turn++ {
+			if c.submit(ctx, servers[turn%len(servers)], claim) {
+				takenAt = time.Now()
+			}
+		}
+		stamp, err := c.Stamp(ctx, id)
+		if errors.Is(err, ErrConflict) {
+			return nil, err
+		} else if err == nil && stamp.Final {
+			return stamp, nil
+		}
+	}
+	return nil, fmt.Errorf("the draw %v has no stamp yet: %w", id, ctx.Err())
+}
+
+// submit reports whether a server says that it has taken a claim.
+func (c *Client) submit(ctx context.Context, server string, claim []byte) bool {
+	_, err := c.request(ctx, http.MethodPost, server, fmt.Sprintf("/v1/draws?claim=%x", claim), maxRound, 0)
+	if err != nil && ctx.Err() == nil {
+		c.report(&ServerError{redacted(server), fmt.Errorf("it did not take the claim: %w", err)})
+	}
+	return err == nil
+}

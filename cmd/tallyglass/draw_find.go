@@ -1,0 +1,131 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+)
+
+func drawFindCommand() *cobra.Command {
+	var from servers
+	var most int
+	cmd := &cobra.Command{
+		Use:   "find --url URL --chain HASH ID",
+		Short: "Look a draw up by its ID, and show its result if it has one",
+		Long: `Find needs nothing from the organiser, and checks all that the mirrors say.
+It gives one of four answers:
+
+  drawn       with the numbers, or the places on the list (exit status 0)
+  registered  with the time of its round (exit status 0)
+  pending     it is not registered yet, which may change (exit status 3)
+  void        it will never have a result (exit status 1)`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			id, err := beacon.ParseDrawID(strings.Join(args, " "))
+			if err != nil {
+				return err
+			} else if most < 1 {
+				return errors.New("--most must be at least 1")
+			}
+			c, err := from.dial(cmd.Context())
+			if err != nil {
+				return err
+			}
+			return findDraw(cmd.Context(), c, id, most, cmd.OutOrStdout())
+		},
+	}
+	from.addFlags(cmd)
+	cmd.Flags().IntVar(&most, "most", 1000, "show at most `N` numbers or places")
+	return cmd
+}
+
+// lookUp returns the claim that counts for an ID, and its stamp. It fails if the draw is pending or void.
+func lookUp(ctx context.Context, c *client.Client, id beacon.DrawID) (*draw.Claim, *beacon.Stamp, error) {
+	stamp, err := c.Stamp(ctx, id)
+	if err != nil {
+		return nil, nil, err
+	}
+	claim, err := draw.ReadStamp(c.Chain(), stamp)
+	closes, through := id.Closes().Format(beacon.TimeLayout), c.Due(stamp.Through)
+	switch {
+	case errors.Is(err, draw.ErrVoid):
+		err = invalid{fmt.Errorf("%w; its closing time was %s", err, closes)}
+	case err != nil && !through.After(time.Now()):
+		err = pending{fmt.Errorf("these mirrors show no plan as of %s, and nothing later, so the draw may have been held; "+
+			"its closing time is %s; try another --url", through.Format(beacon.TimeLayout), closes)}
+	case err != nil:
+		err = pending{fmt.Errorf("%w; its closing time is %s", err, closes)}
+	}
+	return claim, stamp, err
+}
+
+func findDraw(ctx context.Context, c *client.Client, id beacon.DrawID, most int, w io.Writer) error {
+	claim, stamp, err := lookUp(ctx, c, id)
+	if err != nil {
+		return err
+	}
+	round, err := c.Get(ctx, stamp.Round)
+	switch {
+	case err == nil:
+		fmt.Fprintln(w, "status    drawn")
+	case !errors.Is(err, client.ErrNotYet):
+		return fmt.Errorf("the draw is registered for round %d, but: %w", stamp.Round, err)
+	case time.Since(c.Due(stamp.Round)) > c.Chain().Period():
+		fmt.Fprintln(w, "status    registered, and its round is overdue at these mirrors")
+	default:
+		fmt.Fprintln(w, "status    registered")
+	}
+	describeID(w, id)
+	fmt.Fprintf(w, "organiser %v\nplan      %v\n", claim.Organiser, claim.Plan)
+	describeRules(w, claim.Rules, claim.Count, claim.Weight)
+	describeRound(w, c.Chain(), stamp.Round)
+	fmt.Fprintf(w, "\n%s\n", readersRule)
+	if round == nil {
+		return nil
+	} else if claim.Weight != claim.Count {
+		_, err = fmt.Fprintln(w, `Who holds which tickets is only in the list, so "draw run" needs that to name the winners.`)
+		return err
+	}
+	fmt.Fprintln(w)
+	return printOutcome(w, claim.Rules, claim.Outcome(round.Randomness, most))
+}
+
+// printOutcome writes the lines of a result, with each entrant's number on the list in place of a name.
+func printOutcome(w io.Writer, rules draw.Rules, o draw.Outcome) error {
+	var entries []string
+	for _, position := range o.Positions {
+		entries = append(entries, fmt.Sprintf("number %d on the list", position+1))
+	}
+	var r draw.Result
+	switch rules.Method {
+	case draw.Winners:
+		r.Winners = upTo(int(rules.Count), entries)
+		r.Alternates = entries[len(r.Winners):]
+	case draw.Sample:
+		r.Sample = entries
+	case draw.Shuffle:
+		r.Order = entries
+	case draw.Integers:
+		r.Integers = o.Numbers[0]
+	case draw.Drums:
+		r.Drums = o.Numbers
+	case draw.Bracket:
+		for i, entry := range entries {
+			fmt.Fprintf(w, "rank\t%d\t%s\n", int(rules.Seeds)+i+1, entry)
+		}
+	}
+	err := r.WriteText(w)
+	if err == nil && o.More {
+		_, err = fmt.Fprintln(w, "The draw goes on. To see more of it, give a larger --most.")
+	}
+	return err
+}

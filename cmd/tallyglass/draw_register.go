@@ -1,0 +1,211 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/sys/durable"
+)
+
+func addKeyFlag(flags *pflag.FlagSet, path *string) {
+	flags.StringVar(path, "key", "organiser.key", "the organiser's secret key `FILE`, which is made if it is missing")
+}
+
+func readOrganiser(path string, stderr io.Writer) (*draw.Organiser, error) {
+	data, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		data = draw.NewOrganiser().File()
+		err = durable.Create(path, data, 0o600)
+		if err == nil {
+			fmt.Fprintf(stderr, "Made the key %s. Keep it secret, and keep a copy: no other can register your IDs.\n\n", path)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	o, err := draw.ParseOrganiser(data)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w; name another with --key", path, err)
+	}
+	return o, nil
+}
+
+func drawKeyCommand() *cobra.Command {
+	var path string
+	cmd := &cobra.Command{
+		Use:   "key",
+		Short: "Print an organiser's public key, and make the key if there is none",
+		Long: `Entrants never need this key, since a draw's ID fixes it. Give it to the operators
+of members and mirrors who are to serve your plans first when blocks are full.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			o, err := readOrganiser(path, cmd.ErrOrStderr())
+			if err == nil {
+				_, err = fmt.Fprintln(cmd.OutOrStdout(), o.Key())
+			}
+			return err
+		},
+	}
+	addKeyFlag(cmd.Flags(), &path)
+	return cmd
+}
+
+func drawIDCommand() *cobra.Command {
+	var f commitFlags
+	cmd := &cobra.Command{
+		Use:   `id --url URL --chain HASH --name NAME --closes TIME --drum "6 of 49"`,
+		Short: "Print the ID that a draw will have, to put on tickets before there is a list",
+		Long: `The ID fixes your key, the name, the title, the method, the closing time and the
+time of the draw. Only the list can come later. This command registers nothing.
+
+After the closing time, give "commit" the same flags, the list, and --draw ID.
+If you have not done so within 256 blocks, about four hours, the draw is void.`,
+		Args: cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			return f.printID(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
+		},
+	}
+	f.addFlags(cmd)
+	return cmd
+}
+
+func (f *commitFlags) printID(ctx context.Context, stdout, stderr io.Writer) error {
+	if err := f.chooseMethod(); err != nil {
+		return err
+	} else if !f.given("closes") {
+		return errors.New(`give the closing time with --closes, such as "2030-01-31 19:00 Europe/Berlin"`)
+	}
+	terms, err := f.terms(time.Time{})
+	if err != nil {
+		return err
+	}
+	c, err := f.dial(ctx)
+	if err != nil {
+		return err
+	}
+	organiser, err := readOrganiser(f.key, stderr)
+	if err != nil {
+		return err
+	}
+	id, err := organiser.ID(c.Chain(), terms)
+	if err != nil {
+		return err
+	}
+	describeID(stderr, id)
+	fmt.Fprintf(stderr, "method    %s\n\n", describeMethod(f.rules))
+	_, err = fmt.Fprintln(stdout, id)
+	return err
+}
+
+// terms reads the flags that an ID fixes. closes is the closing time if they name none.
+func (f *commitFlags) terms(closes time.Time) (terms draw.Terms, err error) {
+	if f.given("closes") {
+		closes, err = draw.ParseTime(f.closes)
+		if err != nil {
+			return terms, fmt.Errorf("--closes: %w", err)
+		}
+	}
+	terms = draw.Terms{Rules: f.rules, Name: f.name, Closes: closes}
+	if f.given("at") || f.given("in") {
+		terms.At, err = f.drawTime(closes)
+	}
+	return terms, err
+}
+
+// register writes the plan before it sends it, so that a second run finds it, and goes on with the same ID.
+func (f *commitFlags) register(
+	ctx context.Context, c *client.Client, list *draw.List, now time.Time, stdout, stderr io.Writer,
+) error {
+	closes := draw.Soonest(c.Chain(), now)
+	written, _ := os.ReadFile(f.out) // if it is there and cannot be read, writing it fails below
+	if earlier, err := draw.ParsePlan(written); err == nil && earlier.Registration != nil {
+		closes = earlier.ID().Closes()
+	}
+	terms, err := f.terms(closes)
+	if err != nil {
+		return err
+	}
+	organiser, err := readOrganiser(f.key, stderr)
+	if err != nil {
+		return err
+	}
+	plan, err := organiser.Plan(c.Chain(), terms, list)
+	if err != nil {
+		return inFile(f.list.path, err)
+	}
+	if err := f.checkAnnounced(plan); err != nil {
+		return err
+	}
+	if bytes.Equal(written, plan.JSON()) {
+		fmt.Fprintf(stderr, "%s holds this plan already. For a new draw, choose another --out.\n\n", f.out)
+	} else if err := f.write(plan); err != nil {
+		return err
+	}
+	describeNewPlan(stderr, plan, list)
+	if left := terms.Closes.Sub(now); left > 0 && !f.given("draw") {
+		fmt.Fprintf(stderr, "\nUnless your entrants have the ID already, publish it within %v.\n", left.Truncate(time.Second))
+	}
+	if err := f.send(ctx, c, organiser, plan, stderr); err != nil {
+		return err
+	}
+	_, err = fmt.Fprintln(stdout, plan.ID())
+	return err
+}
+
+// checkAnnounced catches a slip in the flags, which would register some other ID and leave the tickets' own void.
+func (f *commitFlags) checkAnnounced(plan *draw.Plan) error {
+	if !f.given("draw") {
+		return nil
+	}
+	id, err := idFlag(f.announced)
+	if err == nil && id != plan.ID() {
+		err = errors.New(`these flags and this key give another ID than --draw; use just those that you gave "draw id"`)
+	}
+	return err
+}
+
+// send returns once the plan is proved to be the one that counts for its ID.
+func (f *commitFlags) send(
+	ctx context.Context, c *client.Client, organiser *draw.Organiser, plan *draw.Plan, stderr io.Writer,
+) error {
+	claim, err := organiser.Sign(plan)
+	if err != nil {
+		return err
+	}
+	var stamp *beacon.Stamp
+	start, opens := time.Now(), plan.ID().Closes().Add(-c.Chain().Lookahead())
+	fmt.Fprintf(stderr, "\nWrote %s. It does no harm to stop this command and run it again.\n", f.out)
+	showProgress(stderr, func() { stamp, err = c.Register(ctx, claim) }, func() string {
+		if left := time.Until(opens); left > 0 {
+			return fmt.Sprintf("The beacon takes this plan shortly before its closing time, in %v.", left.Round(time.Second))
+		}
+		return fmt.Sprintf("Waiting for a block to register the plan: %v so far.", time.Since(start).Round(time.Second))
+	})
+	if ctx.Err() != nil {
+		return errors.New("interrupted; the plan may yet be registered, so run the same command again and make no other")
+	} else if err != nil {
+		return verdict(err)
+	}
+	round, err := plan.RoundOf(c.Chain(), stamp)
+	if errors.Is(err, draw.ErrRival) {
+		_ = os.Remove(f.out) // it can never count, and must not be taken for the plan that does
+		return invalid{fmt.Errorf("%w, with another list, and that one is the draw; "+
+			"if this is a different draw, give it its own --name", draw.ErrRival)}
+	} else if err != nil {
+		return verdict(fmt.Errorf("%w; refund any tickets, or announce a new ID and choose another --out", err))
+	}
+	fmt.Fprintf(stderr, "Registered. The draw is round %d, due at %s.\n\n", round, c.Due(round).Format(beacon.TimeLayout))
+	return nil
+}
