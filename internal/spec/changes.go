@@ -167,7 +167,6 @@ func (m *Motion) refuse(format string, args ...any) error {
 }
 
 func (c *Committee) checkMotionTerms(height uint64, m *Motion) error {
-	blockMS := int64(c.EpochsPerBlock*c.RoundsPerEpoch) * c.PeriodMS
 	switch {
 	case m.misshapen():
 		return malformed("motion", wrongLength)
@@ -179,8 +178,11 @@ func (c *Committee) checkMotionTerms(height uint64, m *Motion) error {
 		return m.refuse("it expired with round %d", m.LastRound)
 	case len(m.Remove) == 0 && len(m.Add) == 0 && m.LookaheadMS == 0 && m.TimeoutMS == 0:
 		return m.refuse("it changes nothing")
-	case m.LookaheadMS != 0 && m.LookaheadMS <= blockMS:
-		return m.refuse("the lookahead must be longer than a block, which covers %d ms", blockMS)
+	case m.LookaheadMS != 0 && m.LookaheadMS <= c.blockMS():
+		return m.refuse("the lookahead must be longer than a block, which covers %d ms", c.blockMS())
+	}
+	if err := c.CheckLookahead(m.LookaheadMS); err != nil {
+		return m.refuse("%v", err)
 	}
 	for _, added := range m.Add {
 		if err := CheckName(added.Name); err != nil {

@@ -78,6 +78,22 @@ func (p Params) Check(n int) error {
 	return nil
 }
 
+// LookaheadLimit is the number of blocks that a lookahead must stay under. A list that is sent at its
+// closing time reaches a block one lookahead later, so half of the 256 that may register it must be left.
+const LookaheadLimit = 128
+
+// CheckLookahead fails if a lookahead is too long for p's blocks. No proof
+// rests on this rule, so it binds those who choose the settings, and not readers.
+func (p Params) CheckLookahead(ms int64) error {
+	if limit := LookaheadLimit * p.blockMS(); ms >= limit {
+		return fmt.Errorf("the lookahead must be under %d blocks, which cover %d ms, "+
+			"or draws could not be registered in time", LookaheadLimit, limit)
+	}
+	return nil
+}
+
+func (p Params) blockMS() int64 { return int64(p.EpochsPerBlock*p.RoundsPerEpoch) * p.PeriodMS }
+
 // SetSize is the length of an epoch's commitments and encrypted shares, with n members.
 func (p Params) SetSize(n int) int {
 	rows := Quorum(n)

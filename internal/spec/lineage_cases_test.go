@@ -341,6 +341,7 @@ func changesVectors() []vector {
 		motion("a motion for another chain", invalid, func(m *spec.Motion) { m.Chain = n4().Hash() }),
 		motion("a motion that changes nothing", invalid, func(m *spec.Motion) { m.Add = nil }),
 		motion("a lookahead of one block", invalid, func(m *spec.Motion) { m.LookaheadMS = 8000 }),
+		motion("a lookahead of 128 blocks", invalid, func(m *spec.Motion) { m.LookaheadMS = 128 * 8000 }),
 		motion("a timeout of over a year", invalid, func(m *spec.Motion) { m.TimeoutMS = 31622400001 }),
 		motion("three members remain", invalid, func(m *spec.Motion) { m.Add, m.Remove = nil, []string{"alice", "member-001", "member-003"} }),
 		motion("a stranger is removed", invalid, func(m *spec.Motion) { m.Remove = []string{"zoe"} }),

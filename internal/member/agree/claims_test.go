@@ -206,3 +206,32 @@ func TestAColluderCannotCensorByBeingQuickerThanAnHonestFirstMaker(t *testing.T)
 		t.Errorf("members %v were heard", got)
 	}
 }
+
+// BenchmarkClaimsAt120Members shows what a full list adds to checking a block, and what choosing it
+// costs a maker when 39 seats offer forgeries.
+func BenchmarkClaimsAt120Members(b *testing.B) {
+	net := chaintest.New(1, 120, spec.Params{StartMS: start})
+	committee := net.Chain.Committee(0)
+	_, set := net.Epoch(0)
+	for _, count := range []int{0, registry.MaxClaims} {
+		block := (&Block{Sets: []dealing.Set{set}, Claims: claimsFor(net, 1, "any", count)}).Bytes()
+		b.Run(fmt.Sprint("check/claims=", count), func(b *testing.B) {
+			for b.Loop() {
+				chaintest.Must(tip(nil).check(committee, tip(nil).verifiers(committee), block))
+			}
+			b.ReportMetric(float64(len(block)), "B/block")
+		})
+	}
+	offers := make([][]registry.Signed, committee.Size())
+	for seat := range offers {
+		offers[seat] = claimsFor(net, 1, fmt.Sprint(seat), registry.MaxOffer)
+		if seat < spec.Faults(committee.Size()) {
+			offers[seat][0].Signature[0] ^= 1
+		}
+	}
+	b.Run("select", func(b *testing.B) {
+		for b.Loop() {
+			registry.Select(net.Chain, 1, offers)
+		}
+	})
+}

@@ -10,6 +10,7 @@ package schedule
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
 	"fmt"
 	"math/bits"
@@ -17,6 +18,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -28,6 +30,8 @@ const (
 	hopsPerTimeout = 10
 	// perShare is a maker's time to check and mix one encrypted share, with room to spare.
 	perShare = 80 * time.Microsecond
+	// perClaim is the time to check a claim's signature twice, since a maker may find as many forged as it takes.
+	perClaim = 200 * time.Microsecond
 	// longestRun is how many faulty members in a row the lookahead allows for. It is
 	// all of them up to 120 members. In a larger committee a longer run has a chance under 2^-57.
 	longestRun = 39
@@ -82,7 +86,7 @@ func Derive(p spec.Params, n int) (Schedule, error) {
 		s.EpochsPerBlock++
 	}
 	if p.LookaheadMS == 0 {
-		lookahead := s.NeededLookahead()
+		lookahead := min(s.NeededLookahead(), (spec.LookaheadLimit-1)*s.Span())
 		if p.EpochsPerBlock == 0 && !s.keepsUp() {
 			lookahead = min(lookahead, mostBlocksAhead*s.Span())
 		}
@@ -91,7 +95,7 @@ func Derive(p spec.Params, n int) (Schedule, error) {
 	if p.BlocksPerTerm == 0 {
 		s.BlocksPerTerm = uint64(max(1, term/s.Span()))
 	}
-	return s, s.Check(n)
+	return s, cmp.Or(s.Check(n), s.CheckLookahead(s.LookaheadMS))
 }
 
 func orOne[T int | int64 | uint64](x T) T {
@@ -172,11 +176,12 @@ func (s Schedule) Hop() time.Duration {
 }
 
 // UplinkMbit is the uplink that the waves assume, in Mbit/s.
-func (s Schedule) UplinkMbit() int { return max(100, 100*s.Members*s.Members/(240*240)) }
+func (s Schedule) UplinkMbit() int { return max(100, 100*s.Members*s.Members/(230*230)) }
 
-// sending is how long a maker takes to send its block to all, with its hints, on three quarters of its uplink.
+// sending is how long a maker takes to send its block to all, with its hints and
+// as many claims as fit, on three quarters of its uplink.
 func (s Schedule) sending() time.Duration {
-	blockBits := 8 * s.EpochsPerBlock * s.setSize() * 4 / 3
+	blockBits := 8 * (s.EpochsPerBlock*s.setSize()*4/3 + registry.MaxClaims*registry.SignedSize)
 	return time.Duration(blockBits*s.Members/(s.UplinkMbit()*3/4)) * time.Microsecond
 }
 
@@ -186,7 +191,7 @@ func (s Schedule) Wave() time.Duration {
 }
 
 func (s Schedule) gathering() time.Duration {
-	return time.Duration(s.EpochsPerBlock*spec.Quorum(s.Members)*s.Members) * perShare
+	return time.Duration(s.EpochsPerBlock*spec.Quorum(s.Members)*s.Members)*perShare + registry.MaxClaims*perClaim
 }
 
 // Spread is the time from a height's start over which the first maker sends its block, unless it is

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -161,12 +162,20 @@ func TestTheReserveOutlastsTheWorstHeight(t *testing.T) {
 	}
 }
 
+func TestADerivedLookaheadLeavesDrawsTimeToBeRegistered(t *testing.T) {
+	s := derive(4, spec.Params{PeriodMS: 10, EpochsPerBlock: 1})
+	if blocks := s.Lookahead() / s.Span(); blocks != registry.Window/2-1 {
+		t.Errorf("with very short blocks, the lookahead is %d of them", blocks)
+	}
+}
+
 func TestDeriveKeepsWhatIsGivenAndRefusesNonsense(t *testing.T) {
 	given := spec.Params{PeriodMS: 20, RoundsPerEpoch: 2, EpochsPerBlock: 9, LookaheadMS: 77, TimeoutMS: 55, BlocksPerTerm: 3, Form: spec.FormRaw}
 	if got := derive(7, given).Params; got != given {
 		t.Errorf("%+v became %+v", given, got)
 	}
-	for _, p := range []spec.Params{{}, {PeriodMS: 1, EpochsPerBlock: -1}, {PeriodMS: 1, EpochsPerBlock: 1000}, {PeriodMS: 1, RoundsPerEpoch: 43}, {PeriodMS: 1 << 34}} {
+	for _, p := range []spec.Params{{}, {PeriodMS: 1, EpochsPerBlock: -1}, {PeriodMS: 1, EpochsPerBlock: 1000}, {PeriodMS: 1, RoundsPerEpoch: 43}, {PeriodMS: 1 << 34},
+		{PeriodMS: 2000, LookaheadMS: 128 * 60_000}} {
 		if _, err := schedule.Derive(p, 120); err == nil {
 			t.Errorf("accepted %+v", p)
 		}
