@@ -92,14 +92,8 @@ func (a *agreement) end() {
 	if a.started {
 		<-a.ended
 	}
-}
-
-// deliverLarge may make a link wait for room in the queue, but not for a queue that nobody reads any more.
-func (a *agreement) deliverLarge(ctx context.Context, from int, m wire.Message, size int) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(a.running, cancel)()
-	a.agree.Deliver(ctx, from, m, size)
+	a.order.Close()
+	a.agree.Close()
 }
 
 // toAgreement returns what passes a peer's message to one of the agreement's services, as from a member.

@@ -35,6 +35,7 @@ func newLinks() *links { return &links{last: map[*route]encoded{}} }
 
 func (l *links) Peers() []int                { return l.mesh.Peers() }
 func (l *links) LinkedAt(peer int) time.Time { return l.mesh.LinkedAt(peer) }
+func (l *links) Refund(peer, size int)       { l.mesh.Refund(peer, size) }
 func (l *links) Refused(peer int) error      { return l.mesh.Refused(peer) }
 
 func (l *links) SetPeers(peers map[int]mesh.Peer, sizes mesh.Sizes) error {
@@ -71,9 +72,6 @@ func (l *links) Send(message wire.Message, to ...int) {
 	r := routeOf(message)
 	data := l.encode(r, message)
 	for _, peer := range to {
-		if slices.Contains(r.answers, mesh.History) {
-			l.mesh.Expect(peer)
-		}
 		if r.class == mesh.Unpaced {
 			l.mesh.Send(r.lane, peer, data)
 		} else {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -167,7 +168,7 @@ func TestAQuestionIsDroppedUnlessItsAnswerHasRoom(t *testing.T) {
 	question := &wire.WantHistory{}
 	ask := func() { p.peer.Send(member.LaneOf(question), self, wire.Encode(question)) }
 	ask()
-	early, waiting := p.next(p.received), inbox.New(4)
+	early, waiting := p.next(p.received), inbox.New(account.Rest)
 	waiting.Put(early.ctx, peer, early.Message, 1)
 
 	for range 3 {

@@ -153,12 +153,12 @@ func (m *member) connect(listener net.Listener) (err error) {
 	return m.updateLinks(m.store.Head())
 }
 
-func (m *member) answerCall(ctx context.Context, data []byte) []byte {
+func (m *member) answerCall(data []byte) []byte {
 	message, err := wire.Parse(data)
 	if err != nil {
 		return nil
 	}
-	if answer := m.Answer(ctx, message); answer != nil {
+	if answer := m.Answer(message); answer != nil {
 		return wire.Encode(answer)
 	}
 	return nil

@@ -16,7 +16,7 @@ func toChanges(s *Services) Receiver  { return s.changes.Deliver }
 func toMonitor(*Services) Receiver    { return discard } // it observes every message anyway
 
 var (
-	toAgree      = toAgreement(func(a *agreement) Receiver { return a.deliverLarge })
+	toAgree      = toAgreement(func(a *agreement) Receiver { return a.agree.Deliver })
 	toAgreeSmall = toAgreement(func(a *agreement) Receiver { return a.agree.DeliverSmall })
 	toOrder      = toAgreement(func(a *agreement) Receiver { return a.order.Deliver })
 )

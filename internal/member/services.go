@@ -45,6 +45,8 @@ type Transport interface {
 	LinkedAt(peer int) time.Time
 	// Refused returns why a peer's link was last turned away, or nil.
 	Refused(peer int) error
+	// Refund pays a peer back for the bytes of an answer that was wanted, and has been verified.
+	Refund(peer, size int)
 }
 
 // Services are all of a member that needs no socket: agreement, reveal,
@@ -164,7 +166,7 @@ func (s *Services) build() error {
 	})
 	s.backfill = backfill.New(backfill.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Next: s.reveal.Next, Seed: s.Seed + 1, OnFalseRecord: caught,
-		Superseded: s.superseded,
+		Superseded: s.superseded, Verified: s.transport.Refund,
 	})
 	s.monitor = monitor.New(monitor.Config{
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
@@ -193,9 +195,7 @@ func (s *Services) Run(ctx context.Context) error {
 }
 
 // Answer answers a stranger's call, or returns nil.
-func (s *Services) Answer(ctx context.Context, m wire.Message) wire.Message {
-	return s.changes.Answer(ctx, m)
-}
+func (s *Services) Answer(m wire.Message) wire.Message { return s.changes.Answer(m) }
 
 // Close lets go of the files. Run must have returned.
 func (s *Services) Close() error { return errors.Join(s.store.Close(), s.lock.Close()) }

@@ -128,6 +128,8 @@ func (t transport) LinkedAt(peer int) time.Time {
 
 func (transport) Refused(int) error { return nil }
 
+func (transport) Refund(int, int) {}
+
 func (t transport) SetPeers(peers map[int]mesh.Peer, _ mesh.Sizes) error {
 	t.s.mu.Lock()
 	defer t.s.mu.Unlock()
@@ -160,7 +162,7 @@ func (t transport) Call(ctx context.Context, name string, m wire.Message) (wire.
 	if called == nil || !delay.Sleep(ctx, trip) {
 		return nil, errNoAnswer
 	}
-	answer := called.services.Answer(called.ctx, chaintest.Must(wire.Parse(wire.Encode(m))))
+	answer := called.services.Answer(chaintest.Must(wire.Parse(wire.Encode(m))))
 	if answer == nil || !delay.Sleep(ctx, trip) {
 		return nil, errNoAnswer
 	}

@@ -5,6 +5,7 @@ import (
 	"sync"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/sys/background"
@@ -22,7 +23,7 @@ type Service struct {
 func New(cfg Config, now func() time.Time) *Service {
 	return &Service{
 		machine: NewMachine(cfg, cfg.Committee.SigningKeys()), now: now,
-		messages: inbox.New(cfg.Committee.Size()), events: make(chan func() error, 16),
+		messages: inbox.New(account.Agreement), events: make(chan func() error, 16),
 	}
 }
 
@@ -35,6 +36,9 @@ func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size in
 func (s *Service) DeliverSmall(ctx context.Context, from int, m wire.Message, size int) {
 	s.messages.Offer(ctx, from, m, size)
 }
+
+// Close drops the messages that wait, and all later ones. Run must not be running.
+func (s *Service) Close() { s.messages.Close() }
 
 // CheckValue is [CheckValue] for this service's committee. It may be called from any goroutine.
 func (s *Service) CheckValue(height uint64, value []byte) error {

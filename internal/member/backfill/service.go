@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/offpeak"
@@ -33,6 +34,8 @@ type Config struct {
 	Superseded func(peer int) bool
 	// Seed picks which peers are asked first.
 	Seed uint64
+	// Verified is told the size of each answer that has been found true and stored.
+	Verified func(peer, size int)
 	// OnFalseRecord, if set, is told of a member that sent false records.
 	OnFalseRecord func(member int)
 }
@@ -59,7 +62,7 @@ type delivery struct {
 // New returns a service that does nothing until it is run.
 func New(cfg Config) *Service {
 	n := cfg.Chain.Newest().Size()
-	s := &Service{Config: cfg, messages: inbox.New(n), requests: inbox.New(n)}
+	s := &Service{Config: cfg, messages: inbox.New(account.Rest), requests: inbox.New(account.Rest)}
 	s.saved = make(chan delivery, n)
 	for priority := range s.unsaved {
 		s.unsaved[priority] = make(chan delivery, spec.MaxMembers)
@@ -103,8 +106,6 @@ func (s *Service) step(ctx context.Context) error {
 			return fmt.Errorf("reading the newest block: %w", err)
 		}
 		m.Observe(view)
-		s.messages.Resize(s.Chain.Newest().Size())
-		s.requests.Resize(s.Chain.Newest().Size())
 		timer.Reset(offpeak.UntilBeat(s.Chain.Params, time.Now(), idleTick))
 		if m.Advance(time.Now()) {
 			timer.Reset(busyTick)
@@ -175,6 +176,8 @@ func (s *Service) saveAnswers(ctx context.Context, priority Priority) error {
 		case !d.genuine, lacking(err): // what the records were to be checked against has been found damaged
 		case err != nil:
 			return fmt.Errorf("storing fetched history: %w", err)
+		default:
+			s.Verified(d.from, len(d.history.Records))
 		}
 		select {
 		case s.saved <- d:

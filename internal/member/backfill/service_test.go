@@ -172,7 +172,8 @@ func runServices(t *testing.T, stores []*store.Store) []*Service {
 	services := make([]*Service, len(stores))
 	for member, s := range stores {
 		services[member] = New(Config{
-			Chain: small().Chain, Store: s, Net: link{t.Context(), member, services},
+			Verified: func(int, int) {},
+			Chain:    small().Chain, Store: s, Net: link{t.Context(), member, services},
 			Next: func() uint64 { return newestRound + 1 },
 			OnFalseRecord: func(member int) {
 				if member%2 == 0 {

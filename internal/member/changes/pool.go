@@ -33,16 +33,15 @@ func (p *pool) replace(requests []spec.Changes) {
 	p.requests = requests
 }
 
-// moveTo drops what a block at a height could not hold, and reports whether the height is new.
-func (p *pool) moveTo(c *spec.Committee, height uint64) bool {
+// moveTo drops what a block at a height could not hold.
+func (p *pool) moveTo(c *spec.Committee, height uint64) {
 	p.checking.Lock()
 	defer p.checking.Unlock()
 	if p.committee == c && p.height == height {
-		return false
+		return
 	}
 	p.committee, p.height = c, height
 	p.replace(slices.DeleteFunc(slices.Clone(p.all()), func(r spec.Changes) bool { return check(c, height, r) != nil }))
-	return true
 }
 
 // add keeps a request if it is valid and new, and returns it as a block would hold it, or else

@@ -19,6 +19,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/offpeak"
@@ -35,10 +36,6 @@ const (
 	pageBytes = 64 << 10 // an answer ends with the handover that passes this
 	// MaxMessage bounds this package's messages.
 	MaxMessage = pageBytes + spec.MaxHandoverSize + 4<<10
-
-	// After working for a stranger, a member rests this many times as long before it hears the next.
-	strangersRest = 9
-	maxRest       = time.Second
 )
 
 // A Store is the part of [store.Store] that this package uses.
@@ -70,7 +67,6 @@ type Service struct {
 	Config
 	pool     pool
 	messages *inbox.Inbox
-	stranger chan struct{} // held while one is answered
 	claimed  chan struct{} // signals a new entry in claims
 
 	mu     sync.Mutex
@@ -91,16 +87,16 @@ type ownRequest struct {
 // New returns a service that does nothing until it is run.
 func New(cfg Config) *Service {
 	s := &Service{
-		Config: cfg, messages: inbox.New(cfg.Chain.Newest().Size()), claims: map[int]uint64{},
-		stranger: make(chan struct{}, 1), claimed: make(chan struct{}, 1),
+		Config: cfg, messages: inbox.New(account.Rest), claims: map[int]uint64{},
+		claimed: make(chan struct{}, 1),
 	}
 	s.follow()
 	return s
 }
 
-// Deliver queues a peer's message. It never blocks, and drops what is over the peer's budget.
+// Deliver queues a peer's message. It blocks a peer that is over budget.
 func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size int) {
-	s.messages.Offer(ctx, from, m, size)
+	s.messages.Put(ctx, from, m, size)
 }
 
 // Observe looks in a peer's message for word of a committee that this member does not know.
@@ -165,9 +161,7 @@ func (s *Service) Run(ctx context.Context) error {
 // follow brings the pool up to the height that is being decided.
 func (s *Service) follow() {
 	height := s.nextHeight()
-	if c := s.Chain.CommitteeOfHeight(height); s.pool.moveTo(c, height) {
-		s.messages.Resize(c.Size())
-	}
+	s.pool.moveTo(s.Chain.CommitteeOfHeight(height), height)
 }
 
 func (s *Service) nextHeight() uint64 {
@@ -330,22 +324,15 @@ func (s *Service) take(m *wire.Request) spec.Changes {
 	return s.pool.add(r)
 }
 
-// Answer answers a stranger's call, or returns nil. All strangers together get a tenth of one core.
-func (s *Service) Answer(ctx context.Context, message wire.Message) wire.Message {
+// Answer answers a stranger's call, or returns nil.
+func (s *Service) Answer(message wire.Message) wire.Message {
 	switch m := message.(type) {
 	case *wire.WantLineage:
 		return s.lineage(m.After)
 	case *wire.Request:
-		select {
-		case s.stranger <- struct{}{}:
-		case <-ctx.Done():
-			return nil
-		}
-		start := time.Now()
 		if taken := s.take(m); !taken.Empty() {
 			s.Net.Send(&wire.Request{Changes: taken.Bytes()}, s.Net.Peers()...)
 		}
-		time.AfterFunc(min(strangersRest*time.Since(start), maxRest), func() { <-s.stranger })
 	}
 	return nil
 }

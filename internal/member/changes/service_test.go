@@ -72,7 +72,7 @@ func TestThePoolHoldsOneValidRequestForEachSeatOldestFirst(t *testing.T) {
 			first, request(net.Renew(1, 2)...), request(higher), // these are passed on
 			first, request(higher), request(forged), request(net.Renew(1, 3, 4)...), request(net.Renew(11, 1)...), {},
 		} {
-			w.Answer(t.Context(), m)
+			w.Answer(m)
 		}
 		_, renewals := w.Requests()
 		if !slices.Equal(w.names(), []string{"member-005", "member-002"}) || renewals[0].Member.Version.Level != 2 || len(w.sent) != 3 {
@@ -90,7 +90,7 @@ func TestAPaddedMotionIsPassedOnWithoutItsPadding(t *testing.T) {
 	w, motion := newWorld(net.AtGenesis()), net.Move(nil, []string{"zoe"})
 	plain := spec.Changes{Motion: motion}.Bytes()
 	motion.Approve(net.NewOperator())
-	w.Answer(t.Context(), &wire.Request{Changes: spec.Changes{Motion: motion}.Bytes()})
+	w.Answer(&wire.Request{Changes: spec.Changes{Motion: motion}.Bytes()})
 	if len(w.sent) != 1 || !slices.Equal(w.sent[0].(*wire.Request).Changes, plain) {
 		t.Errorf("%d messages were sent, or the padding", len(w.sent))
 	}
@@ -134,7 +134,7 @@ func TestAMemberWithoutLinksCallsForTheLineageAndHandsInItsRenewal(t *testing.T)
 				<-ctx.Done()
 				return nil, ctx.Err()
 			}
-			return honest.Answer(ctx, m), nil
+			return honest.Answer(m), nil
 		}
 		go w.Run(t.Context())
 		time.Sleep(20 * time.Second)

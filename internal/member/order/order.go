@@ -28,6 +28,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/heightdir"
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
@@ -108,7 +109,7 @@ func New(cfg Config) (*Service, error) {
 	s := &Service{
 		Config: cfg, committee: c, schedule: schedule.OfCommittee(cfg.Committee),
 		signer:   &signer{committee: c, self: cfg.Self, key: cfg.Key, path: cfg.Record, signed: &cfg.Counts.Votes},
-		messages: inbox.New(cfg.Committee.Size()), wake: make(chan struct{}, 1),
+		messages: inbox.New(account.Agreement), wake: make(chan struct{}, 1),
 		random: rand.New(rand.NewPCG(cfg.Seed, uint64(cfg.Self))),
 		poll:   newPoll(), lastVotes: make([]wire.Vote, cfg.Committee.Size()),
 	}
@@ -163,6 +164,9 @@ func (s *Service) Note(height uint64) error { return s.signer.note(height) }
 func (s *Service) Deliver(ctx context.Context, from int, m wire.Message, size int) {
 	s.messages.Offer(ctx, from, m, size)
 }
+
+// Close drops the messages that wait, and all later ones. Run must not be running.
+func (s *Service) Close() { s.messages.Close() }
 
 // Voting reports whether the member would vote at the height that it has entered.
 func (s *Service) Voting() bool { return s.voting.Load() }

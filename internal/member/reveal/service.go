@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -69,9 +70,8 @@ type openedRound struct {
 
 // New returns a service that does nothing until it is run.
 func New(cfg Config) *Service {
-	n := cfg.Chain.Newest().Size()
 	s := &Service{
-		Config: cfg, messages: inbox.New(n), requests: inbox.New(n),
+		Config: cfg, messages: inbox.New(account.Shares), requests: inbox.New(account.Rest),
 		opened: make(chan openedRound, maxUnwritten), reader: make(chan struct{}, 1),
 	}
 	s.lost = newLostRounds(s)
@@ -176,8 +176,6 @@ func (s *Service) step(ctx context.Context, g *errgroup.Group) error {
 }
 
 func (s *Service) newMachine(seat *roster.Seat, random *rand.Rand) *Machine {
-	s.messages.Resize(seat.Size())
-	s.requests.Resize(seat.Size())
 	m := NewMachine(seat.Committee, seat.Self, s.Next()-1, seat.Network(s.Net), random)
 	m.caughtUp = s.caughtUpAt.Load() >= 0
 	if s.OnWrongShare != nil {

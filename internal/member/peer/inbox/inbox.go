@@ -1,10 +1,10 @@
-// Package inbox queues peers' messages for one goroutine, and gives every peer
-// a budget of memory and of that goroutine's time. The peer that has cost the
-// least of late is heard first. One that is over its budget is made to wait,
-// which stops its link from being read. Nobody is ever banned.
+// Package inbox queues peers' messages for one goroutine. It charges each message's
+// memory, and the time that it takes, to one part of the sender's account, which comes
+// in the message's context. The sender that has cost the least of late is heard first.
 //
-// A peer's shares must never wait for a busy receiver of other messages. Those
-// that come on the same link are therefore offered, and dropped if over budget.
+// A sender that has spent too much is made to wait, which stops its link from being read.
+// But its shares must never wait for a busy receiver of other messages. Those that
+// come on the same lane are therefore offered, and dropped if the account cannot pay.
 package inbox
 
 import (
@@ -15,24 +15,13 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 const (
-	slots    = 8        // a peer's queued messages
-	slotSize = 32 << 10 // a larger message takes several slots, or all
-
-	// What a peer may have offered. An honest one sends a few messages in each
-	// step of a turn, or a vote from each member as a repair.
-	minOffers    = 128
-	offeredBytes = 512 << 10
-
-	burst      = time.Second           // of work that a quiet peer may ask for at once
-	perMessage = 20 * time.Microsecond // for reading it from the link
-	perByte    = 2 * time.Nanosecond
+	itemSize   = 256                   // the memory that a queued message takes besides its bytes
+	perMessage = 20 * time.Microsecond // the work of queueing it
 
 	maxDrain = 5 * time.Millisecond // before the receiver gets to act on what it has heard
 )
@@ -44,31 +33,23 @@ type Notice struct{}
 type Inbox struct {
 	C       <-chan Notice
 	notices chan Notice
-	epoch   time.Time
+	part    account.Part
 
 	mu       sync.Mutex
-	members  int           // among whom the receiver's time is shared
-	peers    map[int]*peer // each is added when it is first heard
-	waiting  []*peer       // those with anything queued
+	queues   [][]*item // one for each sender that has anything queued
 	arrivals uint64
-}
-
-type peer struct {
-	queued []item
-	room   *semaphore.Weighted
-	// paidAt is when the peer will have earned the work that it has caused.
-	paidAt time.Duration
-
-	offers, offeredBytes int // that are queued
+	closed   bool
 }
 
 type item struct {
 	from    int
-	message wire.Message
-	size    int
+	message wire.Message     // nil if its link has stopped waiting
+	account *account.Account // nil if it is free
+	wanted  func() bool      // nil if it always is
 	arrival uint64
-	offered bool
-	wanted  func() bool // nil if it always is
+
+	held int           // bytes of the account's memory, or else
+	done chan struct{} // its link waits for this
 }
 
 type conditionKey struct{}
@@ -79,114 +60,122 @@ func OnlyIf(ctx context.Context, wanted func() bool) context.Context {
 	return context.WithValue(ctx, conditionKey{}, wanted)
 }
 
-func newItem(ctx context.Context, from int, m wire.Message, size int) item {
+func newItem(ctx context.Context, from int, m wire.Message) *item {
 	wanted, _ := ctx.Value(conditionKey{}).(func() bool)
-	return item{from: from, message: m, size: size, wanted: wanted}
+	return &item{from: from, message: m, account: account.From(ctx), wanted: wanted}
 }
 
-func (it item) slots() int64 { return min(slots, 1+int64(it.size/slotSize)) }
-
-// New returns an inbox for n members. Each earns 1/n of the receiver's time.
-func New(n int) *Inbox {
+// New returns an inbox that charges one part of each account.
+func New(part account.Part) *Inbox {
 	notices := make(chan Notice, math.MaxInt32) // which takes no memory, since a notice is empty
-	return &Inbox{C: notices, notices: notices, members: n, peers: map[int]*peer{}, epoch: time.Now()}
+	return &Inbox{C: notices, notices: notices, part: part}
 }
 
-// Resize shares the receiver's time among n members from now on.
-func (in *Inbox) Resize(n int) {
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	in.members = n
-}
-
-// peer needs the lock.
-func (in *Inbox) peer(number int) *peer {
-	if in.peers[number] == nil {
-		in.peers[number] = &peer{room: semaphore.NewWeighted(slots)}
-	}
-	return in.peers[number]
-}
-
-// Put queues a message that took size bytes, once the sender's budget allows.
+// Put queues a message that took size bytes, once the sender has earned its past work. If the account has no room
+// for the message, Put also waits until it has been handled, so that it goes on counting as the link's memory.
 func (in *Inbox) Put(ctx context.Context, from int, m wire.Message, size int) {
-	in.mu.Lock()
-	p, it := in.peer(from), newItem(ctx, from, m, size)
-	debt := p.paidAt - time.Since(in.epoch) - in.price(burst)
-	in.mu.Unlock()
-	if debt > 0 && !delay.Sleep(ctx, debt) {
+	it := newItem(ctx, from, m)
+	if it.account != nil && !it.account.AwaitWork(ctx, in.part) {
 		return
 	}
-	if p.room.Acquire(ctx, it.slots()) == nil {
+	if in.hold(it, size, true) {
+		in.add(it)
+		return
+	}
+	it.done = make(chan struct{})
+	in.add(it)
+	select {
+	case <-it.done:
+	case <-ctx.Done():
 		in.mu.Lock()
 		defer in.mu.Unlock()
+		it.message = nil
+	}
+}
+
+// Offer is like Put, but drops the message instead of waiting.
+func (in *Inbox) Offer(ctx context.Context, from int, m wire.Message, size int) {
+	if it := newItem(ctx, from, m); in.affordable(it) && in.hold(it, size, false) {
 		in.add(it)
 	}
 }
 
-func (in *Inbox) add(it item) {
-	in.arrivals++
-	it.arrival = in.arrivals
-	p := in.peers[it.from]
-	if len(p.queued) == 0 {
-		in.waiting = append(in.waiting, p)
-	}
-	p.queued = append(p.queued, it)
-	in.notices <- Notice{} // there is room for every peer's
+func (in *Inbox) affordable(it *item) bool {
+	return it.account == nil || !it.account.Exhausted(in.part)
 }
 
-// Offer is like Put, but never waits. It drops the message if the sender has very
-// many queued, or has cost twice as much time as Put would allow.
-func (in *Inbox) Offer(ctx context.Context, from int, m wire.Message, size int) {
+func (in *Inbox) hold(it *item, size int, canWait bool) bool {
+	if it.account == nil {
+		return true
+	}
+	if !it.account.Hold(in.part, itemSize+size, canWait) {
+		return false
+	}
+	it.held = itemSize + size
+	return true
+}
+
+func (in *Inbox) release(it *item) {
+	if it.done != nil {
+		close(it.done)
+	} else if it.account != nil {
+		it.account.Release(in.part, it.held)
+	}
+}
+
+func (in *Inbox) add(it *item) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	p, it := in.peer(from), newItem(ctx, from, m, size)
-	it.offered = true
-	full := p.offers >= minOffers+in.members || p.offeredBytes >= offeredBytes
-	if full || p.paidAt-time.Since(in.epoch) > in.price(2*burst) {
+	if in.closed {
+		in.release(it)
 		return
 	}
-	p.offers++
-	p.offeredBytes += size
-	in.add(it)
+	in.arrivals++
+	it.arrival = in.arrivals
+	if i := slices.IndexFunc(in.queues, func(q []*item) bool { return q[0].from == it.from }); i >= 0 {
+		in.queues[i] = append(in.queues[i], it)
+	} else {
+		in.queues = append(in.queues, []*item{it})
+	}
+	in.notices <- Notice{}
 }
 
-// Handle calls handle on one message, and charges the time to its sender.
+// Handle calls handle on one message, and charges the time to its sender. It skips
+// the message if those that were queued before it have exhausted the account.
 func (in *Inbox) Handle(_ Notice, handle func(from int, m wire.Message) error) error {
-	start := time.Since(in.epoch)
-	it := in.next(start)
-	var err error
-	if it.wanted == nil || it.wanted() {
-		err = handle(it.from, it.message)
+	it, message := in.next()
+	defer in.release(it)
+	if message == nil || !in.affordable(it) || (it.wanted != nil && !it.wanted()) {
+		return nil
 	}
-	// The cap keeps a pause of this whole process from being blamed on a peer.
-	work := min(time.Since(in.epoch)-start, burst/4) + perMessage + time.Duration(it.size)*perByte
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	p := in.peers[it.from]
-	p.paidAt = max(p.paidAt, start) + in.price(work)
-	if it.offered {
-		p.offers--
-		p.offeredBytes -= it.size
-	} else {
-		p.room.Release(it.slots())
+	start := time.Now()
+	err := handle(it.from, message)
+	if it.account != nil {
+		it.account.ChargeWork(in.part, time.Since(start)+perMessage)
 	}
 	return err
 }
 
-// next takes the oldest message of the peers that owe the least.
-func (in *Inbox) next(now time.Duration) item {
+// next takes the oldest message of the senders that owe the least.
+func (in *Inbox) next() (*item, wire.Message) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	p := slices.MinFunc(in.waiting, func(a, b *peer) int {
-		owed := cmp.Compare(max(now, a.paidAt), max(now, b.paidAt))
-		return cmp.Or(owed, cmp.Compare(a.queued[0].arrival, b.queued[0].arrival))
-	})
-	it := p.queued[0]
-	p.queued = slices.Delete(p.queued, 0, 1)
-	if len(p.queued) == 0 {
-		in.waiting = slices.DeleteFunc(in.waiting, func(other *peer) bool { return other == p })
+	now, best, least := time.Now(), 0, time.Duration(math.MaxInt64)
+	for i, q := range in.queues {
+		var owes time.Duration
+		if a := q[0].account; a != nil {
+			owes = a.Owes(in.part, now)
+		}
+		if cmp.Or(cmp.Compare(owes, least), cmp.Compare(q[0].arrival, in.queues[best][0].arrival)) < 0 {
+			best, least = i, owes
+		}
 	}
-	return it
+	it := in.queues[best][0]
+	in.queues[best] = slices.Delete(in.queues[best], 0, 1)
+	if len(in.queues[best]) == 0 {
+		in.queues = slices.Delete(in.queues, best, best+1)
+	}
+	return it, it.message
 }
 
 // Drain handles one message, and then for a moment those that are already waiting.
@@ -199,4 +188,13 @@ func (in *Inbox) Drain(first Notice, handle func(from int, m wire.Message) error
 	return err
 }
 
-func (in *Inbox) price(work time.Duration) time.Duration { return work * time.Duration(in.members) }
+// Close drops what is queued, and all that comes later. A receiver that ends before its member
+// does must be followed by this, or the accounts would never get their memory back.
+func (in *Inbox) Close() {
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	for _, it := range slices.Concat(in.queues...) {
+		in.release(it)
+	}
+	in.queues, in.closed = nil, true
+}

@@ -6,8 +6,21 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 )
+
+const (
+	room  = 128 << 10 // of each part of an account
+	burst = time.Second
+)
+
+// seat returns a context with the new account of one of so many members.
+func seat(t *testing.T, members int) context.Context {
+	a := new(account.Account)
+	a.SetLimits(account.Sizes{Members: members, Speed: 1e6, Period: time.Second, Fast: room / 4}.OfLink(1, true))
+	return account.With(t.Context(), a)
+}
 
 func flood(ctx context.Context, in *Inbox, from, size int) {
 	for ctx.Err() == nil {
@@ -15,29 +28,68 @@ func flood(ctx context.Context, in *Inbox, from, size int) {
 	}
 }
 
+func ignore(int, wire.Message) error { return nil }
+
 func TestAPeerHoldsOneLargeMessageAndBlocksNobodyElse(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in := New(4)
-		go flood(t.Context(), in, 1, 1<<20)
-		go flood(t.Context(), in, 2, 100)
+		in := New(account.Rest)
+		go flood(seat(t, 4), in, 1, 1<<20)
+		go flood(seat(t, 4), in, 2, room/16-itemSize)
 		synctest.Wait()
-		in.Put(t.Context(), 3, &wire.HeightClaim{}, 100)
-		if got, want := len(in.C), 1+slots+1; got != want {
+		in.Put(seat(t, 4), 3, &wire.HeightClaim{}, 100)
+		// The last message of each flood is still its link's.
+		if got, want := len(in.C), 1+(8+1)+1; got != want {
 			t.Errorf("%d messages are queued, want %d", got, want)
 		}
 	})
 }
 
+func TestALargeMessageDoesNotOutlastItsLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in := New(account.Rest)
+		ctx, cancel := context.WithTimeout(seat(t, 4), time.Second)
+		defer cancel()
+		in.Put(ctx, 1, &wire.HeightClaim{}, 1<<20)
+		_ = in.Handle(<-in.C, func(int, wire.Message) error { t.Error("it was kept"); return nil })
+	})
+}
+
+// The flood goes to two receivers, which charge the same part.
 func TestAPeerGetsItsShareOfTheTimeAndNoMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const members, work, span = 10, 10 * time.Millisecond, 100 * time.Second
-		in, spent := New(members), time.Duration(0)
-		go flood(t.Context(), in, 1, 100)
-		for end := time.Now().Add(span); time.Now().Before(end); spent += work {
-			_ = in.Handle(<-in.C, func(int, wire.Message) error { time.Sleep(work); return nil })
+		one, other, ctx, spent := New(account.Rest), New(account.Rest), seat(t, members), time.Duration(0)
+		go flood(ctx, one, 1, 100)
+		go flood(ctx, other, 1, 100)
+		handle := func(int, wire.Message) error { time.Sleep(work); spent += work; return nil }
+		for end := time.Now().Add(span); time.Now().Before(end); {
+			select {
+			case notice := <-one.C:
+				_ = one.Handle(notice, handle)
+			case notice := <-other.C:
+				_ = other.Handle(notice, handle)
+			}
 		}
 		if spent < span/members || spent > span/members+2*burst {
 			t.Errorf("a flood took %v of %v", spent, span)
+		}
+	})
+}
+
+func TestASeatThatHasSpentOnePartStillHasTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		questions, ctx := New(account.Rest), seat(t, 120)
+		for range 1000 {
+			questions.Offer(ctx, 1, &wire.WantRounds{}, 100)
+		}
+		for range 100 {
+			_ = questions.Handle(<-questions.C, func(int, wire.Message) error { time.Sleep(burst / 4); return nil })
+		}
+		start, shares, votes := time.Now(), New(account.Shares), New(account.Agreement)
+		shares.Put(ctx, 1, &wire.RevealedShares{}, 100)
+		votes.Offer(ctx, 1, &wire.Vote{}, 100)
+		if len(shares.C) != 1 || len(votes.C) != 1 || time.Since(start) > 0 {
+			t.Error("a share or a vote was held up")
 		}
 	})
 }
@@ -46,12 +98,12 @@ func TestAPeerGetsItsShareOfTheTimeAndNoMore(t *testing.T) {
 func TestAQuietPeerGoesAheadOfAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const members, work = 120, 3 * time.Millisecond
-		in := New(members)
+		in := New(account.Shares)
 		for colluder := range members / 3 {
-			go flood(t.Context(), in, colluder, 100)
+			go flood(seat(t, members), in, colluder, 100)
 		}
 		sent := time.Now().Add(time.Second)
-		time.AfterFunc(time.Second, func() { in.Put(t.Context(), members-1, &wire.HeightClaim{}, 100) })
+		time.AfterFunc(time.Second, func() { in.Put(seat(t, members), members-1, &wire.HeightClaim{}, 100) })
 		for heard := false; !heard; {
 			_ = in.Drain(<-in.C, func(from int, _ wire.Message) error {
 				if heard = heard || from == members-1; from != members-1 {
@@ -68,20 +120,22 @@ func TestAQuietPeerGoesAheadOfAFlood(t *testing.T) {
 
 func TestAnOfferNeverWaitsAndIsBounded(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		in := New(4)
-		in.Put(t.Context(), 1, &wire.HeightClaim{}, 1<<20) // which fills the peer's slots
+		in, first, second := New(account.Agreement), seat(t, 4), seat(t, 4)
+		go flood(first, in, 1, 1<<20) // which takes none of the room for offers
+		synctest.Wait()
 		for range 10_000 {
-			in.Offer(t.Context(), 1, &wire.HeightClaim{}, 100)
-			in.Offer(t.Context(), 2, &wire.HeightClaim{}, offeredBytes/8)
+			in.Offer(first, 1, &wire.HeightClaim{}, 1024-itemSize)
+			in.Offer(second, 2, &wire.HeightClaim{}, room/8-itemSize)
 		}
-		if got, want := len(in.C), 1+(minOffers+4)+8; got != want {
+		if got, want := len(in.C), 1+128+8; got != want {
 			t.Errorf("%d messages are queued, want %d", got, want)
 		}
-		for len(in.C) > 0 {
-			_ = in.Handle(<-in.C, func(int, wire.Message) error { return nil })
+		for range len(in.C) {
+			_ = in.Handle(<-in.C, ignore)
 		}
-		in.Offer(t.Context(), 1, &wire.HeightClaim{}, 100)
-		if len(in.C) != 1 {
+		synctest.Wait()
+		before := len(in.C)
+		if in.Offer(second, 2, &wire.HeightClaim{}, room/2); len(in.C) != before+1 {
 			t.Error("the room was not given back")
 		}
 	})
@@ -90,9 +144,9 @@ func TestAnOfferNeverWaitsAndIsBounded(t *testing.T) {
 func TestOffersGetAPeersShareOfTheTimeAndNoMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const members, work, span = 10, 10 * time.Millisecond, 100 * time.Second
-		in, spent := New(members), time.Duration(0)
+		in, ctx, spent := New(account.Rest), seat(t, members), time.Duration(0)
 		for range span / work {
-			in.Offer(t.Context(), 1, &wire.HeightClaim{}, 100)
+			in.Offer(ctx, 1, &wire.HeightClaim{}, 100)
 			if len(in.C) == 0 {
 				time.Sleep(work)
 				continue
@@ -106,8 +160,23 @@ func TestOffersGetAPeersShareOfTheTimeAndNoMore(t *testing.T) {
 	})
 }
 
+func TestAClosedInboxHoldsNoMemoryAndNoLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		old, next, ctx := New(account.Agreement), New(account.Agreement), seat(t, 4)
+		old.Offer(ctx, 1, &wire.Vote{}, room/2)
+		time.AfterFunc(time.Second, old.Close)
+		for range 2 {
+			old.Put(ctx, 1, &wire.Block{}, 1<<20)
+			old.Offer(ctx, 1, &wire.Vote{}, room/2)
+		}
+		if next.Offer(ctx, 1, &wire.Vote{}, room-itemSize); len(next.C) != 1 {
+			t.Error("the next committee's agreement has less room")
+		}
+	})
+}
+
 func TestAMessageThatIsNoLongerWantedIsSkipped(t *testing.T) {
-	in, handled := New(4), 0
+	in, handled := New(account.Rest), 0
 	ctx := OnlyIf(t.Context(), func() bool { return handled < 2 })
 	for range 3 {
 		in.Put(ctx, 1, &wire.HeightClaim{}, 100)

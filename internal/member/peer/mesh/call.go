@@ -8,12 +8,10 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"slices"
-	"sync"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/version"
 )
 
@@ -21,25 +19,13 @@ import (
 // It is how a member without links learns of new committees, and hands in its new keys. Both
 // of those prove themselves, so nothing that is said in a call is trusted.
 
-const (
-	// CallTimeout bounds a whole call.
-	CallTimeout = 10 * time.Second
-	callsAtOnce = 32 // beyond these, the oldest is ended
-	callsPerSec = 50 // from all strangers together, and then each address has a few of its own
-	callsPart   = 0.05
-)
+// CallTimeout bounds a whole call.
+const CallTimeout = 10 * time.Second
+
+const smallCall = 2 << 10 // bytes, which have room for a renewal
 
 func callProtocol(c *spec.Chain) string {
 	return fmt.Sprintf("tallyglass/%d/%v/call", version.Wire, c.Hash())
-}
-
-// callers bounds what strangers can cost: their number, their memory and their answers' bytes.
-type callers struct {
-	limiter *handshakeLimiter
-	sent    *tokenBucket
-
-	mu   sync.Mutex
-	open []*context.CancelFunc // oldest first
 }
 
 // Call sends a message over a new connection to any member's listener, and returns its answer. It closes raw.
@@ -53,46 +39,38 @@ func (m *Mesh) Call(ctx context.Context, raw net.Conn, message []byte) ([]byte, 
 	if err := writeCall(conn, message); err != nil {
 		return nil, err
 	}
-	return m.readCall(conn)
+	return m.readCall(conn, func(int) bool { return true })
 }
 
+// answerCall charges the strangers' account for a call's bytes before it reads them, and for its work and answer.
 func (m *Mesh) answerCall(ctx context.Context, conn *tls.Conn) {
-	if m.Answer == nil || !m.callers.limiter.admits(conn.RemoteAddr()) {
+	if m.Answer == nil {
 		return
 	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	leave := m.callers.enter(cancel)
+	leave := m.strangers.Enter(conn.RemoteAddr(), cancel)
 	defer leave()
-	message, err := m.readCall(conn)
+	message, err := m.readCall(conn, func(size int) bool { return afford(ctx, &m.strangers.In, size) })
 	if err != nil {
 		return
 	}
-	answer := m.Answer(ctx, message)
-	for len(answer) >= smallSize && m.callers.sent.overdrawn(time.Now()) > 0 {
-		if !delay.Sleep(ctx, minPause) {
-			return
-		}
+	var answer []byte
+	m.strangers.Do(ctx, func() { answer = m.Answer(message) })
+	if ctx.Err() == nil && afford(ctx, &m.strangers.Out, len(answer)) {
+		_ = writeCall(conn, answer) // the caller will try again
 	}
-	m.callers.sent.spend(time.Now(), float64(len(answer)))
-	_ = writeCall(conn, answer) // the caller will try again
 }
 
-// enter notes a call, given what ends it, and returns what to do when it is over.
-func (c *callers) enter(end context.CancelFunc) (leave func()) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.open) == callsAtOnce {
-		(*c.open[0])()
-		c.open = slices.Delete(c.open, 0, 1)
+// afford waits until some bytes can be paid for. A few need not wait, since the limit on
+// handshakes bounds them already. So large calls cannot crowd out a renewal.
+func afford(ctx context.Context, bytes *account.Bucket, size int) bool {
+	if size >= smallCall && !bytes.Await(ctx) {
+		return false
 	}
-	c.open = append(c.open, &end)
-	return func() {
-		c.mu.Lock()
-		defer c.mu.Unlock()
-		c.open = slices.DeleteFunc(c.open, func(other *context.CancelFunc) bool { return other == &end })
-	}
+	bytes.Spend(float64(size))
+	return true
 }
 
 func writeCall(conn *tls.Conn, message []byte) error {
@@ -100,7 +78,7 @@ func writeCall(conn *tls.Conn, message []byte) error {
 	return err
 }
 
-func (m *Mesh) readCall(conn *tls.Conn) ([]byte, error) {
+func (m *Mesh) readCall(conn *tls.Conn, afford func(size int) bool) ([]byte, error) {
 	raw := conn.NetConn().(*meteredConn)
 	raw.records, raw.bytes = m.MaxCall/recordSize+handshakeRecords, 2*(m.MaxCall+recordSize)
 	var head [4]byte
@@ -108,7 +86,7 @@ func (m *Mesh) readCall(conn *tls.Conn) ([]byte, error) {
 		return nil, err
 	}
 	size := int64(binary.BigEndian.Uint32(head[:]))
-	if size > int64(m.MaxCall) {
+	if size > int64(m.MaxCall) || !afford(int(size)) {
 		return nil, errors.New("the call is too long")
 	}
 	message, err := io.ReadAll(io.LimitReader(conn, size)) // a length is only a claim

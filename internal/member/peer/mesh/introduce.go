@@ -86,6 +86,7 @@ type refusal struct {
 // refuse ends a connection on which only the introduction was agreed.
 func (m *Mesh) refuse(ctx context.Context, conn *tls.Conn, peer *peer, dialled bool) {
 	defer context.AfterFunc(ctx, func() { conn.NetConn().Close() })()
+	m.strangers.Proved(conn.RemoteAddr(), &peer.account)
 	theirs, err := m.introduce(conn, dialled)
 	if err != nil {
 		return

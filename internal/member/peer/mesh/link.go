@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
@@ -36,7 +37,7 @@ type link struct {
 	conn   *tls.Conn
 	raw    *meteredConn // under conn
 	lane   Lane
-	budget *budget
+	peer   *peer
 	close  context.CancelFunc
 	closed atomic.Bool
 	ended  chan struct{} // closed once it has left its peer's slot
@@ -44,6 +45,8 @@ type link struct {
 	since  time.Time
 	second bool // it was dialled by the end that leaves the first try to the other
 	paced  pacedState
+	// unfinished is the bytes of the messages that are being read, or have yet to be delivered.
+	unfinished atomic.Int64
 
 	mu     sync.Mutex
 	sentAt time.Time // when send was last called
@@ -54,10 +57,11 @@ type link struct {
 
 // serve runs a link until it fails. A peer's new link replaces its old one, unless it [link.yields].
 func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, peer *peer, lane Lane) {
-	ctx, cancel := peer.during(ctx)
+	ctx, cancel := peer.during(account.With(ctx, &peer.account))
+	m.strangers.Proved(conn.RemoteAddr(), &peer.account)
 	l := &link{
 		conn: conn, raw: conn.NetConn().(*meteredConn), lane: lane, ended: make(chan struct{}),
-		budget: &peer.budget, close: cancel, wake: make(chan struct{}, 1), since: time.Now(),
+		peer: peer, close: cancel, wake: make(chan struct{}, 1), since: time.Now(),
 	}
 	l.second = peer.Dials && peer.Accepts && peer.waits() == l.raw.dialled
 	defer close(l.ended)
@@ -71,6 +75,7 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, peer *peer, lane Lane)
 		cancel()
 		return
 	}
+	l.sizeBuffers()
 	m.running.Go(func() { m.write(ctx, l); cancel() })
 	if lane == Fast && m.Linked != nil {
 		m.Linked(ctx, peer.number)
@@ -108,6 +113,31 @@ func (l *link) yields(old *link) bool {
 
 // limit bounds one message. It grows and shrinks with the committees.
 func (l *link) limit() int { return l.raw.mesh.limit(l.lane) }
+
+// sizeBuffers bounds the kernel's memory for the link.
+func (l *link) sizeBuffers() {
+	limits := l.peer.account.Limits()
+	if size := [lanes]int{Fast: limits.FastSocket, Bulk: limits.BulkSocket}[l.lane]; size > 0 {
+		limitBuffers(l.raw.Conn, size)
+	}
+}
+
+// bulkOfSeat returns the bulk lanes of all the links to this one's seat, with the oldest keys first.
+func (l *link) bulkOfSeat() (links []*link) {
+	for _, p := range *l.peer.seat.Load() {
+		if other := p.links[Bulk].Load(); other != nil && !other.closed.Load() {
+			links = append(links, other)
+		}
+	}
+	return links
+}
+
+// backedUp reports whether the peer is slow to take unpaced messages.
+func (l *link) backedUp() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.queued > recordSize
+}
 
 // send only queues. The busier the machine, the more messages then share a packet.
 func (l *link) send(message []byte) {

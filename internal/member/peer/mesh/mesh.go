@@ -4,11 +4,11 @@
 // A pair of members has two connections, so that a share never queues behind
 // a block. The peers change with the committees (peers.go).
 //
-// No peer can take more than its share of this member's network link or cores:
+// All that a peer sends or is sent is charged to its seat's account, which package account explains.
 //
-//	budget.go  the classes of messages, and what each peer may cost
+//	class.go   says how urgent each message is
 //	uplink.go  paces what is sent, by class and in equal shares
-//	read.go    slows a peer that sends too much
+//	read.go    slows a peer that sends too much, and bounds its unfinished messages
 //	conn.go    lets no TLS record escape that charge
 package mesh
 
@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
@@ -62,13 +63,13 @@ type Config struct {
 	MaxBulkMessage int
 	// UplinkMbit is the speed of this member's network link. Zero means [DefaultUplinkMbit].
 	UplinkMbit int
-	// Deliver is called for one message of a link at a time, and keeps it. It
-	// may block to slow the sender. An error silences the link for a moment.
+	// Deliver is called for one message of a link at a time, and keeps it. Its context carries the
+	// sender's account. It may block to slow the sender. An error silences the link for a moment.
 	Deliver func(ctx context.Context, from int, lane Lane, message []byte) error
 	// Linked, if set, is called whenever a fast lane comes up. It must not block.
 	Linked func(ctx context.Context, peer int)
 	// Answer, if set, answers a stranger's call. MaxCall bounds calls and their answers.
-	Answer  func(ctx context.Context, message []byte) []byte
+	Answer  func(message []byte) []byte
 	MaxCall int
 	Log     *slog.Logger
 }
@@ -77,9 +78,9 @@ type Config struct {
 type Mesh struct {
 	Config
 	nameless       tls.Certificate // for calls
-	callers        callers
+	strangers      *account.Strangers
 	uplink         *uplink
-	downlink       *tokenBucket
+	downlink       account.Bucket // shared by the bulk lanes, to leave room for shares
 	sent, received atomic.Uint64
 	running        sync.WaitGroup
 	startedAt      time.Time
@@ -92,17 +93,14 @@ type Mesh struct {
 // New returns a mesh that has no links until it is run.
 func New(cfg Config) (m *Mesh, err error) {
 	cfg.UplinkMbit = cmp.Or(cfg.UplinkMbit, DefaultUplinkMbit)
-	paced := pacedPart * cfg.speed()
-	m = &Mesh{
-		Config: cfg, startedAt: time.Now(),
-		uplink: newUplink(paced), downlink: newTokenBucket(paced, paced*downlinkBurst.Seconds()),
-	}
-	m.callers.limiter = newHandshakeLimiter(callsPerSec, 4*callsPerSec)
-	m.callers.sent = newTokenBucket(callsPart*cfg.speed(), recordSize)
+	paced := account.PacedPart * cfg.speed()
+	m = &Mesh{Config: cfg, startedAt: time.Now(), uplink: newUplink(paced)}
+	m.downlink.SetRate(account.Rate{PerSecond: paced, Saved: paced * downlinkBurst.Seconds()})
 	_, key, _ := ed25519.GenerateKey(nil) // crypto/rand never fails
 	m.nameless, err = certificate(key)
 	sizes := Sizes{Members: len(cfg.Chain.Genesis.Members), MaxBulkMessage: cfg.MaxBulkMessage}
 	m.table.Store(newTable(sizes))
+	m.strangers = account.NewStrangers(m.accountSizes(sizes).OfStrangers())
 	if err == nil && cfg.Key != nil {
 		err = m.SetPeers(GenesisPeers(cfg.Chain, cfg.Self, cfg.Key), sizes)
 	}
@@ -133,9 +131,9 @@ func (m *Mesh) Run(ctx context.Context) {
 func (m *Mesh) Send(lane Lane, to int, message []byte) {
 	if l := m.link(to, lane); l != nil {
 		l.send(message)
-		sent := l.budget.sent[Unpaced]
-		sent.spend(time.Now(), float64(len(message)+packetOverhead))
-		sent.limitOverdraft(float64(m.limit(Fast))) // a long run of shares is not the peer's fault
+		sent := &l.peer.account.AtOnce
+		sent.Spend(float64(len(message) + packetOverhead))
+		sent.LimitOverdraft(float64(m.limit(Fast))) // a long run of shares is not the peer's fault
 	}
 }
 
@@ -175,15 +173,14 @@ func (m *Mesh) Traffic() (sent, received uint64) { return m.sent.Load(), m.recei
 // open it ends the oldest, so that strangers cannot keep members out by idling.
 func (m *Mesh) accept(ctx context.Context) {
 	config := m.serverConfig()
-	pending := make([]context.CancelFunc, 4*m.table.Load().Members+handshakesPerSec)
-	limiter := newHandshakeLimiter(handshakesPerSec, len(pending))
-	for i := 0; ctx.Err() == nil; {
+	pending := make([]context.CancelFunc, int(m.strangers.Handshakes.Saved))
+	for i := 0; ctx.Err() == nil; m.strangers.Accepted.Pay(ctx, 1) {
 		raw, err := m.Listener.Accept()
 		if err != nil {
 			delay.Sleep(ctx, minRedial) // out of descriptors, or closing
 			continue
 		}
-		if !limiter.admits(raw.RemoteAddr()) {
+		if !m.strangers.Admit(raw.RemoteAddr(), m.table.Load().accounts) {
 			raw.Close()
 			continue
 		}
@@ -209,11 +206,6 @@ func (m *Mesh) accept(ctx context.Context) {
 			peer, lane, err := m.identify(conn.ConnectionState())
 			if err != nil {
 				return // it has stopped being a peer since the handshake checked it
-			}
-			handshakes := peer.budget.handshakes
-			if handshakes.spend(time.Now(), 1) > 0 {
-				handshakes.limitOverdraft(1)
-				limiter.restrict(raw.RemoteAddr())
 			}
 			if lane == noLane {
 				m.refuse(ctx, conn, peer, false)

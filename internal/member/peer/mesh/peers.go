@@ -2,21 +2,25 @@ package mesh
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"crypto/tls"
 	"slices"
 	"sync/atomic"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A Peer is the two ends of a link, each named by its link key. So a member that holds
 // old and new keys has a link for each, and no link speaks for keys that it has not proved.
 type Peer struct {
-	Name string
+	Name string // of the seat, whose account all its links share
 	Key  ed25519.PublicKey
 	Own  ed25519.PrivateKey
+	// Since is the first epoch in which both keys had seats. It tells a seat's newer links from its older ones.
+	Since uint64
 	// Dials and Accepts say which ends may begin the link. With neither, there is none.
 	Dials, Accepts bool
 }
@@ -25,7 +29,7 @@ type Peer struct {
 type Sizes struct {
 	Members        int
 	MaxBulkMessage int
-	// Headroom is added to that limit for messages so rare that the budgets need not allow for them.
+	// Headroom is added to that limit for messages so rare that the accounts need not allow for them.
 	Headroom int
 }
 
@@ -45,8 +49,9 @@ type peer struct {
 	identity *tls.Certificate
 	ownName  string // by which the other end asks for that
 	links    [lanes]atomic.Pointer[link]
-	budget   budget
-	refusal  refusal // under the mesh's refusalsMu
+	account  account.Account
+	seat     atomic.Pointer[[]*peer] // all that share the account, with the oldest keys first
+	refusal  refusal                 // under the mesh's refusalsMu
 
 	dropped context.Context // ends when it is no longer a peer
 	drop    context.CancelFunc
@@ -93,10 +98,7 @@ func (m *Mesh) SetPeers(peers map[int]Peer, sizes Sizes) error {
 	m.changing.Lock()
 	defer m.changing.Unlock()
 	old, next := m.table.Load(), newTable(sizes)
-	identities, links := map[string]*tls.Certificate{}, map[string]int{}
-	for _, described := range peers {
-		links[described.Name]++
-	}
+	identities, seats := map[string]*tls.Certificate{}, map[string][]*peer{}
 	for number, described := range peers {
 		p := old.byNumber[number]
 		if p == nil {
@@ -108,14 +110,17 @@ func (m *Mesh) SetPeers(peers map[int]Peer, sizes Sizes) error {
 				}
 				identities[own] = &identity
 			}
-			p = &peer{Peer: described, number: number, identity: identities[own], budget: newBudget()}
+			p = &peer{Peer: described, number: number, identity: identities[own]}
 			p.ownName = serverName(p.Own.Public().(ed25519.PublicKey))
 			p.dropped, p.drop = context.WithCancel(context.Background())
 		}
-		m.sizeBudget(&p.budget, sizes, links[described.Name])
+		seats[described.Name] = append(seats[described.Name], p)
 		next.peers, next.byNumber[number] = append(next.peers, p), p
 	}
 	slices.SortFunc(next.peers, func(a, b *peer) int { return a.number - b.number })
+	for _, seat := range seats {
+		m.divideAccount(seat, sizes)
+	}
 	m.table.Store(next)
 	for _, p := range old.peers {
 		if next.byNumber[p.number] == nil {
@@ -124,6 +129,34 @@ func (m *Mesh) SetPeers(peers map[int]Peer, sizes Sizes) error {
 	}
 	close(old.replaced)
 	return nil
+}
+
+// divideAccount puts a seat's links in order of age, and gives each its part of the seat's account.
+func (m *Mesh) divideAccount(seat []*peer, sizes Sizes) {
+	slices.SortFunc(seat, func(a, b *peer) int { return cmp.Or(cmp.Compare(a.Since, b.Since), a.number-b.number) })
+	for i, p := range seat {
+		p.seat.Store(&seat)
+		p.account.SetLimits(m.accountSizes(sizes).OfLink(len(seat), i == len(seat)-1))
+		if l := p.links[Bulk].Load(); l != nil {
+			l.sizeBuffers()
+		}
+	}
+}
+
+func (c Config) accountSizes(s Sizes) account.Sizes {
+	return account.Sizes{
+		Members: s.Members, Speed: c.speed(), Period: c.Chain.Period(),
+		Fast: MaxFastMessage(c.Chain, s.Members), Bulk: s.MaxBulkMessage, Headroom: s.Headroom,
+	}
+}
+
+// accounts yields the account of each link.
+func (t *table) accounts(yield func(*account.Account) bool) {
+	for _, p := range t.peers {
+		if !yield(&p.account) {
+			return
+		}
+	}
 }
 
 // dialPeers keeps a goroutine dialling each peer, for as long as it is one.

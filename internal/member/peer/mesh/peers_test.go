@@ -109,7 +109,7 @@ func TestAStrangerGetsAnAnswerAndNoLink(t *testing.T) {
 	scenario(t, func(t *testing.T, w *wires) {
 		w.configure = func(c *Config) {
 			c.MaxCall = 100_000
-			c.Answer = func(_ context.Context, message []byte) []byte { return bytes.ToUpper(message) }
+			c.Answer = bytes.ToUpper
 		}
 		member := w.member(1)
 		stranger := chaintest.Must(New(Config{Chain: member.Chain, MaxCall: 1 << 20}))

@@ -8,49 +8,57 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 const (
 	minKeepalive = 100 * time.Millisecond
 	penalty      = time.Second // for a malformed message, or a link that breaks the rules
-	// A peer that is over its budget waits at least this long, since waking up is work too.
-	minPause = 20 * time.Millisecond
+	// A TLS record below this size is charged as a small one. A small frame among others in one record costs much less.
+	smallSize, smallFrameCost = 1 << 10, 0.125
 	// The bulk lanes together may save up their part of the network link for this long.
 	downlinkBurst = 50 * time.Millisecond
 )
 
 var errFraming = errors.New("the peer sent a frame that no member sends")
 
-// A reader takes a link's messages as fast as the peer's budget allows. While
+// A reader takes a link's messages as fast as the peer's account allows. While
 // it waits, TCP slows the sender down.
 type reader struct {
 	*link
 	ctx      context.Context
-	downlink *tokenBucket    // shared by the bulk lanes, to leave room for shares; nil on a fast lane
-	partial  [classes][]byte // messages of which more is to come
-	extended time.Time       // when the deadline was last moved
+	paying   *account.Lane
+	partial  [classes]partial // messages of which more is to come
+	extended time.Time        // when the deadline was last moved
+}
+
+// A partial is kept in pieces, so that it takes no more memory than has arrived.
+type partial struct {
+	pieces [][]byte // each but the last has the size of a record
+	size   int
 }
 
 func (m *Mesh) read(ctx context.Context, l *link, peer *peer) error {
-	r := &reader{link: l, ctx: ctx}
+	r := &reader{link: l, ctx: ctx, paying: &peer.account.Fast}
 	if l.lane == Bulk {
-		r.downlink = m.downlink
+		r.paying = &peer.account.Bulk
 	}
 	for {
 		message, err := r.next()
 		if errors.Is(err, errWaste) || errors.Is(err, errFraming) {
 			m.logRefusal(peer, "dropped a member's link", err)
-			l.budget.small[l.lane].suspend(time.Now(), penalty)
+			r.paying.Small.Suspend(penalty)
 		}
 		if err != nil {
 			return err
 		}
 		if err := m.Deliver(ctx, peer.number, l.lane, message); err != nil {
 			m.logRefusal(peer, "refused a member's message", err)
-			l.budget.small[l.lane].suspend(time.Now(), penalty)
-			r.charge(0) // which waits it out
+			r.paying.Small.Suspend(penalty)
+			r.paying.Small.Pay(ctx, 0) // which waits it out
 		}
+		l.unfinished.Add(-int64(len(message)))
 	}
 }
 
@@ -66,7 +74,7 @@ func (r *reader) next() ([]byte, error) {
 		if class >= classes || (r.lane == Fast && class != Unpaced) {
 			return nil, fmt.Errorf("%w: its class is %d", errFraming, class)
 		}
-		if total := len(r.partial[class]) + size; total > r.limit() {
+		if total := r.partial[class].size + size; total > r.limit() {
 			return nil, fmt.Errorf("%w: a message of %d bytes is over the limit", errFraming, total)
 		}
 		if size == 0 {
@@ -77,34 +85,73 @@ func (r *reader) next() ([]byte, error) {
 			continue
 		}
 		if size < smallSize {
-			r.pause(r.budget.small[r.lane].spend(time.Now(), smallFrameCost))
+			r.paying.Small.Pay(r.ctx, smallFrameCost)
 		}
-		message, err := r.readOnto(r.partial[class], size)
-		if err != nil {
+		if err := r.makeRoom(size); err != nil {
+			return nil, err
+		}
+		p := &r.partial[class]
+		if err := p.read(r, size, more); err != nil {
 			return nil, err
 		}
 		if !more {
-			r.partial[class] = nil
-			return message, nil
+			return p.finish(), nil
 		}
-		r.partial[class] = message
 	}
 }
 
-// readOnto appends size bytes to b. It allocates as they arrive, since a length is only a claim.
-func (r *reader) readOnto(b []byte, size int) ([]byte, error) {
+// makeRoom counts the memory for a frame. Each link has room for a small message. The room for large ones is
+// too little to divide, so it is the whole seat's, and the link with the older keys is closed if they take too much.
+// A thief's keys are older than those that its victim renews to, so it cannot keep the victim's blocks out.
+func (r *reader) makeRoom(size int) error {
+	small, room := int64(r.raw.mesh.limit(Fast)), int64(r.peer.account.Limits().Unfinished)
+	large := func(l *link) int64 { return max(0, l.unfinished.Load()-small) }
+	r.unfinished.Add(int64(size))
+	if large(r.link) == 0 {
+		return nil
+	}
+	if large(r.link) > room {
+		return fmt.Errorf("%w: its unfinished messages hold over %d bytes", errFraming, room)
+	}
+	for _, l := range slices.Backward(r.bulkOfSeat()) {
+		if held := large(l); held > room {
+			l.close()
+		} else {
+			room -= held
+		}
+	}
+	return r.ctx.Err()
+}
+
+// read appends size bytes. It allocates as they arrive, since a length is only a claim.
+func (p *partial) read(r io.Reader, size int, more bool) error {
 	for size > 0 {
-		step := min(size, recordSize)
-		if cap(b)-len(b) < step {
-			b = slices.Grow(b, max(step, min(len(b), r.limit()-len(b))))
+		used := p.size % recordSize
+		step := min(size, recordSize-used)
+		if used == 0 && more {
+			p.pieces = append(p.pieces, make([]byte, 0, recordSize))
+		} else if used == 0 {
+			p.pieces = append(p.pieces, make([]byte, 0, step))
 		}
-		if _, err := io.ReadFull(r, b[len(b):len(b)+step]); err != nil {
-			return nil, err
+		last := &p.pieces[len(p.pieces)-1]
+		*last = (*last)[:used+step]
+		if _, err := io.ReadFull(r, (*last)[used:]); err != nil {
+			return err
 		}
-		b = b[:len(b)+step]
+		p.size += step
 		size -= step
 	}
-	return b, nil
+	return nil
+}
+
+// finish returns the message, in no more memory than it needs, and makes way for the next.
+func (p *partial) finish() []byte {
+	message := p.pieces[0]
+	if len(message) < p.size || cap(message) > p.size {
+		message = slices.Concat(p.pieces...)
+	}
+	*p = partial{}
+	return message
 }
 
 // Read lets TLS take one more record at most, which must therefore yield data,
@@ -126,23 +173,18 @@ func (r *reader) Read(b []byte) (int, error) {
 	return n, err
 }
 
-// charge takes a record of so many raw bytes from the budgets, and waits until none is overdrawn.
+// charge takes a record of so many raw bytes from the account, and waits until that has been earned.
 func (r *reader) charge(raw int) {
-	now := time.Now()
 	var small float64
 	if raw < smallSize {
 		small = 1
 	}
-	r.pause(max(r.budget.bytes[r.lane].spend(now, float64(raw)), r.budget.small[r.lane].spend(now, small)))
-	if r.downlink != nil {
-		if wait := r.downlink.spend(time.Now(), float64(raw)); wait > 0 {
-			delay.Sleep(r.ctx, wait)
-		}
+	r.paying.Bytes.Pay(r.ctx, float64(raw))
+	r.paying.Small.Pay(r.ctx, small)
+	if r.lane != Bulk {
+		return
 	}
-}
-
-func (r *reader) pause(d time.Duration) {
-	if d > 0 {
-		delay.Sleep(r.ctx, max(d, minPause))
+	if wait := r.raw.mesh.downlink.Spend(float64(raw)); wait > 0 {
+		delay.Sleep(r.ctx, wait)
 	}
 }

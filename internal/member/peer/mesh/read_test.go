@@ -55,12 +55,15 @@ func TestColludersCannotFillADownlink(t *testing.T) {
 	})
 }
 
-func TestWhatWasAskedForComesAtThePacedSpeed(t *testing.T) {
+func TestWhatIsFoundTrueComesAtThePacedSpeed(t *testing.T) {
 	withStar(t, 1, func(t *testing.T, s *star) {
 		s.push(0, Bulk, block)
 		go func() {
+			refunded := int64(0)
 			for ctx := t.Context(); ctx.Err() == nil; delay.Sleep(ctx, 100*time.Millisecond) {
-				s.members[hub].Expect(0)
+				for ; refunded < s.read[0].Load(); refunded += block {
+					s.members[hub].Refund(0, block)
+				}
 			}
 		}()
 		if rate := s.rates(hub)[0]; !about(rate, hubPaced) {

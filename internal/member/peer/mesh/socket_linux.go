@@ -30,6 +30,16 @@ func tune(conn net.Conn, unsent int, timeout time.Duration) {
 	})
 }
 
+// limitBuffers fixes the size of a socket's two buffers, which Linux then doubles for its own bookkeeping.
+func limitBuffers(conn net.Conn, size int) {
+	if socket := socketOf(conn); socket != nil {
+		_ = socket.Control(func(fd uintptr) {
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, size)
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_SNDBUF, size)
+		})
+	}
+}
+
 // socketOf returns nil for a connection that is no socket.
 func socketOf(conn net.Conn) syscall.RawConn {
 	holder, ok := conn.(syscall.Conn)

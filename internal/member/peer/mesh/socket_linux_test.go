@@ -6,6 +6,7 @@ import (
 	"net"
 	"sync"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -35,11 +36,11 @@ func TestTheKernelHoldsLittleThatIsUnsentAndFindsADeadMachine(t *testing.T) {
 	}
 	for len(heard) == 0 {
 		meshes[0].Send(Bulk, 1, []byte{1})
-		delay.Sleep(t.Context(), minPause)
+		delay.Sleep(t.Context(), 20*time.Millisecond)
 	}
 	for self, m := range meshes { // one has dialled, and the other has accepted
 		for m.link(1-self, Fast) == nil {
-			delay.Sleep(t.Context(), minPause)
+			delay.Sleep(t.Context(), 20*time.Millisecond)
 		}
 		option := func(lane Lane, level, name int) (value int) {
 			var err error

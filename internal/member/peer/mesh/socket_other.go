@@ -8,3 +8,5 @@ import (
 )
 
 func tune(net.Conn, int, time.Duration) {}
+
+func limitBuffers(net.Conn, int) {}

@@ -6,24 +6,19 @@ import (
 	"sync"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
-const (
-	// A queue takes another message while it holds less than this, or than the largest message.
-	pacedQueueBytes   = 1 << 20
-	catchUpQueueBytes = 64 << 10
-
-	// The budget may be saved up for this long, which makes up for late timers. It is
-	// also about the longest that paced traffic can delay a share in the network.
-	uplinkBurst = 10 * time.Millisecond
-)
+// The budget may be saved up for this long, which makes up for late timers. It is
+// also about the longest that paced traffic can delay a share in the network.
+const uplinkBurst = 10 * time.Millisecond
 
 // An uplink paces everything but the unpaced class. It gives the bulk links turns, in
 // each of which one class sends a few kilobytes. A link that is still writing its last
 // turn is passed over, so a slow reader holds up nothing but its own queues.
 type uplink struct {
-	budget   *tokenBucket
+	budget   account.Bucket
 	turnSize int // bytes
 	wake     chan struct{}
 
@@ -51,25 +46,59 @@ type pacedMessage struct {
 }
 
 func newUplink(bytesPerSecond float64) *uplink {
-	return &uplink{
-		budget:   newTokenBucket(bytesPerSecond, bytesPerSecond*uplinkBurst.Seconds()),
+	u := &uplink{
 		turnSize: max(recordSize, int(bytesPerSecond/2000)), // fast links would drown in small turns
 		wake:     make(chan struct{}, 1),
 	}
+	u.budget.SetRate(account.Rate{PerSecond: bytesPerSecond, Saved: bytesPerSecond * uplinkBurst.Seconds()})
+	return u
 }
 
-func (q *pacedQueue) hasRoom(class Class, largest int) bool {
-	limit := max(pacedQueueBytes, largest)
-	if class == CatchUp {
-		limit = catchUpQueueBytes
+// hasRoom reports whether a queue takes one more message, of any size. It needs the uplink's lock.
+func (l *link) hasRoom(class Class) bool {
+	q, limits := &l.paced.queues[class], l.peer.account.Limits()
+	switch {
+	case len(q.messages) >= queueLength:
+		return false
+	case class == CatchUp:
+		return q.bytes < limits.QueuedCatchUp
+	case class != History:
+		return q.bytes < limits.QueuedBlocks
 	}
-	return len(q.messages) < queueLength && q.bytes < limit
+	room, queued, links := limits.QueuedHistory, 0, l.bulkOfSeat()
+	for _, other := range links {
+		queued += other.paced.queues[History].bytes
+	}
+	// The newest keys have room beyond all that a thief of older ones can fill.
+	if len(links) > 0 && l == links[len(links)-1] {
+		return q.bytes < room && queued < 2*room+l.raw.mesh.table.Load().MaxBulkMessage
+	}
+	return queued < room
+}
+
+// mayBegin reports whether the peer has room for a class's next message, beside those of other classes
+// that are partly sent. If not, those must be finished first. It needs the uplink's lock.
+func (l *link) mayBegin(class Class) bool {
+	size := len(l.paced.queues[class].messages[0].data)
+	together := size
+	for other, q := range l.paced.queues {
+		if Class(other) != class && q.offset > 0 {
+			together += len(q.messages[0].data)
+		}
+	}
+	return together == size || together <= l.peer.account.Limits().Unfinished
+}
+
+// ready reports whether a class has anything that can be sent. It needs the uplink's lock.
+func (l *link) ready(class Class) bool {
+	q := &l.paced.queues[class]
+	return len(q.messages) > 0 && (q.offset > 0 || l.mayBegin(class))
 }
 
 func (u *uplink) hasRoom(l *link, class Class) bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	return l.paced.queues[class].hasRoom(class, l.limit())
+	return l.hasRoom(class)
 }
 
 func (u *uplink) send(l *link, class Class, data []byte) {
@@ -77,7 +106,7 @@ func (u *uplink) send(l *link, class Class, data []byte) {
 	defer u.mu.Unlock()
 	q := &l.paced.queues[class]
 	same := func(m pacedMessage) bool { return &m.data[0] == &data[0] && len(m.data) == len(data) }
-	if len(data) == 0 || !q.hasRoom(class, l.limit()) || slices.ContainsFunc(q.messages, same) {
+	if len(data) == 0 || !l.hasRoom(class) || slices.ContainsFunc(q.messages, same) {
 		return
 	}
 	u.clock++
@@ -99,9 +128,9 @@ func (u *uplink) written(l *link) {
 
 func (u *uplink) run(ctx context.Context) {
 	for ctx.Err() == nil {
-		if wait := u.budget.overdrawn(time.Now()); wait > 0 {
+		if wait := u.budget.Overdrawn(); wait > 0 {
 			delay.Sleep(ctx, wait)
-		} else if !u.giveTurn(time.Now()) {
+		} else if !u.giveTurn() {
 			select {
 			case <-u.wake:
 			case <-ctx.Done():
@@ -125,9 +154,9 @@ func (c claim) beats(other claim) bool {
 	return c.since < other.since
 }
 
-func (l *link) claim(now time.Time, class Class) claim {
+func (l *link) claim(class Class) claim {
 	c := claim{link: l, class: class, rank: class}
-	if a := l.budget.sent[class]; a != nil && a.overdrawn(now) > 0 {
+	if a := class.allowance(&l.peer.account); a != nil && a.Overdrawn() > 0 {
 		c.rank = History
 	}
 	c.since = l.paced.lastTurn[c.rank]
@@ -139,17 +168,17 @@ func (l *link) claim(now time.Time, class Class) claim {
 }
 
 // giveTurn gives one turn to the best claim, and reports whether there was any.
-func (u *uplink) giveTurn(now time.Time) bool {
+func (u *uplink) giveTurn() bool {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	u.waiting = slices.DeleteFunc(u.waiting, func(l *link) bool { return l.closed.Load() || l.paced.empty() })
 	best := claim{rank: classes}
 	for _, l := range u.waiting {
 		for class := range classes {
-			if l.paced.writing || len(l.paced.queues[class].messages) == 0 {
+			if l.paced.writing || !l.ready(class) {
 				continue
 			}
-			if c := l.claim(now, class); c.beats(best) {
+			if c := l.claim(class); c.beats(best) {
 				best = c
 			}
 		}
@@ -158,10 +187,10 @@ func (u *uplink) giveTurn(now time.Time) bool {
 	if l == nil {
 		return false
 	}
-	frames, size := l.paced.queues[best.class].take(best.class, u.turnSize)
-	u.budget.spend(now, float64(size+packetOverhead))
-	if a := l.budget.sent[best.rank]; a != nil {
-		a.spend(now, float64(size+packetOverhead))
+	frames, size := l.take(best.class, u.turnSize)
+	u.budget.Spend(float64(size + packetOverhead))
+	if a := best.rank.allowance(&l.peer.account); a != nil {
+		a.Spend(float64(size + packetOverhead))
 	}
 	u.clock++
 	l.paced.lastTurn[best.rank] = u.clock
@@ -174,9 +203,10 @@ func (p *pacedState) empty() bool {
 	return !slices.ContainsFunc(p.queues[:], func(q pacedQueue) bool { return len(q.messages) > 0 })
 }
 
-// take removes at most limit bytes of frames from the queue.
-func (q *pacedQueue) take(class Class, limit int) (frames []frame, size int) {
-	for len(q.messages) > 0 && size+headSize < limit {
+// take removes at most limit bytes of frames from a queue.
+func (l *link) take(class Class, limit int) (frames []frame, size int) {
+	q := &l.paced.queues[class]
+	for l.ready(class) && size+headSize < limit {
 		whole := q.messages[0].data
 		end := min(len(whole), q.offset+limit-size-headSize)
 		f := frame{class: class, more: end < len(whole), data: whole[q.offset:end]}

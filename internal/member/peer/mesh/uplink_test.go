@@ -20,8 +20,17 @@ const (
 	hub      = starSize - 1
 	hubMbit  = 8
 	hubSpeed = hubMbit * 1e6 / 8
-	hubPaced = pacedPart * hubSpeed
+	hubPaced = 0.75 * hubSpeed
 	block    = 250_000
+)
+
+// The limits are restated here, so that no change to them goes unnoticed.
+const (
+	unpacedPart, callsPart           = 0.25, 0.05
+	pacedQueueBytes                  = 1 << 20
+	smallBurst, smallPerSecond       = 1000, 6000
+	handshakesPerSec, handshakeBurst = 500, 20 // the first is a flood's
+	restriction                      = 10 * time.Second
 )
 
 var thirteen = sync.OnceValue(func() *chaintest.Network { return chaintest.New(1, starSize, spec.Params{}) })

@@ -131,9 +131,10 @@ func Links(seats []*Seat) map[int]mesh.Peer {
 	for _, s := range seats {
 		for member, m := range s.Members {
 			// The ceremony gave all members each other's addresses. Later, only one end may know the other's.
-			either := member != s.Self && max(s.KeysSince(member), s.KeysSince(s.Self)) > 0
+			since := max(s.KeysSince(member), s.KeysSince(s.Self))
+			either := member != s.Self && since > 0
 			links[s.Peer(member)] = mesh.Peer{
-				Name: m.Name, Key: ed25519.PublicKey(m.LinkKey), Own: s.Keys.Link,
+				Name: m.Name, Key: ed25519.PublicKey(m.LinkKey), Own: s.Keys.Link, Since: since,
 				Dials: either || s.Self < member, Accepts: either || s.Self > member,
 			}
 		}
