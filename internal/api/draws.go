@@ -6,6 +6,8 @@ import (
 	"net/http"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/api/httpd"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/registry"
@@ -13,7 +15,10 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-const drawsPath = "/v1/draws"
+const (
+	drawsPath = "/v1/draws"
+	maxResult = 1000 // numbers or positions in the answer to a look-up, which a stranger's claim must not make costly
+)
 
 var (
 	errNotPost  = httpd.Refuse(http.StatusBadRequest, "send a claim with a POST that has the parameter claim")
@@ -99,24 +104,29 @@ type drawJSON struct {
 	ID     string          `json:"id"`
 	Status string          `json:"status"`
 	Due    string          `json:"due,omitempty"`
+	Result *draw.Outcome   `json:"result,omitempty"`
 	Stamp  spec.Hex        `json:"stamp"`
 	Round  json.RawMessage `json:"round,omitempty"`
 }
 
 func (s *server) renderDraw(stamp *registry.Stamp, newest uint64) (*httpd.Document, error) {
-	doc := drawJSON{ID: stamp.ID.String(), Status: "pending", Stamp: stamp.Bytes()}
-	switch {
-	case stamp.Void || stamp.Round > s.Chain.LastRound():
-		doc.Status = "void"
-	case stamp.Claim != nil:
-		doc.Status, doc.Due = "registered", s.Chain.Due(stamp.Round).Format(spec.TimeLayout)
+	doc := drawJSON{ID: stamp.ID.String(), Status: "void", Stamp: stamp.Bytes()}
+	var claim *draw.Claim
+	if stamp.Claim != nil && stamp.Round <= s.Chain.LastRound() {
+		claim, _ = draw.ParseClaim(beacon.Hash(s.Chain.Hash()), stamp.Claim.Bytes()) // a senseless one is nil
 	}
-	if doc.Status == "registered" && stamp.Round <= newest {
+	switch {
+	case stamp.Claim == nil && !stamp.Void:
+		doc.Status = "pending"
+	case claim != nil && stamp.Round > newest:
+		doc.Status, doc.Due = "registered", s.Chain.Due(stamp.Round).Format(spec.TimeLayout)
+	case claim != nil:
 		round, err := s.Store.Round(stamp.Round)
 		if err != nil {
 			return nil, err
 		}
-		doc.Status, doc.Round = "drawn", round.JSON()
+		doc.Status, doc.Due, doc.Round = "drawn", round.Due.Format(spec.TimeLayout), round.JSON()
+		doc.Result = new(claim.Outcome(beacon.Hash(round.Randomness), maxResult))
 	}
 	body, err := json.Marshal(doc)
 	return httpd.NewDocument(append(body, '\n'), typeJSON), err

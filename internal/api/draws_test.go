@@ -1,12 +1,15 @@
 package api_test
 
 import (
+	"bytes"
 	"encoding/json"
 	"fmt"
 	"net/url"
 	"strings"
 	"testing"
 
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -44,6 +47,11 @@ func TestALookUpFollowsADrawToItsRound(t *testing.T) {
 	look("registered", 3)
 	s.Open(9)
 	look("drawn", 3)
+	claim := chaintest.Must(draw.ParseClaim(beacon.Hash(network.Hash()), apitest.Claim("registered").Claim.Bytes()))
+	want := chaintest.Must(json.Marshal(claim.Outcome(beacon.Hash(round(9).Randomness), 9)))
+	if body := get(address).Body; !bytes.Contains(body, want) {
+		t.Errorf("%.300s lacks %s", body, want)
+	}
 }
 
 func TestALostBlockIsNotTakenForAnEmptyOne(t *testing.T) {

@@ -16,13 +16,14 @@ func OrganiserKey(organiser string) ed25519.PrivateKey {
 	return ed25519.NewKeyFromSeed(seed[:])
 }
 
-// Claim returns a signed claim that members accept, though its numbers mean nothing.
+// Claim returns a signed claim to shuffle a list of nine.
 // Claims that differ only in their list are rivals for one ID.
 func Claim(chain spec.Hash, organiser, name string, closes time.Time, list string) registry.Signed {
 	key := OrganiserKey(organiser)
 	claim := registry.Claim{
 		Organiser: [32]byte(key.Public().(ed25519.PublicKey)), Minute: uint32(closes.Unix() / 60),
 		Label: curve.Hash("test-name", []byte(name)), Root: curve.Hash("test-list", []byte(list)),
+		Numbers: [registry.NumbersSize]byte{3}, Count: 9, Weight: 9,
 	}
 	return claim.Sign(chain, key)
 }
