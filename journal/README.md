@@ -58,6 +58,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [The lineage: how readers follow a change of members](lineage.md) (version 2)
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
+- [How claims reach a block, and where they are kept](offering-claims.md) (version 3)
 - [What a reader's program gets](public-surface.md) (version 2)
 - [How the clients live with bad servers](client-hedging.md)
 - [When a mirror falls silent: a spare connection, or two requests](spare-connection.md) (version 2)
