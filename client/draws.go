@@ -20,6 +20,7 @@ const (
 	maxLookUp = 2*int64(registry.MaxStampSize) + 64<<10
 	// looksPerBlock is how often a client that waits for a stamp asks for it.
 	looksPerBlock = 4
+	submitWait    = 2 * time.Second
 )
 
 // errPending makes a query go on to the other servers. It is no fault, and no caller sees it.
@@ -101,11 +102,21 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 	return nil, fmt.Errorf("the draw %v has no stamp yet: %w", id, ctx.Err())
 }
 
-// submit reports whether a server says that it has taken a claim.
+// submit reports whether a server soon says that it has taken a claim. A slower request goes on unwatched,
+// so that silent servers do not hold up the rest, and a slow link still gets the claim through.
 func (c *Client) submit(ctx context.Context, server string, claim []byte) bool {
-	_, err := c.request(ctx, http.MethodPost, server, fmt.Sprintf("/v1/draws?claim=%x", claim), maxRound, 0)
-	if err != nil && ctx.Err() == nil {
-		c.report(&ServerError{redacted(server), fmt.Errorf("it did not take the claim: %w", err)})
+	answer := make(chan error, 1)
+	go func() {
+		_, err := c.request(ctx, http.MethodPost, server, fmt.Sprintf("/v1/draws?claim=%x", claim), maxRound, 0)
+		if err != nil && ctx.Err() == nil {
+			c.report(&ServerError{redacted(server), fmt.Errorf("it did not take the claim: %w", err)})
+		}
+		answer <- err
+	}()
+	select {
+	case err := <-answer:
+		return err == nil
+	case <-time.After(submitWait):
+		return false
 	}
-	return err == nil
 }

@@ -91,7 +91,7 @@ func (f *registryFixture) sign(c *registry.Claim) registry.Signed {
 
 func (f *registryFixture) strangers(count int) (claims []registry.Signed) {
 	for i := range count {
-		claims = append(claims, chaintest.Claim(f.net.Hash(), "stranger", fmt.Sprint(count, i), f.closes, ""))
+		claims = append(claims, f.sign(f.plan(fmt.Sprint("stranger ", count, i), sixOf49, 0, nil).claim()))
 	}
 	return claims
 }

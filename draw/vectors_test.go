@@ -21,7 +21,7 @@ var update = flag.Bool("update", false, "write the vectors again")
 
 const vectorsPath = "../docs/vectors/draws.json"
 
-// vectors is the file that section 10 of docs/DRAWS.md describes.
+// vectors is the file that section 11 of docs/DRAWS.md describes.
 type vectors struct {
 	Chain       beacon.Hash     `json:"chain"`
 	Printable   string          `json:"printable"`

@@ -163,7 +163,7 @@ func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {
 	case count == 0:
 		fmt.Fprintln(w, "bets      none are bound, so nothing shows which tickets were sold")
 	case drawsNumbers(r.Method):
-		fmt.Fprintf(w, "bets      %d, and no other can win\n", count)
+		fmt.Fprintf(w, "bets      %d are bound by the plan\n", count)
 	case weight == count:
 		fmt.Fprintf(w, "entrants  %d, with equal chances\n", count)
 	default:

@@ -10,6 +10,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 	_ "time/tzdata" // for --at, on a machine that has no zone files
 
@@ -35,6 +36,7 @@ type commitFlags struct {
 	announced    string
 	unregistered bool
 	round        uint64
+	lastFault    atomic.Pointer[client.ServerError]
 }
 
 func drawCommitCommand() *cobra.Command {
@@ -107,7 +109,7 @@ func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) erro
 	if err := cmp.Or(f.chooseMethod(), f.checkKind()); err != nil {
 		return err
 	}
-	c, err := f.dial(ctx, warnings())
+	c, err := f.dial(ctx, client.WithReport(f.lastFault.Store))
 	if err != nil {
 		return err
 	}

@@ -185,13 +185,10 @@ func (f *commitFlags) send(
 		return err
 	}
 	var stamp *beacon.Stamp
-	start, opens := time.Now(), plan.ID().Closes().Add(-c.Chain().Lookahead())
+	start := time.Now()
 	fmt.Fprintf(stderr, "\nWrote %s. It does no harm to stop this command and run it again.\n", f.out)
 	showProgress(stderr, func() { stamp, err = c.Register(ctx, claim) }, func() string {
-		if left := time.Until(opens); left > 0 {
-			return fmt.Sprintf("The beacon takes this plan shortly before its closing time, in %v.", left.Round(time.Second))
-		}
-		return fmt.Sprintf("Waiting for a block to register the plan: %v so far.", time.Since(start).Round(time.Second))
+		return f.progress(c.Chain(), plan.ID(), start)
 	})
 	if ctx.Err() != nil {
 		return errors.New("interrupted; the plan may yet be registered, so run the same command again and make no other")
@@ -208,4 +205,19 @@ func (f *commitFlags) send(
 	}
 	fmt.Fprintf(stderr, "Registered. The draw is round %d, due at %s.\n\n", round, c.Due(round).Format(beacon.TimeLayout))
 	return nil
+}
+
+// progress says what a registration that began at start is waiting for. Servers refuse a claim that is a
+// little early, or is in a block that is not sealed yet, so their refusals are shown only if the wait is too long.
+func (f *commitFlags) progress(chain *beacon.Chain, id beacon.DrawID, start time.Time) string {
+	untilTaken := time.Until(id.Closes().Add(-chain.Lookahead()))
+	if untilTaken > 0 {
+		return fmt.Sprintf("The beacon takes this plan shortly before it closes, in %v.", untilTaken.Round(time.Second))
+	}
+	waited := min(time.Since(start), -untilTaken)
+	text := fmt.Sprintf("Waiting for a block to register the plan: %v so far.", waited.Round(time.Second))
+	if fault := f.lastFault.Load(); fault != nil && waited > 4*time.Duration(chain.RoundsPerBlock())*chain.Period() {
+		text += fmt.Sprint(" That is unusually long. The last failure was at ", fault)
+	}
+	return text
 }

@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -136,19 +137,23 @@ func showProgress(stderr io.Writer, work func(), status func() string) {
 		defer close(done)
 		work()
 	}()
-	format, every := "%s\n", time.Minute
-	if isTerminal(stderr) {
-		format, every = "\r\x1b[K%s", time.Second/4
-		defer fmt.Fprintf(stderr, format, "")
-	}
+	const clearLine, narrowest = "\r\x1b[K", 80
+	inPlace := isTerminal(stderr)
 	for {
-		if text := status(); text != "" {
-			fmt.Fprintf(stderr, format, text)
+		text, every := status(), time.Minute
+		switch {
+		case inPlace && len(text) < narrowest: // a line that wraps cannot be written over
+			fmt.Fprint(stderr, text)
+			every = time.Second / 4
+		case text != "":
+			fmt.Fprintln(stderr, text)
 		}
-		select {
-		case <-done:
+		finished := !delay.SleepUnless(done, every)
+		if inPlace {
+			fmt.Fprint(stderr, clearLine)
+		}
+		if finished {
 			return
-		case <-time.After(every):
 		}
 	}
 }

@@ -21,6 +21,7 @@ import (
 
 	"github.com/rogpeppe/go-internal/testscript"
 
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -41,6 +42,8 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallyglass":
 //
 // $OTHER is the hash of another chain, whose genesis is other.json. $FREE is an
 // address to listen on. $CHANGING serves 28 rounds of $CHANGING_CHAIN, whose members change.
+// $REGISTRY serves $REGISTRY_CHAIN, whose blocks are not made in advance, so that it registers
+// a plan within seconds. The draw $SENSELESS is void there.
 func TestScripts(t *testing.T) {
 	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 10_000, PeriodMS: 500, RoundsPerEpoch: 2, EpochsPerBlock: 1})
 	other := chaintest.New(2, 4, spec.Params{RoundsPerEpoch: 2})
@@ -62,6 +65,11 @@ func TestScripts(t *testing.T) {
 	changing := chaintest.Changing(3, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2})
 	changingURL, stop := apitest.Live(changing, 28)
 	t.Cleanup(stop)
+	registrar := chaintest.New(4, 4, network.Params)
+	senseless := registry.Claim{Minute: uint32(registrar.Due(1).Unix() / 60)}
+	registrar.Register(senseless.ID(registrar.Hash()).FirstHeight(registrar.Params), registry.Signed{Claim: senseless})
+	registrarURL, stop := apitest.Live(registrar, math.MaxUint64)
+	t.Cleanup(stop)
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
@@ -70,6 +78,9 @@ func TestScripts(t *testing.T) {
 			env.Setenv("LIAR", liar)
 			env.Setenv("CHANGING", changingURL)
 			env.Setenv("CHANGING_CHAIN", changing.Hash().String())
+			env.Setenv("REGISTRY", registrarURL)
+			env.Setenv("REGISTRY_CHAIN", registrar.Hash().String())
+			env.Setenv("SENSELESS", senseless.ID(registrar.Hash()).String())
 			env.Setenv("FREE", freeAddress())
 			return os.WriteFile(env.WorkDir+"/other.json", other.Info(), 0o644)
 		},

@@ -14,7 +14,8 @@ import (
 )
 
 // Live serves any network by the real clock, until stop is called. It publishes
-// each round when it is due, through the round last, and then halts.
+// each round when it is due, through the round last, and then halts. The claims that it
+// is sent go into the network's next block, unless a later server of that network takes its place.
 func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	dir := chaintest.Must(os.MkdirTemp("", "apitest"))
 	chain := network.AtGenesis() // it learns of each handover with its block
@@ -39,6 +40,7 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	var wg sync.WaitGroup
 	wg.Go(func() { publish(last) })
 	c := api.Config{Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener}
+	network.TakeFrom(c.Pool.Offer)
 	wg.Go(func() { check(api.Serve(ctx, c)) })
 	return "http://" + listener.Addr().String(), func() {
 		cancel()

@@ -39,6 +39,7 @@ type Network struct {
 	pinned spec.Hash
 
 	waiting map[uint64][]registry.Signed // for blocks that are not decided yet, by height
+	offer   func(height uint64, most int) []registry.Signed
 	records []*registry.Record
 
 	keysMu    sync.Mutex

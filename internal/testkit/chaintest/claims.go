@@ -39,6 +39,13 @@ func (n *Network) Register(height uint64, claims ...registry.Signed) {
 	n.waiting[height] = append(n.waiting[height], claims...)
 }
 
+// TakeFrom has every block that is decided from now on hold what a pool offers for it.
+func (n *Network) TakeFrom(offer func(height uint64, most int) []registry.Signed) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.offer = offer
+}
+
 // decideClaims returns the Claims field of the block that is being decided.
 func (n *Network) decideClaims(height uint64) spec.Hash {
 	if height > uint64(len(n.records)) {
@@ -47,6 +54,9 @@ func (n *Network) decideClaims(height uint64) spec.Hash {
 			before = n.records[height-2].Hash(n.Hash())
 		}
 		claims := n.waiting[height]
+		if n.offer != nil {
+			claims = append(claims, n.offer(height, registry.MaxClaims-len(claims))...)
+		}
 		slices.SortFunc(claims, func(a, b registry.Signed) int { return a.ID(n.Hash()).Compare(b.ID(n.Hash())) })
 		n.records = append(n.records, registry.NewRecord(before, claims))
 	}

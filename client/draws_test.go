@@ -1,0 +1,140 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+const block = 4 * period
+
+func claimOn(net *chaintest.Network, name string, closes time.Time) (registry.Signed, beacon.DrawID) {
+	claim := chaintest.Claim(net.Hash(), "ann", name, closes, "")
+	return claim, beacon.DrawID(claim.ID(net.Hash()))
+}
+
+// registrar is a chain on which the claim "lotto" is in block 4, which a new committee has made.
+var registrar = sync.OnceValue(func() *chaintest.Network {
+	net := chaintest.New(2, 4, network().Params)
+	claim, _ := claimOn(net, "lotto", net.Due(1))
+	net.Register(4, claim)
+	net.Change(2, spec.Changes{Renewals: net.Renew(2, 0)})
+	return net
+})
+
+// stamping answers every look-up with the stamp for one name, from the blocks up to a height.
+func stamping(name string, through uint64) server {
+	return func(r *http.Request) (*http.Response, error) {
+		net := registrar()
+		switch {
+		case r.Method == http.MethodPost:
+			return respond(202, nil)
+		case isLineage(r) && r.FormValue("from") == "1":
+			return respond(200, net.LineageJSON(1, false))
+		}
+		_, id := claimOn(net, name, net.Due(1))
+		return respond(200, fmt.Appendf(nil, `{"status":"void","stamp":"%x"}`, net.Stamp(registry.ID(id), through).Bytes()))
+	}
+}
+
+func registrarClient(f *fleet, options ...client.Option) *client.Client {
+	return chaintest.Must(client.New(registrar().Reader(), f.urls(), append(options, f.option(), client.InOrder(f.urls()))...))
+}
+
+func TestOneHonestServerIsEnoughToFindADraw(t *testing.T) {
+	_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+	for name, bad := range map[string]server{
+		"dead": dead, "silent": silent, "denying": always(404, nil), "stale": stamping("lotto", 1),
+		"one block behind": stamping("lotto", 3), "of another ID": stamping("other", 5),
+		"unproved": always(200, []byte(`{"status":"void"}`)), "endless": endless,
+	} {
+		bubble(t, name, func(t *testing.T) {
+			f := newFleet(append(slices.Repeat([]server{bad}, 6), slow(2*time.Second, stamping("lotto", 5)))...)
+			if stamp, err := registrarClient(f).Stamp(t.Context(), id); err != nil || stamp.Claim == nil || stamp.Round != 13 {
+				t.Errorf("got %+v and %v", stamp, err)
+			}
+		})
+	}
+}
+
+func TestAPendingDrawGetsTheStampThatReachesFurthest(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+		var faults atomic.Int64
+		f := newFleet(stamping("lotto", 1), stamping("lotto", 3), dead, slow(time.Second, stamping("lotto", 2)))
+		c := registrarClient(f, client.WithReport(func(*client.ServerError) { faults.Add(1) }))
+		if stamp, err := c.Stamp(t.Context(), id); err != nil || stamp.Final || stamp.Through != 12 || faults.Load() != 1 {
+			t.Errorf("got %+v and %v, with %d faults", stamp, err, faults.Load())
+		}
+		if _, err := registrarClient(newFleet(dead)).Stamp(t.Context(), id); !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("with no answer, got %v", err)
+		}
+	})
+}
+
+func TestRegisterBelievesNeitherARefusalNorAPromise(t *testing.T) {
+	claim, _ := claimOn(registrar(), "lotto", registrar().Due(1))
+	for name, test := range map[string]struct {
+		bad    server
+		within time.Duration
+	}{
+		"taken": {always(409, nil), 2 * block}, "too late": {always(410, nil), 2 * block}, "bad": {always(400, nil), 2 * block},
+		"silent": {silent, 5 * block}, "accepted and dropped": {stamping("lotto", 3), 5 * block},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			var sent atomic.Pointer[time.Time]
+			good := func(r *http.Request) (*http.Response, error) {
+				if r.Method == http.MethodPost && r.FormValue("claim") == hexOf(claim.Bytes()) {
+					sent.CompareAndSwap(nil, new(time.Now()))
+				} else if at := sent.Load(); at != nil && time.Since(*at) >= block {
+					return stamping("lotto", 4)(r)
+				}
+				return stamping("lotto", 3)(r)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), test.within)
+			defer cancel()
+			stamp, err := registrarClient(newFleet(test.bad, test.bad, test.bad, good)).Register(ctx, claim.Bytes())
+			if err != nil || stamp.Round != 13 {
+				t.Errorf("got %+v and %v", stamp, err)
+			}
+		})
+	}
+}
+
+func TestRegisterSendsOnceABlockFromWhenTheWindowNears(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		closes := time.Now().Add(time.Hour)
+		claim, _ := claimOn(registrar(), "later", closes)
+		var posts []time.Time
+		f := newFleet(func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/v1/draws") {
+				posts = append(posts, time.Now())
+			}
+			return stamping("lotto", 1)(r)
+		})
+		c := registrarClient(f)
+		opens := closes.Add(-c.Chain().Lookahead())
+		ctx, cancel := context.WithDeadline(t.Context(), opens.Add(time.Second))
+		defer cancel()
+		if _, err := c.Register(ctx, claim.Bytes()); !errors.Is(err, context.DeadlineExceeded) || len(posts) != 4 {
+			t.Errorf("got %v, after sending at %v", err, posts)
+		}
+		claim.Count++
+		if _, err := c.Register(t.Context(), claim.Bytes()); !errors.Is(err, beacon.ErrInvalid) {
+			t.Errorf("a claim that no member would take gives %v", err)
+		}
+	})
+}
