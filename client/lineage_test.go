@@ -109,6 +109,26 @@ func TestAClientFollowsEveryHandover(t *testing.T) {
 	})
 }
 
+// Only a false certificate can show that none is checked. The client has no use for it.
+func TestAHandoverThatIsKnownIsNotCheckedAgain(t *testing.T) {
+	bubble(t, "from another server", func(t *testing.T) {
+		known, honest := changing().Handovers(1)[0].Brief(), serving(changing(), 3)
+		chain := chaintest.Must(beacon.ParseInfo(changing().Info()))
+		chaintest.Must(0, chain.VerifyLineage((&spec.Lineage{Handovers: []*spec.Handover{known}}).JSON()))
+		lineage := &spec.Lineage{Handovers: changing().Handovers(1), Total: 3}
+		lineage.Handovers[0], known.Certificate = known, lineage.Handovers[1].Certificate
+		f := newFleet(func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/lineage") {
+				return respond(200, lineage.JSON())
+			}
+			return honest(r)
+		})
+		if _, err := chaintest.Must(client.New(chain, f.urls(), f.option())).Get(t.Context(), 25); err != nil {
+			t.Error(err)
+		}
+	})
+}
+
 func TestRetiredKeysDoNotFoolAClientWithOneHonestServer(t *testing.T) {
 	bubble(t, "the truth comes first", func(t *testing.T) {
 		f := newFleet(slow(100*time.Millisecond, serving(retired(), 0)), serving(changing(), 3))

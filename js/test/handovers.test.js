@@ -86,6 +86,14 @@ describe("a client", () => {
     }
   });
 
+  // Only a false certificate can show that none is checked. The client has no use for it.
+  test("does not check a handover again for each server", async () => {
+    const [falsified] = JSON.parse(input("lineage", "a known handover with a false certificate")).handovers.slice(-1);
+    const { client } = network({ lineage: [falsified, ...handovers.slice(1)] });
+    await assert.rejects(client(0).get(13), { code: "invalid" });
+    assert.equal((await client(1).get(13)).round, 13);
+  });
+
   test("fetches the changes only for names, transcripts and shares", async () => {
     const { client, asked } = network({ lineage: handovers });
     const round = await client(0).get(13);
