@@ -27,6 +27,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [How an operator changes keys and members](operator-commands.md) (version 2)
 - [A limit on checking blocks, built and taken out](slow-checks.md)
 - [Halving the check of a block](cheaper-checks.md)
+- [What a key will decrypt, and two smaller findings](what-a-key-decrypts.md) (version 3)
 
 ## Speed
 - [The baseline](baseline.md)
@@ -56,6 +57,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 
 ## Readers
 - [The lineage: how readers follow a change of members](lineage.md) (version 2)
+- [A lineage that colluders have made long](long-lineages.md) (version 3)
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [How claims reach a block, and where they are kept](offering-claims.md) (version 3)

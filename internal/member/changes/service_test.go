@@ -111,7 +111,7 @@ func TestOnlyTrueAndWholeHandoversAreLearned(t *testing.T) {
 }
 
 // The store writes the whole lineage each time. After five years of colluders'
-// renewals, a newcomer that stored one handover at a time would write 28 GB.
+// renewals, a newcomer that stored one handover at a time would write 29 GB.
 func TestTheHandoversOfOneAnswerAreStoredTogether(t *testing.T) {
 	net := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1})
 	w := newWorld(net.AtGenesis())

@@ -148,7 +148,7 @@ func LoadGenesis(path string) (*spec.Chain, error) {
 }
 
 // maxFile has room for the largest file, a draft. That holds the lineage, to which
-// 39 colluders can add 1.6 MB a year, and no lineage may stop an operator from renewing its keys.
+// 39 colluders can add 1.7 MB a year, and no lineage may stop an operator from renewing its keys.
 const maxFile = 128 << 20
 
 // ReadFile reads an operator's file. It stops at a bound, so that naming a disk
