@@ -12,11 +12,11 @@ import (
 
 // handOnClaims gives one upstream its part of the claims that wait in the mirror's pool, until ctx ends.
 //
-// Each claim goes to two upstreams for each block, until a block holds it. One is always the first
-// upstream, which is meant to be the operator's own member, and so lists the same organisers. The other
-// changes from block to block, in case the first is dead or drops claims. No answer is believed or
+// Each claim goes to two live upstreams for each block, until a block holds it. One is always the first
+// of those, which is meant to be the operator's own member, and so lists the same organisers. The other
+// changes from block to block, in case the first drops claims. No answer is believed or
 // acted on, and at most a block's worth is handed on at a time, so a flood here is no flood upstream.
-func (m *mirror) handOnClaims(ctx context.Context, upstream int, seed maphash.Seed) {
+func (m *mirror) handOnClaims(ctx context.Context, to *source, all []*source, seed maphash.Seed) {
 	var height uint64
 	var handed map[registry.ID]bool
 	for delay.Sleep(ctx, offpeak.Delay(m.Chain.Params, m.Now())) {
@@ -27,14 +27,16 @@ func (m *mirror) handOnClaims(ctx context.Context, upstream int, seed maphash.Se
 		}
 		// The next block may be half made, so members need the claims for the one after it too.
 		offer := m.pool.Offer(height+1, registry.MaxClaims)
+		live := m.live(all)
+		place := slices.Index(live, to)
 		i := slices.IndexFunc(offer, func(claim registry.Signed) bool {
 			id := claim.ID(m.Hash)
 			turn := maphash.Comparable(seed, id)>>1 + height
-			return !handed[id] && (upstream == 0 || turn%uint64(len(m.Upstreams)-1) == uint64(upstream-1))
+			return !handed[id] && (place == 0 || (place > 0 && turn%uint64(len(live)-1) == uint64(place-1)))
 		})
 		if i >= 0 {
 			handed[offer[i].ID(m.Hash)] = true
-			m.Upstreams[upstream].Submit(ctx, m.Chain, offer[i])
+			to.Submit(ctx, m.Chain, offer[i])
 			continue
 		}
 		if waiting == 0 {
@@ -46,4 +48,16 @@ func (m *mirror) handOnClaims(ctx context.Context, upstream int, seed maphash.Se
 		case <-changed:
 		}
 	}
+}
+
+// live returns the upstreams that have given one of the last few rounds, or all if none has. With f members
+// down, one claim in nine would otherwise go only to those, and miss a block that was agreed on time.
+func (m *mirror) live(all []*source) []*source {
+	const slack = 2
+	newest := m.store.Head().Round
+	live := slices.DeleteFunc(slices.Clone(all), func(u *source) bool { return u.gave.Load()+slack < newest })
+	if len(live) == 0 {
+		return all
+	}
+	return live
 }

@@ -40,6 +40,29 @@ func TestAClaimGoesToTheFirstUpstreamAndOneMoreForEachBlock(t *testing.T) {
 	}
 }
 
+func TestAClaimGoesOnlyToUpstreamsThatGiveRounds(t *testing.T) {
+	var members []*apitest.Server
+	var urls []string
+	for range 4 {
+		member := apitest.Start(t)
+		members, urls = append(members, member), append(urls, member.URL)
+	}
+	live := members[3]
+	live.Open(4)
+	m := start(t, config(t.TempDir(), live.Now, urls...))
+	m.awaitStatus("/v1/rounds/4", 200)
+	live.Open(5)
+	live.SetClock(net.Due(5).Add(net.Period() / 2))
+	m.awaitStatus("/v1/rounds/5", 200)
+	for i := range 8 {
+		claim := apitest.Claim(fmt.Sprint(i))
+		m.post(*claim)
+		apitest.Eventually(t, "the one live upstream has the claim", func() bool {
+			return slices.Contains(live.Pool.Offer(9, registry.MaxOffer), *claim)
+		})
+	}
+}
+
 func TestAListedOrganisersClaimPassesAFlood(t *testing.T) {
 	member := apitest.Start(t)
 	member.Open(1)

@@ -37,8 +37,9 @@ const (
 // A source is an upstream, with what the operator was last told about it.
 type source struct {
 	*upstream.Server
-	warned   atomic.Int64 // Unix time
-	probedAt uint64       // the round that the mirror was waiting for at its last probe
+	warned   atomic.Int64  // Unix time
+	gave     atomic.Uint64 // the last round that it has given, first or not
+	probedAt uint64        // the round that the mirror was waiting for at its last probe
 }
 
 // follow repeats one kind of fetch from one upstream. It shares nothing with the
@@ -148,6 +149,7 @@ func (m *mirror) fetchOpenings(ctx context.Context, u *source) error {
 	if err != nil {
 		return err
 	}
+	u.gave.Store(from + uint64(len(openings)) - 1)
 	from, openings = after(m.store.Head().Round, from, openings)
 	if len(openings) == 0 {
 		return nil

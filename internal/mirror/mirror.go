@@ -128,8 +128,10 @@ func Run(ctx context.Context, c Config) (err error) {
 
 func (m *mirror) run(ctx context.Context) error {
 	sources := map[*upstream.Server]*source{}
+	var ordered []*source
 	for _, server := range m.Upstreams {
 		sources[server] = &source{Server: server}
+		ordered = append(ordered, sources[server])
 	}
 	m.copier = download.New(download.Config{
 		Chain: m.Chain, Store: m.store, Servers: m.Upstreams,
@@ -146,8 +148,8 @@ func (m *mirror) run(ctx context.Context) error {
 		defer u.Close()
 	}
 	seed := maphash.MakeSeed()
-	for i := range m.Upstreams {
-		group.Go(func() error { m.handOnClaims(ctx, i, seed); return nil })
+	for _, u := range ordered {
+		group.Go(func() error { m.handOnClaims(ctx, u, ordered, seed); return nil })
 	}
 	group.Go(func() error { return m.prepareChecks(ctx) })
 	group.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
