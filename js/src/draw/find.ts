@@ -3,13 +3,17 @@ import type { Chain } from "../beacon/chain.js";
 import type { Round } from "../beacon/round.js";
 import { fromHex, toHex } from "../bytes.js";
 import type { CallOptions, Client } from "../client/client.js";
-import { check, hasCode } from "../errors.js";
+import { check, hasCode, unknown } from "../errors.js";
 import type { Claim } from "../registry/claim.js";
 import { closingTime } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
+import { readTitles } from "./file.js";
+import { guessLayout, type Layout } from "./layout.js";
+import type { List } from "./list.js";
 import { type Outcome, outcomeOf } from "./methods.js";
 import { decodeNumbers, encodeNumbers } from "./numbers.js";
-import { checkRules, type Rules, withoutDefaults } from "./plan.js";
+import { checkRules, layoutHash, type Rules, withoutDefaults } from "./plan.js";
+import { checkList } from "./receipt.js";
 
 /** One of the four answers for an ID. All but `pending` are final, and `registered` turns into `drawn`. */
 export type Answer = { readonly id: string; readonly closes: Date; readonly stamp: Stamp } & (
@@ -76,4 +80,40 @@ export async function find(client: Client, id: string, options: CallOptions = {}
     if (hasCode(error, "not-yet")) return answer;
     throw error;
   }
+}
+
+/** A table with many columns can be read in more ways than are worth trying. These take about a second. */
+const MOST_LAYOUTS = 100_000;
+
+/** Every way to put `length` of the titles in a row. */
+function* rows(titles: string[], length: number): Generator<string[]> {
+  if (length === 0) return yield [];
+  for (const start of rows(titles, length - 1)) {
+    for (const title of titles) if (!start.includes(title)) yield [...start, title];
+  }
+}
+
+/** The ways in which our tools may have read a file, the likelier first. */
+function* layoutsOf(file: string | Uint8Array): Generator<Layout> {
+  yield guessLayout(file, "text");
+  const table = guessLayout(file, "csv");
+  const titles = readTitles(file, table);
+  for (let length = 0; length <= 4; length++) {
+    for (const name_columns of rows(titles, length)) {
+      for (const weight_column of [undefined, ...titles]) yield { ...table, name_columns, weight_column };
+    }
+  }
+}
+
+/**
+ * Reads a list, and checks that it is a claim's, for a reader who lacks the plan. A claim has only a hash of the layout,
+ * so this tries those that the file allows. If none has that hash it fails as `unknown`, and checkList needs the plan.
+ */
+export function findList({ layout: wanted, count, weight, root }: Claim, file: string | Uint8Array): List {
+  let tried = 0;
+  for (const layout of layoutsOf(file)) {
+    if (toHex(layoutHash(layout)) === wanted) return checkList({ entrants: { ...layout, count, weight, root } }, file);
+    if (++tried === MOST_LAYOUTS) break;
+  }
+  throw unknown("either it is not the draw's list, or it takes the plan to say how its columns were read");
 }

@@ -1,6 +1,6 @@
 // Fair draws from a round, as docs/DRAWS.md defines them.
 export { type Entrant, ListError, readTitles } from "./file.js";
-export { type Answer, answerOf, find } from "./find.js";
+export { type Answer, answerOf, find, findList } from "./find.js";
 export {
   findHidden,
   type HiddenEntry,

@@ -175,7 +175,7 @@ function checkRound(plan: Plan, stamp: Stamp | undefined, round: Round, extra: n
 }
 
 /** Reads a list, and checks that it is the one that a plan was made for. */
-export function checkList({ entrants: planned }: Plan, entrants: Entrants): List {
+export function checkList({ entrants: planned }: Pick<Plan, "entrants">, entrants: Entrants): List {
   check(planned, "the plan has no list");
   const list = entrants instanceof List ? entrants : new List(entrants, planned);
   check(list.format === planned.format, `the list was read as ${list.format}, and the plan's is ${planned.format}`);

@@ -49,10 +49,12 @@ export const parseId = (text: string): string => idText(idBytes(text));
 export const closingTime = (id: string): Date => new Date(closingOf(idBytes(id)));
 
 /** The first round that no member can know at the closing time, even with a fast clock. */
-export function earliestRound({ genesis }: Params, id: Uint8Array): number {
-  const safe = closingOf(id) + 2 * genesis.period_ms + 5000;
+export function earliestAfter({ genesis }: Params, closing: number): number {
+  const safe = closing + 2 * genesis.period_ms + 5000;
   return Math.max(1, Math.ceil((safe - genesis.genesis_unix_ms) / genesis.period_ms));
 }
+
+export const earliestRound = (params: Params, id: Uint8Array) => earliestAfter(params, closingOf(id));
 
 /** The first block of an ID's window. */
 export const firstHeight = (params: Params, id: Uint8Array) =>

@@ -1,6 +1,7 @@
 // What the page knows of the beacon. The sections draw themselves from this.
 import type { Committee, Info, Progress, Round } from "../../../js/src/index.js";
-import type { Failure, News } from "../worker/rounds.js";
+import { WINDOW } from "../../../js/src/registry/id.js";
+import type { BeaconNews, Failure } from "../worker/rounds.js";
 import { Verifier } from "./verifier.js";
 
 export interface Beacon {
@@ -33,6 +34,16 @@ const announce = (event: keyof typeof listeners) => listeners[event].forEach((li
 
 export const dueAt = ({ genesis }: Info, round: number) => genesis.genesis_unix_ms + round * genesis.period_ms;
 
+/**
+ * How long a block lasts, and about when a plan with some closing time can be registered. A block is made one lookahead
+ * before its rounds, and the last few of the window are left out, since a claim takes a while to reach one.
+ */
+export function timesOf({ genesis }: Info, closes: number) {
+  const block = genesis.cap * genesis.rounds_per_epoch * genesis.period_ms;
+  const opens = closes - genesis.lookahead_ms;
+  return { block, opens, lastChance: opens + (WINDOW - 6) * block };
+}
+
 /** The committee of the newest round shown. A later one may be known already. */
 export const sitting = () =>
   beacon.committees.findLast(({ firstRound }) => firstRound <= (beacon.rounds[0]?.round ?? 1));
@@ -52,7 +63,7 @@ export function remember(key: string, value: string): void {
   } catch {}
 }
 
-function hear(news: News): void {
+function hear(news: BeaconNews): void {
   if ("info" in news) {
     Object.assign(beacon, { info: news.info, trouble: undefined });
     if (recall("verified") !== news.info.chain) remember("committee", "");
@@ -85,7 +96,7 @@ export function connect(url: string, trusted: string): void {
   announce("chain");
   announce("news");
   if (!url) return;
-  follower = new Verifier(hear);
+  follower = new Verifier((news) => hear(news as BeaconNews));
   follower
     .run("follow", beacon.url, trusted, { chain: recall("verified"), committee: recall("committee") || undefined })
     .catch(({ message }) => hear({ failure: { code: "unavailable", message } }));

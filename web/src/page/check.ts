@@ -1,40 +1,40 @@
-// The files that a reader gives, or the link that they opened, on their way to a verdict.
+// The ID that a reader looks up, or the files that they give, on their way to a verdict.
+import { closingTime } from "../../../js/src/registry/id.js";
 import type { Report } from "../worker/draws.js";
+import type { Failure, News } from "../worker/rounds.js";
+import { type Address, isAtDraw, linkTo, ownMirror, readAddress } from "./address.js";
 import { beacon, fromDisk, on } from "./beacon.js";
-import { seenInTime, showTrouble, startCountdown, stopCountdown } from "./countdown.js";
+import { countDownTo } from "./countdown.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, onChosen, save } from "./files.js";
 import { clearRecord, writeRecord } from "./record.js";
 import { finder, result } from "./result.js";
-import { details, verdict } from "./verdict.js";
+import { details, type Knowledge, verdict } from "./verdict.js";
 import { Verifier } from "./verifier.js";
-import { describe, sentence } from "./words.js";
+import { describe, hasBets, moment, sentence } from "./words.js";
 
 const files: { receipt?: File; list?: File } = {};
-/** The link that is open, from its # on, or nothing. */
-let link = "";
-let offered: { draw: string; list: File } | undefined;
+/** The draw that is being looked up, if one is. */
+let open: Address | undefined;
 let verifier: Verifier | undefined;
 let report: Report | undefined;
-
-/** Spares an organiser choosing the list again, if they open their own draw. */
-export const offerList = (draw: string, list: File) => (offered = { draw, list });
 
 const trustedChain = () => beacon.info?.chain ?? beacon.trusted;
 
 function say(status: Child, ...body: Child[]): void {
-  fill(byId("verdict"), status);
+  // A verdict that has not changed is left alone, or it would be read aloud again at every answer.
+  if (!status || !(status as Node).isEqualNode(byId("verdict").firstChild)) fill(byId("verdict"), status);
   fill(byId("outcome"), ...body);
   clearRecord();
 }
 
-function actions({ plan, draw, link, result, hidden, listMatches }: Report): Child[] {
+function actions({ plan, id, link, result, hidden, listMatches, format }: Report): Child[] {
   const print = result && button("print", "Print the record", () => window.print());
   if (!link) return [print && el("div.actions", print)];
   const { receipt, file, named } = link;
-  const names = fileNames(draw!, plan!.entrants?.format);
+  const names = fileNames(id!, plan, format);
   const isOrganiser = link.private && listMatches && !hidden;
-  const proofs = async () => save(hidden ? file! : await verifier!.run("proofsAgain"), names.proofs);
+  const proofs = async () => save(hidden ? file! : await verifier!.run("proofsAgain", plan!), names.proofs);
   const buttons = [
     print,
     receipt && button("save-receipt", "Save the receipt", () => save(receipt, names.receipt)),
@@ -47,26 +47,30 @@ function actions({ plan, draw, link, result, hidden, listMatches }: Report): Chi
         "p.small",
         `Visitors see only entry numbers. To name those who were drawn, publish ${named ? "this link or " : ""}the receipt.`,
       ),
-      named && copyable("named-link", "The link with their names", `${beacon.url}/${named}`),
+      named && copyable("named-link", "The link with their names", linkTo(beacon.url, { id: id!, fragment: named })),
     ];
   return [el("div.actions", ...buttons), ...(naming || [])];
 }
 
-/** What a link's reader sees in place of the general instructions. */
-function introduce({ plan, draw, link }: Report): void {
-  if (!plan || !link) return;
-  fill(byId("draw-title"), name(plan.title || "A draw"));
-  byId("draw-rules").textContent = sentence(describe(plan));
-  byId("list").parentElement!.hidden = !plan.entrants || (link.hasFile && !link.private);
-  const names = fileNames(draw!, plan.entrants?.format);
-  if (files.list) return;
-  if (link.hasFile) byId("list-name").textContent = "Only for the organiser: the link holds the proofs";
-  else byId("list-name").textContent = `${link.private ? names.proofs : names.list}, from the organiser`;
+/** What the reader of an ID sees in place of the general instructions. */
+function introduce({ id }: Address, { plan, rules, link, answer }: Partial<Report> = {}): void {
+  fill(byId("draw-title"), name(plan?.title || "A draw"));
+  byId("draw-rules").textContent = rules ? sentence(describe(rules)) : "";
+  byId("draw-id").textContent = id;
+  byId("draw-closes").textContent = moment(+closingTime(id));
+  const isRegistered = answer?.status === "registered" || answer?.status === "drawn";
+  const wantsList = isRegistered && rules?.entrants && (!link!.hasFile || link!.private);
+  byId("list").parentElement!.hidden = !wantsList && !files.list;
+  if (!wantsList || files.list) return;
+  const names = fileNames(id, plan);
+  const named = plan && !hasBets(plan) && `${link!.private ? names.proofs : names.list}, from the organiser`;
+  const hint =
+    named || `${hasBets(rules) ? "The bets" : "The entrants"}, or your own proof of entry, from the organiser`;
+  byId("list-name").textContent = link!.hasFile ? "Only for the organiser: the link holds the proofs" : hint;
 }
 
 function refuseList(message: string): void {
   verifier?.stop();
-  stopCountdown();
   report = {
     ...report!,
     listMatches: undefined,
@@ -76,19 +80,31 @@ function refuseList(message: string): void {
   show();
 }
 
+/** What the reader typed: a draw's ID or link, or the hash of a plan with no registration. */
+function readPublished(typed: string): Knowledge["published"] {
+  const hash = typed.replace(/\s/g, "").toLowerCase();
+  if (/^[0-9a-f]{64}$/.test(hash)) return { hash };
+  try {
+    return hash ? { id: readAddress(typed).id } : {};
+  } catch (error) {
+    return { unclear: (error as Error).message };
+  }
+}
+
 function show(): void {
   if (!report) return;
-  const typed = byId<HTMLInputElement>("published").value.replace(/\s/g, "").toLowerCase();
+  if (open) introduce(open, report);
+  countDownTo(report.answer?.status === "registered" && !report.failed ? report.due : undefined);
+  const published = open ?? readPublished(byId<HTMLInputElement>("published").value);
   // A mirror that served this page is trusted with its code already. One that a saved copy merely asks is not.
   const chainSource = beacon.trusted ? "reader" : fromDisk ? "mirror" : "site";
-  const seen = !!report.draw && seenInTime(report.draw);
-  const { headline, steps, tone } = verdict(report, { typed, seen, chainSource });
-  const [refused, fair] = [tone === "bad", tone === "good"];
+  const { headline, steps, tone } = verdict(report, { published, chainSource });
+  const [refused, fair] = [tone === "bad" || !!report.failed, tone === "good"];
   const drawn = refused ? [] : result(report);
-  const claim = report.draw
+  const claim = report.id
     ? "This result counts only if this is the draw that was announced."
     : "What the receipt claims. It may have been rigged.";
-  const warning = !fair && drawn.length > 0 && el("p.claim", claim);
+  const warning = !fair && !open && drawn.length > 0 && el("p.claim", claim);
   const search =
     !refused &&
     report.listMatches &&
@@ -96,26 +112,38 @@ function show(): void {
   const main = (drawn.length > 0 || search) && el("div.drawn", warning, ...drawn, search);
   const body = el(report.result?.bracket ? "div.report" : "div.report.pair", main, steps);
   body.classList.toggle("fair", fair);
-  const facts = details(report);
+  const facts = details(report, trustedChain());
   const focused = document.activeElement?.id;
-  // A reader who has the link in time has nothing to compare it with.
-  byId("published").parentElement!.hidden = !!link && !typed && (seen || report.kind === "plan");
-  say(headline, body, ...(refused || !report.plan ? [] : actions(report)), facts);
+  // A bad link or file must not hide the result that the chain has.
+  const alone = open && report.failed && button("id-alone", "Look up the ID alone", lookUpAlone);
+  say(headline, body, ...(refused ? [alone && el("div.actions", alone)] : actions(report)), facts);
   if (focused) byId(focused)?.focus({ preventScroll: true }); // the result may come while somebody types their name
   if (drawn.length > 0) writeRecord(report, fair, [headline, steps, facts]);
 }
 
-async function examineLink(): Promise<void> {
+function showTrouble({ code, message }: Failure): void {
+  const advice = " This page keeps trying. You can also look the ID up at another mirror.";
+  if (code === "invalid" || code === "malformed") {
+    const lie = notice("bad", "This mirror sent a false answer for this draw", sentence(message), advice);
+    if (!byId("wait-trouble").hasChildNodes()) fill(byId("wait-trouble"), lie);
+  } else if (!report) say(notice("warn", "This mirror has not answered yet", sentence(message), advice));
+}
+
+function hear(news: News): void {
+  if ("failure" in news) showTrouble(news.failure);
+  if (!("report" in news)) return;
+  report = news.report;
+  show();
+}
+
+async function examineId({ id, fragment }: Address): Promise<void> {
   const { url, info, progress } = beacon;
-  if (!info)
-    return say(url ? notice("busy", "Checking…") : notice("warn", "A link needs a mirror", "Choose one below."));
-  const worker = (verifier = new Verifier((news) => "failure" in news && showTrouble(news.failure)));
-  report = await worker.run("openLink", link, files.list, { info, progress });
-  introduce(report);
-  if (report.failed) return show();
-  startCountdown(report);
-  if (Date.now() < Date.parse(report.plan!.due)) show();
-  report = await worker.run("finishLink", url).finally(stopCountdown);
+  if (!url) return say(notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page."));
+  if (!info) return;
+  verifier = new Verifier(hear);
+  const given = [files.receipt, files.list].filter((file) => file !== undefined);
+  report = await verifier.run("followDraw", url, { info, progress }, id, fragment, given);
+  fill(byId("wait-trouble"));
   show();
 }
 
@@ -128,10 +156,11 @@ async function examineFiles(receipt: File): Promise<void> {
 
 async function examine(): Promise<void> {
   verifier?.stop();
-  stopCountdown();
   report = undefined;
-  if (!link && !files.receipt) return say(files.list && notice("warn", "Now add the receipt"));
-  if (!link && !trustedChain()) {
+  countDownTo();
+  fill(byId("wait-trouble"));
+  if (!open && !files.receipt) return say(files.list && notice("warn", "Now add the receipt, or look up the ID"));
+  if (!open && !trustedChain()) {
     const trust = Object.assign(el("a", "give the hash that you trust"), { href: "#trust" });
     return say(
       notice("warn", "Which beacon should this draw have used?", "No mirror has said yet. You can ", trust, "."),
@@ -141,7 +170,7 @@ async function examine(): Promise<void> {
     return say(notice("bad", "No draw on this beacon can be checked", sentence(beacon.conflict.message)));
   say(notice("busy", "Checking…"));
   try {
-    await (link ? examineLink() : examineFiles(files.receipt!));
+    await (open ? examineId(open) : examineFiles(files.receipt!));
   } catch (error) {
     say(notice("warn", "The check could not be made", sentence((error as Error).message)));
   }
@@ -155,23 +184,57 @@ function choose(slot: keyof typeof files, file?: File): void {
   byId(slot).parentElement!.classList.toggle("filled", !!file);
 }
 
-/** The sections that a link's reader still sees. A link to one of them leaves the draw open. */
-const BESIDE_A_DRAW = /^#(lookup|members|trust|round=\d+)$/;
-
-function followLink(): void {
-  const { hash } = location;
-  const next = hash.startsWith("#draw=") ? hash : BESIDE_A_DRAW.test(hash) ? link : "";
-  if (next === link) return;
-  link = next;
-  document.body.classList.toggle("linked", link !== "");
-  choose("list", offered && link.startsWith(`#draw=${offered.draw}&`) ? offered.list : undefined);
-  byId("list").parentElement!.hidden = byId("published").parentElement!.hidden = link !== "";
-  byId<HTMLInputElement>("published").value = "";
-  fill(byId("draw-title"), "A draw");
-  fill(byId("draw-rules"));
+function openDraw(address?: Address): void {
+  open = address;
+  document.body.classList.toggle("linked", !!open);
+  byId("list").parentElement!.hidden = false;
   examine();
-  if (link) byId("draw-title").focus();
-  (link ? document.body : document.getElementById(hash.slice(1)))?.scrollIntoView();
+  if (!open) return;
+  introduce(open);
+  byId("draw-title").focus();
+  document.body.scrollIntoView();
+}
+
+function goTo(address: Address): void {
+  if (!fromDisk) history.pushState(null, "", linkTo(beacon.url, address));
+  openDraw(address);
+}
+
+function clearFiles(): void {
+  choose("receipt");
+  choose("list");
+}
+
+function lookUpAlone(): void {
+  clearFiles();
+  goTo({ id: open!.id, fragment: "" });
+}
+
+/** Takes what was typed into a box. Beside a receipt it is only compared, which needs no server. */
+function lookUp(typed: string, trouble: HTMLElement): void {
+  const { id, hash, unclear } = readPublished(typed);
+  const needsFiles = hash && !files.receipt;
+  const why = needsFiles ? "That is a hash. A draw that has no ID is checked from its receipt." : unclear;
+  fill(trouble, why && notice("warn", "That cannot be looked up", needsFiles ? why : sentence(why)));
+  if (!id || (!open && report?.kind === "receipt")) return;
+  if (open) clearFiles();
+  goTo(readAddress(typed));
+}
+
+/** Follows the address bar. A jump to a section of the page loses a link's documents from it, but not from the page. */
+function followAddress(): void {
+  let next: Address | undefined;
+  try {
+    if (isAtDraw()) next = readAddress(location.href);
+  } catch {
+    byId<HTMLInputElement>("published").value = location.pathname.split("/").at(-1)!.replaceAll("%20", " ");
+    lookUp(location.href, byId("published-trouble"));
+    byId("check").scrollIntoView();
+  }
+  const isJump = location.hash !== "" && !next?.fragment;
+  if (next?.id === open?.id && (isJump || next?.fragment === open?.fragment)) return;
+  clearFiles();
+  openDraw(next);
 }
 
 function acceptDrops(): void {
@@ -195,7 +258,7 @@ function acceptDrops(): void {
       return;
     }
     for (const file of dropped) {
-      const isReceipt = !link && /\.json$/i.test(file.name) && !/proofs|hidden/i.test(file.name);
+      const isReceipt = !open && /\.json$/i.test(file.name) && !/proofs|hidden/i.test(file.name);
       choose(isReceipt ? "receipt" : "list", file);
     }
     examine();
@@ -211,9 +274,26 @@ export function startCheck(): void {
     });
   }
   byId("published").oninput = show;
+  for (const box of ["published", "other-id"].map((id) => byId<HTMLInputElement>(id))) {
+    box.form!.onsubmit = (event) => {
+      event.preventDefault();
+      lookUp(box.value, byId(`${box.id}-trouble`));
+    };
+  }
+  // A draw's page hides these sections, so their links lead home.
+  for (const link of document.querySelectorAll<HTMLAnchorElement>("nav .home")) {
+    link.onclick = () => {
+      if (!open) return;
+      if (!fromDisk) history.pushState(null, "", ownMirror());
+      clearFiles();
+      openDraw();
+    };
+  }
   acceptDrops();
-  addEventListener("hashchange", followLink);
-  followLink();
+  if (!fromDisk) {
+    addEventListener("popstate", followAddress);
+    followAddress();
+  }
   on("chain", examine);
   on("handover", examine); // it may show that the receipt's committee had retired
 }

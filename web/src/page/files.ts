@@ -1,4 +1,5 @@
 // Files and text on their way in and out of the page. None of them passes through a server.
+import type { Plan } from "../../../js/src/draw/index.js";
 import { el } from "./dom.js";
 
 export function onChosen(input: HTMLInputElement, take: (file: File) => void): void {
@@ -20,10 +21,10 @@ export const button = (id: string, label: string, onclick: () => void) =>
   Object.assign(el("button.quiet", label), { id, type: "button", onclick });
 
 /** The names under which a draw's files are saved, and asked for. */
-export function fileNames(draw: string, format = "csv") {
-  const name = draw.split("/")[1];
-  const list = `${name}-list.${format === "csv" ? "csv" : "txt"}`;
-  return { list, proofs: `${name}-proofs.json`, receipt: `${name}-receipt.json` };
+export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.format) {
+  const name = plan?.registration?.name.replace(/[^\w-]+/g, "-").slice(0, 63) || `draw-${id.slice(0, 21)}`;
+  const list = `${name}-list.${format === "text" ? "txt" : "csv"}`;
+  return { list, plan: `${name}-plan.json`, proofs: `${name}-proofs.json`, receipt: `${name}-receipt.json` };
 }
 
 /** A labelled text with a button that copies it. */

@@ -32,7 +32,7 @@ async function browsersOwn(): Promise<Key> {
 
 export const organiserKey = () => (current ??= browsersOwn());
 
-export async function saveKey(): Promise<void> {
+async function saveKey(): Promise<void> {
   const { key, file } = await organiserKey();
   save(new Blob([file]), `secret-organiser-${key.slice(0, 8)}.key`);
 }

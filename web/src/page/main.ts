@@ -3,6 +3,7 @@ import { startCheck } from "./check.js";
 import { startLive } from "./live.js";
 import { startLookup } from "./lookup.js";
 import { startMembers } from "./members.js";
+import { startMine } from "./mine.js";
 import { startOrganise } from "./organise.js";
 import { startTrust } from "./trust.js";
 
@@ -10,6 +11,7 @@ startAgreement();
 startLive();
 startCheck();
 startOrganise();
+startMine();
 startLookup();
 startMembers();
 startTrust(); // last, since it connects

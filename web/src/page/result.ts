@@ -2,7 +2,7 @@
 import type { Match } from "../../../js/src/draw/index.js";
 import type { Hit, Hits, Report } from "../worker/draws.js";
 import { type Child, el, fill, name, scrolling } from "./dom.js";
-import { counted, number } from "./words.js";
+import { counted, hasBets, number } from "./words.js";
 
 /** A bracket with more first-round matches than this is shown as a list. */
 const MOST_DRAWN = 32;
@@ -40,11 +40,11 @@ interface Part {
   total: number;
 }
 
-export function partsOf({ plan, result, extra = 0 }: Report): Part[] {
-  if (!plan || !result) return [];
+export function partsOf({ rules, result, extra = 0 }: Report): Part[] {
+  if (!rules || !result) return [];
   const part = (title: string, style: string, items: readonly Item[] | undefined, total: number) =>
     items ? [{ title, style, items, total }] : [];
-  const { count = 0, alternates = 0, entrants } = plan;
+  const { count = 0, alternates = 0, entrants } = rules;
   return [
     ...part("First-round matches", "ol.ranked", result.bracket, 2 ** (31 - Math.clz32((entrants?.count ?? 0) - 1))),
     ...part(count === 1 ? "Winner" : "Winners", "ol.ranked.winners", result.winners, count),
@@ -53,7 +53,7 @@ export function partsOf({ plan, result, extra = 0 }: Report): Part[] {
     ...part("Order", "ol.ranked", result.order, entrants?.count ?? 0),
     ...part("Numbers, in the order drawn", "ol.numbers", result.integers, count),
     ...(result.drums ?? []).flatMap((numbers, i) =>
-      part(`Drum ${i + 1}, in the order drawn`, "ol.numbers", numbers, plan.drums![i].count),
+      part(`Drum ${i + 1}, in the order drawn`, "ol.numbers", numbers, rules.drums![i].count),
     ),
   ];
 }
@@ -62,23 +62,22 @@ export function result(report: Report): Child[] {
   const matches = report.result?.bracket;
   if (matches && matches.length <= MOST_DRAWN) return [el("h3", "Bracket"), scrolling("Bracket", bracket(matches))];
   const lists = partsOf(report).flatMap(({ title, style, items, total }) => {
-    const cut =
-      items.length < total && `These are the first ${number(items.length)} of ${number(total)}. All were checked.`;
+    const cut = items.length < total && `These are the first ${number(items.length)} of ${number(total)}.`;
     const list = el(style, ...items.map(listItem));
     return [el("h3", title), items.length > 8 ? scrolling(title, list) : list, cut && el("p.small", cut)];
   });
   const why = "The list is private, so these are places on it. Look yourself up to learn yours.";
-  return report.unnamed ? [...lists, el("p.small", why)] : lists;
+  return report.unnamed && report.hidden ? [...lists, el("p.small", why)] : lists;
 }
 
-function fate({ plan, result }: Report, { weight, part, place, rival }: Hit): Child[] {
+function fate({ rules, result }: Report, { weight, part, place, rival }: Hit): Child[] {
   if (part === "bracket") return rival ? [" plays ", name(rival), ` in match ${place}.`] : [" has a bye."];
-  const { method, entrants } = plan!;
+  const { method, entrants } = rules!;
   const tickets =
     method === "winners" || entrants!.weight > entrants!.count
       ? `, with ${number(weight)} of the ${counted(entrants!.weight, "ticket")}`
       : "";
-  if (!result) return [` is on the list${tickets}.`];
+  if (!result || hasBets(rules!)) return [` is on the list${tickets}.`];
   if (!part) return [` was in the draw${tickets}, and was not drawn.`];
   const rank = { winners: "winner", alternates: "alternate" }[part as string] ?? "number";
   return [` was drawn as ${rank} ${number(place!)}${tickets}.`];

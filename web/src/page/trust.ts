@@ -1,4 +1,5 @@
 // Which chain the page believes in, and on whose word.
+import { ownMirror } from "./address.js";
 import { beacon, connect, fromDisk, on, recall, remember, sitting } from "./beacon.js";
 import { byId, fill, groups } from "./dom.js";
 
@@ -30,7 +31,7 @@ export function startTrust(): void {
   // Neither is ever read from a link: a dishonest organiser would send one that names a rigged chain.
   [trusted.value, mirror.value] = [recall("trusted"), recall("mirror")];
   mirror.hidden = mirror.labels![0].hidden = !fromDisk;
-  const apply = () => connect(fromDisk ? mirror.value : new URL(".", location.href).href, trusted.value);
+  const apply = () => connect(fromDisk ? mirror.value : ownMirror(), trusted.value);
   byId("settings").onsubmit = (event) => {
     event.preventDefault();
     remember("trusted", (trusted.value = trusted.value.trim().toLowerCase()));

@@ -1,109 +1,87 @@
 // A report in plain words: what is proved, what is false, and what only the reader can settle.
+import { closingTime } from "../../../js/src/registry/id.js";
 import type { Report } from "../worker/draws.js";
 import { type Child, el, facts, groups, name, notice, type Tone } from "./dom.js";
-import { counted, describe, moment, number, sentence } from "./words.js";
+import { counted, describe, hasBets, moment, number, sentence } from "./words.js";
 
-type Step = [Tone, text: string];
+type Step = [Tone, ...text: Child[]];
 type Headline = [Tone, title: Child, ...detail: Child[]];
 
-/** What the reader knows besides the files. */
-interface Knowledge {
-  /** What they gave as published: a link, a draw's ID or a plan's hash. */
-  typed: string;
-  /** Whether this browser had the draw's link before its round. */
-  seen: boolean;
+/** What the reader knows besides the files. Nothing else may decide a verdict, or two readers could get different ones. */
+export interface Knowledge {
+  /** What they gave as published, or why that could not be read. */
+  published: { id?: string; hash?: string; unclear?: string };
   /** Who named the chain: the reader, the site that served this page, or a mirror that a saved page asked. */
   chainSource: "reader" | "site" | "mirror";
 }
 
-const REFUSALS = {
-  malformed: "This file is damaged, or is not a receipt",
-  "wrong-chain": "This draw uses a different beacon",
-  list: "This is not the list of a valid draw with this plan",
-  result: "The result in this receipt is false",
-};
 const OTHER_CHAIN = "Anybody can start a beacon of their own and rig it. Ask the organiser why it is not this one.";
+const MIRRORS_WORD =
+  "You have only the mirror’s word that this is the real beacon. Give the chain’s hash that you trust, below.";
 
-type Comparison = { match: "same" | "other" | "unclear" | "none"; by: "hash" | "draw" | "visit" };
+const closes = ({ id }: Report) => moment(+closingTime(id!));
 
-/** Compares the report with what was published. The link that is open does not count: it may be from afterwards. */
-function compare({ hash, draw }: Report, { typed, seen }: Knowledge): Comparison {
-  const given = /[0-9a-f]{64}\/[a-z0-9-]+\/\d{4}-\d\d-\d\d/.exec(typed.replaceAll("%2f", "/"))?.[0];
-  if (given) return { match: given === draw ? "same" : "other", by: "draw" };
-  if (/^[0-9a-f]{64}$/.test(typed)) return { match: typed === hash ? "same" : "other", by: "hash" };
-  if (typed) return { match: "unclear", by: "hash" };
-  return { match: seen ? "same" : "none", by: "visit" };
+/** Whether the report is of what was published. It is undefined if that is still open. */
+function isPublished({ kind, id, hash }: Report, { published }: Knowledge): boolean | undefined {
+  if (published.hash) return published.hash === hash;
+  if (!published.id) return undefined;
+  // An ID does not fix the list, so it vouches only for a plan that comes with its stamp.
+  return published.id === id && (kind === "receipt" || kind === "id" || undefined);
+}
+
+function failureTitle({ kind, failed }: Report): string {
+  const { step, code } = failed!;
+  if (step === "list") return "This is not the list of a valid draw with this plan";
+  if (step === "result") return `The result in this ${kind === "id" ? "link or file" : "receipt"} is false`;
+  if (kind === "id") return code === "malformed" ? "This link or file is damaged" : "This link or file is not valid";
+  return code === "malformed" ? "This file is damaged, or is not a receipt" : `This ${kind} is not valid`;
 }
 
 function refusal(report: Report, known: Knowledge): Headline | undefined {
-  const { kind, failed, link, draw } = report;
-  if (link && failed?.step === "document" && failed.code !== "wrong-chain") {
-    const why = sentence(failed.message);
-    if (failed.code === "unknown") return ["warn", "This link’s stamp cannot be checked here yet", why];
-    return ["bad", failed.code === "malformed" ? "This link is damaged" : "This link is not valid", why];
+  const { failed } = report;
+  const why = failed && sentence(failed.message);
+  if (failed?.code === "wrong-chain") return ["bad", "This draw uses a different beacon", OTHER_CHAIN, " ", why];
+  if (failed?.code === "unknown") return ["warn", "This file cannot be checked", why];
+  if (failed) return ["bad", failureTitle(report), why];
+  if (isPublished(report, known) !== false) return undefined;
+  const danger = "An organiser who may choose afterwards can get any result.";
+  if (known.published.hash) {
+    return ["bad", "This is not the plan that was published", "Its hash differs from the one that you gave. ", danger];
   }
-  if (link && failed?.step === "result") return ["bad", "The result in this link is false", sentence(failed.message)];
-  if (failed?.code === "wrong-chain") {
-    return ["bad", REFUSALS["wrong-chain"], OTHER_CHAIN, " ", sentence(failed.message)];
-  }
-  if (failed) {
-    const title =
-      failed.step !== "document" ? REFUSALS[failed.step] : failed.code === "malformed" && REFUSALS.malformed;
-    return ["bad", title || `This ${kind} is not valid`, sentence(failed.message)];
-  }
-  const { match, by } = compare(report, known);
-  if (match === "other" && by === "draw" && (draw || kind === "receipt")) {
-    const why = draw ? "Its stamp is for another draw than the one that you gave." : "It has no stamp.";
-    return ["bad", "This is not the draw that was published", why, " An organiser who may choose can get any result."];
-  }
-  if (match === "other" && by === "hash") {
-    const why =
-      "Its hash differs from the one that you gave. With a plan made afterwards, an organiser can get any result.";
-    return ["bad", "This is not the plan that was published", why];
-  }
-  return undefined;
+  const other = report.id ? "Its ID differs from the one that you gave. " : "It is not a registered draw. ";
+  return ["bad", "This is not the draw that was published", other, danger];
 }
 
 /** What the reader must still supply before a file counts for anything. */
 function missing(report: Report, known: Knowledge): string | undefined {
-  const { plan, draw } = report;
-  const confirmed = compare(report, known).match === "same";
-  if (!confirmed && draw) {
-    return (
-      "Its plan was stamped before the round, and the result follows from it. But an organiser can have many draws " +
-      `stamped, and show the best. Paste the link or the ID from a ticket, email or post of before ${moment(plan!.due)}. ` +
-      "One that you got later proves nothing."
-    );
-  }
-  if (!confirmed) {
+  if (isPublished(report, known)) return known.chainSource === "mirror" ? MIRRORS_WORD : undefined;
+  if (!report.id) {
     return (
       "An organiser who makes a plan after the round can get any result, and the files look just like these. " +
-      `Paste the hash that was published before ${moment(plan!.due)}. A hash copied from these files, or from this ` +
+      `Paste the hash that was published before ${moment(report.due!)}. A hash copied from these files, or from this ` +
       "page, proves nothing."
     );
   }
-  if (known.chainSource !== "mirror") return undefined;
-  return "You have only the mirror’s word that this is the real beacon. Give the chain’s hash that you trust, below.";
+  if (report.kind !== "receipt") {
+    return "Only the chain can show that this plan was registered. Give the draw ID above, and press Look up.";
+  }
+  return (
+    "Its plan was registered before the round, and the result follows from it. But an organiser can register many " +
+    `draws, and show the best. Give the draw ID that you had before its closing time, ${closes(report)}.`
+  );
 }
 
-function withoutFile({ link }: Report): string {
-  const what = link!.private ? "The list is private, and its file of proofs is" : "The list is";
-  return `${what} too long for a link, and no server holds it. The organiser publishes it as a file: choose it above.`;
+/** Green is kept for a result that has passed every check, so that no picture of anything less can pass for one. */
+function checksOut(report: Report): Headline {
+  const condition = report.id
+    ? `This ID can have no other result. It is your draw if you had the ID before its closing time, ${closes(report)}.`
+    : `That holds if the hash that you gave, and no other, was published before ${moment(report.due!)}.`;
+  const sizes = report.rules!.extensions && " Which of the plan’s sizes to stop at could be chosen after the round.";
+  return ["good", "This draw checks out", condition, " One that first appeared later proves nothing.", sizes];
 }
 
-const CONDITIONS: Record<Comparison["by"], (due: string) => string> = {
-  hash: (due) =>
-    `That holds if the hash that you gave, and no other, was published before ${due}. A hash that first appeared later proves nothing.`,
-  draw: (due) =>
-    `That holds if the draw that you gave, and no other, was announced before ${due}. One that first appeared later proves nothing.`,
-  visit: (due) =>
-    `This browser had its link before the round, which was due on ${due}. It is the real draw if everybody was given that same link.`,
-};
-
-/** Green is kept for a receipt that has passed every check, so that no picture of anything less can pass for one. */
-function acceptance(report: Report, known: Knowledge): Headline {
-  const { kind, plan, entrant, result, listMatches, link, draw } = report;
-  const due = moment(plan!.due);
+function ofFiles(report: Report, known: Knowledge): Headline {
+  const { kind, entrant, result, listMatches, id, due } = report;
   const open = missing(report, known);
   const tone = open ? "warn" : "plain";
   if (entrant) {
@@ -111,137 +89,164 @@ function acceptance(report: Report, known: Knowledge): Headline {
     const limit = "This does not show who else is on it, who won, or that the draw was fair. ";
     return [tone, el("span", name(entrant.name), list), limit, open];
   }
-  if (kind === "plan" && link) {
-    const title = `The plan is stamped, and the draw is on ${due}`;
-    if (plan!.entrants && !listMatches) return ["warn", title, withoutFile(report)];
-    return ["plain", title, "Nobody can change the entrants or the rules now. The result will appear here by itself."];
-  }
   if (kind === "plan") {
     const title = listMatches ? "This plan was made from this list" : "This is a plan, with no result yet";
-    return [tone, title, `It says that its round is due on ${due}. If that is still to come, keep its hash.`];
+    if (id) return [tone, title, open];
+    return [tone, title, `It says that its round is due on ${moment(due!)}. If that is still to come, keep its hash.`];
   }
-  if (!result && link)
-    return ["warn", `Now add the ${link.private ? "file of proofs" : "list of entrants"}`, withoutFile(report)];
   if (!result) return ["warn", "Now add the list of entrants", "Without it, nobody can check the result."];
-  if (open && draw && compare(report, known).match !== "same")
-    return ["warn", "Is this the draw that you were promised?", open];
-  if (open) return ["warn", "This draw is not shown to be fair", open];
+  return open ? ["warn", "This draw is not shown to be fair", open] : checksOut(report);
+}
+
+/** An answer of "none yet" cannot be proved for the present, but only up to a time. */
+function notYet(asOf: Date): Headline {
+  if (+asOf > Date.now()) {
+    const later = "If one is registered, its draw will be after that time. This page keeps looking.";
+    return ["plain", "Not registered yet", `No plan has this ID in the blocks for up to ${moment(+asOf)}. `, later];
+  }
   return [
-    "good",
-    "This draw checks out",
-    CONDITIONS[compare(report, known).by](due),
-    plan!.extensions && " Which of the plan’s sizes to stop at could be chosen after the round.",
+    "warn",
+    `Not registered as of ${moment(+asOf)}`,
+    "This mirror shows nothing newer, so the draw may be over by now. It may be behind or be hiding something, or " +
+      "the beacon may have halted. Look the ID up at another mirror.",
   ];
 }
 
+function ofId(report: Report, known: Knowledge): Headline {
+  const { answer, result, listMatches, rules, link } = report;
+  const open = missing(report, known);
+  const needsList = !listMatches && !!rules?.entrants && !hasBets(rules);
+  const file = link!.private ? "file of proofs" : "list";
+  const addList = ` No server holds the ${file}. The organiser publishes it, as a file or inside a link: add it to see`;
+  switch (answer!.status) {
+    case "pending":
+      return [...notYet(answer!.asOf), open && ` ${open}`];
+    case "void":
+      return ["bad", "This draw is void", sentence(answer!.why), " It can never have a result. ", open];
+    case "registered":
+      return [
+        open ? "warn" : "plain",
+        `Registered, and to be drawn on ${moment(report.due!)}`,
+        "Nobody can change the entrants or the rules now. The result will appear here by itself.",
+        needsList && `${addList} who is in it.`,
+        open && ` ${open}`,
+      ];
+  }
+  if (needsList) {
+    const proved = result ? "These places on the list were drawn." : "The result is fixed, but depends on the list.";
+    return ["warn", `Drawn. Now add the ${file}`, proved, `${addList} who won.`, open && ` ${open}`];
+  }
+  return open ? ["warn", "This draw is not shown to be fair", open] : checksOut(report);
+}
+
 const VALUE_STEPS: Record<Knowledge["chainSource"], Step> = {
-  reader: ["good", "The value is from the plan’s round of the beacon that you trust."],
-  site: ["good", "The value is from the plan’s round of the beacon that this site serves."],
-  mirror: ["warn", "The value is from the plan’s round of a beacon that only the mirror vouches for."],
+  reader: ["good", "The value is from the draw’s round of the beacon that you trust."],
+  site: ["good", "The value is from the draw’s round of the beacon that this site serves."],
+  mirror: ["warn", "The value is from the draw’s round of a beacon that only the mirror vouches for."],
 };
 
 /** Where a list may not mean what its reader takes it to. */
-function listNotes({ plan, readAs, otherColumns = [], looksLikeTable, hidden }: Report): Step[] {
-  if (hidden)
+function listNotes({ readAs, otherColumns = [], looksLikeTable, hidden, format, rules }: Report): Step[] {
+  if (hidden) {
     return [
       ["plain", "The list is private, so nothing here shows that the other entries are real people, each there once."],
     ];
+  }
   const titles = otherColumns.map((title) => `“${title}”`).join(", ");
   const others = titles && ` Only tickets change anybody’s chances. These do not: ${titles}.`;
-  if (readAs && plan!.entrants!.format === "csv") return [["plain", `The list was read as ${readAs}.${others}`]];
-  if (!looksLikeTable) return [];
+  if (format === "csv") return [["plain", `The list was read as ${readAs}.${others}`]];
+  if (!looksLikeTable || hasBets(rules!)) return [];
   return [["warn", "The list looks like a table, but the plan reads each whole line as a name with one ticket."]];
 }
 
+function listSteps(report: Report): Step[] {
+  const { rules, failed, listMatches, hidden, entrant, kind } = report;
+  if (failed?.step === "list") return [["bad", "The list differs from the one that the plan fixed."]];
+  if (!rules!.entrants) return report.id ? [["plain", "The plan fixes no file of bets."]] : [];
+  const entry: Step[] = entrant
+    ? [["good", name(entrant.name), ` is entry ${number(entrant.position + 1)} of the list that the plan fixed.`]]
+    : [];
+  if (listMatches) {
+    const what = hidden ? "The proofs are of exactly the list" : "The list is exactly the one";
+    return [...entry, ["good", `${what} that the plan fixed.`], ...listNotes(report)];
+  }
+  if (kind === "proof") return entry;
+  if (!hasBets(rules!)) return [...entry, ["warn", "The list has not been checked."]];
+  return [
+    ...entry,
+    ["plain", "The plan fixes a file of bets. The numbers do not depend on it, and it has not been checked."],
+  ];
+}
+
+function resultStep({ kind, result, failed }: Report): Step {
+  if (failed?.step === "result") return ["bad", "Repeating the draw gives a different result."];
+  if (!result) return ["warn", "The draw has not been repeated."];
+  return ["good", kind === "id" ? "This browser made the draw itself." : "Repeating the draw gives the same result."];
+}
+
 function comparisonStep(report: Report, known: Knowledge): Step {
-  const { match, by } = compare(report, known);
-  if (by === "draw" && !report.draw && report.kind !== "receipt")
-    return ["warn", "This file has no stamp, so it needs the plan’s hash."];
-  if (match === "unclear")
-    return ["warn", "What you pasted is not a link, a draw’s ID or a hash of 64 digits and letters."];
-  if (by === "hash")
-    return match === "same"
-      ? ["good", "The plan has the hash that you gave."]
-      : ["bad", "The plan does not have the hash that you gave."];
-  if (by === "draw")
-    return match === "same" ? ["good", "It is the draw that you gave."] : ["bad", "It is not the draw that you gave."];
-  if (report.link && report.kind === "plan")
-    return ["plain", "Keep this link. Having it now shows that it was not chosen for its result."];
-  if (match === "same") return ["good", "This browser had the link before the round."];
-  if (report.draw) return ["warn", "Paste the link or the ID that was published, to show that this is the same draw."];
-  return ["warn", "Paste the hash that the organiser published, to compare it with the plan’s."];
+  const { unclear, hash } = known.published;
+  if (unclear) return ["warn", sentence(unclear)];
+  const [same, what] = [isPublished(report, known), hash ? "hash" : "ID"];
+  if (same) return ["good", `The plan has the ${what} that you gave.`];
+  if (same === false) return ["bad", `The plan does not have the ${what} that you gave.`];
+  return ["warn", `It has not been compared with the ${report.id ? "draw" : "hash"} that was published.`];
 }
 
 function steps(report: Report, known: Knowledge): Step[] {
-  const { kind, plan, draw, failed, result, listMatches, hidden } = report;
-  const judge = (passed: unknown, step: string, yes: string, no: string, open: string): Step =>
-    passed ? ["good", yes] : failed?.step === step ? ["bad", no] : ["warn", open];
+  const { kind, id, randomness, hash } = report;
+  if (!hash) return [];
   const all: Step[] = [];
-  if (draw) all.push(["good", "The members stamped the plan before its round, as this draw’s only plan."]);
-  if (kind === "receipt") all.push(VALUE_STEPS[known.chainSource]);
-  if (kind === "proof") all.push(["good", "The name and its tickets are in the list that the plan fixed."]);
-  else if (plan!.entrants) {
-    all.push(
-      judge(
-        listMatches,
-        "list",
-        hidden
-          ? "The proofs are of exactly the list that the plan fixed."
-          : "The list is exactly the one that the plan fixed.",
-        "The list differs from the one that the plan fixed.",
-        "The list has not been checked.",
-      ),
-      ...listNotes(report),
-    );
+  if (id && (kind === "id" || kind === "receipt")) {
+    all.push(["good", "The plan was registered before anybody could know the value, and no other counts for its ID."]);
+    all.push(["good", "Its round is after the closing time."]);
   }
-  if (kind === "receipt") {
-    all.push(
-      judge(
-        result,
-        "result",
-        report.link
-          ? "This browser made the draw itself, from that value and that list."
-          : "Repeating the draw gives the same result.",
-        "Repeating the draw gives a different result.",
-        "The draw has not been repeated.",
-      ),
-    );
-  }
-  return [...all, comparisonStep(report, known)];
+  if (randomness) all.push(VALUE_STEPS[known.chainSource]);
+  all.push(...listSteps(report));
+  if (randomness) all.push(resultStep(report));
+  return kind === "id" ? all : [...all, comparisonStep(report, known)];
 }
 
 const MARKS = { good: "Passed", bad: "Failed", warn: "Open", plain: "Note", busy: "" };
 
 export function verdict(report: Report, known: Knowledge) {
-  const headline = refusal(report, known) ?? acceptance(report, known);
-  const items = (report.plan ? steps(report, known) : []).map(([tone, text]) =>
-    el(`li.${tone}`, el("span.unseen", `${MARKS[tone]}: `), text),
+  const headline = refusal(report, known) ?? (report.kind === "id" ? ofId : ofFiles)(report, known);
+  const items = steps(report, known).map(([tone, ...text]) =>
+    el(`li.${tone}`, el("span.unseen", `${MARKS[tone]}: `), ...text),
   );
-  const when = report.draw ? "" : "when a plan was published, or ";
+  const when = report.id ? "" : "when a plan was published, or ";
   const limit = `No file can show ${when}that the list is complete and has nobody on it twice under two spellings.`;
-  const doubt = report.link
-    ? "The link’s author chose this site, and you need not take its word."
-    : "You need not take this page’s word.";
+  const doubt =
+    report.kind === "id"
+      ? "The organiser may have chosen this site, and you need not take its word."
+      : "You need not take this page’s word.";
   const trust = Object.assign(el("a", doubt), { href: "#trust" });
   return {
     tone: headline[0],
     headline: notice(...headline),
     steps:
       items.length > 0 &&
-      el("div", el("h3", "What was checked"), el("ul.steps", ...items), el("p.small", limit, " ", trust)),
+      el(
+        "div",
+        el("h3", "What was checked"),
+        el("ul.steps", ...items),
+        el("p.small", report.rules?.entrants && `${limit} `, trust),
+      ),
   };
 }
 
-export function details({ plan, hash, draw, randomness, extra }: Report): Child {
-  if (!plan) return null;
+export function details(report: Report, chain: string): Child {
+  const { plan, rules, hash, id, round, due, randomness, extra } = report;
+  if (!hash) return null;
   const hex = (text: string) => el("span.hash", ...groups(text));
   return facts(
-    plan.title !== "" && ["Title", name(plan.title)],
-    ["Draw", describe(plan, extra)],
-    ["Round", `${number(plan.round)}, due on ${moment(plan.due)}`],
-    draw !== undefined && ["Draw’s ID", el("code", draw)],
-    ["Plan’s hash", hex(hash!)],
+    !!plan?.title && ["Title", name(plan.title)],
+    ["Draw", describe(rules!, extra)],
+    id !== undefined && ["Draw ID", el("code", id)],
+    id !== undefined && ["Closing time", closes(report)],
+    round !== undefined && ["Round", `${number(round)}, due on ${moment(due!)}`],
+    ["Plan’s hash", hex(hash)],
     randomness !== undefined && ["Round’s value", hex(randomness)],
-    ["Chain’s hash", hex(plan.chain)],
+    ["Chain’s hash", hex(chain)],
   );
 }

@@ -1,4 +1,4 @@
-import type { Drum, Plan } from "../../../js/src/draw/index.js";
+import type { Drum, Rules } from "../../../js/src/draw/index.js";
 
 export const number = (n: number) => n.toLocaleString("en");
 export const counted = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
@@ -17,14 +17,18 @@ export function duration(milliseconds: number): string {
   return unit ? counted(Math.floor(milliseconds / unit[1]), unit[0]) : `${(milliseconds / 1000).toFixed(1)} s`;
 }
 
+/** Whether a plan draws numbers, and fixes a file of bets on them. */
+export const hasBets = ({ entrants, range, drums }: Rules) => !!entrants && !!(range ?? drums);
+
 export function describe(
-  { method, count = 0, alternates, seeds, extensions, entrants, range, drums, replacement }: Plan,
+  { method, count = 0, alternates, seeds, extensions, entrants, range, drums, replacement }: Rules,
   extra = 0,
 ): string {
-  if (!entrants) {
+  if (!entrants || range || drums) {
     const numbers = ({ count, distinct, min, max }: Drum) =>
       `${counted(count, distinct && count > 1 ? "different number" : "number")} from ${min} to ${max}`;
-    return (drums ?? [{ count, ...range! }]).map(numbers).join(", and then ");
+    const bets = entrants ? `, with ${counted(entrants.count, "bet")}` : "";
+    return (drums ?? [{ count, ...range! }]).map(numbers).join(", and then ") + bets;
   }
   const all = counted(entrants.count, "entrant");
   const tickets = entrants.weight > entrants.count ? `, who hold ${counted(entrants.weight, "ticket")}` : "";

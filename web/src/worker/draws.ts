@@ -1,31 +1,39 @@
 import * as draw from "../../../js/src/draw/index.js";
 import { drawPositions } from "../../../js/src/draw/hidden.js";
+import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check } from "../../../js/src/errors.js";
-import { type Document, drawOf } from "../../../js/src/index.js";
+import type { Document } from "../../../js/src/index.js";
 import { type Failure, failureOf, type Known, restore } from "./rounds.js";
 
 export type Step = "document" | "list" | "result";
 
-/** How far a file got. Each field is there only once it has been verified. */
+/** How far a file, or the look-up of an ID, got. Each field is there only once it has been verified. */
 export interface Report {
-  kind: "receipt" | "plan" | "proof";
+  kind: "receipt" | "plan" | "proof" | "id";
+  id?: string;
+  /** What the chain holds for an ID that was looked up. */
+  answer?: draw.Answer;
+  /** An ID alone gives the rules and the hash, but not the plan with its title. */
   plan?: draw.Plan;
+  rules?: draw.Rules;
   hash?: string;
-  /** The draw for which the plan is stamped. */
-  draw?: string;
+  round?: number;
+  due?: number;
   randomness?: string;
   extra?: number;
   listMatches?: true;
-  /** The list is a file of proofs. With `unnamed`, the result has entry numbers in place of names. */
+  /** The list is a file of proofs. */
   hidden?: true;
+  /** The result has entry numbers in place of names. */
   unnamed?: true;
+  format?: string;
   readAs?: string;
   otherColumns?: readonly string[];
   looksLikeTable?: boolean;
   /** The start of each part of the result. It follows from the plan, which may have been made after the round. */
   result?: draw.Result;
-  entrant?: draw.Entrant;
-  /** For a link: the file that was checked, the receipt that it gave, and a link that also names those drawn. */
+  entrant?: draw.Entrant & { position: number };
+  /** For an ID: the file that was checked, the receipt that it gave, and a link that also names those drawn. */
   link?: { private: boolean; hasFile: boolean; file?: Blob; receipt?: Blob; named?: string };
   failed?: Failure & { step: Step };
 }
@@ -38,15 +46,35 @@ export const verified: { list?: draw.List; proofs?: draw.HiddenList; result?: dr
 const isProofs = (file: Uint8Array) =>
   /^\s*\{.*"entries"\s*:\s*\[/s.test(new TextDecoder().decode(file.subarray(0, 1 << 14)));
 
-/** Only a guess, of which verifier is to judge the file. */
-function kindOf(document: Uint8Array): Report["kind"] {
+type Kind = "receipt" | "plan" | "proof" | "proofs";
+
+/** Only a guess, of which verifier is to judge the file. It is undefined for what may be a list. */
+export function kindOf(document: Uint8Array): Kind | undefined {
   const text = new TextDecoder().decode(document.subarray(0, 1 << 16));
+  if (!/^\s*\{/.test(text)) return undefined;
   if (/"(plan_hash|result|info)"\s*:/.test(text)) return "receipt";
-  if (isProofs(document)) return "plan";
-  return /"salt"\s*:/.test(text) ? "proof" : /"method"\s*:/.test(text) ? "plan" : "receipt";
+  if (isProofs(document)) return "proofs";
+  return /"position"\s*:/.test(text) ? "proof" : /"method"\s*:/.test(text) ? "plan" : undefined;
 }
 
-/** Checks a list, or its file of proofs, against the report's plan. */
+/** Checks a document as far as it can be checked alone, and gives what it says. */
+export function readDocument(kind: Kind, document: Uint8Array, chain: draw.Trust["chain"]): Partial<Report> {
+  if (kind === "receipt") {
+    const { plan, round, extra } = draw.inspectReceipt(document, chain);
+    return { plan, extra, round: round.round, due: Date.parse(round.due), randomness: round.randomness };
+  }
+  const proof = kind === "proof" ? draw.inspectEntry(document) : undefined;
+  const plan = proof?.plan ?? (kind === "proofs" ? draw.inspectHiddenList(document).plan : draw.parsePlan(document));
+  draw.checkChain(plan, chain);
+  const when = plan.due && { round: plan.round, due: Date.parse(plan.due) };
+  return {
+    plan,
+    ...when,
+    ...(proof && { entrant: { name: proof.name, weight: proof.weight, position: proof.position } }),
+  };
+}
+
+/** Checks a list, or its file of proofs, against the report's plan, or else against the claim of its ID. */
 export function takeList(report: Report, file: Uint8Array): void {
   if (isProofs(file)) {
     const proofs = draw.inspectHiddenList(file);
@@ -55,8 +83,9 @@ export function takeList(report: Report, file: Uint8Array): void {
     Object.assign(report, { listMatches: true, hidden: true });
     return;
   }
-  const { description, otherColumns, looksLikeTable } = (verified.list = draw.checkList(report.plan!, file));
-  Object.assign(report, { listMatches: true, readAs: description, otherColumns, looksLikeTable });
+  verified.list = report.plan ? draw.checkList(report.plan, file) : draw.findList(report.answer!.stamp.claim!, file);
+  const { format, description, otherColumns, looksLikeTable } = verified.list;
+  Object.assign(report, { listMatches: true, format, readAs: description, otherColumns, looksLikeTable });
 }
 
 /** The page compares what was published itself, as it is typed, so here every sound receipt ends as unproven. */
@@ -67,52 +96,40 @@ export function repeat(report: Report, receipt: Document, chain: draw.Trust["cha
     else draw.verifyReceipt(receipt, { chain }, list);
   } catch (error) {
     if (!(error instanceof draw.UnprovenError)) throw error;
-    verified.result = error.claimed.result;
-    report.result = startOf(verified.result);
+    keepResult(report, error.claimed.result);
   }
 }
 
-const entryAt = (position: number) => `Entry ${(position + 1).toLocaleString("en")}`;
+export const entryAt = (position: number) => `Entry ${(position + 1).toLocaleString("en")}`;
 
 /** Makes the draw on a file of proofs alone, so that nobody depends on the organiser to announce it. */
 export function drawUnnamed(report: Report): void {
   const parts = Object.entries(drawPositions(verified.proofs!, report.randomness!));
-  verified.result = Object.fromEntries(parts.map(([part, drawn]) => [part, drawn.map(Number).map(entryAt)]));
-  Object.assign(report, { result: startOf(verified.result), unnamed: true });
+  keepResult(report, Object.fromEntries(parts.map(([part, drawn]) => [part, drawn.map(Number).map(entryAt)])));
+  report.unnamed = true;
 }
 
-function startOf({ drums, ...parts }: draw.Result): draw.Result {
+/** The worker keeps all of a result, for searches, and the page gets its start. */
+export function keepResult(report: Report, result: draw.Result): void {
+  const { drums, ...parts } = (verified.result = result);
   const start = Object.fromEntries(Object.entries(parts).map(([part, all]) => [part, all.slice(0, MOST_SHOWN)]));
-  return { ...start, ...(drums && { drums: drums.map((numbers) => numbers.slice(0, MOST_SHOWN)) }) };
+  report.result = { ...start, ...(drums && { drums: drums.map((numbers) => numbers.slice(0, MOST_SHOWN)) }) };
 }
 
 export async function examine(file: File, listFile: File | undefined, trusted: Known | string): Promise<Report> {
   const document = new Uint8Array(await file.arrayBuffer());
   const chain = typeof trusted === "string" ? trusted : restore(trusted);
-  const report: Report = { kind: kindOf(document) };
+  const kind = kindOf(document) ?? "receipt";
+  const report: Report = { kind: kind === "proofs" ? "plan" : kind };
   let step: Step = "document";
   try {
-    if (report.kind === "receipt") {
-      const { plan, round, extra, stamp } = draw.inspectReceipt(document, chain);
-      Object.assign(report, { plan, extra, randomness: round.randomness, draw: stamp && drawOf(stamp) });
-    } else if (report.kind === "proof") {
-      const { plan, name, weight } = draw.inspectEntry(document);
-      draw.checkChain(plan, chain);
-      Object.assign(report, { plan, entrant: { name, weight } });
-    } else {
-      if (isProofs(document)) listFile = file;
-      const plan = listFile === file ? draw.inspectHiddenList(document).plan : draw.parsePlan(document);
-      draw.checkChain(plan, chain);
-      report.plan = plan;
-    }
-    const plan = report.plan!;
-    report.hash = draw.planHash(plan);
+    const plan = Object.assign(report, readDocument(kind, document, chain)).plan!;
+    Object.assign(report, { rules: plan, hash: draw.planHash(plan), id: plan.registration && draw.drawId(plan) });
 
     step = "list";
-    if (plan.entrants) {
-      if (!listFile || report.kind === "proof") return report;
-      takeList(report, new Uint8Array(await listFile.arrayBuffer()));
-    }
+    if (kind === "proofs") listFile = file;
+    if (plan.entrants && listFile && kind !== "proof") takeList(report, new Uint8Array(await listFile.arrayBuffer()));
+    if (!report.listMatches && !drawsNumbers(plan)) return report;
     step = "result";
     if (report.kind === "receipt") repeat(report, document, chain);
   } catch (error) {

@@ -1,13 +1,13 @@
-// A draw's link. All of it follows the #, which a browser sends to no server: web/README.md has the format.
-import { isDraw } from "../../../js/src/beacon/stamp.js";
+// What a draw's link carries after its #, which a browser sends to no server: web/README.md has the format. The draw's
+// ID is not among it, so none of it can choose the draw. It is only checked against the draw that the address names.
 import { utf8 } from "../../../js/src/bytes.js";
 import { malformed } from "../../../js/src/errors.js";
 
 export interface Link {
-  draw: string;
   /** Documents that are still to be verified. */
-  plan: Uint8Array;
-  stamp: Uint8Array;
+  plan?: Uint8Array;
+  /** The organiser's signature on the plan, with which anybody can register it. */
+  signature?: Uint8Array;
   /** The list, or its file of proofs. */
   file?: Uint8Array;
   /** The result with names, which a file of proofs cannot give. */
@@ -16,7 +16,7 @@ export interface Link {
   private: boolean;
 }
 
-const PARTS = ["plan", "stamp", "file", "result"] as const;
+const PARTS = ["plan", "signature", "file", "result"] as const;
 
 /** Mail programs and chats break longer links. */
 const MOST_CHARACTERS = 4000;
@@ -47,8 +47,8 @@ async function unpack(text: string): Promise<Uint8Array> {
 
 /** The link from its # on, however long. */
 export async function writeLink(link: Link): Promise<string> {
-  let text = `#draw=${link.draw}${link.private ? "&private" : ""}`;
-  for (const part of PARTS) if (link[part]) text += `&${part}=${await pack(link[part])}`;
+  const parts = PARTS.filter((part) => link[part]).map(async (part) => `${part}=${await pack(link[part]!)}`);
+  const text = `#${(await Promise.all(parts)).join("&")}${link.private ? "&private" : ""}`;
   // Chats leave a last hyphen out of a link, and a link that lost whole parts would otherwise look complete.
   return `${text}&end`;
 }
@@ -61,11 +61,11 @@ export async function writeShortLink(link: Link): Promise<string | undefined> {
 }
 
 export async function readLink(fragment: string): Promise<Link> {
+  if (!fragment) return { private: false };
   const damaged = malformed("it was cut short or changed on its way; copy all of it, up to “&end”");
   const fields = new URLSearchParams(fragment.slice(1));
-  const draw = fields.get("draw") ?? "";
   const unpacking = PARTS.map((part) => (fields.has(part) ? unpack(fields.get(part)!) : undefined));
-  const [plan, stamp, file, result] = await Promise.all(unpacking).catch(() => []);
-  if (!isDraw(draw) || !plan || !stamp || !fields.has("end")) throw damaged;
-  return { draw, plan, stamp, file, result, private: fields.has("private") };
+  const [plan, signature, file, result] = await Promise.all(unpacking).catch(() => []);
+  if (!plan || !fields.has("end")) throw damaged;
+  return { plan, signature, file, result, private: fields.has("private") };
 }

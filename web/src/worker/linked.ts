@@ -1,76 +1,133 @@
-// The draw behind a link: its plan and stamp at once, and its result when the round has come.
+// The draw behind an ID: what the chain holds for it at once, and its result when its round has come. The ID decides
+// the result. A link or a file can only add the title and the names, or be refused.
+import { concat, toHex } from "../../../js/src/bytes.js";
 import * as draw from "../../../js/src/draw/index.js";
+import { resultOf } from "../../../js/src/draw/methods.js";
+import { claimBytes, drawsNumbers } from "../../../js/src/draw/plan.js";
+import { proofOf } from "../../../js/src/draw/receipt.js";
 import { check } from "../../../js/src/errors.js";
+import { type Chain, Client, type Round, type Stamp, type Waiting } from "../../../js/src/index.js";
 import { parse, unparse } from "../../../js/src/json.js";
-import { type Chain, Client, drawOf, type Round, type Stamp } from "../../../js/src/index.js";
-import { drawUnnamed, type Report, repeat, takeList, verified } from "./draws.js";
+import { drawUnnamed, entryAt, keepResult, kindOf, readDocument, repeat, type Report, type Step } from "./draws.js";
+import { takeList, verified } from "./draws.js";
 import { json, type Link, readLink, writeShortLink } from "./link.js";
 import { failureOf, type Known, restore, tell } from "./rounds.js";
 
-// What openLink verified.
-let opened: { link: Link; chain: Chain; stamp: Stamp; report: Report };
+/** What came with the ID. */
+interface Given {
+  link: Link;
+  /** The list, or its file of proofs. */
+  list?: Uint8Array;
+  receipt?: Uint8Array;
+}
 
-/** A file that the reader gives is used in place of the link's. */
-export async function openLink(fragment: string, given: File | undefined, known: Known): Promise<Report> {
+/** Puts the plan in the report, if the link or a file has it. A reader's files are used in place of the link's. */
+async function readGiven(report: Report, chain: Chain, fragment: string, files: File[]): Promise<Given> {
+  const link = await readLink(fragment);
+  const given: Given = { link, list: link.file };
+  const documents: Partial<Report>[] = link.plan ? [readDocument("plan", link.plan, chain)] : [];
+  report.link = { private: link.private, hasFile: !!link.file };
+  for (const file of files) {
+    const bytes = new Uint8Array(await file.arrayBuffer());
+    const kind = kindOf(bytes);
+    if (kind === undefined || kind === "proofs") given.list = bytes;
+    if (kind === "receipt") given.receipt = bytes;
+    if (kind) documents.push(readDocument(kind, bytes, chain));
+  }
+  const { plan, entrant, extra }: Partial<Report> = Object.assign({}, ...documents);
+  if (!plan) return given;
+  // Only one plan is compared with the stamp, so a proof of entry to any other would pass beside it.
+  const agree = documents.every((other) => draw.planHash(other.plan!) === draw.planHash(plan));
+  check(agree, "the link and the files are not all of one plan");
+  check(plan.registration && draw.drawId(plan) === report.id, "its plan is for another draw than this ID");
+  Object.assign(report, { plan, rules: plan, entrant, extra });
+  return given;
+}
+
+/**
+ * A page can reach only the mirror that served it, which may drop a claim. So whoever opens the whole link sends the
+ * claim too, through their own mirror, for as long as the ID has none.
+ */
+async function finalStamp(client: Client, report: Report, { signature }: Link): Promise<Stamp> {
+  function onWait({ stamp, failure }: Waiting) {
+    if (stamp) tell({ report: { ...report, answer: draw.answerOf(client.chain, stamp) } });
+    if (failure && !stamp) tell({ failure: failureOf(failure.error) });
+  }
+  const ask = () => client.finalStamp(report.id!, { onWait });
+  if (!report.plan || !signature) return ask();
+  return client.register(toHex(concat(claimBytes(report.plan), signature)), { onWait }).catch(ask);
+}
+
+/** The receipt that was given or is implied, if there is enough for one. It is still to be checked. */
+function receiptFor({ plan, hash, listMatches, hidden, answer }: Report, given: Given, chain: Chain, round: Round) {
+  if (!plan || !(listMatches || drawsNumbers(plan))) return undefined;
+  if (given.receipt) return given.receipt;
+  const { stamp } = answer!;
+  if (!given.link.result) return hidden ? undefined : json(draw.run(chain, plan, round, verified.list, { stamp }));
+  const result = JSON.parse(unparse(parse(given.link.result)));
+  return json({ plan_hash: hash, plan, result, ...proofOf(chain, round, stamp) });
+}
+
+/** As much of a result as the claim alone gives: numbers, or places on a list that has no weights. */
+function drawWithoutList(report: Report, { numbers, positions, more }: draw.Outcome): void {
+  const { rules, hash, randomness } = report;
+  if (numbers) return keepResult(report, rules!.drums ? { drums: numbers } : { integers: numbers[0] });
+  if (!positions) return;
+  const [entries, { method, count, entrants }] = [positions.map(entryAt), rules!];
+  const alternates = entries.slice(count);
+  report.unnamed = true;
+  if (method === "winners")
+    keepResult(report, { winners: entries.slice(0, count), ...(alternates[0] && { alternates }) });
+  else if (method !== "bracket") keepResult(report, { [method === "sample" ? "sample" : "order"]: entries });
+  else if (!more && entrants!.count <= 1 << 16) {
+    keepResult(report, resultOf(rules!, hash!, randomness!, { ...entrants!, nameAt: entryAt, weightAt: () => 1 }));
+  }
+}
+
+async function finish(report: Report, given: Given, chain: Chain, round: Round): Promise<void> {
+  const answer = draw.answerOf(chain, report.answer!.stamp, round) as draw.Answer & { status: "drawn" };
+  Object.assign(report, { answer, randomness: round.randomness });
+  const receipt = receiptFor(report, given, chain, round);
+  if (receipt) {
+    repeat(report, receipt, chain);
+    report.link!.receipt = new Blob([receipt as BlobPart]);
+    if (!given.link.private || !verified.list) return;
+    report.link!.named = await writeShortLink({ ...given.link, result: json(verified.result) });
+  } else if (verified.proofs) drawUnnamed(report);
+  else if (verified.list) keepResult(report, resultOf(answer.rules, answer.plan, round.randomness, verified.list));
+  else drawWithoutList(report, answer.outcome);
+}
+
+/** Follows a draw to its end, for as long as that takes. It tells the page of each answer and failure meanwhile. */
+export async function followDraw(url: string, known: Known, id: string, fragment: string, files: File[]) {
   const chain = restore(known);
-  const report: Report = { kind: "plan", link: { private: false, hasFile: false } };
-  let step: "document" | "list" = "document";
+  const client = new Client(chain, [url], { onFailure: ({ error }) => tell({ failure: failureOf(error) }) });
+  const report: Report = { kind: "id", id, link: { private: false, hasFile: false } };
+  let step: Step = "document";
   try {
-    const link = await readLink(fragment);
-    report.link = { private: link.private, hasFile: !!link.file };
-    const plan = draw.parsePlan(link.plan);
-    draw.checkChain(plan, chain);
-    const stamp = chain.verifyStamp(link.stamp);
-    draw.checkStampOf(plan, stamp);
-    check(drawOf(stamp) === link.draw, `it names one draw, but its stamp is for another, ${drawOf(stamp)}`);
-    Object.assign(report, { plan, hash: draw.planHash(plan), draw: link.draw });
-    opened = { link, chain, stamp, report };
+    const given = await readGiven(report, chain, fragment, files);
+    const answer = (report.answer = draw.answerOf(chain, await finalStamp(client, report, given.link)));
+    if (answer.status !== "registered") return report;
+    Object.assign(report, { rules: answer.rules, hash: answer.plan, round: answer.round, due: +answer.due });
 
     step = "list";
-    const file = given ? new Uint8Array(await given.arrayBuffer()) : link.file;
-    if (file && plan.entrants) {
-      takeList(report, file);
-      report.link.file = new Blob([file as BlobPart]);
+    const sameList = !report.plan || draw.planHash(report.plan) === answer.plan;
+    check(sameList, "its plan has other entrants than the one that was registered for this ID");
+    if (given.list && answer.rules.entrants) {
+      takeList(report, given.list);
+      report.link!.file = new Blob([given.list as BlobPart]);
     }
+
+    step = "result";
+    // The round is asked for at once, since this computer's clock may be slow.
+    const published = await client.get(answer.round).catch(() => tell({ report }));
+    const round = published ?? (await client.wait(answer.round));
+    await finish(report, given, chain, round);
   } catch (error) {
     report.failed = { step, ...failureOf(error) };
   }
   return report;
 }
 
-/** The receipt that the link claims or implies, if there is enough for one. It is still to be checked. */
-function receiptFor(round: Round): string | undefined {
-  const { link, chain, stamp, report } = opened;
-  const plan = report.plan!;
-  if (plan.entrants && !report.listMatches) return undefined;
-  if (!link.result) {
-    return report.hidden ? undefined : JSON.stringify(draw.run(chain, plan, round, verified.list, { stamp }));
-  }
-  const result = JSON.parse(unparse(parse(link.result)));
-  const lineage = chain.handoversFor(round);
-  const proof = { round, info: chain.info, ...(lineage.length > 0 && { lineage }), stamp };
-  return JSON.stringify({ plan_hash: report.hash, plan, result, ...proof });
-}
-
-/** Waits for the round, for as long as that takes. It tells the page of each failure meanwhile. */
-export async function finishLink(url: string): Promise<Report> {
-  const { link, chain, report } = opened;
-  const client = new Client(chain, [url], { onFailure: ({ error }) => tell({ failure: failureOf(error) }) });
-  const round = await client.wait(report.plan!.round);
-  Object.assign(report, { kind: "receipt", randomness: round.randomness });
-  try {
-    const receipt = receiptFor(round);
-    if (receipt) {
-      repeat(report, receipt, chain);
-      report.link!.receipt = new Blob([receipt + "\n"]);
-      if (link.private && verified.list)
-        report.link!.named = await writeShortLink({ ...link, result: json(verified.result) });
-    } else if (report.hidden) drawUnnamed(report);
-  } catch (error) {
-    report.failed = { step: "result", ...failureOf(error) };
-  }
-  return report;
-}
-
 /** For an organiser who has the list, and has lost its file of proofs. */
-export const proofsAgain = () => new Blob([json(draw.hideList(opened.report.plan!, verified.list!)) as BlobPart]);
+export const proofsAgain = (plan: draw.Plan) => new Blob([json(draw.hideList(plan, verified.list!)) as BlobPart]);

@@ -1,10 +1,10 @@
 // All verification happens here, off the page's thread. A worker does one job, and is ended to cancel it.
 import { examine, search } from "./draws.js";
-import { finishLink, openLink, proofsAgain } from "./linked.js";
-import { readKey, readList, stampDraw } from "./organise.js";
+import { followDraw, proofsAgain } from "./linked.js";
+import { planDraw, readKey, readList, register } from "./organise.js";
 import { follow, lookUp } from "./rounds.js";
 
-const jobs = { follow, lookUp, examine, search, openLink, finishLink, proofsAgain, readKey, readList, stampDraw };
+const jobs = { follow, lookUp, examine, search, followDraw, proofsAgain, readKey, readList, planDraw, register };
 export type Jobs = typeof jobs;
 
 onmessage = async ({ data: { job, args }, ports: [reply] }) => {

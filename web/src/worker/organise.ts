@@ -1,10 +1,12 @@
-// The organiser's side. The one thing that is sent from here is a claim, which holds only the plan's hash.
-import { utf8 } from "../../../js/src/bytes.js";
+// The organiser's side. The one thing that is sent from here is a claim, which holds no name and no title.
+import { fromHex, utf8 } from "../../../js/src/bytes.js";
 import * as draw from "../../../js/src/draw/index.js";
-import { check } from "../../../js/src/errors.js";
-import { Client, drawOf, RivalError } from "../../../js/src/index.js";
+import { check, hasCode } from "../../../js/src/errors.js";
+import { type Chain, Client, type Waiting } from "../../../js/src/index.js";
+import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
+import { earliestAfter } from "../../../js/src/registry/id.js";
 import { json, writeLink, writeShortLink } from "./link.js";
-import { type Failure, failureOf, type Known, restore } from "./rounds.js";
+import { type Failure, failureOf, type Known, restore, tell } from "./rounds.js";
 
 /** Checks a key file, or makes one. */
 export function readKey(file?: string): { key: string; file: string } {
@@ -82,39 +84,72 @@ function publicList(): [Uint8Array, draw.List] {
 
 export interface Order {
   keyFile: string;
-  name: string;
   private: boolean;
-  /** All of a draw but its entrants. */
-  choices: { title: string; method: string; round: number; count?: number; alternates?: number; seeds?: number };
+  /** All of a draw but its entrants and its times. */
+  choices: { name: string; title: string; method: string; count?: number; alternates?: number; seeds?: number };
+  /** The closing time, by default the soonest. The draw is not before `at`, or else `after` milliseconds after it. */
+  closes?: number;
+  at?: number;
+  after: number;
 }
 
-export interface Stamped {
-  draw: string;
-  due: string;
-  link: string;
-  /** What visitors need: the list, or its proofs. `inLink` says whether the link holds it. */
+/** All that an organiser must keep of a draw. */
+export interface Planned {
+  id: string;
+  plan: string;
+  signed: string;
+  fragment: string;
+  private: boolean;
+  /** What visitors need: the list, or its proofs. It may be in the link, and a list may have lost some columns. */
   file: Blob;
   inLink: boolean;
+  rewritten: boolean;
 }
 
-/** `sent` says that some members may have noted the claim. `taken` is the hash of the draw's first plan. */
-export type Refused = { failure: Failure; sent: boolean; taken?: string };
+function scheduleOf(chain: Chain, order: Order): draw.Schedule {
+  const closes = order.closes === undefined ? draw.soonestClosing(chain) : new Date(order.closes);
+  const at = order.at ?? +closes + order.after;
+  check(at >= +closes, "the draw cannot be before its closing time");
+  return { closes, wait: Math.max(0, chain.roundAt(at - 1) + 1 - earliestAfter(chain.lineage.params, +closes)) };
+}
 
-export async function stampDraw(url: string, known: Known, newest: number, order: Order): Promise<Stamped | Refused> {
+/** Makes a plan of the list that was read last. It sends nothing. */
+export async function planDraw(known: Known, order: Order): Promise<Planned> {
+  const [chain, organiser] = [restore(known), draw.Organiser.load(order.keyFile)];
+  const [listFile, entrants] = order.private ? [bytes, list] : publicList();
+  const plan = organiser.plan(chain, { ...order.choices, entrants, ...scheduleOf(chain, order) } as draw.Draw);
+  const signed = organiser.sign(plan);
+  const file = order.private ? json(draw.hideList(plan, entrants)) : listFile;
+  const link = { plan: json(plan), signature: fromHex(signed).subarray(CLAIM_SIZE), private: order.private };
+  const whole = await writeShortLink({ ...link, file });
+  return {
+    id: draw.drawId(plan),
+    plan: JSON.stringify(plan) + "\n",
+    signed,
+    fragment: whole ?? (await writeLink(link)),
+    private: order.private,
+    file: new Blob([file as BlobPart]),
+    inLink: !!whole,
+    rewritten: entrants !== list,
+  };
+}
+
+/** A registration that is under way. No block up to `height` has a claim for the ID. */
+export type Wait = { height?: number; accepted: number; failure?: Failure };
+
+/** What a stamp has proved of a plan. `taken` means that another plan has its ID. */
+export type Ending = { status: "registered" | "void" | "taken"; due?: number };
+
+export async function register(url: string, known: Known, signed: string): Promise<Ending> {
   const client = new Client(restore(known), [url]);
-  let sent = false;
+  const onWait = ({ stamp, accepted, failure }: Waiting) =>
+    tell({ wait: { height: stamp?.height, accepted, failure: failure && failureOf(failure.error) } });
   try {
-    const [listFile, entrants] = order.private ? [bytes, list] : publicList();
-    const plan = draw.commit(client.chain, { ...order.choices, entrants } as draw.Draw, { newest });
-    const file = order.private ? json(draw.hideList(plan, entrants)) : listFile;
-    const claim = draw.Organiser.load(order.keyFile).claim(order.name, plan);
-    sent = true;
-    const stamp = await client.stamp(claim);
-    const link = { draw: drawOf(stamp), plan: json(plan), stamp: json(stamp), private: order.private };
-    const whole = await writeShortLink({ ...link, file });
-    const text = whole ?? (await writeLink(link));
-    return { draw: link.draw, due: plan.due, link: text, file: new Blob([file as BlobPart]), inLink: !!whole };
+    const { round } = await client.register(signed, { onWait });
+    return { status: "registered", due: +client.due(round!) };
   } catch (error) {
-    return { failure: failureOf(error), sent, taken: error instanceof RivalError ? error.first.plan_hash : undefined };
+    if (hasCode(error, "void")) return { status: "void" };
+    if (hasCode(error, "taken")) return { status: "taken" };
+    throw error;
   }
 }

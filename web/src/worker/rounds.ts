@@ -2,6 +2,8 @@ import { download, sleep } from "../../../js/src/client/http.js";
 import { hasCode } from "../../../js/src/errors.js";
 import { Chain, Client, StaleError, TallyglassError } from "../../../js/src/index.js";
 import type { Committee, ErrorCode, Info, Progress, Round, Transcript } from "../../../js/src/index.js";
+import type { Report } from "./draws.js";
+import type { Wait } from "./organise.js";
 
 export interface Failure {
   code: ErrorCode;
@@ -10,8 +12,11 @@ export interface Failure {
 }
 
 /** What follow tells the page. */
-export type News =
+export type BeaconNews =
   { info: Info } | { progress: Progress; committees: Committee[] } | { round: Round } | { failure: Failure };
+
+/** What any job tells the page before it ends. */
+export type News = BeaconNews | { report: Report } | { wait: Wait };
 
 export const tell = (news: News) => postMessage(news);
 

@@ -1,0 +1,27 @@
+// Where a draw is: MIRROR/d/ID. This is the only reader of IDs and links, whether they are in the address bar or were
+// pasted. With two readers, one link could name a different draw to each.
+import { parseId } from "../../../js/src/registry/id.js";
+
+export interface Address {
+  id: string;
+  /** The documents that a link carries, from its # on, or nothing. */
+  fragment: string;
+}
+
+const DRAW_PATH = /\/d\/([^/]+)$/;
+
+/** The mirror that served this page, which may be behind a prefix of any length. */
+export const ownMirror = () => new URL(DRAW_PATH.test(location.pathname) ? ".." : ".", location.href).href;
+
+export const isAtDraw = () => DRAW_PATH.test(location.pathname);
+
+/** Reads an ID or a link, or throws an error that says what is wrong with it. */
+export function readAddress(text: string): Address {
+  if (!text.includes("/")) return { id: parseId(text.trim()), fragment: "" };
+  const { pathname, hash } = new URL(text.trim(), "https://mirror.invalid");
+  const last = DRAW_PATH.exec(pathname)?.[1];
+  if (!last) throw new Error("this link is not a draw’s, which has /d/ and then the ID");
+  return { id: parseId(last.replaceAll("%20", " ")), fragment: hash.startsWith("#plan=") ? hash : "" };
+}
+
+export const linkTo = (mirror: string, { id, fragment }: Address) => `${mirror}/d/${id}${fragment}`;

@@ -1,0 +1,151 @@
+// An organiser's own draws: each one's link, and how far its registration has come. None of this is green, since
+// it may be only what the browser remembers. The draw's own page has the proof.
+import { closingTime } from "../../../js/src/registry/id.js";
+import type { Ending, Planned, Wait } from "../worker/organise.js";
+import { linkTo } from "./address.js";
+import { beacon, on, timesOf } from "./beacon.js";
+import { byId, type Child, el, fill, name, notice } from "./dom.js";
+import { button, copyable, fileNames, save } from "./files.js";
+import { forget, keep, type Kept, keptDraws } from "./kept.js";
+import { Verifier } from "./verifier.js";
+import { duration, moment, number, sentence } from "./words.js";
+
+/** After this many blocks, a wait is no longer the usual one. */
+const USUAL_BLOCKS = 5;
+
+const verifiers: Verifier[] = [];
+
+function ended({ status, due }: Ending): HTMLElement {
+  if (status === "registered") {
+    return notice("plain", "Registered", `The draw is on ${moment(due!)}. You need not keep this page open.`);
+  }
+  const why =
+    status === "void"
+      ? "No plan was registered for its ID in time, so it will never have a result."
+      : "Your key registered another list for this ID first, and only that one counts. Open the draw to see it.";
+  return notice("bad", status === "void" ? "Void" : "This plan does not count", why);
+}
+
+function waiting(id: string, started: number, { height, accepted = 0, failure }: Partial<Wait>): HTMLElement {
+  const { block, opens, lastChance } = timesOf(beacon.info!, +closingTime(id));
+  if (Date.now() < opens) {
+    const when = `between ${moment(opens)} and ${moment(lastChance)}`;
+    const rule = `Somebody must have this page or the draw’s whole link open ${when}, or the draw is void.`;
+    return notice("warn", "Waiting for its closing time", `A plan can be registered only near that time. ${rule}`);
+  }
+  const slow = Date.now() - Math.max(started, opens) > USUAL_BLOCKS * block + 10_000;
+  return notice(
+    slow ? "warn" : "busy",
+    accepted > 0 ? "Waiting for the members to put it in a block…" : "Sending it to the members…",
+    slow
+      ? "This is taking longer than usual. This mirror may be dropping your plan, so open the link at another mirror too: change only what comes before /d/. "
+      : `That usually takes two blocks, or about ${duration(2 * block)}. `,
+    height !== undefined && `It is in no block up to number ${number(height)}. `,
+    failure && `${sentence(`the last try failed: ${failure.message}`)} This page keeps trying. `,
+    `If you close this page, it goes on when you come back. You have until ${moment(lastChance)}.`,
+  );
+}
+
+function howToPublish({ id, private: isPrivate, inLink, rewritten }: Kept, fileName: string): string {
+  const closes = closingTime(id);
+  const what = isPrivate ? "file of proofs" : "list";
+  return [
+    `The closing time is ${moment(+closes)}.`,
+    "Entrants can trust the draw only if they had its link or its ID before then.",
+    inLink
+      ? `No server holds your ${what}: it is inside the link.`
+      : `Your ${what} is too long for a link, and no server holds it, so publish the file ${fileName} too.`,
+    rewritten ? `The draw is of ${fileName}, which lacks your other columns. Keep that file with your records.` : "",
+  ].join(" ");
+}
+
+function fileNameOf(draw: Kept): string {
+  const names = fileNames(draw.id, JSON.parse(draw.plan));
+  return draw.private ? names.proofs : names.list;
+}
+
+/** A draw's card, with a place for its status. */
+function card(draw: Kept, status: HTMLElement): HTMLDetailsElement {
+  const { id, fragment, plan } = draw;
+  const link = linkTo(beacon.url, { id, fragment });
+  const fileName = fileNameOf(draw);
+  const remove = async () => {
+    if (!confirm("This browser may hold the only copy of the draw’s link and list. Forget them?")) return;
+    await forget(id);
+    showAll();
+  };
+  return el(
+    "details.mine",
+    el("summary", el("strong", name(JSON.parse(plan).title)), ` closes on ${moment(+closingTime(id))}`),
+    status,
+    el("p.publish", howToPublish(draw, fileName)),
+    copyable(`link-${id}`, "The link to publish", link),
+    copyable(`id-${id}`, "The draw ID, for tickets and printed rules", id),
+    el(
+      "div.actions",
+      Object.assign(el("a.button", "Open the draw"), { href: link }),
+      button(`file-${id}`, draw.private ? "Save the file of proofs" : "Save the list", () => save(draw.file, fileName)),
+      button(`plan-${id}`, "Save the plan", () => save(new Blob([plan]), fileNames(id, JSON.parse(plan)).plan)),
+      button(`forget-${id}`, "Forget this draw", remove),
+    ),
+  ) as HTMLDetailsElement;
+}
+
+async function register(draw: Kept, say: (status: Child) => void): Promise<void> {
+  const { url, info, progress } = beacon;
+  const started = Date.now();
+  const verifier = new Verifier((news) => "wait" in news && say(waiting(draw.id, started, news.wait)));
+  verifiers.push(verifier);
+  say(waiting(draw.id, started, {}));
+  try {
+    const ending = await verifier.run("register", url, { info: info!, progress }, draw.signed);
+    await keep({ ...draw, ending });
+    say(ended(ending));
+  } catch (error) {
+    say(notice("bad", "This draw cannot be registered now", sentence((error as Error).message)));
+  }
+  verifier.stop();
+}
+
+/** Puts a draw at the top of the list, and registers it if that is still to do. */
+function show(draw: Kept): HTMLDetailsElement {
+  const status = Object.assign(el("div"), { role: "status" });
+  // A text that has not changed is left alone, or it would be read aloud again at every try.
+  const say = (next: Child) => status.textContent === (next as Node).textContent || fill(status, next);
+  const shown = Object.assign(card(draw, status), { open: !draw.ending });
+  byId("my-draws").prepend(shown);
+  byId("mine").hidden = false;
+  if (draw.ending) say(ended(draw.ending));
+  else register(draw, say);
+  return shown;
+}
+
+async function showAll(): Promise<void> {
+  const draws = await keptDraws();
+  for (const verifier of verifiers.splice(0)) verifier.stop();
+  fill(byId("my-draws"));
+  byId("mine").hidden = true;
+  const ours = draws.filter(({ plan }) => JSON.parse(plan).chain === beacon.info?.chain);
+  ours.sort((a, b) => a.made - b.made).forEach(show);
+}
+
+/** Keeps a new draw, and only then begins to register it, so that the chain never has a plan that its maker has lost. */
+export async function addDraw(planned: Planned): Promise<void> {
+  const earlier = (await keptDraws()).find(({ id }) => id === planned.id);
+  if (earlier && earlier.signed !== planned.signed) {
+    const advice = "For a new draw, choose another title or closing time";
+    throw new Error(`you have made a draw with this title, closing time and rules, from another list. ${advice}`);
+  }
+  const draw = earlier ?? { ...planned, made: Date.now() };
+  const kept = await keep(draw);
+  const shown = (document.getElementById(`link-${draw.id}`)?.closest("details") as HTMLDetailsElement) ?? show(draw);
+  if (!kept) shown.firstChild!.after(notice("warn", "This browser cannot keep the draw", "Copy its link now."));
+  if (!kept || !draw.inLink || draw.rewritten) save(draw.file, fileNameOf(draw));
+  shown.open = true;
+  const link = byId<HTMLInputElement>(`link-${draw.id}`);
+  link.focus({ preventScroll: true });
+  link.setSelectionRange(0, 0);
+  shown.scrollIntoView({ block: "nearest" });
+}
+
+export const startMine = () => on("chain", showAll);
