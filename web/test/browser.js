@@ -35,7 +35,7 @@ export async function open(t, browser, url, { allowed = url, script, ...options 
   context.on("request", (request) => {
     const address = request.url();
     const own = /^(blob|data|file):/.test(address) || new URL(address).origin === new URL(allowed).origin;
-    const expected = /\/v1\/stamps\?claim=\w+$/.test(address) ? "POST" : "GET";
+    const expected = /\/v1\/draws\?claim=\w+$/.test(address) ? "POST" : "GET";
     if (!own || request.method() !== expected) faults.push(`${request.method()} ${address}`);
   });
   t.after(async () => {
@@ -49,7 +49,7 @@ export async function open(t, browser, url, { allowed = url, script, ...options 
 /** Waits until a part of the page shows a text. */
 export async function sees(page, selector, text) {
   try {
-    await page.locator(selector, { hasText: text }).first().waitFor({ timeout: 40_000 });
+    await page.locator(selector, { hasText: text }).first().waitFor({ timeout: 90_000 });
   } catch {
     assert.fail(`${selector} never showed ${text}. The page says:\n${await page.innerText("main")}`);
   }
@@ -70,11 +70,11 @@ export async function assertNothingIsGreen(page) {
   assert.deepEqual(green, []);
 }
 
-export async function tabTo(page, selector) {
+export async function tabTo(page, selector, key = "Tab") {
   await page.bringToFront();
   for (let presses = 0; !(await page.evaluate((s) => document.activeElement.matches(s), selector)); presses++) {
-    assert.ok(presses < 20, `the keyboard cannot reach ${selector}`);
-    await page.keyboard.press("Tab");
+    assert.ok(presses < 30, `the keyboard cannot reach ${selector}`);
+    await page.keyboard.press(key);
   }
 }
 
@@ -94,18 +94,22 @@ export async function inspect(page, name) {
 
 /**
  * Passes on a mirror's answers through tamper(path, body, head), which may change head.status. If that gives nothing,
- * the connection is cut. `heard` has all that each request held.
+ * the connection is cut. While `swallow` holds a status, each claim gets that answer and goes no further. `heard` has all
+ * that each request held. With a prefix, the mirror is behind that path, and any other is refused.
  */
-export async function startLiar(t, upstream) {
-  const liar = { tamper: (_, body) => body, heard: [] };
+export async function startLiar(t, upstream, prefix = "") {
+  const liar = { tamper: (_, body) => body, swallow: undefined, heard: [] };
   const server = createServer(async (request, response) => {
     try {
       const sent = Buffer.concat(await request.toArray());
       liar.heard.push({ method: request.method, url: request.url, headers: request.headers, body: sent.toString() });
-      const answer = await fetch(upstream + request.url, { method: request.method });
+      if (!request.url.startsWith(`${prefix}/`)) return response.writeHead(404).end();
+      if (request.method === "POST" && liar.swallow) return response.writeHead(liar.swallow).end("{}");
+      const path = request.url.slice(prefix.length);
+      const answer = await fetch(upstream + path, { method: request.method });
       const head = { status: answer.status };
       const honest = await answer.text();
-      const body = Buffer.from(request.url === "/" ? honest : liar.tamper(request.url, honest, head));
+      const body = Buffer.from(/^\/(d\/.*)?$/.test(path) ? honest : liar.tamper(path, honest, head));
       response.writeHead(head.status, { ...Object.fromEntries(answer.headers), "content-length": body.length });
       response.end(body);
     } catch {
@@ -114,5 +118,5 @@ export async function startLiar(t, upstream) {
   });
   await once(server.listen(0, "127.0.0.1"), "listening");
   t.after(() => server.close().closeAllConnections());
-  return Object.assign(liar, { url: `http://127.0.0.1:${server.address().port}` });
+  return Object.assign(liar, { url: `http://127.0.0.1:${server.address().port}${prefix}` });
 }

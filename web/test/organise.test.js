@@ -1,11 +1,15 @@
-// A whole draw in the browser, from a spreadsheet to the printed record, in Chromium and in Firefox.
+// Registered draws in the browser, from a spreadsheet to the printed record, in Chromium and in Firefox.
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
-import { writeFileSync } from "node:fs";
+import { generateKeyPairSync, sign } from "node:crypto";
+import { mkdirSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { deflateSync, inflateSync } from "node:zlib";
+import { hash } from "../../js/dist/bytes.js";
+import { Client } from "../../js/dist/index.js";
+import * as draw from "../../js/dist/draw/index.js";
 import { startDevnet } from "../../js/test/live/devnet.js";
 import { assertNothingIsGreen, inspect, launch, launchFirefox, open, sees, startLiar, tabTo } from "./browser.js";
 
@@ -21,9 +25,9 @@ function spreadsheet(count) {
   return Buffer.from(["Vorname;Nachname;E-Mail;Lose", ...rows, ";;;", ""].join("\r\n"), "latin1");
 }
 
-const part = (link, name) => inflateSync(Buffer.from(new RegExp(`&${name}=([\\w-]+)`).exec(link)[1], "base64url"));
+const part = (link, name) => inflateSync(Buffer.from(new RegExp(`[#&]${name}=([\\w-]+)`).exec(link)[1], "base64url"));
 const withPart = (link, name, text) =>
-  link.replace(new RegExp(`(?<=&${name}=)[\\w-]+`), deflateSync(text).toString("base64url"));
+  link.replace(new RegExp(`(?<=[#&]${name}=)[\\w-]+`), deflateSync(text).toString("base64url"));
 
 /** Firefox reports no downloads to its driver, so each is caught on its way out of the page. */
 function catchDownloads() {
@@ -40,18 +44,40 @@ function catchDownloads() {
   };
 }
 
-let net;
+/** A time as the form takes it, in the zone of the tests' browsers. */
+const inTokyo = (time) => new Date(time + 9 * 3_600_000).toISOString().slice(0, 19).replace(/:00$/, "");
+/** A closing time that is just past, so that a test need not wait for it. */
+const thisMinute = () => Date.now() - (Date.now() % 60_000);
+
+/** Registers a claim whose method is unknown, which none of our tools would make. It returns the ID. */
+async function registerSenseless(client) {
+  const { publicKey, privateKey } = generateKeyPairSync("ed25519");
+  const claim = Buffer.alloc(192);
+  claim.write(publicKey.export({ format: "jwk" }).x, "base64url");
+  claim.writeUint32BE(thisMinute() / 60_000, 32);
+  const signature = sign(null, hash("claim", Buffer.from(net.chain, "hex"), claim), privateKey);
+  return (await client.register(Buffer.concat([claim, signature]).toString("hex"))).id;
+}
+
+let net, client;
 before(async () => {
-  net = await startDevnet("--members=7", "--mirrors=2", "--rounds-per-epoch=3");
+  net = await startDevnet("--members=4", "--mirrors=2", "--period=1s", "--rounds-per-epoch=1", "--epochs-per-block=3");
+  client = await Client.connect(net.chain, [net.mirrors[0].url]);
 });
 after(() => net?.stop());
 
-for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchFirefox })) {
-  describe(`a draw in ${brand}`, { timeout: 600_000 }, () => {
+describe("registered draws", { concurrency: 2 }, () => {
+  testsIn("chromium", launch);
+  testsIn("firefox", launchFirefox);
+});
+
+function testsIn(brand, start) {
+  describe(`in ${brand}`, { timeout: 600_000, concurrency: 1 }, () => {
     let browser, url;
     before(async () => {
       browser = await start();
       url = net.mirrors[0].url;
+      mkdirSync(join(net.dir, brand));
     });
     after(() => browser?.close());
 
@@ -60,8 +86,8 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
     const drawn = (page) => page.locator("#outcome .ranked li").allTextContents();
 
     function onDisk(name, content) {
-      writeFileSync(join(net.dir, name), content);
-      return join(net.dir, name);
+      writeFileSync(join(net.dir, brand, name), content);
+      return join(net.dir, brand, name);
     }
 
     /** Puts the file whose name ends so on the disk, once the page has saved it. */
@@ -88,18 +114,35 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
       assert.equal(await page.inputValue(selector), text);
     }
 
-    async function chooseTime(page, seconds) {
-      await page.selectOption("#when", "");
-      const inTokyo = new Date(Date.now() + 1000 * seconds + 9 * 3_600_000);
-      await page.fill("#at", inTokyo.toISOString().slice(0, 19).replace(/:00$/, ""));
+    const NEWEST = "#my-draws > :first-child";
+
+    /** The link and the ID of the draw that the page made last. */
+    const newest = async (page) => ({
+      link: await page.inputValue(`${NEWEST} [id^=link-]`),
+      id: await page.inputValue(`${NEWEST} [id^=id-]`),
+    });
+
+    /** Makes a draw whose round is some seconds away, or else the earliest, and does not wait until it is registered. */
+    async function submit(page, title, { seconds, closes = thisMinute() } = {}) {
+      await page.fill("#title", title);
+      await page.selectOption("#closes", "");
+      await page.fill("#closes-at", inTokyo(closes));
+      await page.selectOption("#when", seconds ? "" : "0");
+      if (seconds) await page.fill("#at", inTokyo(Date.now() + 1000 * seconds));
+      await page.click("#register");
+      await sees(page, `${NEWEST} summary`, title);
+      return newest(page);
     }
 
-    async function stamp(page, title, seconds = 14) {
-      await page.fill("#title", title);
-      await chooseTime(page, seconds);
-      await page.click("#get-stamp");
-      await sees(page, "#stamping .good", "Your plan is stamped");
-      return page.inputValue("#link");
+    async function register(page, title, options) {
+      const made = await submit(page, title, options);
+      await sees(page, `${NEWEST} [role=status]`, /^Registered/);
+      return made;
+    }
+
+    async function lookUp(page, text, box = "#published") {
+      await page.fill(box, text);
+      await page.press(box, "Enter");
     }
 
     async function find(page, name) {
@@ -120,18 +163,15 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
         .replace(/\s+/g, " ");
     }
 
-    /** A claim is all that may be sent, and it has no room for anything but a hash. */
+    /** A claim is all that may be sent, and it has no room for a name or a title. */
     function assertOnlyClaimsLeft(mirror, secrets) {
       const path =
-        /^(\/chains\/[0-9a-f]{64})?\/(v1\/(info|status|lineage|(rounds|epochs)\/(\d+|latest)(\/seal)?))?(\?(wait=\d+s|from=\d+))?$/;
+        /^(\/chains\/[0-9a-f]{64})?\/(d\/[\w-]+|v1\/(info|status|lineage|draws\/[\w-]+|(rounds|epochs)\/(\d+|latest)(\/seal)?))?(\?(wait=\d+s|from=\d+))?$/;
       for (const { method, url, headers, body } of mirror.heard) {
         assert.equal(body, "");
         assert.equal(headers.cookie ?? headers.referer, undefined);
         if (method === "GET") assert.match(url, path);
-        else {
-          const claim = Buffer.from(/\/v1\/stamps\?claim=([0-9a-f]+)$/.exec(url)[1], "hex");
-          assert.equal(claim.length, 32 + 1 + claim[32] + 8 + 32 + 64);
-        }
+        else assert.match(url, /\/v1\/draws\?claim=[0-9a-f]{512}$/);
       }
       const heard = JSON.stringify(mirror.heard);
       for (const secret of secrets)
@@ -158,30 +198,34 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
         await keyboard.type(text);
       }
       await tabTo(page, "#when");
-      await keyboard.press("Home");
-      await tabTo(page, "#save-key");
+      await keyboard.press("End");
+      // The soonest closing time is up to a minute away, and the lookahead is shorter than that.
+      await page.fill(
+        "#at",
+        inTokyo(Math.max(+draw.soonestClosing(client.chain, Date.now() + 2000), Date.now() + 18_000)),
+      );
+      await tabTo(page, "#register");
       await keyboard.press("Enter");
-      await tabTo(page, "#get-stamp");
-      await keyboard.press("Enter");
-      await sees(page, "#stamping .good", "it is inside the link");
-      const [link, id] = [await page.inputValue("#link"), await page.inputValue("#draw-id")];
-      t.diagnostic(`stamped after ${Date.now() - started} ms; the link has ${link.length} characters`);
+      await sees(page, NEWEST, /it is inside the link.*spring-raffle-list.csv, which lacks your other columns/);
+      const { link, id } = await newest(page);
+      assert.ok(link.startsWith(`${mirror.url}/d/${id}#plan=`));
       assert.doesNotMatch(part(link, "file").toString(), /secret/);
       await look(page, "organise");
-
       const entrant = await visit(t, link, PHONE);
+      await sees(page, `${NEWEST} [role=status]`, /^Registered/);
+      t.diagnostic(`registered after ${Date.now() - started} ms; the link has ${link.length} characters`);
+
       await sees(entrant, "#wait", /The draw is in\s*00:00:\d\d/);
       await tabTo(entrant, "#entrant");
       await entrant.keyboard.type("bruno s\n");
       await sees(entrant, ".hits", "Bruno Silva is on the list, with 2 of the 79 tickets");
       await assertNothingIsGreen(entrant);
       await look(entrant, "countdown-phone");
-      await tabTo(page, "#open-draw");
+      await tabTo(page, `${NEWEST} a.button`);
       await keyboard.press("Enter");
       await sees(entrant, "#verdict .good", "This draw checks out");
       await sees(entrant, ".hits", /Bruno Silva was/);
       await sees(page, "#verdict .good", "This draw checks out");
-      t.diagnostic(`drawn after ${Date.now() - started} ms`);
       await look(entrant, "result-phone");
       await look(page, "result");
 
@@ -195,10 +239,17 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
       const names = await drawn(entrant);
       assert.equal(names.length, 5);
       for (const name of names) assert.ok(byGo.includes(name) && paper.includes(name), name);
-      assert.match(paper, /Spring raffle.*This draw checks out/);
+      assert.match(paper, new RegExp(`Spring raffle.*This draw checks out.*Closing time.*/d/${id.slice(0, 8)}`));
 
-      await entrant.reload();
-      await sees(entrant, "#verdict .good", "had its link before the round");
+      // One who comes afterwards, with nothing but the ID and the list, sees just the same.
+      const late = await visit(t, url);
+      await lookUp(late, id.toLowerCase().replaceAll("-", " "));
+      await sees(late, "#verdict .warn", /Drawn. Now add the list.*depends on the list/);
+      assert.equal(late.url(), `${url}/d/${id}`);
+      await late.setInputFiles("#list", files[0].split("=")[1]);
+      await sees(late, "#verdict .good", "This draw checks out");
+      assert.equal(await late.innerText("#verdict"), await entrant.innerText("#verdict"));
+      assert.deepEqual(await drawn(late), names);
       const { seed } = await page.evaluate(() => JSON.parse(localStorage["tallyglass.key"]));
       assertOnlyClaimsLeft(mirror, [seed, "Okafor", "example.org", "Spring raffle"]);
     });
@@ -209,16 +260,18 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
       await loadSpreadsheet(page, 500);
       await retype(page, "#count", "2");
       await page.selectOption("#privacy", "private");
-      const link = await stamp(page, "Members’ prize", 25);
-      await sees(page, "#stamping", "Publish the link and the file members-prize-proofs.json");
+      const { link } = await register(page, "Members’ prize", { seconds: 20 });
+      await sees(page, NEWEST, "publish the file members-prize-proofs.json too");
       const proofs = await download(page, "-proofs.json");
       const text = await page.evaluate(() => saved["members-prize-proofs.json"].text());
       assert.doesNotMatch(text + part(link, "plan"), /Okafor|secret/);
       await look(page, "organise-phone");
-      await page.click("#open-draw");
+      await page.click(`${NEWEST} a.button`);
+      await sees(page, "#verdict", "Registered");
+      await page.setInputFiles("#list", onDisk("Teilnehmer.csv", spreadsheet(500)));
 
       const entrant = await visit(t, link);
-      await sees(entrant, "#verdict .warn", "no server holds it");
+      await sees(entrant, "#verdict", "No server holds the file of proofs");
       await entrant.setInputFiles("#list", proofs);
       await find(entrant, "Jürgen Müller");
       await sees(entrant, ".hits", "Jürgen Müller (entry 8) is on the list, with 2 of the 999 tickets");
@@ -256,7 +309,7 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
       const regulator = await visit(t, url);
       await regulator.setInputFiles("#receipt", await download(page, "-receipt.json"));
       await regulator.setInputFiles("#list", proofs);
-      await sees(regulator, "#verdict .warn", "the draw that you were promised");
+      await sees(regulator, "#verdict .warn", /not shown to be fair.*before its closing time/);
       await regulator.fill("#published", link);
       await sees(regulator, "#verdict .good", "This draw checks out");
       assertOnlyClaimsLeft(mirror, ["Okafor", "example.org", ...winners]);
@@ -267,75 +320,149 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
       await loadSpreadsheet(page, 3000);
       await page.selectOption("#method", "sample");
       await retype(page, "#count", "200");
-      const sample = await stamp(page, "Audit of the accounts of 2026, ".repeat(6));
+      const sample = await submit(page, "Audit of the accounts of 2026, ".repeat(6).trim());
       const list = await download(page, "-list.csv");
       await page.setInputFiles("#entrants", onDisk("players.txt", FIRST.join("\n")));
       await sees(page, "#reading", "12 entrants");
       await page.selectOption("#method", "bracket");
       await retype(page, "#seeds", "2");
-      const bracket = await stamp(page, "Club cup");
+      const bracket = await register(page, "Club cup");
 
-      await page.goto(bracket);
+      await page.goto(bracket.link);
       await sees(page, ".bracket", "Final");
       await look(page, "bracket");
       assert.match(await printed(page, "bracket"), /checks out.*Amara has a bye/);
-      await page.goto(sample);
+      const slots = () => page.locator(".bracket > :first-child p").allTextContents();
+      const named = await slots();
+      await page.goto(`${url}/d/${bracket.id}`);
+      await sees(page, "#verdict .warn", "These places on the list were drawn");
+      assert.deepEqual(
+        (await slots()).map((slot) => FIRST[slot.slice(6) - 1] ?? slot),
+        named,
+      );
+      await assertNothingIsGreen(page);
+      await look(page, "positions");
+
+      await page.goto(sample.link);
       await sees(page, "#verdict .warn", "Now add the list");
       await page.setInputFiles("#list", list);
       await sees(page, "#outcome", "Sample");
       assert.equal((await drawn(page)).length, 200);
-      assert.match(await printed(page, "sample"), /you were promised.*\d+ more do not fit/);
+      assert.match(await printed(page, "sample"), /checks out.*\d+ more do not fit/);
     });
 
-    test("gives a cheating organiser nothing green", async (t) => {
-      const page = await visit(t, url);
+    test("shows a lotto from the ID on a ticket, before and after, and behind a path prefix", async (t) => {
+      const organiser = draw.Organiser.generate();
+      const drums = [
+        { count: 6, min: 1, max: 49, distinct: true },
+        { count: 1, min: 0, max: 9, distinct: false },
+      ];
+      const bets = Array.from({ length: 30 }, (_, i) => `ticket ${i}: 1 2 3 4 5 ${6 + i} + 7`).join("\n");
+      const terms = { title: "Lotto", method: "drums", drums, closes: new Date(thisMinute()) };
+      const id = draw.drawId(organiser.plan(client.chain, terms));
+      const mirror = await startLiar(t, url, "/beacon/d");
+      const page = await visit(t, `${mirror.url}/`, PHONE);
+      await look(page, "home-phone");
+      await lookUp(page, id.slice(0, 20) + (id[20] === "7" ? "8" : "7") + id.slice(21));
+      await sees(page, "#published-trouble", "typing error");
+      await lookUp(page, id);
+      await sees(page, "#verdict .plain", /Not registered yet.*up to/);
+      await sees(page, "#draw-closes", inTokyo(+terms.closes).slice(-4));
+      await look(page, "pending-phone");
+
+      const plan = organiser.plan(client.chain, { ...terms, bets: new draw.List(bets, "text") });
+      const stamp = await client.register(organiser.sign(plan));
+      const { result } = draw.run(client.chain, plan, await client.wait(stamp.round), undefined, { stamp });
+      const numbers = () => page.locator(".numbers").allTextContents();
+      await sees(page, "#verdict .good", "This draw checks out");
+      await page.reload();
+      await sees(page, "#draw-rules", "6 different numbers from 1 to 49, and then 1 number from 0 to 9, with 30 bets");
+      await sees(page, "#verdict .good", "This draw checks out");
+      assert.equal(page.url(), `${mirror.url}/d/${id}`);
+      assert.deepEqual(
+        await numbers(),
+        result.drums.map((drum) => drum.join("")),
+      );
+      await look(page, "lotto-phone");
+
+      const proofIn = (plan, list, bet) => onDisk("proof.json", JSON.stringify(draw.proveEntry(plan, list, bet)));
+      await page.setInputFiles("#list", proofIn(plan, bets, bets.split("\n")[3]));
+      await sees(page, ".steps", "ticket 3: 1 2 3 4 5 9 + 7 is entry 4 of the list");
+      // A bet that was made afterwards has a good proof too, to a plan with the same ID.
+      const winning = `ticket 31: ${result.drums[0].join(" ")}`;
+      const afterwards = organiser.plan(client.chain, { ...terms, bets: new draw.List(winning, "text") });
+      await page.setInputFiles("#list", proofIn(afterwards, winning, winning));
+      await sees(page, "#verdict .bad", "other entrants than the one that was registered");
+      assert.doesNotMatch(await page.innerText("#check"), /ticket 31/);
+      await page.click("#id-alone");
+      await sees(page, "#verdict .good", "This draw checks out");
+
+      await page.click("nav [href='#organise']");
+      await sees(page, "#organise-title", "Run a draw");
+      assert.equal(page.url(), `${mirror.url}/#organise`);
+      await page.goto(`${mirror.url}/d/${id.slice(0, -1)}`);
+      await sees(page, "#published-trouble", "is not a draw ID");
+      await page.goto(`${mirror.url}/d/${await registerSenseless(client)}`);
+      await sees(page, "#verdict .bad", /This draw is void.*senseless/);
+      await look(page, "void-phone");
+    });
+
+    test("gives a cheating organiser one result for one ID or link", async (t) => {
+      const [page, closes] = [await visit(t, url), thisMinute()];
       await loadSpreadsheet(page, 20);
-      const announced = await stamp(page, "Car", 16);
-      const id = await page.inputValue("#draw-id");
+      const spare = await submit(page, "Car, again", { closes });
+      const announced = await register(page, "Car.", { closes });
+      await page.click("#own-key summary");
       await page.click("#save-key");
 
-      // A second plan for the same draw, from another browser and through another mirror.
+      // A second list for the same ID, from this browser, and then from another and through another mirror.
+      await loadSpreadsheet(page, 19);
+      await page.click("#register");
+      await sees(page, "#planning .bad", "from another list");
       const elsewhere = await visit(t, net.mirrors[1].url);
       await loadSpreadsheet(elsewhere, 19);
+      await elsewhere.click("#own-key summary");
       await elsewhere.setInputFiles("#load-key", onDisk("wrong.key", "{}"));
       await sees(elsewhere, "#key-status .bad", "not an organiser’s key");
       await elsewhere.setInputFiles("#load-key", await download(page, ".key"));
-      await sees(elsewhere, "#key", id.slice(0, 64));
-      await elsewhere.fill("#title", "Car");
-      await elsewhere.selectOption("#when", "");
-      await elsewhere.fill("#at", await page.inputValue("#at"));
-      await elsewhere.click("#get-stamp");
-      await sees(elsewhere, "#stamping .bad", JSON.parse(part(announced, "stamp")).claim.plan_hash);
+      await sees(elsewhere, "#key-status", "is used until you close this page");
+      const rival = await submit(elsewhere, "Car.", { closes });
+      assert.equal(rival.id, announced.id);
+      await sees(elsewhere, `${NEWEST} .bad`, "This plan does not count");
       await look(elsewhere, "second-plan");
 
-      // Another draw under another name, to be shown if it comes out better.
-      await page.fill("#draw-name", "car-2");
-      const spare = await stamp(page, "Car");
-      const [plan, stampText] = ["plan", "stamp"].map((name) => part(announced, name).toString());
-      const loser = await visit(t, announced);
-      await sees(loser, "#verdict", "The plan is stamped");
-      await fetch(`${url}/v1/rounds/${JSON.parse(part(spare, "plan")).round}?wait=30s`);
-      await loser.goto(spare);
-      await sees(loser, "#verdict .warn", "the draw that you were promised");
-      await assertNothingIsGreen(loser);
-      await look(loser, "unconfirmed");
-      await loser.fill("#published", id);
-      await sees(loser, "#verdict .bad", "not the draw that was published");
-      assert.deepEqual(await drawn(loser), []);
+      // Each of these once opened one draw and, when it was pasted, vouched for the other. Now all lead to the first.
+      const loser = await visit(t, spare.link);
+      await sees(loser, "#verdict .good", "This draw checks out");
+      await loser.click("#save-receipt");
+      const sparesReceipt = await download(loser, "-receipt.json");
+      const [path, fragment] = announced.link.split("#");
+      for (const published of [
+        `${path}#${fragment.replace("&end", `&ref=${spare.link.split("#")[0]}&draw=${spare.id}&end`)}`,
+        `${url}/d/${spare.id}/../${announced.id}?ref=/d/${spare.id}#${fragment}`,
+      ]) {
+        await loser.goto(spare.link);
+        await lookUp(loser, published, "#other-id");
+        await sees(loser, "#outcome .facts", announced.id);
+        await loser.goto(url);
+        await loser.setInputFiles("#receipt", sparesReceipt);
+        await loser.fill("#published", published);
+        await sees(loser, "#verdict .bad", "not the draw that was published");
+        await loser.goto(published);
+        await sees(loser, "#outcome .facts", announced.id);
+      }
 
+      const { link } = announced;
+      const [plan, list] = ["plan", "file"].map((name) => part(link, name).toString());
       const forgeries = [
-        [withPart(announced, "plan", plan.replace("Car", "Cars")), "stamp is of another plan"],
-        [withPart(announced, "file", part(announced, "file").toString().replace("Okafor", "Friend")), "not the list"],
-        [spare.replace("/car-2/", "/car/"), "its stamp is for another"],
-        [withPart(announced, "stamp", stampText.replace(/(?<="roll":")\w+/, "0".repeat(64))), "did not sign"],
-        [announced.replace(/&stamp=[\w-]+/, ""), "This link is damaged"],
-        [withPart(announced, "plan", plan.replace(net.chain, "0".repeat(64))), "a different beacon"],
-        [withPart(announced, "file", Buffer.alloc(50 << 20)), "This link is damaged"],
-        [
-          announced.replace("&end", `&result=${deflateSync('{"winners":["A Friend"]}').toString("base64url")}&end`),
-          "is false",
-        ],
-        [announced.slice(0, -40), "This link is damaged"],
+        [`${path}#${spare.link.split("#")[1]}`, "for another draw"],
+        [`${path}#${rival.link.split("#")[1]}`, "other entrants than the one that was registered"],
+        [withPart(link, "plan", plan.replace("Car", "Cars")), "for another draw"],
+        [withPart(link, "file", list.replace("Okafor", "Friend")), "not the list"],
+        [withPart(link, "plan", plan.replace(net.chain, "0".repeat(64))), "a different beacon"],
+        [withPart(link, "file", Buffer.alloc(50 << 20)), "is damaged"],
+        [withPart(link.replace("&end", "&result=x&end"), "result", '{"winners":["A Friend"]}'), "is false"],
+        [link.slice(0, -40), "is damaged"],
       ];
       for (const [link, why] of forgeries) {
         await loser.goto(link);
@@ -344,62 +471,94 @@ for (const [brand, start] of Object.entries({ chromium: launch, firefox: launchF
         assert.deepEqual(await drawn(loser), []);
       }
 
-      // A slow clock must not make a late reader think that they came in time.
-      const slow = await visit(t, spare, { script: "{ const { now } = Date; Date.now = () => now() - 3600_000; }" });
-      await sees(slow, "#verdict .warn", "the draw that you were promised");
+      const script = "{ const { now } = Date; Date.now = () => now() - 3600_000; }";
+      await sees(await visit(t, link, { script }), "#verdict .good", "This draw checks out");
     });
 
-    test("believes nothing that a lying mirror says", async (t) => {
+    test("loses nothing if it is closed, and believes no mirror that accepts or refuses", async (t) => {
       const liar = await startLiar(t, url);
+      const claims = () => liar.heard.filter(({ method }) => method === "POST").map(({ url }) => url);
       const page = await visit(t, liar.url);
       await loadSpreadsheet(page, 20);
-      await page.fill("#title", "Bicycle");
-      await page.selectOption("#privacy", "private");
-      await page.selectOption("#when", "30");
-      const lies = [
-        [200, (body) => body.replace(/(?<="roll":")\w+/, "0".repeat(64)), /false answer.*did not sign/],
-        [
-          409,
-          (body) => JSON.stringify({ first: { ...JSON.parse(body).claim, plan_hash: "0".repeat(64) } }),
-          /false answer.*not signed/,
-        ],
-        [503, () => "{}", /no stamp yet/],
-      ];
-      for (const [status, lie, why] of lies) {
-        liar.tamper = (path, body, head) => (path.includes("/stamps") ? ((head.status = status), lie(body)) : body);
-        await page.click("#get-stamp");
-        await sees(page, "#stamping", why);
-        assert.equal(await page.locator("#link").count(), 0);
-      }
+      liar.swallow = 410;
+      const first = await submit(page, "Bicycle");
+      await sees(page, `${NEWEST} .busy`, /Sending it.*status 410.*keeps trying/);
+      liar.swallow = 202;
+      await sees(page, `${NEWEST} .busy`, /Waiting for the members to put it in a block.*in no block up to/);
+      await look(page, "waiting");
+      assert.equal(new Set(claims()).size, 1, "every try sends the same claim");
+      const [second, third] = [await submit(page, "Scooter"), await submit(page, "Skates")];
+      const context = page.context();
+      await page.close();
 
-      // The members did stamp that plan, so only the very same one can still succeed.
-      liar.tamper = (_, body) => body;
-      await page.click("#get-stamp");
-      await sees(page, "#stamping .good", "Your plan is stamped");
-      const link = await page.inputValue("#link");
-      const { round } = JSON.parse(part(link, "plan"));
-      liar.tamper = (path, body) =>
-        path.includes(`/rounds/${round}`) ? body.replace(/(?<="randomness":")\w+/, "f".repeat(64)) : body;
-      await page.click("#open-draw");
-      await sees(page, "#wait-trouble .bad", "false round for this draw");
-      await assertNothingIsGreen(page);
-      assert.deepEqual(await drawn(page), []);
+      // Whoever opens a whole link at another mirror gets its plan registered.
+      const helper = await visit(t, third.link.replace(liar.url, net.mirrors[1].url));
+      await sees(helper, "#verdict .good", "This draw checks out");
+      assert.equal((await draw.find(client, first.id)).status, "pending");
+
+      liar.swallow = undefined;
+      const again = await context.newPage();
+      await again.goto(liar.url);
+      for (const title of ["Bicycle", "Scooter", "Skates"])
+        await sees(again, ".mine", new RegExp(`^${title}.*Registered`));
+      const links = () => again.locator(".mine [id^=link-]").evaluateAll((all) => all.map(({ value }) => value));
+      assert.deepEqual(await links(), [third.link, second.link, first.link]);
+      assert.ok((await client.stamp(first.id)).claim);
+      const sent = claims().length;
+      await again.reload();
+      await sees(again, "#recent li:nth-child(3)", /./);
+      assert.deepEqual(await links(), [third.link, second.link, first.link]);
+      assert.equal(claims().length, sent, "a draw that is registered is left alone");
+    });
+
+    test("shows a visitor nothing that a lying mirror says", async (t) => {
+      const organiser = draw.Organiser.generate();
+      const dice = { method: "integers", count: 9, range: { min: 1, max: 6 }, closes: new Date(thisMinute()) };
+      const [plan, other] = ["ours", "other"].map((name) => organiser.plan(client.chain, { ...dice, name }));
+      const id = draw.drawId(plan);
+      const before = await client.stamp(id);
+      const [stamp, othersStamp] = await Promise.all(
+        [plan, other].map((plan) => client.register(organiser.sign(plan))),
+      );
+      await client.wait(Math.max(stamp.round, before.through));
+
+      const liar = await startLiar(t, url);
+      const page = await visit(t, liar.url);
+      const withStamp = (bytes) => (path, body) =>
+        path.includes("/draws/") ? JSON.stringify({ ...JSON.parse(body), status: "void", stamp: bytes }) : body;
+      const falseRound = (path, body) =>
+        path.includes(`/rounds/${stamp.round}`) ? body.replace(/(?<="randomness":")\w+/, "f".repeat(64)) : body;
+      const lies = [
+        [withStamp(before.bytes), "#verdict .warn", /Not registered as of.*may be over/],
+        [withStamp(othersStamp.bytes), "#wait-trouble .bad", "false answer"],
+        [
+          withStamp(stamp.bytes.replace(stamp.claim.numbers, stamp.claim.numbers.replace("09", "08"))),
+          "#wait-trouble .bad",
+          "not the one in the block",
+        ],
+        [(path, body) => (path.includes("/draws/") ? undefined : body), "#verdict .warn", "has not answered yet"],
+        [falseRound, "#wait-trouble .bad", "the value is not the one"],
+      ];
+      for (const [i, [tamper, where, what]] of lies.entries()) {
+        liar.tamper = tamper;
+        await page.goto(`${liar.url}/d/${id}`);
+        await sees(page, where, what);
+        await assertNothingIsGreen(page);
+        assert.equal(await page.locator(".numbers").count(), 0);
+        if (i === 0) await look(page, "stale");
+      }
       await look(page, "false-round");
-      liar.tamper = (_, body) => body;
+      liar.tamper = withStamp(stamp.bytes);
       await sees(page, "#verdict .good", "This draw checks out");
 
-      // Twenty proofs fit in a link, and any other mirror opens it, as does a saved copy of the page.
-      const copy = await visit(t, new URL(`../index.html${new URL(link).hash}`, import.meta.url).href, {
-        allowed: url,
-      });
-      await copy.fill("#mirror", url);
-      await copy.press("#mirror", "Enter");
-      await copy.fill("#published", link);
-      await sees(copy, "#verdict .warn", "only the mirror’s word");
-      await copy.fill("#trusted", net.chain);
-      await copy.press("#trusted", "Enter");
+      const copy = await visit(t, new URL("../index.html", import.meta.url).href, { allowed: url });
+      await lookUp(copy, `${liar.url}/d/${id}`);
+      await sees(copy, "#verdict .warn", "needs a mirror");
+      await lookUp(copy, url, "#mirror");
+      await sees(copy, "#verdict .warn", /not shown to be fair.*only the mirror’s word/);
+      await lookUp(copy, net.chain, "#trusted");
       await sees(copy, "#verdict .good", "This draw checks out");
-      assert.deepEqual([nameOf((await drawn(copy))[0].slice(6) - 1)], await drawn(page));
+      assert.equal(await copy.textContent(".numbers"), await page.textContent(".numbers"));
     });
   });
 }

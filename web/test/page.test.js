@@ -61,7 +61,7 @@ describe("the page", { timeout: 600_000 }, () => {
     };
     const go = (verb, ...args) => net.tallyglass("draw", verb, `--chain=${net.chain}`, `--url=${url}`, ...args).trim();
     for (const [name, flags] of Object.entries(draws)) {
-      hashes[name] = go("commit", ...flags, "--no-stamp", "--in=12s", `--out=${name}-plan.json`);
+      hashes[name] = go("commit", ...flags, "--unregistered", "--in=12s", `--out=${name}-plan.json`);
     }
     for (const [name, [list]] of Object.entries(draws)) {
       go("run", ...(list.startsWith("--entrants") ? [list] : []), `--out=${name}.json`, `${name}-plan.json`);
@@ -138,7 +138,7 @@ describe("the page", { timeout: 600_000 }, () => {
     await choose("list", "tickets.csv");
     await sees(page, "#verdict", /not shown to be fair.*after the round/);
     assert.deepEqual(await page.locator(".ranked li").allTextContents(), [...winners, ...alternates]);
-    await tabTo(page, "#published");
+    await tabTo(page, "#published", "Shift+Tab");
     await page.keyboard.insertText(` ${hashes.raffle.toUpperCase()}`);
     await sees(page, "#verdict", "This draw checks out");
 
