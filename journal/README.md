@@ -72,7 +72,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Real lists, real games and private lists](real-lists.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
-- [A whole draw on the page](draws-on-the-page.md)
+- [A whole draw on the page](draws-on-the-page.md) (version 2, partly replaced)
+- [Draw IDs on the page](ids-on-the-page.md) (version 3)
 
 ## Attacking it
 - [The devnet: ports, children and the genesis time](devnet.md)

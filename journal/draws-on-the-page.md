@@ -1,5 +1,7 @@
 # A whole draw on the page
 
+Its stamps, its links and its rule for green have been replaced: see [draw IDs on the page](ids-on-the-page.md).
+
 **Problem.** An organiser needed Go and a terminal, and an entrant needed three things from them: a receipt, a list and a hash.
 The aim was one link, with no server that stores anything but stamps.
 

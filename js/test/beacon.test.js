@@ -43,9 +43,7 @@ test("no file of vectors goes untested", () => {
   const files = readdirSync(new URL("../../docs/vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
   assert.deepEqual(
     files.sort(),
-    [...Object.keys(verifiers), "draws", "receipt-lineage", "receipt-stamp", "stamp", "steps"]
-      .map((name) => `${name}.json`)
-      .sort(),
+    [...Object.keys(verifiers), "draws", "receipt-lineage", "registry", "steps"].map((name) => `${name}.json`).sort(),
   );
 });
 

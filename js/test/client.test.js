@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
-import { beforeEach, mock, test } from "node:test";
+import { mock, test } from "node:test";
 import { Chain, Client } from "tallyglass";
+import { elapse, simulateTime } from "./clock.js";
 import { lineageOf } from "./lineage.js";
 import { chainNamed, text, vectors } from "./vectors.js";
 
@@ -11,27 +12,7 @@ const seals = valid("seal").map((c) => c.input);
 const rounds = new Map(valid("round").map((c) => [JSON.parse(c.input).round, c.input]));
 rounds.set(2, JSON.stringify({ ...JSON.parse(transcript), dealers: undefined }));
 
-// Time is simulated: it passes only in elapse, so these tests measure the client's waits and not this machine.
-mock.method(performance, "now", () => Date.now());
-beforeEach(() => {
-  mock.timers.reset();
-  mock.timers.enable({ apis: ["setTimeout", "Date"], now: +chain.due(3) + 500 });
-});
-
-async function elapse(promise) {
-  const start = Date.now();
-  let outcome;
-  promise.then(
-    (value) => (outcome = { value }),
-    (error) => (outcome = { error }),
-  );
-  for (;;) {
-    for (let turn = 0; turn < 5; turn++) await new Promise(setImmediate);
-    if (outcome) return { ...outcome, took: Date.now() - start };
-    assert.ok(Date.now() - start < 120_000, "the call never ended");
-    mock.timers.tick(10);
-  }
-}
+simulateTime(+chain.due(3) + 500);
 
 const notYet = () => new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
 const documents = {

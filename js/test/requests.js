@@ -56,6 +56,7 @@ export function checkAsMembersDo(chain, height, bytes) {
     check(motion.lastRound > (height - 1) * roundsPerBlock, "step 8: expired");
     check(motion.remove.length + adding.length + lookahead_ms + timeout_ms > 0, "step 8: no change");
     check(lookahead_ms === 0 || lookahead_ms > roundsPerBlock * old.period_ms, "step 8: lookahead");
+    check(lookahead_ms < 128 * roundsPerBlock * old.period_ms, "step 8: a lookahead of half the window or more");
     for (const seat of adding) check(seat.term <= term, "step 8: term");
 
     const approving = motion.approvals.map(({ key }) => key);

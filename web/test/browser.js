@@ -49,7 +49,7 @@ export async function open(t, browser, url, { allowed = url, script, ...options 
 /** Waits until a part of the page shows a text. */
 export async function sees(page, selector, text) {
   try {
-    await page.locator(selector, { hasText: text }).first().waitFor({ timeout: 90_000 });
+    await page.locator(selector, { hasText: text }).first().waitFor({ timeout: 40_000 });
   } catch {
     assert.fail(`${selector} never showed ${text}. The page says:\n${await page.innerText("main")}`);
   }

@@ -8,9 +8,9 @@ import { after, before, describe, test } from "node:test";
 import { fileURLToPath } from "node:url";
 import { deflateSync, inflateSync } from "node:zlib";
 import { hash } from "../../js/dist/bytes.js";
-import { Client } from "../../js/dist/index.js";
+import { Client, closingTime } from "../../js/dist/index.js";
 import * as draw from "../../js/dist/draw/index.js";
-import { startDevnet } from "../../js/test/live/devnet.js";
+import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
 import { assertNothingIsGreen, inspect, launch, launchFirefox, open, sees, startLiar, tabTo } from "./browser.js";
 
 const PHONE = { viewport: { width: 360, height: 740 } };
@@ -45,23 +45,22 @@ function catchDownloads() {
 }
 
 /** A time as the form takes it, in the zone of the tests' browsers. */
-const inTokyo = (time) => new Date(time + 9 * 3_600_000).toISOString().slice(0, 19).replace(/:00$/, "");
-/** A closing time that is just past, so that a test need not wait for it. */
-const thisMinute = () => Date.now() - (Date.now() % 60_000);
+const inTokyo = (time) => new Date(+time + 9 * 3_600_000).toISOString().slice(0, 19).replace(/:00$/, "");
 
 /** Registers a claim whose method is unknown, which none of our tools would make. It returns the ID. */
 async function registerSenseless(client) {
   const { publicKey, privateKey } = generateKeyPairSync("ed25519");
   const claim = Buffer.alloc(192);
   claim.write(publicKey.export({ format: "jwk" }).x, "base64url");
-  claim.writeUint32BE(thisMinute() / 60_000, 32);
+  claim.writeUint32BE(lastMinute() / 60_000, 32);
   const signature = sign(null, hash("claim", Buffer.from(net.chain, "hex"), claim), privateKey);
   return (await client.register(Buffer.concat([claim, signature]).toString("hex"))).id;
 }
 
 let net, client;
 before(async () => {
-  net = await startDevnet("--members=4", "--mirrors=2", "--period=1s", "--rounds-per-epoch=1", "--epochs-per-block=3");
+  const quick = "--period 1s --rounds-per-epoch 1 --epochs-per-block 2 --lookahead 6s --timeout 1s".split(" ");
+  net = await startDevnet("--members=4", "--mirrors=2", ...quick);
   client = await Client.connect(net.chain, [net.mirrors[0].url]);
 });
 after(() => net?.stop());
@@ -123,7 +122,7 @@ function testsIn(brand, start) {
     });
 
     /** Makes a draw whose round is some seconds away, or else the earliest, and does not wait until it is registered. */
-    async function submit(page, title, { seconds, closes = thisMinute() } = {}) {
+    async function submit(page, title, { seconds, closes = lastMinute() } = {}) {
       await page.fill("#title", title);
       await page.selectOption("#closes", "");
       await page.fill("#closes-at", inTokyo(closes));
@@ -197,13 +196,14 @@ function testsIn(brand, start) {
         await tabTo(page, field);
         await keyboard.type(text);
       }
-      await tabTo(page, "#when");
-      await keyboard.press("End");
-      // The soonest closing time is up to a minute away, and the lookahead is shorter than that.
-      await page.fill(
-        "#at",
-        inTokyo(Math.max(+draw.soonestClosing(client.chain, Date.now() + 2000), Date.now() + 18_000)),
-      );
+      for (const [choice, field, time] of [
+        ["#closes", "#closes-at", lastMinute()],
+        ["#when", "#at", Date.now() + 30_000],
+      ]) {
+        await tabTo(page, choice);
+        await keyboard.press("End");
+        await page.fill(field, inTokyo(time));
+      }
       await tabTo(page, "#register");
       await keyboard.press("Enter");
       await sees(page, NEWEST, /it is inside the link.*spring-raffle-list.csv, which lacks your other columns/);
@@ -260,7 +260,7 @@ function testsIn(brand, start) {
       await loadSpreadsheet(page, 500);
       await retype(page, "#count", "2");
       await page.selectOption("#privacy", "private");
-      const { link } = await register(page, "Members’ prize", { seconds: 20 });
+      const { link } = await register(page, "Members’ prize", { seconds: 25 });
       await sees(page, NEWEST, "publish the file members-prize-proofs.json too");
       const proofs = await download(page, "-proofs.json");
       const text = await page.evaluate(() => saved["members-prize-proofs.json"].text());
@@ -299,10 +299,10 @@ function testsIn(brand, start) {
       await sees(entrant, "#verdict .good", "This draw checks out");
       assert.deepEqual(await drawn(entrant), winners);
       await entrant.setInputFiles("#list", onDisk("heavier.json", text.replace('"weight":1,', '"weight":2,')));
-      await sees(entrant, "#verdict .bad", "not the list");
+      await sees(entrant, "#verdict .bad", "a weight or the order differs");
       const friend = [0, 1, 2].map(nameOf).find((name) => !winners.includes(name));
       await check(withPart(named, "result", JSON.stringify({ winners: [friend, winners[1]] })), proofs);
-      await sees(entrant, "#verdict .bad", "The result in this link is false");
+      await sees(entrant, "#verdict .bad", "The result in this link or file is false");
       assert.deepEqual(await drawn(entrant), []);
 
       await page.click("#save-receipt");
@@ -358,7 +358,7 @@ function testsIn(brand, start) {
         { count: 1, min: 0, max: 9, distinct: false },
       ];
       const bets = Array.from({ length: 30 }, (_, i) => `ticket ${i}: 1 2 3 4 5 ${6 + i} + 7`).join("\n");
-      const terms = { title: "Lotto", method: "drums", drums, closes: new Date(thisMinute()) };
+      const terms = { title: "Lotto", method: "drums", drums, closes: lastMinute() };
       const id = draw.drawId(organiser.plan(client.chain, terms));
       const mirror = await startLiar(t, url, "/beacon/d");
       const page = await visit(t, `${mirror.url}/`, PHONE);
@@ -366,7 +366,7 @@ function testsIn(brand, start) {
       await lookUp(page, id.slice(0, 20) + (id[20] === "7" ? "8" : "7") + id.slice(21));
       await sees(page, "#published-trouble", "typing error");
       await lookUp(page, id);
-      await sees(page, "#verdict .plain", /Not registered yet.*up to/);
+      await sees(page, "#verdict .plain", /Not registered yet.*cannot be before/);
       await sees(page, "#draw-closes", inTokyo(+terms.closes).slice(-4));
       await look(page, "pending-phone");
 
@@ -408,7 +408,7 @@ function testsIn(brand, start) {
     });
 
     test("gives a cheating organiser one result for one ID or link", async (t) => {
-      const [page, closes] = [await visit(t, url), thisMinute()];
+      const [page, closes] = [await visit(t, url), lastMinute()];
       await loadSpreadsheet(page, 20);
       const spare = await submit(page, "Car, again", { closes });
       const announced = await register(page, "Car.", { closes });
@@ -475,6 +475,26 @@ function testsIn(brand, start) {
       await sees(await visit(t, link, { script }), "#verdict .good", "This draw checks out");
     });
 
+    test("closes as soon as possible unless told otherwise, and says what a later closing time needs", async (t) => {
+      const page = await visit(t, url);
+      await loadSpreadsheet(page, 20);
+      await page.fill("#title", "Soon");
+      const earliest = draw.soonestClosing(client.chain);
+      await page.click("#register");
+      await sees(page, NEWEST, "Soon");
+      const closes = closingTime((await newest(page)).id);
+      assert.ok(closes >= earliest && closes <= draw.soonestClosing(client.chain), closes.toJSON());
+      await page.selectOption("#closes", "3600");
+      await page.click("#register");
+      await sees(page, "#my-draws > :nth-child(2)", "Soon");
+      assert.ok(closingTime((await newest(page)).id) > Date.now() + 3_000_000);
+      await sees(page, `${NEWEST} .warn`, /Waiting for its closing time.*open between.*or the draw is void/);
+      await page.selectOption("#closes", "");
+      await page.fill("#closes-at", inTokyo(lastMinute() - 3_600_000));
+      await page.click("#register");
+      await sees(page, "#planning .bad", "too long ago");
+    });
+
     test("loses nothing if it is closed, and believes no mirror that accepts or refuses", async (t) => {
       const liar = await startLiar(t, url);
       const claims = () => liar.heard.filter(({ method }) => method === "POST").map(({ url }) => url);
@@ -482,9 +502,9 @@ function testsIn(brand, start) {
       await loadSpreadsheet(page, 20);
       liar.swallow = 410;
       const first = await submit(page, "Bicycle");
-      await sees(page, `${NEWEST} .busy`, /Sending it.*status 410.*keeps trying/);
+      await sees(page, `${NEWEST} [role=status]`, /Sending it.*status 410.*keeps trying/);
       liar.swallow = 202;
-      await sees(page, `${NEWEST} .busy`, /Waiting for the members to put it in a block.*in no block up to/);
+      await sees(page, `${NEWEST} [role=status]`, /Waiting for the members to put it in a block.*in no block up to/);
       await look(page, "waiting");
       assert.equal(new Set(claims()).size, 1, "every try sends the same claim");
       const [second, third] = [await submit(page, "Scooter"), await submit(page, "Skates")];
@@ -513,7 +533,7 @@ function testsIn(brand, start) {
 
     test("shows a visitor nothing that a lying mirror says", async (t) => {
       const organiser = draw.Organiser.generate();
-      const dice = { method: "integers", count: 9, range: { min: 1, max: 6 }, closes: new Date(thisMinute()) };
+      const dice = { method: "integers", count: 9, range: { min: 1, max: 6 }, closes: lastMinute() };
       const [plan, other] = ["ours", "other"].map((name) => organiser.plan(client.chain, { ...dice, name }));
       const id = draw.drawId(plan);
       const before = await client.stamp(id);

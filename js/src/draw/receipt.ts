@@ -145,7 +145,7 @@ function checkPublished(plan: Plan, trust: Trust, what: string): void {
 
 /** The checks of a plan that comes with no stamp. */
 export function checkAlone(plan: Plan, trust: PlanTrust, what: string): void {
-  if (trust.plan === undefined) throw new TypeError(`${what} needs the plan's hash, since an ID does not fix the list`);
+  check(trust.plan !== undefined, `${what} needs the plan's hash, since an ID does not fix the list`);
   checkPublished(plan, trust, what);
   checkChain(plan, trust.chain);
 }

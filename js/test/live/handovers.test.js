@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { test } from "node:test";
 import { Client } from "tallyglass";
 import * as draw from "tallyglass/draw";
-import { startDevnet } from "./devnet.js";
+import { lastMinute, startDevnet } from "./devnet.js";
 
 test("a client follows real members through a renewal, an arrival and a departure", { timeout: 240_000 }, async (t) => {
   const quick = "--period 100ms --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 4 --lookahead 2500ms".split(
@@ -29,14 +29,13 @@ test("a client follows real members through a renewal, an arrival and a departur
 
   // Go and TypeScript make the same receipt, with the same handovers in it.
   const go = (...args) => net.tallyglass("draw", ...args, `--chain=${net.chain}`).trim();
-  const hash = go("commit", `--url=${url}`, "--integers=3", "--max=9", "--in=10s");
-  const plan = draw.parsePlan(readFileSync(inDir("plan.json")));
-  const stamp = await client.stamp(draw.Organiser.load(readFileSync(inDir("organiser.key"))).claim("plan", plan));
-  assert.equal(stamp.committee, 3);
-  const receipt = draw.run(client.chain, plan, await client.wait(plan.round), undefined, { stamp });
+  const closes = lastMinute().toJSON();
+  const id = go("commit", `--url=${url}`, "--integers=3", "--max=9", `--closes=${closes}`);
+  const [plan, stamp] = [draw.parsePlan(readFileSync(inDir("plan.json"))), await client.finalStamp(id)];
+  const receipt = draw.run(client.chain, plan, await client.wait(stamp.round), undefined, { stamp });
   assert.equal(receipt.lineage.length, 3);
   writeFileSync(inDir("ours.json"), JSON.stringify(receipt));
-  go("verify", `--plan=${hash}`, "ours.json");
+  go("verify", `--draw=${id}`, "ours.json");
   go("run", `--url=${url}`, "plan.json");
-  assert.deepEqual(draw.verifyReceipt(readFileSync(inDir("receipt.json")), { chain: net.chain, plan: hash }), receipt);
+  assert.deepEqual(draw.verifyReceipt(readFileSync(inDir("receipt.json")), { chain: net.chain, draw: id }), receipt);
 });

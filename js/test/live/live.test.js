@@ -4,16 +4,18 @@ import { mkdirSync, readFileSync, symlinkSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { fileURLToPath } from "node:url";
 import { after, before, describe, test } from "node:test";
-import { Client, drawOf } from "tallyglass";
+import { Client } from "tallyglass";
 import * as draw from "tallyglass/draw";
-import { startDevnet } from "./devnet.js";
+import { lastMinute, startDevnet } from "./devnet.js";
+
+const QUICK = ["--epochs-per-block=1", "--lookahead=9s", "--timeout=1s"];
 
 describe("against a devnet", { timeout: 240_000 }, () => {
   let net, client, urls;
   const inDir = (name) => join(net.dir, name);
 
   before(async () => {
-    net = await startDevnet("--members=7", "--mirrors=2", "--rounds-per-epoch=3", "--period=1s");
+    net = await startDevnet("--members=7", "--mirrors=2", "--rounds-per-epoch=3", "--period=1s", ...QUICK);
     urls = net.mirrors.map(({ url }) => url);
     client = await Client.connect(net.chain, urls);
   });
@@ -41,25 +43,32 @@ describe("against a devnet", { timeout: 240_000 }, () => {
     writeFileSync(inDir("list.csv"), file);
     const go = (...args) => net.tallyglass("draw", ...args, "--entrants=list.csv");
     const from = [`--chain=${net.chain}`, `--url=${urls[0]}`];
-    const hash = go("commit", ...from, "--winners=20", "--alternates=5", "--in=14s", "--name=raffle").trim();
-
-    const theirs = draw.parsePlan(readFileSync(inDir("plan.json")));
-    const entrants = new draw.List(file, "csv");
-    const choice = { method: "winners", entrants, count: 20, alternates: 5, round: theirs.round };
-    const plan = draw.commit(client.chain, choice);
-    assert.equal(draw.planHash(plan), hash);
+    const closes = lastMinute();
+    const id = go(
+      "commit",
+      ...from,
+      "--winners=20",
+      "--alternates=5",
+      `--closes=${closes.toJSON()}`,
+      "--name=raffle",
+    ).trim();
 
     const organiser = draw.Organiser.load(readFileSync(inDir("organiser.key")));
-    const [stamp] = await client.stamps(organiser.key, "raffle");
-    assert.deepEqual(stamp.claim, organiser.claim("raffle", plan));
-    const second = organiser.claim("raffle", { ...plan, title: "Again" });
-    await assert.rejects(client.stamp(second), { code: "taken", first: stamp.claim });
+    const terms = { method: "winners", count: 20, alternates: 5, name: "raffle", closes };
+    const entrants = new draw.List(file, "csv");
+    const plan = organiser.plan(client.chain, { ...terms, entrants });
+    assert.deepEqual(plan, draw.parsePlan(readFileSync(inDir("plan.json"))));
+    const stamp = await client.register(organiser.sign(plan));
+    const second = organiser.plan(client.chain, { ...terms, entrants: new draw.List(file + "Friend,900,0\n", "csv") });
+    await assert.rejects(client.register(organiser.sign(second)), { code: "taken" });
 
-    const receipt = draw.run(client.chain, plan, await client.wait(plan.round), entrants, { stamp });
+    const receipt = draw.run(client.chain, plan, await client.wait(stamp.round), entrants, { stamp });
     writeFileSync(inDir("ours.json"), JSON.stringify(receipt));
-    go("verify", from[0], `--draw=${drawOf(stamp)}`, "ours.json");
+    go("verify", from[0], `--draw=${id}`, "ours.json");
     go("run", ...from, "plan.json");
-    const trust = { chain: net.chain, plan: hash };
+    const answer = await draw.find(client, id);
+    assert.deepEqual([answer.status, answer.outcome], ["drawn", {}]);
+    const trust = { chain: net.chain, draw: id, plan: answer.plan };
     assert.deepEqual(draw.verifyReceipt(readFileSync(inDir("receipt.json")), trust, file), receipt);
     const proof = draw.verifyEntry(go("prove", "--name=Zoë, 499", "plan.json"), trust);
     assert.deepEqual(proof, draw.proveEntry(plan, entrants, "Zoë, 499"));
@@ -75,7 +84,7 @@ describe("against a devnet", { timeout: 240_000 }, () => {
 
     const readme = readFileSync(inDir("node_modules/tallyglass/README.md"), "utf8");
     const example = [...readme.matchAll(/```js\n(.*?)```/gs)].map(([, code]) => code).join("\n");
-    writeFileSync(inDir("example.mjs"), example.replace("10 * 60_000", "9000"));
+    writeFileSync(inDir("example.mjs"), example.replace("count: 1,", `count: 1, closes: new Date(${+lastMinute()}),`));
     const printed = run(process.execPath, ["example.mjs"], net.dir, { CHAIN: net.chain, MIRROR: urls[0] });
     assert.match(printed, /^winner: (Ann|Bo|Cy)$/m);
   });

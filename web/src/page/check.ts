@@ -52,6 +52,11 @@ function actions({ plan, id, link, result, hidden, listMatches, format }: Report
   return [el("div.actions", ...buttons), ...(naming || [])];
 }
 
+/** Puts the boxes for files before a part of the page. If they are there already, they keep the focus. */
+function placeInputs(before: string): void {
+  if (byId("inputs").nextElementSibling !== byId(before)) byId(before).before(byId("inputs"));
+}
+
 /** What the reader of an ID sees in place of the general instructions. */
 function introduce({ id }: Address, { plan, rules, link, answer }: Partial<Report> = {}): void {
   fill(byId("draw-title"), name(plan?.title || "A draw"));
@@ -61,6 +66,7 @@ function introduce({ id }: Address, { plan, rules, link, answer }: Partial<Repor
   const isRegistered = answer?.status === "registered" || answer?.status === "drawn";
   const wantsList = isRegistered && rules?.entrants && (!link!.hasFile || link!.private);
   byId("list").parentElement!.hidden = !wantsList && !files.list;
+  placeInputs(rules && hasBets(rules) ? "other" : "outcome"); // a lotto's numbers need no file, so they come first
   if (!wantsList || files.list) return;
   const names = fileNames(id, plan);
   const named = plan && !hasBets(plan) && `${link!.private ? names.proofs : names.list}, from the organiser`;
@@ -189,7 +195,7 @@ function openDraw(address?: Address): void {
   document.body.classList.toggle("linked", !!open);
   byId("list").parentElement!.hidden = false;
   examine();
-  if (!open) return;
+  if (!open) return placeInputs("wait");
   introduce(open);
   byId("draw-title").focus();
   document.body.scrollIntoView();

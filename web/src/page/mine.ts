@@ -8,7 +8,7 @@ import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, save } from "./files.js";
 import { forget, keep, type Kept, keptDraws } from "./kept.js";
 import { Verifier } from "./verifier.js";
-import { duration, moment, number, sentence } from "./words.js";
+import { roughly, moment, number, sentence } from "./words.js";
 
 /** After this many blocks, a wait is no longer the usual one. */
 const USUAL_BLOCKS = 5;
@@ -39,7 +39,7 @@ function waiting(id: string, started: number, { height, accepted = 0, failure }:
     accepted > 0 ? "Waiting for the members to put it in a block…" : "Sending it to the members…",
     slow
       ? "This is taking longer than usual. This mirror may be dropping your plan, so open the link at another mirror too: change only what comes before /d/. "
-      : `That usually takes two blocks, or about ${duration(2 * block)}. `,
+      : `That usually takes two blocks, or about ${roughly(2 * block)}. `,
     height !== undefined && `It is in no block up to number ${number(height)}. `,
     failure && `${sentence(`the last try failed: ${failure.message}`)} This page keeps trying. `,
     `If you close this page, it goes on when you come back. You have until ${moment(lastChance)}.`,

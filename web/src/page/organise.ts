@@ -7,7 +7,7 @@ import { byId, type Child, fill, notice } from "./dom.js";
 import { organiserKey, startKey } from "./key.js";
 import { addDraw } from "./mine.js";
 import { loaded, startReading } from "./reading.js";
-import { duration, sentence } from "./words.js";
+import { roughly, sentence } from "./words.js";
 
 const input = (id: string) => byId<HTMLInputElement>(id);
 const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
@@ -37,7 +37,7 @@ function whatClosingMeans(): string {
     return `${rule} The plan is registered at about that time, so this page or the link must be open then.`;
   }
   const lookahead = beacon.info?.genesis.lookahead_ms ?? 0;
-  return `${rule} The soonest is at most ${duration(Math.max(lookahead, 60_000))} away, so be ready to publish.`;
+  return `${rule} The soonest is at most ${roughly(Math.max(lookahead, 60_000))} away, so be ready to publish.`;
 }
 
 function fitForm(): void {

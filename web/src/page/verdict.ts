@@ -101,8 +101,8 @@ function ofFiles(report: Report, known: Knowledge): Headline {
 /** An answer of "none yet" cannot be proved for the present, but only up to a time. */
 function notYet(asOf: Date): Headline {
   if (+asOf > Date.now()) {
-    const later = "If one is registered, its draw will be after that time. This page keeps looking.";
-    return ["plain", "Not registered yet", `No plan has this ID in the blocks for up to ${moment(+asOf)}. `, later];
+    const proved = `The chain has no plan for this ID so far, so its draw cannot be before ${moment(+asOf)}.`;
+    return ["plain", "Not registered yet", proved, " This page keeps looking."];
   }
   return [
     "warn",
@@ -117,7 +117,7 @@ function ofId(report: Report, known: Knowledge): Headline {
   const open = missing(report, known);
   const needsList = !listMatches && !!rules?.entrants && !hasBets(rules);
   const file = link!.private ? "file of proofs" : "list";
-  const addList = ` No server holds the ${file}. The organiser publishes it, as a file or inside a link: add it to see`;
+  const addList = ` No server holds the ${file}. The organiser publishes it, as a file or inside a link. Add it here to see`;
   switch (answer!.status) {
     case "pending":
       return [...notYet(answer!.asOf), open && ` ${open}`];

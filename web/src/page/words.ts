@@ -7,6 +7,12 @@ export const sentence = (text: string) => text[0].toUpperCase() + text.slice(1) 
 export const moment = (time: string | number) =>
   new Date(time).toLocaleString(undefined, { dateStyle: "long", timeStyle: "long" });
 
+/** A time to be waited, rounded up. */
+export const roughly = (milliseconds: number) =>
+  milliseconds < 60_000
+    ? counted(Math.ceil(milliseconds / 1000), "second")
+    : counted(Math.ceil(milliseconds / 60_000), "minute");
+
 export function duration(milliseconds: number): string {
   const units = [
     ["day", 86_400_000],

@@ -1,0 +1,197 @@
+import assert from "node:assert/strict";
+import { describe, test } from "node:test";
+import { inspect } from "node:util";
+import { Chain, Client, closingTime, parseId } from "tallyglass";
+import * as draw from "tallyglass/draw";
+import { rulesOf } from "../dist/draw/find.js";
+import { outcomeOf } from "../dist/draw/methods.js";
+import { readClaim } from "../dist/registry/claim.js";
+import { earliestRound, firstHeight, idBytes } from "../dist/registry/id.js";
+import { elapse, simulateTime } from "./clock.js";
+import { lineageOf } from "./lineage.js";
+import { vectors } from "./vectors.js";
+
+const all = vectors("registry");
+const named = (part, name) => all[part].find((item) => item.name === name);
+const bytes = (hex) => Buffer.from(hex, "hex");
+const organiser = draw.Organiser.load(all.organiser);
+
+function chainKnowing(handovers) {
+  const chain = Chain.restore(all.info, all.chain);
+  chain.extend(lineageOf(all.lineage.slice(0, handovers)));
+  return chain;
+}
+const chain = chainKnowing(all.lineage.length);
+const { params } = chain.lineage;
+const refusal = (error) => ({ code: error === "unknown committee" ? "unknown" : error });
+
+const checks = {
+  ids(c) {
+    if (c.error) return assert.throws(() => parseId(c.text), { code: "malformed" });
+    const id = idBytes(c.text);
+    assert.deepEqual(
+      [
+        Buffer.from(id),
+        parseId(c.text),
+        closingTime(c.text).toJSON(),
+        earliestRound(params, id),
+        firstHeight(params, id),
+      ],
+      [bytes(c.bytes), c.canonical, c.closes, c.earliest, c.first_height],
+    );
+  },
+  plans(c) {
+    const plan = draw.parsePlan(c.plan);
+    assert.deepEqual([draw.planHash(plan), draw.drawId(plan), organiser.sign(plan)], [c.plan_hash, c.id, c.signed]);
+    assert.ok(c.signed.startsWith(c.claim));
+    const { entrants, registration, version: _, chain: __, ...choices } = plan;
+    const { count, weight, root, ...layout } = entrants ?? {};
+    const { name, closes, wait } = registration;
+    const list = entrants && { count, weight, root, layout };
+    assert.deepEqual(organiser.plan(chain, { ...choices, entrants: list, name, closes: new Date(closes), wait }), plan);
+  },
+  bad_plans(c) {
+    assert.throws(() => draw.parsePlan(c.plan), refusal(c.error));
+  },
+  claims(c) {
+    const claim = readClaim(params.chain, bytes(c.claim));
+    if (c.senseless) assert.throws(() => rulesOf(claim), { code: "invalid" });
+    else assert.deepEqual(outcomeOf(rulesOf(claim), claim.hash, c.randomness, c.most), c.outcome);
+  },
+  stamps(c) {
+    const verify = () => chainKnowing(c.handovers).verifyStamp(c.id, bytes(c.stamp));
+    // Without a step, all that follows is out of place. A checker that reads on before it judges finds that first.
+    if (/block skipped|a late start/.test(c.name)) return assert.throws(verify, { code: /^(malformed|invalid)$/ });
+    if (c.error) return assert.throws(verify, refusal(c.error));
+    const { status, stamp, round, plan } = draw.answerOf(chain, verify());
+    assert.deepEqual([status, stamp.height, round, plan], [c.status, c.height, c.round, c.plan_hash]);
+  },
+  receipts(c) {
+    for (const trusted of [all.chain, chain]) {
+      const trust = { chain: trusted, draw: c.id, plan: c.plan_hash };
+      const verify = () =>
+        c.hidden ? draw.verifyHiddenReceipt(c.receipt, trust, c.hidden) : draw.verifyReceipt(c.receipt, trust, c.list);
+      if (c.verdict === "valid") assert.deepEqual(verify(), JSON.parse(c.receipt));
+      else assert.throws(verify, refusal(c.verdict));
+    }
+    if (c.verdict !== "valid" || c.hidden) return;
+    const receipt = JSON.parse(c.receipt);
+    const stamp = chain.verifyStamp(draw.drawId(receipt.plan), bytes(receipt.stamp));
+    assert.deepEqual(draw.run(chain, receipt.plan, receipt.round, c.list, { stamp }), receipt);
+    assert.throws(() => draw.run(chain, receipt.plan, receipt.round, c.list), /needs its stamp/);
+  },
+  proofs(c) {
+    const verify = () => draw.verifyEntry(c.proof, { chain, draw: c.id, plan: c.plan_hash });
+    if (c.verdict === "valid") verify();
+    else assert.throws(verify, refusal(c.verdict));
+  },
+};
+
+for (const part of Object.keys(all).filter((part) => !["chain", "info", "lineage", "organiser"].includes(part))) {
+  describe(part, () => all[part].forEach((c) => test(c.name, () => checks[part](c))));
+}
+
+test("an organiser's key is saved and loaded, and shows in no log", () => {
+  assert.equal(organiser.keyFile(), all.organiser);
+  const fresh = draw.Organiser.generate();
+  assert.equal(draw.Organiser.load(fresh.keyFile()).key, fresh.key);
+  assert.ok(!(inspect(fresh) + JSON.stringify(fresh)).includes(JSON.parse(fresh.keyFile()).seed));
+  assert.throws(() => draw.Organiser.load(all.organiser.replace(organiser.key, fresh.key)), /damaged/);
+  assert.throws(() => fresh.sign(draw.parsePlan(all.plans[0].plan)), /not one that this key/);
+});
+
+test("the soonest closing time is the last whole minute within a lookahead, but never one that has passed", () => {
+  const soonest = (lookahead_ms, now) => +draw.soonestClosing({ info: { genesis: { lookahead_ms } } }, now);
+  assert.deepEqual([soonest(570_000, 29_999), soonest(570_000, 30_000)], [540_000, 600_000]);
+  assert.deepEqual([soonest(6000, 0), soonest(6000, 59_999)], [60_000, 60_000]);
+});
+
+test("a list is recognised by its claim alone, however its columns were read", () => {
+  const table = Buffer.from("Lose;Nachname;Ort;Vorname\r\n2;Müller;Ulm;Zoë\r\n1;Wei;Bonn;Chen\r\n", "latin1");
+  const layout = { ...draw.guessLayout(table, "csv"), name_columns: ["Vorname", "Nachname"], weight_column: "Lose" };
+  const claimOf = (entrants) =>
+    readClaim(
+      params.chain,
+      bytes(organiser.sign(organiser.plan(chain, { method: "winners", count: 1, entrants }))).subarray(0, 192),
+    );
+  const claim = claimOf(new draw.List(table, layout));
+  assert.equal(draw.findList(claim, table).nameAt(0), "Zoë Müller");
+  assert.throws(
+    () => draw.findList(claim, Buffer.from(table).fill("V", table.indexOf("Wei"), table.indexOf("ei;"))),
+    /not the plan's/,
+  );
+  assert.throws(() => draw.findList(claim, "Ann\nBo\n"), { code: "unknown" });
+  assert.equal(draw.findList(claimOf(new draw.List("Ann\nBo\n")), "Ann\r\nBo").count, 2);
+});
+
+describe("a client", () => {
+  const receipt = JSON.parse(named("receipts", "a lotto, without its bets").receipt);
+  const [id, signed] = [draw.drawId(receipt.plan), organiser.sign(receipt.plan)];
+  const [older, pending] = ["before the ID's first block", "a full block and an empty one"].map((name) =>
+    named("stamps", name),
+  );
+  const block = params.roundsPerBlock * chain.period;
+  simulateTime(+chain.due(older.height * params.roundsPerBlock) - 1000);
+
+  /** Each server is a function from a method to a status and a stamp. */
+  function clientOf(...servers) {
+    const sent = [];
+    const fetch = async (address, { method }) => {
+      const { hostname, pathname, search } = new URL(address);
+      if (pathname.endsWith("/lineage")) return new Response(lineageOf(all.lineage));
+      if (method === "POST") sent.push({ server: +hostname.slice(1), search, at: Date.now() });
+      const [status, stamp] = servers[hostname.slice(1)](method);
+      return new Response(JSON.stringify({ status: "void", stamp }), { status });
+    };
+    const urls = servers.map((_, i) => `http://s${i}`);
+    return Object.assign(new Client(chainKnowing(0), urls, { fetch }), { sent });
+  }
+  const having = (stamp) => (method) => (method === "POST" ? [202] : [200, stamp]);
+
+  test("sends the same claim once a block, each time to another server, and believes none of them", async () => {
+    const refusing = (status) => () => [status];
+    let taken = 0;
+    const honest = (method) => (method === "POST" ? (taken++, [202]) : [200, taken < 2 ? older.stamp : receipt.stamp]);
+    const client = clientOf(having(older.stamp), refusing(409), refusing(410), honest);
+    const waits = [];
+    const { value } = await elapse(client.register(signed, { onWait: (waiting) => waits.push(waiting) }));
+    assert.equal(value.claim.hash, receipt.plan_hash);
+    assert.deepEqual(client.sent.map(({ server }) => server).slice(0, 8), [0, 1, 2, 3, 0, 1, 2, 3]);
+    assert.deepEqual(new Set(client.sent.map(({ search }) => search)), new Set([`?claim=${signed}`]));
+    const gaps = client.sent.slice(1, 3).map(({ at }, i) => at - client.sent[i].at);
+    assert.ok(gaps[0] >= block && gaps[0] < 2 * block && gaps[1] < block, `it waited ${gaps}`);
+    assert.deepEqual([waits[0].stamp.height, waits[0].accepted, waits[1].failure.error.status], [older.height, 1, 409]);
+  });
+
+  test("gives up only on a stamp that shows another plan, or none in the whole window", async () => {
+    const rival = organiser.sign({ ...receipt.plan, entrants: { ...receipt.plan.entrants, root: "11".repeat(32) } });
+    assert.equal((await elapse(clientOf(having(receipt.stamp)).register(rival))).error.code, "taken");
+    const missed = named("stamps", "the whole window");
+    // That stamp serves for any ID that falls between the same claims.
+    const lateAt = (name) =>
+      organiser.plan(chain, { method: "drums", drums: receipt.plan.drums, name, closes: closingTime(missed.id) });
+    let late;
+    for (let i = 0; !late; i++) {
+      assert.ok(i < 20_000, "no such ID was found");
+      try {
+        chain.verifyStamp(draw.drawId(lateAt(`${i}`)), bytes(missed.stamp));
+        late = organiser.sign(lateAt(`${i}`));
+      } catch {}
+    }
+    assert.equal((await elapse(clientOf(having(missed.stamp)).register(late))).error.code, "void");
+    const signal = AbortSignal.abort(new Error("enough"));
+    assert.equal((await elapse(clientOf(having(older.stamp)).register(signed, { signal }))).error.message, "enough");
+  });
+
+  test("takes a fresh answer of none yet, but asks every server after a stale one", async () => {
+    const found = async (id, ...servers) => (await elapse(draw.find(clientOf(...servers), id))).value;
+    assert.equal((await found(id, having(older.stamp), having(receipt.stamp))).status, "pending");
+    await elapse(new Promise((resolve) => setTimeout(resolve, 1000)));
+    const forger = having(receipt.stamp.replace(/..$/, "ff"));
+    assert.equal((await found(id, having(older.stamp), forger, having(receipt.stamp))).round, receipt.round.round);
+    await elapse(new Promise((resolve) => setTimeout(resolve, 3 * block)));
+    const { status, asOf } = await found(pending.id, having(older.stamp), having(pending.stamp), having(older.stamp));
+    assert.deepEqual([status, asOf], ["pending", chain.due(pending.height * params.roundsPerBlock)]);
+    assert.equal((await elapse(clientOf(forger).stamp(id))).error.code, "invalid");
+  });
+});
