@@ -38,20 +38,12 @@ const (
 
 const typeJSON = "application/json"
 
-// Config is what [Serve] needs. The fields after Listener are optional.
+// Config is what [Serve] needs. The fields after Evidence are optional.
 type Config struct {
 	Chain    *spec.Chain
 	Store    *store.Store
 	Pool     *pool.Pool // of that store
 	Listener net.Listener
-
-	// Limits apply to Listener. The zero value is [MirrorLimits].
-	Limits Limits
-	// Reserved is a second way in, for the operator's own mirrors. It shares no
-	// budget with Listener, so no flood there can shut them out.
-	Reserved net.Listener
-	// TLS is served on Listener.
-	TLS *tls.Config
 	// CaughtUp reports whether the store holds what the rest of the beacon does,
 	// which is also so during a halt. While it is false, "latest" and whatever
 	// is missing get 503. It is called for every such read, and must be cheap.
@@ -63,6 +55,14 @@ type Config struct {
 	// or nil. Any reader can have them called, so they must keep their answers.
 	Status   func() []byte
 	Evidence func(name string) []byte
+
+	// Limits apply to Listener. The zero value is [MirrorLimits].
+	Limits Limits
+	// Reserved is a second way in, for the operator's own mirrors. It shares no
+	// budget with Listener, so no flood there can shut them out.
+	Reserved net.Listener
+	// TLS is served on Listener.
+	TLS *tls.Config
 	// Page is served at /.
 	Page Page
 
@@ -104,15 +104,12 @@ func ChainPath(chain spec.Hash) string { return chainsPrefix + chain.String() }
 // Serve answers readers until ctx ends, and then returns nil. By then it has
 // closed its listeners and connections, and no longer uses the store.
 func Serve(ctx context.Context, c Config) error {
+	if c.CaughtUp == nil || c.OnReader == nil || c.Status == nil || c.Evidence == nil {
+		panic("api: a callback is missing")
+	}
 	c.Limits, c.Log = cmp.Or(c.Limits, MirrorLimits()), cmp.Or(c.Log, slog.Default())
 	if c.Now == nil {
 		c.Now = time.Now
-	}
-	if c.CaughtUp == nil {
-		c.CaughtUp = func() bool { return true }
-	}
-	if c.OnReader == nil {
-		c.OnReader = func() {}
 	}
 	c.Limits.Connections = fitFileLimit(c.Limits.Connections, c.Log)
 

@@ -14,17 +14,11 @@ var (
 )
 
 func (s *server) getStatus(req *request) error {
-	if s.Status == nil {
-		return errNoStatus
-	}
 	req.conn.Detach()
 	return s.sendFresh(req, s.Status(), errNoStatus)
 }
 
 func (s *server) getEvidence(req *request) error {
-	if s.Evidence == nil {
-		return errNoEvidence
-	}
 	req.conn.Detach()
 	return s.sendFresh(req, s.Evidence(string(req.name)), errNoEvidence)
 }

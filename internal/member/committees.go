@@ -163,7 +163,6 @@ func (s *Services) eraseOldKeys() error {
 			s.Log.Info("erased old node keys; destroy their backups too", "folder", folder)
 		}
 		s.roster.Remove(set)
-		s.reveal.Forget()
 	}
 	if len(s.roster.Sets()) == 0 {
 		s.Log.Info("this member holds no keys any more, and stops for good", "why", standing.Kind)

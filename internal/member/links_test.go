@@ -71,6 +71,7 @@ func linkPair(t *testing.T) *pair {
 	p.out = <-outs
 	p.peer = chaintest.Must(mesh.New(mesh.Config{
 		Chain: chain.Chain, Self: peer, Key: chain.Keys[peer].Link, MaxBulkMessage: 1 << 20, Log: quiet,
+		Linked: func(context.Context, int) {}, Answer: func([]byte) []byte { return nil },
 		Listener: chaintest.Must(net.Listen("tcp", "127.0.0.1:0")),
 		Dial: func(_ context.Context, to int) (net.Conn, error) {
 			if to != self {

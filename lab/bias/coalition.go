@@ -73,6 +73,7 @@ func newCoalition(a *attacker, listeners map[int]net.Listener, addresses []strin
 	for self, listener := range listeners {
 		m, err := mesh.New(mesh.Config{
 			Chain: a.Chain, Self: self, Key: a.keys[self].Link, Listener: listener, Dial: dial,
+			Linked: func(context.Context, int) {}, Answer: func([]byte) []byte { return nil },
 			UplinkMbit:     uplinkMbit,
 			MaxBulkMessage: member.MaxMessage(a.Chain), Deliver: c.deliverTo(self), Log: slog.New(slog.DiscardHandler),
 		})

@@ -122,6 +122,7 @@ func garbage(t *traitor) {
 		ctx, hangUp := context.WithTimeout(t.ctx, 2*t.Period())
 		raw := must(mesh.New(mesh.Config{
 			Chain: t.chain, Self: t.Self, Key: t.config.Keys.Link, Listener: must(net.Listen("tcp", "127.0.0.1:0")),
+			Linked: func(context.Context, int) {}, Answer: func([]byte) []byte { return nil },
 			MaxBulkMessage: limit, Log: slog.New(slog.DiscardHandler),
 			Deliver: func(context.Context, int, mesh.Lane, []byte) error { return nil },
 			Dial: func(ctx context.Context, member int) (net.Conn, error) {

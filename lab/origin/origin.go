@@ -100,7 +100,10 @@ func (o *Origin) Serve(ctx context.Context, dir string, l net.Listener, ready fu
 		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
-	c := api.Config{Chain: o.Chain, Store: s, Pool: pool.New(o.Chain, s, nil), Listener: l}
+	c := api.Config{
+		Chain: o.Chain, Store: s, Pool: pool.New(o.Chain, s, nil), Listener: l, CaughtUp: func() bool { return true },
+		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
+	}
 	group.Go(func() error { return api.Serve(ctx, c) })
 	group.Go(func() error {
 		for next := s.Head().Round + 1; ; next++ {

@@ -239,9 +239,6 @@ func (h *height) choose(g *gathering, members [][]byte) []int {
 }
 
 func (h *height) selectChanges() spec.Changes {
-	if h.Requests == nil {
-		return spec.Changes{}
-	}
 	motions, renewals := h.Requests()
 	return h.Committee.Select(h.number, motions, renewals)
 }

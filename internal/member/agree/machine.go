@@ -65,7 +65,7 @@ type Config struct {
 	Ordering  Ordering
 	// Order shuffles the members at a height, given the seed that [schedule.Schedule.Order] takes.
 	Order func(height uint64, seed []byte) schedule.Order
-	// Requests, if set, returns the changes that operators have asked for.
+	// Requests returns the changes that operators have asked for.
 	Requests func() ([]*spec.Motion, []spec.Renewal)
 	// Claims returns this member's offer: at most [registry.MaxOffer] claims that it wants
 	// in the block at a height, the most pressing first. It must not block.

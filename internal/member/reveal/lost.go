@@ -93,9 +93,11 @@ func (l *lostRounds) answerAskers(ctx context.Context) error {
 	for {
 		select {
 		case <-l.question:
+		case <-time.After(fetchFirst):
 		case <-ctx.Done():
 			return nil
 		}
+		l.forgetErased()
 		for _, peer := range l.askers() {
 			first := l.takeQuestion(peer)
 			if first == 0 {
@@ -125,10 +127,14 @@ func (l *lostRounds) takeQuestion(peer int) (first uint64) {
 	return first
 }
 
-func (l *lostRounds) forget() {
-	l.mu.Lock()
+// forgetErased drops the shares that were decrypted with keys which the member has erased since.
+func (l *lostRounds) forgetErased() {
+	if !l.mu.TryLock() {
+		return // an epoch is being decrypted, and the next call is a second away
+	}
 	defer l.mu.Unlock()
-	clear(l.epochs)
+	erased := func(number uint64, _ Epoch) bool { return !l.Roster.HasSeatIn(l.Chain.CommitteeAt(number)) }
+	maps.DeleteFunc(l.epochs, erased)
 }
 
 // ownShares returns this member's shares from a round to the end of its epoch, as far as they are opened.

@@ -39,9 +39,9 @@ type Config struct {
 	Now    func() time.Time
 	// Seed picks which peers are asked first.
 	Seed uint64
-	// OnWrongShare, if set, is told of a peer that sent a wrong share or opening.
+	// OnWrongShare is told of a peer that sent a wrong share or opening.
 	OnWrongShare func(peer int)
-	// OnShareHeardOf, if set, is told of each share that this member did not ask for, and that an opener says it got.
+	// OnShareHeardOf is told of each share that this member did not ask for, and that an opener says it got.
 	OnShareHeardOf func(peer int, round uint64)
 }
 
@@ -103,9 +103,6 @@ func (s *Service) NoteReader() {
 	default:
 	}
 }
-
-// Forget drops the shares that were decrypted for old rounds. Call it when keys are erased.
-func (s *Service) Forget() { s.lost.forget() }
 
 // Active is [Machine.Active].
 func (s *Service) Active() bool { return s.active.Load() }
@@ -178,12 +175,8 @@ func (s *Service) step(ctx context.Context, g *errgroup.Group) error {
 func (s *Service) newMachine(seat *roster.Seat, random *rand.Rand) *Machine {
 	m := NewMachine(seat.Committee, seat.Self, s.Next()-1, seat.Network(s.Net), random)
 	m.caughtUp = s.caughtUpAt.Load() >= 0
-	if s.OnWrongShare != nil {
-		m.onWrongShare = func(member int) { s.OnWrongShare(seat.Peer(member)) }
-	}
-	if s.OnShareHeardOf != nil {
-		m.onShareHeardOf = func(member int, round uint64) { s.OnShareHeardOf(seat.Peer(member), round) }
-	}
+	m.onWrongShare = func(member int) { s.OnWrongShare(seat.Peer(member)) }
+	m.onShareHeardOf = func(member int, round uint64) { s.OnShareHeardOf(seat.Peer(member), round) }
 	return m
 }
 

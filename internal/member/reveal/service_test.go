@@ -89,7 +89,7 @@ func (h *host) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	service := New(Config{
 		Chain: h.Chain, Roster: roster.New(keys.Set{Private: h.Keys[h.id]}), Store: h.store,
-		Net: h, Now: time.Now,
+		Net: h, Now: time.Now, OnWrongShare: func(int) {}, OnShareHeardOf: func(int, uint64) {},
 	})
 	h.set(service)
 	var running sync.WaitGroup
@@ -473,4 +473,19 @@ func TestAnEpochIsPreparedInTimeThoughTheBackgroundIsStuck(t *testing.T) {
 	if e, err := s.loadInTime(0); e == nil || err != nil {
 		t.Errorf("it was not prepared: %v", err)
 	}
+}
+
+func TestDecryptedSharesGoWithTheKeysThatDecryptedThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		c.startAll()
+		c.justAfter(4)
+		s := c.hosts[0].service
+		chaintest.Must(s.lost.ownShares(1))
+		s.Roster.Remove(s.Roster.Sets()[0])
+		time.Sleep(2 * fetchFirst)
+		if _, err := s.lost.ownShares(1); !errors.Is(err, errNoSeat) {
+			t.Errorf("without its keys, asking for its shares gives %v", err)
+		}
+	})
 }

@@ -73,6 +73,7 @@ func Start(t testing.TB, change ...func(*api.Config)) *Server {
 	c := api.Config{
 		Chain: Network().Chain, Store: s.Store, Pool: s.Pool, Listener: Listen(), Log: Quiet, Limits: api.MirrorLimits(),
 		Now: s.Now, CaughtUp: func() bool { return !s.Behind.Load() },
+		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
 	}
 	for _, f := range change {
 		f(&c)

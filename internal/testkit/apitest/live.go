@@ -39,7 +39,10 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	publish(network.RoundAt(time.Now()))
 	var wg sync.WaitGroup
 	wg.Go(func() { publish(last) })
-	c := api.Config{Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener}
+	c := api.Config{
+		Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener, CaughtUp: func() bool { return true },
+		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
+	}
 	network.TakeFrom(c.Pool.Offer)
 	wg.Go(func() { check(api.Serve(ctx, c)) })
 	return "http://" + listener.Addr().String(), func() {

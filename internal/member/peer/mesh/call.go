@@ -44,9 +44,6 @@ func (m *Mesh) Call(ctx context.Context, raw net.Conn, message []byte) ([]byte, 
 
 // answerCall charges the strangers' account for a call's bytes before it reads them, and for its work and answer.
 func (m *Mesh) answerCall(ctx context.Context, conn *tls.Conn) {
-	if m.Answer == nil {
-		return
-	}
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -17,7 +18,10 @@ import (
 
 // outsider is a member's key with no mesh running.
 func (w *wires) outsider(self int, log io.Writer) *Mesh {
-	return chaintest.Must(New(Config{Chain: four().Chain, Self: self, Key: four().Keys[self].Link, Dial: w.dial, Log: slog.New(slog.NewTextHandler(log, nil))}))
+	return chaintest.Must(New(Config{Chain: four().Chain, Self: self, Key: four().Keys[self].Link, Dial: w.dial, Log: slog.New(slog.NewTextHandler(log, nil)),
+		Deliver: func(context.Context, int, Lane, []byte) error { return nil },
+		Linked:  func(context.Context, int) {}, Answer: func([]byte) []byte { return nil },
+	}))
 }
 
 func TestBothEndsKnowThatTheGenesisDiffers(t *testing.T) {

@@ -77,7 +77,7 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, peer *peer, lane Lane)
 	}
 	l.sizeBuffers()
 	m.running.Go(func() { m.write(ctx, l); cancel() })
-	if lane == Fast && m.Linked != nil {
+	if lane == Fast {
 		m.Linked(ctx, peer.number)
 	}
 	err := m.read(ctx, l, peer)

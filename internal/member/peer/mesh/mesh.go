@@ -66,9 +66,9 @@ type Config struct {
 	// Deliver is called for one message of a link at a time, and keeps it. Its context carries the
 	// sender's account. It may block to slow the sender. An error silences the link for a moment.
 	Deliver func(ctx context.Context, from int, lane Lane, message []byte) error
-	// Linked, if set, is called whenever a fast lane comes up. It must not block.
+	// Linked is called whenever a fast lane comes up. It must not block.
 	Linked func(ctx context.Context, peer int)
-	// Answer, if set, answers a stranger's call. MaxCall bounds calls and their answers.
+	// Answer answers a stranger's call, or returns nil. MaxCall bounds calls and their answers.
 	Answer  func(message []byte) []byte
 	MaxCall int
 	Log     *slog.Logger
@@ -118,6 +118,9 @@ func (m *Mesh) limit(lane Lane) int {
 
 // Run keeps the links up until ctx ends, and then closes them and the listener.
 func (m *Mesh) Run(ctx context.Context) {
+	if m.Deliver == nil || m.Linked == nil || m.Answer == nil {
+		panic("mesh: a callback is missing")
+	}
 	defer m.running.Wait()
 	context.AfterFunc(ctx, func() { m.Listener.Close() })
 	m.running.Go(func() { m.dialPeers(ctx) })

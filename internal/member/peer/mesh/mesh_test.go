@@ -105,6 +105,7 @@ func (w *wires) start(chain *spec.Chain, self int, key ed25519.PrivateKey) end {
 	w.mu.Unlock()
 	cfg := Config{
 		Chain: chain, Self: self, Key: key, Listener: p, Dial: w.dial, MaxBulkMessage: 1 << 20, Log: slog.New(slog.DiscardHandler),
+		Linked: func(context.Context, int) {}, Answer: func([]byte) []byte { return nil },
 		Deliver: func(ctx context.Context, from int, _ Lane, message []byte) error {
 			select {
 			case got <- delivery{from, message}:

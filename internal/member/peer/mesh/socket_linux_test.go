@@ -22,6 +22,7 @@ func TestTheKernelHoldsLittleThatIsUnsentAndFindsADeadMachine(t *testing.T) {
 	for _, self := range []int{1, 0} {
 		meshes[self] = chaintest.Must(New(Config{
 			Chain: four().Chain, Self: self, Key: four().Keys[self].Link, MaxBulkMessage: 1,
+			Linked: func(context.Context, int) {}, Answer: func([]byte) []byte { return nil },
 			Log:      slog.New(slog.DiscardHandler),
 			Listener: chaintest.Must(net.Listen("tcp", "127.0.0.1:0")),
 			Deliver:  func(context.Context, int, Lane, []byte) error { signal(heard); return nil },
