@@ -2,8 +2,8 @@
 //
 // The wiring is the code that joins tested parts together: it fills in their settings, hands them each other's
 // callbacks, and starts them. A slip there breaks no rule of any part, so only a test of the whole can see it.
-// This tool drops one statement or field at a time, runs the tests that reach it, and compares the
-// pieces that survive with survivors.txt. Run it from the top of the tree:
+// This tool drops one statement or field at a time, runs those tests of its own package that reach it,
+// and compares the pieces that survive with survivors.txt. Run it from the top of the tree:
 //
 //	go run ./lab/wiring [-only REGEXP]
 //
@@ -29,8 +29,6 @@ var (
 	wiringFiles = []string{
 		"internal/member/*.go", "internal/mirror/*.go", "cmd/tallyglass/member.go", "cmd/tallyglass/mirror.go",
 	}
-	// judges are the packages whose tests run that code.
-	judges = []string{"internal/member", "internal/mirror", "lab/sim", "cmd/tallyglass"}
 
 	//go:embed survivors.txt
 	survivors string
@@ -65,7 +63,7 @@ func run(ctx context.Context) error {
 		return err
 	}
 	if *build != "" {
-		return source.build(ctx, *build, judges)
+		return source.build(ctx, *build)
 	}
 	dir := *prebuilt
 	if dir == "" {
@@ -73,17 +71,17 @@ func run(ctx context.Context) error {
 			return err
 		}
 		defer os.RemoveAll(dir)
-		if err := source.build(ctx, dir, judges); err != nil {
+		if err := source.build(ctx, dir); err != nil {
 			return err
 		}
-	}
-	tests, err := survey(ctx, dir, judges, *jobs)
-	if err != nil {
-		return err
 	}
 	pieces := slices.DeleteFunc(slices.Clone(source.pieces), func(p piece) bool {
 		return p.number%*parts != *part || !chosen.MatchString(p.name)
 	})
+	tests, err := survey(ctx, dir, packagesOf(pieces), *jobs)
+	if err != nil {
+		return err
+	}
 	explained, unexplained := listed(survivors), 0
 	for v := range tryAll(ctx, pieces, tests, *jobs) {
 		switch isListed := slices.Contains(explained, v.name); {

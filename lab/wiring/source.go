@@ -11,6 +11,7 @@ import (
 	"go/token"
 	"os"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"regexp"
 	"slices"
@@ -26,7 +27,17 @@ var switches string
 type piece struct {
 	number int    // from 1, since 0 drops nothing
 	name   string // has no line number, so that it outlasts edits nearby
+	pkg    string
 	line   int
+}
+
+func packagesOf(pieces []piece) (packages []string) {
+	for _, p := range pieces {
+		if !slices.Contains(packages, p.pkg) {
+			packages = append(packages, p.pkg)
+		}
+	}
+	return packages
 }
 
 // A source is the wiring with its switches.
@@ -173,7 +184,7 @@ func (f *file) addPiece(node ast.Node, what string) (number int) {
 	for n := 2; slices.ContainsFunc(f.pieces, func(p piece) bool { return p.name == name }); n++ {
 		name = fmt.Sprintf("%s #%d", base, n)
 	}
-	f.pieces = append(f.pieces, piece{len(f.pieces) + 1, name, f.positions.Position(node.Pos()).Line})
+	f.pieces = append(f.pieces, piece{len(f.pieces) + 1, name, path.Dir(f.path), f.positions.Position(node.Pos()).Line})
 	return len(f.pieces)
 }
 
@@ -187,7 +198,7 @@ func (f *file) offset(p token.Pos) int      { return f.positions.Position(p).Off
 func (f *file) textOf(node ast.Node) string { return f.text[f.offset(node.Pos()):f.offset(node.End())] }
 
 // build makes each package's test program in dir. The tree itself is not changed.
-func (s *source) build(ctx context.Context, dir string, packages []string) error {
+func (s *source) build(ctx context.Context, dir string) error {
 	scratch, err := os.MkdirTemp("", "wiring")
 	if err != nil {
 		return err
@@ -205,7 +216,7 @@ func (s *source) build(ctx context.Context, dir string, packages []string) error
 	if err := os.WriteFile(overlay, data, 0o600); err != nil {
 		return err
 	}
-	for _, pkg := range packages {
+	for _, pkg := range packagesOf(s.pieces) {
 		cmd := exec.CommandContext(ctx, "go", "test", "-c", "-vet=off", "-ldflags=-s", "-overlay", overlay,
 			"-o", programOf(dir, pkg), "./"+pkg)
 		if out, err := cmd.CombinedOutput(); err != nil {

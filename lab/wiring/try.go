@@ -120,7 +120,7 @@ func tryAll(ctx context.Context, pieces []piece, tests []*test, jobs int) <-chan
 func try(ctx context.Context, p piece, tests []*test) verdict {
 	v := verdict{piece: p}
 	for _, t := range tests {
-		if !t.reaches[p.number] {
+		if t.pkg != p.pkg || !t.reaches[p.number] {
 			continue
 		}
 		v.reachedBy++

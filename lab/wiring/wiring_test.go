@@ -32,7 +32,7 @@ func TestOnlyWhatNoTestChecksSurvives(t *testing.T) {
 	}
 	source, err := readSource([]string{"p/*.go"})
 	if err == nil {
-		err = source.build(t.Context(), ".", []string{"p"})
+		err = source.build(t.Context(), ".")
 	}
 	if err != nil {
 		t.Fatal(err)
