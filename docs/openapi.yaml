@@ -147,19 +147,6 @@ paths:
         "404": {$ref: "#/components/responses/NotYet"}
         "410": {$ref: "#/components/responses/Gone"}
         <<: *common
-  /v1/epochs/{epoch}/commitments:
-    get:
-      operationId: commitments
-      summary: An epoch's commitments, once its block is certified
-      parameters: *ofEpoch
-      responses:
-        "200":
-          description: The commitments, end to end.
-          headers: *cached
-          content:
-            application/octet-stream: *binary
-        "404": {$ref: "#/components/responses/NotYet"}
-        <<: *common
   /v1/epochs/{epoch}/seal:
     get:
       operationId: seal
@@ -176,36 +163,27 @@ paths:
             application/octet-stream: *binary
         "404": {$ref: "#/components/responses/NotYet"}
         <<: *common
-  /v1/seals:
+  /v1/history/{part}/{first}/{end}:
     get:
-      operationId: seals
-      summary: Seals in bulk, by height, for mirrors
+      operationId: history
+      summary: Records in bulk, for mirrors, restores and audits
+      description: |
+        Of the records from `first` up to but not including `end`, it gives the newest run that the server holds, in at
+        most 1 MiB or one record. Without `wait` it answers at once, with no records if it has none. With `wait` it first
+        waits for the record `first` to exist. SPEC.md has the form of each part.
       parameters:
-        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/Number"}}
-        - name: count
-          in: query
-          description: By default and at most, as many of the largest committee's as fit in 2 MiB, but from 1 to 256.
-          schema: {type: integer, minimum: 1, maximum: 256}
+        - name: part
+          in: path
+          required: true
+          schema: {type: string, enum: [seals, openings, commitments, shares, claims, blocks]}
+        - {name: first, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
+        - {name: end, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - $ref: "#/components/parameters/wait"
       responses:
         "200":
-          description: One seal or more, end to end, and all of one length.
-          headers: *cached
-          content:
-            application/octet-stream: *binary
-        "404": {$ref: "#/components/responses/NotYet"}
-        <<: *common
-  /v1/openings:
-    get:
-      operationId: openings
-      summary: Openings in bulk, by round, for holders of the seals
-      parameters:
-        - {name: from, in: query, required: true, schema: {$ref: "#/components/schemas/Number"}}
-        - {name: count, in: query, schema: {type: integer, minimum: 1, maximum: 16384, default: 16384}}
-        - $ref: "#/components/parameters/wait"
-      responses:
-        "200":
-          description: One opening or more, 48 bytes each.
+          description: |
+            A number in eight bytes, and then the records from that number on, end to end. If there are no
+            records, the server lacks everything from that number up to `end`.
           headers: *cached
           content:
             application/octet-stream: *binary
@@ -240,37 +218,6 @@ paths:
                 properties:
                   handovers: {type: array, items: {$ref: "#/components/schemas/Hex"}}
                   total: {type: integer, minimum: 0}
-        <<: *common
-  /v1/holdings:
-    get:
-      operationId: holdings
-      summary: Which records this server holds, so that a mirror knows what to ask it for. It cannot be verified.
-      responses:
-        "200":
-          description: |
-            Spans of numbers, oldest first, each as its first and last. Seals are
-            numbered by height, openings by round, and the other two by epoch.
-          headers: *cached
-          content:
-            application/json:
-              schema:
-                type: object
-                required: [seals, openings, commitments, shares]
-                additionalProperties:
-                  type: array
-                  items: {type: array, minItems: 2, maxItems: 2, items: {type: integer, minimum: 0}}
-        <<: *common
-  /v1/tip:
-    get:
-      operationId: tip
-      summary: The newest block that is certified but not yet sealed, for mirrors to keep
-      responses:
-        "200":
-          description: Its epochs, end to end, and then its record of claims. Their certificates differ between servers, and never enter a round.
-          headers: *cached
-          content:
-            application/octet-stream: *binary
-        "404": {$ref: "#/components/responses/NotYet"}
         <<: *common
   /v1/draws:
     post:

@@ -52,6 +52,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Sharing a mirror fairly](sharing-a-mirror.md) (version 2)
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
+- [One fetcher, which measures its link](one-fetcher.md) (version 3)
 - [Refilling mirrors and members from servers that are not trusted](refilling-from-mirrors.md) (version 2)
 - [Shielding members from readers](shielding-members.md)
 

@@ -45,7 +45,7 @@ func TestDevnet(t *testing.T) {
 
 	first.interrupt()
 	for _, p := range append(net.Members, net.Mirrors...) {
-		if fetch(ctx, p.URL+"/v1/info") != "" {
+		if fetchFrom(ctx, p.URL+"/v1/info") != "" {
 			t.Errorf("%s outlived Ctrl-C", p.Argv)
 		}
 	}
@@ -65,7 +65,7 @@ func TestDevnet(t *testing.T) {
 	}
 	second.Process.Kill()
 	for _, p := range append(net.Members, net.Mirrors...) {
-		until(ctx, t, "the end of a killed devnet's child", func() bool { return fetch(ctx, p.URL+"/v1/info") == "" })
+		until(ctx, t, "the end of a killed devnet's child", func() bool { return fetchFrom(ctx, p.URL+"/v1/info") == "" })
 	}
 }
 
@@ -120,7 +120,7 @@ func sameEverywhere(ctx context.Context, t *testing.T, net *devnet.Manifest, rou
 	t.Helper()
 	for _, p := range append(net.Members, net.Mirrors...) {
 		url, body := fmt.Sprintf("%s/v1/rounds/%d?wait=5s", p.URL, round), ""
-		until(ctx, t, url, func() bool { body = fetch(ctx, url); return body != "" })
+		until(ctx, t, url, func() bool { body = fetchFrom(ctx, url); return body != "" })
 		if form != "" && body != form {
 			t.Fatalf("%s gave\n%sand another gave\n%s", url, body, form)
 		}
@@ -139,7 +139,7 @@ func until(ctx context.Context, t *testing.T, what string, done func() bool) {
 }
 
 // fetch returns the body of a good answer, or nothing.
-func fetch(ctx context.Context, url string) string {
+func fetchFrom(ctx context.Context, url string) string {
 	response, err := http.DefaultClient.Do(chaintest.Must(http.NewRequestWithContext(ctx, http.MethodGet, url, nil)))
 	if err != nil {
 		return ""

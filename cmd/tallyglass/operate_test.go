@@ -65,7 +65,7 @@ func (o *operator) run(args ...string) (string, error) {
 func (o *operator) margin(p *devnet.Process, want int) (r status.Report) {
 	o.Helper()
 	until(o.ctx, o.T, fmt.Sprint("a margin of ", want), func() bool {
-		r, _ = status.Parse([]byte(fetch(o.ctx, p.URL+"/v1/status")))
+		r, _ = status.Parse([]byte(fetchFrom(o.ctx, p.URL+"/v1/status")))
 		return r.Quorum > 0 && r.Margin == want
 	})
 	if out, err := o.run("status", "--url", p.URL, "--json"); err != nil || !strings.Contains(out, `"margin":`) {
@@ -80,12 +80,12 @@ func (o *operator) checkPortsArePrivate() {
 	member, mirror := o.Members[0], o.Mirrors[0]
 	for _, path := range []string{"/metrics", "/debug/pprof/", "/debug/pprof/goroutine?debug=1"} {
 		for _, p := range []*devnet.Process{member, mirror} {
-			if fetch(o.ctx, "http://"+flag(p, "--metrics")+path) == "" {
+			if fetchFrom(o.ctx, "http://"+flag(p, "--metrics")+path) == "" {
 				o.Errorf("a %s's private port lacks %s", p.Argv[1], path)
 			}
 		}
 		for _, address := range []string{flag(member, "--listen"), flag(member, "--http"), flag(member, "--reserved-http"), flag(mirror, "--http")} {
-			if fetch(o.ctx, "http://"+address+path) != "" {
+			if fetchFrom(o.ctx, "http://"+address+path) != "" {
 				o.Errorf("%s serves %s", address, path)
 			}
 		}
@@ -132,7 +132,7 @@ func (o *operator) checkMetrics() {
 	}
 	var pages []string
 	until(o.ctx, o.T, "a clock's error", func() bool {
-		pages = []string{fetch(o.ctx, o.Members[0].MetricsURL), fetch(o.ctx, o.Mirrors[0].MetricsURL)}
+		pages = []string{fetchFrom(o.ctx, o.Members[0].MetricsURL), fetchFrom(o.ctx, o.Mirrors[0].MetricsURL)}
 		return strings.Contains(pages[0], "tallyglass_clock_error_seconds") && pages[1] != ""
 	})
 	served := strings.Join(pages, "")

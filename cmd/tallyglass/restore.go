@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/internal/mirror/download"
+	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -96,16 +96,17 @@ func (f *restoreFlags) run(cmd *cobra.Command) (err error) {
 	}
 	defer func() { err = errors.Join(err, history.Close()) }()
 
-	copier := download.New(download.Config{
-		Chain: chain, Store: history, Servers: servers, Cores: runtime.GOMAXPROCS(0), Failed: download.WarnOf(log),
+	fetcher := fetch.New(fetch.Config{
+		Chain: chain, Store: history, Servers: servers, Cores: runtime.GOMAXPROCS(0),
+		Log: log, Failed: fetch.WarnOf(log),
 	})
-	if err := copier.Restore(cmd.Context(), f.recent, log); err != nil {
-		return explainRestore(copier, err)
+	if err := fetcher.Restore(cmd.Context(), f.recent); err != nil {
+		return explainRestore(fetcher, err)
 	}
 	out := cmd.OutOrStdout()
 	head := history.Head()
 	fmt.Fprintf(out, "chain       %v\nnewest      round %d, and block %d\n", chain.Hash(), head.Round, head.Certified)
-	if lacking := copier.Lacking(); lacking != "" {
+	if lacking := fetcher.Lacking(); lacking != "" {
 		fmt.Fprintln(out, "missing    ", lacking)
 		_, err = fmt.Fprintln(out, "next        start the member with --restore-from, to fetch those as it runs")
 	} else {
@@ -126,21 +127,21 @@ func (f *restoreFlags) open(chain *spec.Chain, log *slog.Logger) (*store.Store, 
 	return history, err
 }
 
-func explainRestore(copier *download.Copier, err error) error {
+func explainRestore(fetcher *fetch.Fetcher, err error) error {
 	var why string
 	switch {
 	case errors.Is(err, context.Canceled):
 		why = "it was interrupted; run it again to go on"
-	case errors.As(err, new(download.Incomplete)):
+	case errors.As(err, new(fetch.Incomplete)):
 		why = err.Error() + "; run it again with another --from"
 	default:
 		return err
 	}
 	member := "the member can take part with what was restored"
-	if !copier.HasRecent() {
+	if !fetcher.HasRecent() {
 		member = "the member lacks recent blocks, and needs them from another member or mirror"
 	}
-	explained := fmt.Errorf("still missing: %s; %s; %s", cmp.Or(copier.Lacking(), "nothing known"), why, member)
+	explained := fmt.Errorf("still missing: %s; %s; %s", cmp.Or(fetcher.Lacking(), "nothing known"), why, member)
 	if refused(err) {
 		return invalid{explained}
 	}

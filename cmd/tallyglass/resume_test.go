@@ -35,7 +35,7 @@ func TestEveryRecordIsLost(t *testing.T) {
 		t.Helper()
 		until(ctx, t, what, func() bool {
 			var err error
-			r, err = status.Parse([]byte(fetch(ctx, p.URL+"/v1/status")))
+			r, err = status.Parse([]byte(fetchFrom(ctx, p.URL+"/v1/status")))
 			return err == nil && holds(r)
 		})
 		return r

@@ -224,7 +224,7 @@ func (b *realBeacon) awaitView(s *site, what string, holds func(status.Report) b
 	b.Helper()
 	until(b.ctx, b.T, what, func() bool {
 		var err error
-		r, err = status.Parse([]byte(fetch(b.ctx, "http://"+s.http+"/v1/status")))
+		r, err = status.Parse([]byte(fetchFrom(b.ctx, "http://"+s.http+"/v1/status")))
 		return err == nil && len(r.Committees) > 0 && holds(r)
 	})
 	return r

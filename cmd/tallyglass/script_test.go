@@ -55,6 +55,8 @@ func TestScripts(t *testing.T) {
 	liar := relay(t, halted, func(path string, body []byte) []byte {
 		if strings.HasSuffix(path, "/epochs/0/shares") {
 			body[len(body)-1] ^= 1
+		} else if strings.Contains(path, "/history/shares/0/") {
+			body[8] ^= 1 // the first byte of the first record
 		}
 		return body
 	})

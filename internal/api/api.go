@@ -27,10 +27,8 @@ import (
 
 // Bounds that clients can rely on.
 const (
-	MaxWait     = time.Minute // of ?wait=
-	MaxRounds   = 1000        // in a range
-	MaxOpenings = 16384       // in one answer
-	MaxSeals    = 256         // in one answer; fewer if they pass maxSealBytes
+	MaxWait   = time.Minute // of ?wait=
+	MaxRounds = 1000        // in a range
 
 	// Binary is the media type that selects a document's binary form.
 	Binary = "application/octet-stream"

@@ -87,10 +87,10 @@ func TestEveryDocument(t *testing.T) {
 		{"/v1/rounds?from=6&count=2", forever, list, slices.Concat(round(6).Bytes(), round(7).Bytes())},
 		{"/v1/rounds?from=6&count=3", "no-cache", list, slices.Concat(round(6).Bytes(), round(7).Bytes())},
 		{"/v1/epochs/3/shares", forever, network.SharesJSON(shares), slices.Concat(shares.Commitments, shares.Encrypted)},
-		{"/v1/epochs/3/commitments", forever, shares.Commitments, shares.Commitments},
+		{"/v1/history/commitments/3/4", "no-cache", recordsFrom(3, shares.Commitments), recordsFrom(3, shares.Commitments)},
 		{"/v1/epochs/3/seal", forever, seal.JSON(), seal.Bytes()},
-		{"/v1/seals?from=2", "no-cache", seal.Bytes(), seal.Bytes()},
-		{"/v1/openings?from=6&count=2", forever, openings, openings},
+		{"/v1/history/seals/2/9", "no-cache", recordsFrom(2, seal.Bytes()), recordsFrom(2, seal.Bytes())},
+		{"/v1/history/openings/6/8", "no-cache", recordsFrom(6, openings), recordsFrom(6, openings)},
 	} {
 		for accept, want := range map[string][]byte{
 			"*/*": c.json, api.Binary + ";q=0.5, application/json": c.json,
@@ -148,9 +148,11 @@ func TestWrongRequests(t *testing.T) {
 			"/v1/rounds/1?wait=1h", "/v1/rounds/1?wait=-1s", "/v1/rounds/1?wait=30", "/v1/rounds/1?wait=1s&wait=1s",
 			"/v1/rounds/latest?_=123", "/v1/info?wait=1s", "/healthz?_=1", "/v1/rounds", "/v1/rounds?from=1&count=1001", "/v1/rounds?from=1&count=0",
 			"/v1/rounds?from=9007199254740991", "/v1/rounds?at=noon", "/v1/rounds?at=1999-01-01T00:00:00Z", "/v1/rounds?from=1&at=2030-01-01T00:00:00Z",
-			"/v1/openings?from=1&count=16385", "/v1/seals?from=1&count=257", "/v1/stream?from=9007199254740991",
+			"/v1/history/openings/2/1", "/v1/history/seals/01/2", "/v1/history/seals/1/2/3",
+			"/v1/history/seals/9007199254740991/9007199254740991?wait=1s", "/v1/stream?from=9007199254740991",
 		},
-		404: {"/", "/metrics", "/debug/pprof/", "/v1/epochs/0/secrets", "/v1/rounds/1000", "/v1/epochs/4/shares", "/v1/seals?from=2"},
+		404: {"/", "/metrics", "/debug/pprof/", "/v1/epochs/0/secrets", "/v1/rounds/1000", "/v1/epochs/4/shares", "/v1/history/seals/2/3?wait=0s",
+			"/v1/history/secrets/1/2", "/v1/history/seals/1"},
 	} {
 		for _, path := range paths {
 			a := get(s.URL + path)
@@ -262,12 +264,13 @@ func TestSharesWaitUntilTheirBlockIsCertified(t *testing.T) {
 		t.Fatal(err)
 	}
 	expect(t, "decided shares", get(s.URL+"/v1/epochs/0/shares"), 404, nil)
-	waiter := later(s.URL + "/v1/seals?from=1&wait=30s")
+	waiter := later(s.URL + "/v1/history/seals/1/2?wait=30s")
 	s.await("waiting", 1)
 	s.Seal(1)
-	expect(t, "the seal", <-waiter, 200, network.Seal(1).Bytes())
+	expect(t, "the seal", <-waiter, 200, recordsFrom(1, network.Seal(1).Bytes()))
 	expect(t, "sealed shares", get(s.URL+"/v1/epochs/0/shares"), 200, nil)
-	expect(t, "a sealed round", get(s.URL+"/v1/openings?from=1"), 404, nil)
+	expect(t, "a sealed round", get(s.URL+"/v1/history/openings/1/2?wait=0s"), 404, nil)
+	expect(t, "a sealed round", get(s.URL+"/v1/history/openings/1/2"), 200, recordsFrom(0))
 }
 
 // events opens a stream, and returns a function that expects its next event.

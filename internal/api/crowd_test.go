@@ -25,7 +25,7 @@ func dialFrom(t *testing.T, address, url string) net.Conn {
 }
 
 func TestOneAddressCannotHoldEveryConnection(t *testing.T) {
-	for _, path := range []string{"rounds/2?wait=60s", "rounds/9?wait=60s", "seals?from=9&wait=60s", "stream?from=2"} {
+	for _, path := range []string{"rounds/2?wait=60s", "rounds/9?wait=60s", "history/seals/9/99?wait=60s", "stream?from=2"} {
 		s := start(t, func(c *api.Config) { c.Limits.Connections = 6 })
 		s.Open(1)
 		var hog net.Conn

@@ -6,16 +6,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api/httpd"
-	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )
-
-const maxSealBytes = 2 << 20
-
-// SealsPerAnswer returns the greatest count that /v1/seals takes on a chain.
-func SealsPerAnswer(c *spec.Chain) uint64 {
-	return uint64(min(MaxSeals, max(1, maxSealBytes/c.MaxSealSize())))
-}
 
 func (s *server) getSeal(req *request) error {
 	epoch, err := s.awaitEpoch(req, sealed)
@@ -30,16 +22,6 @@ func (s *server) getSeal(req *request) error {
 		Urgent: s.Chain.RoundsThrough(height) >= s.Store.Head().Round,
 		Render: func() (*httpd.Document, error) { return s.renderSeal(epoch, binary) },
 	}
-	return req.conn.SendShared(req.queue(), shared, req.caching(true))
-}
-
-func (s *server) getCommitments(req *request) error {
-	epoch, err := s.awaitEpoch(req, certified)
-	if err != nil {
-		return err
-	}
-	render := func() (*httpd.Document, error) { return s.renderCommitments(epoch) }
-	shared := httpd.SharedBody{Kind: "commitments", Number: epoch, Render: render}
 	return req.conn.SendShared(req.queue(), shared, req.caching(true))
 }
 
@@ -93,15 +75,6 @@ func (s *server) renderSeal(epoch uint64, binary bool) (*httpd.Document, error) 
 	return httpd.NewDocument(seal.JSON(), typeJSON), nil
 }
 
-// renderCommitments has only a binary form: a transcript is the readable one.
-func (s *server) renderCommitments(epoch uint64) (*httpd.Document, error) {
-	commitments, err := s.Store.Commitments(epoch)
-	if err != nil {
-		return nil, err
-	}
-	return httpd.NewDocument(commitments, Binary), nil
-}
-
 func (s *server) renderShares(epoch uint64, binary bool) (*httpd.Document, error) {
 	shares, err := s.Store.Shares(epoch)
 	if err != nil {
@@ -110,73 +83,4 @@ func (s *server) renderShares(epoch uint64, binary bool) (*httpd.Document, error
 		return httpd.NewDocument(slices.Concat(shares.Commitments, shares.Encrypted), Binary), nil
 	}
 	return httpd.NewDocument(s.Chain.SharesJSON(shares), typeJSON), nil
-}
-
-// getSeals serves mirrors seals by height, in bulk and as soon as they exist.
-func (s *server) getSeals(req *request) error {
-	q := req.query
-	most := SealsPerAnswer(s.Chain)
-	last, err := q.span(s.Chain.HeightOf(s.Chain.EpochOf(s.Chain.LastRound())), most, most)
-	if err != nil {
-		return err
-	}
-	if err := s.awaitBlock(req, sealed, q.from, q.wait); err != nil {
-		return err
-	}
-	last, caching, err := req.clipToOneSize(q.from, last, s.Store.Held(store.Seals), s.Chain.SealSizeAt)
-	if err != nil {
-		return err
-	}
-	seals := binaryRange(q.from, last, s.Chain.SealSizeAt(q.from), s.appendSeals)
-	if q.from < s.Store.Head().Sealed {
-		return req.conn.SendRange(req.queue(), seals, caching)
-	}
-	// Without the newest seal the mirrors below this server would stop, so a
-	// queue of large reads must not be able to hold it up.
-	return req.conn.SendRangeAtOnce(seals, caching)
-}
-
-func (s *server) appendSeals(b []byte, first, last uint64) ([]byte, error) {
-	for height := first; height <= last; height++ {
-		seal, err := s.Store.Seal(height)
-		if err != nil {
-			return nil, err
-		}
-		b = append(b, seal.Bytes()...)
-	}
-	return b, nil
-}
-
-// fewOpenings are sent without queueing behind large reads: that is how the
-// newest round reaches the mirrors below this server.
-const fewOpenings = 64
-
-// getOpenings serves all that a holder of the seals lacks: 48 bytes a round.
-func (s *server) getOpenings(req *request) error {
-	q := req.query
-	last, err := q.span(s.Chain.LastRound(), MaxOpenings, MaxOpenings)
-	if err != nil {
-		return err
-	}
-	if err := s.awaitRound(req, q.from); err != nil {
-		return err
-	}
-	last, caching, err := req.clip(q.from, last, s.Store.Held(store.Openings))
-	if err != nil {
-		return err
-	}
-	openings := binaryRange(q.from, last, len(spec.Opening{}), s.appendOpenings)
-	if s.Store.Head().Round-q.from >= fewOpenings {
-		return req.conn.SendRange(req.queue(), openings, caching)
-	}
-	return req.conn.SendRangeAtOnce(openings, caching)
-}
-
-func (s *server) appendOpenings(b []byte, first, last uint64) ([]byte, error) {
-	openings, err := s.Store.Openings(first, last)
-	b = slices.Grow(b, len(openings)*len(spec.Opening{}))
-	for _, opening := range openings {
-		b = append(b, opening[:]...)
-	}
-	return b, err
 }

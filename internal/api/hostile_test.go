@@ -75,7 +75,7 @@ func TestAClientThatHangsUpFreesItsPlace(t *testing.T) {
 	s.Open(1)
 	patient := dial(t, s.URL)
 	request(patient, "/v1/rounds/2?wait=60s")
-	for _, path := range []string{"rounds/2?wait=60s", "rounds/9?wait=60s", "openings?from=2&wait=60s", "seals?from=9&wait=60s", "stream?from=2"} {
+	for _, path := range []string{"rounds/2?wait=60s", "rounds/9?wait=60s", "history/openings/2/99?wait=60s", "history/seals/9/99?wait=60s", "stream?from=2"} {
 		c := dial(t, s.URL)
 		request(c, "/v1/"+path)
 		s.await("waiting", 2)
@@ -126,7 +126,7 @@ func TestStalledReadersDenyNobody(t *testing.T) {
 		request(c, path)
 		return answer(c)
 	}
-	paths := []string{"/v1/rounds?from=1", "/v1/rounds/1/transcript", "/v1/epochs/1/shares", "/v1/seals?from=1&count=3"}
+	paths := []string{"/v1/rounds?from=1", "/v1/rounds/1/transcript", "/v1/epochs/1/shares", "/v1/history/seals/1/4"}
 	want := map[string][]byte{}
 	for _, path := range paths {
 		want[path] = ask(path).Body
@@ -141,9 +141,9 @@ func TestStalledReadersDenyNobody(t *testing.T) {
 	}
 	s.Open(13)
 	expect(t, "the newest round", ask("/v1/rounds/13"), 200, round(13).JSON())
-	expect(t, "a mirror's opening", ask("/v1/openings?from=13"), 200, round(13).Proof.Opening[:])
+	expect(t, "a mirror's opening", ask("/v1/history/openings/13/77"), 200, recordsFrom(13, round(13).Proof.Opening[:]))
 	newest := s.Store.Head().Sealed
-	expect(t, "a mirror's seal", ask(fmt.Sprint("/v1/seals?from=", newest)), 200, network.Seal(newest).Bytes())
+	expect(t, "a mirror's seal", ask(fmt.Sprintf("/v1/history/seals/%d/99", newest)), 200, recordsFrom(newest, network.Seal(newest).Bytes()))
 }
 
 func TestAReaderThatNeverReadsIsCutOff(t *testing.T) {
@@ -184,7 +184,7 @@ func FuzzRequest(f *testing.F) {
 	s.Open(5)
 	for _, path := range []string{
 		"rounds/latest", "rounds/2/transcript?wait=1ms", "rounds?from=2&count=9", "epochs/1/shares", "epochs/1/seal",
-		"rounds?at=2027-01-15T08:00:03Z", "openings?from=1", "seals?from=1&count=2", "stream?from=2", "rounds/6?wait=60s",
+		"rounds?at=2027-01-15T08:00:03Z", "history/openings/1/99", "history/seals/1/99", "stream?from=2", "rounds/6?wait=60s",
 	} {
 		f.Add([]byte("GET " + named + "/v1/" + path + " HTTP/1.1\r\nHost: x\r\n\r\n"))
 		f.Add([]byte("GET /v1/" + path + " HTTP/1.1\r\nHost: x\r\nAccept: " + api.Binary +

@@ -52,7 +52,6 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 			t.Errorf("%s %v: %.400v", path, headers, err)
 		}
 	}
-	try("GET", "/v1/tip")
 	s.Open(7)
 	if err := s.Store.PruneShares(1); err != nil {
 		t.Fatal(err)
@@ -68,7 +67,7 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 	for _, behind := range []bool{false, true} {
 		s.Behind.Store(behind)
 		for _, path := range []string{
-			"/", "/?utm_source=x", "/v1/holdings", "/v1/holdings?x", "/v1/tip", "/v1/tip?x",
+			"/", "/?utm_source=x",
 			"/v1/lineage", "/v1/lineage?from=2&changes=true", "/v1/lineage?changes=1",
 			"/v1/draws/" + id, "/v1/draws/x", "/d/" + id, "/d/x?utm_source=x",
 			"/v1/status", "/v1/evidence/held", "/v1/evidence/other",
@@ -76,9 +75,8 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 			"/v1/rounds/1/transcript", "/v1/rounds/99/transcript", "/v1/rounds/0/transcript",
 			"/v1/rounds?from=1&count=1000", "/v1/rounds?from=99", "/v1/rounds?from=1&count=1001", "/v1/rounds?at=2030-01-01T00:00:00Z",
 			"/v1/epochs/0/shares", "/v1/epochs/1/shares", "/v1/epochs/99/shares", "/v1/epochs/x/shares",
-			"/v1/epochs/1/commitments", "/v1/epochs/99/commitments", "/v1/epochs/x/commitments",
 			"/v1/epochs/1/seal", "/v1/epochs/99/seal", "/v1/epochs/x/seal",
-			"/v1/seals?from=1&count=256", "/v1/seals?from=99", "/v1/seals", "/v1/openings?from=1&count=16384", "/v1/openings?from=99", "/v1/openings",
+			"/v1/history/seals/1/9", "/v1/history/claims/0/0", "/v1/history/openings/99/100?wait=0s", "/v1/history/blocks/2/1",
 		} {
 			try("GET", path)
 			try("GET", path, "Accept", api.Binary)

@@ -67,8 +67,8 @@ func TestAFullQueueDelaysNoRound(t *testing.T) {
 	jam(costBulk)
 	jam(costRecord)
 	wantStatuses(map[string]int{
-		"rounds?from=1": 503, "seals?from=1": 503, "epochs/0/shares": 503,
-		"rounds/1": 200, "openings?from=1": 200, "seals?from=2": 200, "rounds/1/transcript": 200,
+		"rounds?from=1": 503, "history/seals/1/99": 503, "epochs/0/shares": 503,
+		"rounds/1": 200, "history/openings/1/99": 200, "history/seals/2/99": 200, "rounds/1/transcript": 200,
 		"epochs/0/seal": 200, "epochs/1/seal": 200, // clients accept no round without its seal
 	})
 }

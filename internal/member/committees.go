@@ -11,7 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/member/agree"
-	"tallyglass.example/tallyglass/internal/member/backfill"
 	"tallyglass.example/tallyglass/internal/member/changes"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
@@ -123,7 +122,7 @@ func MaxMessage(c *spec.Chain) int { return usualMaxMessage(c) + changes.MaxMess
 func usualMaxMessage(chain *spec.Chain) int {
 	c := slices.MaxFunc(chain.Committees(), func(a, b *spec.Committee) int { return a.Size() - b.Size() })
 	agreement := max(agree.BlockSize(c), c.EpochsPerBlock*c.Scheme().Size()) + (c.Size()+2)*len(wire.Encode(&wire.Vote{}))
-	return max(agreement, backfill.MaxMessage(c))
+	return max(agreement, maxHistoryMessage(c))
 }
 
 // updateAgreement goes by the newest certified block, and not by the lineage. Colluders could otherwise

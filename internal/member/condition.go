@@ -14,7 +14,7 @@ func (s *Services) Condition() wire.Condition {
 	return wire.Condition{
 		Certified:     certified,
 		MissingRounds: s.missingRounds(),
-		Ready:         s.backfill.Ready() || notBegun,
+		Ready:         s.fetcher.Ready() || notBegun,
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
 		Resumed:       a != nil && a.order.ResumedAt() > certified,
@@ -33,6 +33,7 @@ func (s *Services) missingRounds() (most uint64) {
 		store.Openings:    1,
 		store.Commitments: perEpoch,
 		store.Shares:      perEpoch,
+		store.Claims:      perEpoch * uint64(s.Chain.EpochsPerBlock),
 		store.Seals:       perEpoch * uint64(s.Chain.EpochsPerBlock),
 	}
 	for kind, each := range roundsPerRecord {

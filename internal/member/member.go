@@ -18,7 +18,6 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/mirror/download"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -125,12 +124,6 @@ func (m *member) run(ctx context.Context) error {
 			Status: m.monitor.JSON, Evidence: m.evidence.File,
 		})
 	})
-	if len(m.RestoreFrom) > 0 {
-		copier := download.New(download.Config{
-			Chain: m.Chain, Store: m.store, Servers: m.RestoreFrom, Cores: 1, Failed: download.WarnOf(m.Log),
-		})
-		g.Go(func() error { return copier.Follow(ctx, m.Log) })
-	}
 	if private != nil {
 		g.Go(func() error { return api.ServeMetrics(ctx, private, registry) })
 	}

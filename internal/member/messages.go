@@ -10,10 +10,11 @@ import (
 // A service is the part of a member that takes a kind of message.
 type service func(*Services) Receiver
 
-func toReveal(s *Services) Receiver   { return s.reveal.Deliver }
-func toBackfill(s *Services) Receiver { return s.backfill.Deliver }
-func toChanges(s *Services) Receiver  { return s.changes.Deliver }
-func toMonitor(*Services) Receiver    { return discard } // it observes every message anyway
+func toReveal(s *Services) Receiver  { return s.reveal.Deliver }
+func toFetcher(s *Services) Receiver { return s.history.others.Put }
+func toHistory(s *Services) Receiver { return s.history.questions.Put }
+func toChanges(s *Services) Receiver { return s.changes.Deliver }
+func toMonitor(*Services) Receiver   { return discard } // it observes every message anyway
 
 var (
 	toAgree      = toAgreement(func(a *agreement) Receiver { return a.agree.Deliver })
@@ -48,9 +49,9 @@ var routes = indexRoutes([]route{
 
 	{&wire.Heartbeat{}, toMonitor, mesh.Fast, mesh.Unpaced, nil},
 
-	{&wire.HeightClaim{}, toBackfill, mesh.Bulk, mesh.Unpaced, nil},
-	{&wire.WantHistory{}, toBackfill, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.History)},
-	{&wire.History{}, toBackfill, mesh.Bulk, mesh.History, nil},
+	{&wire.HeightClaim{}, toFetcher, mesh.Bulk, mesh.Unpaced, nil},
+	{&wire.WantHistory{}, toHistory, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.History)},
+	{&wire.History{}, toFetcher, mesh.Bulk, mesh.History, nil},
 
 	{&wire.WantLineage{}, toChanges, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.CatchUp)},
 	{&wire.Lineage{}, toChanges, mesh.Bulk, mesh.CatchUp, nil},

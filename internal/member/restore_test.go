@@ -18,7 +18,7 @@ func TestAMemberWithNoPeersRestoresFromAMirrorAsItRuns(t *testing.T) {
 	cfg.HTTP, cfg.Now = freeAddress(), mirror.Now
 	cfg.RestoreFrom = []*upstream.Server{chaintest.Must(upstream.New(mirror.URL))}
 	apitest.Background(t, func(ctx context.Context) error { return member.Run(ctx, cfg) })
-	for _, path := range []string{"/v1/rounds/10", "/v1/rounds/1/transcript", "/v1/tip"} {
+	for _, path := range []string{"/v1/rounds/10", "/v1/rounds/1/transcript", "/v1/history/blocks/1/99", "/v1/history/claims/1/99"} {
 		want := apitest.Get(mirror.URL + path).Body
 		apitest.Eventually(t, "it serves "+path, func() bool {
 			return bytes.Equal(apitest.Get("http://"+cfg.HTTP+path).Body, want)

@@ -8,6 +8,7 @@ import (
 	mathrand "math/rand/v2"
 	"os"
 	"path/filepath"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -15,12 +16,14 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/member/backfill"
+	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/member/changes"
 	"tallyglass.example/tallyglass/internal/member/evidence"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/monitor"
 	"tallyglass.example/tallyglass/internal/member/order"
+	"tallyglass.example/tallyglass/internal/member/peer/account"
+	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -50,7 +53,7 @@ type Transport interface {
 }
 
 // Services are all of a member that needs no socket: agreement, reveal,
-// backfill and status, wired to each other and to the disk.
+// fetching and status, wired to each other and to the disk.
 type Services struct {
 	Config
 	// Deliver takes the messages that the transport brings.
@@ -64,7 +67,8 @@ type Services struct {
 	changes   *changes.Service
 	pool      *pool.Pool // belongs to no committee, so claims wait through a handover
 	reveal    *reveal.Service
-	backfill  *backfill.Service
+	fetcher   *fetch.Fetcher
+	history   *historyPeers
 	monitor   *monitor.Monitor
 	evidence  *evidence.Store
 
@@ -164,9 +168,10 @@ func (s *Services) build() error {
 		Chain: s.Chain, Roster: s.roster, Store: s.store, Net: s.out, Now: s.Now, Seed: s.Seed, OnWrongShare: caught,
 		OnShareHeardOf: func(peer int, round uint64) { s.monitor.NoteShare(peer, round) },
 	})
-	s.backfill = backfill.New(backfill.Config{
-		Chain: s.Chain, Store: s.store, Net: s.out, Next: s.reveal.Next, Seed: s.Seed + 1, OnFalseRecord: caught,
-		Superseded: s.superseded, Verified: s.transport.Refund,
+	s.history = &historyPeers{s, inbox.New(account.Rest), inbox.New(account.Rest)}
+	s.fetcher = fetch.New(fetch.Config{
+		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
+		Seed: s.Seed + 1, Log: s.Log, Failed: fetch.WarnOf(s.Log),
 	})
 	s.monitor = monitor.New(monitor.Config{
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
@@ -186,7 +191,9 @@ func (s *Services) Run(ctx context.Context) error {
 	g.Go(func() error { s.evidence.Run(ctx); return nil })
 	g.Go(func() error { return s.followCommittees(ctx, g) })
 	g.Go(func() error { return s.reveal.Run(ctx) })
-	g.Go(func() error { return s.backfill.Run(ctx) })
+	g.Go(func() error { return s.fetcher.Follow(ctx) })
+	g.Go(func() error { return s.history.handle(ctx, s.history.questions) })
+	g.Go(func() error { return s.history.handle(ctx, s.history.others) })
 	g.Go(func() error { return s.changes.Run(ctx) })
 	if err := g.Wait(); !errors.Is(err, errLeft) {
 		return err

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/mirror/download"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -24,8 +24,10 @@ const (
 
 	// Every upstream is asked for these at once, so they are few. A mirror that is
 	// further behind skips ahead, and asks one upstream for the rest.
-	sealsPerPoll    = 4
 	openingsPerPoll = 64
+
+	// sealLead is how many rounds before its first a seal is stored at the latest.
+	sealLead = 2
 
 	// The pause after a failure doubles from minPause. A lie costs us a check, so
 	// a liar waits longer, though never for good: its disk may have been at fault.
@@ -56,12 +58,12 @@ func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Conte
 			backoff.Reset()
 			worked = time.Now()
 			continue
-		case errors.As(err, new(download.StoreError)):
+		case errors.As(err, new(history.StoreError)):
 			return err
 		case refused && refusal.NotYet:
 			backoff.Reset()
 			worked = time.Now()
-		case download.IsLie(err):
+		case history.IsLie(err):
 			backoff.Max = maxLiarPause
 			m.noteFailure(u, "invalid", err, true)
 		default:
@@ -92,16 +94,16 @@ func (m *mirror) once(from uint64, records [][]byte, job func() error) error {
 	return err
 }
 
-// after drops the items that the store has gained since they were asked for.
-// from is the number of the first, and head that of the store's newest.
-func after[T any](head, from uint64, items []T) (uint64, []T) {
-	return head + 1, items[min(head+1-from, uint64(len(items))):]
+// after drops the openings that the store has gained since they were asked for.
+// from is the round of the first, and head the store's newest.
+func after(head, from uint64, openings []spec.Opening) (uint64, []spec.Opening) {
+	return head + 1, openings[min(head+1-from, uint64(len(openings))):]
 }
 
 // compareLineage makes sure of an upstream's lineage, although no answer has called for it. So a
 // mirror hears of a retirement that another upstream hides, and its operator of a conflict.
 func (m *mirror) compareLineage(ctx context.Context, u *source) error {
-	err := m.copier.CopyLineage(ctx, u.Server)
+	err := m.fetcher.CopyLineage(ctx, u.Server)
 	if errors.Is(err, spec.ErrConflict) {
 		m.Log.Error("an upstream has another lineage, so a quorum of old keys has been misused; tell the other operators",
 			"upstream", u.URL, "error", err)
@@ -112,32 +114,51 @@ func (m *mirror) compareLineage(ctx context.Context, u *source) error {
 	return err
 }
 
-func (m *mirror) fetchSeals(ctx context.Context, u *source) error {
-	from := m.store.Head().Sealed + 1
-	seals, err := m.copier.Seals(ctx, u.Server, store.Span{First: from, End: from + sealsPerPoll}, longPollTime)
+func (m *mirror) fetchSeal(ctx context.Context, u *source) error {
+	height := m.store.Head().Sealed + 1
+	seal, err := m.fetcher.Seal(ctx, u.Server, height, longPollTime)
 	if err != nil {
 		return err
 	}
 	// A seal sets off checks, a block's download and several syncs, and mostly has minutes to spare.
-	if m.Chain.RoundAt(m.Now())+1 < m.Chain.RoundsThrough(from-1) {
+	if m.Chain.RoundAt(m.Now())+1 < m.Chain.RoundsThrough(height-1) {
 		delay.Sleep(ctx, offpeak.Delay(m.Chain.Params, m.Now()))
 	}
-	from, seals = after(m.store.Head().Sealed, from, seals)
-	if len(seals) == 0 {
+	if m.store.Head().Sealed >= height {
 		return nil
 	}
-	records := make([][]byte, len(seals))
-	for i, seal := range seals {
-		records[i] = seal.Bytes()
+	return m.once(height, [][]byte{seal.Bytes()}, func() error { return m.putSeal(ctx, height, seal) })
+}
+
+// putSeal checks a seal, and returns once the store holds it.
+//
+// A seal names the block after it, and the chain can go on only with that block. So the seal is
+// left to arrive together with that block, unless its rounds are about to be needed. If every
+// member then loses everything, a mirror still holds a state from which they can go on.
+func (m *mirror) putSeal(ctx context.Context, height uint64, seal *spec.Seal) error {
+	put, err := m.fetcher.CheckSeal(height, seal)
+	if err != nil {
+		return err
 	}
-	return m.once(from, records, func() error { return m.copier.PutSeals(ctx, from, seals) })
+	m.fetcher.Expect(height + 1)
+	for {
+		head := m.store.Head()
+		if head.Sealed >= height || head.Round+sealLead > m.Chain.RoundsThrough(height-1) {
+			return put()
+		}
+		select {
+		case <-head.Changed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
 func (m *mirror) fetchOpenings(ctx context.Context, u *source) error {
 	head := m.store.Head()
 	from := head.Round + 1
 	next := []store.Span{{First: from, End: from + openingsPerPoll}}
-	sealed := store.Intersect(next, api.Sealed(m.Chain, m.store, store.Openings))
+	sealed := store.Intersect(next, api.SealedRounds(m.Chain, m.store))
 	if len(sealed) == 0 || sealed[0].First != from {
 		select {
 		case <-head.Changed:
@@ -166,7 +187,7 @@ func (m *mirror) fetchOpenings(ctx context.Context, u *source) error {
 		defer m.openingsMu.Unlock()
 		if from, openings := after(m.store.Head().Round, from, openings); len(openings) > 0 {
 			m.metrics.firsts.WithLabelValues(u.URL).Add(float64(len(openings)))
-			return download.Stored(m.store.PutOpenings(from, openings...))
+			return history.Stored(m.store.PutOpenings(from, openings...))
 		}
 		return nil
 	})

@@ -5,7 +5,7 @@
 // Seals arrive minutes ahead, so at a round's due time a mirror waits for 48
 // bytes, finishes a pairing equation that it has begun, and makes one fsync. A mirror that is far
 // behind skips to the newest round. The past, whatever is found damaged, and all
-// commitments and encrypted shares are holes in its store, which package download
+// commitments and encrypted shares are holes in its store, which package fetch
 // fills while the mirror serves the rest.
 package mirror
 
@@ -16,6 +16,7 @@ import (
 	"fmt"
 	"hash/maphash"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"os"
 	"path/filepath"
@@ -30,7 +31,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/mirror/download"
+	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/registry/pool"
@@ -63,7 +64,7 @@ type mirror struct {
 	Config
 	store   *store.Store
 	pool    *pool.Pool
-	copier  *download.Copier
+	fetcher *fetch.Fetcher
 	metrics *metrics
 	relay   relay
 
@@ -133,15 +134,15 @@ func (m *mirror) run(ctx context.Context) error {
 		sources[server] = &source{Server: server}
 		ordered = append(ordered, sources[server])
 	}
-	m.copier = download.New(download.Config{
-		Chain: m.Chain, Store: m.store, Servers: m.Upstreams,
-		Cores:  runtime.GOMAXPROCS(0) / 4, // so that half are left for readers
+	m.fetcher = fetch.New(fetch.Config{
+		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log,
+		Cores:  runtime.GOMAXPROCS(0) / 2, // so that half are left for readers
 		Failed: func(s *upstream.Server, err error) { m.noteFailure(sources[s], "invalid", err, true) },
 	})
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return m.serve(ctx, m.caughtUp, func() []byte { return m.relayStatus(ctx) }) })
 	for _, u := range sources {
-		group.Go(func() error { return m.follow(ctx, u, m.fetchSeals) })
+		group.Go(func() error { return m.follow(ctx, u, m.fetchSeal) })
 		group.Go(func() error { return m.follow(ctx, u, m.fetchOpenings) })
 		group.Go(func() error { return m.follow(ctx, u, m.probe) })
 		group.Go(func() error { return m.follow(ctx, u, m.compareLineage) })
@@ -153,7 +154,7 @@ func (m *mirror) run(ctx context.Context) error {
 	}
 	group.Go(func() error { return m.prepareChecks(ctx) })
 	group.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
-	group.Go(func() error { return m.copier.Fill(ctx) })
+	group.Go(func() error { return m.fetcher.Run(ctx) })
 	group.Go(func() error { return m.watch(ctx) })
 	group.Go(func() error { return m.watchAgreement(ctx) })
 	return group.Wait()

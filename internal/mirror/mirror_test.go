@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -18,10 +17,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/mirror"
-	"tallyglass.example/tallyglass/internal/mirror/download"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -29,6 +27,8 @@ import (
 )
 
 var net = apitest.Network()
+
+const tipPath = "/v1/history/blocks/1/99"
 
 type running struct {
 	t        *testing.T
@@ -92,20 +92,7 @@ func (m running) count(name string, labels ...string) (sum float64) {
 	return sum
 }
 
-// proxy relays to a server, and lets change alter each good answer.
-func proxy(t *testing.T, target string, change func(r *http.Request, body []byte) []byte) string {
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		a := apitest.Get(target+strings.Replace(r.RequestURI, "wait=10000ms", "wait=50ms", 1), "Accept", api.Binary)
-		if a.Status == 200 {
-			a.Body = change(r, a.Body)
-		}
-		w.Header()["Retry-After"] = a.Header["Retry-After"]
-		w.WriteHeader(max(a.Status, 200))
-		w.Write(a.Body)
-	}))
-	t.Cleanup(s.Close)
-	return s.URL
-}
+var proxy = apitest.Proxy
 
 func TestATreeOfMirrorsServesTheNodesBytes(t *testing.T) {
 	node := apitest.Start(t)
@@ -149,23 +136,24 @@ func TestNothingThatALiarSaysIsStored(t *testing.T) {
 	node.Open(6)
 	flip := func(b []byte) []byte { b[len(b)/2] ^= 1; return b }
 	for name, c := range map[string]struct {
-		path, missing string
-		lie           func([]byte) []byte
+		part    history.Part
+		missing string
+		lie     func([]byte) []byte
 	}{
-		"a changed seal":      {"/v1/seals", "/v1/epochs/0/seal", flip},
-		"a later seal":        {"/v1/seals", "/v1/epochs/0/seal", func([]byte) []byte { return net.Seal(2).Bytes() }},
-		"a changed opening":   {"/v1/openings", "/v1/rounds/1", flip},
-		"swapped openings":    {"/v1/openings", "/v1/rounds/1", func(b []byte) []byte { return append(b[48:], b[:48]...) }},
-		"half an opening":     {"/v1/openings", "/v1/rounds/1", func(b []byte) []byte { return b[:24] }},
-		"an endless answer":   {"/v1/openings", "/v1/rounds/1", func(b []byte) []byte { return bytes.Repeat(b, 1000) }},
-		"changed commitments": {"/commitments", "/v1/rounds/6/transcript", flip},
-		"changed shares":      {"/shares", "/v1/epochs/2/shares", func(b []byte) []byte { b[len(b)-1] ^= 1; return b }},
+		"a changed seal":      {history.Seals, "/v1/epochs/0/seal", flip},
+		"a later seal":        {history.Seals, "/v1/epochs/0/seal", func([]byte) []byte { return net.Seal(2).Bytes() }},
+		"a changed opening":   {history.Openings, "/v1/rounds/1", flip},
+		"swapped openings":    {history.Openings, "/v1/rounds/1", func(b []byte) []byte { return append(b[48:], b[:48]...) }},
+		"half an opening":     {history.Openings, "/v1/rounds/1", func(b []byte) []byte { return b[:24] }},
+		"an endless answer":   {history.Openings, "/v1/rounds/1", func(b []byte) []byte { return bytes.Repeat(b, 1000) }},
+		"changed commitments": {history.Commitments, "/v1/rounds/6/transcript", flip},
+		"changed shares":      {history.Shares, "/v1/epochs/2/shares", func(b []byte) []byte { b[len(b)-1] ^= 1; return b }},
 	} {
 		t.Run(name, func(t *testing.T) {
 			var lying atomic.Bool
 			lying.Store(true)
 			m := start(t, config(t.TempDir(), node.Now, proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-				if lying.Load() && strings.HasSuffix(r.URL.Path, c.path) {
+				if lying.Load() && apitest.Asks(r, c.part) && len(body) > 0 {
 					return c.lie(body)
 				}
 				return body
@@ -192,7 +180,7 @@ func TestAWrongOpeningOfTheNextRoundIsRefused(t *testing.T) {
 			node := apitest.Start(t)
 			node.Open(2)
 			m := start(t, config(t.TempDir(), node.Now, proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-				if strings.HasSuffix(r.URL.Path, "/v1/openings") && r.URL.Query().Get("from") == "3" {
+				if strings.Contains(r.URL.Path, "/history/openings/3/") {
 					return wrong[:]
 				}
 				return body
@@ -212,7 +200,7 @@ func TestBadUpstreamsDelayNobody(t *testing.T) {
 	node.Open(3)
 	var abandoned atomic.Int64 // polls that timed out: the mirror must not need that
 	silent := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-		if <-r.Context().Done(); strings.HasSuffix(r.URL.Path, "/v1/openings") {
+		if <-r.Context().Done(); apitest.Asks(r, history.Openings) {
 			abandoned.Add(1)
 		}
 		return body
@@ -254,7 +242,7 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 	node.SetClock(net.Due(1000))
 	var flowing atomic.Bool
 	slow := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-		if strings.HasSuffix(r.URL.Path, "/v1/openings") && !flowing.Load() {
+		if apitest.Asks(r, history.Openings) && !flowing.Load() {
 			return nil
 		}
 		return body
@@ -294,7 +282,7 @@ func TestAMirrorThatStartsAFewRoundsBehindSaysSo(t *testing.T) {
 	node.SetClock(net.Due(1000))
 	probed := make(chan struct{}, 100)
 	slow := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-		if strings.HasSuffix(r.URL.Path, "/v1/openings") {
+		if apitest.Asks(r, history.Openings) {
 			return nil
 		}
 		if strings.HasSuffix(r.URL.Path, "/latest") && len(probed) < cap(probed) {
@@ -410,16 +398,17 @@ func TestDamageIsFetchedAgain(t *testing.T) {
 		return body
 	})))
 	m.awaitStatus("/v1/info", 200)
-	for _, kind := range download.Kinds {
-		apitest.Damage(filepath.Join(dir, "store"), kind, 3)
+	for _, part := range history.Tables {
+		apitest.Damage(filepath.Join(dir, "store"), part.Kind(), 3)
 	}
-	for _, path := range []string{"rounds/3", "rounds/9", "epochs/3/commitments", "epochs/3/shares"} {
+	apitest.Get(m.url + "/v1/history/claims/3/4")
+	for _, path := range []string{"rounds/3", "rounds/9", "rounds/7/transcript", "epochs/3/shares"} {
 		m.awaitStatus("/v1/"+path, 503)
 	}
 	for _, round := range []uint64{2, 4, 13, 24} {
 		m.matches(round)
 	}
-	if found := m.count("tallyglass_store_damaged_records_total"); found != 4 {
+	if found := m.count("tallyglass_store_damaged_records_total"); found != 5 {
 		t.Errorf("it found %v damaged records", found)
 	}
 
@@ -429,7 +418,7 @@ func TestDamageIsFetchedAgain(t *testing.T) {
 		m.matches(round)
 	}
 	needed := []string{
-		"holdings", "seals?from=3&count=1&wait=0ms", "openings?from=3&count=1&wait=0ms", "epochs/3/commitments", "epochs/3/shares",
+		"history/seals/3/4", "history/openings/3/4", "history/commitments/3/4", "history/shares/3/4", "history/claims/3/4",
 		"lineage?from=1&changes=true", // which every start compares
 	}
 	for path := range asked.Range {
@@ -443,7 +432,7 @@ func TestDamageIsFetchedAgain(t *testing.T) {
 func (m running) complete() {
 	m.t.Helper()
 	apitest.Eventually(m.t, "history is complete", func() bool {
-		return bytes.Contains(apitest.Get(m.url+"/healthz").Body, []byte(`{"rounds":0,"commitments":0,"shares":0}`))
+		return bytes.Contains(apitest.Get(m.url+"/healthz").Body, []byte(`{"rounds":0,"commitments":0,"shares":0,"claims":0}`))
 	})
 }
 
@@ -452,8 +441,8 @@ func TestTheNewestRoundDoesNotWaitForThePast(t *testing.T) {
 	node.Open(90)
 	var past atomic.Bool
 	m := start(t, config(t.TempDir(), node.Now, proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-		from, _ := strconv.Atoi(r.URL.Query().Get("from"))
-		for strings.HasSuffix(r.URL.Path, "/seals") && from < 20 && !past.Load() && r.Context().Err() == nil {
+		old := func(height uint64) bool { return apitest.AsksFor(r, history.Seals, height) }
+		for (old(1) || old(19)) && !past.Load() && r.Context().Err() == nil {
 			time.Sleep(time.Millisecond)
 		}
 		return body
@@ -493,18 +482,18 @@ func TestASealWaitsForItsTipUntilItsRoundsAreNeeded(t *testing.T) {
 	var withheld atomic.Bool
 	var refused atomic.Int64
 	m := start(t, config(t.TempDir(), node.Now, proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-		if withheld.Load() && strings.HasSuffix(r.URL.Path, "/tip") {
+		if withheld.Load() && apitest.Asks(r, history.Blocks) {
 			refused.Add(1)
 			panic(http.ErrAbortHandler)
 		}
 		return body
 	})))
 	m.matches(1)
-	tip := m.awaitStatus("/v1/tip", 200).Body
+	tip := m.awaitStatus(tipPath, 200).Body
 	withheld.Store(true)
 	node.Seal(2)
 	apitest.Eventually(t, "it has asked for the new tip", func() bool { return refused.Load() > 2 })
-	if a := apitest.Get(m.url + "/v1/tip"); !bytes.Equal(a.Body, tip) {
+	if a := apitest.Get(m.url + tipPath); !bytes.Equal(a.Body, tip) {
 		t.Errorf("it has given up its tip: %d", a.Status)
 	}
 	node.Open(5)
@@ -518,7 +507,7 @@ func TestTheTipIsCopiedDownATree(t *testing.T) {
 	for sealed := uint64(1); sealed <= 2; sealed++ {
 		node.Seal(sealed)
 		lower.awaitStatus(fmt.Sprintf("/v1/epochs/%d/shares", net.FirstEpoch(sealed+2)-1), 200)
-		want := apitest.Get(node.URL + "/v1/tip").Body
-		apitest.Eventually(t, "it has the tip", func() bool { return bytes.Equal(apitest.Get(lower.url+"/v1/tip").Body, want) })
+		want := apitest.Get(node.URL + tipPath).Body
+		apitest.Eventually(t, "it has the tip", func() bool { return bytes.Equal(apitest.Get(lower.url+tipPath).Body, want) })
 	}
 }

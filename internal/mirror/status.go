@@ -9,6 +9,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
@@ -52,7 +54,7 @@ func (m *mirror) probe(ctx context.Context, u *source) (err error) {
 	stuck := u.probedAt == head+1
 	u.probedAt = head + 1
 	if late && (stuck || m.Chain.RoundAt(now) > head+openingsPerPoll) {
-		err = m.copier.CopyNewest(ctx, u.Server)
+		err = m.fetcher.CopyNewest(ctx, u.Server)
 	}
 	if late {
 		err = errors.Join(err, m.compare(ctx, u))
@@ -65,7 +67,9 @@ func (m *mirror) probe(ctx context.Context, u *source) (err error) {
 
 // compare notes whether an upstream can prove a newer round than ours, or agrees with us.
 func (m *mirror) compare(ctx context.Context, u *source) error {
-	latest, err := m.copier.Latest(ctx, u.Server)
+	latest, err := fetch.Following(ctx, m.fetcher, u.Server, func() (*spec.Round, error) {
+		return u.Latest(ctx, m.Chain)
+	})
 	if err != nil {
 		return err
 	}
@@ -86,8 +90,8 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 }
 
 const (
-	progressEvery = 5 * time.Second
-	remindEvery   = time.Minute
+	watchEvery  = 5 * time.Second
+	remindEvery = time.Minute
 )
 
 // warnIfCutOff is for a mirror that is late, and that no upstream has told of a newer round or of a halt.
@@ -101,11 +105,11 @@ func (m *mirror) warnIfCutOff(round uint64) {
 	})
 }
 
-// watch keeps the metrics, drops old shares, and shows progress and halts.
+// watch keeps the metrics, drops old shares, and shows halts.
 func (m *mirror) watch(ctx context.Context) error {
-	progress := time.NewTicker(progressEvery)
-	defer progress.Stop()
-	before, filling := m.store.Head().Round, m.copier.NewProgress(m.Log)
+	ticks := time.NewTicker(watchEvery)
+	defer ticks.Stop()
+	before := m.store.Head().Round
 	stored, late := before, time.Duration(0)
 	halted := false
 	for {
@@ -128,7 +132,7 @@ func (m *mirror) watch(ctx context.Context) error {
 		select {
 		case <-head.Changed:
 			continue
-		case <-progress.C:
+		case <-ticks.C:
 		case <-ctx.Done():
 			return nil
 		}
@@ -140,7 +144,6 @@ func (m *mirror) watch(ctx context.Context) error {
 			m.Log.Warn("the beacon has halted, as far as this mirror can see",
 				"round", head.Round, "since", m.Chain.Due(head.Round+1))
 		}
-		filling.Log()
 		before = head.Round
 	}
 }

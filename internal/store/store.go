@@ -356,10 +356,13 @@ func (s *Store) Claims(height uint64) (*registry.Record, error) {
 // Commitments returns an epoch's commitments.
 func (s *Store) Commitments(epoch uint64) ([]byte, error) { return s.get(Commitments, epoch) }
 
+// Encrypted returns an epoch's encrypted shares.
+func (s *Store) Encrypted(epoch uint64) ([]byte, error) { return s.get(Shares, epoch) }
+
 // Shares returns an epoch's commitments and encrypted shares. A member holds
 // them from when they are decided, which is before they may be served.
 func (s *Store) Shares(epoch uint64) (*spec.EncryptedShares, error) {
-	encrypted, err := s.get(Shares, epoch)
+	encrypted, err := s.Encrypted(epoch)
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,8 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/crypto/multisig"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/agree"
-	"tallyglass.example/tallyglass/internal/member/backfill"
 	"tallyglass.example/tallyglass/internal/member/order"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
@@ -155,14 +155,14 @@ func (p *proposer) learn(height uint64, value agree.Value) {
 func (p *proposer) fetch() {
 	holders := slices.DeleteFunc(p.peers(p.ear), func(m int) bool { return p.claims[m] < p.height })
 	if len(holders) > 0 && every(3*time.Second, &p.fetched) {
-		want := &wire.WantHistory{Part: wire.PartBlock, First: p.height, End: p.height + 1}
+		want := &wire.WantHistory{Part: history.Blocks, First: p.height, End: p.height + 1}
 		p.send(p.ear, want, anyOf(holders))
 	}
 }
 
 // finish takes a certified block, and moves on to the next height.
 func (p *proposer) finish(ctx context.Context, data []byte) error {
-	b, err := backfill.ParseBlock(p.Chain, data)
+	b, err := history.ParseBlock(p.Chain, data)
 	if err != nil {
 		return err
 	}

@@ -12,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/agree"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
@@ -65,7 +66,7 @@ func flood(t *traitor) {
 				send(32, &wire.Progress{Height: height, HasValue: true, Turn: last.Turn, Prevotes: nobody, Precommits: nobody})
 			},
 			func() {
-				send(8, &wire.WantHistory{Part: wire.PartBlock, First: 1, End: 2})
+				send(8, &wire.WantHistory{Part: history.Blocks, First: 1, End: 2})
 				send(8, &wire.WantDealings{Height: height})
 				send(8, &wire.Poll{})
 			},
@@ -73,7 +74,7 @@ func flood(t *traitor) {
 			func() { send(1, &wire.Block{Height: height, Block: bulk}) },
 			func() { send(1, &wire.Candidate{Height: height, Block: bulk}) },
 			func() {
-				want := wire.WantHistory{Part: wire.PartBlock, First: height, End: math.MaxUint64}
+				want := history.Want{Part: history.Blocks, First: height, End: math.MaxUint64}
 				send(1, &wire.History{Want: want, First: height, Records: bulk})
 			},
 		)()

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/sys/delay"
@@ -24,7 +25,7 @@ func costlyQuestions(t *traitor, making func(member int)) func() []wire.Message 
 	onHear(t, func(from int, _ *wire.WantDealings) { making(from) })
 	return func() []wire.Message {
 		return []wire.Message{
-			&wire.WantHistory{Part: wire.PartBlock, First: 1, End: 2},
+			&wire.WantHistory{Part: history.Blocks, First: 1, End: 2},
 			&wire.WantRounds{First: 1},
 			&wire.WantDealings{Height: t.deciding()},
 			&wire.WantBlock{Height: t.deciding(), Header: t.header(t.deciding())},

@@ -54,18 +54,6 @@ func (c *Conn) SendRange(q *Queue, r RangeResponse, caching string) error {
 	return nil
 }
 
-// SendRangeAtOnce is for a short range that no queue may hold up.
-func (c *Conn) SendRangeAtOnce(r RangeResponse, caching string) error {
-	c.Detach()
-	body, err := r.Render(nil, r.First, r.Last)
-	if err != nil {
-		return err
-	}
-	c.Charge(len(body))
-	c.Send(NewDocument(body, r.MediaType), caching)
-	return nil
-}
-
 // A SharedBody is a document that can only be rendered whole.
 type SharedBody struct {
 	// Kind, Number and Binary together name the document. Requests with the same name

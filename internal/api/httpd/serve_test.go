@@ -300,8 +300,6 @@ func TestNoConnectionHoldsUpAnother(t *testing.T) {
 					q.Run(c, stuck)
 				case "/shared":
 					c.SendShared(q, SharedBody{Urgent: true, Render: func() (*Document, error) { return large, stuck() }}, "")
-				case "/range":
-					c.SendRangeAtOnce(RangeResponse{Render: func([]byte, uint64, uint64) ([]byte, error) { return nil, stuck() }}, "")
 				case "/await":
 					c.Await(time.Hour, func() (bool, <-chan struct{}) { return false, nil })
 				case "/pause":
@@ -312,7 +310,7 @@ func TestNoConnectionHoldsUpAnother(t *testing.T) {
 			}
 		})
 		for range 3 {
-			for _, path := range []string{"/queue", "/shared", "/range", "/await", "/pause", "/large"} {
+			for _, path := range []string{"/queue", "/shared", "/await", "/pause", "/large"} {
 				s.dial().ask("/a").want("/a").ask(path)
 			}
 			io.WriteString(s.dial().ask("/a").want("/a"), "GET /half")

@@ -273,8 +273,8 @@ func (c *cluster) step() {
 	}
 }
 
-// backfill gives every member the newest certified block that any holds.
-func (c *cluster) backfill() {
+// fetchNewest gives every member the newest certified block that any holds.
+func (c *cluster) fetchNewest() {
 	best := slices.MaxFunc(c.members, func(a, b *member) int { return int(a.Head().Certified) - int(b.Head().Certified) })
 	for _, m := range c.members {
 		if m.Head().Certified < best.Head().Certified {

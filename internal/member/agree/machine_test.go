@@ -475,12 +475,12 @@ func simulate(t *testing.T, seed uint64) {
 			// A voucher puts a block on two honest disks, so one of them may be lost.
 			c.members[3].wipe()
 		case 3:
-			c.backfill()
+			c.fetchNewest()
 		}
 		c.step()
 	}
 	c.loss = 0
-	for end := c.now.Add(time.Minute); c.members[3].height <= c.last; c.backfill() {
+	for end := c.now.Add(time.Minute); c.members[3].height <= c.last; c.fetchNewest() {
 		if c.run(time.Second); c.now.After(end) {
 			t.Fatalf("height %d was not certified within a minute of calm", c.last)
 		}

@@ -1,6 +1,6 @@
 // Package reveal opens rounds: sealed epochs, the clock and others' shares go
 // in, and openings come out, in order and without gaps. A member that is far
-// behind skips the rounds that others have provably opened, and backfill fetches them.
+// behind skips the rounds that others have provably opened, and package fetch brings them.
 //
 // [Machine] holds all the rules for new rounds, and touches no disk, socket or clock: release.go
 // says when a share may leave, and quiet.go who gets it.

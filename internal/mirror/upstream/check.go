@@ -7,14 +7,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // CheckSeals checks, on every core, that seals are those from a height on.
 // pin is that of the seal before, or nil if there is none at hand.
 func CheckSeals(ctx context.Context, c *spec.Chain, from uint64, pin *spec.Header, seals []*spec.Seal) error {
-	if err := CheckLinks(c, from, pin, seals); err != nil {
+	if err := history.CheckLinks(c, from, pin, seals); err != nil {
 		return err
 	}
 	return Each(ctx, len(seals), func(i int) error {
@@ -25,45 +25,18 @@ func CheckSeals(ctx context.Context, c *spec.Chain, from uint64, pin *spec.Heade
 	})
 }
 
-// CheckLinks is the part of [CheckSeals] that sees that each seal is in its place.
-func CheckLinks(c *spec.Chain, from uint64, pin *spec.Header, seals []*spec.Seal) error {
-	for i, seal := range seals {
-		height, first := from+uint64(i), seal.Epochs[0].Header
-		if first.Epoch != c.FirstEpoch(height) || (pin != nil && *pin != first) {
-			return fmt.Errorf("%w seal: it is not the one of height %d", spec.ErrInvalid, height)
-		}
-		pin = &seal.NextHeader
-	}
-	return nil
-}
-
-// OpeningsPerCheck is enough for the two pairings to cost little, and few enough
+// openingsPerCheck is enough for the two pairings to cost little, and few enough
 // that a liar wastes little.
-const OpeningsPerCheck = 1024
+const openingsPerCheck = 1024
 
 // CheckOpenings checks, on every core, the openings of the rounds from first
 // on. sealed returns an epoch of a checked seal.
 func CheckOpenings(
 	ctx context.Context, c *spec.Chain, first uint64, openings []spec.Opening, sealed func(uint64) (spec.Epoch, error),
 ) error {
-	const batch = OpeningsPerCheck
+	const batch = openingsPerCheck
 	return Each(ctx, (len(openings)+batch-1)/batch, func(i int) error {
-		part := openings[i*batch : min((i+1)*batch, len(openings))]
-		from := first + uint64(i*batch)
-		last := from + uint64(len(part)) - 1
-		var v []byte
-		for epoch := c.EpochOf(from); epoch <= c.EpochOf(last); epoch++ {
-			e, err := sealed(epoch)
-			if err != nil {
-				return err
-			}
-			v = append(v, e.V...)
-		}
-		v = v[(from-c.FirstRound(c.EpochOf(from)))*curve.G2Size:][:len(part)*curve.G2Size]
-		if err := spec.CheckOpenings(v, part); err != nil {
-			return fmt.Errorf("rounds %d to %d: %w", from, last, err)
-		}
-		return nil
+		return history.CheckOpenings(c, first+uint64(i*batch), openings[i*batch:min((i+1)*batch, len(openings))], sealed)
 	})
 }
 

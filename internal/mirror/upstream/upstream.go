@@ -7,6 +7,7 @@
 package upstream
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -15,21 +16,19 @@ import (
 	"net"
 	"net/http"
 	"net/url"
-	"slices"
 	"strings"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
 const (
-	maxRoundBytes    = 1 << 10
-	maxProblemBytes  = 4 << 10
-	maxInfoBytes     = 4 << 20
-	maxHoldingsBytes = 4 << 20 // about 200,000 holes
+	maxRoundBytes   = 1 << 10
+	maxProblemBytes = 4 << 10
+	maxInfoBytes    = 4 << 20
 	// An answer has this long to arrive, on top of its wait, and a second more
 	// for each slowestLink bytes that it may hold.
 	requestTimeout = 5 * time.Second
@@ -50,7 +49,7 @@ func New(address string) (*Server, error) {
 		return nil, fmt.Errorf("%q is not a server's address, such as https://mirror.example.org", address)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
-	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes, transport.DisableCompression = 16, 16<<10, true
+	transport.MaxIdleConnsPerHost, transport.MaxResponseHeaderBytes, transport.DisableCompression = 100, 16<<10, true
 	// A long poll is silent anyway, so only the kernel's probes show that its server's machine has gone.
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}
 	transport.DialContext = (&net.Dialer{Timeout: requestTimeout, KeepAliveConfig: keepAlive}).DialContext
@@ -79,6 +78,10 @@ func (r *Refusal) Error() string { return fmt.Sprintf("status %d: %.200q", r.Sta
 func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit int) ([]byte, error) {
 	ctx, cancel := context.WithTimeout(ctx, wait+requestTimeout+time.Duration(limit/slowestLink)*time.Second)
 	defer cancel()
+	return s.getUntilDone(ctx, path, limit)
+}
+
+func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]byte, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.base+path, nil)
 	if err != nil {
 		return nil, err
@@ -96,11 +99,12 @@ func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit
 		notYet := response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != ""
 		return nil, &Refusal{response.StatusCode, problem.Detail, notYet}
 	}
-	body, err := io.ReadAll(io.LimitReader(response.Body, int64(limit)+1))
-	if len(body) > limit {
+	body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), history.ServerAnswer)+bytes.MinRead))
+	_, err = body.ReadFrom(io.LimitReader(response.Body, int64(limit)+1))
+	if body.Len() > limit {
 		return nil, wrongLength(path)
 	}
-	return body, err
+	return body.Bytes(), err
 }
 
 func wrongLength(what string) error {
@@ -135,44 +139,6 @@ func (s *Server) Latest(ctx context.Context, c *spec.Chain) (*spec.Round, error)
 	return r, c.Reaches(r.Proof.Header)
 }
 
-// Holdings returns what the server says that it holds.
-func (s *Server) Holdings(ctx context.Context, c *spec.Chain) (api.Holdings, error) {
-	body, err := s.get(ctx, pathOn(c, "holdings"), 0, maxHoldingsBytes)
-	if err != nil {
-		return nil, err
-	}
-	return api.ParseHoldings(c, body)
-}
-
-// Tip returns the server's newest certified block, and that block's claims.
-func (s *Server) Tip(ctx context.Context, c *spec.Chain) (block []spec.Epoch, claims *registry.Record, err error) {
-	body, err := s.get(ctx, pathOn(c, "tip"), 0, c.MaxSealSize()+registry.MaxRecordSize)
-	if err != nil {
-		return nil, nil, err
-	}
-	first, err := spec.ParseHeader(body)
-	if err != nil {
-		return nil, nil, err
-	}
-	committee, err := c.CommitteeOf(first)
-	if err != nil {
-		return nil, nil, err
-	}
-	size := c.EpochsPerBlock * committee.EpochSize()
-	if len(body) < size {
-		return nil, nil, wrongLength("the tip")
-	}
-	for data := range slices.Chunk(body[:size], committee.EpochSize()) {
-		e, _ := c.ParseEpoch(data) // the length is right
-		block = append(block, e)
-	}
-	claims, err = registry.ParseRecord(body[size:])
-	if err != nil {
-		return nil, nil, err
-	}
-	return block, claims, c.Reaches(block[len(block)-1].Header)
-}
-
 // Status returns a member's view of the beacon, which nothing can prove.
 func (s *Server) Status(ctx context.Context) (status.Report, error) {
 	body, err := s.get(ctx, "/v1/status", 0, status.MaxSize)
@@ -182,87 +148,16 @@ func (s *Server) Status(ctx context.Context) (status.Report, error) {
 	return status.Parse(body)
 }
 
-// records fetches from one to count records, of at most a size.
-func (s *Server) records(
-	ctx context.Context, c *spec.Chain, table string, from, count uint64, wait time.Duration, size int,
-) ([]byte, error) {
-	path := pathOn(c, "%s?from=%d&count=%d&wait=%dms", table, from, count, wait.Milliseconds())
-	return s.get(ctx, path, wait, int(count)*size)
-}
-
-// cut splits an answer into from one to count records of a size.
-func cut(what string, body []byte, count uint64, size int) ([][]byte, error) {
-	if len(body) == 0 || len(body)%size != 0 || uint64(len(body)/size) > count {
-		return nil, wrongLength(what)
-	}
-	return slices.Collect(slices.Chunk(body, size)), nil
-}
-
-// Seals returns from one to count seals, from a height on.
-func (s *Server) Seals(
-	ctx context.Context, c *spec.Chain, from, count uint64, wait time.Duration,
-) ([]*spec.Seal, error) {
-	count = min(count, api.SealsPerAnswer(c))
-	body, err := s.records(ctx, c, "seals", from, count, wait, c.MaxSealSize())
-	if err != nil {
-		return nil, err
-	}
-	// The first seal's length is known once the lineage reaches the end of its block.
-	for _, at := range []int{0, (c.EpochsPerBlock - 1) * c.CommitteeOfHeight(from).EpochSize()} {
-		if h, err := spec.ParseHeader(body[min(at, len(body)):]); err == nil && c.Reaches(h) != nil {
-			return nil, c.Reaches(h)
-		}
-	}
-	records, err := cut("the answer of seals", body, count, c.SealSizeAt(from))
-	if err != nil {
-		return nil, err
-	}
-	seals := make([]*spec.Seal, len(records))
-	for i, record := range records {
-		seals[i], err = c.ParseSeal(record)
-		if err != nil {
-			return nil, err
-		}
-	}
-	return seals, c.Reaches(seals[len(seals)-1].NextHeader)
-}
-
-// Openings returns from one to count openings, from a round on.
-func (s *Server) Openings(
-	ctx context.Context, c *spec.Chain, from, count uint64, wait time.Duration,
-) ([]spec.Opening, error) {
-	body, err := s.records(ctx, c, "openings", from, min(count, api.MaxOpenings), wait, len(spec.Opening{}))
-	if err != nil {
-		return nil, err
-	}
-	records, err := cut("the answer of openings", body, count, len(spec.Opening{}))
-	openings := make([]spec.Opening, len(records))
-	for i, record := range records {
-		openings[i] = spec.Opening(record)
-	}
-	return openings, err
-}
-
-// Commitments returns an epoch's commitments.
-func (s *Server) Commitments(ctx context.Context, c *spec.Chain, epoch uint64) ([]byte, error) {
-	return s.exactly(ctx, pathOn(c, "epochs/%d/commitments", epoch), c.CommitteeAt(epoch).CommitmentsSize())
-}
-
 // Shares returns an epoch's commitments and encrypted shares.
 func (s *Server) Shares(ctx context.Context, c *spec.Chain, epoch uint64) (*spec.EncryptedShares, error) {
 	committee := c.CommitteeAt(epoch)
 	split := committee.CommitmentsSize()
-	body, err := s.exactly(ctx, pathOn(c, "epochs/%d/shares", epoch), c.SetSize(committee.Size()))
+	size := c.SetSize(committee.Size())
+	body, err := s.get(ctx, pathOn(c, "epochs/%d/shares", epoch), 0, size)
 	if err != nil {
 		return nil, err
+	} else if len(body) != size {
+		return nil, wrongLength("the answer of shares")
 	}
 	return &spec.EncryptedShares{Epoch: epoch, Commitments: body[:split:split], Encrypted: body[split:]}, nil
-}
-
-func (s *Server) exactly(ctx context.Context, path string, size int) ([]byte, error) {
-	body, err := s.get(ctx, path, 0, size)
-	if err == nil && len(body) != size {
-		return nil, wrongLength(path)
-	}
-	return body, err
 }

@@ -2,6 +2,7 @@ package upstream_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -32,15 +33,17 @@ func FuzzAnswer(f *testing.F) {
 	sealed := func(epoch uint64) (spec.Epoch, error) { e, _ := net.Epoch(epoch); return e, nil }
 	f.Fuzz(func(t *testing.T, data []byte) {
 		ctx := t.Context()
-		body.Store(&data)
+		body.Store(new(append(binary.BigEndian.AppendUint64(nil, 1), data...)))
 		if got, err := s.Seals(ctx, net.Chain, 1, 2, 0); (err == nil && upstream.CheckSeals(ctx, net.Chain, 1, nil, got) == nil) !=
 			(len(data) > 0 && len(data)%net.SealSize() == 0 && bytes.HasPrefix(seals, data)) {
 			t.Errorf("as seals: %v", err)
 		}
+		body.Store(new(append(binary.BigEndian.AppendUint64(nil, 2), data...)))
 		if got, err := s.Openings(ctx, net.Chain, 2, 3, 0); (err == nil && upstream.CheckOpenings(ctx, net.Chain, 2, got, sealed) == nil) !=
 			(len(data) > 0 && len(data)%48 == 0 && bytes.HasPrefix(openings, data)) {
 			t.Errorf("as openings: %v", err)
 		}
+		body.Store(&data)
 		if got, err := s.Shares(ctx, net.Chain, 0); (err == nil && net.CheckShares(round(1).Proof.Header, got) == nil) != bytes.Equal(data, shares) {
 			t.Errorf("as shares: %v", err)
 		}

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 
-	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -41,12 +40,15 @@ type Audit struct {
 	Progress func(round uint64)
 }
 
+// sealsPerStep are asked for at once. A source may give fewer.
+const sealsPerStep = 256
+
 // Run returns nil if everything is valid. An error that wraps [spec.ErrInvalid]
 // or [spec.ErrMalformed] names what is not; any other means that the source
 // did not give what was needed.
 func (a Audit) Run(ctx context.Context) error {
 	c := a.Chain
-	step := api.SealsPerAnswer(c)
+	step := uint64(sealsPerStep)
 	if a.Depth > Proofs { // far slower, so take less between reports
 		step = max(1, 64/uint64(c.EpochsPerBlock))
 	}

@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
@@ -192,15 +192,11 @@ func (r Request) askOwnMember(ctx context.Context) (Findings, error) {
 
 // checkHoldings asks what a server has itself, which for a mirror may be more than any member has.
 func (r Request) checkHoldings(ctx context.Context, server *upstream.Server, chain *spec.Chain) error {
-	held, err := server.Holdings(ctx, chain)
+	certified, err := server.Newest(ctx, chain, history.Blocks)
 	if err != nil {
 		return fmt.Errorf("asking %s: %w; leave out a server that does not answer", server.URL, err)
 	}
-	// A seal holds a certificate of the block after it.
-	sealsIt := slices.ContainsFunc(held[store.Seals], func(s store.Span) bool { return s.End >= r.Height })
-	first := chain.FirstEpoch(r.Height)
-	hasIt := slices.ContainsFunc(held[store.Commitments], func(s store.Span) bool { return s.End > first })
-	if sealsIt || hasIt {
+	if certified >= r.Height {
 		return refuse("%s says that height %d is certified; if the members do not fetch it, run tallyglass restore",
 			server.URL, r.Height)
 	}

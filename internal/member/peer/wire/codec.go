@@ -1,6 +1,9 @@
 package wire
 
-import "tallyglass.example/tallyglass/internal/spec"
+import (
+	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/spec"
+)
 
 func (m *RevealedShares) code(c *codec) { number(c, &m.First, 8); c.bytes(&m.Points) }
 func (m *WantShares) code(c *codec)     { number(c, &m.First, 8) }
@@ -42,11 +45,11 @@ func (m *WantHistory) code(c *codec) {
 	number(c, &m.Part, 1)
 	number(c, &m.First, 8)
 	number(c, &m.End, 8)
-	c.failed = c.failed || m.Part >= Parts
+	c.failed = c.failed || m.Part >= history.Parts
 }
 
 func (m *History) code(c *codec) {
-	m.Want.code(c)
+	(*WantHistory)(&m.Want).code(c)
 	number(c, &m.First, 8)
 	c.bytes(&m.Records)
 }

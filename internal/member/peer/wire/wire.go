@@ -9,6 +9,7 @@ import (
 	"reflect"
 	"slices"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 )
 
@@ -108,20 +109,7 @@ type (
 	}
 )
 
-// A Part is one kind of record of a chain's history.
-type Part uint8
-
-// The parts.
-const (
-	PartSeals       Part = iota // by height
-	PartOpenings                // by round
-	PartCommitments             // by epoch
-	PartShares                  // by epoch, encrypted
-	PartBlock                   // by height: certified epochs with their shares, the seal before, and the claims
-	Parts                       // how many there are
-)
-
-// Messages of package backfill.
+// Messages of package fetch.
 type (
 	// HeightClaim tells the sender's newest certified height. It is only a claim.
 	HeightClaim struct {
@@ -129,18 +117,10 @@ type (
 		Committee uint64 // the number of the newest that the sender knows
 		Asks      bool   // for the receiver's
 	}
-	// WantHistory asks for the newest of the records from First up to End.
-	WantHistory struct {
-		Part       Part
-		First, End uint64
-	}
-	// History answers WantHistory with consecutive records. If it has
-	// none, the sender lacks everything from First up to the End that was asked.
-	History struct {
-		Want    WantHistory
-		First   uint64
-		Records []byte
-	}
+	// WantHistory asks for records of the past.
+	WantHistory history.Want
+	// History answers WantHistory.
+	History history.Answer
 )
 
 // Messages of package changes. They prove themselves, so strangers may send them too.

@@ -5,6 +5,7 @@ import (
 	"reflect"
 	"testing"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 )
 
@@ -16,7 +17,7 @@ var samples = []Message{
 	&RevealedShares{1, []byte{2}}, &WantRounds{1 << 60}, &Openings{1, []byte{2}},
 	&WantShares{1}, &Opened{1, [48]byte{2}, []byte{3}},
 	&WantDealings{1}, &Dealings{1, []byte{2}}, &Signatures{1, []byte{2}},
-	&HeightClaim{1, 2, true}, &WantHistory{PartShares, 11, 12}, &History{WantHistory{PartBlock, 11, 12}, 13, []byte{4}}, &Newest{[]byte{1}},
+	&HeightClaim{1, 2, true}, &WantHistory{history.Shares, 11, 12}, &History{history.Want{Part: history.Blocks, First: 11, End: 12}, 13, []byte{4}}, &Newest{[]byte{1}},
 	&Offer{1, []byte{2}}, &Candidate{1, []byte{2}}, &Checked{1, [32]byte{2}, Token{3}}, &Roll{1, [32]byte{2}, []byte{3}},
 	&Vouch{1, [32]byte{2}, [48]byte{3}}, &WantBlock{1, [32]byte{2}}, &Block{1, []byte{2}},
 	&Value{1, []byte{2}}, &vote, &Quorum{[]Vote{vote, vote, nothing}, []byte{4}}, &Proposal{vote, []byte{2}},

@@ -1,22 +1,20 @@
-package download_test
+package fetch_test
 
 import (
 	"bytes"
-	"context"
+	"encoding/binary"
 	"errors"
-	"fmt"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/mirror/download"
+	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
-	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -29,24 +27,24 @@ var (
 )
 
 type copier struct {
-	*download.Copier
+	*fetch.Fetcher
 	dir  string
 	lies atomic.Int64
 }
 
 func newCopier(t *testing.T, urls ...string) *copier {
 	c := &copier{dir: t.TempDir()}
-	history := chaintest.Must(store.Open(c.dir, verifier, apitest.Quiet))
-	c.Copier = download.New(download.Config{Chain: verifier, Store: history, Cores: 2})
+	config := fetch.Config{Chain: verifier, Store: chaintest.Must(store.Open(c.dir, verifier, apitest.Quiet)), Cores: 2, Log: apitest.Quiet}
 	t.Cleanup(func() { c.Store.Close() })
-	c.Failed = func(_ *upstream.Server, err error) {
-		if download.IsLie(err) {
+	config.Failed = func(_ *upstream.Server, err error) {
+		if history.IsLie(err) {
 			c.lies.Add(1)
 		}
 	}
 	for _, url := range urls {
-		c.Servers = append(c.Servers, chaintest.Must(upstream.New(url)))
+		config.Servers = append(config.Servers, chaintest.Must(upstream.New(url)))
 	}
+	c.Fetcher = fetch.New(config)
 	return c
 }
 
@@ -67,25 +65,16 @@ func (c *copier) holds(t *testing.T, last uint64) {
 			t.Errorf("the shares of epoch %d are wrong", epoch)
 		}
 	}
+	for h := uint64(1); h <= height; h++ {
+		if !bytes.Equal(chaintest.Must(c.Store.Claims(h)).Bytes(), net.Record(h).Bytes()) {
+			t.Errorf("the claims of block %d are wrong", h)
+		}
+	}
 	for i, e := range chaintest.Must(c.Store.Tip()) {
 		if !bytes.Equal(e.Bytes(), net.Block(height)[i].Bytes()) {
 			t.Errorf("epoch %d of the tip is wrong", i)
 		}
 	}
-}
-
-// proxy relays to a server, and lets change alter each good answer.
-func proxy(t *testing.T, target string, change func(r *http.Request, body []byte) []byte) string {
-	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		a := apitest.Get(target+r.RequestURI, "Accept", api.Binary)
-		if a.Status == 200 {
-			a.Body = change(r, a.Body)
-		}
-		w.WriteHeader(max(a.Status, 200))
-		w.Write(a.Body)
-	}))
-	t.Cleanup(s.Close)
-	return s.URL
 }
 
 func server(t *testing.T, through uint64) *apitest.Server {
@@ -97,14 +86,14 @@ func server(t *testing.T, through uint64) *apitest.Server {
 // Neither server knows of its damage until it is asked, and both are cut off.
 func TestServersWithHolesMakeUpForEachOther(t *testing.T) {
 	a, b := server(t, 30), server(t, 30)
-	for _, kind := range download.Kinds {
-		apitest.Damage(a.Dir, kind, 2)
-		apitest.Damage(b.Dir, kind, 5)
+	for _, part := range history.Tables {
+		apitest.Damage(a.Dir, part.Kind(), 2)
+		apitest.Damage(b.Dir, part.Kind(), 5)
 	}
 	a.Behind.Store(true)
 	b.Behind.Store(true)
 	c := newCopier(t, a.URL, b.URL)
-	if err := c.Restore(t.Context(), false, apitest.Quiet); err != nil {
+	if err := c.Restore(t.Context(), false); err != nil {
 		t.Fatal(err)
 	}
 	c.holds(t, 30)
@@ -112,9 +101,9 @@ func TestServersWithHolesMakeUpForEachOther(t *testing.T) {
 
 func TestARestoreFindsDamageThatNobodyHasRead(t *testing.T) {
 	c := newCopier(t, server(t, 30).URL)
-	chaintest.Must(0, c.Restore(t.Context(), false, apitest.Quiet))
+	chaintest.Must(0, c.Restore(t.Context(), false))
 	apitest.Damage(c.dir, store.Shares, 1)
-	chaintest.Must(0, c.Restore(t.Context(), false, apitest.Quiet))
+	chaintest.Must(0, c.Restore(t.Context(), false))
 	c.holds(t, 30)
 }
 
@@ -124,11 +113,13 @@ func TestWhatNobodyHasIsNamedAndHoldsUpNothingElse(t *testing.T) {
 	apitest.Damage(s.Dir, store.Openings, 20)
 	chaintest.Must(0, s.Store.PruneShares(3))
 	c := newCopier(t, "http://127.0.0.1:1", s.URL)
-	if err := c.Restore(t.Context(), false, apitest.Quiet); !errors.As(err, new(download.Incomplete)) {
+	if err := c.Restore(t.Context(), false); !errors.As(err, new(fetch.Incomplete)) {
 		t.Fatal(err)
 	}
 	if got := c.Lacking(); got != "the openings of rounds 20, and the shares of epochs 0 to 2" {
 		t.Errorf("it lacks %s", got)
+	} else if lost := fetch.Describe(c.Lost()); lost != got {
+		t.Errorf("it calls %q lost", lost)
 	}
 }
 
@@ -137,13 +128,13 @@ func TestARestoreOutlastsAnOutageOfTheOneServerThatHasThePast(t *testing.T) {
 	pruned, archive := server(t, 14), server(t, 14)
 	chaintest.Must(0, pruned.Store.PruneShares(3))
 	back := time.Now().Add(4 * time.Second)
-	c := newCopier(t, pruned.URL, proxy(t, archive.URL, func(r *http.Request, body []byte) []byte {
-		if strings.HasSuffix(r.URL.Path, "/shares") && time.Now().Before(back) {
+	c := newCopier(t, pruned.URL, apitest.Proxy(t, archive.URL, func(r *http.Request, body []byte) []byte {
+		if apitest.Asks(r, history.Shares) && time.Now().Before(back) {
 			panic(http.ErrAbortHandler)
 		}
 		return body
 	}))
-	if err := c.Restore(t.Context(), false, apitest.Quiet); err != nil {
+	if err := c.Restore(t.Context(), false); err != nil {
 		t.Fatal(err)
 	}
 	c.holds(t, 14)
@@ -151,43 +142,47 @@ func TestARestoreOutlastsAnOutageOfTheOneServerThatHasThePast(t *testing.T) {
 
 func TestALiarThatIsAskedFirstChangesNothing(t *testing.T) {
 	s := server(t, 14)
-	flip := func(b []byte) []byte { b[len(b)-1] ^= 1; return b }
-	misplaced := func(b []byte) []byte { return bytes.Repeat(net.Seal(2).Bytes(), len(b)/net.SealSize()) }
-	otherCertificate := func([]byte) []byte {
-		tip := net.Block(5)
-		tip[1].Certificate = tip[0].Certificate
-		return slices.Concat(tip[0].Bytes(), tip[1].Bytes(), net.Record(5).Bytes())
+	flipAt := func(offset int) func([]byte) []byte {
+		return func(b []byte) []byte { b[(offset+len(b))%len(b)] ^= 1; return b }
 	}
+	misplaced := func(b []byte) []byte { return bytes.Repeat(net.Seal(2).Bytes(), len(b)/net.SealSize()) }
+	tip, epoch := net.Block(5), net.Newest().EpochSize()
+	otherCertificate := func(b []byte) []byte { return bytes.Replace(b, tip[1].Certificate, tip[0].Certificate, 1) }
 	for name, lie := range map[string]struct {
-		path   string
+		part   history.Part
+		number uint64
 		change func([]byte) []byte
 	}{
-		"a seal":            {"/seals?from=1&", flip},
-		"a misplaced seal":  {"/seals?from=1&", misplaced},
-		"an opening":        {"/openings?from=1&", flip},
-		"shares":            {"/epochs/1/shares", flip},
-		"their commitments": {"/epochs/1/shares", func(b []byte) []byte { b[0] ^= 1; return b }},
-		"the tip's seal":    {"/seals?from=4&", flip},
-		"the tip's V":       {"/tip", func(b []byte) []byte { flip(b[:len(b)-len(net.Record(5).Bytes())]); return b }},
-		"its claims":        {"/tip", func(b []byte) []byte { return append(b, make([]byte, registry.ClaimSize)...) }},
-		"its certificate":   {"/tip", otherCertificate},
-		"its shares":        {"/epochs/9/shares", flip},
-		"the holdings":      {"/holdings", flip},
+		"a seal":           {history.Seals, 1, flipAt(-1)},
+		"a misplaced seal": {history.Seals, 1, misplaced},
+		"the newest seal":  {history.Seals, 4, flipAt(-1)},
+		"an opening":       {history.Openings, 1, flipAt(-1)},
+		"the newest round": {history.Openings, 14, flipAt(-1)},
+		"shares":           {history.Shares, 1, flipAt(-1)},
+		"commitments":      {history.Commitments, 1, flipAt(-1)},
+		"claims":           {history.Claims, 3, flipAt(-1)},
+		"the tip's V":      {history.Blocks, 5, flipAt(epoch - 1)},
+		"its certificate":  {history.Blocks, 5, otherCertificate},
+		"its commitments":  {history.Blocks, 5, flipAt(epoch)},
+		"its shares":       {history.Blocks, 5, flipAt(epoch + net.SetSize(4) - 1)},
+		"its seal":         {history.Blocks, 5, flipAt(-33)},
+		"its claims":       {history.Blocks, 5, flipAt(-1)},
 	} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			var honest atomic.Bool
-			c := newCopier(t, proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
-				if strings.Contains(r.RequestURI, lie.path) {
+			c := newCopier(t, apitest.Proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
+				if apitest.AsksFor(r, lie.part, lie.number) && len(body) > 0 {
 					return lie.change(body)
 				}
 				return body
-			}), proxy(t, s.URL, func(_ *http.Request, body []byte) []byte {
+			}), apitest.Proxy(t, s.URL, func(_ *http.Request, body []byte) []byte {
 				if !honest.Load() {
 					panic(http.ErrAbortHandler)
 				}
 				return body
 			}))
-			apitest.Background(t, func(ctx context.Context) error { return c.Follow(ctx, apitest.Quiet) })
+			apitest.Background(t, c.Follow)
 			apitest.Eventually(t, "the lie is refused", func() bool { return c.lies.Load() > 0 })
 			honest.Store(true)
 			apitest.Eventually(t, "nothing is missing", func() bool {
@@ -202,8 +197,8 @@ func TestDamageIsRepairedWhileThePastIsStuck(t *testing.T) {
 	s := server(t, 40)
 	var givenUp atomic.Bool
 	stuck := make(chan struct{}, 100)
-	c := newCopier(t, proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
-		if strings.HasSuffix(r.URL.Path, "/epochs/10/shares") {
+	c := newCopier(t, apitest.Proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
+		if apitest.AsksFor(r, history.Shares, 10) {
 			stuck <- struct{}{}
 			<-r.Context().Done()
 			givenUp.Store(true)
@@ -213,7 +208,8 @@ func TestDamageIsRepairedWhileThePastIsStuck(t *testing.T) {
 	for height := uint64(1); height <= 10; height++ {
 		chaintest.Must(0, c.Store.PutSeals(net.Seal(height)))
 	}
-	apitest.Background(t, func(ctx context.Context) error { return c.Fill(ctx) })
+	chaintest.Must(0, c.Store.PutShares(net.Shares(18)))
+	apitest.Background(t, c.Run)
 	<-stuck
 	apitest.Damage(c.dir, store.Shares, 18)
 	if _, err := c.Store.Shares(18); !errors.Is(err, store.ErrDamaged) {
@@ -228,41 +224,27 @@ func TestDamageIsRepairedWhileThePastIsStuck(t *testing.T) {
 func TestAServerThatDripsLosesItsPlace(t *testing.T) {
 	s := server(t, 40)
 	var dripped atomic.Int64
-	var c *copier
-	c = newCopier(t, proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
-		if strings.HasSuffix(r.URL.Path, "/openings") {
-			dripped.Add(1)
+	dripping := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		path := r.URL.Path
+		for round := uint64(39); round > 0; round-- {
+			if apitest.AsksFor(r, history.Openings, round) {
+				dripped.Add(1)
+				path = "/v1/" + api.HistoryPath(history.Want{Part: history.Openings, First: round, End: round + 1})
+				break
+			}
 		}
-		if holes := c.Store.Missing(store.Openings); strings.HasSuffix(r.URL.Path, "/holdings") && len(holes) > 0 {
-			return api.Holdings{store.Openings: {{First: holes[0].End - 1, End: holes[0].End}}}.JSON()
-		}
-		return body
-	}), s.URL)
+		w.Write(apitest.Get(s.URL + path).Body)
+	}))
+	t.Cleanup(dripping.Close)
+	c := newCopier(t, dripping.URL, s.URL)
 	for height := uint64(1); height <= 10; height++ {
 		chaintest.Must(0, c.Store.PutSeals(net.Seal(height)))
 	}
 	chaintest.Must(0, c.Store.PutOpenings(40, apitest.Round(40).Proof.Opening))
-	apitest.Background(t, func(ctx context.Context) error { return c.Fill(ctx) })
+	apitest.Background(t, c.Run)
 	apitest.Eventually(t, "nothing is missing", func() bool { return c.Lacking() == "" })
 	if dripped.Load() > 2 {
 		t.Errorf("it gave one round %d times", dripped.Load())
-	}
-}
-
-// Only a quorum that has forked can make these, and each is valid by itself.
-func TestPartsOfTwoHistoriesAreNotJoined(t *testing.T) {
-	fork := net.Seal(2)
-	fork.NextHeader.Shares[0] ^= 1
-	fork.NextCertificate = net.Certify(fork.NextHeader, net.QuorumFrom(0))
-	for name, seals := range map[string][2]*spec.Seal{
-		"forwards": {fork, net.Seal(3)}, "backwards": {net.Seal(3), fork},
-	} {
-		c := newCopier(t)
-		chaintest.Must(0, c.Store.PutSeals(seals[0]))
-		err := c.PutSeals(t.Context(), net.HeightOf(seals[1].Epochs[0].Header.Epoch), seals[1:])
-		if !errors.Is(err, spec.ErrInvalid) {
-			t.Errorf("%s: %v", name, err)
-		}
 	}
 }
 
@@ -273,7 +255,7 @@ func TestAServerThatStallsDoesNotHoldUpARepair(t *testing.T) {
 	apitest.Damage(s.Dir, store.Openings, 3)
 	stalled := make(chan struct{}, 100)
 	var givenUp atomic.Bool
-	c := newCopier(t, s.URL, proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
+	c := newCopier(t, s.URL, apitest.Proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
 		stalled <- struct{}{}
 		select {
 		case <-r.Context().Done():
@@ -290,7 +272,7 @@ func TestAServerThatStallsDoesNotHoldUpARepair(t *testing.T) {
 	for _, round := range []uint64{1, 2, 4, 5, 6} {
 		chaintest.Must(0, c.Store.PutOpenings(round, apitest.Round(round).Proof.Opening))
 	}
-	apitest.Background(t, func(ctx context.Context) error { return c.Fill(ctx) })
+	apitest.Background(t, c.Run)
 	<-stalled
 	apitest.Damage(c.dir, store.Openings, 5)
 	if _, err := c.Store.Opening(5); !errors.Is(err, store.ErrDamaged) {
@@ -306,10 +288,11 @@ func TestAServerThatStallsDoesNotHoldUpARepair(t *testing.T) {
 func TestTheNextEpochToBeOpenedIsFetchedFirst(t *testing.T) {
 	s := server(t, 30)
 	s.Seal(s.Store.Head().Sealed + 2)
-	asked := make(chan string, 100)
-	c := newCopier(t, proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
-		if strings.HasSuffix(r.URL.Path, "/shares") {
-			asked <- r.URL.Path
+	asked := make(chan *http.Request, 100)
+	c := newCopier(t, apitest.Proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
+		if apitest.Asks(r, history.Shares) {
+			asked <- r
+			<-r.Context().Done()
 		}
 		return body
 	}))
@@ -322,8 +305,62 @@ func TestTheNextEpochToBeOpenedIsFetchedFirst(t *testing.T) {
 		chaintest.Must(0, c.Store.PutShares(apitest.Shares(e.Header.Epoch)))
 	}
 	chaintest.Must(0, c.Store.PutOpenings(30, apitest.Round(30).Proof.Opening))
-	apitest.Background(t, c.Fill)
-	if got, want := <-asked, fmt.Sprintf("/epochs/%d/shares", net.EpochOf(31)); !strings.HasSuffix(got, want) {
-		t.Errorf("it began with %s, and not with %s", got, want)
+	apitest.Background(t, c.Run)
+	for !apitest.AsksFor(<-asked, history.Shares, net.EpochOf(31)) { // with no answer given, so it waits for none
+	}
+}
+
+// Colluders can be the only ones to hold a block's certificates, and so the seal before it.
+// A member that stored that seal alone would have no tip, and would enter no height.
+// The others may need its signature to certify the block, so nobody could ever give it one.
+func TestASealWithoutItsTipDoesNotMoveTheHead(t *testing.T) {
+	const withheld = 4 // the height that only colluders have certified
+	honest, colluder := server(t, 6), server(t, 6)
+	colluder.Seal(withheld - 1)
+	for name, falseRound := range map[string]uint64{
+		"as the newest seal": 6, "as the seal of a false newest": net.RoundsThrough(withheld - 1),
+	} {
+		t.Run(name, func(t *testing.T) {
+			withholding := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if strings.HasSuffix(r.URL.Path, api.HistoryPath(history.Want{Part: history.Openings, First: history.Endless, End: history.Endless})) {
+					w.Write(binary.BigEndian.AppendUint64(nil, falseRound+1))
+				} else if !apitest.Asks(r, history.Blocks) {
+					w.Write(apitest.Get(colluder.URL + r.RequestURI).Body)
+				}
+			}))
+			t.Cleanup(withholding.Close)
+			c := newCopier(t, withholding.URL, honest.URL)
+			_ = c.CopyNewest(t.Context(), c.Servers[0]) // it may fail, or not
+			if certified := c.Store.Head().Certified; certified >= withheld {
+				t.Fatalf("the head is at height %d, whose block nobody will give", certified)
+			}
+			apitest.Background(t, c.Run)
+			apitest.Eventually(t, "it holds the honest tip", func() bool {
+				tip, _ := c.Store.Tip()
+				return len(tip) > 0 && tip[0].Header.Epoch == net.FirstEpoch(withheld-1)
+			})
+		})
+	}
+}
+
+func TestARestoreNamesANewerBlockThatNoServerGives(t *testing.T) {
+	t.Parallel()
+	s := server(t, 6)
+	behind := server(t, 6)
+	s.Seal(3)
+	withholding := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		from := s
+		if apitest.Asks(r, history.Blocks) {
+			from = behind
+		}
+		w.Write(apitest.Get(from.URL + r.RequestURI).Body)
+	}))
+	t.Cleanup(withholding.Close)
+	c := newCopier(t, withholding.URL)
+	if err := c.Restore(t.Context(), false); !errors.As(err, new(fetch.Incomplete)) {
+		t.Fatalf("the restore ended with %v", err)
+	}
+	if got := c.Lacking(); got != "the newest block (height 4)" {
+		t.Errorf("it lacks %q", got)
 	}
 }

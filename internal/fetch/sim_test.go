@@ -1,4 +1,4 @@
-package backfill
+package fetch
 
 import (
 	"flag"
@@ -8,7 +8,7 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -26,20 +26,23 @@ var zeros = make([]byte, 8<<20)
 
 // A sim runs the machine of member 0 among 119 scripted peers, on a fake clock.
 type sim struct {
-	*Machine
+	*machine
 	t      *testing.T
 	random *rand.Rand
 	now    time.Time
 	events []event // in order of time
 
 	height, round uint64 // the chain's newest
-	disk          View
+	disk          view
 	others        []other // by member
 	trip          time.Duration
 	loss          float64
 	requests      int
 	saveTime      time.Duration // for any answer of the past, one after another
 	savingUntil   time.Time
+	oldKeys       int // peers up to this number are superseded
+	speed         int // what the operator says of the link
+	link          link
 }
 
 type event struct {
@@ -50,7 +53,7 @@ type event struct {
 type other struct {
 	conduct   conduct
 	certified uint64 // what it claims
-	lacks     [wire.Parts]spans
+	lacks     [history.Parts]spans
 }
 
 type conduct int
@@ -70,9 +73,10 @@ func newSim(t *testing.T, seed, round uint64) *sim {
 	s := &sim{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), round: round}
 	s.trip = 50 * time.Millisecond
 	s.height = c.HeightOf(c.EpochOf(round)) + 5
-	s.Machine = NewMachine(c, s, s.random)
+	s.speed = 100e6 / 8
+	s.machine = newMachine(Config{Chain: c, Member: s, Seed: seed, Cores: 1}, s.send)
 	s.others = slices.Repeat([]other{{certified: s.height}}, c.Size())
-	s.disk.Next = 1
+	s.disk.next = 1
 	var tick func()
 	tick = func() {
 		s.step()
@@ -83,12 +87,12 @@ func newSim(t *testing.T, seed, round uint64) *sim {
 }
 
 // fill gives member 0 the whole chain.
-func (s *sim) fill() { s.disk = View{Round: s.round, Next: s.round + 1, Certified: s.height} }
+func (s *sim) fill() { s.disk = view{round: s.round, next: s.round + 1, certified: s.height} }
 
 // skip does what reveal does on being shown the newest round.
 func (s *sim) skip() {
-	s.disk.Next, s.disk.Round = s.round+1, s.round
-	s.disk.Missing[wire.PartOpenings] = spans{{First: 1, End: s.round - 64}}
+	s.disk.next, s.disk.round = s.round+1, s.round
+	s.disk.missing[history.Openings] = spans{{First: 1, End: s.round - 64}}
 }
 
 // collude draws f members, who claim a block that does not exist.
@@ -133,12 +137,11 @@ func (s *sim) next() {
 }
 
 func (s *sim) step() {
-	s.Observe(s.disk)
-	s.Advance(s.now)
+	s.advance(s.disk, s.now)
 }
 
 func (s *sim) whole() bool {
-	return !slices.ContainsFunc(s.disk.Missing[:], func(s spans) bool { return len(s) > 0 })
+	return !slices.ContainsFunc(s.disk.missing[:], func(s spans) bool { return len(s) > 0 })
 }
 
 func (s *sim) Peers() (peers []int) {
@@ -148,31 +151,42 @@ func (s *sim) Peers() (peers []int) {
 	return peers
 }
 
-func (s *sim) Send(message wire.Message, to ...int) {
+func (s *sim) Next() uint64             { return s.disk.next }
+func (s *sim) Ask(int, history.Want)    {}
+func (s *sim) Verified(int, int)        {}
+func (s *sim) Lied(int)                 {}
+func (s *sim) Superseded(peer int) bool { return peer <= s.oldKeys }
+func (s *sim) Speed() int               { return s.speed }
+func (s *sim) Room() int                { return min(768<<10, (32<<20)/len(s.others)) }
+func (s *sim) isReady() bool            { return s.ready }
+
+func (s *sim) Tell(_ uint64, asks bool, to ...int) {
 	for _, member := range to {
-		if s.random.Float64() < s.loss {
-			continue
-		}
-		switch m := message.(type) {
-		case *wire.HeightClaim:
-			if m.Asks {
-				s.announce(member)
-			}
-		case *wire.WantHistory:
-			s.requests++
-			s.answer(member, *m)
+		if s.random.Float64() >= s.loss && asks {
+			s.announce(member)
 		}
 	}
 }
 
-func (s *sim) announce(member int) {
-	s.after(s.trip, func() { s.ReceiveHeightClaim(member, &wire.HeightClaim{Certified: s.others[member].certified}, s.now) })
+func (s *sim) send(r *request) {
+	if s.random.Float64() >= s.loss {
+		s.requests++
+		s.answer(r)
+	}
 }
 
-func (s *sim) answer(member int, want wire.WantHistory) {
-	o, delay, most := s.others[member], s.trip, batch(s.chain, want.Part)
-	held := spans{{End: endless}}.without(o.lacks[want.Part])
-	if want.Part == wire.PartBlock && o.conduct != lying {
+func (s *sim) announce(member int) {
+	s.after(s.trip, func() { s.receiveHeight(member, s.others[member].certified, false, s.now) })
+}
+
+func (s *sim) answer(r *request) {
+	want, o, delay := r.want, s.others[r.to.peer], s.trip
+	most := uint64(max(1, r.to.limits.answer/want.Part.Size(s.chain, 2)))
+	if want.Part == history.Blocks {
+		most = 1
+	}
+	held := spans{{End: history.Endless}}.without(o.lacks[want.Part])
+	if want.Part == history.Blocks && o.conduct != lying {
 		held = held.within(1, min(o.certified, s.height)+1)
 	}
 	switch o.conduct {
@@ -185,27 +199,29 @@ func (s *sim) answer(member int, want wire.WantHistory) {
 	case dripping:
 		delay, most = 200*time.Microsecond, 1
 	}
-	reply := &wire.History{Want: want}
+	reply := &history.Answer{Want: want}
 	var run store.Span
 	if wanted := held.within(want.First, want.End); len(wanted) > 0 {
-		run = wanted.newest(most)
-		reply.First, reply.Records = run.First, zeros[:int(run.Len())*recordSize(s.chain, want.Part, run.First)]
+		run = wanted[len(wanted)-1]
+		run.First = run.End - min(most, run.Len())
+		reply.First, reply.Records = run.First, zeros[:int(run.Len())*want.Part.Size(s.chain, run.First)]
 	} else if older := held.within(0, want.End); len(older) > 0 {
 		reply.First = older[len(older)-1].End
 	}
-	s.after(delay, func() {
-		priority, outcome := s.ReceiveHistory(member, reply, s.now)
-		save := func() {
-			if o.conduct != lying {
-				s.store(want.Part, run)
-			}
-			s.Saved(member, priority, o.conduct != lying, s.now)
-			s.step()
+	save := func() {
+		err := spec.ErrInvalid
+		if o.conduct != lying {
+			err = nil
+			s.store(want.Part, run)
 		}
+		s.saved(r, err, s.now)
+		s.step()
+	}
+	s.carry(delay, r, len(reply.Records), func() {
 		switch {
-		case outcome != Delivered:
+		case !s.receive(r, reply, nil, s.now):
 			s.step()
-		case priority == Past && s.saveTime > 0:
+		case !r.urgent && s.saveTime > 0:
 			wait := max(0, s.savingUntil.Sub(s.now)) + s.saveTime
 			s.savingUntil = s.now.Add(wait)
 			s.after(wait, save)
@@ -215,19 +231,19 @@ func (s *sim) answer(member int, want wire.WantHistory) {
 	})
 }
 
-func (s *sim) store(part wire.Part, run store.Span) {
+func (s *sim) store(part history.Part, run store.Span) {
 	d := &s.disk
-	if part != wire.PartBlock {
-		d.Missing[part] = d.Missing[part].without(spans{run})
+	if part != history.Blocks {
+		d.missing[part] = d.missing[part].without(spans{run}.without(d.unreadable[part]))
 		return
 	}
-	if run.First > d.Certified {
-		skipped := store.Span{First: s.chain.FirstEpoch(d.Certified + 1), End: s.chain.FirstEpoch(run.First)}
-		d.Missing[wire.PartSeals] = d.Missing[wire.PartSeals].with(store.Span{First: max(1, d.Certified), End: run.First - 1})
-		d.Missing[wire.PartCommitments] = d.Missing[wire.PartCommitments].with(skipped)
-		d.Missing[wire.PartShares] = d.Missing[wire.PartShares].with(skipped)
+	if run.First > d.certified {
+		skipped := store.Span{First: s.chain.FirstEpoch(d.certified + 1), End: s.chain.FirstEpoch(run.First)}
+		d.missing[history.Seals] = d.missing[history.Seals].with(store.Span{First: max(1, d.certified), End: run.First - 1})
+		d.missing[history.Commitments] = d.missing[history.Commitments].with(skipped)
+		d.missing[history.Shares] = d.missing[history.Shares].with(skipped)
 	}
-	d.Certified, d.TipLost = max(d.Certified, run.First), false
+	d.certified, d.tipLost = max(d.certified, run.First), false
 }
 
 // TestSimulation draws from each seed a chain's age, the colluders' conduct, and the
@@ -253,17 +269,18 @@ func TestSimulation(t *testing.T) {
 func simulate(t *testing.T, seed uint64) (took [3]time.Duration) {
 	s := newSim(t, seed, 1000<<(seed%17))
 	s.trip, s.loss = time.Duration(1+s.random.IntN(200))*time.Millisecond, s.random.Float64()/20
+	s.link.rate = 100e6 / 8
 	s.collude(silent + conduct(s.random.IntN(int(conducts-silent))))
-	s.until("the newest block", 5*time.Second, func() bool { return s.disk.Certified == s.height })
+	s.until("the newest block", 5*time.Second, func() bool { return s.disk.certified == s.height })
 	s.skip()
-	s.until("the unopened rounds", 10*time.Second, func() bool { return s.disk.holdsFuture(s.chain) })
+	s.until("the unopened rounds", 10*time.Second, func() bool { return s.disk.holdsFrom(s.chain, s.disk.next, opening) })
 	took[0] = s.now.Sub(time.Unix(1e9, 0))
 
 	s.wait(time.Second)
 	damaged := store.Span{First: s.round - 5, End: s.round - 4}
-	s.disk.Missing[wire.PartOpenings] = s.disk.Missing[wire.PartOpenings].with(damaged)
+	s.disk.missing[history.Openings] = s.disk.missing[history.Openings].with(damaged)
 	took[1] = s.until("the repair", 5*time.Second, func() bool {
-		return len(s.disk.Missing[wire.PartOpenings].within(damaged.First, damaged.End)) == 0
+		return len(s.disk.missing[history.Openings].within(damaged.First, damaged.End)) == 0
 	})
 
 	s.height++
@@ -273,18 +290,19 @@ func simulate(t *testing.T, seed uint64) (took [3]time.Duration) {
 			s.announce(member)
 		}
 	}
-	took[2] = s.until("the missed height", 3*time.Second, func() bool { return s.disk.Certified == s.height })
-	s.until("being ready", 30*time.Second, s.Ready)
+	took[2] = s.until("the missed height", 3*time.Second, func() bool { return s.disk.certified == s.height })
+	s.until("being ready", 30*time.Second, s.isReady)
 	return took
 }
 
 func TestColludersSlowThePastByLessThanHalf(t *testing.T) {
 	fetch := func(c conduct) time.Duration {
 		s := newSim(t, 1, 30_000)
+		s.link.rate = 100e6 / 8
 		if c != honest {
 			s.collude(c)
 		}
-		s.until("the newest block", 5*time.Second, func() bool { return s.disk.Certified == s.height })
+		s.until("the newest block", 5*time.Second, func() bool { return s.disk.certified == s.height })
 		s.skip()
 		return s.until("the past", time.Hour, s.whole)
 	}
@@ -304,7 +322,7 @@ func TestQuickColludersDoNotFillTheDiskQueueWithTinyAnswers(t *testing.T) {
 		s := newSim(t, 1, 1_000_000)
 		s.saveTime = 10 * time.Millisecond
 		s.fill()
-		s.disk.Missing[wire.PartOpenings] = spans{{First: 1, End: 500_000}}
+		s.disk.missing[history.Openings] = spans{{First: 1, End: 500_000}}
 		if c != honest {
 			s.collude(c)
 		}
@@ -320,54 +338,57 @@ func TestQuickColludersDoNotFillTheDiskQueueWithTinyAnswers(t *testing.T) {
 func TestThePastComesNewestFirstAndFromWhoeverHasIt(t *testing.T) {
 	s := newSim(t, 1, 300_000)
 	s.fill()
-	s.disk.Missing[wire.PartOpenings] = spans{{First: 1, End: 200_000}}
+	s.disk.missing[history.Openings] = spans{{First: 1, End: 200_000}}
 	lost := spans{{First: 50_000, End: 150_000}}
 	for member := range s.others {
-		s.others[member].lacks[wire.PartOpenings] = lost
+		s.others[member].lacks[history.Openings] = lost
 		if member != 77 {
-			s.others[member].lacks[wire.PartOpenings] = lost.with(store.Span{First: 1, End: 1000})
+			s.others[member].lacks[history.Openings] = lost.with(store.Span{First: 1, End: 1000})
 		}
 	}
 	s.wait(500 * time.Millisecond)
-	if missing := s.disk.Missing[wire.PartOpenings]; missing[0].First != 1 || missing[len(missing)-1].End == 200_000 {
+	if missing := s.disk.missing[history.Openings]; missing[0].First != 1 || missing[len(missing)-1].End == 200_000 {
 		t.Errorf("the past was not begun at its newest end: %v is missing", missing)
 	}
 	s.until("all that anybody has", 30*time.Second, func() bool {
-		return slices.Equal(s.disk.Missing[wire.PartOpenings], lost)
+		return slices.Equal(s.disk.missing[history.Openings], lost)
 	})
 
 	s.requests = 0
 	s.wait(5 * time.Minute)
+	if !slices.Equal(s.lost[history.Openings], lost) {
+		t.Errorf("it calls %v lost", s.lost[history.Openings])
+	}
 	if s.requests > 5*300 {
 		t.Errorf("rounds that nobody has cost %d requests in 300 s", s.requests)
 	}
-	s.others[5].lacks[wire.PartOpenings] = nil
+	s.others[5].lacks[history.Openings] = nil
 	s.until("what one peer has got back", time.Minute, s.whole)
 }
 
 func TestDamageDoesNotWaitForThePast(t *testing.T) {
 	s := newSim(t, 1, 5_000_000)
 	s.fill()
-	s.disk.Missing[wire.PartOpenings] = spans{{First: 1, End: 4_000_000}}
+	s.disk.missing[history.Openings] = spans{{First: 1, End: 4_000_000}}
 	s.wait(time.Second)
-	s.disk.Missing[wire.PartShares] = spans{{First: 150_000, End: 150_001}}
-	s.until("the repair", time.Second, func() bool { return len(s.disk.Missing[wire.PartShares]) == 0 })
+	s.disk.missing[history.Shares] = spans{{First: 150_000, End: 150_001}}
+	s.until("the repair", time.Second, func() bool { return len(s.disk.missing[history.Shares]) == 0 })
 }
 
 func TestAHealthyMemberFetchesNothing(t *testing.T) {
 	s := newSim(t, 1, 1000)
 	s.fill()
-	s.until("being ready", time.Second, s.Ready)
+	s.until("being ready", time.Second, s.isReady)
 	s.height++
 	for member := 1; member < len(s.others); member++ {
 		s.others[member].certified++
 		s.announce(member)
 	}
 	s.wait(claimGrace / 2)
-	if !s.Ready() {
+	if !s.ready {
 		t.Error("being a moment later than the others made it unready")
 	}
-	s.disk.Certified++
+	s.disk.certified++
 	if s.wait(time.Minute); s.requests > 0 {
 		t.Errorf("it sent %d requests", s.requests)
 	}
@@ -378,12 +399,12 @@ func TestAHealthyMemberFetchesNothing(t *testing.T) {
 func TestALiarDoesNotSlowCatchingUp(t *testing.T) {
 	s := newSim(t, 1, 1000)
 	s.fill()
-	s.others[1] = other{conduct: silent, certified: endless}
+	s.others[1] = other{conduct: silent, certified: history.Endless}
 	s.wait(time.Minute)
 	s.height++
 	s.others[2].certified++
 	s.announce(2)
-	s.until("the missed height", time.Second, func() bool { return s.disk.Certified == s.height })
+	s.until("the missed height", time.Second, func() bool { return s.disk.certified == s.height })
 }
 
 func TestReadyMeansHoldingTheNewestBlockThatAnybodyHas(t *testing.T) {
@@ -393,48 +414,24 @@ func TestReadyMeansHoldingTheNewestBlockThatAnybodyHas(t *testing.T) {
 	for member := 1; member < s.chain.Quorum()-1; member++ {
 		s.announce(member)
 	}
-	if s.wait(time.Second); s.Ready() {
+	if s.wait(time.Second); s.ready {
 		t.Error("it is ready without having heard a quorum")
 	}
 	// All but one have the same old store as this member.
 	s.height++
 	s.others[100].certified++
 	s.announce(100)
-	if s.wait(time.Second); s.Ready() {
+	if s.wait(time.Second); s.ready {
 		t.Error("it is ready while one member offers a newer block")
 	}
 	s.loss = 0
-	s.until("being ready", 30*time.Second, func() bool { return s.Ready() && s.disk.Certified == s.height })
+	s.until("being ready", 30*time.Second, func() bool { return s.ready && s.disk.certified == s.height })
 
 	s.loss = 1
-	epoch := s.chain.EpochOf(s.disk.Next)
-	s.disk.Missing[wire.PartShares] = spans{{First: epoch, End: epoch + 1}}
-	if s.wait(time.Second); s.Ready() {
+	epoch := s.chain.EpochOf(s.disk.next)
+	s.disk.missing[history.Shares] = spans{{First: epoch, End: epoch + 1}}
+	if s.wait(time.Second); s.ready {
 		t.Error("it is ready without the shares of an unopened round")
-	}
-}
-
-func TestAnswersThatWereNotAskedForAreNotChecked(t *testing.T) {
-	s := newSim(t, 1, 1000)
-	s.fill()
-	s.loss = 1
-	const asked = 1
-	want, size := wire.WantHistory{Part: wire.PartSeals, First: 1, End: 3}, s.chain.SealSize()
-	s.request(asked, Urgent, want, s.now)
-	fitting := &wire.History{Want: want, First: 1, Records: zeros[:size]}
-	if _, outcome := s.ReceiveHistory(0, fitting, s.now); outcome != Unasked {
-		t.Error("an answer was taken from a member that was not asked")
-	}
-	for name, h := range map[string]*wire.History{
-		"half a record": {Want: want, First: 1, Records: zeros[:size/2]},
-		"too early":     {Want: want, First: 0, Records: zeros[:size]},
-		"too late":      {Want: want, First: endless, Records: zeros[:size]},
-		"too many":      {Want: want, First: 2, Records: zeros[:2*size]},
-	} {
-		s.request(asked, Urgent, want, s.now)
-		if _, outcome := s.ReceiveHistory(asked, h, s.now); outcome != Refused {
-			t.Errorf("%s was passed on", name)
-		}
 	}
 }
 
@@ -445,12 +442,12 @@ func TestALiarThatKeepsChangingItsClaimDoesNotKeepAMemberUnready(t *testing.T) {
 	s.others[1] = other{conduct: silent, certified: s.height + 1}
 	var flap func()
 	flap = func() {
-		s.ReceiveHeightClaim(1, &wire.HeightClaim{Certified: 0}, s.now)
-		s.ReceiveHeightClaim(1, &wire.HeightClaim{Certified: s.height + 1}, s.now)
+		s.receiveHeight(1, 0, false, s.now)
+		s.receiveHeight(1, s.height+1, false, s.now)
 		s.after(claimGrace/2, flap)
 	}
 	flap()
-	s.until("being ready", 30*time.Second, s.Ready)
+	s.until("being ready", 30*time.Second, s.isReady)
 }
 
 // Half of the colluders have renewed, and so have two links each. Every honest member would show as behind.
@@ -458,9 +455,9 @@ func TestColludersWithOldAndNewKeysCountOnce(t *testing.T) {
 	s := newSim(t, 1, 1000)
 	s.fill()
 	const oldKeys = 20
-	s.superseded = func(peer int) bool { return peer <= oldKeys }
+	s.oldKeys = oldKeys
 	for peer := 1; peer <= oldKeys+s.chain.Newest().Faults(); peer++ {
 		s.others[peer] = other{conduct: refusing, certified: s.height + 1000}
 	}
-	s.until("being ready", time.Minute, s.Ready)
+	s.until("being ready", time.Minute, s.isReady)
 }

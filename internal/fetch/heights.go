@@ -1,0 +1,129 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/history"
+)
+
+// A block beyond the head is no hole, so the store does not show that it is missing. Peers
+// tell each other their heights, and whoever follows servers sees it in their seals.
+
+const (
+	pollEvery = time.Second
+	// A member that hears of the next height is probably about to finish it by itself.
+	claimGrace = 500 * time.Millisecond
+)
+
+// offersBlock reports whether a source should have a block that we lack.
+func (m *machine) offersBlock(s *source) bool {
+	if s.server != nil {
+		return max(1, m.proved, m.view.certified) >= m.view.wantedHeight()
+	}
+	return s.certified >= m.view.wantedHeight()
+}
+
+// expect takes a height that a seal has shown to be certified.
+func (m *machine) expect(height uint64, now time.Time) {
+	if height <= m.proved {
+		return
+	}
+	m.proved = height
+	for _, s := range m.servers {
+		s.claimedAt, s.brokeClaim = now, false
+	}
+}
+
+// receiveHeight takes a peer's word about its newest certified height.
+func (m *machine) receiveHeight(from int, certified uint64, asks bool, now time.Time) {
+	p := m.peer(from)
+	if certified != p.certified {
+		p.certified, p.claimedAt = certified, now
+	}
+	p.heard, p.heardOnLink = true, true
+	if asks || certified+1 < m.view.certified {
+		m.member.Tell(m.view.certified, false, from)
+	}
+}
+
+// inGrace reports whether a peer's claim is too fresh to act on. A member that is not ready tests
+// every claim at once, or a peer that kept renewing one could keep it from ever being ready.
+func (m *machine) inGrace(s *source, now time.Time) bool {
+	return m.ready && s.certified == m.view.certified+1 && now.Sub(s.claimedAt) < claimGrace
+}
+
+// followLinks gives up the requests to a peer whose link has ended, and starts afresh when it has a new one.
+func (m *machine) followLinks(now time.Time) {
+	m.linked = slices.Clone(m.servers)
+	var fresh []int
+	for _, number := range m.member.Peers() {
+		p := m.peer(number)
+		if !p.linked {
+			fresh = append(fresh, number)
+			p.heardOnLink, p.claimedAt, p.passed = false, now, [history.Parts]spans{}
+		}
+		m.linked = append(m.linked, p)
+	}
+	for _, p := range m.peers {
+		p.linked = false
+	}
+	room := max(minWindow, m.member.Room())
+	for _, p := range m.linked[len(m.servers):] {
+		p.linked, p.window.most = true, room
+	}
+	for _, p := range m.peers {
+		for _, r := range p.requests {
+			if !p.linked && r.state != saving {
+				r.state = lost
+			}
+		}
+	}
+	m.member.Tell(m.view.certified, true, fresh...)
+}
+
+// tellHeight announces each new height, so that a member which missed it learns at
+// once. In case that is lost, it also compares heights with one peer a second.
+func (m *machine) tellHeight(now time.Time) {
+	peers := m.linked[len(m.servers):]
+	tell := func(asks bool, whom func(*source) bool) {
+		var numbers []int
+		for _, p := range peers {
+			if whom(p) {
+				numbers = append(numbers, p.peer)
+			}
+		}
+		m.member.Tell(m.view.certified, asks, numbers...)
+	}
+	if m.view.certified != m.announced {
+		m.announced = m.view.certified
+		tell(false, func(*source) bool { return true })
+	}
+	if len(peers) > 0 && now.Sub(m.polledAt) >= pollEvery {
+		m.polledAt = now
+		picked := peers[m.random.IntN(len(peers))]
+		tell(true, func(p *source) bool { return p == picked || !p.heardOnLink })
+	}
+}
+
+func (m *machine) computeReady(now time.Time) bool {
+	heard, ahead := 1, 0
+	for _, p := range m.peers {
+		if p.heard {
+			heard++
+		}
+		if !p.linked || !m.offersBlock(p) || m.inGrace(p, now) {
+			continue
+		}
+		// One member's word counts until it has failed to show its block,
+		// because all the others may have lost theirs.
+		if !p.brokeClaim {
+			return false
+		}
+		if !m.member.Superseded(p.peer) { // or a colluder that has renewed would count twice
+			ahead++
+		}
+	}
+	enough := heard >= m.chain.Newest().Quorum() && ahead <= m.chain.Newest().Faults()
+	return enough && m.view.holdsFrom(m.chain, m.view.next, opening)
+}

@@ -1,0 +1,142 @@
+package fetch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+const (
+	// A restore waits this long for servers that answer without giving what it
+	// wants, and for the slower ones to say how far they reach.
+	refusalWait = 2 * time.Second
+	// outageWait is for servers that do not answer, since a restore may take hours.
+	outageWait = time.Minute
+)
+
+// An Incomplete restore has stored all that the servers would give.
+type Incomplete struct{ Reasons []error }
+
+func (e Incomplete) Error() string   { return upstream.Failures(e.Reasons).Error() }
+func (e Incomplete) Unwrap() []error { return e.Reasons }
+
+var (
+	errLacks      = errors.New("it does not hold them")
+	errUnreadable = errors.New("the disk does not give back what was written")
+)
+
+type restore struct {
+	*Fetcher
+	scrubbing atomic.Bool
+	newest    map[*upstream.Server]error // how the last try to copy its newest state ended; under the fetcher's lock
+}
+
+// Restore copies the servers' newest state, and then fills holes until none is
+// left, or with onlyRecent until [Fetcher.HasRecent]. Meanwhile it reads what the
+// store held, so that damage there becomes holes too. It returns [Incomplete] if
+// the servers give nothing more.
+func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	r := &restore{Fetcher: f, newest: map[*upstream.Server]error{}}
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error {
+		return f.follow(ctx, func(s *upstream.Server, err error) { f.locked(func() { r.newest[s] = err }) })
+	})
+	if !onlyRecent {
+		r.scrubbing.Store(true)
+		group.Go(func() error {
+			defer r.scrubbing.Store(false)
+			return f.Store.Scrub(ctx)
+		})
+	}
+	group.Go(func() error {
+		defer cancel()
+		return r.await(ctx, onlyRecent)
+	})
+	return group.Wait()
+}
+
+// await returns when the restore is done, or can get no further.
+func (r *restore) await(ctx context.Context, onlyRecent bool) error {
+	began, movedAt, changed := time.Now(), time.Now(), r.Store.Head().Changed
+	for announced := false; delay.Sleep(ctx, minPause); {
+		if head := r.Store.Head(); head.Changed != changed || r.scrubbing.Load() {
+			movedAt, changed = time.Now(), head.Changed
+		}
+		reached, refused, reasons := r.standing()
+		if reached == len(r.Servers) || (reached > 0 && time.Since(began) > refusalWait) {
+			if !announced && r.HasRecent() {
+				announced = true
+				r.Log.Info("the newest state is restored, which is enough to start the member", "round", r.Store.Head().Round)
+			}
+			if (onlyRecent && announced) || (!r.scrubbing.Load() && r.complete(1)) {
+				return ctx.Err() // which may be why the scrub ended
+			}
+		}
+		if still := time.Since(movedAt); still > outageWait || (still > refusalWait && refused) {
+			return Incomplete{reasons}
+		}
+	}
+	return ctx.Err()
+}
+
+// standing counts the servers whose newest state was copied. It reports whether each of those has lied or has
+// denied all that is wanted, or if there is none, whether all have lied. It also gives each server's reason.
+func (r *restore) standing() (reached int, refused bool, reasons []error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	m, hopeful, liars := r.machine, 0, 0
+	for _, s := range m.servers {
+		err, tried := r.newest[s.server]
+		if history.IsLie(err) {
+			liars++
+		} else if tried && err == nil {
+			reached, err = reached+1, s.err
+			if !history.IsLie(err) && (err != nil || !m.deniesAll(s)) {
+				hopeful++
+			}
+		}
+		if err == nil {
+			err = errLacks
+		}
+		reasons = append(reasons, fmt.Errorf("%s: %w", s.server.URL, err))
+	}
+	if slices.ContainsFunc(m.view.unreadable[:], notEmpty) {
+		reasons = slices.Insert(reasons, 0, errUnreadable)
+	}
+	return reached, hopeful == 0 && (reached > 0 || liars == len(m.servers)), reasons
+}
+
+// deniesAll reports whether a source has been asked in vain for everything that can be fetched.
+func (m *machine) deniesAll(s *source) bool {
+	for _, part := range history.Tables {
+		if len(m.fetchable[part].without(s.denied[part])) > 0 {
+			return false
+		}
+	}
+	return s.brokeClaim || !m.offersBlock(s)
+}
+
+// HasRecent reports whether the store holds all that a member needs to take part:
+// the tip, the rounds still to be opened, and the lookahead before them twice over.
+func (f *Fetcher) HasRecent() bool {
+	head, recent := f.Store.Head().Round, uint64(2*f.Chain.Newest().LookaheadMS/f.Chain.PeriodMS)+1
+	return f.complete(1 + head - min(head, recent))
+}
+
+// complete reports whether the store holds the newest block that is known, and everything from a round on.
+func (f *Fetcher) complete(from uint64) bool {
+	known := f.knownHeight()
+	v := viewOf(f.Store)
+	return v.certified >= known && v.holdsFrom(f.Chain, from, history.Tables)
+}
