@@ -64,7 +64,7 @@ Without arguments, list the scenarios. With --dir, each run's logs and history a
 	f.BoolVar(&c.AtMake, "at-preview", false, "the former name of --at-make")
 	f.BoolVar(&c.FewReaders, "few-readers", false, "give only f + 1 members readers, so that the rest are quiet")
 	f.BoolVar(&c.TapAll, "tap-all", false, "build every member in the lab, to record all that each sends")
-	f.StringSliceVar(&c.Hosts, "hosts", nil, "spread the members over these machines, of which this is the first (replace-all only)")
+	f.StringSliceVar(&c.Hosts, "hosts", nil, "spread the members over these machines, of which this is the first (replace-all and siege only)")
 	f.BoolVar(&c.asJSON, "json", false, "print each result as JSON")
 	return cmd
 }

@@ -115,6 +115,7 @@ func (m *member) run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { m.mesh.Run(ctx); return nil })
 	g.Go(func() error { defer stop(); return m.Services.Run(ctx) })
+	g.Go(func() error { offpeak.BoundGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	g.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	g.Go(func() error {
 		return api.Serve(ctx, api.Config{

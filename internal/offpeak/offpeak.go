@@ -5,6 +5,7 @@ package offpeak
 import (
 	"context"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 
@@ -57,6 +58,25 @@ func CollectGarbage(ctx context.Context, p spec.Params, now func() time.Time) {
 			runtime.GC()
 		}
 		last = h
+	}
+}
+
+// The runtime lets garbage grow as large as all that is live. [BoundGarbage] allows only
+// so many bytes, or this part of what is live if that is more.
+const (
+	MaxGarbage       = 128 << 20
+	LeastGarbagePart = 0.25
+)
+
+// BoundGarbage keeps memory that an attacker makes a process hold from counting twice, until ctx ends.
+// It changes nothing while less than [MaxGarbage] is live, so only an attack pays for more collections.
+func BoundGarbage(ctx context.Context, p spec.Params, now func() time.Time) {
+	for percent := 100; delay.Sleep(ctx, UntilBeat(p, now(), time.Second)); {
+		part := max(LeastGarbagePart, MaxGarbage/float64(max(MaxGarbage, readHeap().live)))
+		if int(100*part) != percent {
+			percent = int(100 * part)
+			debug.SetGCPercent(percent)
+		}
 	}
 }
 

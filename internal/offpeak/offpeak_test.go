@@ -2,6 +2,7 @@ package offpeak
 
 import (
 	"runtime"
+	"runtime/debug"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -58,6 +59,25 @@ func TestGarbageMadeAtThePeakIsCollectedAfterIt(t *testing.T) {
 		all, forced := after.NumGC-before.NumGC, after.NumForcedGC-before.NumForcedGC
 		if all != forced || forced == 0 || forced > 15 {
 			t.Errorf("60 peaks took %d collections, of which %d were between them", all, forced)
+		}
+	})
+}
+
+func TestMuchLiveMemoryDoesNotCountTwice(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	ballast := make([]byte, 2*MaxGarbage) // which is never touched, and so costs nothing
+	runtime.GC()
+	synctest.Test(t, func(t *testing.T) {
+		go BoundGarbage(t.Context(), spec.Params{PeriodMS: 2000}, time.Now)
+		time.Sleep(2 * time.Second)
+		if h := readHeap(); h.goal > h.live+MaxGarbage*11/10 {
+			t.Errorf("with %d bytes live, the heap may grow to %d", h.live, h.goal)
+		}
+		runtime.KeepAlive(ballast)
+		runtime.GC()
+		time.Sleep(2 * time.Second)
+		if percent := debug.SetGCPercent(100); percent != 100 {
+			t.Errorf("afterwards, garbage is still held to %d%%", percent)
 		}
 	})
 }

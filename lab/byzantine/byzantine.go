@@ -66,6 +66,7 @@ func Adversaries() map[string]harness.Adversary {
 		"key-updates":      playing(keyUpdates),
 		"nothing-noted":    nothingNoted,
 		"liars":            liars,
+		"besiegers":        besiegers,
 		"censors":          censors,
 		"usurpers":         usurpers,
 		"thieves":          thieves,

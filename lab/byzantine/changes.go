@@ -12,7 +12,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -107,7 +106,9 @@ func spoil(b []byte) []byte {
 
 // liars say nothing that is of use. Their shares come first and are wrong, and so are their dealings,
 // blocks, signatures and history. They claim a committee that does not exist, and forge its handover.
-func liars(ctx context.Context, plot harness.Plot, c *member.Config) {
+func liars(ctx context.Context, plot harness.Plot, c *member.Config) { lying(ctx, plot, c) }
+
+func lying(ctx context.Context, plot harness.Plot, c *member.Config) *turncoat {
 	t, chain := turning(ctx, plot, c), c.Chain
 	c.Now = func() time.Time {
 		if t.attacking() {
@@ -155,6 +156,7 @@ func liars(ctx context.Context, plot harness.Plot, c *member.Config) {
 		newest := chain.Newest()
 		t.act(&wire.WantRounds{First: max(chain.RoundAt(time.Now())+2, newest.FirstRound(newest.Since))}, t.Peers()...)
 	})
+	return t
 }
 
 // censors make valid blocks, which hold no requests but their own. They flood the others with forgeries.
@@ -253,9 +255,8 @@ func (t *turncoat) floodRequests(forgeries func() [][]byte) {
 // call comes from an address of the colluder's own, as it would between machines.
 func (t *turncoat) call(address string, identity tls.Certificate, m wire.Message) {
 	dialer := &net.Dialer{Timeout: mesh.CallTimeout, LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, byte(t.Self>>8), byte(t.Self))}}
-	protocol := strings.TrimSuffix(mesh.Protocol(t.config.Chain, mesh.Fast), "0") + "call"
 	conn, err := tls.DialWithDialer(dialer, "tcp", address, &tls.Config{
-		Certificates: []tls.Certificate{identity}, NextProtos: []string{protocol},
+		Certificates: []tls.Certificate{identity}, NextProtos: []string{mesh.CallProtocol(t.config.Chain)},
 		CurvePreferences: []tls.CurveID{tls.X25519}, InsecureSkipVerify: true,
 	})
 	if err != nil {

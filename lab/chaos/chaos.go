@@ -46,6 +46,8 @@ type Scenario struct {
 	Changing bool
 	// Spreads says that it can do without touching most members, so that they may run on other hosts.
 	Spreads bool
+	// Place, if any, lists the host of each member and then of the mirror. Otherwise they are dealt out in turn.
+	Place func(hosts []string, members int) ([]string, error)
 	// Setup, if any, runs before the processes start. It says which members are
 	// built by the lab, are Byzantine, or live on a volume.
 	Setup func(*Run)
@@ -127,6 +129,13 @@ func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
 			return nil, errors.New("its faults need every member on this machine, so leave out --hosts")
 		}
 		c.Host, c.BasePort = c.Hosts[0], devnet.DefaultBasePort
+	}
+	if len(c.Hosts) > 0 && s.Place != nil {
+		hosts, err := s.Place(c.Hosts, c.Members)
+		if err != nil {
+			return nil, err
+		}
+		c.Hosts = hosts
 	}
 	if s.Changing && c.Members < harness.FullSize {
 		if err := c.quicken(); err != nil {

@@ -9,7 +9,7 @@ import (
 // Scenarios returns every scenario, in the order of a report.
 func Scenarios() []Scenario {
 	return slices.Concat(crashScenarios, networkScenarios, diskScenarios, damageScenarios, recordScenarios, restoreScenarios, forkScenarios,
-		clockScenarios, byzantineScenarios, linkScenarios, quietScenarios, handoverScenarios, []Scenario{mixture})
+		clockScenarios, byzantineScenarios, linkScenarios, quietScenarios, handoverScenarios, []Scenario{siege, mixture})
 }
 
 // Sequence plays scenarios one after another on one cluster, with the same
@@ -22,7 +22,7 @@ func Sequence(parts ...Scenario) Scenario {
 		names, buffer = append(names, s.Name), max(buffer, s.Buffer)
 		changing = changing || s.Changing
 	}
-	return Scenario{Name: strings.Join(names, "+"), Buffer: buffer, Changing: changing, Spreads: len(parts) == 1 && parts[0].Spreads, Setup: func(r *Run) {
+	return Scenario{Name: strings.Join(names, "+"), Buffer: buffer, Changing: changing, Spreads: len(parts) == 1 && parts[0].Spreads, Place: parts[0].Place, Setup: func(r *Run) {
 		for _, s := range parts {
 			if s.Setup != nil {
 				s.Setup(r)

@@ -235,3 +235,20 @@ func (h *History) LoadClaims(path string) error {
 	h.Claims = append(h.Claims, claims...)
 	return err
 }
+
+// Pace returns the longest time between two rounds that a server gave one after the other, and how late its latest was.
+func (h *History) Pace(server string, due func(round uint64) time.Time) (gap, lag time.Duration) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	var newest Read
+	for _, r := range h.Reads {
+		if r.Server != server || !r.gaveRound() || r.Round <= newest.Round {
+			continue
+		}
+		if newest.Round > 0 {
+			gap = max(gap, r.Answered.Sub(newest.Answered))
+		}
+		newest, lag = r, max(lag, r.Answered.Sub(due(r.Round)))
+	}
+	return max(gap, time.Since(newest.Answered)), lag
+}

@@ -102,9 +102,9 @@ func (s Sizes) OfLink(links int, newest bool) Limits {
 		l.Work[p] = Rate{part * cores[p] / members, savedWork.Seconds()}
 	}
 	if s.Members > smallCommittee {
-		l.FastSocket, l.BulkSocket = 2*socketBuffer, socketBuffer
+		l.FastSocket, l.BulkSocket = socketBuffer, socketBuffer
 		if newest {
-			l.BulkSocket = newestBuffer
+			l.FastSocket, l.BulkSocket = 2*socketBuffer, newestBuffer
 		}
 	}
 	return l
@@ -125,7 +125,7 @@ type StrangersLimits struct {
 // OfStrangers returns the limits of the strangers' account. It has room for all the members to link at once.
 func (s Sizes) OfStrangers() StrangersLimits {
 	return StrangersLimits{
-		Connections: Rate{10_000, 10_000},
+		Connections: Rate{5000, 10_000},
 		Handshakes:  Rate{250, float64(4*s.Members + 500)}, OfNetwork: Rate{2, 4},
 		Calls: 32, Work: Rate{0.1, 0.1}, Bytes: Rate{callsPart * s.Speed, 16 << 10},
 	}

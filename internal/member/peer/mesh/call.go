@@ -24,7 +24,8 @@ const CallTimeout = 10 * time.Second
 
 const smallCall = 2 << 10 // bytes, which have room for a renewal
 
-func callProtocol(c *spec.Chain) string {
+// CallProtocol is the name by which TLS tells a call on this chain from a link.
+func CallProtocol(c *spec.Chain) string {
 	return fmt.Sprintf("tallyglass/%d/%v/call", version.Wire, c.Hash())
 }
 
@@ -34,7 +35,7 @@ func (m *Mesh) Call(ctx context.Context, raw net.Conn, message []byte) ([]byte, 
 	defer cancel()
 	context.AfterFunc(ctx, func() { raw.Close() })
 	config := baseConfig()
-	config.Certificates, config.NextProtos = []tls.Certificate{m.nameless}, []string{callProtocol(m.Chain)}
+	config.Certificates, config.NextProtos = []tls.Certificate{m.nameless}, []string{CallProtocol(m.Chain)}
 	conn := tls.Client(m.meter(raw), config)
 	if err := writeCall(conn, message); err != nil {
 		return nil, err
@@ -49,24 +50,25 @@ func (m *Mesh) answerCall(ctx context.Context, conn *tls.Conn) {
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
 	leave := m.strangers.Enter(conn.RemoteAddr(), cancel)
 	defer leave()
-	message, err := m.readCall(conn, func(size int) bool { return afford(ctx, &m.strangers.In, size) })
+	message, err := m.readCall(conn, func(size int) bool { return m.afford(ctx, &m.strangers.In, size) })
 	if err != nil {
 		return
 	}
 	var answer []byte
 	m.strangers.Do(ctx, func() { answer = m.Answer(message) })
-	if ctx.Err() == nil && afford(ctx, &m.strangers.Out, len(answer)) {
+	if ctx.Err() == nil && m.afford(ctx, &m.strangers.Out, len(answer)) {
 		_ = writeCall(conn, answer) // the caller will try again
 	}
 }
 
 // afford waits until some bytes can be paid for. A few need not wait, since the limit on
 // handshakes bounds them already. So large calls cannot crowd out a renewal.
-func afford(ctx context.Context, bytes *account.Bucket, size int) bool {
+func (m *Mesh) afford(ctx context.Context, bytes *account.Bucket, size int) bool {
 	if size >= smallCall && !bytes.Await(ctx) {
 		return false
 	}
 	bytes.Spend(float64(size))
+	bytes.LimitOverdraft(float64(m.MaxCall))
 	return true
 }
 

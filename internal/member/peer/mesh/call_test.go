@@ -15,7 +15,7 @@ import (
 func TestACostlyKeyIsRefusedBeforeItsSignatureIsChecked(t *testing.T) {
 	m := chaintest.Must(New(Config{Chain: four().Chain}))
 	costly := baseConfig()
-	costly.Certificates, costly.NextProtos = []tls.Certificate{tlstest.CostlyCertificate()}, []string{callProtocol(m.Chain)}
+	costly.Certificates, costly.NextProtos = []tls.Certificate{tlstest.CostlyCertificate()}, []string{CallProtocol(m.Chain)}
 
 	listener := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer listener.Close()

@@ -195,14 +195,13 @@ func (m *Mesh) accept(ctx context.Context) {
 		pending[i] = cancel
 		m.running.Go(func() {
 			defer raw.Close()
+			defer cancel()
 			conn := tls.Server(m.meter(raw), config)
-			err := conn.HandshakeContext(handshake)
-			cancel()
-			if err != nil {
+			if err := conn.HandshakeContext(handshake); err != nil {
 				m.Log.Debug("turned away", "address", raw.RemoteAddr(), "error", err)
 				return
 			}
-			if conn.ConnectionState().NegotiatedProtocol == callProtocol(m.Chain) {
+			if conn.ConnectionState().NegotiatedProtocol == CallProtocol(m.Chain) {
 				m.answerCall(ctx, conn)
 				return
 			}
@@ -211,7 +210,7 @@ func (m *Mesh) accept(ctx context.Context) {
 				return // it has stopped being a peer since the handshake checked it
 			}
 			if lane == noLane {
-				m.refuse(ctx, conn, peer, false)
+				m.refuse(handshake, conn, peer, false) // which thus counts as an open handshake
 			} else {
 				m.serve(ctx, conn, peer, lane)
 			}

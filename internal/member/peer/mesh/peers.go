@@ -111,7 +111,7 @@ func (m *Mesh) SetPeers(peers map[int]Peer, sizes Sizes) error {
 				identities[own] = &identity
 			}
 			p = &peer{Peer: described, number: number, identity: identities[own]}
-			p.ownName = serverName(p.Own.Public().(ed25519.PublicKey))
+			p.ownName = ServerName(p.Own.Public().(ed25519.PublicKey))
 			p.dropped, p.drop = context.WithCancel(context.Background())
 		}
 		seats[described.Name] = append(seats[described.Name], p)
@@ -137,8 +137,10 @@ func (m *Mesh) divideAccount(seat []*peer, sizes Sizes) {
 	for i, p := range seat {
 		p.seat.Store(&seat)
 		p.account.SetLimits(m.accountSizes(sizes).OfLink(len(seat), i == len(seat)-1))
-		if l := p.links[Bulk].Load(); l != nil {
-			l.sizeBuffers()
+		for lane := range lanes {
+			if l := p.links[lane].Load(); l != nil {
+				l.sizeBuffers()
+			}
 		}
 	}
 }

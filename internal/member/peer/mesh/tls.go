@@ -51,15 +51,15 @@ func requireEd25519(state tls.ConnectionState) error {
 	return nil
 }
 
-// serverName is how a caller says which of the other end's link keys it wants to hear from.
-func serverName(key ed25519.PublicKey) string { return fmt.Sprintf("key-%x", []byte(key[:16])) }
+// ServerName is how a caller says which of the other end's link keys it wants to hear from.
+func ServerName(key ed25519.PublicKey) string { return fmt.Sprintf("key-%x", []byte(key[:16])) }
 
 // isNamed reports whether a caller that gave a server name wants this end of the link. No name fits any.
 func (p *peer) isNamed(name string) bool { return name == "" || name == p.ownName }
 
 func (m *Mesh) clientConfig(p *peer, offered ...Lane) *tls.Config {
 	config := baseConfig()
-	config.Certificates, config.ServerName = []tls.Certificate{*p.identity}, serverName(p.Key)
+	config.Certificates, config.ServerName = []tls.Certificate{*p.identity}, ServerName(p.Key)
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		key, _, err := m.otherEnd(state)
 		if err == nil && !key.Equal(p.Key) {
@@ -76,7 +76,7 @@ func (m *Mesh) clientConfig(p *peer, offered ...Lane) *tls.Config {
 
 func (m *Mesh) serverConfig() *tls.Config {
 	config := baseConfig()
-	config.NextProtos = []string{Protocol(m.Chain, Fast), Protocol(m.Chain, Bulk), callProtocol(m.Chain), introduction}
+	config.NextProtos = []string{Protocol(m.Chain, Fast), Protocol(m.Chain, Bulk), CallProtocol(m.Chain), introduction}
 	config.GetCertificate = func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 		if p := m.table.Load().find(func(p *peer) bool { return p.isNamed(hello.ServerName) }); p != nil {
 			return p.identity, nil
@@ -84,7 +84,7 @@ func (m *Mesh) serverConfig() *tls.Config {
 		return &m.nameless, nil
 	}
 	config.VerifyConnection = func(state tls.ConnectionState) error {
-		if state.NegotiatedProtocol == callProtocol(m.Chain) {
+		if state.NegotiatedProtocol == CallProtocol(m.Chain) {
 			return requireEd25519(state)
 		}
 		_, _, err := m.identify(state)
