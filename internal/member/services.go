@@ -217,7 +217,7 @@ func (s *Services) NoteReader() { s.reveal.NoteReader() }
 func (s *Services) Report() *status.Report { return s.monitor.Report() }
 
 func (s *Services) route(ctx context.Context, from int, message wire.Message, size int) {
-	s.monitor.Observe(ctx, from, message)
+	s.monitor.Observe(from, message)
 	s.changes.Observe(from, message)
 	routeOf(message).service(s)(ctx, from, message, size)
 }

@@ -116,7 +116,7 @@ func (s seat) Send(m wire.Message, to ...int) {
 			s.heartbeats++
 			s.mu.Unlock()
 		}
-		time.AfterFunc(40*time.Millisecond, func() { s.monitors[i].Observe(context.Background(), s.self, m) })
+		time.AfterFunc(40*time.Millisecond, func() { s.monitors[i].Observe(s.self, m) })
 	}
 }
 
@@ -494,7 +494,7 @@ func TestClocksAreComparedAcrossDelayAndSteps(t *testing.T) {
 
 func TestNobodyCanWriteToAnOperatorsTerminal(t *testing.T) {
 	play(t, func(s *stage) {
-		s.monitors[0].Observe(s.t.Context(), 1, &wire.Heartbeat{Version: []byte("\x1b[2J")})
+		s.monitors[0].Observe(1, &wire.Heartbeat{Version: []byte("\x1b[2J")})
 		r := *s.run(1)
 		if _, err := status.Parse(r.JSON()); err != nil || r.Members[1].Version != "?" {
 			s.t.Errorf("the version is %q, and the report gives %v", r.Members[1].Version, err)

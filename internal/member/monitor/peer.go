@@ -1,11 +1,8 @@
 package monitor
 
 import (
-	"context"
 	"sync"
 	"time"
-
-	"golang.org/x/time/rate"
 
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/crypto/curve"
@@ -19,9 +16,6 @@ const (
 	// An offset is right to within half the round trip, so slow ones are not used.
 	maxRoundTrip = 2 * time.Second
 	maxVersion   = 40
-	// A link that stalls for most of a minute then delivers a heartbeat for each
-	// second of it. Slowing those down would hold up the shares behind them.
-	heartbeatBurst = 64
 
 	// While rounds are late, a member that has sent nothing for askAfter is asked for
 	// a heartbeat at every tick. It is silent once it has been asked more than maxAsks times.
@@ -34,8 +28,6 @@ const (
 // A peer is what has been heard from one member. What it owes is counted in ticks,
 // since those do not pass while this process is paused.
 type peer struct {
-	heartbeats *rate.Limiter // slows a flood of them
-
 	mu                            sync.Mutex
 	heardAt, shareAt, liedAt      time.Time
 	share                         uint64    // the round of its last
@@ -58,7 +50,7 @@ type peer struct {
 
 func newPeer(since time.Time) *peer {
 	now := time.Now()
-	return &peer{heartbeats: rate.NewLimiter(2, heartbeatBurst), heardAt: now, shareAt: now, failedAt: since}
+	return &peer{heardAt: now, shareAt: now, failedAt: since}
 }
 
 func (p *peer) certified() uint64 {
@@ -86,7 +78,7 @@ func (p *peer) saidOnLink(link time.Time) bool { return !link.IsZero() && link.E
 // Sent notes a message that this member has sent.
 func (mon *Monitor) Sent(message wire.Message) {
 	if _, ok := message.(*wire.RevealedShares); ok {
-		mon.observe(context.Background(), mon.self, -1, message)
+		mon.observe(mon.self, -1, message)
 	}
 }
 
@@ -98,13 +90,12 @@ func (mon *Monitor) NoteWrongShare(member int) {
 	p.liedAt = time.Now()
 }
 
-// Observe notes a message from a member. It is on the path of every share, and
-// waits only for a sender that floods heartbeats.
-func (mon *Monitor) Observe(ctx context.Context, from int, message wire.Message) {
-	mon.observe(ctx, mon.peer(from), from, message)
+// Observe notes a message from a member. It is on the path of every share, and never waits.
+func (mon *Monitor) Observe(from int, message wire.Message) {
+	mon.observe(mon.peer(from), from, message)
 }
 
-func (mon *Monitor) observe(ctx context.Context, p *peer, from int, message wire.Message) {
+func (mon *Monitor) observe(p *peer, from int, message wire.Message) {
 	now := time.Now()
 	p.mu.Lock()
 	p.heardAt, p.unanswered = now, 0
@@ -120,7 +111,6 @@ func (mon *Monitor) observe(ctx context.Context, p *peer, from int, message wire
 		p.upToDate = keptUp || m.Condition.Certified >= newest
 		p.saidOn = link
 		p.takeHeartbeat(m, uint64(mon.Now().UnixMicro()))
-		defer p.heartbeats.Wait(ctx)
 	}
 	p.mu.Unlock()
 }
