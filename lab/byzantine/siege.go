@@ -88,7 +88,7 @@ func (b *besieger) beginLinks(own ed25519.PrivateKey, begun map[[2]string]bool) 
 		target, _ := c.Find(b.target)
 		theirs := ed25519.PublicKey(c.Members[target].LinkKey)
 		pair := [2]string{string(public), string(theirs)}
-		if begun[pair] || !slices.ContainsFunc(c.Members, func(m *spec.Member) bool { return slices.Equal(m.LinkKey, []byte(public)) }) {
+		if begun[pair] || !seated(own, c) {
 			continue
 		}
 		begun[pair] = true
@@ -102,9 +102,14 @@ func (b *besieger) beginLinks(own ed25519.PrivateKey, begun map[[2]string]bool) 
 	}
 }
 
+func seated(key ed25519.PrivateKey, c *spec.Committee) bool {
+	return slices.ContainsFunc(c.Members, func(m *spec.Member) bool { return slices.Equal(m.LinkKey, []byte(key[ed25519.SeedSize:])) })
+}
+
 // A rawLane is one connection of a link. Once it has failed, all that is sent on it is lost.
 type rawLane struct {
 	conn  *tls.Conn
+	key   ed25519.PrivateKey
 	alive context.Context
 	asked chan wire.WantHistory
 	deaf  atomic.Bool // it reads only enough to stay connected
@@ -117,7 +122,7 @@ func (b *besieger) onLane(own ed25519.PrivateKey, theirs ed25519.PublicKey, lane
 	if conn == nil {
 		return
 	}
-	l := &rawLane{conn: conn, alive: alive, asked: make(chan wire.WantHistory, 64)}
+	l := &rawLane{conn: conn, key: own, alive: alive, asked: make(chan wire.WantHistory, 64)}
 	go func() {
 		defer end()
 		l.listen(func() {
@@ -127,6 +132,7 @@ func (b *besieger) onLane(own ed25519.PrivateKey, theirs ed25519.PublicKey, lane
 		})
 	}()
 	attack(l)
+	delay.Sleep(b.ctx, 8*time.Second) // a seat that connects more often would only get its network restricted
 }
 
 // connect returns a connection to the target that lasts until ctx ends, or nil.
@@ -215,10 +221,12 @@ func (b *besieger) floodFast(l *rawLane) {
 
 // floodBulk claims heights that do not exist and asks for large answers. Besides, a third of the colluders
 // send the largest blocks, a third hold as much unfinished as a member takes, and a third try to hold more.
+// Only that last third sends anything large on its older links, which costs it those links.
 func (b *besieger) floodBulk(l *rawLane) {
 	largest := member.MaxMessage(b.chain)
 	junk, role := make([]byte, largest-64), slices.Index(b.Colluders, b.Self)%3
-	if role > 0 {
+	newest := func() bool { return seated(l.key, b.chain.Newest()) }
+	if role == 2 || (role == 1 && newest()) {
 		l.deaf.Store(true)
 		b.bait(l)
 		l.conn.Write(frameOf(mesh.History, true, junk))
@@ -233,7 +241,7 @@ func (b *besieger) floodBulk(l *rawLane) {
 		b.bait(l)
 		wrong.First = b.chain.RoundAt(time.Now())
 		l.send(wrong)
-		if role == 0 {
+		if role == 0 && newest() {
 			l.send(&wire.Candidate{Height: b.height.Load() + 1 + uint64(mathrand.IntN(2)), Block: junk})
 		}
 	}

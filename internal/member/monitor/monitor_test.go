@@ -2,7 +2,6 @@ package monitor
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"log/slog"
 	"slices"
