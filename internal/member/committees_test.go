@@ -7,7 +7,9 @@ import (
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/member/keys"
+	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -57,5 +59,38 @@ func TestALeaversLinksOutlastTheBlockThatLetsItEraseItsKeys(t *testing.T) {
 		if live := s.liveSeats(head); len(live) != seats {
 			t.Errorf("at height %d, there are links for %d committees", certified, len(live))
 		}
+	}
+}
+
+// Accounts outlast a committee's agreement. If its queues kept their memory, the next could hear no vote.
+func TestAnAgreementThatEndsGivesTheAccountsTheirMemoryBack(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{})
+	s := chaintest.Must(OpenServices(Config{
+		Chain: net.AtGenesis(), Keys: net.Keys[0], Record: filepath.Join(t.TempDir(), "record"), Dir: t.TempDir(),
+		Log: slog.New(slog.DiscardHandler),
+	}, newLinks()))
+	defer s.Close()
+	const room = 4000
+	var sender account.Account
+	sender.SetLimits(account.Sizes{Members: 4, Speed: 1, Period: 1, Fast: room / 4}.OfLink(1, true))
+	for _, m := range []wire.Message{&wire.Vote{}, &wire.Vouch{}} {
+		s.Deliver(account.With(t.Context(), &sender), 1, m, 100)
+	}
+	if sender.Hold(account.Agreement, room-500, false) {
+		t.Fatal("the two messages were not both charged")
+	}
+	if s.agreement.Load().end(); !sender.Hold(account.Agreement, room, false) {
+		t.Error("they are still charged")
+	}
+}
+
+// Links are numbered in no fixed order, so the mesh must be told which of a seat's are the newer.
+func TestARenewedLinkIsKnownForTheNewer(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{})
+	net.Change(1, spec.Changes{Renewals: net.Renew(1, 1)})
+	r := roster.New(keys.Set{Private: net.Keys[0]})
+	renewed, first := r.SeatIn(net.Newest()), r.SeatIn(net.Committee(0))
+	if links := roster.Links([]*roster.Seat{first, renewed}); links[renewed.Peer(1)].Since <= links[first.Peer(1)].Since {
+		t.Error("it is not")
 	}
 }

@@ -185,3 +185,20 @@ func TestAQuestionIsDroppedUnlessItsAnswerHasRoom(t *testing.T) {
 		t.Error("a new question was delivered")
 	}
 }
+
+// A false claim of a height is enough to be asked for a block, so being asked must not earn the bytes of one.
+func TestMessagesComeWithTheSendersAccountAndQuestionsAddNothingToIt(t *testing.T) {
+	p := linkPair(t)
+	p.peer.Send(mesh.Bulk, self, wire.Encode(&wire.HeightClaim{Certified: 1000}))
+	sender := account.From(p.next(p.received).ctx)
+	if sender == nil {
+		t.Fatal("the message was free")
+	}
+	sender.Bulk.Bytes.Suspend(time.Hour)
+	for range 200 {
+		p.out.Send(&wire.WantHistory{Part: wire.PartBlock, First: 1000, End: 1001}, peer)
+	}
+	if sender.Bulk.Bytes.Overdrawn() < 59*time.Minute {
+		t.Error("it may send more now")
+	}
+}

@@ -160,6 +160,21 @@ func TestOffersGetAPeersShareOfTheTimeAndNoMore(t *testing.T) {
 	})
 }
 
+func TestMessagesThatWereQueuedTogetherCannotOverdrawAnAccountFar(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		in, ctx, start := New(account.Agreement), seat(t, 120), time.Now()
+		for range 100 {
+			in.Offer(ctx, 1, &wire.Value{}, 100)
+		}
+		for len(in.C) > 0 {
+			_ = in.Handle(<-in.C, func(int, wire.Message) error { time.Sleep(burst / 10); return nil })
+		}
+		if spent := time.Since(start); spent > 2*burst {
+			t.Errorf("they took %v", spent)
+		}
+	})
+}
+
 func TestAClosedInboxHoldsNoMemoryAndNoLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		old, next, ctx := New(account.Agreement), New(account.Agreement), seat(t, 4)

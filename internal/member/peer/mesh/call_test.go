@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/tlstest"
@@ -35,4 +36,23 @@ func TestACostlyKeyIsRefusedBeforeItsSignatureIsChecked(t *testing.T) {
 	if _, err := m.Call(t.Context(), near, nil); !errors.Is(err, errKindOfKey) {
 		t.Errorf("a member that was called was refused with: %v", err)
 	}
+}
+
+func TestLargeCallsAreReadSlowlyAndDoNotHoldUpSmallOnes(t *testing.T) {
+	scenario(t, func(t *testing.T, w *wires) {
+		const size, calls = 100_000, 20
+		w.configure = func(c *Config) { c.MaxCall, c.Answer = size, func([]byte) []byte { return nil } }
+		m, start := w.member(1), time.Now()
+		call := func(size int) time.Duration {
+			before := time.Now()
+			chaintest.Must(m.Call(t.Context(), chaintest.Must(w.dial(t.Context(), 1)), make([]byte, size)))
+			return time.Since(before)
+		}
+		for range calls {
+			call(size)
+		}
+		if speed := (calls - 2) * size / time.Since(start).Seconds(); speed > callsPart*m.speed() || call(1000) > 0 {
+			t.Errorf("they were read at %.0f bytes a second, or a small one waited", speed)
+		}
+	})
 }

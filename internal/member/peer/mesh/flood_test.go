@@ -5,6 +5,8 @@ import (
 	"net"
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/testkit/tlstest"
 )
 
 type stranger struct{ net.Conn }
@@ -37,6 +39,25 @@ func TestAFloodOfConnectionsDoesNotKeepMembersOut(t *testing.T) {
 		}
 		b.stop()
 		time.Sleep(time.Second)
+	})
+}
+
+// The flood comes from the member's own network, and takes all that strangers have.
+func TestAMemberThatWasLinkedGetsBackThroughAnyFlood(t *testing.T) {
+	scenario(t, func(t *testing.T, w *wires) {
+		a, b := w.member(0), w.member(1)
+		settle()
+		a.stop()
+		neighbour := &net.TCPAddr{IP: net.IPv4(192, 0, 2, 2)}
+		b.strangers.Proved(stranger{}.RemoteAddr(), &b.peer(0).account)
+		for b.strangers.Admit(neighbour, b.table.Load().accounts) {
+		}
+		near, far := net.Pipe()
+		w.ports[1].conns <- stranger{far}
+		if _, err := tlstest.Client(near, four().Keys[0].Link, Protocol(four().Chain, Fast)); err != nil {
+			t.Error("it was kept out:", err)
+		}
+		near.Close()
 	})
 }
 

@@ -104,3 +104,35 @@ func TestASeatsLinksShareTheRoomForHistory(t *testing.T) {
 		}
 	})
 }
+
+// Each class here is more urgent than the one before, and would overtake it.
+func TestAnHonestSenderNeverHoldsTooMuchUnfinished(t *testing.T) {
+	withStar(t, 1, func(t *testing.T, s *star) {
+		start, tags := time.Now(), []byte("htoc")
+		for i, tag := range tags {
+			s.members[hub].SendPaced(History-Class(i), 0, tagged(tag, block))
+			time.Sleep(seconds(block / hubPaced / 4))
+		}
+		for _, tag := range tags {
+			if took := s.took(start, 0, tag); took > seconds(5*block/hubPaced) {
+				t.Errorf("%c took %v", tag, took)
+			}
+		}
+	})
+}
+
+func TestAPeerThatStopsReadingIsGivenFewSmallAnswers(t *testing.T) {
+	withStar(t, 1, func(t *testing.T, s *star) {
+		s.stalled[0].Store(true)
+		h, queued := s.members[hub], 0
+		for range 30 {
+			if time.Sleep(time.Second); h.HasRoom(Unpaced, 0) {
+				h.Send(Fast, 0, make([]byte, 6000))
+				queued += 6000
+			}
+		}
+		if queued > 2*recordSize {
+			t.Errorf("it was given %d bytes", queued)
+		}
+	})
+}

@@ -33,6 +33,7 @@ func TestTheKernelHoldsLittleThatIsUnsentAndFindsADeadMachine(t *testing.T) {
 				return net.Dial("tcp", meshes[1].Listener.Addr().String())
 			},
 		}))
+		chaintest.Must(0, meshes[self].SetPeers(GenesisPeers(four().Chain, self, four().Keys[self].Link), Sizes{120, 1, 0}))
 		running.Go(func() { meshes[self].Run(t.Context()) })
 	}
 	for len(heard) == 0 {
@@ -55,6 +56,11 @@ func TestTheKernelHoldsLittleThatIsUnsentAndFindsADeadMachine(t *testing.T) {
 		}
 		if limit := option(Bulk, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT); limit != recordSize {
 			t.Errorf("the limit is %d", limit)
+		}
+		for _, buffer := range []int{unix.SO_RCVBUF, unix.SO_SNDBUF} {
+			if size := option(Bulk, unix.SOL_SOCKET, buffer); size != 400<<10 {
+				t.Errorf("in a large committee, a buffer has %d bytes", size)
+			}
 		}
 		timeout, idle := option(Fast, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT), option(Fast, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE)
 		if timeout != 10_000 || idle != 5 || option(Fast, unix.SOL_SOCKET, unix.SO_KEEPALIVE) == 0 {
