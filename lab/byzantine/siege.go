@@ -9,10 +9,12 @@ import (
 	"crypto/x509"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"io"
 	"math/big"
 	mathrand "math/rand/v2"
 	"net"
+	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -39,6 +41,11 @@ const (
 	CalledCostly    = "costly-call"
 	UsedRenewedKeys = "renewed-link"
 )
+
+// PlannedPath returns the file, in a besieger's key folder, of a renewal that it hands in once the one before is in force.
+func PlannedPath(keys string, level uint8) string {
+	return filepath.Join(keys, fmt.Sprintf("planned-%d.json", level))
+}
 
 // A besieger lies to everybody, so that the beacon needs each honest member, and tries
 // to exhaust the last member of the genesis. It writes the frames for that one by hand,
@@ -71,8 +78,12 @@ func besiegers(ctx context.Context, plot harness.Plot, c *member.Config) {
 		return true
 	}
 	begun := map[[2]string]bool{}
+	keys := filepath.Dir(c.Record)
 	b.every(time.Second, func() {
-		for _, folder := range ceremony.SeedFolders(filepath.Dir(c.Record)) {
+		next := PlannedPath(keys, b.chain.Newest().Members[b.Self].Version.Level+1)
+		_ = os.Mkdir(ceremony.RequestsPath(keys), 0o700)
+		_ = os.Rename(next, filepath.Join(ceremony.RequestsPath(keys), filepath.Base(next))) // unless that is done
+		for _, folder := range ceremony.SeedFolders(keys) {
 			if private, err := ceremony.LoadKeys(folder); err == nil {
 				b.beginLinks(private.Link, begun)
 			}

@@ -211,8 +211,10 @@ type request struct {
 }
 
 // newKeys makes a machine's next node keys, beside its present ones.
-func (r *Run) newKeys(i int) folder {
-	f := folder{i, filepath.Join(ceremony.RenewedPath(""), fmt.Sprint(r.seatOf(i).Version.Level+1))}
+func (r *Run) newKeys(i int) folder { return r.newKeysAt(i, r.seatOf(i).Version.Level+1) }
+
+func (r *Run) newKeysAt(i int, level uint8) folder {
+	f := folder{i, filepath.Join(ceremony.RenewedPath(""), fmt.Sprint(level))}
 	_, err := ceremony.Keygen(r.pathOf(f), r.changes.seats[i], r.Net.Members[i].PeerAddress())
 	r.must(errors.Join(err, os.Remove(ceremony.OperatorPath(r.pathOf(f)))))
 	r.noteKeys(f)
@@ -221,9 +223,13 @@ func (r *Run) newKeys(i int) folder {
 
 // signRenewal returns the renewal that would give a machine's seat the keys in a folder.
 func (r *Run) signRenewal(f folder) spec.Renewal {
+	return r.signRenewalAt(f, r.seatOf(f.machine).Version.Level+1)
+}
+
+func (r *Run) signRenewalAt(f folder, level uint8) spec.Renewal {
 	seat, chain := r.seatOf(f.machine), r.Net.Chain.Hash()
 	operator := r.changes.operators[seat.Name]
-	version := spec.KeyVersion{Level: seat.Version.Level + 1}
+	version := spec.KeyVersion{Level: level}
 	renewal := spec.Renewal{Chain: chain, Member: r.keysIn(f).Seat(chain, seat.Name, version, operator, rand.Reader)}
 	renewal.Sign(operator)
 	return renewal

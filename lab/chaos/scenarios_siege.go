@@ -2,7 +2,7 @@ package chaos
 
 import (
 	"errors"
-	"slices"
+	"os"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
@@ -33,20 +33,39 @@ var siege = Scenario{
 	Setup: func(r *Run) {
 		lowest(r)
 		r.Corrupt(r.Victims, "besiegers")
+		for _, i := range r.Victims {
+			r.planRenewals(i)
+		}
 	},
 }
 
-// placeSiege gives the besieged member the last host to itself. The first has the
-// mirror, and those whose keys the script renews: the colluders and one honest member.
-func placeSiege(hosts []string, members int) ([]string, error) {
+// planRenewals gives a colluder all the renewals that a term allows, to hand in by itself.
+func (r *Run) planRenewals(i int) {
+	for level := uint8(1); level <= spec.MaxLevel; level++ {
+		renewal := r.signRenewalAt(r.newKeysAt(i, level), level)
+		r.must(os.WriteFile(byzantine.PlannedPath(r.Net.Members[i].Keys, level), renewal.JSON(), 0o600))
+	}
+}
+
+// placeSiege gives the besieged member the last host to itself. Of the others, the first half have the honest members
+// and the second the colluders, whose work would slow them. One colluder of each kind stays where its deeds can be seen.
+func placeSiege(hosts []string, members int) (placed []string, err error) {
 	if len(hosts) < 3 {
-		return nil, errors.New("it needs three hosts or more: for the colluders, for the others, and for the besieged member")
+		return nil, errors.New("it needs three hosts or more: for the honest members, the colluders and the besieged member")
 	}
-	placed, others := slices.Repeat(hosts[:1], spec.Faults(members)+1), hosts[1:len(hosts)-1]
-	for i := len(placed); i < members-1; i++ {
-		placed = append(placed, others[i%len(others)])
+	last, f := len(hosts)-1, spec.Faults(members)
+	honest, colluders := hosts[:last/2], hosts[last/2:last]
+	for i := range members - 1 {
+		switch {
+		case i < 3 || i == f:
+			placed = append(placed, hosts[0])
+		case i < f:
+			placed = append(placed, colluders[i%len(colluders)])
+		default:
+			placed = append(placed, honest[i%len(honest)])
+		}
 	}
-	return append(placed, hosts[len(hosts)-1], hosts[0]), nil
+	return append(placed, hosts[last], hosts[0]), nil
 }
 
 // playSiege leaves exactly a quorum honest, so every round and every block needs the besieged member.
@@ -59,9 +78,13 @@ func playSiege(r *Run) {
 	r.readers.Go(func() { r.watchPeaks(target, peaks) })
 
 	// The links of all these keys overlap, since each committee's last until its rounds are over.
-	for range spec.MaxLevel {
-		r.ExpectInForce(r.Renew(r.Victims), 3)
+	var renewals []request
+	for _, i := range r.Victims {
+		renewals = append(renewals, request{inForce: func(c *spec.Committee) bool {
+			return c.Members[i].Version.Level == spec.MaxLevel
+		}})
 	}
+	r.ExpectInForce(renewals, 3*spec.MaxLevel)
 	r.ExpectInForce(r.Renew(r.near(r.sound())[:1]), 3)
 	r.ExpectLastCommittee()
 	for r.Members >= harness.FullSize && time.Since(began) < siegeLength {

@@ -111,7 +111,7 @@ func TestAnHonestSenderNeverHoldsTooMuchUnfinished(t *testing.T) {
 		start, tags := time.Now(), []byte("htoc")
 		for i, tag := range tags {
 			s.members[hub].SendPaced(History-Class(i), 0, tagged(tag, block))
-			time.Sleep(seconds(block / hubPaced / 4))
+			time.Sleep(seconds(0.8 * block / hubPaced))
 		}
 		for _, tag := range tags {
 			if took := s.took(start, 0, tag); took > seconds(5*block/hubPaced) {
