@@ -64,6 +64,8 @@ type Member interface {
 	Speed() int
 	// Room returns how many bytes of answers may wait at one peer before it drops further questions.
 	Room() int
+	// DiskIsFull reports whether the space that is left must be kept for agreement and for new rounds.
+	DiskIsFull() bool
 }
 
 // A Fetcher fills one store. Its methods are safe for concurrent use.
@@ -143,7 +145,7 @@ func (f *Fetcher) step() (v view, busy bool, err error) {
 	f.locked(func() { results, f.results = f.results, nil })
 	v = viewOf(f.Store)
 	if f.Member != nil {
-		v.next = f.Member.Next()
+		v.next, v.full = f.Member.Next(), f.Member.DiskIsFull()
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

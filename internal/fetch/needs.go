@@ -31,6 +31,7 @@ type view struct {
 	round, certified    uint64
 	next                uint64 // the round that will be opened or copied next
 	tipLost             bool   // the block at certified cannot be read
+	full                bool   // only what is urgent may be stored
 	missing, unreadable [history.Parts]spans
 }
 

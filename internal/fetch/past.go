@@ -39,7 +39,7 @@ func (l *load) add(r *request) {
 
 // fetchPast fills the window with requests for the newest records that nobody is being asked for.
 func (m *machine) fetchPast(now time.Time) {
-	if !slices.ContainsFunc(m.fetchable[:], notEmpty) {
+	if m.view.full || !slices.ContainsFunc(m.fetchable[:], notEmpty) {
 		return
 	}
 	l := new(load)

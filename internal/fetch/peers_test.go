@@ -35,6 +35,7 @@ func (*peers) Next() uint64        { return newestRound + 1 }
 func (*peers) Peers() []int        { return []int{1, 2, 3} }
 func (*peers) Superseded(int) bool { return false }
 func (*peers) Speed() int          { return 1e7 }
+func (*peers) DiskIsFull() bool    { return false }
 func (*peers) Room() int           { return 1 << 20 }
 
 func (p *peers) Verified(peer, bytes int) {

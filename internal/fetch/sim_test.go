@@ -156,6 +156,7 @@ func (s *sim) Ask(int, history.Want)    {}
 func (s *sim) Verified(int, int)        {}
 func (s *sim) Lied(int)                 {}
 func (s *sim) Superseded(peer int) bool { return peer <= s.oldKeys }
+func (s *sim) DiskIsFull() bool         { return s.disk.full }
 func (s *sim) Speed() int               { return s.speed }
 func (s *sim) Room() int                { return min(768<<10, (32<<20)/len(s.others)) }
 func (s *sim) isReady() bool            { return s.ready }
@@ -314,6 +315,19 @@ func TestColludersSlowThePastByLessThanHalf(t *testing.T) {
 			t.Errorf("with conduct %d the past took %v, and with none %v", c, took, alone)
 		}
 	}
+}
+
+func TestAFullDiskGetsWhatIsUrgentAndNoMore(t *testing.T) {
+	s := newSim(t, 1, 30_000)
+	s.disk.full = true
+	s.until("the newest block", 5*time.Second, func() bool { return s.disk.certified == s.height })
+	s.skip()
+	s.until("the unopened rounds", 10*time.Second, func() bool { return s.disk.holdsFrom(s.chain, s.disk.next, opening) })
+	if s.wait(10 * time.Minute); s.whole() {
+		t.Error("the past was fetched")
+	}
+	s.disk.full = false
+	s.until("the past", 10*time.Minute, s.whole)
 }
 
 // Every answer costs a check and a sync, however little it holds.

@@ -34,7 +34,7 @@ const (
 
 // What single things cost, as that page states below its table.
 const (
-	smallRecord, blockCheck, handshake, connection = 80e-6, 0.13, 0.5e-3, 20e-6 // seconds
+	smallRecord, blockCheck, handshake, connection = 80e-6, 0.13, 0.5e-3, 60e-6 // seconds
 	tlsByte                                        = 4e-9
 
 	linkMemory, handshakeMemory, handoverSize = 128 << 10, 48 << 10, 32 << 10

@@ -10,6 +10,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
 // historyPeers joins a member's fetcher to its peers, and answers theirs. It is a [fetch.Member].
@@ -30,6 +31,14 @@ func (h *historyPeers) Speed() int {
 // Room goes by the slowest link, since a peer's speed is not known.
 func (h *historyPeers) Room() int {
 	return account.Sizes{Members: h.services.Chain.Newest().Size()}.OfLink(1, true).QueuedHistory
+}
+
+// reservedSpace has room for the most blocks that one height can bring, and for half a day of new rounds.
+const reservedSpace = 256 << 20
+
+func (h *historyPeers) DiskIsFull() bool {
+	space, err := host.Disk(h.services.Dir)
+	return err == nil && space.Free < reservedSpace
 }
 
 func (h *historyPeers) Ask(peer int, want history.Want) {

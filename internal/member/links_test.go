@@ -196,7 +196,7 @@ func TestMessagesComeWithTheSendersAccountAndQuestionsAddNothingToIt(t *testing.
 	}
 	sender.Bulk.Bytes.Suspend(time.Hour)
 	for range 200 {
-		p.out.Send(&wire.WantHistory{Part: wire.PartBlock, First: 1000, End: 1001}, peer)
+		p.out.Send(&wire.WantHistory{First: 1000, End: 1001}, peer)
 	}
 	if sender.Bulk.Bytes.Overdrawn() < 59*time.Minute {
 		t.Error("it may send more now")

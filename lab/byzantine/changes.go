@@ -22,6 +22,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/harness"
 	"tallyglass.example/tallyglass/lab/rig"
@@ -138,10 +139,8 @@ func lying(ctx context.Context, plot harness.Plot, c *member.Config) *turncoat {
 		case *wire.HeightClaim:
 			t.act(&wire.HeightClaim{Certified: m.Certified, Committee: m.Committee + 1, Asks: m.Asks}, to...)
 		case *wire.Lineage:
-			if handover := chain.Newest().Handover(); handover != nil {
-				forged := *handover
-				forged.Header.Committee = chain.Newest().ID()
-				t.act(&wire.Lineage{After: m.After, Handovers: [][]byte{forged.Bytes()}}, to...)
+			if newest := chain.Newest(); newest.Number > 0 {
+				t.act(&wire.Lineage{After: m.After, Handovers: [][]byte{forgedHandover(newest)}}, to...)
 			}
 		case *wire.Checked, *wire.Heartbeat, *wire.WantLineage:
 			t.net().Send(m, to...)
@@ -157,6 +156,13 @@ func lying(ctx context.Context, plot harness.Plot, c *member.Config) *turncoat {
 		t.act(&wire.WantRounds{First: max(chain.RoundAt(time.Now())+2, newest.FirstRound(newest.Since))}, t.Peers()...)
 	})
 	return t
+}
+
+// forgedHandover returns the handover to a committee, as if that committee had made it.
+func forgedHandover(c *spec.Committee) []byte {
+	forged := *c.Handover()
+	forged.Header.Committee = c.ID()
+	return forged.Bytes()
 }
 
 // censors make valid blocks, which hold no requests but their own. They flood the others with forgeries.

@@ -23,6 +23,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/agree"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
@@ -252,6 +253,9 @@ func (b *besieger) floodBulk(l *rawLane) {
 		b.bait(l)
 		wrong.First = b.chain.RoundAt(time.Now())
 		l.send(wrong)
+		if c := b.chain.Newest(); c.Number > 0 {
+			l.send(&wire.Lineage{After: c.Number, Handovers: [][]byte{forgedHandover(c)}})
+		}
 		if role == 0 && newest() {
 			l.send(&wire.Candidate{Height: b.height.Load() + 1 + uint64(mathrand.IntN(2)), Block: junk})
 		}
@@ -264,11 +268,11 @@ func (b *besieger) bait(l *rawLane) {
 	l.send(&wire.HeightClaim{Certified: height + 1000 + mathrand.Uint64N(1000), Committee: 1 << 40}, &wire.WantLineage{})
 	for len(l.asked) > 0 {
 		b.note(Baited)
-		l.send(&wire.History{Want: <-l.asked})
+		l.send(&wire.History{Want: history.Want(<-l.asked)})
 	}
 	for range 4 {
 		first := 1 + mathrand.Uint64N(max(1, height))
-		l.send(&wire.WantHistory{Part: wire.PartBlock, First: first, End: first + 1})
+		l.send(&wire.WantHistory{Part: history.Blocks, First: first, End: first + 1})
 	}
 }
 

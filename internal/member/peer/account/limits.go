@@ -125,7 +125,7 @@ type StrangersLimits struct {
 // OfStrangers returns the limits of the strangers' account. It has room for all the members to link at once.
 func (s Sizes) OfStrangers() StrangersLimits {
 	return StrangersLimits{
-		Connections: Rate{5000, 10_000},
+		Connections: Rate{4000, 10_000},
 		Handshakes:  Rate{250, float64(4*s.Members + 500)}, OfNetwork: Rate{2, 4},
 		Calls: 32, Work: Rate{0.1, 0.1}, Bytes: Rate{callsPart * s.Speed, 16 << 10},
 	}
