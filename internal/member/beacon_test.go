@@ -41,7 +41,10 @@ type beacon struct {
 // A machine is one computer. Its operator may have others, and so may a thief.
 type machine struct {
 	*beacon
-	name, keys, data, listen, http string
+	name, keys, data, listen, http, metrics string
+	// adjust, if set, changes its settings at each start.
+	adjust func(*member.Config)
+	log    lockedBuffer
 	// knows lists the names in its peers file. Nil means all.
 	knows []string
 	stop  func()
@@ -49,7 +52,7 @@ type machine struct {
 }
 
 // newBeacon starts the members b, d, f and h, with a block every 8 rounds.
-func newBeacon(t *testing.T) (b *beacon, machines []*machine) {
+func newBeacon(t *testing.T, adjust ...func(*machine)) (b *beacon, machines []*machine) {
 	if testing.Short() {
 		t.Skip("it runs whole members for hundreds of rounds")
 	}
@@ -66,6 +69,9 @@ func newBeacon(t *testing.T) (b *beacon, machines []*machine) {
 	chain, _, err := ceremony.Assemble(chaintest.Must(schedule.Derive(p, 4)).Params, cards)
 	b.chain = chaintest.Must(chain, err)
 	for _, m := range machines {
+		for _, f := range adjust {
+			f(m)
+		}
 		m.start()
 	}
 	return b, machines
@@ -86,6 +92,7 @@ func lastingAddress() string {
 // newMachine makes keys, and gives the name the machine's address.
 func (b *beacon) newMachine(name string) *machine {
 	m := &machine{beacon: b, name: name, keys: b.t.TempDir(), data: b.t.TempDir(), listen: lastingAddress(), http: lastingAddress()}
+	m.metrics = lastingAddress()
 	chaintest.Must(ceremony.Keygen(m.keys, name, m.listen))
 	b.mu.Lock()
 	defer b.mu.Unlock()
@@ -120,7 +127,10 @@ func (m *machine) start() {
 	cfg := member.Config{
 		Chain: m.chain.AtGenesis(), Record: ceremony.RecordPath(m.keys), Dir: m.data, Listen: m.listen,
 		HTTP: "127.0.0.1:0", Reserved: m.http, Dial: m.dial, Contacts: m.contacts,
-		Log: slog.New(slog.NewTextHandler(m.t.Output(), nil)).With("machine", m.name),
+		Metrics: m.metrics, Log: slog.New(slog.NewTextHandler(io.MultiWriter(m.t.Output(), &m.log), nil)).With("machine", m.name),
+	}
+	if m.adjust != nil {
+		m.adjust(&cfg)
 	}
 	go func() {
 		defer close(ended)
