@@ -13,7 +13,7 @@ func (s *Services) Condition() wire.Condition {
 	a := s.agreement.Load()
 	return wire.Condition{
 		Certified:     certified,
-		MissingRounds: s.missingRounds(),
+		MissingRounds: s.missingRounds(s.lost()),
 		Ready:         s.fetcher.Ready() || notBegun,
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
@@ -26,8 +26,21 @@ func (s *Services) voting() bool {
 	return a != nil && a.order.Voting()
 }
 
-// missingRounds counts the rounds that lack the kind of record of which most is missing.
-func (s *Services) missingRounds() (most uint64) {
+// lost returns the records that no member has. One that reaches fewer than a quorum cannot know that, and names none.
+func (s *Services) lost() map[store.Kind][]store.Span {
+	lost := s.fetcher.Lost()
+	if len(lost) == 0 {
+		return nil
+	}
+	if seat := s.roster.SeatIn(s.Chain.Newest()); seat == nil || len(seat.Network(s.out).Peers())+1 < seat.Quorum() {
+		return nil
+	}
+	return lost
+}
+
+// missingRounds counts the rounds that lack the kind of record of which most is missing. It leaves out
+// the lost records, because operators wait for this count to reach zero before they stop a member.
+func (s *Services) missingRounds(lost map[store.Kind][]store.Span) (most uint64) {
 	perEpoch := uint64(s.Chain.RoundsPerEpoch)
 	roundsPerRecord := map[store.Kind]uint64{
 		store.Openings:    1,
@@ -38,7 +51,7 @@ func (s *Services) missingRounds() (most uint64) {
 	}
 	for kind, each := range roundsPerRecord {
 		var rounds uint64
-		for _, hole := range s.store.Missing(kind) {
+		for _, hole := range store.Minus(s.store.Missing(kind), lost[kind]) {
 			rounds += hole.Len() * each
 		}
 		most = max(most, rounds)

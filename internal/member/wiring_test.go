@@ -20,14 +20,14 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/keys"
-	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -81,7 +81,9 @@ func (f filter) Send(m wire.Message, to ...int) {
 
 func sending(change func(wire.Message) wire.Message) func(*member.Config) {
 	return func(cfg *member.Config) {
-		cfg.Links = func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) { return filter{out, change}, in }
+		cfg.Links = func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
+			return filter{out, change}, in
+		}
 	}
 }
 
@@ -160,9 +162,11 @@ func TestSharesAreSentAgainOnANewLink(t *testing.T) {
 	b.until("rounds were sealed ahead", func() bool { r := all[0].status(); return r.SealedRound > r.Round+12 })
 	all[2].stop()
 	all[3].stop()
-	all[0].sees(all[0], "had sent a share of a round that did not open", func(m status.Member) bool {
-		return m.LastShare > all[0].status().Round+2
+	b.until("a share had left for a round that did not open", func() bool {
+		r := all[0].status()
+		return r.LagMS > 1000 && r.Members[0].LastShare > r.Round
 	})
+	// Its clock keeps its own share back, so no later round brings it one.
 	all[2].adjust = func(cfg *member.Config) { noQuestions(cfg); cfg.Now = func() time.Time { return b.chain.Due(0) } }
 	all[2].start()
 	all[2].sees(all[0], "had sent a share", func(m status.Member) bool { return m.LastShare > 0 })
@@ -210,7 +214,7 @@ func TestFalseHistoryIsTracedToItsSender(t *testing.T) {
 	b, all := newBeacon(t, func(m *machine) {
 		m.adjust = sending(func(message wire.Message) wire.Message {
 			answer, ok := message.(*wire.History)
-			if !ok || !lying.Load() || answer.Part != history.Shares || answer.First > 0 {
+			if !ok || !lying.Load() || answer.Want.Part != history.Shares || answer.Want.First > 0 {
 				return message
 			}
 			if m.name != "b" {

@@ -92,6 +92,8 @@ type Report struct {
 	// Committees are those with unopened rounds in which ViewOf has a seat, oldest first. Margin is the least of theirs.
 	Committees []Committee `json:"committees,omitempty"`
 	Requests   []Request   `json:"requests,omitempty"`
+	// Lost names the records that ViewOf lacks, and that none of the members it reaches has.
+	Lost string `json:"lost,omitempty"`
 	// Standing is nil if ViewOf has a seat in the newest committee.
 	Standing *Standing `json:"standing,omitempty"`
 }
@@ -222,7 +224,7 @@ func Parse(data []byte) (r Report, err error) {
 	if err != nil || r.ViewOf == "" || r.Relays < 0 || empty || len(r.Members) > spec.MaxMembers {
 		return Report{}, fmt.Errorf("%w answer: it is not a status report", spec.ErrMalformed)
 	}
-	texts := []string{r.ViewOf, r.State, r.Agreement.State, r.Agreement.Why}
+	texts := []string{r.ViewOf, r.State, r.Agreement.State, r.Agreement.Why, r.Lost}
 	if resume := r.Agreement.Resume; resume != nil {
 		texts = append(texts, resume.Candidates...)
 	}

@@ -48,6 +48,9 @@ func (r Report) writeView(w io.Writer) {
 	if fetching := len(r.Names(Member.TakesPart)) - r.complete(); fetching > 0 {
 		fmt.Fprintf(w, "the past\theld in full by %d of those, while %d fetch it\n", r.complete(), fetching)
 	}
+	if r.Lost != "" {
+		fmt.Fprintf(w, "lost\tno member has %s; a mirror may, so see tallyglass restore\n", r.Lost)
+	}
 	r.writeChanges(w)
 	if r.Halt != nil {
 		fmt.Fprintf(w, "halted\t%s: %s\n", r.since(r.Halt.Since), r.Halt.Why)

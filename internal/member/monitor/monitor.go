@@ -39,6 +39,7 @@ type Config struct {
 	Refused   func(peer int) error
 	Evidence  func(name string) []string
 	Requests  func() []status.Request
+	Lost      func() string    // names the records that no member has
 	Now       func() time.Time // the wall clock; intervals are by the monotonic one
 	Log       *slog.Logger
 }
@@ -187,7 +188,7 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 		Time:  status.Timestamp(now), Started: status.Timestamp(mon.started),
 		State: mon.state(overdue), Round: mon.round, LagMS: max(0, mon.lag, overdue).Milliseconds(),
 		SealedRound: sealed, SealedAheadMS: c.Due(sealed).Sub(now).Milliseconds(),
-		Requests: mon.Requests(),
+		Requests: mon.Requests(), Lost: mon.Lost(),
 	}
 	mon.self.describeSelf(mon.Condition(), mon.height.Load())
 	seats := mon.seats(mon.round)

@@ -185,8 +185,8 @@ func play(t *testing.T, scene func(*stage)) {
 			s.monitors = append(s.monitors, New(Config{
 				Chain: chain(), Roster: roster.New(keys.Set{Private: network().Keys[i]}), Net: seat{s, i}, Head: s.head, Log: log,
 				Condition: seat{s, i}.condition, LinkedAt: seat{s, i}.linkedAt, Evidence: func(string) []string { return nil },
-				Requests: func() []status.Request { return nil },
-				Now:      func() time.Time { return time.Now().Add(s.actor(i).skew) },
+				Requests: func() []status.Request { return nil }, Lost: func() string { return "" },
+				Now: func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {
 					return map[bool]error{true: errors.New("it speaks wire version 9")}[s.actor(member).otherVersion]
 				},

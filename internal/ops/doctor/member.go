@@ -90,6 +90,9 @@ func (f *findings) running(ctx context.Context, address string, chain spec.Hash)
 			f.add("member", Warn, "its own state is %q; see tallyglass status", m.State)
 		}
 	}
+	if report.Lost != "" {
+		f.add("history", Warn, "no member has %s; a mirror may, so see tallyglass restore", report.Lost)
+	}
 	for _, request := range report.Requests {
 		if request.Refused != "" {
 			f.add("request", Warn, "no block can hold the %s now: %s", request.What, request.Refused)
