@@ -12,7 +12,7 @@ block, 0.4 s a wave and one more round of lookahead, and claims take 2 to 15 GB 
 | --- | --- | --- | --- |
 | Never wait. | nothing | the 81 nearest members | A far member's claims wait for a block of its own. One such member in nine has none in 256 blocks (calculated). |
 | Wait two hops, unless the height is late. | 0.4 s | the 81 nearest members | This was the first design. A backlog makes every height late, and can be longer than a window. |
-| Always wait two hops. | 0.4 s | all | It would more than double the 0.34 s that a block of a backlog takes at 4 members (measured). |
+| Always wait two hops. | 0.4 s | all | It would slow a backlog, whose blocks take only 0.34 s each at 4 members (measured). |
 | **Wait until all linked members have answered, or for two hops.** | one trip each way | all | It was chosen. It needs empty offers, of 13 bytes each, and has no special case. |
 
 A member that is linked and silent makes each maker wait the full time. A wave allows for that already, since the dealings need the same two trips.
