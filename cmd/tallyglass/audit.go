@@ -37,6 +37,8 @@ func auditCommand() *cobra.Command {
 		Short: "Verify a whole chain or a range, down to the encrypted shares",
 		Long: `Audit repeats every check that the members made, on history from a server or
 from the data folder of a stopped member or mirror. It changes nothing.
+From --depth transcripts on, it checks the claims that register draws, though
+not their signatures, which nobody keeps.
 
 Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be made.`,
 		Args: cobra.NoArgs,

@@ -4,6 +4,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
@@ -62,6 +64,11 @@ func TestClaimsOutlastAHaltAndAHandoverAndEveryMemberProvesThem(t *testing.T) {
 	if stamp.Height < next.HeightOf(next.Since) {
 		t.Errorf("the last claim is at height %d, before the handover, so nothing was tested", stamp.Height)
 	}
+	all[3].stop()
+	all[3].data = t.TempDir()
+	chaintest.Must(0, os.RemoveAll(filepath.Join(all[3].keys, "pending")))
+	b.wantNewBlocks(all[0])
+	all[3].start() // it must fetch the claims of blocks that are past
 	for _, m := range all[1:] {
 		if other := m.awaitStamp(last); other.Height != stamp.Height {
 			t.Errorf("%s has it at height %d, and not at %d", m.name, other.Height, stamp.Height)

@@ -16,25 +16,32 @@ const (
 // CheckBlock is all that a member checks of a block's claims before it vouches for the block.
 // It needs no memory of earlier blocks: a second claim for an ID is allowed, and counts for nothing.
 func CheckBlock(c *spec.Chain, height uint64, claims []Signed) error {
-	if len(claims) > MaxClaims {
-		return invalid("block", "it has too many claims")
+	if err := NewRecord(spec.Hash{}, claims).CheckIDs(c, height); err != nil {
+		return err
 	}
 	for i := range claims {
-		if i > 0 && claims[i-1].ID(c.Hash()).Compare(claims[i].ID(c.Hash())) >= 0 {
-			return invalid("block", "the IDs of its claims do not rise")
-		}
-		if err := claims[i].checkFor(c, height); err != nil {
+		if err := claims[i].Check(c.Hash()); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *Signed) checkFor(c *spec.Chain, height uint64) error {
-	if !s.ID(c.Hash()).Timely(c.Params, height) {
-		return invalid("claim", "this block is outside its window")
+// CheckIDs is the part of [CheckBlock] that needs no signatures, so that an audit can repeat it.
+func (r *Record) CheckIDs(c *spec.Chain, height uint64) error {
+	if len(r.Claims) > MaxClaims {
+		return invalid("block", "it has too many claims")
 	}
-	return s.Check(c.Hash())
+	for i := range r.Claims {
+		id := r.Claims[i].ID(c.Hash())
+		if i > 0 && r.Claims[i-1].ID(c.Hash()).Compare(id) >= 0 {
+			return invalid("block", "the IDs of its claims do not rise")
+		}
+		if !id.Timely(c.Params, height) {
+			return invalid("claim", "this block is outside its window")
+		}
+	}
+	return nil
 }
 
 // Select is the maker's choice of a block's claims, which passes [CheckBlock] whatever was offered.
@@ -52,7 +59,7 @@ func Select(c *spec.Chain, height uint64, offers [][]Signed) []Signed {
 			for len(offer) > 0 && taken[offer[0].ID(c.Hash())] {
 				offer = offer[1:]
 			}
-			if len(offer) == 0 || len(chosen) == MaxClaims || offer[0].checkFor(c, height) != nil {
+			if len(offer) == 0 || len(chosen) == MaxClaims || CheckBlock(c, height, offer[:1]) != nil {
 				left[seat] = nil
 				continue
 			}

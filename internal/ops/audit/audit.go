@@ -1,6 +1,7 @@
 // Package audit verifies a chain's history, or a range of it, trusting nothing
 // but the genesis. Unlike a mirror, it repeats the members' own checks of every
-// commitment, every encrypted share, and every renewal and motion.
+// commitment, every encrypted share, and every renewal and motion. It repeats
+// those of every claim too, except for its signature, which nobody keeps.
 package audit
 
 import (
@@ -8,6 +9,7 @@ import (
 	"fmt"
 
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -16,16 +18,17 @@ type Depth int
 
 const (
 	Proofs      Depth = iota // seals, certificates and openings
-	Transcripts              // the dealers' commitments
+	Transcripts              // the dealers' commitments, and the claims
 	Shares                   // the encrypted shares
 )
 
-// A Source is history that is not yet believed. Seals and Openings return from
+// A Source is history that is not yet believed. Seals, Openings and Claims return from
 // one to count items.
 type Source interface {
 	Newest(ctx context.Context) (uint64, error)
 	Seals(ctx context.Context, from, count uint64) ([]*spec.Seal, error)
 	Openings(ctx context.Context, from, count uint64) ([]spec.Opening, error)
+	Claims(ctx context.Context, from, count uint64) ([]*registry.Record, error)
 	Commitments(ctx context.Context, epoch uint64) ([]byte, error)
 	Shares(ctx context.Context, epoch uint64) (*spec.EncryptedShares, error)
 }
@@ -53,6 +56,7 @@ func (a Audit) Run(ctx context.Context) error {
 		step = max(1, 64/uint64(c.EpochsPerBlock))
 	}
 	var pin *spec.Header
+	var before *spec.Seal
 	for first := a.First; first <= a.Last; {
 		height := c.HeightOf(c.EpochOf(first))
 		seals, err := a.Source.Seals(ctx, height, min(step, c.HeightOf(c.EpochOf(a.Last))-height+1))
@@ -74,12 +78,49 @@ func (a Audit) Run(ctx context.Context) error {
 		if err := upstream.Each(ctx, len(epochs), func(i int) error { return a.checkEpoch(ctx, epochs[i]) }); err != nil {
 			return err
 		}
-		first = last + 1
+		if err := a.checkClaims(ctx, height, before, seals); err != nil {
+			return err
+		}
+		first, before = last+1, seals[len(seals)-1]
 		if a.Progress != nil {
 			a.Progress(last)
 		}
 	}
 	return nil
+}
+
+// checkClaims checks the claims of the sealed blocks from a height on. The seal before is nil at the audit's start.
+func (a Audit) checkClaims(ctx context.Context, height uint64, before *spec.Seal, seals []*spec.Seal) (err error) {
+	if a.Depth == Proofs {
+		return nil
+	}
+	var records []*registry.Record
+	for i, seal := range seals {
+		if len(records) == 0 {
+			records, err = a.Source.Claims(ctx, height, uint64(len(seals)-i))
+		}
+		if err == nil {
+			err = a.checkRecord(height, records[0], before, seal)
+		}
+		if err != nil {
+			return fmt.Errorf("the claims of height %d: %w", height, err)
+		}
+		height, records, before = height+1, records[1:], seal
+	}
+	return nil
+}
+
+func (a Audit) checkRecord(height uint64, r *registry.Record, before, seal *spec.Seal) error {
+	for _, e := range seal.Epochs {
+		if err := r.Check(e.Header); err != nil {
+			return err
+		}
+	}
+	// A quorum that broke this chain of hashes could have stamps prove that a registered draw is void.
+	if (height == 1 && r.Before != spec.Hash{}) || (before != nil && r.Before != before.Epochs[0].Header.Claims) {
+		return fmt.Errorf("%w record of claims: it does not follow from the block before", spec.ErrInvalid)
+	}
+	return r.CheckIDs(a.Chain, height)
 }
 
 func (a Audit) checkRounds(ctx context.Context, first, last uint64, epochs []spec.Epoch) error {

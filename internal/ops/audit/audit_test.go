@@ -9,6 +9,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/audit"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -37,6 +38,14 @@ func (f forger) Openings(ctx context.Context, from, count uint64) ([]spec.Openin
 		openings[f.number-from] = apitest.Round(1).Proof.Opening
 	}
 	return openings, err
+}
+
+func (f forger) Claims(ctx context.Context, from, _ uint64) ([]*registry.Record, error) {
+	records, err := f.Source.Claims(ctx, from, 1)
+	if f.part == "claims" && from == f.number {
+		records[0].Claims = nil
+	}
+	return records, err
 }
 
 func (f forger) Commitments(ctx context.Context, epoch uint64) ([]byte, error) {
@@ -72,6 +81,8 @@ func TestAnAuditNamesWhatIsWrong(t *testing.T) {
 			{"opening", 11, 4, audit.Proofs, "round 11:"},
 			{"opening", 15, 15, audit.Proofs, "round 15:"},
 			{"opening", 3, 4, audit.Proofs, ""},
+			{"claims", 3, 1, audit.Transcripts, "claims of height 3:"},
+			{"claims", 3, 1, audit.Proofs, ""},
 			{"commitments", 4, 1, audit.Transcripts, "epoch 4:"},
 			{"shares", 7, 6, audit.Shares, "epoch 7:"},
 			{"shares", 7, 6, audit.Transcripts, ""},
@@ -84,6 +95,19 @@ func TestAnAuditNamesWhatIsWrong(t *testing.T) {
 				t.Errorf("%T, %+v: reached %d, with %v", source, c, reached, err)
 			}
 		}
+	}
+}
+
+// Readers take the quorum's word for this, so only an audit finds it.
+func TestAnAuditFindsAClaimOutsideItsWindow(t *testing.T) {
+	network := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2})
+	network.Register(2, chaintest.Claim(network.Hash(), "ann", "early", network.Due(1000), ""))
+	url, stop := apitest.Live(network, 8)
+	defer stop()
+	source := audit.Remote{Chain: network.Chain, Servers: []*upstream.Server{chaintest.Must(upstream.New(url))}}
+	err := audit.Audit{Chain: network.Chain, Source: source, First: 1, Last: 8, Depth: audit.Transcripts}.Run(t.Context())
+	if !errors.Is(err, spec.ErrInvalid) || !strings.Contains(err.Error(), "window") {
+		t.Errorf("got %v", err)
 	}
 }
 

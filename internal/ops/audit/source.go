@@ -9,13 +9,14 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // ErrNotKept reports an epoch whose rounds a mirror has, without all that lies behind them.
-var ErrNotKept = errors.New("the mirror has dropped its shares, or has yet to fetch them or its commitments")
+var ErrNotKept = errors.New("the mirror has dropped its shares, or has yet to fetch that part of history")
 
 // kept explains why a source lacks a part of a sealed epoch.
 func kept[T any](part T, err error) (T, error) {
@@ -45,6 +46,11 @@ func (f Folder) Seals(_ context.Context, from, count uint64) (seals []*spec.Seal
 
 func (f Folder) Openings(_ context.Context, from, count uint64) ([]spec.Opening, error) {
 	return f.Store.Openings(from, from+count-1)
+}
+
+func (f Folder) Claims(_ context.Context, from, _ uint64) ([]*registry.Record, error) {
+	record, err := kept(f.Store.Claims(from))
+	return []*registry.Record{record}, err
 }
 
 func (f Folder) Commitments(_ context.Context, epoch uint64) ([]byte, error) {
@@ -137,6 +143,12 @@ func (r Remote) Seals(ctx context.Context, from, count uint64) ([]*spec.Seal, er
 func (r Remote) Openings(ctx context.Context, from, count uint64) ([]spec.Opening, error) {
 	return ask(ctx, r, func(ctx context.Context, s *upstream.Server) ([]spec.Opening, error) {
 		return s.Openings(ctx, r.Chain, from, count, 0)
+	})
+}
+
+func (r Remote) Claims(ctx context.Context, from, count uint64) ([]*registry.Record, error) {
+	return ask(ctx, r, func(ctx context.Context, s *upstream.Server) ([]*registry.Record, error) {
+		return s.Claims(ctx, r.Chain, from, count)
 	})
 }
 
