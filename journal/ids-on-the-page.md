@@ -48,6 +48,8 @@ at 100,000. It fails if the organiser wrote a column's title in other capitals t
   would then have been shown beside the true file of proofs. All the documents must now have one plan.
 - The TypeScript checker was written from the specification alone, and agreed with the Go one on all but two of the shared vectors. In both a step is left out of
   a stamp, so that all later bytes are out of place. One checker calls that malformed and the other invalid, and both refuse it.
+- We expected the page to shrink, and its source grew by about 400 lines. The logic of who came in time was small. What came is larger: four answers where
+  there were two, results with no plan or list, and an organiser's list of draws.
 
 ## Left as it was
 

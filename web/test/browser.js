@@ -70,6 +70,14 @@ export async function assertNothingIsGreen(page) {
   assert.deepEqual(green, []);
 }
 
+/** Drops files on a page. Each key is a file's name, and its value is the text. */
+export const drop = (page, files) =>
+  page.evaluate((files) => {
+    const dataTransfer = new DataTransfer();
+    for (const [name, text] of Object.entries(files)) dataTransfer.items.add(new File([text], name));
+    document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
+  }, files);
+
 export async function tabTo(page, selector, key = "Tab") {
   await page.bringToFront();
   for (let presses = 0; !(await page.evaluate((s) => document.activeElement.matches(s), selector)); presses++) {

@@ -2,7 +2,7 @@
 import assert from "node:assert/strict";
 import { execFileSync } from "node:child_process";
 import { generateKeyPairSync, sign } from "node:crypto";
-import { mkdirSync, writeFileSync } from "node:fs";
+import { mkdirSync, readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { fileURLToPath } from "node:url";
@@ -11,7 +11,7 @@ import { hash } from "../../js/dist/bytes.js";
 import { Client, closingTime } from "../../js/dist/index.js";
 import * as draw from "../../js/dist/draw/index.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
-import { assertNothingIsGreen, inspect, launch, launchFirefox, open, sees, startLiar, tabTo } from "./browser.js";
+import { assertNothingIsGreen, drop, inspect, launch, launchFirefox, open, sees, startLiar, tabTo } from "./browser.js";
 
 const PHONE = { viewport: { width: 360, height: 740 } };
 const FIRST = ["Amara", "Bruno", "Chen", "Dalia", "Elin", "Farid", "Grace", "Jürgen", "Iker", "Zoë", "Søren", "Renée"];
@@ -250,6 +250,13 @@ function testsIn(brand, start) {
       await sees(late, "#verdict .good", "This draw checks out");
       assert.equal(await late.innerText("#verdict"), await entrant.innerText("#verdict"));
       assert.deepEqual(await drawn(late), names);
+      await late.reload();
+      await drop(late, {
+        "list.csv": readFileSync(files[0].split("=")[1], "utf8"),
+        "receipt.json": readFileSync(files[1], "utf8"),
+      });
+      await sees(late, "#outcome .facts", "Spring raffle");
+      await sees(late, "#verdict .good", "This draw checks out");
       const { seed } = await page.evaluate(() => JSON.parse(localStorage["tallyglass.key"]));
       assertOnlyClaimsLeft(mirror, [seed, "Okafor", "example.org", "Spring raffle"]);
     });
@@ -475,13 +482,13 @@ function testsIn(brand, start) {
       await sees(await visit(t, link, { script }), "#verdict .good", "This draw checks out");
     });
 
-    test("closes as soon as possible unless told otherwise, and says what a later closing time needs", async (t) => {
-      const page = await visit(t, url);
+    test("closes as soon as possible unless told otherwise, and says what a later time or a lack of storage needs", async (t) => {
+      const page = await visit(t, url, { script: `(${catchDownloads})(); indexedDB.open = undefined;` });
       await loadSpreadsheet(page, 20);
       await page.fill("#title", "Soon");
       const earliest = draw.soonestClosing(client.chain);
       await page.click("#register");
-      await sees(page, NEWEST, "Soon");
+      await sees(page, NEWEST, /Soon.*This browser cannot keep the draw/);
       const closes = closingTime((await newest(page)).id);
       assert.ok(closes >= earliest && closes <= draw.soonestClosing(client.chain), closes.toJSON());
       await page.selectOption("#closes", "3600");

@@ -3,7 +3,7 @@ import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { startDevnet } from "../../js/test/live/devnet.js";
-import { assertNothingIsGreen, inspect, launch, open, sees, startLiar, tabTo } from "./browser.js";
+import { assertNothingIsGreen, drop, inspect, launch, open, sees, startLiar, tabTo } from "./browser.js";
 
 const saved = new URL("../index.html", import.meta.url);
 const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/draws.json", import.meta.url)));
@@ -234,11 +234,7 @@ describe("the page", { timeout: 600_000 }, () => {
     const dropped = { "players.txt": read("players.txt"), "cup.json": read("cup.json") };
     for (const [name, options] of Object.entries({ bracket: {}, "bracket-phone": { ...PHONE, colorScheme: "dark" } })) {
       const page = await open(t, browser, url, options);
-      await page.evaluate((files) => {
-        const dataTransfer = new DataTransfer();
-        for (const [name, text] of Object.entries(files)) dataTransfer.items.add(new File([text], name));
-        document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
-      }, dropped);
+      await drop(page, dropped);
       await sees(page, ".bracket", "Final");
       const expected = JSON.parse(dropped["cup.json"]).result.bracket.flat();
       const slots = await page.locator(".bracket > :first-child p").allTextContents();

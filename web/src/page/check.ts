@@ -132,7 +132,8 @@ function showTrouble({ code, message }: Failure): void {
   if (code === "invalid" || code === "malformed") {
     const lie = notice("bad", "This mirror sent a false answer for this draw", sentence(message), advice);
     if (!byId("wait-trouble").hasChildNodes()) fill(byId("wait-trouble"), lie);
-  } else if (!report) say(notice("warn", "This mirror has not answered yet", sentence(message), advice));
+  } else if (!report && code !== "not-yet")
+    say(notice("warn", "This mirror has not answered yet", sentence(message), advice));
 }
 
 function hear(news: News): void {
@@ -264,7 +265,7 @@ function acceptDrops(): void {
       return;
     }
     for (const file of dropped) {
-      const isReceipt = !open && /\.json$/i.test(file.name) && !/proofs|hidden/i.test(file.name);
+      const isReceipt = /\.json$/i.test(file.name) && !/proofs|hidden/i.test(file.name);
       choose(isReceipt ? "receipt" : "list", file);
     }
     examine();

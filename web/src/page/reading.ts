@@ -89,6 +89,7 @@ export function startReading(onRead: () => void): void {
     file = chosen;
     byId("entrants-name").textContent = file.name;
     byId("entrants").parentElement!.classList.add("filled");
+    byId("layout").hidden = true; // its choices are those of the file before
     read({});
   });
   select("format").onchange = () => read({ format: select("format").value });
