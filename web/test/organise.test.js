@@ -101,6 +101,7 @@ function testsIn(brand, start) {
 
     async function loadSpreadsheet(page, count) {
       await page.setInputFiles("#entrants", onDisk("Teilnehmer.csv", spreadsheet(count)));
+      await sees(page, "#reading .bad", "is repeated"); // until then, the boxes may be those of the last file
       await page.check("[value=Nachname][type=checkbox]");
       await page.selectOption("#weight-column", "Lose");
       await sees(page, "#reading", `"Vorname" + "Nachname" and tickets from "Lose"`);
