@@ -50,3 +50,15 @@ func (b *blocks) Tree(height uint64) (*registry.Tree, error) {
 	}
 	return tree, nil
 }
+
+// readOnce returns a function that gives a block's tree, or nil if the store lacks it. It asks the
+// store only once for each, so that a thousand waiting claims cost no more reads than one.
+func (b *blocks) readOnce() func(height uint64) *registry.Tree {
+	trees := map[uint64]*registry.Tree{}
+	return func(height uint64) *registry.Tree {
+		if _, asked := trees[height]; !asked {
+			trees[height], _ = b.Tree(height)
+		}
+		return trees[height]
+	}
+}

@@ -40,7 +40,7 @@ type Pool struct {
 
 	mu      sync.Mutex
 	lines   []*line // the one whose turn is next comes first
-	waiting map[registry.ID]bool
+	waiting map[registry.ID]*line
 	settled uint64        // the height through which registered claims have been removed
 	added   chan struct{} // closed and replaced when a claim is added
 }
@@ -48,7 +48,7 @@ type Pool struct {
 // A line is the claims of one sender, oldest first. Lines take turns, so a flood delays mostly itself.
 type line struct {
 	sender
-	claims []entry
+	claims []*entry
 }
 
 // A sender is an organiser whom the operator has listed, or else the network from which a claim came.
@@ -61,14 +61,28 @@ type sender struct {
 
 type entry struct {
 	registry.Signed
-	id registry.ID
+	id         registry.ID
+	unsearched uint64 // the first block of its window that has not been seen to lack its ID
+}
+
+// taken reports whether a block up to a height holds a claim for the entry's ID. It passes over a block
+// that the store lacks, and tries that one again at the next call.
+func (e *entry) taken(tree func(height uint64) *registry.Tree, through uint64) bool {
+	for height := e.unsearched; height <= through; height++ {
+		if t := tree(height); t != nil && t.Holds(e.id) {
+			return true
+		} else if t != nil && height == e.unsearched {
+			e.unsearched++
+		}
+	}
+	return false
 }
 
 // New returns an empty pool, in which the listed organisers are served before all others.
 func New(chain *spec.Chain, history *store.Store, listed []spec.Hash) *Pool {
 	return &Pool{
 		chain: chain, blocks: newBlocks(chain, history), listed: listed,
-		waiting: map[registry.ID]bool{}, added: make(chan struct{}),
+		waiting: map[registry.ID]*line{}, added: make(chan struct{}),
 	}
 }
 
@@ -78,18 +92,16 @@ func (p *Pool) Add(claim registry.Signed, from netip.Prefix) error {
 	if err := claim.Check(p.chain.Hash()); err != nil {
 		return err
 	}
-	e, next := entry{claim, claim.ID(p.chain.Hash())}, p.NextHeight()
+	id, next := claim.ID(p.chain.Hash()), p.NextHeight()
+	e := &entry{claim, id, id.FirstHeight(p.chain.Params)}
 	switch {
-	case e.id.FirstHeight(p.chain.Params) > next+Notice:
+	case e.unsearched > next+Notice:
 		return ErrEarly
-	case e.id.LastHeight(p.chain.Params) < next:
+	case id.LastHeight(p.chain.Params) < next:
 		return ErrLate
-	}
 	// Anybody who has seen a claim can send it again, and would otherwise use up its organiser's turns.
-	for height := e.id.FirstHeight(p.chain.Params); height < next; height++ {
-		if tree, err := p.blocks.Tree(height); err == nil && tree.Holds(e.id) {
-			return ErrTaken
-		}
+	case e.taken(p.blocks.readOnce(), next-1):
+		return ErrTaken
 	}
 	who := sender{network: from}
 	if slices.Contains(p.listed, claim.Organiser) {
@@ -101,21 +113,26 @@ func (p *Pool) Add(claim registry.Signed, from netip.Prefix) error {
 	return p.insert(e, who)
 }
 
-func (p *Pool) insert(e entry, who sender) error {
-	if p.waiting[e.id] {
-		return nil
-	}
+func (p *Pool) insert(e *entry, who sender) error {
 	own := &line{sender: who}
 	if i := slices.IndexFunc(p.lines, func(l *line) bool { return l.sender == who }); i >= 0 {
 		own = p.lines[i]
 	}
-	if len(p.waiting) == Capacity && !p.makeRoom(own) {
+	if other := p.waiting[e.id]; other != nil {
+		// A claim moves if that brings it forward. Whoever saw it first could otherwise keep it behind a flood.
+		place := slices.IndexFunc(other.claims, func(waiting *entry) bool { return waiting.id == e.id })
+		if place <= len(own.claims) {
+			return nil
+		}
+		e = other.claims[place]
+		p.remove(other, place)
+	} else if len(p.waiting) == Capacity && !p.makeRoom(own) {
 		return ErrFull
 	}
-	if len(own.claims) == 0 {
+	if own.empty() {
 		p.lines = append(p.lines, own)
 	}
-	own.claims, p.waiting[e.id] = append(own.claims, e), true
+	own.claims, p.waiting[e.id] = append(own.claims, e), own
 	close(p.added)
 	p.added = make(chan struct{})
 	return nil
@@ -132,42 +149,42 @@ func (p *Pool) makeRoom(own *line) bool {
 	if (victim.listed && !own.listed) || (victim.listed == own.listed && len(victim.claims) <= len(own.claims)+1) {
 		return false
 	}
-	last := len(victim.claims) - 1
-	delete(p.waiting, victim.claims[last].id)
-	victim.claims = slices.Clone(victim.claims[:last]) // or each line could keep the room of its longest day
-	p.lines = slices.DeleteFunc(p.lines, (*line).empty)
+	p.remove(victim, len(victim.claims)-1)
 	return true
+}
+
+func (p *Pool) remove(l *line, place int) {
+	delete(p.waiting, l.claims[place].id)
+	l.claims = slices.Concat(l.claims[:place], l.claims[place+1:]) // or each line could keep the room of its longest day
+	p.lines = slices.DeleteFunc(p.lines, (*line).empty)
 }
 
 func (l *line) empty() bool { return len(l.claims) == 0 }
 
 // settle removes the claims whose IDs the blocks through a height have taken, or whose time they have
-// used up. A line that loses one has had its turn, and goes to the back. A block that the store lacks
-// is passed over: at worst a claim is then registered a second time, which counts for nothing.
+// used up. A line that loses one has had its turn, and goes to the back. Blocks that the store lacks are
+// looked for again at each new height. A mirror would otherwise go on handing on claims that members refuse.
 func (p *Pool) settle(through uint64) {
-	for height := max(p.settled, through-min(through, registry.Window)) + 1; height <= through; height++ {
-		if len(p.lines) == 0 {
-			break
-		}
-		tree, err := p.blocks.Tree(height)
-		var served []*line
-		p.lines = slices.DeleteFunc(p.lines, func(l *line) bool {
-			before := len(l.claims)
-			l.claims = slices.DeleteFunc(l.claims, func(e entry) bool {
-				over := (err == nil && tree.Holds(e.id)) || e.id.LastHeight(p.chain.Params) <= height
-				if over {
-					delete(p.waiting, e.id)
-				}
-				return over
-			})
-			if len(l.claims) < before && !l.empty() {
-				l.claims, served = slices.Clone(l.claims), append(served, l)
-			}
-			return len(l.claims) < before
-		})
-		p.lines = append(p.lines, served...)
+	if through <= p.settled {
+		return
 	}
-	p.settled = max(p.settled, through)
+	tree := p.blocks.readOnce()
+	var served []*line
+	p.lines = slices.DeleteFunc(p.lines, func(l *line) bool {
+		before := len(l.claims)
+		l.claims = slices.DeleteFunc(l.claims, func(e *entry) bool {
+			over := e.id.LastHeight(p.chain.Params) <= through || e.taken(tree, through)
+			if over {
+				delete(p.waiting, e.id)
+			}
+			return over
+		})
+		if len(l.claims) < before && !l.empty() {
+			l.claims, served = slices.Clone(l.claims), append(served, l)
+		}
+		return len(l.claims) < before
+	})
+	p.lines, p.settled = append(p.lines, served...), through
 }
 
 // NextHeight returns the height of the first block that the store does not know to be decided.
@@ -180,14 +197,14 @@ func (p *Pool) Offer(height uint64, most int) (offer []registry.Signed) {
 	defer p.mu.Unlock()
 	p.settle(p.blocks.decided())
 	for _, listed := range []bool{true, false} {
-		var rests [][]entry
+		var rests [][]*entry
 		for _, l := range p.lines {
 			if l.listed == listed {
 				rests = append(rests, l.claims)
 			}
 		}
 		for ; len(rests) > 0 && len(offer) < most; rests = rests[1:] {
-			timely := func(e entry) bool { return e.id.Timely(p.chain.Params, height) }
+			timely := func(e *entry) bool { return e.id.Timely(p.chain.Params, height) }
 			if i := slices.IndexFunc(rests[0], timely); i >= 0 {
 				offer, rests = append(offer, rests[0][i].Signed), append(rests, rests[0][i+1:])
 			}

@@ -167,3 +167,38 @@ func TestALookUpNeverTakesOneBlockForAnother(t *testing.T) {
 		t.Error("the wrong blocks count as recent")
 	}
 }
+
+// A mirror that was away gets the newest block first, and the ones before it later. Members refuse the claims
+// that those hold, so if it kept them, they would fill all that it hands on until their windows ended.
+func TestAClaimLeavesWhenItsBlockComesLate(t *testing.T) {
+	s := newServer(t)
+	waited, replayed, fresh := s.claim("ann", "waited", 1), s.claim("ann", "replayed", 1), s.claim("ann", "fresh", 1)
+	s.add(1, waited)
+	s.net.Register(1, waited, replayed)
+	s.decide(2)
+	s.add(2, replayed, fresh)
+	s.expect(3, 9, waited, replayed, fresh)
+	if err := s.store.PutClaims(1, s.net.Record(1)); err != nil {
+		t.Fatal(err)
+	}
+	s.decide(3)
+	s.expect(4, 9, fresh)
+}
+
+// A lying mirror sees an organiser's claim first, and can send it to every other server at the end of a flood.
+func TestNobodyCanParkAnothersClaimInALongLine(t *testing.T) {
+	s := newServer(t)
+	for i := range pool.Capacity - 1 {
+		s.add(1, s.claim("eve", i, 1))
+	}
+	cat := s.claim("cat", 0, 1)
+	s.add(1, cat)
+	s.add(2, cat)
+	s.add(1, cat)
+	s.add(3, s.claim("eve", "to push out the last of the longest line", 1))
+	s.add(4, cat) // which must not send it to the back of the lines either
+	s.expect(1, 2, s.claim("eve", 0, 1), cat)
+	if waiting, _ := s.Len(); waiting != pool.Capacity || len(s.Offer(1, 2*pool.Capacity)) != waiting {
+		t.Errorf("%d claims wait", waiting)
+	}
+}
