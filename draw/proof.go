@@ -63,11 +63,15 @@ func VerifyProof(data []byte, trust Trust) (*Proof, error) {
 	}
 	list := p.Plan.Entrants
 	if list == nil || strings.TrimSpace(p.Name) == "" || printable([]byte(p.Name)) != nil ||
-		p.Weight < 1 || p.Weight > list.Weight || p.Position >= list.Count || !p.reaches(list) {
+		p.Weight < 1 || p.Weight > list.mostTickets() || p.Position >= list.Count || !p.reaches(list) {
 		return nil, invalid("proof", errors.New("the plan's list does not have this entrant"))
 	}
 	return p, nil
 }
+
+// mostTickets leaves one ticket for each other entrant. A look-up draws with equal chances if the weight is
+// the count, and needs no list for that. An organiser could otherwise prove five tickets to one who has one.
+func (s *Summary) mostTickets() uint64 { return s.Weight - s.Count + 1 }
 
 // reaches reports whether the path leads from the entrant to the root, with nothing left over.
 func (p *Proof) reaches(list *Summary) bool {

@@ -447,4 +447,11 @@ func (f *registryFixture) addProofs() {
 	// This plan's root has four bets under it, and its count owns up to three.
 	added.Plan.Entrants = &Summary{Layout{Format: Text}, 3, 3, f.rival.Entrants.Root}
 	add("a bet beyond the claim's count", "invalid", added.JSON(), nil, added.Plan.Hash())
+
+	// This plan says that its three entrants have one ticket each, so a look-up draws them with equal chances.
+	table := must(ReadList(strings.NewReader("name,weight\nann,3\nbo,1\ncy,1\n"), Layout{Format: CSV}))
+	heavy := must(f.plan("raffle", f.raffle.Rules, 0, table).Prove(table, "ann"))
+	add("an entrant with all the tickets that the others leave", "valid", heavy.JSON(), f.raffle, heavy.Plan.Hash())
+	heavy.Plan.Entrants.Weight = 3
+	add("three tickets on a list with one each", "invalid", heavy.JSON(), f.raffle, heavy.Plan.Hash())
 }

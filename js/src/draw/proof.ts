@@ -47,7 +47,9 @@ export function inspectEntry(document: Document): EntryProof {
   checkPlan(plan);
   check(plan.entrants, "the plan has no list");
   check(name.trim() !== "" && !unprintable(name), "the name could not be on a list");
-  check(weight >= 1 && weight <= plan.entrants.weight, "the weight could not be on the plan's list");
+  // Each other entrant has a ticket. So if a look-up draws with equal chances, no proof can promise more than one.
+  const most = plan.entrants.weight - plan.entrants.count + 1;
+  check(weight >= 1 && weight <= most, "the weight could not be on the plan's list");
   check(position < plan.entrants.count, "the position is past the end of the list");
 
   const path = proof.path.map(fromHex);
