@@ -111,6 +111,20 @@ func (c *bodyCache) load(e *bodyEntry, render func() (*Document, error)) (*Docum
 	return r.doc, r.err
 }
 
+// loadAlone is load for a caller that has a worker, and so must not wait for a rendering that has none.
+func (c *bodyCache) loadAlone(e *bodyEntry, render func() (*Document, error)) (*Document, error) {
+	if doc := c.use(e); doc != nil {
+		return doc, nil
+	}
+	doc, err := render()
+	if err == nil {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		c.move(e, doc, &c.active)
+	}
+	return doc, err
+}
+
 func (c *bodyCache) finish(e *bodyEntry, r *rendering) {
 	c.mu.Lock()
 	defer c.mu.Unlock()

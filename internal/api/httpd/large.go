@@ -74,7 +74,12 @@ func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
 	bodies := c.endpoint.bodies
 	entry := bodies.open(bodyKey{s.Kind, s.Number, s.Binary})
 	defer bodies.close(entry, s.Keep)
-	doc, err := bodies.load(entry, s.renderBy(func(job func() error) error { return q.Run(c, job) }))
+	queued := false
+	doc, err := bodies.load(entry, s.renderBy(func(job func() error) error { queued = true; return q.Run(c, job) }))
+	if err == errBusy && !queued {
+		// The refusal was another reader's. A hog could otherwise deny everybody a document, by always asking first.
+		err = q.Run(c, func() (err error) { doc, err = bodies.loadAlone(entry, s.Render); return err })
+	}
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"net/netip"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -237,5 +238,33 @@ func TestANewReadersRefusalDoesNotCutAnOldOneShort(t *testing.T) {
 		open(t, e, send(1))
 		synctest.Wait()
 		old.take(t, 0, size)
+	})
+}
+
+// An organiser could otherwise bury a draw, by always having a look-up of its ID wait in a place that it then gives up.
+func TestAHogsRefusalIsNotPassedOnToOtherReaders(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		e, _ := smallEndpoint(smallBody)
+		q, r := NewQueue(1, 4), newReader(9)
+		render := func() (*Document, error) { return NewDocument(r.want, binaryType), nil }
+		send := func(from string, number uint64) func(*Conn) error {
+			return func(c *Conn) error {
+				c.from = netip.MustParseAddr(from)
+				return c.SendShared(q, SharedBody{Number: number, Render: render}, CacheAsk)
+			}
+		}
+		go q.resume(func() error { time.Sleep(maxQueueWait / 2); return nil })
+		for number := range uint64(4) {
+			synctest.Wait()
+			open(t, e, send("192.0.2.1", number))
+		}
+		synctest.Wait()
+		honest := open(t, e, send("198.51.100.1", 3))
+		synctest.Wait()
+		open(t, e, send("192.0.2.2", 4)) // which takes the hog's last place
+		response := chaintest.Must(http.ReadResponse(bufio.NewReader(honest), nil))
+		if body := chaintest.Must(io.ReadAll(response.Body)); !bytes.Equal(body, r.want) {
+			t.Errorf("the honest reader got %s: %s", response.Status, body)
+		}
 	})
 }
