@@ -101,7 +101,7 @@ function ofFiles(report: Report, known: Knowledge): Headline {
 /** An answer of "none yet" cannot be proved for the present, but only up to a time. */
 function notYet(asOf: Date): Headline {
   if (+asOf > Date.now()) {
-    const proved = `The chain has no plan for this ID so far, so its draw cannot be before ${moment(+asOf)}.`;
+    const proved = `This mirror shows no plan for this ID so far. Its draw cannot be before ${moment(+asOf)}.`;
     return ["plain", "Not registered yet", proved, " This page keeps looking."];
   }
   return [
