@@ -3,6 +3,7 @@ package byzantine
 import (
 	"bytes"
 	"context"
+	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/tls"
 	"encoding/binary"
@@ -25,7 +26,6 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/harness"
-	"tallyglass.example/tallyglass/lab/rig"
 )
 
 // Called is the deed of a call that an honest member took.
@@ -243,13 +243,12 @@ func (t *turncoat) floodRequests(forgeries func() [][]byte) {
 		}
 	}
 	t.every(gap, forged(func(m *wire.Request) { t.act(m, honest[:2]...) }))
-	pem := must(rig.Certificate())
-	identity := must(tls.X509KeyPair(pem, pem))
+	caller := identity(ed25519.NewKeyFromSeed(make([]byte, ed25519.SeedSize)))
 	for _, target := range honest[:min(5, len(honest))] {
 		var address string
 		t.every(gap, forged(func(m *wire.Request) {
 			if address != "" {
-				go t.call(address, identity, m)
+				go t.call(address, caller, m)
 			} else if conn, err := t.config.Dial(t.ctx, genesis.Members[target].Name); err == nil {
 				address = conn.RemoteAddr().String()
 				conn.Close()
