@@ -1,7 +1,7 @@
 # What a key will decrypt, and two smaller findings
 
 A member whose keys also ran on a colluder's rehearsal chain could be made to decrypt its shares of the true chain. Now a member checks the dealers' proofs
-itself before it decrypts, and those name one chain and one epoch. That takes an epoch's preparation from 31 ms to between 73 and 91 ms, once a minute.
+itself before it decrypts, and those name one chain and one epoch. That costs about 60 ms an epoch, unless the member has just checked them in order to vouch, as it usually has.
 
 A review found this and the two below by reading. A test first carried out each attack, and all three worked.
 
@@ -19,9 +19,10 @@ still ten minutes off. The honest member then releases its true shares on the re
 
 So the keys are not tied to one chain. What they decrypt is, and [the argument for secrecy](../docs/SECRECY.md#2-the-model) loses a condition that no program could enforce.
 
-The figures are for 120 members (`reveal.BenchmarkPreparingAnEpoch`, three runs before and six after). The work is done in the background, ahead of time, except
-at a start and in a backlog, where each epoch waits about 55 ms longer. A member that vouched for the block has checked the same proofs already. We check them
-again all the same, since a record of what was checked would have to outlast restarts, and be right.
+At 120 members, preparing an epoch took 31 to 32 ms. It now takes 36 to 42 ms if the member has vouched for the block since it started, and 84 to 109 ms if not
+(`reveal.BenchmarkPreparingAnEpoch`, three runs each). So the cost falls on a start, on a block that was fetched, and on the member's own block.
+Our first version checked every set again, to save remembering anything. But a small committee has an epoch for every round, and would have paid in each.
+The scheme now keeps, in memory alone, the hash of the last set that passed for each epoch.
 
 ## A dealing's randomness
 A member drew one seed for each height, and expanded it by the epoch's place in the block. A virtual machine that is restored from a snapshot can draw the same seed

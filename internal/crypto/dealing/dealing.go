@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync/atomic"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
@@ -21,6 +22,10 @@ type Scheme struct {
 	Rounds    int // in an epoch
 	// Mixed sets hold the rounds' sharings, as their maker mixed them, and not the dealers'.
 	Mixed bool
+
+	// proved has the hash of the last commitments that passed, by epoch. A member has
+	// usually checked a set when it vouched, so [Scheme.ProvedR] need not check it again.
+	proved [1024]atomic.Pointer[[32]byte]
 }
 
 // A commitment is: dealer ‖ V ‖ R ‖ proof ‖ hash of the shares ‖ signature.

@@ -175,6 +175,8 @@ func (ver *Verifier) commitments(commitments []byte) ([]pvss.Sharing, error) {
 		}
 		sharings = append(sharings, sharing)
 	}
+	slot, digest := s.provedSlot(ver.epoch, commitments)
+	slot.Store(&digest)
 	return sharings, nil
 }
 
@@ -286,15 +288,17 @@ func (s *Scheme) R(set Set) ([]curve.G1, error) {
 // whoever chose R, so the member takes no quorum's word for it. It checks that the dealers have proved
 // what went into R, for this chain and epoch. A set that was copied from elsewhere then gets no shares.
 func (s *Scheme) ProvedR(epoch uint64, set Set) ([]curve.G1, error) {
-	dealers, err := s.NewVerifier(epoch).commitments(set.Commitments)
-	if err != nil {
-		return nil, err
+	slot, digest := s.provedSlot(epoch, set.Commitments)
+	if known := slot.Load(); known == nil || *known != digest {
+		if _, err := s.NewVerifier(epoch).commitments(set.Commitments); err != nil {
+			return nil, err
+		}
 	}
-	rs := make([]curve.G1, len(dealers))
-	for k, d := range dealers {
-		rs[k] = d.R
-	}
-	return pvss.Mix1(rs, s.Rounds), nil
+	return s.R(set)
+}
+
+func (s *Scheme) provedSlot(epoch uint64, commitments []byte) (slot *atomic.Pointer[[32]byte], digest [32]byte) {
+	return &s.proved[epoch%uint64(len(s.proved))], curve.Hash("proved-set", s.Context(epoch, 0), commitments)
 }
 
 // Encrypted returns a member's encrypted share of each round, for a verified set.

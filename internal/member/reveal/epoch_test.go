@@ -16,6 +16,9 @@ func TestKeysThatJoinARehearsalGiveAwayNoShareOfTheTrueChain(t *testing.T) {
 		net := chaintest.New(1, 4, spec.Params{Form: form})
 		rehearsal := chaintest.New(1, 4, spec.Params{Form: form, StartMS: 1})
 		copied, set := net.Epoch(0)
+		own, ownSet := rehearsal.Epoch(0) // which the member has checked, and must not take for the copied one
+		chaintest.Must(rehearsal.Scheme().Verify(own.Header.Epoch, ownSet))
+		chaintest.Must(net.Scheme().Verify(0, set))
 		for name, c := range map[string]struct {
 			committee *spec.Committee
 			epoch     uint64
@@ -23,7 +26,7 @@ func TestKeysThatJoinARehearsalGiveAwayNoShareOfTheTrueChain(t *testing.T) {
 		}{
 			"where it belongs":     {net.Committee(0), 0, true},
 			"on another chain":     {rehearsal.Committee(0), 0, false},
-			"in a different epoch": {net.Committee(0), 1, false},
+			"in a different epoch": {net.Committee(0), 1024, false},
 		} {
 			sealed := copied
 			sealed.Header.Chain, sealed.Header.Epoch = c.committee.Chain().Hash(), c.epoch
@@ -38,7 +41,19 @@ func TestKeysThatJoinARehearsalGiveAwayNoShareOfTheTrueChain(t *testing.T) {
 func BenchmarkPreparingAnEpoch(b *testing.B) {
 	net := chaintest.New(1, 120, spec.Params{})
 	sealed, set := net.Epoch(0)
-	for b.Loop() {
-		chaintest.Must(Prepare(net.Committee(0), sealed, set, 0, net.Keys[0].Decryption, 0))
+	_, other := net.Epoch(1)
+	for name, vouched := range map[string]bool{"after vouching": true, "after a restart": false} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				c := chaintest.Must(spec.ReloadInfo(net.Hash(), net.Info())).Committee(0)
+				chaintest.Must(c.Scheme().Verify(1, other)) // which fills the scheme's tables
+				if vouched {
+					chaintest.Must(c.Scheme().Verify(0, set))
+				}
+				b.StartTimer()
+				chaintest.Must(Prepare(c, sealed, set, 0, net.Keys[0].Decryption, 0))
+			}
+		})
 	}
 }
