@@ -183,9 +183,9 @@ describe("a client", () => {
     assert.equal((await elapse(clientOf(having(older.stamp)).register(signed, { signal }))).error.message, "enough");
   });
 
-  test("takes a fresh answer of none yet, but asks every server after a stale one", async () => {
+  test("takes no server's word for none yet, and gives the newest if all say so", async () => {
     const found = async (id, ...servers) => (await elapse(draw.find(clientOf(...servers), id))).value;
-    assert.equal((await found(id, having(older.stamp), having(receipt.stamp))).status, "pending");
+    assert.equal((await found(id, having(older.stamp), having(receipt.stamp))).status, "registered");
     await elapse(new Promise((resolve) => setTimeout(resolve, 1000)));
     const forger = having(receipt.stamp.replace(/..$/, "ff"));
     assert.equal((await found(id, having(older.stamp), forger, having(receipt.stamp))).round, receipt.round.round);

@@ -241,8 +241,8 @@ export class Client {
   }
 
   /**
-   * What the chain holds for a draw ID so far. If the stamp is not final, it is one whose last round is still to come,
-   * or else the newest that any server has. `find`, in tallyglass/draw, turns it into an answer.
+   * What the chain holds for a draw ID so far. If no server has a final stamp, it is the newest that any has.
+   * `find`, in tallyglass/draw, turns it into an answer.
    */
   async stamp(id: string, { signal }: CallOptions = {}): Promise<Stamp> {
     this.#handovers.survey();

@@ -36,11 +36,6 @@ export class Registry {
     readonly handovers: Handovers,
   ) {}
 
-  /** An answer of "none yet" is stale once its last round is due, since the draw could then be over already. */
-  #isStale(stamp: Stamp): boolean {
-    return !stamp.final && +this.chain.due(stamp.through) <= this.servers.now();
-  }
-
   #verify(id: string, body: Uint8Array, get: Get): Promise<Stamp> {
     const fields = parse(body);
     if (!(fields instanceof Map)) throw malformed("the answer must be an object");
@@ -48,7 +43,7 @@ export class Registry {
     return this.handovers.following(get, () => this.chain.verifyStamp(id, fromHex(stamp)));
   }
 
-  /** The first stamp that is not stale, or else the newest that any server has. */
+  /** The first final stamp, or else the newest. One server's "none yet" is not enough, since it may be hiding a claim. */
   async lookUp(id: string, signal?: AbortSignal): Promise<Stamp> {
     let newest: Stamp | undefined;
     const query: Query<void> = {
@@ -58,9 +53,11 @@ export class Registry {
       screen: async (body, get) => {
         const stamp = await this.#verify(id, body, get);
         newest = newest?.final ? newest : newer(newest, stamp);
-        if (this.#isStale(stamp)) throw new TallyglassError("stale", `its stamp ends at round ${stamp.through}`);
+        if (!stamp.final) throw new TallyglassError("stale", `its stamp ends at round ${stamp.through}`);
       },
       verify: () => {},
+      // While the stamp's last round is still to come, the draw cannot be over, so silent servers are not waited for.
+      plausible: ({ code }) => code === "stale" && this.servers.now() < +this.chain.due(newest!.through),
     };
     await this.servers.ask(query, signal).catch((error) => {
       if (!hasCode(error, "stale")) throw error;
