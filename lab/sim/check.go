@@ -72,13 +72,13 @@ type checkedNetwork struct {
 func (n checkedNetwork) Send(m wire.Message, to ...int) {
 	n.s.mu.Lock()
 	if n.p.alive() {
-		n.s.checkSent(n.p, m)
+		n.s.checkSent(n.p, m, to)
 	}
 	n.s.mu.Unlock()
 	n.Network.Send(m, to...)
 }
 
-func (s *simulation) checkSent(p *process, message wire.Message) {
+func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 	s.sent[kindOf(message)]++
 	s.inspectLineage(p)
 	switch m := message.(type) {
@@ -90,6 +90,9 @@ func (s *simulation) checkSent(p *process, message wire.Message) {
 		}
 	case *wire.Checked:
 		s.checkToken(p, m)
+		s.checkVouching(p, m, to[0])
+	case *wire.Candidate:
+		s.checkCandidate(p, m)
 	case *wire.Signatures:
 		s.signers.add(m.Height, p.member)
 		place := seat{p.member, signstate.Position{Height: m.Height}}
@@ -216,6 +219,7 @@ func (s *simulation) inspectStore(p *process) {
 	}
 	tip, _ := history.Tip() // it may be missing for now
 	s.checkHeaders(p, tip)
+	s.inspectClaims(p, head.Certified)
 	if p.tactics == nil && len(tip) > 0 {
 		s.certified = max(s.certified, head.Certified)
 	}

@@ -86,6 +86,7 @@ type colludingNetwork struct {
 
 func (n colludingNetwork) Send(message wire.Message, to ...int) {
 	t := n.p.tactics
+	message = n.s.attackDraws(n.p, message)
 	friends := slices.DeleteFunc(slices.Clone(to), func(peer int) bool { return t.friends>>(peer%16)&1 == 0 })
 	others := slices.DeleteFunc(slices.Clone(to), func(peer int) bool { return t.friends>>(peer%16)&1 == 1 })
 	if slices.Contains(t.withholds, kindOf(message)) {

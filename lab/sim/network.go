@@ -188,6 +188,9 @@ func (s *simulation) placeCall(from *process, name, kind string) (called *proces
 func (s *simulation) send(from *process, m wire.Message, to ...int) {
 	data, kind := wire.Encode(m), kindOf(m)
 	for _, other := range s.machines {
+		if kind == "Offer" && s.drawTacticOf(other) == dropsClaims {
+			continue
+		}
 		for _, peer := range to {
 			if l := from.peers[peer]; linked(from, l, other) && !other.misses(kind, from.machine) {
 				s.dispatch(packet{from: from, to: other.process, link: l.reversed(), kind: kind, data: data})

@@ -9,6 +9,7 @@
 //	faults.go     the scripts that choose faults
 //	requests.go   how operators change the keys, the members and the timing
 //	handovers.go  the scripts that attack a handover, and what must hold of old keys
+//	draws.go      how organisers register draws, how colluders attack that, and what must hold of it
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
@@ -66,6 +67,12 @@ const (
 	earlyErasure  = "early-erasure"
 	keptKeys      = "kept-keys" // they should have been erased
 	keptLink      = "kept-link" // to keys that retired long ago
+
+	badClaim   = "bad-claim"   // one that is forged or too early is vouched for
+	wrongStamp = "wrong-stamp" // a look-up does not give the first claim for its ID
+	earlyDraw  = "early-draw"  // its round could have been known before its claim was fixed, or before closing
+	lostClaim  = "lost-claim"
+	censored   = "censored" // an honest member's claim does not get into a block
 )
 
 // A simulation is the state of one schedule. Its script runs on one goroutine,
@@ -85,6 +92,7 @@ type simulation struct {
 	honest    []*machine // in that committee
 	colluders int        // likewise
 	operators
+	organisers
 	network
 	ledger
 	losses
@@ -104,7 +112,7 @@ func Run(t *testing.T, seed uint64, dir string, verbose bool) (result Result) {
 	synctest.Test(t, func(*testing.T) {
 		s := &simulation{
 			plan: p, random: rand.New(rand.NewPCG(seed, 1)), dir: dir, lineage: p.AtGenesis(),
-			began: time.Now(), verbose: verbose, network: newNetwork(), ledger: newLedger(),
+			began: time.Now(), verbose: verbose, network: newNetwork(), ledger: newLedger(), organisers: newOrganisers(seed),
 			result: Result{Seed: seed, Counts: map[string]int{}}, trace: fnv.New64a(),
 		}
 		s.mu.Lock()
@@ -190,8 +198,10 @@ func (s *simulation) runScript() {
 	}
 	s.endFaults()
 	s.awaitRecovery()
+	s.oweClaim()
 	s.awaitRequests()
 	s.checkOldKeys()
+	s.checkDraws()
 	s.checkStores()
 }
 
@@ -202,6 +212,7 @@ func (s *simulation) runUntil(limit time.Duration, done func() bool) bool {
 		s.bringReaders()
 		s.unlocked(synctest.Wait)
 		s.inspect()
+		s.organise()
 		if s.over {
 			panic(ended{})
 		}
