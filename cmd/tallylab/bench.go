@@ -74,6 +74,7 @@ that host's part there with --host. Then give all their records to "bench report
 	addLoadFlags(f, &c.Load, 0, 0)
 	f.IntSliceVar(&c.Cores, "cores", nil, "pin the members, the mirrors and the load to so many cores each, such as 10,12,10")
 	f.BoolVar(&c.Flood, "flood", false, "aim the reads and waiters straight at the members")
+	f.IntVar(&c.DrawFlood, "draw-flood", 0, "keep every block full, and send the mirrors bad claims and look-ups on so many connections")
 	f.BoolVar(&asJSON, "json", false, "print JSON, and the table on standard error")
 	f.StringSliceVar(&layout.Members, "hosts", nil, "lay the members out over these hosts, and start nothing")
 	f.StringSliceVar(&layout.Attackers, "attacker-hosts", nil, "and the attackers over these (default the same)")

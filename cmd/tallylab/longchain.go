@@ -8,6 +8,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/lab/longchain"
 	"tallyglass.example/tallyglass/lab/rig"
 )
@@ -27,6 +28,9 @@ store takes 2.5 GB. Members that run fetch what they lack, so each grows to that
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if c.Dir == "" || c.Rounds == 0 || c.Full < 0 || c.Full > c.Members {
 				return errors.New("give a --dir, some --rounds, and a --full from 0 to --members")
+			}
+			if c.Claims < 0 || c.Claims > registry.MaxClaims {
+				return fmt.Errorf("--claims must be 0 to %d", registry.MaxClaims)
 			}
 			if _, err := rig.Prepare(cmd.Context(), &c.Config); err != nil {
 				return err
@@ -53,6 +57,7 @@ store takes 2.5 GB. Members that run fetch what they lack, so each grows to that
 	cobra.CheckErr(flags.MarkHidden("warmup"))
 	flags.Uint64Var(&c.Rounds, "rounds", 5_000_000, "how many rounds lie in the past")
 	flags.Uint64Var(&c.WithShares, "with-shares", 200_000, "how many of the newest have transcripts and shares, at 4 KB each")
+	flags.IntVar(&c.Claims, "claims", 0, "how many claims each block holds")
 	flags.IntVar(&c.Full, "full", 1, "how many members hold them all; the others hold the newest 512")
 	return cmd
 }

@@ -51,7 +51,7 @@ func rootCommand() *cobra.Command {
 		loadCommand(),
 		floorCommand(),
 		clientsCommand(),
-		crowdCommand(),
+		crowdCommand(), floodCommand(),
 		originCommand(),
 		longChainCommand(),
 		chaosCommand(),

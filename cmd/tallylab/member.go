@@ -34,6 +34,7 @@ func memberCommand() *cobra.Command {
 		f.StringVar(value, name, "", `as for "tallyglass member"`)
 	}
 	f.StringSliceVar(&c.RestoreFrom, "restore-from", nil, `as for "tallyglass member"`)
+	f.StringSliceVar(&c.Organisers, "organiser", nil, `as for "tallyglass member"`)
 	c.Network.AddFlags(f)
 	f.TextVar(&level, "log", level, "the least `level` to log")
 	f.StringVar(&c.Conditions, "conditions", "", "the `file` that describes the network, the clocks and any rigged orders")

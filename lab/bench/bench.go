@@ -48,6 +48,8 @@ type Config struct {
 	Load     load.Config `json:"-"`
 	LoadArgv []string    // see [load.RunProcesses]
 	Flood    bool        // aim the load straight at the members
+	// DrawFlood is how many connections send the mirrors bad claims and look-ups. If there are any, every block is full too.
+	DrawFlood int
 	// Cores, if given, are how many the members, the mirrors and the load each get
 	// to themselves, as if they had machines of their own.
 	Cores []int
@@ -95,6 +97,9 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 func open(c Config) (*bench, error) {
 	if c.Down < 0 || c.Down >= c.Members || c.Clients < 0 {
 		return nil, fmt.Errorf("--down must be 0 to %d, and --clients at least 0", c.Members-1)
+	}
+	if c.DrawFlood > 0 && c.Mirrors == 0 {
+		return nil, errors.New("--draw-flood needs a mirror")
 	}
 	if c.Upstreams < 1 {
 		return nil, errors.New("--upstreams must be at least 1")
@@ -196,6 +201,9 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	var loadErr error
 	if b.loaded() {
 		readers.Go(func() { loadErr = b.applyLoad(ctx, result, begin, end) })
+	}
+	if b.DrawFlood > 0 {
+		readers.Go(func() { result.DrawFlood = b.floodDraws(ctx, end) })
 	}
 	delay.Sleep(ctx, time.Until(begin))
 	before, err := b.readMeters(ctx)

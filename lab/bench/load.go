@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tallyglass.example/tallyglass/lab/load"
+	"tallyglass.example/tallyglass/lab/organisers"
 )
 
 // Mirrors is what all the mirrors together used under a load.
@@ -40,6 +41,19 @@ func (b *bench) applyLoad(ctx context.Context, r *Result, begin, end time.Time) 
 	used.Cores = (used.Cores - (<-before).Cores) / c.Duration.Seconds()
 	r.MirrorsUsed = &used
 	return nil
+}
+
+// floodDraws floods the mirrors until the window ends.
+func (b *bench) floodDraws(ctx context.Context, end time.Time) *organisers.Flood {
+	var urls []string
+	for _, p := range b.mirrors {
+		urls = append(urls, p.URL)
+	}
+	flooding, stop := context.WithDeadline(ctx, end)
+	defer stop()
+	flood := organisers.RunFlood(flooding, b.chain, urls, b.DrawFlood)
+	flood.Count(ctx)
+	return flood
 }
 
 // meterMirrors returns CPU seconds so far in place of cores.

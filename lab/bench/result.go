@@ -14,6 +14,7 @@ import (
 
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/load"
+	"tallyglass.example/tallyglass/lab/organisers"
 )
 
 // A Result is one run's figures. Commits are compared through it, so fields
@@ -46,8 +47,9 @@ type Result struct {
 	Cost       Cost   `json:"node"`
 	Buffer     Buffer `json:"sealed_ahead_s"`
 
-	Load        *load.Result `json:"load,omitempty"`
-	MirrorsUsed *Mirrors     `json:"mirrors_used,omitempty"`
+	Load        *load.Result      `json:"load,omitempty"`
+	DrawFlood   *organisers.Flood `json:"draw_flood,omitempty"`
+	MirrorsUsed *Mirrors          `json:"mirrors_used,omitempty"`
 
 	Answers int             `json:"answers_checked"`
 	Broken  []check.Verdict `json:"broken_promises"` // if any, the figures count for nothing
@@ -200,6 +202,9 @@ func (r *Result) Print(w io.Writer) {
 	}
 	if m := r.MirrorsUsed; m != nil {
 		row("mirrors\t%.1f cores in all; peak %.0f MiB in one", m.Cores, m.PeakMemory/(1<<20))
+	}
+	if r.DrawFlood != nil {
+		row("flood\t%v", r.DrawFlood)
 	}
 	table.Flush()
 	if r.Load != nil {

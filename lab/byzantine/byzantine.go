@@ -65,6 +65,8 @@ func Adversaries() map[string]harness.Adversary {
 		"askers":           playing(askers),
 		"key-updates":      playing(keyUpdates),
 		"nothing-noted":    nothingNoted,
+		"second-claims":    secondClaims,
+		"draw-censors":     drawCensors,
 		"liars":            liars,
 		"besiegers":        besiegers,
 		"censors":          censors,

@@ -32,6 +32,7 @@ import (
 	"tallyglass.example/tallyglass/lab/harness"
 	"tallyglass.example/tallyglass/lab/history"
 	"tallyglass.example/tallyglass/lab/load"
+	"tallyglass.example/tallyglass/lab/organisers"
 	"tallyglass.example/tallyglass/lab/volume"
 )
 
@@ -41,6 +42,8 @@ type Scenario struct {
 	Alias         string // a former name, if any
 	// Buffer, if any, is the least lookahead that it needs, in rounds.
 	Buffer int
+	// Mirrors, if any, is the least number that it needs.
+	Mirrors int
 	// Changing says that the committee changes. Below full size, the period is then a quarter
 	// of the usual, since old keys and links last for hundreds of rounds.
 	Changing bool
@@ -99,6 +102,7 @@ type Run struct {
 	readers    sync.WaitGroup
 	feeding    Members  // newcomers that the mirrors follow too
 	changes    *changes // nil unless the scenario is Changing
+	plans      plans
 }
 
 // state is what the script has done to a member.
@@ -145,6 +149,7 @@ func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
 	if err := c.lookAhead(time.Duration(s.Buffer) * c.Period); err != nil {
 		return nil, err
 	}
+	c.Mirrors = max(c.Mirrors, s.Mirrors)
 	net, err := devnet.Open(c.Config)
 	if err != nil {
 		return nil, err
@@ -210,6 +215,7 @@ func (r *Run) begin() {
 	r.addUpstreams()
 	r.result.Network = strings.Join(r.config.Network.Args(), " ")
 	for i, p := range r.Net.All() {
+		p.Argv = append(p.Argv, organisers.Listing()...)
 		if i >= len(r.states) || !r.states[i].absent && !r.far(i) {
 			r.must(r.Net.Start(p))
 		}
@@ -225,6 +231,7 @@ func (r *Run) begin() {
 	if r.changes != nil {
 		r.watchAsClient()
 	}
+	r.startOrganisers()
 	r.calm = r.Due(0)
 	r.await("the third round", r.Due(3).Add(check.MaxGap), func() bool { return r.history.Newest() >= 3 })
 }
@@ -261,6 +268,9 @@ func (r *Run) honestServers() (servers []*devnet.Process) {
 
 // finish lifts every fault, and reads all history again from every honest server.
 func (r *Run) finish() {
+	if !r.plans.owed.From.IsZero() {
+		r.expectAllConfirmed()
+	}
 	r.Mend()
 	var sweeps sync.WaitGroup
 	for _, p := range r.honestServers() {

@@ -70,6 +70,7 @@ func (r *Run) awaitEach(what string, m Members, deadline time.Time, test func(i 
 // The mirrors owe the schedule whenever the beacon does. Each follows F + 1
 // members, so F faults leave it one that is sound.
 func (r *Run) Lapse() {
+	r.excusePlans()
 	if !r.calm.IsZero() {
 		now := time.Now()
 		r.history.AddClaim(history.Claim{Duty: history.OnSchedule, From: r.calm, To: now})

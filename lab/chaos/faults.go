@@ -69,6 +69,7 @@ func (r *Run) NextHeight() uint64 {
 
 // Kill crashes members, all at once.
 func (r *Run) Kill(m Members) {
+	r.excusePlans()
 	for _, i := range m {
 		r.Net.Members[i].Run().Kill()
 	}
@@ -101,6 +102,7 @@ func (r *Run) Resume(m Members) {
 }
 
 func (r *Run) signal(m Members, signal syscall.Signal) {
+	r.excusePlans()
 	for _, i := range m {
 		r.must(r.Net.Members[i].Run().Signal(signal))
 		r.states[i].paused = signal == syscall.SIGSTOP

@@ -8,21 +8,21 @@ import (
 
 // Scenarios returns every scenario, in the order of a report.
 func Scenarios() []Scenario {
-	return slices.Concat(crashScenarios, networkScenarios, diskScenarios, damageScenarios, recordScenarios, restoreScenarios, forkScenarios,
-		clockScenarios, byzantineScenarios, linkScenarios, quietScenarios, handoverScenarios, []Scenario{siege, mixture})
+	return slices.Concat(drawScenarios, crashScenarios, networkScenarios, diskScenarios, damageScenarios, recordScenarios, restoreScenarios,
+		forkScenarios, clockScenarios, byzantineScenarios, linkScenarios, quietScenarios, handoverScenarios, []Scenario{siege, mixture})
 }
 
 // Sequence plays scenarios one after another on one cluster, with the same
 // victims. That saves a start-up for each, and gives later ones a past.
 func Sequence(parts ...Scenario) Scenario {
 	var names []string
-	var buffer int
+	var buffer, mirrors int
 	var changing bool
 	for _, s := range parts {
 		names, buffer = append(names, s.Name), max(buffer, s.Buffer)
-		changing = changing || s.Changing
+		changing, mirrors = changing || s.Changing, max(mirrors, s.Mirrors)
 	}
-	return Scenario{Name: strings.Join(names, "+"), Buffer: buffer, Changing: changing, Spreads: len(parts) == 1 && parts[0].Spreads, Place: parts[0].Place, Setup: func(r *Run) {
+	return Scenario{Name: strings.Join(names, "+"), Buffer: buffer, Mirrors: mirrors, Changing: changing, Spreads: len(parts) == 1 && parts[0].Spreads, Place: parts[0].Place, Setup: func(r *Run) {
 		for _, s := range parts {
 			if s.Setup != nil {
 				s.Setup(r)

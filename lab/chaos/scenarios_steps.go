@@ -78,6 +78,7 @@ func atEachStep(name, summary string, strike blow, place func(*Run)) Scenario {
 		// The later steps come minutes after, so they are those of whichever handover reaches them next.
 		r.strikeAround("the old committee opens its last round, and the new its first", 0, strike)
 		r.strikeAround("old keys are erased", member.EraseAfter, strike)
+		r.plans.end()
 		r.ExpectLastCommittee()
 		r.expectErasedBy(r.RoundAt(time.Now()))
 	}}
@@ -151,8 +152,12 @@ func (r *Run) unrenewed() Members {
 }
 
 // expectBack waits until members count as sound again, which they do once they vote.
+// Unless there are colluders, every block owes the organisers their plans as soon as those members serve.
 func (r *Run) expectBack(m Members) {
 	r.ExpectServing(m, RejoinEmpty)
+	if len(r.Honest()) == len(r.All()) {
+		r.ExpectRegistering(0)
+	}
 	r.ExpectVoting(m)
 }
 

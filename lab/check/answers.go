@@ -52,7 +52,7 @@ func (j *judge) judgeAnswers() {
 	var shares []history.Read
 	for _, recorded := range slices.SortedStableFunc(slices.Values(j.Reads), byAnswer) {
 		r := read{Read: recorded}
-		if r.Document == history.Lineage {
+		if r.Document == history.Lineage || r.Document == history.Draw {
 			continue
 		}
 		if r.Status == http.StatusOK && r.Document == history.Shares {

@@ -29,9 +29,15 @@ const (
 	OnTime         Promise = "on-time"         // with at most f faulty, a round every 5 s
 	Halts          Promise = "halts"           // with more, nothing new, and history stays readable
 	Recovers       Promise = "recovers"        // after a repair, in the time allowed
+	OneDraw        Promise = "one-draw"        // an ID has at most one plan, which its organiser signed
+	PlanFirst      Promise = "plan-first"      // a draw's value comes after its plan, and after its closing time
+	Registers      Promise = "registers"       // while blocks are agreed, plans get into them
 )
 
-var promises = []Promise{Verifiable, OneValue, IdenticalBytes, GapFree, Durable, NoGoingBack, NotEarly, NoConflict, OnTime, Halts, Recovers}
+var promises = []Promise{
+	Verifiable, OneValue, IdenticalBytes, GapFree, Durable, NoGoingBack, NotEarly, NoConflict, OnTime, Halts, Recovers,
+	OneDraw, PlanFirst, Registers,
+}
 
 // The limits that do not depend on the situation.
 const (
@@ -66,6 +72,8 @@ type Figures struct {
 	Clearing   float64       `json:"clearing_per_s,omitzero"`
 	Handovers  uint64        `json:"handovers,omitzero"`
 	Backlogs   int           `json:"backlogs_timed"` // those long enough to be held to MinClearing
+	Draws      int           `json:"draws,omitzero"` // that were seen registered
+	Waits      []Waits       `json:"waits,omitzero"`
 }
 
 // Broken returns the promises that the history breaks.
@@ -96,10 +104,16 @@ func (r *Report) Print(w io.Writer) {
 	}
 	table.Flush()
 	fmt.Fprintf(w, "  %s\n", r.Figures)
+	for _, waits := range r.Figures.Waits {
+		fmt.Fprintf(w, "  %s\n", waits)
+	}
 }
 
 func (f Figures) String() string {
 	s := fmt.Sprintf("%d rounds, %d reads", f.Rounds, f.Reads)
+	if f.Draws > 0 {
+		s += fmt.Sprintf(", %d draws", f.Draws)
+	}
 	if f.Handovers > 0 {
 		s += fmt.Sprintf(", %d handovers", f.Handovers)
 	}
@@ -127,6 +141,7 @@ type judge struct {
 	reads    map[string][]read    // by server, in the order of their answers
 	first    map[uint64]time.Time // when each round was first seen
 	arrivals progress             // each time that the newest round seen moved on
+	draws    map[string]*draw     // by ID
 }
 
 // Judge checks every promise. It fails only if the history's genesis is not one.
@@ -141,6 +156,7 @@ func Judge(h *history.History) (*Report, error) {
 	}
 	j.judgeLineage()
 	j.judgeAnswers()
+	j.judgeDraws()
 	j.judgeServers()
 	j.judgeSent()
 	for _, c := range h.Claims {

@@ -146,7 +146,8 @@ func TestAGoodHistoryTestsAndKeepsEveryPromise(t *testing.T) {
 	}
 	report := chaintest.Must(Judge(chaintest.Must(history.Load(path))))
 	for _, v := range report.Verdicts {
-		if v.Checked == 0 || v.Violations > 0 {
+		ofDraws := slices.Contains([]Promise{OneDraw, PlanFirst, Registers}, v.Promise) // which have a test of their own
+		if (v.Checked == 0 && !ofDraws) || v.Violations > 0 {
 			t.Errorf("%+v", v)
 		}
 	}

@@ -33,6 +33,9 @@ func (j *judge) judgeClaim(c history.Claim) {
 		j.judgeServes(c)
 	case history.Holds:
 		j.judgeHolds(c)
+		j.judgeHoldsDraws(c)
+	case history.Registers:
+		j.judgeRegisters(c)
 	case history.Secret:
 		j.judgeSecret(c)
 	case history.Misled: // see judgeServers

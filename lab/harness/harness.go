@@ -15,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // Config is the flags of "tallyglass member", and the lab's own.
@@ -22,7 +23,7 @@ type Config struct {
 	Genesis, Peers, Keys, Dir string
 	Listen, HTTP, Metrics     string
 	Reserved                  string
-	RestoreFrom               []string
+	RestoreFrom, Organisers   []string
 
 	Network    Network
 	Conditions string // the file of [Conditions]
@@ -95,6 +96,12 @@ func Run(ctx context.Context, c Config) (err error) {
 			return err
 		}
 		n.RestoreFrom = append(n.RestoreFrom, server)
+	}
+	n.Organisers = make([]spec.Hash, len(c.Organisers))
+	for i, key := range c.Organisers {
+		if err := n.Organisers[i].UnmarshalText([]byte(key)); err != nil {
+			return err
+		}
 	}
 	conditions := &gauge{path: c.Conditions, current: Fair(n.Chain.Committee(0).Size())}
 	self := conditions.read().Number(n.Chain, name)

@@ -8,8 +8,10 @@ import (
 	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,11 +25,13 @@ type History struct {
 	Reads   []Read               `json:"reads"`
 	Bodies  map[spec.Hash]string `json:"bodies"` // of answers with status 200, by SHA-256
 	Sent    []Sent               `json:"sent"`
+	Plans   []Plan               `json:"plans"`
 	Claims  []Claim              `json:"claims"`
 	Events  []Event              `json:"events"`
 
-	mu     sync.Mutex
-	newest uint64
+	mu         sync.Mutex
+	newest     uint64
+	registered map[string]bool // by ID
 }
 
 // A Document is a kind of thing that a client asks for.
@@ -41,6 +45,7 @@ const (
 	Range      Document = "range"   // up to RangeSize rounds, from Read.Round on
 	Shares     Document = "shares"  // of the epoch that holds Read.Round
 	Lineage    Document = "lineage" // the handovers from number Read.Round on, with their changes
+	Draw       Document = "draw"    // the look-up of Read.Draw
 )
 
 // RangeSize is how many rounds a client asks for in a range.
@@ -51,6 +56,7 @@ type Read struct {
 	Server   string    `json:"server"`
 	Document Document  `json:"document"`
 	Round    uint64    `json:"round,omitzero"`
+	Draw     string    `json:"draw,omitzero"` // an ID
 	Asked    time.Time `json:"asked"`
 	Answered time.Time `json:"answered"`
 	Status   int       `json:"status"` // 0 if no answer came
@@ -81,6 +87,15 @@ type Sent struct {
 	At      time.Time `json:"at"`
 }
 
+// A Plan is one that an organiser began to register. Plans with one ID are rivals.
+type Plan struct {
+	Draw  string    `json:"draw"` // its ID
+	Hash  spec.Hash `json:"hash"`
+	Began time.Time `json:"began"`
+	// Cheat says that its organiser shares its key with the colluders, who may sign further rivals.
+	Cheat bool `json:"cheat,omitzero"`
+}
+
 // A Duty is something that the beacon owes only in some situations.
 type Duty string
 
@@ -102,10 +117,12 @@ const (
 	Readable Duty = "readable"
 	// Serves: between From and To, the server gives the newest round there is.
 	Serves Duty = "serves"
-	// Holds: after From, the server gives every round that anybody saw before.
+	// Holds: after From, the server gives every round, and every registered plan, that anybody saw before.
 	Holds Duty = "holds"
 	// Secret: from From until To honest clocks are true, so no honest share leaves early.
 	Secret Duty = "secret"
+	// Registers: from From until To, at most Skips blocks pass a waiting plan over.
+	Registers Duty = "registers"
 	// Misled is an excuse: from From until To, the server has lost its disk, and a whole quorum
 	// around it is behind. It cannot know of the rounds that it served before From, so it may deny them.
 	Misled Duty = "misled"
@@ -121,6 +138,10 @@ type Claim struct {
 	// Old is a round that a member had on its disk before a repair. That can be given
 	// with no quorum, so it neither resumes the beacon nor begins a backlog.
 	Old uint64 `json:"old,omitzero"`
+	// Skips is above zero only if colluders may make blocks, or be handed a plan and drop it.
+	Skips int `json:"skips,omitzero"`
+	// Faultless says that every member is sound, so that a plan is also owed its confirmation within two blocks.
+	Faultless bool `json:"faultless,omitzero"`
 }
 
 // An Event is something done to the cluster. It is for people, and is not judged.
@@ -131,7 +152,7 @@ type Event struct {
 
 // New returns an empty history of a chain.
 func New(chain *spec.Chain) *History {
-	return &History{Genesis: chain.Info(), Bodies: map[spec.Hash]string{}}
+	return &History{Genesis: chain.Info(), Bodies: map[spec.Hash]string{}, registered: map[string]bool{}}
 }
 
 // AddRead records a request, and the body of its answer if the status is 200.
@@ -139,8 +160,12 @@ func (h *History) AddRead(r Read, body []byte) {
 	if r.Status == http.StatusOK {
 		r.Body = sha256.Sum256(body)
 	}
+	registered := r.Document == Draw && saysRegistered(body)
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if registered {
+		h.registered[r.Draw] = true
+	}
 	if _, known := h.Bodies[r.Body]; r.Status == http.StatusOK && !known {
 		h.Bodies[r.Body] = string(body)
 	}
@@ -155,6 +180,13 @@ func (h *History) Newest() uint64 {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return h.newest
+}
+
+// Registered returns the IDs for which a server has shown a plan, verified or not.
+func (h *History) Registered() []string {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.Sorted(maps.Keys(h.registered))
 }
 
 // NewestAt returns the highest round that one server has given.
@@ -184,6 +216,9 @@ func (h *History) Deliveries(server string) map[uint64]time.Time {
 
 // AddSent records a member's message.
 func (h *History) AddSent(s Sent) { add(h, &h.Sent, s) }
+
+// AddPlan records that an organiser begins to register a plan.
+func (h *History) AddPlan(p Plan) { add(h, &h.Plans, p) }
 
 // AddClaim records that a duty was owed.
 func (h *History) AddClaim(c Claim) { add(h, &h.Claims, c) }

@@ -2,6 +2,7 @@ package history
 
 import (
 	"context"
+	"encoding/json"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -36,13 +37,30 @@ func (r Reader) Ask(ctx context.Context, d Document, round uint64, wait time.Dur
 	if wait > 0 {
 		url += "?wait=" + wait.String()
 	}
-	read := Read{Server: r.Server, Document: d, Round: round, Asked: time.Now()}
-	status, body := get(ctx, url, wait+patience)
+	status, _ := r.ask(ctx, Read{Document: d, Round: round}, url, wait)
+	return status
+}
+
+// LookUp asks what has become of a draw's ID, and reports whether the server says that it has a plan.
+func (r Reader) LookUp(ctx context.Context, id string) (registered bool) {
+	_, body := r.ask(ctx, Read{Document: Draw, Draw: id}, r.URL+"/v1/draws/"+id, 0)
+	return saysRegistered(body)
+}
+
+func saysRegistered(body []byte) bool {
+	var answer struct{ Status string }
+	_ = json.Unmarshal(body, &answer) // the checker finds fault with the answer
+	return answer.Status == "registered" || answer.Status == "drawn"
+}
+
+func (r Reader) ask(ctx context.Context, read Read, url string, wait time.Duration) (status int, body []byte) {
+	read.Server, read.Asked = r.Server, time.Now()
+	status, body = get(ctx, url, wait+patience)
 	read.Status, read.Answered = status, time.Now()
 	if status != 0 || ctx.Err() == nil {
 		r.History.AddRead(read, body)
 	}
-	return status
+	return status, body
 }
 
 func (r Reader) path(d Document, round uint64) string {
@@ -128,18 +146,33 @@ func (r Reader) WatchLineage(ctx context.Context, random *rand.Rand, interval ti
 	}
 }
 
-// Reread claims that the server holds every round seen so far, and asks for each
-// until it comes or the time is up.
+// ReadLineage asks for every handover that the server has, for a history whose Chain nobody extends.
+func (r Reader) ReadLineage(ctx context.Context) {
+	for from, total := uint64(1), uint64(1); from <= total; from++ {
+		_, body := r.ask(ctx, Read{Document: Lineage, Round: from}, r.URL+r.path(Lineage, from), 0)
+		var lineage struct{ Total uint64 }
+		_ = json.Unmarshal(body, &lineage) // the checker finds fault with the answer
+		total = lineage.Total
+	}
+}
+
+// Reread claims that the server holds every round and every registered plan seen so far, and asks
+// for each until it comes or the time is up.
 func (r Reader) Reread(ctx context.Context, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	r.History.AddClaim(Claim{Duty: Holds, Server: r.Server, From: time.Now()})
+	registered := r.History.Registered()
 	last := r.History.Newest() + 1 // a probe may have seen one more than any follower
 	for round := uint64(1); round <= last && ctx.Err() == nil; {
 		if r.Ask(ctx, Round, round, 0) == http.StatusOK {
 			round++
 		} else {
 			delay.Sleep(ctx, 4*retry)
+		}
+	}
+	for _, id := range registered {
+		for !r.LookUp(ctx, id) && delay.Sleep(ctx, 4*retry) {
 		}
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"errors"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
@@ -46,6 +47,8 @@ type Config struct {
 	// WithShares is how many of the newest rounds have their commitments and shares
 	// stored. In a small committee these take twelve times the disk of all the rest.
 	WithShares uint64
+	// Claims is how many each block holds. They make no sense as plans, but cost a look-up as much as any.
+	Claims int
 
 	Progress func(round uint64) // optional
 }
@@ -69,7 +72,7 @@ func fill(ctx context.Context, c Config, net *devnet.Net) (err error) {
 	if net.Resumed {
 		return errors.New(net.Dir + " holds a chain already; choose another folder")
 	}
-	g := &generator{Network: &chaintest.Network{Chain: net.Chain}}
+	g := &generator{Network: &chaintest.Network{Chain: net.Chain}, claims: c.Claims}
 	var stores []*store.Store
 	for _, p := range net.Members {
 		keys, err := ceremony.LoadKeys(p.Keys)
@@ -121,12 +124,13 @@ type generator struct {
 	pool    [poolSize]*set
 
 	oldestShares uint64
+	claims       int
 
 	height  uint64 // of tip
 	tip     []spec.Epoch
 	tipSets []*set
 	pinned  spec.Hash
-	record  *registry.Record // of tip, which like every block here has no claims
+	record  *registry.Record // of tip
 }
 
 func (g *generator) newSet(epoch uint64) *set {
@@ -158,11 +162,21 @@ func (g *generator) pooledSet(epoch uint64) *set {
 	return g.pool[epoch%poolSize]
 }
 
+func (g *generator) newClaims(height uint64) []registry.Claim {
+	claims := make([]registry.Claim, g.claims)
+	for i := range claims {
+		claims[i].Minute = uint32(g.Due(g.RoundsThrough(height-1)).Unix()/60 - 1)
+		rand.Read(claims[i].Label[:])
+	}
+	slices.SortFunc(claims, func(a, b registry.Claim) int { return a.ID(g.Hash()).Compare(b.ID(g.Hash())) })
+	return claims
+}
+
 // decide makes the next block the tip. A block hashes the certificates of the
 // one before, so only those of one block can be made side by side.
 func (g *generator) decide(ctx context.Context, setOf func(epoch uint64) *set) error {
 	var previous *spec.Header
-	g.record = new(registry.Record)
+	g.record = &registry.Record{Claims: g.newClaims(g.height + 1)}
 	for _, e := range g.tip {
 		previous, g.pinned, g.record.Before = &e.Header, e.Certificate.Pin(g.pinned), e.Header.Claims
 	}
