@@ -87,6 +87,9 @@ func (a *Account) Release(p Part, size int) { a.held[p].Add(-int64(size)) }
 // AwaitWork waits until the work that was done has been earned, and reports whether ctx has lasted.
 func (a *Account) AwaitWork(ctx context.Context, p Part) bool { return a.work[p].Pay(ctx, 0) }
 
+// UntilEarned returns how long AwaitWork would take.
+func (a *Account) UntilEarned(p Part) time.Duration { return a.work[p].Overdrawn() }
+
 // ChargeWork counts the time that a message took.
 func (a *Account) ChargeWork(p Part, took time.Duration) {
 	a.work[p].Spend(min(took, maxWork).Seconds())

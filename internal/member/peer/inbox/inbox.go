@@ -2,8 +2,8 @@
 // memory, and the time that it takes, to one part of the sender's account, which comes
 // in the message's context. The sender that has cost the least of late is heard first.
 //
-// A sender that has spent too much is made to wait, which stops its link from being read.
-// But its shares must never wait for a busy receiver of other messages. Those that
+// The messages of a sender that has spent too much wait, and once they fill its memory its link
+// is not read. But its shares must never wait for a busy receiver of other messages. Those that
 // come on the same lane are therefore offered, and dropped if the account cannot pay.
 package inbox
 
@@ -71,15 +71,17 @@ func New(part account.Part) *Inbox {
 	return &Inbox{C: notices, notices: notices, part: part}
 }
 
-// Put queues a message that took size bytes, once the sender has earned its past work. If the account has no room
-// for the message, Put also waits until it has been handled, so that it goes on counting as the link's memory.
+// Put queues a message that took size bytes, once the sender has earned its past work. If the account has room for the
+// message, it waits by itself. An honest seat that fetches the past asks for all that it can earn, for hours, and its
+// dealings come behind those questions. If there is no room, Put returns only when the message has been handled, so
+// that it goes on counting as the link's memory.
 func (in *Inbox) Put(ctx context.Context, from int, m wire.Message, size int) {
 	it := newItem(ctx, from, m)
-	if it.account != nil && !it.account.AwaitWork(ctx, in.part) {
+	if in.hold(it, size, true) {
+		in.addOnceEarned(it)
 		return
 	}
-	if in.hold(it, size, true) {
-		in.add(it)
+	if !it.account.AwaitWork(ctx, in.part) {
 		return
 	}
 	it.done = make(chan struct{})
@@ -121,6 +123,16 @@ func (in *Inbox) release(it *item) {
 	} else if it.account != nil {
 		it.account.Release(in.part, it.held)
 	}
+}
+
+func (in *Inbox) addOnceEarned(it *item) {
+	if it.account != nil {
+		if wait := it.account.UntilEarned(in.part); wait > 0 {
+			time.AfterFunc(wait, func() { in.add(it) })
+			return
+		}
+	}
+	in.add(it)
 }
 
 func (in *Inbox) add(it *item) {

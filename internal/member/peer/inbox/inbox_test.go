@@ -94,6 +94,42 @@ func TestASeatThatHasSpentOnePartStillHasTheOthers(t *testing.T) {
 	})
 }
 
+// A member with an empty disk keeps several questions open, and its dealings come on the same lane. If
+// the colluders are silent, no block can be made without those. Here a question takes 256 reads of 0.2 ms.
+func TestASeatsQuestionsWaitWithoutHoldingUpItsDealings(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const open, work, span = 4, 50 * time.Millisecond, 10 * time.Minute
+		questions, blocks, ctx := New(account.Rest), New(account.Agreement), seat(t, 120)
+		lane, answered, longest := make(chan func(), 1000), 0, time.Duration(0)
+		ask := func() { lane <- func() { questions.Put(ctx, 1, &wire.WantHistory{}, 18) } }
+		for range open {
+			ask()
+		}
+		stop, stopped := make(chan struct{}), make(chan struct{})
+		go func() {
+			defer close(stopped)
+			for tick := time.Tick(10 * time.Second); ; {
+				select {
+				case sent := <-tick:
+					lane <- func() { blocks.Put(ctx, 1, &wire.Dealings{}, 100); longest = max(longest, time.Since(sent)) }
+				case notice := <-questions.C:
+					_ = questions.Handle(notice, func(int, wire.Message) error { time.Sleep(work); answered++; ask(); return nil })
+				case <-stop:
+					return
+				}
+			}
+		}()
+		for start := time.Now(); time.Since(start) < span; {
+			(<-lane)()
+		}
+		close(stop)
+		<-stopped
+		if earned := int(span / 120 / work); longest > open*work || answered < earned {
+			t.Errorf("dealings waited for %v, and %d questions were answered where %d were earned", longest, answered, earned)
+		}
+	})
+}
+
 // Colluders save up their budgets, and spend them at once on costly messages.
 func TestAQuietPeerGoesAheadOfAFlood(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
