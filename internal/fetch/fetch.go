@@ -107,7 +107,7 @@ func New(c Config) *Fetcher {
 func (f *Fetcher) Ready() bool { return f.ready.Load() }
 
 // Lost returns the missing records that every source has denied, leaving out the sources that
-// cannot be reached, are silent or lie. They are still asked for now and then.
+// cannot be reached, are silent or lie. A member must be left with a quorum. They are still asked for now and then.
 func (f *Fetcher) Lost() map[store.Kind][]store.Span { return byKind(*f.lost.Load()) }
 
 // Run fills holes as they appear, until ctx ends. It fails only if a write to the store does.

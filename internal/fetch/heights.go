@@ -41,6 +41,7 @@ func (m *machine) receiveHeight(from int, certified uint64, asks bool, now time.
 	if certified != p.certified {
 		p.certified, p.claimedAt = certified, now
 	}
+	p.awaited = p.awaited || (!p.heard && !m.heardQuorum)
 	p.heard, p.heardOnLink = true, true
 	if asks || certified+1 < m.view.certified {
 		m.member.Tell(m.view.certified, false, from)
@@ -106,24 +107,25 @@ func (m *machine) tellHeight(now time.Time) {
 	}
 }
 
+// seated reports whether a source speaks for a seat. A colluder that has renewed must count once, and not once a link.
+func (m *machine) seated(s *source) bool { return s.server == nil && !m.member.Superseded(s.peer) }
+
+// computeReady takes one member's word for a newer block at a start, because all the others may have lost theirs.
+// After that it takes more than f, or colluders who took turns at false claims could keep every member unready.
 func (m *machine) computeReady(now time.Time) bool {
-	heard, ahead := 1, 0
+	heard, ahead, awaited := 1, 0, false
 	for _, p := range m.peers {
-		if p.heard {
+		if !m.heardQuorum && p.heard && m.seated(p) {
 			heard++
 		}
-		if !p.linked || !m.offersBlock(p) || m.inGrace(p, now) {
-			continue
-		}
-		// One member's word counts until it has failed to show its block,
-		// because all the others may have lost theirs.
-		if !p.brokeClaim {
-			return false
-		}
-		if !m.member.Superseded(p.peer) { // or a colluder that has renewed would count twice
+		offers := p.linked && m.offersBlock(p) && !m.inGrace(p, now)
+		if offers && m.seated(p) {
 			ahead++
 		}
+		p.awaited = p.awaited && offers && !p.brokeClaim
+		awaited = awaited || p.awaited
 	}
-	enough := heard >= m.chain.Newest().Quorum() && ahead <= m.chain.Newest().Faults()
-	return enough && m.view.holdsFrom(m.chain, m.view.next, opening)
+	c := m.chain.Newest()
+	m.heardQuorum = m.heardQuorum || heard >= c.Quorum()
+	return m.heardQuorum && !awaited && ahead <= c.Faults() && m.view.holdsFrom(m.chain, m.view.next, opening)
 }

@@ -30,7 +30,7 @@ type machine struct {
 
 	window  window        // for all sources together
 	assumed int           // bytes that a member's link carries in a horizon, by its operator's word
-	usual   time.Duration // that the last request for the past took
+	usual   time.Duration // that the last timely answer about the past took
 	// claimsSize is the mean length of the records of claims that came last. No other records vary.
 	claimsSize int
 
@@ -38,7 +38,8 @@ type machine struct {
 	proved    uint64 // a height that a seal has shown to be certified
 	announced uint64 // the height last told to all peers
 	polledAt  time.Time
-	ready     bool
+	// heardQuorum is set once a quorum has told its heights.
+	heardQuorum, ready bool
 }
 
 // newMachine returns a machine that has not yet looked at its store.
@@ -48,8 +49,8 @@ func newMachine(c Config, send func(*request)) *machine {
 		window: newWindow(maxWindow), claimsSize: history.Claims.Size(c.Chain, 1),
 	}
 	if c.Member != nil {
-		m.assumed = min(maxWindow, int(float64(c.Member.Speed())*horizon.Seconds()))
-		m.window.most = max(minWindow, m.assumed)
+		m.window.most = min(max(minWindow, int(float64(c.Member.Speed())*horizon.Seconds())), maxWindow)
+		m.assumed = m.window.most
 	}
 	m.addServers(c.Servers)
 	return m
@@ -82,7 +83,12 @@ func (m *machine) advance(v view, now time.Time) (busy bool) {
 	m.fetchUrgent(now)
 	m.fetchPast(now)
 	m.ready = m.member == nil || m.computeReady(now)
-	return slices.ContainsFunc(m.fetchable[:], notEmpty) || !m.ready || slices.ContainsFunc(m.linked, m.offersBlock)
+	lacks := slices.ContainsFunc(m.fetchable[:], notEmpty) || !m.ready
+	// While nothing is needed, only colluders are asked. Their slow answers say nothing of our link.
+	if !lacks && m.member != nil {
+		m.assumed = m.window.most
+	}
+	return lacks || slices.ContainsFunc(m.linked, m.offersBlock)
 }
 
 // recordSize is the length that a record is expected to have.
@@ -165,7 +171,8 @@ func (m *machine) receive(r *request, a *history.Answer, err error, now time.Tim
 	if part == history.Claims {
 		m.claimsSize = len(a.Records) / len(records)
 	}
-	if !r.urgent {
+	// A colluder can answer a request of any age, and would then be waited for that long.
+	if !r.urgent && r.state == waiting {
 		m.usual = r.took
 	}
 	r.state, r.bytes = saving, len(a.Records)
@@ -219,8 +226,11 @@ func (m *machine) expire(now time.Time) {
 				forsaken = append(forsaken, r)
 			}
 		}
-		for _, r := range forsaken[:max(0, len(forsaken)-keptLost)] {
-			r.end()
+		// A true answer is paid back, checked and written, so colluders must not hoard the right to give needless ones.
+		for i, r := range forsaken {
+			if i < len(forsaken)-keptLost || !m.view.lacks(r.want) {
+				r.end()
+			}
 		}
 	}
 }

@@ -54,6 +54,14 @@ func (v view) wantedHeight() uint64 {
 	return v.certified + 1
 }
 
+// lacks reports whether every true answer to a question for a block, or some answer to another, would be a gain.
+func (v view) lacks(want history.Want) bool {
+	if want.Part == history.Blocks {
+		return want.First >= v.wantedHeight()
+	}
+	return len(v.missing[want.Part].within(want.First, want.End)) > 0
+}
+
 // knownEnd is one past the newest record of a part that the store knows of.
 func (v view) knownEnd(c *spec.Chain, part history.Part) uint64 {
 	switch part {
@@ -126,18 +134,25 @@ func (m *machine) observe(v view, now time.Time) {
 }
 
 // deniedByAll returns the missing records that every source has denied. It leaves out
-// sources that are silent or lie, or one colluder could keep a loss from being named.
+// sources that are silent or lie, or one colluder could keep a loss from being named. But a member
+// needs the word of a quorum, or the colluders could name one whenever the others' answers are late.
 func (m *machine) deniedByAll(part history.Part) spans {
-	denied, witnesses := m.view.missing[part], 0
+	denied, witnesses, needed := m.view.missing[part], 0, 1
+	if m.member != nil {
+		needed = max(1, m.chain.Newest().Quorum()-1)
+	}
 	for _, s := range m.linked {
 		if len(s.denied[part])+len(s.passed[part]) > 0 { // forget what has been filled
 			s.denied[part], s.passed[part] = s.denied[part].and(m.view.missing[part]), s.passed[part].and(m.view.missing[part])
 		}
 		if s.err == nil && len(denied) > 0 {
-			denied, witnesses = denied.and(s.denied[part]), witnesses+1
+			denied = denied.and(s.denied[part])
+			if m.member == nil || m.seated(s) {
+				witnesses++
+			}
 		}
 	}
-	if witnesses == 0 {
+	if witnesses < needed {
 		return nil
 	}
 	return denied

@@ -63,6 +63,7 @@ type source struct {
 	linked      bool
 	heardOnLink bool   // it has told its height since the link came up
 	heard       bool   // it has ever told its height
+	awaited     bool   // the member is not ready until it has shown the block that it told of at first
 	certified   uint64 // by its own word
 	claimedAt   time.Time
 	brokeClaim  bool // it did not deliver the block that it should have

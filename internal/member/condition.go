@@ -13,7 +13,7 @@ func (s *Services) Condition() wire.Condition {
 	a := s.agreement.Load()
 	return wire.Condition{
 		Certified:     certified,
-		MissingRounds: s.missingRounds(s.lost()),
+		MissingRounds: s.missingRounds(s.fetcher.Lost()),
 		Ready:         s.fetcher.Ready() || notBegun,
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
@@ -24,18 +24,6 @@ func (s *Services) Condition() wire.Condition {
 func (s *Services) voting() bool {
 	a := s.agreement.Load()
 	return a != nil && a.order.Voting()
-}
-
-// lost returns the records that no member has. One that reaches fewer than a quorum cannot know that, and names none.
-func (s *Services) lost() map[store.Kind][]store.Span {
-	lost := s.fetcher.Lost()
-	if len(lost) == 0 {
-		return nil
-	}
-	if seat := s.roster.SeatIn(s.Chain.Newest()); seat == nil || len(seat.Network(s.out).Peers())+1 < seat.Quorum() {
-		return nil
-	}
-	return lost
 }
 
 // missingRounds counts the rounds that lack the kind of record of which most is missing. It leaves out
