@@ -37,6 +37,14 @@ func (c *chain) firstRoundOfBlock(height uint64) uint64 {
 	return c.firstRoundOfEpoch((height - 1) * c.EpochsPerBlock())
 }
 
+func (c *chain) heightOf(round uint64) uint64 {
+	return (round-1)/(c.roundsPerEpoch*c.EpochsPerBlock()) + 1
+}
+
+func (c *chain) blockTime() time.Duration { return c.heightStart(2).Sub(c.heightStart(1)) }
+
+func (c *chain) isMirror(server int) bool { return server >= c.size && server < c.size+mirrors }
+
 // lengthChangesAt reports whether a round's bitmap of signers is of another length than that of the round before.
 func (c *chain) lengthChangesAt(round uint64) bool {
 	committees := c.Committees()

@@ -71,6 +71,9 @@ func check(rec *record, v *verifier) (_ verdicts, err error) {
 	}
 	c.checkOneValue()
 	for _, rd := range rec.Reads {
+		if rd.Ask == askRegister {
+			continue // its answer is judged with its draw
+		}
 		c.checkAnswer(rd)
 		c.checkRetreat(rd)
 		c.checkHTTP(rd)
@@ -79,6 +82,7 @@ func check(rec *record, v *verifier) (_ verdicts, err error) {
 	for _, s := range rec.Spans {
 		c.checkSpan(s)
 	}
+	c.checkDraws()
 	c.checkAgreement()
 	c.checkCadence()
 	lineage, seen := c.checkLineage()
@@ -111,6 +115,9 @@ func (c *checker) expect(p promise, kept bool, t time.Time, evidence func() stri
 func (c *checker) expectOf(p promise, kept bool, rd read, format string, args ...any) {
 	c.expect(p, kept, rd.Got, func() string {
 		asked := fmt.Sprintf("%s answered %s %d with %d: ", c.Servers[rd.Server], rd.Ask, rd.Number, rd.Status)
+		if rd.ID != "" {
+			asked = fmt.Sprintf("%s answered %s %s with %d: ", c.Servers[rd.Server], rd.Ask, rd.ID.text(), rd.Status)
+		}
 		return asked + fmt.Sprintf(format, args...)
 	})
 }
@@ -134,7 +141,9 @@ func (c *checker) rounds(rd read) (list []uint64) {
 		return nil
 	}
 	for _, s := range sources(rd) {
-		list = append(list, c.documents[s].number)
+		if d := c.documents[s]; rd.Ask != askDraw || d.number > 0 {
+			list = append(list, d.number)
+		}
 	}
 	return list
 }
@@ -163,7 +172,7 @@ func (c *checker) checkAnswer(rd read) {
 		d := c.documents[s]
 		c.expectOf(verifies, d.err == nil, rd, "%v", d.err)
 		switch rd.Ask {
-		case askLatest:
+		case askLatest, askDraw:
 		case askRange, askStream:
 			c.expectOf(gapFree, d.number == rd.Number+uint64(i), rd, "round %d is in place %d", d.number, i)
 		case askSeal:
@@ -263,6 +272,7 @@ func (c *checker) checkHalt(halt span) {
 			continue
 		}
 		switch {
+		case rd.ID != "": // a draw need not be of the past
 		case rd.Ask == askStatus && rd.Status == http.StatusOK && rd.Sent.Sub(halt.From) > alarmLimit:
 			state := c.Bodies[rd.Bodies[0]]
 			c.expectOf(alarms, string(state) == "halted", rd, "the state is %q", state)
@@ -393,11 +403,15 @@ func (c *checker) checkGaps(p promise, seen progress, excuses []span, where stri
 }
 
 func summarize(w io.Writer, rec *record) {
-	statuses := map[int]int{}
+	statuses, claims, ids := map[int]int{}, map[string]bool{}, map[drawID]bool{}
 	for _, rd := range rec.Reads {
 		statuses[rd.Status]++
+		if rd.Ask == askRegister {
+			claims[string(rd.Claim)], ids[rd.ID] = true, true
+		}
 	}
-	fmt.Fprintf(w, "\n%d reads, by status (0 is no answer): %v\n", len(rec.Reads), statuses)
+	fmt.Fprintf(w, "\n%d requests, by status (0 is no answer): %v\n", len(rec.Reads), statuses)
+	fmt.Fprintf(w, "%d different claims were sent, for %d IDs\n", len(claims), len(ids))
 	for _, s := range rec.Spans {
 		if s.Kind == spanStep {
 			fmt.Fprintf(w, "  %s  %-12s  %v\n", s.From.Format(time.TimeOnly), s.Name, s.To.Sub(s.From).Round(time.Second))

@@ -120,10 +120,10 @@ var forgeries = []forgery{
 }
 
 func TestTheCheckerCatchesEachForgery(t *testing.T) {
-	catchEach(t, "testdata/record.jsonl.gz", forgeries)
+	catchEach(t, "testdata/record.jsonl.gz", slices.Concat(forgeries, drawForgeries))
 	catchEach(t, "testdata/changes.jsonl.gz", changeForgeries)
 	for _, p := range promises {
-		if !breaks(slices.Concat(forgeries, changeForgeries), p) {
+		if !breaks(slices.Concat(forgeries, changeForgeries, drawForgeries), p) {
 			t.Errorf("no forgery breaks %s", p.name)
 		}
 	}

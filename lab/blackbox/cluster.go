@@ -45,6 +45,9 @@ type cluster struct {
 }
 
 func startCluster(ctx context.Context, o options) (*cluster, error) {
+	if o.watch != "" {
+		return watchCluster(o.watch)
+	}
 	c := &cluster{bin: o.bin, dir: filepath.Join(o.dir, "net")}
 	if err := os.Mkdir(c.dir, 0o755); err != nil {
 		return nil, fmt.Errorf("--dir must not hold an earlier run: %w", err)
@@ -77,7 +80,7 @@ func startCluster(ctx context.Context, o options) (*cluster, error) {
 	return c, nil
 }
 
-// readLayout reports whether the devnet has started every process.
+// readLayout reports whether the layout is complete. For a devnet of our own, that means that every process has started.
 func (c *cluster) readLayout() bool {
 	var layout struct{ Nodes, Mirrors []*server }
 	data, err := os.ReadFile(filepath.Join(c.dir, "devnet.json"))
@@ -85,11 +88,12 @@ func (c *cluster) readLayout() bool {
 		return false
 	}
 	servers := slices.Concat(layout.Nodes, layout.Mirrors)
-	if slices.ContainsFunc(servers, func(s *server) bool { return s.PID == 0 }) {
-		return false
-	}
 	for _, s := range servers {
-		s.process, _ = os.FindProcess(s.PID) // on Unix it cannot fail
+		if c.devnet != nil && s.PID == 0 {
+			return false
+		} else if c.devnet != nil {
+			s.process, _ = os.FindProcess(s.PID) // on Unix it cannot fail
+		}
 	}
 	c.servers = servers
 	info, _ := os.ReadFile(c.genesisPath())
@@ -187,6 +191,9 @@ func remove(paths ...string) (err error) {
 }
 
 func (c *cluster) close() {
+	if c.devnet == nil {
+		return
+	}
 	c.kill(numbers(0, len(c.servers)))
 	c.devnet.Process.Signal(syscall.SIGTERM)
 	c.devnet.Wait()

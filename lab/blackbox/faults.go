@@ -15,7 +15,7 @@ const (
 	mirrors     = 3
 	holdTime    = 12 * time.Second // longer than a silent link lasts
 	haltTime    = 16 * time.Second
-	defaultPlan = "pause,kill,churn,rollback,flip,kill-all,restore,wipe,halt,lose-data,lose-records"
+	defaultPlan = "pause,kill,churn,rollback,flip,kill-all,restore,wipe,halt,lose-data,lose-records,calm"
 )
 
 // stepsThatLoseHistory may leave a server with a shorter lineage than it had, until they end.
@@ -37,6 +37,8 @@ var steps = map[string]func(*driver, context.Context) error{
 	"renew":        (*driver).renewSome,
 	"reseat":       (*driver).reseat,
 	"cross":        (*driver).cross,
+	"given":        (*driver).given,
+	"calm":         (*driver).calm,
 }
 
 func (d *driver) faults() int { return (len(d.seated) - 1) / 3 }
@@ -65,6 +67,9 @@ func (d *driver) aimAtHeight(ctx context.Context) {
 
 // noteDeaths records the servers that should be running and are not.
 func (d *driver) noteDeaths() {
+	if d.devnet == nil {
+		return // they are somebody else's processes
+	}
 	look := span{Kind: spanRunning, From: now()}
 	for i, s := range d.servers {
 		if s.process != nil && !s.running() && !d.mayHaveLeft(i) {
@@ -117,6 +122,12 @@ func stayDown(ctx context.Context, d time.Duration) func() error {
 func (d *driver) beyondLimit() (end func()) {
 	beyond := span{Kind: spanBeyond, From: now()}
 	return func() { d.readers.addSpan(beyond) }
+}
+
+// calm leaves the beacon alone, for long enough that some draws begin and are confirmed with no fault.
+func (d *driver) calm(ctx context.Context) error {
+	sleep(ctx, 2*d.chain.blockTime())
+	return nil
 }
 
 func (d *driver) pauseSome(ctx context.Context) error {
@@ -173,7 +184,7 @@ func (d *driver) flipBits(ctx context.Context) error {
 	defer d.readers.addSpan(span{Kind: spanFault, Servers: d.all(), From: now()})
 	for _, i := range d.all() {
 		s := d.servers[i]
-		for _, kind := range []string{"seals", "openings", "commitments", "shares"} {
+		for _, kind := range []string{"seals", "openings", "commitments", "shares", "claims"} {
 			part := d.random.Float64()
 			if mirror := slices.Index(d.mirrors(), i); mirror >= 0 {
 				// A later fault may leave the mirrors with the only copies, so they must not all lose one record.

@@ -28,10 +28,10 @@ const (
 )
 
 type options struct {
-	bin, dir, plan, devnetFlags, check string
-	nodes, rate                        int
-	seed                               uint64
-	duration, aim                      time.Duration
+	bin, dir, plan, devnetFlags, check, watch string
+	nodes, rate, draws, rivals                int
+	seed                                      uint64
+	duration, aim                             time.Duration
 }
 
 func (o options) plays(step string) bool { return slices.Contains(strings.Split(o.plan, ","), step) }
@@ -46,6 +46,9 @@ func main() {
 	flag.DurationVar(&o.duration, "duration", 0, "begin no fault later than this after round 1 (default no limit)")
 	flag.DurationVar(&o.aim, "aim", 40*time.Second, "how long a fault may wait, to strike while a block is agreed")
 	flag.IntVar(&o.rate, "rate", 500, "random reads a second, besides a stream and a long poll at every server")
+	flag.IntVar(&o.draws, "draws", 30, "new draws a minute")
+	flag.IntVar(&o.rivals, "rivals", 200, "how many claims are sent for every tenth draw")
+	flag.StringVar(&o.watch, "watch", "", "start nothing, and watch the devnet whose layout is in this `folder`")
 	flag.StringVar(&o.devnetFlags, "devnet-flags", "", "more `flags` for tallyglass devnet, such as \"--warmup 1m\"")
 	flag.StringVar(&o.check, "check", "", "only judge this saved `record`")
 	flag.Parse()
@@ -76,12 +79,15 @@ func obtainRecord(o options) (_ *record, err error) {
 	if o.check != "" {
 		return loadRecord(o.check)
 	}
-	if o.bin == "" || flag.NArg() > 0 {
-		return nil, errors.New("give --bin or --check, and no arguments; see --help")
+	if (o.bin == "") == (o.watch == "") || flag.NArg() > 0 {
+		return nil, errors.New("give one of --bin, --watch and --check, and no arguments; see --help")
 	}
 	for name := range strings.SplitSeq(o.plan, ",") {
 		if steps[name] == nil {
 			return nil, fmt.Errorf("there is no fault %q; choose from %s", name, slices.Sorted(maps.Keys(steps)))
+		}
+		if o.watch != "" && name != "given" && name != "calm" {
+			return nil, fmt.Errorf("with --watch, the plan can have only given and calm, and not %s", name)
 		}
 	}
 	if o.dir == "" {
@@ -111,12 +117,15 @@ func run(ctx context.Context, o options) (*record, error) {
 		rec.setTenure(len(c.servers)-1, span{From: never, To: never})
 	}
 	log.Printf("%d members in %s, seed %d; round 1 is due in %v",
-		o.nodes, o.dir, o.seed, time.Until(c.chain.Due(1)).Round(time.Second))
+		c.chain.size, o.dir, o.seed, time.Until(c.chain.Due(1)).Round(time.Second))
 	sleep(ctx, time.Until(c.chain.Due(0)))
 
 	d := &driver{cluster: c, readers: newReaders(c, rec), random: rand.New(rand.NewPCG(o.seed, 0)), aim: o.aim}
 	reading, stopReading := context.WithCancel(ctx)
 	d.readers.start(reading, o.rate, o.seed)
+	if o.draws > 0 {
+		d.readers.running.Go(func() { d.readers.organise(reading, o) })
+	}
 	if o.plays("renew") || o.plays("reseat") {
 		d.readers.followLineages(reading)
 	}

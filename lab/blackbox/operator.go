@@ -69,11 +69,11 @@ func (d *driver) well(ctx context.Context) bool {
 			continue
 		}
 		var health struct {
-			Missing struct{ Rounds, Commitments, Shares int }
+			Missing struct{ Rounds, Commitments, Shares, Claims int }
 		}
 		body := d.readers.get(ctx, read{Server: i, Ask: askHealth})
 		err := json.Unmarshal(body, &health)
-		if missing := health.Missing; err != nil || missing.Rounds+missing.Commitments+missing.Shares > 0 {
+		if missing := health.Missing; err != nil || missing.Rounds+missing.Commitments+missing.Shares+missing.Claims > 0 {
 			d.unwell = fmt.Sprintf("%s is not healthy: %s", server.name(), body)
 			return false
 		}

@@ -19,6 +19,7 @@ const (
 	alarmLimit    = 10 * time.Second // for status to say "halted": a period, the stated 5 s, and 3 s of slack
 	returnLimit   = time.Minute      // from the return of a quorum to a new round
 	recoveryLimit = 3 * time.Minute  // from the end of a fault until every server is well again
+	handOnLimit   = 3 * time.Second  // for a claim to get from its organiser to a member
 )
 
 // A promise is one checkable statement. README.md says where each is made.
@@ -44,6 +45,13 @@ var (
 	oneLineage     = promise{"lineage", false, "every server gives the same handovers, and never fewer than it had or needs"}
 	rightCommittee = promise{"committee", false, "each round is of the committee that the lineage gives it"}
 	asAsked        = promise{"changes", false, "the lineage has each change that was handed in, once, and no other"}
+	oneClaim       = promise{"one-claim", false, "every server names the same claim for an ID, and its organiser sent that"}
+	blind          = promise{"blind", false, "a draw's round comes after its closing time, and after its claim was fixed"}
+	found          = promise{"found", false, "after each fault, every mirror finds every draw that was confirmed"}
+	pending        = promise{"pending", false, "no pending answer covers the claim's block, or follows that server's confirmation"}
+	spreads        = promise{"spreads", true, "a block's time after one server confirms a draw, none calls it pending"}
+	registers      = promise{"registers", true, "while blocks are agreed, a waiting claim misses at most one"}
+	prompt         = promise{"prompt", true, "with no fault, the next block holds a claim, and the one after confirms it"}
 	cadence        = promise{"cadence", true, "with at most f faulty, a new round appears every 5 s"}
 	delivery       = promise{"delivery", true, "and it does so on each member and mirror that was left alone"}
 	returns        = promise{"returns", true, "a new round appears within a minute of a quorum's return"}
@@ -51,7 +59,8 @@ var (
 
 	promises = []promise{
 		oneValue, verifies, notEarly, gapFree, durable, noRetreat, halts, readable, alarms, httpRules, staysUp, agrees,
-		oneLineage, rightCommittee, asAsked, cadence, delivery, returns, recovers,
+		oneLineage, rightCommittee, asAsked, oneClaim, blind, found, pending,
+		spreads, registers, prompt, cadence, delivery, returns, recovers,
 	}
 )
 

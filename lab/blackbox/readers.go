@@ -9,6 +9,7 @@ import (
 	"io"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -28,6 +29,7 @@ type readers struct {
 	urls    []string
 	client  *http.Client
 	newest  atomic.Uint64 // the highest round that any server has sent
+	draws   draws
 	running sync.WaitGroup
 }
 
@@ -74,6 +76,10 @@ func (r *readers) path(rd read) string {
 		return chain + "/v1/stream"
 	case askLineage:
 		return chain + "/v1/lineage?changes=true"
+	case askDraw:
+		return chain + "/v1/draws/" + rd.ID.text()
+	case askRegister:
+		return fmt.Sprintf("%s/v1/draws?claim=%x", chain, rd.Claim)
 	case askPoll:
 		return fmt.Sprintf("%s/v1/rounds/%d?wait=10s", chain, rd.Number)
 	case askRange:
@@ -92,6 +98,8 @@ func (r *readers) send(ctx context.Context, rd read) (*http.Response, error) {
 		return nil, err
 	}
 	switch rd.Ask {
+	case askRegister:
+		request.Method = http.MethodPost
 	case askBinary:
 		request.Header.Set("Accept", "application/octet-stream")
 	case askStream:
@@ -100,8 +108,13 @@ func (r *readers) send(ctx context.Context, rd read) (*http.Response, error) {
 	return r.client.Do(request)
 }
 
-// get makes and records one read. It returns the body, if the status was 200.
 func (r *readers) get(ctx context.Context, rd read) []byte {
+	_, body := r.ask(ctx, rd)
+	return body
+}
+
+// ask makes and records one read. It returns the status, and the body if that was 200.
+func (r *readers) ask(ctx context.Context, rd read) (int, []byte) {
 	ctx, cancel := context.WithTimeout(ctx, requestLimit)
 	defer cancel()
 	rd.Sent = now()
@@ -116,12 +129,9 @@ func (r *readers) get(ctx context.Context, rd read) []byte {
 		rd.Status, rd.Cache = response.StatusCode, response.Header.Get("Cache-Control")
 	}
 	switch {
-	case rd.Status == http.StatusConflict:
-		r.addRead(rd, body)
-		return nil
 	case rd.Status != http.StatusOK:
 		r.addRead(rd)
-		return nil
+		return rd.Status, nil
 	case rd.Ask == askRange:
 		r.addRead(rd, bytes.Split(bytes.TrimSuffix(body, []byte("\n")), []byte("\n"))...)
 	case rd.Ask == askStatus:
@@ -132,7 +142,7 @@ func (r *readers) get(ctx context.Context, rd read) []byte {
 	default:
 		r.addRead(rd, body)
 	}
-	return body
+	return rd.Status, body
 }
 
 func (r *readers) saw(round uint64) {
@@ -260,12 +270,16 @@ func (r *readers) probe(ctx context.Context, server int) {
 	r.running.Go(func() {
 		for answers, tries := 0, 0; answers < 3 && tries < 600 && ctx.Err() == nil; tries++ {
 			r.get(ctx, read{Server: server, Ask: askRound, Number: 1})
+			if confirmed := r.draws.list(); len(confirmed) > 0 {
+				r.get(ctx, read{Server: server, Ask: askDraw, ID: confirmed[len(confirmed)-1].id})
+			}
 			r.get(ctx, read{Server: server, Ask: askRound, Number: max(r.newest.Load(), 1)})
 			if r.get(ctx, read{Server: server, Ask: askLatest}) != nil {
 				answers++
 			}
 			sleep(ctx, time.Duration(len(r.urls))*2*time.Millisecond)
 		}
+		r.contest(ctx, server)
 	})
 }
 
@@ -277,6 +291,7 @@ func (r *readers) sweep(ctx context.Context, kind string) {
 	last = min(last, r.newest.Load()+1)
 	ctx, cancel := context.WithTimeout(ctx, recoveryLimit)
 	defer cancel()
+	confirmed := r.draws.list()
 	var sweepers sync.WaitGroup
 	for server := range r.urls {
 		if !r.presentNow(server) {
@@ -295,6 +310,18 @@ func (r *readers) sweep(ctx context.Context, kind string) {
 				next += uint64(max(bytes.Count(body, []byte(`{"round":`)), 1))
 			}
 		})
+		if kind == spanAudit || r.chain.isMirror(server) {
+			for some := range slices.Chunk(confirmed, len(confirmed)/4+1) {
+				sweepers.Go(func() {
+					for _, o := range some {
+						// A server that lags by a moment may still call the newest draws pending.
+						for bytes.Contains(insist(read{Ask: askDraw, ID: o.id}), []byte(`"pending"`)) {
+							sleep(ctx, retryPause)
+						}
+					}
+				})
+			}
+		}
 		sweepers.Go(func() {
 			for epoch := uint64(0); kind == spanAudit && epoch <= r.chain.EpochOf(last) && ctx.Err() == nil; epoch++ {
 				insist(read{Ask: askSeal, Number: epoch})

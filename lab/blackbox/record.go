@@ -25,6 +25,8 @@ const (
 	askHealth     = "health"
 	askStatus     = "status"
 	askLineage    = "lineage"
+	askDraw       = "draw"     // a look-up
+	askRegister   = "register" // the one request that is a POST
 )
 
 // A read is one request and its answer.
@@ -33,6 +35,8 @@ type read struct {
 	Ask       string
 	Number    uint64 `json:",omitempty"` // a round or an epoch
 	Count     int    `json:",omitempty"`
+	ID        drawID `json:",omitempty"`
+	Claim     []byte `json:",omitempty"` // with its signature
 	Sent, Got time.Time
 	Status    int    `json:",omitempty"` // 0 if no whole answer came
 	Cache     string `json:",omitempty"`
@@ -46,8 +50,8 @@ const (
 	spanBeyond   = "beyond"   // more than f members were faulty
 	spanHalt     = "halt"     // these members, more than f, were all certainly stopped
 	spanRecovery = "recovery" // the operators waited, or followed the guide
-	spanSweep    = "sweep"    // every server was asked for every round
-	spanAudit    = "audit"    // and for every epoch's seal, shares and first transcript
+	spanSweep    = "sweep"    // every server was asked for every round, and every mirror for every draw
+	spanAudit    = "audit"    // and every server for every draw, and each epoch's seal, shares and first transcript
 	spanRunning  = "running"  // these servers were looked at; Failed says that they had ended by themselves
 	spanChange   = "change"   // an operator handed in the change that Name gives
 )

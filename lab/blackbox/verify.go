@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"runtime"
 	"sync"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,6 +25,8 @@ type document struct {
 
 	header    *header // of a round
 	handovers []handover
+	stamp     *stamp
+	due       time.Time // of a draw, as the server says
 }
 
 type digest = [sha256.Size]byte
@@ -32,13 +35,14 @@ type digest = [sha256.Size]byte
 type source struct {
 	form string
 	body int
+	id   drawID // that a look-up asked for
 }
 
 // sources returns a read's documents. The last line of a range is only its bracket.
 func sources(rd read) (list []source) {
 	form, bodies := rd.Ask, rd.Bodies
 	switch {
-	case rd.Status != http.StatusOK || form == askHealth || form == askStatus:
+	case rd.Status != http.StatusOK || form == askHealth || form == askStatus || form == askRegister:
 		return nil
 	case form == askLatest || form == askPoll:
 		form = askRound
@@ -46,7 +50,7 @@ func sources(rd read) (list []source) {
 		bodies = bodies[:max(len(bodies)-1, 0)]
 	}
 	for _, body := range bodies {
-		list = append(list, source{form, body})
+		list = append(list, source{form, body, rd.ID})
 	}
 	return list
 }
@@ -82,7 +86,7 @@ func (v *verifier) verifyAll(rec *record) map[source]*document {
 		for s, d := range documents {
 			if s.form != askLineage && shares == (s.form == askShares) {
 				workers.Go(func() error {
-					*d = *v.verifyOnce(s.form, rec.Bodies[s.body])
+					*d = *v.verifyOnce(s, rec.Bodies[s.body])
 					return nil
 				})
 			}
@@ -92,13 +96,15 @@ func (v *verifier) verifyAll(rec *record) map[source]*document {
 	return documents
 }
 
-func (v *verifier) verifyOnce(form string, body []byte) *document {
-	key := fmt.Sprint(form, sha256.Sum256(body))
+func (v *verifier) verifyOnce(s source, body []byte) *document {
+	key := fmt.Sprint(s.form, s.id, sha256.Sum256(body))
 	if d, ok := v.known.Load(key); ok {
 		return d.(*document)
 	}
 	d := &document{claims: map[string]digest{}}
-	switch form {
+	switch s.form {
+	case askDraw:
+		d.err = v.verifyDraw(d, s.id, body)
 	case askRound, askStream:
 		d.err = v.verifyRound(d, body)
 	case askRange:
@@ -126,11 +132,16 @@ func numbersIn(body []byte) (n struct{ Round, Epoch uint64 }) {
 	return n
 }
 
-// headerIn reads a round's header without verifying it.
-func headerIn(body []byte) *header {
+func headerBytes(body []byte) []byte {
 	var round struct{ Proof struct{ Header string } }
 	json.Unmarshal(body, &round) // verifying refuses what is not JSON
 	data, _ := hex.DecodeString(round.Proof.Header)
+	return data
+}
+
+// headerIn reads a round's header without verifying it.
+func headerIn(body []byte) *header {
+	data := headerBytes(body)
 	if len(data) != headerSize {
 		return new(header)
 	}
@@ -150,6 +161,7 @@ func (v *verifier) verifyRound(d *document, body []byte) error {
 	epoch := v.chain.EpochOf(round.Number)
 	v.rounds.Store(epoch, round)
 	d.claim("the certificate of epoch", epoch, round.Certificate())
+	d.claim("the header of epoch", epoch, headerBytes(body))
 	return nil
 }
 
