@@ -61,6 +61,8 @@ type Config struct {
 	Reserved net.Listener
 	// TLS is served on Listener.
 	TLS *tls.Config
+	// Retired says that no block is on its way to the store, so that look-ups need not wait for any.
+	Retired bool
 	// Page is served at /.
 	Page Page
 
@@ -71,6 +73,7 @@ type Config struct {
 
 type server struct {
 	Config
+	started time.Time
 	running context.Context // ends with [Serve]
 	metrics *httpd.Metrics
 
@@ -86,6 +89,7 @@ func newServer(c Config) *server {
 	metrics := httpd.NewMetrics()
 	return &server{
 		Config:        c,
+		started:       c.Now(),
 		metrics:       metrics,
 		broadcaster:   httpd.NewBroadcaster(metrics),
 		chainPath:     []byte(ChainPath(c.Chain.Hash())),

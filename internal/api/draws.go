@@ -9,6 +9,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/registry/pool"
@@ -87,7 +88,7 @@ func (s *server) getDraw(req *request) error {
 		if err != nil {
 			return nil, err
 		}
-		if stamp.Claim == nil && !stamp.Void && !s.CaughtUp() {
+		if stamp.Claim == nil && !stamp.Void && (!s.CaughtUp() || s.mayHaveKnownMore(head.Sealed)) {
 			return nil, errCatchingUp // the blocks that it lacks may hold the claim
 		}
 		if queue != req.queue() {
@@ -97,6 +98,14 @@ func (s *server) getDraw(req *request) error {
 	}
 	body := httpd.SharedBody{Kind: "draw " + id.String(), Number: head.Sealed + head.Round, Render: render}
 	return req.conn.SendShared(queue, body, req.caching(false))
+}
+
+// mayHaveKnownMore reports whether a block after the sealed one could have been sealed before this server
+// started. Blocks are sealed minutes before their rounds, so a server on an old disk can be on time with the
+// rounds and still lack such a block. It would then call a draw pending that it had itself confirmed.
+func (s *server) mayHaveKnownMore(sealed uint64) bool {
+	sealing := sealed + 2 // the next block is sealed by the one after it
+	return !s.Retired && !schedule.OfCommittee(s.Chain.CommitteeOfHeight(sealing)).Start(sealing).After(s.started)
 }
 
 // drawJSON is the answer to a look-up. The stamp proves all the rest, which is for people who use curl.

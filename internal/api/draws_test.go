@@ -7,10 +7,12 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -51,6 +53,20 @@ func TestALookUpFollowsADrawToItsRound(t *testing.T) {
 	want := chaintest.Must(json.Marshal(claim.Outcome(beacon.Hash(round(9).Randomness), 9)))
 	if body := get(address).Body; !bytes.Contains(body, want) {
 		t.Errorf("%.300s lacks %s", body, want)
+	}
+}
+
+func TestAServerOnAnOldDiskDoesNotCallADrawPending(t *testing.T) {
+	path := fmt.Sprint("/v1/draws/", apitest.Claim("never sent").ID(network.Hash()))
+	for _, retired := range []bool{false, true} {
+		s := apitest.Start(t, func(c *api.Config) {
+			started := schedule.OfCommittee(network.CommitteeOfHeight(4)).Start(4) // which may have sealed block 3
+			c.Now, c.Retired = func() time.Time { return started }, retired
+		})
+		s.Seal(2)
+		expect(t, "without block 3", get(s.URL+path), map[bool]int{false: 503, true: 200}[retired], nil)
+		s.Seal(3)
+		expect(t, "with block 3", get(s.URL+path), 200, nil)
 	}
 }
 
