@@ -64,7 +64,8 @@ func (p *peers) Ask(peer int, want history.Want) {
 		a.Records[len(a.Records)-1] ^= 1
 	}
 	time.AfterFunc(10*time.Millisecond, func() {
-		p.ReceiveAnswer(peer+3, a) // which was not asked, and so must be neither checked nor paid back
+		// This peer was not asked. If its nonsense were checked, an even member would be blamed for it.
+		p.ReceiveAnswer(peer+3, &history.Answer{Want: want, First: a.First, Records: make([]byte, len(a.Records))})
 		p.ReceiveAnswer(peer, a)
 	})
 }

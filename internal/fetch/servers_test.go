@@ -221,8 +221,15 @@ func TestDamageIsRepairedWhileThePastIsStuck(t *testing.T) {
 	}
 }
 
+// Chance decides which server is asked first, and the honest one leaves nothing to drip. So there are several tries.
 func TestAServerThatDripsLosesItsPlace(t *testing.T) {
 	s := server(t, 40)
+	for range 8 {
+		t.Run("", func(t *testing.T) { fetchBesideADripper(t, s) })
+	}
+}
+
+func fetchBesideADripper(t *testing.T, s *apitest.Server) {
 	var dripped atomic.Int64
 	dripping := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		path := r.URL.Path
@@ -306,8 +313,15 @@ func TestTheNextEpochToBeOpenedIsFetchedFirst(t *testing.T) {
 	}
 	chaintest.Must(0, c.Store.PutOpenings(30, apitest.Round(30).Proof.Opening))
 	apitest.Background(t, c.Run)
-	for !apitest.AsksFor(<-asked, history.Shares, net.EpochOf(31)) { // with no answer given, so it waits for none
-	}
+	// No answer is given, so it waits for none. A request for the past would hold the older epochs too.
+	next, alone := net.EpochOf(31), false
+	apitest.Eventually(t, "it is asked for apart from the past", func() bool {
+		for len(asked) > 0 && !alone {
+			r := <-asked
+			alone = apitest.AsksFor(r, history.Shares, next) && !apitest.AsksFor(r, history.Shares, next-1)
+		}
+		return alone
+	})
 }
 
 // Colluders can be the only ones to hold a block's certificates, and so the seal before it.

@@ -296,10 +296,10 @@ func simulate(t *testing.T, seed uint64) (took [3]time.Duration) {
 	return took
 }
 
+// The link has no limit here. On one that honest peers can fill by themselves, no waste of turns would show.
 func TestColludersSlowThePastByLessThanHalf(t *testing.T) {
 	fetch := func(c conduct) time.Duration {
 		s := newSim(t, 1, 30_000)
-		s.link.rate = 100e6 / 8
 		if c != honest {
 			s.collude(c)
 		}
@@ -384,9 +384,11 @@ func TestDamageDoesNotWaitForThePast(t *testing.T) {
 	s := newSim(t, 1, 5_000_000)
 	s.fill()
 	s.disk.missing[history.Openings] = spans{{First: 1, End: 4_000_000}}
+	// Openings leave part of the window to shares, so newer shares must be in the way too.
+	s.disk.missing[history.Shares] = spans{{First: 150_002, End: 160_000}}
 	s.wait(time.Second)
-	s.disk.missing[history.Shares] = spans{{First: 150_000, End: 150_001}}
-	s.until("the repair", time.Second, func() bool { return len(s.disk.missing[history.Shares]) == 0 })
+	s.disk.missing[history.Shares] = s.disk.missing[history.Shares].with(store.Span{First: 150_000, End: 150_001})
+	s.until("the repair", time.Second, func() bool { return len(s.disk.missing[history.Shares].within(150_000, 150_001)) == 0 })
 }
 
 func TestAHealthyMemberFetchesNothing(t *testing.T) {

@@ -181,6 +181,19 @@ func TestNothingBeyondTheTipIsGiven(t *testing.T) {
 	}
 }
 
+// One question could otherwise have a server read all of its history into memory.
+func TestAnAnswerStaysWithinItsLimit(t *testing.T) {
+	k := fullStore(t)
+	for _, part := range Tables {
+		all := k.read(part, 1, Endless)
+		limit := len(all.Records) - 1
+		a := chaintest.Must(Read(k.Chain, k.Store, all.Want, limit))
+		if len(a.Records) == 0 || len(a.Records) > limit {
+			t.Errorf("with a limit of %d bytes, it gave %d of %s", limit, len(a.Records), part)
+		}
+	}
+}
+
 // FuzzAnswer passes nothing but the store's own bytes, so no record has a second encoding.
 func FuzzAnswer(f *testing.F) {
 	k := fullStore(f)

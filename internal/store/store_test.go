@@ -96,6 +96,7 @@ func TestASoundRecordIsNeverWrittenAgain(t *testing.T) {
 
 func TestMisshapenRecordsAreRefused(t *testing.T) {
 	s := openOn(t, newMemDisk())
+	must(t, s.PutClaims(1, claims(1))) // or every tip of that height would be refused, whatever its shape
 	short, shifted := seal(1), seal(1)
 	short.Epochs[1].V = nil
 	shifted.Epochs[0].Header.Epoch = 1
@@ -105,7 +106,7 @@ func TestMisshapenRecordsAreRefused(t *testing.T) {
 		"a short seal":         s.PutSeals(short),
 		"a shifted seal":       s.PutSeals(shifted),
 		"a short tip":          s.PutTip(short.Epochs),
-		"a tip with no claims": s.PutTip(seal(1).Epochs),
+		"a tip with no claims": s.PutTip(seal(2).Epochs),
 		"claims at height 0":   s.PutClaims(0, claims(1)),
 		"too many claims":      s.PutClaims(1, &registry.Record{Claims: make([]registry.Claim, registry.MaxClaims+1)}),
 		"half a tip":           s.PutTip(seal(1).Epochs[:1]),

@@ -456,6 +456,8 @@ function testsIn(brand, start) {
         await loser.setInputFiles("#receipt", sparesReceipt);
         await loser.fill("#published", published);
         await sees(loser, "#verdict .bad", "not the draw that was published");
+        await assertNothingIsGreen(loser);
+        assert.deepEqual(await drawn(loser), []);
         await loser.goto(published);
         await sees(loser, "#outcome .facts", announced.id);
       }
@@ -508,12 +510,22 @@ function testsIn(brand, start) {
       const claims = () => liar.heard.filter(({ method }) => method === "POST").map(({ url }) => url);
       const page = await visit(t, liar.url);
       await loadSpreadsheet(page, 20);
+      await page.selectOption("#privacy", "private"); // twenty proofs fit in a link
       liar.swallow = 410;
       const first = await submit(page, "Bicycle");
       await sees(page, `${NEWEST} [role=status]`, /Sending it.*status 410.*keeps trying/);
       liar.swallow = 202;
       await sees(page, `${NEWEST} [role=status]`, /Waiting for the members to put it in a block.*in no block up to/);
       await look(page, "waiting");
+
+      // The stamp of a registered draw, given for this one, must not make the organiser think that it is safe.
+      const dice = { method: "integers", count: 1, range: { min: 1, max: 6 }, closes: lastMinute() };
+      const stranger = draw.Organiser.generate();
+      const { bytes: stamp } = await client.register(stranger.sign(stranger.plan(client.chain, dice)));
+      liar.tamper = (path, body) => (path.includes("/draws/") ? JSON.stringify({ status: "registered", stamp }) : body);
+      await sees(page, `${NEWEST} [role=status]`, /keeps trying/);
+      assert.doesNotMatch(await page.innerText(`${NEWEST} [role=status]`), /^Registered/);
+      liar.tamper = (_, body) => body;
       assert.equal(new Set(claims()).size, 1, "every try sends the same claim");
       const [second, third] = [await submit(page, "Scooter"), await submit(page, "Skates")];
       const context = page.context();
@@ -522,6 +534,7 @@ function testsIn(brand, start) {
       // Whoever opens a whole link at another mirror gets its plan registered.
       const helper = await visit(t, third.link.replace(liar.url, net.mirrors[1].url));
       await sees(helper, "#verdict .good", "This draw checks out");
+      assert.match((await drawn(helper)).join(), /^entry \d+$/i);
       assert.equal((await draw.find(client, first.id)).status, "pending");
 
       liar.swallow = undefined;
