@@ -41,7 +41,7 @@ type Config struct {
 	Seed    uint64 // picks which sources are asked first
 	Log     *slog.Logger
 	// Failed is told of each answer of a server that is refused as a lie, and of each
-	// server that does not give its newest state. It may be nil only if there are no servers.
+	// server that does not give its newest state.
 	Failed func(*upstream.Server, error)
 }
 

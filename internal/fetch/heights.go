@@ -73,11 +73,17 @@ func (m *machine) followLinks(now time.Time) {
 	for _, p := range m.linked[len(m.servers):] {
 		p.linked, p.window.most = true, room
 	}
-	for _, p := range m.peers {
+	for number, p := range m.peers {
+		if p.linked {
+			continue
+		}
 		for _, r := range p.requests {
-			if !p.linked && r.state != saving {
+			if r.state != saving {
 				r.state = lost
 			}
+		}
+		if m.member.Superseded(number) { // every renewal adds a peer, so old ones must go
+			delete(m.peers, number)
 		}
 	}
 	m.member.Tell(m.view.certified, true, fresh...)

@@ -14,6 +14,7 @@ import (
 type link struct {
 	rate     float64 // bytes a second
 	shared   bool    // all answers move at once, as on TCP connections of their own; otherwise they queue
+	each     float64 // if not zero, the most bytes a second that one source can send
 	moving   []*transfer
 	received int
 }
@@ -50,6 +51,10 @@ func (s *sim) move() {
 			served = l.moving
 		}
 		each := budget / float64(len(served))
+		if l.each > 0 {
+			served = oneEach(served)
+			each, budget = min(budget/float64(len(served)), l.each*linkTick.Seconds()), 0
+		}
 		for _, t := range served {
 			budget, t.left = budget-min(each, t.left), t.left-min(each, t.left)
 			if t.left == 0 {
@@ -64,6 +69,16 @@ func (s *sim) move() {
 	for _, t := range arrived {
 		t.arrive()
 	}
+}
+
+// oneEach returns each source's oldest answer.
+func oneEach(all []*transfer) []*transfer {
+	seen := map[*source]bool{}
+	return slices.DeleteFunc(slices.Clone(all), func(t *transfer) bool {
+		again := seen[t.to]
+		seen[t.to] = true
+		return again
+	})
 }
 
 // fromServers has the machine fetch as a mirror does, from so many servers and no peers.
@@ -113,6 +128,19 @@ func TestAnyLinkIsFilledAndLittleIsFetchedTwice(t *testing.T) {
 					servers, mbit, trip, s.link.shared, 100*used, fetched)
 			}
 		}
+	}
+}
+
+// A connection that has been idle carries little in its first round trips. An answer from far away then takes
+// long although our own link is nearly idle, and that must not make the common window shrink.
+func TestManySlowPeersFillAFastLink(t *testing.T) {
+	s := newSim(t, 1, 50_000_000)
+	s.trip, s.link = 300*time.Millisecond, link{rate: 100e6 / 8, shared: true, each: (40 << 10) / 0.3}
+	lacked := s.lack(750e6)
+	used := float64(lacked) / s.link.rate / s.until("the past", time.Hour, s.whole).Seconds()
+	fetched := float64(s.link.received) / float64(lacked)
+	if t.Logf("it used %.0f%% of the link, and fetched %.2f times what it lacked", 100*used, fetched); used < 0.7 || fetched > 1.2 {
+		t.Fail()
 	}
 }
 

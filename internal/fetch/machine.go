@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )
@@ -25,12 +24,14 @@ type machine struct {
 	unreadable         [history.Parts]retry
 	lost               [history.Parts]spans // that every source denies
 
-	servers, peers []*source // peers by their number
-	linked         []*source // those of both that can be asked now
+	servers []*source
+	peers   map[int]*source
+	linked  []*source // the servers, and then the peers that can be reached now
 
 	window  window        // for all sources together
-	assumed int           // bytes that a member's link carries in a horizon, by its operator's word
+	assumed int           // bytes a second that our link is taken to carry, until slow answers show that it does not
 	usual   time.Duration // that the last timely answer about the past took
+	cameAt  time.Time     // when the last answer that held records came
 	// claimsSize is the mean length of the records of claims that came last. No other records vary.
 	claimsSize int
 
@@ -46,27 +47,24 @@ type machine struct {
 func newMachine(c Config, send func(*request)) *machine {
 	m := &machine{
 		chain: c.Chain, member: c.Member, send: send, random: rand.New(rand.NewPCG(c.Seed, 0)), cores: c.Cores,
-		window: newWindow(maxWindow), claimsSize: history.Claims.Size(c.Chain, 1),
+		peers: map[int]*source{}, window: newWindow(), assumed: slowLink, usual: slack,
+		claimsSize: history.Claims.Size(c.Chain, 1),
 	}
 	if c.Member != nil {
-		m.window.most = min(max(minWindow, int(float64(c.Member.Speed())*horizon.Seconds())), maxWindow)
-		m.assumed = m.window.most
+		m.assumed = c.Member.Speed()
+		m.window.most = min(2*m.assumed, maxWindow) // which bounds its memory
 	}
-	m.addServers(c.Servers)
+	for _, server := range c.Servers {
+		m.servers = append(m.servers, &source{server: server, limits: serverLimits, window: newWindow()})
+	}
+	m.linked = slices.Clone(m.servers)
 	return m
 }
 
-func (m *machine) addServers(servers []*upstream.Server) {
-	for _, server := range servers {
-		m.servers = append(m.servers, &source{server: server, limits: serverLimits, window: newWindow(maxWindow)})
-	}
-	m.linked = slices.Clone(m.servers)
-}
-
-// peer makes room for a peer that is new.
+// peer adds a peer that is new.
 func (m *machine) peer(number int) *source {
-	for len(m.peers) <= number {
-		m.peers = append(m.peers, &source{peer: len(m.peers), limits: peerLimits, window: newWindow(maxWindow)})
+	if m.peers[number] == nil {
+		m.peers[number] = &source{peer: number, limits: peerLimits, window: newWindow()}
 	}
 	return m.peers[number]
 }
@@ -86,7 +84,7 @@ func (m *machine) advance(v view, now time.Time) (busy bool) {
 	lacks := slices.ContainsFunc(m.fetchable[:], notEmpty) || !m.ready
 	// While nothing is needed, only colluders are asked. Their slow answers say nothing of our link.
 	if !lacks && m.member != nil {
-		m.assumed = m.window.most
+		m.assumed = m.member.Speed()
 	}
 	return lacks || slices.ContainsFunc(m.linked, m.offersBlock)
 }
@@ -175,7 +173,7 @@ func (m *machine) receive(r *request, a *history.Answer, err error, now time.Tim
 	if !r.urgent && r.state == waiting {
 		m.usual = r.took
 	}
-	r.state, r.bytes = saving, len(a.Records)
+	r.state, r.bytes, m.cameAt = saving, len(a.Records), now
 	for i, w := range []*window{&s.window, &m.window} {
 		w.arrived += int64(r.bytes)
 		r.rates[i] = w.perHorizon(r.arrivedBefore[i], r.took)
@@ -203,20 +201,26 @@ func (m *machine) saved(r *request, err error, now time.Time) {
 	u.due = u.due.without(spans{r.want.Span()})
 }
 
+// slack is added to the time that an answer should take.
+const slack = time.Second
+
 // expire notes which requests are late, and which are lost.
 func (m *machine) expire(now time.Time) {
 	usual := m.usual
 	for _, s := range m.linked {
 		var forsaken []*request
 		for _, r := range s.requests {
-			age, patience := now.Sub(r.sentAt), r.patience
+			age, patience, idle := now.Sub(r.sentAt), r.patience, false
 			if !r.urgent {
-				patience = 2*horizon + usual + 2*timeFor(r.bytes, m.window.size)
+				carrying := usual + 2*m.window.timeFor(r.bytes, m.assumed)
+				patience = horizon + slack + carrying
+				// An answer may queue behind others for a horizon, but not on a link that brings nothing.
+				idle = min(age, now.Sub(m.cameAt)) > hedgeAfter+usual+carrying
 			}
 			switch {
-			case r.state == waiting && age > patience:
+			case r.state == waiting && (age > patience || idle):
 				m.markLate(r, now)
-			case r.state == late && age > 2*horizon+4*patience:
+			case r.state == late && age > 2*slack+4*patience:
 				r.state, s.brokeClaim = lost, s.brokeClaim || r.want.Part == history.Blocks
 				m.deny(s, r.want.Part, r.want.Span(), now)
 				if !r.urgent { // little changes, unless all answers have stopped

@@ -52,7 +52,7 @@ func (m *machine) fetchPast(now time.Time) {
 			}
 		}
 	}
-	hasRoom := func() bool { return l.inFlight < m.window.size && l.unsaved < m.window.most }
+	hasRoom := func() bool { return l.inFlight < m.window.size && l.unsaved < m.window.most/2 }
 	if !hasRoom() {
 		return
 	}

@@ -69,6 +69,9 @@ const (
 )
 
 func newSim(t *testing.T, seed, round uint64) *sim {
+	if testing.Short() {
+		t.Skip("it has one goroutine, so the race detector could find nothing")
+	}
 	c := large()
 	s := &sim{t: t, random: rand.New(rand.NewPCG(seed, 0)), now: time.Unix(1e9, 0), round: round}
 	s.trip = 50 * time.Millisecond
@@ -423,6 +426,34 @@ func TestALiarDoesNotSlowCatchingUp(t *testing.T) {
 	s.until("the missed height", time.Second, func() bool { return s.disk.certified == s.height })
 }
 
+// Colluders renew false claims all the time, so a request to some of them is always open, and on this link it is given seconds.
+func TestNoSourceDelaysAnUrgentQuestionToAnother(t *testing.T) {
+	s := newSim(t, 1, 1000)
+	s.assumed = 10e6 / 8
+	s.fill()
+	s.collude(silent)
+	var renew func()
+	renew = func() {
+		for member, o := range s.others {
+			if o.conduct == silent {
+				s.others[member].certified++
+				s.announce(member)
+			}
+		}
+		s.after(time.Second, renew)
+	}
+	renew()
+	s.wait(time.Minute)
+	ahead := 1 + slices.IndexFunc(s.others[1:], func(o other) bool { return o.conduct == honest })
+	for range 10 {
+		s.wait(1300 * time.Millisecond)
+		s.height++
+		s.others[ahead].certified++
+		s.announce(ahead)
+		s.until("the missed height", time.Second, func() bool { return s.disk.certified == s.height })
+	}
+}
+
 func TestReadyMeansHoldingTheNewestBlockThatAnybodyHas(t *testing.T) {
 	s := newSim(t, 1, 1000)
 	s.fill()
@@ -476,4 +507,9 @@ func TestColludersWithOldAndNewKeysCountOnce(t *testing.T) {
 		s.others[peer] = other{conduct: refusing, certified: s.height + 1000}
 	}
 	s.until("being ready", time.Minute, s.isReady)
+
+	s.others = s.others[:oldKeys/2] // which ends the other links
+	if s.wait(time.Second); s.peers[oldKeys] != nil || s.peers[oldKeys+1] == nil {
+		t.Error("of the peers without links, it must forget just those whose keys were replaced")
+	}
 }

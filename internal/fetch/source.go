@@ -110,11 +110,10 @@ func (s *source) doubted(part history.Part) bool {
 func (s *source) hasRoom(urgent bool, now time.Time) bool {
 	count, bytes := 0, 0
 	for _, r := range s.requests {
-		inFlight := r.state == waiting || r.state == late
-		if r.urgent == urgent && (r.open() || (inFlight && !urgent)) {
+		if r.urgent == urgent && r.state != lost {
 			count++
 		}
-		if inFlight {
+		if r.state == waiting || r.state == late {
 			bytes += r.bytes
 		}
 	}

@@ -59,7 +59,7 @@ func (m *machine) fetchUrgent(now time.Time) {
 		}
 	}
 	for _, r := range sent {
-		r.patience = hedgeAfter + timeFor(bytes+bytes/2, max(m.window.size, m.assumed))
+		r.patience = hedgeAfter + m.window.timeFor(bytes+bytes/2, m.assumed)
 	}
 }
 

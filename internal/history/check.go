@@ -244,16 +244,20 @@ func (k *Checker) checkClaims(from uint64, records [][]byte) (put func() error, 
 // checkSets takes either the commitments or the encrypted shares of some epochs.
 func (k *Checker) checkSets(part Part, from uint64, records [][]byte) (put func() error, err error) {
 	var sets []*spec.EncryptedShares
+	var block []spec.Epoch
 	for i, record := range records {
 		set := &spec.EncryptedShares{Epoch: from + uint64(i), Encrypted: record}
 		if part == Commitments {
 			set.Commitments, set.Encrypted = record, nil
 		}
-		block, err := certified(k.Chain, k.Store, k.Chain.HeightOf(set.Epoch))
+		place := set.Epoch % uint64(k.Chain.EpochsPerBlock)
+		if i == 0 || place == 0 {
+			block, err = certified(k.Chain, k.Store, k.Chain.HeightOf(set.Epoch))
+		}
 		if err != nil {
 			return nil, err
 		}
-		if err := checkSet(block[set.Epoch%uint64(len(block))].Header, set); err != nil {
+		if err := checkSet(block[place].Header, set); err != nil {
 			return nil, err
 		}
 		sets = append(sets, set)

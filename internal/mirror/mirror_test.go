@@ -489,7 +489,8 @@ func TestASealWaitsForItsTipUntilItsRoundsAreNeeded(t *testing.T) {
 		return body
 	})))
 	m.matches(1)
-	tip := m.awaitStatus(tipPath, 200).Body
+	tip := apitest.Get(node.URL + tipPath).Body
+	apitest.Eventually(t, "it has the tip", func() bool { return bytes.Equal(apitest.Get(m.url+tipPath).Body, tip) })
 	withheld.Store(true)
 	node.Seal(2)
 	apitest.Eventually(t, "it has asked for the new tip", func() bool { return refused.Load() > 2 })

@@ -8,12 +8,18 @@ import (
 	"io/fs"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"regexp"
+	"runtime"
+	"strconv"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/history"
 )
@@ -50,6 +56,56 @@ var damageScenarios = []Scenario{
 			r.Fatalf("a member restarted itself")
 		}
 	}},
+	{
+		Name:    "unreadable-file",
+		Summary: "one member's file takes writes and fails every read, while a reader keeps asking for it",
+		Setup: func(r *Run) {
+			if _, err := exec.LookPath("strace"); err != nil || os.Geteuid() != 0 {
+				r.result.Skipped = "it needs root and strace"
+				runtime.Goexit()
+			}
+		},
+		Play: playUnreadableFile,
+	},
+}
+
+func playUnreadableFile(r *Run) {
+	r.awaitRound(r.twoSeals())
+	victim := r.Victims[:1]
+	p := r.Net.Members[victim[0]]
+	file, _ := store.Locate(filepath.Join(p.Dir, "store"), r.Net.Chain, store.Commitments, 0)
+	calls := filepath.Join(r.Net.Dir, "calls")
+	strace := exec.CommandContext(r.ctx, "strace", "-f", "-qq", "-s0", "-o", calls, "-p", strconv.Itoa(p.Run().Pid),
+		"-P", file, "-e", "trace=pread64,pwrite64", "-e", "inject=pread64:error=EIO")
+	r.must(strace.Start())
+	mend := sync.OnceFunc(func() { _, _ = strace.Process.Signal(os.Interrupt), strace.Wait() })
+	defer mend()
+	r.Logf("reads of %s fail", file)
+	for end := time.Now().Add(20 * time.Second); time.Now().Before(end); r.Wait(250 * time.Millisecond) {
+		r.reader(p).Ask(r.ctx, history.Shares, r.FirstRound(1), 0)
+	}
+	const unreadable = "tallyglass_store_unreadable_records"
+	alerted := r.metrics(victim[0], unreadable)[unreadable] > 0
+	mend()
+
+	// Whatever is fetched is written, so the writes show what the file has cost.
+	log, err := os.ReadFile(calls)
+	r.must(err)
+	info, err := os.Stat(file)
+	r.must(err)
+	written := 0
+	for _, call := range regexp.MustCompile(`pwrite64\(\d+, ""\.*, (\d+),`).FindAllSubmatch(log, -1) {
+		size, _ := strconv.Atoi(string(call[1]))
+		written += size
+	}
+	times := float64(written) / float64(info.Size())
+	if r.Notef("the file was written %.1f times over", times); written == 0 || times > 10 || !alerted {
+		r.Fatalf("the file was written %.1f times over, and the alert's condition is %v", times, alerted)
+	}
+	r.awaitEach("the repair", victim, time.Now().Add(time.Minute), func(_ int, metrics map[string]float64) bool {
+		return metrics[unreadable] == 0
+	})
+	r.ExpectServing(victim, RejoinPaused)
 }
 
 // twoSeals returns a round by which members can be dealt different seals.
