@@ -31,7 +31,6 @@ type machine struct {
 	window  window        // for all sources together
 	assumed int           // bytes a second that our link is taken to carry, until slow answers show that it does not
 	usual   time.Duration // that the last timely answer about the past took
-	cameAt  time.Time     // when the last answer that held records came
 	// claimsSize is the mean length of the records of claims that came last. No other records vary.
 	claimsSize int
 
@@ -173,7 +172,7 @@ func (m *machine) receive(r *request, a *history.Answer, err error, now time.Tim
 	if !r.urgent && r.state == waiting {
 		m.usual = r.took
 	}
-	r.state, r.bytes, m.cameAt = saving, len(a.Records), now
+	r.state, r.bytes = saving, len(a.Records)
 	for i, w := range []*window{&s.window, &m.window} {
 		w.arrived += int64(r.bytes)
 		r.rates[i] = w.perHorizon(r.arrivedBefore[i], r.took)
@@ -210,15 +209,18 @@ func (m *machine) expire(now time.Time) {
 	for _, s := range m.linked {
 		var forsaken []*request
 		for _, r := range s.requests {
-			age, patience, idle := now.Sub(r.sentAt), r.patience, false
+			age, patience := now.Sub(r.sentAt), r.patience
 			if !r.urgent {
-				carrying := usual + 2*m.window.timeFor(r.bytes, m.assumed)
-				patience = horizon + slack + carrying
-				// An answer may queue behind others for a horizon, but not on a link that brings nothing.
-				idle = min(age, now.Sub(m.cameAt)) > hedgeAfter+usual+carrying
+				// An answer may queue behind others for a horizon. But a source that has never given
+				// anything is likely to be hung, so it gets only twice as long as the others need.
+				queueing := horizon + slack
+				if s.window.arrived == 0 && r.state == waiting {
+					queueing = min(queueing, hedgeAfter+usual)
+				}
+				patience = queueing + usual + 2*m.window.timeFor(r.bytes, m.assumed)
 			}
 			switch {
-			case r.state == waiting && (age > patience || idle):
+			case r.state == waiting && age > patience:
 				m.markLate(r, now)
 			case r.state == late && age > 2*slack+4*patience:
 				r.state, s.brokeClaim = lost, s.brokeClaim || r.want.Part == history.Blocks

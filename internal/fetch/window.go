@@ -30,12 +30,12 @@ func (w *window) perHorizon(before int64, during time.Duration) int {
 
 // adjust takes the rate that was measured while an answer of some bytes was on its way. A slow
 // answer shows what the link can do. A quick one only shows that it can do more, and a burst may flatter
-// it, so the window then grows by at most three such answers, which is fourfold in a round trip.
+// it, so the window then grows by no more than the answer: it doubles with each round trip.
 func (w *window) adjust(perHorizon, bytes int, took time.Duration) {
 	// With one answer to spare, the link does not stand idle between records that are larger than the window.
 	size := perHorizon + bytes
 	if took <= horizon {
-		size = max(w.size, min(size, w.size+3*bytes))
+		size = max(w.size, min(size, w.size+bytes))
 	}
 	w.resize(size)
 }
