@@ -354,11 +354,12 @@ paths:
                   round: {type: integer, minimum: 0}
                   missing:
                     type: object
-                    required: [rounds, commitments, shares]
+                    required: [rounds, commitments, shares, claims]
                     properties:
                       rounds: {type: integer, minimum: 0}
                       commitments: {type: integer, minimum: 0, description: Epochs.}
                       shares: {type: integer, minimum: 0, description: Epochs.}
+                      claims: {type: integer, minimum: 0, description: Blocks.}
         "400": {$ref: "#/components/responses/Wrong"}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
