@@ -46,6 +46,8 @@ type Config struct {
 	// which is also so during a halt. While it is false, "latest" and whatever
 	// is missing get 503. It is called for every such read, and must be cheap.
 	CaughtUp func() bool
+	// TakesClaims reports whether the pool's claims have a way into a block. While it is false, claims get 503.
+	TakesClaims func() bool
 	// OnReader is told of each request for the latest round or for one that is not stored yet, and of
 	// each stream at least once a round. It must be cheap too.
 	OnReader func()
@@ -106,7 +108,7 @@ func ChainPath(chain spec.Hash) string { return chainsPrefix + chain.String() }
 // Serve answers readers until ctx ends, and then returns nil. By then it has
 // closed its listeners and connections, and no longer uses the store.
 func Serve(ctx context.Context, c Config) error {
-	if c.CaughtUp == nil || c.OnReader == nil || c.Status == nil || c.Evidence == nil {
+	if c.CaughtUp == nil || c.TakesClaims == nil || c.OnReader == nil || c.Status == nil || c.Evidence == nil {
 		panic("api: a callback is missing")
 	}
 	c.Limits, c.Log = cmp.Or(c.Limits, MirrorLimits()), cmp.Or(c.Log, slog.Default())

@@ -24,6 +24,7 @@ const (
 var (
 	errNotPost  = httpd.Refuse(http.StatusBadRequest, "send a claim with a POST that has the parameter claim")
 	errNoBlocks = httpd.Later(http.StatusServiceUnavailable, "this server holds no sealed block yet")
+	errNoClaims = httpd.Later(http.StatusServiceUnavailable, "this server cannot bring a claim into a block; ask another")
 
 	poolProblems = map[error]*httpd.Problem{
 		pool.ErrTaken: httpd.Refuse(http.StatusConflict, pool.ErrTaken.Error()),
@@ -57,6 +58,8 @@ func (s *server) postClaim(req *request) error {
 		return errNotPost
 	} else if err != nil || len(claims) != 1 {
 		return badRequest("claim must be one signed claim of %d bytes, in hexadecimal", registry.SignedSize)
+	} else if !s.TakesClaims() {
+		return errNoClaims // an organiser who was told 202 would wait a block before it tried another server
 	}
 	err = req.queue().Run(req.conn, func() error { return s.Pool.Add(claims[0], req.conn.Network()) })
 	if problem, ok := poolProblems[err]; ok {

@@ -42,6 +42,19 @@ func (m *machine) awaitStamp(claim registry.Signed) (stamp *registry.Stamp) {
 	return stamp
 }
 
+func TestAMemberWithoutASeatRefusesClaims(t *testing.T) {
+	t.Parallel()
+	b, all := newBeacon(t)
+	claim := chaintest.Claim(b.chain.Hash(), "lotto", "", b.chain.Due(0).Add(-time.Minute), "")
+	newcomer := b.newMachine("a")
+	newcomer.start()
+	b.until("the newcomer answered", func() bool { return len(newcomer.get("/v1/info")) > 0 })
+	if newcomer.submit(claim) {
+		t.Error("the newcomer took a claim that it cannot offer")
+	}
+	b.until("a member took the claim", func() bool { return all[0].submit(claim) })
+}
+
 // One member is given more claims than a block takes from one seat, during a halt, and is not given them again.
 func TestClaimsOutlastAHaltAndAHandoverAndEveryMemberProvesThem(t *testing.T) {
 	t.Parallel()

@@ -123,6 +123,7 @@ func (m *member) run(ctx context.Context) error {
 			Now: m.Now, CaughtUp: m.reveal.CaughtUp, OnReader: m.NoteReader,
 			Limits: cmp.Or(m.Limits, api.MemberLimits()), Reserved: listeners[3],
 			Status: m.monitor.JSON, Evidence: m.evidence.File,
+			TakesClaims: func() bool { return m.roster.HasSeatIn(m.Chain.CommitteeOfHeight(m.pool.NextHeight())) },
 		})
 	})
 	if private != nil {

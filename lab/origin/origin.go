@@ -103,6 +103,7 @@ func (o *Origin) Serve(ctx context.Context, dir string, l net.Listener, ready fu
 	c := api.Config{
 		Chain: o.Chain, Store: s, Pool: pool.New(o.Chain, s, nil), Listener: l, CaughtUp: func() bool { return true },
 		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
+		TakesClaims: func() bool { return true },
 	}
 	group.Go(func() error { return api.Serve(ctx, c) })
 	group.Go(func() error {

@@ -74,7 +74,8 @@ func Start(t testing.TB, change ...func(*api.Config)) *Server {
 		Chain: Network().Chain, Store: s.Store, Pool: s.Pool, Listener: Listen(), Log: Quiet, Limits: api.MirrorLimits(),
 		Now: s.Now, CaughtUp: func() bool { return !s.Behind.Load() },
 		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
-		Retired: true, // blocks come when the test says so, and not by the clock
+		TakesClaims: func() bool { return true },
+		Retired:     true, // blocks come when the test says so, and not by the clock
 	}
 	for _, f := range change {
 		f(&c)

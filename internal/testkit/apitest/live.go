@@ -42,6 +42,7 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	c := api.Config{
 		Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener, CaughtUp: func() bool { return true },
 		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
+		TakesClaims: func() bool { return true },
 	}
 	network.TakeFrom(c.Pool.Offer)
 	wg.Go(func() { check(api.Serve(ctx, c)) })
