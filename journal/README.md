@@ -99,6 +99,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 ## Operating it
 - [What the margin counts](margin.md) (partly replaced)
 - [A status that is safe to act on](trusting-status.md) (version 2)
+- [What the status may claim](what-status-claims.md) (version 3)
+- [An I/O error is damage](damage-in-small-files.md) (version 3)
 - [Running it for years](running-it.md)
 
 ## Reading it

@@ -41,6 +41,7 @@ older scenarios restart as many members on such a machine in time. So we profile
 2. **All links were dialled at once.** A handover that changes 39 of 120 keys makes about 3,900 new pairs, each with two connections, which no round needs for ten minutes.
    After four such handovers a restart has some 22,000 pairs to link, where rounds need 7,140. Now only the links of a committee with rounds that are overdue, or due within 8 periods, are dialled at once.
    A member dials the rest in turn, ten in a period and away from the due times. While over a third of the links that it needs are down, it dials only one in a period.
+   (That was a mistake, and [has been undone](what-status-claims.md).)
 3. **Two ends that dialled at once could close both connections, again and again.** A new connection replaced the old one, and each end saw the two in its own order. One end had a head start of
    0.3 to 0.6 s, but a handshake across the world takes about as long. A test now forces that meeting, and the old code had no link after 58 dials. Both ends now keep the
    connection of the end that goes first, and its head start is 1 to 2 s. In the profile, handshakes went on for over 20 s after a handover. We did not count how many of them had met in this way.
