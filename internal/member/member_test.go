@@ -64,11 +64,11 @@ func freeAddress() string {
 	return l.Addr().String()
 }
 
-// start runs four members, each with its own links, and returns the addresses of their APIs.
+// start runs a chain's members, each with its own links, and returns the addresses of their APIs.
 func start(
 	t *testing.T, net *chaintest.Network, links func(int, wire.Network) wire.Network, adjust ...func(*member.Config),
 ) (context.Context, []string) {
-	peers, public := make([]string, 4), make([]string, 4)
+	peers, public := make([]string, net.Size()), make([]string, net.Size())
 	for i := range peers {
 		peers[i], public[i] = freeAddress(), freeAddress()
 	}

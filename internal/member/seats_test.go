@@ -96,6 +96,13 @@ func TestOnlyPeersOfTheNewestCommitteeCountForTheFetcher(t *testing.T) {
 	}
 }
 
+// Keys that the caller gave are erased like any others, and so must be held in only one place.
+func TestTheRosterAloneHoldsTheKeys(t *testing.T) {
+	if s, _, _ := shrinking(t, 0); s.Keys != nil {
+		t.Error("the settings still hold them")
+	}
+}
+
 func TestAMemberWhoseBlocksHaveRunOutCallsEverybodyHoweverManyLinksItHas(t *testing.T) {
 	s, transport, net := shrinking(t, 0)
 	transport.linked = []int{1, 2}

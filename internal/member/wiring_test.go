@@ -10,6 +10,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"runtime/pprof"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/keys"
@@ -109,6 +111,9 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	} {
 		b.until("there was a metric "+name, func() bool { return metric(watcher.metrics, name) > 0 })
 	}
+	if !strings.Contains(string(chaintest.Must(os.ReadFile(filepath.Join(watcher.data, "FORMAT")))), "format") {
+		t.Error("the data folder is not marked with its format")
+	}
 	if metric(watcher.metrics, "store_missing_records") < 0 {
 		t.Error("the store has no metrics")
 	}
@@ -150,13 +155,6 @@ func TestAReaderMakesAQuietMemberActive(t *testing.T) {
 // The member's share of the round that all wait for left while the other was down, and nobody asks for it.
 func TestSharesAreSentAgainOnANewLink(t *testing.T) {
 	t.Parallel()
-	noQuestions := sending(func(m wire.Message) wire.Message {
-		switch m.(type) {
-		case *wire.WantRounds, *wire.WantShares:
-			return nil
-		}
-		return m
-	})
 	b, all := newBeacon(t)
 	b.wantRounds(1, 1, all...)
 	b.until("rounds were sealed ahead", func() bool { r := all[0].status(); return r.SealedRound > r.Round+12 })
@@ -166,10 +164,49 @@ func TestSharesAreSentAgainOnANewLink(t *testing.T) {
 		r := all[0].status()
 		return r.LagMS > 1000 && r.Members[0].LastShare > r.Round
 	})
-	// Its clock keeps its own share back, so no later round brings it one.
-	all[2].adjust = func(cfg *member.Config) { noQuestions(cfg); cfg.Now = func() time.Time { return b.chain.Due(0) } }
+	// It says nothing, so it neither asks for the share nor helps to open the round.
+	all[2].adjust = sending(func(wire.Message) wire.Message { return nil })
 	all[2].start()
 	all[2].sees(all[0], "had sent a share", func(m status.Member) bool { return m.LastShare > 0 })
+}
+
+// A quiet member gets no shares, and knows that the others are well only from the openers' announcements.
+func TestAQuietMemberCountsTheSharesThatItHearsOf(t *testing.T) {
+	t.Parallel()
+	net := chaintest.New(1, 7, spec.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 500, EpochsPerBlock: 4, LookaheadMS: 8000})
+	var received atomic.Uint64 // the newest round of which member 1 has sent member 0 a share
+	ctx, public := start(t, net, func(_ int, out wire.Network) wire.Network { return out }, func(cfg *member.Config) {
+		if cfg.Keys != net.Keys[0] {
+			return
+		}
+		cfg.Links = func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
+			return out, func(ctx context.Context, from int, m wire.Message, size int) {
+				if shares, ok := m.(*wire.RevealedShares); ok && from == 1 {
+					received.Store(max(received.Load(), shares.First+uint64(len(shares.Points)/curve.WideG1Size)-1))
+				}
+				in(ctx, from, m, size)
+			}
+		}
+	})
+	(&beacon{t: t}).until("it heard of a share that it never got", func() bool {
+		r := chaintest.Must(status.Parse(await(ctx, t, "http://"+public[0]+"/v1/status")))
+		return r.Members[1].LastShare > received.Load()
+	})
+}
+
+func TestAMemberOfAnotherChainIsCalledIncompatible(t *testing.T) {
+	t.Parallel()
+	b, all := newBeacon(t)
+	stray := all[3]
+	stray.stop()
+	genesis := b.chain.Genesis
+	genesis.StartMS++
+	stray.adjust = func(cfg *member.Config) {
+		cfg.Chain, cfg.Keys = chaintest.Must(spec.NewChain(genesis)), chaintest.Must(ceremony.LoadKeys(stray.keys))
+		cfg.Record, cfg.Dir = ceremony.RecordPath(t.TempDir()), t.TempDir()
+	}
+	stray.start()
+	all[0].sees(stray, "was incompatible", func(m status.Member) bool { return m.State == status.Incompatible })
 }
 
 func TestKeysThatWaitForTheirSeatGetTheirRecordBack(t *testing.T) {
@@ -327,4 +364,21 @@ func TestBadFilesInTheKeysFolderAreReportedOnceAndNeverUsed(t *testing.T) {
 	wantRefusal(t, cfg, "the same keys as another folder")
 	cfg.Record = ceremony.RecordPath(t.TempDir())
 	wantRefusal(t, cfg, "holds no keys")
+}
+
+// No reader can see these, so the test looks at the goroutines. It is not parallel, and so has the process to itself.
+func TestAMemberLooksAfterItsMemoryAndOpensNoPortThatItWasNotGiven(t *testing.T) {
+	cfg := alone(t, chaintest.New(1, 4, spec.Params{}), func() {})
+	apitest.Background(t, func(ctx context.Context) error { return member.Run(ctx, cfg) })
+	var stacks strings.Builder
+	for _, function := range []string{"offpeak.BoundGarbage", "offpeak.CollectGarbage", "api.Serve"} {
+		apitest.Eventually(t, function+" runs", func() bool {
+			stacks.Reset()
+			pprof.Lookup("goroutine").WriteTo(&stacks, 1)
+			return strings.Contains(stacks.String(), function+"+")
+		})
+	}
+	if strings.Contains(stacks.String(), "api.ServeMetrics") {
+		t.Error("it serves its profiles on some port")
+	}
 }

@@ -130,6 +130,7 @@ func (f *file) addStatements(statements []ast.Stmt) {
 
 var (
 	onlyTells   = regexp.MustCompile(`^(panic|[\w.]*[lL]og\.(Debug|Info|Warn|Error))\(`)
+	onlyExplain = []string{"Help", "Short", "Long"} // of metrics and commands
 	checksError = regexp.MustCompile(`\berr\b`)
 )
 
@@ -168,7 +169,7 @@ func (f *file) addFields(literal *ast.CompositeLit, parent ast.Node) {
 	}
 	first, names := len(f.pieces)+1, ""
 	for _, element := range literal.Elts {
-		if field, ok := element.(*ast.KeyValueExpr); ok {
+		if field, ok := element.(*ast.KeyValueExpr); ok && !slices.Contains(onlyExplain, f.textOf(field.Key)) {
 			f.addPiece(field, f.textOf(literal.Type)+"{"+f.textOf(field.Key)+"}")
 			names += fmt.Sprintf(", %q", f.textOf(field.Key))
 		}

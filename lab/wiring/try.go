@@ -80,15 +80,11 @@ func (t *test) trace(ctx context.Context) error {
 	return err
 }
 
-// notices is true only if the test fails twice, so that a busy machine cannot hide a survivor.
+// notices is true only if the test fails twice, and passes in between with nothing dropped.
+// Otherwise a test that fails by chance, or on a busy machine, would hide survivors.
 func (t *test) notices(ctx context.Context, p piece) bool {
 	limit, env := 3*t.took+20*time.Second, fmt.Sprint("WIRING_DROP=", p.number)
-	for range 2 {
-		if t.run(ctx, limit, env) == nil {
-			return false
-		}
-	}
-	return true
+	return t.run(ctx, limit, env) != nil && t.run(ctx, limit, "WIRING_DROP=0") == nil && t.run(ctx, limit, env) != nil
 }
 
 // A verdict is what became of a piece.

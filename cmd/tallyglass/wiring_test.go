@@ -1,0 +1,63 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/lab/rig"
+)
+
+// The scripts show that bad flags are refused. These tests show that good ones reach the servers.
+
+var anOrganiser = strings.Repeat("ab", 32)
+
+func TestEveryFlagOfAMirrorReachesItsSettings(t *testing.T) {
+	chain, dir := chaintest.New(1, 4, spec.Params{}), t.TempDir()
+	genesis, pem := filepath.Join(dir, "genesis.json"), filepath.Join(dir, "tls.pem")
+	chaintest.Must(0, os.WriteFile(genesis, chain.Info(), 0o600))
+	chaintest.Must(0, os.WriteFile(pem, chaintest.Must(rig.Certificate()), 0o600))
+	f, cmd := new(mirrorFlags), new(cobra.Command)
+	f.addFlags(cmd)
+	chaintest.Must(0, cmd.ParseFlags([]string{
+		"--chain", chain.Hash().String(), "--upstream", "http://a", "--dir", dir, "--genesis", genesis, "--organiser", anOrganiser,
+		"--keep-shares", "2d", "--max-connections", "7", "--tls-cert", pem, "--tls-key", pem,
+	}))
+	c := chaintest.Must(f.config())
+	if c.Chain == nil || len(c.Organisers) != 1 || c.KeepShares != 48*time.Hour || c.Limits.Connections != 7 || c.TLS == nil {
+		t.Errorf("the settings are %+v", c)
+	}
+	f.http = ""
+	if _, err := f.config(); err == nil {
+		t.Error("it would listen on every interface")
+	}
+}
+
+func TestEveryFlagOfAMemberReachesItsSettings(t *testing.T) {
+	file := filepath.Join(t.TempDir(), "t.toml")
+	chaintest.Must(0, os.WriteFile(file, []byte(`[member]
+		dir = "data"
+		restore-from = ["http://a"]
+		organiser = ["`+anOrganiser+`"]`), 0o600))
+	f := chaintest.Must(memberSettings(file))
+	if err := f.check(new(cobra.Command)); err != nil || len(f.RestoreFrom) != 1 || len(f.Organisers) != 1 {
+		t.Errorf("the settings are %+v: %v", f.Config, err)
+	}
+}
+
+func TestServersRefuseStrayWordsAndAMemberNeedsItsFiles(t *testing.T) {
+	for _, cmd := range []*cobra.Command{memberCommand(), mirrorCommand()} {
+		if cmd.ValidateArgs([]string{"start"}) == nil {
+			t.Errorf("%s takes a stray word", cmd.Name())
+		}
+	}
+	if memberCommand().ValidateRequiredFlags() == nil {
+		t.Error("a member needs no flag")
+	}
+}
