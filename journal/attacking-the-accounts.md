@@ -1,13 +1,13 @@
 # Attacking the accounts and the fetcher
 
 Somebody who had written neither read a member's accounts and its fetcher as 39 colluders of 120 would, and wrote attacks on them.
-Seven worked, most by answering a question long after it was asked, and each is now a test; none gave a wrong value or a second vote.
-The mends added about 30 lines, and one attack on a restarted member's links is measured and still open.
+Nine worked, several by answering a question long after it was asked, and each is now a test; none gave a wrong value or a second vote.
+The mends added about 30 lines, and a flood can still delay the links of members that all restart together.
 
 ## What worked, and is mended
 
 The first six ran against the real rules of the fetcher, among 119 scripted peers on a fake clock (`internal/fetch/attacks_test.go`).
-The last ran against the real inbox and account, on a fake clock. None was played against 120 processes.
+The next ran against the real inbox and account, and the last against the rules of 7 members. None was played against 120 processes.
 
 | the attack | before | after |
 | --- | --- | --- |
@@ -18,6 +18,7 @@ The last ran against the real inbox and account, on a fake clock. None was playe
 | Tell a restarted member a height on three links each, with old and new keys. | It was ready on the colluders' word alone. | not ready |
 | Give each new block slowly, so that the member takes its own link for slow. | A missed height then took 6.2 s. | 0.65 s |
 | Keep silent while one honest member fetches the past, at 50 ms a question. | That member's dealings, without which no block can be made, waited 32 s. | under 0.2 s |
+| Confirm a halt to a member that reaches only the colluders. | It believed f others, and would have denied a published round. | It needs f + 1. A second honest member that is cut off with it still makes that. |
 
 **Late answers.** The fetcher welcomes an answer however late, since on a slow link that is what keeps it from asking twice. But it also learned from such answers, and paid for them.
 A colluder can choose the age of its answer, so the usual time of an answer now comes only from timely ones. A request that was given up is forgotten once nothing
@@ -34,10 +35,10 @@ peers that were late. It now requires a quorum's denials. That made the first ch
 Dropping its questions would have been the smallest change, but the seat would then stay exhausted, and lose its questions about new rounds too. So a message that fits in the seat's memory
 now waits by itself, and the link is read on. A large one still holds its link. That matters only between two members that are each fetching from the other.
 
-## What worked, and is open
+## Keeping a restarted member from its links
 
-**Keeping a restarted member from its links.** Between members with the keys of the genesis, only the one with the lower number dials. A restarted member has forgotten all addresses, so those who
-dial it are strangers, and the last member depends on them for every link. We ran the real rule of admission on a fake clock, five times for each row, with 4,000 connections a second.
+Between members with the keys of the genesis, only the one with the lower number dialled. A restarted member has forgotten all addresses, so those who
+dial it are strangers, and the last member depended on them for every link. We ran the real rule of admission on a fake clock, five times for each row, with 4,000 connections a second.
 Each of 80 honest members tried once in two seconds on average.
 
 | networks in the flood | until half had linked | until all 80 had |
@@ -46,8 +47,8 @@ Each of 80 honest members tried once in two seconds on average.
 | 100 | 1 to 2 s | 27 to 108 s |
 | 2,000 | 13 to 23 s | 170 to 408 s |
 
-A few networks are enough to delay the last links, because networks share 1,024 entries. All 80 are needed only while the colluders keep silent. The firewall that the guide advises stops this.
-Letting either end dial would too, for one member's restart, since the others still know its address. That adds handshakes when all restart together, and has not been measured.
+A few networks are enough to delay the last links, because networks share 1,024 entries. All 80 are needed only while the colluders keep silent. Now either end dials, one after a head start, as
+they already did with renewed keys. That ends the attack on one member's restart, since the others still know its address. When all restart together, only the guide's firewall does.
 
 ## What failed
 
@@ -70,5 +71,4 @@ These were only traced through the code.
 | Order decryptions, which nobody is charged for, by asking for lost rounds. | That needs holes in the openings where the shares are held. One thread of low priority does it. |
 | Spend CPU on evidence, or fill the log. | Suspicions are limited for each sender. A refused block is logged once for each maker and height. |
 | Spend all that is saved up at once, to delay an honest block. | The lanes share the link, so a block takes about 1.2 s, of a wave of 6.2 s (calculated). |
-| Confirm a halt to a member, so that it denies a published round. | It fails while 40 honest members reach it. **It works on one that only the colluders reach,** since 39 others are enough. A client asks elsewhere. |
 | Exhaust an honest seat's part for agreement. | Colluders cannot. But the seat that is first with a value pays for our own fsync. With fsyncs of 100 ms and a long backlog, its votes could be dropped for up to a minute. |

@@ -29,7 +29,7 @@ a time, so it is also true in a halt, when readers most need the latest round. A
 
 So the burden of proof is reversed. Once the next round is a period and 3 s late, a member counts as caught up only while that is being confirmed:
 
-- So many members must say that they lack the round too that the rest are fewer than a quorum. That is 39 others, of 120.
+- More than f others must say that they lack the round too. That is 40 of 120; [39 were too few](attacking-the-accounts.md). With four members, one must do.
 - No more than f may send later shares without saying so. Otherwise 39 colluders could confirm a halt to a member that is stuck.
 - A member's word lapses when it is asked again, which happens to three at random every 400 ms. Asking all again would resend every overdue share each time.
 
@@ -49,7 +49,7 @@ passed its last round and it has no more than f links. The clock alone would not
 ## A record that nobody has
 
 `status --min-margin` waits until enough members hold all of the past, which with one record lost everywhere is never. A member now leaves such records out of the count that it sends, and
-names them. It does so only while it reaches a quorum. Otherwise two emptied members that saw only each other would both claim to be complete.
+names them. It does so only once a quorum has denied them. Otherwise two emptied members that saw only each other would both claim to be complete.
 
 ## Resumes that are enough for a fork
 

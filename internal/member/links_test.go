@@ -202,3 +202,46 @@ func TestMessagesComeWithTheSendersAccountAndQuestionsAddNothingToIt(t *testing.
 		t.Error("it may send more now")
 	}
 }
+
+// A member that has restarted knows nobody's address, so a flood of strangers can keep out all who dial it.
+// The others still know its own, and would let it in.
+func TestTheLastMemberLinksThoughItAdmitsNobody(t *testing.T) {
+	chain, quiet := chaintest.New(1, 4, spec.Params{}), slog.New(slog.DiscardHandler)
+	addresses, linked := make(chan string, 1), make(chan struct{}, 1)
+	address := sync.OnceValue(func() string { return <-addresses })
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	for _, number := range []int{peer, self} {
+		cfg := member.Config{
+			Chain: chain.AtGenesis(), Keys: chain.Keys[number], Record: filepath.Join(t.TempDir(), "record"), Dir: t.TempDir(),
+			Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: quiet,
+			Dial: func(_ context.Context, name string) (net.Conn, error) {
+				if name != chain.Members[peer].Name {
+					return nil, net.ErrClosed
+				}
+				return net.Dial("tcp", address())
+			},
+		}
+		if number == peer {
+			cfg.Accepting = func(l net.Listener) net.Listener { addresses <- l.Addr().String(); return l }
+			cfg.Links = func(out wire.Network, _ member.Receiver) (wire.Network, member.Receiver) {
+				return out, func(context.Context, int, wire.Message, int) {
+					select {
+					case linked <- struct{}{}:
+					default:
+					}
+				}
+			}
+		}
+		running.Go(func() {
+			if err := member.Run(t.Context(), cfg); err != nil {
+				panic(err)
+			}
+		})
+	}
+	select {
+	case <-linked:
+	case <-time.After(20 * time.Second):
+		t.Error("it did not dial")
+	}
+}

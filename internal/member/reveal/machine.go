@@ -147,14 +147,14 @@ func (m *Machine) Sealed(round uint64) { m.sealed = round }
 func (m *Machine) CaughtUp() bool { return m.caughtUp && m.settled }
 
 // HaltConfirmed reports whether other members have just shown that the oldest unopened round is not out.
-// Those that lack it, with this one, must leave fewer than a quorum for the rest. And no honest member
-// may be past it: overdue shares leave many at a time, so that is one who sends later shares and does not say
-// that it lacks the round.
+// More than f others must lack it, or colluders could fool a member that reaches only them. The exception is
+// a committee of four, in which a halt leaves only one other. And no honest member may be past it: overdue shares
+// leave many at a time, so that is one who sends later shares and does not say that it lacks the round.
 func (m *Machine) HaltConfirmed() bool {
 	if len(m.noNewerRound) == 0 {
 		return false
 	}
-	lacking, ahead := 1, 0
+	lacking, ahead, faults := 0, 0, spec.Faults(m.committee.Size())
 	for _, member := range m.net.Peers() {
 		if m.noNewerRound[member] {
 			lacking++
@@ -162,7 +162,7 @@ func (m *Machine) HaltConfirmed() bool {
 			ahead++
 		}
 	}
-	return m.committee.Size()-lacking < m.committee.Quorum() && ahead <= spec.Faults(m.committee.Size())
+	return lacking >= min(faults+1, m.committee.Quorum()-2) && ahead <= faults
 }
 
 // settle keeps a member that began with no rounds from trusting its first impression. If most members

@@ -497,3 +497,16 @@ func TestThePaceDoesNotWaitForABacklogThatHasItsShares(t *testing.T) {
 		t.Errorf("a pace later it has opened %d rounds, and released %d", m.Next()-1, m.released)
 	}
 }
+
+// Member 0 reaches only the two colluders, who say that the round which it lacks is not out.
+func TestColludersAloneCannotConfirmAHalt(t *testing.T) {
+	s := seven(t)
+	s.justAfter(1)
+	m := s.members[0].machine
+	for member := 1; member <= 3; member++ {
+		m.Receive(member, &wire.Openings{First: m.Next()})
+		if confirmed := m.HaltConfirmed(); confirmed != (member == 3) {
+			t.Errorf("on the word of %d others, confirmed = %v", member, confirmed)
+		}
+	}
+}

@@ -130,12 +130,13 @@ func Links(seats []*Seat) map[int]mesh.Peer {
 	links := map[int]mesh.Peer{}
 	for _, s := range seats {
 		for member, m := range s.Members {
-			// The ceremony gave all members each other's addresses. Later, only one end may know the other's.
+			// Either end may dial. Only one may know a newcomer's address. And a member that has restarted
+			// takes every caller for a stranger, so a flood could keep out all who dial it.
 			since := max(s.KeysSince(member), s.KeysSince(s.Self))
-			either := member != s.Self && since > 0
+			either := member != s.Self
 			links[s.Peer(member)] = mesh.Peer{
 				Name: m.Name, Key: ed25519.PublicKey(m.LinkKey), Own: s.Keys.Link, Since: since,
-				Dials: either || s.Self < member, Accepts: either || s.Self > member,
+				Dials: either, Accepts: either,
 			}
 		}
 	}
