@@ -93,6 +93,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
 - [What a peer may cost: one upload budget, and a charge for raw bytes](link-budgets.md) (version 2)
 - [Attacking the accounts and the fetcher](attacking-the-accounts.md) (version 3)
+- [One account for each seat, and one for strangers](accounts.md) (version 3)
 - [One valid dealing could have halted the beacon](cancelling-dealer.md)
 - [How to show that a bit cannot be forced](bias-experiment.md) (both versions)
 - [The bias experiment's controls: the same attacker against weakened beacons](bias-controls.md) (version 2)

@@ -1,0 +1,78 @@
+# One account for each seat, and one for strangers
+
+A member limited its peers in a dozen places, each right by itself, and nothing counted memory, so attackers went between the limits. Now all
+that a peer costs is charged to its seat's one account, strangers share one more, and a test adds the limits up against the machine that the guide asks for.
+The price is that a colluder's older links may be closed, that sockets in large committees have small buffers, and about 450 more lines of code.
+
+## The problem
+
+An attack from outside found three holes, on one member of 120 with two cores (all measured):
+
+| attack | what it went between | before | now |
+| --- | --- | --- | --- |
+| Calls with a huge RSA certificate | The port counted handshakes, and not their cost. | rounds 7 to 13 s apart | refused before the signature is checked |
+| Unfinished messages on the links that renewals add | Bytes were shared by a seat's links, but buffers were not. | over 1 GiB in 90 s | @HALF@ |
+| False claims of a height | Asking a peer for a block gave it a block's bytes. | 240 KB/s for each colluder | 59 KB/s, against 52 with no claims |
+
+The second and third figures are from the attack's own programs. The third counts what the member read from its disk too.
+
+Writing the sum down found more, all by reading:
+
+- Each of seven inboxes gave a peer its own 120th of a core, so 39 colluders could ask for 2.3 cores.
+- Each of 1,024 groups of addresses had two handshakes a second on top of the common 500.
+- Strangers' calls were limited in number but not in bytes. Fifty calls of 700 KB a second are nearly three times the link.
+- The kernel lets each socket's buffers grow to several megabytes, and charges them to the same gigabyte.
+- A member's key could hold any number of introductions open for five seconds each.
+- Go lets garbage grow as large as what is live, so whatever an attacker made a member hold counted twice.
+
+## What was chosen
+
+Package `account` holds every figure, in one file. The mesh charges an account for bytes and small records. It passes the account on in each message's
+context, and an inbox charges it for time and for the memory of what waits. That replaced the inboxes' debts, slots and offers, the credit for asking, the limit on
+heartbeats, the second limit on calls, and the rest that the member took after each call.
+
+| option | verdict |
+| --- | --- |
+| mend each of the three holes | The six further ones would have stayed. |
+| one currency, in which bytes and work are both seconds | It is the smallest, but on a link of 1 Mbit/s one honest block would cost four seconds, and its maker's votes would then be dropped. |
+| **one account with a bucket for each resource** | chosen. Only this one was built; the rest is reasoned. |
+
+## Four rules of the first design that did not survive
+
+**"A seat's links have equal, separate parts."** That is right for rates, and impossible for memory. A link that cannot hold one whole block is of no use,
+and ten links for each of 39 seats would hold 400 MB. Giving the room to the newest link alone fails too. If colluders show a handover and keep its block, the
+old committee must still agree, on its old links. So a seat has one room for large messages, and when that is full the link with the older keys is closed. A thief's keys are
+always older than those that its victim renews to. Each link keeps room for a small message, so shares never depend on this. An honest sender finishes one large message
+before it begins a third, and so never loses a link by it.
+
+**"A seat's excess waits."** Votes travel on the same lane as shares, so a vote that waited would hold up the share behind it. Excess on that lane is dropped, as before.
+
+**"Work is paid for before it is done."** Its cost is known only afterwards. Instead the account is asked again just before each message is handled, so it is overdrawn
+by one message at most. Without that, a seat could queue 300 costly messages while it owed nothing.
+
+**"Space for agreement's files is reserved."** With the old stamps gone, others can put nothing on the keys' disk but one valid block each at a height. On a shared disk the only thing that
+can fill it quickly is fetching the past. So that stops when 256 MiB are left. A file of ballast would add nothing: whatever else filled the disk would stop the store's next write anyway.
+
+## Strangers
+
+Half of the strangers' handshakes are kept for networks that ask for at most two a second, and each seat has an allowance at the address where its key was last proved.
+The old rule that restricts the network of a seat which keeps shaking hands is no longer needed for the sum. It stayed, because it is what keeps such a seat from taking the strangers' half.
+Mirrors need no allowance here, since they have a listener of their own.
+
+## Wrong guesses
+
+- A refused connection was priced at 20 µs. A profile under attack gave 48, so the price is now 60, and a member accepts 4,000 a second and not 10,000.
+- A quarter of a second of saved-up work looked enough. But work is timed by the clock on the wall. Two stalls of 150 ms that fell on one honest seat would have held its shares for 12 s
+  (calculated). So a seat still saves up a second.
+- The first besiegers throttled themselves. They connected again at once whenever a link was closed, and so got their own network restricted.
+- At 120 members, 39 besiegers on one host of eight cores filled it, and slowed the script that measured them. They now have hosts of their own.
+
+## What is not covered
+
+- Addresses are remembered only in memory. After a restart every member is a stranger, and a flood from over 125 networks competes with them.
+- History and blocks share the bulk lane. A seat that has asked for more history than it has earned delays its own dealings.
+- What a state machine does after it has taken a message, such as finding wrong shares, is charged to nobody. The protocol bounds it instead: a liar is not heard again.
+  So do the two small limits that remain outside the accounts, on a maker's rolls and on suspicions for the evidence.
+- The kernel's buffers are bounded only on Linux, and only in committees of over 32 members.
+
+[The results](../docs/results/siege.md) have the run at 120 members.
