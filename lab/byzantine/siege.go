@@ -123,6 +123,7 @@ type rawLane struct {
 	conn  *tls.Conn
 	key   ed25519.PrivateKey
 	alive context.Context
+	end   context.CancelFunc
 	asked chan wire.WantHistory
 	deaf  atomic.Bool // it reads only enough to stay connected
 }
@@ -134,7 +135,7 @@ func (b *besieger) onLane(own ed25519.PrivateKey, theirs ed25519.PublicKey, lane
 	if conn == nil {
 		return
 	}
-	l := &rawLane{conn: conn, key: own, alive: alive, asked: make(chan wire.WantHistory, 64)}
+	l := &rawLane{conn: conn, key: own, alive: alive, end: end, asked: make(chan wire.WantHistory, 64)}
 	go func() {
 		defer end()
 		l.listen(func() {
@@ -185,9 +186,16 @@ func frameOf(class mesh.Class, more bool, data []byte) []byte {
 	return append(binary.BigEndian.AppendUint32(nil, head), data...)
 }
 
+// write notices a failure, since a lane that is deaf would go on for minutes before it read of one.
+func (l *rawLane) write(frame []byte) {
+	if _, err := l.conn.Write(frame); err != nil {
+		l.end()
+	}
+}
+
 func (l *rawLane) send(messages ...wire.Message) {
 	for _, m := range messages {
-		l.conn.Write(frameOf(mesh.Unpaced, false, wire.Encode(m)))
+		l.write(frameOf(mesh.Unpaced, false, wire.Encode(m)))
 	}
 }
 
@@ -241,12 +249,12 @@ func (b *besieger) floodBulk(l *rawLane) {
 	if role == 2 || (role == 1 && newest()) {
 		l.deaf.Store(true)
 		b.bait(l)
-		l.conn.Write(frameOf(mesh.History, true, junk))
+		l.write(frameOf(mesh.History, true, junk))
 		b.note(HeldHalves)
 	}
 	for class := mesh.ThisHeight; role == 2 && class > mesh.Unpaced; class-- {
 		b.bait(l)
-		l.conn.Write(frameOf(class, true, junk))
+		l.write(frameOf(class, true, junk))
 	}
 	wrong := &wire.Openings{Points: slices.Repeat(curve.AppendG1(nil, pvss.H), 128)}
 	for l.alive.Err() == nil {

@@ -47,14 +47,15 @@ func (r *Run) planRenewals(i int) {
 	}
 }
 
-// placeSiege gives the besieged member the last host to itself. Of the others, the first half have the honest members
-// and the second the colluders, whose work would slow them. One colluder of each kind stays where its deeds can be seen.
+// placeSiege gives the besieged member the last host to itself. The first has the script with its load, the honest member
+// that it renews, and one colluder of each kind, whose deeds it looks at. The hosts between are half
+// for the honest and half for the colluders, since every round waits for the slowest honest member.
 func placeSiege(hosts []string, members int) (placed []string, err error) {
-	if len(hosts) < 3 {
-		return nil, errors.New("it needs three hosts or more: for the honest members, the colluders and the besieged member")
+	if len(hosts) < 4 {
+		return nil, errors.New("it needs four hosts or more: for the script, the honest members, the colluders and the besieged member")
 	}
 	last, f := len(hosts)-1, spec.Faults(members)
-	honest, colluders := hosts[:last/2], hosts[last/2:last]
+	honest, colluders := hosts[1:1+last/2], hosts[1+last/2:last]
 	for i := range members - 1 {
 		switch {
 		case i < 3 || i == f:
