@@ -74,10 +74,11 @@ type mirror struct {
 	checks     singleflight.Group // honest upstreams send the same bytes
 	openingsMu sync.Mutex         // held to append
 
-	newest    atomic.Uint64             // the highest round that an upstream has proved
-	confirmed atomic.Pointer[time.Time] // when an upstream last had nothing that we lack
-	wasLevel  atomic.Bool               // it has held the newest round at some time since it started
-	cutOffLog rate.Sometimes
+	dueAtStart uint64                    // the newest round that it can have served in an earlier run
+	newest     atomic.Uint64             // the highest round that an upstream has proved
+	confirmed  atomic.Pointer[time.Time] // when an upstream last had nothing that we lack
+	wasLevel   atomic.Bool               // it has held the newest round at some time since it started
+	cutOffLog  rate.Sometimes
 }
 
 // Run mirrors a chain until ctx ends, and then returns nil. It closes the listener.
@@ -108,6 +109,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	c.Log.Info("mirror started", "chain", c.Hash, "version", version.String())
 	m := &mirror{Config: c, metrics: metrics, cutOffLog: rate.Sometimes{Interval: remindEvery}}
+	m.dueAtStart = c.Chain.RoundAt(c.Now())
 	m.store, err = store.Open(filepath.Join(c.Dir, "store"), c.Chain, c.Log)
 	if err != nil {
 		return err

@@ -269,6 +269,23 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 	m.matches(20)
 }
 
+// It may have served round 3 a moment before it lost its folder, so round 2 is no longer the latest.
+func TestAMirrorThatStartsOneRoundBehindSaysSo(t *testing.T) {
+	node := apitest.Start(t)
+	node.Open(2)
+	dir := t.TempDir()
+	m := start(t, config(dir, node.Now, node.URL))
+	m.matches(2)
+	m.stop()
+
+	node.Open(3)
+	m = start(t, config(dir, node.Now, "http://127.0.0.1:1"))
+	m.matches(2)
+	if a := apitest.Get(m.url + "/v1/rounds/latest"); a.Status != 503 {
+		t.Errorf("latest is %d %s", a.Status, a.Body)
+	}
+}
+
 // It may have served round 5 before its folder was rolled back.
 func TestAMirrorThatStartsAFewRoundsBehindSaysSo(t *testing.T) {
 	node := apitest.Start(t)

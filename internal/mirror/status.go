@@ -29,7 +29,8 @@ const (
 // A liar can claim a halt, but not against a newer round that another has proved.
 func (m *mirror) caughtUp() bool {
 	head, now := m.store.Head().Round, m.Now()
-	if api.OnTime(m.Chain, head, now) {
+	// Being on time allows for a round or two, which a mirror that lost its disk a moment ago may have served.
+	if api.OnTime(m.Chain, head, now) && head >= m.dueAtStart {
 		if !m.wasLevel.Load() { // a write for every read would have the cores fight over it
 			m.wasLevel.Store(true)
 		}
