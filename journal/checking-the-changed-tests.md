@@ -196,3 +196,37 @@ A reader who had written neither the scenarios nor these changes read all three.
 ## A range that ends where the length of rounds changes
 `c87fff0` lets the outside checker accept a cached range that is short, if it ends where a handover changes the length of rounds. The specification says that such a range is final,
 and it can never grow. The exception is no wider than that, and a new doctored record shows that a range which ends at any other handover is still refused.
+
+## A check after registration, the accounts and the one fetcher
+A reader who had written none of the changes read the differences in the existing tests and in the laboratory since commit bcfa001.
+Most of what had become weaker was not an edited limit. The product had changed under a test, which then passed with its fault planted.
+
+### Tests that had become weaker
+| test | what was wrong, and what was done |
+| --- | --- |
+| `TestColludersSlowThePastByLessThanHalf` | It had been given a link of 100 Mbit/s, because it failed on the endless one. Honest peers fill such a link by themselves, so it passed even when slow peers were not charged for their time. **The endless link is back.** The fetcher then failed, with 3.0 s against 1.05 s, since its last pieces waited for silent peers. It was mended, and takes 1.3 s against 0.7 s |
+| `TestDamageDoesNotWaitForThePast` | Its text was the same, but the new fetcher leaves room for shares while it fetches openings. With damage not urgent at all, the whole package passed. Newer shares are now in the way too |
+| `TestTheNextEpochToBeOpenedIsFetchedFirst` | One request for the whole past satisfied it. The epoch must now be asked for apart from older ones |
+| `TestAServerThatDripsLosesItsPlace` | Servers are now asked in random order, so it found its fault in 4 runs of 8. It makes eight tries, and found it in 6 runs of 6 |
+| an answer that nobody asked for | The unasked copy had the same bytes as the true answer, so taking it did no harm. It is now nonsense |
+| `TestMisshapenRecordsAreRefused` | A short tip was refused for lacking its claims, whatever its length. The claims are now stored first |
+| the size of an answer | The tests of the old routes' limits had gone with those routes, and nothing tested the new limit. `TestAnAnswerStaysWithinItsLimit` does |
+| the browser's tests | Three demands had been lost, and are back: a false stamp does not tell an organiser that a draw is registered, a private list's proofs fit in a link, and another draw's receipt shows nothing green |
+
+Each of the first seven now fails with its fault planted. No fault was planted in the page.
+
+### Other changes
+| what changed | verdict |
+| --- | --- |
+| the fetcher's `TestSimulation`, over the same link | As strict. Its hundred seeds pass on the endless link too, where all three of its times are shorter |
+| the tests of the mesh and the inbox | As strict. The restated limits equal the old ones. They fail if work is not charged, if memory is undercharged or not given back, or if nothing is refunded |
+| the mirror's test of a withheld tip | As strict. It failed 5 runs of 5 when a seal was stored at once |
+| the live tests of TypeScript, on a quicker chain | As strict for kills and halts. Their blocks have one epoch, and the live test of handovers still has four |
+| `draws-silent`, for `stamps-silent` | **Looser in one way.** Plans are owed only from four periods after members fall silent, where stamps were owed at once. Until then a mirror may hand a claim only to silent upstreams, which costs a block |
+| the other scenarios of draws, for `double-stamps` | Stricter in crashes, lost disks and look-ups. But none had colluders who press second plans across a handover. The new `draws-handover` has |
+| the browser's test by keyboard | Looser. It allows 30 presses of Tab and not 20, fills its two dates directly, and no longer saves the key |
+| the tests of the old stamps, of paced dialling, of `/v1/holdings` and of version 1's blank record | What they tested has left the product |
+
+The first run of `draws-handover` broke the promise that rounds are on time: they fell 39 s behind, although no gap was over 2.5 s. Its logs were not kept.
+In the same minutes an unrelated member on that machine fell 37 s behind the wall clock, with no long gap on the monotonic one. So the machine's clock
+probably jumped, but that was not proved. The scenario was not changed, and the six runs that were made to find the cause all passed.

@@ -27,6 +27,16 @@ var drawScenarios = []Scenario{
 		Play: registerInPeace,
 	},
 	{
+		Name: "draws-handover", Mirrors: 3, Changing: true,
+		Summary: "f members press second plans for every ID, before a handover and after it",
+		Setup: func(r *Run) {
+			r.changes.spare = r.Newcomers(r.swapped())
+			r.Corrupt(r.Victims, "second-claims")
+			r.FeedMirrors(r.changes.spare[:1])
+		},
+		Play: func(r *Run) { registerThrough(r, handOver) },
+	},
+	{
 		Name: "draws-silent", Mirrors: 3,
 		Summary: "no block passes a plan over while f members stand still, and then while they are dead",
 		Setup:   lowest, // which leaves the first mirror one upstream
@@ -163,6 +173,18 @@ func haltAwhile(r *Run) {
 	r.Pause(stopped)
 	r.ExpectHalt(r.Span())
 	r.ExpectRecovery(r.Sealed(), func() { r.Resume(stopped) })
+}
+
+// handOver is no fault, so plans stay owed throughout. The newcomers must show those from before their time.
+func handOver(r *Run) {
+	confirmed, newcomers := r.history.Registered(), r.changes.spare
+	r.Begin(newcomers)
+	leavers := r.Pick(len(newcomers), r.Others().Without(newcomers))
+	r.ExpectInForce([]request{r.Move(spec.Motion{}, leavers, newcomers)}, 2)
+	r.ExpectLastCommittee()
+	for _, i := range newcomers {
+		r.expectShown(confirmed, r.Net.Members[i])
+	}
 }
 
 func wipeInWaves(r *Run) {
