@@ -63,6 +63,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Attacking the registry](attacking-the-registry.md) (version 3)
+- [Checking registered draws from the outside](checking-draws-from-outside.md) (version 3)
 - [How claims reach a block, and where they are kept](offering-claims.md) (version 3)
 - [What a reader's program gets](public-surface.md) (version 2)
 - [How the clients live with bad servers](client-hedging.md)
