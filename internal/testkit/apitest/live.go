@@ -43,6 +43,7 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 		Chain: chain, Store: history, Pool: pool.New(chain, history, nil), Listener: listener, CaughtUp: func() bool { return true },
 		OnReader: func() {}, Status: func() []byte { return nil }, Evidence: func(string) []byte { return nil },
 		TakesClaims: func() bool { return true },
+		Retired:     true, // it seals each block only when its rounds are due, and not a lookahead before
 	}
 	network.TakeFrom(c.Pool.Offer)
 	wg.Go(func() { check(api.Serve(ctx, c)) })
