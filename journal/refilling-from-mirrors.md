@@ -1,5 +1,7 @@
 # Refilling mirrors and members from servers that are not trusted
 
+Package `download` and its routes have since given way to [one fetcher](one-fetcher.md). The rules about the tip still hold.
+
 **Problem.** A mirror fetched history from round 1 onwards, so a new one served nothing current until it had checked the
 whole chain. One that found damage shut its port, dropped everything after the damage, and fetched all that again. And
 nothing could move history from a mirror back to the members, so losing their data folders lost the past.

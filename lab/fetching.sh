@@ -10,6 +10,7 @@
 # from SOURCES others (24 by default), which must be fewer than a quorum so that their stores do not change. The run ends when
 # nothing is missing, or after SECONDS (40 by default). Needs root, curl, ip and jq.
 # Checking rounds takes far more time than carrying them, so on a fast link set ONLY_SHARES=1: the mirror then lacks no round.
+# WARMUP leaves out so many seconds at the start, MTU sets the size of packets, and UPLINK_MBIT misinforms the member.
 # Exit status 1 means that it used under 70% of the link, or that over 1.2 times as much came as was stored.
 set -euo pipefail
 dir=$(realpath "$1") longlink=$2 who=$3 mbit=$4 trip=$5 seconds=${6:-40} sources=${SOURCES:-24}
@@ -105,6 +106,8 @@ sample() {
 }
 shares=0
 until ((shares > 0)); do read -r began lacked before shares < <(sample); done
+sleep "${WARMUP:-0}"
+read -r began lacked before shares < <(sample)
 at=$began missing=$lacked
 while ((missing > 0 && at - began < seconds * 1000)); do
 	sleep 0.25
