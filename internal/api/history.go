@@ -15,6 +15,9 @@ import (
 // newest round reaches the mirrors below this server.
 const fewOpenings = 64
 
+// smallRecord is the most bytes that count as one small read.
+const smallRecord = 32 << 10
+
 // HistoryPath returns the path, after /v1/, that asks for some records.
 func HistoryPath(want history.Want) string {
 	return fmt.Sprintf("history/%s/%d/%d", want.Part, min(want.First, maxNumber), min(want.End, maxNumber))
@@ -67,7 +70,11 @@ func (s *server) getHistory(req *request) error {
 		return httpd.NewDocument(slices.Concat(binary.BigEndian.AppendUint64(nil, a.First), a.Records), Binary), nil
 	}
 	shared := httpd.SharedBody{Kind: HistoryPath(want), Urgent: run.Empty() || run.First >= urgentFrom, Render: render}
-	return req.conn.SendShared(req.queue(), shared, req.caching(false))
+	queue := req.queue()
+	if run.Len() == 1 && want.Part.Size(s.Chain, run.First) <= smallRecord {
+		queue = req.queues[costRecord] // so that a repair does not wait behind its own server's download of the past
+	}
+	return req.conn.SendShared(queue, shared, req.caching(false))
 }
 
 // awaitHistory returns nil once the chain has come as far as the first record that is wanted.
