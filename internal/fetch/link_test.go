@@ -144,6 +144,24 @@ func TestManySlowPeersFillAFastLink(t *testing.T) {
 	}
 }
 
+// A busy server turns some requests away. Those holes must not stay until all the years before them are fetched.
+func TestWhatFailedOnceIsSoonAskedForAgain(t *testing.T) {
+	s := newSim(t, 1, 50_000_000)
+	s.link.rate = 100e6 / 8
+	var failed history.Want
+	s.machine = newMachine(Config{Chain: s.chain, Servers: []*upstream.Server{{}}, Cores: 1}, func(r *request) {
+		if failed.End > 0 {
+			s.send(r)
+			return
+		}
+		failed = r.want
+		s.after(s.trip, func() { s.receive(r, nil, &upstream.Refusal{Status: 503}, s.now) })
+	})
+	s.fill()
+	s.disk.missing[history.Shares] = spans{{End: 1_000_000}}
+	s.until("the hole", 5*time.Second, func() bool { return failed.End > 0 && !s.disk.lacks(failed) })
+}
+
 // The member believes in 100 Mbit/s, and has had that for a while.
 func TestALinkThatSuddenlySlowsDoesNotFillWithCopies(t *testing.T) {
 	for _, servers := range []int{0, 1, 3} {

@@ -224,7 +224,9 @@ func (m *machine) expire(now time.Time) {
 				m.markLate(r, now)
 			case r.state == late && age > 2*slack+4*patience:
 				r.state, s.brokeClaim = lost, s.brokeClaim || r.want.Part == history.Blocks
-				m.deny(s, r.want.Part, r.want.Span(), now)
+				if s.server == nil { // a server may be the only source, and is asked again at once
+					m.deny(s, r.want.Part, r.want.Span(), now)
+				}
 				if !r.urgent { // little changes, unless all answers have stopped
 					m.window.adjust(m.window.perHorizon(r.arrivedBefore[1], age), 0, age)
 				}

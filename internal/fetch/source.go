@@ -152,7 +152,9 @@ func (m *machine) deny(s *source, part history.Part, span store.Span, now time.T
 func (m *machine) fail(r *request, err error, now time.Time) {
 	s := r.to
 	r.end()
-	m.deny(s, r.want.Part, r.want.Span(), now)
+	if history.IsLie(err) { // otherwise it may only have been busy, and the next sweep can be hours away
+		m.deny(s, r.want.Part, r.want.Span(), now)
+	}
 	s.err = err
 	s.brokeClaim = s.brokeClaim || r.want.Part == history.Blocks || history.IsLie(err)
 	s.window.resize(s.window.size / 2)
