@@ -105,7 +105,7 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	watcher.sees(watcher, "had sent a share", func(m status.Member) bool { return m.LastShare > 0 })
 	all[3].stop()
 	for _, name := range []string{
-		"round", "sealed_round", "sealed_ahead_seconds", "sealed_ahead_least_seconds", "certified_height", "peers_connected", "voting",
+		"round", "sealed_round", "sealed_ahead_least_seconds", "certified_height", "peers_connected", "voting",
 		"votes_signed_total", "failed_turns_total", "peer_sent_bytes_total", "peer_received_bytes_total", "faults_tolerated",
 		"http_answers_total", "disk_size_bytes",
 	} {
@@ -114,8 +114,10 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	if !strings.Contains(string(chaintest.Must(os.ReadFile(filepath.Join(watcher.data, "FORMAT")))), "format") {
 		t.Error("the data folder is not marked with its format")
 	}
-	if metric(watcher.metrics, "store_missing_records") < 0 {
-		t.Error("the store has no metrics")
+	for _, name := range []string{"store_missing_records", "sealed_ahead_seconds"} { // which need not be positive
+		if metric(watcher.metrics, name) == -1 {
+			t.Errorf("there is no metric %s", name)
+		}
 	}
 
 	all[2].stop() // so that the height stands still

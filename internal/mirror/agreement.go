@@ -51,7 +51,7 @@ func (m *mirror) watchAgreement(ctx context.Context) error {
 			alarmingTicks++
 		}
 		if alarmingTicks < status.ListenTicks {
-			a = status.Agreement{State: status.Running, Height: a.Height, LeftMS: a.LeftMS}
+			a.State, a.Since, a.Why = status.Running, time.Time{}, ""
 		}
 		m.agreement.newest.Store(&a)
 		alarms.Log(m.Log, a)

@@ -17,6 +17,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/mirror"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -92,8 +93,9 @@ func TestAMirrorRefusesWhatItCannotServe(t *testing.T) {
 	if _, err := os.Stat(filepath.Join(filled, "FORMAT")); err != nil {
 		t.Errorf("the folder is not marked with its format: %v", err)
 	}
-	retired := start(t, config(filled, node.Now))
+	retired := start(t, config(filled, func() time.Time { return net.Due(1000) }))
 	retired.awaitSeries("round", 3)
+	retired.awaitStatus("/v1/draws/"+apitest.Claim("never sent").ID(net.Hash()).String(), http.StatusOK)
 	retired.stop()
 	chaintest.Must(0, os.Remove(filepath.Join(filled, "genesis.json")))
 
@@ -196,4 +198,21 @@ func TestAMirrorThatIsCutOffRaisesNoAlarmAboutAgreement(t *testing.T) {
 			break
 		}
 	}
+}
+
+// The mirror has all the rounds already, so no upstream gives it one.
+func TestAClaimIsHandedOnDuringAHalt(t *testing.T) {
+	t.Parallel()
+	node, dir := apitest.Start(t), t.TempDir()
+	node.Open(5)
+	node.SetClock(net.Due(5).Add(net.Period() / 2))
+	filling := start(t, config(dir, node.Now, node.URL))
+	filling.matches(5)
+	filling.stop()
+	m, claim := start(t, config(dir, node.Now, node.URL)), apitest.Claim("new")
+	m.matches(5)
+	m.post(*claim)
+	apitest.Eventually(t, "the upstream has the claim", func() bool {
+		return slices.Contains(node.Pool.Offer(9, registry.MaxOffer), *claim)
+	})
 }
