@@ -18,12 +18,21 @@ replaces a dropped function with one that does nothing, and not with nil.
 - **Only the tests that reach a piece.** A first pass notes which those are, and they run with the quickest first.
 - **Only the package's own tests.** The simulation and the scenarios would catch some more, but a test beside the code says what broke.
 - **A test must fail, pass with nothing dropped, and fail again.** We first asked only for two failures. On a crowded machine one test that failed by chance then "noticed" pieces that it had nothing to do with.
+  Even so, it did that for two pieces in the last run, which we count as survivors.
 
 It leaves out lines of the log, help texts, and the passing on of errors. It does not change a value into a wrong one, only into none.
 
 ## What it found
 
-A first run found 124 survivors among 528 pieces.
+| tests | pieces | survivors |
+| --- | --- | --- |
+| as they were, in the part of `internal/member` that a first run reached before we stopped it | 156 | 55 |
+| with a dozen tests added for those | 528 | 124 |
+| with tests added for the mirror and the flags too, and help texts left out | 517 | 64 |
+| after two more tests, and one statement made simpler | 514 | 59 |
+
+The second and third rows are whole runs, each of about 11 minutes on six machines of 8 cores. For the last row only the pieces concerned were tried again.
+Six of the 59 are true gaps, in rare cases that cannot change a value. The rest are mostly seeds, logging, tidying up, and work that is only spared.
 
 Some survivors were serious:
 
