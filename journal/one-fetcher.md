@@ -61,6 +61,10 @@ could then no longer fail. It is back as it was, and the fetcher changed:
 That is the test's seed. Of six others, three took longer than twice, and the worst 3.45 s. A colluder that answers once and then falls silent
 still costs about four seconds at the end. Such costs are fixed, and do not grow with the past.
 
+**A mistake that measuring found.** A source is asked from the newest record down, and at first any failure moved that sweep on. A busy server turns some requests
+away, so those holes stayed until the whole past was fetched. One round came after 25 s, and on an old chain it would have taken hours. Now only a denial or a lie moves the sweep on.
+A repair also waited up to 1.8 s at the server behind its own mirror's bulk reads, so one small record now has another queue. Twenty repairs in the midst of fetching then took 30 to 74 ms.
+
 ## Urgent questions
 These ignore the window. They go to more sources after 400 ms and the time that the answers need on our link, which a member takes from
 `uplink-mbit` until slow answers say otherwise. So a member that returns over 1 Mbit/s asks for each record once. A request to a source that has
