@@ -13,6 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/lab/byzantine"
 	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/history"
 	"tallyglass.example/tallyglass/lab/organisers"
 )
 
@@ -41,13 +42,9 @@ var drawScenarios = []Scenario{
 		Summary: "no block passes a plan over while f members stand still, and then while they are dead",
 		Setup:   lowest, // which leaves the first mirror one upstream
 		Play: func(r *Run) {
-			r.Pause(r.Victims)
-			r.Wait(4 * r.Period()) // in which a mirror sees who has fallen silent
-			r.expectPlansFor(1, 0)
+			fallSilent(r, r.Pause)
 			r.Resume(r.Victims)
-			r.Kill(r.Victims)
-			r.Wait(4 * r.Period())
-			r.expectPlansFor(1, 0)
+			fallSilent(r, r.Kill)
 		},
 	},
 	{
@@ -93,6 +90,18 @@ func registerInPeace(r *Run) {
 	r.ExpectLastCommittee()
 	r.expectAllConfirmed()
 	r.expectOneResult(contested)
+}
+
+// fallSilent lets one block skip a plan that is sent as the victims fall silent, since both members that
+// hold it may be among them. After four periods a mirror has seen who is left, and no block may.
+func fallSilent(r *Run, fault func(Members)) {
+	atOnce := history.Claim{Duty: history.Registers, From: time.Now(), Skips: 1}
+	r.plans.Rivals(r.reading, 2)
+	fault(r.Victims)
+	r.Wait(4 * r.Period())
+	r.expectPlansFor(2, 0)
+	atOnce.To = time.Now()
+	r.history.AddClaim(atOnce)
 }
 
 // riggedForCensors has a colluder make one block with no honest plan in it. The next is made by one that forges, with
