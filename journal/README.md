@@ -64,6 +64,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Attacking the registry](attacking-the-registry.md) (version 3)
 - [Checking registered draws from the outside](checking-draws-from-outside.md) (version 3)
+- [Testing registration](testing-registration.md) (version 3)
 - [How claims reach a block, and where they are kept](offering-claims.md) (version 3)
 - [What a reader's program gets](public-surface.md) (version 2)
 - [How the clients live with bad servers](client-hedging.md)
