@@ -11,10 +11,10 @@ An attack from outside found three holes, on one member of 120 with two cores (a
 | attack | what it went between | before | now |
 | --- | --- | --- | --- |
 | Calls with a huge RSA certificate | The port counted handshakes, and not their cost. | rounds 7 to 13 s apart | refused before the signature is checked |
-| Unfinished messages on the links that renewals add | Bytes were shared by a seat's links, but buffers were not. | over 1 GiB in 90 s | @HALF@ |
+| Unfinished messages on the links that renewals add | Bytes were shared by a seat's links, but buffers were not. | over 1 GiB in 90 s | 98 MiB at the peak, in 240 s |
 | False claims of a height | Asking a peer for a block gave it a block's bytes. | 240 KB/s for each colluder | 59 KB/s, against 52 with no claims |
 
-The second and third figures are from the attack's own programs. The third counts what the member read from its disk too.
+The second and third figures are from the attack's own programs, whose colluders do not connect again when a link is closed. The third counts what the member read from its disk too.
 
 Writing the sum down found more, all by reading:
 
@@ -67,12 +67,21 @@ Mirrors need no allowance here, since they have a listener of their own.
 - The first besiegers throttled themselves. They connected again at once whenever a link was closed, and so got their own network restricted.
 - At 120 members, 39 besiegers on one host of eight cores filled it, and slowed the script that measured them. They now have hosts of their own.
 
+## The first long run failed
+
+At 120 members, one gap in 925 rounds was 3.101 s, against a limit of 3 s. It came at a handover of 39 renewals. The besieged member answered its readers within 60 ms all through it, and opened the first
+late round before anybody else. But with 39 liars every round waits for each honest member, and one of the others sent its share 1.8 s late. It was one of 40 on a host of eight cores, which also ran the script, its load and three besiegers.
+Two of those were spinning, because they went on writing to links that had been closed. Hosts with only such besiegers were 95% busy, and under 40% once that was mended.
+
+So we mended the besiegers, and moved the honest members off the script's host. The limits, the seed and the length stayed as they were.
+One thing in the product probably made it worse, and we left it. When a round is 400 ms late, each member checks the shares of all known liars, in case one is right. That takes about 120 ms of a core (calculated),
+during which it releases nothing. With two cores that is harmless. On a crowded host, all pay it at the moment when they can least afford to.
+
 ## What is not covered
 
-- Addresses are remembered only in memory. After a restart every member is a stranger, and a flood from over 125 networks competes with them.
-- History and blocks share the bulk lane. A seat that has asked for more history than it has earned delays its own dealings.
+- Addresses are remembered only in memory. After a restart every member is a stranger, and a flood competes with them.
 - What a state machine does after it has taken a message, such as finding wrong shares, is charged to nobody. The protocol bounds it instead: a liar is not heard again.
   So do the two small limits that remain outside the accounts, on a maker's rolls and on suspicions for the evidence.
 - The kernel's buffers are bounded only on Linux, and only in committees of over 32 members.
 
-[The results](../docs/results/siege.md) have the run at 120 members.
+[The results](../docs/results/siege.md) have the run at 120 members. [A later attack](attacking-the-accounts.md) on the accounts found more, and mended it.
