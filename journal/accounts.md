@@ -73,7 +73,7 @@ At 120 members, one gap in 925 rounds was 3.101 s, against a limit of 3 s. It ca
 late round before anybody else. But with 39 liars every round waits for each honest member, and one of the others sent its share 1.8 s late. It was one of 40 on a host of eight cores, which also ran the script, its load and three besiegers.
 Two of those were spinning, because they went on writing to links that had been closed. Hosts with only such besiegers were 95% busy, and under 40% once that was mended.
 
-So we mended the besiegers, and moved the honest members off the script's host. The limits, the seed and the length stayed as they were.
+So we mended the besiegers, and moved the honest members off the script's host. The limits, the seed and the length stayed as they were, and the longest gap was then 2.2 s.
 One thing in the product probably made it worse, and we left it. When a round is 400 ms late, each member checks the shares of all known liars, in case one is right. That takes about 120 ms of a core (calculated),
 during which it releases nothing. With two cores that is harmless. On a crowded host, all pay it at the moment when they can least afford to.
 
