@@ -2,7 +2,7 @@
 
 [The stamps of version 2](stamps.md) let a rigged lotto verify, lost confirmed plans in a power cut, and could halt the beacon, because
 they were a second agreement protocol with a private memory. A plan is now put in a block, so the chain is the only memory, and
-[a stamp](../docs/REGISTRY.md) is a path through block headers. The cost is time: a stamp takes up to two minutes where it took half a second, and the
+[a stamp](../docs/REGISTRY.md) is a path through block headers. The cost is time: a stamp takes about two minutes where it took half a second, and the
 draw comes about ten minutes after its list.
 
 ## How we knew
@@ -24,11 +24,11 @@ at the largest size that the quotas allowed, or what a ticket's holder could act
 
 ## The two designs
 
-The first column was measured on version 2, and [its results are kept](../experiments/stamps/results.md).
+The first column was measured on version 2, and [its results are kept](../experiments/stamps/results.md). [The present results](../docs/results/draws.md) have the runs at 120 members.
 
 | | members sign each plan | plans go in blocks |
 | --- | --- | --- |
-| time to a stamp | 0.3 to 0.5 s when idle; 2.9 s or never at a handover | the next two blocks, so one to two minutes |
+| time to a stamp | 0.3 to 0.5 s when idle; 2.9 s or never at a handover | the next two blocks: 109 s at the median and 153 s at most (measured) |
 | least notice of a draw | 9 s | about ten minutes |
 | plans a second | up to 50, which raised lag p99 3 to 9 times | 2.1, which is every block full |
 | a member's memory of draws | private notes, to be copied after each start and handover | none |
@@ -67,6 +67,15 @@ makes room, gives the same protection with no clock and no setting.
 
 **A mirror always hands a claim to its first upstream.** With two upstreams chosen at random, a listed organiser's claim would mostly reach
 members who had not listed it, and a flood would crowd it out there.
+
+## Wrong guesses
+
+- **We expected the product to lose 2,000 lines, and it lost about 930.** The old stamps took 2,816 out of the servers. The formats then cost 640, the pool and its routes 550, and the
+  blocks and the audit 300. The commands and package `draw` grew by 360, because they now do more: IDs, bets, and results from the chain alone.
+- **We expected a stamp within 140 s.** That left out the 20 s in which the sealing block is made, and the time until the client asks again.
+- **We took a block that a pool had missed to be harmless,** since a claim would at worst be registered twice. That is true of a member. But a mirror went on
+  handing on claims that members refused, until they filled its place. [The review](attacking-the-registry.md) found that, and three more flaws.
+- **We chose a mirror's second upstream from all of them.** With a third of the members dead, that often lost a block, so it now chooses among those that give it rounds.
 
 ## Tried on paper, and left out
 
