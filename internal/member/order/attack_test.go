@@ -159,6 +159,7 @@ func TestAPeerGetsOneRepairASecond(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
 		c.start(0, 1, 2, 3)
 		c.decide(1, 2*time.Second)
+		time.Sleep(time.Second) // about now the member may show its decision once, unasked, which is no answer
 		answers := 0
 		c.dropWhen(func(from, to int, _ wire.Message) bool {
 			if from == 1 && to == 0 {
