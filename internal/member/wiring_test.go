@@ -139,11 +139,22 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	watcher.sees(loser, "was past its resumption", func(m status.Member) bool { return m.Says != nil && m.Says.Votes && !m.Says.Resumed })
 }
 
+// A member turns quiet only while rounds are on time. So a minute of them is sealed beforehand,
+// since on a busy machine agreement, which runs at a low priority, could fall behind.
 func TestAReaderMakesAQuietMemberActive(t *testing.T) {
 	t.Parallel()
-	net := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 500, EpochsPerBlock: 4, LookaheadMS: 4000})
+	net := chaintest.New(1, 4, spec.Params{StartMS: 1_800_000_000_000, PeriodMS: 500, EpochsPerBlock: 24, LookaheadMS: 13000})
+	const sealed = 5
+	net.Block(sealed + 1)
+	began := time.Now() // the members' clocks reach the genesis only now that the blocks are made
 	var metrics []string
 	ctx, public := start(t, net, func(_ int, out wire.Network) wire.Network { return out }, func(cfg *member.Config) {
+		history := chaintest.Must(store.Open(filepath.Join(cfg.Dir, "store"), net.Chain, apitest.Quiet))
+		for height := range uint64(sealed) {
+			apitest.PutSeal(net, history, height+1)
+		}
+		chaintest.Must(0, history.Close())
+		cfg.Now = func() time.Time { return net.Due(0).Add(time.Since(began)) }
 		cfg.Metrics = lastingAddress()
 		metrics = append(metrics, cfg.Metrics)
 	})

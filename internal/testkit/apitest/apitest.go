@@ -123,7 +123,7 @@ func (s *Server) check(err error) {
 // Seal stores the seals through a height and the tip after them, with their shares.
 func (s *Server) Seal(through uint64) {
 	for height := s.Store.Head().Sealed + 1; height <= through; height++ {
-		putSeal(Network(), s.Store, height)
+		PutSeal(Network(), s.Store, height)
 	}
 }
 

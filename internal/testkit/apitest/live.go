@@ -25,7 +25,7 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	publish := func(until uint64) {
 		for round := history.Head().Round + 1; round <= min(until, last); round++ {
 			if height := network.HeightOf(network.EpochOf(round)); height > history.Head().Sealed {
-				putSeal(network, history, height)
+				PutSeal(network, history, height)
 			}
 			opening := network.Open(round).Proof.Opening
 			select {
@@ -55,7 +55,8 @@ func Live(network *chaintest.Network, last uint64) (url string, stop func()) {
 	}
 }
 
-func putSeal(network *chaintest.Network, history *store.Store, height uint64) {
+// PutSeal stores the seal of a height and the tip after it, with their shares and claims.
+func PutSeal(network *chaintest.Network, history *store.Store, height uint64) {
 	var shares []*spec.EncryptedShares
 	for epoch := network.FirstEpoch(height); epoch < network.FirstEpoch(height+2); epoch++ {
 		shares = append(shares, network.Shares(epoch))
