@@ -139,29 +139,30 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 }
 
 // sealedBeforehand makes a chain, and an adjustment that gives each member a minute of sealed rounds.
-// A member turns quiet only while rounds are on time, and on a busy machine agreement, which runs
-// at a low priority, could fall behind.
-func sealedBeforehand(members int) (*chaintest.Network, func(*member.Config)) {
+// A member turns quiet only while rounds are on time, and on a busy machine agreement could fall behind.
+func sealedBeforehand(t *testing.T, members int) (*chaintest.Network, func(*member.Config)) {
 	net := chaintest.New(1, members, spec.Params{StartMS: 1_800_000_000_000, PeriodMS: 500, EpochsPerBlock: 24, LookaheadMS: 13000})
 	blocks := uint64(1)
 	for net.Chain.RoundsThrough(blocks) < 120 {
 		blocks++
 	}
 	net.Block(blocks + 1)
-	began := time.Now() // the members' clocks reach the genesis only now that the blocks are made
+	dir := filepath.Join(t.TempDir(), "store")
+	history := chaintest.Must(store.Open(dir, net.Chain, apitest.Quiet))
+	for height := range blocks {
+		apitest.PutSeal(net, history, height+1)
+	}
+	chaintest.Must(0, history.Close())
+	began := time.Now() // the members' clocks reach the genesis only now that the blocks are stored
 	return net, func(cfg *member.Config) {
-		history := chaintest.Must(store.Open(filepath.Join(cfg.Dir, "store"), net.Chain, apitest.Quiet))
-		for height := range blocks {
-			apitest.PutSeal(net, history, height+1)
-		}
-		chaintest.Must(0, history.Close())
+		chaintest.Must(0, os.CopyFS(filepath.Join(cfg.Dir, "store"), os.DirFS(dir)))
 		cfg.Now = func() time.Time { return net.Due(0).Add(time.Since(began)) }
 	}
 }
 
 func TestAReaderMakesAQuietMemberActive(t *testing.T) {
 	t.Parallel()
-	net, sealed := sealedBeforehand(4)
+	net, sealed := sealedBeforehand(t, 4)
 	var metrics []string
 	ctx, public := start(t, net, func(_ int, out wire.Network) wire.Network { return out }, sealed, func(cfg *member.Config) {
 		cfg.Metrics = lastingAddress()
@@ -195,7 +196,7 @@ func TestSharesAreSentAgainOnANewLink(t *testing.T) {
 // A quiet member gets no shares, and knows that the others are well only from the openers' announcements.
 func TestAQuietMemberCountsTheSharesThatItHearsOf(t *testing.T) {
 	t.Parallel()
-	net, sealed := sealedBeforehand(7)
+	net, sealed := sealedBeforehand(t, 7)
 	var received atomic.Uint64 // the newest round of which member 1 has sent member 0 a share
 	ctx, public := start(t, net, func(_ int, out wire.Network) wire.Network { return out }, sealed, func(cfg *member.Config) {
 		if cfg.Keys != net.Keys[0] {
