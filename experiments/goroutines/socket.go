@@ -21,8 +21,8 @@ func NewPoller(sync.Locker) (*Poller, error) { return new(Poller), nil }
 // Close does nothing.
 func (*Poller) Close() {}
 
-// BoundUnsent does nothing.
-func BoundUnsent(net.Listener) {}
+// BoundBuffers does nothing.
+func BoundBuffers(net.Listener) {}
 
 // Watch lets a broadcast write to a connection without giving it a goroutine.
 func (*Poller) Watch(c *Conn) {

@@ -1,48 +1,73 @@
 package httpd
 
 import (
+	"cmp"
 	"crypto/hkdf"
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"os"
 	"sync"
 	"time"
 )
 
-// LoadTLS reads a certificate chain and its key from PEM files. It reads them
-// again once a minute, so that a renewal needs no restart.
+// LoadTLS reads a certificate chain and its key from PEM files. It reads them again
+// for each handshake, which costs little beside it, so a renewal takes effect at once.
 func LoadTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
-	current, err := readTLS(certFile, keyFile)
-	if err != nil {
+	f := &certificateFiles{certFile: certFile, keyFile: keyFile, log: log}
+	if err := f.refresh(); err != nil {
 		return nil, err
 	}
-	var mu sync.Mutex
-	read := time.Now()
-	return &tls.Config{
-		MinVersion: tls.VersionTLS12,
-		GetConfigForClient: func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			mu.Lock()
-			defer mu.Unlock()
-			if time.Since(read) > time.Minute {
-				read = time.Now()
-				if renewed, err := readTLS(certFile, keyFile); err == nil {
-					current = renewed
-				} else {
-					log.Warn("cannot read the certificate again; keeping the old one", "error", err)
-				}
-			}
-			return current, nil
-		},
-	}, nil
+	return &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: f.config}, nil
 }
 
-func readTLS(certFile, keyFile string) (*tls.Config, error) {
-	certificate, err := tls.LoadX509KeyPair(certFile, keyFile)
-	if err != nil {
-		return nil, err
+type certificateFiles struct {
+	certFile, keyFile string
+	log               *slog.Logger
+
+	mu      sync.Mutex
+	seen    certificateState // at the last refresh, whether or not that worked
+	current *tls.Config
+}
+
+// A certificateState is all that a configuration is made from. The day chooses the ticket keys.
+type certificateState struct{ cert, key, day string }
+
+func (f *certificateFiles) config(*tls.ClientHelloInfo) (*tls.Config, error) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.refresh(); err != nil { // as when only one of the two files has been replaced so far
+		f.log.Warn("cannot read the certificate again; keeping the old one", "error", err)
 	}
+	return f.current, nil
+}
+
+// refresh does nothing if nothing has changed, so it reports each trouble once a day.
+func (f *certificateFiles) refresh() error {
+	cert, errCert := os.ReadFile(f.certFile)
+	key, errKey := os.ReadFile(f.keyFile)
+	state := certificateState{string(cert), string(key), time.Now().UTC().Format(time.DateOnly)}
+	if state == f.seen {
+		return nil
+	}
+	f.seen = state
+	certificate, err := tls.X509KeyPair(cert, key)
+	if err != nil {
+		return cmp.Or(errCert, errKey, err)
+	}
+	if leaf := certificate.Leaf; leaf != nil && time.Until(leaf.NotAfter) < leaf.NotAfter.Sub(leaf.NotBefore)/6 {
+		f.log.Warn("the TLS certificate is near its end, or past it; renew it", "file", f.certFile, "expires", leaf.NotAfter)
+	}
+	config, err := newTLSConfig(certificate)
+	if err == nil {
+		f.current = config
+	}
+	return err
+}
+
+func newTLSConfig(certificate tls.Certificate) (*tls.Config, error) {
 	tickets, err := ticketKeys(certificate, time.Now())
 	if err != nil {
 		return nil, err

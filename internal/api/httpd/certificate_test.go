@@ -12,6 +12,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,7 +24,7 @@ import (
 // issue writes a new key, and a certificate for it with a serial number.
 func issue(certFile, keyFile string, serial int64) {
 	public, private, _ := ed25519.GenerateKey(nil)
-	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotAfter: time.Now().AddDate(1, 0, 0)}
+	template := &x509.Certificate{SerialNumber: big.NewInt(serial), NotBefore: time.Now(), NotAfter: time.Now().AddDate(1, 0, 0)}
 	certificate := chaintest.Must(x509.CreateCertificate(rand.Reader, template, template, public, private))
 	for file, block := range map[string]*pem.Block{
 		certFile: {Type: "CERTIFICATE", Bytes: certificate},
@@ -33,14 +34,14 @@ func issue(certFile, keyFile string, serial int64) {
 	}
 }
 
-func TestARenewedCertificateIsServedWithinAMinute(t *testing.T) {
+func TestARenewedCertificateIsServedAtOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		dir := t.TempDir()
 		certFile, keyFile := filepath.Join(dir, "cert.pem"), filepath.Join(dir, "key.pem")
 		issue(certFile, keyFile, 1)
-		config := chaintest.Must(httpd.LoadTLS(certFile, keyFile, slog.New(slog.DiscardHandler)))
-		wantAfterAMinute := func(what string, serial int64) {
-			time.Sleep(time.Minute + time.Second)
+		var log strings.Builder
+		config := chaintest.Must(httpd.LoadTLS(certFile, keyFile, slog.New(slog.NewTextHandler(&log, nil))))
+		wantServed := func(what string, serial int64) {
 			near, left := net.Pipe()
 			right, far := net.Pipe()
 			defer left.Close()
@@ -54,13 +55,21 @@ func TestARenewedCertificateIsServedWithinAMinute(t *testing.T) {
 				t.Errorf("%s: certificate %d is served, want %d", what, got, serial)
 			}
 		}
-		wantAfterAMinute("at first", 1)
+		wantServed("at first", 1)
 		issue(certFile, keyFile, 2)
-		wantAfterAMinute("once renewed", 2)
+		wantServed("once renewed", 2)
 		issue(certFile, filepath.Join(dir, "not-moved-yet.pem"), 3)
-		wantAfterAMinute("halfway through a renewal", 2)
+		wantServed("halfway through a renewal", 2)
 		issue(certFile, keyFile, 4)
-		wantAfterAMinute("renewed again", 4)
+		wantServed("renewed again", 4)
+		time.Sleep(400 * 24 * time.Hour)
+		wantServed("expired", 4)
+		wantServed("still expired", 4)
+		issue(certFile, keyFile, 5)
+		wantServed("renewed late", 5)
+		if strings.Count(log.String(), "renew it") != 1 || strings.Count(log.String(), "keeping the old") != 1 {
+			t.Errorf("want one warning of each kind:\n%s", &log)
+		}
 	})
 }
 

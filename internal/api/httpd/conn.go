@@ -55,7 +55,7 @@ type Conn struct {
 	broken  bool // a write has failed
 
 	readBy, writeBy time.Time    // the connection's deadlines
-	idleSince       atomic.Int64 // counted from started; 0 unless it is between requests
+	idleSince       atomic.Int64 // counted from started; 0 during a request
 	waiter          waiter
 }
 
@@ -203,23 +203,21 @@ func (c *Conn) finish(why *Problem) {
 
 var started = time.Now()
 
-// idleFor reports whether a time has passed since the last answer, with no request.
+// idleFor reports whether a time has passed with no request.
 // It may be called from any goroutine.
 func (c *Conn) idleFor(d time.Duration) bool {
 	since := time.Duration(c.idleSince.Load())
 	return since != 0 && time.Since(started)-since >= d
 }
 
-// reject tells a connection that there is no room for it, and closes it.
+// reject tells a connection without TLS that there is no room for it, and closes it.
 func (c *Conn) reject(why *Problem) {
 	defer c.socket.Close()
 	c.closing = true
 	// A client takes an answer that comes before its request for a fault.
 	_ = c.stream.SetDeadline(time.Now().Add(time.Second))
-	if c.handshake() {
-		_, _ = c.stream.Read(make([]byte, maxRequest))
-		c.refuse(why)
-	}
+	_, _ = c.stream.Read(make([]byte, maxRequest))
+	c.refuse(why)
 }
 
 // keepDeadline keeps a deadline between a timeout and an eighth more away.

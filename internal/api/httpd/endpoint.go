@@ -43,8 +43,8 @@ type Limits struct {
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
 	WriteTimeout time.Duration // for an answer to be taken, or each piece of a large one
 	IdleTimeout  time.Duration // for the next request to begin
-	// IdleWhenFull is how long a connection must have been idle before a newcomer from the
-	// same address may replace it, rather than be refused; 0 for never.
+	// IdleWhenFull is how long a connection must have been idle before a newcomer
+	// may replace it, rather than be refused; 0 for never.
 	IdleWhenFull time.Duration
 }
 
@@ -65,7 +65,7 @@ type Endpoint struct {
 	serving    sync.WaitGroup // counts those that were admitted, until they are released
 	rate       *rate.Limiter  // nil for no limit
 	bodies     *bodyCache
-	handshakes handshakeQueue
+	handshakes *handshakeQueue
 }
 
 // NewEndpoint calls newHandler once for each connection, so that a request needs no allocation.
@@ -84,7 +84,8 @@ func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Ha
 }
 
 // maxRefusing is how many connections may be being told that there is no room.
-// Any more are closed without a word.
+// Any more are closed without a word. So are all that speak TLS, where a word would cost
+// a handshake, and a crowd that is refused would keep the server from those that it has.
 const maxRefusing = 256
 
 // Serve takes connections until ctx ends, and returns once all have ended. It
@@ -99,8 +100,11 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 	defer e.closeAll()
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
-	socket.BoundUnsent(l)
+	socket.BoundBuffers(l)
 	accepts, refusing := rate.NewLimiter(rate.Inf, 0), make(chan struct{}, maxRefusing)
+	if secure != nil {
+		secure, refusing = queued(secure), nil
+	}
 	if e.limits.Rate > 0 {
 		accepts = rate.NewLimiter(rate.Limit(e.limits.Rate)/4, e.limits.Connections)
 	}
@@ -127,6 +131,7 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 				<-refusing
 			}()
 		default:
+			e.metrics.turnedAway.Inc()
 			c.socket.Close()
 		}
 	}
@@ -152,6 +157,7 @@ func (e *Endpoint) admit(c *Conn) *Problem {
 // start leaves a new connection to wait for its first bytes.
 func (c *Conn) start() {
 	limits := &c.endpoint.limits
+	c.idleSince.Store(int64(time.Since(started)))
 	keepDeadline(&c.readBy, limits.ReadTimeout, c.stream.SetReadDeadline)
 	keepDeadline(&c.writeBy, limits.WriteTimeout, c.stream.SetWriteDeadline) // a TLS handshake writes too
 	if !c.socket.Park() {

@@ -11,7 +11,7 @@ import (
 // A fairSet shares a bounded number of places among networks. While there is
 // room, anybody may take as many as they like, so a proxy that speaks for
 // thousands needs no exception. Once it is full, a newcomer takes a place from
-// the network that holds the most, or failing that an idle one of its own address.
+// the network that holds the most, or failing that an idle one.
 //
 // Networks are compared from the widest down. Otherwise the holder of an IPv6
 // /48 could pass for 65,536 clients.
@@ -124,18 +124,41 @@ func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 		}
 		within = s.networks[prefix]
 	}
-	// Only its own, or a hog could take the idle places of those who hold fewer.
-	if own := s.networks[newcomer[len(newcomer)-1]]; own != nil {
-		return s.idlePlace(own)
-	}
-	return p, false
+	return s.anyIdlePlace(newcomer)
 }
 
-// idleSearch is how many places a newcomer may have looked at.
+// anyIdlePlace looks at the newcomer's own address, and then at a sample of the others.
+//
+// It spares networks that hold far fewer than the newcomer's. Otherwise one hog could
+// close everybody's spare connection again and again, and each would cost a handshake.
+func (s *fairSet[T]) anyIdlePlace(newcomer []netip.Prefix) (p place, ok bool) {
+	if own := s.networks[newcomer[len(newcomer)-1]]; own != nil {
+		if p, ok := s.idlePlace(own); ok {
+			return p, true
+		}
+	}
+	fewest, looked := s.heldBy(newcomer[0])-s.limit/64, 0
+	for _, n := range s.networks { // from a random one
+		widest := n
+		for widest.parent != &s.root {
+			widest = widest.parent
+		}
+		if widest.held >= fewest {
+			p, ok = s.idlePlace(n)
+		}
+		looked += max(1, n.places.Len())
+		if ok || looked >= idleSearch {
+			break
+		}
+	}
+	return p, ok
+}
+
+// idleSearch bounds each search for an idle place.
 const idleSearch = 128
 
 func (s *fairSet[T]) idlePlace(n *network) (p place, ok bool) {
-	for range min(idleSearch, n.held) {
+	for range min(idleSearch, n.places.Len()) {
 		e := cmp.Or(n.next, n.places.Front())
 		n.next = e.Next()
 		if s.idle(e.Value.(T)) {

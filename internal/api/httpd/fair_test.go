@@ -105,3 +105,16 @@ func TestIdlePlacesGoFirstAndNeverToAHog(t *testing.T) {
 		t.Errorf("the hog got %d more places, want its own 5: %v", got, holdings(s))
 	}
 }
+
+// After a few late rounds, a mirror may be full of connections that clients opened in vain.
+func TestANewcomerTakesAnybodysIdlePlace(t *testing.T) {
+	for _, others := range []string{"10.0.%d.1*", "192.0.2.%d*"} {
+		s := newFairSet[string](200, 0)
+		s.idle = func(who string) bool { return who == "idle" }
+		take(s, "busy", "10.1.%d.1*", 20)
+		take(s, "idle", others, 180)
+		if got := take(s, "newcomer", "192.0.2.250", 3); got != 3 || holdings(s)["busy"] != 20 {
+			t.Errorf("beside %s, the newcomer got %d places: %v", others, got, holdings(s))
+		}
+	}
+}

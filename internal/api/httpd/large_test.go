@@ -196,7 +196,7 @@ func TestReadersThatTakeTurnsInTheCacheGetEveryByte(t *testing.T) {
 	e, q := smallEndpoint(size)
 	l := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
-	socket.BoundUnsent(l)
+	socket.BoundBuffers(l)
 	poller := chaintest.Must(socket.NewPoller(new(sync.Mutex)))
 	defer poller.Close()
 	var sending sync.WaitGroup

@@ -13,6 +13,7 @@ type Metrics struct {
 	ok                   prometheus.Counter // answers{code="200"}, looked up once
 	connections, waiting prometheus.Gauge
 	evictions            prometheus.Counter
+	turnedAway           prometheus.Counter
 }
 
 // NewMetrics returns metrics that are not registered yet.
@@ -24,6 +25,9 @@ func NewMetrics() *Metrics {
 			Name: "tallyglass_http_connections", Help: "Readers' open connections."}),
 		evictions: prometheus.NewCounter(prometheus.CounterOpts{
 			Name: "tallyglass_http_evictions_total", Help: "Connections closed to make room for another."}),
+		turnedAway: prometheus.NewCounter(prometheus.CounterOpts{
+			Name: "tallyglass_http_turned_away_total",
+			Help: "New connections closed with no answer, for want of room or of a turn for their handshake."}),
 		waiting: prometheus.NewGauge(prometheus.GaugeOpts{
 			Name: "tallyglass_http_waiting", Help: "Requests and streams that are waiting for a round or a seal."}),
 	}
@@ -36,7 +40,7 @@ func (m *Metrics) Register(r prometheus.Registerer) (undo func()) {
 	if r == nil {
 		return func() {}
 	}
-	all := []prometheus.Collector{m.answers, m.connections, m.waiting, m.evictions}
+	all := []prometheus.Collector{m.answers, m.connections, m.waiting, m.evictions, m.turnedAway}
 	r.MustRegister(all...)
 	return func() {
 		for _, c := range all {

@@ -353,7 +353,7 @@ func TestAFloodFromOneConnectionLeavesItsWorker(t *testing.T) {
 	if errors.Is(err, tlstest.ErrCipher) {
 		t.Skip(err)
 	}
-	s.eventually("the handshake is over", func() bool { return len(s.handshakes.computing) == 0 })
+	s.holdHandshakes()()              // which waits until the handshake is over
 	time.Sleep(20 * time.Millisecond) // and its goroutine has parked the connection
 	for _, b := range requests("/last") {
 		for range 10 {

@@ -1,26 +1,13 @@
 package httpd
 
 import (
+	"cmp"
 	"crypto/tls"
 	"errors"
-	"net"
 	"runtime"
 
 	"tallyglass.example/tallyglass/internal/api/httpd/socket"
 )
-
-// A handshakeQueue lets a few TLS handshakes compute at a time. A crowd that connects
-// at once then finishes in order of arrival, rather than all together at the end,
-// and the connections that are open already still find a core.
-type handshakeQueue struct {
-	// A new handshake passes through entering on its way to computing. So one that
-	// has begun has only a few new ones ahead of it.
-	entering, computing chan struct{}
-}
-
-func newHandshakeQueue(cores int) handshakeQueue {
-	return handshakeQueue{make(chan struct{}, cores), make(chan struct{}, cores)}
-}
 
 // Package tls gathers messages of up to 64 KiB, which on every connection would come to
 // gigabytes. So a client may send only this much for its handshake, and for each request.
@@ -29,15 +16,46 @@ const (
 	requestBytes   = 17 << 10 // one record of the greatest size
 )
 
-var errAllowance = errors.New("the client has sent too much without asking for anything")
+var (
+	errAllowance = errors.New("the client has sent too much without asking for anything")
+	errNoTurn    = errors.New("the handshake did not get its turn")
+)
 
 // A tlsSocket is what lies under TLS. It holds a place in the handshake queue only while
 // it is not waiting for the network, so a slow or silent client keeps nobody else out.
 type tlsSocket struct {
 	*socket.Conn
-	conn                 *Conn
-	allowance            int // bytes that may still be read
-	begun, holding, done bool
+	conn      *Conn
+	allowance int  // bytes that may still be read
+	costly    bool // the hello has come, and a signature or a key exchange is still to be computed
+	holding   bool // a place in the queue
+}
+
+// queued returns a configuration whose handshakes wait for their turn once the whole
+// hello has come, and before anything is computed for it.
+//
+// A client can put off the costly part: by offering no key, so that it is asked for a second
+// hello, or by speaking TLS 1.2. So each further read waits for a turn as well, until package
+// tls calls VerifyConnection. What it reads after that is cheap, and is never dropped.
+func queued(config *tls.Config) *tls.Config {
+	outer := config.Clone()
+	outer.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, err error) {
+		s := hello.Conn.(*tlsSocket)
+		s.costly = true
+		if err := s.acquire(); err != nil {
+			return nil, err
+		}
+		if config.GetConfigForClient != nil {
+			chosen, err = config.GetConfigForClient(hello)
+		}
+		chosen = cmp.Or(chosen, config).Clone()
+		chosen.VerifyConnection = func(tls.ConnectionState) error { // readers have no certificates to verify
+			s.costly = false
+			return nil
+		}
+		return chosen, err
+	}
+	return outer
 }
 
 // secure puts TLS on a new connection.
@@ -62,7 +80,6 @@ func (c *Conn) handshake() bool {
 	c.Detach()
 	err := c.stream.(*tls.Conn).Handshake()
 	s.release()
-	s.done = true
 	c.allowRequest()
 	return err == nil
 }
@@ -74,8 +91,10 @@ func (s *tlsSocket) Read(b []byte) (int, error) {
 	}
 	n, err := s.Conn.Read(b[:min(len(b), s.allowance)])
 	s.allowance -= n
-	if err == nil && !s.done && !s.acquire() {
-		return n, net.ErrClosed
+	if err == nil && s.costly {
+		if err := s.acquire(); err != nil {
+			return 0, err // with any bytes, package tls would overlook the error
+		}
 	}
 	return n, err
 }
@@ -93,29 +112,23 @@ func (s *tlsSocket) Write(b []byte) (int, error) {
 	return sent + n, err
 }
 
-// acquire waits for a place. It fails if the client has gone without a handshake
-// having been spent on it.
-func (s *tlsSocket) acquire() bool {
+// acquire waits for a place, and then for the end of any broadcast.
+func (s *tlsSocket) acquire() error {
 	e := s.conn.endpoint
-	if !s.begun {
-		select {
-		case e.handshakes.entering <- struct{}{}:
-		case <-s.conn.left:
-			return false
-		}
-		defer func() { <-e.handshakes.entering }()
+	s.holding = e.handshakes.enter(s.conn.Network(), s.conn.left)
+	if !s.holding {
+		e.metrics.turnedAway.Inc()
+		return errNoTurn
 	}
-	e.handshakes.computing <- struct{}{}
-	s.begun, s.holding = true, true
 	runtime.Gosched() // or each handshake would pass its core straight to the next, and reads would starve
 	e.broadcaster.writing.RLock()
 	defer e.broadcaster.writing.RUnlock()
-	return true
+	return nil
 }
 
 func (s *tlsSocket) release() {
 	if s.holding {
 		s.holding = false
-		<-s.conn.endpoint.handshakes.computing
+		s.conn.endpoint.handshakes.leave()
 	}
 }

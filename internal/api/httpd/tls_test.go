@@ -5,6 +5,8 @@ import (
 	"crypto/ed25519"
 	"crypto/tls"
 	"errors"
+	"net"
+	"net/netip"
 	"runtime"
 	"slices"
 	"sync"
@@ -55,32 +57,111 @@ func TestHandshakesComputeAFewAtATimeAndNotDuringABroadcast(t *testing.T) {
 			return nil, nil
 		}
 	})
-	wantComputing := func(want int) {
+	wantComputing := func(want, waiting int) {
 		s.eventually("the queue is full", func() bool {
-			return len(s.handshakes.entering) == mostCores() && int(computing.Load()) >= want
+			return s.handshakes.count() == waiting && int(computing.Load()) >= want
 		})
 		if got := int(computing.Load()); got != want {
 			t.Errorf("%d handshakes are computing, want %d", got, want)
 		}
 	}
 	// These hold the handshakes back until the broadcast begins, since during it no hello is read.
-	for range mostCores() {
-		s.handshakes.computing <- struct{}{}
-	}
+	resume := s.holdHandshakes()
 	var clients sync.WaitGroup
 	for range 10 {
 		c := s.dial()
 		clients.Go(func() { c.ask("/a").want("/a") })
 	}
-	wantComputing(0)
+	wantComputing(0, 10)
 	s.broadcaster.writing.Lock()
-	for range mostCores() {
-		<-s.handshakes.computing
-	}
+	resume()
 	time.Sleep(50 * time.Millisecond)
-	wantComputing(0)
+	wantComputing(0, 10-mostCores())
 	s.broadcaster.writing.Unlock()
-	wantComputing(mostCores())
+	wantComputing(mostCores(), 10-mostCores())
 	close(release)
 	clients.Wait()
+}
+
+// holdHandshakes takes every place in the queue, until resume is called.
+func (s *testServer) holdHandshakes() (resume func()) {
+	for range mostCores() {
+		s.handshakes.enter(netip.Prefix{}, nil)
+	}
+	return func() {
+		for range mostCores() {
+			s.handshakes.leave()
+		}
+	}
+}
+
+// A stepped connection sends each of its first writes only when it is told to.
+type stepped struct {
+	net.Conn
+	ready, proceed chan struct{}
+}
+
+func (c stepped) Write(b []byte) (int, error) {
+	select {
+	case c.ready <- struct{}{}:
+		<-c.proceed
+	case <-c.proceed: // which has been closed
+	}
+	return c.Conn.Write(b)
+}
+
+func TestEveryCostlyStepOfAHandshakeWaitsItsTurnAndNoOtherDoes(t *testing.T) {
+	for name, c := range map[string]struct {
+		client *tls.Config
+		waits  []bool // after each of the client's writes
+	}{
+		"TLS 1.3": {&tls.Config{CurvePreferences: []tls.CurveID{tls.CurveP256}}, []bool{true, false}},
+		"TLS 1.2": {&tls.Config{MaxVersion: tls.VersionTLS12}, []bool{true, true}},
+		// The first hello has no key on the server's curve.
+		"a second hello": {&tls.Config{}, []bool{true, true, true, false}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := startServer(t, "TLS", func(s *testServer) { s.secure.CurvePreferences = []tls.CurveID{tls.CurveP256} })
+			raw := stepped{s.dialTCP(), make(chan struct{}), make(chan struct{})}
+			c.client.InsecureSkipVerify = true
+			secure := tls.Client(raw, c.client)
+			var client sync.WaitGroup
+			client.Go(func() { (&testClient{secure, t, bufio.NewReader(secure)}).ask("/a").want("/a") })
+			for _, waits := range c.waits {
+				<-raw.ready
+				resume := s.holdHandshakes()
+				if waits {
+					raw.proceed <- struct{}{}
+					s.eventually("the handshake waits", func() bool { return s.handshakes.count() == 1 })
+					resume()
+				}
+			}
+			close(raw.proceed)
+			client.Wait()
+		})
+	}
+}
+
+func TestAFullServerSpendsNoHandshakeOnARefusal(t *testing.T) {
+	var hellos atomic.Int64
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.conns.limit = 1
+		s.secure.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			hellos.Add(1)
+			return nil, nil
+		}
+	})
+	s.dial().ask("/a").want("/a")
+	s.dial().ask("/a").wantClosed()
+	if hellos.Load() != 1 {
+		t.Errorf("%d hellos were answered, want 1", hellos.Load())
+	}
+}
+
+func TestASilentConnectionCountsAsIdle(t *testing.T) {
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.conns.limit, s.conns.idle = 1, func(c *Conn) bool { return c.idleFor(0) }
+	})
+	s.dialTCP()
+	s.dial().ask("/a").want("/a")
 }

@@ -180,9 +180,9 @@ func (p *polled) Close() error {
 	return unix.Close(fd)
 }
 
-// BoundUnsent keeps a reader that never reads from pinning megabytes of the
-// kernel's memory. Accepted sockets inherit the setting.
-func BoundUnsent(l net.Listener) {
+// BoundBuffers limits the kernel's memory that a client can pin, by sending what is
+// not read or by not reading what it is sent. Accepted sockets inherit the settings.
+func BoundBuffers(l net.Listener) {
 	tcp, ok := l.(*net.TCPListener)
 	if !ok {
 		return
@@ -191,6 +191,8 @@ func BoundUnsent(l net.Listener) {
 		// Without it we only lose the bound, so errors are not worth stopping for.
 		_ = raw.Control(func(fd uintptr) {
 			_ = unix.SetsockoptInt(int(fd), unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, 64<<10)
+			// The kernel doubles it, for its own records. That leaves room for the longest request.
+			_ = unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_RCVBUF, 6<<10)
 		})
 	}
 }

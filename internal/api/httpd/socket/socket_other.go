@@ -19,5 +19,5 @@ func (*Poller) Watch(*Conn) {}
 // Close does nothing.
 func (*Poller) Close() {}
 
-// BoundUnsent does nothing.
-func BoundUnsent(net.Listener) {}
+// BoundBuffers does nothing.
+func BoundBuffers(net.Listener) {}

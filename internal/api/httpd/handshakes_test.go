@@ -1,0 +1,59 @@
+package httpd
+
+import (
+	"net/netip"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+)
+
+func (q *handshakeQueue) count() (waiting int) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	for _, l := range q.lines {
+		waiting += l.waiting.Len()
+	}
+	return waiting
+}
+
+func TestNetworksTakeTurnsAndStaleHellosAreDropped(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, events := newHandshakeQueue(1), make(chan string, 10)
+		arrive := func(name, network string, gone chan struct{}) {
+			go func() {
+				if !q.enter(netip.MustParsePrefix(network), gone) {
+					events <- name + " dropped"
+					return
+				}
+				events <- name
+				q.leave()
+			}()
+			time.Sleep(100 * time.Millisecond)
+		}
+		const flood, other = "192.0.2.0/24", "198.51.100.0/24"
+		q.enter(netip.MustParsePrefix(flood), nil)
+		arrive("stale", flood, nil)
+		time.Sleep(2 * time.Second)
+		gone := make(chan struct{})
+		for _, name := range []string{"old", "newer", "newest"} {
+			arrive(name, flood, nil)
+		}
+		arrive("impatient", flood, gone)
+		arrive("newcomer", other, nil)
+		close(gone)
+		time.Sleep(time.Second)
+		q.leave()
+		synctest.Wait()
+		var got []string
+		for len(events) > 0 {
+			got = append(got, <-events)
+		}
+		if !slices.Equal(got, []string{"impatient dropped", "stale dropped", "newest", "newcomer", "newer", "old"}) {
+			t.Errorf("the order was %q", got)
+		}
+		if q.free != 1 || len(q.lines) != 0 {
+			t.Errorf("%d places are free, and %d networks are remembered", q.free, len(q.lines))
+		}
+	})
+}
