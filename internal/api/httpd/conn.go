@@ -18,13 +18,8 @@ import (
 	"tallyglass.example/tallyglass/internal/api/httpd/socket"
 )
 
-const (
-	// maxRequest is the length of a request's line and headers. None has a body.
-	maxRequest = 4096
-	// workerRequests are answered in a row on a worker. A client that sends more
-	// without a pause gets a goroutine, so that it holds up nobody else.
-	workerRequests = 8
-)
+// maxRequest is the length of a request's line and headers. None has a body.
+const maxRequest = 4096
 
 // A Conn is one connection, and the request that it is on. fasthttp parses
 // requests. Answers are written here, from bytes that were rendered once.
@@ -57,6 +52,7 @@ type Conn struct {
 	readBy, writeBy time.Time    // the connection's deadlines
 	idleSince       atomic.Int64 // counted from started; 0 during a request
 	waiter          waiter
+	run             run
 }
 
 // An input is the memory for reading requests.
@@ -123,12 +119,12 @@ func (c *Conn) Serve(w *socket.Worker) {
 		c.handle = c.endpoint.newHandler(c)
 		c.broken = !c.handshake()
 	}
-	for steps := 0; ; steps++ {
-		if steps == workerRequests {
-			c.Detach()
-		}
+	for {
 		if then := c.waiter.then; then != nil {
 			c.waiter.then = nil
+			if c.waiter.served {
+				c.run = run{}
+			}
 			c.finish(then(c.waiter.served))
 		} else if c.closing || c.broken {
 			break
@@ -136,7 +132,7 @@ func (c *Conn) Serve(w *socket.Worker) {
 			c.answer()
 		} else if err != socket.ErrIdle {
 			break
-		} else if c.socket.Park() {
+		} else if c.run = (run{}); c.socket.Park() {
 			return
 		}
 		if c.waiter.then != nil && !c.broken && c.endpoint.broadcaster.join(c) {
@@ -170,6 +166,10 @@ func (c *Conn) releaseInput() {
 // answer reads one request, and answers it or leaves it waiting.
 func (c *Conn) answer() {
 	c.idleSince.Store(0)
+	if !c.giveWay() {
+		c.closing = true
+		return
+	}
 	wrong := c.readRequest()
 	c.allowRequest()
 	switch {

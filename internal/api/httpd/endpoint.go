@@ -64,6 +64,7 @@ type Endpoint struct {
 	conns      *fairSet[*Conn]
 	serving    sync.WaitGroup // counts those that were admitted, until they are released
 	rate       *rate.Limiter  // nil for no limit
+	runs       *rate.Limiter  // of the microseconds that runs take
 	bodies     *bodyCache
 	handshakes *handshakeQueue
 }
@@ -76,6 +77,7 @@ func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Ha
 	if l.IdleWhenFull > 0 {
 		e.conns.idle = func(c *Conn) bool { return c.idleFor(l.IdleWhenFull) }
 	}
+	e.runs = newRunBudget()
 	e.bodies = newBodyCache(l.LargeBytes, l.IdleBytes)
 	if l.Rate > 0 {
 		e.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)

@@ -27,10 +27,13 @@ func (c *Conn) Charge(bytes int) time.Duration {
 	return limiter.ReserveN(time.Now(), min(bytes/bytesPerToken, limiter.Burst())).Delay()
 }
 
-// Throttle waits until the endpoint's rate has room for the work of one more
+// Throttle waits until the endpoint has room for the work of one more
 // request. It reports whether the connection is still open.
 func (c *Conn) Throttle() bool {
-	return c.endpoint.rate == nil || c.Pause(c.endpoint.rate.Reserve().Delay())
+	if c.endpoint.rate == nil {
+		return c.giveWay()
+	}
+	return c.Pause(c.endpoint.rate.Reserve().Delay())
 }
 
 // Pause reports whether a time has passed without the connection being closed.

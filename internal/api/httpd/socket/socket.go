@@ -87,6 +87,9 @@ func (c *Conn) Detach() {
 	}
 }
 
+// Polled reports whether the connection can be parked.
+func (c *Conn) Polled() bool { return c.direct != nil }
+
 // Park gives the connection up until bytes arrive or its read deadline passes. It
 // fails if the caller should read instead.
 func (c *Conn) Park() bool {
