@@ -117,12 +117,29 @@ paths:
       description: |
         It starts after `Last-Event-ID`, or else at `from`, or else at the newest
         round. An event's `id` is the round's number, and its `data` the round.
+
+        The line `retry: 1000` is sent at once, with the headers. Whenever a period
+        and a quarter pass with no event, or 15 s if that is less, the server sends a
+        heartbeat, which is the comment line `:`. A server that has fallen behind ends
+        the stream instead.
       parameters:
         - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Number"}}
+        - name: count
+          in: query
+          description: |
+            The stream ends after this many events, rounds and heartbeats alike, and the
+            connection stays open for another request. Without it the stream has no end.
+          schema: {$ref: "#/components/schemas/Number"}
+        - name: role
+          in: query
+          description: |
+            A `second` stream is sent each new round 120 to 200 ms after the server's `first`
+            streams, or proportionally sooner if the period is under 2 s. It suits a client's spare.
+          schema: {type: string, enum: [first, second], default: first}
       responses:
         "200":
-          description: Events, and a comment every 15 s while there are none.
+          description: Rounds and heartbeats.
           content:
             text/event-stream:
               schema: {type: string}

@@ -89,11 +89,13 @@ type server struct {
 
 func newServer(c Config) *server {
 	metrics := httpd.NewMetrics()
+	broadcaster := httpd.NewBroadcaster(metrics)
+	broadcaster.SecondsWithin = min(secondsWithin, c.Chain.Period()/10)
 	return &server{
 		Config:        c,
 		started:       c.Now(),
 		metrics:       metrics,
-		broadcaster:   httpd.NewBroadcaster(metrics),
+		broadcaster:   broadcaster,
 		chainPath:     []byte(ChainPath(c.Chain.Hash())),
 		errOtherChain: otherChain(c.Chain.Hash()),
 		info:          httpd.NewDocument(c.Chain.Info(), typeJSON),

@@ -284,13 +284,16 @@ func events(t *testing.T, url, lastID string) func(number uint64) {
 	in := bufio.NewReader(response.Body)
 	next := func(want string) {
 		t.Helper()
+		for ahead, _ := in.Peek(3); string(ahead) == ":\n\n"; ahead, _ = in.Peek(3) {
+			in.Discard(3) // a heartbeat, which a slow machine may cause
+		}
 		got := make([]byte, len(want))
 		if _, err := io.ReadFull(in, got); string(got) != want {
 			t.Fatalf("got %.80q (%v), want %.80q", got, err, want)
 		}
 	}
-	next("retry: 1000\n\n")
-	return func(number uint64) { t.Helper(); next(fmt.Sprintf("id: %d\ndata: %s\n", number, round(number).JSON())) }
+	next(greeting)
+	return func(number uint64) { t.Helper(); next(event(number)) }
 }
 
 func TestTheStreamHasNoGaps(t *testing.T) {

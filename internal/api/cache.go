@@ -1,7 +1,7 @@
 package api
 
 import (
-	"strconv"
+	"fmt"
 	"sync"
 	"sync/atomic"
 
@@ -13,18 +13,16 @@ import (
 type rendered struct {
 	number       uint64
 	json, binary *httpd.Document
-	event        []byte // as the stream sends it
+	event        httpd.Piece // as the stream sends it
 }
 
 func render(r *spec.Round) *rendered {
 	json := r.JSON()
-	event := strconv.AppendUint(append(make([]byte, 0, len(json)+32), "id: "...), r.Number, 10)
-	event = append(event, "\ndata: "...)
-	start := len(event)
-	event = append(append(event, json...), '\n')
+	event := httpd.NewPiece(fmt.Appendf(nil, "id: %d\ndata: %s\n", r.Number, json))
+	end := len(event[httpd.Bare]) - len("\n")
 	return &rendered{
 		number: r.Number,
-		json:   httpd.NewDocument(event[start:len(event)-1], typeJSON),
+		json:   httpd.NewDocument(event[httpd.Bare][end-len(json):end], typeJSON),
 		binary: httpd.NewDocument(r.Bytes(), Binary),
 		event:  event,
 	}

@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -43,7 +44,7 @@ func startNginx(t *testing.T, upstream string, changes ...string) (url string) {
 }
 
 func TestThroughNginx(t *testing.T) {
-	s := start(t, func(c *api.Config) { c.Page.HTML = "the page" })
+	s := start(t, period(time.Minute), func(c *api.Config) { c.Page.HTML = "the page" })
 	s.Open(1)
 	url := startNginx(t, s.URL)
 	expect(t, "the page", get(url+"/"), 200, []byte("the page"))
@@ -56,9 +57,11 @@ func TestThroughNginx(t *testing.T) {
 		expect(t, "latest before", get(url+"/v1/rounds/latest"), 200, round(number-1).JSON())
 		before := get(url + "/v1/rounds?from=1&count=6")
 		waiter := later(path + "?wait=30s")
-		s.await("waiting", 2)
+		counted := later(fmt.Sprint(url, "/v1/stream?count=1&role=second&from=", number))
+		s.await("waiting", 3)
 
 		s.Open(number)
+		expect(t, "a stream that ends", <-counted, 200, []byte(greeting+event(number)))
 		expect(t, "the waiter", <-waiter, 200, want.JSON())
 		expect(t, "latest after", get(url+"/v1/rounds/latest"), 200, want.JSON())
 		expect(t, "binary", get(path, "Accept", api.Binary), 200, want.Bytes())

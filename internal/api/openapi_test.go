@@ -57,6 +57,7 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 		t.Fatal(err)
 	}
 	try("HEAD", "/v1/stream?from=2")
+	try("HEAD", "/v1/stream?from=2&count=2&role=second")
 	try("GET", "/v1/stream?from=0")
 	id := apitest.Claim("registered").ID(network.Hash()).String()
 	early := chaintest.Claim(network.Hash(), "ann", "early", network.Due(1000), "")

@@ -17,6 +17,7 @@ type query struct {
 	from, count uint64
 	at          time.Time
 	changes     bool
+	second      bool // the role
 	claim       []byte
 }
 
@@ -29,12 +30,13 @@ const (
 	atParameter
 	changesParameter
 	claimParameter
+	roleParameter
 	uncheckedParameters // the handler deals with any query itself
 )
 
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
-	"claim": claimParameter,
+	"claim": claimParameter, "role": roleParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -61,6 +63,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.changes, err = true, wantTrue("changes", value)
 		case claimParameter:
 			q.claim, err = parseHex("claim", value)
+		case roleParameter:
+			q.second, err = parseRole(value)
 		}
 		if p&allowed&^q.given == 0 {
 			return q, badRequest("the parameter %.40q is repeated, or means nothing here", name)
@@ -108,6 +112,13 @@ func wantTrue(what string, text []byte) error {
 		return badRequest("%s must be true, or left out", what)
 	}
 	return nil
+}
+
+func parseRole(text []byte) (second bool, err error) {
+	if string(text) != "first" && string(text) != "second" {
+		return false, badRequest("role must be first or second")
+	}
+	return string(text) == "second", nil
 }
 
 func parseWait(text []byte) (time.Duration, error) {

@@ -54,7 +54,7 @@ var routes = []route{
 	newRoute("/v1/rounds/{round}/transcript", waitParameter, costTranscript, immutable, (*server).getTranscript),
 	newRoute("/v1/rounds/{round}", waitParameter, costRecord, immutable, (*server).getRound),
 	newRoute("/v1/rounds", rangeParameters|atParameter, costBulk, immutable, (*server).getRange),
-	newRoute("/v1/stream", fromParameter, costRecord, noStore, (*server).getStream),
+	newRoute("/v1/stream", fromParameter|countParameter|roleParameter, costRecord, noStore, (*server).getStream),
 	newRoute("/v1/epochs/{epoch}/seal", waitParameter, costRecord, immutable, (*server).getSeal),
 	newRoute("/v1/epochs/{epoch}/shares", waitParameter, costBulk, immutable, (*server).getShares),
 	newRoute("/v1/history/{part}/{first}/{end}", waitParameter, costBulk, revalidate, (*server).getHistory),

@@ -1,50 +1,104 @@
 package api
 
 import (
+	"cmp"
+	"math"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api/httpd"
 )
 
-// heartbeat keeps proxies from closing a stream during a halt, and finds
-// readers that have gone without a word.
-const heartbeat = 15 * time.Second
+const (
+	// longestSilence keeps proxies from closing the stream of a chain with a long period.
+	longestSilence = 15 * time.Second
+	// secondsWithin is how long after the first streams all second streams have a round.
+	secondsWithin = 200 * time.Millisecond
+)
+
+var (
+	// greeting leaves with the head, so that a reader knows at once that nothing buffers its stream.
+	greeting = httpd.NewPiece([]byte("retry: 1000\n\n"))
+	// heartbeat lets a reader tell a late beacon from a dead server.
+	heartbeat = httpd.NewPiece([]byte(":\n\n"))
+)
+
+// A stream is one answer to /v1/stream. Its events are rounds and heartbeats.
+type stream struct {
+	*server
+	req  *request
+	next uint64 // the round to send
+	left uint64 // how many events are still to be sent
+}
 
 func (s *server) getStream(req *request) error {
 	next, err := s.streamStart(req)
 	if err != nil {
 		return err
 	}
-	// With no framing, each round is one write of bytes that all streams share.
 	const headers = "Content-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n"
-	if req.conn.BeginStream([]byte("retry: 1000\n\n"), headers, req.caching(false)) {
-		s.continueStream(req, next)
+	count := req.query.count
+	if req.conn.BeginStream(count > 0, greeting, headers+req.caching(false)) {
+		(&stream{s, req, next, cmp.Or(count, math.MaxUint64)}).advance()
 	}
 	return nil
 }
 
-// continueStream sends the stored rounds from next on, and waits for the one after.
-// If the stream ends instead, its reader resumes from the last round that it got.
-func (s *server) continueStream(req *request, next uint64) {
-	for ; next <= s.Store.Head().Round; next++ {
-		s.OnReader()
-		if !s.replay(req, next) {
+// advance sends the stored rounds from next on, and waits for the one after.
+// If the stream ends early, its reader resumes from the last round that it got.
+func (s *stream) advance() {
+	conn := s.req.conn
+	for s.OnReader(); s.left > 0 && s.next <= s.Store.Head().Round; s.OnReader() {
+		if !s.replay() {
+			conn.EndStream()
 			return
 		}
 	}
-	s.OnReader()
-	req.conn.Wait(next, formEvent, heartbeat, func(served bool) *httpd.Problem {
-		switch {
-		case req.conn.Abandoned():
-		case served:
-			s.continueStream(req, next+1)
-		// A server that has fallen behind lets its readers go elsewhere.
-		case next <= s.Store.Head().Round || (s.CaughtUp() && req.conn.Write([]byte(":\n\n"))):
-			s.continueStream(req, next)
-		}
-		return nil
-	})
+	if s.left == 0 {
+		return
+	}
+	wait := conn.Wait
+	if s.req.query.second {
+		wait = conn.WaitSecond
+	}
+	// The extra quarter keeps a round that is a little late from causing a heartbeat.
+	wait(s.next, formEvent+int(s.framing()), min(s.Chain.Period()*5/4, longestSilence), s.resume)
 }
+
+// resume follows a wait.
+func (s *stream) resume(served bool) *httpd.Problem {
+	conn := s.req.conn
+	switch {
+	case served:
+		s.next, s.left = s.next+1, s.left-1
+	case s.next <= s.Store.Head().Round:
+	// A server that has fallen behind lets its readers go elsewhere.
+	case conn.Abandoned() || !s.CaughtUp() || !s.send(heartbeat):
+		conn.EndStream()
+		return nil
+	}
+	s.advance()
+	return nil
+}
+
+// replay sends a stored round, which costs what reading it does.
+func (s *stream) replay() bool {
+	s.req.conn.Detach()
+	if !s.req.conn.Throttle() {
+		return false
+	}
+	r, err := s.round(s.req, s.next)
+	s.next++
+	return err == nil && s.send(r.event)
+}
+
+func (s *stream) send(event httpd.Piece) bool {
+	framed := event[s.framing()]
+	s.left--
+	return s.req.conn.Write(framed)
+}
+
+// framing returns that of the next event.
+func (s *stream) framing() httpd.Framing { return s.req.conn.Framing(s.left == 1) }
 
 // streamStart returns the round after Last-Event-ID, or else from, or else the newest.
 func (s *server) streamStart(req *request) (next uint64, err error) {
@@ -64,14 +118,4 @@ func (s *server) streamStart(req *request) (next uint64, err error) {
 		_, _, err = req.clip(next, next, s.heldRounds())
 	}
 	return next, err
-}
-
-// replay sends a stored round, which costs what reading it does.
-func (s *server) replay(req *request, number uint64) bool {
-	req.conn.Detach()
-	if !req.conn.Throttle() {
-		return false
-	}
-	r, err := s.round(req, number)
-	return err == nil && req.conn.Write(r.event)
 }

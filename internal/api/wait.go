@@ -14,7 +14,7 @@ const (
 	formBinary
 	formImmutableJSON
 	formImmutableBinary
-	formEvent
+	formEvent // and after it the event's other framings
 )
 
 func formOf(binary bool, caching string) int {
@@ -34,13 +34,12 @@ func (s *server) renderBroadcast(number uint64) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return [][]byte{
+	return append([][]byte{
 		formJSON:            r.json.Answer(httpd.CacheAsk),
 		formBinary:          r.binary.Answer(httpd.CacheAsk),
 		formImmutableJSON:   r.json.Answer(httpd.CacheForever),
 		formImmutableBinary: r.binary.Answer(httpd.CacheForever),
-		formEvent:           r.event,
-	}, nil
+	}, r.event[:]...), nil
 }
 
 // broadcastRounds sends each new round to those who wait for it, until ctx ends.

@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"cmp"
 	"maps"
 	"runtime"
 	"slices"
@@ -16,26 +17,36 @@ import (
 // A waiter has no goroutine. Its client's next request costs as much as its answer
 // does, so a broadcaster writes to every socket first, and reads from them afterwards.
 type Broadcaster struct {
+	// SecondsWithin is how long after the last of the others the last [Conn.WaitSecond]
+	// is served. It must be set before any other use.
+	SecondsWithin time.Duration
+
 	metrics *Metrics
 
 	mu      sync.Mutex
-	next    uint64             // the first item that has not been delivered
-	waiters map[uint64][]*Conn // by the item that they wait for
+	next    uint64 // the first item that has not been delivered
+	waiters map[wish][]*Conn
 
 	writing sync.RWMutex // is locked during the writes, for which requests and handshakes pause
 }
 
 // NewBroadcaster returns a broadcaster whose first item is number 0.
 func NewBroadcaster(m *Metrics) *Broadcaster {
-	return &Broadcaster{metrics: m, waiters: map[uint64][]*Conn{}}
+	return &Broadcaster{metrics: m, waiters: map[wish][]*Conn{}}
+}
+
+// A wish is the item that a waiter wants, and whether it will let others go first.
+type wish struct {
+	number uint64
+	second bool
 }
 
 // A waiter is a connection's part in a broadcast.
 type waiter struct {
-	number uint64
-	form   int
-	end    time.Time
-	then   func(served bool) *Problem // nil unless the handler has asked to wait
+	wish
+	form int
+	end  time.Time
+	then func(served bool) *Problem // nil unless the handler has asked to wait
 
 	// It is in Broadcaster.waiters while Broadcaster.next is below until, so a broadcast
 	// takes a crowd off the list without touching each. That lock guards until and index.
@@ -57,7 +68,14 @@ func (c *Conn) Plain() bool {
 // if the time runs out, the client leaves, or the item is past or cannot be rendered.
 func (c *Conn) Wait(number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
 	w := &c.waiter
-	w.number, w.form, w.end, w.then, w.served = number, form, time.Now().Add(wait), then, false
+	w.wish, w.form, w.end, w.then, w.served = wish{number: number}, form, time.Now().Add(wait), then, false
+}
+
+// WaitSecond is [Conn.Wait] for a client that expects the item from elsewhere too. It is
+// served after the others, while reads go on, so that it adds nothing to the peak.
+func (c *Conn) WaitSecond(number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
+	c.Wait(number, form, wait, then)
+	c.waiter.second = true
 }
 
 // join takes over a connection, unless its wait is over already.
@@ -74,8 +92,8 @@ func (b *Broadcaster) join(c *Conn) bool {
 	} else {
 		w.timer.Reset(left)
 	}
-	w.until, w.index = w.number+1, len(b.waiters[w.number])
-	b.waiters[w.number] = append(b.waiters[w.number], c)
+	w.until, w.index = w.number+1, len(b.waiters[w.wish])
+	b.waiters[w.wish] = append(b.waiters[w.wish], c)
 	b.metrics.waiting.Inc()
 	return true
 }
@@ -89,13 +107,13 @@ func (b *Broadcaster) releaseIfOver(c *Conn) {
 	if w.until <= b.next || (time.Until(w.end) > 0 && !c.gone()) {
 		return
 	}
-	list := b.waiters[w.number]
+	list := b.waiters[w.wish]
 	last := len(list) - 1
 	list[w.index] = list[last]
 	list[w.index].waiter.index = w.index
-	b.waiters[w.number] = slices.Delete(list, last, last+1)
+	b.waiters[w.wish] = slices.Delete(list, last, last+1)
 	if last == 0 {
-		delete(b.waiters, w.number)
+		delete(b.waiters, w.wish)
 	}
 	w.until = 0
 	b.metrics.waiting.Dec()
@@ -107,12 +125,16 @@ func (b *Broadcaster) releaseIfOver(c *Conn) {
 func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][]byte, err error)) {
 	due := b.takeWaiters(next)
 	var waiters []*Conn
-	for _, number := range slices.Sorted(maps.Keys(due)) {
-		list := due[number]
-		if forms, err := render(number); err == nil {
-			list = b.deliver(forms, list)
+	for _, wanted := range slices.SortedFunc(maps.Keys(due), func(a, b wish) int { return cmp.Compare(a.number, b.number) }) {
+		list := due[wanted]
+		switch forms, err := render(wanted.number); {
+		case err != nil:
+			waiters = append(waiters, list...)
+		case wanted.second:
+			defer func() { go b.deliverSeconds(forms, list) }() // once all the others have been written to
+		default:
+			waiters = append(waiters, b.deliver(forms, list)...)
 		}
-		waiters = append(waiters, list...)
 	}
 	if len(waiters) > 0 {
 		// Their next requests are in no hurry, so most cores are left to other reads.
@@ -125,17 +147,17 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 	}
 }
 
-func (b *Broadcaster) takeWaiters(next uint64) map[uint64][]*Conn {
+func (b *Broadcaster) takeWaiters(next uint64) map[wish][]*Conn {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.next = max(b.next, next)
-	due := map[uint64][]*Conn{}
-	for number, list := range b.waiters {
-		if number >= next {
+	due := map[wish][]*Conn{}
+	for wanted, list := range b.waiters {
+		if wanted.number >= next {
 			continue
 		}
-		due[number] = list
-		delete(b.waiters, number)
+		due[wanted] = list
+		delete(b.waiters, wanted)
 		b.metrics.waiting.Sub(float64(len(list)))
 	}
 	return due
@@ -153,16 +175,39 @@ func (b *Broadcaster) deliver(forms [][]byte, waiters []*Conn) []*Conn {
 	done := make([]*Conn, len(waiters))
 	forEach(len(waiters), runtime.GOMAXPROCS(0), func(w *socket.Worker, i int) {
 		c := waiters[i]
-		c.socket.RunOn(w)
-		c.waiter.served = true
-		c.Write(forms[c.waiter.form])
-		if w.Replaced() {
-			c.Serve(nil)
-		} else {
+		if c.receive(w, forms) {
 			done[i] = c
 		}
 	})
 	return slices.DeleteFunc(done, func(c *Conn) bool { return c == nil })
+}
+
+// deliverSeconds spreads its batches over the last two fifths of SecondsWithin. The wait before
+// them lets a client tell which of two servers is serving it first, even if that one is further away.
+func (b *Broadcaster) deliverSeconds(forms [][]byte, waiters []*Conn) {
+	spread := b.SecondsWithin * 2 / 5
+	begin := time.Now().Add(b.SecondsWithin - spread)
+	forEach(len(waiters), mostCores(), func(w *socket.Worker, i int) {
+		if i%batch == 0 {
+			runtime.Gosched() // so that reads go on even if this is behind its schedule
+			time.Sleep(time.Until(begin.Add(spread * time.Duration(i) / time.Duration(len(waiters)))))
+		}
+		if c := waiters[i]; c.receive(w, forms) {
+			c.Serve(w)
+		}
+	})
+}
+
+// receive writes a waiter's item, and reports whether the caller still has the connection.
+// If the socket was full, the connection has kept the goroutine and been served on it.
+func (c *Conn) receive(w *socket.Worker, forms [][]byte) bool {
+	c.socket.RunOn(w)
+	c.waiter.served = true
+	c.Write(forms[c.waiter.form])
+	if w.Replaced() {
+		c.Serve(nil)
+	}
+	return !w.Replaced()
 }
 
 // awaitWrites returns once no broadcast is being written.

@@ -8,7 +8,7 @@
 //   - [Conn.Send], for a [Document] that is in memory already;
 //   - [Conn.SendShared], for a large document that can only be rendered whole;
 //   - [Conn.SendRange], for numbered items that can be rendered a few at a time;
-//   - [Conn.BeginStream] and [Conn.Write], for an answer with no end;
+//   - [Conn.BeginStream] and [Conn.Write], for an answer that comes in pieces over time;
 //   - [Conn.Wait], for an item that a [Broadcaster] will send to many.
 //
 // Handlers start on goroutines that serve many connections: see [Conn.Detach].

@@ -90,14 +90,6 @@ func (c *Conn) Reply(status int, body []byte, headers ...string) {
 	}
 }
 
-// BeginStream starts an answer that ends with the connection, and so needs no
-// framing. It reports whether more of its body may follow.
-func (c *Conn) BeginStream(first []byte, headers ...string) bool {
-	c.closing = true
-	c.Reply(http.StatusOK, first, headers...)
-	return !c.head && !c.broken
-}
-
 func appendHead(b []byte, status int, closing bool, headers ...string) []byte {
 	b = strconv.AppendInt(append(b, "HTTP/1.1 "...), int64(status), 10)
 	b = append(append(append(b, ' '), http.StatusText(status)...), "\r\nAccess-Control-Allow-Origin: *\r\n"...)

@@ -1,0 +1,117 @@
+package api_test
+
+import (
+	"bufio"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+const (
+	greeting  = "retry: 1000\n\n"
+	heartbeat = ":\n\n"
+)
+
+func event(number uint64) string {
+	return fmt.Sprintf("id: %d\ndata: %s\n", number, round(number).JSON())
+}
+
+// period changes the API's idea of the period, and not the store's. A long one keeps a slow machine from causing a heartbeat.
+func period(d time.Duration) func(*api.Config) {
+	return func(c *api.Config) {
+		c.Chain = chaintest.Must(spec.NewChain(c.Chain.Genesis))
+		c.Chain.PeriodMS = d.Milliseconds() // afterwards, so that the chain keeps its hash
+	}
+}
+
+// A streamer asks for one stream after another on a single connection.
+type streamer struct {
+	t    *testing.T
+	conn net.Conn
+	in   *bufio.Reader
+	body io.Reader
+}
+
+func newStreamer(t *testing.T, url string) *streamer {
+	conn := dial(t, url)
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	return &streamer{t: t, conn: conn, in: bufio.NewReader(conn)}
+}
+
+// open returns once the stream has spoken.
+func (s *streamer) open(query, version string) *streamer {
+	s.t.Helper()
+	fmt.Fprintf(s.conn, "GET /v1/stream?%s HTTP/%s\r\nHost: x\r\n\r\n", query, version)
+	s.body = chaintest.Must(http.ReadResponse(s.in, nil)).Body
+	got := make([]byte, len(greeting))
+	if io.ReadFull(s.body, got); string(got) != greeting {
+		s.t.Fatalf("the stream begins with %q", got)
+	}
+	return s
+}
+
+func (s *streamer) wantRest(want string) {
+	s.t.Helper()
+	if got, err := io.ReadAll(s.body); string(got) != want || err != nil {
+		s.t.Fatalf("got %d bytes, %.80q (%v), want %d, %.80q", len(got), got, err, len(want), want)
+	}
+}
+
+func TestACountedStreamEndsAndLeavesItsConnectionOpen(t *testing.T) {
+	for _, role := range []string{"first", "second"} {
+		s := start(t, period(time.Minute))
+		s.Open(4)
+		c := newStreamer(t, s.URL)
+		c.open("from=1&count=2&role="+role, "1.1").wantRest(event(1) + event(2))
+		c.open("from=4&count=3&role="+role, "1.1")
+		old := newStreamer(t, s.URL).open("from=5&count=1&role="+role, "1.0") // which has no chunks
+		s.await("waiting", 2)
+		s.Open(5)
+		old.wantRest(event(5))
+		s.await("waiting", 1)
+		s.Open(7)
+		c.wantRest(event(4) + event(5) + event(6))
+		c.open("count=1", "1.1").wantRest(event(7))
+	}
+}
+
+func TestAStreamWithNoRoundHasAHeartbeatUnlessItsServerIsBehind(t *testing.T) {
+	s := start(t, period(40*time.Millisecond))
+	s.Open(1)
+	c, began := newStreamer(t, s.URL), time.Now()
+	c.open("count=3", "1.1").wantRest(event(1) + heartbeat + heartbeat)
+	if took := time.Since(began); took < 100*time.Millisecond || took >= 30*time.Second {
+		t.Errorf("two heartbeats took %v", took)
+	}
+	c.open("from=2&count=1000000", "1.1")
+	s.Behind.Store(true)
+	if rest, err := io.ReadAll(c.body); err != nil || strings.Trim(string(rest), heartbeat) != "" {
+		t.Errorf("the stream ended with %q and %v", rest, err)
+	}
+	s.Behind.Store(false)
+	c.open("count=1", "1.1").wantRest(event(1))
+}
+
+// A slow machine can only make the second stream later.
+func TestASecondStreamIsWrittenToLater(t *testing.T) {
+	s := start(t, period(time.Minute))
+	s.Open(1)
+	second := newStreamer(t, s.URL).open("from=2&count=1&role=second", "1.1")
+	s.await("waiting", 1)
+	began := time.Now()
+	s.Open(2)
+	second.wantRest(event(2))
+	if took := time.Since(began); took < 120*time.Millisecond {
+		t.Errorf("it had the round after %v", took)
+	}
+	expect(t, "another role", get(s.URL+"/v1/stream?role=third"), 400, nil)
+	expect(t, "no events", get(s.URL+"/v1/stream?count=0"), 400, nil)
+}
