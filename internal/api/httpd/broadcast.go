@@ -125,7 +125,8 @@ func (b *Broadcaster) releaseIfOver(c *Conn) {
 func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][]byte, err error)) {
 	due := b.takeWaiters(next)
 	var waiters []*Conn
-	for _, wanted := range slices.SortedFunc(maps.Keys(due), func(a, b wish) int { return cmp.Compare(a.number, b.number) }) {
+	byNumber := func(a, b wish) int { return cmp.Compare(a.number, b.number) }
+	for _, wanted := range slices.SortedFunc(maps.Keys(due), byNumber) {
 		list := due[wanted]
 		switch forms, err := render(wanted.number); {
 		case err != nil:

@@ -132,7 +132,7 @@ func (c *Conn) Serve(w *socket.Worker) {
 			c.answer()
 		} else if err != socket.ErrIdle {
 			break
-		} else if c.run = (run{}); c.socket.Park() {
+		} else if c.park() {
 			return
 		}
 		if c.waiter.then != nil && !c.broken && c.endpoint.broadcaster.join(c) {
@@ -140,6 +140,12 @@ func (c *Conn) Serve(w *socket.Worker) {
 		}
 	}
 	c.endpoint.release(c)
+}
+
+// park ends the connection's run, and reports whether the caller has given the connection up.
+func (c *Conn) park() bool {
+	c.run = run{}
+	return c.socket.Park()
 }
 
 // awaitRequest returns nil once a request has begun to arrive.
