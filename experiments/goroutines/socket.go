@@ -69,3 +69,6 @@ func (s *blocking) tryWrite(b []byte) (sent int) {
 }
 
 func (s *blocking) shutdown() { s.Close() }
+
+func (*blocking) unsent() int    { return 0 }
+func (*blocking) discardUnsent() {}

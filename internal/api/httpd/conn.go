@@ -51,6 +51,7 @@ type Conn struct {
 
 	readBy, writeBy time.Time    // the connection's deadlines
 	idleSince       atomic.Int64 // counted from started; 0 during a request
+	wasBehind       atomic.Bool  // at some time it had not taken what was written
 	waiter          waiter
 	run             run
 }
@@ -66,6 +67,7 @@ var inputs = sync.Pool{New: func() any { return &input{Reader: bufio.NewReaderSi
 func (e *Endpoint) newConn(accepted net.Conn, secure *tls.Config) *Conn {
 	c := &Conn{endpoint: e, closed: make(chan struct{}), left: make(chan struct{})}
 	c.socket = socket.New(accepted, c)
+	c.socket.Backlogged = c.backlogged
 	c.stream = c.socket
 	if secure != nil {
 		c.secure(secure)

@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,6 +40,8 @@ type Limits struct {
 	Rate       int
 	LargeBytes int // of large documents kept whole on their way to readers
 	IdleBytes  int // of those kept after their last reader, for readers to come
+	// UnsentBytes are kept by the kernel for readers that have not taken them yet; 0 for no limit.
+	UnsentBytes int
 
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
 	WriteTimeout time.Duration // for an answer to be taken, or each piece of a large one
@@ -67,6 +70,8 @@ type Endpoint struct {
 	runs       *rate.Limiter  // of the microseconds that runs take
 	bodies     *bodyCache
 	handshakes *handshakeQueue
+	backlog    atomic.Int64 // bytes ever written to clients that were behind
+	trimming   sync.Mutex
 }
 
 // NewEndpoint calls newHandler once for each connection, so that a request needs no allocation.
@@ -168,6 +173,7 @@ func (c *Conn) start() {
 }
 
 func (e *Endpoint) release(c *Conn) {
+	c.drain()
 	c.socket.Close()
 	if c.waiter.timer != nil {
 		c.waiter.timer.Stop()

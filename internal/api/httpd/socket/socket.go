@@ -41,12 +41,14 @@ type Owner interface {
 	HungUp()
 }
 
-// A Conn is a connection that one goroutine uses at a time, except for [Conn.Shutdown].
+// A Conn is a connection that one goroutine uses at a time, except for [Conn.Shutdown] and [Conn.Unsent].
 type Conn struct {
 	net.Conn
 	// Idle makes a read fail with [ErrIdle] where it would have to wait, if the
 	// connection can be parked.
 	Idle bool
+	// Backlogged, if set, is told of bytes that were written while more than [FewUnsent] were unsent. It must not wait.
+	Backlogged func(bytes int)
 
 	direct direct // the same as Conn if a poller watches it, and otherwise nil
 	owner  Owner
@@ -61,6 +63,8 @@ type direct interface {
 	net.Conn
 	tryWrite([]byte) int
 	shutdown()
+	unsent() int
+	discardUnsent()
 }
 
 // ErrIdle is temporary, so a TLS connection survives it.
@@ -132,6 +136,25 @@ func (c *Conn) TryWrite(b []byte) int {
 		return 0
 	}
 	return c.direct.tryWrite(b)
+}
+
+// FewUnsent is what an ordinary answer takes on its way to a client that keeps up.
+const FewUnsent = 4 << 10
+
+// Unsent returns the memory in which the kernel keeps what the peer has not yet
+// acknowledged, or 0 if that is unknown. It may be called from any goroutine.
+func (c *Conn) Unsent() int {
+	if c.direct == nil {
+		return 0
+	}
+	return c.direct.unsent()
+}
+
+// DiscardUnsent makes Close reset the connection, and so free that memory.
+func (c *Conn) DiscardUnsent() {
+	if c.direct != nil {
+		c.direct.discardUnsent()
+	}
 }
 
 // CloseWrite tells the peer that nothing more will come, if the connection can.

@@ -23,8 +23,9 @@ type polled struct {
 	hungUp          atomic.Bool
 	readBy, writeBy time.Time
 	readTimer       *time.Timer
+	unchecked       int // bytes sent since the last look at the kernel's queue
 
-	closing sync.Mutex // keeps shutdown from a descriptor that has been used again
+	closing sync.Mutex // keeps other goroutines from a descriptor that has been used again
 	shut    atomic.Bool
 }
 
@@ -80,7 +81,7 @@ func (p *polled) Read(b []byte) (int, error) {
 
 func (p *polled) Write(b []byte) (sent int, err error) {
 	for !p.shut.Load() {
-		n, err := p.transfer(unix.SYS_SENDTO, b[sent:])
+		n, err := p.send(b[sent:])
 		sent += n
 		switch {
 		case sent == len(b):
@@ -114,8 +115,37 @@ func (p *polled) awaitRoom() bool {
 }
 
 func (p *polled) tryWrite(b []byte) int {
-	n, _ := p.transfer(unix.SYS_SENDTO, b)
+	n, _ := p.send(b)
 	return n
+}
+
+// checkEvery is how many bytes are sent between two looks at the kernel's queue.
+const checkEvery = 8 << 10
+
+func (p *polled) send(b []byte) (int, error) {
+	n, err := p.transfer(unix.SYS_SENDTO, b)
+	p.unchecked += n
+	if p.unchecked >= checkEvery {
+		if report := p.conn.Backlogged; report != nil && p.unsent() > FewUnsent {
+			report(p.unchecked)
+		}
+		p.unchecked = 0
+	}
+	return n, err
+}
+
+func (p *polled) unsent() int {
+	p.closing.Lock()
+	defer p.closing.Unlock()
+	var memory [unix.SK_MEMINFO_VARS]uint32 // it stays zero if the call fails
+	size := uint32(unsafe.Sizeof(memory))
+	_, _, _ = unix.Syscall6(unix.SYS_GETSOCKOPT, uintptr(p.fd), unix.SOL_SOCKET, unix.SO_MEMINFO,
+		uintptr(unsafe.Pointer(&memory)), uintptr(unsafe.Pointer(&size)), 0)
+	return int(memory[unix.SK_MEMINFO_WMEM_QUEUED])
+}
+
+func (p *polled) discardUnsent() {
+	_ = unix.SetsockoptLinger(p.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // the socket is open
 }
 
 // transfer receives or sends. These calls skip the file layer that read and write go through.
