@@ -121,8 +121,7 @@ func (s *tlsSocket) acquire() error {
 		return errNoTurn
 	}
 	runtime.Gosched() // or each handshake would pass its core straight to the next, and reads would starve
-	e.broadcaster.writing.RLock()
-	defer e.broadcaster.writing.RUnlock()
+	e.broadcaster.awaitWrites()
 	return nil
 }
 

@@ -15,7 +15,9 @@ import (
 
 func (s *testServer) unsent() (sum int) {
 	for _, c := range s.conns.items() {
-		sum += c.socket.Unsent()
+		if c.wasBehind.Load() {
+			sum += c.socket.Unsent()
+		}
 	}
 	return sum
 }
