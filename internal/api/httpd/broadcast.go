@@ -217,7 +217,7 @@ func (b *Broadcaster) awaitWrites() {
 	defer b.writing.RUnlock()
 }
 
-// mostCores is how many a crowd's handshakes may use. The rest are for reads.
+// mostCores is how many may go to work that can wait. The rest are for reads.
 func mostCores() int {
 	cores := runtime.GOMAXPROCS(0)
 	return cores - cores/4

@@ -77,7 +77,7 @@ type Endpoint struct {
 // NewEndpoint calls newHandler once for each connection, so that a request needs no allocation.
 func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Handler) *Endpoint {
 	e := &Endpoint{limits: l, metrics: m, broadcaster: b, newHandler: newHandler}
-	e.handshakes = newHandshakeQueue(mostCores())
+	e.handshakes = newHandshakeQueue(handshakeCores())
 	e.conns = newFairSet[*Conn](l.Connections, l.PerAddress)
 	if l.IdleWhenFull > 0 {
 		e.conns.idle = func(c *Conn) bool { return c.idleFor(l.IdleWhenFull) }

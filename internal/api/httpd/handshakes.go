@@ -2,14 +2,20 @@ package httpd
 
 import (
 	"container/list"
+	"math/rand/v2"
 	"net/netip"
+	"runtime"
 	"sync"
 	"time"
 )
 
-// helloWait is how long a handshake may wait for its turn. Without a limit, a long queue
+// helloWait is the longest that a handshake may wait for its turn. Without a limit, a long queue
 // would have the server sign only for clients that are about to give up.
 const helloWait = 3 * time.Second
+
+// handshakeCores leaves a core free if there are two. Go looks at the network only every
+// 10 ms while all its cores are busy, and a new round would wait for that.
+func handshakeCores() int { return max(1, min(mostCores(), runtime.GOMAXPROCS(0)-1)) }
 
 // A handshakeQueue lets a few TLS handshakes compute at a time, so that the connections
 // that are open already still find a core.
@@ -34,7 +40,7 @@ func newHandshakeQueue(places int) *handshakeQueue {
 	return &handshakeQueue{free: places, lines: map[netip.Prefix]*line{}}
 }
 
-// enter waits for a place, which the caller must leave. It fails after helloWait, or once gone is closed.
+// enter waits for a place, which the caller must leave. It fails within helloWait, or once gone is closed.
 func (q *handshakeQueue) enter(network netip.Prefix, gone <-chan struct{}) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -53,7 +59,7 @@ func (q *handshakeQueue) enter(network netip.Prefix, gone <-chan struct{}) bool 
 	select {
 	case <-given:
 	case <-gone:
-	case <-time.After(helloWait):
+	case <-time.After(helloWait - rand.N(helloWait/3)): // or those who came together would all come back together
 	}
 	q.mu.Lock()
 	select {

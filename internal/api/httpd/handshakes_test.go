@@ -34,7 +34,7 @@ func TestNetworksTakeTurnsAndStaleHellosAreDropped(t *testing.T) {
 		const flood, other = "192.0.2.0/24", "198.51.100.0/24"
 		q.enter(netip.MustParsePrefix(flood), nil)
 		arrive("stale", flood, nil)
-		time.Sleep(2 * time.Second)
+		time.Sleep(helloWait)
 		gone := make(chan struct{})
 		for _, name := range []string{"old", "newer", "newest"} {
 			arrive(name, flood, nil)
@@ -49,11 +49,28 @@ func TestNetworksTakeTurnsAndStaleHellosAreDropped(t *testing.T) {
 		for len(events) > 0 {
 			got = append(got, <-events)
 		}
-		if !slices.Equal(got, []string{"impatient dropped", "stale dropped", "newest", "newcomer", "newer", "old"}) {
+		if !slices.Equal(got, []string{"stale dropped", "impatient dropped", "newest", "newcomer", "newer", "old"}) {
 			t.Errorf("the order was %q", got)
 		}
 		if q.free != 1 || len(q.lines) != 0 {
 			t.Errorf("%d places are free, and %d networks are remembered", q.free, len(q.lines))
+		}
+	})
+}
+
+func TestHellosThatCameTogetherAreNotDroppedTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := newHandshakeQueue(0)
+		for range 100 {
+			go q.enter(netip.Prefix{}, nil)
+		}
+		time.Sleep(2500 * time.Millisecond)
+		if left := q.count(); left == 0 || left == 100 {
+			t.Errorf("%d of 100 still wait", left)
+		}
+		time.Sleep(500 * time.Millisecond)
+		if left := q.count(); left != 0 {
+			t.Errorf("%d have waited for 3 s", left)
 		}
 	})
 }

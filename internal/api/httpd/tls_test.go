@@ -76,20 +76,20 @@ func TestHandshakesComputeAFewAtATimeAndNotDuringABroadcast(t *testing.T) {
 	s.broadcaster.writing.Lock()
 	resume()
 	time.Sleep(50 * time.Millisecond)
-	wantComputing(0, 10-mostCores())
+	wantComputing(0, 10-handshakeCores())
 	s.broadcaster.writing.Unlock()
-	wantComputing(mostCores(), 10-mostCores())
+	wantComputing(handshakeCores(), 10-handshakeCores())
 	close(release)
 	clients.Wait()
 }
 
 // holdHandshakes takes every place in the queue, until resume is called.
 func (s *testServer) holdHandshakes() (resume func()) {
-	for range mostCores() {
+	for range handshakeCores() {
 		s.handshakes.enter(netip.Prefix{}, nil)
 	}
 	return func() {
-		for range mostCores() {
+		for range handshakeCores() {
 			s.handshakes.leave()
 		}
 	}
