@@ -71,6 +71,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [How the clients live with bad servers](client-hedging.md)
 - [When a mirror falls silent: a spare connection, or two requests](spare-connection.md) (version 2)
 - [Why overloaded clients did not recover](overload.md) (version 2)
+- [A client that follows two streams: which rules it needs](following.md) (version 3)
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
 - [What a draw binds, and how it chooses](draw-design.md)

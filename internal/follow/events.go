@@ -1,0 +1,63 @@
+package follow
+
+// An Event is something that the driver tells a [Machine].
+type Event struct {
+	Kind   EventKind `json:"kind"`
+	Mirror int       `json:"mirror,omitempty"`
+	Round  uint64    `json:"round,omitempty"`
+	// Late says that a round came over a second after it was due, by the client's wall clock. That clock may
+	// be wrong, so this only has other mirrors tried sooner, and never counts against a stream.
+	Late bool `json:"late,omitempty"`
+	// Tried lists the mirrors at which a read has failed.
+	Tried []int `json:"tried,omitempty"`
+}
+
+// An EventKind says what happened.
+type EventKind string
+
+const (
+	// Want says that the caller waits for Round and those after it, or for none if that is 0.
+	Want EventKind = "want"
+	// Tick says only that time has passed.
+	Tick EventKind = "tick"
+	// Connected says that a handshake is done.
+	Connected EventKind = "connected"
+	// Spoke says that the head of an answer has come. It is sent once for each [Ask].
+	Spoke EventKind = "spoke"
+	// Round says that a stream gave the next of its rounds, and that it verified.
+	Round EventKind = "round"
+	// Heartbeat says that a stream has no round to send.
+	Heartbeat EventKind = "heartbeat"
+	// Failed says that a connection broke or was refused, that a stream ended before its count, or that it
+	// gave anything else than the events above, such as a false round or one out of order.
+	Failed EventKind = "failed"
+	// Read asks where to send a request that is not a stream's, and that the Tried mirrors did not answer.
+	// The answer is a [ReadFrom] among the actions. If there is none, the read has failed.
+	Read EventKind = "read"
+	// ReadFailed says that a mirror answered a read falsely, with a refusal, or not in time.
+	ReadFailed EventKind = "readFailed"
+)
+
+// An Action is something that a [Machine] has its driver do.
+type Action struct {
+	Kind   ActionKind `json:"kind"`
+	Mirror int        `json:"mirror"`
+	From   uint64     `json:"from,omitempty"`
+	Count  int        `json:"count,omitempty"`
+	First  bool       `json:"first,omitempty"`
+}
+
+// An ActionKind says what to do. A machine has at most one stream from each mirror.
+type ActionKind string
+
+const (
+	// Dial opens a connection.
+	Dial ActionKind = "dial"
+	// Ask requests a stream on that connection: Count events, starting at round From, in the first role or
+	// the second. The stream before it has had its last event.
+	Ask ActionKind = "ask"
+	// Close closes the connection, or abandons its handshake.
+	Close ActionKind = "close"
+	// ReadFrom sends the read to a mirror, on a connection that the driver manages.
+	ReadFrom ActionKind = "readFrom"
+)

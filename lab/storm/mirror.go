@@ -1,0 +1,288 @@
+package storm
+
+import (
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/follow"
+)
+
+// These figures are for the full crowd, and come from the guide to sizing a mirror.
+const (
+	freeCores      = 11.5 // up to eight mirrors share 16, of which 300,000 reads a second take the rest
+	maxConnections = 18_000
+	requestCost    = 15 * time.Microsecond
+	writeCost      = 11 * time.Microsecond
+)
+
+// Admission says how mirrors treat newcomers. Those of version 2 have none of these rules.
+type Admission struct {
+	NewestFirst bool // the newest hello is signed first, and one that has waited 3 s is dropped
+	RefuseEarly bool // a full mirror refuses before it signs
+	EvictIdle   bool // a newcomer takes the place of an idle connection
+	EvictSecond bool // failing that, it takes the place of a second stream
+}
+
+// A fault is what is wrong with a mirror.
+type fault int
+
+const (
+	healthy     fault = iota
+	dead              // connections are reset and refused
+	hung              // nothing comes from it
+	lying             // its rounds do not verify
+	withholding       // it sends heartbeats, and no rounds
+	delaying          // it sends each round 3 s late
+	dawdling          // it sends each round to its first streams just before others write to their seconds
+	buffering         // an answer arrives only when it is complete
+	stingy            // its streams work, but it refuses reads
+)
+
+type mirror struct {
+	*world
+	fault fault
+	have  uint64
+
+	conns     []*conn // those that it has admitted; some may since have closed
+	open      int
+	held      [networks]int // of those, by network
+	hellos    []*conn
+	signing   bool
+	busyUntil time.Duration // with requests and writes
+	stolen    time.Duration // by those, from the handshake in hand
+}
+
+// A conn is a connection, as both of its ends see it.
+type conn struct {
+	user   *user
+	mirror *mirror
+	hear   func(follow.Event) // tells the client
+
+	abandoned bool // by the client
+	gone      bool // as far as the mirror knows
+	admitted  bool
+	since     time.Duration // when its hello or its last event was handled
+
+	request
+	sent     int            // counts requests and events, so that a stale timer can be told
+	buffered []follow.Event // held back by a proxy
+}
+
+// A request is for a stream. A long poll is one for a single event, with a quiet time of its own.
+type request struct {
+	next  uint64
+	left  int
+	first bool
+	quiet time.Duration // after this long with no round, a heartbeat is sent
+}
+
+func (m *mirror) scaled(cost time.Duration) time.Duration {
+	cores := freeCores / float64(min(8, len(m.mirrors)))
+	return time.Duration(float64(cost) * fullCrowd / float64(m.Clients) / cores)
+}
+
+// work queues a request or a write, and returns how long it is until that is done. Both go before handshakes.
+func (m *mirror) work(cost time.Duration) time.Duration {
+	m.busyUntil = max(m.busyUntil, m.now) + m.scaled(cost)
+	m.stolen += m.scaled(cost)
+	return m.busyUntil - m.now
+}
+
+func (m *mirror) set(f fault) {
+	if f == dead || m.fault == hung {
+		m.fault = dead
+		for _, c := range slices.Concat(m.conns, m.hellos) {
+			c.reset()
+		}
+	}
+	m.fault = f
+	m.receive(m.newest())
+}
+
+func (m *mirror) receive(round uint64) {
+	switch m.fault {
+	case withholding:
+	case delaying:
+		m.after(3*time.Second, func() { m.broadcast(round) })
+	case dawdling:
+		m.after(100*time.Millisecond, func() { m.broadcast(round) })
+	default:
+		m.after(m.between(0, 10*time.Millisecond), func() { m.broadcast(round) })
+	}
+}
+
+func (m *mirror) broadcast(round uint64) {
+	m.have = max(m.have, round)
+	m.conns = slices.DeleteFunc(m.conns, func(c *conn) bool { return c.gone })
+	for _, c := range m.conns {
+		if c.first {
+			c.flush()
+		} else if c.left > 0 {
+			m.after(m.between(120*time.Millisecond, 200*time.Millisecond), c.flush)
+		}
+	}
+}
+
+func (u *user) dial(number int, hear func(follow.Event)) *conn {
+	m := u.mirrors[number]
+	c := &conn{user: u, mirror: m, hear: hear}
+	if u.now >= warmUp {
+		u.result.Handshakes += 1 / float64(u.Clients)
+	}
+	u.after(3*u.trip, func() {
+		if m.fault == dead {
+			c.reset()
+		} else if m.fault != hung {
+			c.since, m.hellos = m.now, append(m.hellos, c)
+			m.sign()
+		}
+	})
+	return c
+}
+
+// sign begins the next handshake, unless one is in hand. None is spent on a client that has left.
+func (m *mirror) sign() {
+	for !m.signing && len(m.hellos) > 0 {
+		c := m.hellos[0]
+		if last := len(m.hellos) - 1; m.Admission.NewestFirst {
+			c, m.hellos = m.hellos[last], m.hellos[:last]
+		} else {
+			m.hellos = m.hellos[1:]
+		}
+		stale := m.Admission.NewestFirst && m.now-c.since > 3*time.Second
+		if c.gone || stale || (m.Admission.RefuseEarly && !m.makeRoom(c)) {
+			c.reset()
+			continue
+		}
+		m.signing, m.stolen = true, m.scaled(m.Handshake)
+		m.finishSigning(c)
+	}
+}
+
+func (m *mirror) finishSigning(c *conn) {
+	if owed := m.stolen; owed > 0 {
+		m.stolen = 0
+		m.after(owed, func() { m.finishSigning(c) })
+		return
+	}
+	if c.gone || !m.makeRoom(c) {
+		c.reset()
+	} else {
+		c.admitted, c.since = true, m.now
+		m.conns, m.open = append(m.conns, c), m.open+1
+		m.held[c.user.network]++
+		c.tell(0, follow.Event{Kind: follow.Connected})
+	}
+	m.signing = false
+	m.sign()
+}
+
+// makeRoom says whether a newcomer can have a place, and frees one if that is needed and allowed.
+func (m *mirror) makeRoom(newcomer *conn) bool {
+	// A mirror that everybody pins is sized for that.
+	if m.open < maxConnections*m.Clients/fullCrowd || (m.scenario.pinned && m == m.mirrors[0]) {
+		return true
+	}
+	idle := func(c *conn) bool { return c.left == 0 && m.now-c.since > 3*time.Second }
+	second := func(c *conn) bool { return c.left > 0 && !c.first }
+	if (m.Admission.EvictIdle && m.evict(idle)) || (m.Admission.EvictSecond && m.evict(second)) {
+		return true
+	}
+	// As in version 2, the network that holds the most gives up a place, and an idle one if it can.
+	largest := slices.Index(m.held[:], slices.Max(m.held[:]))
+	if m.held[largest] <= m.held[newcomer.user.network]+1 {
+		return false
+	}
+	return m.evict(func(c *conn) bool { return c.user.network == largest && idle(c) }) ||
+		m.evict(func(c *conn) bool { return c.user.network == largest })
+}
+
+// evict resets the newest connection that fits, if there is one.
+func (m *mirror) evict(fits func(*conn) bool) bool {
+	for _, c := range slices.Backward(m.conns) {
+		if !c.gone && fits(c) {
+			c.reset()
+			return true
+		}
+	}
+	return false
+}
+
+func (c *conn) tell(delay time.Duration, events ...follow.Event) {
+	if c.mirror.fault == hung {
+		return
+	}
+	c.user.after(delay+c.user.trip, func() {
+		for _, event := range events {
+			if !c.abandoned {
+				c.hear(event)
+			}
+		}
+	})
+}
+
+func (c *conn) release() {
+	if c.admitted && !c.gone {
+		c.mirror.open--
+		c.mirror.held[c.user.network]--
+	}
+	c.gone, c.left = true, 0
+}
+
+// reset ends a connection from the mirror's side.
+func (c *conn) reset() {
+	if !c.gone {
+		c.release()
+		c.tell(0, follow.Event{Kind: follow.Failed})
+	}
+}
+
+// close ends a connection from the client's side.
+func (c *conn) close() {
+	c.abandoned = true
+	c.user.after(c.user.trip, c.release)
+}
+
+func (c *conn) ask(r request) {
+	c.user.after(c.user.trip, func() {
+		if !c.gone {
+			c.request = r
+			c.write(follow.Event{Kind: follow.Spoke}, requestCost)
+			c.flush()
+		}
+	})
+}
+
+// flush sends the rounds that the mirror has, and that the stream is owed.
+func (c *conn) flush() {
+	for c.left > 0 && c.next <= c.mirror.have {
+		event := follow.Event{Kind: follow.Round, Round: c.next}
+		if c.mirror.fault == lying {
+			event = follow.Event{Kind: follow.Failed}
+		}
+		c.next, c.left = c.next+1, c.left-1
+		c.write(event, writeCost)
+	}
+}
+
+func (c *conn) write(event follow.Event, cost time.Duration) {
+	m := c.mirror
+	delay := m.work(cost)
+	c.buffered = append(c.buffered, event)
+	if m.fault != buffering || c.left == 0 {
+		c.tell(delay, c.buffered...)
+		c.buffered = nil
+	}
+	c.since, c.sent = m.now, c.sent+1
+	sent := c.sent
+	m.after(c.quiet, func() {
+		if c.sent != sent || c.left == 0 {
+			return
+		} else if c.next <= m.have {
+			c.flush()
+			return
+		}
+		c.left--
+		c.write(follow.Event{Kind: follow.Heartbeat}, writeCost)
+	})
+}

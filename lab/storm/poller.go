@@ -1,0 +1,276 @@
+package storm
+
+import (
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/follow"
+)
+
+const (
+	hedge       = 250 * time.Millisecond
+	pollTimeout = 5 * time.Second
+	idleLimit   = time.Minute
+)
+
+// A poller is a model of the Go client of version 2, as it watches rounds. It has that client's waves of
+// requests, widening, retries, turns for handshakes, idle connections, checks of the spare and first
+// comparison of lineages, with the same times. It learns no pace, and it fetches no seals.
+type poller struct {
+	*user
+	order   []int // the primary, the spare, and the rest
+	peers   []peer
+	running bool // it has had a round or a timeout
+
+	calmAt, widenAt, checkAt time.Duration
+}
+
+// A peer is what a poller has with one mirror.
+type peer struct {
+	idle       []*conn
+	waiting    []*call
+	handshakes int
+	aloneUntil time.Duration // until then, its handshake keeps patient calls from beginning another
+}
+
+// A query is the search for one round.
+type query struct {
+	round          uint64
+	order          []int
+	asked, allowed int
+	failed         []int
+	settled        bool
+}
+
+// A call is one request.
+type call struct {
+	query           *query
+	mirror          int
+	hold            time.Duration
+	urgent, patient bool // it waits for no handshake; it waits for those with other mirrors too
+	oneOff          bool
+	done            func(follow.EventKind)
+
+	conn *conn
+	over bool
+}
+
+func startPoller(u *user) {
+	p := &poller{user: u, order: u.random.Perm(len(u.mirrors)), peers: make([]peer, len(u.mirrors))}
+	p.checkAt = p.now + p.between(time.Second, 10*time.Second)
+	for place, mirror := range p.order {
+		p.call(&call{query: &query{}, mirror: mirror, oneOff: place > 1, done: func(follow.EventKind) {}})
+	}
+	p.ask()
+}
+
+func (p *poller) ask() {
+	q := &query{round: p.next, order: slices.Clone(p.order), allowed: len(p.order)}
+	early := max(0, -p.overdue(q.round))
+	if p.running {
+		q.allowed = 2
+		p.after(early+p.between(2*hedge, 900*time.Millisecond), func() { p.widen(q) })
+		p.checkSpare()
+	}
+	patience := hedge
+	if early > 0 && len(p.peers[q.order[1]].idle) > 0 {
+		patience = 100 * time.Millisecond
+	}
+	p.launch(q, 1)
+	p.after(early+patience, func() { p.launch(q, 1) })
+	p.after(early+2*hedge, func() { p.launch(q, 2) })
+	p.after(early+3*hedge, func() { p.launch(q, len(q.order)) })
+}
+
+func (p *poller) checkSpare() {
+	if spare := p.order[1]; p.now >= p.checkAt {
+		p.checkAt = p.now + p.between(20*time.Second, 40*time.Second)
+		p.call(&call{query: &query{}, mirror: spare, patient: true, done: func(kind follow.EventKind) {
+			if kind != follow.Round {
+				p.demote(spare)
+			}
+		}})
+	}
+}
+
+func (p *poller) widen(q *query) {
+	if q.settled || q.asked == len(q.order) {
+		return
+	}
+	if p.now >= p.widenAt {
+		p.widenAt = p.now + p.between(time.Second, 3*time.Second)
+		p.demote(q.order[q.asked])
+		q.allowed++
+		p.launch(q, 1)
+	}
+	p.after(p.widenAt-p.now, func() { p.widen(q) })
+}
+
+func (p *poller) demote(mirror int) {
+	at := slices.Index(p.order, mirror)
+	if at == 1 {
+		p.checkAt = p.now + p.between(time.Second, 10*time.Second)
+	}
+	if at > 0 {
+		p.order = append(slices.Delete(p.order, at, at+1), mirror)
+	}
+}
+
+func (p *poller) launch(q *query, count int) {
+	for ; !q.settled && count > 0 && q.asked < min(q.allowed, len(q.order)); count-- {
+		q.asked++
+		p.try(q, q.asked-1, 50*time.Millisecond)
+	}
+}
+
+// try asks the mirror in one place, again and again until the query is settled.
+func (p *poller) try(q *query, place int, backoff time.Duration) {
+	if q.settled {
+		return
+	}
+	mirror, began := q.order[place], p.now
+	c := &call{query: q, mirror: mirror, hold: max(0, -p.overdue(q.round)) + 3*time.Second,
+		urgent: place == 0, patient: place > 0 && p.running}
+	c.done = func(kind follow.EventKind) {
+		if q.settled {
+			return
+		} else if kind == follow.Round {
+			p.settle(q, mirror)
+			return
+		}
+		if !slices.Contains(q.failed, mirror) {
+			q.failed = append(q.failed, mirror)
+			if kind == follow.Failed {
+				q.allowed++
+			}
+			p.launch(q, 1)
+		}
+		pause := p.between(backoff/2, backoff) - (p.now - began)
+		if kind == follow.Heartbeat && place > 1 {
+			pause = p.between(0, 6*time.Second*time.Duration(len(q.order)-2))
+		}
+		p.after(pause, func() { p.try(q, place, min(2*backoff, 800*time.Millisecond)) })
+	}
+	p.call(c)
+}
+
+func (p *poller) settle(q *query, winner int) {
+	q.settled, p.running = true, true
+	p.deliver(q.round)
+	at := slices.Index(p.order, winner)
+	p.order = slices.Insert(slices.Delete(p.order, at, at+1), 0, winner)
+	for _, mirror := range q.failed {
+		p.demote(mirror)
+	}
+	left := min(period, max(0, -p.overdue(p.next)))
+	p.after(p.between(left/4, left*5/8), p.ask)
+}
+
+func (p *poller) call(c *call) {
+	peer := &p.peers[c.mirror]
+	if last := len(peer.idle) - 1; last >= 0 {
+		conn := peer.idle[last]
+		peer.idle = peer.idle[:last]
+		p.send(c, conn)
+		return
+	}
+	peer.waiting = append(peer.waiting, c)
+	p.after(c.hold+pollTimeout, func() {
+		if c.conn == nil {
+			p.timeOut(c)
+		}
+	})
+	p.dialInTurn(c)
+}
+
+func (p *poller) dialInTurn(c *call) {
+	if c.over || c.conn != nil || c.query.settled {
+		return
+	}
+	own := &p.peers[c.mirror]
+	busy := p.now < p.calmAt || slices.ContainsFunc(p.peers, func(other peer) bool {
+		return other.handshakes > 0 && p.now < other.aloneUntil
+	})
+	if (own.handshakes > 0 && !c.urgent) || (c.patient && busy) {
+		p.after(100*time.Millisecond, func() { p.dialInTurn(c) })
+		return
+	}
+	own.handshakes++
+	own.aloneUntil = p.now + p.between(time.Second, 3*time.Second)
+	if p.mirrors[c.mirror].fault == hung {
+		own.aloneUntil = p.now + hedge
+	}
+	var conn *conn
+	ended := false
+	end := func(event follow.Event) {
+		if ended {
+			return
+		}
+		ended = true
+		own.handshakes--
+		if event.Kind == follow.Connected {
+			p.calmAt = p.now + hedge
+			p.reuse(c.mirror, conn)
+			return
+		}
+		conn.close()
+		if c.conn == nil {
+			p.finish(c, follow.Failed)
+		}
+	}
+	// A handshake goes on when its call has ended.
+	conn = p.dial(c.mirror, end)
+	p.after(2*pollTimeout, func() { end(follow.Event{Kind: follow.Failed}) })
+}
+
+// reuse gives a free connection to the call that has waited longest, or keeps it for a minute.
+func (p *poller) reuse(mirror int, free *conn) {
+	own := &p.peers[mirror]
+	own.waiting = slices.DeleteFunc(own.waiting, func(c *call) bool { return c.over || c.conn != nil || c.query.settled })
+	if len(own.waiting) > 0 {
+		p.send(own.waiting[0], free)
+		return
+	}
+	own.idle = append(own.idle, free)
+	free.hear = func(follow.Event) {
+		own.idle = slices.DeleteFunc(own.idle, func(other *conn) bool { return other == free })
+		free.close()
+	}
+	sent := free.sent
+	p.after(idleLimit, func() {
+		if free.sent == sent && slices.Contains(own.idle, free) {
+			free.hear(follow.Event{})
+		}
+	})
+}
+
+func (p *poller) send(c *call, conn *conn) {
+	c.conn = conn
+	conn.hear = func(event follow.Event) {
+		if event.Kind == follow.Spoke {
+			return
+		} else if event.Kind == follow.Failed || c.oneOff {
+			conn.close()
+		} else {
+			p.reuse(c.mirror, conn)
+		}
+		p.finish(c, event.Kind)
+	}
+	conn.ask(request{next: c.query.round, left: 1, first: true, quiet: c.hold + time.Millisecond})
+	p.after(c.hold+pollTimeout, func() { p.timeOut(c) })
+}
+
+func (p *poller) timeOut(c *call) {
+	if !c.over && c.conn != nil {
+		c.conn.close()
+	}
+	p.running = p.running || !c.over
+	p.finish(c, follow.Failed)
+}
+
+func (p *poller) finish(c *call, kind follow.EventKind) {
+	if !c.over {
+		c.over = true
+		c.done(kind)
+	}
+}

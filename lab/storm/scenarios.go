@@ -1,0 +1,142 @@
+package storm
+
+import (
+	"cmp"
+	"time"
+)
+
+// A Scenario is a script of faults. Its times count from the end of the warm-up.
+type Scenario struct {
+	Name     string
+	length   time.Duration
+	listed   int  // mirrors, if not eight
+	together bool // the crowd starts within 2 s, after the warm-up
+	pinned   bool
+	reads    bool // clients that run the real rules also read
+	script   func(*world)
+}
+
+func (s Scenario) mirrors() int { return cmp.Or(s.listed, 8) }
+
+// Scenarios lists all that there are.
+var Scenarios = []Scenario{
+	{Name: "health", length: time.Minute, script: func(*world) {}},
+	{Name: "one-dies", reads: true, length: time.Minute, script: strike(dead, 1)},
+	{Name: "one-hangs", reads: true, length: time.Minute, script: strike(hung, 1)},
+	{Name: "one-lies", reads: true, length: time.Minute, script: strike(lying, 1)},
+	{Name: "one-refuses-reads", reads: true, length: time.Minute, script: strike(stingy, 1)},
+	{Name: "one-withholds", length: time.Minute, script: strike(withholding, 1)},
+	{Name: "one-dawdles", length: 4 * time.Minute, script: strike(dawdling, 1)},
+	{Name: "two-hang", reads: true, length: time.Minute, script: strike(hung, 2)},
+	{Name: "three-hang", length: time.Minute, script: strike(hung, 3)},
+	{Name: "two-withhold", length: time.Minute, script: strike(withholding, 2)},
+	{Name: "two-delay-slow-clocks", length: 40 * time.Minute, script: func(w *world) {
+		strike(delaying, 2)(w)
+		for _, u := range w.users {
+			u.clockError = -10 * time.Second
+		}
+	}},
+	{Name: "two-delay", length: 2 * time.Minute, script: strike(delaying, 2)},
+	{Name: "withholds-and-hangs", length: time.Minute, script: func(w *world) {
+		w.mirrors[0].set(withholding)
+		w.mirrors[1].set(hung)
+	}},
+	{Name: "one-after-another", length: time.Minute, script: func(w *world) {
+		for i, f := range []fault{withholding, hung, dead} {
+			w.after(time.Duration(i)*8*time.Second, func() { w.mirrors[i].set(f) })
+		}
+	}},
+	{Name: "late-round", length: time.Minute, script: func(w *world) { w.delayRounds(1) }},
+	{Name: "late-rounds", length: 90 * time.Second, script: func(w *world) { w.delayRounds(3) }},
+	{Name: "late-rounds-and-death", length: 90 * time.Second, script: lateRoundsAndDeath},
+	{Name: "too-few-places", length: 90 * time.Second, listed: 5, script: lateRoundsAndDeath},
+	{Name: "halt", length: 2 * time.Minute, script: func(w *world) { w.lateBy[w.newest()+2] = time.Minute }},
+	{Name: "crowd-starts", length: 90 * time.Second, together: true, script: func(*world) {}},
+	{Name: "crowd-starts-at-five", length: 90 * time.Second, together: true, script: strike(dead, 3)},
+	{Name: "rolling-restart", reads: true, length: 2 * time.Minute, script: func(w *world) {
+		for i, m := range w.mirrors {
+			w.after(time.Duration(i)*12*time.Second, func() { m.failFor(dead, 3*time.Second) })
+		}
+	}},
+	{Name: "all-restart", length: time.Minute, script: func(w *world) {
+		for _, m := range w.mirrors {
+			m.failFor(dead, 3*time.Second)
+		}
+	}},
+	{Name: "start-among-hung", length: time.Minute, together: true, script: strike(hung, 3)},
+	{Name: "all-buffer", length: time.Minute, together: true, script: strike(buffering, 8)},
+	{Name: "wrong-clocks", length: 2 * time.Minute, script: func(w *world) {
+		w.skewClocks(1)
+		w.after(20*time.Second, func() { w.mirrors[0].set(hung) })
+	}},
+	{Name: "hostile-39", length: 5 * time.Minute, listed: 47, script: hostile},
+	{Name: "hostile-39-pinned", length: 2 * time.Minute, listed: 47, pinned: true, script: hostile},
+	{Name: "random", length: time.Hour, script: (*world).strikeAtRandom},
+}
+
+// strike gives the same fault to some mirrors at once, and for good.
+func strike(f fault, count int) func(*world) {
+	return func(w *world) {
+		for _, m := range w.mirrors[:count] {
+			m.set(f)
+		}
+	}
+}
+
+func lateRoundsAndDeath(w *world) {
+	w.delayRounds(3)
+	w.after(14*time.Second, func() { w.mirrors[0].set(dead) })
+}
+
+// hostile has 39 mirrors, which have served well so far, turn all at once.
+func hostile(w *world) {
+	faults := []fault{withholding, delaying, hung, withholding, delaying, lying, dead}
+	for i, m := range w.mirrors[8:] {
+		m.set(faults[i%len(faults)])
+	}
+}
+
+func (m *mirror) failFor(f fault, d time.Duration) {
+	m.set(f)
+	m.after(d, func() { m.set(healthy) })
+}
+
+// delayRounds makes every other round 2.5 s late, some number of times. The beacon's promise allows that.
+func (w *world) delayRounds(count int) {
+	for i := range uint64(count) {
+		w.lateBy[w.newest()+2+2*i] = 2500 * time.Millisecond
+	}
+}
+
+// skewClocks sets a share of the clients' clocks up to 10 s wrong, either way.
+func (w *world) skewClocks(share float64) {
+	for _, u := range w.users {
+		u.clockError = 0
+		if w.fate.Float64() < share {
+			u.clockError = between(w.fate, -10*time.Second, 10*time.Second)
+		}
+	}
+}
+
+// strikeAtRandom adds a fault about every 10 s. At most two mirrors are faulty at a time, so that the rest
+// can carry the crowd. At most one of them withholds or delays rounds, since two that do so are no different,
+// to their clients, from a late beacon.
+func (w *world) strikeAtRandom() {
+	faulty, deceiving := 0, false
+	for _, m := range w.mirrors {
+		if m.fault != healthy {
+			faulty++
+		}
+		deceiving = deceiving || m.fault == withholding || m.fault == delaying
+	}
+	m, f := w.mirrors[w.fate.IntN(len(w.mirrors))], dead+fault(w.fate.IntN(int(buffering)))
+	switch choice := w.fate.IntN(10); {
+	case choice == 0:
+		w.skewClocks(0.1)
+	case choice <= 2:
+		w.delayRounds(1 + w.fate.IntN(4))
+	case faulty < 2 && m.fault == healthy && !(deceiving && (f == withholding || f == delaying)):
+		m.failFor(f, between(w.fate, 2*time.Second, 40*time.Second))
+	}
+	w.after(between(w.fate, 0, 20*time.Second), w.strikeAtRandom)
+}

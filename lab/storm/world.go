@@ -1,0 +1,192 @@
+// Package storm simulates a crowd of clients that wait for rounds at mirrors, under faults that a seed picks.
+//
+// The mirrors pay CPU time for each handshake, request and write, and hold a limited number of connections.
+// So clients that answer trouble with more work make more trouble, as they do in life. The clients run
+// either the real [follow.Machine] or a model of the long polls of version 2.
+package storm
+
+import (
+	"container/heap"
+	"fmt"
+	"math/rand/v2"
+	"time"
+)
+
+const (
+	period    = 2 * time.Second
+	fullCrowd = 40_000
+	networks  = 16
+	// backlogPace is the time between rounds that are overdue.
+	backlogPace = 100 * time.Millisecond
+	// onTime is the longest lag that counts as well. Lag runs from when honest mirrors get a round.
+	onTime = 500 * time.Millisecond
+	// warmUp is when faults and measurement begin. Until then, clients arrive one by one.
+	warmUp = 100 * time.Second
+)
+
+// A Setup says who meets a scenario.
+type Setup struct {
+	// Clients is the size of the crowd. Mirrors shrink with it, so that the load on them is that of 40,000.
+	Clients   int
+	Polling   bool // clients follow the rules of version 2
+	Admission Admission
+	Handshake time.Duration // the CPU time that one costs a mirror
+	Seed      uint64
+}
+
+// A Result is what the clients suffered after the warm-up.
+type Result struct {
+	Wait        time.Duration // the longest that a client went without a round
+	Lag         time.Duration // the longest of any delivery; a round that never came counts until the end
+	Slow        float64       // the share of deliveries with a lag of over 100 ms
+	Settled     time.Duration // after this, all clients were on time
+	Handshakes  float64       // begun, for each client
+	FailedReads int
+}
+
+func (r Result) String() string {
+	return fmt.Sprintf("wait %5.1f s  lag %6.2f s  slow %4.1f%%  settled %5.1f s  handshakes %5.2f  failed reads %d",
+		r.Wait.Seconds(), r.Lag.Seconds(), 100*r.Slow, r.Settled.Seconds(), r.Handshakes, r.FailedReads)
+}
+
+type world struct {
+	Setup
+	scenario Scenario
+	random   *rand.Rand
+	fate     *rand.Rand // picks the faults, so that all kinds of client meet the same ones
+	now      time.Duration
+	agenda   agenda
+	planned  uint64
+
+	mirrors   []*mirror
+	users     []*user
+	published []time.Duration          // by round; round n is due after n periods
+	lateBy    map[uint64]time.Duration // by round
+
+	result           Result
+	deliveries, slow int
+}
+
+// Run plays a scenario. The same setup always gives the same result.
+func Run(scenario Scenario, setup Setup) Result {
+	w := &world{Setup: setup, scenario: scenario, random: rand.New(rand.NewPCG(setup.Seed, 0)),
+		fate: rand.New(rand.NewPCG(setup.Seed, 1)), published: []time.Duration{0}, lateBy: map[uint64]time.Duration{}}
+	for range scenario.mirrors() {
+		w.mirrors = append(w.mirrors, &mirror{world: w})
+	}
+	for range setup.Clients {
+		u := &user{world: w, trip: w.between(2*time.Millisecond, 20*time.Millisecond)}
+		u.network = w.random.IntN(1 + w.random.IntN(networks)) // some are much larger than others
+		w.users = append(w.users, u)
+		start := w.between(period, warmUp*3/4)
+		if scenario.together {
+			start = warmUp + w.between(0, 2*time.Second)
+		}
+		w.after(start, u.start)
+	}
+	w.after(period, w.publish)
+	w.after(warmUp-time.Millisecond, func() { scenario.script(w) })
+	for end := warmUp + scenario.length; w.agenda[0].at < end; {
+		next := heap.Pop(&w.agenda).(task)
+		w.now = next.at
+		next.do()
+	}
+	for _, u := range w.users {
+		if u.next <= w.newest() && w.now-w.published[u.next] > onTime {
+			u.deliver(u.next)
+		}
+	}
+	w.result.Slow = float64(w.slow) / float64(w.deliveries)
+	return w.result
+}
+
+func (w *world) newest() uint64 { return uint64(len(w.published) - 1) }
+
+func due(round uint64) time.Duration { return time.Duration(round) * period }
+
+func (w *world) publish() {
+	w.published = append(w.published, w.now)
+	for _, m := range w.mirrors {
+		m.receive(w.newest())
+	}
+	next := w.newest() + 1
+	w.after(max(backlogPace, due(next)+w.lateBy[next]-w.now), w.publish)
+}
+
+func (w *world) between(least, most time.Duration) time.Duration {
+	return between(w.random, least, most)
+}
+
+func between(random *rand.Rand, least, most time.Duration) time.Duration {
+	return least + time.Duration(random.Int64N(int64(most-least)+1))
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	w.planned++
+	heap.Push(&w.agenda, task{w.now + max(0, d), w.planned, do})
+}
+
+// A user is what both kinds of client share: a place in the network, a wall clock, and the rounds so far.
+type user struct {
+	*world
+	trip          time.Duration // one way
+	network       int
+	clockError    time.Duration
+	next          uint64
+	since, lastAt time.Duration // when it started, and when it last got a round
+}
+
+func (u *user) start() {
+	u.next, u.since, u.lastAt = u.newest(), u.now, u.now
+	if u.Polling {
+		startPoller(u)
+	} else {
+		startFollower(u)
+	}
+}
+
+// overdue returns how long ago a round was due, by the user's clock.
+func (u *user) overdue(round uint64) time.Duration { return u.now + u.clockError - due(round) }
+
+func (u *user) deliver(round uint64) {
+	if round > u.next {
+		panic("a client skipped a round")
+	} else if round < u.next {
+		return
+	}
+	if u.now >= warmUp {
+		lag := u.now - max(u.published[round], u.since)
+		u.result.Wait, u.result.Lag = max(u.result.Wait, u.now-u.lastAt), max(u.result.Lag, lag)
+		u.deliveries++
+		if lag > 100*time.Millisecond {
+			u.slow++
+		}
+		if lag > onTime {
+			u.result.Settled = u.now - warmUp
+		}
+	}
+	u.next, u.lastAt = round+1, u.now
+}
+
+type task struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+// An agenda is a heap of tasks, with the soonest on top.
+type agenda []task
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a *agenda) Push(t any)   { *a = append(*a, t.(task)) }
+
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || (a[i].at == a[j].at && a[i].order < a[j].order)
+}
+
+func (a *agenda) Pop() any {
+	last := (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
+	return last
+}
