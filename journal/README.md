@@ -51,6 +51,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [What all members do at once](what-members-do-at-once.md)
 - [Sharing a mirror fairly](sharing-a-mirror.md) (version 2)
 - [Whom a mirror admits](admission.md)
+- [Two kinds of stream, and readers who never pause](streams-and-runs.md)
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)

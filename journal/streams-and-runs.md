@@ -1,0 +1,62 @@
+# Two kinds of stream, and readers who never pause
+
+One stranger who sent requests without waiting for the answers made a mirror's rounds seconds late, and a stream could neither end, nor show that its server was alive, nor let others go first.
+Such readers now share a quarter of the cores and stop during a broadcast, and a stream has a count, a heartbeat and a role.
+The price is that an honest client who pipelines, or replays much history in a stream, is slowed too.
+
+All figures are from `lab/floods.sh` and its forerunner, over TLS on loopback, on virtual machines of 8 cores. The mirror has 2,500 waiters for each of its cores. Times are in ms from the due time,
+and the waiters verify nothing. A run has five rounds unless it says otherwise, so its p99 is that of its worst round. **The machines were noisy:** with no attack, one build's p99 ranged from 39 to 174.
+
+## Readers who never pause
+A connection with more than eight requests in a row got a goroutine that never waited. It also never passed the gate at which other reads stop during a broadcast.
+Go gives each such goroutine 10 ms in turn, so the broadcast stood behind all of them whenever it yielded.
+
+We call those answers a *run*. Every answer of a run after the first now passes the gate. After each eight, the run pays for the time that they took, from a budget of a quarter of the cores.
+
+- **The gate alone** would not be enough, we reasoned, since the mirror must also fetch, check and store the round before the gate shuts. We did not measure it alone.
+- **A budget of requests** was the first sketch. It gave 77 to 98 in the second row below, on another machine. One request can cost a hundred times another, so the budget counts time.
+- **A run ends** when the connection is idle or gets a broadcast, and not when a wait times out. A wait of 1 ms in every eighth request would otherwise avoid paying.
+- **Stored rounds in a stream** count as a run's answers, or `from=1` would be the same attack.
+
+| the stranger | cores | lag p99 before | after | after, with no attack |
+| --- | --- | --- | --- | --- |
+| 64 connections pipeline `/healthz` | 2 | 2,523, 2,449, 4,518 | 119, 58, 58 | 46, 57, 60 |
+| one pipelines ranges of 100 rounds | 1 | 718, 770, 776 | 50, 42, 48 | 45, 51, 48 |
+| 2,000 pipeline `/healthz` | 2 | 3,250, 4,866, 2,332 | 62, 51, 75 | 77, 50, 54 |
+| 64 pipeline ranges | 2 | not run | 94, 92, 45 | 180, 99, 58 |
+| 64 replay streams | 2 | not run | 189, 141, 69 | 180, 99, 58 |
+| 64 send volleys of seven, `/healthz` | 2 | 84, 115, 108 | 113, 111, 83 | not run |
+| 64 send volleys of seven ranges | 2 | 80, 96, 111 | 162, 64, 86 | not run |
+
+The target was 1.5 times the lag with no attack. The medians of the first five rows meet it, and one run in the first row, at 119, does not.
+Under the 2,000 connections no newcomer got an answer in the two runs before for which we read that figure. Now its p99 was 86 and 67.
+
+@@YIELD@@
+
+## The stream
+[The specification](../docs/SPEC.md#10-http) has the rules. These choices are not obvious from it.
+
+- **Only a stream with a count is chunked.** An endless one still ends with its connection. A reader that parses by hand would not notice a last chunk, and would wait on a stream that had ended.
+- **The last event and the end of the answer leave in one write,** from bytes that all streams share, because a write costs by the packet.
+- **The opening line is `retry: 1000`, as before, and not a comment,** so that every comment is a heartbeat and a client can count events as the server does.
+- **The seconds' 120 ms count from the end of the firsts' writes.** Counted from their start, the last first would lead by too little on a full mirror.
+- **There is no second broadcaster.** A waiter's role is part of the key under which it waits, and the seconds' list is written by the same workers' loop, with sleeps and with the gate open.
+
+Here a mirror on two cores has 5,000 first streams. A variant of the tool also made 10,000 reads a second.
+
+| besides those | firsts, p50 | firsts, p99 | the spares, p99 | reads, p99 |
+| --- | --- | --- | --- | --- |
+| nothing | 37, 32, 23 | 116, 93, 49 | | 56, 43, 26 |
+| 5,000 spares as seconds | 30, 28, 28 | 145, 121, 58 | 263, 258, 254 | 81, 46, 33 |
+| 5,000 spares as firsts | 62, 59, 54 | 183, 215, 190 | 185, 217, 190 | 109, 136, 106 |
+
+So spares as firsts double the usual lag, and as seconds leave it alone. No second had a round before 159 ms.
+
+## What is left
+- **Anybody may be a first.** There is no limit on first places, so a stranger's thousands of streams or long polls lengthen the broadcast, as the last row shows.
+- **A mirror that stops ends all its streams at once.**
+- **Volleys of fewer than nine requests are free.** They are ordinary reads, which can fill the cores until the gate shuts. The usual lag is then about 40 ms, as it was before.
+- **Runs take their budget in order of arrival,** and not by network. A stranger with thousands of connections can make an honest run wait seconds for each eight answers. Ranges avoid that.
+- **A large answer that has begun does not stop for a broadcast.** Its queue bounds how many are rendered at once.
+- **Each heartbeat has a timer and a goroutine of its own.** What a crowd's heartbeats cost when a round is half a second late has not been measured.
+- **Reads still wait for the firsts' writes,** however many cores there are.
