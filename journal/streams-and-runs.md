@@ -31,7 +31,20 @@ We call those answers a *run*. Every answer of a run after the first now passes 
 The target was 1.5 times the lag with no attack. The medians of the first five rows meet it, and one run in the first row, at 119, does not.
 Under the 2,000 connections no newcomer got an answer in the two runs before for which we read that figure. Now its p99 was 86 and 67.
 
-@@YIELD@@
+### A wrong guess: that the writers should not yield
+The table's build also had the broadcast's writers never yield, since that was where the time had gone. But with no attack, its p99 was worse than before in eight pairs of nine.
+To see through the noise, we ran four builds at once, on a core each, changing places, for 15 rounds a run. These are the means of the runs' p50.
+
+| the writers | first series, 12 runs each | second series, 8 runs each |
+| --- | --- | --- |
+| before any change | 26.8 (24 runs) | 30.3 |
+| never yield | 28.9 | 32.1 |
+| yield after every 256 writes | | 31.1 |
+| **yield after every 64, as before** | 27.3 | 29.3 |
+
+So not yielding costs about 7%, and we do not know why. Go's monitor thread interrupts a goroutine that has run for 10 ms, which may be the cause.
+Once runs pay and stop at the gate, nobody busy is left to yield to, so **the yields stay.**
+@@FINAL@@
 
 ## The stream
 [The specification](../docs/SPEC.md#10-http) has the rules. These choices are not obvious from it.

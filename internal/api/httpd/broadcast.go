@@ -139,12 +139,7 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 	}
 	if len(waiters) > 0 {
 		// Their next requests are in no hurry, so most cores are left to other reads.
-		go forEach(len(waiters), runtime.GOMAXPROCS(0)/4, func(w *socket.Worker, i int) {
-			if i%batch == batch-1 {
-				runtime.Gosched() // so that other reads go on, however few the cores
-			}
-			waiters[i].Serve(w)
-		})
+		go forEach(len(waiters), runtime.GOMAXPROCS(0)/4, func(w *socket.Worker, i int) { waiters[i].Serve(w) })
 	}
 }
 
@@ -169,7 +164,6 @@ func (b *Broadcaster) takeWaiters(next uint64) map[wish][]*Conn {
 //
 // New requests wait meanwhile. On a busy server they would otherwise share the cores
 // with the writes, which makes the round late and clears their own queue no sooner.
-// The writers never yield, since each yield would cost up to 10 ms for every busy goroutine.
 func (b *Broadcaster) deliver(forms [][]byte, waiters []*Conn) []*Conn {
 	b.writing.Lock()
 	defer b.writing.Unlock()
@@ -190,7 +184,6 @@ func (b *Broadcaster) deliverSeconds(forms [][]byte, waiters []*Conn) {
 	begin := time.Now().Add(b.SecondsWithin - spread)
 	forEach(len(waiters), mostCores(), func(w *socket.Worker, i int) {
 		if i%batch == 0 {
-			runtime.Gosched() // so that reads go on even if this is behind its schedule
 			time.Sleep(time.Until(begin.Add(spread * time.Duration(i) / time.Duration(len(waiters)))))
 		}
 		if c := waiters[i]; c.receive(w, forms) {
@@ -236,6 +229,9 @@ func forEach(count, workers int, serve func(w *socket.Worker, i int)) {
 		working.Add(1)
 		go socket.Work(func(w *socket.Worker) bool {
 			if next == end {
+				if end > 0 {
+					runtime.Gosched() // so that the process's other work goes on, however few the cores
+				}
 				end = int(taken.Add(batch))
 				next = end - batch
 			}

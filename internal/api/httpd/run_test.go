@@ -2,15 +2,12 @@ package httpd
 
 import (
 	"fmt"
-	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"tallyglass.example/tallyglass/internal/api/httpd/socket"
 )
 
 // The requests have been read already, so the poller cannot hold them back.
@@ -80,29 +77,5 @@ func TestOnlyLongRunsWaitForTheirBudget(t *testing.T) {
 	}
 	if got := flooded.Load(); got != free {
 		t.Errorf("the floods got %d answers, want %d", got, free)
-	}
-}
-
-// Go may interrupt the writer now and then, but a yield after each batch would give the rival 200 turns.
-func TestABroadcastsWritersDoNotYield(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
-	var turns atomic.Int64
-	var over atomic.Bool
-	defer over.Store(true)
-	go func() {
-		for !over.Load() {
-			turns.Add(1)
-			runtime.Gosched()
-		}
-	}()
-	var last, interruptions int64
-	forEach(200*batch, 1, func(*socket.Worker, int) {
-		if now := turns.Load(); now != last {
-			last = now
-			interruptions++
-		}
-	})
-	if interruptions > 50 {
-		t.Errorf("the writer gave up its core %d times", interruptions)
 	}
 }
