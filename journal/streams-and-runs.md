@@ -18,7 +18,7 @@ We call those answers a *run*. Every answer of a run after the first now passes 
 - **A run ends** when the connection is idle or gets a broadcast, and not when a wait times out. A wait of 1 ms in every eighth request would otherwise avoid paying.
 - **Stored rounds in a stream** count as a run's answers, or `from=1` would be the same attack.
 
-| the stranger | cores | lag p99 before | after | after, with no attack |
+| the stranger | cores | lag p99 before | first mend | first mend, with no attack |
 | --- | --- | --- | --- | --- |
 | 64 connections pipeline `/healthz` | 2 | 2,523, 2,449, 4,518 | 119, 58, 58 | 46, 57, 60 |
 | one pipelines ranges of 100 rounds | 1 | 718, 770, 776 | 50, 42, 48 | 45, 51, 48 |
@@ -32,7 +32,7 @@ The target was 1.5 times the lag with no attack. The medians of the first five r
 Under the 2,000 connections no newcomer got an answer in the two runs before for which we read that figure. Now its p99 was 86 and 67.
 
 ### A wrong guess: that the writers should not yield
-The table's build also had the broadcast's writers never yield, since that was where the time had gone. But with no attack, its p99 was worse than before in eight pairs of nine.
+That first mend also had the broadcast's writers never yield, since that was where the time had gone. But with no attack, its p99 was worse than before in eight pairs of nine.
 To see through the noise, we ran four builds at once, on a core each, changing places, for 15 rounds a run. These are the means of the runs' p50.
 
 | the writers | first series, 12 runs each | second series, 8 runs each |
@@ -44,7 +44,18 @@ To see through the noise, we ran four builds at once, on a core each, changing p
 
 So not yielding costs about 7%, and we do not know why. Go's monitor thread interrupts a goroutine that has run for 10 ms, which may be the cause.
 Once runs pay and stop at the gate, nobody busy is left to yield to, so **the yields stay.**
-@@FINAL@@
+
+This is lag p99 with the yields, which is the code as it stands. It includes [the changes to admission](admission.md), and runs with and without the attack took turns.
+
+| the stranger | cores | under attack | with no attack |
+| --- | --- | --- | --- |
+| 64 connections pipeline `/healthz` | 2 | 48, 60, 57 | 47, 54, 73 |
+| one pipelines ranges | 1 | 47, 43, 46 | 77, 42, 45 |
+| 2,000 pipeline `/healthz` | 2 | 81, 110, 46 | 55, 70, 80 |
+| 64 pipeline ranges | 2 | 63, 57, 56 | 53, 53, 67 |
+
+The medians meet the target, and the run at 110 is 1.6 times the one before it. On other machines, three runs gave 101, 76 and 47 for the first row, and 46, 116 and 42 for the second.
+Replayed streams gave 71, 72 and 66. The yields made no difference that we could see under 12,000 replayed hellos: 251, 101 and 127 with them, and 257 and 88 without.
 
 ## The stream
 [The specification](../docs/SPEC.md#10-http) has the rules. These choices are not obvious from it.
@@ -63,7 +74,8 @@ Here a mirror on two cores has 5,000 first streams. A variant of the tool also m
 | 5,000 spares as seconds | 30, 28, 28 | 145, 121, 58 | 263, 258, 254 | 81, 46, 33 |
 | 5,000 spares as firsts | 62, 59, 54 | 183, 215, 190 | 185, 217, 190 | 109, 136, 106 |
 
-So spares as firsts double the usual lag, and as seconds leave it alone. No second had a round before 159 ms.
+So spares as firsts double the usual lag, and as seconds leave it alone. No second had a round before 159 ms. That build's writers did not yield.
+With the yields and without those reads, the firsts' p99 was 48, 40 and 43 alone, and 119, 44 and 47 beside 5,000 seconds, whose own was 239 to 241.
 
 ## What is left
 - **Anybody may be a first.** There is no limit on first places, so a stranger's thousands of streams or long polls lengthen the broadcast, as the last row shows.
