@@ -8,7 +8,7 @@
 //   - [Conn.Send], for a [Document] that is in memory already;
 //   - [Conn.SendShared], for a large document that can only be rendered whole;
 //   - [Conn.SendRange], for numbered items that can be rendered a few at a time;
-//   - [Conn.BeginStream] and [Conn.Write], for an answer with no end;
+//   - [Conn.BeginStream] and [Conn.Write], for an answer that comes in pieces over time;
 //   - [Conn.Wait], for an item that a [Broadcaster] will send to many.
 //
 // Handlers start on goroutines that serve many connections: see [Conn.Detach].
@@ -21,6 +21,7 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -39,12 +40,14 @@ type Limits struct {
 	Rate       int
 	LargeBytes int // of large documents kept whole on their way to readers
 	IdleBytes  int // of those kept after their last reader, for readers to come
+	// UnsentBytes are kept by the kernel for readers that have not taken them yet; 0 for no limit.
+	UnsentBytes int
 
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
 	WriteTimeout time.Duration // for an answer to be taken, or each piece of a large one
 	IdleTimeout  time.Duration // for the next request to begin
-	// IdleWhenFull is how long a connection must have been idle before a newcomer from the
-	// same address may replace it, rather than be refused; 0 for never.
+	// IdleWhenFull is how long a connection must have been idle before a newcomer
+	// may replace it, rather than be refused; 0 for never.
 	IdleWhenFull time.Duration
 }
 
@@ -64,18 +67,22 @@ type Endpoint struct {
 	conns      *fairSet[*Conn]
 	serving    sync.WaitGroup // counts those that were admitted, until they are released
 	rate       *rate.Limiter  // nil for no limit
+	runs       *rate.Limiter  // of the microseconds that runs take
 	bodies     *bodyCache
-	handshakes handshakeQueue
+	handshakes *handshakeQueue
+	backlog    atomic.Int64 // bytes ever written to clients that were behind
+	trimming   sync.Mutex
 }
 
 // NewEndpoint calls newHandler once for each connection, so that a request needs no allocation.
 func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Handler) *Endpoint {
 	e := &Endpoint{limits: l, metrics: m, broadcaster: b, newHandler: newHandler}
-	e.handshakes = newHandshakeQueue(mostCores())
+	e.handshakes = newHandshakeQueue(handshakeCores())
 	e.conns = newFairSet[*Conn](l.Connections, l.PerAddress)
 	if l.IdleWhenFull > 0 {
 		e.conns.idle = func(c *Conn) bool { return c.idleFor(l.IdleWhenFull) }
 	}
+	e.runs = newRunBudget()
 	e.bodies = newBodyCache(l.LargeBytes, l.IdleBytes)
 	if l.Rate > 0 {
 		e.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)
@@ -84,7 +91,8 @@ func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Ha
 }
 
 // maxRefusing is how many connections may be being told that there is no room.
-// Any more are closed without a word.
+// Any more are closed without a word. So are all that speak TLS, where a word would cost
+// a handshake, and a crowd that is refused would keep the server from those that it has.
 const maxRefusing = 256
 
 // Serve takes connections until ctx ends, and returns once all have ended. It
@@ -99,8 +107,11 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 	defer e.closeAll()
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
-	socket.BoundUnsent(l)
+	socket.BoundBuffers(l)
 	accepts, refusing := rate.NewLimiter(rate.Inf, 0), make(chan struct{}, maxRefusing)
+	if secure != nil {
+		secure, refusing = queued(secure), nil
+	}
 	if e.limits.Rate > 0 {
 		accepts = rate.NewLimiter(rate.Limit(e.limits.Rate)/4, e.limits.Connections)
 	}
@@ -127,6 +138,7 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 				<-refusing
 			}()
 		default:
+			e.metrics.turnedAway.Inc()
 			c.socket.Close()
 		}
 	}
@@ -152,6 +164,7 @@ func (e *Endpoint) admit(c *Conn) *Problem {
 // start leaves a new connection to wait for its first bytes.
 func (c *Conn) start() {
 	limits := &c.endpoint.limits
+	c.idleSince.Store(int64(time.Since(started)))
 	keepDeadline(&c.readBy, limits.ReadTimeout, c.stream.SetReadDeadline)
 	keepDeadline(&c.writeBy, limits.WriteTimeout, c.stream.SetWriteDeadline) // a TLS handshake writes too
 	if !c.socket.Park() {
@@ -160,6 +173,7 @@ func (c *Conn) start() {
 }
 
 func (e *Endpoint) release(c *Conn) {
+	c.drain()
 	c.socket.Close()
 	if c.waiter.timer != nil {
 		c.waiter.timer.Stop()
