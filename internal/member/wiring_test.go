@@ -103,6 +103,7 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	watcher, loser := all[0], all[1]
 	watcher.sees(loser, "was well", func(m status.Member) bool { return m.State == status.OK && m.Says.Certified > 0 })
 	watcher.sees(watcher, "had sent a share", func(m status.Member) bool { return m.LastShare > 0 })
+	b.until("rounds were sealed ahead", func() bool { return metric(watcher.metrics, "sealed_ahead_seconds") > 0 })
 	all[3].stop()
 	for _, name := range []string{
 		"round", "sealed_round", "sealed_ahead_least_seconds", "certified_height", "peers_connected", "voting",
@@ -114,10 +115,8 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	if !strings.Contains(string(chaintest.Must(os.ReadFile(filepath.Join(watcher.data, "FORMAT")))), "format") {
 		t.Error("the data folder is not marked with its format")
 	}
-	for _, name := range []string{"store_missing_records", "sealed_ahead_seconds"} { // which need not be positive
-		if metric(watcher.metrics, name) == -1 {
-			t.Errorf("there is no metric %s", name)
-		}
+	if metric(watcher.metrics, "store_missing_records") == -1 { // which need not be positive
+		t.Error("there is no metric store_missing_records")
 	}
 
 	all[2].stop() // so that the height stands still
@@ -139,22 +138,32 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	watcher.sees(loser, "was past its resumption", func(m status.Member) bool { return m.Says != nil && m.Says.Votes && !m.Says.Resumed })
 }
 
-// A member turns quiet only while rounds are on time. So a minute of them is sealed beforehand,
-// since on a busy machine agreement, which runs at a low priority, could fall behind.
-func TestAReaderMakesAQuietMemberActive(t *testing.T) {
-	t.Parallel()
-	net := chaintest.New(1, 4, spec.Params{StartMS: 1_800_000_000_000, PeriodMS: 500, EpochsPerBlock: 24, LookaheadMS: 13000})
-	const sealed = 5
-	net.Block(sealed + 1)
+// sealedBeforehand makes a chain, and an adjustment that gives each member a minute of sealed rounds.
+// A member turns quiet only while rounds are on time, and on a busy machine agreement, which runs
+// at a low priority, could fall behind.
+func sealedBeforehand(members int) (*chaintest.Network, func(*member.Config)) {
+	net := chaintest.New(1, members, spec.Params{StartMS: 1_800_000_000_000, PeriodMS: 500, EpochsPerBlock: 24, LookaheadMS: 13000})
+	blocks := uint64(1)
+	for net.Chain.RoundsThrough(blocks) < 120 {
+		blocks++
+	}
+	net.Block(blocks + 1)
 	began := time.Now() // the members' clocks reach the genesis only now that the blocks are made
-	var metrics []string
-	ctx, public := start(t, net, func(_ int, out wire.Network) wire.Network { return out }, func(cfg *member.Config) {
+	return net, func(cfg *member.Config) {
 		history := chaintest.Must(store.Open(filepath.Join(cfg.Dir, "store"), net.Chain, apitest.Quiet))
-		for height := range uint64(sealed) {
+		for height := range blocks {
 			apitest.PutSeal(net, history, height+1)
 		}
 		chaintest.Must(0, history.Close())
 		cfg.Now = func() time.Time { return net.Due(0).Add(time.Since(began)) }
+	}
+}
+
+func TestAReaderMakesAQuietMemberActive(t *testing.T) {
+	t.Parallel()
+	net, sealed := sealedBeforehand(4)
+	var metrics []string
+	ctx, public := start(t, net, func(_ int, out wire.Network) wire.Network { return out }, sealed, func(cfg *member.Config) {
 		cfg.Metrics = lastingAddress()
 		metrics = append(metrics, cfg.Metrics)
 	})
@@ -186,9 +195,9 @@ func TestSharesAreSentAgainOnANewLink(t *testing.T) {
 // A quiet member gets no shares, and knows that the others are well only from the openers' announcements.
 func TestAQuietMemberCountsTheSharesThatItHearsOf(t *testing.T) {
 	t.Parallel()
-	net := chaintest.New(1, 7, spec.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 500, EpochsPerBlock: 4, LookaheadMS: 8000})
+	net, sealed := sealedBeforehand(7)
 	var received atomic.Uint64 // the newest round of which member 1 has sent member 0 a share
-	ctx, public := start(t, net, func(_ int, out wire.Network) wire.Network { return out }, func(cfg *member.Config) {
+	ctx, public := start(t, net, func(_ int, out wire.Network) wire.Network { return out }, sealed, func(cfg *member.Config) {
 		if cfg.Keys != net.Keys[0] {
 			return
 		}

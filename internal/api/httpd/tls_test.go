@@ -86,7 +86,9 @@ func TestHandshakesComputeAFewAtATimeAndNotDuringABroadcast(t *testing.T) {
 // holdHandshakes takes every place in the queue, until resume is called.
 func (s *testServer) holdHandshakes() (resume func()) {
 	for range handshakeCores() {
-		s.handshakes.enter(netip.Prefix{}, nil)
+		if !s.handshakes.enter(netip.Prefix{}, nil) {
+			panic("a handshake kept its place in the queue")
+		}
 	}
 	return func() {
 		for range handshakeCores() {
