@@ -93,7 +93,7 @@ func TestAStreamWithNoRoundHasAHeartbeatUnlessItsServerIsBehind(t *testing.T) {
 	}
 	c.open("from=2&count=1000000", "1.1")
 	s.Behind.Store(true)
-	if rest, err := io.ReadAll(c.body); err != nil || strings.Trim(string(rest), heartbeat) != "" {
+	if rest, err := io.ReadAll(c.body); err != nil || strings.ReplaceAll(string(rest), heartbeat, "") != "" {
 		t.Errorf("the stream ended with %q and %v", rest, err)
 	}
 	s.Behind.Store(false)
