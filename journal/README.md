@@ -50,6 +50,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [The boundary: a trustworthy load, and who goes first](the-boundary.md)
 - [What all members do at once](what-members-do-at-once.md)
 - [Sharing a mirror fairly](sharing-a-mirror.md) (version 2)
+- [Whom a mirror admits](admission.md)
+- [Two kinds of stream, and readers who never pause](streams-and-runs.md)
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)
@@ -70,6 +72,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [How the clients live with bad servers](client-hedging.md)
 - [When a mirror falls silent: a spare connection, or two requests](spare-connection.md) (version 2)
 - [Why overloaded clients did not recover](overload.md) (version 2)
+- [A client that follows two streams: which rules it needs](following.md) (version 3)
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
 - [What a draw binds, and how it chooses](draw-design.md)

@@ -18,13 +18,8 @@ import (
 	"tallyglass.example/tallyglass/internal/api/httpd/socket"
 )
 
-const (
-	// maxRequest is the length of a request's line and headers. None has a body.
-	maxRequest = 4096
-	// workerRequests are answered in a row on a worker. A client that sends more
-	// without a pause gets a goroutine, so that it holds up nobody else.
-	workerRequests = 8
-)
+// maxRequest is the length of a request's line and headers. None has a body.
+const maxRequest = 4096
 
 // A Conn is one connection, and the request that it is on. fasthttp parses
 // requests. Answers are written here, from bytes that were rendered once.
@@ -55,8 +50,10 @@ type Conn struct {
 	broken  bool // a write has failed
 
 	readBy, writeBy time.Time    // the connection's deadlines
-	idleSince       atomic.Int64 // counted from started; 0 unless it is between requests
+	idleSince       atomic.Int64 // counted from started; 0 during a request
+	wasBehind       atomic.Bool  // at some time it had not taken what was written
 	waiter          waiter
+	run             run
 }
 
 // An input is the memory for reading requests.
@@ -70,6 +67,7 @@ var inputs = sync.Pool{New: func() any { return &input{Reader: bufio.NewReaderSi
 func (e *Endpoint) newConn(accepted net.Conn, secure *tls.Config) *Conn {
 	c := &Conn{endpoint: e, closed: make(chan struct{}), left: make(chan struct{})}
 	c.socket = socket.New(accepted, c)
+	c.socket.Backlogged = c.backlogged
 	c.stream = c.socket
 	if secure != nil {
 		c.secure(secure)
@@ -123,12 +121,12 @@ func (c *Conn) Serve(w *socket.Worker) {
 		c.handle = c.endpoint.newHandler(c)
 		c.broken = !c.handshake()
 	}
-	for steps := 0; ; steps++ {
-		if steps == workerRequests {
-			c.Detach()
-		}
+	for {
 		if then := c.waiter.then; then != nil {
 			c.waiter.then = nil
+			if c.waiter.served {
+				c.run = run{}
+			}
 			c.finish(then(c.waiter.served))
 		} else if c.closing || c.broken {
 			break
@@ -136,7 +134,7 @@ func (c *Conn) Serve(w *socket.Worker) {
 			c.answer()
 		} else if err != socket.ErrIdle {
 			break
-		} else if c.socket.Park() {
+		} else if c.park() {
 			return
 		}
 		if c.waiter.then != nil && !c.broken && c.endpoint.broadcaster.join(c) {
@@ -144,6 +142,12 @@ func (c *Conn) Serve(w *socket.Worker) {
 		}
 	}
 	c.endpoint.release(c)
+}
+
+// park ends the connection's run, and reports whether the caller has given the connection up.
+func (c *Conn) park() bool {
+	c.run = run{}
+	return c.socket.Park()
 }
 
 // awaitRequest returns nil once a request has begun to arrive.
@@ -170,6 +174,10 @@ func (c *Conn) releaseInput() {
 // answer reads one request, and answers it or leaves it waiting.
 func (c *Conn) answer() {
 	c.idleSince.Store(0)
+	if !c.giveWay() {
+		c.closing = true
+		return
+	}
 	wrong := c.readRequest()
 	c.allowRequest()
 	switch {
@@ -203,23 +211,21 @@ func (c *Conn) finish(why *Problem) {
 
 var started = time.Now()
 
-// idleFor reports whether a time has passed since the last answer, with no request.
+// idleFor reports whether a time has passed with no request.
 // It may be called from any goroutine.
 func (c *Conn) idleFor(d time.Duration) bool {
 	since := time.Duration(c.idleSince.Load())
 	return since != 0 && time.Since(started)-since >= d
 }
 
-// reject tells a connection that there is no room for it, and closes it.
+// reject tells a connection without TLS that there is no room for it, and closes it.
 func (c *Conn) reject(why *Problem) {
 	defer c.socket.Close()
 	c.closing = true
 	// A client takes an answer that comes before its request for a fault.
 	_ = c.stream.SetDeadline(time.Now().Add(time.Second))
-	if c.handshake() {
-		_, _ = c.stream.Read(make([]byte, maxRequest))
-		c.refuse(why)
-	}
+	_, _ = c.stream.Read(make([]byte, maxRequest))
+	c.refuse(why)
 }
 
 // keepDeadline keeps a deadline between a timeout and an eighth more away.
