@@ -8,6 +8,8 @@ type Event struct {
 	// Late says that a round came over a second after it was due, by the client's wall clock. That clock may
 	// be wrong, so this only has other mirrors tried sooner, and never counts against a stream.
 	Late bool `json:"late,omitempty"`
+	// Early says that a heartbeat came while the wanted round was not yet due, by that clock.
+	Early bool `json:"early,omitempty"`
 	// Tried lists the mirrors at which a read has failed.
 	Tried []int `json:"tried,omitempty"`
 }
@@ -36,6 +38,9 @@ const (
 	Read EventKind = "read"
 	// ReadFailed says that a mirror answered a read falsely, with a refusal, or not in time.
 	ReadFailed EventKind = "readFailed"
+	// ReadDial asks whether a read, which has found no free connection, may begin a handshake. It may, unless
+	// there is a [ReadWait] among the actions.
+	ReadDial EventKind = "readDial"
 )
 
 // An Action is something that a [Machine] has its driver do.
@@ -45,6 +50,8 @@ type Action struct {
 	From   uint64     `json:"from,omitempty"`
 	Count  int        `json:"count,omitempty"`
 	First  bool       `json:"first,omitempty"`
+	Pause  Millis     `json:"pause,omitempty"`
+	Failed bool       `json:"failed,omitempty"`
 }
 
 // An ActionKind says what to do. A machine has at most one stream from each mirror.
@@ -56,8 +63,10 @@ const (
 	// Ask requests a stream on that connection: Count events, starting at round From, in the first role or
 	// the second. The stream before it has had its last event.
 	Ask ActionKind = "ask"
-	// Close closes the connection, or abandons its handshake.
+	// Close closes the connection, or abandons its handshake. Failed says that the mirror is to blame.
 	Close ActionKind = "close"
 	// ReadFrom sends the read to a mirror, on a connection that the driver manages.
 	ReadFrom ActionKind = "readFrom"
+	// ReadWait has the read ask again after Pause, unless a connection has become free by then.
+	ReadWait ActionKind = "readWait"
 )

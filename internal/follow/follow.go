@@ -66,7 +66,7 @@ type Machine struct {
 	now     Millis
 	actions []Action
 
-	queue   []int    // all mirrors, with the one that was dialled longest ago in front
+	queue   []int    // all mirrors, with the one that was dialled or failed longest ago in front
 	rested  []Millis // by mirror, when it may be dialled again
 	streams []*stream
 	first   *stream // the one that names the first role in its next request, if any
@@ -81,7 +81,8 @@ type Machine struct {
 	rotateAt Millis // when to do so even if all rounds are on time
 	searched int    // mirrors tried in that way since a round was last on time
 
-	retryCredit int // see retryPrice
+	paidAt      Millis // see chargeHandshake
+	retryCredit int    // see retryPrice
 }
 
 // New returns a machine that does nothing until it gets a [Want]. The config needs a mirror and a period.
@@ -106,6 +107,8 @@ func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) 
 		m.read(event.Tried)
 	case event.Kind == ReadFailed:
 		m.rest(event.Mirror)
+	case event.Kind == ReadDial:
+		m.readDial()
 	case s != nil:
 		m.hear(s, event)
 	}
@@ -131,7 +134,7 @@ func (m *Machine) want(round uint64) {
 		return
 	}
 	for len(m.streams) > 0 {
-		m.close(m.streams[0])
+		m.close(m.streams[0], false)
 	}
 	m.wanted = round > 0
 	if m.wanted {
@@ -151,6 +154,9 @@ func (m *Machine) hear(s *stream, event Event) {
 		m.takeRound(s, event)
 		m.noteProgress(s)
 	case Heartbeat:
+		if event.Early {
+			m.expectRound()
+		}
 		m.noteProgress(s)
 	case Failed:
 		m.drop(s)
@@ -190,7 +196,7 @@ func (m *Machine) noteProgress(s *stream) {
 	}
 	// The new stream was opened before the old one is closed, so that two work throughout.
 	if m.working() > kept {
-		m.close(m.streams[slices.IndexFunc(m.streams, m.isSpare)])
+		m.close(m.streams[slices.IndexFunc(m.streams, m.isSpare)], false)
 	}
 }
 
@@ -248,11 +254,11 @@ func (m *Machine) dial(mirror int) {
 		}
 		m.rotateAt, m.polling = m.now+m.about(renewEvery), false
 	}
-	at := slices.Index(m.queue, mirror)
-	m.queue = append(slices.Delete(m.queue, at, at+1), mirror)
+	m.sendToBack(mirror)
 	s := &stream{mirror: mirror, deadline: m.now + dialLimit, owedAt: Never, dialling: true, polls: m.polling}
 	m.streams = append(m.streams, s)
 	m.dialAt = m.now + dialGap
+	m.chargeHandshake()
 	m.actions = append(m.actions, Action{Kind: Dial, Mirror: mirror})
 }
 
@@ -270,22 +276,28 @@ func (m *Machine) expectRound() {
 // rest leaves a mirror alone for a while. The pause binds no other, or one liar could stop all dialling.
 func (m *Machine) rest(mirror int) {
 	m.rested[mirror] = m.now + m.about(failedPause)
+	m.sendToBack(mirror)
+}
+
+func (m *Machine) sendToBack(mirror int) {
+	at := slices.Index(m.queue, mirror)
+	m.queue = append(slices.Delete(m.queue, at, at+1), mirror)
 }
 
 // drop gives up a stream that failed.
 func (m *Machine) drop(s *stream) {
-	m.close(s)
+	m.close(s, true)
 	m.rest(s.mirror)
 	m.dialAt = m.now + m.below(spread)
 }
 
-func (m *Machine) close(s *stream) {
+func (m *Machine) close(s *stream, failed bool) {
 	at := slices.Index(m.streams, s)
 	m.streams = slices.Delete(m.streams, at, at+1)
 	if m.first == s {
 		m.first = nil
 	}
-	m.actions = append(m.actions, Action{Kind: Close, Mirror: s.mirror})
+	m.actions = append(m.actions, Action{Kind: Close, Mirror: s.mirror, Failed: failed})
 }
 
 // silenceLimit is how long a stream may say nothing. Its heartbeat is due after a period and a quarter.

@@ -45,6 +45,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 				*l = link{connected: true, next: a.From, left: a.Count}
 			case a.Kind == Close && l != nil:
 				delete(links, a.Mirror)
+			case a.Kind == ReadWait && event.Kind == ReadDial && a.Pause > 0:
 			case a.Kind != ReadFrom || slices.Contains(event.Tried, a.Mirror):
 				t.Fatalf("%+v, at %d: cannot do %+v", config, now, a)
 			}
@@ -58,6 +59,8 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 			mirror = random.IntN(config.Mirrors)
 		}
 		switch l := links[mirror]; {
+		case choice < 2 || (event.Kind == ReadDial && choice < 80):
+			now, event = steps[len(steps)-1].At, Event{Kind: ReadDial}
 		case choice < 4:
 			event = Event{Kind: Read, Tried: random.Perm(config.Mirrors)[:random.IntN(min(3, config.Mirrors+1))]}
 		case choice < 5:
@@ -73,7 +76,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		case !l.spoke:
 			l.spoke, event = true, Event{Kind: Spoke, Mirror: mirror}
 		case choice < 60 && l.next == next:
-			l.left, event = l.left-1, Event{Kind: Heartbeat, Mirror: mirror}
+			l.left, event = l.left-1, Event{Kind: Heartbeat, Mirror: mirror, Early: choice < 12}
 		default:
 			event = Event{Kind: Round, Mirror: mirror, Round: l.next, Late: now/(15*config.Period)%2 == 1}
 			l.next, l.left, next = l.next+1, l.left-1, max(next, l.next+1)

@@ -31,3 +31,22 @@ func (m *Machine) read(tried []int) {
 	at := max(0, slices.IndexFunc(order, func(mirror int) bool { return m.rested[mirror] <= m.now }))
 	m.actions = append(m.actions, Action{Kind: ReadFrom, Mirror: order[at]})
 }
+
+// burst is how many handshakes, for streams and reads together, may begin before a read's must wait.
+const burst = 4
+
+// chargeHandshake draws on the one budget for handshakes, which gains one in each dialGap. Streams draw on it
+// without waiting, so that a busy reader cannot make its own rounds late.
+func (m *Machine) chargeHandshake() {
+	m.paidAt = min(max(m.paidAt, m.now)+dialGap, m.now+burst*dialGap)
+}
+
+// readDial lets a read open a connection if the budget allows. Without that, mirrors that are slow or full would
+// be sent a handshake for every read, and each costs them as much as thirty reads.
+func (m *Machine) readDial() {
+	if pause := m.paidAt - m.now - (burst-1)*dialGap; pause > 0 {
+		m.actions = append(m.actions, Action{Kind: ReadWait, Pause: pause})
+		return
+	}
+	m.chargeHandshake()
+}

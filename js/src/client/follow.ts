@@ -1,0 +1,319 @@
+// The rules by which a client waits for rounds at mirrors that it does not trust.
+//
+// This is a line-by-line port of the Go package internal/follow, whose comments give the reason for each rule.
+// docs/vectors/clients/follow.json holds the two to the same behaviour. Times are whole milliseconds, on a clock
+// that never goes back.
+
+/** The time to wake a machine that waits for nothing. */
+export const NEVER = Number.MAX_SAFE_INTEGER;
+
+const KEPT = 2;
+const MOST_STREAMS = 3;
+const MOST_EVENTS = 30;
+const BEST_SCORE = 5;
+
+const DIAL_LIMIT = 3000;
+const MUTE_LIMIT = 1000;
+const LEAD = 60;
+
+const DIAL_GAP = 500;
+const SPREAD = 250;
+const FAILED_PAUSE = 2000;
+
+const RENEW_EVERY = 600_000;
+const SEARCH_EVERY = 4000;
+const LATE_EVERY = 60_000;
+
+const RETRY_PRICE = 10;
+const BURST = 4;
+
+export interface Config {
+  /** How many there are. They are numbered from 0. */
+  mirrors: number;
+  period: number;
+  /** 32 bits. Each client needs its own, or a crowd would move as one. */
+  seed: number;
+  /** The user trusts mirror 0, so one stream is from there whenever it can be. */
+  pinned?: boolean;
+}
+
+/** Something that the driver tells a machine. internal/follow/events.go says when. */
+export type Event =
+  | { kind: "want"; round: number }
+  | { kind: "tick" }
+  | { kind: "connected" | "spoke" | "failed" | "readFailed"; mirror: number }
+  | { kind: "round"; mirror: number; round: number; late?: boolean }
+  | { kind: "heartbeat"; mirror: number; early?: boolean }
+  | { kind: "read"; tried: readonly number[] }
+  | { kind: "readDial" };
+
+/** Something that a machine has its driver do. */
+export type Action =
+  | { kind: "dial" | "readFrom"; mirror: number }
+  | { kind: "close"; mirror: number; failed: boolean }
+  | { kind: "ask"; mirror: number; from: number; count: number; first: boolean }
+  | { kind: "readWait"; pause: number };
+
+interface Stream {
+  mirror: number;
+  deadline: number;
+  owedAt: number;
+  have: number;
+  left: number;
+  dialling?: boolean;
+  first?: boolean;
+  mute?: boolean;
+  works?: boolean;
+  polls: boolean;
+}
+
+/** One client's state. It does nothing until it gets a "want". */
+export class Machine {
+  #config: Config;
+  #random: number;
+  #now = 0;
+  #actions: Action[] = [];
+
+  #queue: number[] = [];
+  #rested: number[];
+  #streams: Stream[] = [];
+  #first?: Stream;
+  #score = 0;
+  #polling = false;
+
+  #wanted = false;
+  #newest = 0;
+  #newestAt = 0;
+  #dialAt = 0;
+  #renewAt = 0;
+  #rotateAt = 0;
+  #searched = 0;
+
+  #paidAt = 0;
+  #retryCredit: number;
+
+  constructor(config: Config) {
+    this.#config = config;
+    this.#random = config.seed;
+    this.#rested = new Array(config.mirrors).fill(0);
+    this.#retryCredit = this.#mostCredit();
+    for (let mirror = 0; mirror < config.mirrors; mirror++) this.#queue.splice(this.#below(mirror + 1), 0, mirror);
+  }
+
+  /**
+   * Takes an event, and returns what to do, in order, and when to send a "tick" if nothing else happens.
+   * Once a connection has failed or the machine has closed it, the driver must report nothing more of it.
+   */
+  step(now: number, event: Event): { actions: Action[]; wake: number } {
+    this.#now = now;
+    this.#actions = [];
+    const heard = "mirror" in event && this.#streamFrom(event.mirror);
+    if (event.kind === "want") this.#want(event.round);
+    else if (event.kind === "read") this.#read(event.tried);
+    else if (event.kind === "readFailed") this.#rest(event.mirror);
+    else if (event.kind === "readDial") this.#readDial();
+    else if (heard) this.#hear(heard, event);
+    for (const s of [...this.#streams]) {
+      if (Math.min(s.deadline, s.owedAt) <= now) {
+        if (s.mute) this.#polling = true;
+        this.#drop(s);
+      }
+    }
+    const { mirror, at } = this.#nextDial();
+    if (at <= now) this.#dial(mirror);
+    let wake = this.#nextDial().at;
+    for (const s of this.#streams) wake = Math.min(wake, s.deadline, s.owedAt);
+    return { actions: this.#actions, wake };
+  }
+
+  #want(round: number): void {
+    if (this.#wanted && round === this.#newest + 1) return;
+    while (this.#streams.length > 0) this.#close(this.#streams[0], false);
+    this.#wanted = round > 0;
+    if (this.#wanted) {
+      this.#newest = round - 1;
+      this.#dialAt = this.#now;
+      this.#expectRound();
+    }
+  }
+
+  #hear(s: Stream, event: Event): void {
+    switch (event.kind) {
+      case "connected":
+        s.dialling = false;
+        s.have = this.#newest;
+        return this.#ask(s);
+      case "spoke":
+        s.mute = false;
+        s.deadline = this.#now + this.#silenceLimit();
+        return;
+      case "round":
+        this.#takeRound(s, event.round, event.late);
+        return this.#noteProgress(s);
+      case "heartbeat":
+        if (event.early) this.#expectRound();
+        return this.#noteProgress(s);
+      case "failed":
+        return this.#drop(s);
+    }
+  }
+
+  #takeRound(s: Stream, round: number, late?: boolean): void {
+    s.have = round;
+    s.owedAt = NEVER;
+    if (s.have > this.#newest) {
+      this.#newest = s.have;
+      this.#newestAt = this.#now;
+      if (!late) this.#expectRound();
+    }
+    for (const other of this.#streams) {
+      if (!other.dialling && other.have < this.#newest) {
+        other.owedAt = Math.min(other.owedAt, this.#now + this.#behindLimit());
+      }
+    }
+    if (!this.#first || s.first || s.have < this.#newest) return;
+    if (this.#now - this.#newestAt >= LEAD) this.#score = Math.min(this.#score + 1, BEST_SCORE);
+    else this.#score--;
+  }
+
+  #noteProgress(s: Stream): void {
+    s.works = true;
+    s.mute = false;
+    s.deadline = this.#now + this.#silenceLimit();
+    s.left--;
+    if (s.left === 0) this.#ask(s);
+    if (this.#working() > KEPT)
+      this.#close(
+        this.#streams.find((other) => this.#isSpare(other))!,
+        false,
+      );
+  }
+
+  #isSpare(s: Stream): boolean {
+    return s !== this.#first && !(this.#config.pinned && s.mirror === 0);
+  }
+
+  #ask(s: Stream): void {
+    if (!this.#first || (this.#first !== s && this.#score < 0)) {
+      this.#first = s;
+      this.#score = 0;
+    }
+    s.first = this.#first === s;
+    s.left = 1;
+    s.deadline = this.#now + this.#silenceLimit();
+    if (!s.polls) s.left = MOST_EVENTS - this.#below(MOST_EVENTS / 2);
+    if (!s.polls && !s.works) {
+      s.mute = true;
+      s.deadline = this.#now + MUTE_LIMIT;
+    }
+    this.#actions.push({ kind: "ask", mirror: s.mirror, from: s.have + 1, count: s.left, first: s.first });
+  }
+
+  #nextDial(): { mirror: number; at: number } {
+    const working = this.#working();
+    const open = this.#streams.length;
+    let next = { mirror: 0, at: NEVER };
+    if (!this.#wanted || open === MOST_STREAMS || (working > 0 && working < open)) return next;
+    const earliest = working >= KEPT ? Math.max(this.#dialAt, this.#renewAt) : this.#dialAt;
+    for (const mirror of this.#queue) {
+      const at = Math.max(this.#now, earliest, this.#rested[mirror]);
+      if (at < next.at && !this.#streamFrom(mirror)) next = { mirror, at };
+    }
+    const at = Math.max(this.#now, this.#dialAt, this.#rested[0]);
+    return this.#config.pinned && at <= next.at && !this.#streamFrom(0) ? { mirror: 0, at } : next;
+  }
+
+  #dial(mirror: number): void {
+    if (this.#working() >= KEPT && this.#renewAt <= this.#now) {
+      this.#searched++;
+      this.#renewAt = this.#now + this.#about(LATE_EVERY);
+      if (this.#searched < this.#config.mirrors) this.#renewAt = this.#now + this.#about(SEARCH_EVERY);
+      this.#rotateAt = this.#now + this.#about(RENEW_EVERY);
+      this.#polling = false;
+    }
+    this.#sendToBack(mirror);
+    const deadline = this.#now + DIAL_LIMIT;
+    this.#streams.push({ mirror, deadline, owedAt: NEVER, have: 0, left: 0, dialling: true, polls: this.#polling });
+    this.#dialAt = this.#now + DIAL_GAP;
+    this.#chargeHandshake();
+    this.#actions.push({ kind: "dial", mirror });
+  }
+
+  #expectRound(): void {
+    if (this.#rotateAt === 0) this.#rotateAt = this.#now + this.#about(RENEW_EVERY);
+    this.#searched = 0;
+    this.#renewAt = Math.min(this.#rotateAt, this.#now + 3 * this.#config.period + this.#below(2 * SEARCH_EVERY));
+  }
+
+  #rest(mirror: number): void {
+    this.#rested[mirror] = this.#now + this.#about(FAILED_PAUSE);
+    this.#sendToBack(mirror);
+  }
+
+  #sendToBack(mirror: number): void {
+    this.#queue = [...this.#queue.filter((other) => other !== mirror), mirror];
+  }
+
+  #drop(s: Stream): void {
+    this.#close(s, true);
+    this.#rest(s.mirror);
+    this.#dialAt = this.#now + this.#below(SPREAD);
+  }
+
+  #close(s: Stream, failed: boolean): void {
+    this.#streams = this.#streams.filter((other) => other !== s);
+    if (this.#first === s) this.#first = undefined;
+    this.#actions.push({ kind: "close", mirror: s.mirror, failed });
+  }
+
+  #silenceLimit(): number {
+    return Math.floor((this.#config.period * 5) / 4) + 500;
+  }
+
+  #behindLimit(): number {
+    return Math.floor(this.#config.period / 4) + 500;
+  }
+
+  #streamFrom(mirror: number): Stream | undefined {
+    return this.#streams.find((s) => s.mirror === mirror);
+  }
+
+  #working(): number {
+    return this.#streams.filter((s) => s.works).length;
+  }
+
+  #about(duration: number): number {
+    return Math.floor(duration / 2) + this.#below(duration);
+  }
+
+  #below(limit: number): number {
+    let x = (this.#random = (this.#random + 0x9e3779b9) >>> 0);
+    x = Math.imul(x ^ (x >>> 16), 0x85ebca6b);
+    x = Math.imul(x ^ (x >>> 13), 0xc2b2ae35);
+    return ((x ^ (x >>> 16)) >>> 0) % limit;
+  }
+
+  #mostCredit(): number {
+    return RETRY_PRICE * (this.#config.mirrors + 20);
+  }
+
+  #read(tried: readonly number[]): void {
+    const streaming = this.#streams.filter((s) => s.works).map((s) => s.mirror);
+    const order = [...streaming, ...this.#queue].filter((mirror) => !tried.includes(mirror));
+    if (tried.length === 0) this.#retryCredit = Math.min(this.#retryCredit + 1, this.#mostCredit());
+    else if (order.length > 0 && this.#retryCredit >= RETRY_PRICE) this.#retryCredit -= RETRY_PRICE;
+    else return;
+    const mirror = order.find((mirror) => this.#rested[mirror] <= this.#now) ?? order[0];
+    this.#actions.push({ kind: "readFrom", mirror });
+  }
+
+  #chargeHandshake(): void {
+    this.#paidAt = Math.min(Math.max(this.#paidAt, this.#now) + DIAL_GAP, this.#now + BURST * DIAL_GAP);
+  }
+
+  #readDial(): void {
+    const pause = this.#paidAt - this.#now - (BURST - 1) * DIAL_GAP;
+    if (pause > 0) this.#actions.push({ kind: "readWait", pause });
+    else this.#chargeHandshake();
+  }
+}
