@@ -43,17 +43,16 @@ func (s *server) getStream(req *request) error {
 	return nil
 }
 
-// advance sends the stored rounds from next on, and waits for the one after.
+// advance sends the next round if it is stored, and waits for the one after. That wait is over at once if
+// that round is stored too, but ends the connection's turn, so a long replay holds up no other reader.
 // If the stream ends early, its reader resumes from the last round that it got.
 func (s *stream) advance() {
 	conn := s.req.conn
-	for s.OnReader(); s.left > 0 && s.next <= s.Store.Head().Round; s.OnReader() {
-		if !s.replay() {
-			conn.EndStream()
-			return
-		}
-	}
-	if s.left == 0 {
+	s.OnReader()
+	if s.left > 0 && s.next <= s.Store.Head().Round && !s.replay() {
+		conn.EndStream()
+		return
+	} else if s.left == 0 {
 		return
 	}
 	wait := conn.Wait
@@ -82,7 +81,6 @@ func (s *stream) resume(served bool) *httpd.Problem {
 
 // replay sends a stored round, which costs what reading it does.
 func (s *stream) replay() bool {
-	s.req.conn.Detach()
 	if !s.req.conn.Throttle() {
 		return false
 	}
@@ -112,8 +110,8 @@ func (s *server) streamStart(req *request) (next uint64, err error) {
 	} else if q.from > 0 {
 		next = q.from
 	}
-	if err == nil && next >= head && !s.CaughtUp() {
-		err = errCatchingUp
+	if err == nil && !s.CaughtUp() {
+		err = errCatchingUp // even from a stored round, or the client would count on a stream that then falls silent
 	} else if err == nil && next <= head {
 		_, _, err = req.clip(next, next, s.heldRounds())
 	}

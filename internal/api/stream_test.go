@@ -85,19 +85,20 @@ func TestACountedStreamEndsAndLeavesItsConnectionOpen(t *testing.T) {
 
 func TestAStreamWithNoRoundHasAHeartbeatUnlessItsServerIsBehind(t *testing.T) {
 	s := start(t, period(40*time.Millisecond))
-	s.Open(1)
+	s.Open(2)
 	c, began := newStreamer(t, s.URL), time.Now()
-	c.open("count=3", "1.1").wantRest(event(1) + heartbeat + heartbeat)
+	c.open("count=3", "1.1").wantRest(event(2) + heartbeat + heartbeat)
 	if took := time.Since(began); took < 100*time.Millisecond || took >= 30*time.Second {
 		t.Errorf("two heartbeats took %v", took)
 	}
-	c.open("from=2&count=1000000", "1.1")
+	c.open("from=3&count=1000000", "1.1")
 	s.Behind.Store(true)
 	if rest, err := io.ReadAll(c.body); err != nil || strings.ReplaceAll(string(rest), heartbeat, "") != "" {
 		t.Errorf("the stream ended with %q and %v", rest, err)
 	}
+	expect(t, "a stream of stored rounds", get(s.URL+"/v1/stream?from=1&count=1"), 503, nil)
 	s.Behind.Store(false)
-	c.open("count=1", "1.1").wantRest(event(1))
+	c.open("count=1", "1.1").wantRest(event(2))
 }
 
 // A slow machine can only make the second stream later.

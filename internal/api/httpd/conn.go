@@ -48,12 +48,12 @@ type Conn struct {
 	head    bool // the request's method is HEAD
 	closing bool // after this request
 	broken  bool // a write has failed
+	yielded bool // it is in the poller's line for its next turn
 
 	readBy, writeBy time.Time    // the connection's deadlines
 	idleSince       atomic.Int64 // counted from started; 0 during a request
 	wasBehind       atomic.Bool  // at some time it had not taken what was written
 	waiter          waiter
-	run             run
 }
 
 // An input is the memory for reading requests.
@@ -113,29 +113,37 @@ const (
 		"Access-Control-Max-Age: 86400\r\n"
 )
 
-// Serve answers the connection's requests in turn, until it is parked, waits for a
-// broadcast, or ends. Only whoever has the connection may call it.
+// Serve gives the connection a turn, in which it gets one answer, or one piece of a stream. It returns once
+// the connection is parked, waits for a broadcast, or has ended. Only whoever has the connection may call it.
 func (c *Conn) Serve(w *socket.Worker) {
 	c.socket.RunOn(w)
 	if c.handle == nil {
 		c.handle = c.endpoint.newHandler(c)
 		c.broken = !c.handshake()
+	} else if c.yielded {
+		c.yielded, c.broken = false, time.Now().After(c.writeBy)
 	}
-	for {
-		if then := c.waiter.then; then != nil {
-			c.waiter.then = nil
-			if c.waiter.served {
-				c.run = run{}
+	for hadTurn := false; ; hadTurn = true {
+		then := c.waiter.then
+		if then == nil {
+			if c.closing || c.broken {
+				break
+			} else if err := c.awaitRequest(); err == socket.ErrIdle {
+				if c.socket.Park() {
+					return
+				}
+				continue
+			} else if err != nil {
+				break
 			}
-			c.finish(then(c.waiter.served))
-		} else if c.closing || c.broken {
-			break
-		} else if err := c.awaitRequest(); err == nil {
-			c.answer()
-		} else if err != socket.ErrIdle {
-			break
-		} else if c.park() {
+		}
+		if hadTurn && c.yield() {
 			return
+		} else if then == nil {
+			c.answer()
+		} else {
+			c.waiter.then = nil
+			c.finish(then(c.waiter.served))
 		}
 		if c.waiter.then != nil && !c.broken && c.endpoint.broadcaster.join(c) {
 			return
@@ -144,10 +152,23 @@ func (c *Conn) Serve(w *socket.Worker) {
 	c.endpoint.release(c)
 }
 
-// park ends the connection's run, and reports whether the caller has given the connection up.
-func (c *Conn) park() bool {
-	c.run = run{}
-	return c.socket.Park()
+// yield sends a connection that has more to do to the back of the poller's line, and reports
+// whether the caller has given it up. So a client gains nothing by sending requests ahead of
+// their answers. If it kept its goroutine, Go would run that for 10 ms whenever its turn came,
+// and a few dozen of those would make a round seconds late.
+func (c *Conn) yield() bool {
+	if c.broken {
+		return false
+	} else if !c.socket.Polled() {
+		c.endpoint.broadcaster.awaitWrites()
+		return false
+	}
+	// The next turn needs room for an answer, so it must come within the time that a write is given.
+	keepDeadline(&c.writeBy, c.endpoint.limits.WriteTimeout, c.stream.SetWriteDeadline)
+	c.yielded, c.readBy = true, c.writeBy
+	_ = c.stream.SetReadDeadline(c.readBy) // it cannot fail on a polled socket
+	c.socket.Requeue()
+	return true
 }
 
 // awaitRequest returns nil once a request has begun to arrive.
@@ -174,10 +195,6 @@ func (c *Conn) releaseInput() {
 // answer reads one request, and answers it or leaves it waiting.
 func (c *Conn) answer() {
 	c.idleSince.Store(0)
-	if !c.giveWay() {
-		c.closing = true
-		return
-	}
 	wrong := c.readRequest()
 	c.allowRequest()
 	switch {

@@ -67,7 +67,6 @@ type Endpoint struct {
 	conns      *fairSet[*Conn]
 	serving    sync.WaitGroup // counts those that were admitted, until they are released
 	rate       *rate.Limiter  // nil for no limit
-	runs       *rate.Limiter  // of the microseconds that runs take
 	bodies     *bodyCache
 	handshakes *handshakeQueue
 	backlog    atomic.Int64 // bytes ever written to clients that were behind
@@ -82,7 +81,6 @@ func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Ha
 	if l.IdleWhenFull > 0 {
 		e.conns.idle = func(c *Conn) bool { return c.idleFor(l.IdleWhenFull) }
 	}
-	e.runs = newRunBudget()
 	e.bodies = newBodyCache(l.LargeBytes, l.IdleBytes)
 	if l.Rate > 0 {
 		e.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)

@@ -27,13 +27,15 @@ func (c *Conn) Charge(bytes int) time.Duration {
 	return limiter.ReserveN(time.Now(), min(bytes/bytesPerToken, limiter.Burst())).Delay()
 }
 
-// Throttle waits until the endpoint has room for the work of one more
-// request. It reports whether the connection is still open.
+// Throttle waits until the endpoint's rate has room for the work of one more
+// request. It reports false if the client has left meanwhile.
 func (c *Conn) Throttle() bool {
 	if c.endpoint.rate == nil {
-		return c.giveWay()
+		return true
 	}
-	return c.Pause(c.endpoint.rate.Reserve().Delay())
+	c.Detach()
+	wait := c.endpoint.rate.Reserve().Delay()
+	return wait == 0 || delay.SleepUnless(c.left, wait)
 }
 
 // Pause reports whether a time has passed without the connection being closed.

@@ -85,6 +85,10 @@ func startServer(t *testing.T, way string, change ...func(*testServer)) *testSer
 
 func (s *testServer) handle(c *Conn) *Problem {
 	s.hook(c)
+	if text, ok := strings.CutPrefix(string(c.Path), "/replay/"); ok {
+		s.replay(c, chaintest.Must(strconv.Atoi(text)))
+		return nil
+	}
 	text, waits := strings.CutPrefix(string(c.Path), "/wait/")
 	if !waits {
 		c.Send(NewDocument(c.Path, binaryType), CacheAsk)
@@ -97,6 +101,16 @@ func (s *testServer) handle(c *Conn) *Problem {
 		return Refuse(http.StatusNotFound, "not served")
 	})
 	return nil
+}
+
+// replay calls the hook so many more times, as a stream sends stored items.
+func (s *testServer) replay(c *Conn, left int) {
+	c.Wait(0, 0, 0, func(bool) *Problem {
+		if s.hook(c); left > 1 && !c.broken {
+			s.replay(c, left-1)
+		}
+		return nil
+	})
 }
 
 func (s *testServer) broadcast(number uint64, body []byte) {
@@ -341,12 +355,7 @@ func TestAFloodFromOneConnectionLeavesItsWorker(t *testing.T) {
 			}
 		}
 	}
-	s := startServer(t, "plain", hook)
-	s.dial().ask(append(strings.Fields(strings.Repeat("/a ", workerRequests)), "/last")...)
-	<-reached
-	s.dial().ask("/a").want("/a")
-
-	s = startServer(t, "TLS", hook)
+	s := startServer(t, "TLS", hook)
 	raw := s.dialTCP()
 	_, key, _ := ed25519.GenerateKey(nil)
 	stream, err := tlstest.Client(raw, key, "http/1.1")

@@ -130,12 +130,23 @@ func (l *loop) watch(s *polled) error {
 	if l.sockets[s.id] != nil {
 		return unix.EEXIST
 	}
-	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(s.id)}
-	if err := unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, s.fd, &event); err != nil {
+	if err := s.register(unix.EPOLL_CTL_ADD); err != nil {
 		return err
 	}
 	l.sockets[s.id] = s
 	return nil
+}
+
+func (p *polled) register(operation int) error {
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLOUT | unix.EPOLLRDHUP | unix.EPOLLET, Fd: int32(p.id)}
+	return unix.EpollCtl(p.loop.epoll, operation, p.fd, &event)
+}
+
+// announce has the kernel report the socket again if it is ready, behind all that it has yet to report.
+func (p *polled) announce() {
+	p.closing.Lock()
+	defer p.closing.Unlock()
+	_ = p.register(unix.EPOLL_CTL_MOD) // it fails only if the socket has been closed since it was parked
 }
 
 // forget leaves the epoll set alone, since closing a socket takes it out.

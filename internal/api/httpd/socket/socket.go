@@ -62,6 +62,7 @@ type Conn struct {
 type direct interface {
 	net.Conn
 	tryWrite([]byte) int
+	announce()
 	shutdown()
 	unsent() int
 	discardUnsent()
@@ -102,6 +103,14 @@ func (c *Conn) Park() bool {
 	}
 	c.parked.Store(true)
 	return !c.unpark()
+}
+
+// Requeue gives a polled connection up until the poller has served the others that are ready. It comes
+// back once its socket has room to write, or bytes to read, or else when its read deadline passes.
+func (c *Conn) Requeue() {
+	c.readable.Store(true)
+	c.parked.Store(true)
+	c.direct.announce()
 }
 
 // unpark reports whether the caller now has the connection.
