@@ -370,14 +370,12 @@ func (r *Run) hasLeft(i int) bool {
 	return true
 }
 
-// nextBlock returns the first height that has neither begun nor been certified. After
-// a change of the lookahead, the clock alone cannot tell.
+// nextBlock returns the first height that has neither begun nor been certified. The clock alone cannot
+// tell, since a committee with a shorter lookahead inherits heights that by its own schedule have yet to begin.
+// Nor can a member's count of certified heights, which for a newcomer is still zero.
 func (r *Run) nextBlock() uint64 {
-	height := r.NextHeight()
-	for _, i := range r.Pick(1, r.sound()) {
-		height = max(height, uint64(r.metrics(i, certified)[certified])+1)
-	}
-	return height
+	newest := r.committee()
+	return max(r.NextHeight(), newest.HeightOf(newest.Since))
 }
 
 // heightLimit is what [Run.ExpectBlock] allows one height.
