@@ -6,10 +6,11 @@ import (
 	"time"
 )
 
-// Scenarios returns every scenario, in the order of a report.
+// Scenarios returns every scenario, in the order in which they are played. The long ones, about draws and
+// handovers, come early, so that a run of them all does not end by waiting for a few.
 func Scenarios() []Scenario {
-	return slices.Concat(drawScenarios, crashScenarios, networkScenarios, diskScenarios, damageScenarios, recordScenarios, restoreScenarios,
-		forkScenarios, clockScenarios, byzantineScenarios, linkScenarios, quietScenarios, handoverScenarios, []Scenario{siege, mixture})
+	return slices.Concat(drawScenarios, crashScenarios, networkScenarios, handoverScenarios, []Scenario{siege}, diskScenarios, damageScenarios,
+		recordScenarios, restoreScenarios, forkScenarios, clockScenarios, byzantineScenarios, linkScenarios, quietScenarios, []Scenario{mixture})
 }
 
 // Sequence plays scenarios one after another on one cluster, with the same
