@@ -196,6 +196,12 @@ paths:
         - {name: first, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - {name: end, in: path, required: true, schema: {type: integer, format: int64, minimum: 0}}
         - $ref: "#/components/parameters/wait"
+        - name: role
+          in: query
+          description: |
+            Waiting as `second` does not count as reading, so a member with no other reader gives
+            a new round about 200 ms later. A mirror asks all but three of its upstreams in this way.
+          schema: {type: string, enum: [first, second], default: first}
       responses:
         "200":
           description: |

@@ -35,7 +35,8 @@ func mirrorCommand() *cobra.Command {
 		Short: "Copy a chain, verify it, and serve it to readers",
 		Long: `A mirror holds no secret and trusts only the chain's hash. It follows all its
 upstreams at once, members or other mirrors, and stores the first answer that
-verifies. Give it several, so that a dead, slow or lying one delays nobody.
+verifies. Give it more than may be faulty, which is 40 for 120 members, with your
+own member first. Dead, slow or lying ones then cannot hold it up.
 
 With --retired and no upstream, it serves what DIR holds of a chain that has ended.`,
 		Args: cobra.NoArgs,

@@ -69,7 +69,7 @@ that host's part there with --host. Then give all their records to "bench report
 	f.IntVar(&c.Makers, "attack-makers", 1, "how many attackers come first as makers; the rest do as proposers")
 	f.Uint64Var(&c.Rounds, "rounds", 0, "how many rounds to measure (default whole blocks, of 30 s or more)")
 	f.IntVar(&c.Clients, "clients", 4, "verifying clients of each mirror")
-	f.IntVar(&c.Upstreams, "upstreams", 3, "how many members each mirror reads from")
+	f.IntVar(&c.Upstreams, "upstreams", 0, "give each mirror fewer upstreams than the f + 1 that the guide asks for")
 	f.BoolVar(&c.WatchMembers, "watch-members", false, "keep a reader waiting at every member, and time those too")
 	addLoadFlags(f, &c.Load, 0, 0)
 	f.IntSliceVar(&c.Cores, "cores", nil, "pin the members, the mirrors and the load to so many cores each, such as 10,12,10")

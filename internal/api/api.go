@@ -49,7 +49,7 @@ type Config struct {
 	// TakesClaims reports whether the pool's claims have a way into a block. While it is false, claims get 503.
 	TakesClaims func() bool
 	// OnReader is told of each request for the latest round or for one that is not stored yet, and of
-	// each stream at least once a round. It must be cheap too.
+	// each stream at least once a round, but not of a request for history in the second role. It must be cheap too.
 	OnReader func()
 	// Status gives the body of /v1/status, and Evidence that of /v1/evidence/NAME,
 	// or nil. Any reader can have them called, so they must keep their answers.

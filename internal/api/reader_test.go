@@ -17,14 +17,15 @@ func TestWhichRequestsCountAsReaders(t *testing.T) {
 	for _, late := range []time.Duration{0, 10 * time.Millisecond, time.Second} {
 		s.SetClock(network.Due(3).Add(late))
 		for path, want := range map[string]bool{
-			"rounds/latest":                  true,
-			"rounds/3?wait=1ms":              true,
-			"rounds/3/transcript?wait=1ms":   true,
-			"history/openings/3/99?wait=1ms": true,
-			"rounds/4?wait=1ms":              true,
-			"rounds/2?wait=1ms":              false,
-			"rounds/1":                       false,
-			"info":                           false,
+			"rounds/latest":                              true,
+			"rounds/3?wait=1ms":                          true,
+			"rounds/3/transcript?wait=1ms":               true,
+			"history/openings/3/99?wait=1ms":             true,
+			"history/openings/3/99?wait=1ms&role=second": false,
+			"rounds/4?wait=1ms":                          true,
+			"rounds/2?wait=1ms":                          false,
+			"rounds/1":                                   false,
+			"info":                                       false,
 		} {
 			told.Store(false)
 			if get(s.URL + "/v1/" + path); told.Load() != want {

@@ -57,7 +57,7 @@ var routes = []route{
 	newRoute("/v1/stream", fromParameter|countParameter|roleParameter, costRecord, noStore, (*server).getStream),
 	newRoute("/v1/epochs/{epoch}/seal", waitParameter, costRecord, immutable, (*server).getSeal),
 	newRoute("/v1/epochs/{epoch}/shares", waitParameter, costBulk, immutable, (*server).getShares),
-	newRoute("/v1/history/{part}/{first}/{end}", waitParameter, costBulk, revalidate, (*server).getHistory),
+	newRoute("/v1/history/{part}/{first}/{end}", waitParameter|roleParameter, costBulk, revalidate, (*server).getHistory),
 	newRoute("/v1/lineage", fromParameter|changesParameter, costBulk, revalidate, (*server).getLineage),
 	newRoute(drawsPath+"/{id}", 0, costDraw, revalidate, offPeak((*server).getDraw)),
 	newRoute(drawsPath, claimParameter, costDraw, noStore, offPeak((*server).postClaim)),

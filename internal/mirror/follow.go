@@ -5,6 +5,7 @@ import (
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"sync/atomic"
 	"time"
 
@@ -40,7 +41,7 @@ const (
 type source struct {
 	*upstream.Server
 	warned   atomic.Int64  // Unix time
-	gave     atomic.Uint64 // the last round that it has given, first or not
+	gave     atomic.Uint64 // the last true round that it has given, first or not
 	probedAt uint64        // the round that the mirror was waiting for at its last probe
 }
 
@@ -61,8 +62,10 @@ func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Conte
 		case errors.As(err, new(history.StoreError)):
 			return err
 		case refused && refusal.NotYet:
-			backoff.Reset()
+			// The next pause is as long as before, or a liar could say this between lies to shorten it.
 			worked = time.Now()
+			delay.Sleep(ctx, minPause)
+			continue
 		case history.IsLie(err):
 			backoff.Max = maxLiarPause
 			m.noteFailure(u, "invalid", err, true)
@@ -166,11 +169,31 @@ func (m *mirror) fetchOpenings(ctx context.Context, u *source) error {
 		}
 		return nil
 	}
-	openings, err := u.Openings(ctx, m.Chain, from, sealed[0].Len(), longPollTime)
+	server := u.Server
+	if !m.choice.has(u) {
+		server = server.AsSecond()
+	}
+	openings, err := server.Openings(ctx, m.Chain, from, sealed[0].Len(), longPollTime)
 	if err != nil {
 		return err
 	}
-	u.gave.Store(from + uint64(len(openings)) - 1)
+	return m.takeOpenings(ctx, u, from, openings)
+}
+
+// takeOpenings stores what is new in an upstream's answer, and gives the upstream credit if its last round is true.
+func (m *mirror) takeOpenings(ctx context.Context, u *source, from uint64, openings []spec.Opening) error {
+	if err := m.putOpenings(ctx, u, from, openings); err != nil {
+		return err
+	}
+	last := from + uint64(len(openings)) - 1
+	if held, err := m.store.Opening(last); err == nil && held != openings[len(openings)-1] {
+		return fmt.Errorf("%w opening: it is not round %d's", spec.ErrInvalid, last)
+	}
+	m.choice.noteRound(ctx, u, last)
+	return nil
+}
+
+func (m *mirror) putOpenings(ctx context.Context, u *source, from uint64, openings []spec.Opening) error {
 	from, openings = after(m.store.Head().Round, from, openings)
 	if len(openings) == 0 {
 		return nil

@@ -1,6 +1,7 @@
 // Package mirror is the server that readers use. It holds no secret and trusts
-// nobody: it follows several members or other mirrors at once, stores the first
-// answer that verifies, and serves its store.
+// nobody: it follows dozens of members or other mirrors at once, stores the first
+// answer that verifies, and serves its store. It counts as a reader at only three
+// of them (choice.go), so that the rest may stay quiet.
 //
 // Seals arrive minutes ahead, so at a round's due time a mirror waits for 48
 // bytes, finishes a pairing equation that it has begun, and makes one fsync. A mirror that is far
@@ -66,6 +67,7 @@ type mirror struct {
 	pool    *pool.Pool
 	fetcher *fetch.Fetcher
 	metrics *metrics
+	choice  *choice
 	relay   relay
 
 	agreement agreement
@@ -136,6 +138,7 @@ func (m *mirror) run(ctx context.Context) error {
 		sources[server] = &source{Server: server}
 		ordered = append(ordered, sources[server])
 	}
+	m.choice = newChoice(ordered, m.metrics.chosen)
 	m.fetcher = fetch.New(fetch.Config{
 		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log,
 		Cores:  runtime.GOMAXPROCS(0) / 2, // so that half are left for readers

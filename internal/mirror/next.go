@@ -55,7 +55,11 @@ func (m *mirror) verifierOf(round uint64) (*pvss.Verifier, error) {
 
 // checkOpenings checks the openings from a round on. Unless the mirror is behind, there is just one.
 func (m *mirror) checkOpenings(ctx context.Context, from uint64, openings []spec.Opening) error {
-	if len(openings) > 1 {
+	if last := len(openings) - 1; last > 0 {
+		// Nobody can open a future round, so a mirror that keeps up spends little on a liar's long answer.
+		if err := upstream.CheckOpenings(ctx, m.Chain, from+uint64(last), openings[last:], m.store.Epoch); err != nil {
+			return err
+		}
 		return upstream.CheckOpenings(ctx, m.Chain, from, openings, m.store.Epoch)
 	}
 	verifier, err := m.verifierOf(from)

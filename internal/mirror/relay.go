@@ -13,7 +13,7 @@ import (
 
 const (
 	relayTimeout = 2 * time.Second
-	relayHedge   = 500 * time.Millisecond
+	relayHedge   = 200 * time.Millisecond // so that even 120 silent upstreams are passed in time
 )
 
 // A relay passes on a member's status report, which it fetches only when asked.

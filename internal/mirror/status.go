@@ -152,6 +152,7 @@ func (m *mirror) watch(ctx context.Context) error {
 type metrics struct {
 	round, sealed, lag prometheus.Gauge
 	firsts, failures   *prometheus.CounterVec
+	chosen             *prometheus.GaugeVec
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -165,6 +166,9 @@ func newMetrics(r prometheus.Registerer) *metrics {
 			Name: "tallyglass_lag_seconds",
 			Help: "How late the newest round was stored or, if more, how long the next is overdue.",
 		}),
+		chosen: f.NewGaugeVec(prometheus.GaugeOpts{
+			Name: "tallyglass_upstream_chosen", Help: "1 for each upstream at which the mirror counts as a reader.",
+		}, []string{"upstream"}),
 		firsts: f.NewCounterVec(prometheus.CounterOpts{
 			Name: "tallyglass_upstream_rounds_total", Help: "Rounds that an upstream was the first to give.",
 		}, []string{"upstream"}),

@@ -16,6 +16,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -81,6 +82,35 @@ func TestAMirrorsMetricsSayWhatItHolds(t *testing.T) {
 	if len(m.series("upstream_failures_total")) != 2 || len(m.series("http_answers_total")) == 0 {
 		t.Errorf("it counts the failures %v, and the answers %v", m.series("upstream_failures_total"), m.series("http_answers_total"))
 	}
+}
+
+func TestAMirrorIsAReaderAtAStandbyOnlyOnceThatHasLed(t *testing.T) {
+	t.Parallel()
+	var read atomic.Bool
+	stuck := apitest.Start(t)
+	standby := apitest.Start(t, func(c *api.Config) { c.OnReader = func() { read.Store(true) } })
+	standby.Seal(1)
+	var polls atomic.Int64
+	counted := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		a := apitest.Get(standby.URL + strings.Replace(r.RequestURI, "wait=10000ms", "wait=1ms", 1))
+		if apitest.Asks(r, history.Openings) {
+			polls.Add(1)
+		}
+		w.Header()["Retry-After"] = a.Header["Retry-After"]
+		w.WriteHeader(max(a.Status, http.StatusOK))
+		w.Write(a.Body)
+	}))
+	t.Cleanup(counted.Close)
+	// By its clock no round is late, for which it would ask everybody.
+	now := func() time.Time { return net.Due(0).Add(net.Period() / 2) }
+	m := start(t, config(t.TempDir(), now, stuck.URL, stuck.URL+"/typo", stuck.URL+"/another", counted.URL))
+	apitest.Eventually(t, "it waits at the standby", func() bool { return polls.Load() > 0 })
+	if read.Load() {
+		t.Error("it counts as a reader there")
+	}
+	standby.Open(1)
+	apitest.Eventually(t, "it counts as a reader", read.Load)
+	m.awaitSeries("upstream_chosen", 1, 1, 1)
 }
 
 func TestAMirrorRefusesWhatItCannotServe(t *testing.T) {

@@ -39,7 +39,7 @@ type Config struct {
 	Progress io.Writer `json:"-"` // for people who wait
 
 	// WatchMembers keeps a reader waiting at every member. Otherwise the only
-	// readers of members are the mirrors, each of which has so many Upstreams.
+	// readers of members are the mirrors, each of which has so many Upstreams, or the devnet's f + 1 if 0.
 	WatchMembers bool
 	Upstreams    int
 
@@ -101,9 +101,10 @@ func open(c Config) (*bench, error) {
 	if c.DrawFlood > 0 && c.Mirrors == 0 {
 		return nil, errors.New("--draw-flood needs a mirror")
 	}
-	if c.Upstreams < 1 {
-		return nil, errors.New("--upstreams must be at least 1")
+	if c.Upstreams < 0 {
+		return nil, errors.New("--upstreams must not be negative")
 	}
+	c.Upstreams = min(cmp.Or(c.Upstreams, c.Members), spec.Faults(c.Members)+1)
 	// Without a mirror's client there would be nothing to time.
 	c.WatchMembers = c.WatchMembers || c.Flood || c.Mirrors*c.Clients == 0
 	if err := c.Network.Settle(c.Members); err != nil {
@@ -116,7 +117,7 @@ func open(c Config) (*bench, error) {
 	b := &bench{Config: c, net: net, chain: net.Chain, history: history.New(net.Chain)}
 	b.up, b.mirrors = net.Members[:c.Members-c.Down], net.Mirrors
 	b.chooseWindow()
-	b.chooseUpstreams()
+	b.dropUpstreams()
 	if err := cmp.Or(b.corrupt(), b.pin()); err != nil {
 		net.Close()
 		return nil, err
@@ -160,16 +161,10 @@ func (b *bench) shapeLinks() {
 	}
 }
 
-// chooseUpstreams spreads each mirror's upstreams evenly over the members. So when a third
-// of the members are down or hostile, a third of each mirror's upstreams are too.
-func (b *bench) chooseUpstreams() {
-	count := min(b.Upstreams, b.Members)
-	for i, p := range b.net.Mirrors {
-		p.Argv = p.Argv[:slices.Index(p.Argv, "--upstream")]
-		for k := range count {
-			member := b.net.Members[(i+k*b.Members/count)%b.Members]
-			p.Argv = append(p.Argv, "--upstream", member.ReservedURL())
-		}
+// dropUpstreams leaves each mirror only the first few of the upstreams that the devnet gave it, if so asked.
+func (b *bench) dropUpstreams() {
+	for _, p := range b.net.Mirrors {
+		p.Argv = p.Argv[:slices.Index(p.Argv, "--upstream")+2*b.Upstreams]
 	}
 }
 

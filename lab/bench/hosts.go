@@ -105,12 +105,14 @@ func RunHost(ctx context.Context, here Config) error {
 	})
 }
 
-// keepLocal leaves other hosts' processes to them. It also watches the members that mirrors
-// follow. Those have a reader anyway, so one more changes nothing in how they work.
+// keepLocal leaves other hosts' processes to them. It also watches each mirror's first
+// upstream. Those have a reader anyway, so one more changes nothing in how they work.
 func (b *bench) keepLocal() {
 	b.up, b.mirrors = b.local(b.up), b.local(b.mirrors)
 	b.watched = slices.DeleteFunc(slices.Clone(b.up), func(member *devnet.Process) bool {
-		follows := func(mirror *devnet.Process) bool { return slices.Contains(mirror.Argv, member.ReservedURL()) }
+		follows := func(mirror *devnet.Process) bool {
+			return mirror.Argv[slices.Index(mirror.Argv, "--upstream")+1] == member.ReservedURL()
+		}
 		return !b.WatchMembers && !slices.ContainsFunc(b.net.Mirrors, follows)
 	})
 }

@@ -106,7 +106,7 @@ type Buffer struct {
 func (b *bench) newResult() *Result {
 	c := b.chain
 	return &Result{Members: c.Size(), Down: b.Down, Attack: b.Attack, Network: strings.Join(b.Network.Args(), " "),
-		Mirrors: len(b.net.Mirrors), Upstreams: min(b.Upstreams, b.Members), WatchMembers: b.WatchMembers,
+		Mirrors: len(b.net.Mirrors), Upstreams: b.Upstreams, WatchMembers: b.WatchMembers,
 		PeriodMS: c.PeriodMS, RoundsPerEpoch: c.RoundsPerEpoch,
 		EpochsPerBlock: c.EpochsPerBlock, Form: c.Form, Rounds: b.Rounds, Cores: runtime.NumCPU(), Broken: []check.Verdict{}}
 }

@@ -56,7 +56,7 @@ func (s *Server) Newest(ctx context.Context, c *spec.Chain, part history.Part) (
 func (s *Server) Records(
 	ctx context.Context, c *spec.Chain, want history.Want, wait time.Duration,
 ) (first uint64, records [][]byte, err error) {
-	path := pathOn(c, "%s?wait=%dms", api.HistoryPath(want), wait.Milliseconds())
+	path := pathOn(c, "%s?wait=%dms%s", api.HistoryPath(want), wait.Milliseconds(), s.role)
 	body, err := s.get(ctx, path, wait, answerLimit(c, want))
 	a, err := parseAnswer(c, want, body, err)
 	if err != nil {

@@ -40,6 +40,7 @@ type Server struct {
 	URL  string // without any password, since it is logged
 	base string
 	http *http.Client
+	role string // the end of a query for history
 }
 
 // New checks the form of a server's address.
@@ -60,7 +61,13 @@ func New(address string) (*Server, error) {
 	// A server must not be able to aim its followers at somebody else.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
 	client := &http.Client{Transport: transport, CheckRedirect: stay}
-	return &Server{strings.TrimRight(u.Redacted(), "/"), strings.TrimRight(address, "/"), client}, nil
+	return &Server{URL: strings.TrimRight(u.Redacted(), "/"), base: strings.TrimRight(address, "/"), http: client}, nil
+}
+
+// AsSecond returns the same server, on the same connections. Waiting there for openings does not make a member active.
+func (s Server) AsSecond() *Server {
+	s.role = "&role=second"
+	return &s
 }
 
 // Close drops idle connections.

@@ -33,11 +33,12 @@ func Mirror(ctx context.Context, c mirror.Config) []Finding {
 			views = append(views, report)
 		}
 	}
-	switch serving {
-	case 0:
+	switch {
+	case serving == 0:
 		f.add("upstreams", Fail, "none serves chain %v; check --chain and --upstream", c.Hash)
-	case 1:
-		f.add("upstreams", Warn, "only one serves this chain, so its restart stops this mirror; add another")
+	case serving <= c.Chain.Newest().Faults():
+		f.add("upstreams", Warn, "only %d of %d serve this chain, and so many may be faulty; name %d, of different operators",
+			serving, len(c.Upstreams), c.Chain.Newest().Faults()+1)
 	default:
 		f.add("upstreams", OK, "%d of %d serve this chain", serving, len(c.Upstreams))
 	}
