@@ -3,11 +3,12 @@
 #
 #   lab/compare.sh VERSION... [-- FLAGS OF tallylab bench]
 #
-# A version is a commit, or the path of a tallyglass program. REPEATS is 3 by default.
+# A version is a commit, or the path of a tallyglass program, with any flags of its own, as in "bcfa001 --spares".
+# The version "floor" runs tallylab floor, with only its own flags. REPEATS is 3 by default.
 # Each run's whole report is kept in the folder OUT. TALLYLAB may name a tallylab that is built already.
 #
-# Changes of members brought a new genesis and new headers, and this tree reads only those. So an older version
-# is measured by the last tallylab of its own format, whose load is the same. OLD_TALLYLAB may name that one.
+# This tree verifies only today's formats. So an older commit is measured by a tallylab of its own format. That of
+# version 2 is built with this tree's load in it. For a program of an older format, OLD_TALLYLAB must name one.
 set -euo pipefail
 root=$(cd "$(dirname "$0")/.." && pwd)
 work=$(mktemp -d)
@@ -26,26 +27,30 @@ mkdir -p "$out"
 lab=${TALLYLAB:-$work/tallylab}
 [ -n "${TALLYLAB:-}" ] || go build -C "$root" -o "$lab" ./cmd/tallylab
 
-old_lab=${OLD_TALLYLAB:-$work/old-tallylab}
-last_old_commit=69c5de5
+# The last commits of the two older formats.
+version_1=69c5de5 version_2=bcfa001
+load_sources=(lab/load lab/eventloop internal/follow cmd/tallylab/load.go)
 
-build_commit() { # COMMIT COMMAND PROGRAM
+build_commit() { # COMMIT COMMAND PROGRAM [PATH TO TAKE FROM THIS TREE...]
 	mkdir "$3.source"
 	git -C "$root" archive "$1" | tar -x -C "$3.source"
+	[ $# = 3 ] || tar -c -C "$root" "${@:4}" | tar -x -C "$3.source"
 	go build -C "$3.source" -o "$3" "./cmd/$2"
 }
 
 build() { # VERSION PROGRAM
 	if [ -f "$1" ]; then
 		cp "$1" "$2"
+		cp "${OLD_TALLYLAB:-$lab}" "$2.lab"
 	else
 		build_commit "$1" tallyglass "$2"
-	fi
-	if [[ $("$2" genesis --help) == *--blocks-per-term* ]]; then
-		cp "$lab" "$2.lab"
-	else
-		[ -f "$old_lab" ] || build_commit $last_old_commit tallylab "$old_lab"
-		cp "$old_lab" "$2.lab"
+		if git -C "$root" merge-base --is-ancestor "$1" $version_1; then
+			build_commit $version_1 tallylab "$2.lab"
+		elif git -C "$root" merge-base --is-ancestor "$1" $version_2; then
+			build_commit $version_2 tallylab "$2.lab" "${load_sources[@]}"
+		else
+			cp "$lab" "$2.lab"
+		fi
 	fi
 	# The baseline has only raw blocks, and one port. Its mirrors get that, so --watch-members cannot work.
 	if [[ $("$2" node --help) != *--reserved-http* ]]; then
@@ -68,18 +73,32 @@ summarise() { # REPORT
 		s/^read p99 by round .*median ([^ ]+).*/in the median round \1;/p
 		s/^deliveries to waiters .*(missed [0-9]+).*/\1;/p
 		s/^lag, verified +p50 ([^ ]+) ms, p99 ([^ ,]+).*/waiters \1 \2;/p
+		s/^the load itself .*stall ([^ ]+).* took ([^ ]+).*/stall \1, stolen \2;/p
+		s/^ROUND ([0-9]+) WAS SPOILED +(by [^:]+).*/round \1 SPOILED \2;/p
 		s/^(THE LOAD WAS A BOTTLENECK|BROKEN|FAILED).*/\1;/p' "$1" | paste -s -d ' '
 }
 
-for i in "${!versions[@]}"; do build "${versions[i]}" "$work/$i"; done
+measure() { # NUMBER VERSION [FLAG...]
+	local form=()
+	if [ "$2" = floor ]; then
+		"$lab" floor "${@:3}"
+	else
+		[ ! -f "$work/$1.baseline" ] || form=(--form raw)
+		# Members on shaped links would run the laboratory's code, and not the version's.
+		"$work/$1.lab" bench --bin "$work/$1" --uplink none "${form[@]}" "${flags[@]}" "${@:3}"
+	fi
+}
+
+for i in "${!versions[@]}"; do
+	version=${versions[i]%% *}
+	[ "$version" = floor ] || build "$version" "$work/$i"
+done
 echo "Times are in ms, and a pair is p50 and p99. The reports are in $out."
 for run in $(seq "${REPEATS:-3}"); do
 	for i in "${!versions[@]}"; do
 		report=$out/version-$i-run-$run.txt
-		form=()
-		[ ! -f "$work/$i.baseline" ] || form=(--form raw)
-		# Members on shaped links would run the laboratory's code, and not the version's.
-		"$work/$i.lab" bench --bin "$work/$i" --uplink none "${form[@]}" "${flags[@]}" >"$report" 2>&1 || echo FAILED >>"$report"
-		echo "${versions[i]}: $(summarise "$report")"
+		read -ra words <<<"${versions[i]}"
+		measure "$i" "${words[@]}" >"$report" 2>&1 || echo FAILED >>"$report"
+		echo "${words[0]}: $(summarise "$report")"
 	done
 done

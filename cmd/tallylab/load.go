@@ -133,7 +133,8 @@ func addLoadFlags(f *pflag.FlagSet, c *load.Config, rate, waiters int) {
 	f.IntVar(&c.Connections, "connections", 0, "that carry the reads (default one for each 100 a second)")
 	f.Float64Var(&c.Burst, "burst", 2, "how many times busier the tenth of a period after each due time is")
 	f.IntVar(&c.Waiters, "waiters", waiters, "connections that wait for each round")
-	f.BoolVar(&c.Spares, "spares", false, "make the waiters act as the shipped clients do, with a spare connection each")
+	f.BoolVar(&c.TwoStreams, "two-streams", false, "make the waiters act as the shipped clients do, with a first and a second stream each")
+	f.BoolVar(&c.Spares, "spares", false, "make the waiters act as version 2's clients did, with a long poll and a spare connection each")
 	f.IntVar(&c.Streams, "streams", 0, "connections that follow the event stream")
 	m := load.DefaultMix
 	f.IntVar(&c.Mix.Latest, "mix-latest", m.Latest, "the weight of reads of latest")

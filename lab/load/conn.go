@@ -81,6 +81,14 @@ type owner interface {
 	broken(c *conn)
 }
 
+// A listener is an owner that is also told of all that happens between a stream's rounds.
+type listener interface {
+	opened()
+	spoke()
+	beat()
+	ended() // the connection is free again
+}
+
 // A conn is one connection to a server. It speaks only the HTTP that the API
 // does, because a general client would cost more than the server under test.
 type conn struct {
@@ -97,6 +105,7 @@ type conn struct {
 	used      bool // it has carried a whole answer
 	stream    bool // the request is for the stream of events
 	streaming bool
+	lastChunk bool // the stream ends with the next line
 	dropped   bool // by the load, to play a reset that hits everybody
 	closed    bool
 }
@@ -153,6 +162,13 @@ func (c *conn) connected(socket *eventloop.Socket, err error) {
 	if c.unsent != nil {
 		socket.Write(c.unsent)
 		c.unsent = nil
+	}
+	c.tell(listener.opened)
+}
+
+func (c *conn) tell(event func(listener)) {
+	if l, ok := c.owner.(listener); ok && c.open() {
+		event(l)
 	}
 }
 
@@ -222,6 +238,7 @@ func (c *conn) Received(data []byte) (used int) {
 		return 0
 	case ok && c.stream && answer.status == http.StatusOK:
 		c.streaming = true
+		c.tell(listener.spoke)
 		return head
 	case !ok || answer.length < 0 || answer.length > maxBody:
 		c.Broken()
@@ -255,12 +272,22 @@ func (c *conn) receiveUnasked(answer *response) {
 	c.Broken()
 }
 
+// receiveEvent takes one line of a stream. No server splits an event between chunks, so their framing is whole lines too.
 func (c *conn) receiveEvent(data []byte) (used int) {
 	used = bytes.IndexByte(data, '\n') + 1
-	if body, ok := bytes.CutPrefix(data[:used], []byte("data: ")); ok {
+	line := data[:used]
+	switch body, isRound := bytes.CutPrefix(line, []byte("data: ")); {
+	case isRound:
 		c.worker.answer = response{status: http.StatusOK, body: body, arrived: c.socket.Arrived, read: time.Now()}
 		c.owner.answered(c, &c.worker.answer)
-	} else if used == 0 && len(data) > maxHead {
+	case string(line) == ":\n":
+		c.tell(listener.beat)
+	case string(line) == "0\r\n":
+		c.lastChunk = true
+	case c.lastChunk && used > 0:
+		c.asked, c.begun, c.streaming, c.lastChunk = false, false, false, false
+		c.tell(listener.ended)
+	case used == 0 && len(data) > maxHead:
 		c.Broken()
 	}
 	return used

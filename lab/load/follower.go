@@ -10,7 +10,7 @@ import (
 	"tallyglass.example/tallyglass/lab/eventloop"
 )
 
-// A follower is one of the crowd that makes the requests that the shipped clients make. It asks its primary
+// A follower is one of the crowd that makes the requests that version 2's clients made. It asks its primary
 // server for each round in the middle of the period before, and first for the seal of each new block. It keeps
 // a connection to a spare server warm, and asks that one too when a round is later than usual.
 type follower struct {
@@ -29,7 +29,7 @@ type follower struct {
 	warmAt   time.Time
 }
 
-// These are the shipped clients' settings.
+// These were those clients' settings.
 const (
 	keptLags    = 8
 	hedgeMargin = 50 * time.Millisecond

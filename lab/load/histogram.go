@@ -58,7 +58,7 @@ func (h *histogram) quantile(q float64) Millis {
 		if rank -= n; rank <= 0 && ceiling(i) == forever {
 			return Never
 		} else if rank <= 0 {
-			return Millis(ceiling(i).Seconds() * 1000)
+			return millis(ceiling(i))
 		}
 	}
 	return 0
@@ -83,6 +83,8 @@ func (t Times) String() string {
 
 // Millis is a time in milliseconds.
 type Millis float64
+
+func millis(d time.Duration) Millis { return Millis(d.Seconds() * 1000) }
 
 // Never is infinite, and null in JSON.
 var Never = Millis(math.Inf(1))

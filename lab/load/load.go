@@ -35,9 +35,9 @@ type Config struct {
 
 	Waiters int // connections that ask for each round with ?wait=
 	Streams int // connections that follow /v1/stream
-	// Spares makes the waiters act as the shipped clients do, with a second connection each.
-	// Otherwise they are plain long polls.
-	Spares bool
+	// TwoStreams makes the waiters act as the shipped clients do, and Spares as those of version 2 did.
+	// Each then has two connections. Otherwise they are plain long polls.
+	TwoStreams, Spares bool
 	// Reconnect, unless zero, is when every connection is dropped, and made again at once.
 	Reconnect time.Time
 
@@ -64,12 +64,22 @@ const Grace = 5 * time.Second
 const connectEach = 100 * time.Microsecond
 
 // Lead returns how long before its window a load must be started.
-func (c Config) Lead() time.Duration {
-	return time.Second + time.Duration(c.crowdConnections())*connectEach
+func (c Config) Lead() time.Duration { return c.settling() + time.Second/2 + c.connecting() }
+
+// connecting is how long the crowd takes to arrive.
+func (c Config) connecting() time.Duration { return time.Duration(c.crowdConnections()) * connectEach }
+
+// settling is how long the last to arrive has before the window. The shipped clients
+// try a third mirror until they have had a round, and only then keep to two.
+func (c Config) settling() time.Duration {
+	if c.TwoStreams {
+		return 4 * time.Second
+	}
+	return time.Second / 2
 }
 
 func (c Config) crowdConnections() int {
-	if c.Spares {
+	if c.TwoStreams || c.Spares {
 		return 2*c.Waiters + c.Streams
 	}
 	return c.Waiters + c.Streams
@@ -94,6 +104,8 @@ func (c Config) withDefaults() (Config, error) {
 	m := c.Mix
 	if len(c.URLs) == 0 {
 		return c, errors.New("a load needs a server's URL")
+	} else if c.TwoStreams && c.Spares {
+		return c, errors.New("waiters can keep two streams or a spare connection, but not both")
 	} else if min(c.Rate, c.Connections, c.Waiters, c.Streams, m.Latest, m.Recent, m.Old, m.Transcript, m.NotYet) < 0 || c.Burst <= 0 || c.Duration < 0 {
 		return c, fmt.Errorf("no number of a load can be negative: %+v", c)
 	}
@@ -164,6 +176,10 @@ func measure(ctx context.Context, chain *spec.Chain, c Config) (*tally, error) {
 	if err != nil {
 		stop()
 	}
+	watched := newTally()
+	watching, stopWatching := context.WithDeadline(ctx, r.end)
+	defer stopWatching()
+	running.Go(func() { r.watch(watching, watched) })
 	delay.Sleep(ctx, time.Until(r.Start))
 	before := cpuSeconds()
 	delay.Sleep(ctx, time.Until(r.end))
@@ -174,6 +190,7 @@ func measure(ctx context.Context, chain *spec.Chain, c Config) (*tally, error) {
 		t.Last, t.Window = chain.RoundAt(now.Add(-Grace)), max(0, now.Sub(r.Start))
 	}
 	running.Wait()
+	t.add(watched)
 	for _, w := range workers {
 		t.add(w.tally)
 	}
@@ -217,10 +234,10 @@ func (w *worker) carryReads(workers, connections int) {
 
 // playCrowd plays one of so many parts of the crowd. Each part has waiters at every server.
 func (w *worker) playCrowd(part, parts int) {
-	crowd, spread := w.Waiters+w.Streams, w.Lead()-time.Second
+	crowd, spread := w.Waiters+w.Streams, w.connecting()
 	first, end := crowd*part/parts, crowd*(part+1)/parts
 	for i := first; i < end; i++ {
-		early := time.Second/2 + spread*time.Duration(end-i)/time.Duration(end-first)
+		early := w.settling() + spread*time.Duration(end-i)/time.Duration(end-first)
 		w.addWaiter(i, w.Start.Add(-early))
 	}
 	// Hanging up sooner would disturb the last round's delivery to the others.

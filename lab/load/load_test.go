@@ -47,6 +47,27 @@ func TestReadersOutliveADeadServer(t *testing.T) {
 	}
 }
 
+// The rounds are old, so each stream ends as soon as it has been asked for.
+func TestWaitersWithTwoStreamsAskAgainOnOneConnection(t *testing.T) {
+	t.Parallel()
+	params := spec.Params{StartMS: time.Now().Add(-time.Minute).UnixMilli(), PeriodMS: 200, RoundsPerEpoch: 2, EpochsPerBlock: 4}
+	network := chaintest.New(1, 4, params)
+	url, stop := apitest.Live(network, 32)
+	defer stop()
+	apitest.Get(url + "/v1/rounds/32?wait=60s")
+	c := Config{URLs: []string{url}, Waiters: 1, TwoStreams: true, Start: network.Due(0), Duration: 32 * network.Period()}
+	r := chaintest.Must(newRun(t.Context(), network.Chain, c))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	w := chaintest.Must(r.newWorker(ctx))
+	w.addWaiter(0, c.Start)
+	w.loop.Run(ctx)
+	r.checker.finish(w.tally)
+	if n := w.tally.Counts; w.unfinished > 0 || n[wrong] > 0 || n[connected] != 1 || n[streamsAsked] < 2 || n[sealsAsked] < 4 {
+		t.Errorf("%d unfinished, with counts %v: %q", w.unfinished, n, w.tally.Examples)
+	}
+}
+
 // A frozen server's kernel still takes connections and requests.
 func TestReadsLeaveASilentServerAndStillCheckIt(t *testing.T) {
 	t.Parallel()
@@ -142,6 +163,25 @@ func TestWhatNeverCameCountsAsInfinite(t *testing.T) {
 	r := one.result()
 	if r.Missed != 2 || r.Lag.P99 != Never || r.Lag.P50 < 50 || r.Lag.P50 > 51 {
 		t.Errorf("missed %d, with lag %v", r.Missed, r.Lag)
+	}
+}
+
+func TestASpoiledRoundIsLaidToWhoeverSpoiledIt(t *testing.T) {
+	const long = 7 * time.Second
+	for want, round := range map[string]*roundTally{
+		"the machine: all 2":              {Stalls: []time.Duration{long, long}},
+		"the machine: its host":           {Stalls: []time.Duration{0, 0}, Stolen: 0.4},
+		"the machine or the load":         {Stalls: []time.Duration{long}},
+		"the load: a part of it was 7000": {Stalls: []time.Duration{0, long}},
+		"the load: a part of it was 6000": {Stalls: []time.Duration{0, 0}, Behind: 6 * time.Second},
+		"the servers":                     {Stalls: []time.Duration{time.Second, time.Second}},
+	} {
+		healthy := new(roundTally)
+		healthy.Lag.add(time.Millisecond)
+		sum := chaintest.Must(merge([]*tally{{First: 1, Last: 2, Crowd: 1, Rounds: map[uint64]*roundTally{1: round, 2: healthy}}}))
+		if rounds := sum.result().Rounds; !strings.HasPrefix(rounds[0].Spoiled, want) || rounds[1].Spoiled != "" {
+			t.Errorf("want %q and nothing, got %q and %q", want, rounds[0].Spoiled, rounds[1].Spoiled)
+		}
 	}
 }
 

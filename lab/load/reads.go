@@ -31,7 +31,7 @@ const (
 	// Old reads go to at most this many rounds, spread over all of history,
 	// because each new one costs the checker a pairing.
 	oldRounds = 16384
-	// hedge is how long the Go client gives a silent server before it asks another.
+	// hedge is how long a reader gives a silent server before it asks another.
 	hedge = 250 * time.Millisecond
 	// maxStragglers keeps a process within its open files.
 	maxStragglers = 6000
@@ -117,6 +117,7 @@ func (p *pacer) pace() {
 		next := read{at: p.next, queued: time.Now()}
 		next.kind, next.round = p.schedule.draw(next.at, p.servers[p.turn].newest.Load())
 		p.tally.Late.add(next.queued.Sub(next.at))
+		p.noteBehind(p.chain.RoundAt(next.at), next.queued.Sub(next.at))
 		p.unfinished++
 		if !p.pools[p.turn].offer(next) {
 			p.count(next, failed, forever)
@@ -246,6 +247,7 @@ func (r *reader) try(now time.Time) {
 func (r *reader) answered(c *conn, answer *response) {
 	unread := answer.read.Sub(answer.arrived)
 	r.tally.UnreadAnswers.add(unread)
+	r.noteBehind(r.chain.RoundAt(r.read.at), unread)
 	if r.pool.waiting.length > 0 {
 		r.tally.Held += answer.read.Sub(r.sent)
 		r.tally.HeldUnread += unread

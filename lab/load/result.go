@@ -26,6 +26,9 @@ const (
 	hedged
 	warmed
 	sealsAsked
+	streamsAsked
+	copies
+	fromSecond
 	connected
 	resumed
 	starved
@@ -56,6 +59,10 @@ type roundTally struct {
 	Reads        histogram // scheduled in the period from the round's due time
 	Lag, Arrival histogram
 	Verifying    time.Duration
+	// These tell the load's and the machine's delays from the servers': see [tally.explain].
+	Stalls []time.Duration // the longest of each process
+	Behind time.Duration   // the most that a worker was late to send or to read
+	Stolen float64         // the share of the cores that a virtual machine's host took
 }
 
 func newTally() *tally {
@@ -96,6 +103,8 @@ func (t *tally) add(o *tally) {
 		ours.Lag.merge(&theirs.Lag)
 		ours.Arrival.merge(&theirs.Arrival)
 		ours.Verifying = max(ours.Verifying, theirs.Verifying)
+		ours.Stalls = append(ours.Stalls, theirs.Stalls...)
+		ours.Behind, ours.Stolen = max(ours.Behind, theirs.Behind), max(ours.Stolen, theirs.Stolen)
 	}
 	for number, theirs := range o.Digests {
 		if ours, ok := t.Digests[number]; ok && ours != theirs {
@@ -142,10 +151,14 @@ type Result struct {
 	// Arrival runs only until the round was in the waiter's socket.
 	Arrival Times `json:"arrival_ms"`
 
-	// These requests of waiters with spares come on top of the reads.
-	Hedged int64 `json:"waiters_hedged"` // for a round, at one more server
-	Warmed int64 `json:"spares_warmed"`
-	Seals  int64 `json:"seals_asked"`
+	// This traffic of waiters with two connections comes on top of the reads and the deliveries.
+	Hedged  int64 `json:"waiters_hedged"` // for a round, at one more server
+	Warmed  int64 `json:"spares_warmed"`
+	Seals   int64 `json:"seals_asked"`
+	Streams int64 `json:"streams_asked"`
+	Copies  int64 `json:"second_copies"` // of rounds that the waiter had already
+	// FromSecond counts the deliveries in which a second stream was sooner than the first.
+	FromSecond int64 `json:"deliveries_by_second"`
 
 	Connected int64 `json:"connections_made"` // during the window
 	Resumed   int64 `json:"sessions_resumed"`
@@ -162,6 +175,8 @@ type Result struct {
 	UnreadRounds  Times   `json:"rounds_unread_ms"`  // the same for the crowd
 	Cores         float64 `json:"cores_used"`
 	Bottleneck    string  `json:"bottleneck,omitempty"`
+	Stall         Millis  `json:"longest_stall_ms"` // of any of its processes
+	Stolen        float64 `json:"stolen_share"`     // of the cores, by a virtual machine's host
 
 	Rounds []RoundResult `json:"rounds"`
 
@@ -176,6 +191,8 @@ type RoundResult struct {
 	Lag       Times  `json:"lag_ms"`
 	Arrival   Times  `json:"arrival_ms"`
 	Verifying Millis `json:"verifying_ms"` // in the slowest process
+	// Spoiled says whose doing it was, if the round lost anything or was very slow.
+	Spoiled string `json:"spoiled_by,omitempty"`
 }
 
 func (t *tally) result() *Result {
@@ -183,7 +200,7 @@ func (t *tally) result() *Result {
 	r := &Result{
 		Seconds: t.Window.Seconds(), Answered: n[answered], Refused: n[refused], Failed: n[failed], Retried: n[retried],
 		Stale: n[stale], Ahead: n[ahead], Moved: n[moved], Hedged: n[hedged], Warmed: n[warmed], Seals: n[sealsAsked],
-		Connected: n[connected], Resumed: n[resumed],
+		Streams: n[streamsAsked], Copies: n[copies], FromSecond: n[fromSecond], Connected: n[connected], Resumed: n[resumed],
 		Verified: t.Verified, Wrong: n[wrong], Examples: t.Examples[:min(len(t.Examples), maxExamples)],
 		Late: t.Late.times(), Queued: t.Queued.times(), Cores: t.CPU / max(t.Window.Seconds(), 1),
 		UnreadAnswers: t.UnreadAnswers.times(), UnreadRounds: t.UnreadRounds.times(), tally: t,
@@ -200,8 +217,12 @@ func (t *tally) result() *Result {
 		lag.merge(&round.Lag)
 		arrival.merge(&round.Arrival)
 		r.Deliveries, r.Missed = r.Deliveries+int64(t.Crowd), r.Missed+missed
-		r.Rounds = append(r.Rounds, RoundResult{number, round.Reads.times(), round.Reads[bucket(forever)],
-			round.Lag.times(), round.Arrival.times(), Millis(round.Verifying.Seconds() * 1000)})
+		one := RoundResult{Round: number, Read: round.Reads.times(), Lost: round.Reads[bucket(forever)],
+			Lag: round.Lag.times(), Arrival: round.Arrival.times(), Verifying: millis(round.Verifying)}
+		one.Spoiled = t.explain(one)
+		r.Rounds = append(r.Rounds, one)
+		r.Stall = max(r.Stall, millis(slices.Max(append(round.Stalls, 0))))
+		r.Stolen += round.Stolen / float64(t.Last-t.First+1)
 	}
 	r.Read, r.Lag, r.Arrival = reads.times(), lag.times(), arrival.times()
 	r.OwnQueue = float64(t.HeldUnread) / float64(max(t.Held, 1))
@@ -247,7 +268,13 @@ func (r *Result) Print(w io.Writer) {
 	for _, example := range r.Examples {
 		row("\t%s", example)
 	}
-	row("the load itself\t%.1f cores", r.Cores)
+	row("the load itself\t%.1f cores; longest stall %v ms; the host took %.1f%% of the machine", r.Cores, r.Stall, 100*r.Stolen)
+	for _, round := range r.Rounds {
+		if round.Spoiled != "" {
+			row("ROUND %d WAS SPOILED\tby %s; lag p99 %v ms, read p99 %v ms, %d reads lost",
+				round.Round, round.Spoiled, round.Lag.P99, round.Read.P99, round.Lost)
+		}
+	}
 	if r.Bottleneck != "" {
 		row("THE LOAD WAS A BOTTLENECK\t%s", r.Bottleneck)
 	}
@@ -267,7 +294,10 @@ func (r *Result) printReadsByRound(row func(format string, args ...any)) {
 
 func (r *Result) printCrowd(row func(format string, args ...any)) {
 	row("deliveries to waiters\t%d, missed %d; %d moves to another server", r.Deliveries, r.Missed, r.Moved)
-	if r.Hedged+r.Warmed+r.Seals > 0 {
+	if r.Streams+r.Copies > 0 {
+		row("their extra traffic\t%d requests for streams, %d for seals, %d second copies; a second stream led %d times",
+			r.Streams, r.Seals, r.Copies, r.FromSecond)
+	} else if r.Hedged+r.Warmed+r.Seals > 0 {
 		row("their extra requests\t%d hedges, %d to warm a spare, %d for seals", r.Hedged, r.Warmed, r.Seals)
 	}
 	row("lag, verified\t%v", r.Lag)

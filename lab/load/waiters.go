@@ -32,7 +32,10 @@ func (w *worker) addWaiter(i int, connect time.Time) {
 		return
 	}
 	w.unfinished++
-	if w.Spares && i < w.Waiters {
+	if w.TwoStreams && i < w.Waiters {
+		w.addStreamer(next, connect)
+		return
+	} else if w.Spares && i < w.Waiters {
 		w.newFollower(i, next).timer.Set(connect)
 		return
 	}

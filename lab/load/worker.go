@@ -105,4 +105,13 @@ func (w *worker) deliver(round uint64, answer *response) {
 		t.Arrival.add(answer.arrived.Sub(due))
 		w.tally.UnreadRounds.add(answer.read.Sub(answer.arrived))
 	}
+	w.noteBehind(round, answer.read.Sub(answer.arrived))
+}
+
+// noteBehind records a delay that was the load's own.
+func (w *worker) noteBehind(round uint64, by time.Duration) {
+	if by > watchEvery { // which spares nearly every call the look-up
+		t := w.tally.round(round)
+		t.Behind = max(t.Behind, by)
+	}
 }

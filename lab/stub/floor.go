@@ -39,8 +39,8 @@ func (r Result) Print(w io.Writer) {
 // Measure starts the stubs, applies the load, and stops them.
 func (f Floor) Measure(ctx context.Context) (r Result, err error) {
 	c := f.Load
-	if f.Servers < 1 || c.Duration <= 0 || c.Streams > 0 {
-		return r, errors.New("a floor needs a server and a duration, and the stub has no streams")
+	if f.Servers < 1 || c.Duration <= 0 {
+		return r, errors.New("a floor needs a server and a duration")
 	}
 	// The start is in the chain's hash, so the chain runs while its answers are being made.
 	const period = 2 * time.Second

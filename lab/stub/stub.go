@@ -5,11 +5,14 @@ package stub
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -23,8 +26,9 @@ import (
 // Answers are all that a stub sends, with the headers that a mirror would.
 type Answers struct {
 	Params              spec.Params
-	Rounds, Transcripts [][]byte // from round 1 on
-	Seals               [][]byte // from height 1 on
+	Rounds, Transcripts [][]byte      // from round 1 on
+	Seals               [][]byte      // from height 1 on
+	Events              []httpd.Piece // the rounds again, as a stream has them
 }
 
 // Prepare makes a chain that starts now, and the answers for so long a time.
@@ -38,6 +42,7 @@ func Prepare(members int, period, length time.Duration) (*spec.Chain, *Answers) 
 		_, set := network.Epoch(epoch)
 		for _, round := range openEpoch(network, epoch) {
 			a.Rounds = append(a.Rounds, render(round.JSON()))
+			a.Events = append(a.Events, httpd.NewPiece(fmt.Appendf(nil, "id: %d\ndata: %s\n", round.Number, round.JSON())))
 			a.Transcripts = append(a.Transcripts, render(network.Transcript(round, set.Commitments).JSON()))
 		}
 		if height := network.HeightOf(epoch); height > uint64(len(a.Seals)) {
@@ -105,13 +110,15 @@ type server struct {
 	*Answers
 	loop    *eventloop.Loop
 	timer   *eventloop.Timer
-	waiting []*client
+	waiting []*client // for their next round, in a long poll or a first stream
+	seconds []*client
 }
 
 type client struct {
 	*server
 	socket *eventloop.Socket
 	wanted uint64
+	left   uint64 // events of its stream; 0 in a long poll
 }
 
 func (s *server) admit(ctx context.Context, tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) {
@@ -124,31 +131,59 @@ func (s *server) admit(ctx context.Context, tcp *net.TCPConn, secure func(net.Co
 func (s *server) publish() {
 	due := s.Params.RoundAt(time.Now())
 	s.timer.Set(s.Params.Due(due + 1))
-	rest := s.waiting[:0]
-	for _, c := range s.waiting {
-		if c.wanted <= min(due, uint64(len(s.Rounds))) {
-			c.socket.Write(s.Rounds[c.wanted-1])
-		} else {
-			rest = append(rest, c)
+	s.waiting = slices.DeleteFunc(s.waiting, func(c *client) bool { return c.catchUp(due) })
+	// Second streams are served when a mirror would serve them: in batches, over the end of a tenth of the period.
+	within := s.Params.Period() / 10
+	seconds, begin := s.seconds, time.Now().Add(within*3/5)
+	s.seconds = nil
+	for i := 0; i < len(seconds); i += batch {
+		s.loop.NewTimer(func() {
+			for _, c := range seconds[i:min(i+batch, len(seconds))] {
+				if !c.catchUp(due) {
+					s.seconds = append(s.seconds, c)
+				}
+			}
+		}).Set(begin.Add(within * 2 / 5 * time.Duration(i) / time.Duration(len(seconds))))
+	}
+}
+
+const batch = 64
+
+// catchUp sends the rounds that are due, and reports whether the request has then had all that it asked for.
+func (c *client) catchUp(due uint64) (done bool) {
+	for ; !done && c.wanted <= min(due, uint64(len(c.Rounds))); c.wanted++ {
+		switch done = c.left <= 1; c.left {
+		case 0:
+			c.socket.Write(c.Rounds[c.wanted-1])
+		case 1:
+			c.socket.Write(c.Events[c.wanted-1][httpd.LastChunk])
+		default:
+			c.socket.Write(c.Events[c.wanted-1][httpd.Chunk])
+			c.left--
 		}
 	}
-	s.waiting = rest
+	return done
 }
 
 var (
 	healthy = httpd.NewDocument([]byte("ok\n"), "text/plain").Answer(httpd.CacheNever)
-	notYet  = fmt.Appendf(nil, "HTTP/1.1 404 Not Found\r\nRetry-After: 1\r\n%s%s\r\n{}\n",
+	// A stub is never late, so its streams have no heartbeats.
+	streamHead = append([]byte("HTTP/1.1 200 OK\r\nContent-Type: text/event-stream\r\nTransfer-Encoding: chunked\r\n\r\n"),
+		httpd.NewPiece([]byte("retry: 1000\n\n"))[httpd.Chunk]...)
+	notYet = fmt.Appendf(nil, "HTTP/1.1 404 Not Found\r\nRetry-After: 1\r\n%s%s\r\n{}\n",
 		httpd.CacheNever, httpd.Content("application/problem+json", 3))
 )
 
-// Received understands only the requests that the load makes, but for the stream.
+// Received understands only the requests that the load makes.
 func (c *client) Received(data []byte) (used int) {
 	end := bytes.Index(data, []byte("\r\n\r\n"))
 	if end < 0 {
 		return 0
 	}
 	line, _, _ := bytes.Cut(data, []byte("\r"))
-	if answer := c.answer(line); answer != nil {
+	if _, query, ok := bytes.Cut(line, []byte("/v1/stream?from=")); ok {
+		c.beginStream(query)
+	} else if answer := c.answer(line); answer != nil {
 		c.socket.Write(answer)
 	} else {
 		c.waiting = append(c.waiting, c)
@@ -156,14 +191,32 @@ func (c *client) Received(data []byte) (used int) {
 	return end + len("\r\n\r\n")
 }
 
+func (c *client) beginStream(query []byte) {
+	c.wanted, query = cutNumber(query)
+	count, query := cutNumber(bytes.TrimPrefix(query, []byte("&count=")))
+	c.left = cmp.Or(count, math.MaxUint64)
+	c.socket.Write(streamHead)
+	switch {
+	case c.catchUp(c.Params.RoundAt(time.Now())):
+	case bytes.HasPrefix(query, []byte("&role=second")):
+		c.seconds = append(c.seconds, c)
+	default:
+		c.waiting = append(c.waiting, c)
+	}
+}
+
+func cutNumber(text []byte) (number uint64, rest []byte) {
+	for rest = text; len(rest) > 0 && '0' <= rest[0] && rest[0] <= '9'; rest = rest[1:] {
+		number = 10*number + uint64(rest[0]-'0')
+	}
+	return number, rest
+}
+
 // answer returns nil for a request that must wait.
 func (c *client) answer(line []byte) []byte {
 	_, path, _ := bytes.Cut(line, []byte("/v1/"))
 	kind, name, _ := bytes.Cut(path, []byte("/"))
-	number, rest := uint64(0), name
-	for ; len(rest) > 0 && '0' <= rest[0] && rest[0] <= '9'; rest = rest[1:] {
-		number = 10*number + uint64(rest[0]-'0')
-	}
+	number, rest := cutNumber(name)
 	// The clock decides, since another loop may have published what this one has not.
 	newest := min(c.Params.RoundAt(time.Now()), uint64(len(c.Rounds)))
 	if bytes.HasPrefix(name, []byte("latest")) {
@@ -177,7 +230,7 @@ func (c *client) answer(line []byte) []byte {
 	case string(kind) != "rounds" || number == 0:
 		return notYet
 	case number > newest && bytes.HasPrefix(rest, []byte("?wait")):
-		c.wanted = number
+		c.wanted, c.left = number, 0
 		return nil
 	case number > newest:
 		return notYet
