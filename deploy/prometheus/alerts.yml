@@ -164,6 +164,12 @@ groups:
         annotations:
           summary: "The keys of {{ $labels.member }} are over a year old"
 
+      - alert: TallyglassCertificateExpiring
+        expr: tallyglass_tls_certificate_expires_in_seconds < 7 * 86400
+        labels: {severity: ticket}
+        annotations:
+          summary: "The TLS certificate of {{ $labels.instance }} expires within a week"
+
       - alert: TallyglassChangeStuck
         expr: tallyglass_changes_pending > 0
         for: 30m

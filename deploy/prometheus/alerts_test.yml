@@ -237,6 +237,18 @@ tests:
         exp_alerts:
           - {exp_labels: {instance: bad, folder: data, severity: page}, exp_annotations: {summary: The data disk of bad is nearly full}}
 
+  - name: a certificate that was not renewed
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_tls_certificate_expires_in_seconds{instance="bad"}', values: 605000-60x9}
+      - {series: 'tallyglass_tls_certificate_expires_in_seconds{instance="renewed"}', values: 605000-60x4 7776000x4}
+    alert_rule_test:
+      - {alertname: TallyglassCertificateExpiring, eval_time: 1m}
+      - alertname: TallyglassCertificateExpiring
+        eval_time: 8m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: ticket}, exp_annotations: {summary: The TLS certificate of bad expires within a week}}
+
   - name: keys that age, and changes that wait
     interval: 1m
     input_series:

@@ -14,6 +14,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -76,7 +77,6 @@ type Config struct {
 type server struct {
 	Config
 	started time.Time
-	running context.Context // ends with [Serve]
 	metrics *httpd.Metrics
 
 	chainPath     []byte // what a URL that names this chain starts with
@@ -107,8 +107,8 @@ func newServer(c Config) *server {
 // ChainPath returns what a program puts before each path, so that it names its chain.
 func ChainPath(chain spec.Hash) string { return chainsPrefix + chain.String() }
 
-// Serve answers readers until ctx ends, and then returns nil. By then it has
-// closed its listeners and connections, and no longer uses the store.
+// Serve answers readers until ctx ends. It then takes no more, and lets go of those that it has within
+// [httpd.StopWithin]. They get the store's new rounds meanwhile. Once it returns nil, it no longer uses the store.
 func Serve(ctx context.Context, c Config) error {
 	if c.CaughtUp == nil || c.TakesClaims == nil || c.OnReader == nil || c.Status == nil || c.Evidence == nil {
 		panic("api: a callback is missing")
@@ -120,11 +120,14 @@ func Serve(ctx context.Context, c Config) error {
 	c.Limits.Connections = fitFileLimit(c.Limits.Connections, c.Log)
 
 	s := newServer(c)
-	defer s.metrics.Register(c.Registry)()
+	defer s.metrics.Register(c.Registry, c.TLS)()
 	s.broadcaster.Advance(c.Store.Head().Round+1, s.renderBroadcast)
 	group, ctx := errgroup.WithContext(ctx)
-	s.running = ctx
-	group.Go(func() error { s.broadcastRounds(ctx); return nil })
+	broadcasting, stop := context.WithCancel(context.WithoutCancel(ctx)) // until the last reader has gone
+	var broadcasts sync.WaitGroup
+	broadcasts.Go(func() { s.broadcastRounds(broadcasting) })
+	defer broadcasts.Wait()
+	defer stop()
 	group.Go(func() error { return s.newEndpoint(c.Limits, newQueues(c.Limits)).Serve(ctx, c.Listener, c.TLS) })
 	if c.Reserved != nil {
 		reserved := s.newEndpoint(reservedLimits, newQueues(reservedLimits))

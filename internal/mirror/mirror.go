@@ -131,7 +131,8 @@ func Run(ctx context.Context, c Config) (err error) {
 	return err
 }
 
-func (m *mirror) run(ctx context.Context) error {
+// run lets its readers go once stop ends, and follows its upstreams until the last of them has gone.
+func (m *mirror) run(stop context.Context) error {
 	sources := map[*upstream.Server]*source{}
 	var ordered []*source
 	for _, server := range m.Upstreams {
@@ -144,8 +145,14 @@ func (m *mirror) run(ctx context.Context) error {
 		Cores:  runtime.GOMAXPROCS(0) / 2, // so that half are left for readers
 		Failed: func(s *upstream.Server, err error) { m.noteFailure(sources[s], "invalid", err, true) },
 	})
-	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return m.serve(ctx, m.caughtUp, func() []byte { return m.relayStatus(ctx) }) })
+	following, stopFollowing := context.WithCancel(context.WithoutCancel(stop))
+	group, ctx := errgroup.WithContext(following)
+	serving, stopServing := context.WithCancel(ctx)
+	defer context.AfterFunc(stop, stopServing)()
+	group.Go(func() error {
+		defer stopFollowing()
+		return m.serve(serving, m.caughtUp, func() []byte { return m.relayStatus(serving) })
+	})
 	for _, u := range sources {
 		group.Go(func() error { return m.follow(ctx, u, m.fetchSeal) })
 		group.Go(func() error { return m.follow(ctx, u, m.fetchOpenings) })

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"log/slog"
+	"math"
 	"net/http"
 	"net/http/httptest"
 	"os"
@@ -53,7 +54,7 @@ func TestAMirrorServesWithItsCertificateItsLimitsAndThePage(t *testing.T) {
 	c := config(t.TempDir(), node.Now, node.URL)
 	c.TLS, c.Limits = &tls.Config{Certificates: donor.TLS.Certificates}, api.MirrorLimits()
 	c.Limits.Rate = 200
-	start(t, c)
+	m := start(t, c)
 	get := func(path string) *http.Response {
 		r := chaintest.Must(donor.Client().Get("https://" + c.Listener.Addr().String() + path))
 		r.Body.Close()
@@ -62,6 +63,9 @@ func TestAMirrorServesWithItsCertificateItsLimitsAndThePage(t *testing.T) {
 	r := get("/")
 	if r.ContentLength == 0 || r.StatusCode != http.StatusOK || r.Header.Get("Content-Security-Policy") != web.Policy() {
 		t.Errorf("the page has the status %d, and the headers %v", r.StatusCode, r.Header)
+	}
+	if life := m.series("tls_certificate_expires_in_seconds")[0]; life <= 0 || math.IsInf(life, 1) {
+		t.Errorf("its certificate has %v s left", life)
 	}
 	apitest.Eventually(t, "its limit holds", func() bool { return get("/").StatusCode == http.StatusTooManyRequests })
 }

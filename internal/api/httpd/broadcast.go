@@ -39,7 +39,12 @@ func NewBroadcaster(m *Metrics) *Broadcaster {
 type wish struct {
 	number uint64
 	second bool
+	rank   int // the lowest is written to first
 }
+
+// rankSize is how many of one network's connections have each rank. Every network thus has its turn
+// before any has another, and a stranger with thousands of connections delays only its own.
+const rankSize = 64
 
 // A waiter is a connection's part in a broadcast.
 type waiter struct {
@@ -68,14 +73,21 @@ func (c *Conn) Plain() bool {
 // if the time runs out, the client leaves, or the item is past or cannot be rendered.
 func (c *Conn) Wait(number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
 	w := &c.waiter
-	w.wish, w.form, w.end, w.then, w.served = wish{number: number}, form, time.Now().Add(wait), then, false
+	w.wish = wish{number: number, rank: c.place.older / rankSize}
+	w.form, w.end, w.then, w.served = form, time.Now().Add(wait), then, false
 }
 
 // WaitSecond is [Conn.Wait] for a client that expects the item from elsewhere too. It is
 // served after the others, while reads go on, so that it adds nothing to the peak.
+//
+// The connection counts as idle from now until its next request. A full server thus takes
+// a client's spare away, rather than refuse a newcomer who may have no stream at all.
 func (c *Conn) WaitSecond(number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
 	c.Wait(number, form, wait, then)
-	c.waiter.second = true
+	c.waiter.second, c.waiter.rank = true, 0
+	if c.idleSince.Load() == 0 {
+		c.becomeIdle()
+	}
 }
 
 // join takes over a connection, unless its wait is over already.
@@ -143,17 +155,24 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 	}
 }
 
+// takeWaiters joins the ranks into one list, in order, so the wishes that it returns have none.
 func (b *Broadcaster) takeWaiters(next uint64) map[wish][]*Conn {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.next = max(b.next, next)
 	due := map[wish][]*Conn{}
-	for wanted, list := range b.waiters {
-		if wanted.number >= next {
-			continue
+	var wishes []wish
+	for wanted := range b.waiters {
+		if wanted.number < next {
+			wishes = append(wishes, wanted)
 		}
-		due[wanted] = list
+	}
+	slices.SortFunc(wishes, func(a, b wish) int { return cmp.Compare(a.rank, b.rank) })
+	for _, wanted := range wishes {
+		list := b.waiters[wanted]
 		delete(b.waiters, wanted)
+		wanted.rank = 0
+		due[wanted] = append(due[wanted], list...)
 		b.metrics.waiting.Sub(float64(len(list)))
 	}
 	return due

@@ -1,7 +1,10 @@
 package httpd
 
 import (
+	"fmt"
 	"io"
+	"net/netip"
+	"slices"
 	"testing"
 	"time"
 
@@ -31,4 +34,48 @@ func TestSecondWaitersStopNeitherReadsNorEachOther(t *testing.T) {
 		go s.broadcast(1, item)
 		reader.want(string(item))
 	})
+}
+
+func TestAFullServerGivesASecondsPlaceToANewcomerButNotAFirsts(t *testing.T) {
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.conns.limit, s.conns.idle = 2, func(c *Conn) bool { return c.idleFor(0) }
+		s.hook = func(c *Conn) {
+			if string(c.Path) == "/second" {
+				c.WaitSecond(1, 0, time.Hour, func(bool) *Problem { return nil })
+			}
+		}
+	})
+	first := s.dial().ask("/wait/1")
+	s.awaitWaiters(1)
+	second := s.dial().ask("/second")
+	s.awaitWaiters(2)
+	newcomer := s.dial().ask("/a", "/wait/1").want("/a")
+	second.wantClosed()
+	s.eventually("the second has gone", func() bool { return level(s.metrics.connections) == 2 })
+	s.awaitWaiters(2)
+	s.dial().ask("/a").wantClosed()
+	s.broadcast(1, []byte("one"))
+	first.want("one")
+	newcomer.want("one")
+}
+
+func TestANetworkWithManyWaitersIsWrittenToLast(t *testing.T) {
+	metrics := NewMetrics()
+	b, places := NewBroadcaster(metrics), newFairSet[*Conn](1000, 0)
+	wait := func(address string) *Conn {
+		c := &Conn{}
+		c.place, _, _ = places.add(netip.MustParseAddr(address), c)
+		c.Wait(1, 0, time.Hour, nil)
+		b.join(c)
+		c.waiter.timer.Stop()
+		return c
+	}
+	for i := range 10 * rankSize {
+		wait(fmt.Sprint("192.0.2.", i%256))
+	}
+	reader := wait("198.51.100.1")
+	order := b.takeWaiters(2)[wish{number: 1}]
+	if at := slices.Index(order, reader); at != rankSize || len(order) != 10*rankSize+1 {
+		t.Errorf("the reader is number %d of %d", at, len(order))
+	}
 }

@@ -8,9 +8,12 @@ import (
 	"crypto/x509"
 	"fmt"
 	"log/slog"
+	"math"
 	"os"
 	"sync"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
 // LoadTLS reads a certificate chain and its key from PEM files. It reads them again
@@ -21,6 +24,26 @@ func LoadTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
 		return nil, err
 	}
 	return &tls.Config{MinVersion: tls.VersionTLS12, GetConfigForClient: f.config}, nil
+}
+
+// certificateLife tells how long the certificate that a new client would be given is valid for.
+func certificateLife(config *tls.Config) prometheus.Collector {
+	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+		Name: "tallyglass_tls_certificate_expires_in_seconds",
+		Help: "How long the certificate that is served is still valid; +Inf without TLS.",
+	}, func() float64 {
+		served := config
+		if config == nil {
+			return math.Inf(1)
+		} else if config.GetConfigForClient != nil {
+			served, _ = config.GetConfigForClient(nil) // that of LoadTLS needs no hello, and cannot fail
+		}
+		leaf, err := x509.ParseCertificate(served.Certificates[0].Certificate[0])
+		if err != nil {
+			return 0 // no client would take it
+		}
+		return time.Until(leaf.NotAfter).Seconds()
+	})
 }
 
 type certificateFiles struct {

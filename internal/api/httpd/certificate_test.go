@@ -17,6 +17,8 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+
 	"tallyglass.example/tallyglass/internal/api/httpd"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -55,6 +57,14 @@ func TestARenewedCertificateIsServedAtOnce(t *testing.T) {
 				t.Errorf("%s: certificate %d is served, want %d", what, got, serial)
 			}
 		}
+		registry := prometheus.NewRegistry()
+		httpd.NewMetrics().Register(registry, config)
+		wantDaysLeft := func(days int) {
+			all := chaintest.Must(registry.Gather()) // by name, so the certificate's is last
+			if got := int(all[len(all)-1].Metric[0].GetGauge().GetValue()) / 86400; got != days {
+				t.Errorf("the metric gives it %d days, want %d", got, days)
+			}
+		}
 		wantServed("at first", 1)
 		issue(certFile, keyFile, 2)
 		wantServed("once renewed", 2)
@@ -65,7 +75,9 @@ func TestARenewedCertificateIsServedAtOnce(t *testing.T) {
 		time.Sleep(400 * 24 * time.Hour)
 		wantServed("expired", 4)
 		wantServed("still expired", 4)
+		wantDaysLeft(366 - 400)
 		issue(certFile, keyFile, 5)
+		wantDaysLeft(365) // with no handshake since the renewal
 		wantServed("renewed late", 5)
 		if strings.Count(log.String(), "renew it") != 1 || strings.Count(log.String(), "keeping the old") != 1 {
 			t.Errorf("want one warning of each kind:\n%s", &log)

@@ -51,7 +51,7 @@ type Conn struct {
 	yielded bool // it is in the poller's line for its next turn
 
 	readBy, writeBy time.Time    // the connection's deadlines
-	idleSince       atomic.Int64 // counted from started; 0 during a request
+	idleSince       atomic.Int64 // counted from started; 0 during a handshake or a request, but see WaitSecond
 	wasBehind       atomic.Bool  // at some time it had not taken what was written
 	waiter          waiter
 }
@@ -222,13 +222,15 @@ func (c *Conn) finish(why *Problem) {
 	c.releaseInput()
 	if c.waiter.then == nil {
 		keepDeadline(&c.readBy, c.endpoint.limits.IdleTimeout, c.stream.SetReadDeadline)
-		c.idleSince.Store(int64(time.Since(started)))
+		c.becomeIdle()
 	}
 }
 
 var started = time.Now()
 
-// idleFor reports whether a time has passed with no request.
+func (c *Conn) becomeIdle() { c.idleSince.Store(int64(time.Since(started))) }
+
+// idleFor reports whether a time has passed with no request, or with only a second stream.
 // It may be called from any goroutine.
 func (c *Conn) idleFor(d time.Duration) bool {
 	since := time.Duration(c.idleSince.Load())

@@ -46,8 +46,8 @@ type Limits struct {
 	ReadTimeout  time.Duration // for a request to arrive, from its first byte
 	WriteTimeout time.Duration // for an answer to be taken, or each piece of a large one
 	IdleTimeout  time.Duration // for the next request to begin
-	// IdleWhenFull is how long a connection must have been idle before a newcomer
-	// may replace it, rather than be refused; 0 for never.
+	// IdleWhenFull is how long a connection must have been idle, or in a second stream,
+	// before a newcomer may replace it, rather than be refused; 0 for never.
 	IdleWhenFull time.Duration
 }
 
@@ -93,8 +93,8 @@ func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Ha
 // a handshake, and a crowd that is refused would keep the server from those that it has.
 const maxRefusing = 256
 
-// Serve takes connections until ctx ends, and returns once all have ended. It
-// closes the listener, and speaks TLS unless secure is nil.
+// Serve takes connections until ctx ends. It then closes the listener, lets the connections go
+// within [StopWithin], and returns once all have ended. It speaks TLS unless secure is nil.
 func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
 	poller, err := socket.NewPoller(e.broadcaster.writing.RLocker())
 	if err != nil {
@@ -162,7 +162,7 @@ func (e *Endpoint) admit(c *Conn) *Problem {
 // start leaves a new connection to wait for its first bytes.
 func (c *Conn) start() {
 	limits := &c.endpoint.limits
-	c.idleSince.Store(int64(time.Since(started)))
+	c.becomeIdle()
 	keepDeadline(&c.readBy, limits.ReadTimeout, c.stream.SetReadDeadline)
 	keepDeadline(&c.writeBy, limits.WriteTimeout, c.stream.SetWriteDeadline) // a TLS handshake writes too
 	if !c.socket.Park() {
@@ -181,8 +181,23 @@ func (e *Endpoint) release(c *Conn) {
 	e.serving.Done()
 }
 
+const (
+	// StopWithin is the longest that a server takes to close its connections.
+	StopWithin = 4 * time.Second
+	stopStep   = 100 * time.Millisecond
+	// stopBatch are closed at each step, or more if the time would not do. It is all that a member has.
+	stopBatch = 256
+)
+
+// closeAll closes a batch at a time, and the rest are served meanwhile. Each client that is
+// let go dials another server, and a whole crowd at once would have to queue for its handshakes.
 func (e *Endpoint) closeAll() {
-	for _, c := range e.conns.items() {
+	all := e.conns.items()
+	size := max(stopBatch, 1+len(all)/int(StopWithin/stopStep))
+	for i, c := range all {
+		if i > 0 && i%size == 0 {
+			time.Sleep(stopStep)
+		}
 		c.close()
 	}
 }

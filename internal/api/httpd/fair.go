@@ -40,6 +40,7 @@ type network struct {
 type place struct {
 	network *network
 	element *list.Element
+	older   int // how many places its widest network held when it came
 }
 
 var (
@@ -93,8 +94,9 @@ func (s *fairSet[T]) add(from netip.Addr, item T) (p place, evicted T, refused *
 		}
 		n = s.networks[prefix]
 	}
+	p = place{n, n.places.PushBack(item), s.heldBy(prefixes[0])}
 	s.count(n, 1)
-	return place{n, n.places.PushBack(item)}, evicted, nil
+	return p, evicted, nil
 }
 
 func (s *fairSet[T]) heldBy(prefix netip.Prefix) int {
@@ -120,7 +122,7 @@ func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 			if p, ok := s.idlePlace(largest); ok {
 				return p, true
 			}
-			return place{largest, largest.places.Back()}, true
+			return place{network: largest, element: largest.places.Back()}, true
 		}
 		within = s.networks[prefix]
 	}
@@ -162,7 +164,7 @@ func (s *fairSet[T]) idlePlace(n *network) (p place, ok bool) {
 		e := cmp.Or(n.next, n.places.Front())
 		n.next = e.Next()
 		if s.idle(e.Value.(T)) {
-			return place{n, e}, true
+			return place{network: n, element: e}, true
 		}
 	}
 	return p, false

@@ -20,20 +20,24 @@ func handshakeCores() int { return max(1, min(mostCores(), runtime.GOMAXPROCS(0)
 // A handshakeQueue lets a few TLS handshakes compute at a time, so that the connections
 // that are open already still find a core.
 //
-// Networks take turns, so a flood from one delays the others by a single handshake.
-// Within a network the newest goes first, since its client is the likeliest to be there still.
+// Networks take turns, and so do the addresses within one, so a flood from one address delays the
+// others by a handshake or two. Within an address the newest goes first, since its client is the
+// likeliest to be there still.
 type handshakeQueue struct {
 	mu    sync.Mutex
 	free  int // places; it is 0 while anybody waits
+	all   line
 	lines map[netip.Prefix]*line
-	turns list.List // of *line, the next first
 }
 
-// A line holds the handshakes that wait from one network. It is never empty.
+// A line holds the handshakes that wait from one network. Only the outermost is ever empty.
 type line struct {
 	network netip.Prefix
-	turn    *list.Element
-	waiting list.List // of channels that are closed to give a place, the newest first
+	parent  *line
+	turn    *list.Element // in parent.waiting
+	// These are the lines of narrower networks, the next first. In the narrowest
+	// they are channels that are closed to give a place, the newest first.
+	waiting list.List
 }
 
 func newHandshakeQueue(places int) *handshakeQueue {
@@ -41,17 +45,20 @@ func newHandshakeQueue(places int) *handshakeQueue {
 }
 
 // enter waits for a place, which the caller must leave. It fails within helloWait, or once gone is closed.
-func (q *handshakeQueue) enter(network netip.Prefix, gone <-chan struct{}) bool {
+func (q *handshakeQueue) enter(from netip.Addr, gone <-chan struct{}) bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.free > 0 {
 		q.free--
 		return true
 	}
-	l := q.lines[network]
-	if l == nil {
-		l = &line{network: network}
-		q.lines[network], l.turn = l, q.turns.PushBack(l)
+	l := &q.all
+	for _, network := range prefixesOf(from) {
+		if q.lines[network] == nil {
+			narrower := &line{network: network, parent: l}
+			q.lines[network], narrower.turn = narrower, l.waiting.PushBack(narrower)
+		}
+		l = q.lines[network]
 	}
 	given := make(chan struct{})
 	own := l.waiting.PushFront(given)
@@ -71,24 +78,28 @@ func (q *handshakeQueue) enter(network netip.Prefix, gone <-chan struct{}) bool 
 	}
 }
 
-// leave passes a place to the network whose turn it is.
+// leave passes a place to the address whose turn it is.
 func (q *handshakeQueue) leave() {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.turns.Len() == 0 {
-		q.free++
-		return
+	for l := &q.all; l.waiting.Len() > 0; {
+		switch next := l.waiting.Front().Value.(type) {
+		case *line:
+			l.waiting.MoveToBack(next.turn)
+			l = next
+		case chan struct{}:
+			q.remove(l, l.waiting.Front())
+			close(next)
+			return
+		}
 	}
-	l := q.turns.Front().Value.(*line)
-	q.turns.MoveToBack(l.turn)
-	close(q.remove(l, l.waiting.Front()))
+	q.free++
 }
 
-func (q *handshakeQueue) remove(l *line, e *list.Element) chan struct{} {
-	given := l.waiting.Remove(e).(chan struct{})
-	if l.waiting.Len() == 0 {
-		q.turns.Remove(l.turn)
+func (q *handshakeQueue) remove(l *line, e *list.Element) {
+	l.waiting.Remove(e)
+	if l.waiting.Len() == 0 && l.parent != nil {
 		delete(q.lines, l.network)
+		q.remove(l.parent, l.turn)
 	}
-	return given
 }

@@ -12,7 +12,9 @@ func (q *handshakeQueue) count() (waiting int) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for _, l := range q.lines {
-		waiting += l.waiting.Len()
+		if _, narrowest := l.waiting.Front().Value.(chan struct{}); narrowest {
+			waiting += l.waiting.Len()
+		}
 	}
 	return waiting
 }
@@ -20,9 +22,9 @@ func (q *handshakeQueue) count() (waiting int) {
 func TestNetworksTakeTurnsAndStaleHellosAreDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q, events := newHandshakeQueue(1), make(chan string, 10)
-		arrive := func(name, network string, gone chan struct{}) {
+		arrive := func(name, address string, gone chan struct{}) {
 			go func() {
-				if !q.enter(netip.MustParsePrefix(network), gone) {
+				if !q.enter(netip.MustParseAddr(address), gone) {
 					events <- name + " dropped"
 					return
 				}
@@ -31,14 +33,15 @@ func TestNetworksTakeTurnsAndStaleHellosAreDropped(t *testing.T) {
 			}()
 			time.Sleep(100 * time.Millisecond)
 		}
-		const flood, other = "192.0.2.0/24", "198.51.100.0/24"
-		q.enter(netip.MustParsePrefix(flood), nil)
+		const flood, neighbour, other = "192.0.2.1", "192.0.2.2", "198.51.100.1"
+		q.enter(netip.MustParseAddr(flood), nil)
 		arrive("stale", flood, nil)
 		time.Sleep(helloWait)
 		gone := make(chan struct{})
-		for _, name := range []string{"old", "newer", "newest"} {
-			arrive(name, flood, nil)
-		}
+		arrive("old", flood, nil)
+		arrive("neighbour", neighbour, nil)
+		arrive("newer", flood, nil)
+		arrive("newest", flood, nil)
 		arrive("impatient", flood, gone)
 		arrive("newcomer", other, nil)
 		close(gone)
@@ -49,7 +52,7 @@ func TestNetworksTakeTurnsAndStaleHellosAreDropped(t *testing.T) {
 		for len(events) > 0 {
 			got = append(got, <-events)
 		}
-		if !slices.Equal(got, []string{"stale dropped", "impatient dropped", "newest", "newcomer", "newer", "old"}) {
+		if !slices.Equal(got, []string{"stale dropped", "impatient dropped", "newest", "newcomer", "neighbour", "newer", "old"}) {
 			t.Errorf("the order was %q", got)
 		}
 		if q.free != 1 || len(q.lines) != 0 {
@@ -62,7 +65,7 @@ func TestHellosThatCameTogetherAreNotDroppedTogether(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := newHandshakeQueue(0)
 		for range 100 {
-			go q.enter(netip.Prefix{}, nil)
+			go q.enter(netip.Addr{}, nil)
 		}
 		time.Sleep(2500 * time.Millisecond)
 		if left := q.count(); left == 0 || left == 100 {

@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"crypto/tls"
 	"net/http"
 	"strconv"
 
@@ -35,12 +36,12 @@ func NewMetrics() *Metrics {
 	return m
 }
 
-// Register returns its own undoing, so that an owner can serve again. r may be nil.
-func (m *Metrics) Register(r prometheus.Registerer) (undo func()) {
+// Register returns its own undoing, so that an owner can serve again. r and secure may be nil.
+func (m *Metrics) Register(r prometheus.Registerer, secure *tls.Config) (undo func()) {
 	if r == nil {
 		return func() {}
 	}
-	all := []prometheus.Collector{m.answers, m.connections, m.waiting, m.evictions, m.turnedAway}
+	all := []prometheus.Collector{m.answers, m.connections, m.waiting, m.evictions, m.turnedAway, certificateLife(secure)}
 	r.MustRegister(all...)
 	return func() {
 		for _, c := range all {

@@ -78,7 +78,9 @@ func (c *Conn) handshake() bool {
 		return true
 	}
 	c.Detach()
+	c.idleSince.Store(0) // or a newcomer could waste the work on it, and a crowd would never get in
 	err := c.stream.(*tls.Conn).Handshake()
+	c.becomeIdle()
 	s.release()
 	c.allowRequest()
 	return err == nil
@@ -115,7 +117,7 @@ func (s *tlsSocket) Write(b []byte) (int, error) {
 // acquire waits for a place, and then for the end of any broadcast.
 func (s *tlsSocket) acquire() error {
 	e := s.conn.endpoint
-	s.holding = e.handshakes.enter(s.conn.Network(), s.conn.left)
+	s.holding = e.handshakes.enter(s.conn.from, s.conn.left)
 	if !s.holding {
 		e.metrics.turnedAway.Inc()
 		return errNoTurn

@@ -86,7 +86,7 @@ func TestHandshakesComputeAFewAtATimeAndNotDuringABroadcast(t *testing.T) {
 // holdHandshakes takes every place in the queue, until resume is called.
 func (s *testServer) holdHandshakes() (resume func()) {
 	for range handshakeCores() {
-		if !s.handshakes.enter(netip.Prefix{}, nil) {
+		if !s.handshakes.enter(netip.Addr{}, nil) {
 			panic("a handshake kept its place in the queue")
 		}
 	}
@@ -166,4 +166,17 @@ func TestASilentConnectionCountsAsIdle(t *testing.T) {
 	})
 	s.dialTCP()
 	s.dial().ask("/a").want("/a")
+}
+
+func TestAHandshakeThatWaitsItsTurnIsNotIdle(t *testing.T) {
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.conns.limit, s.conns.idle = 1, func(c *Conn) bool { return c.idleFor(0) }
+	})
+	resume, c := s.holdHandshakes(), s.dial()
+	var client sync.WaitGroup
+	client.Go(func() { c.ask("/a").want("/a") })
+	s.eventually("the handshake waits", func() bool { return s.handshakes.count() == 1 })
+	(&testClient{t: t, in: bufio.NewReader(s.dialTCP())}).wantClosed()
+	resume()
+	client.Wait()
 }
