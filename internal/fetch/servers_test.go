@@ -209,6 +209,8 @@ func TestDamageIsRepairedWhileThePastIsStuck(t *testing.T) {
 		chaintest.Must(0, c.Store.PutSeals(net.Seal(height)))
 	}
 	chaintest.Must(0, c.Store.PutShares(net.Shares(18)))
+	// With no round open, all the shares would be urgent and none of them past, and one request would ask for 10 and 18.
+	chaintest.Must(0, c.Store.PutOpenings(40, apitest.Round(40).Proof.Opening))
 	apitest.Background(t, c.Run)
 	<-stuck
 	apitest.Damage(c.dir, store.Shares, 18)
