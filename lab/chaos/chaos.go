@@ -102,6 +102,7 @@ type Run struct {
 	readers    sync.WaitGroup
 	feeding    Members  // newcomers that the mirrors follow too
 	changes    *changes // nil unless the scenario is Changing
+	gates      *gates   // nil unless they are the first mirror's upstreams
 	plans      plans
 }
 
@@ -211,6 +212,9 @@ func (r *Run) begin() {
 	r.enlist()
 	if r.config.FewReaders {
 		r.shareUpstreams()
+	}
+	if r.gates != nil {
+		r.openGates()
 	}
 	r.addUpstreams()
 	r.result.Network = strings.Join(r.config.Network.Args(), " ")
