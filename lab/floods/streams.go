@@ -55,7 +55,7 @@ func replay(raw *counted) {
 	}
 }
 
-// volleys sends as many requests at a time as a mirror answers for nothing, and waits for their answers.
+// volleys sends a few requests at a time, and waits for their answers.
 func volleys(raw *counted) {
 	const size = 7
 	c, requests := secure(raw), bytes.Repeat([]byte("HEAD "+*path+" HTTP/1.1\r\nHost:m\r\n\r\n"), size)
