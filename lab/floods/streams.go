@@ -11,7 +11,6 @@ import (
 	"log"
 	"net"
 	"net/http"
-	"time"
 )
 
 var (
@@ -40,7 +39,7 @@ func follow(c net.Conn, in *bufio.Reader, role string, next, last uint64, count 
 			if err != nil || r.Round != next {
 				log.Fatalf("instead of round %d: %.80q", next, data)
 			}
-			lags.add(time.Since(r.Due))
+			noteLag(r, lags)
 			next++
 		}
 	}
