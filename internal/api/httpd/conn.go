@@ -33,9 +33,10 @@ type Conn struct {
 
 	endpoint *Endpoint
 	socket   *socket.Conn
-	stream   net.Conn   // the socket, or TLS over it
-	underTLS *tlsSocket // nil without TLS
-	in       *input     // nil while there is nothing in it
+	stream   net.Conn    // the socket, or TLS over it
+	secure   *tls.Config // nil without TLS
+	underTLS *tlsSocket  // nil until the handshake is over
+	in       *input      // nil while there is nothing in it
 	from     netip.Addr
 	place    place
 	handle   Handler // nil until the first bytes have come
@@ -65,13 +66,10 @@ type input struct {
 var inputs = sync.Pool{New: func() any { return &input{Reader: bufio.NewReaderSize(nil, maxRequest)} }}
 
 func (e *Endpoint) newConn(accepted net.Conn, secure *tls.Config) *Conn {
-	c := &Conn{endpoint: e, closed: make(chan struct{}), left: make(chan struct{})}
+	c := &Conn{endpoint: e, closed: make(chan struct{}), left: make(chan struct{}), secure: secure}
 	c.socket = socket.New(accepted, c)
 	c.socket.Backlogged = c.backlogged
 	c.stream = c.socket
-	if secure != nil {
-		c.secure(secure)
-	}
 	if tcp, ok := accepted.RemoteAddr().(*net.TCPAddr); ok {
 		c.from = tcp.AddrPort().Addr()
 	}

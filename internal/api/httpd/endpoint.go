@@ -122,6 +122,7 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
+		e.broadcaster.awaitWrites()
 		c := e.newConn(accepted, secure)
 		why := e.admit(c)
 		if why == nil {

@@ -23,45 +23,33 @@ var (
 
 // A tlsSocket is what lies under TLS. It holds a place in the handshake queue only while
 // it is not waiting for the network, so a slow or silent client keeps nobody else out.
+//
+// A client can put off the costly part of a handshake: by sending its hello in pieces, by offering no key,
+// so that it is asked for a second hello, or by speaking TLS 1.2. So whenever it has been waited for, it
+// needs a new turn, until package tls calls VerifyConnection. What comes after that is cheap, and is never dropped.
 type tlsSocket struct {
 	*socket.Conn
 	conn      *Conn
 	allowance int  // bytes that may still be read
-	costly    bool // the hello has come, and a signature or a key exchange is still to be computed
+	costly    bool // a signature or a key exchange is still to be computed
 	holding   bool // a place in the queue
 }
 
-// queued returns a configuration whose handshakes wait for their turn once the whole
-// hello has come, and before anything is computed for it.
-//
-// A client can put off the costly part: by offering no key, so that it is asked for a second
-// hello, or by speaking TLS 1.2. So each further read waits for a turn as well, until package
-// tls calls VerifyConnection. What it reads after that is cheap, and is never dropped.
+// queued returns a configuration that tells each [tlsSocket] when the costly part is over.
 func queued(config *tls.Config) *tls.Config {
 	outer := config.Clone()
 	outer.GetConfigForClient = func(hello *tls.ClientHelloInfo) (chosen *tls.Config, err error) {
-		s := hello.Conn.(*tlsSocket)
-		s.costly = true
-		if err := s.acquire(); err != nil {
-			return nil, err
-		}
 		if config.GetConfigForClient != nil {
 			chosen, err = config.GetConfigForClient(hello)
 		}
 		chosen = cmp.Or(chosen, config).Clone()
 		chosen.VerifyConnection = func(tls.ConnectionState) error { // readers have no certificates to verify
-			s.costly = false
+			hello.Conn.(*tlsSocket).costly = false
 			return nil
 		}
 		return chosen, err
 	}
 	return outer
-}
-
-// secure puts TLS on a new connection.
-func (c *Conn) secure(config *tls.Config) {
-	c.underTLS = &tlsSocket{Conn: c.socket, conn: c, allowance: handshakeBytes}
-	c.stream = tls.Server(c.underTLS, config)
 }
 
 // allowRequest lets the client send one more request.
@@ -71,29 +59,41 @@ func (c *Conn) allowRequest() {
 	}
 }
 
-// handshake reports whether the connection is ready for requests.
+// handshake reports whether the connection is ready for requests. The hello stays in the kernel until its
+// turn. Thousands that had been read and parsed would keep the garbage collector busy through every round.
 func (c *Conn) handshake() bool {
-	s := c.underTLS
-	if s == nil {
+	if c.secure == nil {
 		return true
 	}
 	c.Detach()
 	c.idleSince.Store(0) // or a newcomer could waste the work on it, and a crowd would never get in
-	err := c.stream.(*tls.Conn).Handshake()
+	s := &tlsSocket{Conn: c.socket, conn: c, allowance: handshakeBytes, costly: true}
+	if s.acquire() != nil {
+		return false
+	}
+	defer s.release()
+	stream := tls.Server(s, c.secure)
+	err := stream.Handshake()
+	c.stream, c.underTLS = stream, s
 	c.becomeIdle()
-	s.release()
 	c.allowRequest()
 	return err == nil
 }
 
-func (s *tlsSocket) Read(b []byte) (int, error) {
-	s.release()
+func (s *tlsSocket) Read(b []byte) (n int, err error) {
 	if s.allowance == 0 {
 		return 0, errAllowance
 	}
-	n, err := s.Conn.Read(b[:min(len(b), s.allowance)])
+	b = b[:min(len(b), s.allowance)]
+	if s.holding {
+		n = s.TryRead(b)
+	}
+	if n == 0 {
+		s.release()
+		n, err = s.Conn.Read(b)
+	}
 	s.allowance -= n
-	if err == nil && s.costly {
+	if err == nil && s.costly && !s.holding {
 		if err := s.acquire(); err != nil {
 			return 0, err // with any bytes, package tls would overlook the error
 		}
@@ -114,16 +114,16 @@ func (s *tlsSocket) Write(b []byte) (int, error) {
 	return sent + n, err
 }
 
-// acquire waits for a place, and then for the end of any broadcast.
+// acquire waits for a place, and then for the end of any broadcast. Even closing a connection can wait for that.
 func (s *tlsSocket) acquire() error {
 	e := s.conn.endpoint
 	s.holding = e.handshakes.enter(s.conn.from, s.conn.left)
+	runtime.Gosched() // or each handshake would pass its core straight to the next, and reads would starve
+	e.broadcaster.awaitWrites()
 	if !s.holding {
 		e.metrics.turnedAway.Inc()
 		return errNoTurn
 	}
-	runtime.Gosched() // or each handshake would pass its core straight to the next, and reads would starve
-	e.broadcaster.awaitWrites()
 	return nil
 }
 

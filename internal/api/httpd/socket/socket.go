@@ -138,6 +138,17 @@ func (c *Conn) Write(b []byte) (int, error) {
 	return c.Conn.Write(b)
 }
 
+// TryRead returns how much could be read without waiting. A failure is left for an ordinary read to find.
+func (c *Conn) TryRead(b []byte) int {
+	if c.direct == nil {
+		return 0
+	}
+	c.Idle = true
+	n, _ := c.Read(b)
+	c.Idle = false
+	return n
+}
+
 // TryWrite returns how much of b the socket took without waiting. A failure is
 // left for the ordinary write of the rest to find.
 func (c *Conn) TryWrite(b []byte) int {
