@@ -19,22 +19,20 @@ type Millis int64
 const Never Millis = 1<<53 - 1
 
 const (
-	kept        = 2  // streams that a client keeps
-	mostStreams = 3  // it has one more while it has none that works, or tries another mirror
-	mostEvents  = 30 // in one stream
-	bestScore   = 5  // so that a long good record does not excuse a first stream for long
+	kept       = 2  // streams that a client keeps
+	mostEvents = 30 // in one stream
+	bestScore  = 5  // so that a long good record does not excuse a first stream for long
 
 	dialLimit Millis = 3000 // a mirror drops a hello that has waited this long
 	muteLimit Millis = 1000 // from asking for a stream to its head
 	lead      Millis = 60   // by which a first stream must usually be ahead
 
-	dialGap     Millis = 500  // between handshakes, unless one has failed
-	spread      Millis = 250  // all of a mirror's clients lose it at once, so each picks a moment within this time
+	dialGap     Millis = 500  // between handshakes, unless one has failed or the client searches
+	spread      Millis = 200  // many clients have the same trouble at once, so each picks a moment within this time
 	failedPause Millis = 2000 // a mirror that failed is left alone for about this long
 
-	renewEvery  Millis = 600_000 // another mirror is tried this often in health,
-	searchEvery Millis = 4000    // this often while rounds are late, until all have been tried,
-	lateEvery   Millis = 60_000  // and this often if they are late all the same
+	hurried             = 4      // lost streams that are replaced at once, though another works
+	replaceEvery Millis = 10_000 // after those, one is replaced in each such time
 )
 
 // Config is what a [Machine] is made from.
@@ -50,6 +48,8 @@ type stream struct {
 	mirror   int
 	deadline Millis // it is given up then, unless it has been heard from
 	owedAt   Millis // or then, unless it has given a round that another stream has given
+	spokeAt  Millis // when the head of its last answer came
+	beatAt   Millis // its next heartbeat cannot honestly come sooner
 	have     uint64 // the last round that it gave, or the one before the first that it was asked for
 	left     int    // events until its request ends
 	dialling bool
@@ -73,13 +73,19 @@ type Machine struct {
 	score   int     // rounds in which that one led, less those in which it did not
 	polling bool    // whether new streams poll
 
-	wanted   bool
-	newest   uint64 // the caller has the rounds up to this one
-	newestAt Millis
-	dialAt   Millis // no handshake begins sooner
-	renewAt  Millis // when to try another mirror, though two streams work
-	rotateAt Millis // when to do so even if all rounds are on time
-	searched int    // mirrors tried in that way since a round was last on time
+	wanted    bool
+	newest    uint64 // the caller has the rounds up to this one
+	newestAt  Millis
+	source    *stream // the one that gave that round
+	dialAt    Millis  // no handshake begins sooner
+	replaceAt Millis  // while a stream works, a lost one is not replaced sooner
+
+	// These are explained in search.go.
+	dueAt    Millis // when the next round should come, or Never if that is not known yet
+	onTimeAt Millis // when a round last came on time
+	searchAt Millis // when to search for a mirror that has the next round
+	searched int    // mirrors tried since onTimeAt
+	rotateAt Millis // when to try another mirror in any case
 
 	paidAt      Millis // see chargeHandshake
 	retryCredit int    // see retryPrice
@@ -88,7 +94,7 @@ type Machine struct {
 // New returns a machine that does nothing until it gets a [Want]. The config needs a mirror and a period.
 func New(config Config) *Machine {
 	m := &Machine{config: config, random: config.Seed, rested: make([]Millis, config.Mirrors)}
-	m.retryCredit = m.mostCredit()
+	m.retryCredit, m.replaceAt = m.mostCredit(), -Never
 	// The order is random, so that clients which were given one list spread over all of it.
 	for mirror := range config.Mirrors {
 		m.queue = slices.Insert(m.queue, int(m.below(Millis(mirror+1))), mirror)
@@ -118,10 +124,11 @@ func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) 
 			m.drop(s)
 		}
 	}
-	if mirror, at := m.nextDial(); at <= now {
+	mirror, wake := m.nextDial()
+	for wake <= now {
 		m.dial(mirror)
+		mirror, wake = m.nextDial()
 	}
-	_, wake = m.nextDial()
 	for _, s := range m.streams {
 		wake = min(wake, s.deadline, s.owedAt)
 	}
@@ -139,7 +146,7 @@ func (m *Machine) want(round uint64) {
 	m.wanted = round > 0
 	if m.wanted {
 		m.newest, m.dialAt = round-1, m.now
-		m.expectRound()
+		m.beginWaiting()
 	}
 }
 
@@ -149,15 +156,12 @@ func (m *Machine) hear(s *stream, event Event) {
 		s.dialling, s.have = false, m.newest
 		m.ask(s)
 	case Spoke:
-		s.mute, s.deadline = false, m.now+m.silenceLimit()
+		s.mute, s.spokeAt, s.deadline = false, m.now, m.now+m.silenceLimit()
 	case Round:
 		m.takeRound(s, event)
 		m.noteProgress(s)
 	case Heartbeat:
-		if event.Early {
-			m.expectRound()
-		}
-		m.noteProgress(s)
+		m.takeHeartbeat(s, event)
 	case Failed:
 		m.drop(s)
 	}
@@ -166,10 +170,8 @@ func (m *Machine) hear(s *stream, event Event) {
 func (m *Machine) takeRound(s *stream, event Event) {
 	s.have, s.owedAt = event.Round, Never
 	if s.have > m.newest {
-		m.newest, m.newestAt = s.have, m.now
-		if !event.Late {
-			m.expectRound()
-		}
+		m.newest, m.newestAt, m.source = s.have, m.now, s
+		m.noteRound(event.Late)
 	}
 	// A heartbeat says that the beacon is late. That is no excuse for lacking a round which exists.
 	for _, other := range m.streams {
@@ -187,21 +189,58 @@ func (m *Machine) takeRound(s *stream, event Event) {
 	}
 }
 
+// takeHeartbeat refuses heartbeats that come too fast, with which a mirror could keep its clients busy.
+func (m *Machine) takeHeartbeat(s *stream, event Event) {
+	if m.now < s.beatAt {
+		m.drop(s)
+		return
+	}
+	s.beatAt = m.now + m.beatLimit()
+	if event.Early && m.dueAt == Never {
+		m.beginWaiting()
+	}
+	m.noteProgress(s)
+}
+
 // noteProgress follows a round or a heartbeat that was in order.
 func (m *Machine) noteProgress(s *stream) {
+	// A head that came long before its event was not buffered. The one that was missed had only been slow.
+	if s.polls && m.now-s.spokeAt >= m.beatLimit() {
+		s.polls, m.polling = false, false
+	}
+	proven := s.works
 	s.works, s.mute, s.deadline = true, false, m.now+m.silenceLimit()
 	s.left--
 	if s.left == 0 {
 		m.ask(s)
 	}
-	// The new stream was opened before the old one is closed, so that two work throughout.
+	// A new stream is opened before the old one is closed, so that two work throughout.
 	if m.working() > kept {
-		m.close(m.streams[slices.IndexFunc(m.streams, m.isSpare)], false)
+		m.close(slices.MinFunc(m.streams, func(a, b *stream) int { return m.worth(a) - m.worth(b) }), false)
+	} else if !proven && m.working() == kept && m.now < m.searchAt {
+		m.abandonAttempts()
 	}
 }
 
-func (m *Machine) isSpare(s *stream) bool {
-	return s != m.first && !(m.config.Pinned && s.mirror == 0)
+// worth says which stream to close, of three that work. Among equals it is the oldest. After a search, the one that
+// gave the newest round may be the only honest one. Without the first, rounds would be late until the next request.
+func (m *Machine) worth(s *stream) int {
+	switch {
+	case !s.works || s == m.source || (m.config.Pinned && s.mirror == 0):
+		return 2
+	case s == m.first:
+		return 1
+	}
+	return 0
+}
+
+// abandonAttempts spares the mirrors a handshake that is no longer needed.
+func (m *Machine) abandonAttempts() {
+	for _, s := range slices.Clone(m.streams) {
+		if !s.works {
+			m.close(s, false)
+		}
+	}
 }
 
 // ask sends a stream's next request. Only then can its role change. A first that does not usually lead is
@@ -211,8 +250,13 @@ func (m *Machine) ask(s *stream) {
 		m.first, m.score = s, 0
 	}
 	s.first = m.first == s
-	s.left, s.deadline = 1, m.now+m.silenceLimit()
-	if !s.polls {
+	s.left, s.deadline, s.beatAt, s.spokeAt = 1, m.now+m.silenceLimit(), m.now+m.beatLimit(), Never
+	switch {
+	case s.polls:
+	case !s.first && (!m.first.works || len(m.streams) > kept):
+		// The first may soon be gone, with no new stream to take its role.
+		s.left = 2
+	default:
 		// The lengths differ, so that a crowd does not ask again all at once.
 		s.left = mostEvents - int(m.below(mostEvents/2))
 	}
@@ -225,52 +269,55 @@ func (m *Machine) ask(s *stream) {
 
 // nextDial returns the mirror to dial next, and when, which is Never if no handshake is called for.
 func (m *Machine) nextDial() (mirror int, at Millis) {
-	working, earliest := m.working(), m.dialAt
-	// While a stream works, there is one attempt at a time.
-	if !m.wanted || len(m.streams) == mostStreams || (working > 0 && working < len(m.streams)) {
+	if !m.wanted {
 		return 0, Never
 	}
+	working, turn := m.working(), m.nextTurn()
+	earliest := turn
 	if working >= kept {
-		earliest = max(earliest, m.renewAt)
+		earliest = max(turn, m.rotateAt)
 	}
+	earliest = min(earliest, m.nextSearch())
 	at = Never
 	for _, candidate := range m.queue {
 		if ready := max(m.now, earliest, m.rested[candidate]); ready < at && m.streamFrom(candidate) == nil {
 			mirror, at = candidate, ready
 		}
 	}
-	if ready := max(m.now, m.dialAt, m.rested[0]); m.config.Pinned && ready <= at && m.streamFrom(0) == nil {
+	// The pinned mirror goes first. But if it is down, it must not take every turn of a client that lacks a stream.
+	yields := working == 1 && m.queue[len(m.queue)-1] == 0
+	ready := max(m.now, turn, m.rested[0])
+	if m.config.Pinned && !yields && ready <= at && m.streamFrom(0) == nil {
 		return 0, ready
 	}
 	return mirror, at
 }
 
-func (m *Machine) dial(mirror int) {
-	if m.working() >= kept && m.renewAt <= m.now {
-		m.searched++
-		m.renewAt = m.now + m.about(lateEvery)
-		if m.searched < m.config.Mirrors {
-			m.renewAt = m.now + m.about(searchEvery)
+// nextTurn returns when a handshake may begin that is no part of a search.
+func (m *Machine) nextTurn() Millis {
+	working, spoken := m.working(), 0
+	for _, s := range m.streams {
+		if !s.dialling && !s.mute {
+			spoken++
 		}
-		m.rotateAt, m.polling = m.now+m.about(renewEvery), false
 	}
+	switch {
+	case working == 0 && spoken < kept && len(m.streams) <= kept: // it is in a hurry, and makes up to three attempts
+		return m.dialAt
+	case working == len(m.streams) && working <= kept: // it is not, and makes one
+		return max(m.dialAt, m.replaceAt)
+	}
+	return Never
+}
+
+func (m *Machine) dial(mirror int) {
+	m.noteAttempt()
 	m.sendToBack(mirror)
 	s := &stream{mirror: mirror, deadline: m.now + dialLimit, owedAt: Never, dialling: true, polls: m.polling}
 	m.streams = append(m.streams, s)
 	m.dialAt = m.now + dialGap
 	m.chargeHandshake()
 	m.actions = append(m.actions, Action{Kind: Dial, Mirror: mirror})
-}
-
-// expectRound puts off the search for a better mirror, as each round does that is on time. Two mirrors that
-// hold rounds back look just like a late beacon, and only a third can tell the two apart. The search begins
-// after three periods at the soonest, so that a beacon which keeps its promise causes no handshake.
-func (m *Machine) expectRound() {
-	if m.rotateAt == 0 {
-		m.rotateAt = m.now + m.about(renewEvery)
-	}
-	m.searched = 0
-	m.renewAt = min(m.rotateAt, m.now+3*m.config.Period+m.below(2*searchEvery))
 }
 
 // rest leaves a mirror alone for a while. The pause binds no other, or one liar could stop all dialling.
@@ -284,11 +331,25 @@ func (m *Machine) sendToBack(mirror int) {
 	m.queue = append(slices.Delete(m.queue, at, at+1), mirror)
 }
 
-// drop gives up a stream that failed.
+// drop gives up a stream that failed. A full mirror gives a second stream's place to a newcomer. If the loser always
+// dialled again at once, clients would take each other's places as fast as mirrors can sign.
 func (m *Machine) drop(s *stream) {
 	m.close(s, true)
-	m.rest(s.mirror)
-	m.dialAt = m.now + m.below(spread)
+	// A proxy that reloads cuts streams that work. A client with one mirror then loses no round by dialling again.
+	if s.works {
+		m.sendToBack(s.mirror)
+	} else {
+		m.rest(s.mirror)
+	}
+	// A search has not tried a mirror that it could not reach, and that may only have been full for a moment.
+	if s.dialling {
+		m.searched = max(0, m.searched-1)
+	}
+	// A second loss must not put off the handshake that the first called for.
+	if soon := m.now + m.below(spread); m.dialAt <= m.now || soon < m.dialAt {
+		m.dialAt = soon
+	}
+	m.replaceAt = min(max(m.replaceAt, m.now-hurried*replaceEvery), m.now) + replaceEvery
 }
 
 func (m *Machine) close(s *stream, failed bool) {
@@ -299,6 +360,9 @@ func (m *Machine) close(s *stream, failed bool) {
 	}
 	m.actions = append(m.actions, Action{Kind: Close, Mirror: s.mirror, Failed: failed})
 }
+
+// beatLimit is the least time that a heartbeat may take. Servers wait a period and a quarter, or 15 s.
+func (m *Machine) beatLimit() Millis { return min(m.config.Period/2, 5000) }
 
 // silenceLimit is how long a stream may say nothing. Its heartbeat is due after a period and a quarter.
 func (m *Machine) silenceLimit() Millis { return m.config.Period*5/4 + 500 }

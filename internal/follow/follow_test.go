@@ -39,7 +39,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		steps = append(steps, step{now, event, actions, wake})
 		for _, a := range actions {
 			switch l := links[a.Mirror]; {
-			case a.Kind == Dial && l == nil && len(links) < 3:
+			case a.Kind == Dial && l == nil && len(links) < 2+max(2, config.Mirrors/6):
 				links[a.Mirror] = &link{}
 			case a.Kind == Ask && l != nil && l.connected && l.left == 0 && a.From <= next && a.Count > 0:
 				*l = link{connected: true, next: a.From, left: a.Count}
@@ -76,7 +76,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		case !l.spoke:
 			l.spoke, event = true, Event{Kind: Spoke, Mirror: mirror}
 		case choice < 60 && l.next == next:
-			l.left, event = l.left-1, Event{Kind: Heartbeat, Mirror: mirror, Early: choice < 12}
+			l.left, event = l.left-1, Event{Kind: Heartbeat, Mirror: mirror, Early: choice < 20}
 		default:
 			event = Event{Kind: Round, Mirror: mirror, Round: l.next, Late: now/(15*config.Period)%2 == 1}
 			l.next, l.left, next = l.next+1, l.left-1, max(next, l.next+1)
@@ -121,6 +121,8 @@ func TestTheTranscriptsAreCurrent(t *testing.T) {
 		{Mirrors: 8, Period: 2000, Seed: 0xffffffff},
 		{Mirrors: 5, Period: 2000, Seed: 4, Pinned: true},
 		{Mirrors: 3, Period: 30_000, Seed: 5},
+		{Mirrors: 2, Period: 250, Seed: 6, Pinned: true},
+		{Mirrors: 20, Period: 1001, Seed: 7},
 	} {
 		var lines [][]byte
 		for _, s := range drive(t, config, 300) {

@@ -14,9 +14,7 @@ func (m *Machine) mostCredit() int { return retryPrice * (m.config.Mirrors + 20)
 func (m *Machine) read(tried []int) {
 	var order []int
 	for _, s := range m.streams {
-		if s.works {
-			order = append(order, s.mirror)
-		}
+		order = append(order, s.mirror)
 	}
 	order = slices.DeleteFunc(append(order, m.queue...), func(mirror int) bool { return slices.Contains(tried, mirror) })
 	if len(tried) == 0 {
@@ -32,19 +30,20 @@ func (m *Machine) read(tried []int) {
 	m.actions = append(m.actions, Action{Kind: ReadFrom, Mirror: order[at]})
 }
 
-// burst is how many handshakes, for streams and reads together, may begin before a read's must wait.
-const burst = 4
+// burst is how many handshakes, for streams and reads together, may begin before a read's must wait. It lets a new
+// client's first read try every mirror.
+func (m *Machine) burst() Millis { return Millis(m.config.Mirrors + kept) }
 
 // chargeHandshake draws on the one budget for handshakes, which gains one in each dialGap. Streams draw on it
 // without waiting, so that a busy reader cannot make its own rounds late.
 func (m *Machine) chargeHandshake() {
-	m.paidAt = min(max(m.paidAt, m.now)+dialGap, m.now+burst*dialGap)
+	m.paidAt = min(max(m.paidAt, m.now)+dialGap, m.now+m.burst()*dialGap)
 }
 
 // readDial lets a read open a connection if the budget allows. Without that, mirrors that are slow or full would
 // be sent a handshake for every read, and each costs them as much as thirty reads.
 func (m *Machine) readDial() {
-	if pause := m.paidAt - m.now - (burst-1)*dialGap; pause > 0 {
+	if pause := m.paidAt - m.now - (m.burst()-1)*dialGap; pause > 0 {
 		m.actions = append(m.actions, Action{Kind: ReadWait, Pause: pause})
 		return
 	}

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"fmt"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/follow"
@@ -32,6 +33,9 @@ func (f *follower) step(event follow.Event) (readFrom int) {
 		f.deliver(event.Round)
 	}
 	actions, wake := f.machine.Step(follow.Millis(f.now.Milliseconds()), event)
+	if f.number == f.Trace && event.Kind != follow.Read {
+		fmt.Printf("%9.3f %v %v\n", f.now.Seconds(), event, actions)
+	}
 	for _, action := range actions {
 		if action.Kind == follow.ReadFrom {
 			readFrom = action.Mirror

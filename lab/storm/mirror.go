@@ -1,6 +1,8 @@
 package storm
 
 import (
+	"fmt"
+	"reflect"
 	"slices"
 	"time"
 
@@ -20,7 +22,7 @@ type Admission struct {
 	NewestFirst bool // the newest hello is signed first, and one that has waited 3 s is dropped
 	RefuseEarly bool // a full mirror refuses before it signs
 	EvictIdle   bool // a newcomer takes the place of an idle connection
-	EvictSecond bool // failing that, it takes the place of a second stream
+	EvictSecond bool // a second stream that has waited for 3 s counts as idle
 }
 
 // A fault is what is wrong with a mirror.
@@ -36,6 +38,8 @@ const (
 	dawdling          // it sends each round to its first streams just before others write to their seconds
 	buffering         // an answer arrives only when it is complete
 	stingy            // its streams work, but it refuses reads
+	expired           // its connections work, but clients refuse its certificate on new ones
+	stopping          // it takes no new connections, and ends the others one batch after another
 )
 
 type mirror struct {
@@ -64,6 +68,7 @@ type conn struct {
 	since     time.Duration // when its hello or its last event was handled
 
 	request
+	askedAt  time.Duration
 	sent     int            // counts requests and events, so that a stale timer can be told
 	buffered []follow.Event // held back by a proxy
 }
@@ -89,6 +94,9 @@ func (m *mirror) work(cost time.Duration) time.Duration {
 }
 
 func (m *mirror) set(f fault) {
+	if m.Trace > 0 {
+		fmt.Printf("%9.3f mirror %d has fault %d\n", m.now.Seconds(), slices.Index(m.mirrors, m), f)
+	}
 	if f == dead || m.fault == hung {
 		m.fault = dead
 		for _, c := range slices.Concat(m.conns, m.hellos) {
@@ -97,6 +105,17 @@ func (m *mirror) set(f fault) {
 	}
 	m.fault = f
 	m.receive(m.newest())
+}
+
+// restart stops the mirror as a real one stops, in 40 batches within 4 s, and starts it again 3 s later.
+func (m *mirror) restart() {
+	m.fault = stopping
+	conns := slices.Clone(m.conns)
+	m.random.Shuffle(len(conns), reflect.Swapper(conns))
+	for i, c := range conns {
+		m.after(time.Duration(i*40/len(conns))*100*time.Millisecond, c.reset)
+	}
+	m.after(4*time.Second, func() { m.failFor(dead, 3*time.Second) })
 }
 
 func (m *mirror) receive(round uint64) {
@@ -130,7 +149,7 @@ func (u *user) dial(number int, hear func(follow.Event)) *conn {
 		u.result.Handshakes += 1 / float64(u.Clients)
 	}
 	u.after(3*u.trip, func() {
-		if m.fault == dead {
+		if m.fault == dead || m.fault == stopping {
 			c.reset()
 		} else if m.fault != hung {
 			c.since, m.hellos = m.now, append(m.hellos, c)
@@ -165,7 +184,7 @@ func (m *mirror) finishSigning(c *conn) {
 		m.after(owed, func() { m.finishSigning(c) })
 		return
 	}
-	if c.gone || !m.makeRoom(c) {
+	if c.gone || m.fault == expired || m.fault == stopping || !m.makeRoom(c) {
 		c.reset()
 	} else {
 		c.admitted, c.since = true, m.now
@@ -183,9 +202,11 @@ func (m *mirror) makeRoom(newcomer *conn) bool {
 	if m.open < maxConnections*m.Clients/fullCrowd || (m.scenario.pinned && m == m.mirrors[0]) {
 		return true
 	}
-	idle := func(c *conn) bool { return c.left == 0 && m.now-c.since > 3*time.Second }
-	second := func(c *conn) bool { return c.left > 0 && !c.first }
-	if (m.Admission.EvictIdle && m.evict(idle)) || (m.Admission.EvictSecond && m.evict(second)) {
+	idle := func(c *conn) bool {
+		second := m.Admission.EvictSecond && !c.first && m.now-c.askedAt > 3*time.Second
+		return (c.left == 0 && m.now-c.since > 3*time.Second) || (c.left > 0 && second)
+	}
+	if m.Admission.EvictIdle && m.evict(idle) {
 		return true
 	}
 	// As in version 2, the network that holds the most gives up a place, and an idle one if it can.
@@ -246,7 +267,7 @@ func (c *conn) close() {
 func (c *conn) ask(r request) {
 	c.user.after(c.user.trip, func() {
 		if !c.gone {
-			c.request = r
+			c.request, c.askedAt = r, c.mirror.now
 			c.write(follow.Event{Kind: follow.Spoke}, requestCost)
 			c.flush()
 		}

@@ -4,19 +4,24 @@ import (
 	"flag"
 	"fmt"
 	"regexp"
+	"runtime"
 	"strings"
-	"sync"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 )
 
 var (
 	report    = flag.String("report", "", "print the results of the scenarios whose names match")
 	clients   = flag.Int("clients", 2000, "the size of the crowd")
+	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 3, "how many runs to take the worst of")
+	each      = flag.Bool("each", false, "print every run, with the client that waited longest")
+	trace     = flag.Int("trace", 0, "print every step of this client; give one scenario and one seed")
 	handshake = flag.Duration("handshake", 500*time.Microsecond, "the CPU time that one costs a mirror")
 	polling   = flag.Bool("polling", false, "clients follow the rules of version 2")
-	admission = flag.String("admission", "newest,early,idle", "the mirrors' rules for newcomers; also second")
+	admission = flag.String("admission", "newest,early,idle,second", "the mirrors' rules for newcomers")
 )
 
 func TestReport(t *testing.T) {
@@ -24,24 +29,33 @@ func TestReport(t *testing.T) {
 		t.Skip("needs -report")
 	}
 	has := func(rule string) bool { return strings.Contains(*admission, rule) }
-	setup := Setup{Clients: *clients, Polling: *polling, Handshake: *handshake,
+	setup := Setup{Clients: *clients, Polling: *polling, Handshake: *handshake, Trace: *trace,
 		Admission: Admission{has("newest"), has("early"), has("idle"), has("second")}}
 	for _, scenario := range Scenarios {
 		if !regexp.MustCompile(*report).MatchString(scenario.Name) {
 			continue
 		}
-		var worst Result
-		var runs sync.WaitGroup
+		var runs errgroup.Group
+		runs.SetLimit(runtime.GOMAXPROCS(0))
 		results := make([]Result, *seeds)
 		for i := range *seeds {
 			seeded := setup
-			seeded.Seed = i + 1
-			runs.Go(func() { results[i] = Run(scenario, seeded) })
+			seeded.Seed = *firstSeed + i
+			runs.Go(func() error {
+				r := Run(scenario, seeded)
+				if *each {
+					fmt.Printf("seed %-19d %v  client %d at %.1f s\n", seeded.Seed, r, r.Victim, r.VictimAt.Seconds())
+				}
+				results[i] = r
+				return nil
+			})
 		}
 		runs.Wait()
+		var worst Result
 		for _, r := range results {
-			worst = Result{max(worst.Wait, r.Wait), max(worst.Lag, r.Lag), max(worst.Slow, r.Slow),
-				max(worst.Settled, r.Settled), max(worst.Handshakes, r.Handshakes), max(worst.FailedReads, r.FailedReads)}
+			worst.Wait, worst.Lag, worst.Slow = max(worst.Wait, r.Wait), max(worst.Lag, r.Lag), max(worst.Slow, r.Slow)
+			worst.Settled, worst.Handshakes = max(worst.Settled, r.Settled), max(worst.Handshakes, r.Handshakes)
+			worst.FailedReads = max(worst.FailedReads, r.FailedReads)
 		}
 		fmt.Printf("%-24s %v\n", scenario.Name, worst)
 	}

@@ -30,6 +30,8 @@ var Scenarios = []Scenario{
 	{Name: "two-hang", reads: true, length: time.Minute, script: strike(hung, 2)},
 	{Name: "three-hang", length: time.Minute, script: strike(hung, 3)},
 	{Name: "two-withhold", length: time.Minute, script: strike(withholding, 2)},
+	{Name: "three-withhold", length: time.Minute, script: strike(withholding, 3)},
+	{Name: "three-of-16-withhold", length: time.Minute, listed: 16, script: strike(withholding, 3)},
 	{Name: "two-delay-slow-clocks", length: 40 * time.Minute, script: func(w *world) {
 		strike(delaying, 2)(w)
 		for _, u := range w.users {
@@ -58,6 +60,18 @@ var Scenarios = []Scenario{
 			w.after(time.Duration(i)*12*time.Second, func() { m.failFor(dead, 3*time.Second) })
 		}
 	}},
+	{Name: "gradual-restart", reads: true, length: 2 * time.Minute, script: func(w *world) {
+		for i, m := range w.mirrors {
+			w.after(time.Duration(i)*12*time.Second, m.restart)
+		}
+	}},
+	{Name: "certificates-expire", length: 15 * time.Minute, script: func(w *world) {
+		for _, m := range w.mirrors {
+			m.failFor(expired, 10*time.Minute)
+		}
+		w.after(5*time.Minute, func() { w.mirrors[0].set(dead) })
+	}},
+	{Name: "very-late-round", length: time.Minute, script: func(w *world) { w.lateBy[w.newest()+2] = 3 * time.Second }},
 	{Name: "all-restart", length: time.Minute, script: func(w *world) {
 		for _, m := range w.mirrors {
 			m.failFor(dead, 3*time.Second)
@@ -71,6 +85,16 @@ var Scenarios = []Scenario{
 	}},
 	{Name: "hostile-39", length: 5 * time.Minute, listed: 47, script: hostile},
 	{Name: "hostile-39-pinned", length: 2 * time.Minute, listed: 47, pinned: true, script: hostile},
+	{Name: "pinned-dies", length: 3 * time.Minute, pinned: true, script: func(w *world) {
+		w.mirrors[0].set(dead)
+		w.after(time.Minute, func() { w.mirrors[1].set(dead) })
+		w.after(2*time.Minute, func() { w.mirrors[2].set(hung) })
+	}},
+	{Name: "39-withhold", length: 2 * time.Minute, listed: 47, script: strike(withholding, 39)},
+	{Name: "39-withhold-or-hang", length: 2 * time.Minute, listed: 47, script: func(w *world) {
+		strike(withholding, 39)(w)
+		strike(hung, 30)(w)
+	}},
 	{Name: "random", length: time.Hour, script: (*world).strikeAtRandom},
 }
 

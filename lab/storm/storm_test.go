@@ -8,7 +8,7 @@ import (
 
 var (
 	streams = Setup{Clients: 400, Handshake: 500 * time.Microsecond, Seed: 1,
-		Admission: Admission{NewestFirst: true, RefuseEarly: true, EvictIdle: true}}
+		Admission: Admission{NewestFirst: true, RefuseEarly: true, EvictIdle: true, EvictSecond: true}}
 	// Few clients suffer the worst, so a smaller crowd may have none that does.
 	version2 = Setup{Clients: 2000, Handshake: 500 * time.Microsecond, Seed: 1, Polling: true}
 )
@@ -46,10 +46,15 @@ func TestClientsWithTwoStreamsStayOnTime(t *testing.T) {
 		{"one-after-another", unnoticed, 1.5},
 		{"late-rounds", unnoticed, 0.05},
 		{"late-rounds-and-death", unnoticed, 0.5},
-		{"wrong-clocks", unnoticed, 5},
+		{"wrong-clocks", unnoticed, 0.5},
+		{"gradual-restart", unnoticed, 4},
+		{"pinned-dies", unnoticed, 25},
 		{"halt", onTime, 10},
 		{"two-hang", promised - period, 1},
-		{"two-withhold", 20 * time.Second, 1},
+		{"two-withhold", promised - period, 1},
+		{"three-of-16-withhold", promised - period, 2},
+		{"two-delay", promised - period, 1},
+		{"too-few-places", promised - period, 15},
 		{"crowd-starts", promised, 4},
 		{"all-buffer", 10 * time.Second, 8},
 		{"hostile-39-pinned", onTime, 8},

@@ -32,6 +32,7 @@ type Setup struct {
 	Admission Admission
 	Handshake time.Duration // the CPU time that one costs a mirror
 	Seed      uint64
+	Trace     int // the number of a client, counted from 1, whose every step is printed
 }
 
 // A Result is what the clients suffered after the warm-up.
@@ -42,6 +43,9 @@ type Result struct {
 	Settled     time.Duration // after this, all clients were on time
 	Handshakes  float64       // begun, for each client
 	FailedReads int
+
+	Victim   int           // the client that had the longest wait,
+	VictimAt time.Duration // and when that ended, counted from the start of the warm-up
 }
 
 func (r Result) String() string {
@@ -74,8 +78,8 @@ func Run(scenario Scenario, setup Setup) Result {
 	for range scenario.mirrors() {
 		w.mirrors = append(w.mirrors, &mirror{world: w})
 	}
-	for range setup.Clients {
-		u := &user{world: w, trip: w.between(2*time.Millisecond, 20*time.Millisecond)}
+	for i := range setup.Clients {
+		u := &user{world: w, number: i + 1, trip: w.between(2*time.Millisecond, 20*time.Millisecond)}
 		u.network = w.random.IntN(1 + w.random.IntN(networks)) // some are much larger than others
 		w.users = append(w.users, u)
 		start := w.between(period, warmUp*3/4)
@@ -129,6 +133,7 @@ func (w *world) after(d time.Duration, do func()) {
 // A user is what both kinds of client share: a place in the network, a wall clock, and the rounds so far.
 type user struct {
 	*world
+	number        int
 	trip          time.Duration // one way
 	network       int
 	clockError    time.Duration
@@ -156,7 +161,10 @@ func (u *user) deliver(round uint64) {
 	}
 	if u.now >= warmUp {
 		lag := u.now - max(u.published[round], u.since)
-		u.result.Wait, u.result.Lag = max(u.result.Wait, u.now-u.lastAt), max(u.result.Lag, lag)
+		if wait := u.now - u.lastAt; wait > u.result.Wait {
+			u.result.Wait, u.result.Victim, u.result.VictimAt = wait, u.number, u.now
+		}
+		u.result.Lag = max(u.result.Lag, lag)
 		u.deliveries++
 		if lag > 100*time.Millisecond {
 			u.slow++

@@ -8,7 +8,6 @@
 export const NEVER = Number.MAX_SAFE_INTEGER;
 
 const KEPT = 2;
-const MOST_STREAMS = 3;
 const MOST_EVENTS = 30;
 const BEST_SCORE = 5;
 
@@ -17,15 +16,19 @@ const MUTE_LIMIT = 1000;
 const LEAD = 60;
 
 const DIAL_GAP = 500;
-const SPREAD = 250;
+const SPREAD = 200;
 const FAILED_PAUSE = 2000;
 
-const RENEW_EVERY = 600_000;
-const SEARCH_EVERY = 4000;
-const LATE_EVERY = 60_000;
+const HURRIED = 4;
+const REPLACE_EVERY = 10_000;
+
+const PATIENCE = 2600;
+const ON_TIME = 1000;
+const LATE_ROUNDS = 5;
+const ROTATE_EVERY = 600_000;
+const HALTED_EVERY = 40_000;
 
 const RETRY_PRICE = 10;
-const BURST = 4;
 
 export interface Config {
   /** How many there are. They are numbered from 0. */
@@ -58,6 +61,8 @@ interface Stream {
   mirror: number;
   deadline: number;
   owedAt: number;
+  spokeAt: number;
+  beatAt: number;
   have: number;
   left: number;
   dialling?: boolean;
@@ -84,10 +89,15 @@ export class Machine {
   #wanted = false;
   #newest = 0;
   #newestAt = 0;
+  #source?: Stream;
   #dialAt = 0;
-  #renewAt = 0;
-  #rotateAt = 0;
+  #replaceAt = -NEVER;
+
+  #dueAt = 0;
+  #onTimeAt = 0;
+  #searchAt = 0;
   #searched = 0;
+  #rotateAt = 0;
 
   #paidAt = 0;
   #retryCredit: number;
@@ -119,9 +129,9 @@ export class Machine {
         this.#drop(s);
       }
     }
-    const { mirror, at } = this.#nextDial();
-    if (at <= now) this.#dial(mirror);
-    let wake = this.#nextDial().at;
+    let next = this.#nextDial();
+    for (; next.at <= now; next = this.#nextDial()) this.#dial(next.mirror);
+    let wake = next.at;
     for (const s of this.#streams) wake = Math.min(wake, s.deadline, s.owedAt);
     return { actions: this.#actions, wake };
   }
@@ -133,7 +143,7 @@ export class Machine {
     if (this.#wanted) {
       this.#newest = round - 1;
       this.#dialAt = this.#now;
-      this.#expectRound();
+      this.#beginWaiting();
     }
   }
 
@@ -145,14 +155,14 @@ export class Machine {
         return this.#ask(s);
       case "spoke":
         s.mute = false;
+        s.spokeAt = this.#now;
         s.deadline = this.#now + this.#silenceLimit();
         return;
       case "round":
         this.#takeRound(s, event.round, event.late);
         return this.#noteProgress(s);
       case "heartbeat":
-        if (event.early) this.#expectRound();
-        return this.#noteProgress(s);
+        return this.#takeHeartbeat(s, event.early);
       case "failed":
         return this.#drop(s);
     }
@@ -164,7 +174,8 @@ export class Machine {
     if (s.have > this.#newest) {
       this.#newest = s.have;
       this.#newestAt = this.#now;
-      if (!late) this.#expectRound();
+      this.#source = s;
+      this.#noteRound(late);
     }
     for (const other of this.#streams) {
       if (!other.dialling && other.have < this.#newest) {
@@ -176,21 +187,32 @@ export class Machine {
     else this.#score--;
   }
 
+  #takeHeartbeat(s: Stream, early?: boolean): void {
+    if (this.#now < s.beatAt) return this.#drop(s);
+    s.beatAt = this.#now + this.#beatLimit();
+    if (early && this.#dueAt === NEVER) this.#beginWaiting();
+    this.#noteProgress(s);
+  }
+
   #noteProgress(s: Stream): void {
+    if (s.polls && this.#now - s.spokeAt >= this.#beatLimit()) s.polls = this.#polling = false;
+    const proven = s.works;
     s.works = true;
     s.mute = false;
     s.deadline = this.#now + this.#silenceLimit();
     s.left--;
     if (s.left === 0) this.#ask(s);
-    if (this.#working() > KEPT)
-      this.#close(
-        this.#streams.find((other) => this.#isSpare(other))!,
-        false,
-      );
+    if (this.#working() > KEPT) {
+      const spare = this.#streams.reduce((a, b) => (this.#worth(b) < this.#worth(a) ? b : a));
+      this.#close(spare, false);
+    } else if (!proven && this.#working() === KEPT && this.#now < this.#searchAt) {
+      for (const attempt of this.#streams.filter((other) => !other.works)) this.#close(attempt, false);
+    }
   }
 
-  #isSpare(s: Stream): boolean {
-    return s !== this.#first && !(this.#config.pinned && s.mirror === 0);
+  #worth(s: Stream): number {
+    if (!s.works || s === this.#source || (this.#config.pinned && s.mirror === 0)) return 2;
+    return s === this.#first ? 1 : 0;
   }
 
   #ask(s: Stream): void {
@@ -200,8 +222,11 @@ export class Machine {
     }
     s.first = this.#first === s;
     s.left = 1;
+    s.spokeAt = NEVER;
     s.deadline = this.#now + this.#silenceLimit();
-    if (!s.polls) s.left = MOST_EVENTS - this.#below(MOST_EVENTS / 2);
+    s.beatAt = this.#now + this.#beatLimit();
+    const unsettled = !s.first && (!this.#first.works || this.#streams.length > KEPT);
+    if (!s.polls) s.left = unsettled ? 2 : MOST_EVENTS - this.#below(MOST_EVENTS / 2);
     if (!s.polls && !s.works) {
       s.mute = true;
       s.deadline = this.#now + MUTE_LIMIT;
@@ -210,39 +235,37 @@ export class Machine {
   }
 
   #nextDial(): { mirror: number; at: number } {
-    const working = this.#working();
-    const open = this.#streams.length;
     let next = { mirror: 0, at: NEVER };
-    if (!this.#wanted || open === MOST_STREAMS || (working > 0 && working < open)) return next;
-    const earliest = working >= KEPT ? Math.max(this.#dialAt, this.#renewAt) : this.#dialAt;
+    if (!this.#wanted) return next;
+    const working = this.#working();
+    const turn = this.#nextTurn();
+    let earliest = working >= KEPT ? Math.max(turn, this.#rotateAt) : turn;
+    earliest = Math.min(earliest, this.#nextSearch());
     for (const mirror of this.#queue) {
       const at = Math.max(this.#now, earliest, this.#rested[mirror]);
       if (at < next.at && !this.#streamFrom(mirror)) next = { mirror, at };
     }
-    const at = Math.max(this.#now, this.#dialAt, this.#rested[0]);
-    return this.#config.pinned && at <= next.at && !this.#streamFrom(0) ? { mirror: 0, at } : next;
+    const yields = working === 1 && this.#queue.at(-1) === 0;
+    const at = Math.max(this.#now, turn, this.#rested[0]);
+    return this.#config.pinned && !yields && at <= next.at && !this.#streamFrom(0) ? { mirror: 0, at } : next;
+  }
+
+  #nextTurn(): number {
+    const working = this.#working();
+    const spoken = this.#streams.filter((s) => !s.dialling && !s.mute).length;
+    if (working === 0 && spoken < KEPT && this.#streams.length <= KEPT) return this.#dialAt;
+    if (working === this.#streams.length && working <= KEPT) return Math.max(this.#dialAt, this.#replaceAt);
+    return NEVER;
   }
 
   #dial(mirror: number): void {
-    if (this.#working() >= KEPT && this.#renewAt <= this.#now) {
-      this.#searched++;
-      this.#renewAt = this.#now + this.#about(LATE_EVERY);
-      if (this.#searched < this.#config.mirrors) this.#renewAt = this.#now + this.#about(SEARCH_EVERY);
-      this.#rotateAt = this.#now + this.#about(RENEW_EVERY);
-      this.#polling = false;
-    }
+    this.#noteAttempt();
     this.#sendToBack(mirror);
-    const deadline = this.#now + DIAL_LIMIT;
-    this.#streams.push({ mirror, deadline, owedAt: NEVER, have: 0, left: 0, dialling: true, polls: this.#polling });
+    const times = { deadline: this.#now + DIAL_LIMIT, owedAt: NEVER, spokeAt: NEVER, beatAt: 0 };
+    this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, polls: this.#polling });
     this.#dialAt = this.#now + DIAL_GAP;
     this.#chargeHandshake();
     this.#actions.push({ kind: "dial", mirror });
-  }
-
-  #expectRound(): void {
-    if (this.#rotateAt === 0) this.#rotateAt = this.#now + this.#about(RENEW_EVERY);
-    this.#searched = 0;
-    this.#renewAt = Math.min(this.#rotateAt, this.#now + 3 * this.#config.period + this.#below(2 * SEARCH_EVERY));
   }
 
   #rest(mirror: number): void {
@@ -256,14 +279,23 @@ export class Machine {
 
   #drop(s: Stream): void {
     this.#close(s, true);
-    this.#rest(s.mirror);
-    this.#dialAt = this.#now + this.#below(SPREAD);
+    if (s.works) this.#sendToBack(s.mirror);
+    else this.#rest(s.mirror);
+    if (s.dialling) this.#searched = Math.max(0, this.#searched - 1);
+    const soon = this.#now + this.#below(SPREAD);
+    if (this.#dialAt <= this.#now || soon < this.#dialAt) this.#dialAt = soon;
+    this.#replaceAt =
+      Math.min(Math.max(this.#replaceAt, this.#now - HURRIED * REPLACE_EVERY), this.#now) + REPLACE_EVERY;
   }
 
   #close(s: Stream, failed: boolean): void {
     this.#streams = this.#streams.filter((other) => other !== s);
     if (this.#first === s) this.#first = undefined;
     this.#actions.push({ kind: "close", mirror: s.mirror, failed });
+  }
+
+  #beatLimit(): number {
+    return Math.min(Math.floor(this.#config.period / 2), 5000);
   }
 
   #silenceLimit(): number {
@@ -293,13 +325,50 @@ export class Machine {
     return ((x ^ (x >>> 16)) >>> 0) % limit;
   }
 
+  #beginWaiting(): void {
+    if (this.#rotateAt === 0) this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
+    this.#dueAt = NEVER;
+    this.#onTimeAt = this.#now;
+    this.#searched = 0;
+    this.#searchAt = this.#now + this.#config.period + PATIENCE + this.#below(SPREAD / 2);
+  }
+
+  #noteRound(late?: boolean): void {
+    if (this.#dueAt === NEVER && late && !this.#searchedAll()) return;
+    if (this.#now - ON_TIME < this.#dueAt) {
+      this.#onTimeAt = this.#now;
+      this.#searched = 0;
+    }
+    const { period } = this.#config;
+    this.#dueAt = Math.min(this.#dueAt, this.#now) + period + Math.floor(period / 2000) + 1;
+    this.#searchAt = Math.min(this.#dueAt, this.#onTimeAt + LATE_ROUNDS * period) + PATIENCE + this.#below(SPREAD / 2);
+  }
+
+  #nextSearch(): number {
+    const most = KEPT + Math.max(2, Math.floor(this.#config.mirrors / 6));
+    return this.#working() === 0 || this.#searchedAll() || this.#streams.length >= most ? NEVER : this.#searchAt;
+  }
+
+  #searchedAll(): boolean {
+    return this.#searched >= Math.max(KEPT, this.#config.mirrors - KEPT);
+  }
+
+  #noteAttempt(): void {
+    const searching = this.#working() > 0 && this.#searchAt <= this.#now;
+    if (searching) this.#searched++;
+    if (searching && this.#searchedAll()) {
+      this.#rotateAt = this.#now + this.#about(HALTED_EVERY);
+    } else if (this.#working() >= KEPT && this.#rotateAt <= this.#now) {
+      this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
+    }
+  }
+
   #mostCredit(): number {
     return RETRY_PRICE * (this.#config.mirrors + 20);
   }
 
   #read(tried: readonly number[]): void {
-    const streaming = this.#streams.filter((s) => s.works).map((s) => s.mirror);
-    const order = [...streaming, ...this.#queue].filter((mirror) => !tried.includes(mirror));
+    const order = [...this.#streams.map((s) => s.mirror), ...this.#queue].filter((mirror) => !tried.includes(mirror));
     if (tried.length === 0) this.#retryCredit = Math.min(this.#retryCredit + 1, this.#mostCredit());
     else if (order.length > 0 && this.#retryCredit >= RETRY_PRICE) this.#retryCredit -= RETRY_PRICE;
     else return;
@@ -307,12 +376,16 @@ export class Machine {
     this.#actions.push({ kind: "readFrom", mirror });
   }
 
+  #burst(): number {
+    return this.#config.mirrors + KEPT;
+  }
+
   #chargeHandshake(): void {
-    this.#paidAt = Math.min(Math.max(this.#paidAt, this.#now) + DIAL_GAP, this.#now + BURST * DIAL_GAP);
+    this.#paidAt = Math.min(Math.max(this.#paidAt, this.#now) + DIAL_GAP, this.#now + this.#burst() * DIAL_GAP);
   }
 
   #readDial(): void {
-    const pause = this.#paidAt - this.#now - (BURST - 1) * DIAL_GAP;
+    const pause = this.#paidAt - this.#now - (this.#burst() - 1) * DIAL_GAP;
     if (pause > 0) this.#actions.push({ kind: "readWait", pause });
     else this.#chargeHandshake();
   }

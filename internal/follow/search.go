@@ -1,0 +1,67 @@
+package follow
+
+// Two mirrors that hold rounds back look just like a late beacon, and only a third can tell the two apart. So a
+// client whose round is overdue searches: it tries the other mirrors in turn. It knows when a round is due from
+// when the earlier ones came, so a wall clock that is wrong, or jumps, can neither start a search nor prevent one.
+
+const (
+	// patience is how overdue a round must be. With a period of 2 s, it leaves just enough of the promised 5 s for
+	// one handshake. Less would have the whole crowd dial whenever the beacon itself is that late.
+	patience Millis = 2600
+	// A round is on time if it is less than this overdue. The search also begins once none has been for lateRounds
+	// periods, or two mirrors could keep every round just within the client's patience.
+	onTime     Millis = 1000
+	lateRounds Millis = 5
+
+	rotateEvery Millis = 600_000 // in health, another mirror is tried about this often,
+	haltedEvery Millis = 40_000  // and this often after a search has found nothing, as when the beacon has halted
+)
+
+// beginWaiting allows the wanted round a period, since nothing is known yet of when rounds come.
+func (m *Machine) beginWaiting() {
+	if m.rotateAt == 0 {
+		m.rotateAt = m.now + m.about(rotateEvery)
+	}
+	m.dueAt, m.onTimeAt, m.searched = Never, m.now, 0
+	m.searchAt = m.now + m.config.Period + patience + m.below(spread/2)
+}
+
+// noteRound learns from a new round when the next is due.
+func (m *Machine) noteRound(late bool) {
+	// A client's first mirrors may have been behind from the start, which only the wall clock can show. That clock
+	// is believed until a round agrees with it, or no mirror does.
+	if m.dueAt == Never && late && !m.searchedAll() {
+		return
+	}
+	if m.now-onTime < m.dueAt {
+		m.onTimeAt, m.searched = m.now, 0
+	}
+	// The small addition allows for a clock that runs fast.
+	m.dueAt = min(m.dueAt, m.now) + m.config.Period + m.config.Period/2000 + 1
+	m.searchAt = min(m.dueAt, m.onTimeAt+lateRounds*m.config.Period) + patience + m.below(spread/2)
+}
+
+// nextSearch returns when a search makes its next attempt. It makes two at once, since there is no time to find out
+// that the third mirror is faulty too. With a long list it makes more, and is then done about as soon. A client with
+// no working stream does not search, or an outage of its own network would use the search up.
+func (m *Machine) nextSearch() Millis {
+	if m.working() == 0 || m.searchedAll() || len(m.streams) >= kept+max(2, m.config.Mirrors/6) {
+		return Never
+	}
+	return m.searchAt
+}
+
+func (m *Machine) searchedAll() bool { return m.searched >= max(kept, m.config.Mirrors-kept) }
+
+// noteAttempt follows the start of each handshake.
+func (m *Machine) noteAttempt() {
+	searching := m.working() > 0 && m.searchAt <= m.now
+	if searching {
+		m.searched++
+	}
+	if searching && m.searchedAll() {
+		m.rotateAt = m.now + m.about(haltedEvery)
+	} else if m.working() >= kept && m.rotateAt <= m.now {
+		m.rotateAt = m.now + m.about(rotateEvery)
+	}
+}
