@@ -21,7 +21,7 @@ vanish. Clients and mirrors shared two cores of a busy machine. Times are in ms,
 
 Two requests win when the machines are idle. But they double the writes at every due time, which is when mirrors are busiest, to save
 50 ms once. So we chose the spare. With 40,000 clients and ten mirrors on separate machines, its slowest delivery took 283 ms, and none of
-119,753 reads failed. Six TypeScript watchers whose mirror froze were at most 114 ms late (`npm run bench:failover`). Node closes an idle
+119,753 reads failed. Six TypeScript watchers whose mirror froze were at most 114 ms late (by a script of that time). Node closes an idle
 connection after 4 s unless the server asks otherwise, so mirrors send `Keep-Alive: timeout=60`.
 
 ## The stampede

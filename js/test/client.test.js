@@ -3,6 +3,8 @@ import { mock, test } from "node:test";
 import { Chain, Client } from "tallyglass";
 import { elapse, simulateTime } from "./clock.js";
 import { lineageOf } from "./lineage.js";
+import { inThisOrder } from "./order.js";
+import { responseOf, streamOf, tick } from "./stream.js";
 import { chainNamed, text, vectors } from "./vectors.js";
 
 const chain = chainNamed("n4");
@@ -57,27 +59,39 @@ const kinds = {
 function network(...names) {
   const [requests, sealRequests, failures] = [[], [], []];
   const fetch = async (address, { signal }) => {
-    const { hostname, pathname } = new URL(address);
+    const { hostname, pathname, searchParams } = new URL(address);
     const kind = hostname.split(".")[0];
     const [, path] = pathname.split(`/chains/${chain.hash}`);
     if (path === "/v1/lineage") return kind === "silent" ? kinds.silent(path, signal) : new Response(lineageOf([]));
-    (path.endsWith("seal") ? sealRequests : requests).push({ kind, signal, at: Date.now() });
+    (path.endsWith("seal") ? sealRequests : requests).push({ kind, path, signal, at: Date.now() });
+    const roundOf = (number) => [kinds[kind](`/v1/rounds/${number}`, signal)].find((body) => typeof body === "string");
+    if (path === "/v1/stream" && ["honest", "behind", "forger", "swapper"].includes(kind)) {
+      return responseOf(
+        streamOf(searchParams, chain.period, roundOf, () => tick(signal)),
+        signal,
+      );
+    }
     const answer = await kinds[kind](path, signal);
     return answer instanceof Response ? answer : new Response(answer);
   };
-  const urls = names.map((name, i) => `http://${name}.n${i}.test/`);
+  const urls = inThisOrder(names.map((name, i) => `http://${name}.n${i}.test/`));
   const options = { fetch, onFailure: ({ error }) => failures.push(error.code) };
   return { client: new Client(chain, urls, options), urls, options, requests, sealRequests, failures };
 }
 
 const resigners = Object.keys(kinds).filter((kind) => kind.startsWith("resigning"));
+const silent = ["silent", "resigning-with-no-seal"];
 for (const bad of ["behind", "forger", "swapper", "foreign", "broken", "dead", "silent", "endless", ...resigners]) {
-  test(`nine ${bad} servers cost less than a second, once`, async () => {
-    for (const call of [(c) => c.get(3), (c) => c.latest(), (c) => c.wait(3)]) {
+  test(`nine ${bad} servers cost less than a second, once, unless a caller who waits cannot tell them from slow ones`, async () => {
+    for (const [call, limit = 1000] of [
+      [(c) => c.get(3)],
+      [(c) => c.latest()],
+      [(c) => c.wait(3), silent.includes(bad) ? 12_500 : 1000],
+    ]) {
       const { client, requests } = network(...Array(9).fill(bad), "honest");
       const { value, took } = await elapse(call(client));
       assert.deepEqual(value, JSON.parse(rounds.get(3)));
-      assert.ok(took < 1000, `took ${took} ms`);
+      assert.ok(took < limit, `took ${took} ms`);
       assert.ok(requests.every(({ kind, signal }) => kind !== "silent" || signal.aborted));
       requests.length = 0;
       await elapse(call(client));
@@ -102,7 +116,7 @@ test("connect passes over a server of another chain", async () => {
   const { urls, options, failures } = network("foreign", "honest");
   assert.equal((await elapse(Client.connect(chain.hash, urls, options))).value.chain.hash, chain.hash);
   assert.deepEqual(failures, ["wrong-chain"]);
-  assert.equal((await elapse(Client.connect(chain.hash, [urls[0]], options))).error.code, "wrong-chain");
+  assert.equal((await elapse(Client.connect(chain.hash, network("foreign").urls, options))).error.code, "wrong-chain");
 });
 
 test("another certificate for a round verifies, yet the client refuses it", async () => {
@@ -117,8 +131,8 @@ test("a seal is fetched once, and before its round is due", async () => {
   await elapse(client.wait(1));
   await elapse(client.get(1));
   assert.deepEqual(
-    sealRequests.map(({ at }) => at < chain.due(1)),
-    [true],
+    sealRequests.map(({ path, at }) => [path, at < chain.due(1)]),
+    [0, 1].map((epoch) => [`/v1/epochs/${epoch}/seal`, true]),
   );
 });
 
@@ -169,13 +183,13 @@ test("wait outlasts an outage, without hammering", async () => {
   assert.ok(requests.length < 300, `${requests.length} requests`);
 });
 
-test("wait sends nothing until 20 s before the round, and reports no failure before it is due", async () => {
+test("wait sends nothing but checks of its clock until 20 s before the round, and reports no failure before it is due", async () => {
   mock.timers.reset();
   mock.timers.enable({ apis: ["setTimeout", "Date"], now: chain.due(1) - 60_000 });
   const { client, requests, failures } = network("honest");
   const waiting = client.wait(1);
   await elapse(new Promise((resolve) => setTimeout(resolve, 39_000)));
-  assert.equal(requests.length, 0);
+  assert.ok(requests.length <= 2 && requests.every(({ path }) => path === "/v1/rounds/latest"));
   assert.equal((await elapse(waiting)).value.round, 1);
   assert.deepEqual(failures, []);
 });

@@ -5,6 +5,7 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Chain, Client } from "tallyglass";
 import * as draw from "tallyglass/draw";
 import { answerOfLineage, brief, lineageOf } from "./lineage.js";
+import { inThisOrder } from "./order.js";
 import { chainFor, handoversOf, text, vectors } from "./vectors.js";
 
 const input = (file, name) => vectors(file).find((c) => c.name === name).input;
@@ -42,14 +43,14 @@ function network(...servers) {
     await server.before?.();
     return new Response(server.answer?.(searchParams) ?? answerOfLineage(server.lineage, searchParams, 1));
   };
-  const [urls, options] = [servers.map((_, i) => `http://s${i}`), { fetch, now: () => clock.now }];
+  const [urls, options] = [inThisOrder(servers.map((_, i) => `http://s${i}`)), { fetch, now: () => clock.now }];
   const client = (known, more) => new Client(knowing(known), urls, { ...options, ...more });
   return { client, connect: () => Client.connect(hash, urls, options), asked, clock };
 }
 
 describe("a client", () => {
   test("catches up when it connects, from whichever server knows most", async () => {
-    const { connect, asked } = network({ lineage: [] }, { lineage: handovers });
+    const { connect } = network({ lineage: [] }, { lineage: handovers });
     const { committees } = (await connect()).chain;
     assert.deepEqual(
       committees.map(({ firstRound, size, members }) => [firstRound, size, members?.length]),
@@ -60,7 +61,25 @@ describe("a client", () => {
         [21, 6, undefined],
       ],
     );
-    assert.ok(asked.every(({ server, headers }) => (headers?.Connection === "close") === (server !== "s0")));
+  });
+
+  test("asks two servers for their lineages at once, and the rest before a single call or slowly for a watcher", async () => {
+    const servers = Array(5).fill({ lineage: handovers });
+    const kept = ({ asked }) =>
+      [...new Map(asked.splice(0).map((r) => [r.server, r])).values()].map(
+        ({ headers }) => headers?.Connection !== "close",
+      );
+    const once = network(...servers);
+    const reader = await once.connect();
+    assert.deepEqual(kept(once), [true, true]);
+    await reader.get(6);
+    assert.deepEqual(kept(once), [false, false, false]);
+
+    const watched = network(...servers);
+    const watcher = await watched.connect();
+    await watcher.wait(6);
+    await watcher.get(6);
+    assert.deepEqual(kept(watched), [true, true]);
   });
 
   test("follows handovers that come while it runs", async () => {

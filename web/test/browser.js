@@ -4,6 +4,7 @@ import { once } from "node:events";
 import { existsSync } from "node:fs";
 import { createServer } from "node:http";
 import { delimiter, join } from "node:path";
+import { pipeline } from "node:stream/promises";
 import { fileURLToPath } from "node:url";
 import axe from "axe-core";
 import { chromium, firefox } from "playwright-core";
@@ -100,13 +101,27 @@ export async function inspect(page, name) {
   );
 }
 
+/** Each round of a stream is tampered with as if it had been asked for by its number. */
+async function* tamperedEvents(body, liar) {
+  let text = "";
+  for await (const piece of body.pipeThrough(new TextDecoderStream())) {
+    const events = (text + piece).split("\n\n");
+    text = events.pop();
+    for (const event of events) {
+      const [, id, data] = /^id: (\d+)\ndata: (.*)$/.exec(event) ?? [];
+      yield id ? `id: ${id}\ndata: ${liar.tamper(`/v1/rounds/${id}`, data, {}).trim()}\n\n` : `${event}\n\n`;
+    }
+  }
+}
+
 /**
  * Passes on a mirror's answers through tamper(path, body, head), which may change head.status. If that gives nothing,
  * the connection is cut. While `swallow` holds a status, each claim gets that answer and goes no further. `heard` has all
- * that each request held. With a prefix, the mirror is behind that path, and any other is refused.
+ * that each request held, and `streams` counts those that are open.
+ * With a prefix, the mirror is behind that path, and any other is refused.
  */
 export async function startLiar(t, upstream, prefix = "") {
-  const liar = { tamper: (_, body) => body, swallow: undefined, heard: [] };
+  const liar = { tamper: (_, body) => body, swallow: undefined, heard: [], streams: 0 };
   const server = createServer(async (request, response) => {
     try {
       const sent = Buffer.concat(await request.toArray());
@@ -116,6 +131,11 @@ export async function startLiar(t, upstream, prefix = "") {
       const path = request.url.slice(prefix.length);
       const answer = await fetch(upstream + path, { method: request.method });
       const head = { status: answer.status };
+      if (answer.headers.get("content-type") === "text/event-stream") {
+        liar.streams++;
+        response.on("close", () => liar.streams--);
+        return await pipeline(tamperedEvents(answer.body, liar), response.writeHead(200));
+      }
       const honest = await answer.text();
       const body = Buffer.from(/^\/(d\/.*)?$/.test(path) ? honest : liar.tamper(path, honest, head));
       response.writeHead(head.status, { ...Object.fromEntries(answer.headers), "content-length": body.length });

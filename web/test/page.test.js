@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
+import { setTimeout as sleep } from "node:timers/promises";
 import { startDevnet } from "../../js/test/live/devnet.js";
 import { assertNothingIsGreen, drop, inspect, launch, open, sees, startLiar, tabTo } from "./browser.js";
 
@@ -96,6 +97,27 @@ describe("the page", { timeout: 600_000 }, () => {
     assert.equal(await page.textContent("#chain"), net.chain);
     await sees(page, "#trust", "only as honest as that mirror");
     await inspect(page, "live");
+  });
+
+  test("holds no stream while it is hidden, and still shows new rounds", async (t) => {
+    const proxy = await startLiar(t, url);
+    const page = await open(t, browser, proxy.url);
+    const setHidden = (hidden) =>
+      page.evaluate((value) => {
+        Object.defineProperty(document, "hidden", { value, configurable: true });
+        document.dispatchEvent(new Event("visibilitychange"));
+      }, hidden);
+    const until = async (condition) => {
+      for (const start = Date.now(); !(await condition()); await sleep(50)) assert.ok(Date.now() - start < 40_000);
+    };
+    await until(() => proxy.streams > 0);
+    await setHidden(true);
+    await until(() => proxy.streams === 0);
+    const [round, asked] = [await shown(page), proxy.heard.length];
+    await until(async () => (await shown(page)) > round + 1);
+    assert.ok(!proxy.heard.slice(asked + 1).some(({ url }) => url.includes("/stream")));
+    await setHidden(false);
+    await until(() => proxy.streams > 0);
   });
 
   test("finds a round by link, number or time, and names its dealers", async (t) => {
@@ -326,7 +348,7 @@ describe("the page", { timeout: 600_000 }, () => {
       liar.tamper = (_, body) => body;
       const page = await open(t, browser, liar.url);
       await sees(page, "#state", "Verified in your browser");
-      liar.tamper = (_, body) => lie(body);
+      liar.tamper = (path, body) => (path.includes("/rounds/") ? lie(body) : body);
       await sees(page, "#warnings", new RegExp(`sent a false answer.*${why}`, "i"));
       const last = await shown(page);
       await find(page, "#round", "3");

@@ -11,11 +11,11 @@ import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
 import { inSlices } from "../steps.js";
 import { Handovers } from "./handovers.js";
-import { sleep } from "./http.js";
-import { between, Pace } from "./pace.js";
+import { between, MAX_ROUND, sleep } from "./http.js";
 import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
-import { type ClientOptions, type Get, LEAD, type Query, Servers, TOLERANCE, type Wait } from "./servers.js";
+import { type ClientOptions, type Get, isServers, type Query, Servers } from "./servers.js";
+import { Streams } from "./streams.js";
 
 export interface CallOptions {
   /** Ends the call, which then throws the signal's reason. AbortSignal.timeout makes a deadline. */
@@ -41,25 +41,30 @@ export class StaleError extends TallyglassError {
   }
 }
 
-const MAX_ROUND = 16 << 10;
 /** A genesis or transcript of the largest committee fits twice. */
 const MAX_DOCUMENT = 2 << 20;
-/** How long after its due time a round may still be on its way in a healthy beacon. */
-const SETTLING = 250;
 /** How many rounds a watch that is far behind asks for at once. */
 const PIPELINE = 4;
+
+// Times are in milliseconds.
+/** How long after its due time a round may still be on its way in a healthy beacon. */
+const SETTLING = 250;
+/** How overdue a round may be before the one before it is stale. */
+const TOLERANCE = 3000;
+/** How long before a round is due the streams are opened for it. */
+const LEAD = 20_000;
 
 /**
  * Reads one chain from servers that it does not trust. Every answer is verified before you see it, and
  * there is no way to turn that off. Each round is also held to its block's seal, so every client gets the same
  * bytes for it, and not only the same value.
  *
- * A request goes to the server that answered last. If that one fails, lies or takes a quarter of a second,
- * others are asked too, and the first verified answer wins. A watcher also keeps a connection open to a second
- * server, and asks that one as soon as a round is later than usual. A client needs no closing.
+ * While any caller waits for a round, the client keeps event streams from two servers, and takes each round from the
+ * one that gives it sooner. Other requests go to one server. If that one fails, lies or takes a quarter of a second,
+ * others are asked too, and the first verified answer wins. A client needs no closing.
  *
- * It follows the chain when the members or their keys change. At its start, and once a day, it asks all its servers for
- * those handovers. If two certified ones conflict, every call fails with the code conflict from then on.
+ * It follows the chain when the members or their keys change. It asks all its servers for those handovers once a day, and
+ * at its start. If two certified ones conflict, every call fails with the code conflict from then on.
  */
 export class Client {
   readonly chain: Chain;
@@ -67,18 +72,25 @@ export class Client {
   readonly #handovers: Handovers;
   readonly #seals: Seals;
   readonly #registry: Registry;
-  readonly #pace = new Pace();
+  readonly #streams: Streams;
   #newest?: Round;
+  /** The clock is slow by at least this much, since a round that has been verified cannot be in the future. */
+  #slow = 0;
+  #hasWaited = false;
 
   /** For a caller that already has the chain. It sends nothing. */
-  constructor(chain: Chain, urls: readonly string[], options: ClientOptions = {}) {
+  constructor(chain: Chain, urls: readonly string[], options?: ClientOptions);
+  /** @internal Goes on with the servers that gave the genesis, and so with their connections. */
+  constructor(chain: Chain, urls: Servers, options: ClientOptions);
+  constructor(chain: Chain, urls: readonly string[] | Servers, options: ClientOptions = {}) {
     if (!(chain instanceof Chain)) throw new TypeError("with only the chain's hash, use Client.connect");
     this.chain = chain;
-    this.#servers = new Servers(chain.hash, urls, options);
+    this.#servers = urls instanceof Servers ? urls : new Servers(chain.hash, urls, options);
     const required = options.committee === undefined ? undefined : trustedHash(options.committee, "committee");
     this.#handovers = new Handovers(chain.lineage, this.#servers, required);
     this.#seals = new Seals(chain, this.#handovers);
     this.#registry = new Registry(chain, this.#servers, this.#handovers);
+    this.#streams = new Streams(chain, this.#servers, this.#handovers, this.#seals, (body) => this.#verifyRound(body));
   }
 
   /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
@@ -89,7 +101,7 @@ export class Client {
     const verify = (body: Uint8Array) => Chain.verify(body, trusted, (steps, chain) => ({ steps, chain }));
     const query = { what: "the genesis", path: "/v1/info", limit: MAX_DOCUMENT, verify };
     const { steps, chain } = await servers.ask(query, options.signal);
-    const client = new Client(chain, servers.urls, options);
+    const client = new Client(chain, servers, options);
     client.#handovers.survey();
     await inSlices(steps, options.signal);
     await client.#handovers.started();
@@ -128,11 +140,15 @@ export class Client {
       limit: MAX_ROUND,
       screen: (body, get) => this.#seals.screen(body, get),
       verify: (body) => {
-        const round = this.#see(this.chain.verifyRound(body));
+        const round = this.#verifyRound(body);
         if (round.round < wanted) throw stale(round);
       },
       plausible: (error) =>
-        error instanceof StaleError ? error.round.round >= acceptable : error.code === "not-yet" && acceptable === 0,
+        error instanceof StaleError
+          ? error.round.round >= acceptable || this.#isAwaited(error.round.round + 1)
+          : error.code === "not-yet" && acceptable === 0,
+      // A late round looks the same at every server. If the streams lack it too, asking all would only cost handshakes.
+      opinions: this.#isAwaited((this.#newest?.round ?? 0) + 1) ? 1 : undefined,
     };
     try {
       await this.#ask(query, signal);
@@ -147,29 +163,40 @@ export class Client {
 
   /** A round, as soon as it exists. This outlasts halts of the beacon and failures of every server. */
   async wait(round: number, { signal }: CallOptions = {}): Promise<Round> {
-    const { now } = this.#servers;
+    return this.#wait(round, signal);
+  }
+
+  /** A round that is due is read, which needs no stream, unless it is `current` and so may well be on its way. */
+  async #wait(round: number, signal?: AbortSignal, current = false): Promise<Round> {
     const query = this.#roundQuery(round);
-    const due = +this.due(round);
-    // Short naps, because timers stand still while a laptop sleeps.
-    while (due - now() > LEAD) await sleep(Math.min(due - now() - LEAD, LEAD), signal);
+    this.#hasWaited = true;
+    const now = () => this.#servers.now() + this.#slow;
+    const early = () => (this.#streams.covers(round) ? 0 : +this.due(round) - now());
+    // Before it trusts its clock with a long sleep, the client learns from the latest round whether that is slow.
+    // The naps are short, because timers stand still while a laptop sleeps.
+    for (let first = true; early() > LEAD; first = false) {
+      if (first || !this.#newest) await this.latest({ signal }).catch(ignoreServers);
+      await sleep(Math.min(early() - LEAD, LEAD), signal);
+    }
 
-    const expected = this.#pace.expected(due);
-    const keepingUp = this.#pace.follows(round);
-    const left = Math.min(expected - now(), this.chain.period, LEAD);
-    // A watcher that asked at once would compete with those who are still being sent the round before.
-    if (keepingUp && left > 0) await sleep(between(left / 4, (left * 5) / 8), signal);
-
-    const wait: Wait = {
-      due,
-      expected,
-      patience: this.#pace.patience(),
-      prepare: async (get) => this.chain.prepareRound(round, await this.#seals.of(round, get)),
-      previous: keepingUp ? this.#roundQuery(round - 1) : undefined,
-    };
-    const start = performance.now();
-    const answer = await this.#ask({ ...query, wait }, signal);
-    if (performance.now() - start >= this.chain.period / 8) this.#pace.note(round, now() - due);
-    return answer;
+    for (; ; current = false) {
+      signal?.throwIfAborted();
+      this.#survey();
+      let listen = true;
+      if (!this.#streams.covers(round) && early() <= 0 && !current) {
+        try {
+          return await this.#ask(query, signal);
+        } catch (error) {
+          if (!isServers(error)) throw error;
+          listen = error.is("not-yet") && round > (this.#newest?.round ?? 0);
+        }
+      }
+      // Streams that start with a round that exists prove themselves at once, so the machine dials no third.
+      const from = Math.min(round, Math.max(1, this.roundAt(now())));
+      const streamed = listen && (await this.#streams.wait(round, from, signal));
+      if (streamed) return streamed;
+      await sleep(Math.min(Math.max(0, early()), LEAD) + between(SETTLING, 3 * SETTLING), signal);
+    }
   }
 
   /**
@@ -182,11 +209,12 @@ export class Client {
     signal?.addEventListener("abort", end);
     const asked: Promise<Round>[] = [];
     try {
-      for (let next = from ?? Math.max(1, this.roundAt()); ;) {
+      const current = Math.max(1, this.roundAt());
+      for (let next = from ?? current; ;) {
         signal?.throwIfAborted();
         // A watch that is far behind keeps a few requests under way, so that distance does not slow it.
         while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
-          const round = this.wait(next++, { signal: ended.signal });
+          const round = this.#wait(next, ended.signal, next++ === current);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts
           asked.push(round);
         }
@@ -195,6 +223,8 @@ export class Client {
     } finally {
       signal?.removeEventListener("abort", end);
       end();
+      await Promise.allSettled(asked);
+      this.#streams.closeIfIdle();
     }
   }
 
@@ -245,13 +275,13 @@ export class Client {
    * `find`, in tallyglass/draw, turns it into an answer.
    */
   async stamp(id: string, { signal }: CallOptions = {}): Promise<Stamp> {
-    this.#handovers.survey();
+    this.#survey();
     return this.#registry.lookUp(parseId(id), signal);
   }
 
   /** The same, as soon as it is final. Like wait, this outlasts every failure. */
   async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
-    this.#handovers.survey();
+    this.#survey();
     return this.#registry.settle(parseId(id), undefined, onWait, signal);
   }
 
@@ -262,7 +292,7 @@ export class Client {
   async register(signed: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
     const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
     const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
-    this.#handovers.survey();
+    this.#survey();
     const stamp = await this.#registry.settle(id, signed, onWait, signal);
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
@@ -276,10 +306,14 @@ export class Client {
     await this.#handovers.following(get, roster, { changes: true });
   }
 
+  #survey(): void {
+    this.#handovers.survey({ all: !this.#hasWaited });
+  }
+
   #ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
     signal?.throwIfAborted();
-    this.#handovers.survey();
-    return this.#servers.ask(query, signal);
+    this.#survey();
+    return this.#servers.ask({ ...query, hurried: !this.#hasWaited }, signal);
   }
 
   #roundQuery(round: number): Query<Round> {
@@ -291,14 +325,27 @@ export class Client {
       path: `/v1/rounds/${round}`,
       limit: MAX_ROUND,
       screen: (body, get) => this.#seals.screen(body, get, round),
-      verify: (body) => this.#see(this.chain.verifyRound(body)),
-      // A server that says "not yet" is believed only if the clock agrees.
-      plausible: (error) => error.code === "not-yet" && this.#servers.now() < +this.due(round) + SETTLING,
+      verify: (body) => this.#verifyRound(body),
+      // A server that says "not yet" is believed only if the clock or the streams agree.
+      plausible: ({ code }) =>
+        code === "not-yet" && (this.#servers.now() < +this.due(round) + SETTLING || this.#isAwaited(round)),
+      opinions: this.#isAwaited(round) ? 1 : 2,
     };
   }
 
-  #see(round: Round): Round {
+  #isAwaited(round: number): boolean {
+    return round > (this.#newest?.round ?? 0) && this.#streams.covers(round);
+  }
+
+  #verifyRound(body: Uint8Array): Round {
+    const round = this.chain.verifyRound(body);
     if (round.round > (this.#newest?.round ?? 0)) this.#newest = round;
+    this.#slow = Math.max(this.#slow, +this.due(round.round) - this.#servers.now());
+    this.#streams.noteExists(round.round);
     return round;
   }
+}
+
+function ignoreServers(error: unknown): void {
+  if (!isServers(error)) throw error;
 }

@@ -3,6 +3,7 @@ import { readAnswer, readHandover } from "../beacon/handover.js";
 import type { Lineage } from "../beacon/lineage.js";
 import { check, hasCode, invalid, unknown } from "../errors.js";
 import { nextTask } from "../steps.js";
+import { between } from "./http.js";
 import type { Get, Servers } from "./servers.js";
 
 const MAX_ANSWER = 2 << 20;
@@ -15,9 +16,15 @@ const DAY = 86_400_000;
  */
 const GRACE = 200;
 const PATIENCE = 5000;
+/** After its first two servers, a client compares about one more in this time. */
+const PACE = 60_000;
 
 export class Handovers {
   #surveyedAt?: number;
+  /** The servers that have not been asked since then, and when the next of them may be. */
+  #unasked: number[] = [];
+  #askAt = 0;
+  readonly #asking = new Map<number, Promise<void>>();
   /** The highest number of a handover that has passed its checks. */
   #reached = 0;
   #started: Promise<unknown> = Promise.resolve();
@@ -30,22 +37,48 @@ export class Handovers {
   ) {}
 
   /**
-   * Asks every server for its lineage, at the first call and then once a day. A server that holds a retired committee's
-   * keys could otherwise hide the handover for ever. Only a call starts this, so an unused client sends nothing.
+   * Asks every server for its lineage, beginning at the first call and then once a day. A server that holds a retired
+   * committee's keys could otherwise hide the handover for ever. Only a call does this, so an unused client sends nothing.
+   *
+   * Two are asked at once and the rest slowly, or a crowd of new clients would swamp the mirrors with handshakes. But a
+   * client that may be gone after one call must ask `all` first, unless it has been told of a recent committee.
    */
-  survey(): void {
+  survey({ all = false } = {}): void {
     this.lineage.throwIfConflict();
     const [before, now] = [this.#surveyedAt, this.servers.now()];
-    if (before !== undefined && Math.abs(now - before) < DAY) return;
-    this.#surveyedAt = now;
+    const begins = before === undefined || Math.abs(now - before) >= DAY;
+    if (begins) [this.#surveyedAt, this.#unasked] = [now, this.servers.inOrder()];
+    const paced = begins ? 2 : performance.now() >= this.#askAt ? 1 : 0;
+    const asked = this.#unasked.slice(0, all && !this.required ? Infinity : paced);
+    if (asked.length === 0) return;
+    this.#askAt = performance.now() + between(PACE / 2, (PACE * 3) / 2);
+    const ask = (mirror: number, place: number) =>
+      this.compare(mirror, { once: !begins || place >= 2 }).catch((error) => this.servers.report(mirror, error));
+    const answers = Promise.allSettled(asked.map(ask));
+    if (all || before === undefined) this.#started = Promise.all([this.#started, this.#untilIdle(answers, GRACE)]);
+  }
+
+  /**
+   * Takes what a server has, for as long as that teaches something, which with a long lineage is more than any stream
+   * would wait. If the server is being asked already, a second request would only open a second connection.
+   */
+  compare(mirror: number, { once = false } = {}): Promise<void> {
+    if (this.#asking.has(mirror)) return this.#asking.get(mirror)!;
     const ended = new AbortController();
-    const all = this.servers.askEach((get) => this.fetch(get), ended.signal);
-    this.#untilIdle(all, PATIENCE).then(() => ended.abort());
-    if (before === undefined) this.#started = this.#untilIdle(all, GRACE);
+    const asking = this.#fetch(this.servers.getter(mirror, ended.signal, { once })).catch((error) => {
+      if (!ended.signal.aborted) throw error;
+    });
+    this.#asking.set(mirror, asking);
+    this.#unasked = this.#unasked.filter((other) => other !== mirror);
+    this.#untilIdle(Promise.allSettled([asking]), PATIENCE).then(() => {
+      this.#asking.delete(mirror);
+      ended.abort();
+    });
+    return asking;
   }
 
   /** Waits until some work has ended, or has taught nothing for a time. */
-  #untilIdle(work: Promise<void>, time: number): Promise<void> {
+  #untilIdle(work: Promise<unknown>, time: number): Promise<void> {
     return new Promise((resolve) => {
       let timer: ReturnType<typeof setTimeout>;
       const look = (before?: number) => {
@@ -85,12 +118,12 @@ export class Handovers {
     } catch (error) {
       if (!hasCode(error, "unknown")) throw error;
     }
-    await this.fetch(get, { changes });
+    await this.#fetch(get, { changes });
     return attempt();
   }
 
   /** Takes all that a server has and we lack. */
-  async fetch(get: Get, { changes = false } = {}): Promise<void> {
+  async #fetch(get: Get, { changes = false } = {}): Promise<void> {
     if (!this.#lacksRequired) return this.#fetchInto(this.lineage, get, changes);
     // Nothing is kept from a lineage without that committee. It may be a forgery, and would shut out the true one.
     const trial = this.lineage.copy();

@@ -1,56 +1,120 @@
 import { fromUTF8, utf8 } from "../bytes.js";
 import { malformed, TallyglassError } from "../errors.js";
 import { quote } from "../json.js";
+import { nextTask } from "../steps.js";
 
 export interface Request {
   url: string;
-  /** The most bytes, and milliseconds, that the answer may take. */
-  limit: number;
-  allowed: number;
   signal: AbortSignal;
   /** No other request is likely to follow, so the server need not keep the connection. */
   once?: boolean;
   method?: "GET" | "POST";
 }
 
+/** The most bytes in a round, or in a refusal. */
+export const MAX_ROUND = 16 << 10;
+/** The milliseconds that the smallest answer may take, and the bytes a millisecond that earn a larger one more. */
+const TIMEOUT = 5000;
+const SLOWEST = 64;
+
 /** How Node reports a connection that the server closed, as it may any idle one. Browsers try again by themselves. */
 const CLOSED = ["ECONNRESET", "EPIPE", "UND_ERR_SOCKET"];
 
 const unavailable = (why: string) => new TallyglassError("unavailable", why);
+export const tooSlow = () => unavailable("no answer in time");
 
-/** The body of a 200, or of a 202 to a POST. Anything else is thrown as not-yet, wrong-chain or unavailable. */
-export async function download(
-  send: typeof fetch,
-  { url, limit, allowed, signal, once, method }: Request,
-): Promise<Uint8Array> {
+function asRefusal(error: unknown): never {
+  if (error instanceof TallyglassError) throw error;
+  const { message, cause } = error as { message?: string; cause?: { message?: string } };
+  throw unavailable(cause?.message || message || "no answer");
+}
+
+/** The head of a 200, or of a 202 to a POST. Any other status is thrown as not-yet, wrong-chain or unavailable. */
+async function open(send: typeof fetch, { url, signal, once, method }: Request): Promise<Response> {
+  // Node frees a connection one task after its answer ends. A request that came sooner would open another.
+  await nextTask();
   signal.throwIfAborted();
-  const request = new AbortController();
-  const abort = () => request.abort();
-  const timer = setTimeout(abort, allowed);
-  signal.addEventListener("abort", abort);
+  // Rounds are served as immutable, so a browser would keep a forged one for a year. It would also have two tabs that
+  // ask for one stream wait for each other, in the hope of storing the answer.
+  const init: RequestInit = { method, signal, cache: "no-store", credentials: "omit" };
+  if (once) init.headers = { Connection: "close" }; // browsers ignore this
+  const response = await send(url, init).catch((error) => {
+    if (!CLOSED.includes(error?.cause?.code)) throw error;
+    return send(url, init);
+  });
+  if (response.status === (method === "POST" ? 202 : 200)) return response;
+  const body = await readAtMost(response, MAX_ROUND);
+  if (response.status === 404 && response.headers.has("Retry-After")) {
+    throw new TallyglassError("not-yet", "not published yet");
+  }
+  throw refusal(response.status, body);
+}
+
+/** Node keeps a listener on each request's signal for long after, so every request gets a signal of its own. */
+function childOf(signal: AbortSignal): AbortController {
+  const child = new AbortController();
+  if (signal.aborted) child.abort(tooSlow());
+  signal.addEventListener("abort", () => child.abort(tooSlow()), { signal: child.signal });
+  return child;
+}
+
+/** An answer of at most limit bytes. */
+export async function download(send: typeof fetch, request: Request, limit: number): Promise<Uint8Array> {
+  const ended = childOf(request.signal);
+  const timer = setTimeout(() => ended.abort(tooSlow()), TIMEOUT + limit / SLOWEST);
   try {
-    // Rounds are served as immutable, so a browser would keep a forged one for a year.
-    const init: RequestInit = { method, signal: request.signal, cache: "no-store", credentials: "omit" };
-    if (once) init.headers = { Connection: "close" }; // browsers ignore this
-    const response = await send(url, init).catch((error) => {
-      if (!CLOSED.includes(error?.cause?.code)) throw error;
-      return send(url, init);
-    });
-    const body = await readAtMost(response, limit);
+    const body = await readAtMost(await open(send, { ...request, signal: ended.signal }), limit);
     if (countValues(body) > MAX_VALUES) throw malformed("it has too many values");
-    if (response.status === (method === "POST" ? 202 : 200)) return body;
-    if (response.status === 404 && response.headers.has("Retry-After")) {
-      throw new TallyglassError("not-yet", "not published yet");
-    }
-    throw refusal(response.status, body);
+    return body;
   } catch (error) {
-    if (error instanceof TallyglassError) throw error;
-    const { message, cause } = error as { message?: string; cause?: { message?: string } };
-    throw unavailable(request.signal.aborted ? "no answer in time" : cause?.message || message || "no answer");
+    return asRefusal(error);
   } finally {
     clearTimeout(timer);
-    signal.removeEventListener("abort", abort);
+    ended.abort();
   }
+}
+
+/** The data of a stream's event that holds no round. */
+export const HEARTBEAT = "";
+
+/**
+ * Returns once the head of a stream has come, with the data of its events, of which there must be `count`. The last
+ * is given only when the answer has ended, so the connection is free by then. Only the signal limits the time.
+ */
+export async function openStream(send: typeof fetch, request: Request, count: number): Promise<AsyncIterable<string>> {
+  const ended = childOf(request.signal);
+  const response = await open(send, { ...request, signal: ended.signal }).catch(asRefusal);
+  const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
+  const read = async () => (await reader?.read().catch(asRefusal))?.value;
+  let text = "";
+
+  /** The lines before the next empty one. */
+  async function paragraph(): Promise<string> {
+    for (;;) {
+      const end = text.indexOf("\n\n");
+      if ((end < 0 ? text.length : end) > MAX_ROUND) throw malformed(`an event is longer than ${MAX_ROUND} bytes`);
+      if (end >= 0) {
+        const lines = text.slice(0, end);
+        text = text.slice(end + 2);
+        return lines;
+      }
+      const piece = await read();
+      if (!piece) throw unavailable("its stream ended early");
+      text += decoder.decode(piece, { stream: true });
+    }
+  }
+
+  return (async function* () {
+    await paragraph(); // the line that every stream opens with
+    for (let left = count; left > 0; left--) {
+      const lines = await paragraph();
+      const data = lines === ":" ? HEARTBEAT : /^data: (.+)$/m.exec(lines)?.[1];
+      if (data === undefined) throw malformed("an event is neither a round nor a heartbeat");
+      if (left === 1 && (text || (await read()))) throw malformed("its stream has more events than were asked for");
+      yield data;
+    }
+    ended.abort();
+  })();
 }
 
 async function readAtMost(response: Response, limit: number): Promise<Uint8Array> {
@@ -93,6 +157,8 @@ function problemIn(body: Uint8Array): { chain?: unknown; detail?: unknown } {
     return {};
   }
 }
+
+export const between = (least: number, most: number) => least + Math.random() * (most - least);
 
 /** Waits, and throws the signal's reason if that comes first. */
 export function sleep(milliseconds: number, signal?: AbortSignal): Promise<void> {

@@ -6,12 +6,14 @@ import { HEADER_SIZE, readHeader } from "../beacon/header.js";
 import { splitEpoch } from "../beacon/round.js";
 import type { Seal } from "../beacon/seal.js";
 import { fromHex, fromUTF8 } from "../bytes.js";
-import { check, malformed } from "../errors.js";
+import { check, hasCode, malformed } from "../errors.js";
 import type { Handovers } from "./handovers.js";
 import type { Get } from "./servers.js";
 
 /** How many blocks' seals are remembered. */
 const KEPT_BLOCKS = 64;
+/** The ways in which an honest mirror can fail to give a seal. */
+const EXCUSED = ["not-yet", "unavailable", "unknown"] as const;
 
 /** Verified seals. */
 export class Seals {
@@ -39,13 +41,39 @@ export class Seals {
 
   /** The seal of a round's block. Whoever serves a round has its seal too, and the handovers that both need. */
   async of(round: number, get: Get): Promise<Seal> {
-    const epoch = this.#epochOf(round);
-    const first = epoch - (epoch % this.chain.info.genesis.cap);
-    return this.#held.get(first) ?? this.#fetch(first, get);
+    return this.#held.get(this.#blockOf(round)) ?? this.#fetch(this.#blockOf(round), get);
+  }
+
+  /**
+   * Fetches the seals of a round's block and of the next, and returns how many rounds from that one on they cover.
+   * Seals usually exist minutes ahead, but it is no fault if a mirror lacks one until it has the round.
+   */
+  async ahead(round: number, get: Get): Promise<number> {
+    const { roundsPerBlock } = this.chain.lineage.params;
+    let end = round;
+    try {
+      for (let blocks = 0; blocks < 2; blocks++) {
+        await this.of(end, get);
+        end += roundsPerBlock - ((end - 1) % roundsPerBlock);
+      }
+    } catch (error) {
+      if (!EXCUSED.some((code) => hasCode(error, code))) throw error;
+    }
+    return end - round;
+  }
+
+  /** Does all of a round's check that needs no opening, if its seal is held. */
+  prepare(round: number): void {
+    const seal = this.#held.get(this.#blockOf(round));
+    if (seal) this.chain.prepareRound(round, seal);
   }
 
   #epochOf(round: number): number {
     return this.chain.lineage.params.epochOf(round);
+  }
+
+  #blockOf(round: number): number {
+    return this.#epochOf(round) - (this.#epochOf(round) % this.chain.info.genesis.cap);
   }
 
   async #fetch(first: number, get: Get): Promise<Seal> {

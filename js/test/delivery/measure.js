@@ -23,12 +23,15 @@ function summary(times) {
 }
 
 export async function measure(Client, { chain, url, ahead, from, rounds }) {
-  // A round has arrived when its headers have, so reading its body is counted too.
+  // A round has arrived when the last piece of an answer has.
   let arrived;
+  const transform = (piece, next) => {
+    arrived = performance.now();
+    next.enqueue(piece);
+  };
   const noting = async (address, init) => {
     const response = await fetch(address, init);
-    if (address.includes("/rounds/")) arrived = performance.now();
-    return response;
+    return new Response(response.body.pipeThrough(new TransformStream({ transform })), response);
   };
   await (await fetch(url)).text(); // Node loads its fetch on the first call, which is no work of the client's
   const longestBlock = watchEventLoop();

@@ -3,9 +3,11 @@ import { execFileSync } from "node:child_process";
 import { once } from "node:events";
 import { readFileSync } from "node:fs";
 import { createServer } from "node:http";
+import { pipeline } from "node:stream/promises";
 import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 import { answerOfLineage } from "../lineage.js";
+import { streamOf } from "../stream.js";
 
 /** Runs lab/documents with some flags. */
 export function makeDocuments(flags) {
@@ -24,6 +26,11 @@ export async function serve(documents, { from, lead }) {
     const { pathname, searchParams } = new URL(request.url, "http://mirror");
     const path = pathname.replace(`/chains/${chain}`, "").replace("latest", Math.floor(elapsed() / genesis.period_ms));
     if (path === "/v1/lineage") return response.end(answerOfLineage(documents.handovers, searchParams));
+    if (path === "/v1/stream") {
+      const roundOf = (round) => round * genesis.period_ms <= elapsed() && documents[`/v1/rounds/${round}`];
+      const pieces = streamOf(searchParams, genesis.period_ms, roundOf, () => sleep(5, undefined, { ref: false }));
+      return pipeline(pieces, response).catch(() => {});
+    }
     const round = Number(/^\/v1\/rounds\/(\d+)$/.exec(path)?.[1]);
     if (round) await sleep(Math.max(0, round * genesis.period_ms - elapsed()), undefined, { ref: false });
     response.writeHead(path in documents ? 200 : 404).end(documents[path]);

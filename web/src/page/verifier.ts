@@ -10,8 +10,13 @@ export class Verifier {
   readonly #worker = new Worker(source);
   #stopped = false;
 
+  /** A worker cannot see whether its page is hidden. */
+  readonly #tellHidden = () => this.#worker.postMessage({ hidden: document.hidden });
+
   constructor(listen?: (news: News) => void) {
     this.#worker.onmessage = ({ data }) => this.#stopped || listen?.(data);
+    document.addEventListener("visibilitychange", this.#tellHidden);
+    this.#tellHidden();
   }
 
   run<J extends keyof Jobs>(job: J, ...args: Parameters<Jobs[J]>): Promise<Awaited<ReturnType<Jobs[J]>>> {
@@ -30,6 +35,7 @@ export class Verifier {
 
   stop(): void {
     this.#stopped = true;
+    document.removeEventListener("visibilitychange", this.#tellHidden);
     this.#worker.terminate();
   }
 }

@@ -11,7 +11,7 @@ import { parse, unparse } from "../../../js/src/json.js";
 import { drawUnnamed, entryAt, keepResult, kindOf, readDocument, repeat, type Report, type Step } from "./draws.js";
 import { takeList, verified } from "./draws.js";
 import { json, type Link, readLink, writeShortLink } from "./link.js";
-import { failureOf, type Known, restore, tell } from "./rounds.js";
+import { failureOf, type Known, restore, tell, waiting } from "./rounds.js";
 
 /** What came with the ID. */
 interface Given {
@@ -101,7 +101,7 @@ async function finish(report: Report, given: Given, chain: Chain, round: Round):
 /** Follows a draw to its end, for as long as that takes. It tells the page of each answer and failure meanwhile. */
 export async function followDraw(url: string, known: Known, id: string, fragment: string, files: File[]) {
   const chain = restore(known);
-  const client = new Client(chain, [url], { onFailure: ({ error }) => tell({ failure: failureOf(error) }) });
+  const client = new Client(chain, [url], waiting);
   const report: Report = { kind: "id", id, link: { private: false, hasFile: false } };
   let step: Step = "document";
   try {

@@ -2,12 +2,13 @@
 import { examine, search } from "./draws.js";
 import { followDraw, proofsAgain } from "./linked.js";
 import { planDraw, readKey, readList, register } from "./organise.js";
-import { follow, lookUp } from "./rounds.js";
+import { follow, lookUp, page } from "./rounds.js";
 
 const jobs = { follow, lookUp, examine, search, followDraw, proofsAgain, readKey, readList, planDraw, register };
 export type Jobs = typeof jobs;
 
-onmessage = async ({ data: { job, args }, ports: [reply] }) => {
+onmessage = async ({ data: { job, args, hidden }, ports: [reply] }) => {
+  if (!job) return void (page.hidden = hidden);
   try {
     reply.postMessage({ value: await (jobs[job as keyof Jobs] as (...args: unknown[]) => unknown)(...args) });
   } catch (error) {

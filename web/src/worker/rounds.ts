@@ -1,7 +1,7 @@
 import { download, sleep } from "../../../js/src/client/http.js";
 import { hasCode } from "../../../js/src/errors.js";
 import { Chain, Client, StaleError, TallyglassError } from "../../../js/src/index.js";
-import type { Committee, ErrorCode, Info, Progress, Round, Transcript } from "../../../js/src/index.js";
+import type { ClientOptions, Committee, ErrorCode, Info, Progress, Round, Transcript } from "../../../js/src/index.js";
 import type { Report } from "./draws.js";
 import type { Wait } from "./organise.js";
 
@@ -26,6 +26,17 @@ export function failureOf(error: unknown): Failure {
   return { code, message, status };
 }
 
+export const page = { hidden: false };
+
+/**
+ * The options of a client that waits for rounds. A browser has six connections for a mirror, which all its tabs share,
+ * so a hidden one must hold no stream.
+ */
+export const waiting: ClientOptions = {
+  onFailure: ({ error }) => tell({ failure: failureOf(error) }),
+  hidden: () => page.hidden,
+};
+
 /** What follow has verified. */
 export interface Known {
   info: Info;
@@ -43,8 +54,7 @@ export interface Earlier {
 async function fetchChain(url: string, trusted: string, verifiedBefore: string): Promise<Chain> {
   for (let pause = 1000; ; pause = Math.min(2 * pause, 15_000)) {
     try {
-      const request = { url: `${url}/v1/info`, limit: 2 << 20, allowed: 30_000, signal: new AbortController().signal };
-      const body = await download(fetch, request);
+      const body = await download(fetch, { url: `${url}/v1/info`, signal: new AbortController().signal }, 2 << 20);
       const claimed = /"chain"\s*:\s*"([0-9a-f]{64})"/.exec(new TextDecoder().decode(body))?.[1];
       const hash = trusted || (claimed ?? "00".repeat(32));
       return hash === verifiedBefore ? Chain.restore(body, hash) : Chain.verify(body, hash);
@@ -113,7 +123,7 @@ export async function follow(url: string, trusted: string, earlier: Earlier): Pr
   const chain = await fetchChain(url, trusted, earlier.chain);
   tell({ info: chain.info });
   const client = new Client(chain, [url], {
-    onFailure: ({ error }) => tell({ failure: failureOf(error) }),
+    ...waiting,
     committee: chain.hash === earlier.chain ? earlier.committee : undefined,
   });
   await watch(client).catch((error) => tell({ failure: failureOf(error) })); // only a conflict ends it

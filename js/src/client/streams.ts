@@ -1,0 +1,171 @@
+// The streams that all of a client's waiting callers share. The machine in follow.ts says which mirrors to listen to.
+// This file says which rounds are wanted, checks what comes, and hands it out.
+import type { Chain } from "../beacon/chain.js";
+import type { Round } from "../beacon/round.js";
+import { utf8 } from "../bytes.js";
+import { nextTask } from "../steps.js";
+import type { Stream } from "./driver.js";
+import type { Event } from "./follow.js";
+import type { Handovers } from "./handovers.js";
+import { HEARTBEAT } from "./http.js";
+import type { Seals } from "./seals.js";
+import { type Get, isServers, type Servers } from "./servers.js";
+
+/** How many rounds are kept for callers who are behind the streams, and how far ahead of them a caller may wait. */
+const NEAR = 32;
+/** How long the streams stay open for a caller who is busy with one round, and may come back for the next, in ms. */
+const LINGER = 2000;
+/** How long after its due time a round counts as late, in ms. */
+const LATE = 1000;
+
+interface Waiter {
+  round: number;
+  /** Where the streams should start for this caller. */
+  from: number;
+  resolve(round?: Round): void;
+  reject(error: unknown): void;
+}
+
+export class Streams {
+  /** The round that the streams will give next, or 0 if none is wanted. */
+  #next = 0;
+  readonly #recent = new Map<number, Round>();
+  readonly #waiters = new Set<Waiter>();
+  #idle?: ReturnType<typeof setTimeout>;
+
+  constructor(
+    readonly chain: Chain,
+    readonly servers: Servers,
+    readonly handovers: Handovers,
+    readonly seals: Seals,
+    /** Verifies a round that has passed the seals' screen. */
+    readonly verify: (body: Uint8Array) => Round,
+  ) {
+    servers.driver.config.period = chain.period;
+    servers.driver.onDial = (stream) => void this.#run(stream);
+  }
+
+  /** Whether the streams have given a round lately, or will soon come to it. */
+  covers(round: number): boolean {
+    return this.#recent.has(round) || (this.#next > 0 && this.#next <= round && round < this.#next + NEAR);
+  }
+
+  /**
+   * Waits for a round, on streams that start at `from` unless others are open. It returns nothing if the streams cannot
+   * serve this caller, because they are far behind its round or the page is hidden. The caller must then read the round.
+   */
+  wait(round: number, from: number, signal?: AbortSignal): Promise<Round | undefined> {
+    let waiter: Waiter;
+    const abort = () => waiter.reject(signal?.reason);
+    return new Promise<Round | undefined>((resolve, reject) => {
+      waiter = { round, from, resolve, reject };
+      this.#waiters.add(waiter);
+      signal?.addEventListener("abort", abort);
+      this.handovers.started().then(() => this.#serve(waiter), reject);
+    }).finally(() => {
+      signal?.removeEventListener("abort", abort);
+      this.#waiters.delete(waiter);
+      clearTimeout(this.#idle);
+      if (this.#next > 0) this.#idle = setTimeout(() => this.closeIfIdle(), LINGER);
+    });
+  }
+
+  #serve(waiter: Waiter): void {
+    const { round, from, resolve } = waiter;
+    if (!this.#waiters.has(waiter)) return;
+    if (this.#recent.has(round)) resolve(this.#recent.get(round));
+    else if (this.servers.hidden() || (this.#next > 0 && from >= this.#next + NEAR)) resolve();
+    else if (this.#next === 0 || round < this.#next) this.#want(from);
+  }
+
+  closeIfIdle(): void {
+    if (this.#waiters.size === 0) this.#want(0);
+  }
+
+  /** Hears that a round exists. Streams that replay a distant past must not keep those who wait for the present. */
+  noteExists(round: number): void {
+    if (this.#next > 0 && round >= this.#next + NEAR) this.#want(0);
+  }
+
+  /** Starts the streams again at a round, or closes them if that is 0, and sends away those whom they no longer serve. */
+  #want(round: number): void {
+    clearTimeout(this.#idle);
+    this.#next = round;
+    this.servers.driver.step({ kind: "want", round });
+    for (const { from, resolve } of this.#waiters) if (round === 0 || from >= round + NEAR) resolve();
+  }
+
+  /** Listens to one mirror, and reports why that ended. A conflict is no mirror's fault, and ends every wait. */
+  async #run(stream: Stream): Promise<void> {
+    const { mirror, closed } = stream;
+    const thrown = await this.#listen(stream).catch((error) => error);
+    const error = closed.signal.aborted ? closed.signal.reason : thrown;
+    if (isServers(error)) {
+      if (!closed.signal.aborted) this.servers.driver.step({ kind: "failed", mirror });
+      this.servers.report(mirror, error);
+    } else if (!closed.signal.aborted) {
+      for (const { reject } of this.#waiters) reject(error);
+      this.#want(0);
+    }
+  }
+
+  async #listen(stream: Stream): Promise<never> {
+    const { mirror, closed } = stream;
+    const get = this.servers.getter(mirror, closed.signal);
+    const tell = (event: Event) => {
+      if (this.servers.hidden()) this.#want(0);
+      closed.signal.throwIfAborted();
+      this.servers.driver.step(event);
+    };
+    // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
+    await this.handovers.compare(mirror);
+    await this.seals.ahead(this.#next, get);
+    tell({ kind: "connected", mirror });
+    for (;;) {
+      let { from, count, first } = stream.ask!;
+      while (count > 0) {
+        // A seal that was fetched in the middle of a request would need a second connection, and would make its round
+        // late. So a request ends where the seals do. If even the first is lacking, the request ends with one event.
+        const events = Math.max(1, Math.min(count, await this.seals.ahead(from, get)));
+        const path = `/v1/stream?from=${from}&count=${events}&role=${first ? "first" : "second"}`;
+        this.seals.prepare(from);
+        const answer = await this.servers.openStream(mirror, path, events, closed.signal);
+        tell({ kind: "spoke", mirror });
+        for await (const data of answer) {
+          if (data === HEARTBEAT) {
+            tell({ kind: "heartbeat", mirror, early: this.#overdue(from) < 0 });
+          } else {
+            const round = await this.#check(from, data, get);
+            tell({ kind: "round", mirror, round: from, late: this.#overdue(from) > LATE });
+            this.#deliver(round);
+            from++;
+          }
+          // The callers run first, and a mirror that floods cannot keep the thread. Most of the next check is then done.
+          await nextTask();
+          this.seals.prepare(from);
+        }
+        count -= events;
+      }
+    }
+  }
+
+  #overdue(round: number): number {
+    return this.servers.now() - +this.chain.due(round);
+  }
+
+  /** Honest mirrors all send the same text, so the second stream's copy of a round costs only a comparison. */
+  async #check(number: number, data: string, get: Get): Promise<Round> {
+    const known = this.#recent.get(number);
+    if (known && JSON.stringify(known) === data) return known;
+    const body = utf8(data);
+    await this.seals.screen(body, get, number);
+    return this.verify(body);
+  }
+
+  #deliver(round: Round): void {
+    if (round.round !== this.#next) return;
+    this.#recent.set(this.#next++, round);
+    if (this.#recent.size > NEAR) this.#recent.delete(this.#recent.keys().next().value!);
+    for (const waiter of this.#waiters) if (waiter.round === round.round) waiter.resolve(round);
+  }
+}

@@ -1,0 +1,321 @@
+// A client that waits for rounds, among servers that fail. The vectors have too few rounds for that, so the checks of
+// rounds are stubbed here. Time is simulated, and each test draws the same random numbers in every run.
+import assert from "node:assert/strict";
+import { beforeEach, mock, test } from "node:test";
+import { Chain, Client, TallyglassError } from "tallyglass";
+import { lineageOf } from "./lineage.js";
+import { responseOf, streamOf, tick } from "./stream.js";
+import { chainNamed, text, vectors } from "./vectors.js";
+
+const chain = chainNamed("n4");
+const seal = JSON.parse(vectors("seal").find((c) => c.expect === "valid" && c.chain === "n4").input);
+const certificate = seal.epochs[0].slice(seal.pin.length, seal.pin.length + seal.evidence.length);
+const sealOf = (epoch) => seal.epochs[0].slice(0, 64) + epoch.toString(16).padStart(16, "0") + seal.epochs[0].slice(80);
+const parse = (body) => JSON.parse(Buffer.from(body));
+const verify = mock.method(chain, "verifyRound", (body) => {
+  if (parse(body).forged) throw new TallyglassError("invalid", "it is forged");
+  return parse(body);
+}).mock;
+mock.method(chain, "verifySeal", parse);
+mock.method(chain, "prepareRound", () => {});
+// The vectors' blocks have one round each. Those of a real chain have thirty.
+const BLOCK = 30;
+mock.method(chain.lineage.params, "epochOf", (round) => Math.floor((round - 1) / BLOCK));
+Object.defineProperty(chain.lineage.params, "roundsPerBlock", { value: BLOCK });
+
+let random;
+Math.random = () => (random = (random * 48271) % 2147483647) / 2147483647;
+performance.now = () => Date.now() - chain.due(0);
+beforeEach(() => {
+  random = 20270105;
+  mock.timers.reset();
+  mock.timers.enable({ apis: ["setTimeout", "Date"], now: +chain.due(1) + 20 });
+});
+
+const pause = (time) => new Promise((resolve) => setTimeout(resolve, time));
+const since = (round) => Date.now() >= chain.due(round);
+const textOf = (round, more) => JSON.stringify({ round, proof: { certificate }, ...more });
+
+/** Lets simulated time pass until a promise has its value. */
+async function run(promise) {
+  let ended = false;
+  const outcome = promise.finally(() => (ended = true));
+  outcome.catch(() => {});
+  for (const start = Date.now(); !ended; mock.timers.tick(10)) {
+    for (let turn = 0; turn < 4; turn++) await new Promise(setImmediate);
+    assert.ok(Date.now() - start < 400_000, "the call never ended");
+  }
+  return outcome;
+}
+
+/**
+ * Servers are numbered as they are first asked, so 0 has the first stream and 1 the second. One has each
+ * round lag(server, round) ms after it is due, and gives it to a second stream 150 ms later. It says nothing while
+ * silent(server) is true, and takes slow ms over a read. hostile(server, from, count) may give a stream's text in its place.
+ */
+function network({ servers = 4, lag = () => 20, silent = () => false, slow = 0, hostile, skew = 0, ...options } = {}) {
+  const [requests, hosts, failures] = [[], [], []];
+  const fetch = async (address, { signal }) => {
+    const { hostname, pathname, searchParams } = new URL(address);
+    const [kind, name] = pathname.split("/").slice(4);
+    if (!hosts.includes(hostname)) hosts.push(hostname);
+    const server = hosts.indexOf(hostname);
+    requests.push({ hostname, server, kind, name, signal, at: Date.now(), role: searchParams.get("role") });
+    const extra = searchParams.get("role") === "second" ? 150 : 0;
+    const has = (round) => Date.now() >= +chain.due(round) + lag(server, round) + extra;
+    const speak = async () => {
+      while (silent(server)) await tick(signal);
+    };
+    await speak();
+    if (kind === "lineage") return new Response(lineageOf([]));
+    if (kind === "epochs") return Response.json({ ...seal, epochs: [sealOf(Number(name))] });
+    if (kind === "stream") {
+      const roundOf = (round) => has(round) && !silent(server) && textOf(round);
+      const honest = streamOf(searchParams, chain.period, roundOf, () => tick(signal).then(speak));
+      return responseOf(
+        hostile?.(server, Number(searchParams.get("from")), Number(searchParams.get("count"))) ?? honest,
+        signal,
+      );
+    }
+    for (const end = Date.now() + slow; Date.now() < end;) await tick(signal);
+    let round = name === "latest" ? chain.roundAt(Date.now()) : Number(name);
+    while (name === "latest" && round > 1 && !has(round)) round--;
+    return has(round)
+      ? new Response(textOf(round))
+      : new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
+  };
+  const urls = Array.from({ length: servers }, (_, i) => `http://s${i}`);
+  const onFailure = ({ error }) => failures.push(error);
+  const client = new Client(chain, urls, { fetch, now: () => Date.now() + skew, onFailure, ...options });
+  const of = (wanted) => requests.filter(({ kind }) => kind === wanted);
+  const open = () => of("stream").filter(({ signal }) => !signal.aborted);
+  return { client, fetch, urls, requests, failures, of, open, hosts };
+}
+
+/** Watches up to a round, checks the order, and returns how late each round was. */
+async function follow(client, through, { from = 1, each } = {}) {
+  const lags = [];
+  for await (const { round, forged } of client.watch({ from })) {
+    assert.deepEqual([round, forged], [from++, undefined]);
+    lags[round] = Date.now() - chain.due(round);
+    await each?.(round);
+    if (round === through) return lags;
+  }
+}
+
+async function watch(through, conditions) {
+  const net = network(conditions);
+  return { ...net, lags: await run(follow(net.client, through)) };
+}
+
+const atMost = (lags, limit) => assert.ok(Math.max(...lags.flat()) <= limit, lags.join());
+
+test("a watcher has a first and a second stream, checks each round once, and fetches seals a block ahead", async () => {
+  verify.resetCalls();
+  const { lags, of, open, requests, failures } = await watch(62, { servers: 2 });
+  atMost(lags, 30);
+  assert.deepEqual(
+    new Set(of("stream").map(({ server, role }) => `${server} ${role}`)),
+    new Set(["0 first", "1 second"]),
+  );
+  assert.ok(of("stream").length <= 10 && of("rounds").length === 0, `${requests.length} requests`);
+  assert.equal(verify.callCount(), 62);
+  const seals = of("epochs");
+  assert.equal(new Set(seals.map(({ name }) => name)).size, seals.length);
+  assert.ok(seals.length >= 3 && seals.slice(1).every(({ name, at }) => at < chain.due(name * BLOCK + 1) - 1000));
+  assert.deepEqual([open(), failures], [[], []]);
+});
+
+test("watchers with one list pick different servers, unless one is pinned", async () => {
+  const firstHosts = async (options) => {
+    const { client, of } = network({ servers: 30, ...options });
+    await run(client.wait(client.roundAt() + 1));
+    return of("stream")[0].hostname;
+  };
+  assert.ok(new Set([await firstHosts(), await firstHosts(), await firstHosts()]).size > 1);
+  assert.equal(await firstHosts({ pinned: "http://s17" }), "s17");
+  assert.throws(() => network({ pinned: "http://s17" }), TypeError);
+});
+
+test("a watcher compares the other servers' lineages over some minutes", async () => {
+  const { of } = await watch(95);
+  const firstAsked = new Map(
+    of("lineage")
+      .map(({ hostname, at }) => [hostname, at - chain.due(0)])
+      .reverse(),
+  );
+  assert.deepEqual([...firstAsked.values()].map((at) => at >= 30_000).sort(), [false, false, true, true]);
+});
+
+for (const skew of [0, -700, 10_000, -3_600_000]) {
+  test(`servers that fall silent in turn cost a second stream's delay, with a clock off by ${skew} ms`, async () => {
+    const silent = (server) => (server === 0 && since(6)) || (server === 1 && since(11));
+    const { lags, failures } = await watch(16, { silent, skew });
+    atMost(lags.slice(2), 20 + 150 + 10);
+    assert.ok(failures.some(({ message }) => message === "no answer in time"));
+  });
+}
+
+test("a wait for a distant round is on time though the clock is an hour slow", async () => {
+  mock.timers.tick(10_000);
+  const { client, of } = network({ skew: -3_600_000 });
+  await run(client.wait(40));
+  atMost([Date.now() - chain.due(40)], 30);
+  assert.ok(of("stream")[0].at >= chain.due(40) - 21_000);
+});
+
+test("late rounds bring in no third server, even for a caller who asks for the latest, and a death then costs little", async () => {
+  const lag = (_, round) => ([4, 6, 8].includes(round) ? 2500 : 20);
+  const { client, hosts } = network({ servers: 10, lag, silent: (server) => server === 0 && since(11) });
+  const watching = follow(client, 13, { each: (round) => round === 10 && assert.equal(hosts.length, 2) });
+  const reading = async () => {
+    for (await pause(1000); !since(10); await pause(100)) await client.latest();
+  };
+  const [lags] = await run(Promise.all([watching, reading()]));
+  atMost(lags.slice(10), 180);
+});
+
+test("a watcher still finds the one server that has not fallen silent", async () => {
+  const { lags } = await watch(12, { servers: 6, silent: (server) => server < 5 && since(12) });
+  assert.ok(lags[12] < 900 + 3 * 3000 + 100, `${lags[12]} ms`);
+});
+
+test("a first stream that dawdles more and more costs a second stream's delay, and loses its role", async () => {
+  const { lags } = await watch(42, { lag: (server, round) => (server === 0 ? 20 * round : 20) });
+  atMost(lags, 180);
+  atMost([lags[42]], 30);
+});
+
+test("a new client connects and watches with two servers, though all take seconds over a first request", async (t) => {
+  const { fetch: send, urls } = network({ servers: 8 });
+  const ready = new Map();
+  const fetch = async (address, init) => {
+    const { hostname } = new URL(address);
+    if (!ready.has(hostname)) ready.set(hostname, pause(2500));
+    await ready.get(hostname);
+    return address.endsWith("/info") ? new Response(text("chains/n4")) : send(address, init);
+  };
+  t.mock.method(Chain, "verify", (_, __, run) => run([].values(), chain));
+  const client = await run(Client.connect(chain.hash, urls, { fetch }));
+  await run(follow(client, 6, { each: (round) => client.get(round) }));
+  assert.equal(ready.size, 2);
+});
+
+test("in a halt, a watcher holds under three streams on average, and has the next round at once", async () => {
+  const { client, open } = network({ servers: 12, lag: (_, round) => (round === 8 ? 120_000 : 20) });
+  const held = [];
+  const counting = async () => {
+    for (; !since(68); await pause(100)) if (since(13)) held.push(open().length);
+  };
+  const [lags] = await run(Promise.all([follow(client, 8), counting()]));
+  assert.ok(lags[8] <= 120_030, `${lags[8]} ms`);
+  const mean = held.reduce((sum, count) => sum + count) / held.length;
+  assert.ok(mean >= 2 && mean < 3, `${mean} streams`);
+});
+
+const event = (...round) => `id: ${round[0]}\ndata: ${textOf(...round)}\n\n`;
+const floods = {
+  "an endless line": () => "data: 0000".repeat(100),
+  "empty lines": () => "\n".repeat(1000),
+  heartbeats: () => ":\n\n",
+  "an old round": () => event(1),
+  "a later round": (from) => event(from + 1),
+  "forged rounds": (from) => event(from, { forged: true }),
+};
+for (const [name, piece] of Object.entries(floods)) {
+  test(`a server that floods its stream with ${name} costs little, even when it is the only one`, async () => {
+    let sent = 0;
+    function* flood(from, count) {
+      yield "retry: 1000\n\n";
+      for (let left = name === "heartbeats" ? count : Infinity; left > 0; left--, sent++) yield piece(from);
+    }
+    const { lags } = await watch(8, { hostile: (server, ...ask) => (server === 0 ? flood(...ask) : undefined) });
+    atMost(lags.slice(2), 180);
+    const alone = await watch(16, { servers: 1, hostile: (_, ...ask) => (since(14) ? undefined : flood(...ask)) });
+    assert.ok(sent < 300 && alone.requests.length < 50, `${sent} pieces, ${alone.requests.length} requests`);
+  });
+}
+
+test("callers share the streams, which close soon after the last has left", async () => {
+  const { client, of, open } = network();
+  const oneByOne = async () => {
+    for (let round = 2; round <= 6; round++) await client.wait(round).then(() => pause(1500));
+  };
+  await run(Promise.all([oneByOne(), follow(client, 3), ...Array.from({ length: 50 }, () => client.wait(5))]));
+  assert.deepEqual([of("stream").length, of("rounds").length], [2, 0]);
+  await run(pause(600));
+  assert.deepEqual(open(), []);
+});
+
+test("a slow caller holds up nobody, and misses no round", async () => {
+  const { client } = network();
+  const slow = follow(client, 45, { each: (round) => round === 2 && pause(80_000) });
+  atMost((await run(Promise.all([follow(client, 45), slow])))[0], 30);
+});
+
+test("a caller who is sent to the streams for the distant past does not hold up one who waits for the present", async () => {
+  mock.timers.tick(1999 * chain.period);
+  const denied = Date.now() + 100;
+  const { client } = network({ lag: (_, round) => (round === 1 && Date.now() < denied ? Infinity : 20) });
+  const past = follow(client, 1900, { each: () => pause(10) });
+  const [lags] = await run(Promise.all([follow(client, 2006, { from: 2001 }), past]));
+  atMost(lags.slice(2003), 30);
+  atMost(lags, 1000);
+});
+
+test("a single call opens no stream, and nor does a hidden page, which still gets its rounds", async () => {
+  mock.timers.tick(8100);
+  const single = network();
+  await run(Promise.all([single.client.get(2), single.client.latest(), single.client.wait(3)]));
+  assert.deepEqual(single.of("stream"), []);
+
+  const { client, open } = network({ hidden: () => since(8) && !since(12) });
+  const each = (round) => round !== 12 && assert.equal(open().length > 0, round < 8 || round > 12, `round ${round}`);
+  atMost(await run(follow(client, 15, { from: 6, each })), 1000);
+});
+
+test("a reader asks no second server while all are slow", async () => {
+  mock.timers.tick(60_000);
+  const { client, of } = network({ slow: 3000 });
+  for (let round = 1; round <= 8; round++) await run(client.get(round));
+  const askedFor = (round) => of("rounds").filter(({ name }) => name === `${round}`).length;
+  assert.ok(askedFor(1) > 1 && [6, 7, 8].every((round) => askedFor(round) === 1));
+});
+
+test("a burst of reads shares a few connections", async () => {
+  mock.timers.tick(60_000);
+  const { client, of } = network({ slow: 100 });
+  let most = 0;
+  const reads = Promise.all(Array.from({ length: 200 }, () => client.get(1)));
+  for (let i = 0; i < 30; i++) {
+    await run(pause(100));
+    most = Math.max(most, of("rounds").filter(({ signal }) => !signal.aborted).length);
+    assert.ok(most <= (i < 4 ? 2 : 6), `${most} at once`);
+  }
+  assert.equal(most, 6);
+  await run(reads);
+});
+
+test("retries are a tenth of the reads, beyond a first allowance", async () => {
+  let sent = 0;
+  const fetch = async (address) => {
+    if (!address.includes("lineage")) sent++;
+    return new Response("{}", { status: 503 });
+  };
+  const { client } = network({ fetch });
+  for (let i = 0; i < 300; i++) await assert.rejects(client.get(1), { code: "unavailable" });
+  assert.ok(sent <= 300 + 30 + 24, `${sent} requests`);
+});
+
+test("a connection that the server has closed fails no read", async () => {
+  const closed = new TypeError("fetch failed", { cause: { code: "ECONNRESET" } });
+  let sent = 0;
+  const fetch = async (address) => {
+    if (address.includes("lineage")) return new Response(lineageOf([]));
+    if (sent++ === 0) throw closed;
+    return Response.json(address.endsWith("seal") ? seal : { round: 1, proof: { certificate } });
+  };
+  assert.equal((await new Client(chain, ["http://s0"], { fetch }).get(1)).round, 1);
+  const refusing = new Client(chain, ["http://s0"], { fetch: () => Promise.reject(closed) });
+  await assert.rejects(refusing.get(1), { code: "unavailable" });
+});
