@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"os"
 	"time"
 
@@ -25,7 +26,7 @@ func clientsCommand() *cobra.Command {
 use their default settings, so break a server meanwhile to see how they fail over.
 A client may open three connections, so run 6,000 at most in one process, and give
 several processes the same --start. Clients need about 20 s to settle before it.
-The exit status is 1 if a round was missed or over --limit, or a read failed.`,
+The exit status is 1 if a round was missed, wrong or over --limit, or a read failed.`,
 		Example: "  tallylab clients --genesis genesis.json --url https://a --url https://b --ca ca.pem --clients 4000",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -47,18 +48,18 @@ The exit status is 1 if a round was missed or over --limit, or a read failed.`,
 			if reconnect > 0 {
 				c.Reconnect = chain.Due(chain.RoundAt(c.Start.Add(reconnect)) + 1).Add(-10 * time.Millisecond)
 			}
-			c.New = func(chain *beacon.Chain, urls []string) (clients.Client, error) {
-				if twoMirrors {
+			c.New, c.Progress = newProbedClient, cmd.ErrOrStderr()
+			if twoMirrors {
+				c.New = func(chain *beacon.Chain, urls []string, _ clients.Probe) (clients.Client, error) {
 					return twomirrors.New(chain, urls)
 				}
-				return client.New(chain, urls)
 			}
 			result, err := c.Run(cmd.Context(), chain)
 			if err != nil {
 				return err
 			}
 			err = printResult(cmd, result, asJSON)
-			if result.Missed+result.FailedReads > 0 || result.Slowest > float64(limit.Milliseconds()) {
+			if result.Missed+result.Wrong+result.FailedReads > 0 || result.Slowest > float64(limit.Milliseconds()) {
 				return errBroken
 			}
 			return err
@@ -75,7 +76,22 @@ The exit status is 1 if a round was missed or over --limit, or a read failed.`,
 	f.DurationVar(&c.Duration, "duration", 30*time.Second, "of the measured window")
 	f.DurationVar(&reconnect, "reconnect", 0, "cut every connection 10 ms before the first round after this `time` in the window")
 	f.DurationVar(&limit, "limit", 500*time.Millisecond, "how late a round may be")
+	f.DurationVar(&c.Rush, "rush", 0, "start all the clients within this `time` before the window")
+	f.BoolVar(&c.ReadFirst, "read-first", false, "have each client ask for the latest round before it watches")
+	f.IntVar(&c.WrongClocks, "wrong-clocks", 0, "how many of the clients have clocks that are up to a minute wrong, and jump")
 	f.BoolVar(&twoMirrors, "two-mirrors", false, "run the design that lost, which waits at two mirrors")
 	f.BoolVar(&asJSON, "json", false, "print JSON, and the table on standard error")
 	return cmd
+}
+
+func newProbedClient(chain *beacon.Chain, urls []string, p clients.Probe) (clients.Client, error) {
+	c, err := client.New(chain, urls, client.WithClock(p.Now), client.WithReport(func(err *client.ServerError) {
+		if errors.Is(err, beacon.ErrInvalid) {
+			p.Lie()
+		}
+	}))
+	if err != nil {
+		return nil, err
+	}
+	return c, clients.CountHandshakes(c, p.Handshakes)
 }

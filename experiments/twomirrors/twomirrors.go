@@ -7,6 +7,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"iter"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -60,5 +61,16 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 		return r, nil
 	case <-ctx.Done():
 		return nil, ctx.Err()
+	}
+}
+
+// Watch waits for each round in turn.
+func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round, error] {
+	return func(yield func(*beacon.Round, error) bool) {
+		for number := from; ; number++ {
+			if r, err := c.Wait(ctx, number); !yield(r, err) || err != nil {
+				return
+			}
+		}
 	}
 }

@@ -9,9 +9,12 @@ package clients
 import (
 	"context"
 	"errors"
+	"io"
+	"iter"
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -20,38 +23,54 @@ import (
 
 // A Client is what a run needs of the shipped client, or of a design that competes with it.
 type Client interface {
-	Wait(ctx context.Context, round uint64) (*beacon.Round, error)
+	Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round, error]
 	Get(ctx context.Context, round uint64) (*beacon.Round, error)
 	Latest(ctx context.Context) (*beacon.Round, error)
 }
 
+// A Probe is what a run puts into one client.
+type Probe struct {
+	Now        func() time.Time // the client's clock
+	Lie        func()           // to call for each answer that the client refuses as invalid
+	Handshakes *atomic.Int64    // to count those that it completes; see [CountHandshakes]
+}
+
 // A Config describes a run. Every client waits for every round.
 type Config struct {
-	New       func(chain *beacon.Chain, urls []string) (Client, error)
-	URLs      []string
-	Clients   int
-	Rate      int       // reads a second, from all the clients together
-	Uneven    bool      // the kth URL is the first of 1/k as many clients as the first is
-	Start     time.Time // of the measured window; the clients start now, and settle until then
-	Duration  time.Duration
-	Reconnect time.Time // if set, when every connection of this process is cut
+	New         func(chain *beacon.Chain, urls []string, p Probe) (Client, error)
+	URLs        []string
+	Clients     int
+	WrongClocks int       // how many of them have one; those make no reads, since Latest trusts the clock
+	Rate        int       // reads a second, from all the clients together
+	Uneven      bool      // the kth URL is the first of 1/k as many clients as the first is
+	Start       time.Time // of the measured window
+	Duration    time.Duration
+	Rush        time.Duration // if set, the clients all arrive in this time before Start, and not early enough to settle
+	ReadFirst   bool          // each client asks for the latest round before it watches
+	Reconnect   time.Time     // if set, when every connection of this process is cut
+	Progress    io.Writer     // if set, gets each round's line once its grace has passed
 }
 
 // grace is how long a read may take, and how long after the window its rounds may come.
 const grace = 10 * time.Second
 
-// Run plays the clients until the window has ended.
+// Run plays the clients until the window has ended. If ctx ends first, the result has the rounds whose grace had passed.
 func (c Config) Run(ctx context.Context, chain *beacon.Chain) (*Result, error) {
 	first, last := chain.RoundAt(c.Start)+1, chain.RoundAt(c.Start.Add(c.Duration))
-	if c.Clients < 1 || len(c.URLs) == 0 {
-		return nil, errors.New("a run needs a client and a URL")
-	} else if first > last || c.Start.Before(time.Now()) {
+	if c.Clients <= c.WrongClocks || len(c.URLs) == 0 {
+		return nil, errors.New("a run needs a URL, and a client whose clock is right")
+	} else if first > last || c.Start.Before(time.Now().Add(c.Rush)) {
 		return nil, errors.New("the window must lie in the future, and hold a round")
 	}
+	record := newRecord(chain, first, last, c.Clients)
 	all := make([]Client, c.Clients)
 	for i := range all {
+		probe := Probe{time.Now, record.lie, &record.handshakes[i]}
+		if i >= c.Clients-c.WrongClocks {
+			probe.Now = wrongClock(i, c.Start)
+		}
 		var err error
-		all[i], err = c.New(chain, c.urlsFor(i))
+		all[i], err = c.New(chain, c.urlsFor(i), probe)
 		if err != nil {
 			return nil, err
 		}
@@ -61,26 +80,45 @@ func (c Config) Run(ctx context.Context, chain *beacon.Chain) (*Result, error) {
 	if !c.Reconnect.IsZero() {
 		defer time.AfterFunc(time.Until(c.Reconnect), cutConnections).Stop()
 	}
-	record := &record{first: first, rounds: make([]roundRecord, last-first+1)}
+	// Unless they rush, the clients arrive during the first quarter of the time to settle, and read from its middle on.
+	arrival, spread, reading := time.Now(), time.Until(c.Start)/4, c.Start.Add(-time.Until(c.Start)/2)
+	if c.Rush > 0 {
+		arrival, spread, reading = c.Start.Add(-c.Rush), c.Rush, c.Start
+	}
 	var running sync.WaitGroup
-	for _, client := range all {
+	running.Go(func() { record.meter(run, c.Progress) })
+	for i, client := range all {
 		running.Go(func() {
-			// The clients arrive during the first quarter of the time to settle.
-			delay.Sleep(run, rand.N(max(0, time.Until(c.Start))/4+1))
-			watch(run, chain, client, last, record)
+			delay.Sleep(run, time.Until(arrival)+rand.N(max(0, spread)+1))
+			from := min(first, chain.RoundAt(time.Now())+1)
+			if c.ReadFirst {
+				_, _ = client.Latest(run) // what it costs shows in the first rounds
+			}
+			record.watch(client.Watch(run, from), from, i >= c.Clients-c.WrongClocks)
 		})
 	}
 	// Reads leave at random times, whatever became of those before.
-	for at := c.Start.Add(-time.Until(c.Start) / 2); c.Rate > 0 && chain.RoundAt(at) <= last; {
-		if !delay.Sleep(run, time.Until(at)) {
-			break
-		}
-		client, planned := all[busyFirst(len(all))], at
+	for at := reading; c.Rate > 0 && chain.RoundAt(at) <= last && delay.Sleep(run, time.Until(at)); {
+		client, planned := all[busyFirst(len(all)-c.WrongClocks)], at
 		running.Go(func() { read(run, chain, client, planned, record) })
 		at = at.Add(time.Duration(rand.ExpFloat64() * float64(time.Second) / float64(c.Rate)))
 	}
 	running.Wait()
-	return record.result(chain, c.Clients), ctx.Err()
+	if ctx.Err() != nil {
+		last = min(last, chain.RoundAt(time.Now().Add(-grace-chain.Period())))
+	}
+	return record.result(last), nil
+}
+
+// wrongClock returns a clock that is up to a minute fast or slow, and jumps every five minutes.
+// Small errors are the likeliest. The client's number is the seed.
+func wrongClock(client int, start time.Time) func() time.Time {
+	return func() time.Time {
+		now := time.Now()
+		jumps := (now.Sub(start) + time.Duration(client)*time.Second) / (5 * time.Minute)
+		x := 2*rand.New(rand.NewPCG(uint64(client), uint64(jumps))).Float64() - 1
+		return now.Round(0).Add(time.Duration(x * x * x * float64(time.Minute)))
+	}
 }
 
 // urlsFor gives a client every URL, starting at the one that it should prefer.
@@ -101,26 +139,19 @@ func busyFirst(clients int) int {
 	return int(x * x * x * float64(clients))
 }
 
-func watch(ctx context.Context, chain *beacon.Chain, client Client, last uint64, record *record) {
-	for number := chain.RoundAt(time.Now()) + 1; number <= last; number++ {
-		r, err := client.Wait(ctx, number)
-		if err != nil { // the run is over, so the rest count as missed
-			return
-		}
-		record.delivery(number, time.Since(r.Due))
-	}
-}
-
 // read asks for the latest round, or else for one of the two before it.
 func read(ctx context.Context, chain *beacon.Chain, client Client, planned time.Time, record *record) {
 	ctx, cancel := context.WithTimeout(ctx, grace)
 	defer cancel()
 	current := chain.RoundAt(planned)
+	var wanted uint64
+	var r *beacon.Round
 	var err error
 	if current < 3 || rand.N(3) > 0 {
-		_, err = client.Latest(ctx)
+		r, err = client.Latest(ctx)
 	} else {
-		_, err = client.Get(ctx, current-1-rand.Uint64N(2))
+		wanted = current - 1 - rand.Uint64N(2)
+		r, err = client.Get(ctx, wanted)
 	}
-	record.read(current, time.Since(planned), err)
+	record.read(planned, wanted, r, err)
 }

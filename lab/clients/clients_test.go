@@ -3,6 +3,8 @@ package clients_test
 import (
 	"context"
 	"errors"
+	"iter"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,43 +16,62 @@ import (
 	"tallyglass.example/tallyglass/lab/clients"
 )
 
-// A fake has each round 10 ms late. But a bad one has round 7 a second late, never has
-// round 9, and fails every read by number.
+// A fake has each round 10 ms late, but for what its flaw makes of round 7.
 type fake struct {
 	chain *beacon.Chain
-	bad   bool
+	flaw  string
 }
 
-func (f fake) Wait(ctx context.Context, round uint64) (*beacon.Round, error) {
-	lag := 10 * time.Millisecond
-	if f.bad {
-		lag = max(lag, map[uint64]time.Duration{7: time.Second, 9: time.Hour}[round])
+func (f fake) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round, error] {
+	return func(yield func(*beacon.Round, error) bool) {
+		for number := from; ; number++ {
+			r, lag := &beacon.Round{Number: number}, 10*time.Millisecond
+			switch {
+			case number != 7:
+			case f.flaw == "late":
+				lag = 4 * time.Second
+			case f.flaw == "stuck":
+				lag = time.Hour
+			case f.flaw == "repeats":
+				r.Number--
+			case f.flaw == "forges":
+				r.Randomness[0], lag = 1, 2*lag
+			}
+			delay.Sleep(ctx, time.Until(f.chain.Due(number))+lag)
+			if !yield(r, ctx.Err()) {
+				return
+			}
+		}
 	}
-	delay.Sleep(ctx, time.Until(f.chain.Due(round))+lag)
-	return &beacon.Round{Due: f.chain.Due(round)}, ctx.Err()
 }
 
-func (f fake) Latest(context.Context) (*beacon.Round, error) { return nil, nil }
+func (f fake) Latest(context.Context) (*beacon.Round, error) {
+	return &beacon.Round{Number: f.chain.RoundAt(time.Now())}, nil
+}
 
-func (f fake) Get(context.Context, uint64) (*beacon.Round, error) {
-	if f.bad {
+func (f fake) Get(_ context.Context, round uint64) (*beacon.Round, error) {
+	if f.flaw == "stuck" {
 		return nil, errors.New("no")
 	}
-	return nil, nil
+	return &beacon.Round{Number: round}, nil
 }
 
-func TestALateRoundAMissedOneAndAFailedReadAllShow(t *testing.T) {
+func TestLateMissedAndWrongRoundsAndFailedReadsAllShow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		chain := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli()}).Reader()
 		config := clients.Config{
-			URLs: []string{"good", "good", "bad"}, Clients: 3, Rate: 200, Start: chain.Due(5), Duration: 4 * chain.Period(),
-			New: func(chain *beacon.Chain, urls []string) (clients.Client, error) {
-				return fake{chain, urls[0] == "bad"}, nil
+			URLs:    []string{"good", "good", "late", "stuck", "repeats", "forges"},
+			Clients: 6, Rate: 200, Start: chain.Due(5), Duration: 4 * chain.Period(),
+			New: func(chain *beacon.Chain, urls []string, p clients.Probe) (clients.Client, error) {
+				p.Handshakes.Add(2)
+				return fake{chain, urls[0]}, nil
 			},
 		}
 		r := chaintest.Must(config.Run(t.Context(), chain))
-		if len(r.Rounds) != 4 || r.Rounds[0].Slowest != 10 || r.Rounds[1].Median != 10 || r.Slowest != 1000 ||
-			r.Missed != 1 || r.FailedReads == 0 || r.FailedReads > r.Reads/4 || r.Failure != "no" {
+		if len(r.Rounds) != 4 || r.Rounds[0].Slowest != 10 || r.Rounds[1].Median != 10 || r.Slowest != 4000 ||
+			r.LongestWait != 5990 || r.Rounds[1].LongWaits != 1 || r.Missed != 3*3 || r.Wrong != 2 ||
+			r.Rounds[0].Handshakes != 12 || r.Rounds[1].Handshakes != 0 || r.Rounds[1].MostHandshakes != 2 ||
+			r.FailedReads == 0 || r.FailedReads > r.Reads/4 || !strings.HasSuffix(r.Examples[0], ": no") {
 			t.Errorf("got %+v", r)
 		}
 	})

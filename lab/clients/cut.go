@@ -1,8 +1,13 @@
 package clients
 
 import (
+	"crypto/tls"
+	"errors"
+	"net/http"
 	"os"
+	"reflect"
 	"strconv"
+	"sync/atomic"
 	"syscall"
 )
 
@@ -17,4 +22,22 @@ func cutConnections() {
 			_ = syscall.Shutdown(fd, syscall.SHUT_RDWR) // it may have closed since
 		}
 	}
+}
+
+// CountHandshakes adds to count each TLS handshake that a shipped client completes, resumed or not.
+// It too goes behind the client's back, so call it before the client is used.
+func CountHandshakes(client Client, count *atomic.Int64) error {
+	field := reflect.ValueOf(client).Elem().FieldByName("http")
+	if !field.IsValid() || field.Type() != reflect.TypeFor[*http.Client]() {
+		return errors.New("cannot count handshakes, since the client has no field http")
+	}
+	transport, ok := (*http.Client)(field.UnsafePointer()).Transport.(*http.Transport)
+	if !ok {
+		return errors.New("cannot count handshakes, since the client has an unknown transport")
+	}
+	transport.TLSClientConfig.VerifyConnection = func(tls.ConnectionState) error {
+		count.Add(1)
+		return nil
+	}
+	return nil
 }

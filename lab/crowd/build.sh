@@ -1,0 +1,22 @@
+#!/usr/bin/env bash
+# Builds what host.sh needs for a commit: its tallyglass, a copy that can turn traitor, and a
+# tallylab whose crowd is this tree's, around that commit's client.
+#
+#   lab/crowd/build.sh COMMIT FOLDER
+set -euo pipefail
+[ $# = 2 ] || { echo "usage: $0 COMMIT FOLDER" >&2; exit 2; }
+out=$(realpath -m "$2")
+cd "$(dirname "$0")/../.."
+tree=$(mktemp -d)
+trap 'rm -rf "$tree"' EXIT
+git archive "$1" | tar -xC "$tree"
+rm -r "$tree/lab/clients"
+cp -r --parents lab/clients cmd/tallylab/clients.go experiments/twomirrors "$tree"
+build() { CGO_ENABLED=0 go build -C "$tree" -trimpath -ldflags='-s -w' -o "$out/$1" "./cmd/$2"; }
+build tallyglass tallyglass
+build tallylab tallylab
+
+cp lab/crowd/testdata/traitor.go "$tree/internal/api/httpd"
+sed -i 's/c\.stream\.Write(b)/c.stream.Write(betray(b))/' "$tree"/internal/api/httpd/*.go
+grep -q 'Write(betray' "$tree"/internal/api/httpd/*.go || { echo "$0: found no write to pass through betray" >&2; exit 2; }
+build traitor tallyglass
