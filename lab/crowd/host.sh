@@ -33,7 +33,7 @@ mirror_start() {
 	local program=tallyglass upstreams=() k
 	((2 * $1 >= ${#mirrors[@]})) || program=traitor
 	for ((k = 0; k < ${UPSTREAMS:-40}; k++)); do upstreams+=(--upstream "http://$MEMBERS:$((7104 + 5 * (($1 * 40 + k) % 120)))"); done
-	DEED=deed GOMAXPROCS=3 "$BIN/$program" mirror --chain "$(jq -r .hash genesis.json)" --dir "data-$zero" "${upstreams[@]}" \
+	DEED=deed GOMAXPROCS=3 "$BIN/$program" mirror --chain "$(jq -r .chain genesis.json)" --dir "data-$zero" "${upstreams[@]}" \
 		--http ":$port" --metrics 127.0.0.1:8081 --tls-cert both.pem --tls-key both.pem >>mirror.log 2>&1 &
 	echo $! >mirror.pid
 }
@@ -69,7 +69,7 @@ fi
 
 timetable=$1 start=$2 role=$3 own=${4:-}
 curl -fsS "http://$MEMBERS:7102/v1/info" >genesis.json || exit 2
-zero=$(jq --argjson start "$start" '.genesis_unix_ms / 1000 | . + 2 * (($start - .) / 2 | floor) + 2' genesis.json)
+zero=$(jq --argjson start "$start" '.genesis.genesis_unix_ms / 1000 | . + 2 * (($start - .) / 2 | floor) + 2' genesis.json)
 seconds=$(awk '$2 == "end" { print $1 }' "$timetable")
 nft add table inet crowd \; flush table inet crowd \; add chain inet crowd in '{ type filter hook input priority 0; }' \; \
 	add chain inet crowd out '{ type filter hook output priority 0; }' || exit 2
