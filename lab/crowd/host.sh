@@ -87,11 +87,12 @@ mirror)
 	;;
 clients)
 	urls=("${mirrors[@]/#/--url=https://}")
-	"$BIN/tallylab" clients --genesis genesis.json --ca "$CERTIFICATES/ca.pem" "${urls[@]/%/:$port}" \
+	# No real service has the heap of thousands of clients, so its collection is made rarer.
+	GOGC=400 "$BIN/tallylab" clients --genesis genesis.json --ca "$CERTIFICATES/ca.pem" "${urls[@]/%/:$port}" \
 		--start "$start" --duration "${seconds}s" --json "${@:5}" >clients.json 2>clients.txt &
+	echo $! >clients.pid
 	;;
 esac
-echo $! >work.pid
 
 while read -r at who whom action; do
 	[ "$who" = "$role" ] && [[ $role = members || $whom = "$own" ]] || continue
@@ -99,5 +100,5 @@ while read -r at who whom action; do
 	for ((n = ${whom%-*}; n <= ${whom#*-}; n++)); do "${role}_$action" "$n"; done
 	echo "$EPOCHREALTIME $at $who $whom $action"
 done <"$timetable"
-[ "$role" != clients ] || await_exit work
+[ "$role" != clients ] || await_exit clients
 sleep_until "$zero" $((seconds + 5))
