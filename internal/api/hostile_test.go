@@ -101,6 +101,20 @@ func TestAFloodIsSlowedAndMirrorsAreNot(t *testing.T) {
 	}
 }
 
+// The stranger's replay is slowed to the rate, and so keeps it spent for 40 s.
+func TestWhatAMirrorNeedsToKeepUpIsServedThoughTheRateIsSpent(t *testing.T) {
+	t.Parallel()
+	s := start(t, func(c *api.Config) { c.Limits.Rate = 1 })
+	s.Open(40)
+	go io.Copy(io.Discard, newStreamer(t, s.URL).open("from=1", "1.1").body)
+	for _, path := range []string{"openings/40/105", "seals/1/3", "shares/1/2"} {
+		apitest.Eventually(t, path+" is refused", func() bool { return get(s.URL+"/v1/history/"+path).Status == 429 })
+	}
+	for _, path := range []string{"openings/40/104", "seals/1/2"} {
+		expect(t, path, get(s.URL+"/v1/history/"+path), 200, nil)
+	}
+}
+
 func TestASlowSenderIsCutOff(t *testing.T) {
 	s := start(t, func(c *api.Config) { c.Limits.ReadTimeout = 50 * time.Millisecond })
 	c := dial(t, s.URL)

@@ -25,7 +25,7 @@ const (
 
 	// Every upstream is asked for these at once, so they are few. A mirror that is
 	// further behind skips ahead, and asks one upstream for the rest.
-	openingsPerPoll = 64
+	openingsPerPoll = api.FewOpenings
 
 	// sealLead is how many rounds before its first a seal is stored at the latest.
 	sealLead = 2

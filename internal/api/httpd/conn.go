@@ -201,7 +201,6 @@ func (c *Conn) answer() {
 		c.refuse(wrong)
 		linger(c.stream)
 	case !c.withinRate():
-		c.Pause(RefusalWait)
 		c.finish(errRate)
 	case c.in.header.IsOptions():
 		c.Reply(http.StatusNoContent, nil, preflight)

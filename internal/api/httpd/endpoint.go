@@ -58,6 +58,9 @@ type Handler func() *Problem
 type Endpoint struct {
 	// TakesPost, if set, picks the paths that a POST may name. Like any request, it has no body.
 	TakesPost func(path []byte) bool
+	// Vital, if set, picks paths that are not refused while the rate is spent, but only answered as late as a
+	// refusal would be. One stranger can spend the rate, and must not deny these. Their answers must be small.
+	Vital func(path []byte) bool
 
 	limits      Limits
 	metrics     *Metrics

@@ -14,8 +14,15 @@ const (
 	RefusalWait = 250 * time.Millisecond
 )
 
-// withinRate counts a request against the endpoint's rate, unless that is spent.
-func (c *Conn) withinRate() bool { return c.endpoint.rate == nil || c.endpoint.rate.Allow() }
+// withinRate counts a request against the endpoint's rate, and reports whether it is to be answered.
+func (c *Conn) withinRate() bool {
+	e := c.endpoint
+	if e.rate == nil || e.rate.Allow() {
+		return true
+	}
+	c.Pause(RefusalWait)
+	return e.Vital != nil && e.Vital(c.Path)
+}
 
 // Charge counts a large answer against the endpoint's rate, going into debt if
 // need be. It returns how long the debt will last.
