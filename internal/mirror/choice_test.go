@@ -2,6 +2,7 @@ package mirror
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"slices"
@@ -228,6 +229,25 @@ func TestALiarCannotShortenItsPause(t *testing.T) {
 			t.Errorf("it heard %d lies in %d rounds", o.lies, rounds)
 		}
 	})
+}
+
+// Each try may cost the mirror a handshake.
+func TestAnUpstreamCannotMakeAMirrorSpin(t *testing.T) {
+	for most, err := range map[int]error{10: new(tls.CertificateVerificationError), 30: holding.err} {
+		synctest.Test(t, func(t *testing.T) {
+			tries := 0
+			play(t, func(p poll) answer {
+				if p.upstream != 0 {
+					return inHealth(p)
+				}
+				tries++
+				return answer{lag: -time.Hour, err: err}
+			})
+			if tries > most {
+				t.Errorf("after %T it tried %d times in %d rounds", err, tries, rounds)
+			}
+		})
+	}
 }
 
 // Otherwise a liar that waited for the mirror to have each round would pass for a live upstream, and be handed claims.

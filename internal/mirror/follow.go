@@ -3,6 +3,7 @@ package mirror
 import (
 	"context"
 	"crypto/sha256"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -30,8 +31,8 @@ const (
 	// sealLead is how many rounds before its first a seal is stored at the latest.
 	sealLead = 2
 
-	// The pause after a failure doubles from minPause. A lie costs us a check, so
-	// a liar waits longer, though never for good: its disk may have been at fault.
+	// Until a fetch succeeds, the time between tries doubles from minPause. A lie or a bad certificate costs
+	// us a check, so that time then grows longer, though never for good: a disk may have been at fault.
 	minPause     = 50 * time.Millisecond
 	maxPause     = time.Second
 	maxLiarPause = 30 * time.Second
@@ -48,31 +49,29 @@ type source struct {
 // follow repeats one kind of fetch from one upstream. It shares nothing with the
 // other upstreams but the append, so however it behaves it cannot delay them.
 func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Context, *source) error) error {
-	backoff := delay.Backoff{Min: minPause}
-	worked := time.Now()
+	fresh := delay.Backoff{Min: minPause, Max: maxPause}
+	backoff, worked := fresh, time.Now()
 	for ctx.Err() == nil {
+		began := time.Now()
 		err := fetch(ctx, u)
 		refusal, refused := errors.AsType[*upstream.Refusal](err)
-		backoff.Max = maxPause
 		switch {
 		case err == nil || ctx.Err() != nil:
-			backoff.Reset()
-			worked = time.Now()
+			backoff, worked = fresh, time.Now()
 			continue
 		case errors.As(err, new(history.StoreError)):
 			return err
 		case refused && refusal.NotYet:
-			// The next pause is as long as before, or a liar could say this between lies to shorten it.
 			worked = time.Now()
-			delay.Sleep(ctx, minPause)
-			continue
-		case history.IsLie(err):
+		case history.IsLie(err) || errors.As(err, new(*tls.CertificateVerificationError)):
 			backoff.Max = maxLiarPause
 			m.noteFailure(u, "invalid", err, true)
 		default:
 			m.noteFailure(u, "unavailable", err, time.Since(worked) > 2*longPollTime)
 		}
-		delay.Sleep(ctx, backoff.Next())
+		// A long poll that has run its time is repeated at once. One that says "not yet" sooner is paced like any
+		// failure, or an upstream could have the mirror spin, and make a handshake each time.
+		delay.Sleep(ctx, backoff.Next()-time.Since(began))
 	}
 	return nil
 }

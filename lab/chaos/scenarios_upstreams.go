@@ -129,21 +129,24 @@ func passOn(w http.ResponseWriter, req *http.Request, to string, c *atomic.Value
 func (r *Run) outlast(what string, strike func()) {
 	g, quiet := r.gates, r.unread()
 	g.last.Store(hanging)
-	g.lastLeadsTo.Store(int64(quiet[g.turn%len(quiet)]))
-	g.turn++
 	r.Wait(2 * r.Period()) // the mirror replaces it
+	member := quiet[g.turn%len(quiet)]
+	g.lastLeadsTo.Store(int64(member))
+	g.turn++
 	asChosen, asStandby := g.asChosen.Load(), g.asStandby.Load()
 	g.last.Store(relaying)
 	r.await("a standby's request", time.Now().Add(10*r.Period()), func() bool { return g.asStandby.Load() > asStandby })
 	first := r.RoundAt(time.Now()) + 2
 	r.Wait(time.Until(r.Due(first).Add(-r.Period() / 2)))
+	// On a busy machine it may have led the others by chance, which makes this fault an easier one.
+	wasQuiet := r.metrics(member, activeGauge)[activeGauge] == 0
 	strike()
 	var lags []time.Duration
 	for round := first; round < first+4; round++ {
 		r.reader(r.Net.Mirrors[0]).Ask(r.ctx, history.Round, round, r.Period()+check.MaxLag)
 		lags = append(lags, time.Since(r.Due(round)).Round(time.Millisecond))
 	}
-	r.Notef("with %d upstreams %s, the next rounds lagged by %v", gateCount-1, what, lags)
+	r.Notef("with %d upstreams %s, the next rounds lagged by %v (the honest one was quiet: %v)", gateCount-1, what, lags, wasQuiet)
 	if g.asChosen.Load() == asChosen {
 		r.Fatalf("the mirror has not chosen its one honest upstream")
 	}

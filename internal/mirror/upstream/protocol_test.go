@@ -16,7 +16,7 @@ func TestAServerThatOffersHTTP2IsReadWithoutIt(t *testing.T) {
 	defer server.Close()
 	s, _ := New(server.URL)
 	defer s.Close()
-	s.http.Transport.(*http.Transport).TLSClientConfig.InsecureSkipVerify = true
+	s.http.Transport.(*http.Transport).TLSClientConfig.RootCAs = server.Client().Transport.(*http.Transport).TLSClientConfig.RootCAs
 	if body, err := s.get(t.Context(), "/", 0, 100); string(body) != "HTTP/1.1" {
 		t.Errorf("it spoke %q (error: %v)", body, err)
 	}

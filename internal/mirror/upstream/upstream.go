@@ -9,7 +9,6 @@ package upstream
 import (
 	"bytes"
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -46,7 +45,8 @@ type Server struct {
 // New checks the form of a server's address.
 func New(address string) (*Server, error) {
 	u, err := url.Parse(address)
-	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || u.RawQuery != "" || u.Fragment != "" {
+	if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Hostname() == "" ||
+		u.RawQuery != "" || u.Fragment != "" {
 		return nil, fmt.Errorf("%q is not a server's address, such as https://mirror.example.org", address)
 	}
 	transport := http.DefaultTransport.(*http.Transport).Clone()
@@ -56,7 +56,7 @@ func New(address string) (*Server, error) {
 	transport.DialContext = (&net.Dialer{Timeout: requestTimeout, KeepAliveConfig: keepAlive}).DialContext
 	// With HTTP/2 an opening would share its connection with downloads, and wait behind them.
 	transport.Protocols = new(http.Protocols)
-	transport.TLSClientConfig = new(tls.Config) // the default one offers HTTP/2
+	transport.TLSClientConfig = tlsConfig(u.Hostname())
 	transport.Protocols.SetHTTP1(true)
 	// A server must not be able to aim its followers at somebody else.
 	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
