@@ -30,9 +30,9 @@ load() {
 wait_until() { while [ "$(date +%s)" -lt "$1" ]; do sleep 0.05; done; }
 answers() { curl -s http://127.0.0.1:808{0,1}/metrics | awk '/^tallyglass_http_answers_total/ {n += $2} END {printf "%d", n}'; }
 
-start=$(($(date +%s) + 25)) loads=()
-load crowd $start $((length + 20)) $crowd & loads+=($!)
-wait_until $((start - 3))
+# A load's crowd connects in the seconds before its window, so the first 16 s are left to that of the surge.
+start=$(($(date +%s) + 32)) loads=()
+load crowd $((start - 16)) $((length + 36)) $crowd & loads+=($!)
 load surge $start "$length" $surge & loads+=($!)
 wait_until $start
 before=$(answers)
@@ -44,6 +44,7 @@ wait "${loads[@]}"
 for name in crowd surge after; do
   [ -s "$dir/$name.json" ] || { echo "$name: $(tail -1 "$dir/$name.log")" && continue; }
   jq -r --arg name $name '"\($name): \(.reads_answered / .seconds | floor) reads a second, \(.reads_refused + .reads_failed) lost, " +
-    "p99 \(.read_ms.p99) ms; \(.missed) of \(.deliveries) rounds missed, lag p99 \(.lag_ms.p99) and most \(.lag_ms.max) ms; " +
+    "p99 \(.read_ms.p99) ms; \(.missed) of \(.deliveries) rounds missed, lag p99 \(.lag_ms.p99) ms, " +
+    "and \([.rounds[].lag_ms.p99 // 1e9] | max) in the worst round; " +
     "\(.connections_made) connections, \(.wrong) wrong"' "$dir/$name.json"
 done

@@ -36,7 +36,7 @@ type Limits struct {
 	Connections int
 	PerAddress  int // of those, from one IPv4 address or IPv6 /64; 0 for no limit
 	// Rate is requests a second, from everybody together; 0 for no limit. A large
-	// answer counts as many, and new connections get a quarter of it.
+	// answer counts as many, and there may be four times as many new connections.
 	Rate       int
 	LargeBytes int // of large documents kept whole on their way to readers
 	IdleBytes  int // of those kept after their last reader, for readers to come
@@ -114,9 +114,10 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 		secure, refusing = queued(secure), nil
 	}
 	if e.limits.Rate > 0 {
-		accepts = rate.NewLimiter(rate.Limit(e.limits.Rate)/4, e.limits.Connections)
+		accepts = rate.NewLimiter(4*rate.Limit(e.limits.Rate), e.limits.Connections)
 	}
-	// Connections beyond the rate stay in the kernel's queue, at no cost to us.
+	// Connections beyond the rate stay in the kernel's queue, at no cost to us. That queue
+	// knows nothing of fair shares, so the rate is high enough to empty it within a second.
 	for accepts.Wait(ctx) == nil || ctx.Err() == nil {
 		accepted, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) && ctx.Err() == nil {

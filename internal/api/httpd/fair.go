@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"container/heap"
 	"container/list"
+	"math/rand/v2"
 	"net/netip"
 	"sync"
 )
@@ -129,28 +130,21 @@ func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 	return s.anyIdlePlace(newcomer)
 }
 
-// anyIdlePlace looks at the newcomer's own address, and then at a sample of the others.
+// anyIdlePlace looks at the newcomer's own address, then in its network, and then in the others.
 //
-// It spares networks that hold far fewer than the newcomer's. Otherwise one hog could
-// close everybody's spare connection again and again, and each would cost a handshake.
+// It spares networks that hold fewer than the newcomer's, give or take one client's connections. Otherwise
+// a few hogs could close everybody's spare connection again and again, and each would cost a handshake.
 func (s *fairSet[T]) anyIdlePlace(newcomer []netip.Prefix) (p place, ok bool) {
-	if own := s.networks[newcomer[len(newcomer)-1]]; own != nil {
-		if p, ok := s.idlePlace(own); ok {
-			return p, true
-		}
-	}
-	fewest, looked := s.heldBy(newcomer[0])-s.limit/64, 0
-	for _, n := range s.networks { // from a random one
-		widest := n
-		for widest.parent != &s.root {
-			widest = widest.parent
-		}
-		if widest.held >= fewest {
-			p, ok = s.idlePlace(n)
-		}
-		looked += max(1, n.places.Len())
-		if ok || looked >= idleSearch {
-			break
+	const margin = 4
+	fewest := s.heldBy(newcomer[0]) - margin
+	for _, within := range []*network{s.networks[newcomer[len(newcomer)-1]], s.networks[newcomer[0]], &s.root} {
+		for looked := 0; within != nil && !ok && looked < idleSearch; {
+			n := within
+			for len(n.parts) > 0 && (n.parent != &s.root || n.held >= fewest) {
+				n = n.parts[rand.IntN(len(n.parts))]
+			}
+			p, ok = s.idlePlace(n) // of which there is none, unless n is an address
+			looked += max(1, n.places.Len())
 		}
 	}
 	return p, ok

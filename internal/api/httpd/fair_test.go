@@ -118,3 +118,30 @@ func TestANewcomerTakesAnybodysIdlePlace(t *testing.T) {
 		}
 	}
 }
+
+func TestSeveralHogsTakeNoIdlePlaceFromSmallerNetworks(t *testing.T) {
+	s := newFairSet[string](1800, 0)
+	s.idle = func(who string) bool { return who == "idle" }
+	for network := range 5 {
+		take(s, "idle", fmt.Sprintf("10.%d.%%d.1*", network), 240)
+	}
+	for range 30 {
+		take(s, "hog", "192.0.%d.1*", 39)
+	}
+	if held := holdings(s); held["idle"] != 1200 || held["hog"] != 600 {
+		t.Errorf("the places are %v", held)
+	}
+}
+
+// Its network holds the most, but is one of hundreds.
+func TestANewcomerFindsAnIdlePlaceInItsOwnNetwork(t *testing.T) {
+	s := newFairSet[string](2520, 0)
+	s.idle = func(who string) bool { return who == "idle" }
+	for network := range 10 {
+		take(s, "busy", fmt.Sprintf("10.%d.%%d.1*", network), 250)
+	}
+	take(s, "idle", "192.0.2.%d*", 20)
+	if got := take(s, "newcomer", "192.0.2.1%02d*", 10); got != 10 {
+		t.Errorf("%d of 10 were let in", got)
+	}
+}

@@ -342,39 +342,6 @@ type deaf struct{ net.Conn }
 
 func (deaf) Read([]byte) (int, error) { return 0, io.EOF }
 
-func TestAFloodFromOneConnectionLeavesItsWorker(t *testing.T) {
-	needEpoll(t)
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1)) // so there is one worker
-	release, reached := make(chan struct{}), make(chan struct{}, 2)
-	defer close(release)
-	hook := func(s *testServer) {
-		s.hook = func(c *Conn) {
-			if string(c.Path) == "/last" { // it would stop a worker for good
-				reached <- struct{}{}
-				<-release
-			}
-		}
-	}
-	s := startServer(t, "TLS", hook)
-	raw := s.dialTCP()
-	_, key, _ := ed25519.GenerateKey(nil)
-	stream, err := tlstest.Client(raw, key, "http/1.1")
-	if errors.Is(err, tlstest.ErrCipher) {
-		t.Skip(err)
-	}
-	s.holdHandshakes()()              // which waits until the handshake is over
-	time.Sleep(20 * time.Millisecond) // and its goroutine has parked the connection
-	for _, b := range requests("/last") {
-		for range 10 {
-			stream.UpdateKey()
-		}
-		stream.Record(tlstest.Data, []byte{b}, 0)
-	}
-	raw.Write(stream.Take())
-	<-reached
-	s.dial().ask("/a").want("/a")
-}
-
 func TestASilentConnectionIsClosed(t *testing.T) {
 	eachWay(t, func(t *testing.T, start func(...func(*testServer)) *testServer) {
 		s := start(func(s *testServer) { s.limits.ReadTimeout = 30 * time.Millisecond })

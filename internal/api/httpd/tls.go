@@ -16,6 +16,14 @@ const (
 	requestBytes   = 17 << 10 // one record of the greatest size
 )
 
+// Each TLS record costs work that no handler sees, above all one that only changes keys, and
+// thousands fit in those bytes. So a client may send only a few for each request, and save up some.
+const (
+	requestRecords = 4
+	savedRecords   = 64
+	readBytes      = 1 << 10 // at a time, since package tls works through all that it has read
+)
+
 var (
 	errAllowance = errors.New("the client has sent too much without asking for anything")
 	errNoTurn    = errors.New("the handshake did not get its turn")
@@ -30,9 +38,32 @@ var (
 type tlsSocket struct {
 	*socket.Conn
 	conn      *Conn
-	allowance int  // bytes that may still be read
+	allowance int // bytes that may still be read
+	records   recordCounter
 	costly    bool // a signature or a key exchange is still to be computed
 	holding   bool // a place in the queue
+}
+
+// A recordCounter counts the records in what a client sends.
+type recordCounter struct {
+	count  int // less those that requests have paid for
+	head   int // bytes of the present record's head that have come
+	unread int // of its body
+}
+
+// scan relies on a head having five bytes, of which the last two give the body's length.
+func (r *recordCounter) scan(b []byte) {
+	for len(b) > 0 {
+		if r.head < 5 {
+			r.head, r.unread, b = r.head+1, (r.unread&0xff)<<8|int(b[0]), b[1:]
+		} else {
+			n := min(r.unread, len(b))
+			r.unread, b = r.unread-n, b[n:]
+		}
+		if r.head == 5 && r.unread == 0 {
+			r.head, r.count = 0, r.count+1
+		}
+	}
 }
 
 // queued returns a configuration that tells each [tlsSocket] when the costly part is over.
@@ -56,6 +87,7 @@ func queued(config *tls.Config) *tls.Config {
 func (c *Conn) allowRequest() {
 	if c.underTLS != nil {
 		c.underTLS.allowance = requestBytes
+		c.underTLS.records.count = max(0, c.underTLS.records.count-requestRecords)
 	}
 }
 
@@ -81,10 +113,10 @@ func (c *Conn) handshake() bool {
 }
 
 func (s *tlsSocket) Read(b []byte) (n int, err error) {
-	if s.allowance == 0 {
+	if s.allowance == 0 || s.records.count > savedRecords {
 		return 0, errAllowance
 	}
-	b = b[:min(len(b), s.allowance)]
+	b = b[:min(len(b), s.allowance, readBytes)]
 	if s.holding {
 		n = s.TryRead(b)
 	}
@@ -93,6 +125,7 @@ func (s *tlsSocket) Read(b []byte) (n int, err error) {
 		n, err = s.Conn.Read(b)
 	}
 	s.allowance -= n
+	s.records.scan(b[:n])
 	if err == nil && s.costly && !s.holding {
 		if err := s.acquire(); err != nil {
 			return 0, err // with any bytes, package tls would overlook the error

@@ -46,6 +46,30 @@ func TestRequestsMayFillTLSRecords(t *testing.T) {
 	c.want(paths...)
 }
 
+func TestAClientMaySendOnlyAFewRecordsForEachRequest(t *testing.T) {
+	for updates, served := range map[int]bool{requestRecords - 1: true, 15: false} {
+		s := startServer(t, "TLS")
+		raw := s.dialTCP()
+		_, key, _ := ed25519.GenerateKey(nil)
+		stream, err := tlstest.Client(raw, key, "http/1.1")
+		if errors.Is(err, tlstest.ErrCipher) {
+			t.Skip(err)
+		}
+		for _, path := range append(slices.Repeat([]string{"/a"}, savedRecords), "/wait/1") {
+			for range updates {
+				stream.UpdateKey()
+			}
+			stream.Record(tlstest.Data, requests(path), 0)
+		}
+		raw.Write(stream.Take())
+		if served {
+			s.awaitWaiters(1)
+		} else {
+			(&testClient{t: t, in: bufio.NewReader(raw)}).wantClosed()
+		}
+	}
+}
+
 func TestHandshakesComputeAFewAtATimeAndNotDuringABroadcast(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(4))
 	var computing atomic.Int64

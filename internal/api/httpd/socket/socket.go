@@ -53,7 +53,6 @@ type Conn struct {
 	direct direct // the same as Conn if a poller watches it, and otherwise nil
 	owner  Owner
 	worker *Worker // nil if the goroutine is this connection's own
-	taken  int     // bytes read on that worker
 
 	parked, readable atomic.Bool
 }
@@ -81,7 +80,7 @@ func (idleError) Temporary() bool { return true }
 func New(c net.Conn, owner Owner) *Conn { return &Conn{Conn: c, owner: owner} }
 
 // RunOn says which worker the caller is, or nil if it is none.
-func (c *Conn) RunOn(w *Worker) { c.worker, c.taken = w, 0 }
+func (c *Conn) RunOn(w *Worker) { c.worker = w }
 
 // Detach gives the connection the calling goroutine for itself. It must come before
 // anything that may wait or take long.
@@ -116,19 +115,11 @@ func (c *Conn) Requeue() {
 // unpark reports whether the caller now has the connection.
 func (c *Conn) unpark() bool { return c.readable.Load() && c.parked.CompareAndSwap(true, false) }
 
-// workerBytes is how much a connection may read on a worker. TLS can make each byte costly.
-const workerBytes = 4 << 10
-
 func (c *Conn) Read(b []byte) (int, error) {
 	if c.direct == nil {
 		c.Detach()
 	}
-	n, err := c.Conn.Read(b)
-	c.taken += n
-	if c.taken > workerBytes {
-		c.Detach()
-	}
-	return n, err
+	return c.Conn.Read(b)
 }
 
 func (c *Conn) Write(b []byte) (int, error) {
