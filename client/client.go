@@ -5,24 +5,22 @@
 // and there is no way to turn that off. Each round is also held to its block's
 // seal, so every client gets the same bytes for it, and not only the same value.
 //
-// A request goes to one server, the primary, which starts as the first URL. If
-// that one fails, lies or takes a quarter of a second, others are asked too. The
-// first verified answer wins, and its server becomes the primary. So bad servers
-// cost a new client less than a second, however many there are.
+// A client that waits for rounds keeps event streams from two servers, which it picks at
+// random, and takes each round from whichever gives it sooner. So one server that dies, hangs,
+// lies or holds rounds back costs at most a quarter of a second, and a late round or a wrong
+// clock opens no connection. Give it three or more mirrors, on different machines. Two that
+// both hold rounds back look like a late beacon: the client starts to try others after 6 to
+// 14 s, and then tries one about every 4 s. [WithPinned] rules that out. All callers share
+// the streams, which close some seconds after the last has stopped waiting.
 //
-// A client that is in use also keeps a connection open to a second server, the
-// spare, which it picks at random and checks with one request every half minute.
-// It asks there as soon as a round is 50 ms later than usual, so the death of a
-// mirror is hardly noticed. Give it three or more mirrors, on different machines.
-// If both are silent or behind, the beacon is probably late, and a crowd of clients
-// must not then dial every mirror at once. So it asks a third within a second, and
-// then one more every 1 to 3 s, and may take 13 s to find the one good server of six.
-// For the same reason it opens few connections at a time, and while two servers are
-// slow over answers that they already have, it waits up to 5 s longer for the first.
+// Any other request goes to one server. If that one fails, lies or takes a quarter of a
+// second, others are asked too, and the first verified answer wins. Retries and handshakes
+// each have one budget for all calls, so that a crowd of clients cannot keep slow servers slow.
 //
 // When the beacon's members or their keys change, the client follows by itself. The old keys
 // of a whole quorum could forge a history for a client that had missed the change. So it asks
-// all its servers for the changes, at the start and once a day, and stops if two conflict. A
+// all its servers for the changes, at the start and once a day, and stops if two conflict. If its
+// first call is to wait, it starts with two servers, and asks the rest some minutes later. A
 // program that keeps the newest committee's hash for [WithCommittee] is safe from all older keys.
 //
 // To hold a draw, make a plan with package draw, [Client.Register] it, and
@@ -37,15 +35,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/http"
 	"net/url"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/follow"
 )
 
 // A Client reads one chain. It is safe for concurrent use, and needs no closing.
@@ -56,18 +55,14 @@ type Client struct {
 	now    func() time.Time
 	report func(*ServerError)
 
-	servers    *serverList
+	servers []string // their URLs, by the machine's numbers for them
+	rules   follow.Config
+
+	feed       *feed
 	lineage    *lineage
 	handshakes *handshakes // only the default transport keeps to them
-	timedOut   atomic.Bool // whether any request ever has
-	pace       pace
 	slowness   slowness
 	seals      [keptBlocks]atomic.Pointer[beacon.Seal] // by block
-
-	mu sync.Mutex
-	// The newest round seen, so that Latest never goes back. It is a copy,
-	// since callers may change what they are given.
-	newest beacon.Round
 }
 
 // An Option changes one of a client's defaults.
@@ -78,6 +73,12 @@ type Option func(*Client)
 // for a minute, and have a [crypto/tls.ClientSessionCache], to spare servers handshakes.
 // Only the default limits how many connections are opened at a time.
 func WithHTTPClient(h *http.Client) Option { return func(c *Client) { c.http = h } }
+
+// WithPinned has one of the client's two streams come from a server that the user trusts to be prompt, whenever
+// that server works. No number of others can then delay a round. The URL need not be in the client's list.
+func WithPinned(url string) Option {
+	return func(c *Client) { c.servers, c.rules.Pinned = append([]string{url}, c.servers...), true }
+}
 
 // WithClock replaces [time.Now] as the judge of which round is current.
 func WithClock(now func() time.Time) Option { return func(c *Client) { c.now = now } }
@@ -97,14 +98,13 @@ func Dial(ctx context.Context, hash beacon.Hash, urls []string, options ...Optio
 	if err != nil {
 		return nil, err
 	}
-	c.chain, err = ask(ctx, c, query[*beacon.Chain]{what: "the genesis", path: "/v1/info", limit: maxDocument,
+	chain, err := ask(ctx, c, query[*beacon.Chain]{what: "the genesis", path: "/v1/info", limit: maxDocument,
 		verify:  func(body []byte) (*beacon.Chain, error) { return beacon.VerifyInfo(hash, body) },
 		confirm: c.reachTrusted})
 	if err != nil {
 		return nil, err
 	}
-	c.compareLineages(ctx)
-	return c, nil
+	return c.reading(chain), nil
 }
 
 // New is [Dial] for a caller that already has the chain. It sends nothing.
@@ -119,14 +119,30 @@ func New(chain *beacon.Chain, urls []string, options ...Option) (*Client, error)
 	if _, ok := c.lineage.trustedIn(chain); !ok {
 		return nil, errors.New("the chain lacks the committee of WithCommittee; use Dial, which fetches the lineage")
 	}
+	return c.reading(chain), nil
+}
+
+// reading completes a client.
+func (c *Client) reading(chain *beacon.Chain) *Client {
+	c.feed.mu.Lock() // requests that lost the race for the genesis may still be drawing on the budget
+	defer c.feed.mu.Unlock()
 	c.chain = chain
-	return c, nil
+	c.feed.machine.SetPeriod(follow.Millis(chain.Period().Milliseconds()))
+	return c
 }
 
 // configure returns a client that lacks only its chain.
 func configure(hash beacon.Hash, urls []string, options []Option) (*Client, error) {
+	c := &Client{hash: hash, now: time.Now, report: func(*ServerError) {}, lineage: newLineage(),
+		servers: urls, rules: follow.Config{Seed: rand.Uint32()}}
+	c.handshakes = &handshakes{spend: func() time.Duration { return c.feed.spend() },
+		open: map[string]int{}, underWay: map[string]time.Time{}, quickest: timeout, changed: make(chan struct{})}
+	c.http = &http.Client{Transport: newTransport(c.handshakes)}
+	for _, option := range options {
+		option(c)
+	}
 	var servers []string
-	for _, raw := range urls {
+	for _, raw := range c.servers {
 		u, err := url.Parse(raw)
 		if err != nil || (u.Scheme != "http" && u.Scheme != "https") || u.Host == "" || strings.ContainsAny(raw, "?#") {
 			return nil, fmt.Errorf("%q is not a server's URL, such as https://mirror.example", redacted(raw))
@@ -138,12 +154,8 @@ func configure(hash beacon.Hash, urls []string, options []Option) (*Client, erro
 	if len(servers) == 0 {
 		return nil, errors.New("a client needs the URL of at least one server")
 	}
-	c := &Client{hash: hash, servers: newServerList(servers), lineage: newLineage(),
-		handshakes: &handshakes{pending: map[string]*handshake{}}, now: time.Now, report: func(*ServerError) {}}
-	c.http = &http.Client{Transport: newTransport(c.handshakes)}
-	for _, option := range options {
-		option(c)
-	}
+	c.servers, c.rules.Mirrors = servers, len(servers)
+	c.feed = newFeed(c, c.rules)
 	return c, nil
 }
 
@@ -162,7 +174,10 @@ func (c *Client) Get(ctx context.Context, round uint64) (*beacon.Round, error) {
 	if err := c.checkNumber(round); err != nil {
 		return nil, err
 	}
-	return ask(ctx, c, c.roundQuery(round))
+	return ask(ctx, c, query[*beacon.Round]{
+		what: fmt.Sprint("round ", round), path: fmt.Sprint("/v1/rounds/", round),
+		limit: maxRound, round: round, plausible: c.notDue(round),
+		screen: c.screenFor(round), verify: c.verifyRound})
 }
 
 // Transcript returns a round with the signed commitments of those who dealt into it.
@@ -172,7 +187,7 @@ func (c *Client) Transcript(ctx context.Context, round uint64) (*beacon.Transcri
 	}
 	return ask(ctx, c, query[*beacon.Transcript]{
 		what: fmt.Sprint("the transcript of round ", round), path: fmt.Sprintf("/v1/rounds/%d/transcript", round),
-		limit: maxDocument, plausible: c.notDue(round),
+		limit: maxDocument, round: round, plausible: c.notDue(round),
 		screen: func(ctx context.Context, server string, body []byte) error {
 			if err := c.screenRound(ctx, server, round, body); err != nil {
 				return err
@@ -209,13 +224,13 @@ func (c *Client) Latest(ctx context.Context) (*beacon.Round, error) {
 	start := c.now()
 	wanted, acceptable := c.RoundAt(start.Add(-deliveryTime)), c.RoundAt(start.Add(-tolerance))
 	_, err := ask(ctx, c, query[*beacon.Round]{what: "the latest round", path: "/v1/rounds/latest", limit: maxRound,
-		screen: c.screenFor(0),
+		round: wanted, screen: c.screenFor(0),
 		verify: func(body []byte) (*beacon.Round, error) {
 			r, err := c.verifyRound(body)
 			if err != nil {
 				return nil, err
 			}
-			if r.Number < wanted {
+			if c.feed.newest().Number < wanted { // a stream or another call may have made up for this server
 				return nil, c.stale(r)
 			}
 			return r, nil
@@ -227,9 +242,7 @@ func (c *Client) Latest(ctx context.Context) (*beacon.Round, error) {
 	if err != nil && (ctx.Err() != nil || !errors.As(err, new(*StaleError))) {
 		return nil, err
 	}
-	c.mu.Lock()
-	newest := c.newest
-	c.mu.Unlock()
+	newest := c.feed.newest()
 	// The clock is read again, or a server could age its answer by holding it back.
 	if newest.Number < c.RoundAt(c.now().Add(-tolerance)) {
 		return nil, c.stale(&newest)
@@ -239,28 +252,6 @@ func (c *Client) Latest(ctx context.Context) (*beacon.Round, error) {
 
 func (c *Client) stale(r *beacon.Round) error {
 	return &StaleError{Round: r, Late: c.now().Sub(c.Due(r.Number + 1))}
-}
-
-func (c *Client) newestNumber() uint64 {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	return c.newest.Number
-}
-
-// noteNewest remembers a round, if it is the newest so far.
-func (c *Client) noteNewest(verified *beacon.Round) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if verified.Number > c.newest.Number {
-		c.newest = *verified
-	}
-}
-
-func (c *Client) roundQuery(round uint64) query[*beacon.Round] {
-	return query[*beacon.Round]{
-		what: fmt.Sprint("round ", round), path: fmt.Sprint("/v1/rounds/", round),
-		limit: maxRound, plausible: c.notDue(round),
-		screen: c.screenFor(round), verify: c.verifyRound}
 }
 
 func (c *Client) screenFor(round uint64) func(context.Context, string, []byte) error {
@@ -273,7 +264,7 @@ func (c *Client) screenFor(round uint64) func(context.Context, string, []byte) e
 func (c *Client) verifyRound(body []byte) (*beacon.Round, error) {
 	r, err := c.chain.VerifyRound(body)
 	if err == nil {
-		c.noteNewest(r)
+		c.feed.note(r)
 	}
 	return r, unproven(err) // its seal has brought all the lineage that a true round needs
 }

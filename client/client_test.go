@@ -77,16 +77,13 @@ func TestOnlyTheLastGoodServerIsAsked(t *testing.T) {
 		advanceTo(9)
 		f := newFleet(silent, honest, honest)
 		c := f.client()
-		for round := uint64(9); round < 14; round++ {
-			r, err := c.Wait(t.Context(), round)
-			wantRound(t, round, r, err)
+		for range 5 {
+			r, err := c.Get(t.Context(), 9)
+			wantRound(t, 9, r, err)
+			time.Sleep(period)
 		}
-		if got := []int{f.held(0), f.held(1), f.held(2)}; !slices.Equal(got, []int{1, 5, 0}) {
-			t.Errorf("the servers were asked for %v rounds", got)
-		}
-		time.Sleep(period)
-		if others := f.requests(0) + f.requests(1) + f.requests(2) - 6; others > 1 {
-			t.Errorf("%d other requests, where one check of the spare is allowed", others)
+		if !slices.Equal(f.asked, []int{1, 5, 0}) || slices.Max(f.streams) > 0 {
+			t.Errorf("the servers got %v requests, of which %v were for streams", f.asked, f.streams)
 		}
 	})
 }
@@ -254,22 +251,25 @@ func TestWaitOutlastsAnOutageAndSaysWhy(t *testing.T) {
 
 func TestWatchHasNoGaps(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
-		// The one good server changes every three rounds. From 20 to 39 there is none.
+		// The one good server changes every three rounds. From 20 to 39 there is none. A fault strikes open streams too,
+		// and a restart ends it.
 		faults := []server{silent, forger, dead, stuckAt(1), always(200, served(1))}
 		var servers []server
 		for i := range uint64(3) {
+			good := func() bool { return current()/3%3 == i && (current() < 20 || current() >= 40) }
 			servers = append(servers, func(r *http.Request) (*http.Response, error) {
-				if now := current(); now/3%3 != i || now >= 20 && now < 40 {
-					return faults[(now+i)%uint64(len(faults))](r)
+				if !good() {
+					r = untilRestart(r, good)
+					return faults[(current()+i)%uint64(len(faults))](r)
 				}
-				return honest(r)
+				return while(good, honest)(r)
 			})
 		}
 		advanceTo(2)
 		next := uint64(2)
 		for r, err := range newFleet(servers...).client().Watch(t.Context(), 0) {
 			wantRound(t, next, r, err)
-			if late := time.Since(r.Due); (next < 20 || next > 45) && next > 2 && late >= time.Second {
+			if late := time.Since(r.Due); (next < 20 || next > 45) && next > 2 && late >= promised {
 				t.Errorf("round %d came %v late", next, late)
 			}
 			if next++; next > 60 {

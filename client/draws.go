@@ -42,7 +42,7 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		return c.chain.VerifyStamp(id, doc.Stamp)
 	}
 	final, err := ask(ctx, c, query[*beacon.Stamp]{
-		what: fmt.Sprint("the draw ", id), path: fmt.Sprint("/v1/draws/", id), limit: maxLookUp,
+		what: fmt.Sprint("the draw ", id), path: fmt.Sprint("/v1/draws/", id), limit: maxLookUp, thorough: true,
 		screen: func(ctx context.Context, server string, body []byte) error {
 			if _, err := verify(body); errors.Is(err, beacon.ErrUnknownCommittee) {
 				return c.learn(ctx, server, c.chain, false)
@@ -82,13 +82,13 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 	}
 	id := beacon.DrawID(signed[0].ID(spec.Hash(c.hash)))
 	block := time.Duration(c.chain.RoundsPerBlock()) * c.chain.Period()
-	servers, _ := c.servers.order()
 	var takenAt time.Time
 	pause := id.Closes().Sub(c.now()) - c.chain.Lookahead() - 3*block
-	for turn := 0; delay.Sleep(ctx, pause); pause = block / looksPerBlock {
+	turn, _ := c.feed.pick(nil)
+	for ; delay.Sleep(ctx, pause); pause = block / looksPerBlock {
 		// A server that takes the claim may drop it, so each block it goes to the next one that will have it.
-		for last := turn + len(servers); turn < last && time.Since(takenAt) >= block; turn++ {
-			if c.submit(ctx, servers[turn%len(servers)], claim) {
+		for last := turn + len(c.servers); turn < last && time.Since(takenAt) >= block; turn++ {
+			if c.submit(ctx, c.servers[turn%len(c.servers)], claim) {
 				takenAt = time.Now()
 			}
 		}
@@ -107,7 +107,7 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 func (c *Client) submit(ctx context.Context, server string, claim []byte) bool {
 	answer := make(chan error, 1)
 	go func() {
-		_, err := c.request(ctx, http.MethodPost, server, fmt.Sprintf("/v1/draws?claim=%x", claim), maxRound, 0)
+		_, err := c.request(ctx, http.MethodPost, server, fmt.Sprintf("/v1/draws?claim=%x", claim), maxRound)
 		if err != nil && ctx.Err() == nil {
 			c.report(&ServerError{redacted(server), fmt.Errorf("it did not take the claim: %w", err)})
 		}

@@ -19,6 +19,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -33,13 +34,13 @@ type mirror struct {
 	handshakes, resumed atomic.Int64
 }
 
-func startMirror(t *testing.T, s server) *mirror {
+func startMirror(t *testing.T, s server, changes ...func(*httptest.Server)) *mirror {
 	m := &mirror{incoming: make(chan net.Conn)}
 	handler := func(w http.ResponseWriter, r *http.Request) {
 		if response, err := s(r); err == nil {
 			maps.Copy(w.Header(), response.Header)
 			w.WriteHeader(response.StatusCode)
-			io.Copy(w, response.Body)
+			io.Copy(flushing{w}, response.Body)
 		}
 	}
 	count := func(state tls.ConnectionState) error {
@@ -57,9 +58,19 @@ func startMirror(t *testing.T, s server) *mirror {
 		TLS: &tls.Config{VerifyConnection: count, GetConfigForClient: dawdle},
 		Config: &http.Server{
 			Handler: http.HandlerFunc(handler), IdleTimeout: time.Minute, ErrorLog: log.New(io.Discard, "", 0)}}
+	for _, change := range changes {
+		change(m.Server)
+	}
 	m.StartTLS()
 	t.Cleanup(func() { m.Config.Close() })
 	return m
+}
+
+type flushing struct{ http.ResponseWriter }
+
+func (w flushing) Write(b []byte) (int, error) {
+	defer w.ResponseWriter.(http.Flusher).Flush()
+	return w.ResponseWriter.Write(b)
 }
 
 type pipeListener chan net.Conn
@@ -97,9 +108,9 @@ func (m *mirror) dial() net.Conn {
 
 type mirrors []*mirror
 
-func startMirrors(t *testing.T, count int, s server) (all mirrors) {
+func startMirrors(t *testing.T, count int, s server, changes ...func(*httptest.Server)) (all mirrors) {
 	for range count {
-		all = append(all, startMirror(t, s))
+		all = append(all, startMirror(t, s, changes...))
 	}
 	return all
 }
@@ -111,13 +122,25 @@ func (all mirrors) handshakes() (sum int64) {
 	return sum
 }
 
-// client has every default, but for its network and whose certificates it trusts.
-func (all mirrors) client() *client.Client {
-	var urls []string
+// client is past its first comparison of lineages, so that a test can count handshakes from zero.
+func (all mirrors) client(options ...client.Option) *client.Client {
+	return all.clientOf(reader(), append(options, client.AfterFirstComparison())...)
+}
+
+// clientOf has every default, but for its network, whose certificates it trusts, and the order of its mirrors.
+func (all mirrors) clientOf(chain *beacon.Chain, options ...client.Option) *client.Client {
+	return chaintest.Must(client.New(chain, all.urls(), append(all.options(), options...)...))
+}
+
+func (all mirrors) urls() (urls []string) {
 	for i := range all {
 		urls = append(urls, fmt.Sprintf("https://%d.example.com", i))
 	}
-	return chaintest.Must(client.New(reader(), urls, client.AfterFirstComparison(), client.AdjustTransport(func(transport *http.Transport) {
+	return urls
+}
+
+func (all mirrors) options() []client.Option {
+	return []client.Option{client.InOrder(all.urls()), client.AdjustTransport(func(transport *http.Transport) {
 		transport.Proxy = nil
 		transport.TLSClientConfig.RootCAs = x509.NewCertPool()
 		transport.TLSClientConfig.RootCAs.AddCert(all[0].Certificate())
@@ -125,7 +148,7 @@ func (all mirrors) client() *client.Client {
 			number, _, _ := strings.Cut(address, ".")
 			return all[chaintest.Must(strconv.Atoi(number))].dial(), nil
 		}
-	})))
+	})}
 }
 
 // reader is shared, so that many clients check each opening once.
@@ -143,70 +166,69 @@ func watch(t *testing.T, c *client.Client, first, last uint64, allowed time.Dura
 	}
 }
 
-// step is how often the test's servers look for a new round.
-const step = 10 * time.Millisecond
+// spread is the time within which a client picks its moment to dial, after a stream has failed.
+const spread = 250 * time.Millisecond
+
+func offeringHTTP2(s *httptest.Server) { s.EnableHTTP2 = true }
 
 func TestASilentMirrorCostsNoHandshakeAndLittleTime(t *testing.T) {
-	bubble(t, "watching", func(t *testing.T) {
-		all := startMirrors(t, 3, honest)
-		c := all.client()
-		watch(t, c, 1, 50, step) // longer than an idle connection lasts, and through many blocks
-		if got := all.handshakes(); got != 2 {
-			t.Fatalf("%d handshakes, want one for the primary and one for the spare", got)
-		}
-		spare, third := all[1], all[2]
-		if spare.handshakes.Load() == 0 {
-			spare, third = third, spare
-		}
-		time.AfterFunc(time.Until(c.Due(51))-time.Millisecond, func() { all[0].silent.Store(true) })
-		watch(t, c, 51, 51, 50*time.Millisecond+step)
-		if got := all.handshakes(); got != 2 {
-			t.Errorf("%d handshakes after the failover", got)
-		}
-		watch(t, c, 52, 59, step)
-		if third.handshakes.Load() != 1 {
-			t.Fatal("the spare was not replaced")
-		}
-		spare.silent.Store(true)
-		watch(t, c, 60, 60, 50*time.Millisecond+step)
-	})
+	for protocol, changes := range map[string][]func(*httptest.Server){"HTTP/1.1": nil, "HTTP/2": {offeringHTTP2}} {
+		bubble(t, "watching over "+protocol, func(t *testing.T) {
+			all := startMirrors(t, 3, honest, changes...)
+			c := all.client()
+			watch(t, c, 1, 50, step) // longer than an idle connection lasts, and through many blocks
+			if got := all.handshakes(); got != 2 {
+				t.Fatalf("%d handshakes, want one for each stream", got)
+			}
+			time.AfterFunc(time.Until(c.Due(51))-time.Millisecond, func() { all[0].silent.Store(true) })
+			watch(t, c, 51, 51, secondsLag+step)
+			if got := all.handshakes(); got != 2 {
+				t.Errorf("%d handshakes after the failover", got)
+			}
+			watch(t, c, 52, 53, secondsLag+step)
+			watch(t, c, 54, 59, step)
+			if all[2].handshakes.Load() != 1 {
+				t.Fatal("the lost stream was not replaced")
+			}
+			all[2].silent.Store(true)
+			watch(t, c, 60, 60, secondsLag+step)
+		})
+	}
 	bubble(t, "reading", func(t *testing.T) {
 		advanceTo(1)
 		all := startMirrors(t, 3, honest)
 		c := all.client()
-		for i := range 10 {
-			all[0].silent.Store(i == 9)
-			start, before := time.Now(), all.handshakes()
+		for i := range 12 {
+			all[0].silent.Store(i >= 9)
+			start := time.Now()
 			r, err := c.Get(t.Context(), 1)
 			wantRound(t, 1, r, err)
-			if i == 9 && (time.Since(start) > 250*time.Millisecond || all.handshakes() != before) {
-				t.Errorf("it took %v and %d handshakes", time.Since(start), all.handshakes()-before)
+			if took := time.Since(start); took > 250*time.Millisecond || (i != 9 && took > 0) || all.handshakes() > 2 {
+				t.Errorf("read %d took %v, after %d handshakes", i, took, all.handshakes())
 			}
 			time.Sleep(period)
 		}
 	})
-	bubble(t, "the spare died first", func(t *testing.T) {
+	bubble(t, "the second died first", func(t *testing.T) {
 		all := startMirrors(t, 3, honest)
 		c := all.client()
 		watch(t, c, 1, 8, step)
-		for _, m := range all[1:] {
-			m.silent.Store(m.handshakes.Load() > 0)
-		}
+		all[1].silent.Store(true)
 		watch(t, c, 9, 39, step)
 		all[0].silent.Store(true)
-		watch(t, c, 40, 40, 50*time.Millisecond+step)
+		watch(t, c, 40, 40, secondsLag+step)
 	})
 }
 
-func TestClientsWithOneListPickDifferentSpares(t *testing.T) {
+func TestClientsWithOneListPickDifferentServers(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {
 		advanceTo(1)
 		f := newFleet(dead, honest, honest, honest)
-		for range 60 {
+		for range 100 {
 			r, err := chaintest.Must(client.New(reader(), f.urls(), f.option())).Get(t.Context(), 1)
 			wantRound(t, 1, r, err)
 		}
-		if f.requests(0) != 60 || min(f.requests(1), f.requests(2), f.requests(3)) == 0 {
+		if slices.Min(f.asked) == 0 {
 			t.Errorf("the servers got %v requests", f.asked)
 		}
 	})
@@ -218,71 +240,100 @@ func TestAReconnectionResumesItsSession(t *testing.T) {
 		c := all.client()
 		watch(t, c, 1, 2, step)
 		time.AfterFunc(period-step, all[0].CloseClientConnections)
-		watch(t, c, 3, 4, step)
+		watch(t, c, 3, 3, spread)
+		watch(t, c, 4, 4, step)
 		if all.handshakes() != 2 || all[0].resumed.Load() != 1 {
 			t.Errorf("%d of %d handshakes resumed", all[0].resumed.Load(), all.handshakes())
 		}
 	})
 }
 
-// lateBy is a beacon whose rounds are as late as it is told.
-func lateBy(lag *atomic.Int64) server {
-	return upTo(func() uint64 { return network().RoundAt(time.Now().Add(-time.Duration(lag.Load()))) })
+// lateBy is a beacon whose rounds, from some number on, are as late as it is told.
+func lateBy(from uint64, lag *atomic.Int64) server {
+	return upTo(func() uint64 {
+		return max(min(from-1, current()), network().RoundAt(time.Now().Add(-time.Duration(lag.Load()))))
+	})
+}
+
+func lagOf(d time.Duration) *atomic.Int64 {
+	lag := new(atomic.Int64)
+	lag.Store(int64(d))
+	return lag
+}
+
+// keepReading asks for the latest round ten times a second, until the function that it returns is called.
+func keepReading(t *testing.T, c *client.Client) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	var calls sync.WaitGroup
+	calls.Go(func() {
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			calls.Go(func() { c.Latest(ctx) })
+		}
+	})
+	return func() {
+		cancel()
+		calls.Wait()
+	}
 }
 
 func TestALateBeaconStartsNoStampede(t *testing.T) {
-	bubble(t, "a late round costs no handshake", func(t *testing.T) {
-		var lag atomic.Int64
-		all := startMirrors(t, 5, lateBy(&lag))
+	bubble(t, "rounds that stay a little late cost no handshake", func(t *testing.T) {
+		all := startMirrors(t, 5, lateBy(9, lagOf(400*time.Millisecond)))
 		c := all.client()
 		watch(t, c, 1, 8, step)
-		lag.Store(int64(400 * time.Millisecond))
 		watch(t, c, 9, 20, 400*time.Millisecond+step)
 		if got := all.handshakes(); got != 2 {
 			t.Errorf("%d handshakes", got)
 		}
 	})
+	bubble(t, "nor does one that is as late as the beacon may be, however many reads there are", func(t *testing.T) {
+		const late = 2500 * time.Millisecond
+		lag := lagOf(late)
+		all := startMirrors(t, 8, lateBy(20, lag))
+		c := all.client()
+		watch(t, c, 1, 2, step)
+		defer keepReading(t, c)()
+		watch(t, c, 3, 19, step)
+		before := all.dials()
+		watch(t, c, 20, 20, late+step)
+		lag.Store(0)
+		watch(t, c, 21, 22, late-period+secondsLag+step)
+		if got := all.dials() - before; got > 0 {
+			t.Errorf("%d new connections, though no mirror failed", got)
+		}
+	})
 	bubble(t, "a very late round costs few, however many reads there are", func(t *testing.T) {
-		var lag atomic.Int64
-		all := startMirrors(t, 10, lateBy(&lag))
+		all := startMirrors(t, 10, lateBy(9, lagOf(time.Hour)))
 		c := all.client()
 		watch(t, c, 1, 8, step)
-		lag.Store(int64(time.Hour))
 		ctx, cancel := context.WithTimeout(t.Context(), period+5*time.Second)
 		defer cancel()
-		var calls sync.WaitGroup
-		calls.Go(func() { c.Wait(ctx, 9) })
-		for ctx.Err() == nil {
-			calls.Go(func() { c.Latest(ctx) })
-			time.Sleep(100 * time.Millisecond)
-		}
-		calls.Wait()
+		defer keepReading(t, c)()
+		c.Wait(ctx, 9)
 		unasked := slices.DeleteFunc(slices.Clone(all), func(m *mirror) bool { return m.dials.Load() > 0 })
-		if len(unasked) < 2 || len(unasked) > 7 {
+		if len(unasked) < 2 {
 			t.Errorf("%d of 10 mirrors were left alone", len(unasked))
 		}
 	})
-	bubble(t, "what is usual is not late", func(t *testing.T) {
-		var lag atomic.Int64
-		lag.Store(int64(150 * time.Millisecond))
-		f := newFleet(lateBy(&lag), lateBy(&lag))
-		watch(t, f.client(), 1, 20, 150*time.Millisecond+step)
-		if f.held(1) != 0 {
-			t.Errorf("the spare was asked for %d rounds", f.held(1))
+	bubble(t, "a client that only reads asks no third mirror", func(t *testing.T) {
+		all := startMirrors(t, 8, lateBy(9, lagOf(2500*time.Millisecond)))
+		advanceTo(1)
+		defer keepReading(t, all.client())()
+		advanceTo(20)
+		if got := all.dials(); got != 2 {
+			t.Errorf("%d connections", got)
 		}
 	})
 	bubble(t, "in a halt, few requests are held", func(t *testing.T) {
 		f := newFleet(slices.Repeat([]server{stuckAt(0)}, 22)...)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
+		time.AfterFunc(4*time.Minute, func() {
+			if got := f.open.Load(); got > 4 {
+				t.Errorf("%d requests were held at a time", got)
+			}
+		})
 		f.client().Wait(ctx, 1)
-		var sum int
-		for i := range f.servers {
-			sum += f.held(i)
-		}
-		if atOnce := float64(sum) * 3 / 300; atOnce > 4 { // each is held for 3 s
-			t.Errorf("%.1f requests were held at a time", atOnce)
-		}
 	})
 }
 
@@ -333,9 +384,9 @@ func TestSlowServersAreNotGivenAHandshakeForEveryRead(t *testing.T) {
 			reads.Go(func() { c.Get(ctx, 1) })
 		}
 		time.Sleep(2 * time.Second)
-		for i, m := range all[1:] {
-			if got := m.dials.Load(); got != 1 {
-				t.Errorf("mirror %d was dialled %d times", i+1, got)
+		for i, m := range all {
+			if got := m.dials.Load(); got > 1 {
+				t.Errorf("mirror %d was dialled %d times", i, got)
 			}
 		}
 		reads.Wait()
@@ -349,7 +400,7 @@ func TestSlowServersAreNotGivenAHandshakeForEveryRead(t *testing.T) {
 			wantRound(t, 1, r, err)
 			time.Sleep(4 * time.Second)
 		}
-		if got := all[1].handshakes.Load(); got > 2 { // a check of the spare may need one of its own
+		if got := all[1].handshakes.Load(); got > 1 {
 			t.Errorf("the slower mirror made %d handshakes", got)
 		}
 	})
@@ -368,27 +419,21 @@ func TestSlowServersAreNotGivenAHandshakeForEveryRead(t *testing.T) {
 func TestAServerCannotTeachAClientToWait(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {
 		var lag atomic.Int64
-		c := newFleet(lateBy(&lag), honest).client()
-		for number := uint64(1); number <= 40; number++ {
-			lag.Add(int64(15 * time.Millisecond))
+		c := newFleet(lateBy(1, &lag), honest).client()
+		for number := uint64(1); number <= 70; number++ {
+			lag.Store(int64(min(number, 40)) * int64(15*time.Millisecond))
 			watch(t, c, number, number, 250*time.Millisecond)
 		}
-		watch(t, c, 41, 41, step)
+		watch(t, c, 71, 71, step)
 	})
 }
 
-func TestAWatcherAsksInTheMiddleOfThePeriod(t *testing.T) {
-	for _, skew := range []time.Duration{0, -15 * time.Second, -700 * time.Millisecond} {
-		bubble(t, fmt.Sprint("clock off by ", skew), func(t *testing.T) {
-			var lag atomic.Int64
-			f := newFleet(func(r *http.Request) (*http.Response, error) {
-				phase := time.Since(network().Due(current()))
-				if current() > 10 && current() < 15 && (phase < period/4 || phase > period*2/3) {
-					t.Errorf("%v was asked for %v after a round", r.URL.Path, phase)
-				}
-				return lateBy(&lag)(r)
-			})
-			c := f.client(client.WithClock(func() time.Time { return time.Now().Add(skew) }))
+func TestAWrongClockDelaysNothing(t *testing.T) {
+	for _, skew := range []time.Duration{0, -700 * time.Millisecond, -15 * time.Second, -time.Hour, 2200 * time.Millisecond, time.Hour} {
+		bubble(t, fmt.Sprint("off by ", skew), func(t *testing.T) {
+			lag := lagOf(1900 * time.Millisecond)
+			all := startMirrors(t, 2, lateBy(16, lag))
+			c := all.client(client.WithClock(func() time.Time { return time.Now().Add(skew) }))
 			advanceTo(9)
 			start := time.Now()
 			watch(t, c, 2, 9, time.Hour)
@@ -397,10 +442,11 @@ func TestAWatcherAsksInTheMiddleOfThePeriod(t *testing.T) {
 			}
 			watch(t, c, 10, 15, step)
 			// A late round must not put off the one after it.
-			lag.Store(int64(1900 * time.Millisecond))
 			watch(t, c, 16, 16, period)
 			lag.Store(0)
-			watch(t, c, 17, 17, step)
+			watch(t, c, 17, 30, step)
+			all[0].silent.Store(true)
+			watch(t, c, 31, 31, secondsLag+step)
 		})
 	}
 }

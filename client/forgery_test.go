@@ -94,8 +94,8 @@ func TestASealIsFetchedOnceAndBeforeItsRoundsAreDue(t *testing.T) {
 				break
 			}
 		}
-		if got := f.seals.Load(); got != 3 {
-			t.Errorf("%d requests for 3 seals", got)
+		if got := f.seals.Load(); got != 4 {
+			t.Errorf("%d requests for 3 seals and the one that comes next", got)
 		}
 	})
 }

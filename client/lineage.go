@@ -10,12 +10,16 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 const (
 	compareEvery = 24 * time.Hour
-	compareAgain = time.Hour // after a comparison that some server missed
-	// firstCompareWait is how long slow servers may hold up a client's first answers. What they say later still counts.
+	compareAgain = time.Hour        // after a comparison that some server missed
+	compareRest  = 10 * time.Minute // on average, after a first comparison of only two servers
+	// recentFor is how long after it began a trusted committee is taken to have lost few of its keys.
+	recentFor = 30 * 24 * time.Hour
+	// firstCompareWait is how long a slow server may hold up a client's first answers. What it says later still counts.
 	firstCompareWait = 2 * hedge
 	compareTimeout   = 2 * timeout
 )
@@ -79,7 +83,7 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 		}
 	}
 	err := spec.ReadLineage(uint64(max(1, from)), func(from uint64) ([]byte, error) {
-		return c.fetch(ctx, server, fmt.Sprintf("/v1/lineage?from=%d%s", from, query), spec.MaxLineageSize, 0)
+		return c.fetch(ctx, server, fmt.Sprintf("/v1/lineage?from=%d%s", from, query), spec.MaxLineageSize)
 	}, func(l *spec.Lineage) error {
 		c.lineage.verifying.Lock()
 		defer c.lineage.verifying.Unlock()
@@ -158,40 +162,61 @@ func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
 		}})
 }
 
-// compareLineages asks all the servers for their lineage in the background, if that is due.
-// Only a call starts this, so an unused client sends nothing.
-func (c *Client) compareLineages(ctx context.Context) {
-	l := c.lineage
+// compareLineages asks the servers for their lineages in the background, if that is due. Only a call starts
+// this, so an unused client sends nothing. A crowd that starts together must not dial every server, so a client
+// that is to stay begins with the two that it will follow. One that may make only this call needs them all.
+func (c *Client) compareLineages(ctx context.Context, staying bool) {
+	l, now := c.lineage, c.now()
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if now := c.now(); !now.Before(l.compareAt) {
-		l.compareAt = now.Add(compareEvery)
-		go c.compare(context.WithoutCancel(ctx))
+	if c.chain == nil || now.Before(l.compareAt) {
+		return
 	}
+	first, _ := c.feed.pick(nil)
+	second, _ := c.feed.pick([]int{first})
+	onlyTwo := l.compareAt.IsZero() && len(c.servers) > 2 && (staying || c.trustsRecent())
+	l.compareAt = now.Add(compareEvery)
+	if onlyTwo {
+		l.compareAt = now.Add(between(compareRest/2, compareRest*3/2))
+	}
+	var heard sync.WaitGroup
+	for i, server := range c.servers {
+		if inUse := i == first || i == second; inUse || !onlyTwo {
+			heard.Add(1)
+			go c.compare(purpose{oneOff: !inUse}.attach(context.WithoutCancel(ctx)), server, heard.Done)
+		}
+	}
+	go func() {
+		heard.Wait()
+		l.endFirst()
+	}()
 }
 
-func (c *Client) compare(ctx context.Context) {
-	l := c.lineage
-	defer l.endFirst()
-	defer time.AfterFunc(firstCompareWait, l.endFirst).Stop()
+// trustsRecent reports whether the user has named a committee that began lately.
+func (c *Client) trustsRecent() bool {
+	number, _ := c.lineage.trustedIn(c.chain)
+	return c.lineage.trusted != nil && c.now().Sub(c.Due(c.chain.Committees()[number].FirstRound)) < recentFor
+}
+
+// compare calls heard when a server has answered, or has had its chance. The wait for a turn to dial does not
+// count, or servers that hang could use up the time of one that has the truth.
+func (c *Client) compare(ctx context.Context, server string, heard func()) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
-	servers, _ := c.servers.order()
-	var asking sync.WaitGroup
-	for place, server := range servers {
-		asking.Go(func() {
-			ctx := ctx
-			if place > 1 { // neither the primary nor the spare
-				ctx = context.WithValue(ctx, oneOff{}, true)
-			}
-			if err := c.learn(ctx, server, c.chain, false); err != nil {
-				l.mu.Lock()
-				defer l.mu.Unlock()
-				l.compareAt = c.now().Add(compareAgain)
-			}
-		})
+	go func() {
+		for pause := firstCompareWait; delay.Sleep(ctx, pause) && c.handshakes.isNew(server, firstCompareWait); {
+			pause = firstCompareWait / 5
+		}
+		heard()
+	}()
+	if c.learn(ctx, server, c.chain, false) == nil {
+		return
 	}
-	asking.Wait()
+	c.lineage.mu.Lock()
+	defer c.lineage.mu.Unlock()
+	if again := c.now().Add(compareAgain); again.Before(c.lineage.compareAt) {
+		c.lineage.compareAt = again
+	}
 }
 
 // verdict says whether a verified answer may be returned. A client's first answers wait for its first comparison.

@@ -52,6 +52,8 @@ func serving(n *chaintest.Network, shown uint64) server {
 			return respond(200, n.Info())
 		case "lineage/":
 			return respond(200, chain.LineageJSON(number, r.FormValue("changes") != ""))
+		case "stream/":
+			return streamOf(r, func() uint64 { return 44 }, func(number uint64) []byte { return n.Open(number).JSON() })
 		case "epochs/seal":
 			show(n.CommitteeAt(n.FirstEpoch(n.HeightOf(number)+1) + 1).Number)
 			return respond(200, n.Seal(n.HeightOf(number)).JSON())
@@ -84,8 +86,8 @@ func TestAClientFollowsEveryHandover(t *testing.T) {
 		for number := uint64(1); number <= 40; number++ {
 			wantChanging(t, c, number)
 		}
-		if got := f.lineages.Load(); got != 4 {
-			t.Errorf("%d requests for the lineage, want one at the start and one for each handover", got)
+		if got := f.lineages.Load(); got != 5 {
+			t.Errorf("%d requests for the lineage, want one at the start, one for the stream and one for each handover", got)
 		}
 	})
 	bubble(t, "after sleeping through all", func(t *testing.T) {
@@ -164,6 +166,49 @@ func TestRetiredKeysDoNotFoolAClientWithOneHonestServer(t *testing.T) {
 	})
 }
 
+// The honest server is the last of eight, and the retired keys have the other seven.
+func TestEveryServersLineageIsCompared(t *testing.T) {
+	start := func(t *testing.T) mirrors {
+		return append(startMirrors(t, 7, serving(retired(), 0)), startMirror(t, serving(changing(), 3)))
+	}
+	for _, hung := range []int{0, 4} {
+		bubble(t, fmt.Sprintf("before a single call is answered, though %d hang", hung), func(t *testing.T) {
+			all := start(t)
+			for _, m := range all[1 : 1+hung] {
+				m.silent.Store(true)
+			}
+			all[7].handshakeTime.Store(int64(300 * time.Millisecond))
+			r, err := all.clientOf(chaintest.Must(beacon.ParseInfo(changing().Info()))).Get(t.Context(), 25)
+			// If the true lineage comes before any forged seal, the forgers are only servers that lie.
+			if !errors.Is(err, client.ErrConflict) && (err != nil || !slices.Equal(r.JSON(), changing().Open(25).JSON())) {
+				t.Errorf("got a forged round, or %v", err)
+			}
+		})
+	}
+	bubble(t, "within a quarter of an hour by a client that waits", func(t *testing.T) {
+		all := start(t)
+		c := all.clientOf(chaintest.Must(beacon.ParseInfo(changing().Info())))
+		if _, err := c.Wait(t.Context(), 25); err != nil || all.dials() > 4 {
+			t.Fatalf("after %d connections: %v", all.dials(), err)
+		}
+		time.Sleep(15 * time.Minute)
+		if _, err := c.Wait(t.Context(), 1000); !errors.Is(err, client.ErrConflict) {
+			t.Errorf("got %v", err)
+		}
+	})
+	bubble(t, "but not at once by one that trusts a recent committee", func(t *testing.T) {
+		for age, want := range map[time.Duration]int64{time.Hour: 2, 1000 * time.Hour: 8} {
+			f := newFleet(slices.Repeat([]server{serving(changing(), 3)}, 8)...)
+			c := chaintest.Must(dialChanging(t, f, client.WithCommittee(beacon.Hash(changing().Committee(3).ID())),
+				client.WithClock(func() time.Time { return time.Now().Add(age) })))
+			before := f.lineages.Load()
+			if _, err := c.Get(t.Context(), 25); err != nil || f.lineages.Load()-before != want {
+				t.Errorf("at the age of %v, %d lineages were compared: %v", age, f.lineages.Load()-before, err)
+			}
+		}
+	})
+}
+
 func TestATrustedCommitteeShutsOutAllOlderKeys(t *testing.T) {
 	trusted := client.WithCommittee(beacon.Hash(changing().Committee(2).ID()))
 	onFakeClock(t, func(t *testing.T) {
@@ -218,6 +263,7 @@ func BenchmarkANewClientAfterFiveYearsOfColludersRenewals(b *testing.B) {
 	f := newFleet(all, all, all)
 	for b.Loop() {
 		c := chaintest.Must(client.Dial(b.Context(), beacon.Hash(n.Hash()), f.urls(), f.option()))
+		_, _ = c.Get(b.Context(), 1) // any call starts the comparison
 		for len(c.Chain().Committees()) < len(n.Committees()) {
 			time.Sleep(20 * time.Millisecond)
 		}

@@ -2,11 +2,16 @@ package client_test
 
 import (
 	"context"
+	"fmt"
 	"net/http"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
 // delayedBy is an honest server whose answers take as long as it is told.
@@ -29,15 +34,39 @@ func (all mirrors) cut(handshake time.Duration) {
 	}
 }
 
-func TestAClientOpensOneConnectionAtATime(t *testing.T) {
-	bubble(t, "a reconnection to busy mirrors costs one handshake", func(t *testing.T) {
+func TestANewClientMakesAtMostFourHandshakes(t *testing.T) {
+	for _, slow := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} {
+		for _, from := range []uint64{1, 2} { // the round that is due, and the next
+			for _, dials := range []bool{false, true} {
+				bubble(t, fmt.Sprintf("of %v each/from %d/with Dial %v", slow, from, dials), func(t *testing.T) {
+					advanceTo(1)
+					all := startMirrors(t, 8, honest)
+					all.cut(slow)
+					c := all.clientOf(reader())
+					if dials {
+						c = chaintest.Must(client.Dial(t.Context(), reader().Hash(), all.urls(), all.options()...))
+					}
+					watch(t, c, from, from, time.Minute)
+					defer keepReading(t, c)()
+					watch(t, c, from+1, 12, time.Minute)
+					if got := all.dials(); got > 4 {
+						t.Errorf("%d connections", got)
+					}
+				})
+			}
+		}
+	}
+}
+
+func TestAClientOpensFewConnectionsAtATime(t *testing.T) {
+	bubble(t, "a reconnection to busy mirrors costs a handshake for each stream", func(t *testing.T) {
 		all := startMirrors(t, 5, honest)
 		c := all.client()
 		watch(t, c, 1, 8, step)
 		before := all.dials()
 		time.AfterFunc(time.Until(c.Due(9))-step, func() { all.cut(900 * time.Millisecond) })
-		watch(t, c, 9, 9, 900*time.Millisecond)
-		if got := all.dials() - before; got != 1 {
+		watch(t, c, 9, 9, 900*time.Millisecond+spread)
+		if got := all.dials() - before; got != 2 {
 			t.Errorf("%d connections were opened", got)
 		}
 	})
@@ -69,7 +98,7 @@ func TestAClientOpensOneConnectionAtATime(t *testing.T) {
 			t.Errorf("%d connections were opened", got)
 		}
 	})
-	bubble(t, "a new client slows down after a timeout", func(t *testing.T) {
+	bubble(t, "a read tries three at a time, until they have all run out", func(t *testing.T) {
 		advanceTo(1)
 		all := startMirrors(t, 10, honest)
 		for _, m := range all {
@@ -82,7 +111,7 @@ func TestAClientOpensOneConnectionAtATime(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
 		defer cancel()
 		c.Get(ctx, 1)
-		if got := all.dials() - before; before != 10 || got != 1 {
+		if got := all.dials() - before; before != 10 || got != 3 {
 			t.Errorf("%d connections were opened, and then %d", before, got)
 		}
 	})
@@ -135,12 +164,67 @@ func TestServersThatAreAllSlowAreNotAskedTwice(t *testing.T) {
 			count, _ := read(2*time.Second, 2*time.Second)
 			requests += count
 		}
-		if requests > 12 { // some are checks of the spare
+		if requests > 10 {
 			t.Errorf("10 reads made %d requests", requests)
 		}
 		read(0, 0)
 		if _, took := read(2*time.Second, 0); took > 250*time.Millisecond {
 			t.Errorf("once the servers were quick again, one slow server cost %v", took)
+		}
+	})
+}
+
+func TestRetriesAddATenthToTheLoad(t *testing.T) {
+	bubble(t, "", func(t *testing.T) {
+		advanceTo(1)
+		const reads, allowance = 1000, 8 + 20
+		f := newFleet(slices.Repeat([]server{always(503, nil)}, 8)...)
+		c := f.client(client.AfterFirstComparison())
+		for range reads {
+			c.Get(t.Context(), 1)
+		}
+		var sum int
+		for _, requests := range f.asked {
+			sum += requests
+		}
+		if sum < reads || sum > reads+reads/10+allowance {
+			t.Errorf("%d reads made %d requests", reads, sum)
+		}
+	})
+}
+
+func TestOverloadedMirrorsGetFewHandshakes(t *testing.T) {
+	bubble(t, "their answers are slow", func(t *testing.T) {
+		var delay atomic.Int64
+		all := startMirrors(t, 8, func(r *http.Request) (*http.Response, error) {
+			if isStream(r) || isSeal(r) {
+				return honest(r)
+			}
+			return delayedBy(&delay)(r)
+		})
+		c := all.client()
+		watch(t, c, 1, 2, step)
+		defer keepReading(t, c)()
+		for number := uint64(3); number < 33; number++ {
+			delay.Store(int64(min(time.Duration(number-2)*100*time.Millisecond, time.Second)))
+			watch(t, c, number, number, step)
+		}
+		if got := all.dials(); got > 4*8 {
+			t.Errorf("%d connections for 600 reads", got)
+		}
+	})
+	bubble(t, "they close every connection after one answer", func(t *testing.T) {
+		advanceTo(1)
+		all := startMirrors(t, 8, func(r *http.Request) (*http.Response, error) {
+			response, err := honest(r)
+			response.Header.Set("Connection", "close")
+			return response, err
+		})
+		stop := keepReading(t, all.client())
+		time.Sleep(time.Minute)
+		stop()
+		if got := all.dials(); got > 10+2*60 {
+			t.Errorf("%d connections in a minute", got)
 		}
 	})
 }

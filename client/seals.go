@@ -50,22 +50,29 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 // sealOf returns the seal of a round's block. Whoever serves a round has its seal,
 // so that server is asked, and one that stalls is left behind like any slow server.
 func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*beacon.Seal, error) {
-	block := c.chain.EpochOf(round) / c.chain.EpochsPerBlock()
-	first := block * c.chain.EpochsPerBlock()
-	slot := &c.seals[block%keptBlocks]
-	if seal := slot.Load(); seal != nil && seal.FirstEpoch == first {
+	if seal := c.heldSeal(round); seal != nil {
 		return seal, nil
 	}
-	seal, err := c.fetchSeal(ctx, server, first)
+	block := c.chain.EpochOf(round) / c.chain.EpochsPerBlock()
+	seal, err := c.fetchSeal(ctx, server, block*c.chain.EpochsPerBlock())
 	if err != nil {
 		return nil, fmt.Errorf("the seal of round %d: %w", round, err)
 	}
-	slot.Store(seal)
+	c.seals[block%keptBlocks].Store(seal)
 	return seal, nil
 }
 
+// heldSeal returns the seal of a round's block, or nil if the client lacks it.
+func (c *Client) heldSeal(round uint64) *beacon.Seal {
+	block := c.chain.EpochOf(round) / c.chain.EpochsPerBlock()
+	if seal := c.seals[block%keptBlocks].Load(); seal != nil && seal.FirstEpoch == block*c.chain.EpochsPerBlock() {
+		return seal
+	}
+	return nil
+}
+
 func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*beacon.Seal, error) {
-	body, err := c.fetch(ctx, server, fmt.Sprintf("/v1/epochs/%d/seal", first), c.chain.MaxSealSize(), 0)
+	body, err := c.fetch(ctx, server, fmt.Sprintf("/v1/epochs/%d/seal", first), c.chain.MaxSealSize())
 	if err != nil {
 		return nil, err
 	}
@@ -85,11 +92,9 @@ func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*b
 	return seal, nil
 }
 
-// prepareRound does all that can be done before a round is out. It runs before the
-// request for the round and not beside it, so that both use one connection.
-func (c *Client) prepareRound(ctx context.Context, server string, round uint64) {
-	seal, err := c.sealOf(ctx, server, round)
-	if err == nil { // after a failure, the seal is fetched with the round
+// prepareRound does the part of a round's check that can be done before it is out. Both streams then share one check.
+func (c *Client) prepareRound(round uint64) {
+	if seal := c.heldSeal(round); seal != nil {
 		seal.Prepare(round)
 	}
 }

@@ -3,6 +3,7 @@ package client_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -77,6 +78,9 @@ func upTo(head func() uint64) server {
 		} else if isLineage(r) {
 			return respond(200, network().LineageJSON(1, false))
 		}
+		if isStream(r) {
+			return streamOf(r, head, served)
+		}
 		parts := append(strings.Split(path, "/"), "", "")
 		number, _ := strconv.ParseUint(cmp.Or(parts[3], r.FormValue("from")), 10, 64)
 		if parts[3] == "latest" {
@@ -87,11 +91,8 @@ func upTo(head func() uint64) server {
 		} else if parts[2] == "epochs" {
 			return respond(200, network().SharesJSON(shares(network().FirstRound(number))))
 		}
-		wait, _ := time.ParseDuration(r.FormValue("wait"))
-		for ; number > head(); wait -= 10 * time.Millisecond {
-			if wait <= 0 || pause(r, 10*time.Millisecond) != nil {
-				return respond(404, nil)
-			}
+		if number > head() {
+			return respond(404, nil)
 		}
 		if parts[4] == "transcript" {
 			return respond(200, network().Transcript(network().Open(number), shares(number).Commitments).JSON())
@@ -105,6 +106,50 @@ func upTo(head func() uint64) server {
 		}
 		return respond(200, served(number))
 	}
+}
+
+// step is how often the test's servers look for a new round.
+const step = 10 * time.Millisecond
+
+// secondsLag is how much later a second stream gets a new round.
+const secondsLag = 200 * time.Millisecond
+
+// streamOf answers a request for a stream as the API does.
+func streamOf(r *http.Request, head func() uint64, round func(uint64) []byte) (*http.Response, error) {
+	next, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
+	count, _ := strconv.Atoi(r.FormValue("count"))
+	second := r.FormValue("role") == "second"
+	return writing(r, func(w io.Writer) {
+		fmt.Fprint(w, "retry: 1000\n\n")
+		for range count {
+			var waited time.Duration
+			for ; next > head() && waited < period*5/4; waited += step {
+				if pause(r, step-time.Duration(time.Now().UnixNano())%step) != nil {
+					return
+				}
+			}
+			if next > head() {
+				fmt.Fprint(w, ":\n\n")
+				continue
+			} else if second && waited > 0 {
+				pause(r, secondsLag)
+			}
+			fmt.Fprintf(w, "id: %d\ndata: %s\n\n", next, bytes.TrimSpace(round(next)))
+			next++
+		}
+	})
+}
+
+// writing answers with a body that comes as it is written, until the request ends.
+func writing(r *http.Request, write func(io.Writer)) (*http.Response, error) {
+	body, w := io.Pipe()
+	stop := context.AfterFunc(r.Context(), func() { w.CloseWithError(r.Context().Err()) })
+	go func() {
+		defer stop()
+		defer w.Close()
+		write(w)
+	}()
+	return &http.Response{StatusCode: http.StatusOK, Body: body}, nil
 }
 
 func current() uint64 { return network().RoundAt(time.Now()) }
@@ -121,6 +166,42 @@ func slow(d time.Duration, s server) server {
 		}
 		return response, nil
 	}
+}
+
+// promised is the longest that a client may wait for a round.
+const promised = 5 * time.Second
+
+// while is a server whose answers, even those under way, fall silent once it is no longer good.
+func while(good func() bool, s server) server {
+	return func(r *http.Request) (*http.Response, error) {
+		response, err := s(r)
+		if err != nil || !isStream(r) {
+			return response, err
+		}
+		return writing(r, func(w io.Writer) {
+			for buffer := make([]byte, 64<<10); ; {
+				n, err := response.Body.Read(buffer)
+				if !good() {
+					silent(r)
+				}
+				if w.Write(buffer[:n]); err != nil {
+					return
+				}
+			}
+		})
+	}
+}
+
+// untilRestart ends a request when its server becomes good.
+func untilRestart(r *http.Request, good func() bool) *http.Request {
+	ctx, cancel := context.WithCancel(r.Context())
+	go func() {
+		defer cancel()
+		for !good() && r.Context().Err() == nil {
+			time.Sleep(step)
+		}
+	}()
+	return r.WithContext(ctx)
 }
 
 func always(status int, body []byte) server {
@@ -154,6 +235,8 @@ func hexOf(b []byte) string { return fmt.Sprintf("%x", b) }
 
 func isSeal(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/seal") }
 
+func isStream(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/stream") }
+
 func isLineage(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/lineage") }
 
 type zeros struct{}
@@ -169,13 +252,14 @@ type fleet struct {
 	servers  []server
 	mu       sync.Mutex
 	asked    []int        // for anything but a seal or the lineage
-	waits    []int        // those of them that the server may hold
+	streams  []int        // those of them that were for streams
 	seals    atomic.Int64 // requests for one
 	lineages atomic.Int64
+	open     atomic.Int64 // requests whose answer the client has not closed
 }
 
 func newFleet(servers ...server) *fleet {
-	return &fleet{servers: servers, asked: make([]int, len(servers)), waits: make([]int, len(servers))}
+	return &fleet{servers: servers, asked: make([]int, len(servers)), streams: make([]int, len(servers))}
 }
 
 func (f *fleet) RoundTrip(r *http.Request) (*http.Response, error) {
@@ -188,23 +272,32 @@ func (f *fleet) RoundTrip(r *http.Request) (*http.Response, error) {
 	} else {
 		f.asked[i]++
 	}
-	if r.URL.Query().Has("wait") {
-		f.waits[i]++
+	if isStream(r) {
+		f.streams[i]++
 	}
 	f.mu.Unlock()
-	return f.servers[i](r)
+	response, err := f.servers[i](r)
+	if err == nil {
+		f.open.Add(1)
+		response.Body = counted{response.Body, sync.OnceFunc(func() { f.open.Add(-1) })}
+	}
+	return response, err
+}
+
+type counted struct {
+	io.ReadCloser
+	closed func()
+}
+
+func (c counted) Close() error {
+	c.closed()
+	return c.ReadCloser.Close()
 }
 
 func (f *fleet) requests(server int) int {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return f.asked[server]
-}
-
-func (f *fleet) held(server int) int {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.waits[server]
 }
 
 func (f *fleet) urls() (urls []string) {

@@ -1,19 +1,19 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"iter"
+	"math/rand/v2"
+	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
-
-// askAhead is how long before its due time a round is first asked for. A clock
-// that is slow by less than this delays nothing.
-const askAhead = 20 * time.Second
 
 // Wait returns a round as soon as it exists. It outlasts halts of the beacon
 // and failures of every server, until ctx ends or there is an [ErrConflict].
@@ -21,33 +21,42 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	if err := c.checkNumber(round); err != nil {
 		return nil, err
 	}
-	q := c.roundQuery(round)
-	q.due = c.Due(round)
-	q.prepare = func(ctx context.Context, server string) { c.prepareRound(ctx, server, round) }
-	q.screen = func(ctx context.Context, server string, body []byte) error {
-		err := c.screenRound(ctx, server, round, body)
-		if err == nil { // so that those who wait for an overdue round share one check too
-			q.prepare(ctx, server)
+	c.compareLineages(ctx, true)
+	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
+	read := c.now().After(c.Due(round).Add(deliveryTime)) && !c.feed.covers(round)
+	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
+	var readFailure failures
+	for ; ctx.Err() == nil && c.lineage.conflict() == nil; read = true {
+		if read {
+			r, err := c.Get(ctx, round)
+			if err == nil {
+				return r, nil
+			}
+			readFailure, _ = errors.AsType[failures](err)
 		}
-		return err
+		r := c.feed.await(ctx, round)
+		if r != nil && c.lineage.verdict(ctx) == nil {
+			return r, nil
+		} else if read { // the round exists, but servers will not give it
+			longest := backoff.Next()
+			delay.Sleep(ctx, between(longest/2, longest)) // so that a crowd does not come back all at once
+		}
 	}
-	// Short naps, because timers stand still while a laptop sleeps.
-	for early := q.due.Sub(c.now()); early > askAhead && ctx.Err() == nil; early = q.due.Sub(c.now()) {
-		delay.Sleep(ctx, min(early-askAhead, askAhead))
+	why := append(failures{cmp.Or(c.lineage.conflict(), ctx.Err())}, c.feed.failures()...)
+	if len(why) == 1 {
+		why = append(why, slices.DeleteFunc(readFailure, func(err error) bool { return err == ctx.Err() })...)
 	}
-	delay.Sleep(ctx, c.pace.pause(c.chain, round, c.now()))
-	start := time.Now()
-	r, err := ask(ctx, c, q)
-	if err == nil && time.Since(start) >= c.chain.Period()/8 {
-		c.pace.note(round, c.now().Sub(q.due))
-	}
-	return r, err
+	return nil, fmt.Errorf("cannot get round %d: %w", round, why)
 }
+
+// between returns a random duration from least to most.
+func between(least, most time.Duration) time.Duration { return least + rand.N(most-least+1) }
 
 // Watch yields every round in order, with no gap or repeat, starting at from.
 // If from is 0, it starts at the round that is due by the clock. Like
 // [Client.Wait], it outlasts every failure: when ctx ends, it yields one error
-// and stops. After a halt the overdue rounds come late; [beacon.Round.Due] tells.
+// and stops. A slow loop delays nobody else. After a halt the overdue rounds
+// come late; [beacon.Round.Due] tells.
 func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round, error] {
 	return func(yield func(*beacon.Round, error) bool) {
 		next := from
@@ -60,7 +69,7 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 				return
 			}
 			next++
-			if next < batchAt || c.RoundAt(c.now()) < next+batch/4 {
+			if next < batchAt || max(c.RoundAt(c.now()), c.feed.newest().Number) < next+keptRounds {
 				continue
 			}
 			// A short batch means that the servers are behind too, or busy. Ranges
@@ -91,7 +100,7 @@ func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
 	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
 	defer cancel()
 	rounds, _ := ask(ctx, c, query[[]*beacon.Round]{
-		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound,
+		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound, round: from,
 		screen: func(ctx context.Context, server string, body []byte) error {
 			documents, err := splitBatch(body)
 			for i := 0; err == nil && i < len(documents); i++ {

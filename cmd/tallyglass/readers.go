@@ -16,18 +16,21 @@ import (
 
 // servers are the flags of the commands that read from a beacon.
 type servers struct {
-	chain, committee string
-	urls             []string
+	chain, committee, pinned string
+	urls                     []string
 }
 
 func (s *servers) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&s.urls, "url", nil, "a mirror's `URL`; repeat it to survive bad mirrors")
+	cmd.Flags().StringVar(&s.pinned, "pin", "", "the `URL` of a mirror that you trust to be prompt, to follow always")
 	cmd.Flags().StringVar(&s.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
 	cmd.Flags().StringVar(&s.committee, "committee", "", "refuse a lineage that lacks the committee with this `HASH`")
 }
 
 func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.Client, error) {
-	if len(s.urls) == 0 {
+	if s.pinned != "" {
+		options = append(options, client.WithPinned(s.pinned))
+	} else if len(s.urls) == 0 {
 		return nil, errors.New("name a mirror with --url")
 	}
 	hash, err := chainFlag(s.chain)

@@ -9,7 +9,6 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
-	"tallyglass.example/tallyglass/experiments/twomirrors"
 	"tallyglass.example/tallyglass/lab/clients"
 )
 
@@ -18,7 +17,7 @@ func clientsCommand() *cobra.Command {
 	var genesis, ca string
 	var start int64
 	var reconnect, limit time.Duration
-	var twoMirrors, asJSON bool
+	var asJSON bool
 	cmd := &cobra.Command{
 		Use:   "clients --genesis FILE --url URL",
 		Short: "Run many copies of the shipped client, and report the slowest",
@@ -49,11 +48,6 @@ The exit status is 1 if a round was missed, wrong or over --limit, or a read fai
 				c.Reconnect = chain.Due(chain.RoundAt(c.Start.Add(reconnect)) + 1).Add(-10 * time.Millisecond)
 			}
 			c.New, c.Progress = newProbedClient, cmd.ErrOrStderr()
-			if twoMirrors {
-				c.New = func(chain *beacon.Chain, urls []string, _ clients.Probe) (clients.Client, error) {
-					return twomirrors.New(chain, urls)
-				}
-			}
 			result, err := c.Run(cmd.Context(), chain)
 			if err != nil {
 				return err
@@ -79,7 +73,6 @@ The exit status is 1 if a round was missed, wrong or over --limit, or a read fai
 	f.DurationVar(&c.Rush, "rush", 0, "start all the clients within this `time` before the window")
 	f.BoolVar(&c.ReadFirst, "read-first", false, "have each client ask for the latest round before it watches")
 	f.IntVar(&c.WrongClocks, "wrong-clocks", 0, "how many of the clients have clocks that are up to a minute wrong, and jump")
-	f.BoolVar(&twoMirrors, "two-mirrors", false, "run the design that lost, which waits at two mirrors")
 	f.BoolVar(&asJSON, "json", false, "print JSON, and the table on standard error")
 	return cmd
 }

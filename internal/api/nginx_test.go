@@ -2,51 +2,17 @@ package api_test
 
 import (
 	"fmt"
-	"os"
-	"os/exec"
-	"strings"
-	"syscall"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
-	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
-
-// startNginx runs deploy/nginx.conf, with only its addresses and folder changed.
-func startNginx(t *testing.T, upstream string, changes ...string) (url string) {
-	program, err := exec.LookPath("nginx")
-	if err != nil {
-		t.Skip("nginx is not installed")
-	}
-	free, dir := apitest.Listen(), t.TempDir()
-	free.Close()
-	site := strings.NewReplacer("/var/cache/nginx/tallyglass", dir+"/cache", "listen 80", "listen "+free.Addr().String(),
-		"127.0.0.1:8080", strings.TrimPrefix(upstream, "http://")).Replace(string(chaintest.Must(os.ReadFile("../../deploy/nginx.conf"))))
-	site = strings.NewReplacer(changes...).Replace(site)
-	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		site += fmt.Sprintf("%s_temp_path %s/%[1]s;\n", kind, dir)
-	}
-	conf := fmt.Sprintf("daemon off; master_process off; pid %s/pid; events {} http { access_log off; %s }", dir, site)
-	if err := os.WriteFile(dir+"/nginx.conf", []byte(conf), 0o600); err != nil {
-		t.Fatal(err)
-	}
-	nginx := exec.Command(program, "-e", "stderr", "-c", dir+"/nginx.conf")
-	nginx.Stderr = t.Output()
-	if err := nginx.Start(); err != nil {
-		t.Fatal(err)
-	}
-	t.Cleanup(func() { nginx.Process.Signal(syscall.SIGTERM); nginx.Wait() })
-	url = "http://" + free.Addr().String()
-	apitest.Eventually(t, "nginx serves", func() bool { return get(url+"/healthz").Status == 200 })
-	return url
-}
 
 func TestThroughNginx(t *testing.T) {
 	s := start(t, period(time.Minute), func(c *api.Config) { c.Page.HTML = "the page" })
 	s.Open(1)
-	url := startNginx(t, s.URL)
+	url := apitest.Nginx(t, s.URL)
 	expect(t, "the page", get(url+"/"), 200, []byte("the page"))
 	url += named
 	stream := events(t, url+"/v1/stream", "1")
@@ -89,7 +55,7 @@ func TestNginxLimitsEachReader(t *testing.T) {
 	s := start(t)
 	s.Open(1)
 	// The header stands in for addresses that this machine does not have.
-	url := startNginx(t, s.URL, "readers 1000;", "readers 2; set_real_ip_from 127.0.0.1; real_ip_header X-From;")
+	url := apitest.Nginx(t, s.URL, "readers 1000;", "readers 2; set_real_ip_from 127.0.0.1; real_ip_header X-From;")
 	for i, from := range []string{"2001:db8:a:1::1", "2001:db8:a:2::1"} {
 		go get(url+"/v1/rounds/2?wait=30s", "X-From", from)
 		s.await("waiting", i+1)

@@ -102,6 +102,9 @@ func New(config Config) *Machine {
 	return m
 }
 
+// SetPeriod is for a client that learns the period from its first read. It must come before the first [Want].
+func (m *Machine) SetPeriod(period Millis) { m.config.Period = period }
+
 // Step takes an event, and returns what to do, in order, and when to send a [Tick] if nothing else happens.
 // Once a connection has failed or the machine has closed it, the driver must report nothing more of it.
 func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) {

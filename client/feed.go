@@ -1,0 +1,213 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/follow"
+)
+
+const (
+	// keptRounds is how many of the newest rounds a client remembers. A caller that is further behind reads
+	// what it lacks, so no caller can hold the streams up, or make anything grow.
+	keptRounds = 16
+	// linger is how much longer than a period the streams outlast their last waiter. A caller that waits
+	// for one round after another must not pay handshakes for each.
+	linger = 3 * time.Second
+)
+
+// A feed is the driver of a client's [follow.Machine]. It tells the machine what all the client's callers
+// want and what its streams hear, and does what the machine answers.
+type feed struct {
+	client *Client
+	began  time.Time // the machine's clock counts from here, and ignores changes of the wall clock
+
+	mu      sync.Mutex
+	machine *follow.Machine
+	alarm   *time.Timer
+	streams map[int]*stream // by server
+	faults  map[int]error   // why each server's last stream failed, until one of its streams works
+
+	next     uint64         // the round that the streams are to give, or 0 if there are none
+	awaited  map[uint64]int // how many callers wait for each round
+	neededAt time.Time      // when one last waited for a round near to next
+
+	recent  [keptRounds]beacon.Round // by number; they are copies, since callers may change what they get
+	head    uint64                   // the newest of them
+	arrived chan struct{}            // is closed and replaced when that changes
+}
+
+func newFeed(c *Client, config follow.Config) *feed {
+	f := &feed{client: c, began: time.Now(), machine: follow.New(config), streams: map[int]*stream{},
+		faults: map[int]error{}, awaited: map[uint64]int{}, arrived: make(chan struct{})}
+	f.alarm = time.AfterFunc(time.Hour, func() { f.tell(follow.Event{Kind: follow.Tick}) })
+	f.alarm.Stop()
+	return f
+}
+
+// tell passes an event that is not a stream's to the machine, and returns the answer if it is one to a read.
+func (f *feed) tell(event follow.Event) follow.Action {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if event.Kind == follow.Tick {
+		f.aim()
+	}
+	return f.step(event)
+}
+
+// pick returns the server for a read that others have not answered, unless it should ask no more.
+func (f *feed) pick(tried []int) (server int, ok bool) {
+	answer := f.tell(follow.Event{Kind: follow.Read, Tried: tried})
+	return answer.Mirror, answer.Kind == follow.ReadFrom
+}
+
+// spend pays for a read's handshake, or returns how long it is until the budget allows that.
+func (f *feed) spend() time.Duration {
+	return time.Duration(f.tell(follow.Event{Kind: follow.ReadDial}).Pause) * time.Millisecond
+}
+
+// hear passes a stream's event to the machine, unless the machine has closed that stream.
+func (f *feed) hear(s *stream, event follow.Event) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.streams[s.mirror] != s {
+		return
+	}
+	if event.Kind == follow.Round || event.Kind == follow.Heartbeat {
+		s.works, f.next = true, max(f.next, event.Round+1)
+		delete(f.faults, s.mirror)
+	}
+	event.Mirror = s.mirror
+	f.step(event)
+	f.aim()
+}
+
+func (f *feed) step(event follow.Event) (answer follow.Action) {
+	now := time.Since(f.began)
+	actions, wake := f.machine.Step(follow.Millis(now.Milliseconds()), event)
+	for _, action := range actions {
+		switch action.Kind {
+		case follow.Dial:
+			f.streams[action.Mirror] = f.client.openStream(action.Mirror, f.next)
+		case follow.Ask:
+			f.streams[action.Mirror].asks <- action // it has room, since the one before has been served
+		case follow.Close:
+			f.close(action.Mirror, action.Failed)
+		default:
+			answer = action
+		}
+	}
+	f.alarm.Stop()
+	if wake != follow.Never {
+		f.alarm.Reset(time.Duration(wake)*time.Millisecond - now)
+	}
+	return answer
+}
+
+func (f *feed) close(mirror int, failed bool) {
+	s := f.streams[mirror]
+	delete(f.streams, mirror)
+	s.cancel(context.DeadlineExceeded) // unless it has failed in some other way, the machine has lost patience
+	if failed {
+		fault := &ServerError{redacted(s.server), s.fault()}
+		f.faults[mirror] = fault
+		go f.client.report(fault)
+	}
+}
+
+// aim points the streams at the oldest round that is awaited, or closes them if none has been for a while.
+// Rounds that are known to exist do not count, since those are read.
+func (f *feed) aim() {
+	var oldest uint64
+	for round := range f.awaited {
+		if round > f.head && (oldest == 0 || round < oldest) {
+			oldest = round
+		}
+	}
+	astray := oldest > 0 && (f.next == 0 || oldest < f.next || f.head >= f.next+keptRounds)
+	if oldest > 0 && oldest < f.next+keptRounds {
+		f.neededAt = time.Now()
+	}
+	if astray || (f.next > 0 && time.Since(f.neededAt) > f.client.chain.Period()+linger) {
+		f.next, f.neededAt = oldest, time.Now()
+		f.step(follow.Event{Kind: follow.Want, Round: oldest})
+	}
+}
+
+// await returns once a round is known to exist, or the wait is over. The round is nil if it is not at hand.
+func (f *feed) await(ctx context.Context, round uint64) *beacon.Round {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.awaited[round]++
+	f.aim()
+	for f.head < round && ctx.Err() == nil && f.client.lineage.conflict() == nil {
+		arrived := f.arrived
+		f.mu.Unlock()
+		select {
+		case <-arrived:
+		case <-f.client.lineage.stopped:
+		case <-ctx.Done():
+		}
+		f.mu.Lock()
+	}
+	f.awaited[round]--
+	if f.awaited[round] == 0 {
+		delete(f.awaited, round)
+	}
+	if r := f.recent[round%keptRounds]; r.Number == round {
+		return &r
+	}
+	return nil
+}
+
+// note remembers a verified round, whether a stream or a read has brought it.
+func (f *feed) note(r *beacon.Round) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if slot := &f.recent[r.Number%keptRounds]; r.Number > slot.Number {
+		*slot = *r
+	}
+	if r.Number > f.head {
+		if f.awaited[r.Number] > 0 {
+			f.neededAt = time.Now()
+		}
+		close(f.arrived)
+		f.head, f.arrived = r.Number, make(chan struct{})
+	}
+}
+
+// newest returns the newest round seen, whose number is 0 if there is none.
+func (f *feed) newest() beacon.Round {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.recent[f.head%keptRounds]
+}
+
+// covers reports whether a round is at hand, or is among the next that the streams will give.
+func (f *feed) covers(round uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.recent[round%keptRounds].Number == round || (f.next > 0 && f.next <= round && round < f.next+keptRounds)
+}
+
+// awaits reports whether a stream that works has still to give a round. Then the round is probably not out.
+func (f *feed) awaits(round uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	works := slices.ContainsFunc(slices.Collect(maps.Values(f.streams)), func(s *stream) bool { return s.works })
+	return works && round > f.head && round >= f.next
+}
+
+// failures returns why streams have failed, in the order of their servers.
+func (f *feed) failures() (all failures) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for _, mirror := range slices.Sorted(maps.Keys(f.faults)) {
+		all = append(all, f.faults[mirror])
+	}
+	return all
+}

@@ -1,0 +1,105 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+const (
+	timeout    = 5 * time.Second // for the smallest answer
+	slowestBPS = 64 << 10        // bytes a second; a larger answer gets longer
+
+	maxRound    = 16 << 10
+	maxDocument = 4 << 20 // a genesis or transcript of the largest committee fits twice
+)
+
+// fetch returns the body of a 200.
+func (c *Client) fetch(ctx context.Context, server, path string, limit int64) ([]byte, error) {
+	return c.request(ctx, http.MethodGet, server, path, limit)
+}
+
+// request is fetch with any method.
+func (c *Client) request(ctx context.Context, method, server, path string, limit int64) ([]byte, error) {
+	ctx, cancel := timed(ctx, timeout+time.Duration(limit/slowestBPS)*time.Second)
+	defer cancel()
+	answer, err := c.send(ctx, method, server, path)
+	if err != nil {
+		return nil, err
+	}
+	defer answer.Close()
+	body, err := io.ReadAll(io.LimitReader(answer, limit+1))
+	if err != nil {
+		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
+	} else if int64(len(body)) > limit {
+		return nil, unavailable(fmt.Errorf("its answer is longer than %d bytes", limit))
+	}
+	return body, nil
+}
+
+// send returns once an answer has begun. Any status but a success becomes an error.
+func (c *Client) send(ctx context.Context, method, server, path string) (io.ReadCloser, error) {
+	// The URL names the chain, so that no cache can answer with another's rounds.
+	request, err := http.NewRequestWithContext(withNeed(ctx, server), method, server+"/chains/"+c.hash.String()+path, nil)
+	if err != nil {
+		return nil, unavailable(err)
+	}
+	request.Close = purposeOf(ctx).oneOff
+	response, err := c.http.Do(request)
+	if err != nil {
+		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
+	} else if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted {
+		return response.Body, nil
+	}
+	defer response.Body.Close()
+	var problem struct {
+		Detail string
+		Chain  *beacon.Hash // the one that it serves, if that is not ours
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, maxRound))
+	_ = json.Unmarshal(body, &problem) // the status says enough without it
+	switch {
+	case response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != "":
+		return nil, ErrNotYet
+	case problem.Chain != nil:
+		return nil, fmt.Errorf("%w, %v", ErrWrongChain, *problem.Chain)
+	case problem.Detail != "": // it is quoted, as it may reach a terminal
+		return nil, unavailable(fmt.Errorf("status %d, %.200q", response.StatusCode, problem.Detail))
+	}
+	return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
+}
+
+// timed allows a request some time to get a connection, and as long again from then on. A request
+// that ends early closes its connection, and a new one goes to the request that has waited longest.
+// So with one deadline for both, a busy client would close each connection as soon as it had it.
+func timed(ctx context.Context, allowed time.Duration) (context.Context, func()) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	timer := time.AfterFunc(allowed, func() { cancel(context.DeadlineExceeded) })
+	restart := sync.OnceFunc(func() { timer.Reset(allowed) })
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { restart() }})
+	return ctx, func() {
+		timer.Stop()
+		cancel(nil)
+	}
+}
+
+// unavailable keeps only err's text, so that a server's timeout cannot be
+// taken for the end of the caller's context.
+func unavailable(err error) error {
+	if errors.Is(err, context.DeadlineExceeded) {
+		err = errors.New("no answer in time")
+	} else if inner, ok := errors.AsType[*url.Error](err); ok {
+		err = inner.Err
+	}
+	return fmt.Errorf("%w (%v)", ErrUnavailable, err)
+}
