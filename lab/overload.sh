@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
-# overload.sh BIN OTHER_CORES "FLAGS OF THE CROWD" "FLAGS OF THE SURGE" [flags of the mirrors]
-# Starts two mirrors with TLS, on cores 0 and 1 of a network of their own, and a crowd that stays throughout.
+# overload.sh BIN MIRROR_CORES OTHER_CORES "FLAGS OF THE CROWD" "FLAGS OF THE SURGE" [flags of the mirrors]
+# Starts two mirrors with TLS, each on one of two cores such as 0,1, in a network of their own, and a crowd that stays throughout.
 # A surge joins it for a minute, or for SURGE seconds. Ten seconds after that, a few new clients try the mirrors.
 # The flags are those of "tallylab load". BIN holds tallyglass and tallylab. KEY=ec gives a P-256 certificate, in place of RSA.
 set -euo pipefail
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --map-root-user --net "$0" "$@"
-bin=$1 others=$2 crowd=$3 surge=$4 length=${SURGE:-60} dir=$(mktemp -d)
-shift 4
+bin=$1 cores=(${2/,/ }) others=$3 crowd=$4 surge=$5 length=${SURGE:-60} dir=$(mktemp -d)
+shift 5
 trap 'exec 2>/dev/null; kill -KILL $(jobs -p) || true; rm -rf "$dir"' EXIT
 ip link set lo up
 echo 20000 >/proc/sys/net/core/somaxconn
@@ -16,9 +16,9 @@ openssl req -x509 -newkey "${key[@]}" -nodes -subj /CN=mirror -out "$dir/cert" -
 TMPDIR=$dir taskset -c "$others" "$bin/tallylab" origin --history 100 --genesis "$dir/genesis.json" 2>/dev/null &
 until [ -s "$dir/genesis.json" ]; do sleep 0.2; done
 chain=$(sed -E 's/.*"chain":"([0-9a-f]{64})".*/\1/' "$dir/genesis.json")
-for core in 0 1; do
-  taskset -c $core "$bin/tallyglass" mirror --chain "$chain" --upstream http://127.0.0.1:7401 --dir "$dir/m$core" --log error \
-    --http 127.0.0.1:844$core --metrics 127.0.0.1:808$core --tls-cert "$dir/cert" --tls-key "$dir/key" "$@" &
+for i in 0 1; do
+  taskset -c "${cores[i]}" "$bin/tallyglass" mirror --chain "$chain" --upstream http://127.0.0.1:7401 --dir "$dir/m$i" --log error \
+    --http 127.0.0.1:844$i --metrics 127.0.0.1:808$i --tls-cert "$dir/cert" --tls-key "$dir/key" "$@" &
 done
 sleep 3
 
@@ -44,7 +44,8 @@ wait "${loads[@]}"
 for name in crowd surge after; do
   [ -s "$dir/$name.json" ] || { echo "$name: $(tail -1 "$dir/$name.log")" && continue; }
   jq -r --arg name $name '"\($name): \(.reads_answered / .seconds | floor) reads a second, \(.reads_refused + .reads_failed) lost, " +
-    "p99 \(.read_ms.p99) ms; \(.missed) of \(.deliveries) rounds missed, lag p99 \(.lag_ms.p99) ms, " +
-    "and \([.rounds[].lag_ms.p99 // 1e9] | max) in the worst round; " +
+    "p99 \(.read_ms.p99) ms; \(.missed) of \(.deliveries) rounds missed, lag p99 \(.lag_ms.p99) ms; " +
     "\(.connections_made) connections, \(.wrong) wrong"' "$dir/$name.json"
 done
+jq -r '"the crowd, lag p99 by round, of which the ninth is the first of the surge: " +
+  ([.rounds[].lag_ms.p99 | if . then round else "never" end] | join(" "))' "$dir/crowd.json"
