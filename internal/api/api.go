@@ -142,6 +142,6 @@ func (s *server) newEndpoint(l Limits, q *queues) *httpd.Endpoint {
 		return func() *httpd.Problem { return s.handle(req) }
 	})
 	endpoint.TakesPost = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == drawsPath }
-	endpoint.Vital = func(path []byte) bool { return isVital(bytes.TrimPrefix(path, s.chainPath)) }
+	endpoint.Vital = s.vital
 	return endpoint
 }

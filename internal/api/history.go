@@ -38,16 +38,6 @@ func parseWant(name []byte) (want history.Want, err error) {
 	return want, err
 }
 
-// isVital reports whether a path asks for no more than a mirror needs to keep up: a few openings, or one seal.
-// A mirror asks for those well before they exist, so it loses nothing if the request is held back a little.
-func isVital(path []byte) bool {
-	name, ok := bytes.CutPrefix(path, []byte("/v1/history/"))
-	want, err := parseWant(name)
-	count := want.End - want.First
-	return ok && err == nil &&
-		((want.Part == history.Openings && count <= FewOpenings) || (want.Part == history.Seals && count == 1))
-}
-
 // getHistory serves other servers what a member's peers get over its links: the number of the answer's
 // first record in eight bytes, and then the records. A certified block's dealer sets are decided, so
 // even the newest shows nothing that could bias a value.

@@ -107,11 +107,12 @@ func TestWhatAMirrorNeedsToKeepUpIsServedThoughTheRateIsSpent(t *testing.T) {
 	s := start(t, func(c *api.Config) { c.Limits.Rate = 1 })
 	s.Open(40)
 	go io.Copy(io.Discard, newStreamer(t, s.URL).open("from=1", "1.1").body)
-	for _, path := range []string{"openings/40/105", "seals/1/3", "shares/1/2"} {
-		apitest.Eventually(t, path+" is refused", func() bool { return get(s.URL+"/v1/history/"+path).Status == 429 })
+	for _, path := range []string{"history/openings/40/105", "history/seals/1/3", "history/shares/1/2"} {
+		apitest.Eventually(t, path+" is refused", func() bool { return get(s.URL+"/v1/"+path).Status == 429 })
 	}
-	for _, path := range []string{"openings/40/104", "seals/1/2"} {
-		expect(t, path, get(s.URL+"/v1/history/"+path), 200, nil)
+	vital := []string{"history/openings/40/104", "history/seals/1/2", "rounds/latest", "lineage?from=1&changes=true"}
+	for _, path := range vital {
+		expect(t, path, get(s.URL+"/v1/"+path), 200, nil)
 	}
 }
 

@@ -1,11 +1,13 @@
 package api
 
 import (
+	"bytes"
 	"log/slog"
 	"runtime"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
@@ -77,4 +79,25 @@ func newQueues(l Limits) *queues {
 		costSearch: httpd.NewQueue(1, 16),
 		costBulk:   httpd.NewQueue(l.Workers, 1024),
 	}
+}
+
+// vital picks what a mirror needs to keep up: a few openings, one seal, the newest round and the newest handovers.
+// A mirror asks for those well ahead of time, so it loses nothing if its request is held back a little.
+func (s *server) vital(path, rawQuery []byte) time.Duration {
+	path = bytes.TrimPrefix(path, s.chainPath)
+	if name, ok := bytes.CutPrefix(path, []byte("/v1/history/")); ok {
+		want, err := parseWant(name)
+		most := map[history.Part]uint64{history.Openings: FewOpenings, history.Seals: 1}[want.Part]
+		if err == nil && want.End-want.First <= most {
+			return httpd.RefusalWait
+		}
+	} else if string(path) == "/v1/rounds/latest" {
+		return httpd.RefusalWait
+	} else if string(path) == "/v1/lineage" {
+		q, err := parseQuery(rawQuery, fromParameter|changesParameter)
+		if err == nil && max(1, q.from)+1 >= s.Chain.Newest().Number {
+			return 8 * httpd.RefusalWait // since it may be that much larger
+		}
+	}
+	return 0
 }

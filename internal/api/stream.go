@@ -59,9 +59,11 @@ func (s *stream) advance() {
 	if s.req.query.second {
 		wait = conn.WaitSecond
 	}
-	// The extra quarter keeps a round that is a little late from causing a heartbeat.
-	wait(s.next, formEvent+int(s.framing()), min(s.Chain.Period()*5/4, longestSilence), s.resume)
+	wait(s.next, formEvent+int(s.framing()), heartbeatAfter(s.Chain.Period()), s.resume)
 }
+
+// heartbeatAfter has an extra quarter, so that a round which is a little late causes no heartbeat.
+func heartbeatAfter(period time.Duration) time.Duration { return min(period*5/4, longestSilence) }
 
 // resume follows a wait.
 func (s *stream) resume(served bool) *httpd.Problem {

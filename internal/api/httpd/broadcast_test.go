@@ -79,3 +79,12 @@ func TestANetworkWithManyWaitersIsWrittenToLast(t *testing.T) {
 		t.Errorf("the reader is number %d of %d", at, len(order))
 	}
 }
+
+func TestASecondStreamCountsAsIdleFromItsFirstWait(t *testing.T) {
+	c := &Conn{}
+	c.WaitSecond(1, 0, time.Hour, nil)
+	time.Sleep(time.Millisecond)
+	if c.WaitSecond(2, 0, time.Hour, nil); !c.idleFor(time.Millisecond) {
+		t.Error("each round starts the count again")
+	}
+}

@@ -58,9 +58,9 @@ type Handler func() *Problem
 type Endpoint struct {
 	// TakesPost, if set, picks the paths that a POST may name. Like any request, it has no body.
 	TakesPost func(path []byte) bool
-	// Vital, if set, picks paths that are not refused while the rate is spent, but only answered as late as a
-	// refusal would be. One stranger can spend the rate, and must not deny these. Their answers must be small.
-	Vital func(path []byte) bool
+	// Vital, if set, picks requests that are not refused while the rate is spent, since one stranger can spend it.
+	// They are held back for the time that it returns, which bounds their cost. For any other it returns 0.
+	Vital func(path, query []byte) time.Duration
 
 	limits      Limits
 	metrics     *Metrics
@@ -194,11 +194,13 @@ const (
 	stopBatch = 256
 )
 
+func closedAtOnce(of int) int { return max(stopBatch, 1+of/int(StopWithin/stopStep)) }
+
 // closeAll closes a batch at a time, and the rest are served meanwhile. Each client that is
 // let go dials another server, and a whole crowd at once would have to queue for its handshakes.
 func (e *Endpoint) closeAll() {
 	all := e.conns.items()
-	size := max(stopBatch, 1+len(all)/int(StopWithin/stopStep))
+	size := closedAtOnce(len(all))
 	for i, c := range all {
 		if i > 0 && i%size == 0 {
 			time.Sleep(stopStep)

@@ -20,8 +20,12 @@ func (c *Conn) withinRate() bool {
 	if e.rate == nil || e.rate.Allow() {
 		return true
 	}
-	c.Pause(RefusalWait)
-	return e.Vital != nil && e.Vital(c.Path)
+	var wait time.Duration
+	if e.Vital != nil {
+		wait = e.Vital(c.Path, c.Query)
+	}
+	c.Pause(max(wait, RefusalWait))
+	return wait > 0
 }
 
 // Charge counts a large answer against the endpoint's rate, going into debt if

@@ -382,6 +382,15 @@ func TestStoppingEndsEveryConnection(t *testing.T) {
 	})
 }
 
+func TestAnyNumberOfConnectionsAreClosedInTime(t *testing.T) {
+	for _, count := range []int{256, 18_000, 1_000_000} {
+		pauses := (count - 1) / closedAtOnce(count)
+		if took := time.Duration(pauses) * stopStep; took > StopWithin || (took == 0) != (count == 256) {
+			t.Errorf("%d are closed in %v", count, took)
+		}
+	}
+}
+
 // Each request finds the loop asleep, or about to be.
 func TestNoWakeUpIsLost(t *testing.T) {
 	c := startServer(t, "plain").dial()

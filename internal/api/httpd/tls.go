@@ -20,8 +20,8 @@ const (
 // thousands fit in those bytes. So a client may send only a few for each request, and save up some.
 const (
 	requestRecords = 4
-	savedRecords   = 64
-	readBytes      = 1 << 10 // at a time, since package tls works through all that it has read
+	savedRecords   = 24
+	readBytes      = 512 // at a time, since package tls works through all that it has read
 )
 
 var (

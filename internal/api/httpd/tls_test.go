@@ -189,6 +189,10 @@ func TestASilentConnectionCountsAsIdle(t *testing.T) {
 		s.conns.limit, s.conns.idle = 1, func(c *Conn) bool { return c.idleFor(0) }
 	})
 	s.dialTCP()
+	if err := s.dial().Conn.(*tls.Conn).Handshake(); err != nil {
+		t.Fatal(err)
+	}
+	s.eventually("one that has only shaken hands is idle too", func() bool { return s.conns.items()[0].idleFor(0) })
 	s.dial().ask("/a").want("/a")
 }
 
