@@ -8,7 +8,6 @@ package socket
 
 import (
 	"net"
-	"sync"
 	"syscall"
 )
 
@@ -16,7 +15,7 @@ import (
 type Poller struct{}
 
 // NewPoller cannot fail.
-func NewPoller(sync.Locker) (*Poller, error) { return new(Poller), nil }
+func NewPoller(Gate) (*Poller, error) { return new(Poller), nil }
 
 // Close does nothing.
 func (*Poller) Close() {}

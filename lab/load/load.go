@@ -43,6 +43,9 @@ type Config struct {
 
 	Start    time.Time     // of the measured window; if zero, once all have had time to connect
 	Duration time.Duration // if zero, until the context ends
+	// Warmup is how long reads are made before the window, and not counted. A first
+	// second of reads makes every process grow its memory, which no later one does.
+	Warmup time.Duration
 }
 
 // A Mix gives each kind of read a weight.
@@ -63,14 +66,23 @@ const Grace = 5 * time.Second
 // connectEach spreads the crowd's first connections out, at 10,000 a second.
 const connectEach = 100 * time.Microsecond
 
+// Warmup is the [Config.Warmup] of a benchmark.
+const Warmup = 4 * time.Second
+
 // Lead returns how long before its window a load must be started.
-func (c Config) Lead() time.Duration { return c.settling() + time.Second/2 + c.connecting() }
+func (c Config) Lead() time.Duration {
+	return max(c.settling()+c.connecting(), c.Warmup+time.Second/2) + time.Second/2
+}
 
 // connecting is how long the crowd takes to arrive.
-func (c Config) connecting() time.Duration { return time.Duration(c.crowdConnections()) * connectEach }
+func (c Config) connecting() time.Duration {
+	if c.TwoStreams { // a new client may try a third mirror
+		return time.Duration(c.crowdConnections()+c.Waiters) * connectEach
+	}
+	return time.Duration(c.crowdConnections()) * connectEach
+}
 
-// settling is how long the last to arrive has before the window. The shipped clients
-// try a third mirror until they have had a round, and only then keep to two.
+// settling is how long the last to arrive has before the window. The shipped clients need a round to settle on two mirrors.
 func (c Config) settling() time.Duration {
 	if c.TwoStreams {
 		return 4 * time.Second

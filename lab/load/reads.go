@@ -105,8 +105,11 @@ func (w *worker) addReads(workers, connections int) *pacer {
 		p.pools[i%len(p.pools)].addReader(w)
 	}
 	w.unfinished++
-	p.next, p.timer = p.schedule.after(w.Start), w.loop.NewTimer(p.pace)
-	p.timer.Set(w.Start)
+	p.next, p.timer = p.schedule.after(w.Start.Add(-w.Warmup)), w.loop.NewTimer(p.pace)
+	p.timer.Set(p.next)
+	if w.Warmup > 0 {
+		w.at(w.Start, func() { w.tally = newTally() }) // wrong answers stay, since the checker has those
+	}
 	return p
 }
 
@@ -165,8 +168,8 @@ type pool struct {
 func (p *pool) addReader(w *worker) {
 	r := &reader{worker: w, pool: p, at: p.home, tls: newTLS(len(w.servers))}
 	r.timer = w.loop.NewTimer(r.expired)
-	// A server closes a connection that never asks, so it is made only just ahead of the window.
-	w.at(w.Start.Add(-time.Second+rand.N(time.Second/2)), r.connect)
+	// A server closes a connection that never asks, so it is made only just ahead of the reads.
+	w.at(w.Start.Add(-w.Warmup-time.Second+rand.N(time.Second/2)), r.connect)
 	p.readers = append(p.readers, r)
 	p.free.push(r)
 }

@@ -269,16 +269,24 @@ func (r *Result) Print(w io.Writer) {
 		row("\t%s", example)
 	}
 	row("the load itself\t%.1f cores; longest stall %v ms; the host took %.1f%% of the machine", r.Cores, r.Stall, 100*r.Stolen)
-	for _, round := range r.Rounds {
-		if round.Spoiled != "" {
-			row("ROUND %d WAS SPOILED\tby %s; lag p99 %v ms, read p99 %v ms, %d reads lost",
-				round.Round, round.Spoiled, round.Lag.P99, round.Read.P99, round.Lost)
-		}
-	}
+	r.printSpoiled(row)
 	if r.Bottleneck != "" {
 		row("THE LOAD WAS A BOTTLENECK\t%s", r.Bottleneck)
 	}
 	table.Flush()
+}
+
+// printSpoiled names the few rounds that came off worst.
+func (r *Result) printSpoiled(row func(format string, args ...any)) {
+	spoiled := slices.DeleteFunc(slices.Clone(r.Rounds), func(round RoundResult) bool { return round.Spoiled == "" })
+	slices.SortStableFunc(spoiled, func(a, b RoundResult) int { return cmp.Compare(max(b.Lag.P99, b.Read.P99), max(a.Lag.P99, a.Read.P99)) })
+	for _, round := range spoiled[:min(len(spoiled), maxExamples)] {
+		row("ROUND %d WAS SPOILED\tby %s; lag p99 %v ms, read p99 %v ms, %d reads lost",
+			round.Round, round.Spoiled, round.Lag.P99, round.Read.P99, round.Lost)
+	}
+	if len(spoiled) > maxExamples {
+		row("\tand so were %d more", len(spoiled)-maxExamples)
+	}
 }
 
 func (r *Result) printReadsByRound(row func(format string, args ...any)) {

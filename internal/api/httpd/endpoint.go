@@ -99,7 +99,7 @@ const maxRefusing = 256
 // Serve takes connections until ctx ends. It then closes the listener, lets the connections go
 // within [StopWithin], and returns once all have ended. It speaks TLS unless secure is nil.
 func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
-	poller, err := socket.NewPoller(e.broadcaster.writing.RLocker())
+	poller, err := socket.NewPoller(e.broadcaster.awaitCore)
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}

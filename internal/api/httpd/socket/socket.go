@@ -32,6 +32,10 @@ func Work(step func(*Worker) (more bool)) {
 // Replaced reports whether a connection has kept this goroutine.
 func (w *Worker) Replaced() bool { return w.replaced }
 
+// A Gate is called by each of a poller's workers, which are numbered from 0, before it takes a batch of events.
+// It is told how many the last batch had. By holding workers back, it keeps their cores for other work.
+type Gate func(worker, served int)
+
 // An Owner is the code that serves a connection.
 type Owner interface {
 	// Serve takes over a connection that was parked. The worker may be nil.
