@@ -11,7 +11,7 @@ tree=$(mktemp -d)
 trap 'rm -rf "$tree"' EXIT
 git archive "$1" | tar -xC "$tree"
 rm -r "$tree/lab/clients"
-cp -r --parents lab/clients cmd/tallylab/clients.go experiments/twomirrors "$tree"
+cp -r --parents lab/clients cmd/tallylab/clients.go "$tree"
 build() { CGO_ENABLED=0 go build -C "$tree" -trimpath -ldflags='-s -w' -o "$out/$1" "./cmd/$2"; }
 build tallyglass tallyglass
 build tallylab tallylab
