@@ -3,6 +3,8 @@ package main
 import (
 	"errors"
 	"os"
+	"runtime"
+	"runtime/debug"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -48,6 +50,7 @@ The exit status is 1 if a round was missed, wrong or over --limit, or a read fai
 				c.Reconnect = chain.Due(chain.RoundAt(c.Start.Add(reconnect)) + 1).Add(-10 * time.Millisecond)
 			}
 			c.New, c.Progress = newProbedClient, cmd.ErrOrStderr()
+			reserveHeap(c.Clients << 20)
 			result, err := c.Run(cmd.Context(), chain)
 			if err != nil {
 				return err
@@ -87,4 +90,17 @@ func newProbedClient(chain *beacon.Chain, urls []string, p clients.Probe) (clien
 		return nil, err
 	}
 	return c, clients.CountHandshakes(c, p.Handshakes)
+}
+
+// reserveHeap touches so many bytes, and has garbage collected only when they are used up. No real service
+// pays for the heap of thousands of clients, and a virtual machine is slow to give fresh pages.
+func reserveHeap(size int) {
+	debug.SetGCPercent(-1)
+	debug.SetMemoryLimit(int64(size) + 1<<30)
+	heap := make([]byte, size)
+	for at := 0; at < size; at += 4096 {
+		heap[at] = 1
+	}
+	runtime.KeepAlive(heap)
+	runtime.GC()
 }

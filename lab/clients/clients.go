@@ -84,6 +84,9 @@ func (c Config) Run(ctx context.Context, chain *beacon.Chain) (*Result, error) {
 	arrival, spread, reading := time.Now(), time.Until(c.Start)/4, c.Start.Add(-time.Until(c.Start)/2)
 	if c.Rush > 0 {
 		arrival, spread, reading = c.Start.Add(-c.Rush), c.Rush, c.Start
+		if err := c.scout(run, chain, arrival); err != nil {
+			return nil, err
+		}
 	}
 	var running sync.WaitGroup
 	running.Go(func() { record.meter(run, c.Progress) })
@@ -108,6 +111,19 @@ func (c Config) Run(ctx context.Context, chain *beacon.Chain) (*Result, error) {
 		last = min(last, chain.RoundAt(time.Now().Add(-grace-chain.Period())))
 	}
 	return record.result(last), nil
+}
+
+// scout has one more client wait for rounds until the crowd arrives. The shared chain then knows
+// their certificates, which hundreds of clients would otherwise check side by side.
+func (c Config) scout(ctx context.Context, chain *beacon.Chain, until time.Time) error {
+	ctx, cancel := context.WithDeadline(ctx, until)
+	defer cancel()
+	scout, err := c.New(chain, c.URLs, Probe{time.Now, func() {}, new(atomic.Int64)})
+	if err == nil {
+		for range scout.Watch(ctx, 0) {
+		}
+	}
+	return err
 }
 
 // wrongClock returns a clock that is up to a minute fast or slow, and jumps every five minutes.

@@ -87,8 +87,7 @@ mirror)
 	;;
 clients)
 	urls=("${mirrors[@]/#/--url=https://}")
-	# No real service has the heap of thousands of clients, so its collection is made rarer.
-	GOGC=400 "$BIN/tallylab" clients --genesis genesis.json --ca "$CERTIFICATES/ca.pem" "${urls[@]/%/:$port}" \
+	"$BIN/tallylab" clients --genesis genesis.json --ca "$CERTIFICATES/ca.pem" "${urls[@]/%/:$port}" \
 		--start "$start" --duration "${seconds}s" --json "${@:5}" >clients.json 2>clients.txt &
 	echo $! >clients.pid
 	;;
