@@ -23,16 +23,17 @@ type Broadcaster struct {
 
 	metrics *Metrics
 
-	mu      sync.Mutex
-	next    uint64 // the first item that has not been delivered
-	waiters map[wish][]*Conn
+	mu       sync.Mutex
+	next     uint64 // the first item that has not been delivered
+	waiters  map[wish][]*Conn
+	advanced chan struct{} // is closed, and replaced, at the end of each Advance
 
 	gate
 }
 
 // NewBroadcaster returns a broadcaster whose first item is number 0.
 func NewBroadcaster(m *Metrics) *Broadcaster {
-	return &Broadcaster{metrics: m, waiters: map[wish][]*Conn{}}
+	return &Broadcaster{metrics: m, waiters: map[wish][]*Conn{}, advanced: make(chan struct{})}
 }
 
 // A wish is the item that a waiter wants, and whether it will let others go first.
@@ -135,6 +136,7 @@ func (b *Broadcaster) releaseIfOver(c *Conn) {
 // Advance delivers every item before next. render gives an item's bytes in each form.
 // Calls must not overlap.
 func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][]byte, err error)) {
+	defer b.endAdvance()
 	due := b.takeWaiters(next)
 	var waiters []*Conn
 	byNumber := func(a, b wish) int { return cmp.Compare(a.number, b.number) }
@@ -153,6 +155,19 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 		// Their next requests are in no hurry, so most cores are left to other reads.
 		go forEach(len(waiters), runtime.GOMAXPROCS(0)/4, func(w *socket.Worker, i int) { waiters[i].Serve(w) })
 	}
+}
+
+func (b *Broadcaster) endAdvance() {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	close(b.advanced)
+	b.advanced = make(chan struct{})
+}
+
+func (b *Broadcaster) nextAdvance() <-chan struct{} {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.advanced
 }
 
 // takeWaiters joins the ranks into one list, in order, so the wishes that it returns have none.

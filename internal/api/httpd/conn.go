@@ -94,10 +94,11 @@ func (c *Conn) IsPost() bool { return c.in.header.IsPost() }
 // many connections, so it must call Detach before it waits for anything or does much
 // work. The methods of this package do so themselves.
 //
-// It waits for the end of any broadcast. Nothing bounds how many cores such goroutines take.
+// The new goroutine waits for the end of any broadcast, since nothing bounds how many cores such goroutines take.
 func (c *Conn) Detach() {
-	c.socket.Detach()
-	c.endpoint.broadcaster.awaitWrites()
+	if c.socket.Detach() {
+		c.endpoint.broadcaster.awaitWrites()
+	}
 }
 
 // close may be called from any goroutine. Whoever has the connection then releases it.

@@ -5,7 +5,17 @@ import "time"
 // Await holds a request until poll says that its answer is ready, for at most a
 // time, and no longer than the client stays. It polls again after each change.
 // It costs a goroutine, so [Conn.Wait] suits a crowd better.
+//
+// Each change must be followed by a [Broadcaster.Advance]. Only a network's first rank wakes at the change itself, as
+// a mirror that follows this server needs to. The others wake after the broadcast, or thousands could crowd it out.
 func (c *Conn) Await(wait time.Duration, poll func() (ready bool, changed <-chan struct{})) bool {
+	if prompt := poll; c.place.older >= rankSize {
+		poll = func() (bool, <-chan struct{}) {
+			advanced := c.endpoint.broadcaster.nextAdvance()
+			ready, _ := prompt()
+			return ready, advanced
+		}
+	}
 	ready, changed := poll()
 	if ready || wait <= 0 {
 		return ready

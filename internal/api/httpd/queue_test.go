@@ -11,7 +11,7 @@ import (
 )
 
 func connFrom(address string) *Conn {
-	return &Conn{endpoint: &Endpoint{broadcaster: new(Broadcaster)}, from: netip.MustParseAddr(address), socket: socket.New(nil, nil)}
+	return &Conn{from: netip.MustParseAddr(address), socket: socket.New(nil, nil)}
 }
 
 func TestOneAddressCannotFillAQueue(t *testing.T) {

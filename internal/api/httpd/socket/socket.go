@@ -87,12 +87,14 @@ func New(c net.Conn, owner Owner) *Conn { return &Conn{Conn: c, owner: owner} }
 func (c *Conn) RunOn(w *Worker) { c.worker = w }
 
 // Detach gives the connection the calling goroutine for itself. It must come before
-// anything that may wait or take long.
-func (c *Conn) Detach() {
-	if w := c.worker; w != nil {
+// anything that may wait or take long. It reports whether the goroutine was a worker's until now.
+func (c *Conn) Detach() bool {
+	w := c.worker
+	if w != nil {
 		c.worker, w.replaced = nil, true
 		go Work(w.step)
 	}
+	return w != nil
 }
 
 // Polled reports whether the connection can be parked.
