@@ -213,6 +213,24 @@ test("in a halt, a watcher holds under three streams on average, and has the nex
   assert.ok(mean >= 2 && mean < 3, `${mean} streams`);
 });
 
+test("a watcher behind a proxy that buffers is on time after a few seconds", async () => {
+  const { fetch: send, urls } = network({ servers: 2 });
+  const fetch = async (...request) => new Response(await (await send(...request)).text());
+  atMost((await run(follow(new Client(chain, urls, { fetch }), 12))).slice(5), 30);
+});
+
+test("a streamed round is held to its seal, and a conflict ends the wait", async (t) => {
+  const resigned = (_, from) => ["retry: 1000\n\n", event(from, { proof: { certificate: "00" } })].values();
+  const { client, failures } = network({ hostile: resigned });
+  const waiting = client.wait(2);
+  await run(pause(3000));
+  assert.match(failures[0].message, /not the one that the seal pins/);
+  t.mock.method(chain, "prepareRound", () => {
+    throw new TallyglassError("conflict", "there are two lineages");
+  });
+  await assert.rejects(run(waiting), { code: "conflict" });
+});
+
 const event = (...round) => `id: ${round[0]}\ndata: ${textOf(...round)}\n\n`;
 const floods = {
   "an endless line": () => "data: 0000".repeat(100),
@@ -247,20 +265,45 @@ test("callers share the streams, which close soon after the last has left", asyn
   assert.deepEqual(open(), []);
 });
 
-test("a slow caller holds up nobody, and misses no round", async () => {
-  const { client } = network();
+test("a slow caller holds up nobody, and reads the rounds that the client has no longer kept", async () => {
+  const { client, of } = network();
   const slow = follow(client, 45, { each: (round) => round === 2 && pause(80_000) });
   atMost((await run(Promise.all([follow(client, 45), slow])))[0], 30);
+  assert.ok(of("rounds").length > 0);
 });
 
 test("a caller who is sent to the streams for the distant past does not hold up one who waits for the present", async () => {
-  mock.timers.tick(1999 * chain.period);
+  mock.timers.tick(9999 * chain.period);
   const denied = Date.now() + 100;
-  const { client } = network({ lag: (_, round) => (round === 1 && Date.now() < denied ? Infinity : 20) });
-  const past = follow(client, 1900, { each: () => pause(10) });
-  const [lags] = await run(Promise.all([follow(client, 2006, { from: 2001 }), past]));
-  atMost(lags.slice(2003), 30);
+  const { client, of } = network({ lag: (_, round) => (round <= 2 && Date.now() < denied ? Infinity : 20) });
+  let ended = false;
+  const past = async () => {
+    for await (const _ of client.watch({ from: 1 })) if (ended) return;
+  };
+  const present = async () => {
+    await pause(1000);
+    assert.ok(of("stream").length > 0);
+    return follow(client, 10_003, { from: 10_001 }).finally(() => (ended = true));
+  };
+  const [lags] = await run(Promise.all([present(), past()]));
   atMost(lags, 1000);
+  atMost(lags.slice(10_002), 30);
+});
+
+test("streams that a fast clock has started too far on go back for a caller who needs an earlier round", async () => {
+  const { client } = network({ skew: 10_000 });
+  const earlier = pause(1000).then(() => follow(client, 4, { from: 2 }));
+  atMost((await run(Promise.all([earlier, client.wait(8)])))[0], 30);
+});
+
+test("a second stream that forges a round which the first has given is found out", async () => {
+  async function* forging(from) {
+    yield "retry: 1000\n\n";
+    await pause(+chain.due(from) + 170 - Date.now());
+    yield event(from, { forged: true });
+  }
+  const { failures } = await watch(3, { hostile: (server, from) => (server === 1 ? forging(from) : undefined) });
+  assert.equal(failures[0].message, "it is forged");
 });
 
 test("a single call opens no stream, and nor does a hidden page, which still gets its rounds", async () => {
@@ -282,18 +325,20 @@ test("a reader asks no second server while all are slow", async () => {
   assert.ok(askedFor(1) > 1 && [6, 7, 8].every((round) => askedFor(round) === 1));
 });
 
-test("a burst of reads shares a few connections", async () => {
+test("a burst of reads shares two connections, and one that is aborted does not wait for its turn", async () => {
   mock.timers.tick(60_000);
   const { client, of } = network({ slow: 100 });
-  let most = 0;
-  const reads = Promise.all(Array.from({ length: 200 }, () => client.get(1)));
-  for (let i = 0; i < 30; i++) {
+  const reads = Promise.all(Array.from({ length: 40 }, () => client.get(1)));
+  const stop = new AbortController();
+  const stopped = client.get(2, { signal: stop.signal });
+  stop.abort();
+  await assert.rejects(stopped, { name: "AbortError" });
+  for (let i = 0; i < 15; i++) {
     await run(pause(100));
-    most = Math.max(most, of("rounds").filter(({ signal }) => !signal.aborted).length);
-    assert.ok(most <= (i < 4 ? 2 : 6), `${most} at once`);
+    assert.ok(of("rounds").filter(({ signal }) => !signal.aborted).length <= 2);
   }
-  assert.equal(most, 6);
   await run(reads);
+  assert.equal(of("rounds").length, 40);
 });
 
 test("retries are a tenth of the reads, beyond a first allowance", async () => {

@@ -44,7 +44,7 @@ export class StaleError extends TallyglassError {
 /** A genesis or transcript of the largest committee fits twice. */
 const MAX_DOCUMENT = 2 << 20;
 /** How many rounds a watch that is far behind asks for at once. */
-const PIPELINE = 4;
+const PIPELINE = 2;
 
 // Times are in milliseconds.
 /** How long after its due time a round may still be on its way in a healthy beacon. */

@@ -23,14 +23,17 @@ export class Driver {
     this.#machine = new Machine(config);
   }
 
-  /** Tells the machine something, and returns its answer if that was a question about a read. */
-  step(event: Event): Action | undefined {
+  /** Tells the machine something, and returns the mirror that it picks if that was a read. */
+  step(event: Event): number | undefined {
     const now = Math.floor(performance.now());
     const { actions, wake } = this.#machine.step(now, event);
     clearTimeout(this.#timer);
     if (wake !== NEVER) this.#timer = setTimeout(() => this.step({ kind: "tick" }), wake - now);
+    let picked: number | undefined;
     for (const action of actions) {
-      if (action.kind === "dial") {
+      if (action.kind === "readFrom") {
+        picked = action.mirror;
+      } else if (action.kind === "dial") {
         const stream = { mirror: action.mirror, closed: new AbortController() };
         this.#streams.set(action.mirror, stream);
         this.onDial(stream);
@@ -41,6 +44,6 @@ export class Driver {
         this.#streams.delete(action.mirror);
       }
     }
-    return actions.find(({ kind }) => kind === "readFrom" || kind === "readWait");
+    return picked;
   }
 }

@@ -160,19 +160,18 @@ function problemIn(body: Uint8Array): { chain?: unknown; detail?: unknown } {
 
 export const between = (least: number, most: number) => least + Math.random() * (most - least);
 
-/** Waits, and throws the signal's reason if that comes first. */
-export function sleep(milliseconds: number, signal?: AbortSignal): Promise<void> {
+/** A promise's outcome, or the signal's reason if that comes first. */
+export function orAbort<T>(promise: Promise<T>, signal?: AbortSignal): Promise<T> {
   return new Promise((resolve, reject) => {
-    signal?.throwIfAborted();
-    const abort = () => {
-      clearTimeout(timer);
-      reject(signal?.reason);
-    };
-    const wake = () => {
-      signal?.removeEventListener("abort", abort);
-      resolve();
-    };
-    const timer = setTimeout(wake, Math.max(0, milliseconds));
+    const abort = () => reject(signal?.reason);
+    if (signal?.aborted) abort();
     signal?.addEventListener("abort", abort, { once: true });
+    promise.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
   });
+}
+
+export function sleep(milliseconds: number, signal?: AbortSignal): Promise<void> {
+  let timer: ReturnType<typeof setTimeout>;
+  const woken = new Promise<void>((resolve) => (timer = setTimeout(resolve, Math.max(0, milliseconds))));
+  return orAbort(woken, signal).finally(() => clearTimeout(timer));
 }

@@ -1,8 +1,7 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
 import { type ErrorCode, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { download, openStream, type Request } from "./http.js";
-import { Line } from "./line.js";
+import { download, openStream, orAbort, type Request } from "./http.js";
 
 export interface ClientOptions {
   /** Sends the requests, in place of the global fetch. */
@@ -49,6 +48,11 @@ const HEDGE = 250;
 const WAVE = 3000;
 /** How long silent servers may hold up a plausible refusal. */
 const REFUSAL_WAIT = 900;
+/**
+ * How many reads are under way at once. fetch opens a connection for any request that finds none free, so a mirror that
+ * is slow over a handshake would otherwise be sent another for every read.
+ */
+const READS = 2;
 
 /** When servers fail in different ways, the first of these names the whole. */
 const TELLING: ErrorCode[] = ["stale", "not-yet", "invalid", "malformed", "wrong-chain", "unknown", "unavailable"];
@@ -63,7 +67,9 @@ export class Servers {
   readonly #options: ClientOptions;
   /** How long a read waits before it asks a second server. It is unknown until one has been answered. */
   #patience?: number;
-  readonly #line = new Line(() => this.driver.step({ kind: "readDial" }) === undefined);
+  /** Reads that are under way or waiting, and what starts each of those that wait. */
+  #reads = 0;
+  readonly #line: (() => void)[] = [];
 
   constructor(hash: string, urls: readonly string[], options: ClientOptions) {
     this.urls = listOf(urls, options.pinned);
@@ -93,17 +99,11 @@ export class Servers {
     return openStream(this.#options.fetch ?? fetch, { url: this.#address(mirror, path), signal }, count);
   }
 
-  /** The server for a read that has been sent to others already, unless all have been tried or retries are used up. */
-  #pick(tried: readonly number[]): number | undefined {
-    const answer = this.driver.step({ kind: "read", tried });
-    return answer?.kind === "readFrom" ? answer.mirror : undefined;
-  }
-
   /** All servers, beginning with the two that the client will use anyway. Each client goes on from its own place. */
   inOrder(): number[] {
-    const first = this.#pick([])!;
+    const first = this.driver.step({ kind: "read", tried: [] })!;
     const rest = this.urls.map((_, i) => (first + i) % this.urls.length);
-    return [...new Set([first, this.#pick([first]) ?? first, ...rest])];
+    return [...new Set([first, this.driver.step({ kind: "read", tried: [first] }) ?? first, ...rest])];
   }
 
   /** Does some work at the one server whose turn it is, and returns its failure, unless that is everybody's. */
@@ -111,7 +111,7 @@ export class Servers {
     const mirror = turn % this.urls.length;
     const [get, post] = [this.getter(mirror, signal), this.getter(mirror, signal, { method: "POST" })];
     try {
-      await this.#line.run(() => work(get, post), signal);
+      await this.#inLine(() => work(get, post), signal);
       return undefined;
     } catch (error) {
       signal.throwIfAborted();
@@ -123,7 +123,21 @@ export class Servers {
 
   /** The first answer that verifies. No request or timer outlasts it. */
   ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
-    return this.#line.run(() => this.#race(query, signal), signal);
+    return this.#inLine(() => this.#race(query, signal), signal);
+  }
+
+  #inLine<T>(read: () => Promise<T>, signal?: AbortSignal): Promise<T> {
+    const run = async () => {
+      if (++this.#reads > READS) await new Promise<void>((start) => this.#line.push(start));
+      try {
+        signal?.throwIfAborted();
+        return await read();
+      } finally {
+        this.#reads--;
+        this.#line.shift()?.();
+      }
+    };
+    return orAbort(run(), signal);
   }
 
   /** Asks one server, another for each that fails, and more in waves while none answers. */
@@ -136,19 +150,12 @@ export class Servers {
     const gap = query.hurried ? HEDGE : WAVE;
     let { opinions = Infinity } = query;
 
-    return new Promise<T>((resolve, reject) => {
-      const end = () => {
-        signal?.removeEventListener("abort", abort);
-        timers.forEach(clearTimeout);
-        for (const { ended } of running.values()) ended.abort();
-      };
-      const fail = (error: unknown) => {
-        end();
-        reject(error);
-      };
-      const abort = () => fail(signal?.reason);
-      const giveUp = () => fail(summarise(query.what, failures));
-
+    const end = () => {
+      timers.forEach(clearTimeout);
+      for (const { ended } of running.values()) ended.abort();
+    };
+    const answer = new Promise<T>((resolve, reject) => {
+      const giveUp = () => reject(summarise(query.what, failures));
       const attempt = async (mirror: number) => {
         const [ended, since] = [new AbortController(), performance.now()];
         const get = this.getter(mirror, ended.signal);
@@ -156,31 +163,34 @@ export class Servers {
         try {
           const body = await get(query.path, query.limit);
           await query.screen?.(body, get);
-          if (ended.signal.aborted) return; // there is one thread, so no answer is verified after the first
+          if (ended.signal.aborted) return;
           resolve(query.verify(body));
+          end(); // at once, so that no other answer is verified
           const outrun = tried.slice(0, tried.indexOf(mirror));
           for (const other of outrun) this.driver.step({ kind: "readFailed", mirror: other });
           this.#learn(since, running.values());
-          end();
         } catch (error) {
           if (ended.signal.aborted) return;
-          if (!isServers(error)) throw error;
+          if (!isServers(error)) return reject(error);
           running.delete(mirror);
           failures.set(this.urls[mirror], error);
           if (query.plausible?.(error)) {
             if (--opinions === 0) return giveUp();
             timers.push(setTimeout(giveUp, Math.max(0, start + REFUSAL_WAIT - performance.now())));
           } else {
-            this.driver.step({ kind: "readFailed", mirror });
+            // The clock may be fast or the beacon late, so a mirror is blamed for lacking a round only if another has it.
+            if (!error.is("not-yet") && !error.is("stale")) this.driver.step({ kind: "readFailed", mirror });
             this.report(mirror, error);
           }
           launch(1);
         }
       };
       const launch = (count: number) => {
-        for (let mirror; count > 0 && (mirror = this.#pick(tried)) !== undefined; count--) {
+        for (; count > 0; count--) {
+          const mirror = this.driver.step({ kind: "read", tried });
+          if (mirror === undefined) break; // all have been tried, or the retries are used up
           tried.push(mirror);
-          attempt(mirror).catch(fail);
+          attempt(mirror).catch(reject);
         }
         if (running.size === 0) giveUp();
       };
@@ -188,11 +198,10 @@ export class Servers {
         timers.push(setTimeout(wave, gap, count < 2 ? 2 : query.hurried ? Infinity : 3));
         launch(count);
       };
-
-      signal?.addEventListener("abort", abort);
       timers.push(setTimeout(wave, this.#patience ?? gap, 1));
       launch(1);
     });
+    return orAbort(answer, signal).finally(end);
   }
 
   /**

@@ -7,7 +7,7 @@ import { nextTask } from "../steps.js";
 import type { Stream } from "./driver.js";
 import type { Event } from "./follow.js";
 import type { Handovers } from "./handovers.js";
-import { HEARTBEAT } from "./http.js";
+import { HEARTBEAT, orAbort } from "./http.js";
 import type { Seals } from "./seals.js";
 import { type Get, isServers, type Servers } from "./servers.js";
 
@@ -54,28 +54,19 @@ export class Streams {
    * Waits for a round, on streams that start at `from` unless others are open. It returns nothing if the streams cannot
    * serve this caller, because they are far behind its round or the page is hidden. The caller must then read the round.
    */
-  wait(round: number, from: number, signal?: AbortSignal): Promise<Round | undefined> {
-    let waiter: Waiter;
-    const abort = () => waiter.reject(signal?.reason);
-    return new Promise<Round | undefined>((resolve, reject) => {
-      waiter = { round, from, resolve, reject };
-      this.#waiters.add(waiter);
-      signal?.addEventListener("abort", abort);
-      this.handovers.started().then(() => this.#serve(waiter), reject);
-    }).finally(() => {
-      signal?.removeEventListener("abort", abort);
+  async wait(round: number, from: number, signal?: AbortSignal): Promise<Round | undefined> {
+    await orAbort(this.handovers.started(), signal);
+    let waiter!: Waiter;
+    const served = new Promise<Round | undefined>((resolve, reject) => (waiter = { round, from, resolve, reject }));
+    this.#waiters.add(waiter);
+    if (this.#recent.has(round)) waiter.resolve(this.#recent.get(round));
+    else if (this.servers.hidden() || (this.#next > 0 && from >= this.#next + NEAR)) waiter.resolve();
+    else if (this.#next === 0 || round < this.#next) this.#want(from);
+    return orAbort(served, signal).finally(() => {
       this.#waiters.delete(waiter);
       clearTimeout(this.#idle);
       if (this.#next > 0) this.#idle = setTimeout(() => this.closeIfIdle(), LINGER);
     });
-  }
-
-  #serve(waiter: Waiter): void {
-    const { round, from, resolve } = waiter;
-    if (!this.#waiters.has(waiter)) return;
-    if (this.#recent.has(round)) resolve(this.#recent.get(round));
-    else if (this.servers.hidden() || (this.#next > 0 && from >= this.#next + NEAR)) resolve();
-    else if (this.#next === 0 || round < this.#next) this.#want(from);
   }
 
   closeIfIdle(): void {
