@@ -42,7 +42,11 @@ func TestTheNetworkThatLeavesTheMostUntakenLosesItsConnections(t *testing.T) {
 		s.hook = func(c *Conn) { c.Path = []byte(body) }
 	})
 	s.dial().ask("/a").want(body) // so the listener has its settings
-	slow := s.dial().ask("/a")
+	// With a large window, this reader would at times have over half the limit on its way, and so hold the most itself.
+	raw := chaintest.Must((&net.Dialer{Control: smallReceiveBuffer}).Dial("tcp", s.address))
+	defer raw.Close()
+	raw.SetDeadline(time.Now().Add(time.Minute))
+	slow := (&testClient{raw, t, bufio.NewReader(raw)}).ask("/a")
 	s.eventually("the slow reader is behind", func() bool { return s.unsent() > 0 })
 	hog := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 66, 0, 1)}}
 	for range 100 {
