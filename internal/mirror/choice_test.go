@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"testing"
@@ -261,6 +262,53 @@ func TestALateLieIsStillALie(t *testing.T) {
 		})
 		if slices.ContainsFunc(o.m.choice.chosen, func(u *source) bool { return u.URL == "1" }) {
 			t.Error("the liar is still chosen")
+		}
+	})
+}
+
+// Each request to any of 39 upstreams meets a random fate, which may depend on whether it is chosen.
+func TestUpstreamsThatFailAtRandom(t *testing.T) {
+	for seed := range uint64(10) {
+		synctest.Test(t, func(t *testing.T) {
+			var mu sync.Mutex
+			random := rand.New(rand.NewPCG(seed, 0))
+			o := play(t, func(p poll) answer {
+				if p.upstream == honest {
+					return inHealth(p)
+				}
+				mu.Lock()
+				defer mu.Unlock()
+				lag := time.Duration(random.IntN(1+int(seed)*400)) * time.Millisecond
+				fates := []answer{dead, hung, holding, {lag: lag, lie: true}, {lag: lag, err: holding.err}, {lag: lag}}
+				if p.chosen && seed%2 == 0 {
+					fates = fates[:5]
+				}
+				return fates[random.IntN(len(fates))]
+			})
+			if slices.Max(o.lags) > quietLag {
+				t.Errorf("seed %d: %v", seed, o.lags)
+			}
+		})
+	}
+}
+
+// An honest upstream gives one bad answer as it goes down (a proxy's page with status 200), and is back after 16 s.
+// A round later the other 39 fail.
+func TestAnUpstreamThatIsBackIsHeardAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var once sync.Once
+		o := play(t, func(p poll) (a answer) {
+			if p.upstream != honest && p.round >= 10 {
+				return dead
+			} else if p.upstream != honest || p.round >= 9 {
+				return inHealth(p)
+			}
+			a = answer{lag: -time.Hour, err: dead.err}
+			once.Do(func() { a = answer{lag: -time.Hour, lie: true} })
+			return a
+		})
+		if slices.Max(o.lags) > time.Second {
+			t.Errorf("the lags were %v", o.lags)
 		}
 	})
 }

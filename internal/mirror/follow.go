@@ -32,7 +32,7 @@ const (
 	sealLead = 2
 
 	// Until a fetch succeeds, the time between tries doubles from minPause. A lie or a bad certificate costs
-	// us a check, so that time then grows longer, though never for good: a disk may have been at fault.
+	// us a check, so the time after those grows longer, though never for good: a disk may have been at fault.
 	minPause     = 50 * time.Millisecond
 	maxPause     = time.Second
 	maxLiarPause = 30 * time.Second
@@ -49,22 +49,25 @@ type source struct {
 // follow repeats one kind of fetch from one upstream. It shares nothing with the
 // other upstreams but the append, so however it behaves it cannot delay them.
 func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Context, *source) error) error {
-	fresh := delay.Backoff{Min: minPause, Max: maxPause}
-	backoff, worked := fresh, time.Now()
+	afterFailure := delay.Backoff{Min: minPause, Max: maxPause}
+	afterLie := delay.Backoff{Min: minPause, Max: maxLiarPause}
+	worked := time.Now()
 	for ctx.Err() == nil {
-		began := time.Now()
+		began, backoff := time.Now(), &afterFailure
 		err := fetch(ctx, u)
 		refusal, refused := errors.AsType[*upstream.Refusal](err)
 		switch {
 		case err == nil || ctx.Err() != nil:
-			backoff, worked = fresh, time.Now()
+			afterFailure.Reset()
+			afterLie.Reset()
+			worked = time.Now()
 			continue
 		case errors.As(err, new(history.StoreError)):
 			return err
 		case refused && refusal.NotYet:
 			worked = time.Now()
 		case history.IsLie(err) || errors.As(err, new(*tls.CertificateVerificationError)):
-			backoff.Max = maxLiarPause
+			backoff = &afterLie
 			m.noteFailure(u, "invalid", err, true)
 		default:
 			m.noteFailure(u, "unavailable", err, time.Since(worked) > 2*longPollTime)

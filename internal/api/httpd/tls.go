@@ -39,20 +39,20 @@ type tlsSocket struct {
 	*socket.Conn
 	conn      *Conn
 	allowance int // bytes that may still be read
-	records   recordCounter
+	records   RecordCounter
 	costly    bool // a signature or a key exchange is still to be computed
 	holding   bool // a place in the queue
 }
 
-// A recordCounter counts the records in what a client sends.
-type recordCounter struct {
-	count  int // less those that requests have paid for
+// A RecordCounter counts the TLS records in what a peer sends.
+type RecordCounter struct {
+	Count  int // less those that requests have paid for
 	head   int // bytes of the present record's head that have come
 	unread int // of its body
 }
 
-// scan relies on a head having five bytes, of which the last two give the body's length.
-func (r *recordCounter) scan(b []byte) {
+// Scan takes the next bytes. It relies on a head having five bytes, of which the last two give the body's length.
+func (r *RecordCounter) Scan(b []byte) {
 	for len(b) > 0 {
 		if r.head < 5 {
 			r.head, r.unread, b = r.head+1, (r.unread&0xff)<<8|int(b[0]), b[1:]
@@ -61,7 +61,7 @@ func (r *recordCounter) scan(b []byte) {
 			r.unread, b = r.unread-n, b[n:]
 		}
 		if r.head == 5 && r.unread == 0 {
-			r.head, r.count = 0, r.count+1
+			r.head, r.Count = 0, r.Count+1
 		}
 	}
 }
@@ -87,7 +87,7 @@ func queued(config *tls.Config) *tls.Config {
 func (c *Conn) allowRequest() {
 	if c.underTLS != nil {
 		c.underTLS.allowance = requestBytes
-		c.underTLS.records.count = max(0, c.underTLS.records.count-requestRecords)
+		c.underTLS.records.Count = max(0, c.underTLS.records.Count-requestRecords)
 	}
 }
 
@@ -113,7 +113,7 @@ func (c *Conn) handshake() bool {
 }
 
 func (s *tlsSocket) Read(b []byte) (n int, err error) {
-	if s.allowance == 0 || s.records.count > savedRecords {
+	if s.allowance == 0 || s.records.Count > savedRecords {
 		return 0, errAllowance
 	}
 	b = b[:min(len(b), s.allowance, readBytes)]
@@ -125,7 +125,7 @@ func (s *tlsSocket) Read(b []byte) (n int, err error) {
 		n, err = s.Conn.Read(b)
 	}
 	s.allowance -= n
-	s.records.scan(b[:n])
+	s.records.Scan(b[:n])
 	if err == nil && s.costly && !s.holding {
 		if err := s.acquire(); err != nil {
 			return 0, err // with any bytes, package tls would overlook the error

@@ -14,7 +14,7 @@ func (s *Server) Submit(ctx context.Context, c *spec.Chain, claim registry.Signe
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	address := s.base + pathOn(c, "draws?claim=%x", claim.Bytes())
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, address, nil)
+	request, err := http.NewRequestWithContext(withAllowance(ctx), http.MethodPost, address, nil)
 	if err != nil {
 		return
 	}

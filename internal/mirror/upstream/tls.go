@@ -2,15 +2,27 @@ package upstream
 
 import (
 	"cmp"
+	"context"
 	"crypto/tls"
 	"crypto/x509"
 	"fmt"
+	"net"
+	"net/http/httptrace"
+	"sync/atomic"
 
+	"tallyglass.example/tallyglass/internal/api/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// mostCertificates leaves room for a server's own, and for twice the issuers that public authorities use.
-const mostCertificates = 6
+// A server can make package tls do work that no limit on an answer sees, and a mirror has 39 that may try.
+const (
+	mostCertificates = 6        // its own, and twice the issuers that public authorities use
+	handshakeBytes   = 16 << 10 // a post-quantum key and four large certificates have about 10 KiB
+	// A record may do nothing but change keys. So an answer may have only a few, and one more for so many bytes.
+	freeRecords, recordBytes = 32, 512
+)
+
+var errAllowance = fmt.Errorf("%w TLS: the handshake is too long, or the records are too many", spec.ErrMalformed)
 
 // tlsConfig checks a server's certificate as package tls would, but at a bounded cost. Left alone, that tries
 // a hundred signatures if a server sends as many issuers of one name. Each handshake then costs a fifth of
@@ -38,4 +50,52 @@ func tlsConfig(host string) *tls.Config {
 		return nil
 	}
 	return config
+}
+
+// A meteredConn is what lies under TLS. It fails once its server has sent more than it is allowed.
+type meteredConn struct {
+	net.Conn
+	requests atomic.Int64 // that have been sent on it
+
+	answering int64 // the request to which the following belong, or 0 for the handshake
+	bytes     int
+	records   httpd.RecordCounter
+}
+
+type dialFunc = func(ctx context.Context, network, address string) (net.Conn, error)
+
+func metered(dial dialFunc) dialFunc {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &meteredConn{Conn: conn}, nil
+	}
+}
+
+func (c *meteredConn) Read(b []byte) (int, error) {
+	n, err := c.Conn.Read(b)
+	if requests := c.requests.Load(); requests != c.answering {
+		c.answering, c.bytes, c.records.Count = requests, 0, 0
+	}
+	c.bytes += n
+	c.records.Scan(b[:n])
+	if (c.answering == 0 && c.bytes > handshakeBytes) || c.records.Count > freeRecords+c.bytes/recordBytes {
+		return 0, errAllowance
+	}
+	return n, err
+}
+
+// withAllowance has a request tell its connection that a new answer may come.
+func withAllowance(ctx context.Context) context.Context {
+	return httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(got httptrace.GotConnInfo) {
+		conn := got.Conn
+		for secure, ok := conn.(*tls.Conn); ok; secure, ok = conn.(*tls.Conn) { // twice, through a proxy
+			conn = secure.NetConn()
+		}
+		if c, ok := conn.(*meteredConn); ok {
+			c.requests.Add(1)
+		}
+	}})
 }

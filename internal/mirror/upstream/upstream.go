@@ -54,6 +54,9 @@ func New(address string) (*Server, error) {
 	// A long poll is silent anyway, so only the kernel's probes show that its server's machine has gone.
 	keepAlive := net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 3}
 	transport.DialContext = (&net.Dialer{Timeout: requestTimeout, KeepAliveConfig: keepAlive}).DialContext
+	if u.Scheme == "https" {
+		transport.DialContext = metered(transport.DialContext)
+	}
 	// With HTTP/2 an opening would share its connection with downloads, and wait behind them.
 	transport.Protocols = new(http.Protocols)
 	transport.TLSClientConfig = tlsConfig(u.Hostname())
@@ -89,7 +92,7 @@ func (s *Server) get(ctx context.Context, path string, wait time.Duration, limit
 }
 
 func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]byte, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, s.base+path, nil)
+	request, err := http.NewRequestWithContext(withAllowance(ctx), http.MethodGet, s.base+path, nil)
 	if err != nil {
 		return nil, err
 	}
