@@ -87,8 +87,9 @@ type Machine struct {
 	searched int    // mirrors tried since onTimeAt
 	rotateAt Millis // when to try another mirror in any case
 
-	paidAt      Millis // see chargeHandshake
-	retryCredit int    // see retryPrice
+	paidAt      Millis // see readDial
+	retriedAt   Millis
+	retryCredit int // see retryPrice
 }
 
 // New returns a machine that does nothing until it gets a [Want]. The config needs a mirror and a period.
@@ -98,6 +99,9 @@ func New(config Config) *Machine {
 	// The order is random, so that clients which were given one list spread over all of it.
 	for mirror := range config.Mirrors {
 		m.queue = slices.Insert(m.queue, int(m.below(Millis(mirror+1))), mirror)
+	}
+	if config.Pinned {
+		m.queue = slices.Insert(slices.DeleteFunc(m.queue, func(mirror int) bool { return mirror == 0 }), 0, 0)
 	}
 	return m
 }
@@ -160,6 +164,9 @@ func (m *Machine) hear(s *stream, event Event) {
 		m.ask(s)
 	case Spoke:
 		s.mute, s.spokeAt, s.deadline = false, m.now, m.now+m.silenceLimit()
+		if !s.works && m.spoken() == kept && m.now < m.searchAt {
+			m.abandonAttempts()
+		}
 	case Round:
 		m.takeRound(s, event)
 		m.noteProgress(s)
@@ -211,7 +218,6 @@ func (m *Machine) noteProgress(s *stream) {
 	if s.polls && m.now-s.spokeAt >= m.beatLimit() {
 		s.polls, m.polling = false, false
 	}
-	proven := s.works
 	s.works, s.mute, s.deadline = true, false, m.now+m.silenceLimit()
 	s.left--
 	if s.left == 0 {
@@ -220,8 +226,6 @@ func (m *Machine) noteProgress(s *stream) {
 	// A new stream is opened before the old one is closed, so that two work throughout.
 	if m.working() > kept {
 		m.close(slices.MinFunc(m.streams, func(a, b *stream) int { return m.worth(a) - m.worth(b) }), false)
-	} else if !proven && m.working() == kept && m.now < m.searchAt {
-		m.abandonAttempts()
 	}
 }
 
@@ -240,7 +244,7 @@ func (m *Machine) worth(s *stream) int {
 // abandonAttempts spares the mirrors a handshake that is no longer needed.
 func (m *Machine) abandonAttempts() {
 	for _, s := range slices.Clone(m.streams) {
-		if !s.works {
+		if s.dialling || s.mute {
 			m.close(s, false)
 		}
 	}
@@ -298,14 +302,9 @@ func (m *Machine) nextDial() (mirror int, at Millis) {
 
 // nextTurn returns when a handshake may begin that is no part of a search.
 func (m *Machine) nextTurn() Millis {
-	working, spoken := m.working(), 0
-	for _, s := range m.streams {
-		if !s.dialling && !s.mute {
-			spoken++
-		}
-	}
+	working := m.working()
 	switch {
-	case working == 0 && spoken < kept && len(m.streams) <= kept: // it is in a hurry, and makes up to three attempts
+	case working == 0 && m.spoken() < kept && len(m.streams) <= kept: // it is in a hurry, and makes up to three attempts
 		return m.dialAt
 	case working == len(m.streams) && working <= kept: // it is not, and makes one
 		return max(m.dialAt, m.replaceAt)
@@ -319,7 +318,6 @@ func (m *Machine) dial(mirror int) {
 	s := &stream{mirror: mirror, deadline: m.now + dialLimit, owedAt: Never, dialling: true, polls: m.polling}
 	m.streams = append(m.streams, s)
 	m.dialAt = m.now + dialGap
-	m.chargeHandshake()
 	m.actions = append(m.actions, Action{Kind: Dial, Mirror: mirror})
 }
 
@@ -385,6 +383,16 @@ func (m *Machine) streamFrom(mirror int) *stream {
 func (m *Machine) working() (count int) {
 	for _, s := range m.streams {
 		if s.works {
+			count++
+		}
+	}
+	return count
+}
+
+// spoken counts the streams that work, or will have to say more before that can be told.
+func (m *Machine) spoken() (count int) {
+	for _, s := range m.streams {
+		if !s.dialling && !s.mute {
 			count++
 		}
 	}

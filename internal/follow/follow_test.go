@@ -61,7 +61,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		switch l := links[mirror]; {
 		case choice < 2 || (event.Kind == ReadDial && choice < 80):
 			now, event = steps[len(steps)-1].At, Event{Kind: ReadDial}
-		case choice < 4:
+		case choice < 4 || (event.Kind == Read && choice < 60):
 			event = Event{Kind: Read, Tried: random.Perm(config.Mirrors)[:random.IntN(min(3, config.Mirrors+1))]}
 		case choice < 5:
 			event = Event{Kind: ReadFailed, Mirror: mirror}
@@ -109,6 +109,9 @@ func TestRetriesAreATenthOfReads(t *testing.T) {
 	}
 	if retries := requests - reads; retries < reads/10 || retries > reads/10+mirrors+20 {
 		t.Errorf("%d retries for %d reads that all failed", retries, reads)
+	}
+	if actions, _ := m.Step(reads+calm, Event{Kind: Read, Tried: []int{0}}); len(actions) == 0 {
+		t.Error("no retry after a calm second")
 	}
 }
 

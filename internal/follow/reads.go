@@ -6,6 +6,9 @@ import "slices"
 // the load.
 const retryPrice = 10
 
+// calm is how long a client must have gone without a retry, to have two that it has not earned.
+const calm Millis = 1000
+
 // mostCredit is what a client begins with, and the most that it can save up. It lets one read try every mirror,
 // and it covers the reads that are on their way when both of the client's mirrors hang.
 func (m *Machine) mostCredit() int { return retryPrice * (m.config.Mirrors + 20) }
@@ -17,10 +20,14 @@ func (m *Machine) read(tried []int) {
 		order = append(order, s.mirror)
 	}
 	order = slices.DeleteFunc(append(order, m.queue...), func(mirror int) bool { return slices.Contains(tried, mirror) })
+	// A client that seldom reads earns little, and would have no retry for the next failure, an hour later.
+	if m.now-m.retriedAt >= calm {
+		m.retryCredit = max(m.retryCredit, kept*retryPrice)
+	}
 	if len(tried) == 0 {
 		m.retryCredit = min(m.retryCredit+1, m.mostCredit())
 	} else if len(order) > 0 && m.retryCredit >= retryPrice {
-		m.retryCredit -= retryPrice
+		m.retryCredit, m.retriedAt = m.retryCredit-retryPrice, m.now
 	} else {
 		return
 	}
@@ -30,22 +37,23 @@ func (m *Machine) read(tried []int) {
 	m.actions = append(m.actions, Action{Kind: ReadFrom, Mirror: order[at]})
 }
 
-// burst is how many handshakes, for streams and reads together, may begin before a read's must wait. It lets a new
-// client's first read try every mirror.
-func (m *Machine) burst() Millis { return Millis(m.config.Mirrors + kept) }
+// readDialEvery is how often a client that waits for rounds may open a connection for reads. Mirrors that are sized
+// for a crowd can sign about one handshake for each client in 2 s, and streams must find most of that free.
+const readDialEvery Millis = 5000
 
-// chargeHandshake draws on the one budget for handshakes, which gains one in each dialGap. Streams draw on it
-// without waiting, so that a busy reader cannot make its own rounds late.
-func (m *Machine) chargeHandshake() {
-	m.paidAt = min(max(m.paidAt, m.now)+dialGap, m.now+m.burst()*dialGap)
-}
-
-// readDial lets a read open a connection if the budget allows. Without that, mirrors that are slow or full would
-// be sent a handshake for every read, and each costs them as much as thirty reads.
+// readDial lets a read open a connection if its budget allows. Slow mirrors would otherwise be sent a handshake for
+// every read, each as costly as thirty reads, and those connections would take the places of streams.
+//
+// A client that waits for rounds may save up two handshakes, and a third once a stream has spoken. So a crowd that
+// starts together gets its streams first. A client that only reads may try every mirror at once.
 func (m *Machine) readDial() {
-	if pause := m.paidAt - m.now - (m.burst()-1)*dialGap; pause > 0 {
-		m.actions = append(m.actions, Action{Kind: ReadWait, Pause: pause})
+	price, saved := dialGap, m.config.Mirrors+kept
+	if m.wanted {
+		price, saved = readDialEvery, kept+min(1, m.spoken())
+	}
+	if pause := m.paidAt - m.now - Millis(saved-1)*price; pause > 0 {
+		m.actions = append(m.actions, Action{Kind: ReadWait, Pause: min(pause, dialGap)})
 		return
 	}
-	m.chargeHandshake()
+	m.paidAt = max(m.paidAt, m.now) + price
 }

@@ -5,13 +5,13 @@ package follow
 // when the earlier ones came, so a wall clock that is wrong, or jumps, can neither start a search nor prevent one.
 
 const (
-	// patience is how overdue a round must be. With a period of 2 s, it leaves just enough of the promised 5 s for
-	// one handshake. Less would have the whole crowd dial whenever the beacon itself is that late.
+	// patience is how much longer than a period a client waits between two rounds. With a period of 2 s, it leaves
+	// just enough of the promised 5 s for one handshake. The whole crowd dials if the beacon itself is any later.
 	patience Millis = 2600
-	// A round is on time if it is less than this overdue. The search also begins once none has been for lateRounds
-	// periods, or two mirrors could keep every round just within the client's patience.
+	// A round is on time if it is less than this overdue. After lateRounds that are not, further ones no longer put
+	// the search off, or two mirrors could fall ever further behind, a little at a time.
 	onTime     Millis = 1000
-	lateRounds Millis = 5
+	lateRounds Millis = 3
 
 	rotateEvery Millis = 600_000 // in health, another mirror is tried about this often,
 	haltedEvery Millis = 40_000  // and this often after a search has found nothing, as when the beacon has halted
@@ -23,7 +23,7 @@ func (m *Machine) beginWaiting() {
 		m.rotateAt = m.now + m.about(rotateEvery)
 	}
 	m.dueAt, m.onTimeAt, m.searched = Never, m.now, 0
-	m.searchAt = m.now + m.config.Period + patience + m.below(spread/2)
+	m.putOffSearch()
 }
 
 // noteRound learns from a new round when the next is due.
@@ -38,7 +38,12 @@ func (m *Machine) noteRound(late bool) {
 	}
 	// The small addition allows for a clock that runs fast.
 	m.dueAt = min(m.dueAt, m.now) + m.config.Period + m.config.Period/2000 + 1
-	m.searchAt = min(m.dueAt, m.onTimeAt+lateRounds*m.config.Period) + patience + m.below(spread/2)
+	m.putOffSearch()
+}
+
+func (m *Machine) putOffSearch() {
+	since := min(m.now, m.onTimeAt+lateRounds*m.config.Period)
+	m.searchAt = since + m.config.Period + patience + m.below(spread/2)
 }
 
 // nextSearch returns when a search makes its next attempt. It makes two at once, since there is no time to find out

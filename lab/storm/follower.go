@@ -22,23 +22,25 @@ func startFollower(u *user) {
 	f.step(follow.Event{Kind: follow.Want, Round: u.next})
 	if u.scenario.reads {
 		f.after(warmUp-period-f.now, f.keepReading)
+	} else if u.scenario.pooled {
+		r := &reader{f, make([]pool, len(u.mirrors))}
+		f.after(f.between(0, max(0, warmUp-5*period-f.now)), r.keepReading)
 	}
 }
 
-// step returns the mirror that the machine has picked for a read, or -1.
-func (f *follower) step(event follow.Event) (readFrom int) {
-	readFrom = -1
+// step returns the machine's action that concerns a read, if there is one.
+func (f *follower) step(event follow.Event) (answer follow.Action) {
 	if event.Kind == follow.Round {
 		event.Late = f.overdue(event.Round) > time.Second
 		f.deliver(event.Round)
 	}
 	actions, wake := f.machine.Step(follow.Millis(f.now.Milliseconds()), event)
-	if f.number == f.Trace && event.Kind != follow.Read {
+	if f.number == f.Trace && event.Kind != follow.Read && event.Kind != follow.ReadDial {
 		fmt.Printf("%9.3f %v %v\n", f.now.Seconds(), event, actions)
 	}
 	for _, action := range actions {
-		if action.Kind == follow.ReadFrom {
-			readFrom = action.Mirror
+		if action.Kind == follow.ReadFrom || action.Kind == follow.ReadWait {
+			answer = action
 		}
 		f.perform(action)
 	}
@@ -51,19 +53,20 @@ func (f *follower) step(event follow.Event) (readFrom int) {
 			}
 		})
 	}
-	return readFrom
+	return answer
 }
 
 // keepReading reads at a client's part of the full load. The mirrors' cost for that is counted in freeCores,
 // and the connections that reads need are not simulated.
 func (f *follower) keepReading() {
 	f.read(nil)
-	f.after(f.between(0, 2*time.Second*fullCrowd/300_000), f.keepReading)
+	f.after(f.between(0, 2*time.Second*fullCrowd/fullReads), f.keepReading)
 }
 
 func (f *follower) read(tried []int) {
-	mirror := f.step(follow.Event{Kind: follow.Read, Tried: tried})
-	if mirror < 0 {
+	answer := f.step(follow.Event{Kind: follow.Read, Tried: tried})
+	mirror := answer.Mirror
+	if answer.Kind != follow.ReadFrom {
 		f.result.FailedReads++
 		return
 	}

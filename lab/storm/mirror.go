@@ -47,13 +47,14 @@ type mirror struct {
 	fault fault
 	have  uint64
 
-	conns     []*conn // those that it has admitted; some may since have closed
-	open      int
-	held      [networks]int // of those, by network
-	hellos    []*conn
-	signing   bool
-	busyUntil time.Duration // with requests and writes
-	stolen    time.Duration // by those, from the handshake in hand
+	conns      []*conn // those that it has admitted; some may since have closed
+	open       int
+	held       [networks]int // of those, by network
+	hellos     []*conn
+	signing    bool
+	busyUntil  time.Duration // with requests and writes
+	readsUntil time.Duration // see share
+	stolen     time.Duration // by those, from the handshake in hand
 }
 
 // A conn is a connection, as both of its ends see it.
@@ -90,6 +91,7 @@ func (m *mirror) scaled(cost time.Duration) time.Duration {
 func (m *mirror) work(cost time.Duration) time.Duration {
 	m.busyUntil = max(m.busyUntil, m.now) + m.scaled(cost)
 	m.stolen += m.scaled(cost)
+	m.share(cost)
 	return m.busyUntil - m.now
 }
 
@@ -174,6 +176,10 @@ func (m *mirror) sign() {
 			continue
 		}
 		m.signing, m.stolen = true, m.scaled(m.Handshake)
+		if m.scenario.pooled { // a mirror with two cores signs on only one
+			m.stolen = 2 * m.onAllCores(m.Handshake)
+		}
+		m.share(m.Handshake)
 		m.finishSigning(c)
 	}
 }
@@ -265,7 +271,11 @@ func (c *conn) close() {
 }
 
 func (c *conn) ask(r request) {
-	c.user.after(c.user.trip, func() {
+	delay := c.user.trip
+	if c.user.scenario.pooled {
+		delay += c.mirror.share(0) // the request waits its turn among the reads
+	}
+	c.user.after(delay, func() {
 		if !c.gone {
 			c.request, c.askedAt = r, c.mirror.now
 			c.write(follow.Event{Kind: follow.Spoke}, requestCost)

@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"regexp"
@@ -55,7 +56,8 @@ func TestReport(t *testing.T) {
 		for _, r := range results {
 			worst.Wait, worst.Lag, worst.Slow = max(worst.Wait, r.Wait), max(worst.Lag, r.Lag), max(worst.Slow, r.Slow)
 			worst.Settled, worst.Handshakes = max(worst.Settled, r.Settled), max(worst.Handshakes, r.Handshakes)
-			worst.FailedReads = max(worst.FailedReads, r.FailedReads)
+			worst.FailedReads, worst.ReadsSettled = max(worst.FailedReads, r.FailedReads), max(worst.ReadsSettled, r.ReadsSettled)
+			worst.Served = min(cmp.Or(worst.Served, 1), r.Served)
 		}
 		fmt.Printf("%-24s %v\n", scenario.Name, worst)
 	}

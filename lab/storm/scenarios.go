@@ -13,6 +13,7 @@ type Scenario struct {
 	together bool // the crowd starts within 2 s, after the warm-up
 	pinned   bool
 	reads    bool // clients that run the real rules also read
+	pooled   bool // they read in a more exact way, which needs connections and cores
 	script   func(*world)
 }
 
@@ -95,6 +96,10 @@ var Scenarios = []Scenario{
 		strike(withholding, 39)(w)
 		strike(hung, 30)(w)
 	}},
+	{Name: "overload", pooled: true, length: 90 * time.Second, script: overload},
+	{Name: "readers-lose-one", pooled: true, length: time.Minute, script: strike(dead, 1)},
+	{Name: "readers-lose-two", pooled: true, length: time.Minute, script: strike(dead, 2)},
+	{Name: "readers-start", pooled: true, together: true, length: time.Minute, script: func(*world) {}},
 	{Name: "random", length: time.Hour, script: (*world).strikeAtRandom},
 }
 

@@ -44,13 +44,23 @@ type Result struct {
 	Handshakes  float64       // begun, for each client
 	FailedReads int
 
+	ReadsSettled time.Duration // after this, no read failed; only overload.go sets it,
+	Served       float64       // and the share of the mirrors' capacity that went to reads
+
 	Victim   int           // the client that had the longest wait,
 	VictimAt time.Duration // and when that ended, counted from the start of the warm-up
 }
 
 func (r Result) String() string {
-	return fmt.Sprintf("wait %5.1f s  lag %6.2f s  slow %4.1f%%  settled %5.1f s  handshakes %5.2f  failed reads %d",
+	text := fmt.Sprintf("wait %5.1f s  lag %6.2f s  slow %4.1f%%  settled %5.1f s  handshakes %5.2f  failed reads %d",
 		r.Wait.Seconds(), r.Lag.Seconds(), 100*r.Slow, r.Settled.Seconds(), r.Handshakes, r.FailedReads)
+	if r.ReadsSettled > 0 {
+		text += fmt.Sprintf(" until %.1f s", r.ReadsSettled.Seconds())
+	}
+	if r.Served > 0 {
+		text += fmt.Sprintf("  served %.0f%%", 100*r.Served)
+	}
+	return text
 }
 
 type world struct {
@@ -69,11 +79,12 @@ type world struct {
 
 	result           Result
 	deliveries, slow int
+	readRate, served int
 }
 
 // Run plays a scenario. The same setup always gives the same result.
 func Run(scenario Scenario, setup Setup) Result {
-	w := &world{Setup: setup, scenario: scenario, random: rand.New(rand.NewPCG(setup.Seed, 0)),
+	w := &world{Setup: setup, scenario: scenario, readRate: fullReads, random: rand.New(rand.NewPCG(setup.Seed, 0)),
 		fate: rand.New(rand.NewPCG(setup.Seed, 1)), published: []time.Duration{0}, lateBy: map[uint64]time.Duration{}}
 	for range scenario.mirrors() {
 		w.mirrors = append(w.mirrors, &mirror{world: w})

@@ -24,11 +24,13 @@ const REPLACE_EVERY = 10_000;
 
 const PATIENCE = 2600;
 const ON_TIME = 1000;
-const LATE_ROUNDS = 5;
+const LATE_ROUNDS = 3;
 const ROTATE_EVERY = 600_000;
 const HALTED_EVERY = 40_000;
 
 const RETRY_PRICE = 10;
+const CALM = 1000;
+const READ_DIAL_EVERY = 5000;
 
 export interface Config {
   /** How many there are. They are numbered from 0. */
@@ -100,6 +102,7 @@ export class Machine {
   #rotateAt = 0;
 
   #paidAt = 0;
+  #retriedAt = 0;
   #retryCredit: number;
 
   constructor(config: Config) {
@@ -108,6 +111,7 @@ export class Machine {
     this.#rested = new Array(config.mirrors).fill(0);
     this.#retryCredit = this.#mostCredit();
     for (let mirror = 0; mirror < config.mirrors; mirror++) this.#queue.splice(this.#below(mirror + 1), 0, mirror);
+    if (config.pinned) this.#queue = [0, ...this.#queue.filter((mirror) => mirror !== 0)];
   }
 
   /**
@@ -157,6 +161,7 @@ export class Machine {
         s.mute = false;
         s.spokeAt = this.#now;
         s.deadline = this.#now + this.#silenceLimit();
+        if (!s.works && this.#spoken() === KEPT && this.#now < this.#searchAt) this.#abandonAttempts();
         return;
       case "round":
         this.#takeRound(s, event.round, event.late);
@@ -196,7 +201,6 @@ export class Machine {
 
   #noteProgress(s: Stream): void {
     if (s.polls && this.#now - s.spokeAt >= this.#beatLimit()) s.polls = this.#polling = false;
-    const proven = s.works;
     s.works = true;
     s.mute = false;
     s.deadline = this.#now + this.#silenceLimit();
@@ -205,14 +209,16 @@ export class Machine {
     if (this.#working() > KEPT) {
       const spare = this.#streams.reduce((a, b) => (this.#worth(b) < this.#worth(a) ? b : a));
       this.#close(spare, false);
-    } else if (!proven && this.#working() === KEPT && this.#now < this.#searchAt) {
-      for (const attempt of this.#streams.filter((other) => !other.works)) this.#close(attempt, false);
     }
   }
 
   #worth(s: Stream): number {
     if (!s.works || s === this.#source || (this.#config.pinned && s.mirror === 0)) return 2;
     return s === this.#first ? 1 : 0;
+  }
+
+  #abandonAttempts(): void {
+    for (const s of this.#streams.filter((s) => s.dialling || s.mute)) this.#close(s, false);
   }
 
   #ask(s: Stream): void {
@@ -252,8 +258,7 @@ export class Machine {
 
   #nextTurn(): number {
     const working = this.#working();
-    const spoken = this.#streams.filter((s) => !s.dialling && !s.mute).length;
-    if (working === 0 && spoken < KEPT && this.#streams.length <= KEPT) return this.#dialAt;
+    if (working === 0 && this.#spoken() < KEPT && this.#streams.length <= KEPT) return this.#dialAt;
     if (working === this.#streams.length && working <= KEPT) return Math.max(this.#dialAt, this.#replaceAt);
     return NEVER;
   }
@@ -264,7 +269,6 @@ export class Machine {
     const times = { deadline: this.#now + DIAL_LIMIT, owedAt: NEVER, spokeAt: NEVER, beatAt: 0 };
     this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, polls: this.#polling });
     this.#dialAt = this.#now + DIAL_GAP;
-    this.#chargeHandshake();
     this.#actions.push({ kind: "dial", mirror });
   }
 
@@ -314,6 +318,10 @@ export class Machine {
     return this.#streams.filter((s) => s.works).length;
   }
 
+  #spoken(): number {
+    return this.#streams.filter((s) => !s.dialling && !s.mute).length;
+  }
+
   #about(duration: number): number {
     return Math.floor(duration / 2) + this.#below(duration);
   }
@@ -330,7 +338,7 @@ export class Machine {
     this.#dueAt = NEVER;
     this.#onTimeAt = this.#now;
     this.#searched = 0;
-    this.#searchAt = this.#now + this.#config.period + PATIENCE + this.#below(SPREAD / 2);
+    this.#putOffSearch();
   }
 
   #noteRound(late?: boolean): void {
@@ -341,7 +349,12 @@ export class Machine {
     }
     const { period } = this.#config;
     this.#dueAt = Math.min(this.#dueAt, this.#now) + period + Math.floor(period / 2000) + 1;
-    this.#searchAt = Math.min(this.#dueAt, this.#onTimeAt + LATE_ROUNDS * period) + PATIENCE + this.#below(SPREAD / 2);
+    this.#putOffSearch();
+  }
+
+  #putOffSearch(): void {
+    const since = Math.min(this.#now, this.#onTimeAt + LATE_ROUNDS * this.#config.period);
+    this.#searchAt = since + this.#config.period + PATIENCE + this.#below(SPREAD / 2);
   }
 
   #nextSearch(): number {
@@ -369,24 +382,20 @@ export class Machine {
 
   #read(tried: readonly number[]): void {
     const order = [...this.#streams.map((s) => s.mirror), ...this.#queue].filter((mirror) => !tried.includes(mirror));
+    if (this.#now - this.#retriedAt >= CALM) this.#retryCredit = Math.max(this.#retryCredit, KEPT * RETRY_PRICE);
     if (tried.length === 0) this.#retryCredit = Math.min(this.#retryCredit + 1, this.#mostCredit());
     else if (order.length > 0 && this.#retryCredit >= RETRY_PRICE) this.#retryCredit -= RETRY_PRICE;
     else return;
+    if (tried.length > 0) this.#retriedAt = this.#now;
     const mirror = order.find((mirror) => this.#rested[mirror] <= this.#now) ?? order[0];
     this.#actions.push({ kind: "readFrom", mirror });
   }
 
-  #burst(): number {
-    return this.#config.mirrors + KEPT;
-  }
-
-  #chargeHandshake(): void {
-    this.#paidAt = Math.min(Math.max(this.#paidAt, this.#now) + DIAL_GAP, this.#now + this.#burst() * DIAL_GAP);
-  }
-
   #readDial(): void {
-    const pause = this.#paidAt - this.#now - (this.#burst() - 1) * DIAL_GAP;
-    if (pause > 0) this.#actions.push({ kind: "readWait", pause });
-    else this.#chargeHandshake();
+    const price = this.#wanted ? READ_DIAL_EVERY : DIAL_GAP;
+    const saved = this.#wanted ? KEPT + Math.min(1, this.#spoken()) : this.#config.mirrors + KEPT;
+    const pause = this.#paidAt - this.#now - (saved - 1) * price;
+    if (pause > 0) this.#actions.push({ kind: "readWait", pause: Math.min(pause, DIAL_GAP) });
+    else this.#paidAt = Math.max(this.#paidAt, this.#now) + price;
   }
 }
