@@ -49,7 +49,7 @@ var reservedLimits = Limits{
 	Workers: 1,
 }
 
-// spareFiles are left for the store, peers and upstreams.
+// spareFiles are left for the store, peers and upstreams, and for [httpd.ExtraFiles].
 const spareFiles = 1500
 
 // Files returns how many open files a process needs to reach these limits.

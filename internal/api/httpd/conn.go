@@ -240,9 +240,8 @@ func (c *Conn) idleFor(d time.Duration) bool {
 	return since != 0 && time.Since(started)-since >= d
 }
 
-// reject tells a connection without TLS that there is no room for it, and closes it.
+// reject tells a connection without TLS that there is no room for it.
 func (c *Conn) reject(why *Problem) {
-	defer c.socket.Close()
 	c.closing = true
 	// A client takes an answer that comes before its request for a fault.
 	_ = c.stream.SetDeadline(time.Now().Add(time.Second))

@@ -68,6 +68,7 @@ type Endpoint struct {
 	newHandler  func(*Conn) Handler
 
 	conns      *fairSet[*Conn]
+	files      chan struct{}  // holds a token for each socket that is open
 	serving    sync.WaitGroup // counts those that were admitted, until they are released
 	rate       *rate.Limiter  // nil for no limit
 	bodies     *bodyCache
@@ -84,6 +85,7 @@ func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Ha
 	if l.IdleWhenFull > 0 {
 		e.conns.idle = func(c *Conn) bool { return c.idleFor(l.IdleWhenFull) }
 	}
+	e.files = make(chan struct{}, l.Connections+ExtraFiles)
 	e.bodies = newBodyCache(l.LargeBytes, l.IdleBytes)
 	if l.Rate > 0 {
 		e.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)
@@ -95,6 +97,11 @@ func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Ha
 // Any more are closed without a word. So are all that speak TLS, where a word would cost
 // a handshake, and a crowd that is refused would keep the server from those that it has.
 const maxRefusing = 256
+
+// ExtraFiles is how many sockets may be open beyond Limits.Connections: those being refused, and those
+// that have lost their place and are yet to be closed. No more are accepted meanwhile, since a
+// flood could otherwise use up the process's files, and the store could not open its own.
+const ExtraFiles = 2 * maxRefusing
 
 // Serve takes connections until ctx ends. It then closes the listener, lets the connections go
 // within [StopWithin], and returns once all have ended. It speaks TLS unless secure is nil.
@@ -119,10 +126,16 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 	// Connections beyond the rate stay in the kernel's queue, at no cost to us. That queue
 	// knows nothing of fair shares, so the rate is high enough to empty it within a second.
 	for accepts.Wait(ctx) == nil || ctx.Err() == nil {
+		select {
+		case e.files <- struct{}{}:
+		case <-ctx.Done():
+			return nil
+		}
 		accepted, err := l.Accept()
 		if errors.Is(err, net.ErrClosed) && ctx.Err() == nil {
 			return fmt.Errorf("serving on %v: %w", l.Addr(), err)
 		} else if err != nil { // out of descriptors, most likely, which passes
+			<-e.files
 			time.Sleep(10 * time.Millisecond)
 			continue
 		}
@@ -138,14 +151,20 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 		case refusing <- struct{}{}:
 			go func() {
 				c.reject(why)
+				e.closeSocket(c)
 				<-refusing
 			}()
 		default:
 			e.metrics.turnedAway.Inc()
-			c.socket.Close()
+			e.closeSocket(c)
 		}
 	}
 	return nil
+}
+
+func (e *Endpoint) closeSocket(c *Conn) {
+	c.socket.Close()
+	<-e.files
 }
 
 // admit gives a connection a place, which may cost another its own.
@@ -177,7 +196,7 @@ func (c *Conn) start() {
 
 func (e *Endpoint) release(c *Conn) {
 	c.drain()
-	c.socket.Close()
+	e.closeSocket(c)
 	if c.waiter.timer != nil {
 		c.waiter.timer.Stop()
 	}

@@ -46,7 +46,7 @@ func (c *Conn) SendRange(q *Queue, r RangeResponse, caching string) error {
 	left := r.Length
 	for len(piece) <= left && c.Write(piece) {
 		left -= len(piece)
-		if next > r.Last || q.resume(advance) != nil {
+		if next > r.Last || q.resumeUnless(c.closed, advance) != nil {
 			break
 		}
 	}

@@ -1,7 +1,7 @@
 package httpd
 
 import (
-	"net/netip"
+	"net"
 	"time"
 )
 
@@ -25,7 +25,7 @@ func (q *Queue) Run(c *Conn, job func() error) error {
 	select {
 	case q.running <- struct{}{}:
 	default:
-		if !q.wait(c.from) {
+		if !q.wait(c) {
 			return errBusy
 		}
 	}
@@ -34,15 +34,22 @@ func (q *Queue) Run(c *Conn, job func() error) error {
 }
 
 // resume runs a job for an answer that has begun, and so can no longer be refused.
-func (q *Queue) resume(job func() error) error {
-	q.running <- struct{}{}
+func (q *Queue) resume(job func() error) error { return q.resumeUnless(nil, job) }
+
+// resumeUnless gives up waiting once stop is closed.
+func (q *Queue) resumeUnless(stop <-chan struct{}, job func() error) error {
+	select {
+	case q.running <- struct{}{}:
+	case <-stop:
+		return net.ErrClosed
+	}
 	defer func() { <-q.running }()
 	return job()
 }
 
-func (q *Queue) wait(from netip.Addr) bool {
+func (q *Queue) wait(c *Conn) bool {
 	displaced := make(chan struct{})
-	place, evicted, refused := q.waiting.add(from, displaced)
+	place, evicted, refused := q.waiting.add(c.from, displaced)
 	if refused != nil {
 		return false
 	} else if evicted != nil {
@@ -53,6 +60,7 @@ func (q *Queue) wait(from netip.Addr) bool {
 	case q.running <- struct{}{}:
 		return true
 	case <-displaced:
+	case <-c.closed:
 	case <-time.After(maxQueueWait):
 	}
 	return false

@@ -32,3 +32,14 @@ func TestOneAddressCannotFillAQueue(t *testing.T) {
 		}
 	})
 }
+
+func TestAClosedConnectionWaitsInNoQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, c, began := NewQueue(0, 8), connFrom("192.0.2.1"), time.Now()
+		c.closed = make(chan struct{})
+		close(c.closed)
+		if q.Run(c, nil) == nil || q.resumeUnless(c.closed, nil) == nil || time.Since(began) > 0 {
+			t.Errorf("it waited for %v", time.Since(began))
+		}
+	})
+}

@@ -398,3 +398,36 @@ func TestNoWakeUpIsLost(t *testing.T) {
 		c.ask("/a").want("/a")
 	}
 }
+
+// A connection that has lost its place keeps its file until its handler returns.
+func TestNoConnectionIsAcceptedWhileTooManyFilesAreOpen(t *testing.T) {
+	const files = 3
+	var handled atomic.Int64
+	release := make(chan struct{})
+	s := startServer(t, "plain", func(s *testServer) {
+		s.conns.limit, s.conns.idle, s.files = 1, func(*Conn) bool { return true }, make(chan struct{}, files)
+		s.hook = func(c *Conn) { c.Detach(); handled.Add(1); <-release }
+	})
+	for i := range int64(files) {
+		s.dial().ask("/a")
+		s.eventually("it is handled", func() bool { return handled.Load() == i+1 })
+	}
+	last := s.dial().ask("/last")
+	time.Sleep(50 * time.Millisecond)
+	early := handled.Load() > files
+	close(release)
+	last.want("/last")
+	if early {
+		t.Error("it was accepted with no file to spare")
+	}
+}
+
+func TestARefusedConnectionGivesItsFileBack(t *testing.T) {
+	eachWay(t, func(t *testing.T, start func(...func(*testServer)) *testServer) {
+		s := start(func(s *testServer) { s.conns.limit, s.files = 1, make(chan struct{}, 2) })
+		s.dial().ask("/a").want("/a")
+		for range 3 {
+			s.dial().ask("/a").wantClosed()
+		}
+	})
+}

@@ -20,7 +20,7 @@ const (
 // thousands fit in those bytes. So a client may send only a few for each request, and save up some.
 const (
 	requestRecords = 4
-	savedRecords   = 24
+	savedRecords   = 12
 	readBytes      = 512 // at a time, since package tls works through all that it has read
 )
 
