@@ -54,6 +54,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Two kinds of stream, and readers who never pause](streams-and-runs.md)
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
+- [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)
 - [Refilling mirrors and members from servers that are not trusted](refilling-from-mirrors.md) (version 2)
 - [Shielding members from readers](shielding-members.md)

@@ -1,6 +1,6 @@
 # How a mirror follows
 
-How it fetches the past, and its commitments and shares, has since changed: see [refilling](refilling-from-mirrors.md).
+How it fetches the past, and its commitments and shares, has since changed: see [refilling](refilling-from-mirrors.md). It also now counts as a reader at [only three upstreams](many-upstreams.md).
 
 **Problem.** Any upstream may be dead, slow or lying, and none of that may delay a round.
 
