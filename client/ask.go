@@ -5,14 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
-	"sync"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/follow"
 )
 
 const (
-	// hedge is how long servers may be silent, before as many more are asked.
+	// hedge is how long servers may be silent, before more are asked.
 	hedge = 250 * time.Millisecond
 	// refusalWait is how long silent servers may hold up a plausible refusal.
 	refusalWait = 900 * time.Millisecond
@@ -37,6 +36,7 @@ type query[T any] struct {
 
 type reply[T any] struct {
 	place int // in the order of asking
+	asked time.Time
 	value T
 	err   error
 }
@@ -50,9 +50,8 @@ type inquiry[T any] struct {
 	verifying chan struct{} // has a place for each core
 	replies   chan reply[T]
 
-	asked   []int // servers, by place
-	askedAt []time.Time
-	faults  failures
+	asked  []int // servers, by place
+	faults failures
 }
 
 // ask returns the first answer to q that verifies.
@@ -79,32 +78,33 @@ func (in *inquiry[T]) run(ctx context.Context) (none T, err error) {
 		return none, ctx.Err()
 	}
 	in.compareLineages(ctx, false)
-	running := in.feed.newest().Number > 0
 	in.askMore(1)
-	impatient := time.NewTicker(in.slowness.patience())
+	running := in.feed.newest().Number > 0 || in.feed.follows(in.asked[0])
+	impatient := time.NewTicker(hedge)
 	defer impatient.Stop()
 	var giveUp <-chan time.Time
+	refusalDue := time.After(refusalWait)
 	for refusals := 0; len(in.faults) < len(in.asked); {
 		select {
 		case r := <-in.replies:
 			if r.err == nil {
 				return in.accept(ctx, r)
 			}
-			late := in.noteFault(r)
+			fault := &ServerError{redacted(in.servers[in.asked[r.place]]), r.err}
+			in.faults = append(in.faults, fault)
 			if in.plausible != nil && in.plausible(r.err) {
-				refusals++
-				giveUp = time.After(refusalWait - time.Since(in.askedAt[0]))
+				refusals, giveUp = refusals+1, refusalDue
+			} else if r.err != errPending {
+				in.report(fault)
 			}
 			// A late round looks the same to every client. If each then asked every server, the handshakes
 			// would make the next round late too. So only a new client asks all for what two have refused.
-			if (running && refusals >= 2) || (late && in.feed.awaits(in.round)) {
+			if (running && refusals >= 2) || (isLate(r.err) && in.feed.awaits(in.round)) {
 				return none, in.faults
 			}
 			in.askMore(1)
 		case <-impatient.C:
-			if len(in.verifying) == 0 && !in.handshakes.excuses(in.servers[in.asked[0]]) {
-				in.askMore(len(in.asked) - len(in.faults))
-			}
+			in.askMore(in.more(running))
 		case <-giveUp:
 			return none, in.faults
 		case <-in.lineage.stopped:
@@ -114,6 +114,21 @@ func (in *inquiry[T]) run(ctx context.Context) (none T, err error) {
 		}
 	}
 	return none, in.faults
+}
+
+// more returns how many more servers to ask, when those asked are silent. A client that knows no good server
+// doubles them. One that is running asks only two at a time, or a crowd whose servers are slow would dial them all.
+func (in *inquiry[T]) more(running bool) int {
+	silent, first := len(in.asked)-len(in.faults), in.asked[0]
+	switch {
+	case len(in.verifying) > 0:
+		return 0
+	case in.feed.follows(first) && in.pool.isDialling(in.servers[first]):
+		return 0 // it is busy and not dead, or the machine would give its stream up
+	case running:
+		return 2 - silent
+	}
+	return silent
 }
 
 // askMore puts the query to some more servers, as far as there are any and the budget for retries allows.
@@ -128,40 +143,29 @@ func (in *inquiry[T]) askMore(count int) {
 		if !ok {
 			return
 		}
-		in.asked, in.askedAt = append(in.asked, server), append(in.askedAt, time.Now())
+		in.asked = append(in.asked, server)
 		go func() {
-			value, err := in.try(in.servers[server])
-			in.replies <- reply[T]{place, value, err}
+			r := reply[T]{place: place, asked: time.Now()}
+			r.value, r.err = in.try(in.servers[server])
+			if r.err != nil && !errors.Is(r.err, errSettled) && r.err != errPending && !isLate(r.err) {
+				in.feed.tell(follow.Event{Kind: follow.ReadFailed, Mirror: server})
+			}
+			in.replies <- r
 		}()
 	}
 }
 
-// noteFault also reports whether the server only said that it is behind, which may be the beacon's fault.
-func (in *inquiry[T]) noteFault(r reply[T]) (late bool) {
-	fault := &ServerError{redacted(in.servers[in.asked[r.place]]), r.err}
-	in.faults = append(in.faults, fault)
-	if r.err == errPending {
-		return false
-	}
-	late = errors.Is(r.err, ErrNotYet) || errors.As(r.err, new(*StaleError))
-	if in.plausible == nil || !in.plausible(r.err) {
-		in.report(fault)
-	}
-	if !late {
-		in.feed.tell(follow.Event{Kind: follow.ReadFailed, Mirror: in.asked[r.place]})
-	}
-	return late
-}
+// isLate reports whether a server has only said that it is behind, which may be the beacon's fault.
+func isLate(err error) bool { return errors.Is(err, ErrNotYet) || errors.As(err, new(*StaleError)) }
 
-// accept ends an inquiry that a server has won. Those that were asked before it lose the next reads.
+// accept ends an inquiry that a server has won. Those that were asked before it lose the next reads,
+// unless it was slow too.
 func (in *inquiry[T]) accept(ctx context.Context, r reply[T]) (none T, err error) {
 	for _, server := range in.asked[:r.place] {
-		if !in.handshakes.excuses(in.servers[server]) {
+		if time.Since(r.asked) < hedge {
 			in.feed.tell(follow.Event{Kind: follow.ReadFailed, Mirror: server})
 		}
 	}
-	// Each failure brings in another server, which says nothing about slowness.
-	in.slowness.note(in.askedAt[r.place], in.askedAt[len(in.faults)+1:])
 	if in.chain == nil { // it is the genesis, which no lineage can change
 		return r.value, nil
 	}
@@ -177,12 +181,15 @@ var errSettled = errors.New("no longer wanted")
 // try makes one request, and checks its answer.
 func (in *inquiry[T]) try(server string) (none T, err error) {
 	body, err := in.fetch(in.requests, server, in.path, in.limit)
+	if err != nil {
+		return none, err
+	}
 	select {
 	case <-in.settled:
 		return none, errSettled
 	default:
 	}
-	if err == nil && in.screen != nil {
+	if in.screen != nil {
 		err = in.screen(in.requests, server, body)
 	}
 	if err != nil {
@@ -203,29 +210,4 @@ func (in *inquiry[T]) try(server string) (none T, err error) {
 		err = in.confirm(in.requests, server, value)
 	}
 	return value, err
-}
-
-// A slowness is how long all servers have taken, of late, over answers that they already have. Asking
-// a second one then only adds to the load, which can keep them slow long after the cause has gone.
-type slowness struct {
-	mu   sync.Mutex
-	took time.Duration
-}
-
-// note takes when the winner of an inquiry was asked, and when any servers were asked because of silence.
-// So one server can lower the slowness, but only two can raise it.
-func (s *slowness) note(winner time.Time, hedges []time.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if len(hedges) > 0 {
-		s.took = max(s.took, time.Since(hedges[0]))
-	}
-	s.took = min(s.took, time.Since(winner))
-}
-
-// patience returns how long servers may be silent before more are asked.
-func (s *slowness) patience() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return min(max(hedge, 2*s.took), timeout)
 }

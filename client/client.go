@@ -9,13 +9,14 @@
 // random, and takes each round from whichever gives it sooner. So one server that dies, hangs,
 // lies or holds rounds back costs at most a quarter of a second, and a late round or a wrong
 // clock opens no connection. Give it three or more mirrors, on different machines. Two that
-// both hold rounds back look like a late beacon: the client starts to try others after 6 to
-// 14 s, and then tries one about every 4 s. [WithPinned] rules that out. All callers share
-// the streams, which close some seconds after the last has stopped waiting.
+// both hold rounds back look like a late beacon: the client starts to try others when a
+// round is 2.6 s overdue. [WithPinned] rules that out. All callers share the streams, which
+// close some seconds after the last has stopped waiting.
 //
 // Any other request goes to one server. If that one fails, lies or takes a quarter of a
 // second, others are asked too, and the first verified answer wins. Retries and handshakes
 // each have one budget for all calls, so that a crowd of clients cannot keep slow servers slow.
+// Bad servers cost a new client less than a second, or 3 s if three of them hang in a handshake.
 //
 // When the beacon's members or their keys change, the client follows by itself. The old keys
 // of a whole quorum could forge a history for a client that had missed the change. So it asks
@@ -58,11 +59,10 @@ type Client struct {
 	servers []string // their URLs, by the machine's numbers for them
 	rules   follow.Config
 
-	feed       *feed
-	lineage    *lineage
-	handshakes *handshakes // only the default transport keeps to them
-	slowness   slowness
-	seals      [keptBlocks]atomic.Pointer[beacon.Seal] // by block
+	feed    *feed
+	lineage *lineage
+	pool    *pool                                   // it is not used with [WithHTTPClient]
+	seals   [keptBlocks]atomic.Pointer[beacon.Seal] // by block
 }
 
 // An Option changes one of a client's defaults.
@@ -135,9 +135,8 @@ func (c *Client) reading(chain *beacon.Chain) *Client {
 func configure(hash beacon.Hash, urls []string, options []Option) (*Client, error) {
 	c := &Client{hash: hash, now: time.Now, report: func(*ServerError) {}, lineage: newLineage(),
 		servers: urls, rules: follow.Config{Seed: rand.Uint32()}}
-	c.handshakes = &handshakes{spend: func() time.Duration { return c.feed.spend() },
-		open: map[string]int{}, underWay: map[string]time.Time{}, quickest: timeout, changed: make(chan struct{})}
-	c.http = &http.Client{Transport: newTransport(c.handshakes)}
+	c.pool = newPool(func() time.Duration { return c.feed.spend() })
+	c.http = &http.Client{Transport: c.pool}
 	for _, option := range options {
 		option(c)
 	}

@@ -23,11 +23,7 @@ func InOrder(urls []string) Option {
 // AdjustTransport lets a test put the default transport on a network of its own,
 // by replacing its DialContext.
 func AdjustTransport(adjust func(*http.Transport)) Option {
-	return func(c *Client) {
-		transport := c.http.Transport.(*http.Transport)
-		adjust(transport)
-		transport.DialContext = c.handshakes.inTurn(transport.DialContext)
-	}
+	return func(c *Client) { adjust(c.pool.transport) }
 }
 
 // AfterFirstComparison starts a client as it is once it has asked all its servers for the

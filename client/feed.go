@@ -194,6 +194,13 @@ func (f *feed) covers(round uint64) bool {
 	return f.recent[round%keptRounds].Number == round || (f.next > 0 && f.next <= round && round < f.next+keptRounds)
 }
 
+// follows reports whether the client has a stream from a server, or is opening one.
+func (f *feed) follows(server int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.streams[server] != nil
+}
+
 // awaits reports whether a stream that works has still to give a round. Then the round is probably not out.
 func (f *feed) awaits(round uint64) bool {
 	f.mu.Lock()

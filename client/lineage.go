@@ -10,7 +10,6 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 const (
@@ -175,19 +174,24 @@ func (c *Client) compareLineages(ctx context.Context, staying bool) {
 	first, _ := c.feed.pick(nil)
 	second, _ := c.feed.pick([]int{first})
 	onlyTwo := l.compareAt.IsZero() && len(c.servers) > 2 && (staying || c.trustsRecent())
+	var settled <-chan struct{}
+	if l.compareAt.IsZero() && staying { // from then on, its streams ask, and need the connections
+		settled = l.first
+	}
 	l.compareAt = now.Add(compareEvery)
 	if onlyTwo {
 		l.compareAt = now.Add(between(compareRest/2, compareRest*3/2))
 	}
-	var heard sync.WaitGroup
+	var asking sync.WaitGroup
 	for i, server := range c.servers {
 		if inUse := i == first || i == second; inUse || !onlyTwo {
-			heard.Add(1)
-			go c.compare(purpose{oneOff: !inUse}.attach(context.WithoutCancel(ctx)), server, heard.Done)
+			why := purpose{oneOff: !inUse, settled: settled}
+			asking.Go(func() { c.compare(why.attach(context.WithoutCancel(ctx)), server) })
 		}
 	}
+	time.AfterFunc(firstCompareWait, l.endFirst)
 	go func() {
-		heard.Wait()
+		asking.Wait()
 		l.endFirst()
 	}()
 }
@@ -198,17 +202,9 @@ func (c *Client) trustsRecent() bool {
 	return c.lineage.trusted != nil && c.now().Sub(c.Due(c.chain.Committees()[number].FirstRound)) < recentFor
 }
 
-// compare calls heard when a server has answered, or has had its chance. The wait for a turn to dial does not
-// count, or servers that hang could use up the time of one that has the truth.
-func (c *Client) compare(ctx context.Context, server string, heard func()) {
+func (c *Client) compare(ctx context.Context, server string) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
-	go func() {
-		for pause := firstCompareWait; delay.Sleep(ctx, pause) && c.handshakes.isNew(server, firstCompareWait); {
-			pause = firstCompareWait / 5
-		}
-		heard()
-	}()
 	if c.learn(ctx, server, c.chain, false) == nil {
 		return
 	}

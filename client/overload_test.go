@@ -35,7 +35,7 @@ func (all mirrors) cut(handshake time.Duration) {
 }
 
 func TestANewClientMakesAtMostFourHandshakes(t *testing.T) {
-	for _, slow := range []time.Duration{0, 300 * time.Millisecond, 2 * time.Second} {
+	for _, slow := range []time.Duration{0, 300 * time.Millisecond, time.Second, 2 * time.Second} {
 		for _, from := range []uint64{1, 2} { // the round that is due, and the next
 			for _, dials := range []bool{false, true} {
 				bubble(t, fmt.Sprintf("of %v each/from %d/with Dial %v", slow, from, dials), func(t *testing.T) {
@@ -141,34 +141,36 @@ func TestASlowHandshakeIsNotThrownAway(t *testing.T) {
 	})
 }
 
-func TestServersThatAreAllSlowAreNotAskedTwice(t *testing.T) {
+func TestServersThatAreAllSlowAreSeldomAskedTwice(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {
 		advanceTo(1)
 		var first, others atomic.Int64
 		f := newFleet(delayedBy(&first), delayedBy(&others), delayedBy(&others))
 		c := f.client()
-		read := func(delayOfFirst, delayOfOthers time.Duration) (requests int, took time.Duration) {
+		read := func(count int, delayOfFirst, delayOfOthers time.Duration) (requests int, took time.Duration) {
 			first.Store(int64(delayOfFirst))
 			others.Store(int64(delayOfOthers))
 			sum := func() int { return f.requests(0) + f.requests(1) + f.requests(2) }
 			start, before := time.Now(), sum()
-			r, err := c.Get(t.Context(), 1)
-			wantRound(t, 1, r, err)
+			var reads sync.WaitGroup
+			for i := range count {
+				reads.Go(func() {
+					time.Sleep(time.Duration(i) * 50 * time.Millisecond)
+					r, err := c.Get(t.Context(), 1)
+					wantRound(t, 1, r, err)
+				})
+			}
+			reads.Wait()
 			return sum() - before, time.Since(start)
 		}
-		read(0, 0)
-		read(2*time.Second, 2*time.Second)
-		read(2*time.Second, 2*time.Second)
-		var requests int
-		for range 10 {
-			count, _ := read(2*time.Second, 2*time.Second)
-			requests += count
+		read(1, 0, 0)
+		read(40, 2*time.Second, 2*time.Second) // which uses up the first allowance of retries
+		// A tenth is earned, and there are two after each pause of a second.
+		if requests, _ := read(100, 2*time.Second, 2*time.Second); requests > 100+10+2*3 || f.requests(2) > 0 {
+			t.Errorf("100 reads made %d requests, and the third server got %d", requests, f.requests(2))
 		}
-		if requests > 10 {
-			t.Errorf("10 reads made %d requests", requests)
-		}
-		read(0, 0)
-		if _, took := read(2*time.Second, 0); took > 250*time.Millisecond {
+		read(10, 0, 0)
+		if _, took := read(1, 2*time.Second, 0); took > 250*time.Millisecond {
 			t.Errorf("once the servers were quick again, one slow server cost %v", took)
 		}
 	})

@@ -50,13 +50,15 @@ func (c *Client) request(ctx context.Context, method, server, path string, limit
 // send returns once an answer has begun. Any status but a success becomes an error.
 func (c *Client) send(ctx context.Context, method, server, path string) (io.ReadCloser, error) {
 	// The URL names the chain, so that no cache can answer with another's rounds.
-	request, err := http.NewRequestWithContext(withNeed(ctx, server), method, server+"/chains/"+c.hash.String()+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, server+"/chains/"+c.hash.String()+path, nil)
 	if err != nil {
 		return nil, unavailable(err)
 	}
 	request.Close = purposeOf(ctx).oneOff
 	response, err := c.http.Do(request)
-	if err != nil {
+	if errors.Is(err, errSettled) {
+		return nil, errSettled
+	} else if err != nil {
 		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
 	} else if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted {
 		return response.Body, nil

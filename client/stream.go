@@ -34,10 +34,14 @@ type stream struct {
 
 func (c *Client) openStream(mirror int, next uint64) *stream {
 	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next}
-	s.ctx, s.cancel = context.WithCancelCause(purpose{stream: true}.attach(context.Background()))
+	own := map[string]*connection{}
+	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
 	go func() {
 		s.cancel(s.run())
 		c.feed.hear(s, follow.Event{Kind: follow.Failed})
+		for _, conn := range own {
+			conn.Close()
+		}
 	}()
 	return s
 }
@@ -51,6 +55,7 @@ func (s *stream) fault() error {
 }
 
 func (s *stream) run() error {
+	<-s.lineage.first // no round is passed on sooner, and the comparison leaves its connections to the streams
 	// Asking for the lineage opens the connection, and compares this server's with the others'.
 	if err := s.learn(s.ctx, s.server, s.chain, false); err != nil {
 		return err

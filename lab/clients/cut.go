@@ -31,10 +31,15 @@ func CountHandshakes(client Client, count *atomic.Int64) error {
 	if !field.IsValid() || field.Type() != reflect.TypeFor[*http.Client]() {
 		return errors.New("cannot count handshakes, since the client has no field http")
 	}
-	transport, ok := (*http.Client)(field.UnsafePointer()).Transport.(*http.Transport)
-	if !ok {
+	// Version 2 used a transport directly. Today's client has a pool of connections in front of it.
+	field = reflect.ValueOf((*http.Client)(field.UnsafePointer()).Transport)
+	if field.Type() != reflect.TypeFor[*http.Transport]() {
+		field = field.Elem().FieldByName("transport")
+	}
+	if !field.IsValid() || field.Type() != reflect.TypeFor[*http.Transport]() {
 		return errors.New("cannot count handshakes, since the client has an unknown transport")
 	}
+	transport := (*http.Transport)(field.UnsafePointer())
 	transport.TLSClientConfig.VerifyConnection = func(tls.ConnectionState) error {
 		count.Add(1)
 		return nil

@@ -1,0 +1,212 @@
+package client
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/http/httptrace"
+	"net/url"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	mostUnderWay = 3                // handshakes, before a read must wait to reach one more server
+	longestQueue = 3 * time.Second  // for which it waits, or many servers that hang would hide a good one
+	idleLimit    = 30 * time.Second // after which a connection gives its place at a mirror back
+)
+
+// queueFor is how long a read waits for a free connection before it opens another, by the number
+// that its server has already. So a slow server gets few more connections, however many reads pile up.
+var queueFor = [...]time.Duration{0, hedge, time.Second, longestQueue, time.Hour}
+
+// A purpose says why requests are made. It travels in their context.
+type purpose struct {
+	// own, if set, holds the connections that are a stream's alone, so that it never waits behind a read.
+	own     map[string]*connection
+	oneOff  bool            // it is for the comparison of lineages, which keeps no connection and waits for no turn
+	settled <-chan struct{} // is closed once no answer is wanted
+}
+
+type purposeKey struct{}
+
+func (p purpose) attach(ctx context.Context) context.Context {
+	return context.WithValue(ctx, purposeKey{}, p)
+}
+
+func purposeOf(ctx context.Context) purpose {
+	p, _ := ctx.Value(purposeKey{}).(purpose)
+	return p
+}
+
+type connection struct {
+	*http.ClientConn
+	idle *time.Timer
+}
+
+// A pool holds a client's connections, and gives each new one a turn. A handshake costs both sides as much as many
+// requests. [http.Transport] makes one for every request that finds no idle connection, which keeps slow servers slow.
+type pool struct {
+	transport *http.Transport      // it dials, and serves the requests that keep no connection
+	spend     func() time.Duration // draws on the machine's budget, or says how long until it can
+
+	mu       sync.Mutex
+	shared   map[string][]*connection // by host
+	underWay map[string]bool          // the hosts that have a turn, and whether they had no shared connection before
+	changed  chan struct{}            // is closed and replaced when a turn ends or a connection is freed
+}
+
+func newPool(spend func() time.Duration) *pool {
+	secure := &tls.Config{
+		ClientSessionCache: tls.NewLRUClientSessionCache(0),
+		// Every TLS server has P-256, and it is the cheapest key exchange. The default
+		// one keeps secrets from quantum computers, but a beacon's answers are public.
+		CurvePreferences: []tls.CurveID{tls.CurveP256, tls.CurveP384},
+	}
+	transport := &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: timeout}).DialContext,
+		TLSClientConfig:     secure,
+		TLSHandshakeTimeout: timeout,
+		IdleConnTimeout:     idleLimit,
+		// A proxy may offer HTTP/2, where a request that times out leaves its dead
+		// connection in use. Pings find that out.
+		ForceAttemptHTTP2: true,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: timeout, PingTimeout: timeout},
+	}
+	return &pool{transport: transport, spend: spend,
+		shared: map[string][]*connection{}, underWay: map[string]bool{}, changed: make(chan struct{})}
+}
+
+// RoundTrip tries a second time, since a server may close an idle connection just as a request leaves.
+func (p *pool) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.Close {
+		return p.transport.RoundTrip(r)
+	}
+	for retried := false; ; retried = true {
+		conn, err := p.await(r.Context(), r.URL)
+		if err != nil {
+			return nil, err
+		}
+		if trace := httptrace.ContextClientTrace(r.Context()); trace != nil && trace.GotConn != nil {
+			trace.GotConn(httptrace.GotConnInfo{})
+		}
+		response, err := conn.RoundTrip(r)
+		if err == nil || retried || r.Context().Err() != nil {
+			return response, err
+		}
+	}
+}
+
+// await returns a connection that is reserved for one request. It may be another than the one that it has dialled.
+func (p *pool) await(ctx context.Context, to *url.URL) (*connection, error) {
+	why, failed := purposeOf(ctx), make(chan error, 1)
+	if conn := why.own[host(to)]; conn != nil && conn.Err() == nil {
+		return conn, nil
+	}
+	for since := time.Now(); ; {
+		p.mu.Lock()
+		conn, pause, changed := p.reserve(to, why), time.Duration(0), p.changed
+		if conn == nil {
+			pause = p.dialInTurn(to, why, time.Since(since), failed)
+		}
+		p.mu.Unlock()
+		if conn != nil {
+			return conn, nil
+		}
+		select {
+		case <-time.After(pause):
+		case <-changed:
+		case err := <-failed:
+			return nil, err
+		case <-why.settled:
+			return nil, errSettled
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// reserve returns a connection that is free, if there is one. A stream takes it for good.
+func (p *pool) reserve(to *url.URL, why purpose) *connection {
+	conns := slices.DeleteFunc(p.shared[host(to)], func(conn *connection) bool { return conn.Err() != nil })
+	p.shared[host(to)] = conns
+	for i, conn := range conns {
+		if (why.own != nil && conn.InFlight() > 0) || conn.Reserve() != nil {
+			continue
+		}
+		conn.idle.Stop()
+		if why.own != nil {
+			why.own[host(to)], p.shared[host(to)] = conn, slices.Delete(conns, i, i+1)
+		}
+		return conn
+	}
+	return nil
+}
+
+// dialInTurn begins a handshake if it may, and returns how long to wait if nothing changes. The machine
+// has ordered a stream's handshake, so that waits only briefly for a connection that is in use.
+func (p *pool) dialInTurn(to *url.URL, why purpose, waited time.Duration, failed chan<- error) time.Duration {
+	open := len(p.shared[host(to)])
+	queue := queueFor[min(open, len(queueFor)-1)]
+	if why.own != nil {
+		queue = min(queue, hedge)
+	} else if open == 0 && len(p.underWay) >= mostUnderWay {
+		queue = longestQueue
+	}
+	if _, taken := p.underWay[host(to)]; taken || len(failed) > 0 {
+		return time.Hour
+	} else if waited < queue {
+		return queue - waited
+	} else if why.own == nil {
+		if pause := p.spend(); pause > 0 {
+			return pause
+		}
+	}
+	p.underWay[host(to)] = open == 0
+	go p.dial(to, failed)
+	return time.Hour
+}
+
+// dial goes on when its request has ended, since the server may have paid for the handshake already.
+func (p *pool) dial(to *url.URL, failed chan<- error) {
+	began := time.Now()
+	opened, err := p.transport.NewClientConn(context.Background(), to.Scheme, net.JoinHostPort(to.Hostname(), to.Port()))
+	if err != nil {
+		failed <- err
+	} else {
+		conn := &connection{opened, time.AfterFunc(idleLimit, func() { opened.Close() })}
+		opened.SetStateHook(func(*http.ClientConn) { go p.change(func() { p.restIfIdle(to, conn) }) })
+		p.change(func() { p.shared[host(to)] = append(p.shared[host(to)], conn) })
+		// The turn lasts until an answer could have come, since that often makes the next dial needless.
+		time.Sleep(min(time.Since(began), hedge*4/5))
+	}
+	p.change(func() { delete(p.underWay, host(to)) })
+}
+
+func (p *pool) restIfIdle(to *url.URL, conn *connection) {
+	if slices.Contains(p.shared[host(to)], conn) && conn.InFlight() == 0 && conn.Err() == nil {
+		conn.idle.Reset(idleLimit)
+	}
+}
+
+// change makes a change that those who wait must hear of.
+func (p *pool) change(f func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	f()
+	close(p.changed)
+	p.changed = make(chan struct{})
+}
+
+// isDialling reports whether reads at a server are waiting for their first connection.
+func (p *pool) isDialling(server string) bool {
+	to, _ := url.Parse(server) // it has been checked
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.underWay[host(to)]
+}
+
+func host(u *url.URL) string { return u.Scheme + "://" + u.Host }
