@@ -13,6 +13,8 @@ import (
 const (
 	// hedge is how long servers may be silent, before more are asked.
 	hedge = 250 * time.Millisecond
+	// rush is how long a new client bears with slow handshakes, since a whole crowd may be starting with it.
+	rush = 6 * time.Second
 	// refusalWait is how long silent servers may hold up a plausible refusal.
 	refusalWait = 900 * time.Millisecond
 )
@@ -22,7 +24,7 @@ type query[T any] struct {
 	what, path string
 	limit      int64  // on the answer's bytes
 	round      uint64 // if set, the answer does not exist before this round does
-	// thorough says that every server may be asked, even when the budget for retries is spent.
+	// thorough says that every server must be heard. That is rare, and is outside the budgets.
 	thorough bool
 	// screen, if set, makes the cheap checks of an answer before verify makes the
 	// costly ones. It may ask the same server for more.
@@ -123,9 +125,9 @@ func (in *inquiry[T]) more(running bool) int {
 	switch {
 	case len(in.verifying) > 0:
 		return 0
-	case in.feed.follows(first) && in.pool.isDialling(in.servers[first]):
+	case time.Since(in.feed.began) < rush && in.feed.follows(first) && in.pool.isDialling(in.servers[first]):
 		return 0 // it is busy and not dead, or the machine would give its stream up
-	case running:
+	case running && !in.thorough:
 		return 2 - silent
 	}
 	return silent
@@ -134,9 +136,9 @@ func (in *inquiry[T]) more(running bool) int {
 // askMore puts the query to some more servers, as far as there are any and the budget for retries allows.
 func (in *inquiry[T]) askMore(count int) {
 	for range min(count, len(in.servers)-len(in.asked)) {
-		place, server, ok := len(in.asked), 0, true
+		place, server, ok, ctx := len(in.asked), 0, true, in.requests
 		if in.thorough && place > 0 {
-			server = (in.asked[0] + place) % len(in.servers)
+			server, ctx = (in.asked[0]+place)%len(in.servers), purpose{oneOff: true}.attach(ctx)
 		} else {
 			server, ok = in.feed.pick(in.asked)
 		}
@@ -146,7 +148,7 @@ func (in *inquiry[T]) askMore(count int) {
 		in.asked = append(in.asked, server)
 		go func() {
 			r := reply[T]{place: place, asked: time.Now()}
-			r.value, r.err = in.try(in.servers[server])
+			r.value, r.err = in.try(ctx, in.servers[server])
 			if r.err != nil && !errors.Is(r.err, errSettled) && r.err != errPending && !isLate(r.err) {
 				in.feed.tell(follow.Event{Kind: follow.ReadFailed, Mirror: server})
 			}
@@ -179,8 +181,8 @@ func (in *inquiry[T]) accept(ctx context.Context, r reply[T]) (none T, err error
 var errSettled = errors.New("no longer wanted")
 
 // try makes one request, and checks its answer.
-func (in *inquiry[T]) try(server string) (none T, err error) {
-	body, err := in.fetch(in.requests, server, in.path, in.limit)
+func (in *inquiry[T]) try(ctx context.Context, server string) (none T, err error) {
+	body, err := in.fetch(ctx, server, in.path, in.limit)
 	if err != nil {
 		return none, err
 	}
@@ -190,7 +192,7 @@ func (in *inquiry[T]) try(server string) (none T, err error) {
 	default:
 	}
 	if in.screen != nil {
-		err = in.screen(in.requests, server, body)
+		err = in.screen(ctx, server, body)
 	}
 	if err != nil {
 		return none, err
@@ -207,7 +209,7 @@ func (in *inquiry[T]) try(server string) (none T, err error) {
 		<-in.verifying
 	}
 	if err == nil && in.confirm != nil {
-		err = in.confirm(in.requests, server, value)
+		err = in.confirm(ctx, server, value)
 	}
 	return value, err
 }

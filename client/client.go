@@ -71,7 +71,7 @@ type Option func(*Client)
 // WithHTTPClient sends requests through h. Leave its Timeout zero: the client sets
 // its own, and holds requests open. Like the default, h should keep idle connections
 // for a minute, and have a [crypto/tls.ClientSessionCache], to spare servers handshakes.
-// Only the default limits how many connections are opened at a time.
+// Only the default limits how many connections are opened, and refuses redirects.
 func WithHTTPClient(h *http.Client) Option { return func(c *Client) { c.http = h } }
 
 // WithPinned has one of the client's two streams come from a server that the user trusts to be prompt, whenever
@@ -136,7 +136,9 @@ func configure(hash beacon.Hash, urls []string, options []Option) (*Client, erro
 	c := &Client{hash: hash, now: time.Now, report: func(*ServerError) {}, lineage: newLineage(),
 		servers: urls, rules: follow.Config{Seed: rand.Uint32()}}
 	c.pool = newPool(func() time.Duration { return c.feed.spend() })
-	c.http = &http.Client{Transport: c.pool}
+	// By redirects, a server could have its clients dial any other, outside their budgets.
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	c.http = &http.Client{Transport: c.pool, CheckRedirect: stay}
 	for _, option := range options {
 		option(c)
 	}

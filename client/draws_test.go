@@ -70,6 +70,24 @@ func TestOneHonestServerIsEnoughToFindADraw(t *testing.T) {
 	}
 }
 
+func TestALookUpHearsEveryServerThoughTheBudgetsAreForStreams(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+		all := append(startMirrors(t, 11, stamping("lotto", 1)), startMirror(t, stamping("lotto", 5)))
+		c := all.clientOf(registrar().Reader())
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		go c.Wait(ctx, 1000)
+		for range 5 {
+			time.Sleep(period)
+			start := time.Now()
+			if stamp, err := c.Stamp(t.Context(), id); err != nil || !stamp.Final || time.Since(start) > time.Second {
+				t.Fatalf("got %+v and %v, after %v", stamp, err, time.Since(start))
+			}
+		}
+	})
+}
+
 func TestAPendingDrawGetsTheStampThatReachesFurthest(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		_, id := claimOn(registrar(), "lotto", registrar().Due(1))

@@ -26,7 +26,7 @@ var queueFor = [...]time.Duration{0, hedge, time.Second, longestQueue, time.Hour
 type purpose struct {
 	// own, if set, holds the connections that are a stream's alone, so that it never waits behind a read.
 	own     map[string]*connection
-	oneOff  bool            // it is for the comparison of lineages, which keeps no connection and waits for no turn
+	oneOff  bool            // every server is being asked, which keeps no connection and waits for no turn
 	settled <-chan struct{} // is closed once no answer is wanted
 }
 
@@ -66,11 +66,12 @@ func newPool(spend func() time.Duration) *pool {
 		CurvePreferences: []tls.CurveID{tls.CurveP256, tls.CurveP384},
 	}
 	transport := &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         (&net.Dialer{Timeout: timeout}).DialContext,
-		TLSClientConfig:     secure,
-		TLSHandshakeTimeout: timeout,
-		IdleConnTimeout:     idleLimit,
+		Proxy:                  http.ProxyFromEnvironment,
+		DialContext:            (&net.Dialer{Timeout: timeout}).DialContext,
+		TLSClientConfig:        secure,
+		TLSHandshakeTimeout:    timeout,
+		MaxResponseHeaderBytes: maxRound,
+		IdleConnTimeout:        idleLimit,
 		// A proxy may offer HTTP/2, where a request that times out leaves its dead
 		// connection in use. Pings find that out.
 		ForceAttemptHTTP2: true,

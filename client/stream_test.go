@@ -278,3 +278,36 @@ func TestStreamsCloseWhenNobodyWaits(t *testing.T) {
 		})
 	}
 }
+
+func TestAMirrorThatStreamsButStallsNewConnectionsCostsReadsLittle(t *testing.T) {
+	bubble(t, "", func(t *testing.T) {
+		all := startMirrors(t, 3, honest)
+		c := all.client()
+		watch(t, c, 1, 4, step)
+		all[0].handshakeTime.Store(int64(10 * time.Second))
+		defer time.Sleep(time.Minute) // for the last of those handshakes
+		for number := uint64(5); number < 20; number++ {
+			watch(t, c, number, number, step)
+			start := time.Now()
+			r, err := c.Get(t.Context(), 1)
+			if wantRound(t, 1, r, err); time.Since(start) > 250*time.Millisecond {
+				t.Errorf("a read took %v", time.Since(start))
+			}
+		}
+	})
+}
+
+func TestAMirrorCannotSendItsClientsToAnother(t *testing.T) {
+	bubble(t, "", func(t *testing.T) {
+		advanceTo(1)
+		all := mirrors{startMirror(t, func(r *http.Request) (*http.Response, error) {
+			response, err := respond(http.StatusFound, nil)
+			response.Header.Set("Location", "https://1.example.com"+r.URL.RequestURI())
+			return response, err
+		}), startMirror(t, honest)}
+		c := all.client(client.InOrder(all.urls()[:1]))
+		if _, err := c.Get(t.Context(), 1); !errors.Is(err, client.ErrUnavailable) || all[1].dials.Load() > 0 {
+			t.Errorf("the other was dialled %d times: %v", all[1].dials.Load(), err)
+		}
+	})
+}
