@@ -9,30 +9,30 @@ import (
 
 // A follower drives the real rules.
 type follower struct {
-	*user
+	*User
 	machine *follow.Machine
-	conns   map[int]*conn // by mirror
+	conns   map[int]*Conn // by mirror
 	alarm   follow.Millis // the soonest tick that is on the agenda
 }
 
-func startFollower(u *user) {
-	config := follow.Config{Mirrors: len(u.mirrors), Period: follow.Millis(period.Milliseconds()),
+func startFollower(u *User) {
+	config := follow.Config{Mirrors: len(u.mirrors), Period: follow.Millis(Period.Milliseconds()),
 		Seed: u.random.Uint32(), Pinned: u.scenario.pinned}
-	f := &follower{user: u, machine: follow.New(config), conns: map[int]*conn{}, alarm: follow.Never}
+	f := &follower{User: u, machine: follow.New(config), conns: map[int]*Conn{}, alarm: follow.Never}
 	f.step(follow.Event{Kind: follow.Want, Round: u.next})
 	if u.scenario.reads {
-		f.after(warmUp-period-f.now, f.keepReading)
+		f.After(warmUp-Period-f.now, f.keepReading)
 	} else if u.scenario.pooled {
 		r := &reader{f, make([]pool, len(u.mirrors))}
-		f.after(f.between(0, max(0, warmUp-5*period-f.now)), r.keepReading)
+		f.After(f.Between(0, max(0, warmUp-5*Period-f.now)), r.keepReading)
 	}
 }
 
 // step returns the machine's action that concerns a read, if there is one.
 func (f *follower) step(event follow.Event) (answer follow.Action) {
 	if event.Kind == follow.Round {
-		event.Late = f.overdue(event.Round) > time.Second
-		f.deliver(event.Round)
+		event.Late = f.Overdue(event.Round) > time.Second
+		f.Deliver(event.Round)
 	}
 	actions, wake := f.machine.Step(follow.Millis(f.now.Milliseconds()), event)
 	if f.number == f.Trace && event.Kind != follow.Read && event.Kind != follow.ReadDial {
@@ -46,7 +46,7 @@ func (f *follower) step(event follow.Event) (answer follow.Action) {
 	}
 	if wake < f.alarm {
 		f.alarm = wake
-		f.after(time.Duration(wake)*time.Millisecond-f.now, func() {
+		f.After(time.Duration(wake)*time.Millisecond-f.now, func() {
 			if f.alarm == wake {
 				f.alarm = follow.Never
 				f.step(follow.Event{Kind: follow.Tick})
@@ -60,7 +60,7 @@ func (f *follower) step(event follow.Event) (answer follow.Action) {
 // and the connections that reads need are not simulated.
 func (f *follower) keepReading() {
 	f.read(nil)
-	f.after(f.between(0, 2*time.Second*fullCrowd/fullReads), f.keepReading)
+	f.After(f.Between(0, 2*time.Second*fullCrowd/fullReads), f.keepReading)
 }
 
 func (f *follower) read(tried []int) {
@@ -76,7 +76,7 @@ func (f *follower) read(tried []int) {
 	} else if fault != dead && fault != lying && fault != stingy {
 		return
 	}
-	f.after(took, func() {
+	f.After(took, func() {
 		f.step(follow.Event{Kind: follow.ReadFailed, Mirror: mirror})
 		f.read(append(tried, mirror))
 	})
@@ -85,14 +85,14 @@ func (f *follower) read(tried []int) {
 func (f *follower) perform(action follow.Action) {
 	switch action.Kind {
 	case follow.Dial:
-		f.conns[action.Mirror] = f.dial(action.Mirror, func(event follow.Event) {
+		f.conns[action.Mirror] = f.Dial(action.Mirror, func(event follow.Event) {
 			event.Mirror = action.Mirror
 			f.step(event)
 		})
 	case follow.Ask:
-		f.conns[action.Mirror].ask(request{action.From, action.Count, action.First, period * 5 / 4})
+		f.conns[action.Mirror].Ask(action.From, action.Count, action.First, Period*5/4)
 	case follow.Close:
-		f.conns[action.Mirror].close()
+		f.conns[action.Mirror].Close()
 		delete(f.conns, action.Mirror)
 	}
 }

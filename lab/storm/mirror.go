@@ -1,6 +1,7 @@
 package storm
 
 import (
+	"cmp"
 	"fmt"
 	"reflect"
 	"slices"
@@ -38,6 +39,7 @@ const (
 	dawdling          // it sends each round to its first streams just before others write to their seconds
 	buffering         // an answer arrives only when it is complete
 	stingy            // its streams work, but it refuses reads
+	creeping          // it sends each round half a second later than the one before
 	expired           // its connections work, but clients refuse its certificate on new ones
 	stopping          // it takes no new connections, and ends the others one batch after another
 )
@@ -46,22 +48,23 @@ type mirror struct {
 	*world
 	fault fault
 	have  uint64
+	crept time.Duration
 
-	conns      []*conn // those that it has admitted; some may since have closed
+	conns      []*Conn // those that it has admitted; some may since have closed
 	open       int
 	held       [networks]int // of those, by network
-	hellos     []*conn
+	hellos     []*Conn
 	signing    bool
 	busyUntil  time.Duration // with requests and writes
 	readsUntil time.Duration // see share
 	stolen     time.Duration // by those, from the handshake in hand
 }
 
-// A conn is a connection, as both of its ends see it.
-type conn struct {
-	user   *user
+// A Conn is a connection, as both of its ends see it.
+type Conn struct {
+	user   *User
 	mirror *mirror
-	hear   func(follow.Event) // tells the client
+	Hear   func(follow.Event) // tells the client
 
 	abandoned bool // by the client
 	gone      bool // as far as the mirror knows
@@ -105,7 +108,7 @@ func (m *mirror) set(f fault) {
 			c.reset()
 		}
 	}
-	m.fault = f
+	m.fault, m.crept = f, 0
 	m.receive(m.newest())
 }
 
@@ -115,42 +118,46 @@ func (m *mirror) restart() {
 	conns := slices.Clone(m.conns)
 	m.random.Shuffle(len(conns), reflect.Swapper(conns))
 	for i, c := range conns {
-		m.after(time.Duration(i*40/len(conns))*100*time.Millisecond, c.reset)
+		m.After(time.Duration(i*40/len(conns))*100*time.Millisecond, c.reset)
 	}
-	m.after(4*time.Second, func() { m.failFor(dead, 3*time.Second) })
+	m.After(4*time.Second, func() { m.failFor(dead, 3*time.Second) })
 }
 
 func (m *mirror) receive(round uint64) {
 	switch m.fault {
 	case withholding:
 	case delaying:
-		m.after(3*time.Second, func() { m.broadcast(round) })
+		m.After(3*time.Second, func() { m.broadcast(round) })
+	case creeping:
+		m.crept += 500 * time.Millisecond
+		m.After(m.crept, func() { m.broadcast(round) })
 	case dawdling:
-		m.after(100*time.Millisecond, func() { m.broadcast(round) })
+		m.After(100*time.Millisecond, func() { m.broadcast(round) })
 	default:
-		m.after(m.between(0, 10*time.Millisecond), func() { m.broadcast(round) })
+		m.After(m.Between(0, 10*time.Millisecond), func() { m.broadcast(round) })
 	}
 }
 
 func (m *mirror) broadcast(round uint64) {
 	m.have = max(m.have, round)
-	m.conns = slices.DeleteFunc(m.conns, func(c *conn) bool { return c.gone })
+	m.conns = slices.DeleteFunc(m.conns, func(c *Conn) bool { return c.gone })
 	for _, c := range m.conns {
 		if c.first {
 			c.flush()
 		} else if c.left > 0 {
-			m.after(m.between(120*time.Millisecond, 200*time.Millisecond), c.flush)
+			m.After(m.Between(120*time.Millisecond, 200*time.Millisecond), c.flush)
 		}
 	}
 }
 
-func (u *user) dial(number int, hear func(follow.Event)) *conn {
+// Dial opens a connection to a mirror, of which the client then hears.
+func (u *User) Dial(number int, hear func(follow.Event)) *Conn {
 	m := u.mirrors[number]
-	c := &conn{user: u, mirror: m, hear: hear}
+	c := &Conn{user: u, mirror: m, Hear: hear}
 	if u.now >= warmUp {
 		u.result.Handshakes += 1 / float64(u.Clients)
 	}
-	u.after(3*u.trip, func() {
+	u.After(3*u.trip, func() {
 		if m.fault == dead || m.fault == stopping {
 			c.reset()
 		} else if m.fault != hung {
@@ -184,10 +191,10 @@ func (m *mirror) sign() {
 	}
 }
 
-func (m *mirror) finishSigning(c *conn) {
+func (m *mirror) finishSigning(c *Conn) {
 	if owed := m.stolen; owed > 0 {
 		m.stolen = 0
-		m.after(owed, func() { m.finishSigning(c) })
+		m.After(owed, func() { m.finishSigning(c) })
 		return
 	}
 	if c.gone || m.fault == expired || m.fault == stopping || !m.makeRoom(c) {
@@ -203,16 +210,17 @@ func (m *mirror) finishSigning(c *conn) {
 }
 
 // makeRoom says whether a newcomer can have a place, and frees one if that is needed and allowed.
-func (m *mirror) makeRoom(newcomer *conn) bool {
+func (m *mirror) makeRoom(newcomer *Conn) bool {
 	// A mirror that everybody pins is sized for that.
-	if m.open < maxConnections*m.Clients/fullCrowd || (m.scenario.pinned && m == m.mirrors[0]) {
+	if m.open < cmp.Or(m.Places, maxConnections)*m.Clients/fullCrowd || (m.scenario.pinned && m == m.mirrors[0]) {
 		return true
 	}
-	idle := func(c *conn) bool {
+	idle := func(c *Conn) bool {
 		second := m.Admission.EvictSecond && !c.first && m.now-c.askedAt > 3*time.Second
 		return (c.left == 0 && m.now-c.since > 3*time.Second) || (c.left > 0 && second)
 	}
-	if m.Admission.EvictIdle && m.evict(idle) {
+	fair := func(c *Conn) bool { return idle(c) && m.held[c.user.network] >= m.held[newcomer.user.network] }
+	if m.Admission.EvictIdle && m.evict(fair) {
 		return true
 	}
 	// As in version 2, the network that holds the most gives up a place, and an idle one if it can.
@@ -220,12 +228,12 @@ func (m *mirror) makeRoom(newcomer *conn) bool {
 	if m.held[largest] <= m.held[newcomer.user.network]+1 {
 		return false
 	}
-	return m.evict(func(c *conn) bool { return c.user.network == largest && idle(c) }) ||
-		m.evict(func(c *conn) bool { return c.user.network == largest })
+	return m.evict(func(c *Conn) bool { return c.user.network == largest && idle(c) }) ||
+		m.evict(func(c *Conn) bool { return c.user.network == largest })
 }
 
 // evict resets the newest connection that fits, if there is one.
-func (m *mirror) evict(fits func(*conn) bool) bool {
+func (m *mirror) evict(fits func(*Conn) bool) bool {
 	for _, c := range slices.Backward(m.conns) {
 		if !c.gone && fits(c) {
 			c.reset()
@@ -235,20 +243,20 @@ func (m *mirror) evict(fits func(*conn) bool) bool {
 	return false
 }
 
-func (c *conn) tell(delay time.Duration, events ...follow.Event) {
+func (c *Conn) tell(delay time.Duration, events ...follow.Event) {
 	if c.mirror.fault == hung {
 		return
 	}
-	c.user.after(delay+c.user.trip, func() {
+	c.user.After(delay+c.user.trip, func() {
 		for _, event := range events {
 			if !c.abandoned {
-				c.hear(event)
+				c.Hear(event)
 			}
 		}
 	})
 }
 
-func (c *conn) release() {
+func (c *Conn) release() {
 	if c.admitted && !c.gone {
 		c.mirror.open--
 		c.mirror.held[c.user.network]--
@@ -257,25 +265,27 @@ func (c *conn) release() {
 }
 
 // reset ends a connection from the mirror's side.
-func (c *conn) reset() {
+func (c *Conn) reset() {
 	if !c.gone {
 		c.release()
 		c.tell(0, follow.Event{Kind: follow.Failed})
 	}
 }
 
-// close ends a connection from the client's side.
-func (c *conn) close() {
+// Close ends a connection from the client's side.
+func (c *Conn) Close() {
 	c.abandoned = true
-	c.user.after(c.user.trip, c.release)
+	c.user.After(c.user.trip, c.release)
 }
 
-func (c *conn) ask(r request) {
+// Ask requests count events, starting at a round. A heartbeat is sent whenever the quiet time passes with no round.
+func (c *Conn) Ask(from uint64, count int, first bool, quiet time.Duration) {
+	r := request{from, count, first, quiet}
 	delay := c.user.trip
 	if c.user.scenario.pooled {
 		delay += c.mirror.share(0) // the request waits its turn among the reads
 	}
-	c.user.after(delay, func() {
+	c.user.After(delay, func() {
 		if !c.gone {
 			c.request, c.askedAt = r, c.mirror.now
 			c.write(follow.Event{Kind: follow.Spoke}, requestCost)
@@ -284,8 +294,11 @@ func (c *conn) ask(r request) {
 	})
 }
 
+// Sent returns a number that changes whenever the connection is used.
+func (c *Conn) Sent() int { return c.sent }
+
 // flush sends the rounds that the mirror has, and that the stream is owed.
-func (c *conn) flush() {
+func (c *Conn) flush() {
 	for c.left > 0 && c.next <= c.mirror.have {
 		event := follow.Event{Kind: follow.Round, Round: c.next}
 		if c.mirror.fault == lying {
@@ -296,7 +309,7 @@ func (c *conn) flush() {
 	}
 }
 
-func (c *conn) write(event follow.Event, cost time.Duration) {
+func (c *Conn) write(event follow.Event, cost time.Duration) {
 	m := c.mirror
 	delay := m.work(cost)
 	c.buffered = append(c.buffered, event)
@@ -306,7 +319,7 @@ func (c *conn) write(event follow.Event, cost time.Duration) {
 	}
 	c.since, c.sent = m.now, c.sent+1
 	sent := c.sent
-	m.after(c.quiet, func() {
+	m.After(c.quiet, func() {
 		if c.sent != sent || c.left == 0 {
 			return
 		} else if c.next <= m.have {

@@ -13,6 +13,7 @@ const (
 	// capacity is how many reads the mirrors can serve in a second, if they do nothing else.
 	capacity = allCores * int(time.Second/requestCost)
 
+	hedge     = 250 * time.Millisecond // after this, a read is also sent to another mirror
 	readLimit = 5 * time.Second
 	mostConns = 3                      // for reads, from one client to one mirror
 	queueFor  = 200 * time.Millisecond // before a read opens a further connection
@@ -26,7 +27,7 @@ type reader struct {
 }
 
 type pool struct {
-	free     []*conn
+	free     []*Conn
 	open     int
 	dialling bool
 	waiting  []*read
@@ -41,7 +42,7 @@ type read struct {
 // overload has the crowd read at the full load, and for a minute at three times the mirrors' capacity.
 func overload(w *world) {
 	w.readRate = 3 * capacity
-	w.after(time.Minute, func() {
+	w.After(time.Minute, func() {
 		w.readRate = fullReads
 		w.result.Served = float64(w.served) * fullCrowd / float64(w.Clients) / float64(60*capacity)
 	})
@@ -51,13 +52,13 @@ func overload(w *world) {
 func (r *reader) keepReading() {
 	q := &read{began: r.now}
 	r.send(q)
-	r.after(hedge, func() {
+	r.After(hedge, func() {
 		if !q.done {
 			r.send(q)
-			r.after(readLimit-hedge, func() { r.giveUp(q) })
+			r.After(readLimit-hedge, func() { r.giveUp(q) })
 		}
 	})
-	r.after(r.between(0, 2*time.Second*fullCrowd/time.Duration(r.readRate)), r.keepReading)
+	r.After(r.Between(0, 2*time.Second*fullCrowd/time.Duration(r.readRate)), r.keepReading)
 }
 
 func (r *reader) giveUp(q *read) {
@@ -100,7 +101,7 @@ func (r *reader) dispatch(mirror int) {
 func (r *reader) connect(mirror int) {
 	p := &r.pools[mirror]
 	p.dialling, p.open = true, p.open+1
-	var c *conn
+	var c *Conn
 	connected := false
 	hear := func(event follow.Event) {
 		p.dialling = p.dialling && connected
@@ -111,8 +112,8 @@ func (r *reader) connect(mirror int) {
 			r.dispatch(mirror)
 			return
 		}
-		c.close()
-		p.open, p.free = p.open-1, slices.DeleteFunc(p.free, func(other *conn) bool { return other == c })
+		c.Close()
+		p.open, p.free = p.open-1, slices.DeleteFunc(p.free, func(other *Conn) bool { return other == c })
 		if refused && p.open == 0 {
 			r.step(follow.Event{Kind: follow.ReadFailed, Mirror: mirror})
 			waiting := p.waiting
@@ -122,23 +123,23 @@ func (r *reader) connect(mirror int) {
 			}
 		}
 	}
-	c = r.dial(mirror, hear)
-	r.after(3*time.Second, func() {
+	c = r.Dial(mirror, hear)
+	r.After(3*time.Second, func() {
 		if !connected {
 			hear(follow.Event{Kind: follow.Failed})
 		}
 	})
 }
 
-func (r *reader) carry(q *read, mirror int, c *conn) {
-	r.after(r.trip, func() {
+func (r *reader) carry(q *read, mirror int, c *Conn) {
+	r.After(r.trip, func() {
 		if c.gone {
-			r.after(r.trip, func() { r.send(q) })
+			r.After(r.trip, func() { r.send(q) })
 			return
 		}
 		c.since = r.now
 		r.served++
-		r.after(c.mirror.share(requestCost)+r.trip, func() {
+		r.After(c.mirror.share(requestCost)+r.trip, func() {
 			for _, loser := range q.tried[:slices.Index(q.tried, mirror)] {
 				if !q.done {
 					r.step(follow.Event{Kind: follow.ReadFailed, Mirror: loser})

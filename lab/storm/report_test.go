@@ -21,7 +21,7 @@ var (
 	each      = flag.Bool("each", false, "print every run, with the client that waited longest")
 	trace     = flag.Int("trace", 0, "print every step of this client; give one scenario and one seed")
 	handshake = flag.Duration("handshake", 500*time.Microsecond, "the CPU time that one costs a mirror")
-	polling   = flag.Bool("polling", false, "clients follow the rules of version 2")
+	places    = flag.Int("places", maxConnections, "for connections at each mirror, for the full crowd")
 	admission = flag.String("admission", "newest,early,idle,second", "the mirrors' rules for newcomers")
 )
 
@@ -30,7 +30,7 @@ func TestReport(t *testing.T) {
 		t.Skip("needs -report")
 	}
 	has := func(rule string) bool { return strings.Contains(*admission, rule) }
-	setup := Setup{Clients: *clients, Polling: *polling, Handshake: *handshake, Trace: *trace,
+	setup := Setup{Clients: *clients, Handshake: *handshake, Places: *places, Trace: *trace,
 		Admission: Admission{has("newest"), has("early"), has("idle"), has("second")}}
 	for _, scenario := range Scenarios {
 		if !regexp.MustCompile(*report).MatchString(scenario.Name) {

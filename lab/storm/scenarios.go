@@ -2,6 +2,7 @@ package storm
 
 import (
 	"cmp"
+	"slices"
 	"time"
 )
 
@@ -40,13 +41,14 @@ var Scenarios = []Scenario{
 		}
 	}},
 	{Name: "two-delay", length: 2 * time.Minute, script: strike(delaying, 2)},
+	{Name: "two-creep", length: 2 * time.Minute, script: strike(creeping, 2)},
 	{Name: "withholds-and-hangs", length: time.Minute, script: func(w *world) {
 		w.mirrors[0].set(withholding)
 		w.mirrors[1].set(hung)
 	}},
 	{Name: "one-after-another", length: time.Minute, script: func(w *world) {
 		for i, f := range []fault{withholding, hung, dead} {
-			w.after(time.Duration(i)*8*time.Second, func() { w.mirrors[i].set(f) })
+			w.After(time.Duration(i)*8*time.Second, func() { w.mirrors[i].set(f) })
 		}
 	}},
 	{Name: "late-round", length: time.Minute, script: func(w *world) { w.delayRounds(1) }},
@@ -58,19 +60,15 @@ var Scenarios = []Scenario{
 	{Name: "crowd-starts-at-five", length: 90 * time.Second, together: true, script: strike(dead, 3)},
 	{Name: "rolling-restart", reads: true, length: 2 * time.Minute, script: func(w *world) {
 		for i, m := range w.mirrors {
-			w.after(time.Duration(i)*12*time.Second, func() { m.failFor(dead, 3*time.Second) })
+			w.After(time.Duration(i)*12*time.Second, func() { m.failFor(dead, 3*time.Second) })
 		}
 	}},
-	{Name: "gradual-restart", reads: true, length: 2 * time.Minute, script: func(w *world) {
-		for i, m := range w.mirrors {
-			w.after(time.Duration(i)*12*time.Second, m.restart)
-		}
-	}},
+	{Name: "gradual-restart", reads: true, length: 2 * time.Minute, script: restartInTurn},
 	{Name: "certificates-expire", length: 15 * time.Minute, script: func(w *world) {
 		for _, m := range w.mirrors {
 			m.failFor(expired, 10*time.Minute)
 		}
-		w.after(5*time.Minute, func() { w.mirrors[0].set(dead) })
+		w.After(5*time.Minute, func() { w.mirrors[0].set(dead) })
 	}},
 	{Name: "very-late-round", length: time.Minute, script: func(w *world) { w.lateBy[w.newest()+2] = 3 * time.Second }},
 	{Name: "all-restart", length: time.Minute, script: func(w *world) {
@@ -82,14 +80,14 @@ var Scenarios = []Scenario{
 	{Name: "all-buffer", length: time.Minute, together: true, script: strike(buffering, 8)},
 	{Name: "wrong-clocks", length: 2 * time.Minute, script: func(w *world) {
 		w.skewClocks(1)
-		w.after(20*time.Second, func() { w.mirrors[0].set(hung) })
+		w.After(20*time.Second, func() { w.mirrors[0].set(hung) })
 	}},
 	{Name: "hostile-39", length: 5 * time.Minute, listed: 47, script: hostile},
 	{Name: "hostile-39-pinned", length: 2 * time.Minute, listed: 47, pinned: true, script: hostile},
 	{Name: "pinned-dies", length: 3 * time.Minute, pinned: true, script: func(w *world) {
 		w.mirrors[0].set(dead)
-		w.after(time.Minute, func() { w.mirrors[1].set(dead) })
-		w.after(2*time.Minute, func() { w.mirrors[2].set(hung) })
+		w.After(time.Minute, func() { w.mirrors[1].set(dead) })
+		w.After(2*time.Minute, func() { w.mirrors[2].set(hung) })
 	}},
 	{Name: "39-withhold", length: 2 * time.Minute, listed: 47, script: strike(withholding, 39)},
 	{Name: "39-withhold-or-hang", length: 2 * time.Minute, listed: 47, script: func(w *world) {
@@ -99,8 +97,15 @@ var Scenarios = []Scenario{
 	{Name: "overload", pooled: true, length: 90 * time.Second, script: overload},
 	{Name: "readers-lose-one", pooled: true, length: time.Minute, script: strike(dead, 1)},
 	{Name: "readers-lose-two", pooled: true, length: time.Minute, script: strike(dead, 2)},
+	{Name: "readers-restart", pooled: true, length: 2 * time.Minute, script: restartInTurn},
 	{Name: "readers-start", pooled: true, together: true, length: time.Minute, script: func(*world) {}},
 	{Name: "random", length: time.Hour, script: (*world).strikeAtRandom},
+	{Name: "rough", length: time.Hour, listed: 10, script: (*world).strikeRoughly},
+}
+
+// Named returns the scenario of that name, which must exist.
+func Named(name string) Scenario {
+	return Scenarios[slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == name })]
 }
 
 // strike gives the same fault to some mirrors at once, and for good.
@@ -114,7 +119,13 @@ func strike(f fault, count int) func(*world) {
 
 func lateRoundsAndDeath(w *world) {
 	w.delayRounds(3)
-	w.after(14*time.Second, func() { w.mirrors[0].set(dead) })
+	w.After(14*time.Second, func() { w.mirrors[0].set(dead) })
+}
+
+func restartInTurn(w *world) {
+	for i, m := range w.mirrors {
+		w.After(time.Duration(i)*12*time.Second, m.restart)
+	}
 }
 
 // hostile has 39 mirrors, which have served well so far, turn all at once.
@@ -127,7 +138,7 @@ func hostile(w *world) {
 
 func (m *mirror) failFor(f fault, d time.Duration) {
 	m.set(f)
-	m.after(d, func() { m.set(healthy) })
+	m.After(d, func() { m.set(healthy) })
 }
 
 // delayRounds makes every other round 2.5 s late, some number of times. The beacon's promise allows that.
@@ -167,5 +178,24 @@ func (w *world) strikeAtRandom() {
 	case faulty < 2 && m.fault == healthy && !(deceiving && (f == withholding || f == delaying)):
 		m.failFor(f, between(w.fate, 2*time.Second, 40*time.Second))
 	}
-	w.after(between(w.fate, 0, 20*time.Second), w.strikeAtRandom)
+	w.After(between(w.fate, 0, 20*time.Second), w.strikeAtRandom)
+}
+
+// strikeRoughly is strikeAtRandom for ten mirrors. Any three may be faulty at a time, in any way, and a late round
+// is up to 2.5 s late.
+func (w *world) strikeRoughly() {
+	sound := slices.DeleteFunc(slices.Clone(w.mirrors), func(m *mirror) bool { return m.fault != healthy })
+	m, f := sound[w.fate.IntN(len(sound))], dead+fault(w.fate.IntN(int(stopping)))
+	switch choice := w.fate.IntN(10); {
+	case choice == 0:
+		w.skewClocks(0.1)
+	case choice <= 2:
+		w.lateBy[w.newest()+2] = between(w.fate, 0, 2500*time.Millisecond)
+	case len(w.mirrors)-len(sound) == 3:
+	case f == stopping:
+		m.restart()
+	default:
+		m.failFor(f, between(w.fate, 2*time.Second, 40*time.Second))
+	}
+	w.After(between(w.fate, 0, 20*time.Second), w.strikeRoughly)
 }

@@ -1,33 +1,13 @@
 package storm
 
 import (
-	"slices"
 	"testing"
 	"time"
 )
 
-var (
-	streams = Setup{Clients: 400, Handshake: 500 * time.Microsecond, Seed: 1,
-		Admission: Admission{NewestFirst: true, RefuseEarly: true, EvictIdle: true, EvictSecond: true}}
-	// Few clients suffer the worst, so a smaller crowd may have none that does.
-	version2 = Setup{Clients: 2000, Handshake: 500 * time.Microsecond, Seed: 1, Polling: true}
-)
-
-func play(name string, setup Setup) Result {
-	return Run(Scenarios[slices.IndexFunc(Scenarios, func(s Scenario) bool { return s.Name == name })], setup)
-}
-
-// A simulation in which these clients did well would say nothing about their successors.
-func TestTheClientsOfVersion2Collapse(t *testing.T) {
-	t.Parallel()
-	if r := play("one-dies", version2); r.Lag > onTime {
-		t.Errorf("a death alone should do no harm: %v", r)
-	}
-	for _, name := range []string{"late-rounds-and-death", "crowd-starts"} {
-		if r := play(name, version2); r.Wait < 15*time.Second {
-			t.Errorf("%s: no collapse: %v", name, r)
-		}
-	}
+func play(name string) Result {
+	return Run(Named(name), Setup{Clients: 400, Handshake: 500 * time.Microsecond, Seed: 1,
+		Admission: Admission{NewestFirst: true, RefuseEarly: true, EvictIdle: true, EvictSecond: true}})
 }
 
 func TestClientsWithTwoStreamsStayOnTime(t *testing.T) {
@@ -49,33 +29,49 @@ func TestClientsWithTwoStreamsStayOnTime(t *testing.T) {
 		{"wrong-clocks", unnoticed, 0.5},
 		{"gradual-restart", unnoticed, 4},
 		{"pinned-dies", unnoticed, 25},
+		{"certificates-expire", unnoticed, 15},
 		{"halt", onTime, 10},
-		{"two-hang", promised - period, 1},
-		{"two-withhold", promised - period, 1},
-		{"three-of-16-withhold", promised - period, 2},
-		{"two-delay", promised - period, 1},
-		{"too-few-places", promised - period, 15},
+		{"two-hang", promised - Period, 1},
+		{"two-withhold", promised - Period, 1},
+		{"three-of-16-withhold", promised - Period, 2},
+		{"two-creep", 2 * promised, 1},
+		{"two-delay", promised - Period, 1},
+		{"too-few-places", promised - Period, 15},
 		{"crowd-starts", promised, 4},
 		{"all-buffer", 10 * time.Second, 8},
 		{"hostile-39-pinned", onTime, 8},
 	} {
-		r := play(limit.scenario, streams)
+		r := play(limit.scenario)
 		if r.Lag > limit.lag || r.Handshakes > limit.handshakes || r.FailedReads > 0 {
 			t.Errorf("%s: %v; the limits are %v and %v", limit.scenario, r, limit.lag, limit.handshakes)
 		}
 	}
 }
 
+// A search makes seven attempts at once among 47 mirrors, and a faulty one holds an attempt up for 3 s. So the
+// 37 faulty mirrors that a client has yet to try cost it five such waits, after the first 4.7 s.
 func TestHostileMirrorsCostOnlyABoundedTime(t *testing.T) {
 	t.Parallel()
-	if r := play("hostile-39", streams); r.Settled > 4*time.Minute {
-		t.Error(r)
+	for _, name := range []string{"hostile-39", "39-withhold", "39-withhold-or-hang"} {
+		if r := play(name); r.Wait > 21*time.Second || r.Settled > 21*time.Second {
+			t.Errorf("%s: %v", name, r)
+		}
+	}
+}
+
+func TestReadsLeaveRoomForStreams(t *testing.T) {
+	t.Parallel()
+	if r := play("readers-start"); r.Settled > 15*time.Second {
+		t.Errorf("the start: %v", r)
+	}
+	if r := play("readers-lose-one"); r.Lag > 300*time.Millisecond || r.FailedReads > 0 {
+		t.Errorf("a death: %v", r)
 	}
 }
 
 func TestASeedFixesTheResult(t *testing.T) {
 	t.Parallel()
-	if a, b := play("crowd-starts", streams), play("crowd-starts", streams); a != b {
+	if a, b := play("crowd-starts"), play("crowd-starts"); a != b {
 		t.Errorf("%v, and then %v", a, b)
 	}
 }

@@ -2,7 +2,7 @@
 //
 // The mirrors pay CPU time for each handshake, request and write, and hold a limited number of connections.
 // So clients that answer trouble with more work make more trouble, as they do in life. The clients run
-// either the real [follow.Machine] or a model of the long polls of version 2.
+// the real [follow.Machine], or rules that the caller gives, as experiments/longpolls does.
 package storm
 
 import (
@@ -13,7 +13,8 @@ import (
 )
 
 const (
-	period    = 2 * time.Second
+	// Period is the time between rounds.
+	Period    = 2 * time.Second
 	fullCrowd = 40_000
 	networks  = 16
 	// backlogPace is the time between rounds that are overdue.
@@ -28,9 +29,10 @@ const (
 type Setup struct {
 	// Clients is the size of the crowd. Mirrors shrink with it, so that the load on them is that of 40,000.
 	Clients   int
-	Polling   bool // clients follow the rules of version 2
+	Client    func(*User) // starts a client that has other rules than the real ones, if it is set
 	Admission Admission
 	Handshake time.Duration // the CPU time that one costs a mirror
+	Places    int           // at each mirror, for the full crowd, if not as many as a real one has
 	Seed      uint64
 	Trace     int // the number of a client, counted from 1, whose every step is printed
 }
@@ -73,7 +75,7 @@ type world struct {
 	planned  uint64
 
 	mirrors   []*mirror
-	users     []*user
+	users     []*User
 	published []time.Duration          // by round; round n is due after n periods
 	lateBy    map[uint64]time.Duration // by round
 
@@ -90,17 +92,17 @@ func Run(scenario Scenario, setup Setup) Result {
 		w.mirrors = append(w.mirrors, &mirror{world: w})
 	}
 	for i := range setup.Clients {
-		u := &user{world: w, number: i + 1, trip: w.between(2*time.Millisecond, 20*time.Millisecond)}
+		u := &User{world: w, number: i + 1, trip: w.Between(2*time.Millisecond, 20*time.Millisecond)}
 		u.network = w.random.IntN(1 + w.random.IntN(networks)) // some are much larger than others
 		w.users = append(w.users, u)
-		start := w.between(period, warmUp*3/4)
+		start := w.Between(Period, warmUp*3/4)
 		if scenario.together {
-			start = warmUp + w.between(0, 2*time.Second)
+			start = warmUp + w.Between(0, 2*time.Second)
 		}
-		w.after(start, u.start)
+		w.After(start, u.start)
 	}
-	w.after(period, w.publish)
-	w.after(warmUp-time.Millisecond, func() { scenario.script(w) })
+	w.After(Period, w.publish)
+	w.After(warmUp-time.Millisecond, func() { scenario.script(w) })
 	for end := warmUp + scenario.length; w.agenda[0].at < end; {
 		next := heap.Pop(&w.agenda).(task)
 		w.now = next.at
@@ -108,7 +110,7 @@ func Run(scenario Scenario, setup Setup) Result {
 	}
 	for _, u := range w.users {
 		if u.next <= w.newest() && w.now-w.published[u.next] > onTime {
-			u.deliver(u.next)
+			u.Deliver(u.next)
 		}
 	}
 	w.result.Slow = float64(w.slow) / float64(w.deliveries)
@@ -117,7 +119,7 @@ func Run(scenario Scenario, setup Setup) Result {
 
 func (w *world) newest() uint64 { return uint64(len(w.published) - 1) }
 
-func due(round uint64) time.Duration { return time.Duration(round) * period }
+func due(round uint64) time.Duration { return time.Duration(round) * Period }
 
 func (w *world) publish() {
 	w.published = append(w.published, w.now)
@@ -125,10 +127,11 @@ func (w *world) publish() {
 		m.receive(w.newest())
 	}
 	next := w.newest() + 1
-	w.after(max(backlogPace, due(next)+w.lateBy[next]-w.now), w.publish)
+	w.After(max(backlogPace, due(next)+w.lateBy[next]-w.now), w.publish)
 }
 
-func (w *world) between(least, most time.Duration) time.Duration {
+// Between returns a random duration.
+func (w *world) Between(least, most time.Duration) time.Duration {
 	return between(w.random, least, most)
 }
 
@@ -136,13 +139,17 @@ func between(random *rand.Rand, least, most time.Duration) time.Duration {
 	return least + time.Duration(random.Int64N(int64(most-least)+1))
 }
 
-func (w *world) after(d time.Duration, do func()) {
+// Now returns the simulated time.
+func (w *world) Now() time.Duration { return w.now }
+
+// After plans something for later.
+func (w *world) After(d time.Duration, do func()) {
 	w.planned++
 	heap.Push(&w.agenda, task{w.now + max(0, d), w.planned, do})
 }
 
-// A user is what both kinds of client share: a place in the network, a wall clock, and the rounds so far.
-type user struct {
+// A User is what all kinds of client share: a place in the network, a wall clock, and the rounds so far.
+type User struct {
 	*world
 	number        int
 	trip          time.Duration // one way
@@ -152,19 +159,29 @@ type user struct {
 	since, lastAt time.Duration // when it started, and when it last got a round
 }
 
-func (u *user) start() {
+func (u *User) start() {
 	u.next, u.since, u.lastAt = u.newest(), u.now, u.now
-	if u.Polling {
-		startPoller(u)
+	if u.Client != nil {
+		u.Client(u)
 	} else {
 		startFollower(u)
 	}
 }
 
-// overdue returns how long ago a round was due, by the user's clock.
-func (u *user) overdue(round uint64) time.Duration { return u.now + u.clockError - due(round) }
+// Next returns the round that the client waits for.
+func (u *User) Next() uint64 { return u.next }
 
-func (u *user) deliver(round uint64) {
+// Mirrors returns the numbers of all mirrors, in a random order.
+func (u *User) Mirrors() []int { return u.random.Perm(len(u.mirrors)) }
+
+// Hung reports whether a mirror would leave even a TCP handshake unanswered.
+func (u *User) Hung(mirror int) bool { return u.mirrors[mirror].fault == hung }
+
+// Overdue returns how long ago a round was due, by the user's clock.
+func (u *User) Overdue(round uint64) time.Duration { return u.now + u.clockError - due(round) }
+
+// Deliver records that the client has a round.
+func (u *User) Deliver(round uint64) {
 	if round > u.next {
 		panic("a client skipped a round")
 	} else if round < u.next {

@@ -1,10 +1,11 @@
-package storm
+package main
 
 import (
 	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/lab/storm"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 // requests, widening, retries, turns for handshakes, idle connections, checks of the spare and first
 // comparison of lineages, with the same times. It learns no pace, and it fetches no seals.
 type poller struct {
-	*user
+	*storm.User
 	order   []int // the primary, the spare, and the rest
 	peers   []peer
 	running bool // it has had a round or a timeout
@@ -27,7 +28,7 @@ type poller struct {
 
 // A peer is what a poller has with one mirror.
 type peer struct {
-	idle       []*conn
+	idle       []*storm.Conn
 	waiting    []*call
 	handshakes int
 	aloneUntil time.Duration // until then, its handshake keeps patient calls from beginning another
@@ -51,13 +52,14 @@ type call struct {
 	oneOff          bool
 	done            func(follow.EventKind)
 
-	conn *conn
+	conn *storm.Conn
 	over bool
 }
 
-func startPoller(u *user) {
-	p := &poller{user: u, order: u.random.Perm(len(u.mirrors)), peers: make([]peer, len(u.mirrors))}
-	p.checkAt = p.now + p.between(time.Second, 10*time.Second)
+func startPoller(u *storm.User) {
+	p := &poller{User: u, order: u.Mirrors()}
+	p.peers = make([]peer, len(p.order))
+	p.checkAt = p.Now() + p.Between(time.Second, 10*time.Second)
 	for place, mirror := range p.order {
 		p.call(&call{query: &query{}, mirror: mirror, oneOff: place > 1, done: func(follow.EventKind) {}})
 	}
@@ -65,11 +67,11 @@ func startPoller(u *user) {
 }
 
 func (p *poller) ask() {
-	q := &query{round: p.next, order: slices.Clone(p.order), allowed: len(p.order)}
-	early := max(0, -p.overdue(q.round))
+	q := &query{round: p.Next(), order: slices.Clone(p.order), allowed: len(p.order)}
+	early := max(0, -p.Overdue(q.round))
 	if p.running {
 		q.allowed = 2
-		p.after(early+p.between(2*hedge, 900*time.Millisecond), func() { p.widen(q) })
+		p.After(early+p.Between(2*hedge, 900*time.Millisecond), func() { p.widen(q) })
 		p.checkSpare()
 	}
 	patience := hedge
@@ -77,14 +79,14 @@ func (p *poller) ask() {
 		patience = 100 * time.Millisecond
 	}
 	p.launch(q, 1)
-	p.after(early+patience, func() { p.launch(q, 1) })
-	p.after(early+2*hedge, func() { p.launch(q, 2) })
-	p.after(early+3*hedge, func() { p.launch(q, len(q.order)) })
+	p.After(early+patience, func() { p.launch(q, 1) })
+	p.After(early+2*hedge, func() { p.launch(q, 2) })
+	p.After(early+3*hedge, func() { p.launch(q, len(q.order)) })
 }
 
 func (p *poller) checkSpare() {
-	if spare := p.order[1]; p.now >= p.checkAt {
-		p.checkAt = p.now + p.between(20*time.Second, 40*time.Second)
+	if spare := p.order[1]; p.Now() >= p.checkAt {
+		p.checkAt = p.Now() + p.Between(20*time.Second, 40*time.Second)
 		p.call(&call{query: &query{}, mirror: spare, patient: true, done: func(kind follow.EventKind) {
 			if kind != follow.Round {
 				p.demote(spare)
@@ -97,19 +99,19 @@ func (p *poller) widen(q *query) {
 	if q.settled || q.asked == len(q.order) {
 		return
 	}
-	if p.now >= p.widenAt {
-		p.widenAt = p.now + p.between(time.Second, 3*time.Second)
+	if p.Now() >= p.widenAt {
+		p.widenAt = p.Now() + p.Between(time.Second, 3*time.Second)
 		p.demote(q.order[q.asked])
 		q.allowed++
 		p.launch(q, 1)
 	}
-	p.after(p.widenAt-p.now, func() { p.widen(q) })
+	p.After(p.widenAt-p.Now(), func() { p.widen(q) })
 }
 
 func (p *poller) demote(mirror int) {
 	at := slices.Index(p.order, mirror)
 	if at == 1 {
-		p.checkAt = p.now + p.between(time.Second, 10*time.Second)
+		p.checkAt = p.Now() + p.Between(time.Second, 10*time.Second)
 	}
 	if at > 0 {
 		p.order = append(slices.Delete(p.order, at, at+1), mirror)
@@ -128,8 +130,8 @@ func (p *poller) try(q *query, place int, backoff time.Duration) {
 	if q.settled {
 		return
 	}
-	mirror, began := q.order[place], p.now
-	c := &call{query: q, mirror: mirror, hold: max(0, -p.overdue(q.round)) + 3*time.Second,
+	mirror, began := q.order[place], p.Now()
+	c := &call{query: q, mirror: mirror, hold: max(0, -p.Overdue(q.round)) + 3*time.Second,
 		urgent: place == 0, patient: place > 0 && p.running}
 	c.done = func(kind follow.EventKind) {
 		if q.settled {
@@ -145,25 +147,25 @@ func (p *poller) try(q *query, place int, backoff time.Duration) {
 			}
 			p.launch(q, 1)
 		}
-		pause := p.between(backoff/2, backoff) - (p.now - began)
+		pause := p.Between(backoff/2, backoff) - (p.Now() - began)
 		if kind == follow.Heartbeat && place > 1 {
-			pause = p.between(0, 6*time.Second*time.Duration(len(q.order)-2))
+			pause = p.Between(0, 6*time.Second*time.Duration(len(q.order)-2))
 		}
-		p.after(pause, func() { p.try(q, place, min(2*backoff, 800*time.Millisecond)) })
+		p.After(pause, func() { p.try(q, place, min(2*backoff, 800*time.Millisecond)) })
 	}
 	p.call(c)
 }
 
 func (p *poller) settle(q *query, winner int) {
 	q.settled, p.running = true, true
-	p.deliver(q.round)
+	p.Deliver(q.round)
 	at := slices.Index(p.order, winner)
 	p.order = slices.Insert(slices.Delete(p.order, at, at+1), 0, winner)
 	for _, mirror := range q.failed {
 		p.demote(mirror)
 	}
-	left := min(period, max(0, -p.overdue(p.next)))
-	p.after(p.between(left/4, left*5/8), p.ask)
+	left := min(storm.Period, max(0, -p.Overdue(p.Next())))
+	p.After(p.Between(left/4, left*5/8), p.ask)
 }
 
 func (p *poller) call(c *call) {
@@ -175,7 +177,7 @@ func (p *poller) call(c *call) {
 		return
 	}
 	peer.waiting = append(peer.waiting, c)
-	p.after(c.hold+pollTimeout, func() {
+	p.After(c.hold+pollTimeout, func() {
 		if c.conn == nil {
 			p.timeOut(c)
 		}
@@ -188,19 +190,19 @@ func (p *poller) dialInTurn(c *call) {
 		return
 	}
 	own := &p.peers[c.mirror]
-	busy := p.now < p.calmAt || slices.ContainsFunc(p.peers, func(other peer) bool {
-		return other.handshakes > 0 && p.now < other.aloneUntil
+	busy := p.Now() < p.calmAt || slices.ContainsFunc(p.peers, func(other peer) bool {
+		return other.handshakes > 0 && p.Now() < other.aloneUntil
 	})
 	if (own.handshakes > 0 && !c.urgent) || (c.patient && busy) {
-		p.after(100*time.Millisecond, func() { p.dialInTurn(c) })
+		p.After(100*time.Millisecond, func() { p.dialInTurn(c) })
 		return
 	}
 	own.handshakes++
-	own.aloneUntil = p.now + p.between(time.Second, 3*time.Second)
-	if p.mirrors[c.mirror].fault == hung {
-		own.aloneUntil = p.now + hedge
+	own.aloneUntil = p.Now() + p.Between(time.Second, 3*time.Second)
+	if p.Hung(c.mirror) {
+		own.aloneUntil = p.Now() + hedge
 	}
-	var conn *conn
+	var conn *storm.Conn
 	ended := false
 	end := func(event follow.Event) {
 		if ended {
@@ -209,22 +211,22 @@ func (p *poller) dialInTurn(c *call) {
 		ended = true
 		own.handshakes--
 		if event.Kind == follow.Connected {
-			p.calmAt = p.now + hedge
+			p.calmAt = p.Now() + hedge
 			p.reuse(c.mirror, conn)
 			return
 		}
-		conn.close()
+		conn.Close()
 		if c.conn == nil {
 			p.finish(c, follow.Failed)
 		}
 	}
 	// A handshake goes on when its call has ended.
-	conn = p.dial(c.mirror, end)
-	p.after(2*pollTimeout, func() { end(follow.Event{Kind: follow.Failed}) })
+	conn = p.Dial(c.mirror, end)
+	p.After(2*pollTimeout, func() { end(follow.Event{Kind: follow.Failed}) })
 }
 
 // reuse gives a free connection to the call that has waited longest, or keeps it for a minute.
-func (p *poller) reuse(mirror int, free *conn) {
+func (p *poller) reuse(mirror int, free *storm.Conn) {
 	own := &p.peers[mirror]
 	own.waiting = slices.DeleteFunc(own.waiting, func(c *call) bool { return c.over || c.conn != nil || c.query.settled })
 	if len(own.waiting) > 0 {
@@ -232,37 +234,37 @@ func (p *poller) reuse(mirror int, free *conn) {
 		return
 	}
 	own.idle = append(own.idle, free)
-	free.hear = func(follow.Event) {
-		own.idle = slices.DeleteFunc(own.idle, func(other *conn) bool { return other == free })
-		free.close()
+	free.Hear = func(follow.Event) {
+		own.idle = slices.DeleteFunc(own.idle, func(other *storm.Conn) bool { return other == free })
+		free.Close()
 	}
-	sent := free.sent
-	p.after(idleLimit, func() {
-		if free.sent == sent && slices.Contains(own.idle, free) {
-			free.hear(follow.Event{})
+	sent := free.Sent()
+	p.After(idleLimit, func() {
+		if free.Sent() == sent && slices.Contains(own.idle, free) {
+			free.Hear(follow.Event{})
 		}
 	})
 }
 
-func (p *poller) send(c *call, conn *conn) {
+func (p *poller) send(c *call, conn *storm.Conn) {
 	c.conn = conn
-	conn.hear = func(event follow.Event) {
+	conn.Hear = func(event follow.Event) {
 		if event.Kind == follow.Spoke {
 			return
 		} else if event.Kind == follow.Failed || c.oneOff {
-			conn.close()
+			conn.Close()
 		} else {
 			p.reuse(c.mirror, conn)
 		}
 		p.finish(c, event.Kind)
 	}
-	conn.ask(request{next: c.query.round, left: 1, first: true, quiet: c.hold + time.Millisecond})
-	p.after(c.hold+pollTimeout, func() { p.timeOut(c) })
+	conn.Ask(c.query.round, 1, true, c.hold+time.Millisecond)
+	p.After(c.hold+pollTimeout, func() { p.timeOut(c) })
 }
 
 func (p *poller) timeOut(c *call) {
 	if !c.over && c.conn != nil {
-		c.conn.close()
+		c.conn.Close()
 	}
 	p.running = p.running || !c.over
 	p.finish(c, follow.Failed)
