@@ -81,11 +81,11 @@ type Machine struct {
 	replaceAt Millis  // while a stream works, a lost one is not replaced sooner
 
 	// These are explained in search.go.
-	dueAt    Millis // when the next round should come, or Never if that is not known yet
-	onTimeAt Millis // when a round last came on time
-	searchAt Millis // when to search for a mirror that has the next round
-	searched int    // mirrors tried since onTimeAt
-	rotateAt Millis // when to try another mirror in any case
+	dueAt      Millis // when the next round should come, or Never if that is not known yet
+	trustUntil Millis // until then, even a late round puts the search off
+	searchAt   Millis // when to search for a mirror that has the next round
+	searched   int    // mirrors tried since a round was on time
+	rotateAt   Millis // when to try another mirror in any case
 
 	paidAt      Millis // see readDial
 	retriedAt   Millis

@@ -8,10 +8,10 @@ const (
 	// patience is how much longer than a period a client waits between two rounds. With a period of 2 s, it leaves
 	// just enough of the promised 5 s for one handshake. The whole crowd dials if the beacon itself is any later.
 	patience Millis = 2600
-	// A round is on time if it is less than this overdue. After lateRounds that are not, further ones no longer put
-	// the search off, or two mirrors could fall ever further behind, a little at a time.
+	// A round is on time if it is less than this overdue. After about lateRounds that are not, further ones no longer
+	// put the search off, or two mirrors could fall ever further behind, a little at a time.
 	onTime     Millis = 1000
-	lateRounds Millis = 3
+	lateRounds Millis = 5
 
 	rotateEvery Millis = 600_000 // in health, another mirror is tried about this often,
 	haltedEvery Millis = 40_000  // and this often after a search has found nothing, as when the beacon has halted
@@ -22,7 +22,8 @@ func (m *Machine) beginWaiting() {
 	if m.rotateAt == 0 {
 		m.rotateAt = m.now + m.about(rotateEvery)
 	}
-	m.dueAt, m.onTimeAt, m.searched = Never, m.now, 0
+	m.dueAt = Never
+	m.trust()
 	m.putOffSearch()
 }
 
@@ -34,16 +35,20 @@ func (m *Machine) noteRound(late bool) {
 		return
 	}
 	if m.now-onTime < m.dueAt {
-		m.onTimeAt, m.searched = m.now, 0
+		m.trust()
 	}
 	// The small addition allows for a clock that runs fast.
 	m.dueAt = min(m.dueAt, m.now) + m.config.Period + m.config.Period/2000 + 1
 	m.putOffSearch()
 }
 
+// trust ends any search. The moment is random, since a beacon that stays late must not set a whole crowd off at once.
+func (m *Machine) trust() {
+	m.searched, m.trustUntil = 0, m.now+m.about(lateRounds*m.config.Period)
+}
+
 func (m *Machine) putOffSearch() {
-	since := min(m.now, m.onTimeAt+lateRounds*m.config.Period)
-	m.searchAt = since + m.config.Period + patience + m.below(spread/2)
+	m.searchAt = min(m.now, m.trustUntil) + m.config.Period + patience + m.below(spread/2)
 }
 
 // nextSearch returns when a search makes its next attempt. It makes two at once, since there is no time to find out

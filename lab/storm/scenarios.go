@@ -71,6 +71,11 @@ var Scenarios = []Scenario{
 		w.After(5*time.Minute, func() { w.mirrors[0].set(dead) })
 	}},
 	{Name: "very-late-round", length: time.Minute, script: func(w *world) { w.lateBy[w.newest()+2] = 3 * time.Second }},
+	{Name: "stays-late", length: 2 * time.Minute, script: func(w *world) {
+		for i := range uint64(30) {
+			w.lateBy[w.newest()+2+i] = 1500 * time.Millisecond
+		}
+	}},
 	{Name: "all-restart", length: time.Minute, script: func(w *world) {
 		for _, m := range w.mirrors {
 			m.failFor(dead, 3*time.Second)

@@ -24,7 +24,7 @@ const REPLACE_EVERY = 10_000;
 
 const PATIENCE = 2600;
 const ON_TIME = 1000;
-const LATE_ROUNDS = 3;
+const LATE_ROUNDS = 5;
 const ROTATE_EVERY = 600_000;
 const HALTED_EVERY = 40_000;
 
@@ -96,7 +96,7 @@ export class Machine {
   #replaceAt = -NEVER;
 
   #dueAt = 0;
-  #onTimeAt = 0;
+  #trustUntil = 0;
   #searchAt = 0;
   #searched = 0;
   #rotateAt = 0;
@@ -336,24 +336,25 @@ export class Machine {
   #beginWaiting(): void {
     if (this.#rotateAt === 0) this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
     this.#dueAt = NEVER;
-    this.#onTimeAt = this.#now;
-    this.#searched = 0;
+    this.#trust();
     this.#putOffSearch();
   }
 
   #noteRound(late?: boolean): void {
     if (this.#dueAt === NEVER && late && !this.#searchedAll()) return;
-    if (this.#now - ON_TIME < this.#dueAt) {
-      this.#onTimeAt = this.#now;
-      this.#searched = 0;
-    }
+    if (this.#now - ON_TIME < this.#dueAt) this.#trust();
     const { period } = this.#config;
     this.#dueAt = Math.min(this.#dueAt, this.#now) + period + Math.floor(period / 2000) + 1;
     this.#putOffSearch();
   }
 
+  #trust(): void {
+    this.#searched = 0;
+    this.#trustUntil = this.#now + this.#about(LATE_ROUNDS * this.#config.period);
+  }
+
   #putOffSearch(): void {
-    const since = Math.min(this.#now, this.#onTimeAt + LATE_ROUNDS * this.#config.period);
+    const since = Math.min(this.#now, this.#trustUntil);
     this.#searchAt = since + this.#config.period + PATIENCE + this.#below(SPREAD / 2);
   }
 
