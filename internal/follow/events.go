@@ -6,7 +6,7 @@ type Event struct {
 	Mirror int       `json:"mirror,omitempty"`
 	Round  uint64    `json:"round,omitempty"`
 	// Late says that a round came over a second after it was due, by the client's wall clock. That clock may
-	// be wrong, so this only has other mirrors tried sooner, and never counts against a stream.
+	// be wrong, so this only has a new client try other mirrors, and never counts against a stream.
 	Late bool `json:"late,omitempty"`
 	// Early says that a heartbeat came while the wanted round was not yet due, by that clock.
 	Early bool `json:"early,omitempty"`

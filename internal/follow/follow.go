@@ -88,8 +88,8 @@ type Machine struct {
 	rotateAt   Millis // when to try another mirror in any case
 
 	paidAt      Millis // see readDial
-	retriedAt   Millis
-	retryCredit int // see retryPrice
+	retriedAt   Millis // see calm
+	retryCredit int    // see retryPrice
 }
 
 // New returns a machine that does nothing until it gets a [Want]. The config needs a mirror and a period.

@@ -2,7 +2,7 @@ package follow
 
 // Two mirrors that hold rounds back look just like a late beacon, and only a third can tell the two apart. So a
 // client whose round is overdue searches: it tries the other mirrors in turn. It knows when a round is due from
-// when the earlier ones came, so a wall clock that is wrong, or jumps, can neither start a search nor prevent one.
+// when the earlier ones came, so once it is running, a wall clock that jumps neither starts a search nor prevents one.
 
 const (
 	// patience is how much longer than a period a client waits between two rounds. With a period of 2 s, it leaves

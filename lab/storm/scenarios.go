@@ -95,6 +95,7 @@ var Scenarios = []Scenario{
 		w.After(2*time.Minute, func() { w.mirrors[2].set(hung) })
 	}},
 	{Name: "39-withhold", length: 2 * time.Minute, listed: 47, script: strike(withholding, 39)},
+	{Name: "39-hang", length: 2 * time.Minute, listed: 47, script: strike(hung, 39)},
 	{Name: "39-withhold-or-hang", length: 2 * time.Minute, listed: 47, script: func(w *world) {
 		strike(withholding, 39)(w)
 		strike(hung, 30)(w)

@@ -6,36 +6,34 @@
 set -euo pipefail
 folder=$(realpath -m "${1:?usage: lab/storm/without.sh FOLDER}")
 cd "$(dirname "$0")/../.."
-source=$PWD/internal/follow/follow.go
 scratch=$(mktemp -d)
 trap 'rm -r "$scratch"' EXIT
-echo "{\"Replace\": {\"$source\": \"$scratch/follow.go\"}}" >"$scratch/overlay.json"
 
 go test -c -ldflags=-s -o "$folder/all" ./lab/storm
-while read -r name edit; do
-	sed -E "$edit" "$source" >"$scratch/follow.go"
-	if cmp -s "$source" "$scratch/follow.go"; then
+while read -r name file edit; do
+	source=$PWD/internal/follow/$file.go
+	echo "{\"Replace\": {\"$source\": \"$scratch/edited.go\"}}" >"$scratch/overlay.json"
+	sed -E "$edit" "$source" >"$scratch/edited.go"
+	if cmp -s "$source" "$scratch/edited.go"; then
 		echo "the edit for $name no longer applies" >&2
 		exit 1
 	fi
-	go test -c -ldflags=-s -overlay "$scratch/overlay.json" -o "$folder/$name" ./lab/storm
+	go test -c -vet=off -ldflags=-s -overlay "$scratch/overlay.json" -o "$folder/$name" ./lab/storm
 done <<'EDITS'
-second-stream s/(kept += )2/\11/
-roles s/First: s.first/First: true/
-role-change s/m.score < 0/false/
-lead s/(lead +Millis = )60/\11/
-silence s/return m.config.Period\*5\/4 \+ 500/return 600_000/
-behind s/return m.config.Period\/4 \+ 500/return 600_000/
-search s/m.renewAt = min\(m.rotateAt, .*/m.renewAt = m.rotateAt/
-late-hint s/if !event.Late/if true/
-slow-search s/m.searched < m.config.Mirrors/true/
-rotation s/(renewEvery +Millis = )600_000/\12_000_000_000/
-polling s/m.polling \|\| s.mute/false/
-jitter s/m.below\(spread\)/0/
-dial-gap s/(dialGap +Millis = )500/\10/
-parallel-dials s/\(working > 0 && working < len\(m.streams\)\)/working < len(m.streams)/
-one-attempt s/\(working > 0 && working < len\(m.streams\)\)/false/
-pause s/m.about\(failedPause\)/0/
-read-pause s/^\t\tm.rest\(event.Mirror.*//
-own-pause s/^(\tm.rest\(s.mirror.*)/\1; defer func() { m.dialAt = m.rested[s.mirror] }()/
+second-stream follow s/(kept += )2/\11/
+roles follow s/First: s.first/First: true/
+role-change follow s/m.score < 0/false/
+silence follow s/return m.config.Period\*5\/4 \+ 500/return 600_000/
+behind follow s/return m.config.Period\/4 \+ 500/return 600_000/
+polling follow s/m.polling \|\| s.mute/false/
+dial-gap follow s/(dialGap +Millis = )500/\11/
+parallel-dials follow s/len\(m.streams\) <= kept:/len(m.streams) == 0:/
+pause follow s/m.about\(failedPause\)/1/
+no-hurry follow s/(replaceEvery +Millis = )10_000/\10/
+read-pause follow s/^\t\tm.rest\(event.Mirror.*//
+search search s/return m.searchAt/return Never/
+two-at-once search s/max\(2, m.config.Mirrors\/6\)/1/
+on-time search s/m.now-onTime < m.dueAt/true/
+one-sweep search s/m.searched >= max\(.*\)/false/
+read-budget reads s/if m.wanted/if false/
 EDITS
