@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Measures mirrors alone, behind "tallylab origin".
 #
-#   lab/reads.sh cpu | uneven | reconnect | sync | waiters | memory | kill ...
+#   lab/reads.sh cpu | both | uneven | reconnect | sync | waiters | memory | kill ...
 #
 # It needs Linux, 24 cores, curl and openssl; "cpu" also needs nginx and wrk.
 # Servers are pinned to the first cores, and their readers to those from 8 on. READERS
@@ -92,6 +92,15 @@ measure_uneven() {
 	local program
 	for scheme in http https; do
 		for program in tallyglass goroutines; do lone_mirror $scheme --rate 75000 --waiters 10000 --duration 12s; done
+	done
+}
+
+# Reads and waiters that each need two cores, by the guide, on a mirror that has two and on one that has four.
+measure_both() {
+	local cores
+	for cores in 0-1 0-3; do
+		echo "on cores $cores"
+		lone_mirror https --rate 50000 --waiters 5000 --duration 20s --read-warmup 2s
 	done
 }
 

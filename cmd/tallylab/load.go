@@ -131,6 +131,7 @@ func mergeLoadsCommand() *cobra.Command {
 func addLoadFlags(f *pflag.FlagSet, c *load.Config, rate, waiters int) {
 	f.IntVar(&c.Rate, "rate", rate, "reads a second")
 	f.IntVar(&c.Connections, "connections", 0, "that carry the reads (default one for each 100 a second)")
+	f.DurationVar(&c.Warmup, "read-warmup", 0, "how long to make reads before the window, without counting them")
 	f.Float64Var(&c.Burst, "burst", 2, "how many times busier the tenth of a period after each due time is")
 	f.IntVar(&c.Waiters, "waiters", waiters, "connections that wait for each round")
 	f.BoolVar(&c.TwoStreams, "two-streams", false, "make the waiters act as the shipped clients do, with a first and a second stream each")

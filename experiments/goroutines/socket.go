@@ -67,6 +67,12 @@ func (s *blocking) tryWrite(b []byte) (sent int) {
 	return max(0, sent)
 }
 
+func (s *blocking) announce() {
+	if s.conn.unpark() {
+		go s.conn.owner.Serve(nil)
+	}
+}
+
 func (s *blocking) shutdown() { s.Close() }
 
 func (*blocking) unsent() int    { return 0 }

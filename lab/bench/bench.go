@@ -105,7 +105,6 @@ func open(c Config) (*bench, error) {
 		return nil, errors.New("--upstreams must not be negative")
 	}
 	c.Upstreams = min(cmp.Or(c.Upstreams, c.Members), spec.Faults(c.Members)+1)
-	c.Load.Warmup = load.Warmup
 	// Without a mirror's client there would be nothing to time.
 	c.WatchMembers = c.WatchMembers || c.Flood || c.Mirrors*c.Clients == 0
 	if err := c.Network.Settle(c.Members); err != nil {

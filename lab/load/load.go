@@ -66,9 +66,6 @@ const Grace = 5 * time.Second
 // connectEach spreads the crowd's first connections out, at 10,000 a second.
 const connectEach = 100 * time.Microsecond
 
-// Warmup is the [Config.Warmup] of a benchmark.
-const Warmup = 4 * time.Second
-
 // Lead returns how long before its window a load must be started.
 func (c Config) Lead() time.Duration {
 	return max(c.settling()+c.connecting(), c.Warmup+time.Second/2) + time.Second/2
@@ -118,7 +115,7 @@ func (c Config) withDefaults() (Config, error) {
 		return c, errors.New("a load needs a server's URL")
 	} else if c.TwoStreams && c.Spares {
 		return c, errors.New("waiters can keep two streams or a spare connection, but not both")
-	} else if min(c.Rate, c.Connections, c.Waiters, c.Streams, m.Latest, m.Recent, m.Old, m.Transcript, m.NotYet) < 0 || c.Burst <= 0 || c.Duration < 0 {
+	} else if min(c.Rate, c.Connections, c.Waiters, c.Streams, m.Latest, m.Recent, m.Old, m.Transcript, m.NotYet) < 0 || c.Burst <= 0 || min(c.Duration, c.Warmup) < 0 {
 		return c, fmt.Errorf("no number of a load can be negative: %+v", c)
 	}
 	return c, nil

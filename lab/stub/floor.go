@@ -39,7 +39,6 @@ func (r Result) Print(w io.Writer) {
 // Measure starts the stubs, applies the load, and stops them.
 func (f Floor) Measure(ctx context.Context) (r Result, err error) {
 	c := f.Load
-	c.Warmup = load.Warmup
 	if f.Servers < 1 || c.Duration <= 0 {
 		return r, errors.New("a floor needs a server and a duration")
 	}
