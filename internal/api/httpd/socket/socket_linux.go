@@ -149,8 +149,11 @@ func (p *polled) discardUnsent() {
 }
 
 // transfer receives or sends. These calls skip the file layer that read and write go through.
+//
+// They cannot block, so Go's scheduler is not told of them. When every core is busy, as in a broadcast, it
+// would take a call of over 20 µs for a wait, and wake another thread to take the caller's place.
 func (p *polled) transfer(call uintptr, b []byte) (int, error) {
-	n, _, errno := unix.Syscall6(call, uintptr(p.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)),
+	n, _, errno := unix.RawSyscall6(call, uintptr(p.fd), uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b)),
 		unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
 	if errno != 0 {
 		return 0, errno
