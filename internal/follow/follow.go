@@ -79,6 +79,7 @@ type Machine struct {
 	source    *stream // the one that gave that round
 	dialAt    Millis  // no handshake begins sooner
 	replaceAt Millis  // while a stream works, a lost one is not replaced sooner
+	pinAt     Millis  // nor is the pinned mirror's, unless a round is overdue
 
 	// These are explained in search.go.
 	dueAt      Millis // when the next round should come, or Never if that is not known yet
@@ -152,7 +153,7 @@ func (m *Machine) want(round uint64) {
 	}
 	m.wanted = round > 0
 	if m.wanted {
-		m.newest, m.dialAt = round-1, m.now
+		m.newest, m.dialAt, m.pinAt = round-1, m.now, m.now
 		m.beginWaiting()
 	}
 }
@@ -233,7 +234,7 @@ func (m *Machine) noteProgress(s *stream) {
 // gave the newest round may be the only honest one. Without the first, rounds would be late until the next request.
 func (m *Machine) worth(s *stream) int {
 	switch {
-	case !s.works || s == m.source || (m.config.Pinned && s.mirror == 0):
+	case !s.works || s == m.source || m.isPinned(s.mirror):
 		return 2
 	case s == m.first:
 		return 1
@@ -244,7 +245,7 @@ func (m *Machine) worth(s *stream) int {
 // abandonAttempts spares the mirrors a handshake that is no longer needed.
 func (m *Machine) abandonAttempts() {
 	for _, s := range slices.Clone(m.streams) {
-		if s.dialling || s.mute {
+		if (s.dialling || s.mute) && !m.isPinned(s.mirror) {
 			m.close(s, false)
 		}
 	}
@@ -291,10 +292,9 @@ func (m *Machine) nextDial() (mirror int, at Millis) {
 			mirror, at = candidate, ready
 		}
 	}
-	// The pinned mirror goes first. But if it is down, it must not take every turn of a client that lacks a stream.
-	yields := working == 1 && m.queue[len(m.queue)-1] == 0
-	ready := max(m.now, turn, m.rested[0])
-	if m.config.Pinned && !yields && ready <= at && m.streamFrom(0) == nil {
+	// The pinned mirror waits for no other's attempt, or hostile ones could keep it out by making theirs slowly.
+	ready := max(m.now, m.rested[0], min(m.pinAt, m.searchAt))
+	if m.isPinned(0) && ready <= at && m.streamFrom(0) == nil {
 		return 0, ready
 	}
 	return mirror, at
@@ -313,6 +313,9 @@ func (m *Machine) nextTurn() Millis {
 }
 
 func (m *Machine) dial(mirror int) {
+	if m.isPinned(mirror) {
+		m.pinAt = m.now + m.about(replaceEvery)
+	}
 	m.noteAttempt()
 	m.sendToBack(mirror)
 	s := &stream{mirror: mirror, deadline: m.now + dialLimit, owedAt: Never, dialling: true, polls: m.polling}
@@ -350,7 +353,9 @@ func (m *Machine) drop(s *stream) {
 	if soon := m.now + m.below(spread); m.dialAt <= m.now || soon < m.dialAt {
 		m.dialAt = soon
 	}
-	m.replaceAt = min(max(m.replaceAt, m.now-hurried*replaceEvery), m.now) + replaceEvery
+	if !m.isPinned(s.mirror) {
+		m.replaceAt = min(max(m.replaceAt, m.now-hurried*replaceEvery), m.now) + replaceEvery
+	}
 }
 
 func (m *Machine) close(s *stream, failed bool) {
@@ -370,6 +375,8 @@ func (m *Machine) silenceLimit() Millis { return m.config.Period*5/4 + 500 }
 
 // behindLimit is how long a stream may lack a round that another has given.
 func (m *Machine) behindLimit() Millis { return m.config.Period/4 + 500 }
+
+func (m *Machine) isPinned(mirror int) bool { return m.config.Pinned && mirror == 0 }
 
 func (m *Machine) streamFrom(mirror int) *stream {
 	for _, s := range m.streams {

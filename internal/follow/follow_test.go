@@ -39,7 +39,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		steps = append(steps, step{now, event, actions, wake})
 		for _, a := range actions {
 			switch l := links[a.Mirror]; {
-			case a.Kind == Dial && l == nil && len(links) < 2+max(2, config.Mirrors/6):
+			case a.Kind == Dial && l == nil && (len(links) < 2+max(2, config.Mirrors/6) || m.isPinned(a.Mirror)):
 				links[a.Mirror] = &link{}
 			case a.Kind == Ask && l != nil && l.connected && l.left == 0 && a.From <= next && a.Count > 0:
 				*l = link{connected: true, next: a.From, left: a.Count}

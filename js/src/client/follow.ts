@@ -94,6 +94,7 @@ export class Machine {
   #source?: Stream;
   #dialAt = 0;
   #replaceAt = -NEVER;
+  #pinAt = 0;
 
   #dueAt = 0;
   #trustUntil = 0;
@@ -146,7 +147,7 @@ export class Machine {
     this.#wanted = round > 0;
     if (this.#wanted) {
       this.#newest = round - 1;
-      this.#dialAt = this.#now;
+      this.#dialAt = this.#pinAt = this.#now;
       this.#beginWaiting();
     }
   }
@@ -213,12 +214,14 @@ export class Machine {
   }
 
   #worth(s: Stream): number {
-    if (!s.works || s === this.#source || (this.#config.pinned && s.mirror === 0)) return 2;
+    if (!s.works || s === this.#source || this.#isPinned(s.mirror)) return 2;
     return s === this.#first ? 1 : 0;
   }
 
   #abandonAttempts(): void {
-    for (const s of this.#streams.filter((s) => s.dialling || s.mute)) this.#close(s, false);
+    for (const s of this.#streams.filter((s) => s.dialling || s.mute)) {
+      if (!this.#isPinned(s.mirror)) this.#close(s, false);
+    }
   }
 
   #ask(s: Stream): void {
@@ -251,9 +254,8 @@ export class Machine {
       const at = Math.max(this.#now, earliest, this.#rested[mirror]);
       if (at < next.at && !this.#streamFrom(mirror)) next = { mirror, at };
     }
-    const yields = working === 1 && this.#queue.at(-1) === 0;
-    const at = Math.max(this.#now, turn, this.#rested[0]);
-    return this.#config.pinned && !yields && at <= next.at && !this.#streamFrom(0) ? { mirror: 0, at } : next;
+    const at = Math.max(this.#now, this.#rested[0], Math.min(this.#pinAt, this.#searchAt));
+    return this.#isPinned(0) && at <= next.at && !this.#streamFrom(0) ? { mirror: 0, at } : next;
   }
 
   #nextTurn(): number {
@@ -264,6 +266,7 @@ export class Machine {
   }
 
   #dial(mirror: number): void {
+    if (this.#isPinned(mirror)) this.#pinAt = this.#now + this.#about(REPLACE_EVERY);
     this.#noteAttempt();
     this.#sendToBack(mirror);
     const times = { deadline: this.#now + DIAL_LIMIT, owedAt: NEVER, spokeAt: NEVER, beatAt: 0 };
@@ -288,6 +291,7 @@ export class Machine {
     if (s.dialling) this.#searched = Math.max(0, this.#searched - 1);
     const soon = this.#now + this.#below(SPREAD);
     if (this.#dialAt <= this.#now || soon < this.#dialAt) this.#dialAt = soon;
+    if (this.#isPinned(s.mirror)) return;
     this.#replaceAt =
       Math.min(Math.max(this.#replaceAt, this.#now - HURRIED * REPLACE_EVERY), this.#now) + REPLACE_EVERY;
   }
@@ -308,6 +312,10 @@ export class Machine {
 
   #behindLimit(): number {
     return Math.floor(this.#config.period / 4) + 500;
+  }
+
+  #isPinned(mirror: number): boolean {
+    return !!this.#config.pinned && mirror === 0;
   }
 
   #streamFrom(mirror: number): Stream | undefined {
