@@ -161,10 +161,10 @@ func (in *inquiry[T]) askMore(count int) {
 func isLate(err error) bool { return errors.Is(err, ErrNotYet) || errors.As(err, new(*StaleError)) }
 
 // accept ends an inquiry that a server has won. Those that were asked before it lose the next reads,
-// unless it was slow too.
+// unless they are in a handshake and it was slow too.
 func (in *inquiry[T]) accept(ctx context.Context, r reply[T]) (none T, err error) {
 	for _, server := range in.asked[:r.place] {
-		if time.Since(r.asked) < hedge {
+		if time.Since(r.asked) < hedge || !in.pool.isDialling(in.servers[server]) {
 			in.feed.tell(follow.Event{Kind: follow.ReadFailed, Mirror: server})
 		}
 	}

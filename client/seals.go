@@ -58,7 +58,12 @@ func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*beac
 	if err != nil {
 		return nil, fmt.Errorf("the seal of round %d: %w", round, err)
 	}
-	c.seals[block%keptBlocks].Store(seal)
+	// A read of the past must not push out a seal that the streams are using.
+	slot, present := &c.seals[block%keptBlocks], c.chain.EpochOf(max(1, c.feed.newest().Number))
+	held := slot.Load()
+	if held == nil || held.FirstEpoch < seal.FirstEpoch || held.FirstEpoch+2*c.chain.EpochsPerBlock() <= present {
+		slot.Store(seal)
+	}
 	return seal, nil
 }
 

@@ -146,12 +146,14 @@ func (s *stream) listen(path string, count int) error {
 			continue
 		}
 		count, s.idle = count-1, !isRound
+		ctx := purpose{}.attach(s.ctx) // should the seal be missing after all, it cannot come on this connection
 		if count == 0 {
-			_, _ = io.Copy(io.Discard, answer) // which frees the connection
+			_, _ = io.Copy(io.Discard, answer) // unless that is free
+			ctx = s.ctx
 		}
 		event := follow.Event{Kind: follow.Heartbeat, Early: s.now().Before(s.Due(s.next))}
 		if isRound {
-			event, err = s.takeRound(data)
+			event, err = s.takeRound(ctx, data)
 		}
 		if err != nil {
 			return err
@@ -161,8 +163,8 @@ func (s *stream) listen(path string, count int) error {
 	return nil
 }
 
-func (s *stream) takeRound(data []byte) (follow.Event, error) {
-	if err := s.screenRound(s.ctx, s.server, s.next, data); err != nil {
+func (s *stream) takeRound(ctx context.Context, data []byte) (follow.Event, error) {
+	if err := s.screenRound(ctx, s.server, s.next, data); err != nil {
 		return follow.Event{}, err
 	}
 	r, err := s.verifyRound(data)

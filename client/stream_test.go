@@ -8,6 +8,7 @@ import (
 	"io"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -310,4 +311,62 @@ func TestAMirrorCannotSendItsClientsToAnother(t *testing.T) {
 			t.Errorf("the other was dialled %d times: %v", all[1].dials.Load(), err)
 		}
 	})
+}
+
+// All mirrors are honest. The caller reads an old round whose seal shares a slot with the present one.
+func TestReadingThePastDelaysNoRound(t *testing.T) {
+	bubble(t, "", func(t *testing.T) {
+		advanceTo(256 + 8) // 64 blocks of 4 rounds
+		all := startMirrors(t, 3, honest)
+		c := all.client()
+		watch(t, c, 256+9, 256+9, time.Minute)
+		before := all.dials()
+		for round := uint64(256 + 10); round < 256+30; round++ {
+			c.Get(t.Context(), round-256)
+			watch(t, c, round, round, secondsLag+step)
+		}
+		if got := all.dials() - before; got > 2 { // the second stream's, and the reads'
+			t.Errorf("%d further connections", got)
+		}
+	})
+}
+
+// One of three mirrors is hostile. Its streams are perfect, so it stays the first, and reads go to it.
+func TestOneMirrorThatStreamsWellButAnswersBadlyFailsNoRead(t *testing.T) {
+	for kind, bad := range map[string]server{"silent": silent, "not yet": always(404, nil), "busy": always(503, nil)} {
+		for _, trip := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond} {
+			for _, rate := range []int{5, 50, 500} {
+				bubble(t, fmt.Sprint(kind, "/", trip, "/", rate), func(t *testing.T) {
+					advanceTo(2)
+					good := func(r *http.Request) (*http.Response, error) {
+						if isStream(r) {
+							return honest(r)
+						}
+						return slow(trip, honest)(r)
+					}
+					c := newFleet(func(r *http.Request) (*http.Response, error) {
+						if strings.HasSuffix(r.URL.Path, "/rounds/1") {
+							return bad(r)
+						}
+						return honest(r)
+					}, good, good).client()
+					var all sync.WaitGroup
+					all.Go(func() { watch(t, c, 3, 12, time.Minute) })
+					time.Sleep(3 * time.Second)
+					var failed atomic.Int64
+					for range 10 * rate {
+						all.Go(func() {
+							if _, err := c.Get(t.Context(), 1); err != nil {
+								failed.Add(1)
+							}
+						})
+						time.Sleep(time.Second / time.Duration(rate))
+					}
+					if all.Wait(); failed.Load() > 0 {
+						t.Errorf("%d of %d reads failed", failed.Load(), 10*rate)
+					}
+				})
+			}
+		}
+	}
 }
