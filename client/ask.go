@@ -80,7 +80,7 @@ func (in *inquiry[T]) run(ctx context.Context) (none T, err error) {
 		return none, ctx.Err()
 	}
 	in.compareLineages(ctx, false)
-	in.askMore(1)
+	in.askMore(1, false)
 	running := in.feed.newest().Number > 0 || in.feed.follows(in.asked[0])
 	impatient := time.NewTicker(hedge)
 	defer impatient.Stop()
@@ -101,12 +101,12 @@ func (in *inquiry[T]) run(ctx context.Context) (none T, err error) {
 			}
 			// A late round looks the same to every client. If each then asked every server, the handshakes
 			// would make the next round late too. So only a new client asks all for what two have refused.
-			if (running && refusals >= 2) || (isLate(r.err) && in.feed.awaits(in.round)) {
+			if (running && refusals >= 2) || (in.isLate(r.err) && in.feed.awaits(in.round)) {
 				return none, in.faults
 			}
-			in.askMore(1)
+			in.askMore(1, false)
 		case <-impatient.C:
-			in.askMore(in.more(running))
+			in.askMore(in.more(running), true)
 		case <-giveUp:
 			return none, in.faults
 		case <-in.lineage.stopped:
@@ -134,13 +134,13 @@ func (in *inquiry[T]) more(running bool) int {
 }
 
 // askMore puts the query to some more servers, as far as there are any and the budget for retries allows.
-func (in *inquiry[T]) askMore(count int) {
+func (in *inquiry[T]) askMore(count int, hedge bool) {
 	for range min(count, len(in.servers)-len(in.asked)) {
 		place, server, ok, ctx := len(in.asked), 0, true, in.requests
 		if in.thorough && place > 0 {
 			server, ctx = (in.asked[0]+place)%len(in.servers), purpose{oneOff: true}.attach(ctx)
 		} else {
-			server, ok = in.feed.pick(in.asked)
+			server, ok = in.feed.pick(in.asked, hedge)
 		}
 		if !ok {
 			return
@@ -149,7 +149,7 @@ func (in *inquiry[T]) askMore(count int) {
 		go func() {
 			r := reply[T]{place: place, asked: time.Now()}
 			r.value, r.err = in.try(ctx, in.servers[server])
-			if r.err != nil && !errors.Is(r.err, errSettled) && r.err != errPending && !isLate(r.err) {
+			if r.err != nil && !errors.Is(r.err, errSettled) && r.err != errPending && !in.isLate(r.err) {
 				in.feed.tell(follow.Event{Kind: follow.ReadFailed, Mirror: server})
 			}
 			in.replies <- r
@@ -157,8 +157,11 @@ func (in *inquiry[T]) askMore(count int) {
 	}
 }
 
-// isLate reports whether a server has only said that it is behind, which may be the beacon's fault.
-func isLate(err error) bool { return errors.Is(err, ErrNotYet) || errors.As(err, new(*StaleError)) }
+// isLate reports whether a server has only said that it lacks a round, which the client has not seen either.
+// That may be the beacon's fault.
+func (in *inquiry[T]) isLate(err error) bool {
+	return (errors.Is(err, ErrNotYet) || errors.As(err, new(*StaleError))) && in.round > in.feed.newest().Number
+}
 
 // accept ends an inquiry that a server has won. Those that were asked before it lose the next reads,
 // unless they are in a handshake and it was slow too.

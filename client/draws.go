@@ -84,7 +84,7 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 	block := time.Duration(c.chain.RoundsPerBlock()) * c.chain.Period()
 	var takenAt time.Time
 	pause := id.Closes().Sub(c.now()) - c.chain.Lookahead() - 3*block
-	turn, _ := c.feed.pick(nil)
+	turn, _ := c.feed.pick(nil, false)
 	for ; delay.Sleep(ctx, pause); pause = block / looksPerBlock {
 		// A server that takes the claim may drop it, so each block it goes to the next one that will have it.
 		for last := turn + len(c.servers); turn < last && time.Since(takenAt) >= block; turn++ {

@@ -60,8 +60,8 @@ func (f *feed) tell(event follow.Event) follow.Action {
 }
 
 // pick returns the server for a read that others have not answered, unless it should ask no more.
-func (f *feed) pick(tried []int) (server int, ok bool) {
-	answer := f.tell(follow.Event{Kind: follow.Read, Tried: tried})
+func (f *feed) pick(tried []int, hedge bool) (server int, ok bool) {
+	answer := f.tell(follow.Event{Kind: follow.Read, Tried: tried, Hedge: hedge})
 	return answer.Mirror, answer.Kind == follow.ReadFrom
 }
 

@@ -171,8 +171,8 @@ func (c *Client) compareLineages(ctx context.Context, staying bool) {
 	if c.chain == nil || now.Before(l.compareAt) {
 		return
 	}
-	first, _ := c.feed.pick(nil)
-	second, _ := c.feed.pick([]int{first})
+	first, _ := c.feed.pick(nil, false)
+	second, _ := c.feed.pick([]int{first}, false)
 	onlyTwo := l.compareAt.IsZero() && len(c.servers) > 2 && (staying || c.trustsRecent())
 	var settled <-chan struct{}
 	if l.compareAt.IsZero() && staying { // from then on, its streams ask, and need the connections

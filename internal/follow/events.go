@@ -12,6 +12,8 @@ type Event struct {
 	Early bool `json:"early,omitempty"`
 	// Tried lists the mirrors at which a read has failed.
 	Tried []int `json:"tried,omitempty"`
+	// Hedge says that the read goes on at those mirrors, which have only been slow so far.
+	Hedge bool `json:"hedge,omitempty"`
 }
 
 // An EventKind says what happened.

@@ -118,7 +118,7 @@ func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) 
 	case event.Kind == Want:
 		m.want(event.Round)
 	case event.Kind == Read:
-		m.read(event.Tried)
+		m.read(event.Tried, event.Hedge)
 	case event.Kind == ReadFailed:
 		m.rest(event.Mirror)
 	case event.Kind == ReadDial:

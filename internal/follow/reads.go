@@ -6,6 +6,10 @@ import "slices"
 // the load.
 const retryPrice = 10
 
+// reserve is the credit that is kept for reads that have failed. A client whose mirrors are all far away hedges
+// every read, and would otherwise have no retry when one is needed. Below this, it has one hedge in each calm.
+const reserve = 5 * retryPrice
+
 // calm is how long a client must have gone without a retry, to have two that it has not earned.
 const calm Millis = 1000
 
@@ -14,7 +18,7 @@ const calm Millis = 1000
 func (m *Machine) mostCredit() int { return retryPrice * (m.config.Mirrors + 20) }
 
 // read picks the mirror for a read that has failed at the tried ones, unless it should give up.
-func (m *Machine) read(tried []int) {
+func (m *Machine) read(tried []int, hedge bool) {
 	var order []int
 	for _, s := range m.streams {
 		order = append(order, s.mirror)
@@ -24,11 +28,16 @@ func (m *Machine) read(tried []int) {
 	if m.now-m.retriedAt >= calm {
 		m.retryCredit = max(m.retryCredit, kept*retryPrice)
 	}
-	if len(tried) == 0 {
+	switch {
+	case len(tried) == 0:
 		m.retryCredit = min(m.retryCredit+1, m.mostCredit())
-	} else if len(order) > 0 && m.retryCredit >= retryPrice {
+	case len(order) == 0 || m.retryCredit < retryPrice:
+		return
+	case !hedge || m.retryCredit > reserve:
 		m.retryCredit, m.retriedAt = m.retryCredit-retryPrice, m.now
-	} else {
+	case m.now-m.retriedAt >= calm:
+		m.retriedAt = m.now
+	default:
 		return
 	}
 	// A hung mirror's stream is given up only after seconds. If reads went there until then, they would use up
