@@ -70,10 +70,11 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Testing registration](testing-registration.md) (version 3)
 - [How claims reach a block, and where they are kept](offering-claims.md) (version 3)
 - [What a reader's program gets](public-surface.md) (version 2)
-- [How the clients live with bad servers](client-hedging.md)
-- [When a mirror falls silent: a spare connection, or two requests](spare-connection.md) (version 2)
-- [Why overloaded clients did not recover](overload.md) (version 2)
+- [How the clients live with bad servers](client-hedging.md) (partly replaced)
+- [When a mirror falls silent: a spare connection, or two requests](spare-connection.md) (version 2, replaced)
+- [Why overloaded clients did not recover](overload.md) (version 2, replaced)
 - [A client that follows two streams: which rules it needs](following.md) (version 3)
+- [The Go client as a driver of the rules for two streams](go-driver.md) (version 3)
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
 - [What a draw binds, and how it chooses](draw-design.md)

@@ -1,5 +1,7 @@
 # How the clients live with bad servers
 
+Clients now wait for rounds on [two streams](following.md), and [the rules for reads](go-driver.md) have changed too. What it says of refusals and of the current round still holds.
+
 **Problem.** A server can be dead, slow, stale or lying. Verification catches a forged answer, but not a true
 old one, and not silence. Bad servers must cost less than a second.
 

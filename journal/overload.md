@@ -1,5 +1,7 @@
 # Why overloaded clients did not recover
 
+These mends have been replaced by [two streams](following.md) and [a pool of connections](go-driver.md). Their code is at commit bcfa001.
+
 **Problem.** After [the rule against stampedes](spare-connection.md#the-stampede), 2,000 clients that shared two cores with their mirrors still fell
 behind when every connection was cut, and stayed behind. The cause had gone, and the load in health was under half of the cores. So the clients' own reactions had to be what kept the cores full.
 

@@ -1,5 +1,7 @@
 # When a mirror falls silent: a spare connection, or two requests
 
+Both designs have been replaced by [two streams](following.md). Their code, and `experiments/twomirrors`, are at commit bcfa001.
+
 **Problem.** When a mirror's machine dies, it sends no reset. Its clients noticed after 250 ms, and then all opened connections to the
 next mirror at once. The slowest waited 2 to 4 s, even without TLS. The target is 500 ms over TLS, with no failed read.
 

@@ -97,10 +97,10 @@ func (f *getFlags) round(ctx context.Context, c *client.Client, number uint64) (
 		}
 		return r, err
 	}
-	r, err := c.Get(ctx, number) // even before a wait, which by itself would compare only two servers' lineages
-	if err != nil && f.wait {
-		return c.Wait(ctx, number)
+	if f.wait {
+		return waitOnce(ctx, c, number)
 	}
+	r, err := c.Get(ctx, number)
 	if errors.Is(err, client.ErrNotYet) {
 		err = fmt.Errorf("%w; it is due at %s, and --wait waits for it", err, c.Due(number).Format(beacon.TimeLayout))
 	}

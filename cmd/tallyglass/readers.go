@@ -51,6 +51,15 @@ func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.C
 	return c, nil
 }
 
+// waitOnce is for a command that ends with one round. It reads first, which compares all the
+// servers' lineages. A client that begins by waiting compares only two of them at once.
+func waitOnce(ctx context.Context, c *client.Client, number uint64) (*beacon.Round, error) {
+	if r, err := c.Get(ctx, number); err == nil {
+		return r, nil
+	}
+	return c.Wait(ctx, number)
+}
+
 // warnings tells why a wait drags on, at most every 10 s for each server.
 func warnings() client.Option {
 	var mu sync.Mutex
