@@ -56,6 +56,7 @@ type stream struct {
 	first    bool // the role that its present request named
 	mute     bool // the head of its first answer is awaited
 	works    bool // it has given a round or a heartbeat
+	probe    bool // a search opened it, and it has not yet shown that it has what the others lack
 	polls    bool // it asks for one event at a time, which gets through a proxy that buffers
 }
 
@@ -76,17 +77,18 @@ type Machine struct {
 	wanted    bool
 	newest    uint64 // the caller has the rounds up to this one
 	newestAt  Millis
-	source    *stream // the one that gave that round
-	dialAt    Millis  // no handshake begins sooner
-	replaceAt Millis  // while a stream works, a lost one is not replaced sooner
-	pinAt     Millis  // nor is the pinned mirror's, unless a round is overdue
+	dialAt    Millis // no handshake begins sooner
+	replaceAt Millis // while a stream works, a lost one is not replaced sooner
+	pinAt     Millis // nor is the pinned mirror's, unless a round is overdue
 
 	// These are explained in search.go.
-	dueAt      Millis // when the next round should come, or Never if that is not known yet
-	trustUntil Millis // until then, even a late round puts the search off
-	searchAt   Millis // when to search for a mirror that has the next round
-	searched   int    // mirrors tried since a round was on time
-	rotateAt   Millis // when to try another mirror in any case
+	dueAt      Millis  // when the next round should come, or Never if that is not known yet
+	trustUntil Millis  // until then, even a late round puts the search off
+	searchAt   Millis  // when to search for a mirror that has the next round
+	searching  bool    // a search has begun since a round was on time
+	rescuer    *stream // the last probe that brought a round which the others lacked
+	searched   int     // mirrors tried since a round was on time
+	rotateAt   Millis  // when to try another mirror in any case
 
 	paidAt      Millis // see readDial
 	retriedAt   Millis // see calm
@@ -180,9 +182,13 @@ func (m *Machine) hear(s *stream, event Event) {
 
 func (m *Machine) takeRound(s *stream, event Event) {
 	s.have, s.owedAt = event.Round, Never
+	s.probe = s.probe && !m.searching
 	if s.have > m.newest {
-		m.newest, m.newestAt, m.source = s.have, m.now, s
+		m.newest, m.newestAt = s.have, m.now
 		m.noteRound(event.Late)
+		if m.searching && !s.works {
+			m.rescuer = s
+		}
 	}
 	// A heartbeat says that the beacon is late. That is no excuse for lacking a round which exists.
 	for _, other := range m.streams {
@@ -228,15 +234,20 @@ func (m *Machine) noteProgress(s *stream) {
 	if m.working() > kept {
 		m.close(slices.MinFunc(m.streams, func(a, b *stream) int { return m.worth(a) - m.worth(b) }), false)
 	}
+	s.probe = false
 }
 
-// worth says which stream to close, of three that work. Among equals it is the oldest. After a search, the one that
-// gave the newest round may be the only honest one. Without the first, rounds would be late until the next request.
+// worth says which stream to close, of three that work. Among equals it is the oldest.
+//
+// A probe that has only a heartbeat, or that comes after the search is over, replaces nobody. Otherwise hostile
+// mirrors could win both places in a halt, or push out the one honest mirror that a search has found.
 func (m *Machine) worth(s *stream) int {
 	switch {
-	case !s.works || s == m.source || m.isPinned(s.mirror):
+	case !s.works || s == m.rescuer || m.isPinned(s.mirror):
 		return 2
-	case s == m.first:
+	case s.probe:
+		return -1
+	case s == m.first: // without it, rounds would be late until the next request
 		return 1
 	}
 	return 0
@@ -316,9 +327,10 @@ func (m *Machine) dial(mirror int) {
 	if m.isPinned(mirror) {
 		m.pinAt = m.now + m.about(replaceEvery)
 	}
-	m.noteAttempt()
+	probe := m.noteAttempt()
 	m.sendToBack(mirror)
 	s := &stream{mirror: mirror, deadline: m.now + dialLimit, owedAt: Never, dialling: true, polls: m.polling}
+	s.probe = probe
 	m.streams = append(m.streams, s)
 	m.dialAt = m.now + dialGap
 	m.actions = append(m.actions, Action{Kind: Dial, Mirror: mirror})
@@ -342,6 +354,7 @@ func (m *Machine) drop(s *stream) {
 	// A proxy that reloads cuts streams that work. A client with one mirror then loses no round by dialling again.
 	if s.works {
 		m.sendToBack(s.mirror)
+		m.paidAt -= readDialEvery // the reads have probably lost their connection too
 	} else {
 		m.rest(s.mirror)
 	}

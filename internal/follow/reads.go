@@ -48,7 +48,7 @@ func (m *Machine) read(tried []int, hedge bool) {
 
 // readDialEvery is how often a client that waits for rounds may open a connection for reads. Mirrors that are sized
 // for a crowd can sign about one handshake for each client in 2 s, and streams must find most of that free.
-const readDialEvery Millis = 5000
+const readDialEvery Millis = 4000
 
 // readDial lets a read open a connection if its budget allows. Slow mirrors would otherwise be sent a handshake for
 // every read, each as costly as thirty reads, and those connections would take the places of streams.

@@ -19,9 +19,6 @@ const (
 
 // beginWaiting allows the wanted round a period, since nothing is known yet of when rounds come.
 func (m *Machine) beginWaiting() {
-	if m.rotateAt == 0 {
-		m.rotateAt = m.now + m.about(rotateEvery)
-	}
 	m.dueAt = Never
 	m.trust()
 	m.putOffSearch()
@@ -44,7 +41,10 @@ func (m *Machine) noteRound(late bool) {
 
 // trust ends any search. The moment is random, since a beacon that stays late must not set a whole crowd off at once.
 func (m *Machine) trust() {
-	m.searched, m.trustUntil = 0, m.now+m.about(lateRounds*m.config.Period)
+	if m.searching || m.rotateAt == 0 {
+		m.rotateAt = m.now + m.about(rotateEvery)
+	}
+	m.searching, m.searched, m.trustUntil = false, 0, m.now+m.about(lateRounds*m.config.Period)
 }
 
 func (m *Machine) putOffSearch() {
@@ -63,15 +63,18 @@ func (m *Machine) nextSearch() Millis {
 
 func (m *Machine) searchedAll() bool { return m.searched >= max(kept, m.config.Mirrors-kept) }
 
-// noteAttempt follows the start of each handshake.
-func (m *Machine) noteAttempt() {
-	searching := m.working() > 0 && m.searchAt <= m.now
-	if searching {
-		m.searched++
+// noteAttempt follows the start of each handshake, and reports whether that is part of a search.
+func (m *Machine) noteAttempt() bool {
+	if m.working() == 0 || m.now < m.searchAt {
+		if m.working() >= kept && m.rotateAt <= m.now {
+			m.rotateAt, m.rescuer = m.now+m.about(rotateEvery), nil
+		}
+		return false
 	}
-	if searching && m.searchedAll() {
+	m.searching = true
+	m.searched++
+	if m.searchedAll() {
 		m.rotateAt = m.now + m.about(haltedEvery)
-	} else if m.working() >= kept && m.rotateAt <= m.now {
-		m.rotateAt = m.now + m.about(rotateEvery)
 	}
+	return true
 }

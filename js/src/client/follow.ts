@@ -30,7 +30,7 @@ const HALTED_EVERY = 40_000;
 
 const RETRY_PRICE = 10;
 const CALM = 1000;
-const READ_DIAL_EVERY = 5000;
+const READ_DIAL_EVERY = 4000;
 
 export interface Config {
   /** How many there are. They are numbered from 0. */
@@ -71,6 +71,7 @@ interface Stream {
   first?: boolean;
   mute?: boolean;
   works?: boolean;
+  probe: boolean;
   polls: boolean;
 }
 
@@ -91,7 +92,6 @@ export class Machine {
   #wanted = false;
   #newest = 0;
   #newestAt = 0;
-  #source?: Stream;
   #dialAt = 0;
   #replaceAt = -NEVER;
   #pinAt = 0;
@@ -99,6 +99,8 @@ export class Machine {
   #dueAt = 0;
   #trustUntil = 0;
   #searchAt = 0;
+  #searching = false;
+  #rescuer?: Stream;
   #searched = 0;
   #rotateAt = 0;
 
@@ -177,11 +179,12 @@ export class Machine {
   #takeRound(s: Stream, round: number, late?: boolean): void {
     s.have = round;
     s.owedAt = NEVER;
+    if (this.#searching) s.probe = false;
     if (s.have > this.#newest) {
       this.#newest = s.have;
       this.#newestAt = this.#now;
-      this.#source = s;
       this.#noteRound(late);
+      if (this.#searching && !s.works) this.#rescuer = s;
     }
     for (const other of this.#streams) {
       if (!other.dialling && other.have < this.#newest) {
@@ -211,10 +214,12 @@ export class Machine {
       const spare = this.#streams.reduce((a, b) => (this.#worth(b) < this.#worth(a) ? b : a));
       this.#close(spare, false);
     }
+    s.probe = false;
   }
 
   #worth(s: Stream): number {
-    if (!s.works || s === this.#source || this.#isPinned(s.mirror)) return 2;
+    if (!s.works || s === this.#rescuer || this.#isPinned(s.mirror)) return 2;
+    if (s.probe) return -1;
     return s === this.#first ? 1 : 0;
   }
 
@@ -267,10 +272,10 @@ export class Machine {
 
   #dial(mirror: number): void {
     if (this.#isPinned(mirror)) this.#pinAt = this.#now + this.#about(REPLACE_EVERY);
-    this.#noteAttempt();
+    const probe = this.#noteAttempt();
     this.#sendToBack(mirror);
     const times = { deadline: this.#now + DIAL_LIMIT, owedAt: NEVER, spokeAt: NEVER, beatAt: 0 };
-    this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, polls: this.#polling });
+    this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, probe, polls: this.#polling });
     this.#dialAt = this.#now + DIAL_GAP;
     this.#actions.push({ kind: "dial", mirror });
   }
@@ -288,6 +293,7 @@ export class Machine {
     this.#close(s, true);
     if (s.works) this.#sendToBack(s.mirror);
     else this.#rest(s.mirror);
+    if (s.works) this.#paidAt -= READ_DIAL_EVERY;
     if (s.dialling) this.#searched = Math.max(0, this.#searched - 1);
     const soon = this.#now + this.#below(SPREAD);
     if (this.#dialAt <= this.#now || soon < this.#dialAt) this.#dialAt = soon;
@@ -342,7 +348,6 @@ export class Machine {
   }
 
   #beginWaiting(): void {
-    if (this.#rotateAt === 0) this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
     this.#dueAt = NEVER;
     this.#trust();
     this.#putOffSearch();
@@ -357,6 +362,8 @@ export class Machine {
   }
 
   #trust(): void {
+    if (this.#searching || this.#rotateAt === 0) this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
+    this.#searching = false;
     this.#searched = 0;
     this.#trustUntil = this.#now + this.#about(LATE_ROUNDS * this.#config.period);
   }
@@ -375,14 +382,18 @@ export class Machine {
     return this.#searched >= Math.max(KEPT, this.#config.mirrors - KEPT);
   }
 
-  #noteAttempt(): void {
-    const searching = this.#working() > 0 && this.#searchAt <= this.#now;
-    if (searching) this.#searched++;
-    if (searching && this.#searchedAll()) {
-      this.#rotateAt = this.#now + this.#about(HALTED_EVERY);
-    } else if (this.#working() >= KEPT && this.#rotateAt <= this.#now) {
-      this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
+  #noteAttempt(): boolean {
+    if (this.#working() === 0 || this.#now < this.#searchAt) {
+      if (this.#working() >= KEPT && this.#rotateAt <= this.#now) {
+        this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
+        this.#rescuer = undefined;
+      }
+      return false;
     }
+    this.#searching = true;
+    this.#searched++;
+    if (this.#searchedAll()) this.#rotateAt = this.#now + this.#about(HALTED_EVERY);
+    return true;
   }
 
   #mostCredit(): number {
