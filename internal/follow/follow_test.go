@@ -61,8 +61,9 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		switch l := links[mirror]; {
 		case choice < 2 || (event.Kind == ReadDial && choice < 80):
 			now, event = steps[len(steps)-1].At, Event{Kind: ReadDial}
-		case choice < 4 || (event.Kind == Read && choice < 60):
+		case choice < 4 || (event.Kind == Read && choice < 90):
 			event = Event{Kind: Read, Tried: random.Perm(config.Mirrors)[:random.IntN(min(3, config.Mirrors+1))]}
+			event.Hedge = choice%2 == 1
 		case choice < 5:
 			event = Event{Kind: ReadFailed, Mirror: mirror}
 		case choice < 6:
@@ -128,7 +129,7 @@ func TestTheTranscriptsAreCurrent(t *testing.T) {
 		{Mirrors: 20, Period: 1001, Seed: 7},
 	} {
 		var lines [][]byte
-		for _, s := range drive(t, config, 300) {
+		for _, s := range drive(t, config, 500) {
 			line, _ := json.Marshal(s) // plain structs cannot fail
 			lines = append(lines, line)
 		}

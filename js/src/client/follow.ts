@@ -29,6 +29,7 @@ const ROTATE_EVERY = 600_000;
 const HALTED_EVERY = 40_000;
 
 const RETRY_PRICE = 10;
+const RESERVE = 5 * RETRY_PRICE;
 const CALM = 1000;
 const READ_DIAL_EVERY = 4000;
 
@@ -49,7 +50,7 @@ export type Event =
   | { kind: "connected" | "spoke" | "failed" | "readFailed"; mirror: number }
   | { kind: "round"; mirror: number; round: number; late?: boolean }
   | { kind: "heartbeat"; mirror: number; early?: boolean }
-  | { kind: "read"; tried: readonly number[] }
+  | { kind: "read"; tried: readonly number[]; hedge?: boolean }
   | { kind: "readDial" };
 
 /** Something that a machine has its driver do. */
@@ -126,7 +127,7 @@ export class Machine {
     this.#actions = [];
     const heard = "mirror" in event && this.#streamFrom(event.mirror);
     if (event.kind === "want") this.#want(event.round);
-    else if (event.kind === "read") this.#read(event.tried);
+    else if (event.kind === "read") this.#read(event.tried, event.hedge);
     else if (event.kind === "readFailed") this.#rest(event.mirror);
     else if (event.kind === "readDial") this.#readDial();
     else if (heard) this.#hear(heard, event);
@@ -400,12 +401,13 @@ export class Machine {
     return RETRY_PRICE * (this.#config.mirrors + 20);
   }
 
-  #read(tried: readonly number[]): void {
+  #read(tried: readonly number[], hedge?: boolean): void {
     const order = [...this.#streams.map((s) => s.mirror), ...this.#queue].filter((mirror) => !tried.includes(mirror));
     if (this.#now - this.#retriedAt >= CALM) this.#retryCredit = Math.max(this.#retryCredit, KEPT * RETRY_PRICE);
     if (tried.length === 0) this.#retryCredit = Math.min(this.#retryCredit + 1, this.#mostCredit());
-    else if (order.length > 0 && this.#retryCredit >= RETRY_PRICE) this.#retryCredit -= RETRY_PRICE;
-    else return;
+    else if (order.length === 0 || this.#retryCredit < RETRY_PRICE) return;
+    else if (!hedge || this.#retryCredit > RESERVE) this.#retryCredit -= RETRY_PRICE;
+    else if (this.#now - this.#retriedAt < CALM) return;
     if (tried.length > 0) this.#retriedAt = this.#now;
     const mirror = order.find((mirror) => this.#rested[mirror] <= this.#now) ?? order[0];
     this.#actions.push({ kind: "readFrom", mirror });
