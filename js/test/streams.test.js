@@ -1,6 +1,8 @@
 // A client that waits for rounds, among servers that fail. The vectors have too few rounds for that, so the checks of
 // rounds are stubbed here. Time is simulated, and each test draws the same random numbers in every run.
 import assert from "node:assert/strict";
+import { once } from "node:events";
+import { createServer } from "node:http";
 import { beforeEach, mock, test } from "node:test";
 import { Chain, Client, TallyglassError } from "tallyglass";
 import { lineageOf } from "./lineage.js";
@@ -323,6 +325,61 @@ test("a reader asks no second server while all are slow", async () => {
   for (let round = 1; round <= 8; round++) await run(client.get(round));
   const askedFor = (round) => of("rounds").filter(({ name }) => name === `${round}`).length;
   assert.ok(askedFor(1) > 1 && [6, 7, 8].every((round) => askedFor(round) === 1));
+});
+
+test("one server that streams well and reads slowly cannot keep a client patient", async () => {
+  const { fetch: send, urls, hosts } = network();
+  const fetch = async (address, init) => {
+    if (address.includes("/rounds/") && address.includes(`//${hosts[0]}/`)) await pause(2900);
+    return send(address, init);
+  };
+  const client = new Client(chain, urls, { fetch });
+  const took = [];
+  const each = async (round) => {
+    const start = Date.now();
+    await client.get(round);
+    took.push(Date.now() - start);
+  };
+  await run(follow(client, 14, { each }));
+  atMost(took.slice(5), 300);
+});
+
+test("a watcher whose dials take longer than the machine allows still gets its rounds", async () => {
+  const { fetch: send, urls } = network({ servers: 3 });
+  const warm = new Set();
+  const fetch = async (address, init) => {
+    const { hostname } = new URL(address);
+    // A new connection takes two more round trips, and an abort loses it.
+    await pause(warm.has(hostname) ? 900 : 2700);
+    if (init.signal.aborted) warm.delete(hostname);
+    init.signal.throwIfAborted();
+    warm.add(hostname);
+    return send(address, init);
+  };
+  atMost((await run(follow(new Client(chain, urls, { fetch }), 15))).slice(12), 1000);
+});
+
+test("reads of the past do not cost the streams their seals", async () => {
+  mock.timers.tick(80 * BLOCK * chain.period);
+  const { client, of } = network();
+  const from = client.roundAt();
+  const readPast = () => Promise.all(Array.from({ length: 70 }, (_, block) => client.get(block * BLOCK + 1)));
+  await run(follow(client, from + 3, { from, each: (round) => round === from && readPast() }));
+  assert.equal(of("epochs").length, 72);
+});
+
+test("a redirect is not followed", async (t) => {
+  mock.timers.reset();
+  const paths = [];
+  const server = createServer(
+    ({ url }, response) => paths.push(url) && response.writeHead(302, { Location: "/x" }).end(),
+  );
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  await assert.rejects(new Client(chain, [`http://127.0.0.1:${server.address().port}`]).get(1), {
+    code: "unavailable",
+  });
+  assert.ok(paths.length > 0 && !paths.includes("/x"));
 });
 
 test("a burst of reads shares two connections, and one that is aborted does not wait for its turn", async () => {

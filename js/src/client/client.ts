@@ -63,8 +63,8 @@ const LEAD = 20_000;
  * one that gives it sooner. Other requests go to one server. If that one fails, lies or takes a quarter of a second,
  * others are asked too, and the first verified answer wins. A client needs no closing.
  *
- * It follows the chain when the members or their keys change. It asks all its servers for those handovers once a day, and
- * at its start. If two certified ones conflict, every call fails with the code conflict from then on.
+ * It follows the chain when the members or their keys change. It asks all its servers for those handovers at its start
+ * and once a day. If two certified ones conflict, every call fails with the code conflict from then on.
  */
 export class Client {
   readonly chain: Chain;
@@ -212,7 +212,7 @@ export class Client {
       const current = Math.max(1, this.roundAt());
       for (let next = from ?? current; ;) {
         signal?.throwIfAborted();
-        // A watch that is far behind keeps a few requests under way, so that distance does not slow it.
+        // A watch that is far behind keeps two requests under way, so that distance slows it less.
         while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
           const round = this.#wait(next, ended.signal, next++ === current);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts

@@ -41,7 +41,7 @@ export class Handovers {
    * committee's keys could otherwise hide the handover for ever. Only a call does this, so an unused client sends nothing.
    *
    * Two are asked at once and the rest slowly, or a crowd of new clients would swamp the mirrors with handshakes. But a
-   * client that may be gone after one call must ask `all` first, unless it has been told of a recent committee.
+   * client that may be gone after one call must ask `all` first.
    */
   survey({ all = false } = {}): void {
     this.lineage.throwIfConflict();
@@ -49,7 +49,7 @@ export class Handovers {
     const begins = before === undefined || Math.abs(now - before) >= DAY;
     if (begins) [this.#surveyedAt, this.#unasked] = [now, this.servers.inOrder()];
     const paced = begins ? 2 : performance.now() >= this.#askAt ? 1 : 0;
-    const asked = this.#unasked.slice(0, all && !this.required ? Infinity : paced);
+    const asked = this.#unasked.slice(0, all ? Infinity : paced);
     if (asked.length === 0) return;
     this.#askAt = performance.now() + between(PACE / 2, (PACE * 3) / 2);
     const ask = (mirror: number, place: number) =>

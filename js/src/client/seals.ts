@@ -83,7 +83,9 @@ export class Seals {
     const { epoch } = readHeader(fromHex(seal.epochs[0].slice(0, 2 * HEADER_SIZE)));
     check(epoch === first, "the seal is another block's");
     this.#held.set(first, seal);
-    if (this.#held.size > KEPT_BLOCKS) this.#held.delete(this.#held.keys().next().value!);
+    // The two newest stay, so that reads of the past cannot take away what the streams need.
+    const needed = [...this.#held.keys()].sort((a, b) => b - a).slice(0, 2);
+    if (this.#held.size > KEPT_BLOCKS) this.#held.delete([...this.#held.keys()].find((key) => !needed.includes(key))!);
     return seal;
   }
 }

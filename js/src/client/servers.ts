@@ -46,6 +46,8 @@ export interface Query<T> {
 const HEDGE = 250;
 /** How long it waits before it asks still more, unless it is hurried. A busy mirror may take so long over a handshake. */
 const WAVE = 3000;
+/** How long a new client allows for slow handshakes, and how long it counts that two servers were slow together. */
+const [STARTING, SLOWNESS_LASTS] = [10_000, 30_000];
 /** How long silent servers may hold up a plausible refusal. */
 const REFUSAL_WAIT = 900;
 /**
@@ -65,8 +67,9 @@ export class Servers {
   readonly hidden: () => boolean;
   readonly #hash: string;
   readonly #options: ClientOptions;
-  /** How long a read waits before it asks a second server. It is unknown until one has been answered. */
+  /** How long a read waits before it asks a second server, in place of HEDGE, and until when that holds. */
   #patience?: number;
+  #patientUntil?: number;
   /** Reads that are under way or waiting, and what starts each of those that wait. */
   #reads = 0;
   readonly #line: (() => void)[] = [];
@@ -185,9 +188,9 @@ export class Servers {
           launch(1);
         }
       };
-      const launch = (count: number) => {
+      const launch = (count: number, hedge = false) => {
         for (; count > 0; count--) {
-          const mirror = this.driver.step({ kind: "read", tried });
+          const mirror = this.driver.step({ kind: "read", tried, hedge });
           if (mirror === undefined) break; // all have been tried, or the retries are used up
           tried.push(mirror);
           attempt(mirror).catch(reject);
@@ -196,9 +199,10 @@ export class Servers {
       };
       const wave = (count: number) => {
         timers.push(setTimeout(wave, gap, count < 2 ? 2 : query.hurried ? Infinity : 3));
-        launch(count);
+        launch(count, true);
       };
-      timers.push(setTimeout(wave, this.#patience ?? gap, 1));
+      this.#patientUntil ??= start + STARTING;
+      timers.push(setTimeout(wave, start < this.#patientUntil ? (this.#patience ?? gap) : HEDGE, 1));
       launch(1);
     });
     return orAbort(answer, signal).finally(end);
@@ -207,12 +211,13 @@ export class Servers {
   /**
    * Takes when a read's winner was asked, and the attempts that have not failed. If a later one has not answered either,
    * all servers are slow or far, and asking a second so soon only doubles the load. So one server can shorten the
-   * client's patience, but it takes two to lengthen it.
+   * client's patience, but it takes two to lengthen it or to make it last.
    */
   #learn(asked: number, attempts: Iterable<{ since: number }>): void {
     const now = performance.now();
     const later = [...attempts].filter(({ since }) => since > asked).map(({ since }) => HEDGE + 2 * (now - since));
-    this.#patience = Math.max(HEDGE, Math.min(Math.max(this.#patience ?? WAVE, ...later), 2 * (now - asked)));
+    if (later.length > 0) [this.#patience, this.#patientUntil] = [Math.max(...later), now + SLOWNESS_LASTS];
+    this.#patience = Math.max(HEDGE, Math.min(this.#patience ?? WAVE, 2 * (now - asked)));
   }
 }
 

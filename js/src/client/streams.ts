@@ -109,8 +109,10 @@ export class Streams {
       this.servers.driver.step(event);
     };
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
+    // That goes on even if the machine gives up, or a client on a slow link would begin from nothing at every dial.
+    const next = this.#next;
     await this.handovers.compare(mirror);
-    await this.seals.ahead(this.#next, get);
+    await this.seals.ahead(next, this.servers.getter(mirror, new AbortController().signal));
     tell({ kind: "connected", mirror });
     for (;;) {
       let { from, count, first } = stream.ask!;
