@@ -9,6 +9,8 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os"
 	"os/exec"
 	"regexp"
@@ -139,9 +141,7 @@ func serveAhead(t *testing.T, network *chaintest.Network, upstream string) (url 
 		epoch := chaintest.Must(strconv.ParseUint(r.PathValue("epoch"), 10, 64))
 		w.Write(network.Seal(network.HeightOf(epoch)).JSON())
 	})
-	mux.HandleFunc("/", func(w http.ResponseWriter, r *http.Request) {
-		http.Redirect(w, r, upstream+r.RequestURI, http.StatusFound)
-	})
+	mux.Handle("/", httputil.NewSingleHostReverseProxy(chaintest.Must(url.Parse(upstream))))
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
 	return server.URL
