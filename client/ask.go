@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"runtime"
+	"sync"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/follow"
@@ -54,6 +55,7 @@ type inquiry[T any] struct {
 
 	asked  []int // servers, by place
 	faults failures
+	hedged time.Time // when a server was first asked because another was silent
 }
 
 // ask returns the first answer to q that verifies.
@@ -82,7 +84,7 @@ func (in *inquiry[T]) run(ctx context.Context) (none T, err error) {
 	in.compareLineages(ctx, false)
 	in.askMore(1, false)
 	running := in.feed.newest().Number > 0 || in.feed.follows(in.asked[0])
-	impatient := time.NewTicker(hedge)
+	impatient := time.NewTicker(in.slowness.patience())
 	defer impatient.Stop()
 	var giveUp <-chan time.Time
 	refusalDue := time.After(refusalWait)
@@ -106,7 +108,11 @@ func (in *inquiry[T]) run(ctx context.Context) (none T, err error) {
 			}
 			in.askMore(1, false)
 		case <-impatient.C:
+			before := len(in.asked)
 			in.askMore(in.more(running), true)
+			if len(in.asked) > before && in.hedged.IsZero() {
+				in.hedged = time.Now()
+			}
 		case <-giveUp:
 			return none, in.faults
 		case <-in.lineage.stopped:
@@ -171,6 +177,7 @@ func (in *inquiry[T]) accept(ctx context.Context, r reply[T]) (none T, err error
 			in.feed.tell(follow.Event{Kind: follow.ReadFailed, Mirror: server})
 		}
 	}
+	in.slowness.note(r.asked, in.hedged)
 	if in.chain == nil { // it is the genesis, which no lineage can change
 		return r.value, nil
 	}
@@ -215,4 +222,36 @@ func (in *inquiry[T]) try(ctx context.Context, server string) (none T, err error
 		err = in.confirm(ctx, server, value)
 	}
 	return value, err
+}
+
+// slownessLasts is how long it counts that two servers were slow. They may be liars, who must then face a third.
+const slownessLasts = 30 * time.Second
+
+// A slowness is how long all servers take, of late. Asking a second one then only doubles the load of
+// a client that seldom reads, whose retries the budget does not limit.
+type slowness struct {
+	mu    sync.Mutex
+	took  time.Duration
+	until time.Time
+}
+
+// note takes when the winner of an inquiry was asked, and when any second server was.
+// So one server can lower the slowness, but only two can raise it.
+func (s *slowness) note(winner, second time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !second.IsZero() {
+		s.took, s.until = time.Since(second), time.Now().Add(slownessLasts)
+	}
+	s.took = min(s.took, time.Since(winner))
+}
+
+// patience returns how long servers may be silent before more are asked.
+func (s *slowness) patience() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.took <= hedge || time.Now().After(s.until) {
+		return hedge
+	}
+	return min(2*s.took, timeout)
 }

@@ -59,10 +59,11 @@ type Client struct {
 	servers []string // their URLs, by the machine's numbers for them
 	rules   follow.Config
 
-	feed    *feed
-	lineage *lineage
-	pool    *pool                                   // it is not used with [WithHTTPClient]
-	seals   [keptBlocks]atomic.Pointer[beacon.Seal] // by block
+	feed     *feed
+	lineage  *lineage
+	pool     *pool // it is not used with [WithHTTPClient]
+	slowness slowness
+	seals    [keptBlocks]atomic.Pointer[beacon.Seal] // by block
 }
 
 // An Option changes one of a client's defaults.

@@ -141,6 +141,39 @@ func TestASlowHandshakeIsNotThrownAway(t *testing.T) {
 	})
 }
 
+func TestServersThatAreAllSlowAreNotAskedTwice(t *testing.T) {
+	bubble(t, "", func(t *testing.T) {
+		advanceTo(1)
+		var first, others atomic.Int64
+		f := newFleet(delayedBy(&first), delayedBy(&others), delayedBy(&others))
+		c := f.client()
+		read := func(delayOfFirst, delayOfOthers time.Duration) (requests int, took time.Duration) {
+			first.Store(int64(delayOfFirst))
+			others.Store(int64(delayOfOthers))
+			sum := func() int { return f.requests(0) + f.requests(1) + f.requests(2) }
+			start, before := time.Now(), sum()
+			r, err := c.Get(t.Context(), 1)
+			wantRound(t, 1, r, err)
+			return sum() - before, time.Since(start)
+		}
+		read(0, 0)
+		read(2*time.Second, 2*time.Second)
+		read(2*time.Second, 2*time.Second)
+		var requests int
+		for range 10 {
+			count, _ := read(2*time.Second, 2*time.Second)
+			requests += count
+		}
+		if requests > 12 {
+			t.Errorf("10 reads made %d requests", requests)
+		}
+		read(0, 0)
+		if _, took := read(2*time.Second, 0); took > 250*time.Millisecond {
+			t.Errorf("once the servers were quick again, one slow server cost %v", took)
+		}
+	})
+}
+
 func TestServersThatAreAllSlowAreSeldomAskedTwice(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {
 		advanceTo(1)

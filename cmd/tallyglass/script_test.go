@@ -114,7 +114,7 @@ func freeAddress() string {
 	}
 }
 
-func relay(t *testing.T, upstream string, change func(path string, body []byte) []byte) (url string) {
+func relay(t *testing.T, upstream string, change func(path string, body []byte) []byte) string {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		request := chaintest.Must(http.NewRequest(http.MethodGet, upstream+r.RequestURI, nil))
 		request.Header.Set("Accept", r.Header.Get("Accept"))
@@ -132,7 +132,7 @@ func relay(t *testing.T, upstream string, change func(path string, body []byte) 
 }
 
 // serveAhead has a latest round that is due in 15 s, and every seal. For the rest it points to upstream.
-func serveAhead(t *testing.T, network *chaintest.Network, upstream string) (url string) {
+func serveAhead(t *testing.T, network *chaintest.Network, upstream string) string {
 	mux := http.NewServeMux()
 	mux.HandleFunc("/chains/{chain}/v1/rounds/latest", func(w http.ResponseWriter, _ *http.Request) {
 		w.Write(network.Open(network.RoundAt(time.Now().Add(15 * time.Second))).JSON())
