@@ -6,6 +6,7 @@ import { fileURLToPath } from "node:url";
 import { after, before, describe, test } from "node:test";
 import { Client } from "tallyglass";
 import * as draw from "tallyglass/draw";
+import { inThisOrder } from "../order.js";
 import { lastMinute, startDevnet } from "./devnet.js";
 
 const QUICK = ["--epochs-per-block=1", "--lookahead=9s", "--timeout=1s"];
@@ -90,14 +91,13 @@ describe("against a devnet", { timeout: 240_000 }, () => {
   });
 
   test("a watch has no gap when its mirror is killed", async () => {
-    let serving;
-    const noting = (url, init) => fetch(url, init).then((response) => ((serving = new URL(url).origin), response));
-    const watcher = new Client(client.chain, urls, { fetch: noting });
+    // The first mirror has the first stream. The next test needs the other, which can confirm a halt of members 0 to 2.
+    const watcher = new Client(client.chain, inThisOrder(urls));
     const killAt = watcher.roundAt() + 1;
     let expected = 1;
     for await (const { round } of watcher.watch({ from: 1 })) {
       assert.equal(round, expected++);
-      if (round === killAt) process.kill(net.mirrors[urls.indexOf(serving)].pid, "SIGKILL");
+      if (round === killAt) process.kill(net.mirrors[0].pid, "SIGKILL");
       if (round === killAt + 3) break;
     }
   });
