@@ -19,9 +19,10 @@ type Millis int64
 const Never Millis = 1<<53 - 1
 
 const (
-	kept       = 2  // streams that a client keeps
-	mostEvents = 30 // in one stream
-	bestScore  = 5  // so that a long good record does not excuse a first stream for long
+	kept        = 2  // streams that a client keeps
+	mostEvents  = 30 // in one stream
+	mostStretch = 10 // times dialLimit, on the slowest link
+	bestScore   = 5  // so that a long good record does not excuse a first stream for long
 
 	dialLimit Millis = 3000 // a mirror drops a hello that has waited this long
 	muteLimit Millis = 1000 // from asking for a stream to its head
@@ -46,6 +47,7 @@ type Config struct {
 // A stream is a connection to a mirror, and the requests for events that follow one another on it.
 type stream struct {
 	mirror   int
+	began    Millis
 	deadline Millis // it is given up then, unless it has been heard from
 	owedAt   Millis // or then, unless it has given a round that another stream has given
 	spokeAt  Millis // when the head of its last answer came
@@ -67,12 +69,13 @@ type Machine struct {
 	now     Millis
 	actions []Action
 
-	queue   []int    // all mirrors, with the one that was dialled or failed longest ago in front
-	rested  []Millis // by mirror, when it may be dialled again
-	streams []*stream
-	first   *stream // the one that names the first role in its next request, if any
-	score   int     // rounds in which that one led, less those in which it did not
-	polling bool    // whether new streams poll
+	queue    []int    // all mirrors, with the one that was dialled or failed longest ago in front
+	rested   []Millis // by mirror, when it may be dialled again
+	streams  []*stream
+	first    *stream // the one that names the first role in its next request, if any
+	score    int     // rounds in which that one led, less those in which it did not
+	timeouts int     // handshakes that took too long, since one was quick
+	polling  bool    // whether new streams poll
 
 	wanted    bool
 	newest    uint64 // the caller has the rounds up to this one
@@ -131,6 +134,9 @@ func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) 
 	for _, s := range slices.Clone(m.streams) {
 		if min(s.deadline, s.owedAt) <= now {
 			m.polling = m.polling || s.mute
+			if s.dialling {
+				m.timeouts++
+			}
 			m.drop(s)
 		}
 	}
@@ -163,6 +169,9 @@ func (m *Machine) want(round uint64) {
 func (m *Machine) hear(s *stream, event Event) {
 	switch event.Kind {
 	case Connected:
+		if m.now-s.began < dialLimit {
+			m.timeouts = 0
+		}
 		s.dialling, s.have = false, m.newest
 		m.ask(s)
 	case Spoke:
@@ -329,8 +338,10 @@ func (m *Machine) dial(mirror int) {
 	}
 	probe := m.noteAttempt()
 	m.sendToBack(mirror)
-	s := &stream{mirror: mirror, deadline: m.now + dialLimit, owedAt: Never, dialling: true, polls: m.polling}
-	s.probe = probe
+	// If every mirror is too slow, the client's own link may be, and it would otherwise never get a stream.
+	limit := dialLimit * Millis(min(1+m.timeouts/m.config.Mirrors, mostStretch))
+	s := &stream{mirror: mirror, began: m.now, deadline: m.now + limit, owedAt: Never,
+		dialling: true, probe: probe, polls: m.polling}
 	m.streams = append(m.streams, s)
 	m.dialAt = m.now + dialGap
 	m.actions = append(m.actions, Action{Kind: Dial, Mirror: mirror})

@@ -9,6 +9,7 @@ export const NEVER = Number.MAX_SAFE_INTEGER;
 
 const KEPT = 2;
 const MOST_EVENTS = 30;
+const MOST_STRETCH = 10;
 const BEST_SCORE = 5;
 
 const DIAL_LIMIT = 3000;
@@ -62,6 +63,7 @@ export type Action =
 
 interface Stream {
   mirror: number;
+  began: number;
   deadline: number;
   owedAt: number;
   spokeAt: number;
@@ -88,6 +90,7 @@ export class Machine {
   #streams: Stream[] = [];
   #first?: Stream;
   #score = 0;
+  #timeouts = 0;
   #polling = false;
 
   #wanted = false;
@@ -134,6 +137,7 @@ export class Machine {
     for (const s of [...this.#streams]) {
       if (Math.min(s.deadline, s.owedAt) <= now) {
         if (s.mute) this.#polling = true;
+        if (s.dialling) this.#timeouts++;
         this.#drop(s);
       }
     }
@@ -158,6 +162,7 @@ export class Machine {
   #hear(s: Stream, event: Event): void {
     switch (event.kind) {
       case "connected":
+        if (this.#now - s.began < DIAL_LIMIT) this.#timeouts = 0;
         s.dialling = false;
         s.have = this.#newest;
         return this.#ask(s);
@@ -275,7 +280,8 @@ export class Machine {
     if (this.#isPinned(mirror)) this.#pinAt = this.#now + this.#about(REPLACE_EVERY);
     const probe = this.#noteAttempt();
     this.#sendToBack(mirror);
-    const times = { deadline: this.#now + DIAL_LIMIT, owedAt: NEVER, spokeAt: NEVER, beatAt: 0 };
+    const limit = DIAL_LIMIT * Math.min(1 + Math.floor(this.#timeouts / this.#config.mirrors), MOST_STRETCH);
+    const times = { began: this.#now, deadline: this.#now + limit, owedAt: NEVER, spokeAt: NEVER, beatAt: 0 };
     this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, probe, polls: this.#polling });
     this.#dialAt = this.#now + DIAL_GAP;
     this.#actions.push({ kind: "dial", mirror });

@@ -1,0 +1,211 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// The pinned mirror's connection is cut once, as by a proxy's reload, and it is well at once. The others then hold rounds back.
+func TestAPinnedMirrorIsDialledAgainAtOnce(t *testing.T) {
+	for _, hostile := range []int{9, 39} {
+		bubble(t, fmt.Sprint(hostile), func(t *testing.T) {
+			advanceTo(2)
+			cutAt := network().Due(9).Add(-time.Second)
+			before := func() bool { return time.Now().Before(cutAt) }
+			holding := upTo(func() uint64 { return min(8, current()) })
+			bad := func(r *http.Request) (*http.Response, error) {
+				if before() {
+					return holding(r)
+				} else if isLineage(r) {
+					return slow(2800*time.Millisecond, holding)(r)
+				} else if isStream(r) && r.FormValue("from") == "9" && strings.Contains(r.URL.RawQuery, "count") {
+					return writing(r, func(w io.Writer) { // it speaks, and beats just in time
+						fmt.Fprint(w, "retry: 1000\n\n")
+						for n := 0; fmt.Sprint(n) != r.FormValue("count") && pause(r, 2900*time.Millisecond) == nil; n++ {
+							fmt.Fprint(w, ":\n\n")
+						}
+					})
+				}
+				return holding(r)
+			}
+			good := func(r *http.Request) (*http.Response, error) {
+				if before() && isStream(r) {
+					ctx, cancel := context.WithDeadline(r.Context(), cutAt)
+					t.Cleanup(cancel)
+					r = r.WithContext(ctx)
+				}
+				return honest(r)
+			}
+			f := newFleet(append(slices.Repeat([]server{bad}, hostile), good)...)
+			c := chaintest.Must(client.New(reader(), f.urls()[:hostile], f.option(), client.WithPinned(f.urls()[hostile])))
+			watch(t, c, 3, 9, 3*time.Second)
+		})
+	}
+}
+
+// The hostile mirrors are prompt while the client listens to an honest mirror, and hold rounds back while it does not.
+// A new stream of theirs takes just under each limit to connect and to prove itself.
+func TestAnHonestMirrorThatWasFoundIsKept(t *testing.T) {
+	for _, c := range []struct{ hostile, good int }{{3, 1}, {3, 7}, {9, 1}} {
+		bubble(t, fmt.Sprint(c), func(t *testing.T) {
+			advanceTo(2)
+			var listening atomic.Int64
+			var head atomic.Uint64
+			head.Store(3)
+			shown := func() uint64 {
+				if listening.Load() > 0 {
+					head.Store(current())
+				}
+				return min(head.Load(), current())
+			}
+			good := func(r *http.Request) (*http.Response, error) {
+				response, err := honest(r)
+				if isStream(r) {
+					listening.Add(1)
+					ctx, cancel := context.WithCancel(r.Context())
+					context.AfterFunc(ctx, func() { listening.Add(-1) })
+					response.Body = counted{response.Body, cancel}
+				}
+				return response, err
+			}
+			var servers []server
+			for range c.hostile {
+				var fresh atomic.Bool
+				servers = append(servers, func(r *http.Request) (*http.Response, error) {
+					if isLineage(r) && current() > 3 {
+						fresh.Store(true)
+						return slow(2800*time.Millisecond, honest)(r)
+					} else if !isStream(r) {
+						return upTo(shown)(r)
+					}
+					next, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
+					count, _ := strconv.Atoi(r.FormValue("count"))
+					return writing(r, func(w io.Writer) {
+						fmt.Fprint(w, "retry: 1000\n\n")
+						if fresh.Swap(false) {
+							pause(r, 300*time.Millisecond)
+						}
+						for range count {
+							for waited := time.Duration(0); next > shown() && waited < period*5/4; waited += step {
+								if pause(r, step) != nil {
+									return
+								}
+							}
+							if next > shown() {
+								fmt.Fprint(w, ":\n\n")
+							} else {
+								fmt.Fprintf(w, "data: %s\n", served(next))
+								next++
+							}
+						}
+					})
+				})
+			}
+			// The third hostile one comes just after the first honest one.
+			servers = slices.Insert(servers, c.hostile-1, good)
+			f := newFleet(append(servers, slices.Repeat([]server{good}, c.good-1)...)...)
+			client, last := f.client(), time.Now()
+			var waits []time.Duration
+			for round := uint64(3); round < 150; round++ {
+				r, err := client.Wait(t.Context(), round)
+				wantRound(t, round, r, err)
+				if wait := time.Since(last); wait > 4*time.Second {
+					waits = append(waits, wait.Round(100*time.Millisecond))
+				}
+				last = time.Now()
+			}
+			if len(waits) > 1 {
+				t.Errorf("in 5 minutes, %d dials and the waits %v", f.lineages.Load(), waits)
+			}
+		})
+	}
+}
+
+// The beacon halts once, for 12 s. The client's search uses up its list meanwhile,
+// and two hostile mirrors of four must not end up with its streams.
+func TestHostileMirrorsWinNothingByAHalt(t *testing.T) {
+	bubble(t, "", func(t *testing.T) {
+		advanceTo(2)
+		resumes := network().Due(6).Add(12 * time.Second)
+		good := upTo(func() uint64 {
+			if time.Now().Before(resumes) {
+				return min(5, current())
+			}
+			return current()
+		})
+		// Each is the last to prove itself, whenever it is tried.
+		bad := func(r *http.Request) (*http.Response, error) {
+			if isLineage(r) && current() > 5 {
+				return slow(time.Second, honest)(r)
+			}
+			return stuckAt(5)(r)
+		}
+		c := newFleet(slices.Concat([]server{bad}, slices.Repeat([]server{good}, 2), []server{bad})...).client()
+		watch(t, c, 3, 5, time.Second)
+		c.Wait(t.Context(), 6)
+		if late := time.Since(resumes); late > promised {
+			t.Errorf("round 6 came %v after the halt was over", late)
+		}
+	})
+}
+
+// All mirrors are honest, and the client's own link is slow. Get works, so Wait must too.
+func TestWaitOnASlowLink(t *testing.T) {
+	for _, trip := range []time.Duration{900, 1600} {
+		trip *= time.Millisecond
+		bubble(t, fmt.Sprint("a round trip of ", trip), func(t *testing.T) {
+			advanceTo(2)
+			all := startMirrors(t, 3, func(r *http.Request) (*http.Response, error) {
+				if err := pause(r, trip); err != nil {
+					return nil, err
+				}
+				return honest(r)
+			})
+			for _, m := range all {
+				m.handshakeTime.Store(int64(2 * trip)) // TCP and TLS
+			}
+			c := all.clientOf(reader())
+			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
+			defer cancel()
+			var worst time.Duration
+			for n := uint64(3); n < 60; n++ {
+				r, err := c.Wait(ctx, n)
+				if err != nil {
+					t.Fatalf("after %d dials: %.150v", all.dials(), err)
+				}
+				worst = max(worst, time.Since(r.Due))
+			}
+			t.Logf("the worst lag was %v, with %d dials", worst, all.dials())
+		})
+	}
+	// A page of lineage may have 2 MiB, and the client's own floor is 64 KiB/s.
+	bubble(t, "a first page of lineage that takes 12 s", func(t *testing.T) {
+		good := serving(changing(), 3)
+		far := func(r *http.Request) (*http.Response, error) {
+			if isLineage(r) && r.FormValue("from") == "1" {
+				return slow(12*time.Second, good)(r)
+			}
+			return good(r)
+		}
+		f := newFleet(far, far, far)
+		time.Sleep(time.Until(changing().Due(24)))
+		c := chaintest.Must(client.New(chaintest.Must(beacon.ParseInfo(changing().Info())), f.urls(), f.option()))
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+		defer cancel()
+		if _, err := c.Wait(ctx, 25); err != nil {
+			t.Errorf("after %d requests for the lineage: %.150v", f.lineages.Load(), err)
+		}
+	})
+}
