@@ -61,7 +61,9 @@ func (m *Machine) nextSearch() Millis {
 	return m.searchAt
 }
 
-func (m *Machine) searchedAll() bool { return m.searched >= max(kept, m.config.Mirrors-kept) }
+// searchedAll reports whether a search is used up. A short list is gone through more than once, since that costs no
+// more than it does with eight mirrors, and a mirror that was faulty a moment ago may be well now.
+func (m *Machine) searchedAll() bool { return m.searched >= max(6, m.config.Mirrors-kept) }
 
 // noteAttempt follows the start of each handshake, and reports whether that is part of a search.
 func (m *Machine) noteAttempt() bool {

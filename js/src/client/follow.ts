@@ -386,7 +386,7 @@ export class Machine {
   }
 
   #searchedAll(): boolean {
-    return this.#searched >= Math.max(KEPT, this.#config.mirrors - KEPT);
+    return this.#searched >= Math.max(6, this.#config.mirrors - KEPT);
   }
 
   #noteAttempt(): boolean {
