@@ -195,8 +195,9 @@ func (m *Machine) takeRound(s *stream, event Event) {
 	if s.have > m.newest {
 		m.newest, m.newestAt = s.have, m.now
 		m.noteRound(event.Late)
+		// The search may go on in full, since this may be a liar that has come just before an honest mirror.
 		if m.searching && !s.works {
-			m.rescuer = s
+			m.rescuer, m.searched = s, 0
 		}
 	}
 	// A heartbeat says that the beacon is late. That is no excuse for lacking a round which exists.

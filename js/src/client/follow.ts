@@ -190,7 +190,7 @@ export class Machine {
       this.#newest = s.have;
       this.#newestAt = this.#now;
       this.#noteRound(late);
-      if (this.#searching && !s.works) this.#rescuer = s;
+      if (this.#searching && !s.works) [this.#rescuer, this.#searched] = [s, 0];
     }
     for (const other of this.#streams) {
       if (!other.dialling && other.have < this.#newest) {
