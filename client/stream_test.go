@@ -336,9 +336,6 @@ func TestOneMirrorThatStreamsWellButAnswersBadlyFailsNoRead(t *testing.T) {
 	for kind, bad := range map[string]server{"silent": silent, "not yet": always(404, nil), "busy": always(503, nil)} {
 		for _, trip := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond} {
 			for _, rate := range []int{5, 50} {
-				if kind == "silent" && trip > step*2 && rate == 50 {
-					continue // each return to that mirror costs more retries than the reads between have earned
-				}
 				bubble(t, fmt.Sprint(kind, "/", trip, "/", rate), func(t *testing.T) {
 					advanceTo(2)
 					good := func(r *http.Request) (*http.Response, error) {

@@ -2,7 +2,7 @@
 
 The Go client of version 2 guessed from timers whether a mirror was dead, slow or only waiting for a late round, and a wrong guess opened connections.
 It now runs [the machine that follows two streams](following.md), and has a pool of connections in which each stream owns one.
-The price is that a first mirror which falls silent costs up to 200 ms where it cost 50, and that the package has grown by about a hundred lines, though it was meant to shrink.
+The price is that a first mirror which falls silent costs up to 200 ms where it cost 50, and that the package has grown by about 160 lines, though it was meant to shrink.
 
 Figures are from the package's tests, with one client on a fake clock, unless they say otherwise. A *read* is any request but a stream's, and a *hedge* is asking another mirror because the first is slow.
 
@@ -48,8 +48,11 @@ Each rule was taken out in turn.
 | Otherwise a running client believes two, if its clock agrees. | late rounds leave a reader with 2 connections | 8 |
 | A silent mirror holds up a plausible refusal for 900 ms. | under a second | 5 s |
 
-Version 2 also learned how slow its mirrors were, and when rounds usually came. Both are gone. The budget for retries does the work of the first.
-But a client whose mirrors are all 300 ms away hedges every read, which spent that budget, and one bad mirror then failed up to a tenth of its reads. So the last five retries are kept for reads that have failed.
+Version 2 also learned how slow its mirrors were. We took that out, trusting the budget for retries, and had to put it back: the budget allows one hedge a second,
+so a client that seldom reads made 20 requests for 10 reads at mirrors that were all slow. It now makes at most 12.
+
+A client whose mirrors are all 300 ms away hedges every read, which spent that budget, and one bad mirror then failed up to a tenth of its reads. So the last five retries are kept for reads that have failed.
+Reads also used to return after 2 s to a mirror that streamed well and left them unanswered, and 6% of them failed at 50 a second. They now stay with the other mirror, and none fail.
 
 ## Lineages
 Asking every mirror for its lineage is what made a new client dear. A client whose first call waits for a round asks only the two that it follows, and the rest 5 to 15 minutes later.
@@ -69,8 +72,7 @@ This is one run, at 3ab710b. No round was missed and no read failed. [The result
 | is frozen | 84 | 16 ms | 135 ms | 811 ms |
 
 ## What is left
-- **Size.** The package had 1,750 lines, and has about 1,870, besides the machine's 640. Streams replaced only the waiting. Reads still need all the rules above, and lineages, seals and draws were never the large part.
-- A mirror that streams well and leaves reads unanswered is tried again every 2 s. With trips of 300 ms and 50 reads a second, that costs more retries than are earned, and about 6% of reads fail.
+- **Size.** The package had 1,750 lines, and has about 1,910, besides the machine's 640. Streams replaced only the waiting. Reads still need all the rules above, and lineages, seals and draws were never the large part.
 - A client that reads many times at once may open more than four connections. If its mirror then dies, a read can wait nearly 5 s for the budget to allow another.
 - A hostile mirror can make a TLS handshake cost the client a fifth of a second of CPU, with a long chain of certificates. Only the budgets bound that.
 - A program that passes its own HTTP client gets no pool, and so no limit on its reads' handshakes.

@@ -19,10 +19,8 @@ func (m *Machine) mostCredit() int { return retryPrice * (m.config.Mirrors + 20)
 
 // read picks the mirror for a read that has failed at the tried ones, unless it should give up.
 func (m *Machine) read(tried []int, hedge bool) {
-	var order []int
-	for _, s := range m.streams {
-		order = append(order, s.mirror)
-	}
+	// In the queue's order, so that reads do not return to a mirror that failed one while the other serves them.
+	order := slices.DeleteFunc(slices.Clone(m.queue), func(mirror int) bool { return m.streamFrom(mirror) == nil })
 	order = slices.DeleteFunc(append(order, m.queue...), func(mirror int) bool { return slices.Contains(tried, mirror) })
 	// A client that seldom reads earns little, and would have no retry for the next failure, an hour later.
 	if m.now-m.retriedAt >= calm {

@@ -408,7 +408,8 @@ export class Machine {
   }
 
   #read(tried: readonly number[], hedge?: boolean): void {
-    const order = [...this.#streams.map((s) => s.mirror), ...this.#queue].filter((mirror) => !tried.includes(mirror));
+    const followed = this.#queue.filter((mirror) => this.#streamFrom(mirror));
+    const order = [...followed, ...this.#queue].filter((mirror) => !tried.includes(mirror));
     if (this.#now - this.#retriedAt >= CALM) this.#retryCredit = Math.max(this.#retryCredit, KEPT * RETRY_PRICE);
     if (tried.length === 0) this.#retryCredit = Math.min(this.#retryCredit + 1, this.#mostCredit());
     else if (order.length === 0 || this.#retryCredit < RETRY_PRICE) return;
