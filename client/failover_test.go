@@ -303,15 +303,17 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 		}
 	})
 	bubble(t, "a very late round costs few, however many reads there are", func(t *testing.T) {
-		all := startMirrors(t, 10, lateBy(9, lagOf(time.Hour)))
+		var lag atomic.Int64
+		all := startMirrors(t, 10, lateBy(1, &lag))
 		c := all.client()
 		watch(t, c, 1, 8, step)
+		lag.Store(int64(time.Hour)) // which takes back the earlier rounds too, so that every read is refused
 		ctx, cancel := context.WithTimeout(t.Context(), period+5*time.Second)
 		defer cancel()
 		defer keepReading(t, c)()
 		c.Wait(ctx, 9)
 		unasked := slices.DeleteFunc(slices.Clone(all), func(m *mirror) bool { return m.dials.Load() > 0 })
-		if len(unasked) < 2 {
+		if len(unasked) < 2 || len(unasked) > 7 {
 			t.Errorf("%d of 10 mirrors were left alone", len(unasked))
 		}
 	})
@@ -328,12 +330,14 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 		f := newFleet(slices.Repeat([]server{stuckAt(0)}, 22)...)
 		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 		defer cancel()
-		time.AfterFunc(4*time.Minute, func() {
-			if got := f.open.Load(); got > 4 {
-				t.Errorf("%d requests were held at a time", got)
-			}
-		})
-		f.client().Wait(ctx, 1)
+		go f.client().Wait(ctx, 1)
+		var sum, samples int64
+		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
+			sum, samples = sum+f.open.Load(), samples+1
+		}
+		if atOnce := float64(sum) / float64(samples); atOnce > 4 {
+			t.Errorf("%.1f requests were held at a time", atOnce)
+		}
 	})
 }
 
