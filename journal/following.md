@@ -1,109 +1,140 @@
 # A client that follows two streams: which rules it needs
 
 After a few late rounds, the long-polling clients of version 2 filled every mirror with idle connections, and some then had no round for 19 to 34 s.
-Their successor keeps event streams from two mirrors, and its rules are a small machine, `internal/follow`, which was tried in a simulation of crowds.
-In that simulation the collapse is gone, but a client needs two places at the mirrors, and it is slower than before to escape from two mirrors that both hold rounds back.
+Their successor keeps event streams from two mirrors, and its rules are a small machine, `internal/follow`, which was shaped in a simulation of crowds.
+The collapse is gone, but a client needs more places at the mirrors, and faults that meet a very late round can still make it wait over 5 s.
 
-**Every figure on this page is simulated,** unless it says otherwise. No shipped client runs these rules yet.
+**Every figure on this page is simulated,** unless it says otherwise. [The specification](../docs/SPEC.md#following-the-beacon) lists the rules,
+and [the results](../docs/results/storms.md) have the runs of real processes.
 
 ## The simulation
 `lab/storm` has 8 mirrors with 16 cores between them, and 18,000 places for connections at each. Handshakes cost 0.5 ms, requests 15 µs and writes 11 µs,
-as in [the guide](../docs/OPERATING.md#a-mirrors-cores-and-memory). Most runs have 2,000 clients and seed 1, with the mirrors shrunk so that the load is that of 40,000.
-A client's *wait* is the longest time between two of its rounds, which is 2 s in health and 4.5 s when a round is 2.5 s late. Its *lag* runs from when honest mirrors get a round.
+as in [the guide](../docs/OPERATING.md#a-mirrors-cores-and-memory). Most figures are the worst of four seeds with 2,000 clients, and the mirrors are shrunk so that the load is that of 40,000.
+A real crowd has twenty times as many chances of bad luck. A client's *wait* is the longest time between two of its rounds, which is 2 s in health and 4.5 s when a round is 2.5 s late.
+Its *lag* runs from when honest mirrors get a round.
 
-The clients of version 2 are a model, `lab/storm/poller.go`. It makes 1.5 handshakes for a late round, where the real client made 1 in a test.
+The model leaves out packet loss, the kernel's queue of new connections, TLS resumption, seals, lineages and the time to verify. Writes always go before handshakes.
+Reads need connections and cores only in the scenarios of [their own section](#reads-that-need-connections).
 
-**At first the model did not collapse.** With 5, 6 or 8 mirrors, and up to 25 late rounds before a mirror died, nobody waited over 4.5 s. Mirrors filled up, but every client
-still had its spare connection. The model lacked the rule by which a full mirror takes a place from the network that holds the most. With that rule, and 16 networks of
-uneven size, clients of the large networks lose their connections to those that others open in vain. The number of late rounds then sets the wait: 3 give 19 to 23 s,
-6 give 60 s, and none give no harm. Three were chosen for the scenario because they match what was measured, so the match is no proof of the model. The death is not even needed.
-
-The model leaves out packet loss, the kernel's queue of new connections, TLS resumption, certificates, seals, lineages and the time to verify. Requests and writes always go
-before handshakes, and a mirror is always idle when a round arrives. Reads have a fixed share of the cores and need no connections, so overload by reads was not tried.
+The clients of version 2 are a model, in `experiments/longpolls`. **At first that model did not collapse.** It lacked the rule by which a full mirror takes a place from
+the network that holds the most. With that rule, and 16 networks of uneven size, clients of the large networks lose their connections to those that others open in vain.
+The number of late rounds then sets the wait: 3 give 19 to 23 s, and 6 give 60 s. Three were chosen because they match what was measured, so the match is no proof of the model.
+On ten real mirrors, the old clients did not collapse after late rounds.
 
 ## Old against new
-The old clients meet the old mirrors here. The new ones meet mirrors that sign the newest hello first, refuse before they sign, and give idle places to newcomers.
+The first form of the new rules judged lateness by the wall clock, and began to try other mirrors after 6 to 14 s. Figures in bold miss their targets.
 
-| scenario | measure | long polls | two streams | target |
-| --- | --- | --- | --- | --- |
-| three late rounds, and then a mirror dies | wait | 19.5 s | 4.5 s | under 5 s |
-| one late round | handshakes for each client | 1.5 | 0 | almost none |
-| the crowd starts within 2 s | all are on time after | 64 s | 3.4 s | 15 s |
-| | handshakes for each client | 32 | 2.3 | 4 |
-| one mirror dies, hangs or holds rounds back | worst lag, which is 0.07 s in health | 0.08 to 0.29 s | 0.23 s | 0.25 s more |
-| clocks are up to 10 s wrong, and a mirror hangs | wait | 48 s | 2.2 s | under 5 s |
-| two mirrors hang | wait | 3.0 s | 3.7 s | under 5 s |
-| an hour of random faults; the worst of 3 and of 8 seeds | wait | 87 s | **7.1 s** | under 5 s |
-| two mirrors hold rounds back | wait | 3.0 s | **13.8 s** | under 5 s |
-| a rolling restart, with no warning to the streams | worst lag | 0.60 s | **0.73 s** | 0.25 s more |
-| 39 of 47 mirrors turn hostile at once | wait | 17 s | 43 s | bounded |
-| the same, with an honest mirror pinned | wait | | 2.3 s | under 5 s |
-| one of only 5 mirrors dies | wait | | **76 s** | under 5 s |
+| scenario | measure | long polls | two streams, at first | now | target |
+| --- | --- | --- | --- | --- | --- |
+| three late rounds, and then a mirror dies | wait | 19.5 s | 4.5 s | 4.5 s | under 5 s |
+| a round is 2.5 s late | handshakes for each client | 1.5 | 0 | 0 | almost none |
+| a round is 3 s late | the same | | | **2** | almost none |
+| every round is 1.5 s late, for a minute | the same | | | **7** | almost none |
+| the crowd starts within 2 s | all are on time after | 64 s | 3.4 s | 3.4 s | 15 s |
+| one mirror dies, hangs or holds rounds back | worst lag, which is 0.07 s in health | 0.08 to 0.29 s | 0.23 s | 0.23 s | 0.25 s more |
+| clocks are up to 10 s wrong, and a mirror hangs | wait | 48 s | 2.2 s | 2.2 s | under 5 s |
+| two mirrors hang | wait | 3.0 s | 3.7 s | 3.7 s | under 5 s |
+| two mirrors hold rounds back | wait | 3.0 s | 13.8 s | 4.9 s | under 5 s |
+| three of the eight do | wait | | | **5.7 s** | under 5 s |
+| all restart in turn, each ending its streams over 4 s | worst lag | | | 0.23 s | 0.25 s more |
+| all are killed in turn | worst lag | 0.60 s | 0.73 s | **0.74 s** | 0.25 s more |
+| all certificates expire for ten minutes, and a mirror dies | worst lag | | | 0.23 s | 0.25 s more |
+| 39 of 47 mirrors turn hostile at once, in several ways | wait | 17 s | 43 s | 7.8 s | bounded |
+| the same, with an honest mirror pinned | wait | | 2.3 s | 2.3 s | under 5 s |
+| one of only 5 mirrors dies, which leaves too few places | wait | | 76 s | **6.9 s** | under 5 s |
 
-With all 40,000 clients, the new rules gave the same figures for the late rounds, for a mirror that hangs or holds back, and for the start (3.3 s). The old ones gave 23.5 s and 64 s.
-The old crowd does recover here, about when its idle connections expire. With handshakes of 1.5, 3 and 5 ms it is on time after 20 s, 67 s and not within 90 s, and the new one after 10, 19 and 33 s.
-No read failed when one mirror died, hung, lied or refused reads, when two hung, or in the rolling restart.
+Hours of random faults were played with 1,000 clients and 150 seeds each. That was before the last three changes to the machine, which concern slow links and searches that are used up.
 
-**The figures in bold miss their targets.**
+| the hour | median wait | hours with a wait of 5.0 s or more | the worst |
+| --- | --- | --- | --- |
+| `random`: 8 mirrors, two faulty at a time, and runs of rounds that are 2.5 s late | 4.9 s | **72 of 150** | **7.2 s** |
+| `rough`: 10 mirrors, any three faulty at a time, and rounds up to 2.5 s late | 4.7 s | **7 of 150** | **6.0 s** |
 
-- *The hour.* A round that is 2.5 s late leaves only half a second of the five. In the one case that was traced, such a round came while one mirror hung and another delayed
-  rounds. The worst lag in the eight hours was 3.2 s. The random faults never have two mirrors hold rounds back at once.
-- *Two mirrors that hold rounds back* look like a late beacon. A client cannot both leave them at once and make no handshake for a late round. It starts to try others after
-  6 to 14 s, and then tries one about every 4 s. Liars who let one round through on time every 6 s can stop that search, until the next change of mirror, about ten minutes later.
-  A client whose clock is fast has used up its quick search, and tries one a minute. Pinning a mirror is the remedy for all of these.
-- *The rolling restart.* Clients stay where they went, so the mirrors that have not yet restarted hold more and more of them. That they then run out of places is likely, and was not traced.
-- *Too few places.* Four mirrors have 72,000 places, and the crowd wants 80,000. Some clients then hold two while others have none. So **the mirrors that survive must have
-  two places for each client.** If a newcomer may take the place of a second stream, the wait is 4.5 s, and the hour's is 5.7 s. But seconds then evict each other for as long as
-  the mirrors are full, at 31 handshakes for each client in 90 s. Mirrors do not have that rule, and it should be measured on real ones first.
+The first rules gave 7.1 s as the worst of 8 such hours, and the long polls 87 s as the worst of 3. In the cases that were traced, a late round met a faulty mirror
+and a full one, which took the client's second stream away. With 22,500 places at each mirror, the worst of four hours was 5.1 s.
+
+## A late beacon, or two liars?
+Two mirrors that hold rounds back send just what honest ones send when the beacon is late. So a client that has waited for some time T must either dial or not, without knowing which case it is in.
+If T is short, late rounds make the whole crowd dial. If it is long, two liars make their clients wait for T and a handshake. **No rule avoids both.**
+We chose 4.6 s, which is the most that leaves room for a handshake within 5 s. For the same reason, a round that is 2.5 s late leaves half a second for all other trouble,
+and three faults at that moment can use it up.
+
+- **T counts from the last round's arrival.** It first counted from the earliest arrival so far. Real rounds that were 2.55 s late then set a real crowd off, since their usual lag was added.
+- **The search makes two attempts at once,** since there is no time to find out that the third mirror is faulty too. With three of eight holding back, a tenth of the crowd does so
+  within 100 ms, and the queue for handshakes causes the 5.7 s.
+- **Lateness is measured against the spacing of earlier rounds.** A fast wall clock used to cause a handshake every minute, and a slow one let two liars hold a client for 14 minutes.
+- **A question from a small part of the crowd** was not built. Clients cannot tell each other what they learn, so it would help only those that asked.
+
+## What hostile mirrors can cost
+A faulty mirror holds an attempt up for about 3 s, and among 47 mirrors a search makes seven at once. So 39 that hold rounds back or hang cost at most 21 s while one stream still
+has heartbeats, and 18.7 s was seen. With no stream that works, a client makes three attempts at once, which gives 45 s, and 31.7 s was seen. The tests hold both bounds.
+A mirror that stays just within every limit can stretch an attempt to 7 s, and those bounds grow with it, to about two and a half minutes (calculated).
+
+An attack on the real Go client found more. These were mended:
+
+- In a halt, each mirror that was tried replaced a stream, so hostile ones won both places by answering last. Now a mirror replaces another only if it brings a round during the search.
+- The honest mirror that a search had found was pushed out by slower attempts, and the search was then used up. One wait lasted 5 minutes.
+- A pinned mirror whose stream was cut had to wait for its turn, which hostile mirrors put off for 43 s.
+- On a link with a round trip of 0.9 s, no attempt was ever done within 3 s, so no round ever came. The limit now grows. The first round comes 9 s late there, and nearly a minute late at 1.6 s.
+
+These remain, and pinning a mirror is the remedy for all of them:
+
+- Liars who have regained both streams can make the client search again. One that gives the round in the same instant as the honest mirror may keep its place.
+- Once a halt has used the search up, a client tries one mirror about every 40 s. If both of its mirrors turn hostile in the halt, it finds out at that pace.
+- A mirror that ignores the second role wins the first, and the periodic change of mirror passes it over. With two such of ten, every client had one after two hours, and 12 to 24% had both.
+
+## Reads that need connections
+`lab/storm/overload.go` is a rough model of the drivers, in which every client also reads. **It showed that reads could bring the collapse back.** With a budget of two handshakes a second, slow mirrors
+made reads open connections, which took the places of streams, and clients went 46 s without a round. A real crowd showed the same at its start. A client that waits for rounds
+now opens three connections for reads, and then one in 4 s. These runs have 400 or 500 clients. The first column is from before the budget was eased from 5 s.
+
+| scenario | 18,000 places: 3.6 for each client | 22,500 places: 4.5 for each |
+| --- | --- | --- |
+| one mirror dies | lag 0.36 s, and **some reads fail** | lag 0.22 s, and none fails |
+| two die | **wait 58 s** | wait 3.0 s |
+| the crowd starts within 2 s | on time after 9 s | after 10 s |
+| all restart in turn | **lag 3.0 s, and reads fail** | **lag 0.8 s, and reads fail** (also from before) |
+| three times the mirrors' capacity, for a minute | they serve 80% of it; **wait 34 s** | **72%; wait 10 s** |
+
+So **the mirrors that survive need about four places for each client that reads.** With fewer than three, the largest network is locked out, since a full mirror shares places by network.
+After the overload with enough places, rounds are on time within 9 s, but **some reads still fail 30 s later.** The budget is a trade: at 5 s the wait in the overload was 4.7 s,
+but real reads then took up to 4.9 s after a death.
 
 ## Each rule, taken out in turn
-`lab/storm/without.sh` builds the simulation without each of these. Its name for the rule is in brackets.
+`lab/storm/without.sh` builds the simulation without each of these. Its name for the rule is in brackets. The figures are for one seed, from before the mends of the attack above.
 
 | rule | scenario | with it | without it |
 | --- | --- | --- | --- |
-| Keep a second stream (second-stream). | one-withholds | lag 0.22 s | 12 s |
+| Keep a second stream (second-stream). | one-withholds | lag 0.22 s | 3.2 s |
 | Only one stream asks to be written to first (roles). | health | lag 0.07 s | 0.10 s |
-| A first that does not usually lead by 60 ms loses its role (role-change, lead). | one-dawdles | 4.5% of rounds lag over 100 ms | 12.6% |
-| Give up a stream that is silent for 3 s (silence). | two-hang | wait 3.7 s | 13.8 s |
-| Give up one that lacks a round 1 s after another gave it (behind). | one-after-another | lag 0.23 s | 3.5 s |
-| Try other mirrors when no round has been on time for three periods (search). | two-withhold | wait 14 s | no end |
-| The wall clock may say that a round was late (late-hint). | two-delay | on time after 12 s | not in 2 minutes |
-| Slow that search once all mirrors have been tried (slow-search). | wrong-clocks | 4 handshakes | 13 |
-| Change a mirror about every ten minutes (rotation). | two-delay-slow-clocks | on time after 14 minutes | not in 40 |
-| If a stream's head does not come in 1 s, ask for one event at a time (polling). | all-buffer | wait 7 s | no end |
-| Leave 500 ms between handshakes (dial-gap). | crowd-starts | 2.3 handshakes | 3.8 |
-| With no stream that works, have up to three attempts under way (parallel-dials). | start-among-hung | wait 4.3 s | 9.7 s |
-| With a stream that works, have only one (one-attempt). | three-hang | wait 4.2 s | 5.6 s |
-| Leave a mirror that failed alone for about 2 s (pause). | too-few-places | 25 handshakes | 74 |
-| That pause binds no other mirror (own-pause). | crowd-starts-at-five | wait 5.1 s | 10.5 s |
-| Reads pass over a mirror that has just failed one (read-pause). | one-refuses-reads | no read fails | 95,182 fail |
-| Dial at a random moment within 250 ms of a failure (jitter). | all-restart | 15 handshakes | 17 |
+| A first that does not usually lead by 60 ms loses its role (role-change). | one-dawdles | 4.5% of rounds lag over 100 ms | 12.6% |
+| Give up a stream that is silent for 3 s (silence). | two-hang | wait 3.7 s | 4.8 s |
+| Give up one that lacks a round 1 s after another gave it (behind). | one-after-another | lag 0.23 s | 3.0 s |
+| Search after 4.6 s with no round (search). | two-withhold | wait 4.8 s | no end |
+| Search with two attempts at once (two-at-once). | three-of-16-withhold | wait 4.8 s | 7.2 s |
+| Search when no round has been on time for about five periods (on-time). | two-creep | lag 4.7 s | grows without end |
+| Slow the search once all mirrors have been tried (one-sweep). | halt | 9 handshakes | 46 |
+| If a stream's head does not come in 1 s, ask for one event at a time (polling). | all-buffer | wait 7 s | 48 s |
+| Leave 500 ms between handshakes (dial-gap). | crowd-starts | 2.2 handshakes | 3.8 |
+| With no stream that works, have up to three attempts under way (parallel-dials). | start-among-hung | wait 4.2 s | 9.6 s |
+| Leave a mirror that failed alone for about 2 s (pause). | all-restart | 16 handshakes | 24 |
+| While a stream works, replace four at once, and then one in 10 s (no-hurry). | too-few-places | wait 4.8 s, 5 handshakes | 24 s, 37 |
+| Reads pass over a mirror that has just failed one (read-pause). | one-refuses-reads | no read fails | 84,114 fail |
+| Reads open few connections while rounds are awaited (read-budget). | overload | wait 12 s | 54 s |
 
-The two rules about roles and the last one gain the least. The last stays because the model has no kernel queue, which is what a burst would overflow.
+**Tried, and left out.**
 
-**Rules that were planned, and left out.**
-
-- *Replace a lost stream in no hurry while the other works.* Spreading those handshakes over 2 s made no wait clearly shorter. It also needed an exception, because the stream
-  that "works" may give only heartbeats: without the exception, the worst lag with one mirror holding back and one hung was 3.1 s in place of 1.5.
+- *Return to a mirror that has come back.* Clients stay where they went, so mirrors that have stayed up for long fill up. Returning after 15 s or a minute
+  made no wait clearly shorter, and cost up to 60% more handshakes. More places did help.
+- *Keep reads at the first stream's mirror, or at the two streams' mirrors.* Neither changed the overload. Only the budget did.
+- *Have a full mirror spare the second streams that it is about to write to.* The hours were no better, and the rolling restart was worse.
 - *Obey `Retry-After`.* The pause of 2 s did as well, and a liar cannot stretch it.
-- *Treat a lie differently from a failure.* A mirror that has been dialled goes to the back of the queue anyway. This one was never built.
 
-**Rules that had to change.**
-
-- A first stream stepped down before the other had taken over, which left a client with two seconds for up to a minute. After a halt, 36% of deliveries lagged over 100 ms. Now none do.
-- A first allowance of one retry for each mirror let reads fail when both of a client's mirrors hung, since each read on its way needed two. The allowance is now 20 larger.
-- The search was to be only "somewhat sooner" than every ten minutes. With 39 liars in a list that would take hours, so it tries one mirror about every 4 s until it has tried all.
+**A wrong guess.** Replacing a lost stream in no hurry was first left out, since it shortened no wait. It became necessary once a full mirror gave a second stream's place to a newcomer.
+The search made it safe, because that bounds the wait of a client whose one stream is a liar's.
 
 ## What the result needs from the mirrors
-- **The newest hello first, and none older than 3 s.** This matters once handshakes take longer than clients wait. With handshakes of 1.5 ms and three mirrors dead, a crowd that
-  starts together is on time after 16 s. If hellos are signed in order of arrival, it has not recovered after 90 s. At 0.5 ms the order makes little difference.
-- **Refusing before signing, and giving idle places to newcomers,** changed nothing for the new clients, which keep no idle connections in this model. They matter while old clients
-  remain: with all three rules, those no longer collapse after late rounds, and their crowd is on time after 10 s.
-- **Two places for each client,** as above. A limit on first streams was not simulated.
-
-## What is left
-- The Go and TypeScript clients need drivers for the machine. [The transcripts](../docs/vectors/clients/follow.json) hold a port to the same behaviour, and
-  `go test ./internal/follow -update` writes them again.
-- The machine picks the mirror for a read, but a read's own connections are not yet under its budget for handshakes.
-- Fetching seals between streams, comparing lineages, and a caller that is slower than its streams are left to the driver.
-- All of this must be confirmed on real processes.
+- **The newest hello first, and none older than 3 s.** With handshakes of 1.5 ms and three mirrors dead, a crowd that starts together was on time after 16 s.
+  With hellos signed in order of arrival, it had not recovered after 90 s. Those figures are for the first rules.
+- **A second stream's place goes to a newcomer.** Otherwise some clients hold two places while others have none, which was the 76 s.
+- **Streams end gradually at a stop,** or the crowd queues for its handshakes.
