@@ -9,6 +9,7 @@
 # START is in Unix seconds, and at least 30 s away. The timetable counts from the first round that is due after it.
 # A line is SECONDS ROLE WHOM ACTION, where WHOM is a host's number N, or for members FIRST-LAST. The last line is
 # SECONDS end. The actions are the functions that begin with a role's name.
+# CORES, UPSTREAMS and RATE change a mirror's cores, its number of upstreams, and its plain reads a second.
 set -uo pipefail
 : "${BIN:?the folder from build.sh}" "${DIR:?a folder for data and logs}" "${MEMBERS:?their host}"
 read -ra mirrors <<<"${MIRRORS:?their hosts, with spaces between}"
@@ -33,7 +34,7 @@ mirror_start() {
 	local program=tallyglass upstreams=() k
 	((2 * $1 >= ${#mirrors[@]})) || program=traitor
 	for ((k = 0; k < ${UPSTREAMS:-40}; k++)); do upstreams+=(--upstream "http://$MEMBERS:$((7104 + 5 * (($1 * 40 + k) % 120)))"); done
-	DEED=deed GOMAXPROCS=3 "$BIN/$program" mirror --chain "$(jq -r .chain genesis.json)" --dir "data-$zero" "${upstreams[@]}" \
+	DEED=deed GOMAXPROCS=${CORES:-3} "$BIN/$program" mirror --chain "$(jq -r .chain genesis.json)" --dir "data-$zero" "${upstreams[@]}" \
 		--http ":$port" --metrics 127.0.0.1:8081 --tls-cert both.pem --tls-key both.pem >>mirror.log 2>&1 &
 	echo $! >mirror.pid
 }
