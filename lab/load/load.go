@@ -72,12 +72,7 @@ func (c Config) Lead() time.Duration {
 }
 
 // connecting is how long the crowd takes to arrive.
-func (c Config) connecting() time.Duration {
-	if c.TwoStreams { // a new client may try a third mirror
-		return time.Duration(c.crowdConnections()+c.Waiters) * connectEach
-	}
-	return time.Duration(c.crowdConnections()) * connectEach
-}
+func (c Config) connecting() time.Duration { return time.Duration(c.crowdConnections()) * connectEach }
 
 // settling is how long the last to arrive has before the window. The shipped clients need a round to settle on two mirrors.
 func (c Config) settling() time.Duration {
@@ -88,7 +83,9 @@ func (c Config) settling() time.Duration {
 }
 
 func (c Config) crowdConnections() int {
-	if c.TwoStreams || c.Spares {
+	if c.TwoStreams { // a client whose round is overdue tries two more mirrors, and a process must have files for that
+		return 3*c.Waiters + c.Streams
+	} else if c.Spares {
 		return 2*c.Waiters + c.Streams
 	}
 	return c.Waiters + c.Streams
