@@ -302,21 +302,23 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 			t.Errorf("%d new connections, though no mirror failed", got)
 		}
 	})
-	bubble(t, "a very late round costs few, however many reads there are", func(t *testing.T) {
-		var lag atomic.Int64
-		all := startMirrors(t, 10, lateBy(1, &lag))
-		c := all.client()
-		watch(t, c, 1, 8, step)
-		lag.Store(int64(time.Hour)) // which takes back the earlier rounds too, so that every read is refused
-		ctx, cancel := context.WithTimeout(t.Context(), period+5*time.Second)
-		defer cancel()
-		defer keepReading(t, c)()
-		c.Wait(ctx, 9)
-		unasked := slices.DeleteFunc(slices.Clone(all), func(m *mirror) bool { return m.dials.Load() > 0 })
-		if len(unasked) < 2 || len(unasked) > 7 {
-			t.Errorf("%d of 10 mirrors were left alone", len(unasked))
-		}
-	})
+	for reads, from := range map[string]uint64{"stale": 9, "refused": 1} {
+		bubble(t, "a very late round costs few, however many reads are "+reads, func(t *testing.T) {
+			var lag atomic.Int64
+			all := startMirrors(t, 10, lateBy(from, &lag))
+			c := all.client()
+			watch(t, c, 1, 8, step)
+			lag.Store(int64(time.Hour))
+			ctx, cancel := context.WithTimeout(t.Context(), period+5*time.Second)
+			defer cancel()
+			defer keepReading(t, c)()
+			c.Wait(ctx, 9)
+			unasked := slices.DeleteFunc(slices.Clone(all), func(m *mirror) bool { return m.dials.Load() > 0 })
+			if len(unasked) < 2 || len(unasked) > 7 {
+				t.Errorf("%d of 10 mirrors were left alone", len(unasked))
+			}
+		})
+	}
 	bubble(t, "a client that only reads asks no third mirror", func(t *testing.T) {
 		all := startMirrors(t, 8, lateBy(9, lagOf(2500*time.Millisecond)))
 		advanceTo(1)
