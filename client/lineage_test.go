@@ -192,7 +192,7 @@ func TestEveryServersLineageIsCompared(t *testing.T) {
 			t.Fatalf("after %d connections: %v", all.dials(), err)
 		}
 		time.Sleep(15 * time.Minute)
-		if _, err := c.Wait(t.Context(), 1000); !errors.Is(err, client.ErrConflict) {
+		if _, err := c.Wait(t.Context(), 46); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("got %v", err)
 		}
 	})

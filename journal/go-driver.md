@@ -72,7 +72,7 @@ This is one run, at 3ab710b. No round was missed and no read failed. [The result
 | is frozen | 84 | 16 ms | 135 ms | 811 ms |
 
 ## What is left
-- **Size.** The package had 1,750 lines, and has about 1,910, besides the machine's 640. Streams replaced only the waiting. Reads still need all the rules above, and lineages, seals and draws were never the large part.
-- A client that reads many times at once may open more than four connections. If its mirror then dies, a read can wait nearly 5 s for the budget to allow another.
+- **Size.** The package had 1,750 lines, and has about 1,910, besides the machine's 670. Streams replaced only the waiting. Reads still need all the rules above, and lineages, seals and draws were never the large part.
+- A client that reads many times at once may open more than four connections. That spends its budget, so a read can wait some seconds for a further one.
 - A hostile mirror can make a TLS handshake cost the client a fifth of a second of CPU, with a long chain of certificates. Only the budgets bound that.
 - A program that passes its own HTTP client gets no pool, and so no limit on its reads' handshakes.
