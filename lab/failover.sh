@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs real clients over TLS against four mirrors, and breaks the busiest 10 s into
+# Runs real clients over TLS against four mirrors, and breaks one of them 10 s into
 # the measured window. It fails if a client is too late or a read fails. It needs root,
 # or user namespaces, since the mirror that is broken has a network of its own.
 #
@@ -52,7 +52,7 @@ sleep 4
 ticks() { for pid in "${mirrors[@]}"; do cat "/proc/$pid/stat"; done | awk '{sum += $14 + $15} END {print sum}'; }
 start=$(($(date +%s) + 25))
 [ "$fault" != reconnect ] || flags+=(--reconnect 10s --limit 1s)
-"$bin/tallylab" clients --genesis "$dir/genesis.json" --ca "$dir/cert" --uneven --start "$start" "${flags[@]}" "$@" &
+"$bin/tallylab" clients --genesis "$dir/genesis.json" --ca "$dir/cert" --start "$start" "${flags[@]}" "$@" &
 clients=$!
 sleep $((start - $(date +%s)))
 before=$(ticks)

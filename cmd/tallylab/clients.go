@@ -68,7 +68,6 @@ The exit status is 1 if a round was missed, wrong or over --limit, or a read fai
 	f.StringVar(&ca, "ca", "", "a PEM `file` of certificates to trust")
 	f.IntVar(&c.Clients, "clients", 1000, "clients, each of which waits for every round")
 	f.IntVar(&c.Rate, "rate", 500, "reads a second; a few clients make most of them")
-	f.BoolVar(&c.Uneven, "uneven", false, "make the kth URL the first of 1/k as many clients as the first is")
 	f.Int64Var(&start, "start", 0, "when the measured window opens, in Unix `seconds` (default: in 20 s)")
 	f.DurationVar(&c.Duration, "duration", 30*time.Second, "of the measured window")
 	f.DurationVar(&reconnect, "reconnect", 0, "cut every connection 10 ms before the first round after this `time` in the window")

@@ -42,7 +42,6 @@ type Config struct {
 	Clients     int
 	WrongClocks int       // how many of them have one; those make no reads, since Latest trusts the clock
 	Rate        int       // reads a second, from all the clients together
-	Uneven      bool      // the kth URL is the first of 1/k as many clients as the first is
 	Start       time.Time // of the measured window
 	Duration    time.Duration
 	Rush        time.Duration // if set, the clients all arrive in this time before Start, and not early enough to settle
@@ -137,15 +136,9 @@ func wrongClock(client int, start time.Time) func() time.Time {
 	}
 }
 
-// urlsFor gives a client every URL, starting at the one that it should prefer.
+// urlsFor gives a client every URL, each in its own order, since version 2's clients preferred the first.
 func (c Config) urlsFor(client int) []string {
 	first := client % len(c.URLs)
-	for c.Uneven {
-		first = rand.N(len(c.URLs))
-		if rand.N(first+1) == 0 {
-			break
-		}
-	}
 	return slices.Concat(c.URLs[first:], c.URLs[:first])
 }
 
