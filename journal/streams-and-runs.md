@@ -1,13 +1,13 @@
 # Two kinds of stream, and readers who never pause
 
 One stranger who sent requests without waiting for the answers made a mirror's rounds seconds late, and a stream could neither end, nor show that its server was alive, nor let others go first.
-Such readers now share a quarter of the cores and stop during a broadcast, and a stream has a count, a heartbeat and a role.
-The price is that an honest client who pipelines, or replays much history in a stream, is slowed too.
+A connection now gets one answer at each turn, so such readers gain nothing, and a stream has a count, a heartbeat and a role.
+The price is that a flood of requests can keep every core busy between broadcasts, as any flood of reads can, and a round then starts 10 to 25 ms later.
 
-All figures are from `lab/floods.sh` and its forerunner, over TLS on loopback, on virtual machines of 8 cores. The mirror has 2,500 waiters for each of its cores. Times are in ms from the due time,
+The first mend was a budget, which proved worse than the flaw. [Turns](#turns-replace-the-budget) replaced it. All figures are from `lab/floods.sh` and its forerunner, over TLS on loopback, on virtual machines of 8 cores. The mirror has 2,500 waiters for each of its cores. Times are in ms from the due time,
 and the waiters verify nothing. A run has five rounds unless it says otherwise, so its p99 is that of its worst round. **The machines were noisy:** with no attack, one build's p99 ranged from 39 to 174.
 
-## Readers who never pause
+## Readers who never pause: the budget, which is gone
 A connection with more than eight requests in a row got a goroutine that never waited. It also never passed the gate at which other reads stop during a broadcast.
 Go gives each such goroutine 10 ms in turn, so the broadcast stood behind all of them whenever it yielded.
 
@@ -45,7 +45,7 @@ To see through the noise, we ran four builds at once, on a core each, changing p
 So not yielding costs about 7%, and we do not know why. Go's monitor thread interrupts a goroutine that has run for 10 ms, which may be the cause.
 Once runs pay and stop at the gate, nobody busy is left to yield to, so **the yields stay.**
 
-This is lag p99 with the yields, which is the code as it stands. It includes [the changes to admission](admission.md), and runs with and without the attack took turns.
+This is lag p99 with the yields, and the budget. It includes [the changes to admission](admission.md), and runs with and without the attack took turns.
 
 | the stranger | cores | under attack | with no attack |
 | --- | --- | --- | --- |
@@ -56,6 +56,32 @@ This is lag p99 with the yields, which is the code as it stands. It includes [th
 
 The medians meet the target, and the run at 110 is 1.6 times the one before it. On other machines, three runs gave 101, 76 and 47 for the first row, and 46, 116 and 42 for the second.
 Replayed streams gave 71, 72 and 66. The yields made no difference that we could see under 12,000 replayed hellos: 251, 101 and 127 with them, and 257 and 88 without.
+
+### Turns replace the budget
+An independent attack showed that the budget was a debt which anybody could run up, and others had to pay. A test confirmed it: 900 strangers sent nine slow requests each and left,
+and an honest client who pipelined then waited for over 20 s. Streams that replayed a few rounds waited in the same way, with no heartbeat. The wait did not end when a client hung up,
+so dead connections kept their places. And time spent waiting for a slow client was charged as work. Each of these could have had a mend of its own, but the fault was to share anything.
+
+There were two designs that share nothing.
+
+- **Bound what one connection may pipeline,** by pausing it on a timer of its own. That stops 64 connections but not 2,000, and 2,000 can send ordinary reads just as fast. So a mirror must stand full cores anyway. We did not build it.
+- **Give pipelining no advantage.** A connection gets one answer, and if it has more to do it goes to the back of the poller's line. It holds no goroutine meanwhile, and passes the same gate as any read. We chose this.
+
+The line is the kernel's own: changing a socket's entry in an epoll set puts it behind the others that are ready. So there is no new queue, and no constant to choose. A socket with no room to write
+is not ready, so a client that does not read gets no turn, and costs nothing until the time for a write runs out. A stream sends one stored round at each turn, by waiting for the next round even if that is stored already.
+
+[The results](../docs/results/storms.md#one-stranger-against-one-mirror) have the figures. Lag under such floods is no better than it was with the budget, and under 2,000 connections a newcomer now takes 120 to 160 ms, where it took 70 to 90.
+
+**Tried, and left out.** With every core busy, Go looks at the network only every 10 ms, and the new round waits for that. We had the first worker block briefly on an eventfd after each 256 answers, which makes Go look.
+Under 1,000 pipelining connections the first waiter had a round after 18 and 12 ms on average, against 19 and 19, and the mirror answered a tenth fewer requests. That was not worth another mechanism.
+
+### Networks take turns in a broadcast
+The plan was a fixed number of first places, beyond which a first stream would be served as a second. No number is right. At the guide's 2,500 a core, a mirror that takes over a dead one's clients
+would serve an eighth of its own 120 ms late, to save the others 3 ms. At twice that, a stranger doubles everybody's lag. So there are no such places, and the order of the writes is made fair instead.
+A connection's *rank* is how many its network held when it came, in steps of 64, and lower ranks are written to first. That takes no lock and no sorting of connections at the due time.
+Beside a stranger's 12,000 streams, 5,000 honest waiters had a lag of 22 to 35 ms at p50, where it had been 93 to 118.
+
+Three things remain. Reads and second streams wait until the stranger's streams have been written too. A client in the stranger's /24 who comes after it is served last. And a stranger with 200 networks has 12,800 connections of the first rank.
 
 ## The stream
 [The specification](../docs/SPEC.md#10-http) has the rules. These choices are not obvious from it.
@@ -78,10 +104,6 @@ So spares as firsts double the usual lag, and as seconds leave it alone. No seco
 With the yields and without those reads, the firsts' p99 was 48, 40 and 43 alone, and 119, 44 and 47 beside 5,000 seconds, whose own was 239 to 241.
 
 ## What is left
-- **Anybody may be a first.** There is no limit on first places, so a stranger's thousands of streams or long polls lengthen the broadcast, as the last row shows.
-- **A mirror that stops ends all its streams at once.**
-- **Volleys of fewer than nine requests are free.** They are ordinary reads, which can fill the cores until the gate shuts. The usual lag is then about 40 ms, as it was before.
-- **Runs take their budget in order of arrival,** and not by network. A stranger with thousands of connections can make an honest run wait seconds for each eight answers. Ranges avoid that.
+- **Turns go by connection, and not by network.** Under a stranger's 2,000 busy connections each answer takes about 60 ms, and so does each stored round of a stream. Ranges avoid that.
 - **A large answer that has begun does not stop for a broadcast.** Its queue bounds how many are rendered at once.
 - **Each heartbeat has a timer and a goroutine of its own.** What a crowd's heartbeats cost when a round is half a second late has not been measured.
-- **Reads still wait for the firsts' writes,** however many cores there are.
