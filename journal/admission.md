@@ -34,7 +34,7 @@ Both together help newcomers, but the lag is too noisy to choose by. A third gue
 ### The garbage collector, after all
 Dismissing the collector was a wrong guess. Its own trace showed a collection of 200 to 450 ms in every period, since each of 12,000 waiting hellos had been read and parsed, and held about 7 KB.
 So a handshake now waits for its first turn before anything is read, and for another whenever its client has kept it waiting. A hello in two pieces thus still gains nothing.
-Collections then took 100 to 300 ms on the same busy machine, the live heap fell from 117 to 76 MB, and the slowest newcomer from 574 to 172 ms. Accepting and dropping connections also wait for the end of a broadcast now.
+In one run each on the same busy machine, collections then took 100 to 300 ms, the live heap fell from 117 to 76 MB, and the slowest newcomer from 574 to 172 ms. Accepting and dropping connections also wait for the end of a broadcast now.
 A waiting hello still has a goroutine. Doing without it would need a second way of waiting, and was not tried.
 
 ### Records that carry nothing
