@@ -41,6 +41,7 @@ A client at 100 ms from its mirror can therefore read about 20 rounds a second.
 - **With a round trip of 0.9 s, a watcher never got a round.** Each dial was given up after 3 s, and took its connection and its seals with it. A dial's requests now go on after the machine has given up.
   In a rough model, the first round then comes 4 s late at that trip, and 13 s late at 1.6 s.
 - **Reads of 64 old blocks pushed out the present seal,** and **a mirror could redirect its clients** to any address. The two newest seals now stay, and redirects are refused.
+  At first we refused them with `redirect: "error"`. Node 20 then loses the abort signal to its garbage collector, and a program whose mirror hung did not exit. `"manual"` has no such flaw.
 
 ## Callers
 - **Rounds that are due are read, and only the rest are streamed.** A stream that replays the past looks late to the machine, which would search every mirror for a better one.

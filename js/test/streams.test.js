@@ -4,7 +4,10 @@ import assert from "node:assert/strict";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { beforeEach, mock, test } from "node:test";
+import { setFlagsFromString } from "node:v8";
+import { runInNewContext } from "node:vm";
 import { Chain, Client, TallyglassError } from "tallyglass";
+import { openStream } from "../dist/client/http.js";
 import { lineageOf } from "./lineage.js";
 import { responseOf, streamOf, tick } from "./stream.js";
 import { chainNamed, text, vectors } from "./vectors.js";
@@ -366,6 +369,21 @@ test("reads of the past do not cost the streams their seals", async () => {
   const readPast = () => Promise.all(Array.from({ length: 70 }, (_, block) => client.get(block * BLOCK + 1)));
   await run(follow(client, from + 3, { from, each: (round) => round === from && readPast() }));
   assert.equal(of("epochs").length, 72);
+});
+
+test("an aborted stream is closed, even after a garbage collection", { timeout: 60_000 }, async (t) => {
+  mock.timers.reset();
+  setFlagsFromString("--expose-gc");
+  const server = createServer((_, response) => response.write("retry: 1000\n\n"));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const [stop, asked] = [new AbortController(), once(server, "request")];
+  await openStream(fetch, { url: `http://127.0.0.1:${server.address().port}`, signal: stop.signal }, 1);
+  await new Promise(setImmediate);
+  runInNewContext("gc")();
+  const closed = once((await asked)[1], "close");
+  stop.abort();
+  await closed;
 });
 
 test("a redirect is not followed", async (t) => {

@@ -36,8 +36,9 @@ async function open(send: typeof fetch, { url, signal, once, method }: Request):
   signal.throwIfAborted();
   // Rounds are served as immutable, so a browser would keep a forged one for a year. It would also have two tabs that
   // ask for one stream wait for each other, in the hope of storing the answer.
-  // A server that could redirect would choose whom its clients dial, even inside their own networks.
-  const init: RequestInit = { method, signal, cache: "no-store", credentials: "omit", redirect: "error" };
+  // A server that could redirect would choose whom its clients dial, even inside their own networks. With "error"
+  // in place of "manual", Node 20 forgets the signal at its next garbage collection, and a hung stream is never closed.
+  const init: RequestInit = { method, signal, cache: "no-store", credentials: "omit", redirect: "manual" };
   if (once) init.headers = { Connection: "close" }; // browsers ignore this
   const response = await send(url, init).catch((error) => {
     if (!CLOSED.includes(error?.cause?.code)) throw error;
