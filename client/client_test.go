@@ -250,33 +250,44 @@ func TestWaitOutlastsAnOutageAndSaysWhy(t *testing.T) {
 }
 
 func TestWatchHasNoGaps(t *testing.T) {
-	onFakeClock(t, func(t *testing.T) {
-		// The one good server changes every three rounds. From 20 to 39 there is none. A fault strikes open streams too,
-		// and a restart ends it.
-		faults := []server{silent, forger, dead, stuckAt(1), always(200, served(1))}
-		var servers []server
-		for i := range uint64(3) {
-			good := func() bool { return current()/3%3 == i && (current() < 20 || current() >= 40) }
-			servers = append(servers, func(r *http.Request) (*http.Response, error) {
-				if !good() {
-					r = untilRestart(r, good)
-					return faults[(current()+i)%uint64(len(faults))](r)
+	type switching func(r *http.Request, good func() bool, fault server) (*http.Response, error)
+	for name, answer := range map[string]switching{
+		"an answer stays as it began": func(r *http.Request, good func() bool, fault server) (*http.Response, error) {
+			if !good() {
+				return fault(r)
+			}
+			return honest(r)
+		},
+		"faults and restarts strike open streams": func(r *http.Request, good func() bool, fault server) (*http.Response, error) {
+			if !good() {
+				return fault(untilRestart(r, good))
+			}
+			return while(good, honest)(r)
+		},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			// The one good server changes every three rounds. From 20 to 39 there is none.
+			faults := []server{silent, forger, dead, stuckAt(1), always(200, served(1))}
+			var servers []server
+			for i := range uint64(3) {
+				good := func() bool { return current()/3%3 == i && (current() < 20 || current() >= 40) }
+				servers = append(servers, func(r *http.Request) (*http.Response, error) {
+					return answer(r, good, faults[(current()+i)%uint64(len(faults))])
+				})
+			}
+			advanceTo(2)
+			next := uint64(2)
+			for r, err := range newFleet(servers...).client().Watch(t.Context(), 0) {
+				wantRound(t, next, r, err)
+				if late := time.Since(r.Due); (next < 20 || next > 45) && next > 2 && late >= promised {
+					t.Errorf("round %d came %v late", next, late)
 				}
-				return while(good, honest)(r)
-			})
-		}
-		advanceTo(2)
-		next := uint64(2)
-		for r, err := range newFleet(servers...).client().Watch(t.Context(), 0) {
-			wantRound(t, next, r, err)
-			if late := time.Since(r.Due); (next < 20 || next > 45) && next > 2 && late >= promised {
-				t.Errorf("round %d came %v late", next, late)
+				if next++; next > 60 {
+					break
+				}
 			}
-			if next++; next > 60 {
-				break
-			}
-		}
-	})
+		})
+	}
 }
 
 func TestWatchCatchesUpInBatches(t *testing.T) {

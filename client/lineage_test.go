@@ -192,7 +192,8 @@ func TestEveryServersLineageIsCompared(t *testing.T) {
 			t.Fatalf("after %d connections: %v", all.dials(), err)
 		}
 		time.Sleep(15 * time.Minute)
-		if _, err := c.Wait(t.Context(), 46); !errors.Is(err, client.ErrConflict) {
+		// The round is not due yet, since a call starts the comparison and does not wait for it.
+		if _, err := c.Wait(t.Context(), 1000); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("got %v", err)
 		}
 	})

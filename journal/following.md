@@ -75,7 +75,13 @@ An attack on the real Go client found more. These were mended:
 - In a halt, each mirror that was tried replaced a stream, so hostile ones won both places by answering last. Now a mirror replaces another only if it brings a round during the search.
 - The honest mirror that a search had found was pushed out by slower attempts, and the search was then used up. One wait lasted 5 minutes.
 - A pinned mirror whose stream was cut had to wait for its turn, which hostile mirrors put off for 43 s.
-- On a link with a round trip of 0.9 s, no attempt was ever done within 3 s, so no round ever came. The limit now grows. The first round comes 9 s late there, and nearly a minute late at 1.6 s.
+- On a link with a round trip of 0.9 s, no attempt was ever done within 3 s, so no round ever came. The limit now grows. With the real Go client, the first round comes 10 s late there, and 32 s late at 1.6 s. Version 2's came 3 and 6 s late.
+
+A review of the changed tests found one more. In `TestWatchHasNoGaps`, the one good server of three changes every 6 s, and an answer that began badly stays bad. The new client failed that test,
+and its workload had then been made easier, which was a mistake. On the true workload, 19 of 165 runs had a round that was 5 to 50 s late. The client held a request that gave only heartbeats, at the very mirror
+that would by then have answered a fresh one, and a search passes over mirrors that have a stream. Making requests short during a search left 4 of 240 runs late, because of requests from before the search.
+Closing those too left none of 1,200, and the latest round was 2.9 s late. Keeping requests short while rounds came was wrong, since the backlog after a halt then took 1.4 s.
+The test has its old workload again. Its limit is the promised 5 s, where version 2's long polls met 1 s.
 
 These remain, and pinning a mirror is the remedy for all of them:
 

@@ -21,6 +21,7 @@ const Never Millis = 1<<53 - 1
 const (
 	kept        = 2  // streams that a client keeps
 	mostEvents  = 30 // in one stream
+	fewEvents   = 2  // in one that should soon be asked for again
 	mostStretch = 10 // times dialLimit, on the slowest link
 	bestScore   = 5  // so that a long good record does not excuse a first stream for long
 
@@ -56,6 +57,8 @@ type stream struct {
 	left     int    // events until its request ends
 	dialling bool
 	first    bool // the role that its present request named
+	unproven bool // that request was made outside a search, and has brought no round
+	idle     bool // it has given nothing yet, or its last event was a heartbeat
 	mute     bool // the head of its first answer is awaited
 	works    bool // it has given a round or a heartbeat
 	probe    bool // a search opened it, and it has not yet shown that it has what the others lack
@@ -172,7 +175,7 @@ func (m *Machine) hear(s *stream, event Event) {
 		if m.now-s.began < dialLimit {
 			m.timeouts = 0
 		}
-		s.dialling, s.have = false, m.newest
+		s.dialling, s.idle, s.have = false, true, m.newest
 		m.ask(s)
 	case Spoke:
 		s.mute, s.spokeAt, s.deadline = false, m.now, m.now+m.silenceLimit()
@@ -190,7 +193,7 @@ func (m *Machine) hear(s *stream, event Event) {
 }
 
 func (m *Machine) takeRound(s *stream, event Event) {
-	s.have, s.owedAt = event.Round, Never
+	s.have, s.owedAt, s.unproven, s.idle = event.Round, Never, false, false
 	s.probe = s.probe && !m.searching
 	if s.have > m.newest {
 		m.newest, m.newestAt = s.have, m.now
@@ -222,9 +225,13 @@ func (m *Machine) takeHeartbeat(s *stream, event Event) {
 		m.drop(s)
 		return
 	}
-	s.beatAt = m.now + m.beatLimit()
+	s.beatAt, s.idle = m.now+m.beatLimit(), true
 	if event.Early && m.dueAt == Never {
 		m.beginWaiting()
+	}
+	if m.isStuck(s) {
+		m.close(s, false)
+		return
 	}
 	m.noteProgress(s)
 }
@@ -278,13 +285,15 @@ func (m *Machine) ask(s *stream) {
 	if m.first == nil || (m.first != s && m.score < 0) {
 		m.first, m.score = s, 0
 	}
-	s.first = m.first == s
+	s.first, s.unproven = m.first == s, !m.searching
 	s.left, s.deadline, s.beatAt, s.spokeAt = 1, m.now+m.silenceLimit(), m.now+m.beatLimit(), Never
 	switch {
 	case s.polls:
+	case m.searching && s.idle: // see isStuck
+		s.left = fewEvents
 	case !s.first && (!m.first.works || len(m.streams) > kept):
 		// The first may soon be gone, with no new stream to take its role.
-		s.left = 2
+		s.left = fewEvents
 	default:
 		// The lengths differ, so that a crowd does not ask again all at once.
 		s.left = mostEvents - int(m.below(mostEvents/2))
@@ -374,8 +383,9 @@ func (m *Machine) drop(s *stream) {
 	if s.dialling {
 		m.searched = max(0, m.searched-1)
 	}
-	// A second loss must not put off the handshake that the first called for.
-	if soon := m.now + m.below(spread); m.dialAt <= m.now || soon < m.dialAt {
+	// A second loss must not put off the handshake that the first called for. That one is never begun in this
+	// very instant, so that two losses which come together call for one handshake at a time.
+	if soon := m.now + 1 + m.below(spread); m.dialAt <= m.now || soon < m.dialAt {
 		m.dialAt = soon
 	}
 	if !m.isPinned(s.mirror) {

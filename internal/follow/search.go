@@ -61,6 +61,11 @@ func (m *Machine) nextSearch() Millis {
 	return m.searchAt
 }
 
+// isStuck reports whether to end a request that has brought only heartbeats. Its mirror may be well, as when a balancer
+// has passed it to one machine that is behind, and a search passes over the mirrors that have a stream. So such a
+// request from before the search is closed, and later ones are short until they bring rounds.
+func (m *Machine) isStuck(s *stream) bool { return m.searching && s.unproven && s.left > fewEvents }
+
 // searchedAll reports whether a search is used up. A short list is gone through more than once, since that costs no
 // more than it does with eight mirrors, and a mirror that was faulty a moment ago may be well now.
 func (m *Machine) searchedAll() bool { return m.searched >= max(6, m.config.Mirrors-kept) }

@@ -9,6 +9,7 @@ export const NEVER = Number.MAX_SAFE_INTEGER;
 
 const KEPT = 2;
 const MOST_EVENTS = 30;
+const FEW_EVENTS = 2;
 const MOST_STRETCH = 10;
 const BEST_SCORE = 5;
 
@@ -72,6 +73,8 @@ interface Stream {
   left: number;
   dialling?: boolean;
   first?: boolean;
+  unproven?: boolean;
+  idle?: boolean;
   mute?: boolean;
   works?: boolean;
   probe: boolean;
@@ -164,6 +167,7 @@ export class Machine {
       case "connected":
         if (this.#now - s.began < DIAL_LIMIT) this.#timeouts = 0;
         s.dialling = false;
+        s.idle = true;
         s.have = this.#newest;
         return this.#ask(s);
       case "spoke":
@@ -185,6 +189,7 @@ export class Machine {
   #takeRound(s: Stream, round: number, late?: boolean): void {
     s.have = round;
     s.owedAt = NEVER;
+    s.unproven = s.idle = false;
     if (this.#searching) s.probe = false;
     if (s.have > this.#newest) {
       this.#newest = s.have;
@@ -205,7 +210,9 @@ export class Machine {
   #takeHeartbeat(s: Stream, early?: boolean): void {
     if (this.#now < s.beatAt) return this.#drop(s);
     s.beatAt = this.#now + this.#beatLimit();
+    s.idle = true;
     if (early && this.#dueAt === NEVER) this.#beginWaiting();
+    if (this.#isStuck(s)) return this.#close(s, false);
     this.#noteProgress(s);
   }
 
@@ -241,12 +248,14 @@ export class Machine {
       this.#score = 0;
     }
     s.first = this.#first === s;
+    s.unproven = !this.#searching;
     s.left = 1;
     s.spokeAt = NEVER;
     s.deadline = this.#now + this.#silenceLimit();
     s.beatAt = this.#now + this.#beatLimit();
     const unsettled = !s.first && (!this.#first.works || this.#streams.length > KEPT);
-    if (!s.polls) s.left = unsettled ? 2 : MOST_EVENTS - this.#below(MOST_EVENTS / 2);
+    if (!s.polls)
+      s.left = (this.#searching && s.idle) || unsettled ? FEW_EVENTS : MOST_EVENTS - this.#below(MOST_EVENTS / 2);
     if (!s.polls && !s.works) {
       s.mute = true;
       s.deadline = this.#now + MUTE_LIMIT;
@@ -302,7 +311,7 @@ export class Machine {
     else this.#rest(s.mirror);
     if (s.works) this.#paidAt -= READ_DIAL_EVERY;
     if (s.dialling) this.#searched = Math.max(0, this.#searched - 1);
-    const soon = this.#now + this.#below(SPREAD);
+    const soon = this.#now + 1 + this.#below(SPREAD);
     if (this.#dialAt <= this.#now || soon < this.#dialAt) this.#dialAt = soon;
     if (this.#isPinned(s.mirror)) return;
     this.#replaceAt =
@@ -383,6 +392,10 @@ export class Machine {
   #nextSearch(): number {
     const most = KEPT + Math.max(2, Math.floor(this.#config.mirrors / 6));
     return this.#working() === 0 || this.#searchedAll() || this.#streams.length >= most ? NEVER : this.#searchAt;
+  }
+
+  #isStuck(s: Stream): boolean {
+    return this.#searching && s.unproven === true && s.left > FEW_EVENTS;
   }
 
   #searchedAll(): boolean {
