@@ -63,7 +63,7 @@ func ask[T any](ctx context.Context, c *Client, q query[T]) (T, error) {
 	in := &inquiry[T]{query: q, Client: c, settled: make(chan struct{}),
 		verifying: make(chan struct{}, runtime.GOMAXPROCS(0)), replies: make(chan reply[T], len(c.servers))}
 	requests, cancel := context.WithCancel(context.WithoutCancel(ctx))
-	in.requests = purpose{settled: in.settled}.attach(requests)
+	in.requests = purpose{needed: q.thorough, settled: in.settled}.attach(requests)
 	value, err := in.run(ctx)
 	close(in.settled)
 	if len(in.asked) == 1 && err == nil {

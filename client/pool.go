@@ -27,6 +27,7 @@ type purpose struct {
 	// own, if set, holds the connections that are a stream's alone, so that it never waits behind a read.
 	own     map[string]*connection
 	oneOff  bool            // every server is being asked, which keeps no connection and waits for no turn
+	needed  bool            // no other server's answer would do, so a first connection does not wait for the budget
 	settled <-chan struct{} // is closed once no answer is wanted
 }
 
@@ -161,7 +162,7 @@ func (p *pool) dialInTurn(to *url.URL, why purpose, waited time.Duration, failed
 		return time.Hour
 	} else if waited < queue {
 		return queue - waited
-	} else if why.own == nil {
+	} else if why.own == nil && (open > 0 || !why.needed) {
 		if pause := p.spend(); pause > 0 {
 			return pause
 		}
