@@ -81,6 +81,8 @@ A review of the changed tests found one more. In `TestWatchHasNoGaps`, the one g
 and its workload had then been made easier, which was a mistake. On the true workload, 19 of 165 runs had a round that was 5 to 50 s late. The client held a request that gave only heartbeats, at the very mirror
 that would by then have answered a fresh one, and a search passes over mirrors that have a stream. Making requests short during a search left 4 of 240 runs late, because of requests from before the search.
 Closing those too left none of 1,200, and the latest round was 2.9 s late. Keeping requests short while rounds came was wrong, since the backlog after a halt then took 1.4 s.
+Simply closing the old request was wrong too, as a second attack showed. A client that waits for a distant round then closed both streams in a halt. Mirrors with quick heartbeats took
+their places, which cost 37 s, and where no handshake succeeded it had no round for 570 s. So the stream now keeps its place while it dials again, and the last one is never given up.
 The test has its old workload again. Its limit is the promised 5 s, where version 2's long polls met 1 s.
 
 These remain, and pinning a mirror is the remedy for all of them:

@@ -230,7 +230,7 @@ func (m *Machine) takeHeartbeat(s *stream, event Event) {
 		m.beginWaiting()
 	}
 	if m.isStuck(s) {
-		m.close(s, false)
+		m.redial(s)
 		return
 	}
 	m.noteProgress(s)

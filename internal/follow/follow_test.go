@@ -23,6 +23,7 @@ type step struct {
 
 // A link is what a driver knows of one connection.
 type link struct {
+	heardAt          Millis // when it was asked, or gave a heartbeat
 	connected, spoke bool
 	next             uint64
 	left             int
@@ -37,12 +38,13 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 	for range length {
 		actions, wake := m.Step(now, event)
 		steps = append(steps, step{now, event, actions, wake})
-		for _, a := range actions {
+		for i, a := range actions {
+			inPlace := i > 0 && actions[i-1] == Action{Kind: Close, Mirror: a.Mirror} // which adds no connection
 			switch l := links[a.Mirror]; {
-			case a.Kind == Dial && l == nil && (len(links) < 2+max(2, config.Mirrors/6) || m.isPinned(a.Mirror)):
+			case a.Kind == Dial && l == nil && (len(links) < 2+max(2, config.Mirrors/6) || m.isPinned(a.Mirror) || inPlace):
 				links[a.Mirror] = &link{}
 			case a.Kind == Ask && l != nil && l.connected && l.left == 0 && a.From <= next && a.Count > 0:
-				*l = link{connected: true, next: a.From, left: a.Count}
+				*l = link{connected: true, next: a.From, left: a.Count, heardAt: now}
 			case a.Kind == Close && l != nil:
 				delete(links, a.Mirror)
 			case a.Kind == ReadWait && event.Kind == ReadDial && a.Pause > 0:
@@ -58,6 +60,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		for tries := 0; links[mirror] == nil && tries < 4*config.Mirrors; tries++ {
 			mirror = random.IntN(config.Mirrors)
 		}
+		halted := now/(10*config.Period)%3 == 2
 		switch l := links[mirror]; {
 		case choice < 2 || (event.Kind == ReadDial && choice < 80):
 			now, event = steps[len(steps)-1].At, Event{Kind: ReadDial}
@@ -76,7 +79,10 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 			l.connected, event = true, Event{Kind: Connected, Mirror: mirror}
 		case !l.spoke:
 			l.spoke, event = true, Event{Kind: Spoke, Mirror: mirror}
-		case choice < 60 && l.next == next:
+		case halted && l.next == next && now < l.heardAt+config.Period:
+			event = Event{Kind: Tick}
+		case (halted || choice < 60) && l.next == next:
+			l.heardAt = now
 			l.left, event = l.left-1, Event{Kind: Heartbeat, Mirror: mirror, Early: choice < 20}
 		default:
 			event = Event{Kind: Round, Mirror: mirror, Round: l.next, Late: now/(15*config.Period)%2 == 1}

@@ -1,5 +1,7 @@
 package follow
 
+import "slices"
+
 // Two mirrors that hold rounds back look just like a late beacon, and only a third can tell the two apart. So a
 // client whose round is overdue searches: it tries the other mirrors in turn. It knows when a round is due from
 // when the earlier ones came, so once it is running, a wall clock that jumps neither starts a search nor prevents one.
@@ -63,8 +65,20 @@ func (m *Machine) nextSearch() Millis {
 
 // isStuck reports whether to end a request that has brought only heartbeats. Its mirror may be well, as when a balancer
 // has passed it to one machine that is behind, and a search passes over the mirrors that have a stream. So such a
-// request from before the search is closed, and later ones are short until they bring rounds.
-func (m *Machine) isStuck(s *stream) bool { return m.searching && s.unproven && s.left > fewEvents }
+// request from before the search is made anew, and later ones are short until they bring rounds.
+//
+// The last stream that works is never given up for this, since no new handshake may succeed.
+func (m *Machine) isStuck(s *stream) bool {
+	covers := func(other *stream) bool { return other != s && other.works && !other.dialling }
+	return m.searching && s.unproven && s.left > fewEvents && slices.ContainsFunc(m.streams, covers)
+}
+
+// redial ends a stream's request, which takes a new connection. The stream keeps its place meanwhile,
+// or in a halt the mirror with the quickest heartbeat would take that.
+func (m *Machine) redial(s *stream) {
+	s.dialling, s.began, s.deadline, s.owedAt = true, m.now, m.now+dialLimit, Never
+	m.actions = append(m.actions, Action{Kind: Close, Mirror: s.mirror}, Action{Kind: Dial, Mirror: s.mirror})
+}
 
 // searchedAll reports whether a search is used up. A short list is gone through more than once, since that costs no
 // more than it does with eight mirrors, and a mirror that was faulty a moment ago may be well now.

@@ -212,7 +212,7 @@ export class Machine {
     s.beatAt = this.#now + this.#beatLimit();
     s.idle = true;
     if (early && this.#dueAt === NEVER) this.#beginWaiting();
-    if (this.#isStuck(s)) return this.#close(s, false);
+    if (this.#isStuck(s)) return this.#redial(s);
     this.#noteProgress(s);
   }
 
@@ -395,7 +395,16 @@ export class Machine {
   }
 
   #isStuck(s: Stream): boolean {
-    return this.#searching && s.unproven === true && s.left > FEW_EVENTS;
+    const covered = this.#streams.some((other) => other !== s && other.works && !other.dialling);
+    return this.#searching && s.unproven === true && s.left > FEW_EVENTS && covered;
+  }
+
+  #redial(s: Stream): void {
+    s.dialling = true;
+    s.began = this.#now;
+    s.deadline = this.#now + DIAL_LIMIT;
+    s.owedAt = NEVER;
+    this.#actions.push({ kind: "close", mirror: s.mirror, failed: false }, { kind: "dial", mirror: s.mirror });
   }
 
   #searchedAll(): boolean {

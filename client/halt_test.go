@@ -1,0 +1,74 @@
+package client_test
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+)
+
+// The client waits for a distant round at two honest mirrors. The beacon halts there for 30 s.
+// The other mirrors send only heartbeats, 1.1 s apart.
+func TestQuickHeartbeatsWinNoStreamInAHalt(t *testing.T) {
+	for _, hostile := range []int{6, 39} {
+		bubble(t, fmt.Sprint(hostile), func(t *testing.T) {
+			advanceTo(2)
+			resumes := network().Due(15).Add(30 * time.Second)
+			good := upTo(func() uint64 {
+				if time.Now().Before(resumes) {
+					return min(14, current())
+				}
+				return current()
+			})
+			bad := func(r *http.Request) (*http.Response, error) {
+				if !isStream(r) {
+					return stuckAt(14)(r)
+				}
+				count, _ := strconv.Atoi(r.FormValue("count"))
+				return writing(r, func(w io.Writer) {
+					fmt.Fprint(w, "retry: 1000\n\n")
+					for n := 0; n < count && pause(r, 1100*time.Millisecond) == nil; n++ {
+						fmt.Fprint(w, ":\n\n")
+					}
+				})
+			}
+			c := newFleet(append([]server{good, good}, slices.Repeat([]server{bad}, hostile)...)...).client()
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			if _, err := c.Wait(ctx, 15); err != nil || time.Since(resumes) > time.Second {
+				t.Errorf("got %v, %v after the halt", err, time.Since(resumes))
+			}
+		})
+	}
+}
+
+// Open connections work, but no new handshake ends in time for ten minutes. A distant round is 6 s late.
+func TestALateRoundCostsNoStreamThatCannotBeReplaced(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2)
+		resumes := network().Due(15).Add(6 * time.Second)
+		all := startMirrors(t, 8, upTo(func() uint64 {
+			if time.Now().Before(resumes) {
+				return min(14, current())
+			}
+			return current()
+		}))
+		set := func(d time.Duration) {
+			for _, m := range all {
+				m.handshakeTime.Store(int64(d))
+			}
+		}
+		time.AfterFunc(10*time.Second, func() { set(40 * time.Second) })
+		defer time.AfterFunc(10*time.Minute, func() { set(0) }).Stop()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+		defer cancel()
+		if _, err := all.client().Wait(ctx, 15); err != nil || time.Since(resumes) > time.Second {
+			t.Errorf("got %v, %v after the round was out", err, time.Since(resumes))
+		}
+		time.Sleep(time.Minute)
+	})
+}
