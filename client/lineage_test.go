@@ -193,8 +193,9 @@ func TestEveryServersLineageIsCompared(t *testing.T) {
 		}
 		time.Sleep(15 * time.Minute)
 		// The round is not due yet, since a call starts the comparison and does not wait for it.
-		if _, err := c.Wait(t.Context(), 1000); !errors.Is(err, client.ErrConflict) {
-			t.Errorf("got %v", err)
+		began := time.Now()
+		if _, err := c.Wait(t.Context(), 1000); !errors.Is(err, client.ErrConflict) || time.Since(began) > time.Second {
+			t.Errorf("got %v, after %v", err, time.Since(began))
 		}
 	})
 	bubble(t, "but not at once by one that trusts a recent committee", func(t *testing.T) {
