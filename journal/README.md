@@ -52,6 +52,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Sharing a mirror fairly](sharing-a-mirror.md) (version 2)
 - [Whom a mirror admits](admission.md)
 - [Two kinds of stream, and readers who never pause](streams-and-runs.md)
+- [Reads during a broadcast, and a load that says who spoiled it](sharing-the-cores.md)
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
