@@ -2,7 +2,7 @@
 
 Reads stopped while a mirror wrote a round to its waiters, however many cores it had, and some runs of the load lost a whole round for no known reason.
 A mirror now counts its reads and its waiters, and serves both at once if it has cores for both, and the load now tells the machine's stalls from the servers'.
-The price is that such a mirror's broadcast has fewer cores, and so takes as long as the guide allows, where it used to take less.
+The price is that such a mirror's broadcast has fewer cores, and its lag p99 was 25 to 40 ms higher.
 
 [The results](../docs/results/speed.md) have the final comparison. The figures here are from virtual machines of 32 EPYC cores, over loopback and without TLS, unless it says otherwise.
 They are single runs of 10 to 16 s, in ms. **One build's figures differ by a third from run to run,** and far more when the machine's host is busy.
@@ -29,6 +29,9 @@ two to reads that need three. Its rounds would have been later, and its readers 
 
 So the mirror counts the reads of the last period, and divides by the guide's own rule of 25,000 a second and 2,500 waiters for each core.
 If both fit, each gets its cores. If not, reads wait as they always did, and a flood thus shuts the gate on itself. With few reads, every core writes.
+
+**The final runs make this choice doubtful.** Over TLS, with exactly the guide's four cores, read p99 fell only from 24–34 to 18–25, while lag p99 rose from 37–45 to 66–77.
+We had chosen on runs without TLS. The next thing to try is fewer reads for each core in that rule, so that reads go on only where they have real slack.
 
 Only answers from memory go on. A request that needs a goroutine of its own waits for the writes, since Go has no way to keep such goroutines to some cores.
 
@@ -61,15 +64,19 @@ We kept them, since they are one word. **The evidence for them is weak.**
 ## The lost rounds
 Two runs had each lost a whole round of deliveries and over 700,000 reads. One was against stubs, so it could hardly be the product. Nothing else was recorded.
 
-A delivery is missed after 5 s, and the load queues 5 s of reads. So a pause of everything for a little over 7 s would lose one or two rounds, and 2.3 s of reads, which is 700,000.
-We stopped all the processes of a run against stubs for 7.4 s, and it lost two rounds and 825,586 reads. A host that only took a quarter of the cores for some seconds
-once cost 681,500 reads, but no delivery. So **the likeliest cause is a pause of the whole virtual machine.** That is inferred, and we never caught such a pause ourselves.
+We can now cause such a loss in two ways, and neither is the product's. Which of them struck those two runs cannot be known.
+
+- **The load runs short of ports.** Linux gives a connection an even port if it can, and by default there are 14,116 of those. Waiters with two connections make 16,600 to each of five servers.
+  Each further one seems to search them all. One process of the load stalled for about 2 s in three runs of three, and version 2's clients answered with over 90,000 new connections.
+  Two of those runs lost 862,639 and 1,781,602 reads, and up to three rounds' worth of deliveries. With ports from 10,000 to 65,535, no process stalled for over 41 ms in six runs, and nothing was lost.
+  **This is the likelier cause,** since it came unasked. Warming the reads up made it more frequent, as they then overlap the last connections.
+- **The whole machine pauses.** That was our first guess. We stopped all the processes of a run against stubs for 7.4 s, and it lost two rounds and 825,586 reads. We never saw such a pause
+  happen by itself. A host that took a quarter of the cores for some seconds did cost 681,500 reads, but no delivery.
 
 Each process of the load now has a watch that only sleeps, and notes when it wakes late and how much time the host took. The report names each spoiled round,
 and lays it to the machine, the load or the servers. It looks only at that round and the one before, so the tail of a long backlog is laid to the servers.
 
-The first round of a window was often its worst, for old and new alike, and the watch laid that to the load. Reads began only with the window, and every
-buffer had yet to grow. With `--read-warmup 4s` a quiet machine no longer showed it.
+The first round of a window was often its worst, for old and new alike. Reads began only with the window, so we added `--read-warmup`. The ports were probably the greater part of it.
 
 ## The load as the shipped clients
 Each waiter runs [the clients' own machine](following.md), which costs little. It also found two flaws in that machine, which are mended. One stall at the start
@@ -78,4 +85,4 @@ put thousands of clients into polling for good, with 946,000 requests for stream
 **One run collapsed.** On a busy host, the load stalled for 2.1 s. It then made 249,000 connections, missed 150,000 deliveries, and had not recovered 48 s later.
 Each process had files for three connections a waiter, and a client whose round is overdue opens four, so we gave them room for five. Then we stopped all 40,000 waiters for 2.2 s, three times.
 Rounds were on time again after one, two and three rounds. The worst of those runs made 119,000 connections and missed 1,685 deliveries.
-We did not prove that files caused the collapse. The five mirrors were also at 92% of their connections.
+We did not prove that files caused the collapse. The load was short of ports too, which we did not know yet, and the five mirrors were at 92% of their connections.
