@@ -43,12 +43,12 @@ The first form of the new rules judged lateness by the wall clock, and began to 
 | the same, with an honest mirror pinned | wait | | 2.3 s | 2.3 s | under 5 s |
 | one of only 5 mirrors dies, which leaves too few places | wait | | 76 s | **6.9 s** | under 5 s |
 
-Hours of random faults were played with 1,000 clients and 150 seeds each. That was before the last three changes to the machine, which concern slow links and searches that are used up.
+Hours of random faults were played with 1,000 clients and 150 seeds each. These figures are for the machine at 1a23ab3.
 
 | the hour | median wait | hours with a wait of 5.0 s or more | the worst |
 | --- | --- | --- | --- |
-| `random`: 8 mirrors, two faulty at a time, and runs of rounds that are 2.5 s late | 4.9 s | **72 of 150** | **7.2 s** |
-| `rough`: 10 mirrors, any three faulty at a time, and rounds up to 2.5 s late | 4.7 s | **7 of 150** | **6.0 s** |
+| `random`: 8 mirrors, two faulty at a time, and runs of rounds that are 2.5 s late | 4.9 s | **71 of 150** | **7.2 s** |
+| `rough`: 10 mirrors, any three faulty at a time, and rounds up to 2.5 s late | 4.8 s | **9 of 150** | **5.6 s** |
 
 The first rules gave 7.1 s as the worst of 8 such hours, and the long polls 87 s as the worst of 3. In the cases that were traced, a late round met a faulty mirror
 and a full one, which took the client's second stream away. With 22,500 places at each mirror, the worst of four hours was 5.1 s.
@@ -83,12 +83,14 @@ that would by then have answered a fresh one, and a search passes over mirrors t
 Closing those too left none of 1,200, and the latest round was 2.9 s late. Keeping requests short while rounds came was wrong, since the backlog after a halt then took 1.4 s.
 Simply closing the old request was wrong too, as a second attack showed. A client that waits for a distant round then closed both streams in a halt. Mirrors with quick heartbeats took
 their places, which cost 37 s, and where no handshake succeeded it had no round for 570 s. So the stream now keeps its place while it dials again, and the last one is never given up.
-The test has its old workload again. Its limit is the promised 5 s, where version 2's long polls met 1 s.
+The test has its old workload again. Its limit is the promised 5 s, where version 2's long polls met 1 s; the new client misses that in 30 runs of 100.
+Short requests have a price. While rounds come 3 s apart, a client makes 71 requests for streams where it made 25. With a pinned mirror, 39 hostile ones and a halt, the worst lag rose from 4.9 to 8.2 s.
 
-These remain, and pinning a mirror is the remedy for all of them:
+These remain. Pinning a mirror bounds them all:
 
 - Liars who have regained both streams can make the client search again. One that gives the round in the same instant as the honest mirror may keep its place.
 - Once a halt has used the search up, a client tries one mirror about every 40 s. If both of its mirrors turn hostile in the halt, it finds out at that pace.
+  When 39 of 120 mirrors did so, 11% of clients lagged over 5 s after the halt, and some still had no round when the run ended, 208 s later.
 - A mirror that ignores the second role wins the first, and the periodic change of mirror passes it over. With two such of ten, every client had one after two hours, and 12 to 24% had both.
 
 ## Reads that need connections
