@@ -8,6 +8,7 @@ package socket
 
 import (
 	"net"
+	"sync"
 	"syscall"
 )
 
@@ -15,7 +16,7 @@ import (
 type Poller struct{}
 
 // NewPoller cannot fail.
-func NewPoller(Gate) (*Poller, error) { return new(Poller), nil }
+func NewPoller(sync.Locker) (*Poller, error) { return new(Poller), nil }
 
 // Close does nothing.
 func (*Poller) Close() {}

@@ -28,7 +28,7 @@ type Broadcaster struct {
 	waiters  map[wish][]*Conn
 	advanced chan struct{} // is closed, and replaced, at the end of each Advance
 
-	gate
+	writing sync.RWMutex // is locked during the writes, for which requests and handshakes pause
 }
 
 // NewBroadcaster returns a broadcaster whose first item is number 0.
@@ -195,11 +195,14 @@ func (b *Broadcaster) takeWaiters(next uint64) map[wish][]*Conn {
 
 // deliver writes to every socket, and waits for none. A connection that cannot take
 // its answer at once goes on by itself. The others are returned.
+//
+// New requests wait meanwhile. On a busy server they would otherwise share the cores
+// with the writes, which makes the round late and clears their own queue no sooner.
 func (b *Broadcaster) deliver(forms [][]byte, waiters []*Conn) []*Conn {
-	writers := b.shut(len(waiters))
-	defer b.open()
+	b.writing.Lock()
+	defer b.writing.Unlock()
 	done := make([]*Conn, len(waiters))
-	forEach(len(waiters), writers, func(w *socket.Worker, i int) {
+	forEach(len(waiters), runtime.GOMAXPROCS(0), func(w *socket.Worker, i int) {
 		c := waiters[i]
 		if c.receive(w, forms) {
 			done[i] = c
@@ -233,6 +236,12 @@ func (c *Conn) receive(w *socket.Worker, forms [][]byte) bool {
 		c.Serve(nil)
 	}
 	return !w.Replaced()
+}
+
+// awaitWrites returns once no broadcast is being written.
+func (b *Broadcaster) awaitWrites() {
+	b.writing.RLock()
+	defer b.writing.RUnlock()
 }
 
 // mostCores is how many may go to work that can wait. The rest are for reads.

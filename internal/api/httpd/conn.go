@@ -93,13 +93,7 @@ func (c *Conn) IsPost() bool { return c.in.header.IsPost() }
 // Detach gives the request a goroutine of its own. A handler starts on one that serves
 // many connections, so it must call Detach before it waits for anything or does much
 // work. The methods of this package do so themselves.
-//
-// The new goroutine waits for the end of any broadcast, since nothing bounds how many cores such goroutines take.
-func (c *Conn) Detach() {
-	if c.socket.Detach() {
-		c.endpoint.broadcaster.awaitWrites()
-	}
-}
+func (c *Conn) Detach() { c.socket.Detach() }
 
 // close may be called from any goroutine. Whoever has the connection then releases it.
 func (c *Conn) close() {

@@ -106,7 +106,7 @@ const ExtraFiles = 2 * maxRefusing
 // Serve takes connections until ctx ends. It then closes the listener, lets the connections go
 // within [StopWithin], and returns once all have ended. It speaks TLS unless secure is nil.
 func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config) error {
-	poller, err := socket.NewPoller(e.broadcaster.awaitCore)
+	poller, err := socket.NewPoller(e.broadcaster.writing.RLocker())
 	if err != nil {
 		return errors.Join(err, l.Close())
 	}

@@ -197,7 +197,7 @@ func TestReadersThatTakeTurnsInTheCacheGetEveryByte(t *testing.T) {
 	l := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
 	defer l.Close()
 	socket.BoundBuffers(l)
-	poller := chaintest.Must(socket.NewPoller(func(int, int) {}))
+	poller := chaintest.Must(socket.NewPoller(new(sync.Mutex)))
 	defer poller.Close()
 	var sending sync.WaitGroup
 	defer sending.Wait()

@@ -39,7 +39,7 @@ type loop struct {
 	// The first worker sleeps in Go's own poller, on this second set, which holds only
 	// epoll. It is armed for the sleep alone, or each event would wake an idle thread.
 	sleep   *os.File
-	gate    Gate // which numbers this loop's workers from 0
+	gate    sync.Locker
 	helpers atomic.Int32
 	working sync.WaitGroup
 	closed  atomic.Bool
@@ -48,19 +48,19 @@ type loop struct {
 	sockets map[int]*polled // not by descriptor, since a late event could name one that was used again
 }
 
-// NewPoller starts a poller, which the caller must close.
-func NewPoller(gate Gate) (*Poller, error) {
+// NewPoller starts a poller, which the caller must close. Its workers pass through
+// gate before each batch of events, so whoever holds that shut has the cores to itself.
+func NewPoller(gate sync.Locker) (*Poller, error) {
 	p := new(Poller)
-	loops := (runtime.GOMAXPROCS(0) + coresPerLoop - 1) / coresPerLoop
-	for i := range loops {
+	for range (runtime.GOMAXPROCS(0) + coresPerLoop - 1) / coresPerLoop {
 		l, err := newLoop()
 		if err != nil {
 			p.Close()
 			return nil, fmt.Errorf("making an epoll set: %w", err)
 		}
-		l.gate = func(worker, served int) { gate(worker*loops+i, served) }
+		l.gate = gate
 		p.loops = append(p.loops, l)
-		l.startWorker(0)
+		l.startWorker(false)
 	}
 	return p, nil
 }
@@ -159,7 +159,7 @@ func (l *loop) forget(s *polled) {
 // A batch is the events that one worker has taken.
 type batch struct {
 	loop   *loop
-	number int // in its loop; all but 0 are helpers, which end when the loop has caught up
+	helper bool // it ends when the loop has caught up
 
 	events      [batchSize]unix.EpollEvent
 	sockets     [batchSize]*polled // nil for one that has been closed
@@ -168,14 +168,14 @@ type batch struct {
 	contended   bool // at the last yield, other goroutines wanted the core
 }
 
-func (l *loop) startWorker(number int) {
+func (l *loop) startWorker(helper bool) {
 	l.working.Add(1)
-	go Work((&batch{loop: l, number: number}).step)
+	go Work((&batch{loop: l, helper: helper}).step)
 }
 
 func (b *batch) step(w *Worker) bool {
 	if b.next == b.count && !b.refill() {
-		if b.number > 0 {
+		if b.helper {
 			b.loop.helpers.Add(-1)
 		}
 		b.loop.working.Done()
@@ -199,7 +199,7 @@ func (b *batch) refill() bool {
 	}
 	// A batch of one is no sign of load, and a lone client should not wait for a nap.
 	busy := b.count > 1
-	for !b.poll() && b.number == 0 && !l.closed.Load() {
+	for !b.poll() && !b.helper && !l.closed.Load() {
 		switch {
 		case b.contended: // a nap would keep the core from a broadcast, and Go would end a sleep late
 			b.yield()
@@ -210,6 +210,7 @@ func (b *batch) refill() bool {
 			l.awaitEvents()
 		}
 	}
+	l.awaitGate()
 	if b.count == batchSize {
 		l.addHelper()
 	}
@@ -227,16 +228,20 @@ func (b *batch) yield() {
 	b.contended = time.Since(began) > nap
 }
 
+func (l *loop) awaitGate() {
+	l.gate.Lock()
+	defer l.gate.Unlock()
+}
+
 func (b *batch) poll() bool {
-	b.loop.gate(b.number, b.count)
 	count, _ := unix.EpollWait(b.loop.epoll, b.events[:], 0) // only a signal can make it fail
 	b.next, b.count = 0, max(0, count)
 	return b.count > 0
 }
 
 func (l *loop) addHelper() {
-	if number := int(l.helpers.Add(1)); number < min(coresPerLoop, runtime.GOMAXPROCS(0)) {
-		l.startWorker(number)
+	if int(l.helpers.Add(1)) < min(coresPerLoop, runtime.GOMAXPROCS(0)) {
+		l.startWorker(true)
 	} else {
 		l.helpers.Add(-1)
 	}

@@ -32,10 +32,6 @@ func Work(step func(*Worker) (more bool)) {
 // Replaced reports whether a connection has kept this goroutine.
 func (w *Worker) Replaced() bool { return w.replaced }
 
-// A Gate is called by each of a poller's workers, which are numbered from 0, before it takes a batch of events.
-// It is told how many the last batch had. By holding workers back, it keeps their cores for other work.
-type Gate func(worker, served int)
-
 // An Owner is the code that serves a connection.
 type Owner interface {
 	// Serve takes over a connection that was parked. The worker may be nil.
@@ -87,14 +83,12 @@ func New(c net.Conn, owner Owner) *Conn { return &Conn{Conn: c, owner: owner} }
 func (c *Conn) RunOn(w *Worker) { c.worker = w }
 
 // Detach gives the connection the calling goroutine for itself. It must come before
-// anything that may wait or take long. It reports whether the goroutine was a worker's until now.
-func (c *Conn) Detach() bool {
-	w := c.worker
-	if w != nil {
+// anything that may wait or take long.
+func (c *Conn) Detach() {
+	if w := c.worker; w != nil {
 		c.worker, w.replaced = nil, true
 		go Work(w.step)
 	}
-	return w != nil
 }
 
 // Polled reports whether the connection can be parked.

@@ -2,13 +2,16 @@
 
 package socket
 
-import "net"
+import (
+	"net"
+	"sync"
+)
 
 // A Poller watches nothing here, so each connection keeps a goroutine.
 type Poller struct{}
 
 // NewPoller cannot fail.
-func NewPoller(Gate) (*Poller, error) { return new(Poller), nil }
+func NewPoller(sync.Locker) (*Poller, error) { return new(Poller), nil }
 
 // Watch leaves the connection as it is.
 func (*Poller) Watch(*Conn) {}
