@@ -1,8 +1,8 @@
 # Reads during a broadcast, and a load that says who spoiled it
 
 Reads stopped while a mirror wrote a round to its waiters, however many cores it had, and some runs of the load lost a whole round for no known reason.
-A mirror now counts its reads and its waiters, and serves both at once if it has cores for both, and the load now tells the machine's stalls from the servers'.
-The price is that such a mirror's broadcast has fewer cores, and its lag p99 was 25 to 40 ms higher.
+We built a mirror that serves both at once if it has cores for both, and took that out again, since it made rounds 25 to 40 ms later. The load now tells the machine's stalls from the servers'.
+The price is that reads still pause for each broadcast, and miss their target of 15 ms at p99.
 
 [The results](../docs/results/speed.md) have the final comparison. The figures here are from virtual machines of 32 EPYC cores, over loopback and without TLS, unless it says otherwise.
 They are single runs of 10 to 16 s, in ms. **One build's figures differ by a third from run to run,** and far more when the machine's host is busy.
@@ -27,13 +27,12 @@ Lag rises whichever way the cores are shared, because the reads of the rush do n
 **The first rule was to let reads have whatever cores the waiters did not need.** We dropped it by reasoning, before it landed. A mirror with six cores would have given
 two to reads that need three. Its rounds would have been later, and its readers would have queued all the same. A flood of reads would also have got those cores.
 
-So the mirror counts the reads of the last period, and divides by the guide's own rule of 25,000 a second and 2,500 waiters for each core.
-If both fit, each gets its cores. If not, reads wait as they always did, and a flood thus shuts the gate on itself. With few reads, every core writes.
+So that mirror counted the reads of the last period, and divided by the guide's own rule of 25,000 a second and 2,500 waiters for each core.
+If both fitted, each got its cores. If not, reads waited as they always had, so a flood could not take the writers' cores.
 
-**The final runs make this choice doubtful.** Over TLS, with exactly the guide's four cores, read p99 fell only from 24–34 to 18–25, while lag p99 rose from 37–45 to 66–77.
-We had chosen on runs without TLS. The next thing to try is fewer reads for each core in that rule, so that reads go on only where they have real slack.
-
-Only answers from memory go on. A request that needs a goroutine of its own waits for the writes, since Go has no way to keep such goroutines to some cores.
+**The final runs showed that this was the wrong choice.** Over TLS, with exactly the guide's four cores, read p99 fell only from 24–34 to 18–25, while lag p99 rose from 37–45 to 66–77.
+We had chosen on runs without TLS. In three more alternate runs, taking the sharing out cut lag p99 from 53–65 to 30–40, and raised read p99 from 35–63 to 48–145.
+Delivery lag is the number that counts, and neither way met the target for reads, so the simpler one stays. We did not try sharing only where reads have far more slack.
 
 ## Long polls that woke beside the broadcast
 A long poll that is not a plain `GET` of a round, such as a `HEAD`, has a goroutine, which woke as soon as the store had the round. One address with 12,000 of them
