@@ -76,6 +76,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Why overloaded clients did not recover](overload.md) (version 2, replaced)
 - [A client that follows two streams: which rules it needs](following.md) (version 3)
 - [The Go client as a driver of the rules for two streams](go-driver.md) (version 3)
+- [What 40,000 real clients showed that the simulation had not](real-crowds.md) (version 3)
 - [Two streams through `fetch`](typescript-streams.md): the TypeScript client (version 3)
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
