@@ -16,13 +16,15 @@
 // Any other request goes to one server. If that one fails, lies or takes a quarter of a
 // second, others are asked too, and the first verified answer wins. Retries and handshakes
 // each have one budget for all calls, so that a crowd of clients cannot keep slow servers slow.
-// Bad servers cost a new client less than a second, or 3 s if three of them hang in a handshake.
+// Bad servers cost a new client's read less than a second, or 3 s if three of them hang in a handshake.
 //
 // When the beacon's members or their keys change, the client follows by itself. The old keys
 // of a whole quorum could forge a history for a client that had missed the change. So it asks
 // all its servers for the changes, at the start and once a day, and stops if two conflict. If its
 // first call is to wait, it starts with two servers, and asks the rest some minutes later. A
 // program that keeps the newest committee's hash for [WithCommittee] is safe from all older keys.
+// A service that both waits and reads should begin by waiting, since a crowd whose first
+// calls are reads dials every server, which delays its first rounds by seconds.
 //
 // To hold a draw, make a plan with package draw, [Client.Register] it, and
 // [Client.Wait] for its round. Anybody can look it up with [Client.Stamp].

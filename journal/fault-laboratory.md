@@ -75,3 +75,6 @@ the kinds of message that its tricks send. That shows that the main trick fired,
   priority [starved](epoch-work.md#the-price-of-low-priority) when it was most needed, and a halt spent the reserve. See
   [the results](version-1/faults.md). Each result now says how saturated the machine was. That
   figure excuses nothing: the run still fails.
+- That any honest member could say which height comes next. A newcomer has certified none. After a motion had shortened the
+  lookahead, `replace-all` sometimes asked one, and then expected its next motion in blocks that were decided before the motion
+  was written. It failed when the true block's first maker was also faulty. The script now takes that height from the lineage.
