@@ -12,9 +12,10 @@ import (
 
 func statusCommand() *cobra.Command {
 	var (
-		url    string
-		asJSON bool
-		least  int
+		url        string
+		asJSON     bool
+		least      int
+		ignorePast bool
 	)
 	cmd := &cobra.Command{
 		Use:   "status --url URL",
@@ -33,7 +34,7 @@ The exit status is 1 if the beacon has halted, or if agreement on new blocks is
 overdue or has stopped, even though sealed rounds still come. It is also 1 for a
 member whose keys were replaced, and that can therefore never take part again.`,
 		Example: "  tallyglass status --url http://127.0.0.1:7401\n" +
-			"  tallyglass status --min-margin 20 && systemctl restart tallyglass-member",
+			"  tallyglass status --ignore-past --min-margin 20 && systemctl restart tallyglass-member",
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			server, err := upstream.New(url)
@@ -56,7 +57,7 @@ member whose keys were replaced, and that can therefore never take part again.`,
 				fmt.Fprint(cmd.OutOrStdout(), report.Table())
 			}
 			err = report.Alarm()
-			if err == nil && guarding {
+			if err == nil && guarding && (!ignorePast || report.Margin < least) {
 				err = report.CanSpare(least)
 			}
 			if err != nil {
@@ -68,5 +69,7 @@ member whose keys were replaced, and that can therefore never take part again.`,
 	cmd.Flags().StringVar(&url, "url", "http://127.0.0.1:7401", "the `URL` of a member's or a mirror's API")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
 	cmd.Flags().IntVar(&least, "min-margin", 0, "also exit with status 1 unless `N` more members could be wiped")
+	cmd.Flags().BoolVar(&ignorePast, "ignore-past", false,
+		"with --min-margin, do not count who holds the past, as for a restart")
 	return cmd
 }

@@ -13,7 +13,7 @@ func (s *Services) Condition() wire.Condition {
 	a := s.agreement.Load()
 	return wire.Condition{
 		Certified:     certified,
-		MissingRounds: s.missingRounds(s.fetcher.Lost()),
+		MissingRounds: s.missingRounds(),
 		Ready:         s.fetcher.Ready() || notBegun,
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
@@ -26,9 +26,9 @@ func (s *Services) voting() bool {
 	return a != nil && a.order.Voting()
 }
 
-// missingRounds counts the rounds that lack the kind of record of which most is missing. It leaves out
-// the lost records, because operators wait for this count to reach zero before they stop a member.
-func (s *Services) missingRounds(lost map[store.Kind][]store.Span) (most uint64) {
+// missingRounds counts the rounds that lack the kind of record of which most is missing. Records that
+// seem lost count too: their last holder may only be slow, and operators wipe members by this count.
+func (s *Services) missingRounds() (most uint64) {
 	perEpoch := uint64(s.Chain.RoundsPerEpoch)
 	roundsPerRecord := map[store.Kind]uint64{
 		store.Openings:    1,
@@ -39,7 +39,7 @@ func (s *Services) missingRounds(lost map[store.Kind][]store.Span) (most uint64)
 	}
 	for kind, each := range roundsPerRecord {
 		var rounds uint64
-		for _, hole := range store.Minus(s.store.Missing(kind), lost[kind]) {
+		for _, hole := range s.store.Missing(kind) {
 			rounds += hole.Len() * each
 		}
 		most = max(most, rounds)

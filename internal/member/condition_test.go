@@ -16,7 +16,7 @@ func TestHolesAreCountedInRounds(t *testing.T) {
 	if err := history.PutSeals(net.Seal(3)); err != nil {
 		t.Fatal(err)
 	}
-	if missing := m.missingRounds(nil); missing != 16 {
+	if missing := m.missingRounds(); missing != 16 {
 		t.Errorf("four certified blocks without their shares are %d rounds", missing)
 	}
 }

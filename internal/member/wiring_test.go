@@ -318,12 +318,12 @@ func TestARecordThatIsLostEverywhereIsNamedAndBlocksNoUpgrade(t *testing.T) {
 	for _, m := range all[2:] {
 		m.start()
 	}
-	b.until("the loss was named, and a member could be spared", func() bool {
+	b.until("the loss was named, and a member could be restarted but not wiped", func() bool {
 		for _, m := range all {
 			m.get("/v1/epochs/0/shares")
 		}
 		r := all[0].status()
-		return strings.Contains(r.Table(), "the shares of epochs 0") && r.Alarm() == nil && r.CanSpare(1) == nil
+		return strings.Contains(r.Table(), "the shares of epochs 0") && r.Alarm() == nil && r.Margin == 1 && r.CanSpare(1) != nil
 	})
 }
 
