@@ -17,7 +17,7 @@ import (
 
 const (
 	// A restore waits this long for servers that answer without giving what it
-	// wants, and for the slower ones to say how far they reach.
+	// wants, and for those that have failed once to say how far they reach.
 	refusalWait = 2 * time.Second
 	// outageWait is for servers that do not answer, since a restore may take hours.
 	outageWait = time.Minute
@@ -32,6 +32,7 @@ func (e Incomplete) Unwrap() []error { return e.Reasons }
 var (
 	errLacks      = errors.New("it does not hold them")
 	errUnreadable = errors.New("the disk does not give back what was written")
+	errOvertaken  = errors.New("a server gave a newer state at the last moment")
 )
 
 type restore struct {
@@ -63,7 +64,14 @@ func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
 		defer cancel()
 		return r.await(ctx, onlyRecent)
 	})
-	return group.Wait()
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	// A copy that was under way may have moved the head since await looked.
+	if !f.HasRecent() || (!onlyRecent && !f.complete(1)) {
+		return Incomplete{[]error{errOvertaken}}
+	}
+	return nil
 }
 
 // await returns when the restore is done, or can get no further.
@@ -72,6 +80,9 @@ func (r *restore) await(ctx context.Context, onlyRecent bool) error {
 	for announced := false; delay.Sleep(ctx, minPause); {
 		if head := r.Store.Head(); head.Changed != changed || r.scrubbing.Load() {
 			movedAt, changed = time.Now(), head.Changed
+		}
+		if r.unheard() && time.Since(began) < outageWait {
+			continue
 		}
 		reached, refused, reasons := r.standing()
 		if reached == len(r.Servers) || (reached > 0 && time.Since(began) > refusalWait) {
@@ -88,6 +99,13 @@ func (r *restore) await(ctx context.Context, onlyRecent bool) error {
 		}
 	}
 	return ctx.Err()
+}
+
+// unheard reports whether some server is still on its first try. It may be the only one that has the newest state.
+func (r *restore) unheard() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return len(r.newest) < len(r.Servers)
 }
 
 // standing counts the servers whose newest state was copied. It reports whether each of those has lied or has
