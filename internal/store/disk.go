@@ -44,10 +44,20 @@ type osFile struct{ *os.File }
 
 func (osDisk) Open(path string, flag int) (file, error) {
 	f, err := os.OpenFile(path, flag, 0o600)
+	if err != nil && isDeadName(path) {
+		f, err = os.OpenFile(path+".spare", flag, 0o600)
+	}
 	if err != nil {
 		return nil, err
 	}
 	return osFile{f}, nil
+}
+
+// isDeadName reports whether the file system cannot even look a file up, as when its inode is
+// damaged. It can then be neither renamed nor removed, so a spare file must stand in for it.
+func isDeadName(path string) bool {
+	_, err := os.Lstat(path)
+	return durable.IsDamage(err) && !errors.Is(err, fs.ErrNotExist)
 }
 
 func (osDisk) List(dir string) ([]string, error) {
