@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/sys/version"
 )
 
 type auditFlags struct {
@@ -135,6 +136,9 @@ func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {
 }
 
 func (f *auditFlags) folder() (*spec.Chain, *store.Store, error) {
+	if err := version.CheckDir(f.dir); err != nil {
+		return nil, nil, err
+	}
 	// A genesis from the folder under audit is believed only by its hash.
 	path := cmp.Or(f.genesis, filepath.Join(f.dir, "genesis.json"))
 	if _, err := os.Stat(path); err != nil && f.genesis == "" {

@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"os"
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -144,10 +146,19 @@ func Lost(err error) bool { return errors.Is(err, durable.ErrLost) }
 // Load reads a record. One that is missing, unreadable or damaged is [Lost].
 func Load(path string) (Record, error) {
 	data, err := durable.Load(path)
-	if err != nil {
+	if Lost(err) && hasOldChecksum(path) {
+		return Record{}, ErrVersion
+	} else if err != nil {
 		return Record{}, err
 	}
 	return decode(data)
+}
+
+// hasOldChecksum reports whether a file is a whole record of a release up to version 2, which summed it otherwise.
+func hasOldChecksum(path string) bool {
+	file, _ := os.ReadFile(path) // one that cannot be read is lost
+	end := len(file) - 32
+	return end > 0 && curve.Hash("record", file[:end]) == [32]byte(file[end:])
 }
 
 // Save replaces the record. Nothing that r describes may be sent before it returns nil.
