@@ -115,7 +115,8 @@ func AddKeys(dir, name, seat string, seed keys.Seed) (folder string, err error) 
 
 // saveSeed puts the seat's name, if any, in the seed's own file, so that no backup can part them.
 func saveSeed(path, prefix string, seed keys.Seed, seat string) error {
-	line := strings.TrimSpace(fmt.Sprintf("%s%x %s", prefix, seed[:], seat))
+	sum := durable.AddChecksum(seed[:])[len(seed):] // it goes first, so that the last digits are still the seed
+	line := strings.TrimSpace(fmt.Sprintf("%s%x%x %s", prefix, sum, seed[:], seat))
 	return durable.Create(path, []byte(line+"\n"), 0o600)
 }
 
@@ -127,6 +128,9 @@ func loadSeed(path, prefix string) (_ keys.Seed, seat string, err error) {
 	line, ok := strings.CutPrefix(strings.TrimSpace(string(data)), prefix)
 	digits, seat, named := strings.Cut(line, " ")
 	seed, err := hex.DecodeString(digits)
+	if sum := len(seed) - len(keys.Seed{}); err == nil && sum > 0 { // older files have no checksum
+		seed, err = durable.StripChecksum(append(seed[sum:], seed[:sum]...))
+	}
 	if !ok || err != nil || len(seed) != len(keys.Seed{}) || (named && spec.CheckName(seat) != nil) {
 		return keys.Seed{}, "", fmt.Errorf("%s is damaged; restore it from its backup", path)
 	}
