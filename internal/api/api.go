@@ -33,6 +33,9 @@ const (
 
 	// Binary is the media type that selects a document's binary form.
 	Binary = "application/octet-stream"
+
+	// NewsAgeHeader comes with a mirror's latest round while the next is late. It gives [Config.NewsAge].
+	NewsAgeHeader = "Tallyglass-News-Age"
 )
 
 const typeJSON = "application/json"
@@ -56,6 +59,12 @@ type Config struct {
 	// or nil. Any reader can have them called, so they must keep their answers.
 	Status   func() []byte
 	Evidence func(name string) []byte
+
+	// InTouch reports whether new rounds will come as soon as they exist. It is all that a wait for a given
+	// round needs, since that denies nothing. It must be true whenever CaughtUp is, which is its default.
+	InTouch func() bool
+	// NewsAge is how long ago a member last told this mirror, or one above it, that there is no newer round.
+	NewsAge func() time.Duration
 
 	// Limits apply to Listener. The zero value is [MirrorLimits].
 	Limits Limits
@@ -116,6 +125,9 @@ func Serve(ctx context.Context, c Config) error {
 	c.Limits, c.Log = cmp.Or(c.Limits, MirrorLimits()), cmp.Or(c.Log, slog.Default())
 	if c.Now == nil {
 		c.Now = time.Now
+	}
+	if c.InTouch == nil {
+		c.InTouch = c.CaughtUp
 	}
 	c.Limits.Connections = fitFileLimit(c.Limits.Connections, c.Log)
 

@@ -36,6 +36,9 @@ func (s *server) getRound(req *request) error {
 	}
 	binary, caching := req.wantsBinary(), req.caching(final)
 	if number <= s.Store.Head().Round {
+		if !final && s.NewsAge != nil && !OnTime(s.Chain, number, s.Now()) {
+			caching += fmt.Sprintf("%s: %dms\r\n", NewsAgeHeader, s.NewsAge().Milliseconds())
+		}
 		return s.sendRound(req, number, binary, caching)
 	}
 	wait, err := s.holdTime(number, req.query)
@@ -92,7 +95,7 @@ func (s *server) holdTime(number uint64, q query) (time.Duration, error) {
 		s.OnReader()
 	}
 	early := s.Chain.Due(number).Sub(s.Now())
-	if early < -tickAfter && !s.CaughtUp() {
+	if early < -tickAfter && !s.InTouch() {
 		return 0, errCatchingUp // at once, so that the client can ask elsewhere
 	} else if q.given&waitParameter == 0 && early <= tickBefore {
 		return early + tickAfter, nil

@@ -73,7 +73,7 @@ func (s *stream) resume(served bool) *httpd.Problem {
 		s.next, s.left = s.next+1, s.left-1
 	case s.next <= s.Store.Head().Round:
 	// A server that has fallen behind lets its readers go elsewhere.
-	case conn.Abandoned() || !s.CaughtUp() || !s.send(heartbeat):
+	case conn.Abandoned() || !s.InTouch() || !s.send(heartbeat):
 		conn.EndStream()
 		return nil
 	}
@@ -104,6 +104,7 @@ func (s *stream) framing() httpd.Framing { return s.req.conn.Framing(s.left == 1
 func (s *server) streamStart(req *request) (next uint64, err error) {
 	q, head := req.query, s.Store.Head().Round
 	next = max(1, head)
+	ready := s.InTouch
 	if id := req.conn.Header("Last-Event-ID"); len(id) > 0 {
 		next, err = parseNumber("Last-Event-ID", id, 0, s.Chain.LastRound())
 		next++
@@ -111,8 +112,10 @@ func (s *server) streamStart(req *request) (next uint64, err error) {
 		err = badRequest("from must be a whole number from 1 to %d", s.Chain.LastRound())
 	} else if q.from > 0 {
 		next = q.from
+	} else {
+		ready = s.CaughtUp // since it begins with the latest
 	}
-	if err == nil && !s.CaughtUp() {
+	if err == nil && !ready() {
 		err = errCatchingUp // even from a stored round, or the client would count on a stream that then falls silent
 	} else if err == nil && next <= head {
 		_, _, err = req.clip(next, next, s.heldRounds())

@@ -44,6 +44,7 @@ type source struct {
 	warned   atomic.Int64  // Unix time
 	gave     atomic.Uint64 // the last true round that it has given, first or not
 	probedAt uint64        // the round that the mirror was waiting for at its last probe
+	heard    bool          // it has told its newest round since the start
 }
 
 // follow repeats one kind of fetch from one upstream. It shares nothing with the

@@ -78,7 +78,8 @@ type mirror struct {
 
 	dueAtStart uint64                    // the newest round that it can have served in an earlier run
 	newest     atomic.Uint64             // the highest round that an upstream has proved
-	confirmed  atomic.Pointer[time.Time] // when an upstream last had nothing that we lack
+	heard      atomic.Int64              // how many upstreams have told their newest round since the start
+	confirmed  atomic.Pointer[time.Time] // when a member last had nothing that we lack
 	wasLevel   atomic.Bool               // it has held the newest round at some time since it started
 	cutOffLog  rate.Sometimes
 }
@@ -173,14 +174,18 @@ func (m *mirror) run(stop context.Context) error {
 }
 
 func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() []byte) error {
-	return api.Serve(ctx, api.Config{
+	c := api.Config{
 		Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
 		CaughtUp: caughtUp, Status: status, Retired: m.retired(),
 		TakesClaims: func() bool { return !m.retired() },
 		OnReader:    func() {}, Evidence: func(string) []byte { return nil }, // only members have a use for these
 		Log: m.Log, Registry: m.Registry, Now: m.Now,
 		Page: api.Page{HTML: web.Page, Policy: web.Policy()},
-	})
+	}
+	if !m.retired() {
+		c.InTouch, c.NewsAge = m.inTouch, m.newsAge
+	}
+	return api.Serve(ctx, c)
 }
 
 // findChain returns the genesis, and keeps it, so that the mirror can start

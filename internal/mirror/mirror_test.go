@@ -436,7 +436,7 @@ func TestDamageIsFetchedAgain(t *testing.T) {
 	}
 	needed := []string{
 		"history/seals/3/4", "history/openings/3/4", "history/commitments/3/4", "history/shares/3/4", "history/claims/3/4",
-		"lineage?from=1&changes=true", // which every start compares
+		"lineage?from=1&changes=true", "rounds/latest", // which every start compares
 	}
 	for path := range asked.Range {
 		if !slices.Contains(needed, path.(string)) {

@@ -10,6 +10,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
@@ -25,40 +26,55 @@ const (
 	maxRoundsInFlight = 8
 )
 
-// caughtUp tells a halt of the beacon from a mirror that is behind or cut off.
-// A liar can claim a halt, but not against a newer round that another has proved.
-func (m *mirror) caughtUp() bool {
-	head, now := m.store.Head().Round, m.Now()
-	// Being on time allows for a round or two, which a mirror that lost its disk a moment ago may have served.
-	if api.OnTime(m.Chain, head, now) && head >= m.dueAtStart {
-		if !m.wasLevel.Load() { // a write for every read would have the cores fight over it
-			m.wasLevel.Store(true)
-		}
+// caughtUp reports whether the mirror may call its newest round the latest, and say that later ones do not exist.
+func (m *mirror) caughtUp() bool { return m.level() && m.inTouch() }
+
+// level reports whether the mirror has, since it started, held every round that was public by then. Its folder may
+// be old or empty, and any f upstreams may call an old round the latest. So it takes the clock and one upstream,
+// or else the word of more than f. A clock that was fast at the start does not count once it has been set right.
+func (m *mirror) level() bool {
+	if m.wasLevel.Load() {
 		return true
 	}
-	confirmed := m.confirmed.Load()
-	if confirmed == nil || now.Sub(*confirmed) >= confirmFor {
-		return false
-	}
-	// A mirror that has started on an old folder may have served any of the rounds in flight.
-	if head >= m.newest.Load() {
+	heard, head := int(m.heard.Load()), m.store.Head().Round // before newest, which each of those has raised by then
+	byClock := heard > 0 && head >= min(m.dueAtStart, m.Chain.RoundAt(m.Now()))
+	byWord := heard >= min(m.Chain.Newest().Faults()+1, len(m.Upstreams))
+	if (byClock || byWord) && head >= m.newest.Load() {
 		m.wasLevel.Store(true)
 	}
-	return m.wasLevel.Load() && head+maxRoundsInFlight >= m.newest.Load()
+	return m.wasLevel.Load()
 }
 
-// probe asks an upstream for its newest round, whenever ours is nearly late. If
+// inTouch tells a halt of the beacon from a mirror that is behind or cut off.
+// A liar can claim a halt, but not against a newer round that another has proved.
+func (m *mirror) inTouch() bool {
+	head := m.store.Head().Round
+	if api.OnTime(m.Chain, head, m.Now()) {
+		return m.heard.Load() > 0
+	}
+	return m.newsAge() < confirmFor && head+maxRoundsInFlight >= m.newest.Load()
+}
+
+// newsAge is how long ago a member last said that there is no newer round, directly or through other mirrors.
+func (m *mirror) newsAge() time.Duration {
+	if confirmed := m.confirmed.Load(); confirmed != nil {
+		return m.Now().Sub(*confirmed)
+	}
+	return confirmFor
+}
+
+// probe asks an upstream for its newest round at a start, and whenever ours is nearly late. If
 // the polls are far behind, or stuck at a hole in the upstream, it skips to that.
 func (m *mirror) probe(ctx context.Context, u *source) (err error) {
 	head, now := m.store.Head().Round, m.Now()
 	late := !api.OnTime(m.Chain, head, now.Add(probeAhead))
 	stuck := u.probedAt == head+1
 	u.probedAt = head + 1
-	if late && (stuck || m.Chain.RoundAt(now) > head+openingsPerPoll) {
-		err = m.fetcher.CopyNewest(ctx, u.Server)
+	if late || (!m.level() && m.choice.has(u)) { // the question would make a standby active
+		err = m.compare(ctx, u)
 	}
-	if late {
-		err = errors.Join(err, m.compare(ctx, u))
+	if late && (stuck || m.Chain.RoundAt(now) > head+openingsPerPoll) {
+		err = errors.Join(err, m.fetcher.CopyNewest(ctx, u.Server))
 	}
 	if err == nil {
 		delay.Sleep(ctx, probeEvery)
@@ -68,9 +84,16 @@ func (m *mirror) probe(ctx context.Context, u *source) (err error) {
 
 // compare notes whether an upstream can prove a newer round than ours, or agrees with us.
 func (m *mirror) compare(ctx context.Context, u *source) error {
+	var toldAt time.Time
 	latest, err := fetch.Following(ctx, m.fetcher, u.Server, func() (*spec.Round, error) {
-		return u.Latest(ctx, m.Chain)
+		askedAt := m.Now()
+		latest, age, err := u.LatestWithAge(ctx, m.Chain)
+		toldAt = askedAt.Add(-age) // so news that goes round a ring of mirrors only gets older
+		return latest, err
 	})
+	if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.NotYet {
+		m.noteHeard(u) // the chain has no round yet
+	}
 	if err != nil {
 		return err
 	}
@@ -82,12 +105,21 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 			known = m.newest.Load()
 		}
 	}
+	m.noteHeard(u)
 	// One that is far behind us knows nothing of a halt.
 	if head := m.store.Head().Round; latest.Number+maxRoundsInFlight >= head && head+maxRoundsInFlight >= latest.Number {
-		now := m.Now()
-		m.confirmed.Store(&now)
+		for old := m.confirmed.Load(); (old == nil || old.Before(toldAt)) && !m.confirmed.CompareAndSwap(old, &toldAt); {
+			old = m.confirmed.Load()
+		}
 	}
 	return nil
+}
+
+func (m *mirror) noteHeard(u *source) {
+	if !u.heard {
+		u.heard = true
+		m.heard.Add(1)
+	}
 }
 
 const (
@@ -138,7 +170,7 @@ func (m *mirror) watch(ctx context.Context) error {
 			return nil
 		}
 		stuck := head.Round == before && !api.OnTime(m.Chain, head.Round, m.Now())
-		if stuck && !m.caughtUp() {
+		if stuck && !m.inTouch() {
 			m.warnIfCutOff(head.Round)
 		} else if stuck && !halted { // an upstream has no newer round either
 			halted = true

@@ -40,6 +40,8 @@ type Server struct {
 	base string
 	http *http.Client
 	role string // the end of a query for history
+
+	onHeader func(http.Header) // if set, is shown the header of each good answer
 }
 
 // New checks the form of a server's address.
@@ -109,6 +111,9 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 		notYet := response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != ""
 		return nil, &Refusal{response.StatusCode, problem.Detail, notYet}
 	}
+	if s.onHeader != nil {
+		s.onHeader(response.Header)
+	}
 	body := bytes.NewBuffer(make([]byte, 0, min(max(0, response.ContentLength), history.ServerAnswer)+bytes.MinRead))
 	_, err = body.ReadFrom(io.LimitReader(response.Body, int64(limit)+1))
 	if body.Len() > limit {
@@ -147,6 +152,13 @@ func (s *Server) Latest(ctx context.Context, c *spec.Chain) (*spec.Round, error)
 		return nil, err
 	}
 	return r, c.Reaches(r.Proof.Header)
+}
+
+// LatestWithAge also returns how old the server's news is that no round is newer.
+func (s Server) LatestWithAge(ctx context.Context, c *spec.Chain) (r *spec.Round, age time.Duration, err error) {
+	s.onHeader = func(h http.Header) { age, _ = time.ParseDuration(h.Get(api.NewsAgeHeader)) } // a member sends none
+	r, err = s.Latest(ctx, c)
+	return r, max(0, age), err
 }
 
 // Status returns a member's view of the beacon, which nothing can prove.
