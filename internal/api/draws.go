@@ -94,6 +94,9 @@ func (s *server) getDraw(req *request) error {
 		if stamp.Claim == nil && !stamp.Void && (!s.CaughtUp() || s.mayHaveKnownMore(head.Sealed)) {
 			return nil, errCatchingUp // the blocks that it lacks may hold the claim
 		}
+		if stamp.Claim != nil && stamp.Round > head.Round && stamp.Round <= s.Chain.RoundAt(s.Now()) && !s.CaughtUp() {
+			return nil, errCatchingUp // its round may be out
+		}
 		if queue != req.queue() {
 			req.conn.Charge(int(stamp.Height+1-id.FirstHeight(s.Chain.Params)) * registry.MaxRecordSize)
 		}
