@@ -109,12 +109,12 @@ const keepAlive = "Keep-Alive: timeout=60\r\n"
 
 // Write sends more of an answer, and reports whether that worked.
 func (c *Conn) Write(b []byte) bool {
-	if len(b) == 0 {
-		return true
+	if c.broken || len(b) == 0 { // whatever followed a failed write would leave a gap
+		return !c.broken
 	}
 	keepDeadline(&c.writeBy, c.endpoint.limits.WriteTimeout, c.stream.SetWriteDeadline)
 	_, err := c.stream.Write(b)
-	c.broken = c.broken || err != nil
+	c.broken = err != nil
 	return err == nil
 }
 
