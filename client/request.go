@@ -64,6 +64,9 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 		return response.Body, nil
 	}
 	defer response.Body.Close()
+	if response.StatusCode < http.StatusOK { // the body of a 101 is the bare connection, which no context ends
+		return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
+	}
 	var problem struct {
 		Detail string
 		Chain  *beacon.Hash // the one that it serves, if that is not ours

@@ -18,7 +18,7 @@ func (s *Server) Submit(ctx context.Context, c *spec.Chain, claim registry.Signe
 	if err != nil {
 		return
 	}
-	if response, err := s.http.Do(request); err == nil {
+	if response, err := s.do(request); err == nil {
 		_, _ = io.CopyN(io.Discard, response.Body, maxProblemBytes) // so that the connection can be used again
 		_ = response.Body.Close()
 	}

@@ -78,6 +78,17 @@ func (s Server) AsSecond() *Server {
 // Close drops idle connections.
 func (s *Server) Close() { s.http.CloseIdleConnections() }
 
+// do refuses "101 Switching Protocols". Package http gives the bare connection
+// as that answer's body, and no context or time limit ends a read from it.
+func (s *Server) do(request *http.Request) (*http.Response, error) {
+	response, err := s.http.Do(request)
+	if err == nil && response.StatusCode == http.StatusSwitchingProtocols {
+		_ = response.Body.Close() // it is not wanted
+		return nil, fmt.Errorf("%w answer: it switches protocols", spec.ErrMalformed)
+	}
+	return response, err
+}
+
 // A Refusal is an answer other than 200.
 type Refusal struct {
 	Status int
@@ -99,7 +110,7 @@ func (s *Server) getUntilDone(ctx context.Context, path string, limit int) ([]by
 		return nil, err
 	}
 	request.Header.Set("Accept", api.Binary)
-	response, err := s.http.Do(request)
+	response, err := s.do(request)
 	if err != nil {
 		return nil, err
 	}
