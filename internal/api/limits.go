@@ -95,8 +95,8 @@ func (s *server) vital(path, rawQuery []byte) time.Duration {
 		return httpd.RefusalWait
 	} else if string(path) == "/v1/lineage" {
 		q, err := parseQuery(rawQuery, fromParameter|changesParameter)
-		if err == nil && max(1, q.from)+1 >= s.Chain.Newest().Number {
-			return 8 * httpd.RefusalWait // since it may be that much larger
+		if err == nil && (q.changes || max(1, q.from)+1 >= s.Chain.Newest().Number) {
+			return 8 * httpd.RefusalWait // since even two handovers may be that much larger
 		}
 	}
 	return 0

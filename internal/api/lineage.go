@@ -1,6 +1,9 @@
 package api
 
-import "tallyglass.example/tallyglass/internal/api/httpd"
+import (
+	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/spec"
+)
 
 // getLineage serves from the chain, which the store extends only by what is durable.
 func (s *server) getLineage(req *request) error {
@@ -18,6 +21,13 @@ func (s *server) getLineage(req *request) error {
 		Render: func() (*httpd.Document, error) {
 			return httpd.NewDocument(s.Chain.LineageJSON(from, changes), typeJSON), nil
 		},
+	}
+	if req.conn.OverRate && changes && from+1 < total { // a short page, after which the reader asks for the next
+		shared.Kind, shared.Keep, shared.Urgent = "short lineage", false, true
+		shared.Render = func() (*httpd.Document, error) {
+			page := spec.Lineage{Handovers: s.Chain.Handovers(from)[:2], Total: total}
+			return httpd.NewDocument(page.JSON(), typeJSON), nil
+		}
 	}
 	return req.conn.SendShared(req.queue(), shared, req.caching(false))
 }

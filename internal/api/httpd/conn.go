@@ -30,6 +30,8 @@ type Conn struct {
 	// Path and Query are as they were sent, and not decoded, so that each document
 	// has one name in a cache. They are good until the handler returns.
 	Path, Query []byte
+	// OverRate says that the request is answered only because it is vital, so its answer must be small.
+	OverRate bool
 
 	endpoint *Endpoint
 	socket   *socket.Conn

@@ -17,7 +17,8 @@ const (
 // withinRate counts a request against the endpoint's rate, and reports whether it is to be answered.
 func (c *Conn) withinRate() bool {
 	e := c.endpoint
-	if e.rate == nil || e.rate.Allow() {
+	c.OverRate = e.rate != nil && !e.rate.Allow()
+	if !c.OverRate {
 		return true
 	}
 	var wait time.Duration
