@@ -53,6 +53,8 @@ type Conn struct {
 	broken  bool // a write has failed
 	yielded bool // it is in the poller's line for its next turn
 
+	visiting bool // it has no place
+
 	readBy, writeBy time.Time    // the connection's deadlines
 	idleSince       atomic.Int64 // counted from started; 0 during a handshake or a request, but see WaitSecond
 	wasBehind       atomic.Bool  // at some time it had not taken what was written

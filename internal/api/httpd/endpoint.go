@@ -20,6 +20,7 @@ import (
 	"errors"
 	"fmt"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,6 +73,7 @@ type Endpoint struct {
 	serving    sync.WaitGroup // counts those that were admitted, until they are released
 	rate       *rate.Limiter  // nil for no limit
 	bodies     *bodyCache
+	visits     visits
 	handshakes *handshakeQueue
 	backlog    atomic.Int64 // bytes ever written to clients that were behind
 	trimming   sync.Mutex
@@ -87,6 +89,7 @@ func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Ha
 	}
 	e.files = make(chan struct{}, l.Connections+ExtraFiles)
 	e.bodies = newBodyCache(l.LargeBytes, l.IdleBytes)
+	e.visits.owing = map[netip.Prefix]time.Time{}
 	if l.Rate > 0 {
 		e.rate = rate.NewLimiter(rate.Limit(l.Rate), 2*l.Rate)
 	}
@@ -113,6 +116,7 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 	defer poller.Close()
 	defer e.serving.Wait()
 	defer e.closeAll()
+	defer e.visits.closeAll()
 	defer l.Close()
 	defer context.AfterFunc(ctx, func() { l.Close() })()
 	socket.BoundBuffers(l)
@@ -145,6 +149,9 @@ func (e *Endpoint) Serve(ctx context.Context, l net.Listener, secure *tls.Config
 		if why == nil {
 			poller.Watch(c.socket)
 			c.start()
+			continue
+		} else if secure == nil && e.Vital != nil && e.rate != nil { // the rate bounds the visits too
+			e.receive(c, why)
 			continue
 		}
 		select {

@@ -82,6 +82,8 @@ func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
 	}
 	if err != nil {
 		return err
+	} else if !c.mayHave(len(doc.Body)) {
+		return errFull
 	}
 	headers, length, piece := doc.bodyHeaders, len(doc.Body), cut(nil, doc.Body)
 	c.Charge(length)

@@ -59,6 +59,8 @@ func Content(mediaType string, length int) string {
 func (c *Conn) Send(doc *Document, caching string) {
 	if c.clientHolds(doc.bodyHeaders) {
 		c.Reply(http.StatusNotModified, nil, caching, doc.tag)
+	} else if !c.mayHave(len(doc.Body)) {
+		c.refuse(errFull)
 	} else {
 		c.Reply(http.StatusOK, doc.Body, caching, doc.tag, doc.content)
 	}
