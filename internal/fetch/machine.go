@@ -31,6 +31,7 @@ type machine struct {
 	window  window        // for all sources together
 	assumed int           // bytes a second that our link is taken to carry, until slow answers show that it does not
 	usual   time.Duration // that the last timely answer about the past took
+	stalled bool          // a request for the past has gone late since then
 	// claimsSize is the mean length of the records of claims that came last. No other records vary.
 	claimsSize int
 
@@ -170,7 +171,7 @@ func (m *machine) receive(r *request, a *history.Answer, err error, now time.Tim
 	}
 	// A colluder can answer a request of any age, and would then be waited for that long.
 	if !r.urgent && r.state == waiting {
-		m.usual = r.took
+		m.usual, m.stalled = r.took, false
 	}
 	r.state, r.bytes = saving, len(a.Records)
 	for i, w := range []*window{&s.window, &m.window} {
@@ -250,7 +251,7 @@ func (m *machine) markLate(r *request, now time.Time) {
 	}
 	// If our own link has slowed down, every request is late, and asking again would only fill it with copies.
 	// So patience grows until the next answer comes.
-	m.usual = max(m.usual, now.Sub(r.sentAt))
+	m.usual, m.stalled = max(m.usual, now.Sub(r.sentAt)), true
 	r.to.window.resize(r.to.window.size / 2)
 	m.charge(r, now.Sub(r.sentAt), now)
 }

@@ -66,6 +66,13 @@ func (m *machine) fetchPast(now time.Time) {
 	}
 	turns := m.withRoom(false, now)
 	slices.SortStableFunc(turns, func(a, b *source) int {
+		// Only a source that is known to answer can show that our link is sound. Each hung one would add to our patience.
+		if m.stalled && a.answers() != b.answers() {
+			if a.answers() {
+				return -1
+			}
+			return 1
+		}
 		return cmp.Compare(max(0, a.paidAt.Sub(now)), max(0, b.paidAt.Sub(now)))
 	})
 	for ; len(turns) > 0 && hasRoom(); turns = turns[1:] {

@@ -106,6 +106,9 @@ func (s *source) doubted(part history.Part) bool {
 	return s.err != nil || s.dripped[part] || (part == history.Blocks && s.brokeClaim)
 }
 
+// answers reports whether a source has given records, and has not failed since.
+func (s *source) answers() bool { return s.err == nil && s.window.arrived > 0 }
+
 // hasRoom reports whether a source can take another request.
 func (s *source) hasRoom(urgent bool, now time.Time) bool {
 	count, bytes := 0, 0
