@@ -21,6 +21,9 @@ import (
 // maxRequest is the length of a request's line and headers. None has a body.
 const maxRequest = 4096
 
+// maxHeaders bounds a request's headers and the items in them. Once parsed, even the shortest takes 64 bytes.
+const maxHeaders = 128
+
 // A Conn is one connection, and the request that it is on. fasthttp parses
 // requests. Answers are written here, from bytes that were rendered once.
 //
@@ -263,8 +266,13 @@ func (c *Conn) readRequest() *Problem {
 	header := &c.in.header
 	err := header.Read(c.in.Reader)
 	c.head = header.IsHead()
+	raw := header.RawHeaders()
 	if err != nil {
+		*header = fasthttp.RequestHeader{} // or the pool would keep whatever was parsed before the error
 		return c.unreadable(err)
+	} else if bytes.Count(raw, []byte("\n"))+bytes.Count(raw, []byte(",")) > maxHeaders {
+		*header = fasthttp.RequestHeader{}
+		return errTooLong
 	}
 	target := header.RequestURI()
 	if _, rest, absolute := bytes.Cut(target, []byte("://")); absolute && target[0] != '/' {
