@@ -43,6 +43,8 @@ func (m *mirror) relayStatus(ctx context.Context) []byte {
 			return nil, err
 		case report.Chain != m.Hash || report.Relays >= status.MaxRelays:
 			return nil, errors.New("the report is of another chain, or has come too far")
+		case len(report.JSON()) > status.MaxSize:
+			return nil, errors.New("the report is too long to pass on")
 		case report.ViewOf == status.NoSeat:
 			return nil, errors.New("the report is of a member that has no view")
 		case report.Round < m.store.Head().Round && report.Late():

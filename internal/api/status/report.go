@@ -5,6 +5,7 @@
 package status
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -219,6 +220,10 @@ func (r Report) JSON() []byte {
 
 // Parse reads a report from a server that may lie. What it returns is safe to print.
 func Parse(data []byte) (r Report, err error) {
+	// The two bytes {} stand for a whole member or committee, so the length alone bounds nothing.
+	if bytes.Count(data, []byte("{")) > 4*spec.MaxMembers {
+		return Report{}, fmt.Errorf("%w answer: the status report has too many parts", spec.ErrMalformed)
+	}
 	err = json.Unmarshal(data, &r)
 	empty := len(r.Members) == 0 && r.Standing == nil
 	if err != nil || r.ViewOf == "" || r.Relays < 0 || empty || len(r.Members) > spec.MaxMembers {
