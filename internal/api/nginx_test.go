@@ -48,7 +48,7 @@ func TestThroughNginx(t *testing.T) {
 	expect(t, "by its tag", get(url+"/v1/rounds/4", "If-None-Match", cached.Header.Get("ETag")), 304, nil)
 	expect(t, "HEAD", apitest.Do("HEAD", url+"/v1/rounds/4"), 200, []byte{})
 	expect(t, "a whole range", get(url+"/v1/rounds?from=1&count=6"), 200, nil)
-	expect(t, "latest", get(url+"/v1/rounds/latest"), 502, nil)
+	expect(t, "latest", get(url+"/v1/rounds/latest"), 503, nil)
 }
 
 func TestNginxLimitsEachReader(t *testing.T) {
@@ -60,7 +60,7 @@ func TestNginxLimitsEachReader(t *testing.T) {
 		go get(url+"/v1/rounds/2?wait=30s", "X-From", from)
 		s.await("waiting", i+1)
 	}
-	for from, status := range map[string]int{"2001:db8:a:3::1": 429, "2001:db8:b::1": 200, "192.0.2.1": 200} {
+	for from, status := range map[string]int{"2001:db8:b::1": 429, "2001:db9::1": 200, "192.0.2.1": 200} {
 		expect(t, from, get(url+"/v1/rounds/1", "X-From", from), status, nil)
 	}
 	s.Open(2)
