@@ -120,8 +120,18 @@ func (m *mirror) compareLineage(ctx context.Context, u *source) error {
 	return err
 }
 
+// nextSeal returns the first height whose seal the coming rounds lack. A newer block may have left a hole before it.
+func (m *mirror) nextSeal() uint64 {
+	head := m.store.Head()
+	coming := []store.Span{{First: m.Chain.HeightOf(m.Chain.EpochOf(head.Round + 1)), End: head.Sealed + 1}}
+	if holes := store.Intersect(coming, m.store.Missing(store.Seals)); len(holes) > 0 {
+		return holes[0].First
+	}
+	return head.Sealed + 1
+}
+
 func (m *mirror) fetchSeal(ctx context.Context, u *source) error {
-	height := m.store.Head().Sealed + 1
+	height := m.nextSeal()
 	seal, err := m.fetcher.Seal(ctx, u.Server, height, longPollTime)
 	if err != nil {
 		return err
@@ -130,7 +140,7 @@ func (m *mirror) fetchSeal(ctx context.Context, u *source) error {
 	if m.Chain.RoundAt(m.Now())+1 < m.Chain.RoundsThrough(height-1) {
 		delay.Sleep(ctx, offpeak.Delay(m.Chain.Params, m.Now()))
 	}
-	if m.store.Head().Sealed >= height {
+	if m.nextSeal() != height {
 		return nil
 	}
 	return m.once(height, [][]byte{seal.Bytes()}, func() error { return m.putSeal(ctx, height, seal) })
