@@ -1,6 +1,7 @@
 package mirror
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"slices"
@@ -8,6 +9,13 @@ import (
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+const (
+	// A claim that so many blocks have left out goes to every live upstream, since all but one of them may drop it.
+	patience = 1
+	// mostOverdue bounds those for each block, or a flood here would be one upstream. It is what a member can offer.
+	mostOverdue = 32
 )
 
 // handOnClaims gives one upstream its part of the claims that wait in the mirror's pool, until ctx ends.
@@ -19,11 +27,13 @@ import (
 func (m *mirror) handOnClaims(ctx context.Context, to *source, all []*source, seed maphash.Seed) {
 	var height uint64
 	var handed map[registry.ID]bool
+	var overdue int                   // how many of those were handed on only because they were overdue
+	since := map[registry.ID]uint64{} // the height at which each claim on offer was first seen
 	for delay.Sleep(ctx, offpeak.Delay(m.Chain.Params, m.Now())) {
 		changed := m.store.Head().Changed
 		waiting, added := m.pool.Len()
 		if next := m.pool.NextHeight(); next != height {
-			height, handed = next, map[registry.ID]bool{}
+			height, handed, overdue = next, map[registry.ID]bool{}, 0
 		}
 		// The next block may be half made, so members need the claims for the one after it too.
 		offer := m.pool.Offer(height+1, registry.MaxClaims)
@@ -34,6 +44,15 @@ func (m *mirror) handOnClaims(ctx context.Context, to *source, all []*source, se
 			turn := maphash.Comparable(seed, id)>>1 + height
 			return !handed[id] && (place == 0 || (place > 0 && turn%uint64(len(live)-1) == uint64(place-1)))
 		})
+		before := since
+		since = make(map[registry.ID]uint64, len(offer))
+		for j, claim := range offer {
+			id := claim.ID(m.Hash)
+			since[id] = cmp.Or(before[id], height)
+			if i < 0 && place >= 0 && !handed[id] && height > since[id]+patience && overdue < mostOverdue {
+				i, overdue = j, overdue+1
+			}
+		}
 		if i >= 0 {
 			handed[offer[i].ID(m.Hash)] = true
 			to.Submit(ctx, m.Chain, offer[i])
