@@ -21,6 +21,8 @@ const (
 	// firstCompareWait is how long a slow server may hold up a client's first answers. What it says later still counts.
 	firstCompareWait = 2 * hedge
 	compareTimeout   = 2 * timeout
+	// newsLimit is how long a server may go on with pages of handovers that the client has already.
+	newsLimit = 2 * timeout
 )
 
 // lineage is a client's watch over the changes of committee.
@@ -81,12 +83,21 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 			from = brief
 		}
 	}
+	newsAt := time.Now()
 	err := spec.ReadLineage(uint64(max(1, from)), func(from uint64) ([]byte, error) {
+		if time.Since(newsAt) > newsLimit {
+			return nil, unavailable(errors.New("its pages teach nothing"))
+		}
 		return c.fetch(ctx, server, fmt.Sprintf("/v1/lineage?from=%d%s", from, query), spec.MaxLineageSize)
 	}, func(l *spec.Lineage) error {
 		c.lineage.verifying.Lock()
 		defer c.lineage.verifying.Unlock()
-		return chain.VerifyLineage(newsIn(l, chain.Committees()).JSON())
+		before := chain.Committees()
+		err := chain.VerifyLineage(newsIn(l, before).JSON())
+		if knowledge(chain.Committees()) > knowledge(before) {
+			newsAt = time.Now()
+		}
+		return err
 	})
 	if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {
 		if trusted, reached := c.lineage.trustedIn(chain); !reached || conflict.Committee < trusted {
@@ -100,15 +111,20 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 	return nil
 }
 
+// knowledge grows with each handover that is learned, and again when its changes are.
+func knowledge(known []beacon.Committee) int {
+	return len(known) + len(slices.DeleteFunc(known, func(c beacon.Committee) bool { return c.Members == nil }))
+}
+
 // newsIn leaves out the handovers that could teach nothing. A new client reads the same lineage from all
 // its servers at once, and would otherwise pay for each certificate as many times as it has servers.
 func newsIn(l *spec.Lineage, known []beacon.Committee) *spec.Lineage {
-	detailed := map[spec.Hash]bool{}
-	for _, c := range known {
-		detailed[spec.Hash(c.Hash)] = c.Members != nil
+	detailed := map[[2]spec.Hash]bool{} // by old and new committee, so that what is left out cannot run in a circle
+	for i, c := range known[1:] {
+		detailed[[2]spec.Hash{spec.Hash(known[i].Hash), spec.Hash(c.Hash)}] = c.Members != nil
 	}
 	return &spec.Lineage{Handovers: slices.DeleteFunc(slices.Clone(l.Handovers), func(h *spec.Handover) bool {
-		hasMembers, held := detailed[h.Header.NextCommittee]
+		hasMembers, held := detailed[[2]spec.Hash{h.Header.Committee, h.Header.NextCommittee}]
 		return held && (hasMembers || h.Changes == nil)
 	})}
 }
