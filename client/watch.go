@@ -28,7 +28,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	var readFailure failures
 	for ; ctx.Err() == nil && c.lineage.conflict() == nil; read = true {
 		if read {
-			r, err := c.Get(ctx, round)
+			r, err := c.getOrHear(ctx, round)
 			if err == nil {
 				return r, nil
 			}
@@ -47,6 +47,30 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 		why = append(why, slices.DeleteFunc(readFailure, func(err error) bool { return err == ctx.Err() })...)
 	}
 	return nil, fmt.Errorf("cannot get round %d: %w", round, why)
+}
+
+// getOrHear is [Client.Get], but once that is slow, the streams may give the round as well.
+func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	heard := make(chan *beacon.Round, 1)
+	first, _ := c.feed.pick(nil, false)
+	go func() {
+		// A new client's streams would only wait for the same handshake as its read.
+		for delay.Sleep(ctx, 2*hedge) && time.Since(c.feed.began) < rush && c.pool.isDialling(c.servers[first]) {
+		}
+		if ctx.Err() != nil {
+			return
+		} else if r := c.feed.await(ctx, round); r != nil && c.lineage.verdict(ctx) == nil {
+			heard <- r
+			cancel()
+		}
+	}()
+	r, err := c.Get(ctx, round)
+	if err != nil && len(heard) > 0 {
+		return <-heard, nil
+	}
+	return r, err
 }
 
 // between returns a random duration from least to most.
