@@ -36,13 +36,15 @@ type lineage struct {
 
 	mu        sync.Mutex
 	compareAt time.Time
+	latest    chan struct{} // is like first, for the last comparison that found the client with no stream
 	err       error         // the conflict
 	stopped   chan struct{} // is closed when err is set
 }
 
 func newLineage() *lineage {
 	first := make(chan struct{})
-	return &lineage{first: first, endFirst: sync.OnceFunc(func() { close(first) }), stopped: make(chan struct{})}
+	return &lineage{first: first, latest: first,
+		endFirst: sync.OnceFunc(func() { close(first) }), stopped: make(chan struct{})}
 }
 
 // trustedIn returns the number of the newest committee that is beyond doubt, if a chain has it.
@@ -97,14 +99,15 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 		if knowledge(chain.Committees()) > knowledge(before) {
 			newsAt = time.Now()
 		}
+		// Under the lock, so that no answer is let go between the check and its verdict.
+		if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {
+			if trusted, reached := c.lineage.trustedIn(chain); !reached || conflict.Committee < trusted {
+				return errLacksTrusted
+			}
+			c.lineage.stop(&ServerError{redacted(server), err})
+		}
 		return err
 	})
-	if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {
-		if trusted, reached := c.lineage.trustedIn(chain); !reached || conflict.Committee < trusted {
-			return errLacksTrusted
-		}
-		c.lineage.stop(&ServerError{redacted(server), err})
-	}
 	if err != nil {
 		return fmt.Errorf("the lineage: %w", err)
 	}
@@ -165,6 +168,16 @@ func unproven(err error) error {
 
 // Committees returns all the chain's committees with their members' names, oldest first.
 func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
+	// No server can prove that it has left no handover out, so all are heard first.
+	c.lineage.mu.Lock()
+	if !c.lineage.compareAt.IsZero() {
+		c.lineage.compareAt = c.now()
+	}
+	c.lineage.mu.Unlock()
+	c.compareLineages(ctx, false)
+	if err := c.lineage.verdict(ctx); err != nil {
+		return nil, fmt.Errorf("cannot get the committees: %w", err)
+	}
 	return ask(ctx, c, query[[]beacon.Committee]{
 		what: "the committees", path: fmt.Sprint("/v1/lineage?from=", len(c.chain.Committees())), limit: spec.MaxLineageSize,
 		screen: func(ctx context.Context, server string, _ []byte) error { return c.learn(ctx, server, c.chain, true) },
@@ -194,22 +207,55 @@ func (c *Client) compareLineages(ctx context.Context, staying bool) {
 	if l.compareAt.IsZero() && staying { // from then on, its streams ask, and need the connections
 		settled = l.first
 	}
+	end := l.endFirst
+	if !l.compareAt.IsZero() && !c.feed.streaming() { // an idle client may have missed a handover, just as a new one
+		ended := make(chan struct{})
+		l.latest, end = ended, sync.OnceFunc(func() { close(ended) })
+	}
 	l.compareAt = now.Add(compareEvery)
 	if onlyTwo {
 		l.compareAt = now.Add(between(compareRest/2, compareRest*3/2))
 	}
 	var asking sync.WaitGroup
+	tried := []int{first, second}
 	for i, server := range c.servers {
 		if inUse := i == first || i == second; inUse || !onlyTwo {
 			why := purpose{oneOff: !inUse, settled: settled}
-			asking.Go(func() { c.compare(why.attach(context.WithoutCancel(ctx)), server) })
+			asking.Go(func() {
+				// One of only two that fails is replaced by the next that the client would follow.
+				for !c.compare(why.attach(context.WithoutCancel(ctx)), server) && onlyTwo {
+					next, ok := c.nextToCompare(&tried)
+					if !ok {
+						return
+					}
+					server, why.needed = c.servers[next], true
+				}
+			})
 		}
 	}
-	time.AfterFunc(firstCompareWait, l.endFirst)
+	time.AfterFunc(firstCompareWait, func() {
+		l.verifying.Lock() // the pages that came in time are checked first, however long that takes
+		defer l.verifying.Unlock()
+		end()
+	})
 	go func() {
 		asking.Wait()
-		l.endFirst()
+		end()
 	}()
+}
+
+// nextToCompare returns a server in place of one that has failed, while the first answers are still held back.
+func (c *Client) nextToCompare(tried *[]int) (server int, ok bool) {
+	c.lineage.mu.Lock()
+	defer c.lineage.mu.Unlock()
+	select {
+	case <-c.lineage.first:
+		return 0, false
+	default:
+	}
+	server, ok = c.feed.pick(*tried, false)
+	*tried = append(*tried, server)
+	return server, ok
 }
 
 // trustsRecent reports whether the user has named a committee that began lately.
@@ -218,23 +264,27 @@ func (c *Client) trustsRecent() bool {
 	return c.lineage.trusted != nil && c.now().Sub(c.Due(c.chain.Committees()[number].FirstRound)) < recentFor
 }
 
-func (c *Client) compare(ctx context.Context, server string) {
+func (c *Client) compare(ctx context.Context, server string) (heard bool) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	if c.learn(ctx, server, c.chain, false) == nil {
-		return
+		return true
 	}
 	c.lineage.mu.Lock()
 	defer c.lineage.mu.Unlock()
 	if again := c.now().Add(compareAgain); again.Before(c.lineage.compareAt) {
 		c.lineage.compareAt = again
 	}
+	return false
 }
 
 // verdict says whether a verified answer may be returned. A client's first answers wait for its first comparison.
 func (l *lineage) verdict(ctx context.Context) error {
+	l.mu.Lock()
+	latest := l.latest
+	l.mu.Unlock()
 	select {
-	case <-l.first:
+	case <-latest:
 		return l.conflict()
 	case <-ctx.Done():
 		return ctx.Err()
