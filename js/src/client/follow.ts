@@ -433,13 +433,17 @@ export class Machine {
     const followed = this.#queue.filter((mirror) => this.#streamFrom(mirror));
     const order = [...followed, ...this.#queue].filter((mirror) => !tried.includes(mirror));
     if (this.#now - this.#retriedAt >= CALM) this.#retryCredit = Math.max(this.#retryCredit, KEPT * RETRY_PRICE);
+    const failed = (mirror: number) => this.#rested[mirror] > this.#now;
+    const sound = order.find((mirror) => !failed(mirror));
+    const free = this.#retryCredit < RETRY_PRICE && !hedge && sound !== undefined && tried.some(failed);
     if (tried.length === 0) this.#retryCredit = Math.min(this.#retryCredit + 1, this.#mostCredit());
-    else if (order.length === 0 || this.#retryCredit < RETRY_PRICE) return;
-    else if (!hedge || this.#retryCredit > RESERVE) this.#retryCredit -= RETRY_PRICE;
-    else if (this.#now - this.#retriedAt < CALM) return;
-    if (tried.length > 0) this.#retriedAt = this.#now;
-    const mirror = order.find((mirror) => this.#rested[mirror] <= this.#now) ?? order[0];
-    this.#actions.push({ kind: "readFrom", mirror });
+    else if (!free) {
+      if (order.length === 0 || this.#retryCredit < RETRY_PRICE) return;
+      if (!hedge || this.#retryCredit > RESERVE) this.#retryCredit -= RETRY_PRICE;
+      else if (this.#now - this.#retriedAt < CALM) return;
+      this.#retriedAt = this.#now;
+    }
+    this.#actions.push({ kind: "readFrom", mirror: sound ?? order[0] });
   }
 
   #readDial(): void {
