@@ -29,8 +29,13 @@ func (c *Chain) EarliestRound(id DrawID) uint64 { return registry.ID(id).Earlies
 
 // Lookahead returns how long before its rounds are due a block is made. A plan is registered in
 // a block, so that is also about how long a draw comes after its plan was sent.
+// A motion can change it, which the chain learns only from a lineage with its changes.
 func (c *Chain) Lookahead() time.Duration {
-	return time.Duration(c.spec.LookaheadMS) * time.Millisecond
+	newest := c.spec.Newest()
+	for !newest.Detailed() {
+		newest = c.spec.Committee(newest.Number - 1)
+	}
+	return time.Duration(newest.LookaheadMS) * time.Millisecond
 }
 
 // RoundsPerBlock returns how many rounds one block has.

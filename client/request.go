@@ -10,8 +10,10 @@ import (
 	"net/http"
 	"net/http/httptrace"
 	"net/url"
+	"strings"
 	"sync"
 	"time"
+	"unicode"
 
 	"tallyglass.example/tallyglass/beacon"
 )
@@ -106,5 +108,11 @@ func unavailable(err error) error {
 	} else if inner, ok := errors.AsType[*url.Error](err); ok {
 		err = inner.Err
 	}
-	return fmt.Errorf("%w (%v)", ErrUnavailable, err)
+	// A server chooses some of the text, such as the names in its certificate, and it may reach a terminal.
+	return fmt.Errorf("%w (%s)", ErrUnavailable, strings.Map(func(r rune) rune {
+		if unicode.IsPrint(r) {
+			return r
+		}
+		return '?'
+	}, err.Error()))
 }
