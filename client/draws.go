@@ -82,21 +82,38 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 	}
 	id := beacon.DrawID(signed[0].ID(spec.Hash(c.hash)))
 	block := time.Duration(c.chain.RoundsPerBlock()) * c.chain.Period()
-	var takenAt time.Time
-	pause := id.Closes().Sub(c.now()) - c.chain.Lookahead() - 3*block
-	turn, _ := c.feed.pick(nil, false)
-	for ; delay.Sleep(ctx, pause); pause = block / looksPerBlock {
-		// A server that takes the claim may drop it, so each block it goes to the next one that will have it.
-		for last := turn + len(c.servers); turn < last && time.Since(takenAt) >= block; turn++ {
-			if c.submit(ctx, c.servers[turn%len(c.servers)], claim) {
-				takenAt = time.Now()
+	near := id.Closes().Add(-3 * block) // members take the claim once they have made the block for this time
+	takenAt := make([]time.Time, len(c.servers))
+	var through uint64
+	// This clock may be slow, and timers stand still while a machine sleeps. So no pause is long,
+	// and the beacon's own progress counts as well as the clock.
+	left := func() time.Duration {
+		return min(near.Sub(c.now())-c.chain.Lookahead(), near.Sub(c.Due(through)))
+	}
+	for pause := time.Duration(0); delay.Sleep(ctx, pause); {
+		var sending sync.WaitGroup
+		for i, server := range c.servers {
+			// A server that takes the claim may drop it, so each one gets it, and again in each block.
+			if left() <= 0 && time.Since(takenAt[i]) >= block {
+				sending.Go(func() {
+					if c.submit(purpose{oneOff: true}.attach(ctx), server, claim) {
+						takenAt[i] = time.Now()
+					}
+				})
 			}
 		}
+		sending.Wait()
 		stamp, err := c.Stamp(ctx, id)
 		if errors.Is(err, ErrConflict) {
 			return nil, err
 		} else if err == nil && stamp.Final {
 			return stamp, nil
+		} else if err == nil {
+			through = stamp.Through
+		}
+		pause = min(left(), block)
+		if pause <= 0 {
+			pause = block / looksPerBlock
 		}
 	}
 	return nil, fmt.Errorf("the draw %v has no stamp yet: %w", id, ctx.Err())

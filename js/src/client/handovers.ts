@@ -3,7 +3,7 @@ import { readAnswer, readHandover } from "../beacon/handover.js";
 import type { Lineage } from "../beacon/lineage.js";
 import { check, hasCode, invalid, unknown } from "../errors.js";
 import { nextTask } from "../steps.js";
-import { between } from "./http.js";
+import { between, tooSlow } from "./http.js";
 import type { Get, Servers } from "./servers.js";
 
 const MAX_ANSWER = 2 << 20;
@@ -156,7 +156,10 @@ export class Handovers {
 
   /** Returns how many handovers the server says that it has. */
   async #fetchFrom(lineage: Lineage, next: number, get: Get, changes: boolean): Promise<number> {
-    for (;;) {
+    for (let taught = performance.now(); ;) {
+      // Otherwise a server could give each known handover by itself, and slowly.
+      if (performance.now() - taught > 2 * PATIENCE) throw tooSlow();
+      const held = lineage.committees.length + lineage.rosters.length;
       const body = await get(`/v1/lineage?from=${next}${changes ? "&changes=true" : ""}`, MAX_ANSWER);
       const { handovers, total } = readAnswer(body);
       for (const text of handovers) {
@@ -169,6 +172,7 @@ export class Handovers {
         next++;
       }
       if (handovers.length === 0 || next > total) return total;
+      if (lineage.committees.length + lineage.rosters.length > held) taught = performance.now();
     }
   }
 }
