@@ -117,6 +117,8 @@ func idFlag(text string) (beacon.DrawID, error) {
 	id, err := beacon.ParseDrawID(text)
 	if err != nil {
 		return id, fmt.Errorf("--draw: %v", err) // not wrapped, since it is no verdict on a document
+	} else if id == (beacon.DrawID{}) { // which a draw.Trust would take for no ID at all
+		return id, errors.New("--draw: no draw has this ID")
 	}
 	return id, nil
 }

@@ -35,6 +35,7 @@ type commitFlags struct {
 	out          string
 	announced    string
 	unregistered bool
+	dryRun       bool
 	round        uint64
 	lastFault    atomic.Pointer[client.ServerError]
 }
@@ -65,6 +66,7 @@ No name may hold an invisible character, or look the same as another.`,
 	f.addFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&f.announced, "draw", "", "refuse to go on unless the plan has this `ID`, as \"draw id\" printed it")
+	flags.BoolVar(&f.dryRun, "dry-run", false, "show the plan and how the list was read, and register nothing")
 	flags.BoolVar(&f.unregistered, "unregistered", false, "do not register the plan; --in then counts from now")
 	flags.Uint64Var(&f.round, "round", 0, "  and use this `ROUND`, in place of --in or --at")
 	return cmd
@@ -132,7 +134,7 @@ func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) erro
 
 // checkKind refuses a flag that belongs to the other kind of draw.
 func (f *commitFlags) checkKind() error {
-	registering := []string{"name", "closes", "bets", "draw", "key"}
+	registering := []string{"name", "closes", "bets", "draw", "key", "dry-run"}
 	if i := slices.IndexFunc(registering, f.given); i >= 0 && f.unregistered {
 		return fmt.Errorf("--%s does not go with --unregistered", registering[i])
 	} else if f.given("round") && !f.unregistered {
@@ -165,7 +167,7 @@ func (f *commitFlags) commitUnregistered(
 }
 
 func (f *commitFlags) write(plan *draw.Plan) error {
-	err := durable.Create(f.out, plan.JSON(), 0o644)
+	err := durable.CreateWhole(f.out, plan.JSON(), 0o644)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists, and may be another plan that you have published; choose another --out", f.out)
 	}

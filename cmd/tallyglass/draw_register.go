@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -8,6 +9,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -27,7 +29,7 @@ func readOrganiser(path string, stderr io.Writer) (*draw.Organiser, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		data = draw.NewOrganiser().File()
-		err = durable.Create(path, data, 0o600)
+		err = durable.CreateWhole(path, data, 0o600)
 		if err == nil {
 			fmt.Fprintf(stderr, "Made the key %s. Keep it secret, and keep a copy: no other can register your IDs.\n\n", path)
 		}
@@ -148,12 +150,20 @@ func (f *commitFlags) register(
 	if err := f.checkAnnounced(plan); err != nil {
 		return err
 	}
-	if bytes.Equal(written, plan.JSON()) {
+	again := bytes.Equal(written, plan.JSON())
+	if again {
 		fmt.Fprintf(stderr, "%s holds this plan already. For a new draw, choose another --out.\n\n", f.out)
-	} else if err := f.write(plan); err != nil {
-		return err
 	}
 	describeNewPlan(stderr, plan, list)
+	if f.dryRun {
+		return nil
+	} else if !again && list != nil && isTerminal(os.Stdin) && isTerminal(stderr) && !confirmed(ctx, stderr) {
+		return errors.New("nothing was written or sent")
+	} else if !again {
+		if err := f.write(plan); err != nil {
+			return err
+		}
+	}
 	if left := terms.Closes.Sub(now); left > 0 && !f.given("draw") {
 		fmt.Fprintf(stderr, "\nUnless your entrants have the ID already, publish it within %v.\n", left.Truncate(time.Second))
 	}
@@ -162,6 +172,22 @@ func (f *commitFlags) register(
 	}
 	_, err = fmt.Fprintln(stdout, plan.ID())
 	return err
+}
+
+// confirmed asks before the one step that cannot be undone.
+func confirmed(ctx context.Context, stderr io.Writer) bool {
+	fmt.Fprint(stderr, "\nOnce this list is sent, no other can count for the ID. Type yes if it was read rightly: ")
+	answer := make(chan string, 1)
+	go func() {
+		line, _ := bufio.NewReader(os.Stdin).ReadString('\n') // no answer is no confirmation
+		answer <- strings.TrimSpace(line)
+	}()
+	select {
+	case line := <-answer:
+		return line == "yes"
+	case <-ctx.Done():
+		return false
+	}
 }
 
 // checkAnnounced catches a slip in the flags, which would register some other ID and leave the tickets' own void.

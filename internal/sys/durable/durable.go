@@ -51,6 +51,16 @@ func Create(path string, data []byte, perm fs.FileMode) error {
 	return syncDir(filepath.Dir(path))
 }
 
+// CreateWhole is [Create], but a crash leaves the whole file or none, if the file system has hard links.
+func CreateWhole(path string, data []byte, perm fs.FileMode) error {
+	temp := filepath.Join(filepath.Dir(path), ".tmp-"+rand.Text())
+	defer os.Remove(temp)
+	if write(temp, bytes.NewReader(data), os.O_EXCL, perm) != nil || os.Link(temp, path) != nil {
+		return Create(path, data, perm) // which fails in the same way, unless only the link was refused
+	}
+	return syncDir(filepath.Dir(path))
+}
+
 // MkdirAll makes a private folder and its parents, and syncs their names.
 func MkdirAll(path string) error {
 	if info, err := os.Stat(path); err == nil && info.IsDir() {
