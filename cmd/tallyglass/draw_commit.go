@@ -120,6 +120,8 @@ func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) erro
 		list, err = f.list.read(f.given)
 		if err != nil {
 			return err
+		} else if !f.given("weight-column") && slices.ContainsFunc(list.OtherColumns(), ticketsTitle.MatchString) {
+			fmt.Fprintln(stderr, "Warning: a column seems to hold tickets. They count only if you give --weight-column.")
 		}
 	}
 	now, err := safeNow(ctx, c, stderr) // after the list, which may take seconds

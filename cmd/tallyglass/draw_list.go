@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -79,10 +80,20 @@ func (f *listFlags) read(given func(flag string) bool) (*draw.List, error) {
 		return nil, fmt.Errorf(`%s looks like a table, with %q as its first line; if it is one, start it with a header `+
 			`such as name,weight and give --format csv; if every whole line is an entrant, give --format text`,
 			f.path, list.Name(0))
+	case err != nil:
+		return nil, err
+	case sumRow.MatchString(list.Name(list.Len() - 1)):
+		return nil, fmt.Errorf("%s ends with %q, which is a sum and no entrant; remove it", f.path, list.Name(list.Len()-1))
 	default:
-		return list, err
+		return list, nil
 	}
 }
+
+// These are guesses for organisers, which the page makes too, and no rules of a draw.
+var (
+	sumRow       = regexp.MustCompile(`(?i)^((grand )?total\W*\d*|\(\d+ rows\))$`)
+	ticketsTitle = regexp.MustCompile(`(?i)^(number of )?(tickets|entries|chances)$`)
+)
 
 // layout guesses whatever the flags leave open.
 func (f *listFlags) layout(in io.Reader, given func(flag string) bool) (draw.Layout, error) {

@@ -40,11 +40,10 @@ function guessFormat(fileName: string): draw.Format {
 /** Only a start, which the organiser sees and can change. */
 function guessColumns(titles: string[]): Partial<draw.Layout> {
   const like = (pattern: RegExp) => titles.filter((title) => pattern.test(title));
-  const [weight_column] = like(/^(weight|tickets|entries|chances)$/i);
+  const [weight_column] = like(/^(weight|(number of )?(tickets|entries|chances))$/i);
   const guesses = [
-    like(/^(first|given|last|family|sur|fore)[ _]?name$/i).slice(0, 4),
-    like(/^((full )?name|entrant|participant|player|team)$/i).slice(0, 1),
-    titles.filter((title) => title !== "" && title !== weight_column).slice(0, 1),
+    like(/^((first|given|last|family|sur|fore)[ _]?)?name$/i).slice(0, 4),
+    like(/^((full )?name|entrant|participant|player|team|vorname)$/i).slice(0, 1),
   ];
   return { name_columns: guesses.find((names) => names.length > 0), weight_column };
 }
@@ -60,10 +59,15 @@ export async function readList(file: File, chosen: Partial<draw.Layout>): Promis
     if (format === "csv") {
       reading.titles = draw.readTitles(bytes, reading.layout);
       reading.layout = { ...guessColumns(reading.titles), ...reading.layout };
-      check(reading.layout.name_columns?.length || reading.titles.length === 0, "choose a column for the names");
+      // A first row with no known title may be an entrant, who would be left out of the draw.
+      const ask =
+        "if the first row holds titles, choose a column for the names; if it is an entrant, add titles above it";
+      check(reading.layout.name_columns?.length || reading.titles.length === 0, ask);
     }
     list = new draw.List(bytes, reading.layout);
     const { description, count, weight, root, otherColumns } = list;
+    const last = list.nameAt(count - 1); // the page does not show it
+    check(!/^((grand )?total\W*\d*|\(\d+ rows\))$/i.test(last), `its last row, “${last}”, is a sum; remove it`);
     const entrantAt = (_: unknown, i: number) => ({ name: list.nameAt(i), weight: list.weightAt(i) });
     const first = Array.from({ length: Math.min(count, ROWS_SHOWN) }, entrantAt);
     reading.list = { description, count, weight, root, otherColumns, first };
