@@ -234,7 +234,9 @@ function followAddress(): void {
   try {
     if (isAtDraw()) next = readAddress(location.href);
   } catch {
-    byId<HTMLInputElement>("published").value = location.pathname.split("/").at(-1)!.replaceAll("%20", " ");
+    // A mistyped ID is offered for mending. A hash is not: it counts only if the reader had it from elsewhere.
+    const typed = location.pathname.split("/").at(-1)!.replaceAll("%20", " ");
+    byId<HTMLInputElement>("published").value = readPublished(typed).unclear ? typed : "";
     lookUp(location.href, byId("published-trouble"));
     byId("check").scrollIntoView();
   }
