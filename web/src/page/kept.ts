@@ -32,4 +32,12 @@ export const keptDraws = (): Promise<Kept[]> => transact("readonly", (store) => 
 export const keep = (draw: Kept): Promise<boolean> =>
   transact("readwrite", (store) => store.put(draw)).then(Boolean, () => false);
 
+/** Adds an ending, unless another tab has forgotten the draw meanwhile, or has put another in its place. */
+export const keepEnding = ({ id, signed }: Kept, ending: Ending) =>
+  transact("readwrite", (store) => {
+    const request = store.get(id);
+    request.onsuccess = () => request.result?.signed === signed && store.put({ ...request.result, ending });
+    return request;
+  }).catch(() => {});
+
 export const forget = (id: string) => transact("readwrite", (store) => store.delete(id)).catch(() => {});

@@ -6,7 +6,7 @@ import { linkTo } from "./address.js";
 import { beacon, on, timesOf } from "./beacon.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, save } from "./files.js";
-import { forget, keep, type Kept, keptDraws } from "./kept.js";
+import { forget, keep, keepEnding, type Kept, keptDraws } from "./kept.js";
 import { Verifier } from "./verifier.js";
 import { roughly, moment, number, sentence } from "./words.js";
 
@@ -14,6 +14,16 @@ import { roughly, moment, number, sentence } from "./words.js";
 const USUAL_BLOCKS = 5;
 
 const verifiers: Verifier[] = [];
+
+/** Tells other tabs that the draws have changed. Or one would go on registering a draw that has been forgotten. */
+const tabs = new BroadcastChannel("tallyglass.draws");
+tabs.onmessage = showAll;
+
+/** The draws that storage has refused. They last as long as the page. */
+const unkept = new Map<string, Kept>();
+const allDraws = async () => [...(await keptDraws()).filter(({ id }) => !unkept.has(id)), ...unkept.values()];
+const cannotKeep = () =>
+  notice("warn", "This browser cannot keep the draw", "Copy its link now, and leave this page open.");
 
 function ended({ status, due }: Ending): HTMLElement {
   if (status === "registered") {
@@ -71,7 +81,9 @@ function card(draw: Kept, status: HTMLElement): HTMLDetailsElement {
   const fileName = fileNameOf(draw);
   const remove = async () => {
     if (!confirm("This browser may hold the only copy of the draw’s link and list. Forget them?")) return;
+    unkept.delete(id);
     await forget(id);
+    tabs.postMessage("");
     showAll();
   };
   return el(
@@ -99,7 +111,7 @@ async function register(draw: Kept, say: (status: Child) => void): Promise<void>
   say(waiting(draw.id, started, {}));
   try {
     const ending = await verifier.run("register", url, { info: info!, progress }, draw.signed);
-    await keep({ ...draw, ending });
+    await keepEnding(draw, ending);
     say(ended(ending));
   } catch (error) {
     say(notice("bad", "This draw cannot be registered now", sentence((error as Error).message)));
@@ -113,6 +125,7 @@ function show(draw: Kept): HTMLDetailsElement {
   // A text that has not changed is left alone, or it would be read aloud again at every try.
   const say = (next: Child) => status.textContent === (next as Node).textContent || fill(status, next);
   const shown = Object.assign(card(draw, status), { open: !draw.ending });
+  if (unkept.has(draw.id)) shown.firstChild!.after(cannotKeep());
   byId("my-draws").prepend(shown);
   byId("mine").hidden = false;
   if (draw.ending) say(ended(draw.ending));
@@ -121,7 +134,7 @@ function show(draw: Kept): HTMLDetailsElement {
 }
 
 async function showAll(): Promise<void> {
-  const draws = await keptDraws();
+  const draws = await allDraws();
   for (const verifier of verifiers.splice(0)) verifier.stop();
   fill(byId("my-draws"));
   byId("mine").hidden = true;
@@ -131,15 +144,19 @@ async function showAll(): Promise<void> {
 
 /** Keeps a new draw, and only then begins to register it, so that the chain never has a plan that its maker has lost. */
 export async function addDraw(planned: Planned): Promise<void> {
-  const earlier = (await keptDraws()).find(({ id }) => id === planned.id);
+  const earlier = (await allDraws()).find(({ id }) => id === planned.id);
   if (earlier && earlier.signed !== planned.signed) {
     const advice = "For a new draw, choose another title or closing time";
     throw new Error(`you have made a draw with this title, closing time and rules, from another list. ${advice}`);
   }
-  const draw = earlier ?? { ...planned, made: Date.now() };
+  // The same plan may come with another link, which is private where the first was public.
+  const draw = { made: Date.now(), ...earlier, ...planned };
   const kept = await keep(draw);
-  const shown = (document.getElementById(`link-${draw.id}`)?.closest("details") as HTMLDetailsElement) ?? show(draw);
-  if (!kept) shown.firstChild!.after(notice("warn", "This browser cannot keep the draw", "Copy its link now."));
+  if (kept) unkept.delete(draw.id);
+  else unkept.set(draw.id, draw);
+  tabs.postMessage("");
+  await showAll();
+  const shown = byId(`link-${draw.id}`).closest("details")!;
   if (!kept || !draw.inLink || draw.rewritten) save(draw.file, fileNameOf(draw));
   shown.open = true;
   const link = byId<HTMLInputElement>(`link-${draw.id}`);

@@ -19,9 +19,12 @@ function offer(id: string, offered: boolean): void {
   input(id).disabled = input(id).parentElement!.hidden = !offered;
 }
 
+/** The choice is left as it is while it is not on offer, so that a look at another method cannot undo it. */
+const isPrivate = () => !input("privacy").disabled && input("privacy").value === "private";
+
 function whoSeesWhat(): string {
   const others = (loaded?.reading.list?.otherColumns ?? []).map((title) => `“${title}”`).join(", ");
-  if (input("privacy").value === "private") {
+  if (isPrivate()) {
     return (
       "You publish a file of proofs, with a hash in place of each name. Entrants can find themselves in it, and anybody " +
       "can check the winners. It shows each entry’s tickets, and whoever guesses a name can look it up. Keep your list " +
@@ -48,8 +51,7 @@ function fitForm(): void {
   offer("closes-at", input("closes").value === "");
   offer("at", input("when").value === "");
   byId("closes-note").textContent = whatClosingMeans();
-  if (method === "bracket") input("privacy").value = "public"; // a bracket names everybody
-  offer("privacy", method !== "bracket");
+  offer("privacy", method !== "bracket"); // a bracket names everybody
   byId("privacy-note").textContent = whoSeesWhat();
 }
 
@@ -87,7 +89,7 @@ async function orderFromForm(info: Info): Promise<Order> {
   const title = input("title").value.trim();
   return {
     choices: { name: nameFrom(title), title, method, count, alternates, seeds },
-    private: input("privacy").value === "private",
+    private: isPrivate(),
     closes: chosenClosing(info),
     at: timeIn("at"),
     after: 1000 * Number(input("when").value),
