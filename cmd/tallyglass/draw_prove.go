@@ -113,7 +113,8 @@ func findEntry(data []byte, trust draw.Trust, name string) (*draw.Proof, error) 
 	}
 	position, err := hidden.Find(name)
 	if errors.Is(err, draw.ErrNotListed) {
-		return nil, invalid{fmt.Errorf("%w; see that it is spelled exactly as it was entered", err)}
+		return nil, invalid{fmt.Errorf("this file does not find %q; see that it is spelled exactly as it was entered. "+
+			"A hidden list cannot show that a name is absent, so if you entered, ask for your proof of entry", name)}
 	} else if err != nil {
 		return nil, verdict(err)
 	}

@@ -284,7 +284,7 @@ function testsIn(brand, start) {
       await find(entrant, "Jürgen Müller");
       await sees(entrant, ".hits", "Jürgen Müller (entry 8) is on the list, with 2 of the 999 tickets");
       await find(entrant, "Jürgen");
-      await sees(entrant, ".hits", "is not on the list");
+      await sees(entrant, ".hits", "does not find");
       await sees(entrant, "#verdict .good", "This draw checks out");
       await sees(page, "#verdict .good", "This draw checks out");
       const winners = await drawn(page);

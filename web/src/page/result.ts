@@ -83,15 +83,15 @@ function fate({ rules, result }: Report, { weight, part, place, rival }: Hit): C
   return [` was drawn as ${rank} ${number(place!)}${tickets}.`];
 }
 
-function notFound({ hidden }: Report, text: string, unknown?: boolean): HTMLElement {
-  if (unknown)
-    return el("p", "This file can find only those who were drawn. Ask the organiser for your proof of entry.");
+/** No hash fixes a salt, so whoever passes a file of proofs on can hide any entrant in it, and a winner too. */
+function notFound({ hidden }: Report, text: string): HTMLElement {
   if (!hidden) return el("p", "No name on the list contains “", name(text), "”.");
   return el(
     "p",
-    "“",
+    "This file does not find “",
     name(text),
-    "” is not on the list. Capitals, accents and spaces must be as the organiser wrote them.",
+    "”. Capitals, accents and spaces must be as the organiser wrote them. A file of proofs cannot show that somebody " +
+      "is absent or has lost, so if you entered, ask the organiser for your proof of entry.",
   );
 }
 
@@ -112,11 +112,11 @@ export function finder(
   async function find(text: string) {
     asked = { hash: report.hash!, text };
     try {
-      const { hits, others, unknown } = await search(text);
+      const { hits, others } = await search(text);
       const entry = (hit: Hit) => hit.entry && ` (${hit.entry.toLowerCase()})`;
       fill(
         answer,
-        hits.length === 0 && notFound(report, text, unknown),
+        hits.length === 0 && notFound(report, text),
         ...hits.map((hit) => el("p", el("strong", name(hit.name)), entry(hit), ...fate(report, hit))),
         others > 0 && el("p.small", `And ${number(others)} more. Type more of the name.`),
       );
