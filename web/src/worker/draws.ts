@@ -44,7 +44,16 @@ const MOST_SHOWN = 1000;
 export const verified: { list?: draw.List; proofs?: draw.HiddenList; result?: draw.Result } = {};
 
 const isProofs = (file: Uint8Array) =>
-  /^\s*\{.*"entries"\s*:\s*\[/s.test(new TextDecoder().decode(file.subarray(0, 1 << 14)));
+  /^\s*\{.*"entries"\s*:\s*\[/s.test(new TextDecoder().decode(file.subarray(0, 1 << 14))) && isJSON(file);
+
+/** A list may begin as a document does, since entrants choose their own names. */
+function isJSON(file: Uint8Array): boolean {
+  try {
+    return !!JSON.parse(new TextDecoder().decode(file));
+  } catch {
+    return false;
+  }
+}
 
 type Kind = "receipt" | "plan" | "proof" | "proofs";
 
