@@ -21,6 +21,9 @@ export interface ClientOptions {
   hidden?: () => boolean;
 }
 
+/** @internal What sends the requests of a client that was given no fetch, if not the global one. */
+export const transport: { fetch?: typeof fetch } = {};
+
 /** Fetches a path of the chain, of at most limit bytes, from one server. */
 export type Get = (path: string, limit: number) => Promise<Uint8Array>;
 
@@ -88,18 +91,21 @@ export class Servers {
     this.#options.onFailure?.({ url: this.urls[mirror], error });
   }
 
+  get #send(): typeof fetch {
+    return this.#options.fetch ?? transport.fetch ?? fetch;
+  }
+
   /** The URL names the chain, so that no cache can answer with another's rounds. */
   #address(mirror: number, path: string): string {
     return `${this.urls[mirror]}/chains/${this.#hash}${path}`;
   }
 
   getter(mirror: number, signal: AbortSignal, how: Pick<Request, "once" | "method"> = {}): Get {
-    return (path, limit) =>
-      download(this.#options.fetch ?? fetch, { url: this.#address(mirror, path), signal, ...how }, limit);
+    return (path, limit) => download(this.#send, { url: this.#address(mirror, path), signal, ...how }, limit);
   }
 
   openStream(mirror: number, path: string, count: number, signal: AbortSignal): Promise<AsyncIterable<string>> {
-    return openStream(this.#options.fetch ?? fetch, { url: this.#address(mirror, path), signal }, count);
+    return openStream(this.#send, { url: this.#address(mirror, path), signal }, count);
   }
 
   /** All servers, beginning with the two that the client will use anyway. Each client goes on from its own place. */
