@@ -148,7 +148,8 @@ describe("a client", () => {
   }
   const having = (stamp) => (method) => (method === "POST" ? [202] : [200, stamp]);
 
-  test("sends the same claim once a block, each time to another server, and believes none of them", async () => {
+  test("sends the same claim once a block to every server, and believes none of them", async (t) => {
+    t.mock.method(Math, "random", () => 0); // so that the look-ups begin with the first
     const refusing = (status) => () => [status];
     let taken = 0;
     const honest = (method) => (method === "POST" ? (taken++, [202]) : [200, taken < 2 ? older.stamp : receipt.stamp]);
@@ -156,11 +157,14 @@ describe("a client", () => {
     const waits = [];
     const { value } = await elapse(client.register(signed, { onWait: (waiting) => waits.push(waiting) }));
     assert.equal(value.claim.hash, receipt.plan_hash);
-    assert.deepEqual(client.sent.map(({ server }) => server).slice(0, 8), [0, 1, 2, 3, 0, 1, 2, 3]);
+    assert.deepEqual(new Set(client.sent.slice(0, 4).map(({ server }) => server)), new Set([0, 1, 2, 3]));
     assert.deepEqual(new Set(client.sent.map(({ search }) => search)), new Set([`?claim=${signed}`]));
-    const gaps = client.sent.slice(1, 3).map(({ at }, i) => at - client.sent[i].at);
-    assert.ok(gaps[0] >= block && gaps[0] < 2 * block && gaps[1] < block, `it waited ${gaps}`);
-    assert.deepEqual([waits[0].stamp.height, waits[0].accepted, waits[1].failure.error.status], [older.height, 1, 409]);
+    const [first, second] = client.sent.filter(({ server }) => server === 0).map(({ at }) => at);
+    assert.ok(second - first >= block && second - first < 2 * block, `it waited ${second - first}`);
+    assert.equal(waits[0].stamp.height, older.height);
+    assert.ok(
+      waits.some(({ accepted }) => accepted >= 2) && waits.some(({ failure }) => failure?.error.status === 409),
+    );
   });
 
   test("gives up only on a stamp that shows another plan, or none in the whole window", async () => {

@@ -67,31 +67,58 @@ export class Registry {
 
   /**
    * Asks the servers in turn until one gives a final stamp. Meanwhile it sends the claim, if there is one, once a block
-   * and each time to another server, since any of them could say that it has taken the claim and then drop it.
+   * to every server, since any of them could say that it has taken the claim and then drop it. Sending waits for no
+   * look-up, which one server can draw out for as long as the ID's window lasts.
    */
   async settle(id: string, claim?: string, onWait?: (waiting: Waiting) => void, signal?: AbortSignal): Promise<Stamp> {
     const { chain, servers } = this;
     const block = chain.lineage.params.roundsPerBlock * chain.period;
     const nearsAt = +closingTime(id) - 2 * (chain.info.genesis.lookahead_ms + block + EARLY_PAUSE);
+    const pause = Math.min(Math.max(block / 2, SHORTEST_PAUSE), LONGEST_PAUSE);
+    const rest = (time: number, signal?: AbortSignal) => sleep(servers.now() < nearsAt ? EARLY_PAUSE : time, signal);
     let stamp: Stamp | undefined;
-    let [sent, accepted, sendAt] = [0, 0, 0];
-    for (let turn = 0; ; turn++) {
-      let failure = await servers.tryInTurn(turn, signal, async (get) => {
-        const body = await get(`/v1/draws/${id}`, MAX_ANSWER);
-        stamp = newer(stamp, await this.#verify(id, body, get));
-      });
-      if (stamp?.final) return stamp;
-      if (claim && performance.now() >= sendAt) {
-        const refusal = await servers.tryInTurn(sent++, signal, async (_, post) => {
+    let refusal: ServerFailure | undefined;
+    let accepted = 0;
+
+    const send = async (mirror: number, ended: AbortSignal) => {
+      const post = servers.getter(mirror, ended, { method: "POST" });
+      for (;;) {
+        try {
           await post(`/v1/draws?claim=${claim}`, MAX_REPLY);
-          accepted++;
-          sendAt = performance.now() + block;
-        });
-        failure ??= refusal;
+          [accepted, refusal] = [accepted + 1, undefined];
+        } catch (error) {
+          ended.throwIfAborted();
+          refusal = { url: servers.urls[mirror], error: error as TallyglassError };
+          servers.report(mirror, refusal.error);
+        }
+        await rest(refusal ? Math.min(block, pause * servers.urls.length) : block, ended);
       }
-      onWait?.({ stamp, accepted, failure });
-      const pause = Math.min(Math.max(block / 2, SHORTEST_PAUSE), LONGEST_PAUSE);
-      await sleep(servers.now() < nearsAt ? EARLY_PAUSE : pause, signal);
+    };
+    const senders: AbortController[] = [];
+    const startSending = () => {
+      if (!claim || senders.length > 0) return;
+      for (const mirror of servers.urls.keys()) {
+        senders.push(new AbortController());
+        send(mirror, senders[mirror].signal).catch(() => {});
+      }
+    };
+    // A claim that is registered already need not be sent, so the first look-up has one pause.
+    const timer = setTimeout(startSending, pause);
+    try {
+      // Each call begins at its own place, or the first server of a list could hold up every one.
+      for (let turn = Math.floor(Math.random() * servers.urls.length); ; turn++) {
+        const failure = await servers.tryInTurn(turn, signal, async (get) => {
+          const body = await get(`/v1/draws/${id}`, MAX_ANSWER);
+          stamp = newer(stamp, await this.#verify(id, body, get));
+        });
+        if (stamp?.final) return stamp;
+        startSending();
+        onWait?.({ stamp, accepted, failure: failure ?? refusal });
+        await rest(pause, signal);
+      }
+    } finally {
+      clearTimeout(timer);
+      for (const sender of senders) sender.abort();
     }
   }
 }

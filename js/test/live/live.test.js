@@ -59,7 +59,8 @@ describe("against a devnet", { timeout: 240_000 }, () => {
     const entrants = new draw.List(file, "csv");
     const plan = organiser.plan(client.chain, { ...terms, entrants });
     assert.deepEqual(plan, draw.parsePlan(readFileSync(inDir("plan.json"))));
-    const stamp = await client.register(organiser.sign(plan));
+    // Mirrors may hold different certificates for one stamp, so this asks the one that Go asks.
+    const stamp = await new Client(client.chain, [urls[0]]).register(organiser.sign(plan));
     const second = organiser.plan(client.chain, { ...terms, entrants: new draw.List(file + "Friend,900,0\n", "csv") });
     await assert.rejects(client.register(organiser.sign(second)), { code: "taken" });
 
