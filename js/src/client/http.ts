@@ -60,6 +60,24 @@ function childOf(signal: AbortSignal): AbortController {
   return child;
 }
 
+/** The most that one server may take over some work, in milliseconds. Handovers that were verified by then are kept. */
+const TURN = 45_000;
+
+/** For work of many requests that nothing else hurries. A server could send a long lineage one handover at a time. */
+export async function inTime<T>(
+  signal: AbortSignal | undefined,
+  work: (signal: AbortSignal) => Promise<T>,
+): Promise<T> {
+  const ended = signal ? childOf(signal) : new AbortController();
+  const timer = setTimeout(() => ended.abort(tooSlow()), TURN);
+  try {
+    return await work(ended.signal);
+  } finally {
+    clearTimeout(timer);
+    ended.abort();
+  }
+}
+
 /** An answer of at most limit bytes. */
 export async function download(send: typeof fetch, request: Request, limit: number): Promise<Uint8Array> {
   const ended = childOf(request.signal);

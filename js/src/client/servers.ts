@@ -1,7 +1,7 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
 import { type ErrorCode, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { download, openStream, orAbort, type Request } from "./http.js";
+import { download, inTime, openStream, orAbort, type Request } from "./http.js";
 
 export interface ClientOptions {
   /** Sends the requests, in place of the global fetch. */
@@ -58,6 +58,36 @@ const REFUSAL_WAIT = 900;
  * is slow over a handshake would otherwise be sent another for every read.
  */
 const READS = 2;
+/** While reads wait for longer than LONG_WAIT, more run at once, up to this many. */
+const [LONG_WAIT, MOST_READS] = [2000, 16];
+
+/** Runs a few pieces of work at once, and has the rest wait for their turn. */
+class Line {
+  #running = 0;
+  #places = READS;
+  readonly #waiting: { since: number; start: () => void }[] = [];
+
+  join<T>(work: () => Promise<T>, signal?: AbortSignal): Promise<T> {
+    const run = async () => {
+      if (this.#running < this.#places) this.#running++;
+      else await new Promise<void>((start) => this.#waiting.push({ since: performance.now(), start }));
+      try {
+        signal?.throwIfAborted();
+        return await work();
+      } finally {
+        this.#running--;
+        this.#advance();
+      }
+    };
+    return orAbort(run(), signal);
+  }
+
+  #advance(): void {
+    if (this.#running === 0 && this.#waiting.length === 0) this.#places = READS;
+    if (performance.now() - this.#waiting[0]?.since > LONG_WAIT) this.#places = Math.min(2 * this.#places, MOST_READS);
+    for (; this.#running < this.#places && this.#waiting.length > 0; this.#running++) this.#waiting.shift()!.start();
+  }
+}
 
 /** When servers fail in different ways, the first of these names the whole. */
 const TELLING: ErrorCode[] = ["stale", "not-yet", "invalid", "malformed", "wrong-chain", "unknown", "unavailable"];
@@ -73,9 +103,9 @@ export class Servers {
   /** How long a read waits before it asks a second server, in place of HEDGE, and until when that holds. */
   #patience?: number;
   #patientUntil?: number;
-  /** Reads that are under way or waiting, and what starts each of those that wait. */
-  #reads = 0;
-  readonly #line: (() => void)[] = [];
+  /** Work at one server has a line of its own, since no other server can make up for a silent one there. */
+  readonly #reads = new Line();
+  readonly #turns = new Line();
 
   constructor(hash: string, urls: readonly string[], options: ClientOptions) {
     this.urls = listOf(urls, options.pinned);
@@ -118,9 +148,10 @@ export class Servers {
   /** Does some work at the one server whose turn it is, and returns its failure, unless that is everybody's. */
   async tryInTurn(turn: number, signal = new AbortController().signal, work: (get: Get, post: Get) => Promise<void>) {
     const mirror = turn % this.urls.length;
-    const [get, post] = [this.getter(mirror, signal), this.getter(mirror, signal, { method: "POST" })];
+    const limited = (signal: AbortSignal) =>
+      work(this.getter(mirror, signal), this.getter(mirror, signal, { method: "POST" }));
     try {
-      await this.#inLine(() => work(get, post), signal);
+      await this.#turns.join(() => inTime(signal, limited), signal);
       return undefined;
     } catch (error) {
       signal.throwIfAborted();
@@ -132,21 +163,7 @@ export class Servers {
 
   /** The first answer that verifies. No request or timer outlasts it. */
   ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
-    return this.#inLine(() => this.#race(query, signal), signal);
-  }
-
-  #inLine<T>(read: () => Promise<T>, signal?: AbortSignal): Promise<T> {
-    const run = async () => {
-      if (++this.#reads > READS) await new Promise<void>((start) => this.#line.push(start));
-      try {
-        signal?.throwIfAborted();
-        return await read();
-      } finally {
-        this.#reads--;
-        this.#line.shift()?.();
-      }
-    };
-    return orAbort(run(), signal);
+    return this.#reads.join(() => this.#race(query, signal), signal);
   }
 
   /** Asks one server, another for each that fails, and more in waves while none answers. */

@@ -7,7 +7,7 @@ import { nextTask } from "../steps.js";
 import type { Stream } from "./driver.js";
 import type { Event } from "./follow.js";
 import type { Handovers } from "./handovers.js";
-import { HEARTBEAT, orAbort } from "./http.js";
+import { HEARTBEAT, inTime, orAbort } from "./http.js";
 import type { Seals } from "./seals.js";
 import { type Get, isServers, type Servers } from "./servers.js";
 
@@ -112,7 +112,7 @@ export class Streams {
     // That goes on even if the machine gives up, or a client on a slow link would begin from nothing at every dial.
     const next = this.#next;
     await this.handovers.compare(mirror);
-    await this.seals.ahead(next, this.servers.getter(mirror, new AbortController().signal));
+    await inTime(undefined, (signal) => this.seals.ahead(next, this.servers.getter(mirror, signal)));
     tell({ kind: "connected", mirror });
     for (;;) {
       let { from, count, first } = stream.ask!;
