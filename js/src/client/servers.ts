@@ -51,6 +51,8 @@ const HEDGE = 250;
 const WAVE = 3000;
 /** How long a new client allows for slow handshakes, and how long it counts that two servers were slow together. */
 const [STARTING, SLOWNESS_LASTS] = [10_000, 30_000];
+/** For how long a server that failed a read is asked again only within the budget for retries. */
+const DOUBT = 10_000;
 /** How long silent servers may hold up a plausible refusal. */
 const REFUSAL_WAIT = 900;
 /**
@@ -100,6 +102,7 @@ export class Servers {
   readonly hidden: () => boolean;
   readonly #hash: string;
   readonly #options: ClientOptions;
+  readonly #doubtedUntil = new Map<number, number>();
   /** How long a read waits before it asks a second server, in place of HEDGE, and until when that holds. */
   #patience?: number;
   #patientUntil?: number;
@@ -207,13 +210,15 @@ export class Servers {
             // The clock may be fast or the beacon late, so a mirror is blamed for lacking a round only if another has it.
             if (!error.is("not-yet") && !error.is("stale")) this.driver.step({ kind: "readFailed", mirror });
             this.report(mirror, error);
+            this.#doubtedUntil.set(mirror, performance.now() + DOUBT);
+            return launch(1, false, this.#undoubted(tried));
           }
           launch(1);
         }
       };
-      const launch = (count: number, hedge = false) => {
+      const launch = (count: number, hedge = false, spare?: number) => {
         for (; count > 0; count--) {
-          const mirror = this.driver.step({ kind: "read", tried, hedge });
+          const mirror = this.driver.step({ kind: "read", tried, hedge }) ?? spare;
           if (mirror === undefined) break; // all have been tried, or the retries are used up
           tried.push(mirror);
           attempt(mirror).catch(reject);
@@ -229,6 +234,15 @@ export class Servers {
       launch(1);
     });
     return orAbort(answer, signal).finally(end);
+  }
+
+  /**
+   * A server that a failed read may go on to when the retries are used up, as a few look-ups of a pending draw do. When
+   * all servers fail there is none, so this costs each of them at most one request in DOUBT.
+   */
+  #undoubted(tried: readonly number[]): number | undefined {
+    const others = [...this.urls.keys()].map((i) => (tried[0] + i) % this.urls.length);
+    return others.find((mirror) => !tried.includes(mirror) && !(this.#doubtedUntil.get(mirror)! > performance.now()));
   }
 
   /**
