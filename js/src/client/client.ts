@@ -105,6 +105,7 @@ export class Client {
     client.#handovers.survey();
     await inSlices(steps, options.signal);
     await client.#handovers.started();
+    if (client.#handovers.lacksRequired) await client.#reachRequired(options.signal);
     options.signal?.throwIfAborted();
     return client;
   }
@@ -297,6 +298,13 @@ export class Client {
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
     throw new TallyglassError("taken", `the draw ${id} already has a plan with another list, ${stamp.claim.hash}`);
+  }
+
+  /** Without this, the chain would check receipts by an older committee, and offer that one's hash for keeping. */
+  #reachRequired(signal?: AbortSignal): Promise<void> {
+    const screen = (_: Uint8Array, get: Get) => this.#handovers.following(get, () => {});
+    const path = `/v1/lineage?from=${this.chain.lineage.committees.length}`;
+    return this.#servers.ask({ what: "the lineage", path, limit: MAX_DOCUMENT, screen, verify: () => {} }, signal);
   }
 
   /** Rounds need only brief handovers. Names, and the keys of transcripts and shares, are in their changes. */

@@ -94,7 +94,7 @@ export class Handovers {
     });
   }
 
-  get #lacksRequired(): boolean {
+  get lacksRequired(): boolean {
     return this.required !== undefined && !this.lineage.named(this.required);
   }
 
@@ -108,7 +108,7 @@ export class Handovers {
   async following<T>(get: Get, verify: () => T, { changes = false } = {}): Promise<T> {
     await this.started();
     const attempt = () => {
-      if (this.#lacksRequired) {
+      if (this.lacksRequired) {
         throw unknown(`the lineage lacks committee ${this.required}, which this client was told to require`);
       }
       return verify();
@@ -124,7 +124,7 @@ export class Handovers {
 
   /** Takes all that a server has and we lack. */
   async #fetch(get: Get, { changes = false } = {}): Promise<void> {
-    if (!this.#lacksRequired) return this.#fetchInto(this.lineage, get, changes);
+    if (!this.lacksRequired) return this.#fetchInto(this.lineage, get, changes);
     // Nothing is kept from a lineage without that committee. It may be a forgery, and would shut out the true one.
     const trial = this.lineage.copy();
     await this.#fetchInto(trial, get, changes).catch((error) => {
@@ -164,6 +164,8 @@ export class Handovers {
       const { handovers, total } = readAnswer(body);
       for (const text of handovers) {
         await nextTask();
+        // Another server has led to the required committee. A forger could make this trial last for ever.
+        if (lineage !== this.lineage && !this.lacksRequired) return 0;
         // Every server sends the whole lineage, with certificates of its own, and one check of each handover is enough.
         const handover = readHandover(text);
         const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: this.required });
