@@ -1,7 +1,7 @@
 // What the page knows of the beacon. The sections draw themselves from this.
 import type { Committee, Info, Progress, Round } from "../../../js/src/index.js";
 import { WINDOW } from "../../../js/src/registry/id.js";
-import type { BeaconNews, Failure } from "../worker/rounds.js";
+import type { BeaconNews, Failure, Known } from "../worker/rounds.js";
 import { Verifier } from "./verifier.js";
 
 export interface Beacon {
@@ -61,6 +61,13 @@ export function remember(key: string, value: string): void {
   try {
     localStorage.setItem(`tallyglass.${key}`, value);
   } catch {}
+}
+
+/** What a worker starts from. Until the lineage has been fetched again, it must require the committee of the last visit. */
+export function known(): Known {
+  const { info, progress } = beacon;
+  const remembered = recall("verified") === info!.chain ? recall("committee") : "";
+  return { info: info!, progress, committee: remembered || undefined };
 }
 
 function hear(news: BeaconNews): void {

@@ -3,7 +3,7 @@ import { closingTime } from "../../../js/src/registry/id.js";
 import type { Report } from "../worker/draws.js";
 import type { Failure, News } from "../worker/rounds.js";
 import { type Address, isAtDraw, linkTo, ownMirror, readAddress } from "./address.js";
-import { beacon, fromDisk, on } from "./beacon.js";
+import { beacon, fromDisk, known, on } from "./beacon.js";
 import { countDownTo } from "./countdown.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, onChosen, save } from "./files.js";
@@ -144,20 +144,20 @@ function hear(news: News): void {
 }
 
 async function examineId({ id, fragment }: Address): Promise<void> {
-  const { url, info, progress } = beacon;
+  const { url, info } = beacon;
   if (!url) return say(notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page."));
   if (!info) return;
   verifier = new Verifier(hear);
   const given = [files.receipt, files.list].filter((file) => file !== undefined);
-  report = await verifier.run("followDraw", url, { info, progress }, id, fragment, given);
+  report = await verifier.run("followDraw", url, known(), id, fragment, given);
   fill(byId("wait-trouble"));
   show();
 }
 
 async function examineFiles(receipt: File): Promise<void> {
-  const { info, progress, trusted } = beacon;
+  const { info, trusted } = beacon;
   verifier = new Verifier();
-  report = await verifier.run("examine", receipt, files.list, info ? { info, progress } : trusted);
+  report = await verifier.run("examine", receipt, files.list, info ? known() : trusted);
   show();
 }
 

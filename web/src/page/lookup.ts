@@ -1,7 +1,7 @@
 // One round, by number or by time, and who dealt into it.
 import type { Info, Transcript } from "../../../js/src/index.js";
 import type { Failure } from "../worker/rounds.js";
-import { beacon, dueAt, on } from "./beacon.js";
+import { beacon, dueAt, known, on } from "./beacon.js";
 import { byId, type Child, chips, el, facts, fill, groups, notice } from "./dom.js";
 import { Verifier } from "./verifier.js";
 import { duration, moment, number, sentence } from "./words.js";
@@ -49,14 +49,15 @@ function dealers({ dealers }: Transcript, members: readonly string[]): Child[] {
 
 async function find(choose: (info: Info) => number): Promise<void> {
   verifier?.stop();
-  const { url, info, progress } = beacon;
+  const { url, info, conflict } = beacon;
+  if (conflict) return show(notice("bad", "This beacon has two histories", sentence(conflict.message)));
   if (!info) return show(notice("warn", "Not connected to a mirror yet"));
   const wanted = choose(info);
   if (wanted < 1)
     return show(notice("warn", "There is no such round", `Round 1 is that of ${moment(dueAt(info, 1))}.`));
   show(notice("busy", `Checking round ${number(wanted)}…`));
   try {
-    const found = await (verifier = new Verifier()).run("lookUp", url, { info, progress }, wanted);
+    const found = await (verifier = new Verifier()).run("lookUp", url, known(), wanted);
     if ("failure" in found) return show(explain(found.failure, info, wanted, `round ${number(wanted)}`));
     const { round, members, withoutDealers } = found;
     show(

@@ -1,8 +1,8 @@
 import * as draw from "../../../js/src/draw/index.js";
 import { drawPositions } from "../../../js/src/draw/hidden.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
-import { check } from "../../../js/src/errors.js";
-import type { Document } from "../../../js/src/index.js";
+import { check, unknown } from "../../../js/src/errors.js";
+import type { Chain, Document } from "../../../js/src/index.js";
 import { type Failure, failureOf, type Known, restore } from "./rounds.js";
 
 export type Step = "document" | "list" | "result";
@@ -132,6 +132,10 @@ export async function examine(file: File, listFile: File | undefined, trusted: K
   const report: Report = { kind: kind === "proofs" ? "plan" : kind };
   let step: Step = "document";
   try {
+    const required = typeof trusted !== "string" && trusted.committee;
+    if (required && kind === "receipt" && !(chain as Chain).lineage.named(required)) {
+      throw unknown("this mirror has not yet given a change of members that this browser has seen before");
+    }
     const plan = Object.assign(report, readDocument(kind, document, chain)).plan!;
     Object.assign(report, { rules: plan, hash: draw.planHash(plan), id: plan.registration && draw.drawId(plan) });
 

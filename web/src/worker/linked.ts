@@ -101,7 +101,7 @@ async function finish(report: Report, given: Given, chain: Chain, round: Round):
 /** Follows a draw to its end, for as long as that takes. It tells the page of each answer and failure meanwhile. */
 export async function followDraw(url: string, known: Known, id: string, fragment: string, files: File[]) {
   const chain = restore(known);
-  const client = new Client(chain, [url], waiting);
+  const client = new Client(chain, [url], { ...waiting, committee: known.committee });
   const report: Report = { kind: "id", id, link: { private: false, hasFile: false } };
   let step: Step = "document";
   try {

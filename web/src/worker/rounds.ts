@@ -41,6 +41,8 @@ export const waiting: ClientOptions = {
 export interface Known {
   info: Info;
   progress?: Progress;
+  /** The hash of the newest committee that any visit has verified. */
+  committee?: string;
 }
 
 export const restore = ({ info, progress }: Known) => Chain.restore(JSON.stringify(info), info.chain, progress);
@@ -159,7 +161,7 @@ export type Found =
   { round: Round | Transcript; members?: readonly string[]; withoutDealers?: Failure } | { failure: Failure };
 
 export async function lookUp(url: string, known: Known, number: number): Promise<Found> {
-  const client = new Client(restore(known), [url]);
+  const client = new Client(restore(known), [url], { committee: known.committee });
   let round: Round | undefined;
   try {
     round = await client.get(number);
