@@ -9,7 +9,7 @@ import type { Get, Servers } from "./servers.js";
 const MAX_ANSWER = 2 << 20;
 
 // Times are in milliseconds.
-const DAY = 86_400_000;
+const [DAY, HOUR] = [86_400_000, 3_600_000];
 /**
  * How long the first call waits for silent servers to give their lineage. They may answer for longer, and then
  * the client stops if it has been misled meanwhile.
@@ -24,6 +24,8 @@ export class Handovers {
   /** The servers that have not been asked since then, and when the next of them may be. */
   #unasked: number[] = [];
   #askAt = 0;
+  /** The servers that were asked and gave no answer, and when. */
+  readonly #missed = new Map<number, number>();
   readonly #asking = new Map<number, Promise<void>>();
   /** The highest number of a handover that has passed its checks. */
   #reached = 0;
@@ -48,6 +50,11 @@ export class Handovers {
     const [before, now] = [this.#surveyedAt, this.servers.now()];
     const begins = before === undefined || Math.abs(now - before) >= DAY;
     if (begins) [this.#surveyedAt, this.#unasked] = [now, this.servers.inOrder()];
+    for (const [mirror, at] of this.#missed) {
+      if (Math.abs(now - at) < HOUR) continue;
+      this.#missed.delete(mirror);
+      if (!this.#unasked.includes(mirror)) this.#unasked.push(mirror);
+    }
     const paced = begins ? 2 : performance.now() >= this.#askAt ? 1 : 0;
     const asked = this.#unasked.slice(0, all ? Infinity : paced);
     if (asked.length === 0) return;
@@ -65,7 +72,9 @@ export class Handovers {
   compare(mirror: number, { once = false } = {}): Promise<void> {
     if (this.#asking.has(mirror)) return this.#asking.get(mirror)!;
     const ended = new AbortController();
+    this.#missed.delete(mirror);
     const asking = this.#fetch(this.servers.getter(mirror, ended.signal, { once })).catch((error) => {
+      this.#missed.set(mirror, this.servers.now());
       if (!ended.signal.aborted) throw error;
     });
     this.#asking.set(mirror, asking);
