@@ -215,7 +215,9 @@ export class Client {
         signal?.throwIfAborted();
         // A watch that is far behind keeps two requests under way, so that distance slows it less.
         while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
-          const round = this.#wait(next, ended.signal, next++ === current);
+          // A watch that is a little behind opens streams again. Two slow servers could keep one that reads behind for good.
+          const resumes = next > current && this.#streams.couldReplay(next, this.roundAt());
+          const round = this.#wait(next, ended.signal, next++ === current || resumes);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts
           asked.push(round);
         }

@@ -69,6 +69,11 @@ export class Streams {
     });
   }
 
+  /** Whether the streams are closed, and a round is near enough to the present for them to start there. */
+  couldReplay(round: number, present: number): boolean {
+    return this.#next === 0 && !this.servers.hidden() && round > present - NEAR;
+  }
+
   closeIfIdle(): void {
     if (this.#waiters.size === 0) this.#want(0);
   }
