@@ -175,8 +175,13 @@ export class Client {
     const early = () => (this.#streams.covers(round) ? 0 : +this.due(round) - now());
     // Before it trusts its clock with a long sleep, the client learns from the latest round whether that is slow.
     // The naps are short, because timers stand still while a laptop sleeps.
-    for (let first = true; early() > LEAD; first = false) {
-      if (first || !this.#newest) await this.latest({ signal }).catch(ignoreServers);
+    const offset = () => this.#servers.now() - performance.now();
+    for (let learned = Infinity; early() > LEAD;) {
+      this.#survey();
+      if (!this.#newest || offset() < learned - SETTLING) {
+        learned = offset(); // it asks again if the clock is set back
+        await this.latest({ signal }).catch(ignoreServers);
+      }
       await sleep(Math.min(early() - LEAD, LEAD), signal);
     }
 
