@@ -70,7 +70,7 @@ func start(
 ) (context.Context, []string) {
 	peers, public := make([]string, net.Size()), make([]string, net.Size())
 	for i := range peers {
-		peers[i], public[i] = freeAddress(), freeAddress()
+		peers[i], public[i] = lastingAddress(), lastingAddress()
 	}
 	var running sync.WaitGroup
 	ctx, stop := context.WithTimeout(t.Context(), time.Minute)

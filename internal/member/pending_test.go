@@ -30,7 +30,7 @@ func TestSealedBlocksOutlastTheDataFolder(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, dir := range []string{cfg.Dir, t.TempDir()} {
-		cfg.Dir, cfg.HTTP, cfg.Metrics = dir, freeAddress(), freeAddress()
+		cfg.Dir, cfg.HTTP, cfg.Metrics = dir, lastingAddress(), lastingAddress()
 		ctx, stop := context.WithTimeout(t.Context(), 20*time.Second)
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)

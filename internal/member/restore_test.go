@@ -15,7 +15,7 @@ func TestAMemberWithNoPeersRestoresFromAMirrorAsItRuns(t *testing.T) {
 	mirror := apitest.Start(t)
 	mirror.Open(10)
 	cfg := alone(t, apitest.Network(), func() {})
-	cfg.HTTP, cfg.Now = freeAddress(), mirror.Now
+	cfg.HTTP, cfg.Now = lastingAddress(), mirror.Now
 	cfg.RestoreFrom = []*upstream.Server{chaintest.Must(upstream.New(mirror.URL))}
 	apitest.Background(t, func(ctx context.Context) error { return member.Run(ctx, cfg) })
 	for _, path := range []string{"/v1/rounds/10", "/v1/rounds/1/transcript", "/v1/history/blocks/1/99", "/v1/history/claims/1/99"} {

@@ -103,7 +103,6 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	watcher, loser := all[0], all[1]
 	watcher.sees(loser, "was well", func(m status.Member) bool { return m.State == status.OK && m.Says.Certified > 0 })
 	watcher.sees(watcher, "had sent a share", func(m status.Member) bool { return m.LastShare > 0 })
-	b.until("rounds were sealed ahead", func() bool { return metric(watcher.metrics, "sealed_ahead_seconds") > 0 })
 	all[3].stop()
 	for _, name := range []string{
 		"round", "sealed_round", "sealed_ahead_least_seconds", "certified_height", "peers_connected", "voting",
@@ -170,6 +169,7 @@ func TestAReaderMakesAQuietMemberActive(t *testing.T) {
 	})
 	await(ctx, t, "http://"+public[1]+"/v1/rounds/1")
 	b := &beacon{t: t}
+	b.until("rounds were sealed ahead", func() bool { return metric(metrics[0], "sealed_ahead_seconds") > 0 })
 	b.until("it was quiet", func() bool { return metric(metrics[0], "round") > 1 && metric(metrics[0], "active") == 0 })
 	await(ctx, t, "http://"+public[0]+"/v1/rounds/latest")
 	b.until("it was active", func() bool { return metric(metrics[0], "active") == 1 })
@@ -178,11 +178,20 @@ func TestAReaderMakesAQuietMemberActive(t *testing.T) {
 // The member's share of the round that all wait for left while the other was down, and nobody asks for it.
 func TestSharesAreSentAgainOnANewLink(t *testing.T) {
 	t.Parallel()
-	b, all := newBeacon(t)
-	b.wantRounds(1, 1, all...)
+	// Shares are lost at first, so sealed rounds pile up however slowly a busy machine agrees on them.
+	var flowing atomic.Bool
+	b, all := newBeacon(t, func(m *machine) {
+		m.adjust = sending(func(message wire.Message) wire.Message {
+			if _, shares := message.(*wire.RevealedShares); shares && !flowing.Load() {
+				return nil
+			}
+			return message
+		})
+	})
 	b.until("rounds were sealed ahead", func() bool { r := all[0].status(); return r.SealedRound > r.Round+12 })
 	all[2].stop()
 	all[3].stop()
+	flowing.Store(true)
 	b.until("a share had left for a round that did not open", func() bool {
 		r := all[0].status()
 		return r.LagMS > 1000 && r.Members[0].LastShare > r.Round
