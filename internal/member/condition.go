@@ -17,7 +17,7 @@ func (s *Services) Condition() wire.Condition {
 		Ready:         s.fetcher.Ready() || notBegun,
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
-		Resumed:       a != nil && a.order.ResumedAt() > certified,
+		Resumed:       a != nil && a.order.MayVoteAgain(certified+1),
 	}
 }
 

@@ -52,6 +52,11 @@ type Params struct {
 // Faults returns f, how many of n members may be faulty.
 func Faults(n int) int { return (n - 1) / 3 }
 
+// OldDisks returns how many of n members may come back with an old or a resumed signing record, beside
+// f colluders, without the risk of a second value. That is two at 120 members, and none at 3f + 1.
+// No design allows more, if q members must be able to go on after all of them have restarted.
+func OldDisks(n int) int { return n - 3*Faults(n) - 1 }
+
 // Quorum returns q, how many of n members deal into a set, sign a certificate
 // and open a round.
 func Quorum(n int) int { return n - Faults(n) }
