@@ -7,7 +7,7 @@
 // Read rules.go for what an honest member does, steps.go for what can happen to it, and
 // properties.go for what must hold. journal/lost-records.md says why the rules are as they are.
 //
-// Crashes, lost records and rollbacks have no limit, and there is no clock. What follows is
+// Crashes and lost records have no limit, and there is no clock. What follows is
 // left out or simplified, each time in the attacker's favour.
 //
 // # Consensus
@@ -28,8 +28,10 @@
 //
 // # Rollbacks
 //
-// A rollback is modelled only if one of the answers that the member waits for at its start proves it.
-// Any other counts as a colluder, as does a second machine that runs with the same keys.
+// A rollback that one of the answers at the member's start proves has no limit. One that nobody can prove is a
+// restore, and a committee says how many members may have one. Such a record votes, and answers as an unproved
+// one until its member has ruled a height out. So does a resumed one. A second machine that
+// runs with the same keys counts as a colluder, and so does a machine whose memory is restored too.
 //
 // # Handovers
 //

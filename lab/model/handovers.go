@@ -71,10 +71,10 @@ func (c *committee) leak(s *state) {
 	for i := range c.honest() {
 		m := &s.members[i]
 		if m.in < s.leaked && !c.endlessPolls {
-			m.process.answers = noAnswers
+			m.process.answers, m.process.doubtful = noAnswers, noAnswers
 		}
 		if s.gone(m) {
-			*m = member{keys: m.keys, record: record{status: lost}, process: process{answers: noAnswers}}
+			*m = member{keys: m.keys, record: record{status: lost}, process: newProcess}
 		}
 	}
 }
@@ -91,8 +91,8 @@ func (c *committee) mayConfirm(s *state, i int) bool {
 	if !m.seatedIn(m.in) && liars > c.colluders {
 		liars-- // one of the leaked keys is that with which its machine polls, and no member answers itself
 	}
-	return !c.countsAnswers(s, m) ||
-		c.answersBelow(s, i, noAnswer)+liars >= c.rules.answersToConfirm(c.sizeOf(m.in), c.faults(m.in))
+	proved, doubtful := c.answersBelow(s, i, noAnswer)
+	return !c.countsAnswers(s, m) || proved+doubtful+liars >= c.rules.answersToConfirm(c.sizeOf(m.in), c.faults(m.in))
 }
 
 // canForge reports whether a retired committee still has a quorum to sign a second certificate.

@@ -16,6 +16,9 @@ func (c *committee) String() string {
 	if c.keys != nil {
 		text = fmt.Sprintf("keys=%v,handovers=%v,leaks=%v,%s", c.keys, c.handovers, c.leaks, strings.TrimPrefix(text, "n=0,"))
 	}
+	if c.oldDisks > 0 {
+		text += fmt.Sprintf(",old=%d", c.oldDisks)
+	}
 	if c.calm {
 		text += ",calm"
 	}
@@ -26,15 +29,14 @@ func (c *committee) String() string {
 }
 
 // propertiesOf is what is promised of a committee. A fork is ruled out only
-// while two quorums cannot overlap in colluders and resumed members alone.
+// while two quorums cannot overlap in colluders, resumed members and old disks alone.
 func propertiesOf(c *committee) []property {
-	properties := []property{oneVote, allReturn, noHalt}
 	for e := range c.eraOf(c.heights) + 1 {
-		if c.colluders+c.resumes >= 2*c.quorum(e)-c.sizeOf(e) {
-			return properties
+		if c.colluders+c.resumes+c.oldDisks >= 2*c.quorum(e)-c.sizeOf(e) {
+			return []property{oneVote, allReturn, noHalt}
 		}
 	}
-	return append(properties, noFork)
+	return []property{oneVote, allReturn, noHalt, noFork}
 }
 
 func needLarge(t *testing.T) {
@@ -116,7 +118,16 @@ func TestLargeCommittees(t *testing.T) {
 
 // A mistake here would merge states that differ, and the search would miss some without a sign.
 func TestCanonicalOnlyRenames(t *testing.T) {
-	c := &committee{rules: version2{}, size: 4, colluders: 1, heights: 3, resumes: 1}
+	t.Run("four", func(t *testing.T) {
+		mustOnlyRename(t, &committee{rules: version2{}, size: 4, colluders: 1, heights: 3, resumes: 1})
+	})
+	t.Run("five, where answers are doubted", func(t *testing.T) {
+		mustOnlyRename(t, &committee{rules: version2{}, size: 5, colluders: 2, heights: 3, resumes: 1, oldDisks: 2})
+	})
+}
+
+// mustOnlyRename takes a committee with three honest members.
+func mustOnlyRename(t *testing.T, c *committee) {
 	orders := [][]int{{0, 1, 2}, {0, 2, 1}, {1, 0, 2}, {1, 2, 0}, {2, 0, 1}, {2, 1, 0}}
 	random := rand.New(rand.NewPCG(1, 2))
 	for range 200 {
@@ -138,6 +149,7 @@ func renamed(s state, names []int) state {
 		out.members[newName] = s.members[i]
 		for j, other := range names {
 			out.members[newName].process.answers[other] = s.members[i].process.answers[j]
+			out.members[newName].process.doubtful[other] = s.members[i].process.doubtful[j]
 		}
 	}
 	return out

@@ -9,7 +9,7 @@ type property struct {
 }
 
 var (
-	oneVote   = property{"a member that was not resumed has voted at one height under two records", votesOnce}
+	oneVote   = property{"a member that was neither resumed nor restored has voted at one height under two records", votesOnce}
 	noFork    = property{"two blocks can be certified at one height", neverForks}
 	allReturn = property{"no height is under way and at most f are faulty, but a member cannot return", canAllReturn}
 	noHalt    = property{"at most f are faulty, but the height cannot be decided", canDecide}
@@ -18,7 +18,7 @@ var (
 func votesOnce(c *committee, s *state) bool {
 	for i := range c.honest() {
 		for _, records := range s.members[i].votes {
-			if records > 1 && !s.members[i].resumed {
+			if records > 1 && !s.members[i].resumed && !s.members[i].restored {
 				return false
 			}
 		}
@@ -116,18 +116,29 @@ func (c *committee) helpfulColluders(s *state) (helpers int, ok bool) {
 	return max(0, lacking+c.colluders-f), lacking <= f
 }
 
-// afterPolls is the state after every earlier answer was lost, and all who lack records have polled together.
+// afterPolls is the state after all have restarted, and so must prove their records, and
+// those who lack records have then polled together. The helpers start unproved like the rest.
 func (c *committee) afterPolls(s *state, helpers int) state {
 	after := *s
 	for i := range c.deciding(s) {
-		if m := &after.members[i]; m.record.status != held {
+		m := &after.members[i]
+		if m.record.status != held {
 			*m = c.rules.setAside(*m)
-			m.process.answers = noAnswers
+		} else {
+			c.doubt(m)
+		}
+		m.process.newPoll()
+	}
+	c.answerPolls(&after)
+	for i := range c.deciding(s) {
+		if m := &after.members[i]; m.record.doubt == unproved && c.rulesOut(&after, i, s.newest, 0, helpers) {
+			*m = c.rules.prove(*m, s.newest)
+			m.record.doubt = sound
 		}
 	}
 	c.answerPolls(&after)
 	for i := range c.deciding(s) {
-		if c.mayReturn(&after, i, s.newest, helpers) {
+		if after.members[i].record.status == lost && c.mayReturn(&after, i, s.newest, helpers) {
 			after.members[i] = c.rules.rebuild(after.members[i], s.newest)
 		}
 	}

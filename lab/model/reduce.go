@@ -16,7 +16,7 @@ func (c *committee) forget(s *state) {
 			*m = c.rules.restart(*m) // it could restart anyway, and remembering less only lets it do more
 		}
 		if !m.polls() {
-			m.process.answers = noAnswers
+			m.process.newPoll()
 		} else {
 			c.forgetAnswers(s, i)
 		}
@@ -32,9 +32,13 @@ func (c *committee) forgetAnswers(s *state, i int) {
 	for lowest <= c.heights && !c.mayReturn(s, i, lowest, c.liars(s, m.in)) {
 		lowest++
 	}
-	for j, answer := range m.process.answers[:c.honest()] {
-		switch counted := c.countsAnswers(s, m); {
-		case j == i || answer < lowest-1 && m.record.status != held:
+	useful := func(answer height) bool { return answer < lowest-1 && (m.record.status != held || m.awaitsProof()) }
+	for j := range c.honest() {
+		if doubtful := m.process.doubtful[j]; doubtful != noAnswer && (!useful(doubtful) || m.process.answers[j] <= doubtful) {
+			m.process.answers[j], m.process.doubtful[j] = min(m.process.answers[j], highAnswer), noAnswer
+		}
+		switch answer, counted := m.process.answers[j], c.countsAnswers(s, m); {
+		case j == i || useful(answer):
 		case counted && answer == noAnswer:
 		case lowest <= c.heights:
 			m.process.answers[j] = lowest - 1
@@ -43,6 +47,9 @@ func (c *committee) forgetAnswers(s *state, i int) {
 		default:
 			m.process.answers[j] = noAnswer
 		}
+	}
+	if !c.countsAnswers(s, m) && !c.leaks && lowest <= c.heights {
+		m.process.fresh = 0 // the answers now say as much
 	}
 }
 
@@ -57,8 +64,8 @@ func (s *state) canonical(n int) state {
 	for i := range n {
 		var polls uint64 // sums do not depend on names
 		for j := range n {
-			polls += mix(own[j]<<9 | uint64(s.members[i].process.answers[j])<<1)
-			polls += mix(own[j]<<9 | uint64(s.members[j].process.answers[i])<<1 | 1)
+			polls += mix(mix(own[j]) + s.members[i].process.heard(j)<<1)
+			polls += mix(mix(own[j]) + s.members[j].process.heard(i)<<1 + 1)
 		}
 		ranks[i] = mix(own[i]+polls)<<3 | uint64(i)
 	}
@@ -69,17 +76,21 @@ func (s *state) canonical(n int) state {
 		renamed.members[i] = *old
 		for j := range n {
 			renamed.members[i].process.answers[j] = old.process.answers[ranks[j]&7]
+			renamed.members[i].process.doubtful[j] = old.process.doubtful[ranks[j]&7]
 		}
 	}
 	return renamed
 }
+
+// heard packs what a process has been told by one member.
+func (p *process) heard(j int) uint64 { return uint64(p.answers[j])<<8 | uint64(p.doubtful[j]) }
 
 // rank packs all of a member that names no other member.
 func (m *member) rank() (packed uint64) {
 	r, p := m.record, m.process
 	for _, field := range [...]uint8{
 		uint8(r.status), r.noted, r.from, bit(r.voted), p.noted, uint8(p.token), bit(m.signed), bit(m.resumed),
-		bit(r.provisional), m.in, m.first, m.last, uint8(m.fate),
+		bit(r.provisional), m.in, m.first, m.last, uint8(m.fate), uint8(r.doubt), bit(m.restored), p.fresh,
 	} {
 		packed = packed<<3 | uint64(field)
 	}

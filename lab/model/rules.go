@@ -12,7 +12,9 @@ type rules interface {
 	setAside(m member) member
 	answer(m member) height
 	answersNeeded(n, f int) int
+	answersDoubted(n, f int) int
 	rebuild(m member, h height) member
+	prove(m member, h height) member
 	mayResume(h, newest height) bool
 	resume(m member, h height) member
 
@@ -68,7 +70,7 @@ func (version2) vote(m member, h height) member {
 
 // restart forgets the token and all else in memory. The new process polls with a new nonce.
 func (version2) restart(m member) member {
-	m.process = process{answers: noAnswers}
+	m.process = newProcess
 	return m
 }
 
@@ -76,7 +78,7 @@ func (version2) restart(m member) member {
 // record it may have voted, so only answers to a new nonce can count.
 func (version2) setAside(m member) member {
 	if m.record.status == held {
-		m.process.answers = noAnswers
+		m.process.newPoll()
 	}
 	m.record = record{status: lost}
 	return m
@@ -92,6 +94,18 @@ func (version2) answer(m member) height {
 
 // answersNeeded is how many others must have answered a height below the one where a member returns.
 func (version2) answersNeeded(_, f int) int { return 2*f + 1 }
+
+// answersDoubted is how many answers from unproved records are left out of that count.
+func (version2) answersDoubted(n, f int) int { return n - 3*f - 1 }
+
+// prove is rebuild for a member that has a record. It may have noted or voted at any lower height without knowing.
+func (version2) prove(m member, h height) member {
+	if m.record.from < h {
+		m.record.from, m.record.voted = h, false
+	}
+	m.record.noted = max(m.record.noted, h-1)
+	return m
+}
 
 // rebuild writes the record with which a member returns at height h. The record does
 // not claim to have noted h, so that it can help the next member to return there.
@@ -109,10 +123,13 @@ func (version2) resume(m member, h height) member {
 	return m
 }
 
-// enter starts another committee's agreement, as after a restart. A provisional record does not outlast its own.
+// enter starts another committee's agreement, as after a restart. A provisional record or proof does not outlast its own.
 func (r version2) enter(m member, e era) member {
 	if m.record.provisional {
 		m.record = record{status: lost}
+	}
+	if m.record.doubt == provedHere {
+		m.record.doubt = unproved
 	}
 	m.in = e
 	return r.restart(m)

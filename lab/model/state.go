@@ -24,6 +24,16 @@ const (
 	rolledBack              // an old copy, and the proof of that is among the answers that the member must wait for
 )
 
+// A doubt says what a member knows of a record that was restored or resumed. The product doubts every record
+// at every start. To take a sound one as proved at once only makes its answers count sooner.
+type doubt uint8
+
+const (
+	sound      doubt = iota
+	unproved         // it says so in its answers
+	provedHere       // by too few answers for that to outlast the committee
+)
+
 // A record is the signing record. It survives a restart.
 type record struct {
 	status recordStatus
@@ -32,6 +42,7 @@ type record struct {
 	voted  bool   // it has voted at from, and the record holds its lock there
 	// provisional means that it holds only in the committee where it was rebuilt.
 	provisional bool
+	doubt       doubt
 }
 
 // newRecord belongs to a key that has signed nothing.
@@ -53,10 +64,19 @@ var noAnswers = answers(bytes.Repeat([]byte{noAnswer}, maxHonest))
 
 // A process is what a member knows only in memory.
 type process struct {
-	noted   height
-	token   tokenStatus
-	answers answers
+	noted height
+	token tokenStatus
+	// answers came from proved records, and doubtful from unproved ones.
+	answers, doubtful answers
+	// fresh follows the first certified block that could hold a dealing of this process, or is 0.
+	fresh height
 }
+
+// newProcess has just started.
+var newProcess = process{answers: noAnswers, doubtful: noAnswers}
+
+// newPoll drops all that a process has learned of its own past.
+func (p *process) newPoll() { p.answers, p.doubtful, p.fresh = noAnswers, noAnswers, 0 }
 
 // A member is an honest one's set of node keys, so a renewal makes a new member.
 // Colluders need no state, since they sign and say whatever does most harm.
@@ -67,12 +87,18 @@ type member struct {
 	process process
 
 	// The rest is what has happened. No rule reads it.
-	signed  bool                  // the maker has its signature on the roll
-	resumed bool                  // its operator has ever used resume
-	votes   [maxHeights + 1]uint8 // under how many records it has voted at each height, counted up to 2
+	signed   bool                  // the maker has its signature on the roll
+	resumed  bool                  // its operator has ever used resume
+	restored bool                  // it has ever come back with an old record that nobody could prove old
+	votes    [maxHeights + 1]uint8 // under how many records it has voted at each height, counted up to 2
 }
 
-func (m *member) polls() bool { return m.record.status != held || m.record.provisional }
+func (m *member) polls() bool {
+	return m.record.status != held || m.record.provisional || m.record.doubt != sound
+}
+
+// awaitsProof reports whether a member has use for answers that rule a height out.
+func (m *member) awaitsProof() bool { return m.record.status == lost || m.record.doubt == unproved }
 
 // A state is the whole committee at one instant.
 type state struct {

@@ -9,9 +9,10 @@ type committee struct {
 	colluders int    // at most f, unless a test wants to see what more can do
 	heights   height // the last is voted on, and not left
 	resumes   int    // how many different members may be resumed
+	oldDisks  int    // how many may come back with an old record that nobody can prove old
 
 	// eager leaves out what can only help the honest, so that larger committees fit. Members vote as soon
-	// as they may, and note only the newest height. Rollbacks are left out too: a proved one is a lost record.
+	// as they may, and note only the newest height. Rollbacks that are found out are left out too, as they are lost records.
 	eager bool
 
 	// With handovers, keys lists the honest members of all committees in place of size. Each committee has as many colluders.
@@ -37,6 +38,7 @@ const (
 	wipe
 	setAside
 	rollBack
+	restore
 	writeRoll
 	certify
 	enter
@@ -55,7 +57,7 @@ type step struct {
 func (c *committee) start() state {
 	s := state{newest: 1}
 	for i := range c.honest() {
-		s.members[i] = member{record: newRecord, process: process{answers: noAnswers}}
+		s.members[i] = member{record: newRecord, process: newProcess}
 		if c.keys != nil {
 			s.members[i].keys = c.keys[i]
 		}
@@ -82,7 +84,7 @@ func (c *committee) steps(s *state) iter.Seq[step] {
 					offer(step{action: a, member: i, height: h})
 				}
 			}
-			for _, a := range [...]action{restart, wipe, setAside, rollBack, confirm} {
+			for _, a := range [...]action{restart, wipe, setAside, rollBack, restore, confirm} {
 				offer(step{action: a, member: i})
 			}
 			for e := range c.eraOf(s.newest) + 1 {
@@ -102,7 +104,7 @@ func (c *committee) possible(s *state, st step) bool {
 		if c.eraOf(h) != m.in || st.action != rebuild && !m.seatedIn(m.in) {
 			return false
 		}
-	case restart, wipe, setAside, rollBack, enter:
+	case restart, wipe, setAside, rollBack, restore, enter:
 		if c.calm && s.leaked == 0 && m.fate != mayGoBack && st.era <= m.in {
 			return false
 		}
@@ -111,7 +113,7 @@ func (c *committee) possible(s *state, st step) bool {
 	case enter:
 		return c.mayEnter(s, m, st.era)
 	case confirm:
-		return m.record.provisional && c.mayConfirm(s, st.member)
+		return (m.record.provisional || m.record.doubt == provedHere) && c.mayConfirm(s, st.member)
 	case leak:
 		return c.mayLeak(s)
 	case note:
@@ -129,6 +131,8 @@ func (c *committee) possible(s *state, st step) bool {
 		return m.record.status != lost
 	case rollBack: // only a vote can prove one
 		return m.votes != [maxHeights + 1]uint8{} && !c.eager
+	case restore:
+		return m.restored || c.count(s, func(m *member) bool { return m.restored }) < c.oldDisks
 	case writeRoll: // a shorter roll could never become a voucher
 		tokens := c.count(s, func(m *member) bool { return m.process.token != noToken })
 		return !s.voucher && tokens+c.colluders >= c.quorum(c.eraOf(h))
@@ -138,20 +142,47 @@ func (c *committee) possible(s *state, st step) bool {
 	return true
 }
 
-// mayReturn counts the others who have answered member i with a height below h. Every colluder that answers says 0.
+// mayReturn reports whether member i can rebuild or prove its record at height h.
+// Every colluder that answers says that it has proved its record, and has noted nothing.
 func (c *committee) mayReturn(s *state, i int, h height, colluders int) bool {
 	m := &s.members[i]
-	return m.record.status == lost && c.answersBelow(s, i, h)+colluders >= c.rules.answersNeeded(c.sizeOf(m.in), c.faults(m.in))
+	return m.awaitsProof() && (m.process.isFresh(h) || c.rulesOut(s, i, h, colluders, 0))
+}
+
+func (p *process) isFresh(h height) bool { return p.fresh != 0 && p.fresh <= h }
+
+// rulesOut counts the answers below h that member i has, with its own and with so many more of each kind.
+func (c *committee) rulesOut(s *state, i int, h height, proved, doubtful int) bool {
+	m := &s.members[i]
+	n, f := c.sizeOf(m.in), c.faults(m.in)
+	sure, unsure := c.answersBelow(s, i, h)
+	doubtful += unsure + int(bit(m.record.status == held && m.record.noted < h))
+	return proved+sure+max(0, doubtful-c.rules.answersDoubted(n, f)) >= c.rules.answersNeeded(n, f)
 }
 
 // answersBelow leaves out leaked keys, which count as colluders.
-func (c *committee) answersBelow(s *state, i int, h height) (count int) {
-	for j, answer := range s.members[i].process.answers[:c.honest()] {
-		if other := &s.members[j]; j != i && answer < h && !(other.fate == leaks && s.gone(other)) {
-			count++
+func (c *committee) answersBelow(s *state, i int, h height) (proved, doubtful int) {
+	p := &s.members[i].process
+	for j := range c.honest() {
+		switch other := &s.members[j]; {
+		case j == i || other.fate == leaks && s.gone(other):
+		case p.answers[j] < h:
+			proved++
+		case p.doubtful[j] < h:
+			doubtful++
 		}
 	}
-	return count
+	return proved, doubtful
+}
+
+// doubt marks a record that was restored or resumed. Where no committee leaves
+// an answer out, a proof could only keep its member from voting, so it is spared.
+func (c *committee) doubt(m *member) {
+	for e := range c.eraOf(c.heights) + 1 {
+		if c.rules.answersDoubted(c.sizeOf(e), c.faults(e)) > 0 {
+			m.record.doubt = unproved
+		}
+	}
 }
 
 // decisions is how many blocks the votes at h can decide, if each is cast where it does most harm.
@@ -186,11 +217,15 @@ func (c *committee) take(s *state, st step) {
 		*m = c.rules.enter(*m, st.era)
 	case confirm:
 		m.record.provisional = false
+		if m.record.doubt == provedHere {
+			m.record.doubt = sound
+		}
 	case leak:
 		c.leak(s)
 	case resume:
 		*m = c.rules.resume(c.rules.restart(*m), h)
 		m.resumed = true
+		c.doubt(m)
 		s.underWay = s.underWay || h == s.newest
 	case restart:
 		*m = c.rules.restart(*m)
@@ -202,6 +237,10 @@ func (c *committee) take(s *state, st step) {
 	case rollBack: // the oldest copy does most harm
 		m.record = record{status: rolledBack, from: 1}
 		*m = c.rules.restart(*m)
+	case restore:
+		m.record, m.restored = newRecord, true
+		*m = c.rules.restart(*m)
+		c.doubt(m)
 	case writeRoll:
 		c.writeRoll(s)
 	case certify:
@@ -215,13 +254,21 @@ func (c *committee) take(s *state, st step) {
 }
 
 func (c *committee) rebuild(s *state, i int, h height) {
-	m, confirmed := &s.members[i], c.mayConfirm(s, i)
-	if !m.seatedIn(m.in) {
+	m := &s.members[i]
+	confirmed := c.mayConfirm(s, i) || m.process.isFresh(h)
+	switch {
+	case !m.seatedIn(m.in):
 		*m = c.rules.rebuildLater(*m, confirmed)
-		return
+	case m.record.status == lost:
+		*m = c.rules.rebuild(*m, h)
+		m.record.provisional = !confirmed
+	case confirmed:
+		*m = c.rules.prove(*m, h)
+		m.record.doubt = sound
+	default:
+		*m = c.rules.prove(*m, h)
+		m.record.doubt = provedHere
 	}
-	*m = c.rules.rebuild(*m, h)
-	m.record.provisional = !confirmed
 }
 
 func (c *committee) vote(s *state, m *member, h height) {
@@ -254,7 +301,14 @@ func (c *committee) writeRoll(s *state) {
 	}
 }
 
+// certify lets the block hold a dealing of every process that runs, however late it started.
 func (c *committee) certify(s *state) {
+	for i := range c.honest() {
+		m := &s.members[i]
+		if m.polls() && m.process.fresh == 0 && m.seatedIn(m.in) && m.in == c.eraOf(s.newest) && !s.gone(m) {
+			m.process.fresh = s.newest + 1
+		}
+	}
 	s.newest++
 	s.voucher, s.underWay = false, false
 	for i := range c.honest() {
@@ -284,7 +338,11 @@ func (c *committee) answerPolls(s *state) {
 		}
 		for i := range c.honest() {
 			if m := &s.members[i]; i != j && m.polls() && !s.gone(m) && c.rules.hears(*m, *other) {
-				m.process.answers[j] = min(m.process.answers[j], answer)
+				heard := &m.process.answers[j]
+				if other.record.doubt == unproved {
+					heard = &m.process.doubtful[j]
+				}
+				*heard = min(*heard, answer)
 			}
 		}
 	}

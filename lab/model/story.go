@@ -31,8 +31,12 @@ func (c *committee) describe(before, after *state, st step) string {
 	case vote:
 		return fmt.Sprintf("%s votes at height %d", who, st.height)
 	case rebuild:
+		if before.members[st.member].process.isFresh(st.height) {
+			return fmt.Sprintf("%s has seen its dealing certified, and writes a record: votes from %d", who, written.from)
+		}
 		heard := c.names(func(j int) bool {
-			return j != st.member && before.members[st.member].process.answers[j] < st.height
+			p := &before.members[st.member].process
+			return j != st.member && min(p.answers[j], p.doubtful[j]) < st.height
 		})
 		if c.colluders > 0 {
 			heard += " and every colluder"
@@ -58,6 +62,8 @@ func (c *committee) describe(before, after *state, st step) string {
 		return who + " sets its record aside, and runs on"
 	case rollBack:
 		return who + " restarts with an old record"
+	case restore:
+		return who + " restarts with an old record that nobody can prove old"
 	case writeRoll:
 		listed := c.names(func(j int) bool { return after.members[j].process.token == inRoll })
 		return fmt.Sprintf("the maker writes a roll for height %d with the tokens of %s", st.height, listed)

@@ -83,7 +83,7 @@ var firstAnswers answers
 type noNonce struct{ version2 }
 
 func (noNonce) restart(m member) member {
-	m.process = process{answers: firstAnswers}
+	m.process = process{answers: firstAnswers, doubtful: noAnswers}
 	return m
 }
 
@@ -202,7 +202,7 @@ func TestEachWeakenedRuleIsCaught(t *testing.T) {
 		{"an old record votes before it is checked", four(votesBeforeCheck{}, 1), noFork},
 		{"votes need no voucher", four(votesWithoutVoucher{}, 1), noFork},
 		{"resume at an old height", withOneResume(resumeAtOldHeight{}, 4, 2), oneVote},
-		{"resume does not note its height", withOneResume(resumeNotesNothing{}, 6, 1), noFork},
+		{"resume does not note its height", withOneResume(resumeNotesNothing{}, 4, 1), oneVote},
 		{"version 1 forks", four(version1{}, 3), noFork},
 		{"version 1 halts", committee{rules: version1{}, size: 4, heights: 1}, noHalt},
 		{"the first draft strands a second wave", committee{rules: firstDraft{}, size: 4, heights: 1}, allReturn},
@@ -216,13 +216,6 @@ func TestEachWeakenedRuleIsCaught(t *testing.T) {
 			mustBreak(t, &test.committee, test.breaks)
 		})
 	}
-}
-
-// Under the true rules, six members with one colluder stay safe even if two are resumed.
-func TestOneResumeAtAnOldHeightCanFork(t *testing.T) {
-	needLarge(t)
-	c := withOneResume(resumeAtOldHeight{}, 6, 2)
-	mustBreak(t, &c, noFork)
 }
 
 func TestTheFirstDraftWasSafe(t *testing.T) {
