@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"maps"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
@@ -21,6 +22,7 @@ type ledger struct {
 	signers, resumed memberSets // by height
 	released         memberSets // by round
 	votedAt          map[int]time.Time
+	restored         map[int]bool // they have had an old record that nobody could prove old
 
 	noted, certified uint64 // the highest heights at any honest member
 	certifiedAt      time.Time
@@ -59,6 +61,7 @@ func newLedger() ledger {
 		headers: firsts[uint64, spec.Hash]{}, rounds: firsts[uint64, string]{}, seeds: firsts[uint64, string]{},
 		ballots: firsts[seat, wire.Ballot]{}, signatures: firsts[seat, string]{},
 		signers: memberSets{}, resumed: memberSets{}, released: memberSets{}, votedAt: map[int]time.Time{},
+		restored: map[int]bool{},
 	}
 }
 
@@ -109,7 +112,9 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 func (s *simulation) checkBallot(p *process, b wire.Ballot) {
 	place := seat{p.member, b.Position}
 	_, repeated := s.ballots[place]
-	if !s.ballots.agree(place, b) && !s.resumed[b.Height][p.member] {
+	if conflicts := !s.ballots.agree(place, b); conflicts && s.restored[p.member] {
+		s.note("second ballot from an old disk", p) // a known issue
+	} else if conflicts && !s.resumed[b.Height][p.member] {
 		s.complain(doubleVote, "%v signed two ballots at %+v", p, b.Position)
 	}
 	k := p.keysIn(s.lineage.CommitteeOfHeight(b.Height))
@@ -121,7 +126,7 @@ func (s *simulation) checkBallot(p *process, b wire.Ballot) {
 	r, err := signstate.Load(p.path(k.record()))
 	// An old vote may come back from a peer or from the engine's log, and be passed on without being signed again.
 	signed := !repeated || err == nil && r.Abstain < b.Height
-	if signed && b.Height <= k.forgot && !s.resumed[b.Height][p.member] {
+	if signed && b.Height <= k.forgot && !s.resumed[b.Height][p.member] && !s.restored[p.member] {
 		s.complain(forgottenVote, "%v votes at height %d, though a record that it lost had a vote at %d", p, b.Height, k.forgot)
 	}
 	if repeated {
@@ -172,10 +177,12 @@ func (s *simulation) checkShare(p *process, round uint64) {
 	s.released.add(round, p.member)
 }
 
-// atRisk reports whether so many have resumed at a height that a fork there is the risk that the guide warns of.
+// atRisk reports whether so many have resumed at a height, or had old disks, that a fork there is the risk that the guide warns of.
 func (s *simulation) atRisk(height uint64) bool {
 	c := s.lineage.CommitteeOfHeight(height)
-	return s.colludersIn(c)+len(s.resumed[height]) >= c.Quorum()-c.Faults()
+	forgetful := maps.Clone(s.restored)
+	maps.Copy(forgetful, s.resumed[height])
+	return s.colludersIn(c)+len(forgetful) >= c.Quorum()-c.Faults()
 }
 
 // inspect looks at what is new in every store. A colluder's counts too, since all

@@ -49,6 +49,11 @@ const (
 	damaged
 )
 
+var (
+	lostDisk = harm{name: "lost disk", data: lost, pending: lost, record: lost}
+	oldDisk  = harm{name: "old disk", data: old, pending: old, record: old}
+)
+
 var harms = []harm{
 	{name: "crash"},
 	{name: "lost store", data: lost},
@@ -62,9 +67,9 @@ var harms = []harm{
 	{name: "damaged record", record: damaged},
 	{name: "old record", record: old},
 	{name: "lost store and record", data: lost, record: lost},
-	{name: "lost disk", data: lost, pending: lost, record: lost},
-	{name: "lost disk", data: lost, pending: lost, record: lost}, // twice, since it is the likeliest
-	{name: "old disk", data: old, pending: old, record: old},
+	lostDisk,
+	lostDisk, // twice, since it is the likeliest
+	oldDisk,
 }
 
 // pickHarms chooses a few harms for a whole schedule. Faults that repeat reach further than a little of everything.
@@ -75,6 +80,9 @@ func (s *simulation) pickHarms(suits func(harm) bool) []harm {
 		choices = slices.DeleteFunc(slices.Clone(harms), func(h harm) bool { return !suits(h) })
 	}
 	picked := someOf(s.random, oneOf(s.random, 1, 2, 3, 6), choices)
+	if s.keepsOldRecords {
+		picked = append(picked, oldDisk)
+	}
 	s.backsUp = slices.ContainsFunc(picked, harm.needsBackups)
 	return picked
 }
@@ -183,9 +191,9 @@ func (s *simulation) damage(disk image, part string) {
 	}
 }
 
-// dropUnprovableRecords turns an old record into a lost one as soon as its member
-// might not learn that it is old. The member would otherwise count as a colluder.
-// It hears q − 1 others, so f + 1 honest ones must remember a vote that the record lacks.
+// dropUnprovableRecords turns an old record into a lost one as soon as its member might not learn that it is
+// old, unless the schedule keeps such records and the committee allows for one more.
+// The member hears q − 1 others, so f + 1 honest ones must remember a vote that the record lacks.
 func (s *simulation) dropUnprovableRecords() {
 	settled := func(r rollback) bool { return !r.pending() || s.witnesses(r) <= s.faults() }
 	for {
@@ -195,7 +203,7 @@ func (s *simulation) dropUnprovableRecords() {
 		}
 		r := s.rolledBack[i]
 		s.rolledBack = slices.Delete(s.rolledBack, i, i+1)
-		if !r.pending() {
+		if !r.pending() || s.keepOldRecord(r.m) {
 			continue
 		}
 		s.note("old record dropped", r.m)

@@ -22,6 +22,8 @@ type plan struct {
 	tactics []*tactics // by member of the genesis; nil for an honest one
 	// changing means that operators change the committee while the faults strike.
 	changing bool
+	// keepsOldRecords means that an old record may stay in place though nobody can prove it old.
+	keepsOldRecords bool
 }
 
 // A script is a way of choosing faults. See faults.go.
@@ -62,7 +64,12 @@ const Changing = 1 << 32
 
 func newPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
-	if seed >= Changing {
+	switch {
+	case seed >= Shunning:
+		return newShunningPlan(seed, r)
+	case seed >= OldDisks:
+		return newOldDisksPlan(seed, r)
+	case seed >= Changing:
 		return newChangingPlan(seed, r)
 	}
 	p := plan{seed: seed, script: oneOf(r, covered, wild, midHeight, twoQuorums)}
@@ -117,7 +124,7 @@ func (p *plan) cast(r *rand.Rand, n int, shape spec.Params) {
 	p.Network = chainOf(n, shape)
 	p.calm = weather{trip: oneOf[time.Duration](r, 5, 30, 100) * time.Millisecond, loss: oneOf(r, 0, 0, 0.01)}
 	colluders := r.IntN(spec.Faults(n) + 1)
-	forking := slices.Contains([]script{twoQuorums, lockAlone, keptBlock, oldCommittee}, p.script)
+	forking := slices.Contains([]script{twoQuorums, lockAlone, keptBlock, oldCommittee, oldDisks, shunned}, p.script)
 	if forking {
 		colluders = spec.Faults(n)
 	}

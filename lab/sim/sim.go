@@ -10,6 +10,7 @@
 //	requests.go   how operators change the keys, the members and the timing
 //	handovers.go  the scripts that attack a handover, and what must hold of old keys
 //	draws.go      how organisers register draws, how colluders attack that, and what must hold of it
+//	olddisks.go   the scripts that attack with old signing records, and with silence towards lost ones
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
@@ -193,6 +194,10 @@ func (s *simulation) runScript() {
 		s.oldCommitteeFaults()
 	case allOldKeys:
 		s.allOldKeysFaults()
+	case oldDisks:
+		s.oldDiskFaults()
+	case shunned:
+		s.shunnedFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

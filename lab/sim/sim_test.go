@@ -45,6 +45,11 @@ func TestSchedules(t *testing.T) { runSchedules(t, 0, "1-24") }
 // TestHandovers gives the same seeds other schedules, in which the committee changes.
 func TestHandovers(t *testing.T) { runSchedules(t, Changing, "1-8") }
 
+// TestOldDisks gives them schedules in which old signing records stay in place, though nobody can prove them old.
+func TestOldDisks(t *testing.T) { runSchedules(t, OldDisks, "1-8") }
+
+func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
+
 func runSchedules(t *testing.T, family uint64, usual string) {
 	first, last := seedRange(t, usual)
 	if testing.Short() {
