@@ -82,6 +82,7 @@ func describeGenesis(w io.Writer, c *spec.Chain, dir string) {
 		fmt.Fprintf(w, "member     %s  %s\n", m.ID(spec.Hash{}), m.Name)
 	}
 	fmt.Fprintf(w, "quorum     %d of %d, so %d may be faulty\n", c.Quorum(), c.Size(), spec.Faults(c.Size()))
+	fmt.Fprintf(w, "old disks  %s\n", spec.DescribeOldDisks(c.Size()))
 	fmt.Fprintf(w, "rounds     every %v from %s, %d an epoch\n",
 		c.Period(), c.Due(1).Format(spec.TimeLayout), c.RoundsPerEpoch)
 	fmt.Fprintf(w, "blocks     %d epochs, begun %v ahead\n",

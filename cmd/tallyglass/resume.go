@@ -12,6 +12,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/ops/resume"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 func resumeCommand() *cobra.Command {
@@ -93,12 +94,14 @@ func runResume(cmd *cobra.Command, request resume.Request, yes bool) error {
 
 func explainResume(out io.Writer, request resume.Request, found resume.Findings) {
 	committee := found.Seat.Committee
-	fmt.Fprintf(out, `%[1]s may have voted at height %[2]d before it lost its record, and may now vote otherwise.
+	fmt.Fprintf(out, `%[1]s may have voted at height %[2]d or later before it lost its record, and may now vote otherwise.
 If a block was decided there and nobody who was asked has seen it, a second one could be
-decided, and a round could get two values. That takes %[3]d members that collude or have resumed.
+decided, and a round could get two values. That takes %[3]d members that collude, have resumed or
+have come back with an old disk. So beside %[5]d colluding, %[6]d such records are safe, counting this one.
 
 Checked: %[1]s has no record and waits at height %[2]d. No server that was asked (%[4]d) holds it.
-`, found.Seat.Name(), request.Height, committee.Quorum()-committee.Faults(), len(request.Servers))
+`, found.Seat.Name(), request.Height, committee.Quorum()-committee.Faults(), len(request.Servers),
+		committee.Faults(), spec.OldDisks(committee.Size()))
 	if request.IgnoreClaims {
 		fmt.Fprintln(out, "NOT CHECKED: whether other members hold that height, and whether this resume is needed.")
 	} else {

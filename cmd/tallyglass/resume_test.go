@@ -70,7 +70,7 @@ func TestEveryRecordIsLost(t *testing.T) {
 	resume := func(p *devnet.Process, answer string, want int) {
 		out, code := run(answer, "resume", "--keys", flag(p, "--keys"), "--height", height,
 			"--url", p.URL, "--url", net.Mirrors[0].URL)
-		if code != want {
+		if code != want || (want == 0 && !strings.Contains(out, "beside 1 colluding, 0 such records are safe")) {
 			t.Errorf("after the answer %q, resume ended with %d:\n%s", answer, code, out)
 		}
 	}

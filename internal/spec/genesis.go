@@ -57,6 +57,16 @@ func Faults(n int) int { return (n - 1) / 3 }
 // No design allows more, if q members must be able to go on after all of them have restarted.
 func OldDisks(n int) int { return n - 3*Faults(n) - 1 }
 
+// DescribeOldDisks says what [OldDisks] means for n members.
+func DescribeOldDisks(n int) string {
+	if OldDisks(n) == 0 {
+		return fmt.Sprintf("none: beside %d colluding, one old or resumed signing record could give a round two values; "+
+			"%d members would allow for 2", Faults(n), n+2)
+	}
+	return fmt.Sprintf("%d: beside %d colluding, more old or resumed signing records could give a round two values",
+		OldDisks(n), Faults(n))
+}
+
 // Quorum returns q, how many of n members deal into a set, sign a certificate
 // and open a round.
 func Quorum(n int) int { return n - Faults(n) }

@@ -172,8 +172,9 @@ func (r Report) Advice() (steps []string) {
 
 // ForkWarning says that so many more resumes would be enough for a fork, or is empty if they would not.
 //
-// Two quorums have 2q − n members in common. A fork needs all of those to vote twice, which only colluders and
-// resumed members do. Colluders can bring the advice to resume about, by saying that they have lost their records too.
+// Two quorums have 2q − n members in common. A fork takes that many that collude, were resumed or have an old disk,
+// though nobody can count the last kind. Colluders can bring the advice to resume about, by saying that they have lost
+// their records too.
 func (r Report) ForkWarning(more int) string {
 	size := len(r.Members)
 	resumed := more + len(r.Names(func(m Member) bool { return m.Says != nil && m.Says.Resumed }))
@@ -182,6 +183,7 @@ func (r Report) ForkWarning(more int) string {
 		return ""
 	}
 	return fmt.Sprintf("WARNING: that is enough for a fork. With %d resumed at this height, %d colluders could give "+
-		"its rounds two values, and they may only be pretending to have lost their records. So first ask the "+
-		"operator of each member without a record how it was lost. Waiting loses no round.", resumed, colluders)
+		"its rounds two values, and one fewer for each member that came back with an old disk. They may only be "+
+		"pretending to have lost their records. So first ask the operator of each member without a record how it "+
+		"was lost. Waiting loses no round.", resumed, colluders)
 }

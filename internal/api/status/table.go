@@ -9,6 +9,8 @@ import (
 	"strings"
 	"text/tabwriter"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // Table returns the report for a person. Stopped agreement comes first, and then the members in trouble.
@@ -45,6 +47,7 @@ func (r Report) writeView(w io.Writer) {
 		fmt.Fprintf(w, "sealed\tthrough round %d, nothing ahead\n", r.SealedRound)
 	}
 	r.writeMargin(w)
+	fmt.Fprintf(w, "old disks\t%s\n", spec.DescribeOldDisks(len(r.Members)))
 	if fetching := len(r.Names(Member.TakesPart)) - r.complete(); fetching > 0 {
 		fmt.Fprintf(w, "the past\theld in full by %d of those, while %d fetch it\n", r.complete(), fetching)
 	}

@@ -105,6 +105,11 @@ func describeMotion(c *spec.Committee, m *spec.Motion) string {
 	d.row("members", "%s", changeOf(before.Members, after.Members))
 	d.row("quorum", "%s", changeOf(c.Quorum(), spec.Quorum(after.Members)))
 	d.row("may be faulty", "%s", changeOf(c.Faults(), spec.Faults(after.Members)))
+	if spec.OldDisks(after.Members) == spec.OldDisks(before.Members) {
+		d.row("old disks", "%s", spec.DescribeOldDisks(after.Members))
+	} else {
+		d.row("old disks", "instead of %d, %s", spec.OldDisks(before.Members), spec.DescribeOldDisks(after.Members))
+	}
 	d.row("lookahead", "%s", changeOf(millis(before.LookaheadMS), millis(after.LookaheadMS)))
 	d.row("timeout", "%s", changeOf(millis(before.TimeoutMS), millis(after.TimeoutMS)))
 	d.row("valid", "until %s, unless another motion is carried first",
