@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 var (
@@ -49,6 +50,22 @@ func TestHandovers(t *testing.T) { runSchedules(t, Changing, "1-8") }
 func TestOldDisks(t *testing.T) { runSchedules(t, OldDisks, "1-8") }
 
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
+
+// Its dealings are in no block but those that it makes itself, and its turn to make one comes by lot.
+func TestAShunnedMemberThatIsSlowToDealReplacesItsRecordAsSoon(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes over a dozen schedules")
+	}
+	if known.Bug(t, "M4", `has no record after \d+ blocks`) {
+		return
+	}
+	runSeeds(t, os.Args[0], SlowDealing+1, SlowDealing+100, func(r Result) bool {
+		for _, f := range r.Failures {
+			t.Errorf("seed %d, %s: %s", r.Seed-SlowDealing, f.Kind, f.Detail)
+		}
+		return !t.Failed()
+	})
+}
 
 func runSchedules(t *testing.T, family uint64, usual string) {
 	first, last := seedRange(t, usual)

@@ -1,0 +1,102 @@
+package order
+
+import (
+	"os"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
+)
+
+// agreeWithAll has a colluder repeat each vote to its sender, and tell every poll that it knows of nothing.
+func (c *cluster) agreeWithAll(colluder int) {
+	c.denyAll(colluder)
+	deny := c.drop
+	c.dropWhen(func(from, to int, m wire.Message) bool {
+		if v, ok := m.(*wire.Vote); ok && c.members[from].service != nil {
+			same := NewCommittee(c.Chain.Committee(0)).Sign(colluder, c.Keys[colluder].Consensus, v.Ballot)
+			go c.members[from].service.Deliver(c.members[from].ctx, colluder, &same, 100)
+		}
+		return deny(from, to, m)
+	})
+}
+
+// tryToFork has members 0 to 3 of six decide a height with the colluder 5, while 4 is down. Then 0 goes down, and 4 comes
+// up. Of the other three, so many go back to their first records, and the rest have none. It reports a second decision.
+func tryToFork(t *testing.T, oldDisks int) {
+	scenario(t, 6, func(c *cluster) { // f = 1 and q = 5
+		c.agreeWithAll(5)
+		c.start(0, 1, 2, 3)
+		first := c.decide(1, time.Minute)
+		for _, m := range c.members[:4] {
+			m.crash()
+			m.wipe()
+			os.Remove(m.record)
+		}
+		for _, m := range c.members[1:][:oldDisks] {
+			chaintest.Must(0, signstate.Create(m.record))
+		}
+		c.locked(func() { clear(c.decided); clear(c.signed) }) // so that nothing but a fork fails the test
+		c.await(1)
+		c.start(1, 2, 3, 4)
+		time.Sleep(10 * time.Second)
+		c.enter(1)
+		time.Sleep(10 * time.Minute)
+		if second := c.has(1); second != "" && second != first {
+			t.Errorf("height 1 was decided as %q, and again as %q", first, second)
+		}
+	})
+}
+
+func TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork(t *testing.T) {
+	tryToFork(t, 1)
+	tryToFork(t, 2)
+}
+
+// No design can pass this and also go on after a restart of all, with f members dead: the same members
+// are up, and hold the same records. journal/bugs/M1-old-disk-fork.md has the argument.
+func TestOneOldDiskMoreCannotFork(t *testing.T) {
+	if known.Bug(t, "M1", `height 1 was decided as .*, and again as`) {
+		return
+	}
+	tryToFork(t, 3)
+}
+
+// The others have noted the height, so the poll cannot rule it out, although this member never voted there.
+func TestWithFDownAMemberThatNeverVotedReturnsFromAnEmptyDisk(t *testing.T) {
+	if known.Bug(t, "M3", `height 2 was not decided within`) {
+		return
+	}
+	scenario(t, 6, func(c *cluster) {
+		c.start(0, 1, 2, 3, 4)
+		c.decide(1, time.Minute)
+		c.members[0].crash()
+		c.enter(2)
+		c.rebuild(0)
+		c.decide(2, 10*time.Minute)
+	})
+}
+
+// Nobody who is up has seen its vote, so nothing shows that the record is old.
+func TestAMemberWithAnOldDiskNeverSignsASecondBallot(t *testing.T) {
+	if known.Bug(t, "M6", `member 0 signed two ballots`) {
+		return
+	}
+	scenario(t, 6, func(c *cluster) {
+		m := c.members[0]
+		c.dropWhen(func(from, _ int, m wire.Message) bool {
+			_, asks := m.(*wire.Poll)
+			return from == 0 && !asks
+		})
+		c.start(0, 1, 2, 3, 4)
+		time.Sleep(10 * time.Second)
+		m.crash()
+		m.wipe()
+		chaintest.Must(0, signstate.Record{}.Save(m.record))
+		m.start()
+		time.Sleep(10 * time.Second)
+	})
+}
