@@ -45,7 +45,7 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.keys, "keys", "", "the `DIR` that keygen wrote; it also holds the signing record")
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` for history, which is fetched again if lost")
 	flags.StringSliceVar(&f.restoreFrom, "restore-from", nil,
-		"the `URL` of a mirror from which, besides the other members, to fetch missing history; repeat it")
+		"the `URL` of a mirror to ask for the newest block before voting, and to fetch missing history from; repeat it")
 	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
 	flags.StringVar(&f.Listen, "listen", ":7400", "the `ADDRESS` for other members")
 	flags.IntVar(&f.UplinkMbit, "uplink-mbit", mesh.DefaultUplinkMbit,

@@ -124,7 +124,11 @@ func (f *Fetcher) knownHeight() (height uint64) {
 
 // Follow is [Fetcher.Run], and also copies each server's newest state once.
 func (f *Fetcher) Follow(ctx context.Context) error {
-	return f.follow(ctx, func(*upstream.Server, error) {})
+	return f.follow(ctx, func(_ *upstream.Server, err error) {
+		if err == nil {
+			f.copied.Add(1)
+		}
+	})
 }
 
 // follow tells observe how each try to copy a server's newest state has ended.

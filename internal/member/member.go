@@ -42,6 +42,7 @@ type Config struct {
 	// UplinkMbit is the speed of the network link to other members. Zero means [mesh.DefaultUplinkMbit].
 	UplinkMbit int
 	// RestoreFrom are mirrors from which missing history is fetched, as well as from peers.
+	// After a start, the member asks them for the newest block before it votes.
 	RestoreFrom []*upstream.Server
 	// Organisers are the keys of those whose claims this member offers before all others.
 	Organisers []spec.Hash

@@ -3,7 +3,14 @@ package member_test
 import (
 	"bytes"
 	"context"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"os/exec"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
@@ -24,4 +31,60 @@ func TestAMemberWithNoPeersRestoresFromAMirrorAsItRuns(t *testing.T) {
 			return bytes.Equal(apitest.Get("http://"+cfg.HTTP+path).Body, want)
 		})
 	}
+}
+
+// backUp copies a stopped machine's disk, and returns what puts that copy back.
+func (m *machine) backUp() (putBack func()) {
+	keys, data := m.t.TempDir(), m.t.TempDir()
+	copyFolder := func(from, to string) {
+		chaintest.Must(0, os.RemoveAll(to))
+		chaintest.Must(exec.Command("cp", "-a", from, to).Output())
+	}
+	copyFolder(m.keys, keys)
+	copyFolder(m.data, data)
+	return func() { copyFolder(keys, m.keys); copyFolder(data, m.data) }
+}
+
+// A whole quorum goes back to old disks, and the only member that knows better has no link to it.
+// That member's API stands in for the operators' mirror, and is slower to answer than blocks are to make.
+func TestAQuorumOnOldDisksAsksItsMirrorBeforeItVotes(t *testing.T) {
+	t.Parallel()
+	b, machines := newBeacon(t)
+	restored, witness := machines[:3], machines[3]
+	b.wantRounds(1, 1, machines...)
+	sealed := witness.status().SealedRound
+	var backups []func()
+	for _, m := range restored {
+		m.stop()
+	}
+	for _, m := range restored {
+		backups = append(backups, m.backUp())
+		m.start()
+	}
+	b.wantNewBlocks(machines...)
+	b.wantNewBlocks(machines...)
+	last := witness.status().Round
+	for _, m := range machines {
+		m.stop()
+	}
+
+	answersFrom := time.Now().Add(4 * time.Second)
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: witness.http})
+	mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		time.Sleep(time.Until(answersFrom))
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(mirror.Close)
+	witness.knows = []string{}
+	witness.start()
+	for i, m := range restored {
+		backups[i]()
+		m.knows = []string{"b", "d", "f"}
+		m.adjust = func(cfg *member.Config) {
+			cfg.RestoreFrom = []*upstream.Server{chaintest.Must(upstream.New(mirror.URL))}
+		}
+		m.start()
+	}
+	b.wantRounds(max(1, sealed), last, machines...)
+	b.wantNewBlocks(restored...)
 }

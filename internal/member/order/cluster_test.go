@@ -101,6 +101,7 @@ func (m *member) start() {
 	s := chaintest.Must(New(Config{
 		Committee: m.committee(), Self: m.id, Key: m.Keys[m.id].Consensus, Record: m.record, Heights: heightdir.Dir(m.dir),
 		Later: m.waiting, Net: m, Log: slog.New(slog.DiscardHandler), Counts: new(Counts),
+		Behind: func(uint64) bool { return false },
 	}))
 	ended := make(chan error, 1)
 	m.locked(func() {
