@@ -67,21 +67,41 @@ func TestEveryRecordIsLost(t *testing.T) {
 		t.Errorf("status ended with %d:\n%s", code, out)
 	}
 
-	resume := func(p *devnet.Process, answer string, want int) {
-		out, code := run(answer, "resume", "--keys", flag(p, "--keys"), "--height", height,
+	resume := func(p *devnet.Process, height uint64, answer string) (string, int) {
+		return run(answer+"\n", "resume", "--keys", flag(p, "--keys"), "--height", fmt.Sprint(height),
 			"--url", p.URL, "--url", net.Mirrors[0].URL)
-		if code != want || (want == 0 && !strings.Contains(out, "beside 1 colluding, 0 such records are safe")) {
+	}
+	wantExit := func(p *devnet.Process, answer string, want int) {
+		if out, code := resume(p, stopped.Agreement.Height, answer); code != want {
 			t.Errorf("after the answer %q, resume ended with %d:\n%s", answer, code, out)
 		}
 	}
-	resume(net.Members[0], "yes\n", 2)
+	// Members that were killed in the midst of a vote still hold the precommits that they had cast. Fewer
+	// resumes then end that height, and the status asks for the rest at the next. Nothing else excuses a refusal.
+	followAdvice := func(p *devnet.Process) {
+		at := stopped.Agreement.Height
+		out, code := resume(p, at, fmt.Sprint(at))
+		if code != 0 && view(p, "a view", func(status.Report) bool { return true }).Agreement.Height == at+1 {
+			at++
+			for _, server := range []*devnet.Process{p, net.Mirrors[0]} {
+				view(server, "advice to resume at the next height", func(r status.Report) bool {
+					return r.Agreement.Resume != nil && r.Agreement.Height == at
+				})
+			}
+			out, code = resume(p, at, fmt.Sprint(at))
+		}
+		if code != 0 || !strings.Contains(out, "beside 1 colluding, 0 such records are safe") {
+			t.Errorf("resume at height %d ended with %d:\n%s", at, code, out)
+		}
+	}
+	wantExit(net.Members[0], "yes", 2)
 	var operators sync.WaitGroup
 	for _, p := range net.Members[:2] {
-		operators.Go(func() { resume(p, height+"\n", 0) })
+		operators.Go(func() { followAdvice(p) })
 	}
 	operators.Wait()
-	resume(net.Members[2], height+"\n", 0)
+	followAdvice(net.Members[2])
 	view(net.Members[3], "a margin of 1", func(r status.Report) bool { return r.Margin == 1 })
-	resume(net.Members[3], height+"\n", 1)
+	wantExit(net.Members[3], height, 1)
 	sameEverywhere(ctx, t, net, stopped.SealedRound+1)
 }
