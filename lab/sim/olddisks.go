@@ -20,12 +20,16 @@ const (
 
 const (
 	oldDisks script = "old disks" // colluders try for a fork, with members whose disks are old or empty
+	oldVoter script = "old voter" // a member goes back to an old disk while the others still hold its vote
 	shunned  script = "shunned"   // colluders try to keep a member from replacing its record
 )
 
 // newOldDisksPlan leaves out committees of 3f + 1, which allow for no old disk. Like 120, six and nine are 3f + 3.
 func newOldDisksPlan(seed uint64, r *rand.Rand) plan {
 	p := plan{seed: seed, script: oneOf(r, oldDisks, oldDisks, oldDisks, twoQuorums, wild), keepsOldRecords: true}
+	if seed%8 == 7 {
+		p.script = oldVoter
+	}
 	p.cast(r, oneOf(r, 5, 5, 6, 6, 6, 6, 6, 9), oneOf(r, usualShapes...))
 	for _, t := range p.tactics {
 		if t != nil && r.IntN(2) == 0 {
@@ -106,6 +110,23 @@ func (s *simulation) oldDiskFaults() {
 	}
 	s.startAll()
 	s.runFor(3 * s.span())
+}
+
+// oldVoterFaults holds a height at its first precommits, and brings one member back from before it. That
+// member then hears no proposal and no vote, so it would prevote for nothing if it went by its record.
+// Other scripts do this too, but so seldom that a thousand schedules may miss an old record that is not given up.
+func (s *simulation) oldVoterFaults() {
+	s.backsUp = true
+	s.awaitHeight(2)
+	for _, m := range s.machines {
+		m.deafTo = []deafness{{[]string{"Precommit", "Quorum"}, s.machines}}
+	}
+	victim := oneOf(s.random, s.honest...)
+	s.runUntil(2*s.span(), func() bool { return victim.keys[0].voted > s.certified })
+	s.runFor(time.Second)
+	victim.deafTo = append(victim.deafTo, deafness{[]string{"Proposal", "Prevote"}, s.machines})
+	s.strikeAndRestart(oldDisk, []*machine{victim})
+	s.runFor(2 * s.span())
 }
 
 // shunnedFor is how many blocks a shunned member may take to replace its record.

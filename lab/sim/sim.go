@@ -196,6 +196,8 @@ func (s *simulation) runScript() {
 		s.allOldKeysFaults()
 	case oldDisks:
 		s.oldDiskFaults()
+	case oldVoter:
+		s.oldVoterFaults()
 	case shunned:
 		s.shunnedFaults()
 	case sleeper:
