@@ -339,7 +339,7 @@ paths:
                           candidates: {type: array, items: {type: string}}
                   round: {type: integer, minimum: 0}
                   margin: {type: integer}
-                  lost: {type: string, description: "The records that no member has, in words."}
+                  lost: {type: string, description: "The records that every member which answers has denied, in words. A slow or absent one may still hold them."}
                   members: {type: array, items: {type: object}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}

@@ -29,17 +29,20 @@ func restoreCommand() *cobra.Command {
 	var f restoreFlags
 	cmd := &cobra.Command{
 		Use:   "restore --from URL (--config FILE | --genesis FILE --dir DIR)",
-		Short: "Refill a member's data folder from mirrors, and check everything",
+		Short: "Refill a member's data folder from mirrors, and check all that they give",
 		Long: `Restore fetches whatever the data folder of a stopped member lacks, the newest
 first. It trusts only the genesis: each record is checked before it is stored.
-What the folder holds is read too, and only a damaged record is replaced. You may
-stop it at any time, and run it again to go on.
+What the folder holds is read too, and only a record with a wrong checksum is
+replaced, so use "tallyglass audit" on a folder that somebody else gave you.
+You may stop it at any time, and run it again to go on.
 
 Years of history take hours, and the member need not wait. Restore with --recent,
 which takes seconds, and start it with --restore-from to fetch the rest as it runs.
 
-Exit status 0 means that nothing is missing; 1, that something is, and a server
-gave a wrong answer for it; 2, that the work could not be finished.`,
+It waits up to a minute for each server to say how far it reaches, and names those
+that did not. Exit status 0 means that the folder lacks nothing that the others
+showed; 1, that it does, and a server gave a wrong answer for it; 2, that the work
+could not be finished.`,
 		Example: `  tallyglass restore --config /etc/tallyglass/tallyglass.toml --from https://mirror.example.org`,
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
@@ -106,13 +109,27 @@ func (f *restoreFlags) run(cmd *cobra.Command) (err error) {
 	out := cmd.OutOrStdout()
 	head := history.Head()
 	fmt.Fprintf(out, "chain       %v\nnewest      round %d, and block %d\n", chain.Hash(), head.Round, head.Certified)
-	if lacking := fetcher.Lacking(); lacking != "" {
-		fmt.Fprintln(out, "missing    ", lacking)
-		_, err = fmt.Fprintln(out, "next        start the member with --restore-from, to fetch those as it runs")
-	} else {
-		_, err = fmt.Fprintln(out, "missing     nothing")
-	}
+	_, err = fmt.Fprint(out, f.describeGaps(fetcher.Lacking(), fetcher.Unheard()))
 	return err
+}
+
+// describeGaps says "nothing" alone only if every server was heard and every record was read.
+func (f *restoreFlags) describeGaps(lacking string, unheard []string) string {
+	var unchecked string
+	for _, url := range unheard {
+		unchecked += "unchecked   " + url + " did not say how far it reaches, and may hold newer rounds\n"
+	}
+	if f.recent {
+		unchecked += "unchecked   the older records in the folder, which --recent does not read\n"
+	}
+	switch {
+	case lacking != "":
+		return "missing     " + lacking + "\n" + unchecked +
+			"next        start the member with --restore-from, to fetch those as it runs\n"
+	case unchecked != "":
+		return "missing     nothing that is known\n" + unchecked
+	}
+	return "missing     nothing\n"
 }
 
 func (f *restoreFlags) open(chain *spec.Chain, log *slog.Logger) (*store.Store, error) {

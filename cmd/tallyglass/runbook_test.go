@@ -119,6 +119,46 @@ func TestEmergencyChanges(t *testing.T) {
 	b.awaitView(dan, "new rounds", func(r status.Report) bool { return r.Round > stopped.SealedRound })
 }
 
+// The lines are run as an operator pastes them, in a shell that goes on after a failure.
+func TestABackupHoldsTheKeysOrFails(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		layout string
+		saved  bool
+	}{
+		"in the usual place":       {"mv ../disk keys", true},
+		"in a linked folder":       {"ln -s ../disk keys", true},
+		"in a linked inner folder": {"mkdir keys; ln -s ../../disk keys/renewed", true},
+		"in a linked file":         {"mkdir keys; ln -s ../../disk/secret.key keys", true},
+		"elsewhere":                {":", false},
+		"on a disk not mounted":    {"mkdir keys", false},
+		"behind a broken link":     {"ln -s ../nowhere keys", false},
+	} {
+		paste := func(heading string, block int) (succeeded bool, backup string, oldBackupLeft bool) {
+			root := t.TempDir()
+			script := "mkdir disk server; echo the-seed > disk/secret.key; touch old.tar; cd server; " + c.layout + "\n" +
+				"systemctl() { :; }\n" + strings.ReplaceAll(documentedBlocks(t, heading)[block], "/var/lib/tallyglass", ".")
+			cmd := exec.Command("sh", "-c", script)
+			cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=../new.tar", "OLD_BACKUPS=../old.tar")
+			succeeded = cmd.Run() == nil
+			saved, _ := exec.Command("tar", "-xOf", filepath.Join(root, "new.tar")).Output()
+			_, err := os.Stat(filepath.Join(root, "old.tar"))
+			return succeeded, string(saved), err == nil
+		}
+		for heading, block := range map[string]int{"Backups": 0, "The yearly renewal": 3} {
+			succeeded, backup, oldLeft := paste(heading, block)
+			if succeeded != c.saved || (backup == "the-seed\n") != c.saved || (!c.saved && !oldLeft) {
+				t.Errorf("with the keys %s, %q: success is %v, the backup holds %q, and the old one being left is %v",
+					name, heading, succeeded, backup, oldLeft)
+			}
+		}
+		// A leaver's empty folder is the only sign that it has erased its keys.
+		if _, _, oldLeft := paste("Leaving", 1); oldLeft != (c.layout != "mkdir keys") {
+			t.Errorf("with the keys %s, a leaver's backup being left is %v", name, oldLeft)
+		}
+	}
+}
+
 func TestTheDevnetRehearsesEveryChange(t *testing.T) {
 	t.Parallel()
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)

@@ -57,7 +57,9 @@ member whose keys were replaced, and that can therefore never take part again.`,
 				fmt.Fprint(cmd.OutOrStdout(), report.Table())
 			}
 			err = report.Alarm()
-			if err == nil && guarding && (!ignorePast || report.Margin < least) {
+			if err == nil && guarding && ignorePast {
+				err = report.CanStop(least)
+			} else if err == nil && guarding {
 				err = report.CanSpare(least)
 			}
 			if err != nil {

@@ -85,6 +85,7 @@ type Fetcher struct {
 	running context.Context // nil unless Run is
 	jobs    sync.WaitGroup
 	results []result // of answers that have been checked, and that the machine has yet to hear of
+	unheard []string // see [Fetcher.Unheard]
 }
 
 type result struct {

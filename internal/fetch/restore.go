@@ -62,6 +62,7 @@ func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
 	}
 	group.Go(func() error {
 		defer cancel()
+		defer r.noteUnheard()
 		return r.await(ctx, onlyRecent)
 	})
 	if err := group.Wait(); err != nil {
@@ -81,7 +82,7 @@ func (r *restore) await(ctx context.Context, onlyRecent bool) error {
 		if head := r.Store.Head(); head.Changed != changed || r.scrubbing.Load() {
 			movedAt, changed = time.Now(), head.Changed
 		}
-		if r.unheard() && time.Since(began) < outageWait {
+		if r.onFirstTry() && time.Since(began) < outageWait {
 			continue
 		}
 		reached, refused, reasons := r.standing()
@@ -101,8 +102,26 @@ func (r *restore) await(ctx context.Context, onlyRecent bool) error {
 	return ctx.Err()
 }
 
-// unheard reports whether some server is still on its first try. It may be the only one that has the newest state.
-func (r *restore) unheard() bool {
+// Unheard returns the addresses of the servers that gave [Fetcher.Restore] no newest state. Any of
+// them may hold a newer one than the store's, even if the restore has succeeded.
+func (f *Fetcher) Unheard() (urls []string) {
+	f.locked(func() { urls = f.unheard })
+	return urls
+}
+
+func (r *restore) noteUnheard() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unheard = nil
+	for _, s := range r.Servers {
+		if err, tried := r.newest[s]; !tried || err != nil {
+			r.unheard = append(r.unheard, s.URL)
+		}
+	}
+}
+
+// onFirstTry reports whether some server is still on its first try. It may be the only one that has the newest state.
+func (r *restore) onFirstTry() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return len(r.newest) < len(r.Servers)

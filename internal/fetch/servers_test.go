@@ -380,3 +380,23 @@ func TestARestoreNamesANewerBlockThatNoServerGives(t *testing.T) {
 		t.Errorf("it lacks %q", got)
 	}
 }
+
+// The quick server was cut off long ago. The other takes longer over its first answer than a restore waits for a refusal.
+func TestARestoreWaitsForEveryServerThatIsStillAnswering(t *testing.T) {
+	t.Parallel()
+	old, whole := server(t, 6), server(t, 30)
+	for _, onlyRecent := range []bool{true, false} {
+		t.Run("", func(t *testing.T) {
+			t.Parallel()
+			answersAt := time.Now().Add(3 * time.Second)
+			c := newCopier(t, old.URL, apitest.Proxy(t, whole.URL, func(_ *http.Request, body []byte) []byte {
+				time.Sleep(time.Until(answersAt))
+				return body
+			}))
+			err := c.Restore(t.Context(), onlyRecent)
+			if round := c.Store.Head().Round; err != nil || round != 30 {
+				t.Errorf("it ended at round %d, with the error %v", round, err)
+			}
+		})
+	}
+}

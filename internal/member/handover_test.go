@@ -183,3 +183,24 @@ func TestAColluderCannotLureAMemberIntoItsOwnSeat(t *testing.T) {
 	colluder.stop()
 	b.wantNewBlocks(honest...)
 }
+
+// The leaver is down from before its last round until the others have closed its links. It
+// also holds keys for a renewal, which must not keep it running.
+func TestALeaverThatWasDownErasesItsKeysAndStops(t *testing.T) {
+	t.Parallel()
+	b, all := newBeacon(t)
+	leaver, newcomer := all[3], b.newMachine("a")
+	unused := chaintest.Must(ceremony.AddKeys(leaver.keys, "planned", leaver.name, ceremony.NewSeed()))
+	b.wantRounds(1, 1, all...)
+	leaver.stop()
+	newcomer.start()
+	all[0].move(spec.Motion{Remove: []string{leaver.name}}, newcomer)
+	unlinked := firstRound(all[0].awaitCommittee(1)) + 2*member.EraseAfter
+	b.wantRounds(unlinked, unlinked, all[0], all[1], all[2], newcomer)
+	leaver.start()
+	b.until("the leaver erased its keys", func() bool { return !hasKeys(leaver.keys) })
+	b.until("the leaver stopped", func() bool { return leaver.get("/v1/status") == nil })
+	if !hasKeys(unused) {
+		t.Error("keys that never had a seat were erased")
+	}
+}

@@ -17,6 +17,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/changes"
 	"tallyglass.example/tallyglass/internal/member/evidence"
 	"tallyglass.example/tallyglass/internal/member/keys"
@@ -29,6 +30,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/reveal"
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -79,6 +81,7 @@ type Services struct {
 	keyFolder    keyFolder
 	linkedSeats  []*roster.Seat
 	linkedNewest *spec.Committee
+	leaverCalls  uint64 // made so far
 }
 
 // OpenServices takes hold of a member's files. It ignores what cfg says of
@@ -120,6 +123,12 @@ func (s *Services) loadKeys() error {
 	if len(s.roster.Sets()) == 0 {
 		return fmt.Errorf("%s holds no keys; a member that has left erases them, and is not to be started again; "+
 			"otherwise name the folder that \"tallyglass keygen\" made", dir)
+	}
+	// The store keeps files beside the record, and would take those of another release for damaged ones.
+	for _, set := range s.roster.Sets() {
+		if _, err := signstate.Load(set.Record); errors.Is(err, signstate.ErrVersion) {
+			return fmt.Errorf("%s: %w", set.Record, err)
+		}
 	}
 	return nil
 }
@@ -177,7 +186,7 @@ func (s *Services) build() error {
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
 		LinkedAt: s.transport.LinkedAt, Refused: s.transport.Refused,
 		Evidence: s.evidence.Against, Requests: s.changes.Pending, Now: s.Now, Log: s.Log,
-		Lost: func() string { return fetch.Describe(s.fetcher.Lost()) },
+		Renewing: s.changes.Renewing, Lost: func() string { return fetch.Describe(s.fetcher.Lost()) },
 	})
 	return nil
 }
@@ -203,7 +212,12 @@ func (s *Services) Run(ctx context.Context) error {
 }
 
 // Answer answers a stranger's call, or returns nil.
-func (s *Services) Answer(m wire.Message) wire.Message { return s.changes.Answer(m) }
+func (s *Services) Answer(m wire.Message) wire.Message {
+	if want, ok := m.(*wire.WantHistory); ok {
+		return s.answerLeaver(history.Want(*want))
+	}
+	return s.changes.Answer(m)
+}
 
 // Close lets go of the files. Run must have returned.
 func (s *Services) Close() error { return errors.Join(s.store.Close(), s.lock.Close()) }

@@ -31,7 +31,7 @@ func (c *Committee) CheckRenewal(height uint64, r Renewal) error {
 // CheckMotion fails unless this committee's block at a height could hold the motion, once it is
 // rid of the approvals that do not count.
 func (c *Committee) CheckMotion(height uint64, m *Motion) error {
-	return c.check(height, Changes{Motion: c.trim(m)})
+	return c.check(height, Changes{Motion: c.Trim(m)})
 }
 
 // CheckDraft is [Committee.CheckMotion] for a motion that has yet to be approved.
@@ -39,7 +39,7 @@ func (c *Committee) CheckDraft(height uint64, m *Motion) error {
 	if err := c.checkMotionTerms(height, m); err != nil {
 		return err
 	}
-	if err := c.checkTogether(Changes{Motion: m}); err != nil {
+	if err := c.checkTogether(Changes{Motion: c.Trim(m)}); err != nil {
 		return err
 	}
 	return c.chain.checkProofs(m.Add)
@@ -50,7 +50,7 @@ func (c *Committee) CheckDraft(height uint64, m *Motion) error {
 func (c *Committee) Select(height uint64, motions []*Motion, renewals []Renewal) (ch Changes) {
 	for _, m := range motions {
 		if c.CheckMotion(height, m) == nil {
-			ch.Motion = c.trim(m)
+			ch.Motion = c.Trim(m)
 			break
 		}
 	}
@@ -64,9 +64,9 @@ func (c *Committee) Select(height uint64, motions []*Motion, renewals []Renewal)
 	return ch
 }
 
-// trim drops the approvals of keys that have no say. Otherwise one who had
-// approved could spoil the motion by renewing its operator key.
-func (c *Committee) trim(m *Motion) *Motion {
+// Trim drops the approvals of keys that have no say. Otherwise one who had
+// approved could spoil the motion by renewing its operator key, or by adding approvals until it is too long.
+func (c *Committee) Trim(m *Motion) *Motion {
 	trimmed, voters := *m, c.voters(m)
 	trimmed.Approvals = slices.DeleteFunc(slices.Clone(m.Approvals), func(a Approval) bool {
 		return voters[string(a.OperatorKey)] == ""

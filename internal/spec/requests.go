@@ -121,9 +121,11 @@ func (m *Motion) Merge(other *Motion) error {
 	if slices.ContainsFunc(other.Approvals, func(a Approval) bool { return !a.signs(id) }) {
 		return invalid("motion", "the signature of an approval is wrong")
 	}
-	for _, a := range other.Approvals {
-		m.insert(a)
-	}
+	// They are sorted together, since a cheat's copy may hold far too many to insert one by one.
+	byKey := func(a, b Approval) int { return bytes.Compare(a.OperatorKey, b.OperatorKey) }
+	merged := slices.Concat(other.Approvals, m.Approvals)
+	slices.SortStableFunc(merged, byKey)
+	m.Approvals = slices.CompactFunc(merged, func(a, b Approval) bool { return byKey(a, b) == 0 })
 	return nil
 }
 

@@ -44,20 +44,10 @@ type osFile struct{ *os.File }
 
 func (osDisk) Open(path string, flag int) (file, error) {
 	f, err := os.OpenFile(path, flag, 0o600)
-	if err != nil && isDeadName(path) {
-		f, err = os.OpenFile(path+".spare", flag, 0o600)
-	}
 	if err != nil {
 		return nil, err
 	}
 	return osFile{f}, nil
-}
-
-// isDeadName reports whether the file system cannot even look a file up, as when its inode is
-// damaged. It can then be neither renamed nor removed, so a spare file must stand in for it.
-func isDeadName(path string) bool {
-	_, err := os.Lstat(path)
-	return durable.IsDamage(err) && !errors.Is(err, fs.ErrNotExist)
 }
 
 func (osDisk) List(dir string) ([]string, error) {
@@ -89,7 +79,8 @@ func openToWrite(d disk, path string) (file, error) {
 		return f, err
 	}
 	if !errors.Is(err, fs.ErrNotExist) {
-		if err := d.Rename(path, path+".unreadable"); err != nil {
+		// If it is too damaged even for that, [spareDisk] makes the new file under another name.
+		if err := durable.UnlessDamage(d.Rename(path, path+".unreadable")); err != nil {
 			return nil, err
 		}
 	}

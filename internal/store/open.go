@@ -67,7 +67,7 @@ func Inspect(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, fmt.Errorf("there is no store in %s", dir)
 	}
-	s := newStore(osDisk{}, dir, chain, log, historyGeometry)
+	s := newStore(spareDisk{osDisk{}, dir}, dir, chain, log, historyGeometry)
 	s.readOnly = true
 	_ = s.fail(errors.New("the store was opened for reading alone"))
 	return s.lockAndLoad()
@@ -77,7 +77,7 @@ func openLocked(dir string, chain *spec.Chain, log *slog.Logger, g geometry) (*S
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	return newStore(osDisk{}, dir, chain, log, g).lockAndLoad()
+	return newStore(spareDisk{osDisk{}, dir}, dir, chain, log, g).lockAndLoad()
 }
 
 func newStore(d disk, dir string, chain *spec.Chain, log *slog.Logger, g geometry) *Store {

@@ -197,15 +197,23 @@ func (r Report) Alarm() error {
 	return nil
 }
 
+// CanStop says why so many more members could not be stopped with their disks as they are, or returns nil.
+func (r Report) CanStop(members int) error {
+	if r.Margin < members {
+		return fmt.Errorf("the margin is %d, and %d is wanted", r.Margin, members)
+	}
+	return nil
+}
+
 // CanSpare says why so many more members could not lose their disks, or returns nil.
 // A quorum, and an honest holder of the past, would have to be left.
 func (r Report) CanSpare(members int) error {
 	faults := len(r.Members) - r.Quorum
 	needed := faults + 1 + members
-	switch {
-	case r.Margin < members:
-		return fmt.Errorf("the margin is %d, and %d is wanted", r.Margin, members)
-	case r.complete() < needed:
+	if err := r.CanStop(members); err != nil {
+		return err
+	}
+	if r.complete() < needed {
 		return fmt.Errorf("only %d members hold all of the past, and %d are wanted; wait until more have fetched it",
 			r.complete(), needed)
 	}

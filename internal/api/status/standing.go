@@ -19,11 +19,14 @@ type Standing struct {
 
 // String tells an operator what has happened, and what to do.
 func (s Standing) String() string {
-	switch s.Kind {
-	case Left:
+	switch {
+	case s.Kind == Left:
 		return fmt.Sprintf("%s has no seat after round %d. Keep this member running until it has erased its keys, "+
-			"and stops. If it was down while the others passed that round, erase them by hand.", s.Name, s.LastRound)
-	case KeysReplaced:
+			"and stops. If its data folder is empty, or its keys never had the seat, erase them by hand.", s.Name, s.LastRound)
+	case s.Kind == KeysReplaced && s.LastRound == 0:
+		return fmt.Sprintf("%s has other keys than these, and no valid renewal waits to change that. Hand one in. "+
+			"If you did not lose or replace the keys that had the seat, your operator key may be stolen.", s.Name)
+	case s.Kind == KeysReplaced:
 		return fmt.Sprintf("These keys were replaced: %s has others after round %d. Restore a newer backup, or renew. "+
 			"If you never renewed them, your operator key may be stolen.", s.Name, s.LastRound)
 	}

@@ -49,7 +49,7 @@ func (r Report) writeView(w io.Writer) {
 		fmt.Fprintf(w, "the past\theld in full by %d of those, while %d fetch it\n", r.complete(), fetching)
 	}
 	if r.Lost != "" {
-		fmt.Fprintf(w, "lost\tno member has %s; a mirror may, so see tallyglass restore\n", r.Lost)
+		fmt.Fprintf(w, "lost\tno member that answers has %s; a mirror may, so see tallyglass restore\n", r.Lost)
 	}
 	r.writeChanges(w)
 	if r.Halt != nil {

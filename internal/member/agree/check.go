@@ -19,6 +19,7 @@ import (
 type checker struct {
 	verifiers  []*dealing.Verifier
 	verdicts   map[int]*spec.Header  // by maker: its block's last header, or nil if that was invalid
+	motions    map[int]*spec.Motion  // by maker: the motion in its valid block, if there is one
 	rolls      map[int]*rate.Limiter // by maker
 	busy       bool
 	token      wire.Token // zero until the height is noted
@@ -27,7 +28,10 @@ type checker struct {
 }
 
 func newChecker(verifiers []*dealing.Verifier) checker {
-	return checker{verifiers: verifiers, verdicts: map[int]*spec.Header{}, rolls: map[int]*rate.Limiter{}}
+	return checker{
+		verifiers: verifiers, verdicts: map[int]*spec.Header{}, motions: map[int]*spec.Motion{},
+		rolls: map[int]*rate.Limiter{},
+	}
 }
 
 func (h *height) checkCandidates() {
@@ -72,7 +76,9 @@ func (h *height) accept(maker int, block []byte, epochs []spec.Epoch) error {
 	if !c.foundValid {
 		c.foundValid, c.firstValid = true, schedule.WaveOf(slices.Index(h.order, maker))
 	}
-	c.verdicts[maker] = new(last(epochs))
+	parsed, _ := ParseBlock(h.Committee, h.number, block) // the block is valid
+	changes, _ := spec.ParseChanges(parsed.Changes)
+	c.verdicts[maker], c.motions[maker] = new(last(epochs)), changes.Motion
 	h.sendToken(maker)
 	return nil
 }
@@ -119,9 +125,26 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 		h.sendToken(maker)
 		return
 	}
+	// The block stays valid, so it is vouched for if the members come back before another is decided.
+	if motion := h.checker.motions[maker]; motion != nil && h.wouldHalt(motion, h.Net.Peers()) {
+		return
+	}
 	roll := HashRoll(r.Header, r.Tokens)
 	signature := h.Keys.Certificate.Sign(VouchTag, Vouched(*header, roll))
 	h.send(&wire.Vouch{Height: h.number, Roll: roll, Signature: signature.Bytes()}, maker)
+}
+
+// wouldHalt reports whether a motion leaves fewer than a quorum of the next committee in reach, even if
+// every newcomer works. That committee could never undo it, so it waits until more members are back.
+// Those whom it removes are not counted, and so gain nothing by playing dead.
+func (h *height) wouldHalt(m *spec.Motion, linked []int) bool {
+	working := len(m.Add)
+	for number, member := range h.Committee.Members {
+		if (number == h.Self || slices.Contains(linked, number)) && !slices.Contains(m.Remove, member.Name) {
+			working++
+		}
+	}
+	return working < spec.Quorum(h.Committee.Size()+len(m.Add)-len(m.Remove))
 }
 
 // admitRoll lets through twice as many rolls as an honest maker sends. Without a

@@ -7,6 +7,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestEveryChangeInABlockIsChecked(t *testing.T) {
@@ -71,5 +72,63 @@ func TestACommitteeStopsAtItsHandover(t *testing.T) {
 		if m.advance(); m.Head().Certified != 1 || m.height != 1 {
 			t.Errorf("member %d holds height %d, and has entered %d", m.id, m.Head().Certified, m.height)
 		}
+	}
+}
+
+// withTwoOfSevenDown has every member know of a motion, while members 4 and 5 are down.
+func withTwoOfSevenDown(t *testing.T, remove, add []string) *cluster {
+	net := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1})
+	c, motion := newCluster(t, net, 1), net.Move(remove, add)
+	for _, m := range c.members {
+		m.motions = []*spec.Motion{motion}
+	}
+	c.members[4].down, c.members[5].down = true, true
+	return c
+}
+
+// Four of the six members that the motion leaves would work, and five are needed.
+func TestAMotionWaitsWhileItWouldLeaveNoQuorum(t *testing.T) {
+	c := withTwoOfSevenDown(t, []string{"member-006"}, nil)
+	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
+		t.Fatalf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	}
+	c.members[4].down, c.last = false, 3
+	c.fetchNewest()
+	for _, m := range c.members {
+		m.opened = 1000
+	}
+	if c.run(2 * time.Minute); c.Newest().Number != 1 {
+		t.Error("with a member back, the motion was not carried")
+	}
+}
+
+// A maker that claims to reach everybody stands for one that cheats.
+type reachesAll struct{ *member }
+
+func (reachesAll) Peers() []int { return []int{1, 2, 3, 4, 5, 6} }
+
+func TestNoHonestMemberVouchesForAMotionThatWouldLeaveNoQuorum(t *testing.T) {
+	c := withTwoOfSevenDown(t, []string{"member-000"}, nil)
+	c.members[0].machine.Net = reachesAll{c.members[0]}
+	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
+		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	}
+}
+
+func TestThoseWhomAMotionRemovesCannotKeepItOutByPlayingDead(t *testing.T) {
+	c := withTwoOfSevenDown(t, []string{"member-004", "member-005"}, nil)
+	if c.run(time.Minute); c.Newest().Number != 1 {
+		t.Error("the motion was not carried")
+	}
+}
+
+// Five of the eight members would work, and six are needed. The newcomer has no link to be judged by.
+func TestAMotionWaitsForANewcomerThatItsQuorumNeeds(t *testing.T) {
+	if known.Bug(t, "C2", "was carried though its newcomer has never run") {
+		return
+	}
+	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
+	if c.run(time.Minute); c.Newest().Number != 0 {
+		t.Error("the motion was carried though its newcomer has never run")
 	}
 }

@@ -78,6 +78,7 @@ type Service struct {
 type ownRequest struct {
 	message *wire.Request
 	what    string
+	renews  bool
 	height  uint64 // at which it was last checked
 	number  uint64 // and the committee that was then the newest
 	settled bool
@@ -142,6 +143,18 @@ func (s *Service) Pending() (pending []status.Request) {
 	return pending
 }
 
+// Renewing reports whether the operator has handed in a renewal that the next block could hold.
+func (s *Service) Renewing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.own {
+		if r.renews && !r.settled && r.refusal == nil {
+			return true
+		}
+	}
+	return false
+}
+
 // Run returns nil when ctx ends, or the error of a disk that has failed.
 func (s *Service) Run(ctx context.Context) error {
 	g, ctx := errgroup.WithContext(ctx)
@@ -195,7 +208,7 @@ func (s *Service) reviewOwn() (unsettled []*wire.Request) {
 }
 
 func (s *Service) review(r *ownRequest, c *spec.Committee, request spec.Changes) {
-	r.settled = settled(c, request)
+	r.renews, r.settled = request.Motion == nil, settled(c, request)
 	if r.settled {
 		return
 	}

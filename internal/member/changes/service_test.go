@@ -143,3 +143,20 @@ func TestAMemberWithoutLinksCallsForTheLineageAndHandsInItsRenewal(t *testing.T)
 		}
 	})
 }
+
+// A mirror that hides the end of the lineage can have an operator sign for a version that the seat has already.
+func TestOnlyARenewalThatABlockCouldHoldCountsAsRenewing(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{BlocksPerTerm: 10})
+	overtaken := net.Renew(1, 0)
+	net.Change(1, spec.Changes{Renewals: net.Renew(1, 0)})
+	for name, request := range map[string]spec.Changes{
+		"valid": {Renewals: net.Renew(2, 0)}, "overtaken": {Renewals: overtaken},
+		"for the next term": {Renewals: net.Renew(11, 0)}, "a motion": {Motion: net.Move(nil, []string{"zoe"})},
+	} {
+		w := newWorld(net.Chain)
+		w.Own = func() map[string]spec.Changes { return map[string]spec.Changes{"request.json": request} }
+		if w.reviewOwn(); w.Renewing() != (name == "valid") {
+			t.Errorf("with a request that is %s, renewing is %v", name, w.Renewing())
+		}
+	}
+}

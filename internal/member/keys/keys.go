@@ -55,6 +55,9 @@ func Derive(seed Seed) *Private {
 	}
 }
 
+// ComeFrom reports whether these are the node keys of a seed. It costs much less than [Derive].
+func (k *Private) ComeFrom(seed Seed) bool { return k.Link.Equal(seed.signing("link")) }
+
 // Member returns the public keys and their proofs, for a seat on a chain, which is zero for a genesis.
 // The operator's own proof is left for [spec.Member.ProveOperatorKey], so that its key can stay offline.
 func (k *Private) Member(

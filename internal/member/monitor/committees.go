@@ -1,9 +1,11 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -55,9 +57,27 @@ func (mon *Monitor) describeCommittees(r *status.Report, seats []*roster.Seat, l
 func (mon *Monitor) Standing() *status.Standing {
 	seat := mon.Roster.LastSeat(mon.Chain)
 	if seat == nil {
-		return &status.Standing{Kind: status.AwaitingSeat}
+		return mon.standingOfUnusedKeys()
 	}
 	return StandingOf(seat.Committee, seat.Name())
+}
+
+// standingOfUnusedKeys is for a member none of whose keys has had a seat. Keys that were made for a renewal
+// name their seat, and can get it only by that renewal. They are all that is left when the seat has gone
+// to a thief and the old keys are erased, and that must not look like the wait of a newcomer.
+func (mon *Monitor) standingOfUnusedKeys() *status.Standing {
+	waiting, sets := &status.Standing{Kind: status.AwaitingSeat}, mon.Roster.Sets()
+	newcomers := func(set keys.Set) bool { return set.Name == "" }
+	if len(sets) == 0 || slices.ContainsFunc(sets, newcomers) || mon.Renewing() {
+		return waiting
+	}
+	name := sets[0].Name
+	for _, c := range slices.Backward(mon.Chain.Committees()) {
+		if _, seated := c.Find(name); seated {
+			return cmp.Or(StandingOf(c, name), &status.Standing{Kind: status.KeysReplaced, Name: name})
+		}
+	}
+	return waiting // it has yet to learn of the handover at which the seat was added
 }
 
 // StandingOf is [Monitor.Standing] for keys whose last seat was in a given committee.

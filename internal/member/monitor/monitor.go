@@ -39,7 +39,8 @@ type Config struct {
 	Refused   func(peer int) error
 	Evidence  func(name string) []string
 	Requests  func() []status.Request
-	Lost      func() string    // names the records that no member has
+	Renewing  func() bool      // reports whether a valid renewal of this member waits for a block
+	Lost      func() string    // names the records that no member seems to have
 	Now       func() time.Time // the wall clock; intervals are by the monotonic one
 	Log       *slog.Logger
 }

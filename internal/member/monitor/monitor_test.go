@@ -513,3 +513,32 @@ func FuzzAnyReportCanBePrinted(f *testing.F) {
 		}
 	})
 }
+
+// The keys that had the seat are erased, and only those for the yearly renewal are left.
+func TestKeysForARenewalDoNotHideWhatBecameOfTheSeat(t *testing.T) {
+	stolen, removed := chaintest.New(1, 7, chain().Params), chaintest.New(1, 7, chain().Params)
+	name := stolen.Members[0].Name
+	stolen.Change(2, spec.Changes{Renewals: stolen.Renew(2, 0)})
+	removed.Change(2, spec.Changes{Motion: removed.Move([]string{name}, nil)})
+	for _, c := range []struct {
+		chain    *spec.Chain
+		seat     string
+		renewing bool
+		want     string
+	}{
+		{stolen.Chain, name, false, status.KeysReplaced},
+		{stolen.Chain, name, true, status.AwaitingSeat},
+		{stolen.Chain, "", false, status.AwaitingSeat},
+		{stolen.Chain, "not-heard-of-yet", false, status.AwaitingSeat},
+		{removed.Chain, name, false, status.Left},
+	} {
+		unused := keys.Derive(keys.Seed{})
+		unused.Name = c.seat
+		mon := &Monitor{Config: Config{
+			Chain: c.chain, Roster: roster.New(keys.Set{Private: unused}), Renewing: func() bool { return c.renewing },
+		}}
+		if got := mon.Standing().Kind; got != c.want {
+			t.Errorf("with keys for the seat %q, and renewing being %v, it is %q and not %q", c.seat, c.renewing, got, c.want)
+		}
+	}
+}

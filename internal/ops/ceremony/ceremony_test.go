@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -154,5 +155,42 @@ func TestAMemberSkipsTheProofsOnlyOfAGenesisThatItHasVerified(t *testing.T) {
 	os.WriteFile(path, bytes.Replace(chain.Info(), proof(0), proof(1), 1), 0o600)
 	if _, err := LoadMembersGenesis(path, dir); err == nil {
 		t.Error("a wrong proof was accepted")
+	}
+}
+
+func TestNoDamagedKeyFileIsTakenForAnotherKey(t *testing.T) {
+	dir, seed := t.TempDir(), keys.Seed{} // each of its digits is one bit away from a space
+	folder := chaintest.Must(AddKeys(dir, "later", "ann", seed))
+	sound := chaintest.Must(os.ReadFile(SeedPath(folder)))
+	for at := range sound {
+		versions := [][]byte{sound[:at]}
+		for bit := range 8 {
+			flipped := bytes.Clone(sound)
+			flipped[at] ^= 1 << bit
+			versions = append(versions, flipped)
+		}
+		for _, damaged := range versions {
+			chaintest.Must(0, os.WriteFile(SeedPath(folder), damaged, 0o600))
+			if k, err := LoadKeys(folder); err == nil && (k.Name != "ann" || !k.Link.Equal(keys.Derive(seed).Link)) {
+				t.Fatalf("%q was taken for other keys, or for those of another seat", damaged)
+			}
+		}
+	}
+}
+
+func TestAKeyFileWithoutAChecksumIsReadAndComparedWithItsCard(t *testing.T) {
+	dir := t.TempDir()
+	card := chaintest.Must(Keygen(dir, "ann", "ann.example:7400"))
+	file := bytes.TrimSpace(chaintest.Must(os.ReadFile(SeedPath(dir))))
+	load := func(digits []byte) error {
+		chaintest.Must(0, os.WriteFile(SeedPath(dir), fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%s\n", digits), 0o600))
+		_, err := LoadKeys(dir)
+		return err
+	}
+	wantError(t, load(bytes.Repeat([]byte("7"), 64)), "is damaged")
+	card.Member.LinkKey[0] ^= 1
+	chaintest.Must(0, os.WriteFile(CardPath(dir), card.JSON(), 0o644))
+	if err := load(file[len(file)-64:]); err != nil {
+		t.Errorf("beside a damaged card, a sound key gives: %v", err)
 	}
 }

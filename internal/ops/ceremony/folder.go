@@ -3,7 +3,6 @@ package ceremony
 import (
 	"errors"
 	"fmt"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -86,10 +85,22 @@ func LoadRequest(path string) (spec.Changes, error) {
 	return spec.Changes{}, fmt.Errorf("%s is neither a signed renewal nor a motion", path)
 }
 
-// EraseKeys erases the seed in a folder, if there is one.
-func EraseKeys(dir string) error {
-	if err := durable.Erase(SeedPath(dir)); !errors.Is(err, fs.ErrNotExist) {
+// ErrOtherKeys is a folder that holds sound keys, but not those that were read from it.
+var ErrOtherKeys = errors.New("it holds other keys than it did")
+
+// CheckKeys fails unless a folder holds these very keys.
+func CheckKeys(dir string, held *keys.Private) error {
+	seed, _, err := loadSeed(SeedPath(dir), nodeSeed)
+	if err == nil && !held.ComeFrom(seed) {
+		return fmt.Errorf("%s: %w", dir, ErrOtherKeys)
+	}
+	return err
+}
+
+// EraseKeys erases the seed in a folder. It fails, and erases nothing, unless that is the seed of these keys.
+func EraseKeys(dir string, held *keys.Private) error {
+	if err := CheckKeys(dir, held); err != nil {
 		return err
 	}
-	return nil
+	return durable.Erase(SeedPath(dir))
 }

@@ -4,8 +4,10 @@
 package ceremony
 
 import (
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
+	"crypto/sha256"
 	"encoding/hex"
 	"errors"
 	"fmt"
@@ -20,11 +22,11 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-// The prefixes let people and secret scanners tell what they are looking at.
+// A seed's file begins with its kind, so that people and secret scanners can tell what they are looking at.
 const (
-	secretPrefix   = "TALLYGLASS-SECRET-"
-	seedPrefix     = secretPrefix + "SEED-1-"
-	operatorPrefix = secretPrefix + "OPERATOR-1-"
+	secretPrefix = "TALLYGLASS-SECRET-"
+	nodeSeed     = secretPrefix + "SEED-"
+	operatorSeed = secretPrefix + "OPERATOR-"
 )
 
 // SeedPath returns where a key folder holds the seed of the member's node keys.
@@ -92,7 +94,7 @@ func saveNodeKeys(dir string, seed keys.Seed, seat string) error {
 	if err := durable.MkdirAll(dir); err != nil {
 		return err
 	}
-	if err := saveSeed(SeedPath(dir), seedPrefix, seed, seat); err != nil {
+	if err := saveSeed(SeedPath(dir), nodeSeed, seed, seat); err != nil {
 		return err
 	}
 	return signstate.Create(RecordPath(dir))
@@ -114,32 +116,58 @@ func AddKeys(dir, name, seat string, seed keys.Seed) (folder string, err error) 
 }
 
 // saveSeed puts the seat's name, if any, in the seed's own file, so that no backup can part them.
-func saveSeed(path, prefix string, seed keys.Seed, seat string) error {
-	sum := durable.AddChecksum(seed[:])[len(seed):] // it goes first, so that the last digits are still the seed
-	line := strings.TrimSpace(fmt.Sprintf("%s%x%x %s", prefix, sum, seed[:], seat))
-	return durable.Create(path, []byte(line+"\n"), 0o600)
+func saveSeed(path, kind string, seed keys.Seed, seat string) error {
+	return durable.Create(path, []byte(seedLine(kind, seed, seat)+"\n"), 0o600)
 }
 
-func loadSeed(path, prefix string) (_ keys.Seed, seat string, err error) {
+// seedLine has the kind, the format's number, a checksum, the seed and the name. Any
+// 64 digits are a seed, so without the checksum a damaged key would pass for another key.
+func seedLine(kind string, seed keys.Seed, seat string) string {
+	content := strings.TrimSpace(fmt.Sprintf("%x %s", seed[:], seat))
+	sum := sha256.Sum256([]byte(kind + content))
+	return fmt.Sprintf("%s2-%x-%s", kind, sum[:8], content)
+}
+
+// loadSeed also reads format 1, which has no checksum.
+func loadSeed(path, kind string) (_ keys.Seed, seat string, err error) {
 	data, err := ReadFile(path)
 	if err != nil {
 		return keys.Seed{}, "", err
 	}
-	line, ok := strings.CutPrefix(strings.TrimSpace(string(data)), prefix)
-	digits, seat, named := strings.Cut(line, " ")
-	seed, err := hex.DecodeString(digits)
-	if sum := len(seed) - len(keys.Seed{}); err == nil && sum > 0 { // older files have no checksum
-		seed, err = durable.StripChecksum(append(seed[sum:], seed[:sum]...))
+	line := strings.TrimSpace(string(data))
+	head, seat, named := strings.Cut(line, " ")
+	digits := head[strings.LastIndex(head, "-")+1:]
+	decoded, err := hex.DecodeString(digits)
+	if err == nil && len(decoded) == len(keys.Seed{}) && (!named || spec.CheckName(seat) == nil) {
+		seed := keys.Seed(decoded)
+		formatOne := head == kind+"1-"+digits
+		if formatOne && kind == nodeSeed && contradictsCard(filepath.Dir(path), seed) {
+			return keys.Seed{}, "", fmt.Errorf("%s is damaged, or the card beside it is for other keys; "+
+				"restore it from its backup, or move that card away", path)
+		}
+		if formatOne || line == seedLine(kind, seed, seat) {
+			return seed, seat, nil
+		}
 	}
-	if !ok || err != nil || len(seed) != len(keys.Seed{}) || (named && spec.CheckName(seat) != nil) {
-		return keys.Seed{}, "", fmt.Errorf("%s is damaged; restore it from its backup", path)
+	return keys.Seed{}, "", fmt.Errorf("%s is damaged; restore it from its backup", path)
+}
+
+// contradictsCard reports whether a seed of node keys lies beside a card for other keys. For
+// a file without a checksum, nothing else shows damage.
+func contradictsCard(dir string, seed keys.Seed) bool {
+	data, _ := ReadFile(CardPath(dir)) // renewed and restored keys have no card
+	card, ok := ParseCard(data)
+	if !ok {
+		return false
 	}
-	return keys.Seed(seed), seat, nil
+	// Two keys are compared, so that damage to the card is not taken for damage to the seed.
+	private := keys.Derive(seed)
+	return !private.Owns(&card.Member) && !bytes.HasSuffix(private.Consensus, card.Member.ConsensusKey)
 }
 
 // LoadKeys reads the node keys that [Keygen] left in dir.
 func LoadKeys(dir string) (*keys.Private, error) {
-	seed, seat, err := loadSeed(SeedPath(dir), seedPrefix)
+	seed, seat, err := loadSeed(SeedPath(dir), nodeSeed)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no keys; name the folder that \"tallyglass keygen\" made", dir)
 	} else if err != nil {

@@ -17,7 +17,7 @@ const publicPrefix = "tallyglass-operator-1-"
 // CreateOperatorKey makes an operator key in a file that must not exist.
 func CreateOperatorKey(path string) (ed25519.PrivateKey, error) {
 	seed := NewSeed()
-	if err := saveSeed(path, operatorPrefix, seed, ""); err != nil {
+	if err := saveSeed(path, operatorSeed, seed, ""); err != nil {
 		return nil, err
 	}
 	return keys.DeriveOperator(seed), nil
@@ -44,10 +44,10 @@ func CreateOperatorPair(path string) (ed25519.PublicKey, error) {
 // LoadOperatorKey reads the file that [CreateOperatorKey] made.
 func LoadOperatorKey(path string) (ed25519.PrivateKey, error) {
 	data, err := ReadFile(path)
-	if err == nil && !strings.HasPrefix(string(data), operatorPrefix) {
+	if err == nil && !strings.HasPrefix(string(data), operatorSeed) {
 		return nil, fmt.Errorf("%s is not an operator key; name the .key file from \"tallyglass keygen operator\"", path)
 	}
-	seed, _, err := loadSeed(path, operatorPrefix)
+	seed, _, err := loadSeed(path, operatorSeed)
 	if err != nil {
 		return nil, err
 	}

@@ -54,9 +54,14 @@ func Ask(ctx context.Context, server *upstream.Server, chain *spec.Chain, keysDi
 	return &Beacon{Committee: chain.Newest(), View: view, Keys: keysDir}, nil
 }
 
-// height returns that of the next block.
+// height returns that of the next block, by this machine's clock. The height in a status is
+// somebody's word, and a false one would put a renewal off for a term, or for years.
+// Members that are behind the clock reach this height as soon as they have cleared their backlog.
 func (b *Beacon) height() uint64 {
-	return max(b.View.Agreement.Height, b.Committee.HeightOf(b.Committee.Since))
+	c := b.Committee
+	dealt := c.RoundAt(time.Now().Add(schedule.OfCommittee(c).Lookahead()))
+	begun := c.HeightOf(c.EpochOf(dealt + 1))
+	return max(begun+1, c.HeightOf(c.Since))
 }
 
 // A RenewalPlan is an operator's wish for new keys. All of it may be left out.
@@ -215,6 +220,9 @@ func (b *Beacon) Submit(request spec.Changes) (path string, err error) {
 	path = filepath.Join(dir, b.fileName(request))
 	if old, _ := ceremony.LoadRequest(path); old.Motion != nil && request.Motion != nil {
 		_ = request.Motion.Merge(old.Motion) // so that no signature is lost; a damaged file is just replaced
+	}
+	if request.Motion != nil {
+		request.Motion = b.Committee.Trim(request.Motion) // or it could be too long for the member to send
 	}
 	return path, durable.Replace(path, SignedJSON(request), 0o644)
 }

@@ -91,7 +91,7 @@ func (f *findings) running(ctx context.Context, address string, chain spec.Hash)
 		}
 	}
 	if report.Lost != "" {
-		f.add("history", Warn, "no member has %s; a mirror may, so see tallyglass restore", report.Lost)
+		f.add("history", Warn, "no member that answers has %s; a mirror may, so see tallyglass restore", report.Lost)
 	}
 	for _, request := range report.Requests {
 		if request.Refused != "" {

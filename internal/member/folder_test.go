@@ -1,0 +1,102 @@
+package member
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// onRealKeys returns the settings of one of four members, whose keys are in a folder of their own.
+func onRealKeys(t *testing.T) (cfg Config, dir string) {
+	var cards []ceremony.Card
+	for _, name := range []string{"b", "d", "f", "h"} {
+		dir = filepath.Join(t.TempDir(), "keys")
+		cards = append(cards, chaintest.Must(ceremony.Keygen(dir, name, name+".example:7400")))
+	}
+	p := chaintest.Must(schedule.Derive(spec.Params{StartMS: 4e12, PeriodMS: 2000}, 4)).Params
+	chain, _, err := ceremony.Assemble(p, cards)
+	return Config{
+		Chain: chaintest.Must(chain, err), Record: ceremony.RecordPath(dir), Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+	}, dir
+}
+
+// withItsFolderMadeAnew opens a member, and then does what an operator does to take its seat back on the same server.
+func withItsFolderMadeAnew(t *testing.T) (s *Services, dir string) {
+	cfg, dir := onRealKeys(t)
+	s = chaintest.Must(OpenServices(cfg, new(stubTransport)))
+	t.Cleanup(func() { s.Close() })
+	chaintest.Must(0, os.Rename(dir, dir+".old"))
+	chaintest.Must(ceremony.Keygen(dir, "h", "h.example:7400"))
+	return s, dir
+}
+
+func TestAMemberErasesOnlyAFileThatHoldsTheKeysThatItMeans(t *testing.T) {
+	s, dir := withItsFolderMadeAnew(t)
+	old, path := s.roster.Sets()[0], ceremony.SeedPath(dir)
+	other := chaintest.Must(os.ReadFile(path))
+	for name, content := range map[string][]byte{"other keys": other, "keys that are half written": other[:40]} {
+		chaintest.Must(0, os.WriteFile(path, content, 0o600))
+		err := s.keyFolder.erase(old)
+		if left, _ := os.ReadFile(path); err == nil || !bytes.Equal(left, content) {
+			t.Errorf("of %s, %d bytes are left, and the error is %v", name, len(left), err)
+		}
+	}
+	os.Remove(path)
+	if s.keyFolder.erase(old) == nil {
+		t.Error("it claims to have erased keys that were moved away")
+	}
+	chaintest.Must(0, os.Rename(ceremony.SeedPath(dir+".old"), path))
+	if err := s.keyFolder.erase(old); err != nil || len(ceremony.SeedFolders(dir)) > 0 {
+		t.Errorf("its own keys were not erased: %v", err)
+	}
+}
+
+func TestAMemberNeverWritesTheSigningRecordOfOtherKeys(t *testing.T) {
+	s, dir := withItsFolderMadeAnew(t)
+	before := chaintest.Must(os.ReadFile(ceremony.RecordPath(dir)))
+	err := s.agreement.Load().order.Note(1)
+	if after := chaintest.Must(os.ReadFile(ceremony.RecordPath(dir))); err == nil || !bytes.Equal(before, after) {
+		t.Errorf("noting a height gave the error %v, and changed the record from %x to %x", err, before, after)
+	}
+}
+
+func TestAMemberWhoseFolderHoldsOtherKeysEnds(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s, _ := withItsFolderMadeAnew(t)
+		s.agreement.Load().started = true // so that only the watch on the folder runs
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		if err := s.followCommittees(ctx, new(errgroup.Group)); err == nil || errors.Is(err, errLeft) {
+			t.Errorf("after a minute, it has ended with %v", err)
+		}
+	})
+}
+
+// Version 2 summed its records otherwise, so they look damaged to whoever does not know that.
+func TestTheSigningRecordOfVersion2StopsAMemberBeforeItChangesAnything(t *testing.T) {
+	cfg, dir := onRealKeys(t)
+	body := []byte{0: 2, 8: 7, 40: 0}
+	sum := curve.Hash("record", body)
+	chaintest.Must(0, os.WriteFile(cfg.Record, append(body, sum[:]...), 0o600))
+	if _, err := OpenServices(cfg, new(stubTransport)); !errors.Is(err, signstate.ErrVersion) {
+		t.Errorf("opening gave %v", err)
+	}
+	if _, err := os.Stat(filepath.Join(dir, "pending")); err == nil || len(chaintest.Must(os.ReadDir(cfg.Dir))) > 0 {
+		t.Error("it wrote to its folders first")
+	}
+}

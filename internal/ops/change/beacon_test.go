@@ -1,0 +1,62 @@
+package change_test
+
+import (
+	"crypto/ed25519"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/ops/change"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// The chain is half way through term 1.
+func TestAServersWordDoesNotSetTheTermOfARenewal(t *testing.T) {
+	const term = 1000
+	p := spec.Params{PeriodMS: 2000, RoundsPerEpoch: 2, EpochsPerBlock: 1, BlocksPerTerm: term}
+	p.StartMS = time.Now().Add(-term * 6 * time.Second).UnixMilli()
+	net := chaintest.New(1, 4, p)
+	for _, said := range []uint64{1, term * 3 / 2, term * 5 / 2, 1 << 60} {
+		b := change.Beacon{Committee: net.Newest(), Keys: t.TempDir()}
+		b.View.Agreement.Height = said
+		d, _, err := b.DraftRenewal(change.RenewalPlan{Name: net.Members[0].Name}, filepath.Join(b.Keys, "renewal.json"))
+		if err != nil {
+			t.Errorf("with a status that says height %d: %v", said, err)
+		} else if version := d.Renewals[0].Member.Version; version.Term != 1 {
+			t.Errorf("with a status that says height %d, the renewal is to version %v", said, version)
+		}
+	}
+}
+
+func TestApprovalsThatDoNotCountNeverMakeAMotionTooLong(t *testing.T) {
+	net := chaintest.New(1, 5, spec.Params{StartMS: time.Now().UnixMilli()})
+	c, motion := net.Newest(), net.Move([]string{"member-004"}, nil)
+	padded, id := *motion, motion.ID()
+	padded.Approvals = nil
+	for range spec.MaxChangesSize/(ed25519.PublicKeySize+ed25519.SignatureSize) + 1 {
+		public, private, _ := ed25519.GenerateKey(nil)
+		padded.Approvals = append(padded.Approvals, spec.Approval{OperatorKey: spec.Hex(public), Signature: ed25519.Sign(private, id[:])})
+	}
+	chaintest.Must(0, padded.Merge(motion))
+	slices.SortFunc(padded.Approvals, func(a, b spec.Approval) int { return slices.Compare(a.OperatorKey, b.OperatorKey) })
+	request := spec.Changes{Motion: &padded}
+	if err := change.CheckDraft(c, request); err != nil {
+		t.Errorf("collecting it: %v", err)
+	}
+	b := change.Beacon{Committee: c, Keys: t.TempDir(), Force: true}
+	chaintest.Must(ceremony.Keygen(b.Keys, "ann", "ann.example:7400"))
+	for _, m := range c.Members {
+		b.View.Members = append(b.View.Members, status.Member{Name: m.Name, State: status.OK})
+	}
+	path, err := b.Submit(request)
+	if err != nil {
+		t.Fatalf("submitting it: %v", err)
+	}
+	if saved := chaintest.Must(ceremony.LoadRequest(path)); len(saved.Motion.Approvals) != len(motion.Approvals) {
+		t.Errorf("the member is given %d approvals, of which %d count", len(saved.Motion.Approvals), len(motion.Approvals))
+	}
+}

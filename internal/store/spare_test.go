@@ -1,0 +1,82 @@
+package store
+
+import (
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// A deadInode is a real disk on which one name cannot be looked up, and so neither can anything below it.
+type deadInode struct {
+	osDisk
+	name *string
+}
+
+func (d deadInode) lookUp(path string) error {
+	if strings.HasPrefix(path+"/", *d.name+"/") {
+		return &fs.PathError{Op: "lookup", Path: path, Err: syscall.EBADMSG}
+	}
+	return nil
+}
+
+func (d deadInode) Open(path string, flag int) (file, error) {
+	if err := d.lookUp(path); err != nil {
+		return nil, err
+	}
+	return d.osDisk.Open(path, flag)
+}
+
+func (d deadInode) MkdirAll(dir string) error {
+	if err := d.lookUp(dir); err != nil {
+		return err
+	}
+	return d.osDisk.MkdirAll(dir)
+}
+
+func (d deadInode) Rename(from, to string) error {
+	if err := d.lookUp(from); err != nil {
+		return err
+	}
+	return d.osDisk.Rename(from, to)
+}
+
+func TestANameThatCannotBeLookedUpGetsASpareThatOutlastsFsck(t *testing.T) {
+	for _, name := range []string{"shares/000000000000", "shares"} {
+		root := t.TempDir()
+		path, dead := filepath.Join(root, "shares/000000000000"), "nothing"
+		d := spareDisk{deadInode{name: &dead}, root}
+		must(t, writeParts(d, path, part{0, []byte("old")}))
+		dead = filepath.Join(root, name)
+		must(t, writeParts(d, path, part{0, []byte("newer")}))
+		for _, dead = range []string{dead, "nothing"} {
+			if size, err := sizeOf(d, path); err != nil || size != int64(len("newer")) {
+				t.Errorf("with %s damaged, the file has %d bytes: %v", dead, size, err)
+			}
+			if names := chaintest.Must(d.List(filepath.Dir(path))); len(names) != 1 || names[0] != filepath.Base(path) {
+				t.Errorf("with %s damaged, the folder lists %v", dead, names)
+			}
+		}
+	}
+}
+
+// No test can damage a real inode, but a file where a folder should be is as unusable.
+func TestAStoreWorksThoughTheFolderOfATableIsUnusable(t *testing.T) {
+	net, dir := chaintest.New(1, 4, spec.Params{}), t.TempDir()
+	must(t, os.WriteFile(filepath.Join(dir, Seals.String()), nil, 0o600))
+	for range 2 {
+		s := chaintest.Must(Open(dir, net.Chain, slog.New(slog.DiscardHandler)))
+		if s.Head().Sealed == 0 {
+			must(t, s.PutSeals(net.Seal(1)))
+		}
+		_, err := s.Seal(1)
+		must(t, err)
+		must(t, s.Close())
+	}
+}
