@@ -339,6 +339,7 @@ paths:
                           candidates: {type: array, items: {type: string}}
                   round: {type: integer, minimum: 0}
                   margin: {type: integer}
+                  unseen_committees: {type: array, items: {type: integer}, description: "The committees with unopened rounds in which the member has no seat. `margin` leaves them out, so the true one may be lower."}
                   lost: {type: string, description: "The records that every member which answers has denied, in words. A slow or absent one may still hold them."}
                   members: {type: array, items: {type: object}}
         "429": {$ref: "#/components/responses/Later"}

@@ -109,6 +109,7 @@ func (o *operator) checkDoctor() {
 func (o *operator) moveAMember() {
 	mover, free := o.Members[3], apitest.Listen()
 	free.Close()
+	o.margin(o.Members[0], 1) // or a margin of 0 could be from before the kill
 	chaintest.Must(os.FindProcess(mover.PID)).Kill()
 	if m := o.margin(o.Members[0], 0).Members[3]; m.State != status.Unreachable {
 		o.Errorf("a killed member is %s", m.State)

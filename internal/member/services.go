@@ -167,7 +167,7 @@ func (s *Services) build() error {
 	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir), log: s.Log}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
-		Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
+		WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
 	})
 	if err := s.updateAgreement(head); err != nil {
 		return err

@@ -237,7 +237,7 @@ func (s *simulation) checkOldKeys() {
 	}
 }
 
-// checkKept excuses a leaver that was away until its links were closing. Its operator is told to erase the keys by hand.
+// checkKept excuses a leaver that was away until its links were closing. It has yet to get its last rounds by calls.
 func (s *simulation) checkKept(m *machine, k *keySet, retiredBy uint64) {
 	first, last := s.roundsOf(k)
 	switch {

@@ -55,6 +55,10 @@ func (r Report) writeMargin(w io.Writer) {
 }
 
 func (r Report) writeChanges(w io.Writer) {
+	if len(r.Unseen) > 0 {
+		fmt.Fprintf(w, "unseen\tcommittee %d has rounds to open without %s, so the true margin may be lower\n",
+			r.Unseen[0], r.ViewOf)
+	}
 	if r.Standing != nil {
 		label := "seat"
 		for _, line := range wrap(r.Standing.String(), bannerWidth) {

@@ -92,7 +92,9 @@ type Report struct {
 	Members []Member `json:"members"`
 	// Committees are those with unopened rounds in which ViewOf has a seat, oldest first. Margin is the least of theirs.
 	Committees []Committee `json:"committees,omitempty"`
-	Requests   []Request   `json:"requests,omitempty"`
+	// Unseen are the numbers of the other committees with unopened rounds. Their margins may be lower.
+	Unseen   []uint64  `json:"unseen_committees,omitempty"`
+	Requests []Request `json:"requests,omitempty"`
 	// Lost names the records that ViewOf lacks, and that none of the members it reaches has.
 	Lost string `json:"lost,omitempty"`
 	// Standing is nil if ViewOf has a seat in the newest committee.
@@ -201,6 +203,10 @@ func (r Report) Alarm() error {
 func (r Report) CanStop(members int) error {
 	if r.Margin < members {
 		return fmt.Errorf("the margin is %d, and %d is wanted", r.Margin, members)
+	}
+	if len(r.Unseen) > 0 {
+		return fmt.Errorf("committee %d has rounds to open, and %s cannot see its margin; ask a member that sits in it too",
+			r.Unseen[0], r.ViewOf)
 	}
 	return nil
 }

@@ -126,7 +126,7 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 		return
 	}
 	// The block stays valid, so it is vouched for if the members come back before another is decided.
-	if motion := h.checker.motions[maker]; motion != nil && h.wouldHalt(motion, h.Net.Peers()) {
+	if motion := h.checker.motions[maker]; motion != nil && WouldHalt(h.Committee, motion, h.Self, h.Net.Peers()) {
 		return
 	}
 	roll := HashRoll(r.Header, r.Tokens)
@@ -134,17 +134,17 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 	h.send(&wire.Vouch{Height: h.number, Roll: roll, Signature: signature.Bytes()}, maker)
 }
 
-// wouldHalt reports whether a motion leaves fewer than a quorum of the next committee in reach, even if
+// WouldHalt reports whether a motion leaves fewer than a quorum of the next committee in reach, even if
 // every newcomer works. That committee could never undo it, so it waits until more members are back.
 // Those whom it removes are not counted, and so gain nothing by playing dead.
-func (h *height) wouldHalt(m *spec.Motion, linked []int) bool {
+func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int) bool {
 	working := len(m.Add)
-	for number, member := range h.Committee.Members {
-		if (number == h.Self || slices.Contains(linked, number)) && !slices.Contains(m.Remove, member.Name) {
+	for number, member := range c.Members {
+		if (number == self || slices.Contains(linked, number)) && !slices.Contains(m.Remove, member.Name) {
 			working++
 		}
 	}
-	return working < spec.Quorum(h.Committee.Size()+len(m.Add)-len(m.Remove))
+	return working < spec.Quorum(c.Size()+len(m.Add)-len(m.Remove))
 }
 
 // admitRoll lets through twice as many rolls as an honest maker sends. Without a

@@ -117,7 +117,10 @@ func TestNoHonestMemberVouchesForAMotionThatWouldLeaveNoQuorum(t *testing.T) {
 
 func TestThoseWhomAMotionRemovesCannotKeepItOutByPlayingDead(t *testing.T) {
 	c := withTwoOfSevenDown(t, []string{"member-004", "member-005"}, nil)
-	if c.run(time.Minute); c.Newest().Number != 1 {
+	for _, m := range c.members { // an older motion that must wait does not keep it out either
+		m.motions = slices.Insert(m.motions, 0, c.Move([]string{"member-006"}, nil))
+	}
+	if c.run(time.Minute); c.Newest().Size() != 5 {
 		t.Error("the motion was not carried")
 	}
 }

@@ -10,8 +10,9 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
-// A pool holds the requests that the next block could hold: at most one motion, and
-// one renewal for each seat. It is safe for concurrent use, and reading never waits for a check.
+// A pool holds the requests that the next block could hold: one renewal for each seat, and every motion,
+// since one that must wait may not keep out the one that would mend matters. Motions are few, because each
+// needs a quorum of the operators. The pool is safe for concurrent use, and reading never waits for a check.
 type pool struct {
 	checking  sync.Mutex // held to change anything
 	committee *spec.Committee
@@ -50,7 +51,7 @@ func (p *pool) add(r spec.Changes) spec.Changes {
 	p.checking.Lock()
 	defer p.checking.Unlock()
 	requests := slices.Clone(p.all())
-	rival := slices.IndexFunc(requests, func(held spec.Changes) bool { return seatOf(held) == seatOf(r) })
+	rival := slices.IndexFunc(requests, func(held spec.Changes) bool { return areRivals(held, r) })
 	if rival >= 0 && !outranks(r, requests[rival]) {
 		return spec.Changes{} // it could gain nothing, so it is not even checked
 	}
@@ -77,6 +78,14 @@ func seatOf(r spec.Changes) string {
 		return ""
 	}
 	return r.Renewals[0].Member.Name
+}
+
+// areRivals reports whether two requests renew one seat, or are one motion.
+func areRivals(a, b spec.Changes) bool {
+	if a.Motion != nil && b.Motion != nil {
+		return a.Motion.ID() == b.Motion.ID()
+	}
+	return seatOf(a) == seatOf(b)
 }
 
 func outranks(r, held spec.Changes) bool {

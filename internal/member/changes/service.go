@@ -55,6 +55,8 @@ type Config struct {
 	Contacts func() []string
 	// Isolated reports whether the member may have no honest peer in the newest committee that it knows.
 	Isolated func() bool
+	// WouldHalt reports whether this member holds a motion back, since it would leave no quorum in reach.
+	WouldHalt func(*spec.Motion) bool
 	// Own returns the requests that the operator has given this member, by the names of their files.
 	Own  func() map[string]spec.Changes
 	Now  func() time.Time
@@ -130,7 +132,11 @@ func (s *Service) Requests() (motions []*spec.Motion, renewals []spec.Renewal) {
 func (s *Service) Pending() (pending []status.Request) {
 	for _, r := range s.pool.all() {
 		if !settled(s.Chain.Newest(), r) {
-			pending = append(pending, status.Request{What: describe(r)})
+			what := describe(r)
+			if r.Motion != nil && s.WouldHalt(r.Motion) {
+				what += ", which waits until more of the members that it keeps are up"
+			}
+			pending = append(pending, status.Request{What: what})
 		}
 	}
 	s.mu.Lock()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,7 +29,8 @@ func newWorld(chain *spec.Chain) *world {
 	w := new(world)
 	w.Service = New(Config{
 		Chain: chain, Store: w, Net: w, Now: time.Now, Log: slog.New(slog.DiscardHandler),
-		Isolated: func() bool { return false }, Own: func() map[string]spec.Changes { return nil },
+		WouldHalt: func(m *spec.Motion) bool { return len(m.Remove) == 1 },
+		Isolated:  func() bool { return false }, Own: func() map[string]spec.Changes { return nil },
 	})
 	return w
 }
@@ -158,5 +160,20 @@ func TestOnlyARenewalThatABlockCouldHoldCountsAsRenewing(t *testing.T) {
 		if w.reviewOwn(); w.Renewing() != (name == "valid") {
 			t.Errorf("with a request that is %s, renewing is %v", name, w.Renewing())
 		}
+	}
+}
+
+func TestAMotionThatMustWaitKeepsNoOtherOut(t *testing.T) {
+	net := chaintest.New(1, 7, spec.Params{})
+	w := newWorld(net.AtGenesis())
+	waiting, mending := net.Move([]string{"member-006"}, nil), net.Move([]string{"member-004", "member-005"}, nil)
+	for _, m := range []*spec.Motion{waiting, mending, waiting, mending} {
+		w.Answer(&wire.Request{Changes: spec.Changes{Motion: m}.Bytes()})
+	}
+	if motions, _ := w.Requests(); len(motions) != 2 || len(w.sent) != 2 {
+		t.Fatalf("the pool holds %d motions, and %d were passed on", len(motions), len(w.sent))
+	}
+	if listed := w.Pending(); !strings.Contains(listed[0].What, "waits until") || listed[1].What != "motion 1" {
+		t.Errorf("the status lists %+v", listed)
 	}
 }

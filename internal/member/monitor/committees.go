@@ -11,11 +11,16 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// seats returns this member's seats in the committees that have rounds after the given one, oldest first.
-// It leaves out those that the lineage shows to be over, since a member with an empty disk may be thousands behind.
-func (mon *Monitor) seats(round uint64) (seats []*roster.Seat) {
+// working returns the committees that have rounds after the given one, oldest first. It leaves
+// out those that the lineage shows to be over, since a member with an empty disk may be thousands behind.
+func (mon *Monitor) working(round uint64) []*spec.Committee {
 	first := mon.Chain.CommitteeOfRound(max(round, schedule.Opened(mon.Chain, 0)) + 1)
-	for _, c := range mon.Chain.Committees()[first.Number:] {
+	return mon.Chain.Committees()[first.Number:]
+}
+
+// seats returns this member's seats in the working committees, oldest first.
+func (mon *Monitor) seats(round uint64) (seats []*roster.Seat) {
+	for _, c := range mon.working(round) {
 		if seat := mon.Roster.SeatIn(c); seat != nil {
 			seats = append(seats, seat)
 		}
@@ -50,6 +55,11 @@ func (mon *Monitor) describeCommittees(r *status.Report, seats []*roster.Seat, l
 			r.Margin = c.Margin
 		}
 		r.Committees = append(r.Committees, c)
+	}
+	for _, c := range mon.working(r.Round) {
+		if !slices.ContainsFunc(seats, func(seat *roster.Seat) bool { return seat.Number == c.Number }) {
+			r.Unseen = append(r.Unseen, c.Number)
+		}
 	}
 }
 

@@ -287,6 +287,8 @@ func explain(r *status.Report, c status.Committee) string {
 		return fmt.Sprintf("%d members are needed, and %s sees only %d take part", c.Quorum, r.ViewOf, c.Quorum+c.Margin)
 	case r.SealedRound < next:
 		return fmt.Sprintf("round %d is not sealed yet, though enough members take part", next)
+	case len(r.Unseen) > 0 && r.Unseen[0] < r.Committees[0].Number:
+		return fmt.Sprintf("round %d is for committee %d to open, which %s cannot see", next, r.Unseen[0], r.ViewOf)
 	default:
 		return fmt.Sprintf("round %d is sealed and enough members take part, so suspect %s's clock or disk, or wrong shares",
 			next, r.ViewOf)
@@ -295,6 +297,9 @@ func explain(r *status.Report, c status.Committee) string {
 
 func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) status.Member {
 	name, number := seat.Members[member].Name, seat.Peer(member)
+	// A link that has ended since the peers were listed would otherwise pass for a new one.
+	link := mon.LinkedAt(number)
+	linked = linked && (member == seat.Self || !link.IsZero())
 	m := status.Member{
 		Name: name, State: status.OK, Reachable: linked, Evidence: mon.Evidence(name),
 		KeysSince: mon.Chain.Due(mon.Chain.FirstRound(seat.KeysSince(member))),
@@ -302,7 +307,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 	p := mon.peerIn(seat, member)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if member == seat.Self || (linked && p.saidOnLink(mon.LinkedAt(number))) {
+	if member == seat.Self || (linked && p.saidOnLink(link)) {
 		m.Says = new(status.Claims(p.condition))
 	}
 	// A member that was level gets a few ticks to tell of a new block.

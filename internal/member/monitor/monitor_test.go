@@ -542,3 +542,36 @@ func TestKeysForARenewalDoNotHideWhatBecameOfTheSeat(t *testing.T) {
 		}
 	}
 }
+
+func TestAMemberThatDiesWhileAReportIsMadeIsNotCalledStarting(t *testing.T) {
+	play(t, func(s *stage) {
+		mon := s.monitors[0]
+		linked := mon.Net.Peers()
+		s.set(actor{dead: true}, 3)
+		mon.mu.Lock()
+		defer mon.mu.Unlock()
+		if r, _ := mon.report(linked); r.Members[3].State != status.Unreachable {
+			t.Errorf("it is %s", r.Members[3].State)
+		}
+	})
+}
+
+// Member 0 has renewed on a new machine. For a lookahead, the rounds are opened by a committee that it is not in.
+func TestAMemberThatCannotSeeEveryCommitteeAllowsNobodyToStop(t *testing.T) {
+	changed := chaintest.New(1, 7, chain().Params)
+	changed.Change(3, spec.Changes{Renewals: changed.Renew(3, 0)})
+	play(t, func(s *stage) {
+		cfg := s.monitors[0].Config
+		cfg.Chain, cfg.Roster = changed.Chain, roster.New(keys.Set{Private: changed.KeysOf(changed.Newest())[0]})
+		renewed := New(cfg)
+		s.monitors[0] = renewed
+		go renewed.Run(s.t.Context())
+		r := s.run(10)
+		if r.Margin != 2 || r.CanStop(1) == nil || r.CanSpare(1) == nil || !strings.Contains(r.Table(), "true margin may be lower") {
+			t.Errorf("stopping a member gives %v, and it says\n%s", r.CanStop(1), r.Table())
+		}
+		if r = s.run(200); r.CanStop(1) != nil {
+			t.Errorf("after the last round of the old committee, it still says %v", r.CanStop(1))
+		}
+	})
+}
