@@ -51,6 +51,8 @@ passed its last round and it has no more than f links. The clock alone would not
 `status --min-margin` waits until enough members hold all of the past, which with one record lost everywhere is never. A member now leaves such records out of the count that it sends, and
 names them. It does so only once a quorum has denied them. Otherwise two emptied members that saw only each other would both claim to be complete.
 
+That was unsafe, since a slow holder looks like one that denies. [Such records count again](bugs/D1-wipe-of-last-copy.md), and an upgrade uses `--ignore-past`.
+
 ## Resumes that are enough for a fork
 
 A review suspected that colluders could make the status advise a fork. Two tests confirm it. In one, colluders who say that they have lost their records bring about the advice to resume exactly 2q − n − f members,

@@ -138,6 +138,9 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 // every newcomer works. That committee could never undo it, so it waits until more members are back.
 // Those whom it removes are not counted, and so gain nothing by playing dead.
 func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int) bool {
+	if len(m.Remove) == 0 {
+		return false // the quorum that vouches for it stays
+	}
 	working := len(m.Add)
 	for number, member := range c.Members {
 		if (number == self || slices.Contains(linked, number)) && !slices.Contains(m.Remove, member.Name) {

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
@@ -121,6 +122,29 @@ func TestThoseWhomAMotionRemovesCannotKeepItOutByPlayingDead(t *testing.T) {
 		m.motions = slices.Insert(m.motions, 0, c.Move([]string{"member-006"}, nil))
 	}
 	if c.run(time.Minute); c.Newest().Size() != 5 {
+		t.Error("the motion was not carried")
+	}
+}
+
+// No vouch arrives until every member has made its one block of the height. Only then are two members lost.
+func TestAMotionThatBecomesUnsafeDuringAHeightDoesNotStopIt(t *testing.T) {
+	c := withTwoOfSevenDown(t, []string{"member-000"}, nil)
+	c.members[4].down, c.members[5].down = false, false
+	watch(c, func(int, int, *wire.Vouch) wire.Message { return nil })
+	c.run(time.Minute)
+	c.members[4].down, c.members[5].down, c.tamper = true, true, nil
+	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
+		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	}
+}
+
+// Members 1 and 2 lack their link, and so reach too few. But a quorum of vouches shows enough if nobody is removed.
+func TestAMotionThatRemovesNobodyNeverWaits(t *testing.T) {
+	c := withTwoOfSevenDown(t, nil, nil)
+	motion := c.Approve(&spec.Motion{Chain: c.Hash(), Number: 1, LastRound: c.LastRound(), TimeoutMS: 900})
+	c.members[0].motions = []*spec.Motion{motion}
+	c.unlinked = func(a, b int) bool { return a*b == 2 }
+	if c.run(time.Minute); c.Newest().Number != 1 {
 		t.Error("the motion was not carried")
 	}
 }

@@ -105,6 +105,7 @@ func setAsideIfUnreadable(folder string) error {
 // whose store was lost may be behind a height that it has worked on.
 func (d Dir) Prune(below uint64) error {
 	heights, err := d.Heights()
+	err = durable.UnlessDamage(err) // what cannot be listed now is removed at a later height
 	for _, height := range heights {
 		if height < below {
 			// What is too damaged to remove is never read again, and so does no harm.

@@ -2,6 +2,7 @@ package heightdir_test
 
 import (
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -37,5 +38,15 @@ func TestPruneKeepsLaterHeights(t *testing.T) {
 	}
 	if heights, _ := d.Heights(); !slices.Equal(heights, []uint64{9, 10}) {
 		t.Errorf("heights %v are left", heights)
+	}
+}
+
+func TestAFolderThatCannotBeListedDoesNotFailAPrune(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "heights")
+	if err := os.WriteFile(path, nil, 0o600); err != nil {
+		t.Fatal(err)
+	}
+	if err := heightdir.Dir(path).Prune(2); err != nil {
+		t.Error(err)
 	}
 }
