@@ -82,7 +82,7 @@ func (s *simulation) oldCommitteeFaults() {
 		s.startGhost(m, 1)
 	}
 	twin := s.twins()[0]
-	twin.write(blankDisk())
+	twin.write(twin.blankDisk())
 	twin.side, twin.ghost, twin.tactics = 1, true, &tactics{lies: true}
 	s.start(twin)
 	victim.deafTo, twin.deafTo = nil, nil
@@ -98,7 +98,7 @@ func (s *simulation) oldCommitteeFaults() {
 
 // startGhost starts a thief on a machine's first keys, with an empty disk.
 func (s *simulation) startGhost(of *machine, side int) *machine {
-	m := s.addMachine(of.seat, of.keys[0].Private, &tactics{lies: true})
+	m := s.addMachine(of.seat, of.seed, &tactics{lies: true})
 	m.ghost, m.side = true, side
 	s.note("leaked keys", "of", of, "run on", m)
 	s.start(m)

@@ -37,6 +37,8 @@ const (
 
 // A machine is a computer that holds one member's keys. A colluder may have two.
 type machine struct {
+	seed keys.Seed // of its first keys
+
 	index     int
 	member    int // its index, or its original's; in the genesis, also its number
 	name, dir string
@@ -100,26 +102,27 @@ func (m *machine) hasRecord(k *keySet) bool {
 // left reports whether a machine has erased all its keys.
 func (m *machine) left() bool { return !slices.ContainsFunc(m.keys, m.hasKeys) }
 
-func (s *simulation) addMachine(seat string, private *keys.Private, t *tactics) *machine {
+func (s *simulation) addMachine(seat string, seed keys.Seed, t *tactics) *machine {
 	index := len(s.machines)
-	m := &machine{index: index, member: index, name: strconv.Itoa(index), seat: seat, tactics: t}
-	m.dir, m.keys = filepath.Join(s.dir, m.name), []*keySet{{Private: private, folder: keysFolder}}
+	m := &machine{index: index, member: index, name: strconv.Itoa(index), seat: seat, seed: seed, tactics: t}
+	m.dir, m.keys = filepath.Join(s.dir, m.name), []*keySet{{Private: keys.Derive(seed), folder: keysFolder}}
 	m.newest = m.keys[0]
 	// No two clocks agree exactly, so members do not wake at one instant, in an order that nobody controls.
 	m.drift = time.Duration(s.random.Int64N(int64(time.Millisecond)))
 	s.machines = append(s.machines, m)
-	m.write(blankDisk())
+	m.write(m.blankDisk())
 	return m
 }
 
-// blankDisk has a stand-in for the seed, since a member is handed its first keys for as long as that file lasts.
-func blankDisk() image {
-	return image{ceremony.RecordPath(keysFolder): signstate.Record{}.Bytes(), ceremony.SeedPath(keysFolder): {0}}
+// blankDisk has the true seed of the first keys, since a member erases no other file.
+func (m *machine) blankDisk() image {
+	seed := fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%x\n", m.seed[:])
+	return image{ceremony.RecordPath(keysFolder): signstate.Record{}.Bytes(), ceremony.SeedPath(keysFolder): seed}
 }
 
 func (s *simulation) addTwin(m *machine) {
 	if m.tactics != nil && m.tactics.twins {
-		twin := s.addMachine(m.seat, nil, m.tactics)
+		twin := s.addMachine(m.seat, m.seed, m.tactics)
 		twin.member, twin.name, twin.original, twin.keys = m.member, m.name+"b", m, m.keys
 	}
 }

@@ -169,7 +169,7 @@ func (s *simulation) reclaim(old *machine) {
 	if old.level() == spec.MaxLevel {
 		return
 	}
-	m := s.addMachine(old.seat, keys.Derive(s.newSeed()), nil)
+	m := s.addMachine(old.seat, s.newSeed(), nil)
 	m.operator, m.keys[0].level = old.operator, old.level()+1
 	s.unseat(old)
 	s.seats[m.seat] = m
@@ -235,7 +235,7 @@ func (s *simulation) move(what string, motion spec.Motion, leavers []*machine, n
 			t, ousted, colluders = newTactics(s.random), ousted-1, colluders+1
 			t.twins = true
 		}
-		m := s.addMachine(name, keys.Derive(s.newSeed()), t)
+		m := s.addMachine(name, s.newSeed(), t)
 		m.operator, s.seats[name] = keys.DeriveOperator(s.newSeed()), m
 		s.addTwin(m)
 		added, motion.Add = append(added, m), append(motion.Add, s.seatOf(m))

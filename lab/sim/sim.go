@@ -136,7 +136,7 @@ func (s *simulation) setUp() {
 	s.tell("%v", s.plan)
 	s.weather, s.seats = s.calm, map[string]*machine{}
 	for member, m := range s.Committee(0).Members {
-		added := s.addMachine(m.Name, s.Keys[member], s.tactics[member])
+		added := s.addMachine(m.Name, s.SeedOf(s.Keys[member]), s.tactics[member])
 		added.operator, s.seats[m.Name] = s.OperatorOf(*m), added
 	}
 	for _, m := range s.originals() {

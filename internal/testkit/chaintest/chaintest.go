@@ -43,8 +43,9 @@ type Network struct {
 	records []*registry.Record
 
 	keysMu    sync.Mutex
-	keyRandom io.Reader                     // apart, so that making keys changes no dealing
-	nodeKeys  map[string]*keys.Private      // by certificate key
+	keyRandom io.Reader                // apart, so that making keys changes no dealing
+	nodeKeys  map[string]*keys.Private // by certificate key
+	seeds     map[*keys.Private]keys.Seed
 	operators map[string]ed25519.PrivateKey // by public key
 }
 
@@ -57,7 +58,7 @@ func New(seed uint64, n int, p spec.Params) *Network {
 	net := &Network{
 		random: Random(seed), keyRandom: Random(^seed),
 		nodeKeys: map[string]*keys.Private{}, operators: map[string]ed25519.PrivateKey{},
-		waiting: map[uint64][]registry.Signed{},
+		waiting: map[uint64][]registry.Signed{}, seeds: map[*keys.Private]keys.Seed{},
 	}
 	g := spec.Genesis{Params: Must(schedule.Derive(p, n)).Params}
 	for i := range n {

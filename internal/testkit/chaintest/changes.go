@@ -18,7 +18,15 @@ func (n *Network) newKeys(random io.Reader) *keys.Private {
 	Must(io.ReadFull(random, seed[:]))
 	k := keys.Derive(seed)
 	n.nodeKeys[string(curve.AppendG2(nil, k.Certificate.Public2()))] = k
+	n.seeds[k] = seed
 	return k
+}
+
+// SeedOf returns the seed of node keys that the network has made.
+func (n *Network) SeedOf(k *keys.Private) keys.Seed {
+	n.keysMu.Lock()
+	defer n.keysMu.Unlock()
+	return n.seeds[k]
 }
 
 // NewOperator returns a new operator key, which the network remembers.
