@@ -85,6 +85,7 @@ func TestEmergencyChanges(t *testing.T) {
 
 	bea.follow("The operator key is lost or stolen", 0, 1, 2, 3)
 	b.awaitCommittee(bea, 3, "ann bea cy dan")
+	bea.wants("the seat's operator key is", `tallyglass doctor | grep "$(sed 's/.*-//' new.pub)"`)
 	os.Rename(bea.path("offline/new.key"), bea.path("offline/operator.key"))
 
 	dan.loseServer()
@@ -139,7 +140,7 @@ func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 			script := "mkdir disk server; echo the-seed > disk/secret.key; touch old.tar; cd server; " + c.layout + "\n" +
 				"systemctl() { :; }\n" + strings.ReplaceAll(documentedBlocks(t, heading)[block], "/var/lib/tallyglass", ".")
 			cmd := exec.Command("sh", "-c", script)
-			cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=../new.tar", "OLD_BACKUPS=../old.tar")
+			cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=../new.tar", "OLD_BACKUPS=../*.tar") // which matches the new one too
 			succeeded = cmd.Run() == nil
 			saved, _ := exec.Command("tar", "-xOf", filepath.Join(root, "new.tar")).Output()
 			_, err := os.Stat(filepath.Join(root, "old.tar"))

@@ -189,7 +189,7 @@ func (r Report) complete() int { return len(r.Names(func(m Member) bool { return
 // Alarm says why rounds have stopped or are about to, or why ViewOf can never take part again, or returns nil.
 func (r Report) Alarm() error {
 	switch {
-	case r.State == KeysReplaced:
+	case r.State == KeysReplaced || (r.Relays == 0 && r.Standing != nil && r.Standing.Kind == KeysReplaced):
 		return errors.New("this member's keys were replaced")
 	case r.Agreement.Alarming():
 		return errors.New(r.Agreement.verdict() + ": " + r.Agreement.timeLeft())

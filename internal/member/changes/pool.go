@@ -114,6 +114,17 @@ func settled(c *spec.Committee, r spec.Changes) bool {
 	return seated && !r.Renewals[0].Member.Version.Above(c.Members[member].Version)
 }
 
+// wasCarried reports whether a renewal's keys have had their seat in this committee or an earlier one.
+func wasCarried(c *spec.Committee, r spec.Renewal) bool {
+	for ; c != nil; c = c.Previous() {
+		member, seated := c.Find(r.Member.Name)
+		if seated && c.Members[member].Version == r.Member.Version && c.Members[member].ID(r.Chain) == r.Member.ID(r.Chain) {
+			return true
+		}
+	}
+	return false
+}
+
 func describe(r spec.Changes) string {
 	if r.Motion != nil {
 		return fmt.Sprintf("motion %d", r.Motion.Number)

@@ -38,6 +38,9 @@ const (
 	MaxMessage = pageBytes + spec.MaxHandoverSize + 4<<10
 )
 
+var errOvertaken = errors.New("another change of the seat took its place, and it was never carried out; " +
+	"draft it again if you still want it, and delete its file")
+
 // A Store is the part of [store.Store] that this package uses.
 type Store interface {
 	Head() store.Head
@@ -215,7 +218,10 @@ func (s *Service) reviewOwn() (unsettled []*wire.Request) {
 
 func (s *Service) review(r *ownRequest, c *spec.Committee, request spec.Changes) {
 	r.renews, r.settled = request.Motion == nil, settled(c, request)
-	if r.settled {
+	if r.settled && r.renews && !wasCarried(c, request.Renewals[0]) {
+		r.settled, r.refusal = false, errOvertaken
+	}
+	if r.settled || r.refusal != nil {
 		return
 	}
 	r.refusal = check(c, r.height, request)

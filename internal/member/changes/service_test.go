@@ -177,3 +177,17 @@ func TestAMotionThatMustWaitKeepsNoOtherOut(t *testing.T) {
 		t.Errorf("the status lists %+v", listed)
 	}
 }
+
+func TestARenewalWhosePlaceAnotherTookIsNotCalledSettled(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{})
+	overtaken, carried := spec.Changes{Renewals: net.Renew(1, 0)}, spec.Changes{Renewals: net.Renew(1, 0)}
+	net.Change(1, carried)
+	net.Change(2, spec.Changes{Renewals: net.Renew(2, 0)})
+	w := newWorld(net.Chain)
+	for name, request := range map[string]spec.Changes{"overtaken": overtaken, "carried": carried} {
+		w.Own = func() map[string]spec.Changes { return map[string]spec.Changes{name: request} }
+		if w.reviewOwn(); (len(w.Pending()) == 1) != (name == "overtaken") {
+			t.Errorf("of a renewal that was %s, the status lists %v", name, w.Pending())
+		}
+	}
+}

@@ -575,3 +575,15 @@ func TestAMemberThatCannotSeeEveryCommitteeAllowsNobodyToStop(t *testing.T) {
 		}
 	})
 }
+
+func TestAMemberWhoseSeatIsTakenRaisesTheAlarmWhileItStillOpensRounds(t *testing.T) {
+	changed := chaintest.New(1, 7, chain().Params)
+	changed.Change(3, spec.Changes{Renewals: changed.Renew(3, 0)})
+	play(t, func(s *stage) {
+		cfg := s.monitors[0].Config
+		cfg.Chain, cfg.Roster = changed.Chain, roster.New(keys.Set{Private: changed.Keys[0]})
+		if r := New(cfg).Report(); r.ViewOf == status.NoSeat || r.Alarm() == nil {
+			t.Errorf("the alarm is %v, and it says\n%s", r.Alarm(), r.Table())
+		}
+	})
+}

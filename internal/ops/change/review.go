@@ -87,6 +87,7 @@ func (b *Beacon) reviewKeys(renewed *spec.Member) Result {
 // reviewLaterRenewals warns where two renewals of a seat wait together, since one of them undoes the other.
 func (b *Beacon) reviewLaterRenewals(renewed *spec.Member) Result {
 	number, _ := b.Committee.Find(renewed.Name)
+	chain := b.Committee.Chain().Hash()
 	warn := func(format string, other spec.KeyVersion) Result {
 		return Result{Check: "later", Warning: true, Text: fmt.Sprintf(format, other)}
 	}
@@ -94,6 +95,9 @@ func (b *Beacon) reviewLaterRenewals(renewed *spec.Member) Result {
 		version := other.Version
 		switch {
 		case !version.Above(b.Committee.Members[number].Version) || version.Term < b.Committee.TermOf(b.height()):
+		case version == renewed.Version && other.ID(chain) != renewed.ID(chain):
+			return Result{Check: "later", Err: refuse("another renewal to version %v is handed in, and only one "+
+				"of the two could be carried; draft this one again, which gives it a higher version", version)}
 		case version.Term > renewed.Version.Term:
 			return warn("a renewal to version %v is planned, and will lapse; plan another once this one is in force", version)
 		case version.Term < renewed.Version.Term:

@@ -76,6 +76,9 @@ func (f *findings) seat(seat *ceremony.Seat) {
 	default:
 		f.add("keys", OK, "they are %s's, from %s", seat.Name(), since.Format(time.DateOnly))
 	}
+	if c == c.Chain().Newest() {
+		f.add("keys", OK, "the seat's operator key is %x", []byte(c.Members[seat.Number].OperatorKey))
+	}
 }
 
 // secrets checks where the secrets lie. seat may be nil.
