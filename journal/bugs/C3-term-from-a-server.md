@@ -7,7 +7,7 @@
 **Cause.** The commands took the next height from the status, which cannot be verified.
 
 **Fix.** They work it out from the genesis and this machine's clock, for renewals and motions alike. A mirror that hides the end of the lineage can still have a new machine sign for a version
-that the seat has already. That member now says `keys replaced`, and its status fails ([C4](C4-alarm-ends.md)).
+that the seat has already. Its status now shows that renewal as `held back` ([O3](O3-renewal-dropped-silently.md)).
 
 **Cost.** The machine's clock must be right, as it must for a member. In a halt that spans the end of a term, a renewal names the new term, and waits until the backlog is cleared.
 

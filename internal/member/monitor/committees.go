@@ -81,6 +81,9 @@ func (mon *Monitor) standingOfUnusedKeys() *status.Standing {
 	if len(sets) == 0 || slices.ContainsFunc(sets, newcomers) || mon.Renewing() {
 		return waiting
 	}
+	if mon.Head().Round == 0 {
+		return waiting // it is a new machine, whose keys may have got the seat at a handover that it has yet to learn of
+	}
 	name := sets[0].Name
 	for _, c := range slices.Backward(mon.Chain.Committees()) {
 		if _, seated := c.Find(name); seated {

@@ -536,6 +536,7 @@ func TestKeysForARenewalDoNotHideWhatBecameOfTheSeat(t *testing.T) {
 		unused.Name = c.seat
 		mon := &Monitor{Config: Config{
 			Chain: c.chain, Roster: roster.New(keys.Set{Private: unused}), Renewing: func() bool { return c.renewing },
+			Head: func() store.Head { return store.Head{Round: 1000} },
 		}}
 		if got := mon.Standing().Kind; got != c.want {
 			t.Errorf("with keys for the seat %q, and renewing being %v, it is %q and not %q", c.seat, c.renewing, got, c.want)
@@ -586,4 +587,17 @@ func TestAMemberWhoseSeatIsTakenRaisesTheAlarmWhileItStillOpensRounds(t *testing
 			t.Errorf("the alarm is %v, and it says\n%s", r.Alarm(), r.Table())
 		}
 	})
+}
+
+// The keys are the seat's true ones, but the member has yet to be told of the handover that brought them in.
+func TestRenewedKeysOnAnEmptyDiskAreNotCalledReplaced(t *testing.T) {
+	restored := keys.Derive(keys.Seed{})
+	restored.Name = chain().Members[0].Name
+	mon := &Monitor{Config: Config{
+		Chain: chain(), Roster: roster.New(keys.Set{Private: restored}), Renewing: func() bool { return false },
+		Head: func() store.Head { return store.Head{} },
+	}}
+	if got := mon.Standing().Kind; got != status.AwaitingSeat {
+		t.Errorf("it says %q", got)
+	}
 }
