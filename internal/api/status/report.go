@@ -92,7 +92,9 @@ type Report struct {
 	Members []Member `json:"members"`
 	// Committees are those with unopened rounds in which ViewOf has a seat, oldest first. Margin is the least of theirs.
 	Committees []Committee `json:"committees,omitempty"`
-	Requests   []Request   `json:"requests,omitempty"`
+	// Unseen are the numbers of the other committees with unopened rounds. Their margins may be lower.
+	Unseen   []uint64  `json:"unseen_committees,omitempty"`
+	Requests []Request `json:"requests,omitempty"`
 	// Lost names the records that ViewOf lacks, and that none of the members it reaches has.
 	Lost string `json:"lost,omitempty"`
 	// Standing is nil if ViewOf has a seat in the newest committee.
@@ -187,7 +189,7 @@ func (r Report) complete() int { return len(r.Names(func(m Member) bool { return
 // Alarm says why rounds have stopped or are about to, or why ViewOf can never take part again, or returns nil.
 func (r Report) Alarm() error {
 	switch {
-	case r.State == KeysReplaced:
+	case r.State == KeysReplaced || (r.Relays == 0 && r.Standing != nil && r.Standing.Kind == KeysReplaced):
 		return errors.New("this member's keys were replaced")
 	case r.Agreement.Alarming():
 		return errors.New(r.Agreement.verdict() + ": " + r.Agreement.timeLeft())
@@ -197,15 +199,27 @@ func (r Report) Alarm() error {
 	return nil
 }
 
+// CanStop says why so many more members could not be stopped with their disks as they are, or returns nil.
+func (r Report) CanStop(members int) error {
+	if r.Margin < members {
+		return fmt.Errorf("the margin is %d, and %d is wanted", r.Margin, members)
+	}
+	if len(r.Unseen) > 0 {
+		return fmt.Errorf("committee %d has rounds to open, and %s cannot see its margin; ask a member that sits in it too",
+			r.Unseen[0], r.ViewOf)
+	}
+	return nil
+}
+
 // CanSpare says why so many more members could not lose their disks, or returns nil.
 // A quorum, and an honest holder of the past, would have to be left.
 func (r Report) CanSpare(members int) error {
 	faults := len(r.Members) - r.Quorum
 	needed := faults + 1 + members
-	switch {
-	case r.Margin < members:
-		return fmt.Errorf("the margin is %d, and %d is wanted", r.Margin, members)
-	case r.complete() < needed:
+	if err := r.CanStop(members); err != nil {
+		return err
+	}
+	if r.complete() < needed {
 		return fmt.Errorf("only %d members hold all of the past, and %d are wanted; wait until more have fetched it",
 			r.complete(), needed)
 	}

@@ -10,8 +10,9 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
-// A pool holds the requests that the next block could hold: at most one motion, and
-// one renewal for each seat. It is safe for concurrent use, and reading never waits for a check.
+// A pool holds the requests that the next block could hold: one renewal for each seat, and every motion,
+// since one that must wait may not keep out the one that would mend matters. Motions are few, because each
+// needs a quorum of the operators. The pool is safe for concurrent use, and reading never waits for a check.
 type pool struct {
 	checking  sync.Mutex // held to change anything
 	committee *spec.Committee
@@ -50,7 +51,7 @@ func (p *pool) add(r spec.Changes) spec.Changes {
 	p.checking.Lock()
 	defer p.checking.Unlock()
 	requests := slices.Clone(p.all())
-	rival := slices.IndexFunc(requests, func(held spec.Changes) bool { return seatOf(held) == seatOf(r) })
+	rival := slices.IndexFunc(requests, func(held spec.Changes) bool { return areRivals(held, r) })
 	if rival >= 0 && !outranks(r, requests[rival]) {
 		return spec.Changes{} // it could gain nothing, so it is not even checked
 	}
@@ -79,6 +80,14 @@ func seatOf(r spec.Changes) string {
 	return r.Renewals[0].Member.Name
 }
 
+// areRivals reports whether two requests renew one seat, or are one motion.
+func areRivals(a, b spec.Changes) bool {
+	if a.Motion != nil && b.Motion != nil {
+		return a.Motion.ID() == b.Motion.ID()
+	}
+	return seatOf(a) == seatOf(b)
+}
+
 func outranks(r, held spec.Changes) bool {
 	return r.Motion == nil && held.Motion == nil && r.Renewals[0].Member.Version.Above(held.Renewals[0].Member.Version)
 }
@@ -103,6 +112,17 @@ func settled(c *spec.Committee, r spec.Changes) bool {
 	}
 	member, seated := c.Find(seatOf(r))
 	return seated && !r.Renewals[0].Member.Version.Above(c.Members[member].Version)
+}
+
+// wasCarried reports whether a renewal's keys have had their seat in this committee or an earlier one.
+func wasCarried(c *spec.Committee, r spec.Renewal) bool {
+	for ; c != nil; c = c.Previous() {
+		member, seated := c.Find(r.Member.Name)
+		if seated && c.Members[member].Version == r.Member.Version && c.Members[member].ID(r.Chain) == r.Member.ID(r.Chain) {
+			return true
+		}
+	}
+	return false
 }
 
 func describe(r spec.Changes) string {

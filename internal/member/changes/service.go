@@ -38,6 +38,9 @@ const (
 	MaxMessage = pageBytes + spec.MaxHandoverSize + 4<<10
 )
 
+var errOvertaken = errors.New("another change of the seat took its place, and it was never carried out; " +
+	"draft it again if you still want it, and delete its file")
+
 // A Store is the part of [store.Store] that this package uses.
 type Store interface {
 	Head() store.Head
@@ -55,6 +58,8 @@ type Config struct {
 	Contacts func() []string
 	// Isolated reports whether the member may have no honest peer in the newest committee that it knows.
 	Isolated func() bool
+	// WouldHalt reports whether this member holds a motion back, since it would leave no quorum in reach.
+	WouldHalt func(*spec.Motion) bool
 	// Own returns the requests that the operator has given this member, by the names of their files.
 	Own  func() map[string]spec.Changes
 	Now  func() time.Time
@@ -78,6 +83,7 @@ type Service struct {
 type ownRequest struct {
 	message *wire.Request
 	what    string
+	renews  bool
 	height  uint64 // at which it was last checked
 	number  uint64 // and the committee that was then the newest
 	settled bool
@@ -129,7 +135,11 @@ func (s *Service) Requests() (motions []*spec.Motion, renewals []spec.Renewal) {
 func (s *Service) Pending() (pending []status.Request) {
 	for _, r := range s.pool.all() {
 		if !settled(s.Chain.Newest(), r) {
-			pending = append(pending, status.Request{What: describe(r)})
+			what := describe(r)
+			if r.Motion != nil && s.WouldHalt(r.Motion) {
+				what += ", which waits until more of the members that it keeps are up"
+			}
+			pending = append(pending, status.Request{What: what})
 		}
 	}
 	s.mu.Lock()
@@ -140,6 +150,18 @@ func (s *Service) Pending() (pending []status.Request) {
 		}
 	}
 	return pending
+}
+
+// Renewing reports whether the operator has handed in a renewal that the next block could hold.
+func (s *Service) Renewing() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, r := range s.own {
+		if r.renews && !r.settled && r.refusal == nil {
+			return true
+		}
+	}
+	return false
 }
 
 // Run returns nil when ctx ends, or the error of a disk that has failed.
@@ -195,8 +217,11 @@ func (s *Service) reviewOwn() (unsettled []*wire.Request) {
 }
 
 func (s *Service) review(r *ownRequest, c *spec.Committee, request spec.Changes) {
-	r.settled = settled(c, request)
-	if r.settled {
+	r.renews, r.settled = request.Motion == nil, settled(c, request)
+	if r.settled && r.renews && !wasCarried(c, request.Renewals[0]) {
+		r.settled, r.refusal = false, errOvertaken
+	}
+	if r.settled || r.refusal != nil {
 		return
 	}
 	r.refusal = check(c, r.height, request)

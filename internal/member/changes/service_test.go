@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -28,7 +29,8 @@ func newWorld(chain *spec.Chain) *world {
 	w := new(world)
 	w.Service = New(Config{
 		Chain: chain, Store: w, Net: w, Now: time.Now, Log: slog.New(slog.DiscardHandler),
-		Isolated: func() bool { return false }, Own: func() map[string]spec.Changes { return nil },
+		WouldHalt: func(m *spec.Motion) bool { return len(m.Remove) == 1 },
+		Isolated:  func() bool { return false }, Own: func() map[string]spec.Changes { return nil },
 	})
 	return w
 }
@@ -142,4 +144,50 @@ func TestAMemberWithoutLinksCallsForTheLineageAndHandsInItsRenewal(t *testing.T)
 			t.Errorf("it knows committee %d, and the other holds renewals of %v", w.Chain.Newest().Number, honest.names())
 		}
 	})
+}
+
+// A mirror that hides the end of the lineage can have an operator sign for a version that the seat has already.
+func TestOnlyARenewalThatABlockCouldHoldCountsAsRenewing(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{BlocksPerTerm: 10})
+	overtaken := net.Renew(1, 0)
+	net.Change(1, spec.Changes{Renewals: net.Renew(1, 0)})
+	for name, request := range map[string]spec.Changes{
+		"valid": {Renewals: net.Renew(2, 0)}, "overtaken": {Renewals: overtaken},
+		"for the next term": {Renewals: net.Renew(11, 0)}, "a motion": {Motion: net.Move(nil, []string{"zoe"})},
+	} {
+		w := newWorld(net.Chain)
+		w.Own = func() map[string]spec.Changes { return map[string]spec.Changes{"request.json": request} }
+		if w.reviewOwn(); w.Renewing() != (name == "valid") {
+			t.Errorf("with a request that is %s, renewing is %v", name, w.Renewing())
+		}
+	}
+}
+
+func TestAMotionThatMustWaitKeepsNoOtherOut(t *testing.T) {
+	net := chaintest.New(1, 7, spec.Params{})
+	w := newWorld(net.AtGenesis())
+	waiting, mending := net.Move([]string{"member-006"}, nil), net.Move([]string{"member-004", "member-005"}, nil)
+	for _, m := range []*spec.Motion{waiting, mending, waiting, mending} {
+		w.Answer(&wire.Request{Changes: spec.Changes{Motion: m}.Bytes()})
+	}
+	if motions, _ := w.Requests(); len(motions) != 2 || len(w.sent) != 2 {
+		t.Fatalf("the pool holds %d motions, and %d were passed on", len(motions), len(w.sent))
+	}
+	if listed := w.Pending(); !strings.Contains(listed[0].What, "waits until") || listed[1].What != "motion 1" {
+		t.Errorf("the status lists %+v", listed)
+	}
+}
+
+func TestARenewalWhosePlaceAnotherTookIsNotCalledSettled(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{})
+	overtaken, carried := spec.Changes{Renewals: net.Renew(1, 0)}, spec.Changes{Renewals: net.Renew(1, 0)}
+	net.Change(1, carried)
+	net.Change(2, spec.Changes{Renewals: net.Renew(2, 0)})
+	w := newWorld(net.Chain)
+	for name, request := range map[string]spec.Changes{"overtaken": overtaken, "carried": carried} {
+		w.Own = func() map[string]spec.Changes { return map[string]spec.Changes{name: request} }
+		if w.reviewOwn(); (len(w.Pending()) == 1) != (name == "overtaken") {
+			t.Errorf("of a renewal that was %s, the status lists %v", name, w.Pending())
+		}
+	}
 }

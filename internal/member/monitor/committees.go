@@ -1,19 +1,26 @@
 package monitor
 
 import (
+	"cmp"
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// seats returns this member's seats in the committees that have rounds after the given one, oldest first.
-// It leaves out those that the lineage shows to be over, since a member with an empty disk may be thousands behind.
-func (mon *Monitor) seats(round uint64) (seats []*roster.Seat) {
+// working returns the committees that have rounds after the given one, oldest first. It leaves
+// out those that the lineage shows to be over, since a member with an empty disk may be thousands behind.
+func (mon *Monitor) working(round uint64) []*spec.Committee {
 	first := mon.Chain.CommitteeOfRound(max(round, schedule.Opened(mon.Chain, 0)) + 1)
-	for _, c := range mon.Chain.Committees()[first.Number:] {
+	return mon.Chain.Committees()[first.Number:]
+}
+
+// seats returns this member's seats in the working committees, oldest first.
+func (mon *Monitor) seats(round uint64) (seats []*roster.Seat) {
+	for _, c := range mon.working(round) {
 		if seat := mon.Roster.SeatIn(c); seat != nil {
 			seats = append(seats, seat)
 		}
@@ -49,15 +56,41 @@ func (mon *Monitor) describeCommittees(r *status.Report, seats []*roster.Seat, l
 		}
 		r.Committees = append(r.Committees, c)
 	}
+	for _, c := range mon.working(r.Round) {
+		if !slices.ContainsFunc(seats, func(seat *roster.Seat) bool { return seat.Number == c.Number }) {
+			r.Unseen = append(r.Unseen, c.Number)
+		}
+	}
 }
 
 // Standing returns nil for a member that has a seat in the newest committee.
 func (mon *Monitor) Standing() *status.Standing {
 	seat := mon.Roster.LastSeat(mon.Chain)
 	if seat == nil {
-		return &status.Standing{Kind: status.AwaitingSeat}
+		return mon.standingOfUnusedKeys()
 	}
 	return StandingOf(seat.Committee, seat.Name())
+}
+
+// standingOfUnusedKeys is for a member none of whose keys has had a seat. Keys that were made for a renewal
+// name their seat, and can get it only by that renewal. They are all that is left when the seat has gone
+// to a thief and the old keys are erased, and that must not look like the wait of a newcomer.
+func (mon *Monitor) standingOfUnusedKeys() *status.Standing {
+	waiting, sets := &status.Standing{Kind: status.AwaitingSeat}, mon.Roster.Sets()
+	newcomers := func(set keys.Set) bool { return set.Name == "" }
+	if len(sets) == 0 || slices.ContainsFunc(sets, newcomers) || mon.Renewing() {
+		return waiting
+	}
+	if mon.Head().Round == 0 {
+		return waiting // it is a new machine, whose keys may have got the seat at a handover that it has yet to learn of
+	}
+	name := sets[0].Name
+	for _, c := range slices.Backward(mon.Chain.Committees()) {
+		if _, seated := c.Find(name); seated {
+			return cmp.Or(StandingOf(c, name), &status.Standing{Kind: status.KeysReplaced, Name: name})
+		}
+	}
+	return waiting // it has yet to learn of the handover at which the seat was added
 }
 
 // StandingOf is [Monitor.Standing] for keys whose last seat was in a given committee.

@@ -513,3 +513,91 @@ func FuzzAnyReportCanBePrinted(f *testing.F) {
 		}
 	})
 }
+
+// The keys that had the seat are erased, and only those for the yearly renewal are left.
+func TestKeysForARenewalDoNotHideWhatBecameOfTheSeat(t *testing.T) {
+	stolen, removed := chaintest.New(1, 7, chain().Params), chaintest.New(1, 7, chain().Params)
+	name := stolen.Members[0].Name
+	stolen.Change(2, spec.Changes{Renewals: stolen.Renew(2, 0)})
+	removed.Change(2, spec.Changes{Motion: removed.Move([]string{name}, nil)})
+	for _, c := range []struct {
+		chain    *spec.Chain
+		seat     string
+		renewing bool
+		want     string
+	}{
+		{stolen.Chain, name, false, status.KeysReplaced},
+		{stolen.Chain, name, true, status.AwaitingSeat},
+		{stolen.Chain, "", false, status.AwaitingSeat},
+		{stolen.Chain, "not-heard-of-yet", false, status.AwaitingSeat},
+		{removed.Chain, name, false, status.Left},
+	} {
+		unused := keys.Derive(keys.Seed{})
+		unused.Name = c.seat
+		mon := &Monitor{Config: Config{
+			Chain: c.chain, Roster: roster.New(keys.Set{Private: unused}), Renewing: func() bool { return c.renewing },
+			Head: func() store.Head { return store.Head{Round: 1000} },
+		}}
+		if got := mon.Standing().Kind; got != c.want {
+			t.Errorf("with keys for the seat %q, and renewing being %v, it is %q and not %q", c.seat, c.renewing, got, c.want)
+		}
+	}
+}
+
+func TestAMemberThatDiesWhileAReportIsMadeIsNotCalledStarting(t *testing.T) {
+	play(t, func(s *stage) {
+		mon := s.monitors[0]
+		linked := mon.Net.Peers()
+		s.set(actor{dead: true}, 3)
+		mon.mu.Lock()
+		defer mon.mu.Unlock()
+		if r, _ := mon.report(linked); r.Members[3].State != status.Unreachable {
+			t.Errorf("it is %s", r.Members[3].State)
+		}
+	})
+}
+
+// Member 0 has renewed on a new machine. For a lookahead, the rounds are opened by a committee that it is not in.
+func TestAMemberThatCannotSeeEveryCommitteeAllowsNobodyToStop(t *testing.T) {
+	changed := chaintest.New(1, 7, chain().Params)
+	changed.Change(3, spec.Changes{Renewals: changed.Renew(3, 0)})
+	play(t, func(s *stage) {
+		cfg := s.monitors[0].Config
+		cfg.Chain, cfg.Roster = changed.Chain, roster.New(keys.Set{Private: changed.KeysOf(changed.Newest())[0]})
+		renewed := New(cfg)
+		s.monitors[0] = renewed
+		go renewed.Run(s.t.Context())
+		r := s.run(10)
+		if r.Margin != 2 || r.CanStop(1) == nil || r.CanSpare(1) == nil || !strings.Contains(r.Table(), "true margin may be lower") {
+			t.Errorf("stopping a member gives %v, and it says\n%s", r.CanStop(1), r.Table())
+		}
+		if r = s.run(200); r.CanStop(1) != nil {
+			t.Errorf("after the last round of the old committee, it still says %v", r.CanStop(1))
+		}
+	})
+}
+
+func TestAMemberWhoseSeatIsTakenRaisesTheAlarmWhileItStillOpensRounds(t *testing.T) {
+	changed := chaintest.New(1, 7, chain().Params)
+	changed.Change(3, spec.Changes{Renewals: changed.Renew(3, 0)})
+	play(t, func(s *stage) {
+		cfg := s.monitors[0].Config
+		cfg.Chain, cfg.Roster = changed.Chain, roster.New(keys.Set{Private: changed.Keys[0]})
+		if r := New(cfg).Report(); r.ViewOf == status.NoSeat || r.Alarm() == nil {
+			t.Errorf("the alarm is %v, and it says\n%s", r.Alarm(), r.Table())
+		}
+	})
+}
+
+// The keys are the seat's true ones, but the member has yet to be told of the handover that brought them in.
+func TestRenewedKeysOnAnEmptyDiskAreNotCalledReplaced(t *testing.T) {
+	restored := keys.Derive(keys.Seed{})
+	restored.Name = chain().Members[0].Name
+	mon := &Monitor{Config: Config{
+		Chain: chain(), Roster: roster.New(keys.Set{Private: restored}), Renewing: func() bool { return false },
+		Head: func() store.Head { return store.Head{} },
+	}}
+	if got := mon.Standing().Kind; got != status.AwaitingSeat {
+		t.Errorf("it says %q", got)
+	}
+}
