@@ -53,15 +53,30 @@ paths:
         held even without `wait`, so reading by the clock gives no error.
         `wait=0s` turns that off. `latest` is the newest round that this server
         holds, also during a halt; a server that is catching up answers 503.
-        So does a mirror that is late and can reach none of its upstreams, since it
-        cannot tell a halt from being cut off.
+        So does one that lacks a round which was due when it started, since it may have
+        served that round before, and a mirror that is late and can reach none of its upstreams,
+        since it cannot tell a halt from being cut off. A round that is due and not held gets 503,
+        or 404 from a mirror that has since been told of a halt.
       parameters:
         - $ref: "#/components/parameters/round"
         - $ref: "#/components/parameters/wait"
+        - name: held
+          in: query
+          description: |
+            Only with `latest`, and meant for mirrors. It asks for the newest round that the server holds, even
+            if it may have served a later one before it started. The answer is 404 if it holds none.
+          schema: {type: boolean, enum: [true]}
       responses:
         "200":
           description: The round.
-          headers: *cached
+          headers:
+            <<: *cached
+            Tallyglass-News-Age:
+              description: |
+                Comes with a mirror's `latest` while the next round is over 3 s late. It is how long ago a member
+                said that there is no newer round, to this mirror or to one above it. A mirror that follows
+                another adds it to the age of its own news, and stops believing in a halt once that is 5 s old.
+              schema: {type: string, pattern: "^[0-9]+ms$"}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/Round"}
@@ -219,6 +234,8 @@ paths:
       description: |
         A server has a handover before it serves any round or seal that needs it. An answer ends once it
         holds 256 KiB of handovers, so ask again while `total` is more than you have. SPEC.md has the checks.
+        A server that may lack handovers, as after a start, leaves `total` out. Ask it again until the list
+        is empty, and do not take that for the end of the lineage.
       parameters:
         - name: from
           in: query
@@ -237,7 +254,7 @@ paths:
               schema:
                 type: object
                 additionalProperties: false
-                required: [handovers, total]
+                required: [handovers]
                 properties:
                   handovers: {type: array, items: {$ref: "#/components/schemas/Hex"}}
                   total: {type: integer, minimum: 0}

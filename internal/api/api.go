@@ -15,6 +15,7 @@ import (
 	"log/slog"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -46,9 +47,9 @@ type Config struct {
 	Store    *store.Store
 	Pool     *pool.Pool // of that store
 	Listener net.Listener
-	// CaughtUp reports whether the store holds what the rest of the beacon does,
-	// which is also so during a halt. While it is false, "latest" and whatever
-	// is missing get 503. It is called for every such read, and must be cheap.
+	// CaughtUp reports whether the store holds the newest round that the server's sources know of, which is
+	// also so during a halt. While it is false, streams, "latest" and whatever is missing get 503. It is only
+	// their word, so certain.go asks more before anything is denied. It is called for every such read, and must be cheap.
 	CaughtUp func() bool
 	// TakesClaims reports whether the pool's claims have a way into a block. While it is false, claims get 503.
 	TakesClaims func() bool
@@ -60,10 +61,8 @@ type Config struct {
 	Status   func() []byte
 	Evidence func(name string) []byte
 
-	// InTouch reports whether new rounds will come as soon as they exist. It is all that a wait for a given
-	// round needs, since that denies nothing. It must be true whenever CaughtUp is, which is its default.
-	InTouch func() bool
 	// NewsAge is how long ago a member last told this mirror, or one above it, that there is no newer round.
+	// A server without it never says that a round which is due does not exist.
 	NewsAge func() time.Duration
 
 	// Limits apply to Listener. The zero value is [MirrorLimits].
@@ -73,7 +72,7 @@ type Config struct {
 	Reserved net.Listener
 	// TLS is served on Listener.
 	TLS *tls.Config
-	// Retired says that no block is on its way to the store, so that look-ups need not wait for any.
+	// Retired is the operator's word that the store holds all that there is, whatever the clock says.
 	Retired bool
 	// Page is served at /.
 	Page Page
@@ -85,8 +84,8 @@ type Config struct {
 
 type server struct {
 	Config
-	started time.Time
-	metrics *httpd.Metrics
+	startedMS atomic.Int64 // see [server.start]
+	metrics   *httpd.Metrics
 
 	chainPath     []byte // what a URL that names this chain starts with
 	errOtherChain error
@@ -100,9 +99,8 @@ func newServer(c Config) *server {
 	metrics := httpd.NewMetrics()
 	broadcaster := httpd.NewBroadcaster(metrics)
 	broadcaster.SecondsWithin = min(secondsWithin, c.Chain.Period()/10)
-	return &server{
+	s := &server{
 		Config:        c,
-		started:       c.Now(),
 		metrics:       metrics,
 		broadcaster:   broadcaster,
 		chainPath:     []byte(ChainPath(c.Chain.Hash())),
@@ -111,6 +109,8 @@ func newServer(c Config) *server {
 		page:          httpd.NewDocument([]byte(c.Page.HTML), "text/html; charset=utf-8"),
 		caches:        newCaches(c.Limits),
 	}
+	s.startedMS.Store(c.Now().UnixMilli())
+	return s
 }
 
 // ChainPath returns what a program puts before each path, so that it names its chain.
@@ -125,9 +125,6 @@ func Serve(ctx context.Context, c Config) error {
 	c.Limits, c.Log = cmp.Or(c.Limits, MirrorLimits()), cmp.Or(c.Log, slog.Default())
 	if c.Now == nil {
 		c.Now = time.Now
-	}
-	if c.InTouch == nil {
-		c.InTouch = c.CaughtUp
 	}
 	c.Limits.Connections = fitFileLimit(c.Limits.Connections, c.Log)
 

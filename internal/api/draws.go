@@ -9,7 +9,6 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/api/httpd"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/registry/pool"
@@ -91,10 +90,11 @@ func (s *server) getDraw(req *request) error {
 		if err != nil {
 			return nil, err
 		}
-		if stamp.Claim == nil && !stamp.Void && (!s.CaughtUp() || s.mayHaveKnownMore(head.Sealed)) {
+		if stamp.Claim == nil && !stamp.Void && (!s.CaughtUp() || s.begunAtStart(head.Sealed+1+sealed.blocksLater)) {
 			return nil, errCatchingUp // the blocks that it lacks may hold the claim
 		}
-		if stamp.Claim != nil && stamp.Round > head.Round && stamp.Round <= s.Chain.RoundAt(s.Now()) && !s.CaughtUp() {
+		overdue := stamp.Claim != nil && stamp.Round > head.Round && stamp.Round <= s.Chain.RoundAt(s.Now())
+		if overdue && (!s.CaughtUp() || s.mayHaveServed(stamp.Round)) {
 			return nil, errCatchingUp // its round may be out
 		}
 		if queue != req.queue() {
@@ -104,14 +104,6 @@ func (s *server) getDraw(req *request) error {
 	}
 	body := httpd.SharedBody{Kind: "draw " + id.String(), Number: head.Sealed + head.Round, Render: render}
 	return req.conn.SendShared(queue, body, req.caching(false))
-}
-
-// mayHaveKnownMore reports whether a block after the sealed one could have been sealed before this server
-// started. Blocks are sealed minutes before their rounds, so a server on an old disk can be on time with the
-// rounds and still lack such a block. It would then call a draw pending that it had itself confirmed.
-func (s *server) mayHaveKnownMore(sealed uint64) bool {
-	sealing := sealed + 2 // the next block is sealed by the one after it
-	return !s.Retired && !schedule.OfCommittee(s.Chain.CommitteeOfHeight(sealing)).Start(sealing).After(s.started)
 }
 
 // drawJSON is the answer to a look-up. The stamp proves all the rest, which is for people who use curl.

@@ -40,11 +40,13 @@ func (s *server) getShares(req *request) error {
 type stage struct {
 	name   string
 	newest func(store.Head) uint64 // the newest height that has reached it
+	// blocksLater is how many blocks after its own must be certified for a block to reach it.
+	blocksLater uint64
 }
 
 var (
-	certified = stage{"certified", func(h store.Head) uint64 { return h.Certified }}
-	sealed    = stage{"sealed", func(h store.Head) uint64 { return h.Sealed }}
+	certified = stage{"certified", func(h store.Head) uint64 { return h.Certified }, 0}
+	sealed    = stage{"sealed", func(h store.Head) uint64 { return h.Sealed }, 1}
 )
 
 // awaitEpoch returns the epoch that the path names, once its block has reached a stage.
@@ -59,6 +61,8 @@ func (s *server) awaitEpoch(req *request, reached stage) (uint64, error) {
 func (s *server) awaitBlock(req *request, reached stage, height uint64, wait time.Duration) error {
 	if s.await(req, wait, func(h store.Head) bool { return reached.newest(h) >= height }) {
 		return nil
+	} else if !s.CaughtUp() || s.begunAtStart(height+reached.blocksLater) {
+		return errCatchingUp
 	}
 	first := s.Chain.FirstEpoch(height)
 	earliest := s.Chain.Due(s.Chain.FirstRound(first)).Add(-time.Duration(s.Chain.Newest().LookaheadMS) * time.Millisecond)

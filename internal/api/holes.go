@@ -68,10 +68,11 @@ func (s *server) readProblem(err error) *httpd.Problem {
 // says how much of the past is missing, which gets 503 meanwhile.
 func (s *server) getHealth(req *request) error {
 	req.conn.Detach() // there may be many holes
-	head := s.Store.Head().Round
-	if !s.CaughtUp() {
+	if !s.knowsLatest() {
 		return errCatchingUp
-	} else if !OnTime(s.Chain, head, s.Now()) {
+	}
+	head := s.Store.Head().Round
+	if !OnTime(s.Chain, head, s.Now()) {
 		return httpd.Later(http.StatusServiceUnavailable, fmt.Sprintf("round %d is late", head+1))
 	}
 	held := store.Intersect(s.heldRounds(), []store.Span{{First: 1, End: head + 1}})

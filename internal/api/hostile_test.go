@@ -21,6 +21,7 @@ import (
 	"github.com/valyala/fasthttp/fasthttputil"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -284,4 +285,48 @@ func TestACrowdGetsEachRoundOnce(t *testing.T) {
 		s.Open(number)
 	}
 	crowd.Wait()
+}
+
+func TestWhatAMirrorNeedsToKeepUpIsServedThoughEveryPlaceIsTaken(t *testing.T) {
+	s := start(t, func(c *api.Config) { c.Limits = api.MemberLimits(); c.Limits.Connections = 1 })
+	s.Open(2)
+	request(dial(t, s.URL), "/v1/rounds/3?wait=60s")
+	s.await("waiting", 1)
+	s.wantStatus(200, "/v1/history/openings/2/66?wait=10s", "/v1/history/seals/1/2", "/v1/rounds/latest", "/v1/lineage")
+	s.wantStatus(404, "/v1/history/openings/3/67?wait=60s") // at once, since a visit may not stay
+	s.wantStatus(503, "/v1/rounds/1", "/v1/history/shares/1/2")
+}
+
+func TestAMirrorThatIsSeveralHandoversBehindGetsThemThoughTheRateIsSpent(t *testing.T) {
+	t.Parallel()
+	changing := chaintest.Changing(1, network.Params)
+	s := start(t, func(c *api.Config) { c.Chain, c.Limits.Rate = changing.Chain, 1 })
+	s.Open(40)
+	go io.Copy(io.Discard, newStreamer(t, s.URL).open("from=1", "1.1").body)
+	apitest.Eventually(t, "the rate is spent", func() bool { return get(s.URL+"/v1/info").Status == 429 })
+	var got []*spec.Handover
+	err := spec.ReadLineage(1, func(from uint64) ([]byte, error) {
+		return get(fmt.Sprint(s.URL, "/v1/lineage?changes=true&from=", from)).Body, nil
+	}, func(page *spec.Lineage) error {
+		got = append(got, page.Handovers...)
+		return nil
+	})
+	if err != nil || len(got) != 3 {
+		t.Errorf("it got %d of 3 handovers: %v", len(got), err)
+	}
+}
+
+// Each header that is parsed takes 64 bytes or more for as long as its request waits.
+func TestARequestOfManyShortHeadersIsRefused(t *testing.T) {
+	s := start(t)
+	for headers, status := range map[string]int{
+		strings.Repeat("a:\r\n", 1000):                     431,
+		"Trailer: " + strings.Repeat("a,", 1000) + "a\r\n": 431,
+		"a:" + strings.Repeat("b", 3900) + "\r\n":          200,
+		strings.Repeat("a: b, c\r\n", 50):                  200,
+	} {
+		c := dial(t, s.URL)
+		fmt.Fprintf(c, "GET /v1/info HTTP/1.1\r\nHost: x\r\n%s\r\n", headers)
+		expect(t, headers[:20], answer(c), status, nil)
+	}
 }

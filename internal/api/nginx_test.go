@@ -65,3 +65,20 @@ func TestNginxLimitsEachReader(t *testing.T) {
 	}
 	s.Open(2)
 }
+
+func TestNginxCountsAnIPv4NetworkAsOneReader(t *testing.T) {
+	s := start(t)
+	s.Open(1)
+	url := apitest.Nginx(t, s.URL, "readers 1000;", "readers 2; set_real_ip_from 127.0.0.1; real_ip_header X-From;")
+	for i, from := range []string{"192.0.2.1", "192.0.2.2"} {
+		go get(url+"/v1/rounds/2?wait=30s", "X-From", from)
+		s.await("waiting", i+1)
+	}
+	expect(t, "another network", get(url+"/v1/rounds/1", "X-From", "192.0.3.1"), 200, nil)
+	a := get(url+"/v1/rounds/1", "X-From", "192.0.2.3")
+	expectLater(t, "the same network", a, 429)
+	if a.Header.Get("Content-Type") != "application/problem+json" || a.Header.Get("Cache-Control") != "no-store" {
+		t.Errorf("its headers are %v", a.Header)
+	}
+	s.Open(2)
+}

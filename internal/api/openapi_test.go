@@ -73,6 +73,7 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 			"/v1/draws/" + id, "/v1/draws/x", "/d/" + id, "/d/x?utm_source=x",
 			"/v1/status", "/v1/evidence/held", "/v1/evidence/other",
 			"/healthz", "/healthz?x", "/v1/info", "/v1/info?x", "/v1/rounds/latest", "/v1/rounds/1?wait=1s", "/v1/rounds/99", "/v1/rounds/0",
+			"/v1/rounds/latest?held=true", "/v1/rounds/1?held=true",
 			"/v1/rounds/1/transcript", "/v1/rounds/99/transcript", "/v1/rounds/0/transcript",
 			"/v1/rounds?from=1&count=1000", "/v1/rounds?from=99", "/v1/rounds?from=1&count=1001", "/v1/rounds?at=2030-01-01T00:00:00Z",
 			"/v1/epochs/0/shares", "/v1/epochs/1/shares", "/v1/epochs/99/shares", "/v1/epochs/x/shares",

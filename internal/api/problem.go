@@ -12,6 +12,7 @@ var (
 	errNoRoute    = httpd.Refuse(http.StatusNotFound, "there is no such path; start at /v1/info or /v1/rounds/latest")
 	errPruned     = httpd.Refuse(http.StatusGone, "this server no longer keeps those shares; ask another")
 	errCatchingUp = httpd.Later(http.StatusServiceUnavailable, "this server is catching up")
+	errNoneHeld   = httpd.Later(http.StatusNotFound, "this server holds no round yet")
 	errUnreadable = httpd.Later(http.StatusServiceUnavailable,
 		"this server cannot read that from its disk; ask another")
 )

@@ -17,11 +17,12 @@ type query struct {
 	from, count uint64
 	at          time.Time
 	changes     bool
+	held        bool
 	second      bool // the role
 	claim       []byte
 }
 
-type parameters uint8
+type parameters uint16
 
 const (
 	waitParameter parameters = 1 << iota
@@ -31,12 +32,13 @@ const (
 	changesParameter
 	claimParameter
 	roleParameter
+	heldParameter
 	uncheckedParameters // the handler deals with any query itself
 )
 
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
-	"claim": claimParameter, "role": roleParameter,
+	"claim": claimParameter, "role": roleParameter, "held": heldParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -61,6 +63,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.at, err = parseTime(value)
 		case changesParameter:
 			q.changes, err = true, wantTrue("changes", value)
+		case heldParameter:
+			q.held, err = true, wantTrue("held", value)
 		case claimParameter:
 			q.claim, err = parseHex("claim", value)
 		case roleParameter:

@@ -10,9 +10,12 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // startServer holds two sealed blocks, of which one round is open.
@@ -29,8 +32,8 @@ func startServer(t *testing.T) *server {
 }
 
 // serveJammable serves until the test ends. jam makes a queue refuse every job.
-func serveJammable(t *testing.T) (jam func(costClass), wantStatuses func(map[string]int)) {
-	s, l := startServer(t), chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
+func serveJammable(t *testing.T, s *server) (jam func(costClass), wantStatuses func(map[string]int)) {
+	l := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
 	queues := newQueues(s.Limits)
 	var serving sync.WaitGroup
 	var jamming sync.RWMutex
@@ -63,7 +66,7 @@ func serveJammable(t *testing.T) (jam func(costClass), wantStatuses func(map[str
 
 // The queues are what readers can still fill.
 func TestAFullQueueDelaysNoRound(t *testing.T) {
-	jam, wantStatuses := serveJammable(t)
+	jam, wantStatuses := serveJammable(t, startServer(t))
 	jam(costBulk)
 	jam(costRecord)
 	wantStatuses(map[string]int{
@@ -74,8 +77,37 @@ func TestAFullQueueDelaysNoRound(t *testing.T) {
 }
 
 func TestACachedTranscriptNeedsNoQueue(t *testing.T) {
-	jam, wantStatuses := serveJammable(t)
+	jam, wantStatuses := serveJammable(t, startServer(t))
 	wantStatuses(map[string]int{"rounds/1/transcript": 200})
 	jam(costTranscript)
 	wantStatuses(map[string]int{"rounds/1/transcript": 200, "rounds/latest/transcript": 200})
+}
+
+// Strangers in 16 networks can keep the queue for searches full, since each search may read 256 blocks.
+func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
+	if known.Bug(t, "W7", `(?s)the queue is free.*got 503, want 200`) {
+		return
+	}
+	network := chaintest.New(1, 4, spec.Params{StartMS: 1_000_000_000_000, RoundsPerEpoch: 1, EpochsPerBlock: 1})
+	claim := chaintest.Claim(network.Hash(), "ann", "old", network.Due(0), "")
+	id := claim.ID(network.Hash())
+	height := id.FirstHeight(network.Params)
+	network.Register(height, claim)
+	s := startServer(t)
+	s.Chain, s.Store = network.Chain, chaintest.Must(store.Open(t.TempDir(), network.Chain, slog.New(slog.DiscardHandler)))
+	t.Cleanup(func() { s.Store.Close() })
+	s.Pool = pool.New(s.Chain, s.Store, nil)
+	chaintest.Must(0, s.Store.PutClaims(height, network.Record(height)))
+	chaintest.Must(0, s.Store.PutSeals(network.Seal(height)))
+	chaintest.Must(0, s.Store.PutOpenings(height, network.Open(height).Proof.Opening))
+	chaintest.Must(0, s.Store.PutSeals(network.Seal(height+registry.Window)))
+	s.Retired = true
+	jam, wantStatuses := serveJammable(t, s)
+	found := map[string]int{"draws/" + id.String(): 200}
+	wantStatuses(found)
+	if !t.Failed() {
+		t.Log("it is found while the queue is free")
+	}
+	jam(costSearch)
+	wantStatuses(found)
 }

@@ -18,6 +18,7 @@ func TestWhichRequestsCountAsReaders(t *testing.T) {
 		s.SetClock(network.Due(3).Add(late))
 		for path, want := range map[string]bool{
 			"rounds/latest":                              true,
+			"rounds/latest?held=true":                    false,
 			"rounds/3?wait=1ms":                          true,
 			"rounds/3/transcript?wait=1ms":               true,
 			"history/openings/3/99?wait=1ms":             true,

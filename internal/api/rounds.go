@@ -61,8 +61,8 @@ func (s *server) getRound(req *request) error {
 }
 
 func (s *server) sendRound(req *request, number uint64, binary bool, caching string) error {
-	if number > s.Store.Head().Round {
-		return s.roundNotYet(number)
+	if err := s.roundNotYet(number); err != nil {
+		return err
 	}
 	r, err := s.round(req, number)
 	if err != nil {
@@ -79,12 +79,21 @@ func (s *server) sendRound(req *request, number uint64, binary bool, caching str
 // whether it will always mean that one.
 func (s *server) resolve(req *request) (number uint64, final bool, err error) {
 	if string(req.name) != "latest" {
+		if req.query.held {
+			return 0, false, badRequest("the parameter held means something only for the latest round")
+		}
 		number, err = parseNumber("a round", req.name, 1, s.Chain.LastRound())
 		return number, true, err
 	}
-	s.OnReader()
-	if !s.CaughtUp() {
+	ready := s.CaughtUp
+	if !req.query.held {
+		s.OnReader()
+		ready = s.knowsLatest
+	}
+	if !ready() {
 		return 0, false, errCatchingUp
+	} else if req.query.held && s.Store.Head().Round == 0 {
+		return 0, false, errNoneHeld
 	}
 	return max(1, s.Store.Head().Round), false, nil
 }
@@ -95,7 +104,7 @@ func (s *server) holdTime(number uint64, q query) (time.Duration, error) {
 		s.OnReader()
 	}
 	early := s.Chain.Due(number).Sub(s.Now())
-	if early < -tickAfter && !s.InTouch() {
+	if early < -tickAfter && !s.CaughtUp() {
 		return 0, errCatchingUp // at once, so that the client can ask elsewhere
 	} else if q.given&waitParameter == 0 && early <= tickBefore {
 		return early + tickAfter, nil
@@ -109,23 +118,11 @@ func (s *server) awaitRound(req *request, number uint64) error {
 		return nil
 	}
 	wait, err := s.holdTime(number, req.query)
-	if err != nil || s.await(req, wait, func(h store.Head) bool { return h.Round >= number }) {
+	if err != nil {
 		return err
 	}
+	s.await(req, wait, func(h store.Head) bool { return h.Round >= number })
 	return s.roundNotYet(number)
-}
-
-func (s *server) roundNotYet(number uint64) error {
-	due := s.Chain.Due(number)
-	detail := fmt.Sprintf("round %d does not exist yet; it is due at %s", number, due.Format(spec.TimeLayout))
-	return s.notYet(detail, due)
-}
-
-func (s *server) notYet(detail string, expected time.Time) error {
-	if !s.CaughtUp() {
-		return errCatchingUp
-	}
-	return &httpd.Problem{Status: http.StatusNotFound, Detail: detail, Retry: max(time.Second, expected.Sub(s.Now()))}
 }
 
 func (s *server) getTranscript(req *request) error {

@@ -52,7 +52,7 @@ const rangeParameters = fromParameter | countParameter | waitParameter
 // routes are tried in order, so the busiest come first.
 var routes = []route{
 	newRoute("/v1/rounds/{round}/transcript", waitParameter, costTranscript, immutable, (*server).getTranscript),
-	newRoute("/v1/rounds/{round}", waitParameter, costRecord, immutable, (*server).getRound),
+	newRoute("/v1/rounds/{round}", waitParameter|heldParameter, costRecord, immutable, (*server).getRound),
 	newRoute("/v1/rounds", rangeParameters|atParameter, costBulk, immutable, (*server).getRange),
 	newRoute("/v1/stream", fromParameter|countParameter|roleParameter, costRecord, noStore, (*server).getStream),
 	newRoute("/v1/epochs/{epoch}/seal", waitParameter, costRecord, immutable, (*server).getSeal),

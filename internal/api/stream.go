@@ -73,7 +73,7 @@ func (s *stream) resume(served bool) *httpd.Problem {
 		s.next, s.left = s.next+1, s.left-1
 	case s.next <= s.Store.Head().Round:
 	// A server that has fallen behind lets its readers go elsewhere.
-	case conn.Abandoned() || !s.InTouch() || !s.send(heartbeat):
+	case conn.Abandoned() || !s.CaughtUp() || !s.send(heartbeat):
 		conn.EndStream()
 		return nil
 	}
@@ -102,9 +102,7 @@ func (s *stream) framing() httpd.Framing { return s.req.conn.Framing(s.left == 1
 
 // streamStart returns the round after Last-Event-ID, or else from, or else the newest.
 func (s *server) streamStart(req *request) (next uint64, err error) {
-	q, head := req.query, s.Store.Head().Round
-	next = max(1, head)
-	ready := s.InTouch
+	q, ready := req.query, s.CaughtUp
 	if id := req.conn.Header("Last-Event-ID"); len(id) > 0 {
 		next, err = parseNumber("Last-Event-ID", id, 0, s.Chain.LastRound())
 		next++
@@ -113,11 +111,13 @@ func (s *server) streamStart(req *request) (next uint64, err error) {
 	} else if q.from > 0 {
 		next = q.from
 	} else {
-		ready = s.CaughtUp // since it begins with the latest
+		ready = s.knowsLatest // since it begins with the latest
 	}
 	if err == nil && !ready() {
 		err = errCatchingUp // even from a stored round, or the client would count on a stream that then falls silent
-	} else if err == nil && next <= head {
+	}
+	head := s.Store.Head().Round // only now, since a head that was read before ready might be an old one
+	if next = cmp.Or(next, max(1, head)); err == nil && next <= head {
 		_, _, err = req.clip(next, next, s.heldRounds())
 	}
 	return next, err

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"strings"
 	"testing"
 	"time"
@@ -115,4 +116,38 @@ func TestASecondStreamIsWrittenToLater(t *testing.T) {
 	}
 	expect(t, "another role", get(s.URL+"/v1/stream?role=third"), 400, nil)
 	expect(t, "no events", get(s.URL+"/v1/stream?count=0"), 400, nil)
+}
+
+// A pausedReader is a connection whose write of one event times out, as if its reader woke only after that.
+type pausedReader struct {
+	net.Conn
+	during string
+}
+
+func (c pausedReader) Write(b []byte) (int, error) {
+	if strings.Contains(string(b), c.during) {
+		return 0, os.ErrDeadlineExceeded
+	}
+	return c.Conn.Write(b)
+}
+
+type pausedReaders struct {
+	net.Listener
+	during string
+}
+
+func (l pausedReaders) Accept() (net.Conn, error) {
+	c, err := l.Listener.Accept()
+	return pausedReader{c, l.during}, err
+}
+
+func TestAStreamEndsRatherThanSkipARound(t *testing.T) {
+	for _, role := range []string{"first", "second"} {
+		s := start(t, period(time.Minute), func(c *api.Config) { c.Listener = pausedReaders{c.Listener, event(2)} })
+		s.Open(1)
+		c := newStreamer(t, s.URL).open("from=1&count=3&role="+role, "1.0")
+		s.await("waiting", 1)
+		s.Open(3)
+		c.wantRest(event(1))
+	}
 }

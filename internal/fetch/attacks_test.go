@@ -74,6 +74,21 @@ func TestVeryLateAnswersDoNotMakeAMemberWaitForEver(t *testing.T) {
 	}
 }
 
+// A mirror may have 39 hung upstreams and one that answers. Each late request must not add to its patience with the next.
+func TestHungSourcesAreNotWaitedForOneAfterAnother(t *testing.T) {
+	for seed := range uint64(5) {
+		s := newSim(t, seed, 10_000)
+		s.others = s.others[:41]
+		for member := range s.others[:40] {
+			s.others[member].conduct = silent
+		}
+		s.fill()
+		s.wait(time.Second)
+		s.disk.missing[history.Seals] = spans{{First: 1, End: 100}}
+		t.Log(s.until("the past", time.Hour, s.whole))
+	}
+}
+
 // One after another, the colluders claim a block that does not exist. Each has first made up for its
 // last false claim, by answering an old request with a true block. Every honest member would show as behind.
 func TestColludersThatTakeTurnsDoNotKeepAMemberUnready(t *testing.T) {

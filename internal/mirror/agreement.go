@@ -47,7 +47,7 @@ func (m *mirror) watchAgreement(ctx context.Context) error {
 		switch {
 		case !a.Alarming():
 			alarmingTicks = 0
-		case m.inTouch(): // a mirror that is cut off gets no seals either
+		case m.caughtUp(): // a mirror that is cut off gets no seals either
 			alarmingTicks++
 		}
 		if alarmingTicks < status.ListenTicks {

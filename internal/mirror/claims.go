@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A claim that so many blocks have left out goes to every live upstream, since all but one of them may drop it.
-	patience = 1
+	// A claim that overdueAfter blocks have left out goes to every live upstream, since all but one of them may drop it.
+	overdueAfter = 2
 	// mostOverdue bounds those for each block, or a flood here would be one upstream. It is what a member can offer.
 	mostOverdue = 32
 )
@@ -22,7 +22,7 @@ const (
 //
 // Each claim goes to two live upstreams for each block, until a block holds it. One is always the first
 // of those, which is meant to be the operator's own member, and so lists the same organisers. The other
-// changes from block to block, in case the first drops claims. No answer is believed or
+// changes from block to block, in case the first drops claims. An overdue claim goes to all. No answer is believed or
 // acted on, and at most a block's worth is handed on at a time, so a flood here is no flood upstream.
 func (m *mirror) handOnClaims(ctx context.Context, to *source, all []*source, seed maphash.Seed) {
 	var height uint64
@@ -49,7 +49,7 @@ func (m *mirror) handOnClaims(ctx context.Context, to *source, all []*source, se
 		for j, claim := range offer {
 			id := claim.ID(m.Hash)
 			since[id] = cmp.Or(before[id], height)
-			if i < 0 && place >= 0 && !handed[id] && height > since[id]+patience && overdue < mostOverdue {
+			if i < 0 && place >= 0 && !handed[id] && height >= since[id]+overdueAfter && overdue < mostOverdue {
 				i, overdue = j, overdue+1
 			}
 		}

@@ -2,7 +2,9 @@ package mirror_test
 
 import (
 	"fmt"
+	"net/http"
 	"slices"
+	"sync"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/registry"
@@ -80,6 +82,36 @@ func TestAListedOrganisersClaimPassesAFlood(t *testing.T) {
 	})
 	if waiting, _ := member.Pool.Len(); waiting > registry.MaxClaims+1 {
 		t.Errorf("the mirror has handed on %d claims for one block", waiting)
+	}
+}
+
+// Any of them may be the only one that does not drop it.
+func TestAClaimThatTwoBlocksHaveLeftOutGoesToEveryUpstream(t *testing.T) {
+	member := apitest.Start(t)
+	member.Open(1)
+	member.SetClock(net.Due(1).Add(net.Period() / 2))
+	var urls []string
+	var reached sync.Map
+	for i := range 12 {
+		urls = append(urls, only(t, member.URL, func(r *http.Request) bool {
+			if r.Method == http.MethodPost {
+				reached.Store(i, true)
+			}
+			return r.Method != http.MethodPost
+		}))
+	}
+	count := func() (n int) {
+		for range reached.Range {
+			n++
+		}
+		return n
+	}
+	m := start(t, config(t.TempDir(), member.Now, urls...))
+	m.complete()
+	m.post(*apitest.Claim("new"))
+	for block, want := range []int{2, 3, len(urls)} {
+		apitest.Eventually(t, fmt.Sprint(want, " upstreams have had the claim"), func() bool { return count() >= want })
+		member.Seal(2 + uint64(block))
 	}
 }
 

@@ -44,7 +44,6 @@ type source struct {
 	warned   atomic.Int64  // Unix time
 	gave     atomic.Uint64 // the last true round that it has given, first or not
 	probedAt uint64        // the round that the mirror was waiting for at its last probe
-	heard    bool          // it has told its newest round since the start
 }
 
 // follow repeats one kind of fetch from one upstream. It shares nothing with the
@@ -65,7 +64,8 @@ func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Conte
 			continue
 		case errors.As(err, new(history.StoreError)):
 			return err
-		case refused && refusal.NotYet:
+		// A member holds a poll in a halt too, but then refuses it, since it cannot know that the round does not exist.
+		case refused && (refusal.NotYet || time.Since(began) >= longPollTime):
 			worked = time.Now()
 		case history.IsLie(err) || errors.As(err, new(*tls.CertificateVerificationError)):
 			backoff = &afterLie

@@ -16,6 +16,13 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
+// servesLineageOf allows for a mirror that started after these chains had ended, and so names no total.
+func (m running) servesLineageOf(network *chaintest.Network) bool {
+	got, open := apitest.Get(m.url+"/v1/lineage?changes=true").Body, network.LineagePage(1, true)
+	open.Total = spec.UnknownTotal
+	return bytes.Equal(got, network.LineageJSON(1, true)) || bytes.Equal(got, open.JSON())
+}
+
 // The committee changes at heights 3, 4 and 6, and the length of every record at the last two.
 func TestMirrorsFollowHandovers(t *testing.T) {
 	for _, epochs := range []int{1, 2} {
@@ -44,7 +51,7 @@ func TestMirrorsFollowHandovers(t *testing.T) {
 						}
 					}
 				}
-				if !bytes.Equal(apitest.Get(m.url+"/v1/lineage?changes=true").Body, network.LineageJSON(1, true)) {
+				if !m.servesLineageOf(network) {
 					t.Error("the lineage is wrong")
 				}
 			}
@@ -103,7 +110,7 @@ func TestAMirrorKeepsToItsLineageWhenAnUpstreamHasAnother(t *testing.T) {
 		return m.count("tallyglass_upstream_failures_total", thieves, "invalid") > 10
 	})
 	if !bytes.Equal(m.awaitStatus(fmt.Sprint("/v1/rounds/", last), 200).Body, truth.Open(last).JSON()) ||
-		!bytes.Equal(apitest.Get(m.url+"/v1/lineage?changes=true").Body, truth.LineageJSON(1, true)) ||
+		!m.servesLineageOf(truth) ||
 		apitest.Get(fmt.Sprint(m.url, "/v1/rounds/", last+1)).Status == 200 {
 		t.Error("the mirror serves something of the fork")
 	}

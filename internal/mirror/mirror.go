@@ -76,12 +76,11 @@ type mirror struct {
 	checks     singleflight.Group // honest upstreams send the same bytes
 	openingsMu sync.Mutex         // held to append
 
-	dueAtStart uint64                    // the newest round that it can have served in an earlier run
-	newest     atomic.Uint64             // the highest round that an upstream has proved
-	heard      atomic.Int64              // how many upstreams have told their newest round since the start
-	confirmed  atomic.Pointer[time.Time] // when a member last had nothing that we lack
-	wasLevel   atomic.Bool               // it has held the newest round at some time since it started
-	cutOffLog  rate.Sometimes
+	newest    atomic.Uint64             // the highest round that an upstream has proved
+	heard     atomic.Bool               // an upstream has told its newest round since the start
+	confirmed atomic.Pointer[time.Time] // when a member last had nothing that we lack
+	wasLevel  atomic.Bool               // see level
+	cutOffLog rate.Sometimes
 }
 
 // Run mirrors a chain until ctx ends, and then returns nil. It closes the listener.
@@ -112,7 +111,6 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	c.Log.Info("mirror started", "chain", c.Hash, "version", version.String())
 	m := &mirror{Config: c, metrics: metrics, cutOffLog: rate.Sometimes{Interval: remindEvery}}
-	m.dueAtStart = c.Chain.RoundAt(c.Now())
 	m.store, err = store.Open(filepath.Join(c.Dir, "store"), c.Chain, c.Log)
 	if err != nil {
 		return err
@@ -183,7 +181,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		Page: api.Page{HTML: web.Page, Policy: web.Policy()},
 	}
 	if !m.retired() {
-		c.InTouch, c.NewsAge = m.inTouch, m.newsAge
+		c.NewsAge = m.newsAge
 	}
 	return api.Serve(ctx, c)
 }

@@ -239,7 +239,6 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 	node, stuck := apitest.Start(t), apitest.Start(t)
 	node.Open(20)
 	stuck.Open(2)
-	node.SetClock(net.Due(1000))
 	var flowing atomic.Bool
 	slow := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
 		if apitest.Asks(r, history.Openings) && !flowing.Load() {
@@ -251,6 +250,7 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 
 	// One upstream says that round 2 is the newest, but the other has proved round 20.
 	m.awaitStatus("/v1/rounds/2", 200)
+	node.SetClock(net.Due(1000))
 	m.awaitStatus("/v1/rounds/latest", 503)
 	m.awaitStatus("/v1/rounds/3", 503)
 
@@ -436,7 +436,7 @@ func TestDamageIsFetchedAgain(t *testing.T) {
 	}
 	needed := []string{
 		"history/seals/3/4", "history/openings/3/4", "history/commitments/3/4", "history/shares/3/4", "history/claims/3/4",
-		"lineage?from=1&changes=true", "rounds/latest", // which every start compares
+		"lineage?from=1&changes=true", "rounds/latest?held=true", // which every start compares
 	}
 	for path := range asked.Range {
 		if !slices.Contains(needed, path.(string)) {

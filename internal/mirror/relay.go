@@ -21,7 +21,6 @@ type relay struct {
 	mu        sync.Mutex
 	body      []byte
 	fetchedAt time.Time
-	preferred int
 }
 
 func (m *mirror) relayStatus(ctx context.Context) []byte {
@@ -53,10 +52,9 @@ func (m *mirror) relayStatus(ctx context.Context) []byte {
 		}
 		return &report, nil
 	}
-	report, winner, err := upstream.First(ctx, m.Upstreams, r.preferred, relayHedge, fetch, nil)
-	if err == nil {
-		r.preferred = winner
-	} else {
+	// Nothing can prove a report, so the operator's own member is always asked first, however often it has failed.
+	report, _, err := upstream.First(ctx, m.Upstreams, 0, relayHedge, fetch, nil)
+	if err != nil {
 		report = lagging.Load()
 	}
 	r.body, r.fetchedAt = nil, time.Now()

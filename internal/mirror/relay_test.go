@@ -2,9 +2,11 @@ package mirror_test
 
 import (
 	"bytes"
+	"fmt"
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -64,4 +66,40 @@ func TestAMirrorSeesAgreementStopWhateverItsUpstreamSays(t *testing.T) {
 	if !raised || !strings.Contains(log.String(), `level=ERROR msg="agreement`) {
 		t.Errorf("the metric is raised: %v; the log is\n%s", raised, log)
 	}
+}
+
+func reportOf(name string) *status.Report {
+	return &status.Report{Chain: net.Hash(), ViewOf: name, State: status.OnTime, Round: 3, Members: make([]status.Member, 4)}
+}
+
+func (m running) viewOf() string {
+	return chaintest.Must(status.Parse(m.awaitStatus("/v1/status", http.StatusOK).Body)).ViewOf
+}
+
+// Two bytes stand for a whole committee, so a short report can be a long one once it is written out again.
+func TestAReportThatWouldSwellIsNotPassedOn(t *testing.T) {
+	for _, parts := range []int{4000, 300_000} {
+		swollen := fmt.Appendf(nil, `{"chain":"%s","view_of":"%s","state":"on time","round":3,"members":[{}],"committees":[%s{}]}`,
+			net.Hash(), strings.Repeat("<", 900_000-3*parts), strings.Repeat("{},", parts))
+		liar := apitest.Start(t, func(c *api.Config) { c.Status = func() []byte { return swollen } })
+		m := start(t, config(t.TempDir(), liar.Now, liar.URL))
+		m.awaitStatus("/v1/info", http.StatusOK)
+		if a := apitest.Get(m.url + "/v1/status"); len(a.Body) > status.MaxSize {
+			t.Errorf("a report of %d bytes is passed on as %d", len(swollen), len(a.Body))
+		}
+	}
+}
+
+func TestTheFirstUpstreamsViewReturnsAfterAFailure(t *testing.T) {
+	var up atomic.Bool
+	own := apitest.Start(t, func(c *api.Config) {
+		c.Status = func() []byte { return map[bool][]byte{true: reportOf("own").JSON()}[up.Load()] }
+	})
+	other := apitest.Start(t, func(c *api.Config) { c.Status = reportOf("other").JSON })
+	m := start(t, config(t.TempDir(), own.Now, own.URL, other.URL))
+	if got := m.viewOf(); got != "other" {
+		t.Fatalf("with its own member down, the view is that of %s", got)
+	}
+	up.Store(true)
+	apitest.Eventually(t, "the view is its own member's", func() bool { return m.viewOf() == "own" })
 }

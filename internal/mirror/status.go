@@ -26,33 +26,22 @@ const (
 	maxRoundsInFlight = 8
 )
 
-// caughtUp reports whether the mirror may call its newest round the latest, and say that later ones do not exist.
-func (m *mirror) caughtUp() bool { return m.level() && m.inTouch() }
+// caughtUp tells a halt of the beacon from a mirror that is behind or cut off. A liar can claim a halt, but not
+// against a newer round that another has proved. Package api sees to it that no such word takes a round back.
+func (m *mirror) caughtUp() bool {
+	head := m.store.Head().Round
+	return m.level() &&
+		(api.OnTime(m.Chain, head, m.Now()) || (m.newsAge() < confirmFor && head+maxRoundsInFlight >= m.newest.Load()))
+}
 
-// level reports whether the mirror has, since it started, held every round that was public by then. Its folder may
-// be old or empty, and any f upstreams may call an old round the latest. So it takes the clock and one upstream,
-// or else the word of more than f. A clock that was fast at the start does not count once it has been set right.
+// level reports whether the mirror has, at some time since it started, held all that its upstreams had told of.
+// Its own clock is not enough, since an old folder is on time by a slow one.
 func (m *mirror) level() bool {
-	if m.wasLevel.Load() {
-		return true
-	}
-	heard, head := int(m.heard.Load()), m.store.Head().Round // before newest, which each of those has raised by then
-	byClock := heard > 0 && head >= min(m.dueAtStart, m.Chain.RoundAt(m.Now()))
-	byWord := heard >= min(m.Chain.Newest().Faults()+1, len(m.Upstreams))
-	if (byClock || byWord) && head >= m.newest.Load() {
+	// heard is read before newest, which that upstream has raised by then.
+	if !m.wasLevel.Load() && m.heard.Load() && m.store.Head().Round >= m.newest.Load() {
 		m.wasLevel.Store(true)
 	}
 	return m.wasLevel.Load()
-}
-
-// inTouch tells a halt of the beacon from a mirror that is behind or cut off.
-// A liar can claim a halt, but not against a newer round that another has proved.
-func (m *mirror) inTouch() bool {
-	head := m.store.Head().Round
-	if api.OnTime(m.Chain, head, m.Now()) {
-		return m.heard.Load() > 0
-	}
-	return m.newsAge() < confirmFor && head+maxRoundsInFlight >= m.newest.Load()
 }
 
 // newsAge is how long ago a member last said that there is no newer round, directly or through other mirrors.
@@ -70,7 +59,7 @@ func (m *mirror) probe(ctx context.Context, u *source) (err error) {
 	late := !api.OnTime(m.Chain, head, now.Add(probeAhead))
 	stuck := u.probedAt == head+1
 	u.probedAt = head + 1
-	if late || (!m.level() && m.choice.has(u)) { // the question would make a standby active
+	if late || !m.level() {
 		err = m.compare(ctx, u)
 	}
 	if late && (stuck || m.Chain.RoundAt(now) > head+openingsPerPoll) {
@@ -87,12 +76,12 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 	var toldAt time.Time
 	latest, err := fetch.Following(ctx, m.fetcher, u.Server, func() (*spec.Round, error) {
 		askedAt := m.Now()
-		latest, age, err := u.LatestWithAge(ctx, m.Chain)
+		latest, age, err := u.NewestHeld(ctx, m.Chain)
 		toldAt = askedAt.Add(-age) // so news that goes round a ring of mirrors only gets older
 		return latest, err
 	})
 	if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.NotYet {
-		m.noteHeard(u) // the chain has no round yet
+		m.heard.Store(true) // the chain has no round yet
 	}
 	if err != nil {
 		return err
@@ -105,7 +94,7 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 			known = m.newest.Load()
 		}
 	}
-	m.noteHeard(u)
+	m.heard.Store(true)
 	// One that is far behind us knows nothing of a halt.
 	if head := m.store.Head().Round; latest.Number+maxRoundsInFlight >= head && head+maxRoundsInFlight >= latest.Number {
 		for old := m.confirmed.Load(); (old == nil || old.Before(toldAt)) && !m.confirmed.CompareAndSwap(old, &toldAt); {
@@ -113,13 +102,6 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 		}
 	}
 	return nil
-}
-
-func (m *mirror) noteHeard(u *source) {
-	if !u.heard {
-		u.heard = true
-		m.heard.Add(1)
-	}
 }
 
 const (
@@ -170,7 +152,7 @@ func (m *mirror) watch(ctx context.Context) error {
 			return nil
 		}
 		stuck := head.Round == before && !api.OnTime(m.Chain, head.Round, m.Now())
-		if stuck && !m.inTouch() {
+		if stuck && !m.caughtUp() {
 			m.warnIfCutOff(head.Round)
 		} else if stuck && !halted { // an upstream has no newer round either
 			halted = true

@@ -1,6 +1,9 @@
 package spec
 
-import "errors"
+import (
+	"errors"
+	"math"
+)
 
 // A Lineage is a run of consecutive handovers, as one answer holds them.
 type Lineage struct {
@@ -10,6 +13,9 @@ type Lineage struct {
 	Total uint64
 }
 
+// UnknownTotal is the total of a server that may lack handovers which it has served before. Its answer names none.
+const UnknownTotal = math.MaxUint64
+
 const (
 	// lineagePage is the size at which an answer ends, in bytes of encoded handovers.
 	lineagePage = 256 << 10
@@ -18,13 +24,16 @@ const (
 )
 
 type lineageJSON struct {
-	Handovers []Hex  `json:"handovers"`
-	Total     uint64 `json:"total"`
+	Handovers []Hex   `json:"handovers"`
+	Total     *uint64 `json:"total,omitempty"`
 }
 
 // JSON returns the lineage in the form of an answer, however long it is.
 func (l *Lineage) JSON() []byte {
-	doc := lineageJSON{[]Hex{}, l.Total}
+	doc := lineageJSON{Handovers: []Hex{}}
+	if l.Total != UnknownTotal {
+		doc.Total = &l.Total
+	}
 	for _, h := range l.Handovers {
 		doc.Handovers = append(doc.Handovers, h.Bytes())
 	}
@@ -33,6 +42,11 @@ func (l *Lineage) JSON() []byte {
 
 // LineageJSON returns the answer that begins at a handover's number.
 func (c *Chain) LineageJSON(from uint64, withChanges bool) []byte {
+	return c.LineagePage(from, withChanges).JSON()
+}
+
+// LineagePage returns as many handovers as one answer holds, from a number on.
+func (c *Chain) LineagePage(from uint64, withChanges bool) *Lineage {
 	all := c.Handovers(1)
 	l, size := Lineage{Total: uint64(len(all))}, 0
 	for number := max(from, 1); number <= l.Total && size < lineagePage; number++ {
@@ -42,7 +56,7 @@ func (c *Chain) LineageJSON(from uint64, withChanges bool) []byte {
 		}
 		l.Handovers, size = append(l.Handovers, h), size+len(h.Bytes())
 	}
-	return l.JSON()
+	return &l
 }
 
 // ParseLineage decodes an answer. Nothing in it is to be believed before [Chain.Extend].
@@ -54,7 +68,10 @@ func ParseLineage(data []byte) (*Lineage, error) {
 	if doc.Handovers == nil {
 		return nil, malformed("lineage", "the handovers are missing")
 	}
-	l := &Lineage{Total: doc.Total}
+	l := &Lineage{Total: UnknownTotal}
+	if doc.Total != nil {
+		l.Total = *doc.Total
+	}
 	for _, encoded := range doc.Handovers {
 		h, err := ParseHandover(encoded)
 		if err != nil {

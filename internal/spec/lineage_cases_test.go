@@ -164,6 +164,7 @@ func lineageVectors() []vector {
 	rival := fork.Change(4, spec.Changes{Renewals: fork.Renew(4, 6)})
 	return []vector{
 		f.vector("with the changes", valid, good),
+		f.vector("no total", valid, edit(good, `,"total":3`, "")),
 		f.vector("brief", valid, f.LineageJSON(1, false)),
 		f.vector("from the second", valid, f.LineageJSON(2, false)).knowing(1),
 		f.vector("from beyond the last", valid, f.LineageJSON(4, false)).knowing(3),
@@ -173,7 +174,7 @@ func lineageVectors() []vector {
 		before,
 
 		f.vector("null handovers", malformed, edit(good, `\[.*\]`, "null")),
-		f.vector("no total", malformed, edit(good, `,"total":3`, "")),
+		f.vector("a null total", malformed, edit(good, `"total":3`, `"total":null`)),
 		f.vector("a handover cut short", malformed, edit(lineageOf(all[0].Brief()), `.."\]`, `"]`)),
 		spoiled("short certificate", malformed, func(h *spec.Handover) { h.Certificate = h.Certificate[1:] }),
 

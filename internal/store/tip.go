@@ -119,6 +119,9 @@ func (s *Store) loadTip() error {
 	return s.applyTip(s.tipFile.value)
 }
 
+// HasTip reports whether [Store.Tip] would succeed.
+func (s *Store) HasTip() bool { return s.tip.Load().height == s.Head().Certified }
+
 // Tip returns the block at Head().Certified, or nil if that is 0.
 func (s *Store) Tip() ([]spec.Epoch, error) {
 	s.tipMu.Lock()

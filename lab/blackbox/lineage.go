@@ -39,14 +39,14 @@ type handover struct {
 func (c *chain) readLineage(body []byte) (list []handover, err error) {
 	var lineage struct {
 		Handovers []string
-		Total     int
+		Total     *int // is left out by a server that may lack some
 	}
 	if err := json.Unmarshal(body, &lineage); err != nil {
 		return nil, err
 	}
 	err = c.VerifyLineage(body)
-	if lineage.Total != len(lineage.Handovers) {
-		err = errors.Join(err, fmt.Errorf("it has %d of %d handovers", len(lineage.Handovers), lineage.Total))
+	if lineage.Total != nil && *lineage.Total != len(lineage.Handovers) {
+		err = errors.Join(err, fmt.Errorf("it has %d of %d handovers", len(lineage.Handovers), *lineage.Total))
 	}
 	for k, text := range lineage.Handovers {
 		data, _ := hex.DecodeString(text) // the verifier refuses what is not hexadecimal

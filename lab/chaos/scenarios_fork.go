@@ -7,7 +7,6 @@ import (
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/lab/harness"
-	"tallyglass.example/tallyglass/lab/history"
 )
 
 var forkScenarios = []Scenario{
@@ -60,7 +59,6 @@ func tryToFork(r *Run, lost Part) {
 	r.Wipe(rebuilt, lost)
 	r.Partition(witnesses)
 	r.Join(all[:q])
-	misled := time.Now()
 	r.Restart(slices.Concat(colluders, rebuilt))
 
 	r.awaitEach("the chain up to the contested height", all[:q], time.Now().Add(RejoinEmpty),
@@ -75,10 +73,6 @@ func tryToFork(r *Run, lost Part) {
 
 	// The honest members must then go on without the colluders.
 	r.Kill(colluders)
-	for _, i := range rebuilt {
-		until := time.Now().Add(RejoinPaused)
-		r.history.AddClaim(history.Claim{Duty: history.Misled, Server: r.Net.Members[i].Name, From: misled, To: until})
-	}
 	r.ExpectRecovery(0, r.Heal)
 	r.ExpectServing(r.Honest(), RejoinEmpty)
 	r.ExpectBlock(r.NextHeight(), r.Honest())

@@ -169,9 +169,6 @@ func (j *judge) judgeServers() {
 		given, served := j.highWater(server), map[uint64]time.Time{}
 		for _, r := range j.reads[server] {
 			had := given.before(r.Asked)
-			if since, ok := j.misled(r.Server, r.Answered); ok {
-				had = j.highWaterSince(server, since).before(r.Asked)
-			}
 			if r.Document == history.Latest && r.through > 0 {
 				j.require(NoGoingBack, r.through >= had, "%s gave %d as its latest at %v, after round %d", server, r.through, j.at(r.Answered), had)
 			} else if r.Document == history.Latest {
@@ -192,24 +189,12 @@ func (j *judge) judgeServers() {
 	}
 }
 
-// misled reports whether a server is excused for what it had said before some time, and returns that time.
-func (j *judge) misled(server string, at time.Time) (since time.Time, ok bool) {
-	for _, c := range j.Claims {
-		if c.Duty == history.Misled && c.Server == server && at.After(c.From) && at.Before(c.To) {
-			return c.From, true
-		}
-	}
-	return time.Time{}, false
-}
-
 // A progress lists, in order, the times at which a highest round moved on.
 type progress []arrival
 
-func (j *judge) highWater(server string) progress { return j.highWaterSince(server, time.Time{}) }
-
-func (j *judge) highWaterSince(server string, since time.Time) (p progress) {
+func (j *judge) highWater(server string) (p progress) {
 	for _, r := range j.reads[server] {
-		if r.through > 0 && r.Answered.After(since) && (p == nil || r.through > p[len(p)-1].round) {
+		if r.through > 0 && (p == nil || r.through > p[len(p)-1].round) {
 			p = append(p, arrival{r.through, r.Answered})
 		}
 	}

@@ -184,16 +184,6 @@ var plantedAnswers = []plant{
 	}, []Promise{GapFree}},
 	{"a round denied", func(s story) { s.answer("a", history.Round, 3, 9, 404, nil) }, []Promise{NoGoingBack}},
 	{"an old latest", func(s story) { s.answer("a", history.Latest, 0, 9, 200, bodies()[3]) }, []Promise{NoGoingBack}},
-	{"a round denied by a server that was misled earlier, while another is", func(s story) {
-		s.claim(history.Misled, "a", 7, 8)
-		s.claim(history.Misled, "b", 8, 10)
-		s.answer("a", history.Round, 3, 9, 404, nil)
-	}, []Promise{NoGoingBack}},
-	{"a misled server that goes back on what it has said since", func(s story) {
-		s.claim(history.Misled, "a", 8.5, 10)
-		s.answer("a", history.Round, 3, 8.8, 200, bodies()[3])
-		s.answer("a", history.Round, 3, 9, 404, nil)
-	}, []Promise{NoGoingBack}},
 	{"two votes in a turn", func(s story) {
 		s.sent(history.Precommit, 3, 1, "", 1)
 		s.sent(history.Precommit, 3, 1, "x", 2)

@@ -38,7 +38,6 @@ func (j *judge) judgeClaim(c history.Claim) {
 		j.judgeRegisters(c)
 	case history.Secret:
 		j.judgeSecret(c)
-	case history.Misled: // see judgeServers
 	default:
 		j.require(Verifiable, false, "the history claims %q, which this checker does not know", c.Duty)
 	}

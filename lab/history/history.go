@@ -123,9 +123,6 @@ const (
 	Secret Duty = "secret"
 	// Registers: from From until To, at most Skips blocks pass a waiting plan over.
 	Registers Duty = "registers"
-	// Misled is an excuse: from From until To, the server has lost its disk, and a whole quorum
-	// around it is behind. It cannot know of the rounds that it served before From, so it may deny them.
-	Misled Duty = "misled"
 )
 
 // A Claim says that a duty was owed.

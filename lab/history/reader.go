@@ -148,11 +148,11 @@ func (r Reader) WatchLineage(ctx context.Context, random *rand.Rand, interval ti
 
 // ReadLineage asks for every handover that the server has, for a history whose Chain nobody extends.
 func (r Reader) ReadLineage(ctx context.Context) {
-	for from, total := uint64(1), uint64(1); from <= total; from++ {
+	for from, more := uint64(1), true; more; from++ {
 		_, body := r.ask(ctx, Read{Document: Lineage, Round: from}, r.URL+r.path(Lineage, from), 0)
-		var lineage struct{ Total uint64 }
+		var lineage struct{ Handovers []string }
 		_ = json.Unmarshal(body, &lineage) // the checker finds fault with the answer
-		total = lineage.Total
+		more = len(lineage.Handovers) > 0
 	}
 }
 

@@ -82,6 +82,7 @@ type Machine struct {
 	noNewerRound        map[int]bool           // members that had no newer round to give
 	offers              map[int]*wire.Openings // by member: what it gave of an epoch not yet prepared
 	caughtUp            bool
+	openedByShares      bool      // at some time, and not by an opening that it was given
 	settled             bool      // it began with rounds of its own, or has since been caught up for long enough
 	caughtUpSince       time.Time // until then
 	caughtUpAt          uint64    // and what next was at that time
@@ -163,6 +164,18 @@ func (m *Machine) HaltConfirmed() bool {
 		}
 	}
 	return lacking >= min(faults+1, m.committee.Quorum()-2) && ahead <= faults
+}
+
+// Corroborated reports whether an honest member has been heard, and is no further than this one.
+// Until then, a member on an old disk cannot tell being on time from having a slow clock.
+func (m *Machine) Corroborated() bool {
+	level := 0
+	for member, latest := range m.latest {
+		if m.noNewerRound[member] || (latest > 0 && latest <= m.next) {
+			level++
+		}
+	}
+	return level > spec.Faults(m.committee.Size()) || m.openedByShares || m.HaltConfirmed()
 }
 
 // settle keeps a member that began with no rounds from trusting its first impression. If most members
@@ -340,7 +353,7 @@ func (m *Machine) openReady(now time.Time) (more bool) {
 		for _, s := range secrets {
 			m.open(s)
 		}
-		m.openedAt, m.caughtUp = now, true
+		m.openedAt, m.caughtUp, m.openedByShares = now, true, true
 	}
 	for {
 		m.release(now)

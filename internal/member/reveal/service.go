@@ -54,6 +54,7 @@ type Service struct {
 	next               atomic.Uint64
 	lastOpened         atomic.Uint64 // the newest round that was opened here, and not skipped
 	caughtUpAt         atomic.Int64  // the newest round when last caught up, or -1
+	corroborated       bool          // see [Machine.Corroborated]; only step touches it
 	lost               *lostRounds
 	// levelAt is when the store last got a new round, or the others last confirmed that there is none.
 	levelAt atomic.Pointer[time.Time]
@@ -248,7 +249,8 @@ func (s *Service) tellOfStore(m *Machine, last uint64) {
 // publish lets the other goroutines see what the machine has done.
 func (s *Service) publish(ctx context.Context, m *Machine, opened []spec.Opening) {
 	s.active.Store(m.Active())
-	s.noteCaughtUp(m.CaughtUp(), m.Next()-1)
+	s.corroborated = s.corroborated || m.Corroborated()
+	s.noteCaughtUp(m.CaughtUp() && (s.corroborated || m.Next() == 1), m.Next()-1) // before round 1, nobody has spoken
 	s.queueForDisk(ctx, m.Next(), opened)
 	if m.HaltConfirmed() && s.Store.Head().Round+1 == m.Next() {
 		s.noteLevel()

@@ -49,6 +49,8 @@ type host struct {
 	stop    func()
 	delay   time.Duration // added to what it sends
 	mute    bool          // its questions are lost
+
+	clockLag time.Duration
 }
 
 // newCluster gives each member the blocks up to a height.
@@ -89,7 +91,8 @@ func (h *host) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	service := New(Config{
 		Chain: h.Chain, Roster: roster.New(keys.Set{Private: h.Keys[h.id]}), Store: h.store,
-		Net: h, Now: time.Now, OnWrongShare: func(int) {}, OnShareHeardOf: func(int, uint64) {},
+		Net: h, Now: func() time.Time { return time.Now().Add(-h.clockLag) },
+		OnWrongShare: func(int) {}, OnShareHeardOf: func(int, uint64) {},
 	})
 	h.set(service)
 	var running sync.WaitGroup
@@ -240,6 +243,30 @@ func TestAMemberThatIsStuckStopsCallingItselfCaughtUp(t *testing.T) {
 			})
 		}
 	}
+}
+
+// Member 0 comes back with round 2, though it had served round 6. By its clock, round 3 is not due yet.
+func TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1)
+		slow := c.hosts[0]
+		c.must(slow.store.PutOpenings(1, c.opening(1), c.opening(2)))
+		for _, h := range c.hosts[1:] {
+			h.start()
+		}
+		c.justAfter(6)
+		slow.clockLag = 4 * c.Period()
+		slow.start()
+		for range 100 {
+			time.Sleep(100 * time.Millisecond)
+			if held := slow.store.Head().Round; held < 6 && slow.service.CaughtUp() {
+				t.Fatalf("it is caught up with round %d", held)
+			}
+		}
+		if !slow.service.CaughtUp() {
+			t.Error("it never catches up")
+		}
+	})
 }
 
 // Readers must be able to get the latest round throughout a halt.

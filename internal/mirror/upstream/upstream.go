@@ -154,7 +154,11 @@ func pathOn(c *spec.Chain, format string, args ...any) string {
 
 // Latest returns the server's newest round.
 func (s *Server) Latest(ctx context.Context, c *spec.Chain) (*spec.Round, error) {
-	body, err := s.get(ctx, pathOn(c, "rounds/latest"), 0, maxRoundBytes)
+	return s.round(ctx, c, "rounds/latest")
+}
+
+func (s *Server) round(ctx context.Context, c *spec.Chain, path string) (*spec.Round, error) {
+	body, err := s.get(ctx, pathOn(c, "%s", path), 0, maxRoundBytes)
 	if err != nil {
 		return nil, err
 	}
@@ -165,10 +169,11 @@ func (s *Server) Latest(ctx context.Context, c *spec.Chain) (*spec.Round, error)
 	return r, c.Reaches(r.Proof.Header)
 }
 
-// LatestWithAge also returns how old the server's news is that no round is newer.
-func (s Server) LatestWithAge(ctx context.Context, c *spec.Chain) (r *spec.Round, age time.Duration, err error) {
+// NewestHeld is Latest for a mirror. A server answers it even if it may have served a later round before
+// it restarted. age is how old the server's news is that no round is newer.
+func (s Server) NewestHeld(ctx context.Context, c *spec.Chain) (r *spec.Round, age time.Duration, err error) {
 	s.onHeader = func(h http.Header) { age, _ = time.ParseDuration(h.Get(api.NewsAgeHeader)) } // a member sends none
-	r, err = s.Latest(ctx, c)
+	r, err = s.round(ctx, c, "rounds/latest?held=true")
 	return r, max(0, age), err
 }
 

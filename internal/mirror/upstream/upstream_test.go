@@ -3,12 +3,14 @@ package upstream_test
 import (
 	"bytes"
 	"encoding/binary"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -74,5 +76,26 @@ func TestAPasswordIsSentAndNeverShown(t *testing.T) {
 	s := chaintest.Must(upstream.New("http://me:hunter2@" + server.Listener.Addr().String()))
 	if _, err := s.Status(t.Context()); strings.Contains(s.URL+err.Error(), "hunter2") {
 		t.Errorf("%s: %v", s.URL, err)
+	}
+}
+
+// Package http hands such an answer's connection over as its body, and no context ends a read from that.
+func TestAServerThatSwitchesProtocolsHoldsNobody(t *testing.T) {
+	closed := make(chan bool, 2)
+	switcher := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+		conn, _, _ := http.NewResponseController(w).Hijack()
+		defer conn.Close()
+		io.WriteString(conn, "HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: x\r\n\r\n")
+		conn.SetDeadline(time.Now().Add(20 * time.Second))
+		_, err := io.Copy(io.Discard, conn)
+		closed <- err == nil
+	}))
+	defer switcher.Close()
+	s, chain := chaintest.Must(upstream.New(switcher.URL)), apitest.Network().Chain
+	if _, err := s.Latest(t.Context(), chain); err == nil || !<-closed {
+		t.Errorf("a fetch stayed until the server hung up: %v", err)
+	}
+	if s.Submit(t.Context(), chain, *apitest.Claim("new")); !<-closed {
+		t.Error("a claim stayed until the server hung up")
 	}
 }

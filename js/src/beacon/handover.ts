@@ -29,10 +29,10 @@ export function readHandover(text: string) {
 
 export type Handover = ReturnType<typeof readHandover>;
 
-const answerShape = object<{ handovers: readonly string[]; total: number }>({ handovers: array(anyHex), total: int });
+const answerShape = object<{ handovers: readonly string[]; total?: number }>({ handovers: array(anyHex), total: int }, ["total"]);
 
-/** Reads a body of /v1/lineage. Its handovers are still to be read. */
-export const readAnswer = (document: Document) => answerShape(parse(document), "lineage");
+/** Reads a body of /v1/lineage. Its handovers are still to be read. A server that names no total may have any number. */
+export const readAnswer = (document: Document) => ({ total: Infinity, ...answerShape(parse(document), "lineage") });
 
 /** The committee that a handover brings in. These are the checks that need only hashing: steps 2 to 6, but for the certificate. */
 export function successorOf(old: Committee, { header, going, coming, changesHash, changes }: Handover): Committee {

@@ -1,0 +1,74 @@
+package api
+
+import (
+	"fmt"
+	"net/http"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/spec"
+)
+
+// This file keeps a server from taking back what it has served.
+//
+// While a server runs, its store only grows. But at a start its folder may be old or empty, and no folder can show
+// that it is not. Nor can the word of others: all who answer may lie, or have lost as much. Only the clock
+// bounds what an earlier run can have served. So whatever could have existed at the start is never denied.
+
+// start returns when the server started. A clock that was fast then counts only until it has been set back.
+func (s *server) start() time.Time {
+	now := s.Now().UnixMilli()
+	if started := s.startedMS.Load(); now < started {
+		s.startedMS.CompareAndSwap(started, now)
+	}
+	return time.UnixMilli(s.startedMS.Load())
+}
+
+// mayHaveServed reports whether an earlier run could have served a round that lies beyond the store's head.
+func (s *server) mayHaveServed(round uint64) bool {
+	return !s.Retired && !s.Chain.Due(round).After(s.start())
+}
+
+// knowsLatest reports whether the server may call its newest round the latest.
+func (s *server) knowsLatest() bool { return !s.mayHaveServed(s.Store.Head().Round+1) && s.CaughtUp() }
+
+// begunAtStart reports whether a block could have been certified before the server started. Blocks are
+// agreed minutes before their rounds, so an old folder can be on time with the rounds and still lack one.
+func (s *server) begunAtStart(height uint64) bool {
+	return !s.Retired && !schedule.OfCommittee(s.Chain.CommitteeOfHeight(height)).Start(height).After(s.start())
+}
+
+// knowsLineage reports whether the server has every handover that it could have served in an earlier run.
+// A block is stored only after its handover, but the head can move on without the block.
+func (s *server) knowsLineage() bool {
+	unseen := s.Store.Head().Certified
+	if s.Store.HasTip() {
+		unseen++
+	}
+	return s.CaughtUp() && !s.begunAtStart(unseen)
+}
+
+// roundNotYet returns nil if the store holds a round, and otherwise says what the server knows of it.
+func (s *server) roundNotYet(number uint64) error {
+	head := s.Store.Head().Round
+	if number <= head {
+		return nil
+	} else if !s.CaughtUp() || s.mayHaveServed(number) {
+		return errCatchingUp
+	}
+	due := s.Chain.Due(number)
+	if !due.After(s.Now()) && !s.heardOfHalt(head) {
+		return httpd.Later(http.StatusServiceUnavailable, fmt.Sprintf("round %d is due, and has not reached this server", number))
+	}
+	return s.notYet(fmt.Sprintf("round %d does not exist yet; it is due at %s", number, due.Format(spec.TimeLayout)), due)
+}
+
+// heardOfHalt reports whether the server has been told that the round after its head is not out, since that fell due.
+func (s *server) heardOfHalt(head uint64) bool {
+	return s.Retired || (s.NewsAge != nil && s.NewsAge() <= s.Now().Sub(s.Chain.Due(head+1)))
+}
+
+func (s *server) notYet(detail string, expected time.Time) error {
+	return &httpd.Problem{Status: http.StatusNotFound, Detail: detail, Retry: max(time.Second, expected.Sub(s.Now()))}
+}

@@ -1,0 +1,144 @@
+package mirror_test
+
+import (
+	"net/http"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
+)
+
+// asked relays to a server, and returns what waits until a mirror has acted on that server's newest round.
+func asked(t *testing.T, url string) (relay string, await func()) {
+	var count atomic.Int64
+	relay = proxy(t, url, func(r *http.Request, body []byte) []byte {
+		if strings.HasSuffix(r.URL.Path, "/latest") {
+			count.Add(1)
+		}
+		return body
+	})
+	return relay, func() {
+		t.Helper()
+		before := count.Load()
+		apitest.Eventually(t, "the mirror has asked twice", func() bool { return count.Load() >= before+2 })
+	}
+}
+
+func (m running) wantStatus(path string, status int) {
+	m.t.Helper()
+	if a := apitest.Get(m.url + path); a.Status != status {
+		m.t.Errorf("%s gives %d %.80s, want %d", path, a.Status, a.Body, status)
+	}
+}
+
+// The mirror has served round 9, and lost its folder. More than f upstreams say that round 2 is the newest.
+func TestNoUpstreamsMakeAMirrorTakeBackARound(t *testing.T) {
+	t.Parallel()
+	stuck := apitest.Start(t)
+	stuck.Open(2)
+	stuck.SetClock(net.Due(9))
+	first, awaitFirst := asked(t, stuck.URL)
+	second, awaitSecond := asked(t, stuck.URL)
+	m := start(t, config(t.TempDir(), stuck.Now, first, second))
+	m.matches(2)
+	awaitFirst()
+	awaitSecond()
+	m.wantStatus("/v1/rounds/latest", 503)
+	m.wantStatus("/v1/rounds/9?wait=0s", 503)
+	stuck.Open(9)
+	m.awaitStatus("/v1/rounds/latest", 200)
+}
+
+// Two mirrors follow each other, and one a member as well, which then goes out of reach.
+func TestNewsOfAHaltGrowsOldInARingOfMirrors(t *testing.T) {
+	t.Parallel()
+	node := apitest.Start(t)
+	node.Open(2)
+	upper := config(t.TempDir(), node.Now, node.URL)
+	lower := config(t.TempDir(), node.Now, "http://"+upper.Listener.Addr().String())
+	upper.Upstreams = append(upper.Upstreams, config("", nil, "http://"+lower.Listener.Addr().String()).Upstreams...)
+	ring := []running{start(t, upper), start(t, lower)}
+	for _, now := range []time.Time{net.Due(2), net.Due(100)} {
+		node.SetClock(now)
+		for _, m := range ring {
+			m.matches(2)
+			m.awaitStatus("/v1/rounds/latest", 200)
+		}
+	}
+	node.Stop()
+	// Each step leaves time for both to hear from the other. Together they are longer than news lasts.
+	for range 4 {
+		node.SetClock(node.Now().Add(2 * time.Second))
+		time.Sleep(600 * time.Millisecond)
+	}
+	for _, m := range ring {
+		m.wantStatus("/v1/rounds/latest", 503)
+	}
+}
+
+func TestAnOldFolderThatIsOnTimeByASlowClockIsNotTheLatest(t *testing.T) {
+	node, dir := apitest.Start(t), t.TempDir()
+	node.Open(2)
+	m := start(t, config(dir, node.Now, node.URL))
+	m.matches(2)
+	m.stop()
+
+	m = start(t, config(dir, node.Now, "http://127.0.0.1:1"))
+	m.matches(2)
+	m.wantStatus("/v1/rounds/latest", 503)
+	m.wantStatus("/v1/rounds/9", 503)
+}
+
+func TestAMirrorThatRestartsOnTimeNeedsOnlyOneUpstreamOfMany(t *testing.T) {
+	node, dir := apitest.Start(t), t.TempDir()
+	node.Open(2)
+	m := start(t, config(dir, node.Now, node.URL))
+	m.matches(2)
+	m.stop()
+
+	dead := "http://127.0.0.1:1/"
+	start(t, config(dir, node.Now, dead+"a", dead+"b", dead+"c", node.URL)).awaitStatus("/v1/rounds/latest", 200)
+}
+
+// The member cannot call any round the latest, and yet its mirror's readers must keep their streams.
+func TestAMirrorHearsOfAHaltFromAMemberThatRestartedInIt(t *testing.T) {
+	node := apitest.Start(t, func(c *api.Config) {
+		c.Now, c.Retired = func() time.Time { return net.Due(100) }, false
+	})
+	node.Open(2)
+	m := start(t, config(t.TempDir(), node.Now, node.URL))
+	m.matches(2)
+	node.SetClock(net.Due(100))
+	m.awaitStatus("/v1/stream?from=2&count=1", 200)
+}
+
+// The beacon has published round 3. The mirror reaches only an upstream that feigns a halt.
+func TestAMirrorThatReachesOnlyALiarDeniesNoPublicRound(t *testing.T) {
+	if known.Bug(t, "S14", `gives 404 .*, want 503`) {
+		return
+	}
+	liar := apitest.Start(t)
+	liar.Open(2)
+	relay, await := asked(t, liar.URL)
+	m := start(t, config(t.TempDir(), liar.Now, relay, "http://127.0.0.1:1"))
+	m.awaitStatus("/v1/rounds/latest", 200)
+	liar.SetClock(net.Due(100))
+	await()
+	m.wantStatus("/v1/rounds/3?wait=0s", 503)
+}
+
+// The mirror has served round 9. Its folder, its clock and the one upstream in reach all stand at round 2.
+func TestASlowClockAndALiarTogetherTakeNoRoundBack(t *testing.T) {
+	if known.Bug(t, "S3", `gives 200 .*`) {
+		return
+	}
+	liar := apitest.Start(t)
+	liar.Open(2)
+	m := start(t, config(t.TempDir(), liar.Now, liar.URL, "http://127.0.0.1:1"))
+	m.complete()
+	m.wantStatus("/v1/rounds/latest", 503)
+}
