@@ -76,16 +76,17 @@ func TestVeryLateAnswersDoNotMakeAMemberWaitForEver(t *testing.T) {
 
 // A mirror may have 39 hung upstreams and one that answers. Each late request must not add to its patience with the next.
 func TestHungSourcesAreNotWaitedForOneAfterAnother(t *testing.T) {
-	for seed := range uint64(5) {
-		s := newSim(t, seed, 10_000)
-		s.others = s.others[:41]
-		for member := range s.others[:40] {
-			s.others[member].conduct = silent
+	for _, part := range []history.Part{history.Openings, history.Shares} {
+		for seed := range uint64(4) {
+			s := newSim(t, seed, 1_000_000)
+			s.others = s.others[:41]
+			for member := range s.others[:40] {
+				s.others[member].conduct = silent
+			}
+			s.fill()
+			s.disk.missing[part] = spans{{First: 1, End: 300}}
+			s.until("fetching 300 "+part.String(), 3*time.Minute, s.whole)
 		}
-		s.fill()
-		s.wait(time.Second)
-		s.disk.missing[history.Seals] = spans{{First: 1, End: 100}}
-		t.Log(s.until("the past", time.Hour, s.whole))
 	}
 }
 

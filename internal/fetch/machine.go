@@ -250,8 +250,12 @@ func (m *machine) markLate(r *request, now time.Time) {
 		return
 	}
 	// If our own link has slowed down, every request is late, and asking again would only fill it with copies.
-	// So patience grows until the next answer comes.
-	m.usual, m.stalled = max(m.usual, now.Sub(r.sentAt)), true
+	// So patience grows until the next answer comes. But a source that has never answered is more likely to be
+	// hung. While another is yet to be tried, it adds nothing, or each of 39 would be waited for longer than the last.
+	if r.to.window.arrived > 0 || !slices.ContainsFunc(m.linked, (*source).untried) {
+		m.usual = max(m.usual, now.Sub(r.sentAt))
+	}
+	m.stalled = true
 	r.to.window.resize(r.to.window.size / 2)
 	m.charge(r, now.Sub(r.sentAt), now)
 }

@@ -109,6 +109,9 @@ func (s *source) doubted(part history.Part) bool {
 // answers reports whether a source has given records, and has not failed since.
 func (s *source) answers() bool { return s.err == nil && s.window.arrived > 0 }
 
+// untried reports whether a source has neither given records nor failed, and is not being asked.
+func (s *source) untried() bool { return s.err == nil && s.window.arrived == 0 && len(s.requests) == 0 }
+
 // hasRoom reports whether a source can take another request.
 func (s *source) hasRoom(urgent bool, now time.Time) bool {
 	count, bytes := 0, 0
