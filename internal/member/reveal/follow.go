@@ -22,10 +22,10 @@ const (
 // has no seat. A newcomer needs them as the cues of its first heights, and a leaver to know when it may go.
 func (s *Service) follow(ctx context.Context, random *rand.Rand) {
 	s.active.Store(false)
-	s.corroborated = true // it gets no shares, so it goes by its clock, also in the first round of a later seat
 	timer := time.NewTimer(0)
 	receive := func(from int, message wire.Message) error {
 		if openings, ok := message.(*wire.Openings); ok && s.copyOpenings(ctx, openings) {
+			s.corroborated = true
 			s.askIfDue(from)
 		}
 		return nil
@@ -48,7 +48,7 @@ func (s *Service) follow(ctx context.Context, random *rand.Rand) {
 			next = opened
 		}
 		s.next.Store(next)
-		s.noteCaughtUp(s.overdue() < followLag && next > 1, next-1)
+		s.noteCaughtUp(s.overdue() < followLag && s.corroborated, next-1)
 	}
 }
 

@@ -51,6 +51,7 @@ type host struct {
 	mute    bool          // its questions are lost
 
 	clockLag time.Duration
+	seatless bool
 }
 
 // newCluster gives each member the blocks up to a height.
@@ -89,8 +90,12 @@ func (h *host) putBlock(height uint64) {
 
 func (h *host) start() {
 	ctx, cancel := context.WithCancel(context.Background())
+	own := keys.Set{Private: h.Keys[h.id]}
+	if h.seatless {
+		own.Private = chaintest.New(2, 4, h.Params).Keys[0]
+	}
 	service := New(Config{
-		Chain: h.Chain, Roster: roster.New(keys.Set{Private: h.Keys[h.id]}), Store: h.store,
+		Chain: h.Chain, Roster: roster.New(own), Store: h.store,
 		Net: h, Now: func() time.Time { return time.Now().Add(-h.clockLag) },
 		OnWrongShare: func(int) {}, OnShareHeardOf: func(int, uint64) {},
 	})
@@ -247,26 +252,28 @@ func TestAMemberThatIsStuckStopsCallingItselfCaughtUp(t *testing.T) {
 
 // Member 0 comes back with round 2, though it had served round 6. By its clock, round 3 is not due yet.
 func TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c := newCluster(t, 1)
-		slow := c.hosts[0]
-		c.must(slow.store.PutOpenings(1, c.opening(1), c.opening(2)))
-		for _, h := range c.hosts[1:] {
-			h.start()
-		}
-		c.justAfter(6)
-		slow.clockLag = 4 * c.Period()
-		slow.start()
-		for range 100 {
-			time.Sleep(100 * time.Millisecond)
-			if held := slow.store.Head().Round; held < 6 && slow.service.CaughtUp() {
-				t.Fatalf("it is caught up with round %d", held)
+	for _, seatless := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1)
+			slow := c.hosts[0]
+			c.must(slow.store.PutOpenings(1, c.opening(1), c.opening(2)))
+			for _, h := range c.hosts[1:] {
+				h.start()
 			}
-		}
-		if !slow.service.CaughtUp() {
-			t.Error("it never catches up")
-		}
-	})
+			c.justAfter(6)
+			slow.clockLag, slow.seatless = 4*c.Period(), seatless
+			slow.start()
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				if held := slow.store.Head().Round; held < 6 && slow.service.CaughtUp() {
+					t.Fatalf("it is caught up with round %d (without a seat: %v)", held, seatless)
+				}
+			}
+			if !slow.service.CaughtUp() {
+				t.Errorf("it never catches up (without a seat: %v)", seatless)
+			}
+		})
+	}
 }
 
 // Readers must be able to get the latest round throughout a halt.
