@@ -134,6 +134,9 @@ func readPages(from uint64, fetch func(uint64) ([]byte, error), keep func(*Linea
 			last = h
 		}
 		from += uint64(len(l.Handovers))
+		if l.Total == UnknownTotal && len(l.Handovers) == 0 {
+			return from - 1, nil // or fewer
+		}
 		if err := keep(l); err != nil || from > l.Total || len(l.Handovers) == 0 {
 			return l.Total, err
 		}

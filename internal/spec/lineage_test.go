@@ -78,6 +78,24 @@ func TestALongLineageComesInPages(t *testing.T) {
 	}
 }
 
+func TestALineageWithoutATotalIsReadToItsEnd(t *testing.T) {
+	var asked []uint64
+	oneByOne := func(from uint64) ([]byte, error) {
+		asked = append(asked, from)
+		page := changing().LineagePage(from, true)
+		page.Handovers, page.Total = page.Handovers[:min(1, len(page.Handovers))], spec.UnknownTotal
+		return page.JSON(), nil
+	}
+	reader := changing().AtGenesis()
+	if err := spec.ReadLineage(1, oneByOne, reader.ExtendBy); err != nil || reader.Newest().ID() != changing().Newest().ID() {
+		t.Errorf("%d committees after asking from %v (error: %v)", len(reader.Committees()), asked, err)
+	}
+	asked = nil
+	if err := spec.ReadLineage(9, oneByOne, reader.ExtendBy); err != nil || len(asked) < 2 || asked[1] != 1 {
+		t.Errorf("a server with fewer handovers than the reader was asked from %v (error: %v)", asked, err)
+	}
+}
+
 func FuzzVerifyLineage(f *testing.F) {
 	for _, v := range readVectors("lineage") {
 		if v.Expect == valid {

@@ -192,6 +192,11 @@ describe("a client", () => {
     });
   }
 
+  test("reads to its end the lineage of a server that names no total", async () => {
+    const answer = (query) => answerOfLineage(handovers, query, 1).replace(/,"total":\d+/, "");
+    assert.equal((await network({ answer }).connect()).chain.committees.length, 4);
+  });
+
   test("cannot be kept asking by a server that promises more", async () => {
     const answers = [lineageOf([], 9), lineageOf([], 1), lineageOf([handovers[0]], 9), lineageOf([handovers[2]], 9)];
     for (const answer of answers) {
