@@ -59,7 +59,8 @@ func (s *server) roundNotYet(number uint64) error {
 	}
 	due := s.Chain.Due(number)
 	if !due.After(s.Now()) && !s.heardOfHalt(head) {
-		return httpd.Later(http.StatusServiceUnavailable, fmt.Sprintf("round %d is due, and has not reached this server", number))
+		detail := fmt.Sprintf("round %d is due, and has not reached this server", number)
+		return httpd.Later(http.StatusServiceUnavailable, detail)
 	}
 	return s.notYet(fmt.Sprintf("round %d does not exist yet; it is due at %s", number, due.Format(spec.TimeLayout)), due)
 }

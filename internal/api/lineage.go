@@ -5,7 +5,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// shortPage is how many handovers a request gets that is answered only because it is vital. Its reader asks for the next.
+// shortPage is how many handovers a request gets that is answered only because it is vital.
 const shortPage = 2
 
 // getLineage serves from the chain, which the store extends only by what is durable. A server that may lack

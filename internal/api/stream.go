@@ -117,7 +117,8 @@ func (s *server) streamStart(req *request) (next uint64, err error) {
 		err = errCatchingUp // even from a stored round, or the client would count on a stream that then falls silent
 	}
 	head := s.Store.Head().Round // only now, since a head that was read before ready might be an old one
-	if next = cmp.Or(next, max(1, head)); err == nil && next <= head {
+	next = cmp.Or(next, max(1, head))
+	if err == nil && next <= head {
 		_, _, err = req.clip(next, next, s.heldRounds())
 	}
 	return next, err

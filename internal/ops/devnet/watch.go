@@ -2,7 +2,6 @@ package devnet
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"slices"
@@ -11,6 +10,8 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
@@ -131,16 +132,25 @@ func (n *Net) urls() (urls []string) {
 	return urls
 }
 
+// newestHeld returns the newest round that any server holds, or 0. It cannot ask for the latest,
+// since no server that starts behind the schedule names one before it has caught up.
+func (n *Net) newestHeld(ctx context.Context) (newest uint64) {
+	for _, url := range n.urls() {
+		if server, err := upstream.New(url); err == nil {
+			held, _ := server.Newest(ctx, n.Chain, history.Openings) // one that is not up holds nothing
+			newest = max(newest, held)
+			server.Close()
+		}
+	}
+	return newest
+}
+
 // follow sends each round in turn, from the newest that anybody has.
 func (n *Net) follow(ctx context.Context, reader *client.Client, rounds chan<- *beacon.Round) {
 	from := uint64(1)
 	for n.Chain.RoundAt(time.Now()) > 0 && ctx.Err() == nil {
-		latest, err := reader.Latest(ctx)
-		if stale, ok := errors.AsType[*client.StaleError](err); ok {
-			latest = stale.Round
-		}
-		if latest != nil {
-			from = latest.Number
+		if newest := n.newestHeld(ctx); newest > 0 {
+			from = newest
 			break
 		}
 		delay.Sleep(ctx, 200*time.Millisecond)
