@@ -74,6 +74,22 @@ func TestVeryLateAnswersDoNotMakeAMemberWaitForEver(t *testing.T) {
 	}
 }
 
+// A mirror may have 39 hung upstreams and one that answers. Each late request must not add to its patience with the next.
+func TestHungSourcesAreNotWaitedForOneAfterAnother(t *testing.T) {
+	for _, part := range []history.Part{history.Openings, history.Shares} {
+		for seed := range uint64(4) {
+			s := newSim(t, seed, 1_000_000)
+			s.others = s.others[:41]
+			for member := range s.others[:40] {
+				s.others[member].conduct = silent
+			}
+			s.fill()
+			s.disk.missing[part] = spans{{First: 1, End: 300}}
+			s.until("fetching 300 "+part.String(), 3*time.Minute, s.whole)
+		}
+	}
+}
+
 // One after another, the colluders claim a block that does not exist. Each has first made up for its
 // last false claim, by answering an old request with a true block. Every honest member would show as behind.
 func TestColludersThatTakeTurnsDoNotKeepAMemberUnready(t *testing.T) {

@@ -25,6 +25,7 @@ func (s *Service) follow(ctx context.Context, random *rand.Rand) {
 	timer := time.NewTimer(0)
 	receive := func(from int, message wire.Message) error {
 		if openings, ok := message.(*wire.Openings); ok && s.copyOpenings(ctx, openings) {
+			s.corroborated = true
 			s.askIfDue(from)
 		}
 		return nil
@@ -47,7 +48,7 @@ func (s *Service) follow(ctx context.Context, random *rand.Rand) {
 			next = opened
 		}
 		s.next.Store(next)
-		s.noteCaughtUp(s.overdue() < followLag && next > 1, next-1)
+		s.noteCaughtUp(s.overdue() < followLag && s.corroborated, next-1)
 	}
 }
 

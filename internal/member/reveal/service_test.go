@@ -49,6 +49,9 @@ type host struct {
 	stop    func()
 	delay   time.Duration // added to what it sends
 	mute    bool          // its questions are lost
+
+	clockLag time.Duration
+	seatless bool
 }
 
 // newCluster gives each member the blocks up to a height.
@@ -87,9 +90,14 @@ func (h *host) putBlock(height uint64) {
 
 func (h *host) start() {
 	ctx, cancel := context.WithCancel(context.Background())
+	own := keys.Set{Private: h.Keys[h.id]}
+	if h.seatless {
+		own.Private = chaintest.New(2, 4, h.Params).Keys[0]
+	}
 	service := New(Config{
-		Chain: h.Chain, Roster: roster.New(keys.Set{Private: h.Keys[h.id]}), Store: h.store,
-		Net: h, Now: time.Now, OnWrongShare: func(int) {}, OnShareHeardOf: func(int, uint64) {},
+		Chain: h.Chain, Roster: roster.New(own), Store: h.store,
+		Net: h, Now: func() time.Time { return time.Now().Add(-h.clockLag) },
+		OnWrongShare: func(int) {}, OnShareHeardOf: func(int, uint64) {},
 	})
 	h.set(service)
 	var running sync.WaitGroup
@@ -239,6 +247,32 @@ func TestAMemberThatIsStuckStopsCallingItselfCaughtUp(t *testing.T) {
 				}
 			})
 		}
+	}
+}
+
+// Member 0 comes back with round 2, though it had served round 6. By its clock, round 3 is not due yet.
+func TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers(t *testing.T) {
+	for _, seatless := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1)
+			slow := c.hosts[0]
+			c.must(slow.store.PutOpenings(1, c.opening(1), c.opening(2)))
+			for _, h := range c.hosts[1:] {
+				h.start()
+			}
+			c.justAfter(6)
+			slow.clockLag, slow.seatless = 4*c.Period(), seatless
+			slow.start()
+			for range 100 {
+				time.Sleep(100 * time.Millisecond)
+				if held := slow.store.Head().Round; held < 6 && slow.service.CaughtUp() {
+					t.Fatalf("it is caught up with round %d (without a seat: %v)", held, seatless)
+				}
+			}
+			if !slow.service.CaughtUp() {
+				t.Errorf("it never catches up (without a seat: %v)", seatless)
+			}
+		})
 	}
 }
 
