@@ -249,7 +249,10 @@ func TestWaitOutlastsAnOutageAndSaysWhy(t *testing.T) {
 	})
 }
 
-func TestWatchHasNoGaps(t *testing.T) {
+func TestWatchHasNoGaps(t *testing.T) { watchThroughFaults(t, promised-period) }
+
+// watchThroughFaults fails if a round is as late as the limit while a server is good.
+func watchThroughFaults(t *testing.T, limit time.Duration) {
 	type switching func(r *http.Request, good func() bool, fault server) (*http.Response, error)
 	for name, answer := range map[string]switching{
 		"an answer stays as it began": func(r *http.Request, good func() bool, fault server) (*http.Response, error) {
@@ -279,7 +282,7 @@ func TestWatchHasNoGaps(t *testing.T) {
 			next := uint64(2)
 			for r, err := range newFleet(servers...).client().Watch(t.Context(), 0) {
 				wantRound(t, next, r, err)
-				if late := time.Since(r.Due); (next < 20 || next > 45) && next > 2 && late >= promised {
+				if late := time.Since(r.Due); (next < 20 || next > 45) && next > 2 && late >= limit {
 					t.Errorf("round %d came %v late", next, late)
 				}
 				if next++; next > 60 {

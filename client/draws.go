@@ -12,7 +12,6 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 const (
@@ -20,7 +19,6 @@ const (
 	maxLookUp = 2*int64(registry.MaxStampSize) + 64<<10
 	// looksPerBlock is how often a client that waits for a stamp asks for it.
 	looksPerBlock = 4
-	submitWait    = 2 * time.Second
 )
 
 // errPending makes a query go on to the other servers. It is no fault, and no caller sees it.
@@ -64,9 +62,12 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 	if !errors.Is(err, errPending) || ctx.Err() != nil {
 		return final, err
 	}
+	if err := c.verdict(ctx); err != nil {
+		return nil, fmt.Errorf("cannot get the draw %v: %w", id, err)
+	}
 	mu.Lock()
 	defer mu.Unlock()
-	return furthest, c.lineage.conflict()
+	return furthest, nil
 }
 
 // Register sends a signed claim, from package draw, until the chain has a final stamp for its ID.
@@ -83,57 +84,78 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 	id := beacon.DrawID(signed[0].ID(spec.Hash(c.hash)))
 	block := time.Duration(c.chain.RoundsPerBlock()) * c.chain.Period()
 	near := id.Closes().Add(-3 * block) // members take the claim once they have made the block for this time
-	takenAt := make([]time.Time, len(c.servers))
 	var through uint64
 	// This clock may be slow, and timers stand still while a machine sleeps. So no pause is long,
 	// and the beacon's own progress counts as well as the clock.
 	left := func() time.Duration {
 		return min(near.Sub(c.now())-c.chain.Lookahead(), near.Sub(c.Due(through)))
 	}
-	for pause := time.Duration(0); delay.Sleep(ctx, pause); {
-		var sending sync.WaitGroup
-		for i, server := range c.servers {
-			// A server that takes the claim may drop it, so each one gets it, and again in each block.
-			if left() <= 0 && time.Since(takenAt[i]) >= block {
-				sending.Go(func() {
-					if c.submit(purpose{oneOff: true}.attach(ctx), server, claim) {
-						takenAt[i] = time.Now()
-					}
-				})
+	// Each request runs by itself and no step waits for it, so no server can put the next step off.
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stamps, senders := make(chan *beacon.Stamp), make([]sender, len(c.servers))
+	step := time.NewTimer(0)
+	defer step.Stop()
+	for {
+		select {
+		case <-step.C:
+			pause := min(left(), block)
+			if pause <= 0 {
+				pause = block / looksPerBlock
+				for i, server := range c.servers {
+					go senders[i].send(ctx, c, server, claim, block)
+				}
 			}
-		}
-		sending.Wait()
-		stamp, err := c.Stamp(ctx, id)
-		if errors.Is(err, ErrConflict) {
-			return nil, err
-		} else if err == nil && stamp.Final {
-			return stamp, nil
-		} else if err == nil {
-			through = stamp.Through
-		}
-		pause = min(left(), block)
-		if pause <= 0 {
-			pause = block / looksPerBlock
+			step.Reset(pause)
+			go c.lookUp(ctx, id, stamps)
+		case stamp := <-stamps:
+			if stamp.Final {
+				return stamp, nil
+			}
+			early := left() > 0
+			through = max(through, stamp.Through)
+			if early && left() <= 0 {
+				step.Reset(0)
+			}
+		case <-c.lineage.stopped:
+			return nil, fmt.Errorf("cannot register the draw %v: %w", id, c.lineage.conflict())
+		case <-ctx.Done():
+			return nil, fmt.Errorf("the draw %v has no stamp yet: %w", id, ctx.Err())
 		}
 	}
-	return nil, fmt.Errorf("the draw %v has no stamp yet: %w", id, ctx.Err())
 }
 
-// submit reports whether a server soon says that it has taken a claim. A slower request goes on unwatched,
-// so that silent servers do not hold up the rest, and a slow link still gets the claim through.
-func (c *Client) submit(ctx context.Context, server string, claim []byte) bool {
-	answer := make(chan error, 1)
-	go func() {
-		_, err := c.request(ctx, http.MethodPost, server, fmt.Sprintf("/v1/draws?claim=%x", claim), maxRound)
-		if err != nil && ctx.Err() == nil {
-			c.report(&ServerError{redacted(server), fmt.Errorf("it did not take the claim: %w", err)})
+// lookUp passes a draw's stamp on, if it gets one.
+func (c *Client) lookUp(ctx context.Context, id beacon.DrawID, stamps chan<- *beacon.Stamp) {
+	if stamp, err := c.Stamp(ctx, id); err == nil {
+		select {
+		case stamps <- stamp:
+		case <-ctx.Done():
 		}
-		answer <- err
-	}()
-	select {
-	case err := <-answer:
-		return err == nil
-	case <-time.After(submitWait):
-		return false
+	}
+}
+
+// A sender gives a claim to one server. A server that takes it may drop it, so each
+// one gets it, and again in each block.
+type sender struct {
+	busy    sync.Mutex
+	takenAt time.Time
+}
+
+// send does nothing while a request is under way, or if the server has taken the claim in the last block.
+func (s *sender) send(ctx context.Context, c *Client, server string, claim []byte, block time.Duration) {
+	if !s.busy.TryLock() {
+		return
+	}
+	defer s.busy.Unlock()
+	began := time.Now()
+	if began.Sub(s.takenAt) < block {
+		return
+	}
+	path := fmt.Sprintf("/v1/draws?claim=%x", claim)
+	if _, err := c.request(purpose{oneOff: true}.attach(ctx), http.MethodPost, server, path, maxRound); err == nil {
+		s.takenAt = began
+	} else if ctx.Err() == nil {
+		c.report(&ServerError{redacted(server), fmt.Errorf("it did not take the claim: %w", err)})
 	}
 }

@@ -156,3 +156,66 @@ func TestRegisterSendsOnceABlockFromWhenTheWindowNears(t *testing.T) {
 		}
 	})
 }
+
+// registering is an honest server that has the claim "lotto" in its chain from a block after it was first sent it.
+func registering() server {
+	var sent atomic.Pointer[time.Time]
+	return func(r *http.Request) (*http.Response, error) {
+		if r.Method == http.MethodPost {
+			sent.CompareAndSwap(nil, new(time.Now()))
+		} else if at := sent.Load(); at != nil && time.Since(*at) >= block {
+			return stamping("lotto", 4)(r)
+		}
+		return stamping("lotto", 3)(r)
+	}
+}
+
+func wantRegistered(t *testing.T, c *client.Client, within time.Duration) {
+	t.Helper()
+	claim, _ := claimOn(registrar(), "lotto", registrar().Due(1))
+	ctx, cancel := context.WithTimeout(t.Context(), within)
+	defer cancel()
+	if stamp, err := c.Register(ctx, claim.Bytes()); err != nil || stamp.Round != 13 {
+		t.Errorf("got %+v and %v", stamp, err)
+	}
+	time.Sleep(time.Minute) // for the requests that lost
+}
+
+func TestServersThatDropAClaimCostNoBlock(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		f := newFleet(append(slices.Repeat([]server{stamping("lotto", 3)}, 39), registering())...)
+		wantRegistered(t, registrarClient(f), 2*block)
+	})
+}
+
+// The liar's stamp names a committee that nobody knows, so a look-up asks for its lineage and waits for that.
+func TestAServerThatStallsALookUpDelaysNoRegistration(t *testing.T) {
+	_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+	stamp := slices.Clone(registrar().Stamp(registry.ID(id), 4).Bytes())
+	stamp[spec.HeaderSize+40] ^= 1
+	for name, lineage := range map[string]server{
+		"slow": slow(35*time.Second, always(200, registrar().LineageJSON(1, false))), "endless": endlessLineage(registrar()),
+	} {
+		bubble(t, name, func(t *testing.T) {
+			liar := onLineage(lineage, always(200, fmt.Appendf(nil, `{"stamp":"%x"}`, stamp)))
+			wantRegistered(t, registrarClient(newFleet(liar, registering())), 2*block)
+		})
+	}
+}
+
+func TestRegisterDoesNotSleepThroughItsWindow(t *testing.T) {
+	for name, behind := range map[string]func() time.Duration{
+		"the clock is a day slow": func() time.Duration { return 24 * time.Hour },
+		"the machine sleeps for a day": func() time.Duration { // its timers stand still, so its clock seems to jump
+			if current() < 2 {
+				return 24 * time.Hour
+			}
+			return 0
+		},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			clock := client.WithClock(func() time.Time { return time.Now().Add(-behind()) })
+			wantRegistered(t, registrarClient(newFleet(registering()), clock), 3*block)
+		})
+	}
+}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -14,7 +15,8 @@ import (
 // [beacon.ErrInvalid] or [beacon.ErrMalformed]. When servers fail in different
 // ways, the error matches each of them.
 var (
-	// ErrNotYet reports that a server does not have what was asked for.
+	// ErrNotYet reports that what was asked for is not published. Unless it is a round that is not due
+	// by this machine's clock, every server has been asked, and none gave it in time.
 	ErrNotYet = errors.New("not published yet")
 	// ErrUnavailable reports that a server could not be reached, or gave no answer.
 	ErrUnavailable = errors.New("unavailable")
@@ -26,8 +28,8 @@ var (
 	ErrNoSuchRound = errors.New("no such round")
 )
 
-// A StaleError reports that the newest round to be had is not current. The
-// beacon has halted, the servers are behind, or this machine's clock is fast.
+// A StaleError reports that the newest round to be had is not current, though every server has been
+// asked. The beacon has halted, the servers are behind, or this machine's clock is fast.
 type StaleError struct {
 	Round *beacon.Round // verified, but old
 	Late  time.Duration // how overdue the round after it is
@@ -56,6 +58,21 @@ func redacted(url string) string { return password.ReplaceAllString(url, "${1}xx
 type failures []error
 
 func (f failures) Unwrap() []error { return f }
+
+// unconfirmed is for a call that has ended before every server was heard. It keeps only the
+// text of denials, so that no caller takes them for the truth.
+func (f failures) unconfirmed() failures {
+	f = slices.Clone(f)
+	for i, err := range f {
+		if fault, ok := err.(*ServerError); ok && isDenial(err) {
+			f[i] = &ServerError{fault.URL, unavailable(fmt.Errorf("it says: %v", fault.Err))}
+		}
+	}
+	return f
+}
+
+// isDenial reports whether a server has said that something does not exist yet, which nothing can prove.
+func isDenial(err error) bool { return errors.Is(err, ErrNotYet) || errors.As(err, new(*StaleError)) }
 
 func (f failures) Error() string {
 	var texts []string

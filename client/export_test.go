@@ -1,7 +1,9 @@
 package client
 
 import (
+	"context"
 	"net/http"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/follow"
 )
@@ -31,6 +33,18 @@ func AdjustTransport(adjust func(*http.Transport)) Option {
 func AfterFirstComparison() Option {
 	return func(c *Client) {
 		c.lineage.compareAt = c.now().Add(compareEvery)
-		c.lineage.endFirst()
+		close(c.lineage.first)
 	}
 }
+
+// CheckSlowly has the client's checks of lineages wait for a while, as they do behind a very long page.
+func CheckSlowly(c *Client, d time.Duration) {
+	c.lineage.verifying <- struct{}{}
+	time.AfterFunc(d, func() { <-c.lineage.verifying })
+}
+
+// AwaitComparison returns when an answer could.
+func AwaitComparison(ctx context.Context, c *Client) error { return c.verdict(ctx) }
+
+// Seeded fixes the moments that a client picks at random. It must come before [InOrder].
+func Seeded(seed uint32) Option { return func(c *Client) { c.rules.Seed = seed } }

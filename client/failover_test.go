@@ -302,20 +302,49 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 			t.Errorf("%d new connections, though no mirror failed", got)
 		}
 	})
+	bubble(t, "a very late round costs few, if nobody reads", func(t *testing.T) {
+		all := startMirrors(t, 10, stuckAt(8))
+		c := all.client()
+		watch(t, c, 1, 8, step)
+		ctx, cancel := context.WithTimeout(t.Context(), period+5*time.Second)
+		defer cancel()
+		c.Wait(ctx, 9)
+		unasked := slices.DeleteFunc(slices.Clone(all), func(m *mirror) bool { return m.dials.Load() > 0 })
+		if len(unasked) < 2 || len(unasked) > 7 {
+			t.Errorf("%d of 10 mirrors were left alone", len(unasked))
+		}
+	})
+	// A read may call a round late only on every mirror's word. So what is limited is how often each is troubled.
 	for reads, from := range map[string]uint64{"stale": 9, "refused": 1} {
 		bubble(t, "a very late round costs few, however many reads are "+reads, func(t *testing.T) {
 			var lag atomic.Int64
-			all := startMirrors(t, 10, lateBy(from, &lag))
+			var all mirrors
+			var asked [10]atomic.Int64
+			for i := range asked {
+				all = append(all, startMirror(t, func(r *http.Request) (*http.Response, error) {
+					if strings.HasSuffix(r.URL.Path, "/latest") {
+						asked[i].Add(1)
+					}
+					return lateBy(from, &lag)(r)
+				}))
+			}
 			c := all.client()
 			watch(t, c, 1, 8, step)
 			lag.Store(int64(time.Hour))
-			ctx, cancel := context.WithTimeout(t.Context(), period+5*time.Second)
+			const seconds = 7
+			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
 			defer cancel()
 			defer keepReading(t, c)()
 			c.Wait(ctx, 9)
-			unasked := slices.DeleteFunc(slices.Clone(all), func(m *mirror) bool { return m.dials.Load() > 0 })
-			if len(unasked) < 2 || len(unasked) > 7 {
-				t.Errorf("%d of 10 mirrors were left alone", len(unasked))
+			var requests int64
+			for i, m := range all {
+				if requests += asked[i].Load(); m.dials.Load() > 2 { // one for a stream, and one for reads
+					t.Errorf("mirror %d was dialled %d times", i, m.dials.Load())
+				}
+			}
+			// Each read asks two mirrors, and all reads together ask each other mirror once a second.
+			if requests > 2*10*seconds+8*seconds {
+				t.Errorf("%d reads made %d requests", 10*seconds, requests)
 			}
 		})
 	}
@@ -426,11 +455,11 @@ func TestAServerCannotTeachAClientToWait(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {
 		var lag atomic.Int64
 		c := newFleet(lateBy(1, &lag), honest).client()
-		for number := uint64(1); number <= 70; number++ {
-			lag.Store(int64(min(number, 40)) * int64(15*time.Millisecond))
+		for number := uint64(1); number <= 40; number++ {
+			lag.Store(int64(number) * int64(15*time.Millisecond))
 			watch(t, c, number, number, 250*time.Millisecond)
 		}
-		watch(t, c, 71, 71, step)
+		watch(t, c, 41, 41, step)
 	})
 }
 

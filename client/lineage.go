@@ -14,13 +14,11 @@ import (
 
 const (
 	compareEvery = 24 * time.Hour
-	compareAgain = time.Hour        // after a comparison that some server missed
-	compareRest  = 10 * time.Minute // on average, after a first comparison of only two servers
-	// recentFor is how long after it began a trusted committee is taken to have lost few of its keys.
-	recentFor = 30 * 24 * time.Hour
-	// firstCompareWait is how long a slow server may hold up a client's first answers. What it says later still counts.
-	firstCompareWait = 2 * hedge
-	compareTimeout   = 2 * timeout
+	compareAgain = time.Hour // after a comparison that some server missed
+	// pageWait is how long a slow server may hold answers up, for each page of the lineage.
+	// What it says later still counts.
+	pageWait       = 2 * hedge
+	compareTimeout = 2 * timeout
 	// newsLimit is how long a server may go on with pages of handovers that the client has already.
 	newsLimit = 2 * timeout
 )
@@ -28,23 +26,22 @@ const (
 // lineage is a client's watch over the changes of committee.
 type lineage struct {
 	trusted *beacon.Hash // a committee that the true lineage holds
-	// verifying keeps servers' answers apart, so that only the first pays for decoding the keys.
-	verifying sync.Mutex
+	// verifying has one place, which servers' pages get in the order in which they came.
+	// So only the first pays for decoding the keys.
+	verifying chan struct{}
 
-	first    chan struct{} // is closed once answers need not wait for the first comparison
-	endFirst func()
+	first chan struct{} // is closed once answers need not wait for the first comparison
 
 	mu        sync.Mutex
-	compareAt time.Time
-	latest    chan struct{} // is like first, for the last comparison that found the client with no stream
+	compareAt time.Time     // it is zero until the first comparison begins
+	latest    chan struct{} // is like first, for the last comparison that answers must wait for
 	err       error         // the conflict
 	stopped   chan struct{} // is closed when err is set
 }
 
 func newLineage() *lineage {
 	first := make(chan struct{})
-	return &lineage{first: first, latest: first,
-		endFirst: sync.OnceFunc(func() { close(first) }), stopped: make(chan struct{})}
+	return &lineage{verifying: make(chan struct{}, 1), first: first, latest: first, stopped: make(chan struct{})}
 }
 
 // trustedIn returns the number of the newest committee that is beyond doubt, if a chain has it.
@@ -57,12 +54,10 @@ func (l *lineage) trustedIn(chain *beacon.Chain) (number uint64, ok bool) {
 }
 
 func (l *lineage) conflict() error {
-	select {
-	case <-l.stopped:
+	if isClosed(l.stopped) {
 		return l.err
-	default:
-		return nil
 	}
+	return nil
 }
 
 func (l *lineage) stop(err error) {
@@ -92,14 +87,14 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 		}
 		return c.fetch(ctx, server, fmt.Sprintf("/v1/lineage?from=%d%s", from, query), spec.MaxLineageSize)
 	}, func(l *spec.Lineage) error {
-		c.lineage.verifying.Lock()
-		defer c.lineage.verifying.Unlock()
+		c.lineage.verifying <- struct{}{}
+		defer func() { <-c.lineage.verifying }()
 		before := chain.Committees()
 		err := chain.VerifyLineage(newsIn(l, before).JSON())
 		if knowledge(chain.Committees()) > knowledge(before) {
 			newsAt = time.Now()
 		}
-		// Under the lock, so that no answer is let go between the check and its verdict.
+		// This keeps its place meanwhile, so that no answer is let go between the check and its verdict.
 		if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {
 			if trusted, reached := c.lineage.trustedIn(chain); !reached || conflict.Committee < trusted {
 				return errLacksTrusted
@@ -167,16 +162,14 @@ func unproven(err error) error {
 }
 
 // Committees returns all the chain's committees with their members' names, oldest first.
+// No server can prove that it has left no handover out, so each call hears them all, for up to 10 s.
 func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
-	// No server can prove that it has left no handover out, so all are heard first.
 	c.lineage.mu.Lock()
-	if !c.lineage.compareAt.IsZero() {
-		c.lineage.compareAt = c.now()
-	}
+	heardAll := c.compareAll(false)
 	c.lineage.mu.Unlock()
-	c.compareLineages(ctx, false)
-	if err := c.lineage.verdict(ctx); err != nil {
-		return nil, fmt.Errorf("cannot get the committees: %w", err)
+	select {
+	case <-heardAll:
+	case <-ctx.Done(): // which ask reports
 	}
 	return ask(ctx, c, query[[]beacon.Committee]{
 		what: "the committees", path: fmt.Sprint("/v1/lineage?from=", len(c.chain.Committees())), limit: spec.MaxLineageSize,
@@ -190,102 +183,99 @@ func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
 		}})
 }
 
-// compareLineages asks the servers for their lineages in the background, if that is due. Only a call starts
-// this, so an unused client sends nothing. A crowd that starts together must not dial every server, so a client
-// that is to stay begins with the two that it will follow. One that may make only this call needs them all.
-func (c *Client) compareLineages(ctx context.Context, staying bool) {
-	l, now := c.lineage, c.now()
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if c.chain == nil || now.Before(l.compareAt) {
-		return
-	}
-	first, _ := c.feed.pick(nil, false)
-	second, _ := c.feed.pick([]int{first}, false)
-	onlyTwo := l.compareAt.IsZero() && len(c.servers) > 2 && (staying || c.trustsRecent())
-	var settled <-chan struct{}
-	if l.compareAt.IsZero() && staying { // from then on, its streams ask, and need the connections
-		settled = l.first
-	}
-	end := l.endFirst
-	if !l.compareAt.IsZero() && !c.feed.streaming() { // an idle client may have missed a handover, just as a new one
-		ended := make(chan struct{})
-		l.latest, end = ended, sync.OnceFunc(func() { close(ended) })
-	}
-	l.compareAt = now.Add(compareEvery)
-	if onlyTwo {
-		l.compareAt = now.Add(between(compareRest/2, compareRest*3/2))
-	}
-	var asking sync.WaitGroup
-	tried := []int{first, second}
-	for i, server := range c.servers {
-		if inUse := i == first || i == second; inUse || !onlyTwo {
-			why := purpose{oneOff: !inUse, settled: settled}
-			asking.Go(func() {
-				// One of only two that fails is replaced by the next that the client would follow.
-				for !c.compare(why.attach(context.WithoutCancel(ctx)), server) && onlyTwo {
-					next, ok := c.nextToCompare(&tried)
-					if !ok {
-						return
-					}
-					server, why.needed = c.servers[next], true
-				}
-			})
-		}
-	}
-	time.AfterFunc(firstCompareWait, func() {
-		l.verifying.Lock() // the pages that came in time are checked first, however long that takes
-		defer l.verifying.Unlock()
-		end()
-	})
-	go func() {
-		asking.Wait()
-		end()
-	}()
-}
-
-// nextToCompare returns a server in place of one that has failed, while the first answers are still held back.
-func (c *Client) nextToCompare(tried *[]int) (server int, ok bool) {
+// compareIfDue begins a comparison of all servers' lineages, if it is time for one. Only a call does
+// this, so an unused client sends nothing. staying says that the client is about to open streams.
+func (c *Client) compareIfDue(staying bool) {
 	c.lineage.mu.Lock()
 	defer c.lineage.mu.Unlock()
-	select {
-	case <-c.lineage.first:
-		return 0, false
-	default:
+	if c.chain != nil && c.lineage.overdue(c.now()) >= 0 {
+		c.compareAll(staying)
 	}
-	server, ok = c.feed.pick(*tried, false)
-	*tried = append(*tried, server)
-	return server, ok
 }
 
-// trustsRecent reports whether the user has named a committee that began lately.
-func (c *Client) trustsRecent() bool {
-	number, _ := c.lineage.trustedIn(c.chain)
-	return c.lineage.trusted != nil && c.now().Sub(c.Due(c.chain.Committees()[number].FirstRound)) < recentFor
+// overdue returns how long ago a comparison fell due. It reads both of the machine's
+// clocks, since one stands still while the machine sleeps, and the other can be set back.
+func (l *lineage) overdue(now time.Time) time.Duration {
+	return max(now.Sub(l.compareAt), now.Round(0).Sub(l.compareAt))
 }
 
-func (c *Client) compare(ctx context.Context, server string) (heard bool) {
+// compareAll asks every server for its lineage in the background. The channel is closed
+// when all have answered or failed. The caller holds the lineage's lock.
+func (c *Client) compareAll(staying bool) (heardAll <-chan struct{}) {
+	l, now, compared := c.lineage, c.now(), make(chan struct{})
+	var settled <-chan struct{}
+	if l.compareAt.IsZero() {
+		compared = l.first
+		if staying { // from then on, its streams ask, and need the connections
+			settled = l.first
+		}
+	}
+	// A client that has followed the beacon all along has missed no handover, so its rounds are not held up.
+	if !c.feed.streaming() || l.overdue(now) > time.Minute {
+		l.latest = compared
+	}
+	l.compareAt = now.Add(compareEvery)
+	first, _ := c.feed.pick(nil, false)
+	second, _ := c.feed.pick([]int{first}, false)
+	var asking sync.WaitGroup
+	for i, server := range c.servers {
+		why := purpose{oneOff: true}
+		if i == first || i == second { // the client will use these connections again
+			why = purpose{needed: fromTheStart(), settled: settled}
+		}
+		asking.Go(func() { c.compare(why.attach(context.Background()), server) })
+	}
+	done := make(chan struct{})
+	go func() {
+		asking.Wait()
+		close(done)
+	}()
+	go func() {
+		c.awaitPromptServers(done)
+		close(compared)
+	}()
+	return done
+}
+
+// awaitPromptServers returns once every server that is prompt has had its lineage checked. Only pages
+// that have been proved make that time longer, so a server that holds no key cannot draw it out.
+func (c *Client) awaitPromptServers(heardAll <-chan struct{}) {
+	const fullPage = spec.MaxLineageSize / 4 // the JSON of a page is at least this long, unless it is the last
+	for waited := 0; waited == 0 || waited <= len(c.chain.Lineage())/fullPage; waited++ {
+		select {
+		case <-heardAll:
+			return
+		case <-time.After(pageWait):
+		}
+		// The pages that came in time are checked first, however long a forger's makes that take.
+		c.lineage.verifying <- struct{}{}
+		<-c.lineage.verifying
+	}
+}
+
+func (c *Client) compare(ctx context.Context, server string) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
 	if c.learn(ctx, server, c.chain, false) == nil {
-		return true
+		return
 	}
 	c.lineage.mu.Lock()
 	defer c.lineage.mu.Unlock()
 	if again := c.now().Add(compareAgain); again.Before(c.lineage.compareAt) {
 		c.lineage.compareAt = again
 	}
-	return false
 }
 
-// verdict says whether a verified answer may be returned. A client's first answers wait for its first comparison.
-func (l *lineage) verdict(ctx context.Context) error {
-	l.mu.Lock()
-	latest := l.latest
-	l.mu.Unlock()
+// verdict says whether a verified answer may be returned, once the lineages have been compared.
+// Every answer passes through it.
+func (c *Client) verdict(ctx context.Context) error {
+	c.compareIfDue(false) // the call may have begun before the machine slept
+	c.lineage.mu.Lock()
+	latest := c.lineage.latest
+	c.lineage.mu.Unlock()
 	select {
 	case <-latest:
-		return l.conflict()
+		return c.lineage.conflict()
 	case <-ctx.Done():
 		return ctx.Err()
 	}

@@ -158,8 +158,6 @@ func TestRetiredKeysDoNotFoolAClientWithOneHonestServer(t *testing.T) {
 		wantChanging(t, c, 25)
 		turned.Store(true)
 		time.Sleep(24 * time.Hour)
-		_, _ = c.Get(t.Context(), 25) // a call starts the comparison, and does not wait for it
-		time.Sleep(time.Second)
 		if _, err := c.Wait(t.Context(), 25); !errors.Is(err, client.ErrConflict) {
 			t.Errorf("got %v", err)
 		}
@@ -185,28 +183,12 @@ func TestEveryServersLineageIsCompared(t *testing.T) {
 			}
 		})
 	}
-	bubble(t, "within a quarter of an hour by a client that waits", func(t *testing.T) {
-		all := start(t)
-		c := all.clientOf(chaintest.Must(beacon.ParseInfo(changing().Info())))
-		if _, err := c.Wait(t.Context(), 25); err != nil || all.dials() > 4 {
-			t.Fatalf("after %d connections: %v", all.dials(), err)
-		}
-		time.Sleep(15 * time.Minute)
-		// The round is not due yet, since a call starts the comparison and does not wait for it.
-		began := time.Now()
-		if _, err := c.Wait(t.Context(), 1000); !errors.Is(err, client.ErrConflict) || time.Since(began) > time.Second {
-			t.Errorf("got %v, after %v", err, time.Since(began))
-		}
-	})
-	bubble(t, "but not at once by one that trusts a recent committee", func(t *testing.T) {
-		for age, want := range map[time.Duration]int64{time.Hour: 2, 1000 * time.Hour: 8} {
-			f := newFleet(slices.Repeat([]server{serving(changing(), 3)}, 8)...)
-			c := chaintest.Must(dialChanging(t, f, client.WithCommittee(beacon.Hash(changing().Committee(3).ID())),
-				client.WithClock(func() time.Time { return time.Now().Add(age) })))
-			before := f.lineages.Load()
-			if _, err := c.Get(t.Context(), 25); err != nil || f.lineages.Load()-before != want {
-				t.Errorf("at the age of %v, %d lineages were compared: %v", age, f.lineages.Load()-before, err)
-			}
+	bubble(t, "even by a client that trusts a recent committee", func(t *testing.T) {
+		f := newFleet(slices.Repeat([]server{serving(changing(), 3)}, 8)...)
+		c := chaintest.Must(dialChanging(t, f, client.WithCommittee(beacon.Hash(changing().Committee(3).ID()))))
+		before := f.lineages.Load()
+		if _, err := c.Get(t.Context(), 25); err != nil || f.lineages.Load()-before != 8 {
+			t.Errorf("%d lineages were compared: %v", f.lineages.Load()-before, err)
 		}
 	})
 }

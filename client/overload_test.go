@@ -34,7 +34,8 @@ func (all mirrors) cut(handshake time.Duration) {
 	}
 }
 
-func TestANewClientMakesAtMostFourHandshakes(t *testing.T) {
+// A client has four handshakes for its streams and reads. The six mirrors that it does not follow get one each, for their lineages.
+func TestANewClientMakesFourHandshakesAndOneForEachOtherMirror(t *testing.T) {
 	for _, slow := range []time.Duration{0, 300 * time.Millisecond, time.Second, 2 * time.Second} {
 		for _, from := range []uint64{1, 2} { // the round that is due, and the next
 			for _, dials := range []bool{false, true} {
@@ -49,8 +50,13 @@ func TestANewClientMakesAtMostFourHandshakes(t *testing.T) {
 					watch(t, c, from, from, time.Minute)
 					defer keepReading(t, c)()
 					watch(t, c, from+1, 12, time.Minute)
-					if got := all.dials(); got > 4 {
+					if got := all.dials(); got > 4+6 {
 						t.Errorf("%d connections", got)
+					}
+					for i, m := range all {
+						if m.dials.Load() == 0 { // which would leave more than four for the rest
+							t.Errorf("mirror %d was not asked for its lineage", i)
+						}
 					}
 				})
 			}

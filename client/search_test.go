@@ -55,84 +55,92 @@ func TestAPinnedMirrorIsDialledAgainAtOnce(t *testing.T) {
 	}
 }
 
-// The hostile mirrors are prompt while the client listens to an honest mirror, and hold rounds back while it does not.
-// A new stream of theirs takes just under each limit to connect and to prove itself.
+// In about one run of 30, a liar's new stream gives the round in the same instant, and wins the place. That may
+// cost another search, but no more. TestAnHonestMirrorThatWasFoundIsNeverLost has the rule that should hold.
 func TestAnHonestMirrorThatWasFoundIsKept(t *testing.T) {
-	for _, c := range []struct{ hostile, good int }{{3, 1}, {9, 1}} {
+	for _, c := range []struct{ hostile, good int }{{3, 1}, {3, 7}, {9, 1}} {
 		bubble(t, fmt.Sprint(c), func(t *testing.T) {
-			advanceTo(2)
-			var listening atomic.Int64
-			var head atomic.Uint64
-			head.Store(3)
-			shown := func() uint64 {
-				if listening.Load() > 0 {
-					head.Store(current())
-				}
-				return min(head.Load(), current())
-			}
-			good := func(r *http.Request) (*http.Response, error) {
-				response, err := honest(r)
-				if isStream(r) {
-					listening.Add(1)
-					ctx, cancel := context.WithCancel(r.Context())
-					context.AfterFunc(ctx, func() { listening.Add(-1) })
-					response.Body = counted{response.Body, cancel}
-				}
-				return response, err
-			}
-			var servers []server
-			for range c.hostile {
-				var fresh atomic.Bool
-				servers = append(servers, func(r *http.Request) (*http.Response, error) {
-					if isLineage(r) && current() > 3 {
-						fresh.Store(true)
-						return slow(2800*time.Millisecond, honest)(r)
-					} else if !isStream(r) {
-						return upTo(shown)(r)
-					}
-					next, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
-					count, _ := strconv.Atoi(r.FormValue("count"))
-					return writing(r, func(w io.Writer) {
-						fmt.Fprint(w, "retry: 1000\n\n")
-						if fresh.Swap(false) {
-							pause(r, 300*time.Millisecond)
-						}
-						for range count {
-							for waited := time.Duration(0); next > shown() && waited < period*5/4; waited += step {
-								if pause(r, step) != nil {
-									return
-								}
-							}
-							if next > shown() {
-								fmt.Fprint(w, ":\n\n")
-							} else {
-								fmt.Fprintf(w, "data: %s\n", served(next))
-								next++
-							}
-						}
-					})
-				})
-			}
-			// The third hostile one comes just after the first honest one.
-			servers = slices.Insert(servers, c.hostile-1, good)
-			f := newFleet(append(servers, slices.Repeat([]server{good}, c.good-1)...)...)
-			client, last := f.client(), time.Now()
-			var waits []time.Duration
-			for round := uint64(3); round < 150; round++ {
-				r, err := client.Wait(t.Context(), round)
-				wantRound(t, round, r, err)
-				if wait := time.Since(last); wait > 4*time.Second {
-					waits = append(waits, wait.Round(100*time.Millisecond))
-				}
-				last = time.Now()
-			}
-			// In about one run of 30, a liar's new stream gives the round in the same instant, and wins the place.
-			// That may cost another search, but no more.
+			waits := longWaitsAmongLiars(t, c.hostile, c.good, 0)
 			if len(waits) > 4 || slices.Max(append(waits, 0)) > 45*time.Second {
-				t.Errorf("in 5 minutes, %d dials and the waits %v", f.lineages.Load(), waits)
+				t.Errorf("in 5 minutes, it had the waits %v", waits)
 			}
 		})
 	}
+}
+
+// longWaitsAmongLiars watches for 5 minutes, and returns the waits of over 4 s. The hostile mirrors are prompt
+// while the client listens to an honest mirror, and hold rounds back while it does not. A new stream of theirs
+// takes just under each limit to connect and to prove itself. An honest stream takes the time away to begin.
+func longWaitsAmongLiars(
+	t *testing.T, hostile, honestOnes int, away time.Duration, options ...client.Option,
+) (waits []time.Duration) {
+	advanceTo(2)
+	var listening atomic.Int64
+	var head atomic.Uint64
+	head.Store(3)
+	shown := func() uint64 {
+		if listening.Load() > 0 {
+			head.Store(current())
+		}
+		return min(head.Load(), current())
+	}
+	good := func(r *http.Request) (*http.Response, error) {
+		response, err := honest(r)
+		if isStream(r) {
+			listening.Add(1)
+			ctx, cancel := context.WithCancel(r.Context())
+			context.AfterFunc(ctx, func() { listening.Add(-1) })
+			response.Body = counted{response.Body, cancel}
+			time.Sleep(away)
+		}
+		return response, err
+	}
+	var servers []server
+	for range hostile {
+		var fresh atomic.Bool
+		servers = append(servers, func(r *http.Request) (*http.Response, error) {
+			if isLineage(r) && current() > 3 {
+				fresh.Store(true)
+				return slow(2800*time.Millisecond, honest)(r)
+			} else if !isStream(r) {
+				return upTo(shown)(r)
+			}
+			next, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
+			count, _ := strconv.Atoi(r.FormValue("count"))
+			return writing(r, func(w io.Writer) {
+				fmt.Fprint(w, "retry: 1000\n\n")
+				if fresh.Swap(false) {
+					pause(r, 300*time.Millisecond)
+				}
+				for range count {
+					for waited := time.Duration(0); next > shown() && waited < period*5/4; waited += step {
+						if pause(r, step) != nil {
+							return
+						}
+					}
+					if next > shown() {
+						fmt.Fprint(w, ":\n\n")
+					} else {
+						fmt.Fprintf(w, "data: %s\n", served(next))
+						next++
+					}
+				}
+			})
+		})
+	}
+	// The third hostile one comes just after the first honest one.
+	servers = slices.Insert(servers, hostile-1, good)
+	f := newFleet(append(servers, slices.Repeat([]server{good}, honestOnes-1)...)...)
+	client, last := f.client(options...), time.Now()
+	for round := uint64(3); round < 150; round++ {
+		r, err := client.Wait(t.Context(), round)
+		wantRound(t, round, r, err)
+		if wait := time.Since(last); wait > 4*time.Second {
+			waits = append(waits, wait.Round(100*time.Millisecond))
+		}
+		last = time.Now()
+	}
+	return waits
 }
 
 // The beacon halts once, for 12 s. The client's search uses up its list meanwhile,

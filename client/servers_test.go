@@ -310,7 +310,11 @@ func (f *fleet) urls() (urls []string) {
 func (f *fleet) option() client.Option { return client.WithHTTPClient(&http.Client{Transport: f}) }
 
 func (f *fleet) client(options ...client.Option) *client.Client {
-	return chaintest.Must(client.New(network().Reader(), f.urls(), append(options, f.option(), client.InOrder(f.urls()))...))
+	return f.clientOf(network().Reader(), options...)
+}
+
+func (f *fleet) clientOf(chain *beacon.Chain, options ...client.Option) *client.Client {
+	return chaintest.Must(client.New(chain, f.urls(), append(options, f.option(), client.InOrder(f.urls()))...))
 }
 
 func wantRound(t *testing.T, number uint64, r *beacon.Round, err error) {

@@ -78,7 +78,7 @@ func (s *stream) run() error {
 
 // serve may split what the machine asks for, so that no request outruns the seals that the client holds.
 func (s *stream) serve(ask follow.Action) error {
-	s.compareLineages(s.ctx, true) // since one wait may last for days
+	s.compareIfDue(true) // since one wait may last for days
 	s.next, s.spoke = ask.From, false
 	role := "second"
 	if ask.First {

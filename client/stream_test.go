@@ -335,7 +335,10 @@ func TestReadingThePastDelaysNoRound(t *testing.T) {
 func TestOneMirrorThatStreamsWellButAnswersBadlyFailsNoRead(t *testing.T) {
 	for kind, bad := range map[string]server{"silent": silent, "not yet": always(404, nil), "busy": always(503, nil)} {
 		for _, trip := range []time.Duration{20 * time.Millisecond, 300 * time.Millisecond} {
-			for _, rate := range []int{5, 50} {
+			for _, rate := range []int{5, 50, 500} {
+				if rate > 50 && testing.Short() { // the race detector would need minutes for their signatures
+					continue
+				}
 				bubble(t, fmt.Sprint(kind, "/", trip, "/", rate), func(t *testing.T) {
 					advanceTo(2)
 					good := func(r *http.Request) (*http.Response, error) {

@@ -21,7 +21,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	if err := c.checkNumber(round); err != nil {
 		return nil, err
 	}
-	c.compareLineages(ctx, true)
+	c.compareIfDue(true)
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
 	read := c.now().After(c.Due(round).Add(deliveryTime)) && !c.feed.covers(round)
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
@@ -35,7 +35,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 			readFailure, _ = errors.AsType[failures](err)
 		}
 		r := c.feed.await(ctx, round)
-		if r != nil && c.lineage.verdict(ctx) == nil {
+		if r != nil && c.verdict(ctx) == nil {
 			return r, nil
 		} else if read { // the round exists, but servers will not give it
 			longest := backoff.Next()
@@ -46,7 +46,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	if len(why) == 1 {
 		why = append(why, slices.DeleteFunc(readFailure, func(err error) bool { return err == ctx.Err() })...)
 	}
-	return nil, fmt.Errorf("cannot get round %d: %w", round, why)
+	return nil, fmt.Errorf("cannot get round %d: %w", round, why.unconfirmed())
 }
 
 // getOrHear is [Client.Get], but once that is slow, the streams may give the round as well.
@@ -61,7 +61,7 @@ func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, er
 		}
 		if ctx.Err() != nil {
 			return
-		} else if r := c.feed.await(ctx, round); r != nil && c.lineage.verdict(ctx) == nil {
+		} else if r := c.feed.await(ctx, round); r != nil && c.verdict(ctx) == nil {
 			heard <- r
 			cancel()
 		}
@@ -100,7 +100,7 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 			// cost them more than single rounds, so do not ask again at once.
 			batchAt = next + batch
 			for _, r := range c.batch(ctx, next) {
-				if ctx.Err() != nil {
+				if ctx.Err() != nil || c.verdict(ctx) != nil { // the loop may be slow, and a conflict may have shown since
 					break
 				}
 				next++
@@ -125,6 +125,7 @@ func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
 	defer cancel()
 	rounds, _ := ask(ctx, c, query[[]*beacon.Round]{
 		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound, round: from,
+		plausible: isDenial, // no caller hears of it
 		screen: func(ctx context.Context, server string, body []byte) error {
 			documents, err := splitBatch(body)
 			for i := 0; err == nil && i < len(documents); i++ {

@@ -130,7 +130,10 @@ func (f *commitFlags) terms(closes time.Time) (terms draw.Terms, err error) {
 func (f *commitFlags) register(
 	ctx context.Context, c *client.Client, list *draw.List, now time.Time, stdout, stderr io.Writer,
 ) error {
-	closes := draw.Soonest(c.Chain(), now)
+	closes, err := soonest(ctx, c, now)
+	if err != nil {
+		return err
+	}
 	written, _ := os.ReadFile(f.out) // if it is there and cannot be read, writing it fails below
 	if earlier, err := draw.ParsePlan(written); err == nil && earlier.Registration != nil {
 		closes = earlier.ID().Closes()

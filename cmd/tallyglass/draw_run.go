@@ -119,7 +119,7 @@ func countDown(
 	ctx context.Context, c *client.Client, number uint64, stderr io.Writer,
 ) (round *beacon.Round, err error) {
 	start := time.Now()
-	showProgress(stderr, func() { round, err = waitOnce(ctx, c, number) }, func() string {
+	showProgress(stderr, func() { round, err = c.Wait(ctx, number) }, func() string {
 		if left := time.Until(c.Due(number)); left > 0 {
 			return fmt.Sprintf("Round %d is due in %v.", number, left.Round(time.Second))
 		} else if time.Since(start) > time.Second && left < -time.Second {

@@ -98,7 +98,7 @@ func (f *getFlags) round(ctx context.Context, c *client.Client, number uint64) (
 		return r, err
 	}
 	if f.wait {
-		return waitOnce(ctx, c, number)
+		return c.Wait(ctx, number)
 	}
 	r, err := c.Get(ctx, number)
 	if errors.Is(err, client.ErrNotYet) {

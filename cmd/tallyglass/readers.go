@@ -12,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
 )
 
 // servers are the flags of the commands that read from a beacon.
@@ -51,13 +52,16 @@ func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.C
 	return c, nil
 }
 
-// waitOnce is for a command that ends with one round. It reads first, which compares all the
-// servers' lineages. A client that begins by waiting compares only two of them at once.
-func waitOnce(ctx context.Context, c *client.Client, number uint64) (*beacon.Round, error) {
-	if r, err := c.Get(ctx, number); err == nil {
-		return r, nil
+// soonest is [draw.Soonest] by the lookahead that is in force. A motion may have changed that,
+// which only the lineage with its changes shows.
+func soonest(ctx context.Context, c *client.Client, now time.Time) (time.Time, error) {
+	began := time.Now()
+	if known := c.Chain().Committees(); known[len(known)-1].Members == nil {
+		if _, err := c.Committees(ctx); err != nil {
+			return now, fmt.Errorf("%w; they are needed to choose a closing time", err)
+		}
 	}
-	return c.Wait(ctx, number)
+	return draw.Soonest(c.Chain(), now.Add(time.Since(began))), nil
 }
 
 // warnings tells why a wait drags on, at most every 10 s for each server.

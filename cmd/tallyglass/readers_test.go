@@ -1,10 +1,13 @@
 package main
 
 import (
+	"net/http"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
@@ -31,8 +34,26 @@ func TestAWaitForOneRoundAsksEveryMirrorForItsLineage(t *testing.T) {
 		})
 	}
 	c := chaintest.Must(client.New(chaintest.Must(beacon.ParseInfo(network.Info())), urls))
-	if _, err := waitOnce(t.Context(), c, 2); err != nil {
+	if _, err := c.Wait(t.Context(), 2); err != nil {
 		t.Fatal(err)
 	}
 	apitest.Eventually(t, "every mirror is asked", func() bool { return int(asked.Load()) == len(urls) })
+}
+
+func TestTheSoonestClosingTimeFollowsAChangedLookahead(t *testing.T) {
+	network := chaintest.New(5, 4, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2})
+	motion := network.Move(nil, nil)
+	motion.LookaheadMS = 800_000
+	network.Change(2, spec.Changes{Motion: network.Approve(motion)})
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		w.Write(network.LineageJSON(1, r.FormValue("changes") != ""))
+	}))
+	defer server.Close()
+	chain := chaintest.Must(beacon.ParseInfo(network.Info()))
+	chaintest.Must(0, chain.VerifyLineage(network.LineageJSON(1, false))) // as any read leaves it
+	now := time.Now().Truncate(time.Minute)
+	closes, err := soonest(t.Context(), chaintest.Must(client.New(chain, []string{server.URL})), now)
+	if err != nil || closes.Sub(now) < 13*time.Minute {
+		t.Errorf("with a lookahead of 800 s, it closes in %v: %v", closes.Sub(now), err)
+	}
 }

@@ -63,7 +63,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		halted := now/(10*config.Period)%3 == 2
 		switch l := links[mirror]; {
 		case choice < 2 || (event.Kind == ReadDial && choice < 80):
-			now, event = steps[len(steps)-1].At, Event{Kind: ReadDial}
+			now, event = steps[len(steps)-1].At, Event{Kind: ReadDial, Urgent: choice%2 == 1}
 		case choice < 4 || (event.Kind == Read && choice < 90):
 			event = Event{Kind: Read, Tried: random.Perm(config.Mirrors)[:random.IntN(min(3, config.Mirrors+1))]}
 			event.Hedge = choice%2 == 1

@@ -3,6 +3,8 @@ package storm
 import (
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 var usual = Setup{Clients: 400, Handshake: 500 * time.Microsecond, Seed: 1,
@@ -68,11 +70,19 @@ func TestReadsLeaveRoomForStreams(t *testing.T) {
 	if r := play("readers-start"); r.Settled > 15*time.Second {
 		t.Errorf("the start: %v", r)
 	}
-	// The survivors need about four places for each client that reads. With the usual three, some reads fail.
-	roomy := usual
-	roomy.Places = 22_500
-	if r := Run(Named("readers-lose-one"), roomy); r.Lag > 300*time.Millisecond || r.FailedReads > 0 {
+	if r := play("readers-lose-one"); r.Lag > 300*time.Millisecond || r.FailedReads > 0 {
 		t.Errorf("a death: %v", r)
+	}
+}
+
+// With eight mirrors, a client whose two streams are both withheld may try the third liar too.
+func TestThreeOfEightMirrorsThatWithholdDelayNoClient(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "L3", `three-withhold: `) {
+		return
+	}
+	if r := play("three-withhold"); r.Lag > 5*time.Second-Period || r.Handshakes > 2 || r.FailedReads > 0 {
+		t.Errorf("three-withhold: %v", r)
 	}
 }
 

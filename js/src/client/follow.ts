@@ -53,7 +53,7 @@ export type Event =
   | { kind: "round"; mirror: number; round: number; late?: boolean }
   | { kind: "heartbeat"; mirror: number; early?: boolean }
   | { kind: "read"; tried: readonly number[]; hedge?: boolean }
-  | { kind: "readDial" };
+  | { kind: "readDial"; urgent?: boolean };
 
 /** Something that a machine has its driver do. */
 export type Action =
@@ -135,7 +135,7 @@ export class Machine {
     if (event.kind === "want") this.#want(event.round);
     else if (event.kind === "read") this.#read(event.tried, event.hedge);
     else if (event.kind === "readFailed") this.#rest(event.mirror);
-    else if (event.kind === "readDial") this.#readDial();
+    else if (event.kind === "readDial") this.#readDial(event.urgent);
     else if (heard) this.#hear(heard, event);
     for (const s of [...this.#streams]) {
       if (Math.min(s.deadline, s.owedAt) <= now) {
@@ -446,9 +446,9 @@ export class Machine {
     this.#actions.push({ kind: "readFrom", mirror: sound ?? order[0] });
   }
 
-  #readDial(): void {
+  #readDial(urgent?: boolean): void {
     const price = this.#wanted ? READ_DIAL_EVERY : DIAL_GAP;
-    const saved = this.#wanted ? KEPT + Math.min(1, this.#spoken()) : this.#config.mirrors + KEPT;
+    const saved = this.#wanted && !urgent ? KEPT + Math.min(1, this.#spoken()) : this.#config.mirrors + KEPT;
     const pause = this.#paidAt - this.#now - (saved - 1) * price;
     if (pause > 0) this.#actions.push({ kind: "readWait", pause: Math.min(pause, DIAL_GAP) });
     else this.#paidAt = Math.max(this.#paidAt, this.#now) + price;

@@ -1,0 +1,193 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strconv"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// In these tests the forgers hold the retired keys of the first committee, and answer at once.
+// An honest server knows better, and is a little further away.
+
+func genesisOf(n *chaintest.Network) *beacon.Chain { return chaintest.Must(beacon.ParseInfo(n.Info())) }
+
+func newClientOf(n *chaintest.Network, f *fleet, options ...client.Option) *client.Client {
+	return f.clientOf(genesisOf(n), options...)
+}
+
+func farAndHonest() server { return slow(100*time.Millisecond, serving(changing(), 3)) }
+
+func wantConflict(t *testing.T, err error) {
+	t.Helper()
+	if !errors.Is(err, client.ErrConflict) {
+		t.Errorf("the forgery was not caught: %v", err)
+	}
+}
+
+// onLineage gives the requests for the lineage to one server, and the rest to another.
+func onLineage(lineage, rest server) server {
+	return func(r *http.Request) (*http.Response, error) {
+		if isLineage(r) {
+			return lineage(r)
+		}
+		return rest(r)
+	}
+}
+
+func TestAFirstWaitComparesEveryServersLineage(t *testing.T) {
+	for name, round := range map[string]uint64{"by a read": 24, "by a stream": 25} {
+		bubble(t, name, func(t *testing.T) {
+			time.Sleep(time.Until(changing().Due(25)))
+			f := newFleet(append(slices.Repeat([]server{serving(retired(), 0)}, 7), farAndHonest())...)
+			// If the true lineage comes before any forged seal, the forgers are only servers that lie.
+			r, err := newClientOf(changing(), f).Wait(t.Context(), round)
+			if err != nil || !slices.Equal(r.JSON(), changing().Open(round).JSON()) {
+				wantConflict(t, err)
+			}
+		})
+	}
+}
+
+func TestAnswersWaitForThePagesThatCameInTime(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := newClientOf(changing(), newFleet(serving(retired(), 0), farAndHonest()))
+		time.AfterFunc(step, func() { client.CheckSlowly(c, 3*time.Second) })
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}
+
+// The honest server needs two requests for its lineage. A forger could hide the second page.
+func TestALongLineageIsComparedToItsEnd(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it signs hundreds of handovers")
+	}
+	long := chaintest.New(3, 4, spec.Params{StartMS: changingParams.StartMS, BlocksPerTerm: 1})
+	certify := long.QuorumSigner()
+	for height, size := uint64(2), 0; size < spec.MaxLineageSize/8+1000; height++ { // a little over one page
+		old := long.Newest()
+		next := chaintest.Must(old.Next(height, spec.Changes{Renewals: long.Renew(height, 3)}))
+		last := spec.Header{Chain: long.Hash(), Epoch: next.Since - 1, Committee: old.ID(), NextCommittee: next.ID()}
+		h := next.NewHandover(last, certify(last))
+		chaintest.Must(0, long.Extend(h))
+		size += len(h.Brief().Bytes())
+	}
+	onFakeClock(t, func(t *testing.T) {
+		pages := func(r *http.Request) (*http.Response, error) {
+			return respond(200, long.LineageJSON(chaintest.Must(strconv.ParseUint(r.FormValue("from"), 10, 64)), false))
+		}
+		c := newClientOf(long, newFleet(slow(400*time.Millisecond, pages)))
+		client.AwaitComparison(t.Context(), c)
+		if got, want := len(c.Chain().Committees()), len(long.Committees()); got != want {
+			t.Errorf("answers were let go when %d of %d committees were known", got, want)
+		}
+	})
+}
+
+func TestAClientThatMayHaveMissedAHandoverComparesBeforeItAnswers(t *testing.T) {
+	// start returns a client that has read a round. The members change once it has.
+	start := func(t *testing.T, options ...client.Option) (c *client.Client, change func()) {
+		var changed atomic.Bool
+		forger, after := serving(retired(), 0), farAndHonest()
+		c = newClientOf(changing(), newFleet(forger, forger, func(r *http.Request) (*http.Response, error) {
+			if changed.Load() {
+				return after(r)
+			}
+			return forger(r)
+		}), options...)
+		chaintest.Must(c.Get(t.Context(), 1))
+		return c, func() { changed.Store(true) }
+	}
+	bubble(t, "it was idle", func(t *testing.T) {
+		c, change := start(t)
+		change()
+		time.Sleep(48 * time.Hour)
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+	bubble(t, "its machine slept while it had streams", func(t *testing.T) {
+		var slept atomic.Int64
+		c, change := start(t, client.WithClock(func() time.Time { return time.Now().Add(time.Duration(slept.Load())) }))
+		chaintest.Must(c.Wait(t.Context(), 44))
+		change()
+		slept.Store(int64(48 * time.Hour))
+		wantConflict(t, errorOf(c.Wait(t.Context(), 44)))
+	})
+}
+
+func TestAnAnswerThatIsOnlyTheBestToBeHadWaitsForTheComparisonToo(t *testing.T) {
+	bubble(t, "a latest round that is a little stale", func(t *testing.T) {
+		time.Sleep(time.Until(changing().Due(25).Add(time.Second)))
+		forged := serving(retired(), 0)
+		forger := func(r *http.Request) (*http.Response, error) {
+			if isSeal(r) || isLineage(r) {
+				return forged(r)
+			}
+			return respond(200, retired().Open(24).JSON())
+		}
+		c := newClientOf(changing(), newFleet(forger, forger, farAndHonest()))
+		go c.Get(t.Context(), 24) // so that the client counts as running, and asks only two
+		time.Sleep(time.Millisecond)
+		wantConflict(t, errorOf(c.Latest(t.Context())))
+	})
+	bubble(t, "a stamp that is not final", func(t *testing.T) {
+		_, id := claimOn(retired(), "lotto", retired().Due(25))
+		stamp := always(200, fmt.Appendf(nil, `{"stamp":"%x"}`, retired().Stamp([24]byte(id), 8).Bytes()))
+		f := newFleet(onLineage(serving(retired(), 0), stamp), onLineage(farAndHonest(), dead))
+		wantConflict(t, errorOf(newClientOf(changing(), f).Stamp(t.Context(), id)))
+	})
+}
+
+// The nearest server holds no key. It only says that the members have never changed.
+func TestNoServerCanCutTheCommitteesShort(t *testing.T) {
+	for _, away := range []time.Duration{50 * time.Millisecond, 3 * time.Second} {
+		bubble(t, fmt.Sprint(away), func(t *testing.T) {
+			f := newFleet(serving(changing(), 0), slow(away, serving(changing(), 3)))
+			if committees, err := newClientOf(changing(), f).Committees(t.Context()); len(committees) != 4 {
+				t.Errorf("got %d committees of 4, and %v", len(committees), err)
+			}
+		})
+	}
+}
+
+// endlessLineage holds no key. Each of its pages has one handover from the first committee to itself.
+func endlessLineage(n *chaintest.Network) server {
+	id := n.Committee(0).ID()
+	circle := []*spec.Handover{{Header: spec.Header{Committee: id, NextCommittee: id}}}
+	return slow(time.Second, always(200, (&spec.Lineage{Handovers: circle, Total: 1 << 50}).JSON()))
+}
+
+// A look-up waits for every server. This one's stamp names an unknown committee, so it is asked for its lineage.
+func TestNoLineageHoldsACallForLong(t *testing.T) {
+	_, id := claimOn(changing(), "lotto", changing().Due(25))
+	stamp := changing().Stamp([24]byte(id), 8).Bytes()
+	answer := func(stamp []byte) server { return always(200, fmt.Appendf(nil, `{"stamp":"%x"}`, stamp)) }
+	good := onLineage(serving(changing(), 3), answer(stamp))
+	stamp[spec.HeaderSize+40] ^= 1
+	var asked atomic.Uint64
+	for name, lineage := range map[string]server{
+		"one that runs in a circle": endlessLineage(changing()),
+		"the true one, a handover at a time": slow(35*time.Second, func(r *http.Request) (*http.Response, error) {
+			return respond(200, (&spec.Lineage{Handovers: changing().Handovers(1)[asked.Add(1)%3:][:1], Total: 1 << 50}).JSON())
+		}),
+	} {
+		bubble(t, name, func(t *testing.T) {
+			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
+			defer cancel()
+			c := newClientOf(changing(), newFleet(good, onLineage(lineage, answer(stamp))))
+			if _, err := c.Stamp(ctx, id); err != nil {
+				t.Error(err)
+			}
+			time.Sleep(time.Minute)
+		})
+	}
+}

@@ -1,0 +1,172 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// No server can prove that a round does not exist. These tests guard the rule that follows:
+// a client says so of a round that is due only when it has heard every server.
+
+func isDenial(err error) bool {
+	return errors.Is(err, client.ErrNotYet) || errors.As(err, new(*client.StaleError))
+}
+
+// The client's two streams come from mirrors that feign a halt, and the one good mirror is the last of twelve.
+func TestMirrorsThatFeignAHaltAreNotBelieved(t *testing.T) {
+	for name, read := range map[string]func(context.Context, *client.Client) error{
+		"Get":        func(ctx context.Context, c *client.Client) error { return errorOf(c.Get(ctx, 9)) },
+		"Transcript": func(ctx context.Context, c *client.Client) error { return errorOf(c.Transcript(ctx, 9)) },
+		"Latest":     func(ctx context.Context, c *client.Client) error { return errorOf(c.Latest(ctx)) },
+	} {
+		for _, late := range []time.Duration{step, time.Second, 3 * time.Second} {
+			bubble(t, fmt.Sprint(name, "/", late, " after the round"), func(t *testing.T) {
+				c := append(startMirrors(t, 11, stuckAt(8)), startMirror(t, honest)).client()
+				watch(t, c, 1, 8, step)
+				ctx, cancel := context.WithCancel(t.Context())
+				defer cancel()
+				go c.Wait(ctx, 9)
+				due := c.Due(9).Add(late)
+				time.Sleep(time.Until(due))
+				if err := read(ctx, c); err != nil || time.Since(due) > time.Second {
+					t.Errorf("after %v: %v", time.Since(due), err)
+				}
+			})
+		}
+	}
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+// onReads is honest but for its answers about rounds and transcripts.
+func onReads(s server) server {
+	return func(r *http.Request) (*http.Response, error) {
+		if strings.Contains(r.URL.Path, "/v1/rounds") {
+			return s(r)
+		}
+		return honest(r)
+	}
+}
+
+// reads makes some reads of round 1, a gap apart, and fails if any of them does or takes too long.
+func reads(t *testing.T, c *client.Client, count int, gap time.Duration) {
+	t.Helper()
+	var all sync.WaitGroup
+	var failed atomic.Int64
+	var example atomic.Value
+	for range count {
+		all.Go(func() {
+			began := time.Now()
+			if _, err := c.Get(t.Context(), 1); err != nil || time.Since(began) > promised {
+				failed.Add(1)
+				example.Store(fmt.Sprintf("after %v: %.200v", time.Since(began), err))
+			}
+		})
+		time.Sleep(gap)
+	}
+	if all.Wait(); failed.Load() > 0 {
+		t.Errorf("%d of %d reads failed or were late, one %v", failed.Load(), count, example.Load())
+	}
+}
+
+// A hundred reads need far more retries than the budget has.
+func TestABurstOfReadsGetsPastServersThatRefuse(t *testing.T) {
+	for name, bad := range map[string][]server{
+		"one is busy": {always(503, nil)}, "one denies": {always(404, nil)}, "seven deny": slices.Repeat([]server{always(404, nil)}, 7),
+	} {
+		bubble(t, name, func(t *testing.T) {
+			advanceTo(9)
+			servers := slices.Repeat([]server{honest}, 8)
+			c := newFleet(servers...).client()
+			reads(t, c, 1, 0)
+			for i, s := range bad {
+				servers[i] = onReads(slow(2*step, s))
+			}
+			reads(t, c, 100, 0)
+		})
+	}
+}
+
+func TestADenialIsPassedOnOnlyIfEveryServerWasHeard(t *testing.T) {
+	bubble(t, "though the budget is spent, and all seem to have failed", func(t *testing.T) {
+		advanceTo(9)
+		f := newFleet(slices.Repeat([]server{always(503, nil)}, 8)...)
+		c := f.client()
+		for range 50 {
+			c.Get(t.Context(), 9)
+		}
+		copy(f.servers, slices.Repeat([]server{stuckAt(2)}, 8))
+		before := slices.Clone(f.asked)
+		_, err := c.Get(t.Context(), 9)
+		for i := range before {
+			if f.requests(i) == before[i] || !errors.Is(err, client.ErrNotYet) {
+				t.Errorf("server %d was asked %d times: %v", i, f.requests(i)-before[i], err)
+			}
+		}
+	})
+	bubble(t, "and not if the caller gave up before one answered", func(t *testing.T) {
+		advanceTo(9)
+		c := newFleet(stuckAt(2), slow(3*time.Second, honest)).client()
+		for name, call := range map[string]func(context.Context) error{
+			"Get":    func(ctx context.Context) error { return errorOf(c.Get(ctx, 9)) },
+			"Latest": func(ctx context.Context) error { return errorOf(c.Latest(ctx)) },
+			"Wait":   func(ctx context.Context) error { return errorOf(c.Wait(ctx, 9)) },
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), 30*step)
+			if err := call(ctx); !errors.Is(err, context.DeadlineExceeded) || isDenial(err) {
+				t.Errorf("%s gave %v", name, err)
+			}
+			cancel()
+		}
+	})
+	bubble(t, "nor of an answer that has become stale since it was tolerated", func(t *testing.T) {
+		stuck := slow(2*step, stuckAt(8))
+		c := newFleet(stuck, stuck, slow(3*step, honest)).client()
+		advanceTo(8)
+		chaintest.Must(c.Latest(t.Context()))
+		time.Sleep(time.Until(c.Due(9).Add(3*time.Second - 3*step)))
+		r, err := c.Latest(t.Context())
+		wantRound(t, 10, r, err)
+	})
+}
+
+func TestARoundThatWasSeenIsNeverCalledUnpublished(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(9)
+		f := newFleet(honest)
+		c := f.client()
+		chaintest.Must(c.Get(t.Context(), 9))
+		f.servers[0] = stuckAt(2)
+		r, err := c.Get(t.Context(), 9)
+		wantRound(t, 9, r, err)
+		if _, err := c.Get(t.Context(), 8); isDenial(err) || !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("the round before it gave %v", err)
+		}
+	})
+}
+
+// The third server is asked by joint requests, and its answer to an earlier read must not serve a later one.
+func TestAReadGetsNoDenialThatIsOlderThanItself(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var head atomic.Uint64
+		head.Store(8)
+		c := newFleet(stuckAt(8), stuckAt(8), slow(10*step, upTo(head.Load))).client()
+		advanceTo(9)
+		go c.Get(t.Context(), 9)
+		time.Sleep(step)
+		head.Store(9)
+		r, err := c.Get(t.Context(), 9)
+		wantRound(t, 9, r, err)
+	})
+}

@@ -1,0 +1,91 @@
+package client
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+// togetherEvery is the least time between two joint requests for one thing at one server.
+const togetherEvery = time.Second
+
+// together holds a client's joint requests. In a halt, each read of the latest round must hear every
+// server. Without these, a crowd's load would then grow by as many times as it has servers.
+type together struct {
+	mu   sync.Mutex
+	last map[string]*jointRequest // by URL
+}
+
+// A jointRequest answers all the reads that joined it before it was sent.
+// So none gets an answer that is older than itself.
+type jointRequest struct {
+	at     time.Time // when it may be sent
+	closed bool      // it has been sent, or nobody wants it any more
+	reads  int       // that still want it
+	cancel func()
+
+	done chan struct{} // is closed when the rest is set
+	body []byte
+	err  error
+}
+
+// fetchTogether is fetch by a joint request, whose first connection waits for no budget.
+func (c *Client) fetchTogether(ctx context.Context, server, path string, limit int64) ([]byte, error) {
+	t, url := &c.together, server+path
+	r := t.join(url, func(ctx context.Context) ([]byte, error) {
+		return c.fetch(purpose{needed: fromTheStart()}.attach(ctx), server, path, limit)
+	})
+	defer t.leave(r)
+	select {
+	case <-r.done:
+		return r.body, r.err
+	case <-ctx.Done():
+		return nil, errSettled
+	}
+}
+
+func (t *together) join(url string, fetch func(context.Context) ([]byte, error)) *jointRequest {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	last := t.last[url]
+	if last != nil && !last.closed {
+		last.reads++
+		return last
+	}
+	ctx, cancel := context.WithCancel(context.Background())
+	r := &jointRequest{at: time.Now(), reads: 1, cancel: cancel, done: make(chan struct{})}
+	if last != nil {
+		r.at = last.at.Add(togetherEvery)
+	}
+	t.last[url] = r
+	go func() {
+		defer close(r.done)
+		delay.Sleep(ctx, time.Until(r.at))
+		t.mu.Lock()
+		r.closed = true
+		t.mu.Unlock()
+		time.AfterFunc(togetherEvery, func() { t.forget(url, r) })
+		r.body, r.err = fetch(ctx)
+	}()
+	return r
+}
+
+func (t *together) leave(r *jointRequest) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	r.reads--
+	if r.reads == 0 {
+		r.closed = true
+		r.cancel()
+	}
+}
+
+func (t *together) forget(url string, r *jointRequest) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.last[url] == r {
+		delete(t.last, url)
+	}
+}
