@@ -2,37 +2,31 @@ package client
 
 import (
 	"cmp"
-	"crypto/ecdsa"
-	"crypto/rsa"
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"maps"
 	"net/http"
 	"net/url"
 	"slices"
 )
 
-// longestChain is the most certificates that a server may send. Public authorities need four.
-const longestChain = 5
+// mostIssuers is how many of the certificates that a server sends after its own are used. Public ones need three.
+const mostIssuers = 4
 
-// transportFor returns a transport that checks a server's certificates as crypto/tls does, but first refuses
-// those that would be costly to check. It is for one server, since the handshake does not name an IP address.
+// transportFor returns a transport that checks a server's certificates as crypto/tls does, but for a
+// bounded cost. It is for one server, since the handshake does not name an IP address.
 func (p *pool) transportFor(to *url.URL) *http.Transport {
 	transport := p.transport.Clone()
 	secure := transport.TLSClientConfig
 	secure.InsecureSkipVerify = true // VerifyConnection does that work, also for a handshake that resumes
 	secure.VerifyConnection = func(state tls.ConnectionState) error {
 		chain := state.PeerCertificates
-		if len(chain) == 0 || len(chain) > longestChain || slices.ContainsFunc(chain, isCostly) {
-			return errors.New("its certificates are too many, or their keys too large")
-		}
-		if hasThreeOfAName(chain) {
-			return errors.New("too many of its certificates have one name")
+		if len(chain) == 0 {
+			return errors.New("it has no certificate")
 		}
 		options := x509.VerifyOptions{Roots: secure.RootCAs, Intermediates: x509.NewCertPool(),
 			DNSName: cmp.Or(state.ServerName, to.Hostname())}
-		for _, issuer := range chain[1:] {
+		for _, issuer := range issuersIn(chain) {
 			options.Intermediates.AddCert(issuer)
 		}
 		_, err := chain[0].Verify(options)
@@ -41,22 +35,15 @@ func (p *pool) transportFor(to *url.URL) *http.Transport {
 	return transport
 }
 
-// hasThreeOfAName finds issuers that would all be tried in every order. A root that is signed twice makes two.
-func hasThreeOfAName(chain []*x509.Certificate) bool {
-	named := map[string]int{}
-	for _, c := range chain {
-		named[string(c.RawSubject)]++
+// issuersIn returns the first few issuers in a chain. Those of one name are tried in every order, so a
+// hundred would cost a fifth of a second. Only one name may come twice, as that of a cross-signed root does.
+func issuersIn(chain []*x509.Certificate) (issuers []*x509.Certificate) {
+	names := map[string]bool{}
+	for _, c := range chain[1:] {
+		repeats := names[string(c.RawSubject)] && len(issuers) > len(names)
+		if len(issuers) < mostIssuers && !repeats && !c.Equal(chain[0]) && !slices.ContainsFunc(issuers, c.Equal) {
+			issuers, names[string(c.RawSubject)] = append(issuers, c), true
+		}
 	}
-	return slices.Max(slices.Collect(maps.Values(named))) >= 3
-}
-
-// isCostly reports whether a key is larger than those of public authorities.
-func isCostly(c *x509.Certificate) bool {
-	switch key := c.PublicKey.(type) {
-	case *rsa.PublicKey:
-		return key.N.BitLen() > 4096 || key.E > 65537
-	case *ecdsa.PublicKey:
-		return key.Params().BitSize > 384
-	}
-	return false
+	return issuers
 }

@@ -56,7 +56,7 @@ func (i issued) sign() (chain tls.Certificate, root *x509.Certificate) {
 	return chain, root
 }
 
-// The client checks certificates itself, so that it can refuse costly ones first. It must be as strict as crypto/tls.
+// The client checks certificates itself, to bound the cost. It must be as strict as crypto/tls.
 func TestOnlyATrueAndCheapChainOfCertificatesIsAccepted(t *testing.T) {
 	for name, test := range map[string]struct {
 		change  func(*issued)
@@ -68,9 +68,10 @@ func TestOnlyATrueAndCheapChainOfCertificatesIsAccepted(t *testing.T) {
 		"with escape codes": {func(i *issued) { i.host = "\x1b[2Jvalid" }, "?[2Jvalid"},
 		"an expired one":    {func(i *issued) { i.expires = time.Now().Add(-time.Second) }, "expired"},
 		"of another root":   {func(*issued) {}, "unknown authority"},
-		"too long":          {func(i *issued) { i.issuers = []string{"a", "b", "c", "d", "e"} }, "too many"},
-		"with large keys":   {func(i *issued) { i.curve = elliptic.P521() }, "too large"},
-		"of one name":       {func(i *issued) { i.issuers = []string{"a", "a", "a"} }, "one name"},
+		"too long":          {func(i *issued) { i.issuers = []string{"a", "b", "c", "d", "e"} }, "unknown authority"},
+		"with large keys":   {func(i *issued) { i.curve = elliptic.P521() }, ""},
+		"of one name":       {func(i *issued) { i.issuers = []string{"a", "a", "a"} }, "unknown authority"},
+		"sent three times":  {func(*issued) {}, ""},
 	} {
 		bubble(t, name, func(t *testing.T) {
 			advanceTo(1)
@@ -79,6 +80,8 @@ func TestOnlyATrueAndCheapChainOfCertificatesIsAccepted(t *testing.T) {
 			chain, root := plan.sign()
 			if name == "of another root" {
 				_, root = plan.sign()
+			} else if name == "sent three times" {
+				chain.Certificate = slices.Repeat(chain.Certificate, 3)
 			}
 			all := startMirrors(t, 1, honest, func(s *httptest.Server) { s.TLS.Certificates = []tls.Certificate{chain} })
 			_, err := all.client(client.AdjustTransport(func(transport *http.Transport) {

@@ -108,3 +108,21 @@ func TestAWatchThatHasPausedCatchesUp(t *testing.T) {
 		}
 	})
 }
+
+// A new client's first read of the past is slow, so its streams go there, and they stay while that caller goes on.
+func TestACallerInThePastDoesNotHoldUpOneInThePresent(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(100)
+		far := slow(300*time.Millisecond, honest)
+		c := newFleet(far, far).client()
+		var past sync.WaitGroup
+		past.Go(func() {
+			for round := uint64(1); round <= 30; round++ {
+				watch(t, c, round, round, time.Hour)
+				time.Sleep(time.Second)
+			}
+		})
+		watch(t, c, 103, 103, time.Second)
+		past.Wait()
+	})
+}

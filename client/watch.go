@@ -23,7 +23,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	}
 	c.compareIfDue(true)
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
-	read := c.now().After(c.Due(round).Add(deliveryTime)) && !c.feed.covers(round)
+	read := c.isBetterRead(round)
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
 	var readFailure failures
 	for ; ctx.Err() == nil && c.lineage.conflict() == nil; read = true {
@@ -34,7 +34,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 			}
 			readFailure, _ = errors.AsType[failures](err)
 		}
-		r := c.feed.await(ctx, round)
+		r := c.hear(ctx, round)
 		if r != nil && c.verdict(ctx) == nil {
 			return r, nil
 		} else if read { // the round exists, but servers will not give it
@@ -47,6 +47,29 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 		why = append(why, slices.DeleteFunc(readFailure, func(err error) bool { return err == ctx.Err() })...)
 	}
 	return nil, fmt.Errorf("cannot get round %d: %w", round, why.unconfirmed())
+}
+
+// isBetterRead reports whether a round should be out, and is not among the next that the streams will give.
+func (c *Client) isBetterRead(round uint64) bool {
+	return c.now().After(c.Due(round).Add(deliveryTime)) && !c.feed.covers(round)
+}
+
+// hear waits for the streams to give a round. It returns nil if the round must be read after all,
+// as when it falls due while they are replaying the past for another caller.
+func (c *Client) hear(ctx context.Context, round uint64) *beacon.Round {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go func() {
+		defer cancel()
+		for {
+			left := c.Due(round).Add(deliveryTime).Sub(c.now())
+			pause := max(min(left, time.Minute)+time.Millisecond, hedge) // the clock may jump meanwhile
+			if !delay.Sleep(ctx, pause) || (c.isBetterRead(round) && !c.feed.awaits(round)) {
+				return
+			}
+		}
+	}()
+	return c.feed.await(ctx, round)
 }
 
 // getOrHear is [Client.Get], but once that is slow, the streams may give the round as well.
