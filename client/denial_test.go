@@ -98,6 +98,15 @@ func TestABurstOfReadsGetsPastServersThatRefuse(t *testing.T) {
 	}
 }
 
+// The client has seen no round, so for all that it knows the beacon has halted.
+func TestANewClientsBurstOfReadsGetsPastOneLiar(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(9)
+		far := slow(3*step, honest)
+		reads(t, newFleet(slow(step, stuckAt(0)), far, far).client(), 100, 0)
+	})
+}
+
 func TestADenialIsPassedOnOnlyIfEveryServerWasHeard(t *testing.T) {
 	bubble(t, "though the budget is spent, and all seem to have failed", func(t *testing.T) {
 		advanceTo(9)

@@ -70,6 +70,8 @@ func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err e
 	}
 	r, err := f.round(ctx, c, number)
 	switch {
+	case errors.Is(err, client.ErrNotYet) && !errors.Is(err, client.ErrConflict): // so not every answer was forged
+		return nil, err
 	case err != nil:
 		return nil, verdict(err)
 	case f.transcript:

@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"strings"
@@ -55,5 +56,19 @@ func TestTheSoonestClosingTimeFollowsAChangedLookahead(t *testing.T) {
 	closes, err := soonest(t.Context(), chaintest.Must(client.New(chain, []string{server.URL})), now)
 	if err != nil || closes.Sub(now) < 13*time.Minute {
 		t.Errorf("with a lookahead of 800 s, it closes in %v: %v", closes.Sub(now), err)
+	}
+}
+
+func TestOneForgerDoesNotTurnNotYetIntoAForgery(t *testing.T) {
+	network := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 2})
+	honest, stop := apitest.Live(network, 3)
+	t.Cleanup(stop)
+	forger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("{}")) }))
+	defer forger.Close()
+	var f getFlags
+	f.chain, f.urls = network.Hash().String(), []string{forger.URL, honest}
+	_, err := f.get(t.Context(), []string{"1000"})
+	if !errors.Is(err, client.ErrNotYet) || errors.As(err, new(invalid)) {
+		t.Errorf("got %#v", err)
 	}
 }
