@@ -70,6 +70,8 @@ func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err e
 	}
 	r, err := f.round(ctx, c, number)
 	switch {
+	case errors.Is(err, client.ErrNotYet) && !errors.Is(err, client.ErrConflict): // so not every answer was forged
+		return nil, err
 	case err != nil:
 		return nil, verdict(err)
 	case f.transcript:
@@ -98,7 +100,7 @@ func (f *getFlags) round(ctx context.Context, c *client.Client, number uint64) (
 		return r, err
 	}
 	if f.wait {
-		return waitOnce(ctx, c, number)
+		return c.Wait(ctx, number)
 	}
 	r, err := c.Get(ctx, number)
 	if errors.Is(err, client.ErrNotYet) {
