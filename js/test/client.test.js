@@ -80,18 +80,13 @@ function network(...names) {
 }
 
 const resigners = Object.keys(kinds).filter((kind) => kind.startsWith("resigning"));
-const silent = ["silent", "resigning-with-no-seal"];
 for (const bad of ["behind", "forger", "swapper", "foreign", "broken", "dead", "silent", "endless", ...resigners]) {
-  test(`nine ${bad} servers cost less than a second, once, unless a caller who waits cannot tell them from slow ones`, async () => {
-    for (const [call, limit = 1000] of [
-      [(c) => c.get(3)],
-      [(c) => c.latest()],
-      [(c) => c.wait(3), silent.includes(bad) ? 12_500 : 1000],
-    ]) {
+  test(`nine ${bad} servers cost less than a second, once`, async () => {
+    for (const call of [(c) => c.get(3), (c) => c.latest(), (c) => c.wait(3)]) {
       const { client, requests } = network(...Array(9).fill(bad), "honest");
       const { value, took } = await elapse(call(client));
       assert.deepEqual(value, JSON.parse(rounds.get(3)));
-      assert.ok(took < limit, `took ${took} ms`);
+      assert.ok(took < 1000, `took ${took} ms`);
       assert.ok(requests.every(({ kind, signal }) => kind !== "silent" || signal.aborted));
       requests.length = 0;
       await elapse(call(client));
@@ -106,10 +101,53 @@ for (const bad of ["behind", "forger", "swapper", "foreign", "broken", "dead", "
 test("an error says what each server did", async () => {
   const { client, failures } = network("forger", "swapper", "broken", "silent");
   const { error } = await elapse(client.get(3));
-  assert.deepEqual(failures, ["invalid", "invalid", "unavailable", "unavailable"]);
+  assert.deepEqual(failures.sort(), ["invalid", "invalid", "unavailable", "unavailable"]);
   assert.ok(error.code === "invalid" && error.is("unavailable") && !error.is("not-yet"));
   assert.match(error.message, /it is round 1, not 3.*status 503.*catching up.*no answer in time/);
   assert.doesNotMatch(error.message, /\x1b/);
+});
+
+test("nine silent servers cost connect less than two seconds", async () => {
+  const { urls, options } = network(...Array(9).fill("silent"), "honest");
+  const { value, took } = await elapse(Client.connect(chain.hash, urls, options));
+  assert.ok(value && took < 2000, `took ${took} ms`);
+});
+
+test("a round that the client has seen is never not-yet", async (t) => {
+  const { client } = network("honest", "dead");
+  await elapse(client.get(3));
+  t.mock.method(kinds, "honest", kinds.behind);
+  for (const call of [() => client.get(3), () => client.get(2)]) {
+    const { error } = await elapse(call());
+    assert.ok(error.code === "unavailable" && !error.is("not-yet"), error.code);
+  }
+});
+
+test("a silent server has five seconds, however large its answer might have been", async () => {
+  const { error, took } = await elapse(network("silent").client.transcript(2));
+  assert.ok(error.code === "unavailable" && took < 5100, `took ${took} ms`);
+});
+
+test("a large answer earns more time as it comes, and one that only drips does not", async () => {
+  for (const [padding, code] of [
+    [100_000, undefined],
+    [0, "unavailable"],
+  ]) {
+    const { urls, options } = network("honest");
+    async function* slowly(body, signal) {
+      for (let piece = 0; piece < 8; piece++) {
+        await new Promise((resolve) => setTimeout(resolve, 1000));
+        signal.throwIfAborted();
+        yield " ".repeat(padding + 1);
+      }
+      yield body;
+    }
+    const fetch = (address, init) =>
+      address.endsWith("transcript")
+        ? Promise.resolve(responseOf(slowly(transcript, init.signal), init.signal))
+        : options.fetch(address, init);
+    assert.equal((await elapse(new Client(chain, urls, { fetch }).transcript(2))).error?.code, code);
+  }
 });
 
 test("connect passes over a server of another chain", async () => {

@@ -45,7 +45,7 @@ function network(...servers) {
   };
   const [urls, options] = [inThisOrder(servers.map((_, i) => `http://s${i}`)), { fetch, now: () => clock.now }];
   const client = (known, more) => new Client(knowing(known), urls, { ...options, ...more });
-  return { client, connect: () => Client.connect(hash, urls, options), asked, clock };
+  return { client, connect: (more) => Client.connect(hash, urls, { ...options, ...more }), asked, clock };
 }
 
 describe("a client", () => {
@@ -63,23 +63,16 @@ describe("a client", () => {
     );
   });
 
-  test("asks two servers for their lineages at once, and the rest before a single call or slowly for a watcher", async () => {
-    const servers = Array(5).fill({ lineage: handovers });
-    const kept = ({ asked }) =>
-      [...new Map(asked.splice(0).map((r) => [r.server, r])).values()].map(
-        ({ headers }) => headers?.Connection !== "close",
-      );
-    const once = network(...servers);
-    const reader = await once.connect();
-    assert.deepEqual(kept(once), [true, true]);
-    await reader.get(6);
-    assert.deepEqual(kept(once), [false, false, false]);
-
-    const watched = network(...servers);
-    const watcher = await watched.connect();
-    await watcher.wait(6);
-    await watcher.get(6);
-    assert.deepEqual(kept(watched), [true, true]);
+  test("asks every server for its lineage once, whatever its first call is, and keeps two connections", async () => {
+    for (const call of ["get", "wait"]) {
+      const { connect, asked } = network(...Array(5).fill({ lineage: handovers }));
+      const client = await connect();
+      const requests = [...new Map(asked.splice(0).map((request) => [request.server, request])).values()];
+      const kept = requests.map(({ headers }) => headers?.Connection !== "close");
+      assert.deepEqual(kept.sort(), [false, false, false, true, true]);
+      await client[call](6);
+      assert.deepEqual(asked, []);
+    }
   });
 
   test("follows handovers that come while it runs", async () => {
@@ -89,6 +82,13 @@ describe("a client", () => {
     assert.deepEqual(await client.wait(9), JSON.parse(documents["/v1/rounds/9"]));
     assert.equal((await client.get(6)).round, 6);
     assert.equal((await client.get(13)).round, 13);
+  });
+
+  test("lists the committees that have come since it connected, though its first server hides them", async () => {
+    const honest = { lineage: [] };
+    const client = await network({ lineage: [] }, honest).connect();
+    honest.lineage = handovers;
+    assert.equal((await client.committees()).length, 4);
   });
 
   test("leaves a server that lacks a handover, or forges one, for another", async () => {
@@ -130,6 +130,60 @@ describe("a client", () => {
     assert.deepEqual(await network(liar).client(0).get(9), JSON.parse(forged["/v1/rounds/9"]), "the forgery is good");
     const honest = { lineage: handovers, before: () => sleep(1) };
     assert.deepEqual(await network(liar, honest).client(0).get(9), JSON.parse(documents["/v1/rounds/9"]));
+  });
+
+  test("is not fooled by two forgers in a first wait, though the honest server is slower", async () => {
+    const liar = { lineage: [], own: forged };
+    const net = network(liar, liar, { lineage: handovers, before: () => sleep(250) });
+    for (const client of [() => net.client(0), net.connect]) {
+      assert.deepEqual(await (await client()).wait(9), JSON.parse(documents["/v1/rounds/9"]));
+    }
+  });
+
+  test("compares the lineages before it answers, when it is used again after a day", async () => {
+    const honest = { lineage: [] };
+    const net = network({ lineage: [], own: forged }, honest);
+    const client = net.client(0);
+    await assert.rejects(client.wait(6, { signal: AbortSignal.timeout(50) }), { name: "TimeoutError" });
+    Object.assign(honest, { lineage: handovers, before: () => sleep(50) });
+    net.clock.now += 86_400_000;
+    assert.deepEqual(await client.get(9), JSON.parse(documents["/v1/rounds/9"]));
+  });
+
+  test("asks again within 90 s if the honest server gave no lineage at first", async (t) => {
+    const honest = { lineage: handovers, answer: () => "busy" };
+    const failures = [];
+    const onFailure = ({ error }) => failures.push(error.code);
+    const client = network({ lineage: [], own: forged }, honest).client(0, { onFailure });
+    await client.get(9);
+    delete honest.answer;
+    const later = performance.now() + 90_000;
+    t.mock.method(performance, "now", () => later);
+    for (let calls = 0; calls < 100 && !failures.includes("conflict"); calls++) {
+      await client.get(9).catch(() => {});
+      await sleep(1);
+    }
+    await assert.rejects(client.get(9), { code: "conflict" });
+  });
+
+  test("does not connect if no server gives the committee that it was given", async () => {
+    const required = { committee: knowing(1).progress.committee };
+    await assert.rejects(network({ lineage: [], own: forged }).connect(required), { code: "unknown" });
+    assert.equal((await network({ lineage: handovers }).connect(required)).chain.committees.length, 4);
+  });
+
+  test("has a chain that verifies nothing, and offers no progress, before it holds the given committee", async () => {
+    const client = network({ lineage: handovers }).client(0, { committee: knowing(1).progress.committee });
+    const round = JSON.parse(forged["/v1/rounds/9"]);
+    const choice = { method: "integers", count: 3, range: { min: 1, max: 9 }, round: 9 };
+    const receipt = draw.run(knowing(0), draw.commit(knowing(0), choice, { now: +client.due(0) }), round);
+    const checks = [
+      () => client.chain.verifyRound(forged["/v1/rounds/9"]),
+      () => draw.verifyReceipt(JSON.stringify(receipt), { chain: client.chain, plan: receipt.plan_hash }),
+    ];
+    for (const check of [...checks, () => client.chain.progress]) assert.throws(check, { code: "unknown" });
+    await client.get(6);
+    for (const check of checks) assert.throws(check, { code: "invalid" });
   });
 
   test("is not fooled by a retired committee, if it was given a later one's hash", async () => {

@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { describe, test } from "node:test";
+import { describe, mock, test } from "node:test";
 import { inspect } from "node:util";
 import { Chain, Client, closingTime, parseId } from "tallyglass";
 import * as draw from "tallyglass/draw";
@@ -136,11 +136,11 @@ describe("a client", () => {
   /** Each server is a function from a method to a status and a stamp. */
   function clientOf(...servers) {
     const sent = [];
-    const fetch = async (address, { method }) => {
+    const fetch = async (address, { method, signal }) => {
       const { hostname, pathname, search } = new URL(address);
       if (pathname.endsWith("/lineage")) return new Response(lineageOf(all.lineage));
       if (method === "POST") sent.push({ server: +hostname.slice(1), search, at: Date.now() });
-      const [status, stamp] = servers[hostname.slice(1)](method);
+      const [status, stamp] = await servers[hostname.slice(1)](method, signal);
       return new Response(JSON.stringify({ status: "void", stamp }), { status });
     };
     const urls = servers.map((_, i) => `http://s${i}`);
@@ -148,8 +148,7 @@ describe("a client", () => {
   }
   const having = (stamp) => (method) => (method === "POST" ? [202] : [200, stamp]);
 
-  test("sends the same claim once a block to every server, and believes none of them", async (t) => {
-    t.mock.method(Math, "random", () => 0); // so that the look-ups begin with the first
+  test("sends the same claim once a block to every server, and believes none of them", async () => {
     const refusing = (status) => () => [status];
     let taken = 0;
     const honest = (method) => (method === "POST" ? (taken++, [202]) : [200, taken < 2 ? older.stamp : receipt.stamp]);
@@ -161,10 +160,33 @@ describe("a client", () => {
     assert.deepEqual(new Set(client.sent.map(({ search }) => search)), new Set([`?claim=${signed}`]));
     const [first, second] = client.sent.filter(({ server }) => server === 0).map(({ at }) => at);
     assert.ok(second - first >= block && second - first < 2 * block, `it waited ${second - first}`);
-    assert.equal(waits[0].stamp.height, older.height);
+    assert.equal(waits.find(({ stamp }) => stamp).stamp.height, older.height);
     assert.ok(
       waits.some(({ accepted }) => accepted >= 2) && waits.some(({ failure }) => failure?.error.status === 409),
     );
+  });
+
+  test("registers as soon beside servers that never end an answer as beside ones that refuse at once", async () => {
+    const timeBeside = async (bad) => {
+      let taken = false;
+      const honest = (method) => (method === "POST" ? ((taken = true), [202]) : [200, (taken ? receipt : older).stamp]);
+      return (await elapse(clientOf(...Array(9).fill(bad), honest).register(signed))).took;
+    };
+    // Look-ups go to one server after another, half a block apart, and the honest one may be the last.
+    for (const bad of [() => [503], () => new Promise(() => {})]) assert.ok((await timeBeside(bad)) <= 5 * block + 100);
+  });
+
+  test("does not call a draw pending before every server has answered", async () => {
+    const after = (delay, stamp) => () => new Promise((resolve) => setTimeout(resolve, delay, [200, stamp]));
+    for (let place = 0; place < 30; place += 6) {
+      const servers = Array(30).fill(after(200, older.stamp)).with(place, after(2000, receipt.stamp));
+      mock.timers.reset();
+      mock.timers.enable({
+        apis: ["setTimeout", "Date"],
+        now: +chain.due(older.height * params.roundsPerBlock) - 5000,
+      });
+      assert.equal((await elapse(draw.find(clientOf(...servers), id))).value.status, "registered");
+    }
   });
 
   test("gives up only on a stamp that shows another plan, or none in the whole window", async () => {

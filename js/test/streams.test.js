@@ -8,6 +8,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Chain, Client, TallyglassError } from "tallyglass";
 import { openStream } from "../dist/client/http.js";
+import { knownBug } from "./known.js";
 import { lineageOf } from "./lineage.js";
 import { responseOf, streamOf, tick } from "./stream.js";
 import { chainNamed, text, vectors } from "./vectors.js";
@@ -142,14 +143,11 @@ test("watchers with one list pick different servers, unless one is pinned", asyn
   assert.throws(() => network({ pinned: "http://s17" }), TypeError);
 });
 
-test("a watcher compares the other servers' lineages over some minutes", async () => {
-  const { of } = await watch(95);
-  const firstAsked = new Map(
-    of("lineage")
-      .map(({ hostname, at }) => [hostname, at - chain.due(0)])
-      .reverse(),
-  );
-  assert.deepEqual([...firstAsked.values()].map((at) => at >= 30_000).sort(), [false, false, true, true]);
+test("a watcher compares every server's lineage before its first round, and then leaves all but two alone", async () => {
+  const { of, requests } = await watch(95);
+  const atFirst = of("lineage").filter(({ at }) => at <= of("stream")[0].at);
+  assert.equal(new Set(atFirst.map(({ server }) => server)).size, 4);
+  assert.equal(requests.filter(({ server }) => server >= 2).length, 2);
 });
 
 for (const skew of [0, -700, 10_000, -3_600_000]) {
@@ -169,10 +167,116 @@ test("a wait for a distant round is on time though the clock is an hour slow", a
   assert.ok(of("stream")[0].at >= chain.due(40) - 21_000);
 });
 
+test("a wait for a distant round is on time though the clock is set back meanwhile", async () => {
+  mock.timers.tick(10_000);
+  const { client } = network({ now: () => Date.now() - (since(8) ? 60_000 : 0) });
+  await run(client.wait(40));
+  atMost([Date.now() - chain.due(40)], 30);
+});
+
+test("a wait learns that the clock is slow, though the client has read an old round before", async () => {
+  mock.timers.tick(200_000);
+  const { client } = network({ skew: -100_000 });
+  await run(client.get(1).then(() => client.wait(130)));
+  atMost([Date.now() - chain.due(130)], 30);
+});
+
+test("a round that is due is not not-yet on the word of the servers that hold the streams back", async () => {
+  const { client } = network({ servers: 8, lag: (server, round) => (server < 7 && round >= 5 ? Infinity : 20) });
+  const reading = pause(+chain.due(5) + 400 - Date.now()).then(() => client.get(5));
+  const [, { round }] = await run(Promise.all([follow(client, 4).then(() => client.wait(5)), reading]));
+  assert.equal(round, 5);
+});
+
+test("latest is not stale on the word of the servers that hold the streams back", async () => {
+  const { client } = network({ servers: 40, lag: (server, round) => (server < 39 && round >= 5 ? Infinity : 20) });
+  const stop = new AbortController();
+  client.wait(5, stop).catch(() => {});
+  const { round } = await run(client.wait(4).then(() => pause(5300).then(() => client.latest()))).finally(() =>
+    stop.abort(),
+  );
+  assert.equal(round, 6);
+});
+
+for (const [kind, answer] of [
+  ["three liars", (server) => server < 3 && new Response("{}", { status: 404, headers: { "Retry-After": "1" } })],
+  ["one dead server", (server) => server < 1 && Promise.reject(new TypeError("fetch failed"))],
+]) {
+  test(`a read gets past ${kind} of eight, though the retries have just been used up`, async () => {
+    mock.timers.tick(60_000);
+    const { fetch: send, urls } = network({ servers: 8 });
+    const asked = [];
+    const fetch = async (address, init) => {
+      const { hostname } = new URL(address);
+      if (!address.endsWith("/rounds/1")) return send(address, init);
+      if (!asked.includes(hostname)) asked.push(hostname);
+      return answer(asked.indexOf(hostname)) || send(address, init);
+    };
+    const client = new Client(chain, urls, { fetch });
+    for (let i = 0; i < 40; i++) await run(assert.rejects(client.get(1000), { code: "not-yet" }));
+    assert.equal((await run(client.get(1))).round, 1);
+  });
+}
+
+/** Reads at a client's share of the full load, which is 7.5 a second, and returns how long each read took. */
+function readSteadily(client, seconds) {
+  const read = async (_, i) => {
+    await pause((i * 1000) / 7.5);
+    const start = Date.now();
+    await client.get(1);
+    return Date.now() - start;
+  };
+  return run(Promise.all(Array.from({ length: 7.5 * seconds }, read)));
+}
+
+for (const slow of [350, 2000]) {
+  test(`reads do not pile up at servers that take ${slow} ms over each`, async () => {
+    atMost(await readSteadily(network({ servers: 3, slow }).client, 30), 5000);
+  });
+}
+
+/** Of ten servers, the first that is read takes 4.9 s, or 3.1 s if the second is asked too. The second never answers. */
+function withTwoSlowReaders() {
+  const { fetch: send, urls } = network({ servers: 10 });
+  const [read, hedged] = [new Set(), new Set()];
+  const fetch = async (address, init) => {
+    const { hostname, pathname } = new URL(address);
+    const place = pathname.includes("/rounds/") ? [...read.add(hostname)].indexOf(hostname) : Infinity;
+    while (place === 1 && hedged.add(pathname)) await tick(init.signal);
+    if (place === 0) await pause(3100).then(() => hedged.has(pathname) || pause(1800));
+    return send(address, init);
+  };
+  return new Client(chain, urls, { fetch });
+}
+
+async function catchesUpAfter(busy) {
+  const lags = await run(follow(withTwoSlowReaders(), 90, { each: (round) => round === 3 && pause(busy) }));
+  assert.ok(lags[90] <= 30, `it is still ${lags[90]} ms behind`);
+}
+
+test("a watch whose caller was busy for 6 s catches up, though two servers are slow to read", () =>
+  catchesUpAfter(6000));
+
+test(
+  "a watch whose caller was busy for 100 s catches up, though two servers are slow to read",
+  knownBug("T11", /still \d+ ms behind/, () => catchesUpAfter(100_000)),
+);
+
+test(
+  "a watcher has its round within 5 s of the one server that does not hold it back",
+  knownBug("G8", /round 8 came \d+ ms late/, async () => {
+    const lag = (server, round) => (round < 8 ? 20 : server === 11 ? 30_000 : 200_000);
+    const { lags } = await watch(8, { servers: 12, lag });
+    assert.ok(lags[8] - 30_000 <= 5000, `round 8 came ${lags[8] - 30_000} ms late`);
+  }),
+);
+
 test("late rounds bring in no third server, even for a caller who asks for the latest, and a death then costs little", async () => {
   const lag = (_, round) => ([4, 6, 8].includes(round) ? 2500 : 20);
-  const { client, hosts } = network({ servers: 10, lag, silent: (server) => server === 0 && since(11) });
-  const watching = follow(client, 13, { each: (round) => round === 10 && assert.equal(hosts.length, 2) });
+  const { client, requests } = network({ servers: 10, lag, silent: (server) => server === 0 && since(11) });
+  // Each of the other eight is asked for its lineage at the start, and for nothing else.
+  const toOthers = () => requests.filter(({ server }) => server >= 2).length;
+  const watching = follow(client, 13, { each: (round) => round === 10 && assert.equal(toOthers(), 8) });
   const reading = async () => {
     for (await pause(1000); !since(10); await pause(100)) await client.latest();
   };
@@ -191,8 +295,8 @@ test("a first stream that dawdles more and more costs a second stream's delay, a
   atMost([lags[42]], 30);
 });
 
-test("a new client connects and watches with two servers, though all take seconds over a first request", async (t) => {
-  const { fetch: send, urls } = network({ servers: 8 });
+test("a new client watches with two servers, though all take seconds over a first request", async (t) => {
+  const { fetch: send, urls, requests } = network({ servers: 8 });
   const ready = new Map();
   const fetch = async (address, init) => {
     const { hostname } = new URL(address);
@@ -202,8 +306,9 @@ test("a new client connects and watches with two servers, though all take second
   };
   t.mock.method(Chain, "verify", (_, __, run) => run([].values(), chain));
   const client = await run(Client.connect(chain.hash, urls, { fetch }));
+  requests.length = 0; // connect has asked every server for its lineage
   await run(follow(client, 6, { each: (round) => client.get(round) }));
-  assert.equal(ready.size, 2);
+  assert.equal(new Set(requests.map(({ hostname }) => hostname)).size, 2);
 });
 
 test("in a halt, a watcher holds under three streams on average, and has the next round at once", async () => {

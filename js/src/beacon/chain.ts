@@ -79,7 +79,9 @@ export class Chain {
     return chain;
   }
 
+  /** It fails as unknown while a required committee is lacking, so that you cannot keep an older one in its place. */
   get progress(): Progress {
+    this.lineage.throwIfLacksRequired();
     const { newest, handovers } = this.lineage;
     return { committee: newest.hash, handovers: handovers.map(({ brief, full }) => full ?? brief) };
   }
@@ -149,6 +151,7 @@ export class Chain {
    * this chain knows, so that a committee which has retired can forge nothing. But this chain learns nothing from them.
    */
   verifyRoundWith(document: Document, handovers: readonly string[], stamped?: { id: string; bytes: Uint8Array }) {
+    this.lineage.throwIfLacksRequired();
     const lineage = this.lineage.copy();
     try {
       handovers.map(readHandover).forEach((handover, i) => {

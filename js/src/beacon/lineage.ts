@@ -16,6 +16,7 @@ export class Lineage {
   /** The newest epoch whose certificate has been accepted. */
   #accepted = -1;
   #conflict?: TallyglassError;
+  #required?: string;
 
   constructor(readonly params: Params) {
     const keys = params.founders.map((seat) => new CertificateKey(fromHex(seat.certificate_key)));
@@ -27,7 +28,7 @@ export class Lineage {
   copy(): Lineage {
     const copy = new Lineage(this.params);
     [copy.committees, copy.rosters, copy.handovers] = [[...this.committees], [...this.rosters], [...this.handovers]];
-    [copy.#accepted, copy.#conflict] = [this.#accepted, this.#conflict];
+    [copy.#accepted, copy.#conflict, copy.#required] = [this.#accepted, this.#conflict, this.#required];
     return copy;
   }
 
@@ -48,9 +49,29 @@ export class Lineage {
     if (this.#conflict) throw this.#conflict;
   }
 
+  /** The hash of a committee that the user has verified before. Until the lineage holds it, nothing is verified. */
+  get required(): string | undefined {
+    return this.#required;
+  }
+
+  require(hash: string): void {
+    if (this.lacksRequired && hash !== this.#required) throw new TypeError("the chain awaits another committee");
+    this.#required = hash;
+  }
+
+  get lacksRequired(): boolean {
+    return this.#required !== undefined && !this.named(this.#required);
+  }
+
+  /** The committees that are known so far have retired, so their keys may be in anybody's hands. */
+  throwIfLacksRequired(): void {
+    if (this.lacksRequired) throw unknown(`the lineage lacks committee ${this.#required}, which is required`);
+  }
+
   /** Steps 5 and 6 of section 4: the committee that must have certified a header. */
   find(header: Header): Committee {
     this.throwIfConflict();
+    this.throwIfLacksRequired();
     check(equal(header.chain, this.params.chain), "the header is of another chain");
     const holder = this.holder(header.epoch);
     if (header.committee === holder.hash) return holder;

@@ -11,7 +11,7 @@ import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
 import { inSlices } from "../steps.js";
 import { Handovers } from "./handovers.js";
-import { between, MAX_ROUND, sleep } from "./http.js";
+import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
 import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
 import { type ClientOptions, type Get, isServers, type Query, Servers } from "./servers.js";
@@ -76,6 +76,8 @@ export class Client {
   #newest?: Round;
   /** The clock is slow by at least this much, since a round that has been verified cannot be in the future. */
   #slow = 0;
+  /** By the same rule, the true time is at least this far ahead of performance.now(), which nobody can set back. */
+  #origin = -Infinity;
   #hasWaited = false;
 
   /** For a caller that already has the chain. It sends nothing. */
@@ -86,8 +88,8 @@ export class Client {
     if (!(chain instanceof Chain)) throw new TypeError("with only the chain's hash, use Client.connect");
     this.chain = chain;
     this.#servers = urls instanceof Servers ? urls : new Servers(chain.hash, urls, options);
-    const required = options.committee === undefined ? undefined : trustedHash(options.committee, "committee");
-    this.#handovers = new Handovers(chain.lineage, this.#servers, required);
+    if (options.committee !== undefined) chain.lineage.require(trustedHash(options.committee, "committee"));
+    this.#handovers = new Handovers(chain.lineage, this.#servers);
     this.#seals = new Seals(chain, this.#handovers);
     this.#registry = new Registry(chain, this.#servers, this.#handovers);
     this.#streams = new Streams(chain, this.#servers, this.#handovers, this.#seals, (body) => this.#verifyRound(body));
@@ -99,13 +101,13 @@ export class Client {
     const servers = new Servers(trusted, urls, options);
     // The hash binds every byte, so no other server could do better once it matches. The keys are checked afterwards.
     const verify = (body: Uint8Array) => Chain.verify(body, trusted, (steps, chain) => ({ steps, chain }));
-    const query = { what: "the genesis", path: "/v1/info", limit: MAX_DOCUMENT, verify };
+    const query = { what: "the genesis", path: "/v1/info", limit: MAX_DOCUMENT, verify, hurried: true };
     const { steps, chain } = await servers.ask(query, options.signal);
     const client = new Client(chain, servers, options);
     client.#handovers.survey();
     await inSlices(steps, options.signal);
-    await client.#handovers.started();
-    if (client.#handovers.lacksRequired) await client.#reachRequired(options.signal);
+    await client.#handovers.surveyed();
+    if (chain.lineage.lacksRequired) await client.#reachRequired(options.signal);
     options.signal?.throwIfAborted();
     return client;
   }
@@ -119,9 +121,9 @@ export class Client {
     return this.chain.roundAt(time);
   }
 
-  /** A round. It fails with not-yet if the round does not exist yet. */
+  /** A round. It fails with not-yet if the round is not due, or if every server has been asked and none has it. */
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
-    return this.#ask(this.#roundQuery(round), signal);
+    return this.#read(round, this.#roundQuery(round), signal);
   }
 
   /**
@@ -145,9 +147,7 @@ export class Client {
         if (round.round < wanted) throw stale(round);
       },
       plausible: (error) =>
-        error instanceof StaleError
-          ? error.round.round >= acceptable || this.#isAwaited(error.round.round + 1)
-          : error.code === "not-yet" && acceptable === 0,
+        error instanceof StaleError ? error.round.round >= acceptable : error.code === "not-yet" && acceptable === 0,
       // A late round looks the same at every server. If the streams lack it too, asking all would only cost handshakes.
       opinions: this.#isAwaited((this.#newest?.round ?? 0) + 1) ? 1 : undefined,
     };
@@ -171,23 +171,18 @@ export class Client {
   async #wait(round: number, signal?: AbortSignal, current = false): Promise<Round> {
     const query = this.#roundQuery(round);
     this.#hasWaited = true;
-    const now = () => this.#servers.now() + this.#slow;
-    const early = () => (this.#streams.covers(round) ? 0 : +this.due(round) - now());
+    const early = () => (this.#streams.covers(round) ? 0 : +this.due(round) - this.#now());
     // Before it trusts its clock with a long sleep, the client learns from the latest round whether that is slow.
     // The naps are short, because timers stand still while a laptop sleeps.
-    const offset = () => this.#servers.now() - performance.now();
-    for (let learned = Infinity; early() > LEAD;) {
-      this.#survey();
-      if (!this.#newest || offset() < learned - SETTLING) {
-        learned = offset(); // it asks again if the clock is set back
-        await this.latest({ signal }).catch(ignoreServers);
-      }
+    for (let learned = false; early() > LEAD;) {
+      this.#handovers.survey();
+      learned ||= await this.latest({ signal }).then(() => true, falseIfServers);
       await sleep(Math.min(early() - LEAD, LEAD), signal);
     }
 
     for (; ; current = false) {
       signal?.throwIfAborted();
-      this.#survey();
+      this.#handovers.survey();
       let listen = true;
       if (!this.#streams.covers(round) && early() <= 0 && !current) {
         try {
@@ -198,7 +193,7 @@ export class Client {
         }
       }
       // Streams that start with a round that exists prove themselves at once, so the machine dials no third.
-      const from = Math.min(round, Math.max(1, this.roundAt(now())));
+      const from = Math.min(round, Math.max(1, this.roundAt(this.#now())));
       const streamed = listen && (await this.#streams.wait(round, from, signal));
       if (streamed) return streamed;
       await sleep(Math.min(Math.max(0, early()), LEAD) + between(SETTLING, 3 * SETTLING), signal);
@@ -249,7 +244,7 @@ export class Client {
       },
       verify: (body) => this.chain.verifyTranscript(body),
     };
-    return this.#ask(query, signal);
+    return this.#read(round, query, signal);
   }
 
   /** The encrypted shares of a verified round's epoch, after repeating the members' check of every one of them. */
@@ -265,8 +260,11 @@ export class Client {
     return this.#ask(query, signal);
   }
 
-  /** The committees that the client knows, oldest first, each with its members' names and what changed. */
+  /** The committees that any server knows, oldest first, each with its members' names and what changed. */
   async committees({ signal }: CallOptions = {}): Promise<Committee[]> {
+    signal?.throwIfAborted();
+    this.#handovers.survey();
+    await orAbort(this.#handovers.compareAll(), signal);
     const query: Query<Committee[]> = {
       what: "the changes of members",
       // This usually has an empty answer. It finds a server that is up, from which the screen fetches what is lacking.
@@ -283,13 +281,13 @@ export class Client {
    * `find`, in tallyglass/draw, turns it into an answer.
    */
   async stamp(id: string, { signal }: CallOptions = {}): Promise<Stamp> {
-    this.#survey();
+    this.#handovers.survey();
     return this.#registry.lookUp(parseId(id), signal);
   }
 
   /** The same, as soon as it is final. Like wait, this outlasts every failure. */
   async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
-    this.#survey();
+    this.#handovers.survey();
     return this.#registry.settle(parseId(id), undefined, onWait, signal);
   }
 
@@ -300,14 +298,14 @@ export class Client {
   async register(signed: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
     const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
     const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
-    this.#survey();
+    this.#handovers.survey();
     const stamp = await this.#registry.settle(id, signed, onWait, signal);
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
     throw new TallyglassError("taken", `the draw ${id} already has a plan with another list, ${stamp.claim.hash}`);
   }
 
-  /** Without this, the chain would check receipts by an older committee, and offer that one's hash for keeping. */
+  /** Fails unless some server gives the required committee, since the chain can verify nothing without it. */
   #reachRequired(signal?: AbortSignal): Promise<void> {
     const screen = (_: Uint8Array, get: Get) => this.#handovers.following(get, () => {});
     const path = `/v1/lineage?from=${this.chain.lineage.committees.length}`;
@@ -321,14 +319,26 @@ export class Client {
     await this.#handovers.following(get, roster, { changes: true });
   }
 
-  #survey(): void {
-    this.#handovers.survey({ all: !this.#hasWaited });
+  /** The time by the clock, or later if the rounds that have been verified prove that. */
+  #now(): number {
+    return Math.max(this.#servers.now() + this.#slow, performance.now() + this.#origin);
   }
 
   #ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
     signal?.throwIfAborted();
-    this.#survey();
-    return this.#servers.ask({ ...query, hurried: !this.#hasWaited }, signal);
+    this.#handovers.survey();
+    return this.#servers.ask({ ...query, hurried: !this.#hasWaited || !this.#newest }, signal);
+  }
+
+  /** Rounds have no gaps. So whatever servers say, one is not "not yet" once the client has seen it or a later one. */
+  async #read<T>(round: number, query: Query<T>, signal?: AbortSignal): Promise<T> {
+    const exists = round <= (this.#newest?.round ?? 0);
+    return this.#ask(query, signal).catch((error) => {
+      if (!exists || !isServers(error) || error.code !== "not-yet") throw error;
+      const behind = new TallyglassError("unavailable", "it is behind");
+      const failures = error.failures.map(({ url, error }) => ({ url, error: error.is("not-yet") ? behind : error }));
+      throw new TallyglassError("unavailable", `round ${round} exists, but no server gives it`, failures);
+    });
   }
 
   #roundQuery(round: number): Query<Round> {
@@ -341,10 +351,9 @@ export class Client {
       limit: MAX_ROUND,
       screen: (body, get) => this.#seals.screen(body, get, round),
       verify: (body) => this.#verifyRound(body),
-      // A server that says "not yet" is believed only if the clock or the streams agree.
-      plausible: ({ code }) =>
-        code === "not-yet" && (this.#servers.now() < +this.due(round) + SETTLING || this.#isAwaited(round)),
-      opinions: this.#isAwaited(round) ? 1 : 2,
+      // That the streams lack the round too shows nothing, since both their servers may be stuck.
+      plausible: ({ code }) => code === "not-yet" && this.#now() < +this.due(round) + SETTLING,
+      opinions: 2,
     };
   }
 
@@ -356,11 +365,13 @@ export class Client {
     const round = this.chain.verifyRound(body);
     if (round.round > (this.#newest?.round ?? 0)) this.#newest = round;
     this.#slow = Math.max(this.#slow, +this.due(round.round) - this.#servers.now());
+    this.#origin = Math.max(this.#origin, +this.due(round.round) - performance.now());
     this.#streams.noteExists(round.round);
     return round;
   }
 }
 
-function ignoreServers(error: unknown): void {
+function falseIfServers(error: unknown): false {
   if (!isServers(error)) throw error;
+  return false;
 }

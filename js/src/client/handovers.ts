@@ -1,7 +1,7 @@
 // How a client keeps its chain's lineage up to date: SPEC.md, section 11.
 import { readAnswer, readHandover } from "../beacon/handover.js";
 import type { Lineage } from "../beacon/lineage.js";
-import { check, hasCode, invalid, unknown } from "../errors.js";
+import { check, hasCode, invalid } from "../errors.js";
 import { nextTask } from "../steps.js";
 import { between, tooSlow } from "./http.js";
 import type { Get, Servers } from "./servers.js";
@@ -9,60 +9,56 @@ import type { Get, Servers } from "./servers.js";
 const MAX_ANSWER = 2 << 20;
 
 // Times are in milliseconds.
-const [DAY, HOUR] = [86_400_000, 3_600_000];
+const DAY = 86_400_000;
 /**
- * How long the first call waits for silent servers to give their lineage. They may answer for longer, and then
- * the client stops if it has been misled meanwhile.
+ * How long calls wait for silent servers to give their lineage, so that those cost a read less than a second. They may
+ * answer for longer, and then the client stops if it has been misled meanwhile.
  */
-const GRACE = 200;
+const GRACE = 800;
 const PATIENCE = 5000;
-/** After its first two servers, a client compares about one more in this time. */
-const PACE = 60_000;
+/** About how long it is before the servers that gave no lineage are asked again. */
+const AGAIN = 60_000;
 
 export class Handovers {
   #surveyedAt?: number;
-  /** The servers that have not been asked since then, and when the next of them may be. */
-  #unasked: number[] = [];
+  /** The servers whose lineage has not been compared since then, and when to ask them again. */
+  #uncompared = new Set<number>();
   #askAt = 0;
-  /** The servers that were asked and gave no answer, and when. */
-  readonly #missed = new Map<number, number>();
   readonly #asking = new Map<number, Promise<void>>();
   /** The highest number of a handover that has passed its checks. */
   #reached = 0;
-  #started: Promise<unknown> = Promise.resolve();
+  #surveyed: Promise<void> = Promise.resolve();
 
   constructor(
     readonly lineage: Lineage,
     readonly servers: Servers,
-    /** The hash of a committee that the lineage must hold before any round is accepted. */
-    readonly required?: string,
   ) {}
 
   /**
-   * Asks every server for its lineage, beginning at the first call and then once a day. A server that holds a retired
-   * committee's keys could otherwise hide the handover for ever. Only a call does this, so an unused client sends nothing.
+   * Asks every server for its lineage, at the first call and then once a day. Servers that hold a retired committee's
+   * keys could otherwise hide the handover. Only a call does this, so an unused client sends nothing.
    *
-   * Two are asked at once and the rest slowly, or a crowd of new clients would swamp the mirrors with handshakes. But a
-   * client that may be gone after one call must ask `all` first.
+   * A server counts as compared only once it has answered, since the one honest server may be busy at first.
    */
-  survey({ all = false } = {}): void {
+  survey(): void {
     this.lineage.throwIfConflict();
-    const [before, now] = [this.#surveyedAt, this.servers.now()];
-    const begins = before === undefined || Math.abs(now - before) >= DAY;
-    if (begins) [this.#surveyedAt, this.#unasked] = [now, this.servers.inOrder()];
-    for (const [mirror, at] of this.#missed) {
-      if (Math.abs(now - at) < HOUR) continue;
-      this.#missed.delete(mirror);
-      if (!this.#unasked.includes(mirror)) this.#unasked.push(mirror);
-    }
-    const paced = begins ? 2 : performance.now() >= this.#askAt ? 1 : 0;
-    const asked = this.#unasked.slice(0, all ? Infinity : paced);
-    if (asked.length === 0) return;
-    this.#askAt = performance.now() + between(PACE / 2, (PACE * 3) / 2);
-    const ask = (mirror: number, place: number) =>
-      this.compare(mirror, { once: !begins || place >= 2 }).catch((error) => this.servers.report(mirror, error));
-    const answers = Promise.allSettled(asked.map(ask));
-    if (all || before === undefined) this.#started = Promise.all([this.#started, this.#untilIdle(answers, GRACE)]);
+    const now = this.servers.now();
+    const begins = this.#surveyedAt === undefined || Math.abs(now - this.#surveyedAt) >= DAY;
+    if (begins) [this.#surveyedAt, this.#uncompared] = [now, new Set(this.servers.urls.keys())];
+    else if (this.#uncompared.size === 0 || performance.now() < this.#askAt) return;
+    this.#askAt = performance.now() + between(AGAIN / 2, (AGAIN * 3) / 2);
+    if (begins) this.#surveyed = this.compareAll();
+    else for (const mirror of this.#uncompared) this.#ask(mirror, { once: true }).catch(() => {});
+  }
+
+  /** Asks every server now, and returns when all have answered or failed, or the rest have been silent for a while. */
+  compareAll(): Promise<void> {
+    const answers = this.servers.inOrder().map((mirror, place) => this.#ask(mirror, { once: place >= 2 }));
+    return this.#untilIdle(Promise.allSettled(answers), GRACE);
+  }
+
+  #ask(mirror: number, how: { once: boolean }): Promise<void> {
+    return this.compare(mirror, how).catch((error) => this.servers.report(mirror, error));
   }
 
   /**
@@ -72,13 +68,13 @@ export class Handovers {
   compare(mirror: number, { once = false } = {}): Promise<void> {
     if (this.#asking.has(mirror)) return this.#asking.get(mirror)!;
     const ended = new AbortController();
-    this.#missed.delete(mirror);
-    const asking = this.#fetch(this.servers.getter(mirror, ended.signal, { once })).catch((error) => {
-      this.#missed.set(mirror, this.servers.now());
-      if (!ended.signal.aborted) throw error;
-    });
+    const asking = this.#fetch(this.servers.getter(mirror, ended.signal, { once })).then(
+      () => void this.#uncompared.delete(mirror),
+      (error) => {
+        if (!ended.signal.aborted) throw error;
+      },
+    );
     this.#asking.set(mirror, asking);
-    this.#unasked = this.#unasked.filter((other) => other !== mirror);
     this.#untilIdle(Promise.allSettled([asking]), PATIENCE).then(() => {
       this.#asking.delete(mirror);
       ended.abort();
@@ -103,23 +99,17 @@ export class Handovers {
     });
   }
 
-  get lacksRequired(): boolean {
-    return this.required !== undefined && !this.lineage.named(this.required);
-  }
-
-  /** Waits until the first survey has had its time. */
-  async started(): Promise<void> {
-    await this.#started;
+  /** Waits until the newest survey has had its time. No answer may leave the client before that. */
+  async surveyed(): Promise<void> {
+    await this.#surveyed;
     this.lineage.throwIfConflict();
   }
 
   /** Runs a check of a server's answer. If that needs more of the lineage, the same server must give it. */
   async following<T>(get: Get, verify: () => T, { changes = false } = {}): Promise<T> {
-    await this.started();
+    await this.surveyed();
     const attempt = () => {
-      if (this.lacksRequired) {
-        throw unknown(`the lineage lacks committee ${this.required}, which this client was told to require`);
-      }
+      this.lineage.throwIfLacksRequired();
       return verify();
     };
     try {
@@ -133,17 +123,17 @@ export class Handovers {
 
   /** Takes all that a server has and we lack. */
   async #fetch(get: Get, { changes = false } = {}): Promise<void> {
-    if (!this.lacksRequired) return this.#fetchInto(this.lineage, get, changes);
+    if (!this.lineage.lacksRequired) return this.#fetchInto(this.lineage, get, changes);
     // Nothing is kept from a lineage without that committee. It may be a forgery, and would shut out the true one.
     const trial = this.lineage.copy();
     await this.#fetchInto(trial, get, changes).catch((error) => {
-      if (trial.named(this.required!)) throw error;
+      if (!trial.lacksRequired) throw error;
       throw hasCode(error, "conflict") ? invalid("its lineage contradicts itself") : error;
     });
-    if (!trial.named(this.required!)) return;
+    if (trial.lacksRequired) return;
     for (const { brief, full } of trial.handovers) {
       await nextTask();
-      this.lineage.take(readHandover(full ?? brief), { checkCertificate: false, trusted: this.required });
+      this.lineage.take(readHandover(full ?? brief), { checkCertificate: false, trusted: this.lineage.required });
     }
   }
 
@@ -174,10 +164,10 @@ export class Handovers {
       for (const text of handovers) {
         await nextTask();
         // Another server has led to the required committee. A forger could make this trial last for ever.
-        if (lineage !== this.lineage && !this.lacksRequired) return 0;
+        if (lineage !== this.lineage && !this.lineage.lacksRequired) return 0;
         // Every server sends the whole lineage, with certificates of its own, and one check of each handover is enough.
         const handover = readHandover(text);
-        const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: this.required });
+        const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: lineage.required });
         check(number === next, `it sent another handover in place of number ${next}`);
         this.#reached = Math.max(this.#reached, number);
         next++;

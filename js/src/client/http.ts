@@ -13,7 +13,7 @@ export interface Request {
 
 /** The most bytes in a round, or in a refusal. */
 export const MAX_ROUND = 16 << 10;
-/** The milliseconds that the smallest answer may take, and the bytes a millisecond that earn a larger one more. */
+/** The milliseconds that an answer may take, and how many of its bytes must have come to earn it each one more. */
 const TIMEOUT = 5000;
 const SLOWEST = 64;
 
@@ -60,30 +60,18 @@ function childOf(signal: AbortSignal): AbortController {
   return child;
 }
 
-/** The most that one server may take over some work, in milliseconds. Handovers that were verified by then are kept. */
-const TURN = 45_000;
-
-/** For work of many requests that nothing else hurries. A server could send a long lineage one handover at a time. */
-export async function inTime<T>(
-  signal: AbortSignal | undefined,
-  work: (signal: AbortSignal) => Promise<T>,
-): Promise<T> {
-  const ended = signal ? childOf(signal) : new AbortController();
-  const timer = setTimeout(() => ended.abort(tooSlow()), TURN);
-  try {
-    return await work(ended.signal);
-  } finally {
-    clearTimeout(timer);
-    ended.abort();
-  }
-}
-
 /** An answer of at most limit bytes. */
 export async function download(send: typeof fetch, request: Request, limit: number): Promise<Uint8Array> {
   const ended = childOf(request.signal);
-  const timer = setTimeout(() => ended.abort(tooSlow()), TIMEOUT + limit / SLOWEST);
+  let earned = 0;
+  const expire = () => {
+    if (earned < 1) return ended.abort(tooSlow());
+    [timer, earned] = [setTimeout(expire, earned), 0];
+  };
+  let timer = setTimeout(expire, TIMEOUT);
   try {
-    const body = await readAtMost(await open(send, { ...request, signal: ended.signal }), limit);
+    const response = await open(send, { ...request, signal: ended.signal });
+    const body = await readAtMost(response, limit, (bytes) => (earned += bytes / SLOWEST));
     if (countValues(body) > MAX_VALUES) throw malformed("it has too many values");
     return body;
   } catch (error) {
@@ -137,7 +125,7 @@ export async function openStream(send: typeof fetch, request: Request, count: nu
   })();
 }
 
-async function readAtMost(response: Response, limit: number): Promise<Uint8Array> {
+async function readAtMost(response: Response, limit: number, onPiece?: (bytes: number) => void): Promise<Uint8Array> {
   const reader = response.body?.getReader();
   const body = new Uint8Array(limit);
   for (let size = 0; ;) {
@@ -149,6 +137,7 @@ async function readAtMost(response: Response, limit: number): Promise<Uint8Array
     }
     body.set(piece, size);
     size += piece.length;
+    onPiece?.(piece.length);
   }
 }
 

@@ -7,8 +7,8 @@ import { anyHex, parse } from "../json.js";
 import { closingTime } from "../registry/id.js";
 import { MAX_STAMP, type Stamp } from "../registry/stamp.js";
 import type { Handovers } from "./handovers.js";
-import { sleep } from "./http.js";
-import type { Get, Query, Servers } from "./servers.js";
+import { orAbort, sleep } from "./http.js";
+import { type Get, isServers, type Query, type Servers } from "./servers.js";
 
 /** How far a wait for a final stamp has come. */
 export interface Waiting {
@@ -27,7 +27,7 @@ const MAX_REPLY = 4 << 10;
 /** The pause between tries, in milliseconds: at least, at most, and while the ID's window is still far off. */
 const [SHORTEST_PAUSE, LONGEST_PAUSE, EARLY_PAUSE] = [250, 5000, 60_000];
 
-const newer = (a: Stamp | undefined, b: Stamp) => (a && !b.final && a.height >= b.height ? a : b);
+const newer = (a: Stamp | undefined, b: Stamp) => (a && (a.final || (!b.final && a.height >= b.height)) ? a : b);
 
 export class Registry {
   constructor(
@@ -52,12 +52,13 @@ export class Registry {
       limit: MAX_ANSWER,
       screen: async (body, get) => {
         const stamp = await this.#verify(id, body, get);
-        newest = newest?.final ? newest : newer(newest, stamp);
+        newest = newer(newest, stamp);
         if (!stamp.final) throw new TallyglassError("stale", `its stamp ends at round ${stamp.through}`);
       },
       verify: () => {},
-      // While the stamp's last round is still to come, the draw cannot be over, so silent servers are not waited for.
+      // While the stamp's last round is still to come, the draw cannot be over, so that is no server's fault.
       plausible: ({ code }) => code === "stale" && this.servers.now() < +this.chain.due(newest!.through),
+      opinions: "all",
     };
     await this.servers.ask(query, signal).catch((error) => {
       if (!hasCode(error, "stale")) throw error;
@@ -67,58 +68,62 @@ export class Registry {
 
   /**
    * Asks the servers in turn until one gives a final stamp. Meanwhile it sends the claim, if there is one, once a block
-   * to every server, since any of them could say that it has taken the claim and then drop it. Sending waits for no
-   * look-up, which one server can draw out for as long as the ID's window lasts.
+   * to every server, since any of them could say that it has taken the claim and then drop it. No request waits for one
+   * at another server, which could draw it out for as long as the ID's window lasts.
    */
   async settle(id: string, claim?: string, onWait?: (waiting: Waiting) => void, signal?: AbortSignal): Promise<Stamp> {
     const { chain, servers } = this;
     const block = chain.lineage.params.roundsPerBlock * chain.period;
     const nearsAt = +closingTime(id) - 2 * (chain.info.genesis.lookahead_ms + block + EARLY_PAUSE);
     const pause = Math.min(Math.max(block / 2, SHORTEST_PAUSE), LONGEST_PAUSE);
-    const rest = (time: number, signal?: AbortSignal) => sleep(servers.now() < nearsAt ? EARLY_PAUSE : time, signal);
+    const rest = (time: number, signal: AbortSignal) => sleep(servers.now() < nearsAt ? EARLY_PAUSE : time, signal);
     let stamp: Stamp | undefined;
     let refusal: ServerFailure | undefined;
     let accepted = 0;
 
-    const send = async (mirror: number, ended: AbortSignal) => {
+    /** Does some work at a server, and returns how it failed, if that is the server's fault. */
+    const attempt = async (mirror: number, ended: AbortSignal, work: () => Promise<unknown>) => {
+      try {
+        await work();
+        return undefined;
+      } catch (error) {
+        ended.throwIfAborted();
+        if (!isServers(error)) throw error;
+        servers.report(mirror, error);
+        return { url: servers.urls[mirror], error };
+      }
+    };
+    const send = async (mirror: number, ended: AbortSignal): Promise<never> => {
       const post = servers.getter(mirror, ended, { method: "POST" });
       for (;;) {
-        try {
-          await post(`/v1/draws?claim=${claim}`, MAX_REPLY);
-          [accepted, refusal] = [accepted + 1, undefined];
-        } catch (error) {
-          ended.throwIfAborted();
-          refusal = { url: servers.urls[mirror], error: error as TallyglassError };
-          servers.report(mirror, refusal.error);
-        }
-        await rest(refusal ? Math.min(block, pause * servers.urls.length) : block, ended);
+        const failure = await attempt(mirror, ended, () => post(`/v1/draws?claim=${claim}`, MAX_REPLY));
+        [accepted, refusal] = [accepted + (failure ? 0 : 1), failure];
+        await rest(failure ? Math.min(block, pause * servers.urls.length) : block, ended);
       }
     };
-    const senders: AbortController[] = [];
-    const startSending = () => {
-      if (!claim || senders.length > 0) return;
-      for (const mirror of servers.urls.keys()) {
-        senders.push(new AbortController());
-        send(mirror, senders[mirror].signal).catch(() => {});
-      }
-    };
-    // A claim that is registered already need not be sent, so the first look-up has one pause.
-    const timer = setTimeout(startSending, pause);
-    try {
-      // Each call begins at its own place, or the first server of a list could hold up every one.
-      for (let turn = Math.floor(Math.random() * servers.urls.length); ; turn++) {
-        const failure = await servers.tryInTurn(turn, signal, async (get) => {
-          const body = await get(`/v1/draws/${id}`, MAX_ANSWER);
-          stamp = newer(stamp, await this.#verify(id, body, get));
+    const lookUp = async (mirror: number, place: number, ended: AbortSignal) => {
+      const get = servers.getter(mirror, ended);
+      if (place > 0) await sleep(place * pause, ended);
+      for (;;) {
+        const failure = await attempt(mirror, ended, async () => {
+          const given = await this.#verify(id, await get(`/v1/draws/${id}`, MAX_ANSWER), get);
+          stamp = newer(stamp, given);
         });
         if (stamp?.final) return stamp;
-        startSending();
+        ended.throwIfAborted();
         onWait?.({ stamp, accepted, failure: failure ?? refusal });
-        await rest(pause, signal);
+        await rest(pause * servers.urls.length, ended);
       }
-    } finally {
-      clearTimeout(timer);
-      for (const sender of senders) sender.abort();
-    }
+    };
+
+    signal?.throwIfAborted();
+    const loops = servers.inOrder().flatMap((mirror, place) => {
+      const looking = (ended: AbortSignal) => lookUp(mirror, place, ended);
+      return claim ? [(ended: AbortSignal) => send(mirror, ended), looking] : [looking];
+    });
+    // Each loop has a signal of its own, since Node warns of more than ten listeners on one.
+    const ends = loops.map(() => new AbortController());
+    const first = Promise.race(loops.map((loop, i) => loop(ends[i].signal)));
+    return orAbort(first, signal).finally(() => ends.forEach((end) => end.abort()));
   }
 }

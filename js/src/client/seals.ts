@@ -33,6 +33,7 @@ export class Seals {
     const { round, certificate } = claimOf(body);
     if (!Number.isInteger(round) || round < 1 || round > this.chain.lastRound) throw malformed("it is not a round");
     check(round === (wanted ?? round), `it is round ${round}, not ${wanted}`);
+    await this.handovers.surveyed(); // a seal that is held may be from before the day's survey
     const { epochs } = await this.of(round, get);
     const epoch = epochs[this.#epochOf(round) % epochs.length];
     const pinned = splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;

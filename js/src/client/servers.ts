@@ -1,10 +1,10 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
 import { type ErrorCode, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { download, inTime, openStream, orAbort, type Request } from "./http.js";
+import { download, openStream, orAbort, type Request } from "./http.js";
 
 export interface ClientOptions {
-  /** Sends the requests, in place of the global fetch. */
+  /** Sends the requests, in place of the global fetch, or in Node that of undici. */
   fetch?: typeof fetch;
   /** The judge of which round is current, in place of Date.now. */
   now?: () => number;
@@ -36,11 +36,17 @@ export interface Query<T> {
   /** Makes the cheap checks of an answer before verify makes the costly ones. It may ask the same server for more. */
   screen?(body: Uint8Array, get: Get): Promise<void>;
   verify(body: Uint8Array): T;
-  /** Picks the failures that are probably the true answer. */
+  /**
+   * Picks the denials that are probably the true answer, such as "not yet" of a future round, and so no server's fault.
+   * After any other denial every server is asked, and waited for, since that one may lie or be stuck.
+   */
   plausible?(error: TallyglassError): boolean;
-  /** How many such failures are believed, if not all servers need be asked. */
-  opinions?: number;
-  /** The client may be gone after this query, so it is no part of a crowd, and may soon ask all servers at once. */
+  /**
+   * How many plausible denials are believed. By default, servers are asked in turn while the retries last. Silent ones
+   * are waited for only if it is "all".
+   */
+  opinions?: number | "all";
+  /** The client has no round yet, or may be gone after this query, so it may soon ask all servers at once. */
   hurried?: boolean;
 }
 
@@ -51,8 +57,6 @@ const HEDGE = 250;
 const WAVE = 3000;
 /** How long a new client allows for slow handshakes, and how long it counts that two servers were slow together. */
 const [STARTING, SLOWNESS_LASTS] = [10_000, 30_000];
-/** For how long a server that failed a read is asked again only within the budget for retries. */
-const DOUBT = 10_000;
 /** How long silent servers may hold up a plausible refusal. */
 const REFUSAL_WAIT = 900;
 /**
@@ -61,7 +65,7 @@ const REFUSAL_WAIT = 900;
  */
 const READS = 2;
 /** While reads wait for longer than LONG_WAIT, more run at once, up to this many. */
-const [LONG_WAIT, MOST_READS] = [2000, 16];
+const [LONG_WAIT, MOST_READS] = [2000, 64];
 
 /** Runs a few pieces of work at once, and has the rest wait for their turn. */
 class Line {
@@ -71,6 +75,7 @@ class Line {
 
   join<T>(work: () => Promise<T>, signal?: AbortSignal): Promise<T> {
     const run = async () => {
+      this.#advance();
       if (this.#running < this.#places) this.#running++;
       else await new Promise<void>((start) => this.#waiting.push({ since: performance.now(), start }));
       try {
@@ -102,13 +107,10 @@ export class Servers {
   readonly hidden: () => boolean;
   readonly #hash: string;
   readonly #options: ClientOptions;
-  readonly #doubtedUntil = new Map<number, number>();
   /** How long a read waits before it asks a second server, in place of HEDGE, and until when that holds. */
   #patience?: number;
   #patientUntil?: number;
-  /** Work at one server has a line of its own, since no other server can make up for a silent one there. */
   readonly #reads = new Line();
-  readonly #turns = new Line();
 
   constructor(hash: string, urls: readonly string[], options: ClientOptions) {
     this.urls = listOf(urls, options.pinned);
@@ -148,43 +150,28 @@ export class Servers {
     return [...new Set([first, this.driver.step({ kind: "read", tried: [first] }) ?? first, ...rest])];
   }
 
-  /** Does some work at the one server whose turn it is, and returns its failure, unless that is everybody's. */
-  async tryInTurn(turn: number, signal = new AbortController().signal, work: (get: Get, post: Get) => Promise<void>) {
-    const mirror = turn % this.urls.length;
-    const limited = (signal: AbortSignal) =>
-      work(this.getter(mirror, signal), this.getter(mirror, signal, { method: "POST" }));
-    try {
-      await this.#turns.join(() => inTime(signal, limited), signal);
-      return undefined;
-    } catch (error) {
-      signal.throwIfAborted();
-      if (!isServers(error)) throw error;
-      this.report(mirror, error);
-      return { url: this.urls[mirror], error };
-    }
-  }
-
   /** The first answer that verifies. No request or timer outlasts it. */
   ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
     return this.#reads.join(() => this.#race(query, signal), signal);
   }
 
-  /** Asks one server, another for each that fails, and more in waves while none answers. */
+  /** Asks one server, another for each that fails, all if one denies, and more in waves while none answers. */
   #race<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
     const tried: number[] = [];
     const running = new Map<number, { ended: AbortController; since: number }>();
-    const failures = new Map<string, TallyglassError>();
+    const failures = new Map<number, ServerFailure>();
     const timers: ReturnType<typeof setTimeout>[] = [];
     const start = performance.now();
     const gap = query.hurried ? HEDGE : WAVE;
-    let { opinions = Infinity } = query;
+    let denials = 0;
 
     const end = () => {
       timers.forEach(clearTimeout);
       for (const { ended } of running.values()) ended.abort();
     };
     const answer = new Promise<T>((resolve, reject) => {
-      const giveUp = () => reject(summarise(query.what, failures));
+      const inOrder = () => tried.flatMap((mirror) => failures.get(mirror) ?? []);
+      const giveUp = () => reject(summarise(query.what, inOrder()));
       const attempt = async (mirror: number) => {
         const [ended, since] = [new AbortController(), performance.now()];
         const get = this.getter(mirror, ended.signal);
@@ -195,33 +182,44 @@ export class Servers {
           if (ended.signal.aborted) return;
           resolve(query.verify(body));
           end(); // at once, so that no other answer is verified
-          const outrun = tried.slice(0, tried.indexOf(mirror));
+          const outrun = tried.filter((other, place) => place < tried.indexOf(mirror) || failures.has(other));
           for (const other of outrun) this.driver.step({ kind: "readFailed", mirror: other });
           this.#learn(since, running.values());
         } catch (error) {
           if (ended.signal.aborted) return;
           if (!isServers(error)) return reject(error);
           running.delete(mirror);
-          failures.set(this.urls[mirror], error);
+          failures.set(mirror, { url: this.urls[mirror], error });
           if (query.plausible?.(error)) {
-            if (--opinions === 0) return giveUp();
+            if (++denials === query.opinions) return giveUp();
+            if (query.opinions === "all") return askTheRest();
+            launch(1);
             timers.push(setTimeout(giveUp, Math.max(0, start + REFUSAL_WAIT - performance.now())));
-          } else {
+          } else if (error.is("not-yet") || error.is("stale")) {
             // The clock may be fast or the beacon late, so a mirror is blamed for lacking a round only if another has it.
-            if (!error.is("not-yet") && !error.is("stale")) this.driver.step({ kind: "readFailed", mirror });
             this.report(mirror, error);
-            this.#doubtedUntil.set(mirror, performance.now() + DOUBT);
-            return launch(1, false, this.#undoubted(tried));
+            askTheRest();
+          } else {
+            this.driver.step({ kind: "readFailed", mirror });
+            this.report(mirror, error);
+            launch(1);
           }
-          launch(1);
         }
       };
-      const launch = (count: number, hedge = false, spare?: number) => {
+      const askOne = (mirror: number) => {
+        tried.push(mirror);
+        attempt(mirror).catch(reject);
+      };
+      // This spends no retries. A budget that had run out would turn one server's word into the client's answer.
+      const askTheRest = () => {
+        for (const mirror of this.urls.keys()) if (!tried.includes(mirror)) askOne(mirror);
+        if (running.size === 0) giveUp();
+      };
+      const launch = (count: number, hedge = false) => {
         for (; count > 0; count--) {
-          const mirror = this.driver.step({ kind: "read", tried, hedge }) ?? spare;
+          const mirror = this.driver.step({ kind: "read", tried, hedge });
           if (mirror === undefined) break; // all have been tried, or the retries are used up
-          tried.push(mirror);
-          attempt(mirror).catch(reject);
+          askOne(mirror);
         }
         if (running.size === 0) giveUp();
       };
@@ -234,15 +232,6 @@ export class Servers {
       launch(1);
     });
     return orAbort(answer, signal).finally(end);
-  }
-
-  /**
-   * A server that a failed read may go on to when the retries are used up, as a few look-ups of a pending draw do. When
-   * all servers fail there is none, so this costs each of them at most one request in DOUBT.
-   */
-  #undoubted(tried: readonly number[]): number | undefined {
-    const others = [...this.urls.keys()].map((i) => (tried[0] + i) % this.urls.length);
-    return others.find((mirror) => !tried.includes(mirror) && !(this.#doubtedUntil.get(mirror)! > performance.now()));
   }
 
   /**
@@ -274,8 +263,7 @@ function listOf(urls: readonly string[], pinned?: string): string[] {
   return [...new Set([pinned ?? urls[0], ...urls].map((url) => url.replace(/\/+$/, "")))];
 }
 
-function summarise(what: string, byServer: Map<string, TallyglassError>): TallyglassError {
-  const failures = [...byServer].map(([url, error]) => ({ url, error }));
+function summarise(what: string, failures: ServerFailure[]): TallyglassError {
   const code = TELLING.find((code) => failures.some(({ error }) => error.code === code)) ?? "unavailable";
   const reasons = failures.map(({ url, error }) => `${url}: ${error.message}`);
   return new TallyglassError(code, `cannot get ${what}: ${reasons.join("; ")}`, failures);

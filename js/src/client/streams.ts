@@ -7,7 +7,7 @@ import { nextTask } from "../steps.js";
 import type { Stream } from "./driver.js";
 import type { Event } from "./follow.js";
 import type { Handovers } from "./handovers.js";
-import { HEARTBEAT, inTime, orAbort } from "./http.js";
+import { HEARTBEAT, orAbort } from "./http.js";
 import type { Seals } from "./seals.js";
 import { type Get, isServers, type Servers } from "./servers.js";
 
@@ -55,7 +55,7 @@ export class Streams {
    * serve this caller, because they are far behind its round or the page is hidden. The caller must then read the round.
    */
   async wait(round: number, from: number, signal?: AbortSignal): Promise<Round | undefined> {
-    await orAbort(this.handovers.started(), signal);
+    await orAbort(this.handovers.surveyed(), signal);
     let waiter!: Waiter;
     const served = new Promise<Round | undefined>((resolve, reject) => (waiter = { round, from, resolve, reject }));
     this.#waiters.add(waiter);
@@ -117,7 +117,7 @@ export class Streams {
     // That goes on even if the machine gives up, or a client on a slow link would begin from nothing at every dial.
     const next = this.#next;
     await this.handovers.compare(mirror);
-    await inTime(undefined, (signal) => this.seals.ahead(next, this.servers.getter(mirror, signal)));
+    await this.seals.ahead(next, this.servers.getter(mirror, new AbortController().signal));
     tell({ kind: "connected", mirror });
     for (;;) {
       let { from, count, first } = stream.ask!;

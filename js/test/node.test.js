@@ -1,0 +1,21 @@
+// The package's entry point for Node, which has a fetch of its own.
+import assert from "node:assert/strict";
+import { execFile } from "node:child_process";
+import { once } from "node:events";
+import { createServer } from "node:http";
+import { test } from "node:test";
+import { promisify } from "node:util";
+
+// The client runs in a process of its own, since the fetch of Node 20 throws where nothing can catch it.
+test("an answer that ends inside a trailer fails the call, and does not end the process", async (t) => {
+  const answer = "HTTP/1.1 200 OK\r\nConnection: close\r\nTransfer-Encoding: chunked\r\n\r\n0\r\nX";
+  const server = createServer(({ socket }) => socket.end(answer));
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const program = `
+    import { Client } from "tallyglass";
+    await Client.connect("00".repeat(32), [process.argv[1]]).catch(({ name }) => console.log(name));`;
+  const args = ["--input-type=module", "-e", program, `http://127.0.0.1:${server.address().port}`];
+  const { stdout } = await promisify(execFile)(process.execPath, args, { cwd: new URL("..", import.meta.url) });
+  assert.equal(stdout, "TallyglassError\n");
+});
