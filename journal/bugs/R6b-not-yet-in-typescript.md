@@ -1,0 +1,16 @@
+# R6b: The TypeScript client said "not yet" on the word of one mirror
+
+**State:** fixed. **Found by:** the promise check. **Test:** `a round that is due is not not-yet on the word of the servers that hold the streams back`, `latest is not stale on the word of the servers that hold the streams back`, `a round that the client has seen is never not-yet`
+
+**How it showed.** A mirror that had a client's stream was stuck, or feigned a halt. `get` of a round that good mirrors had held for seconds failed as `not-yet`, 201 times in one run.
+
+**The cause.** If the streams lacked a round too, one denial was believed, to spare the mirrors in a real halt. But the streams came from the same stuck mirrors.
+`latest` had the same flaw, and threw a `StaleError`.
+
+**The fix.** Only the clock can make a denial plausible. After any other, `Servers` asks every server at once, and waits for each. A round that the client has
+already seen fails as `unavailable`, whatever the servers say. A silent server used to have time for the largest answer that it might send, which was 38 s for a transcript.
+It now has 5 s, and earns more only by the bytes that it sends.
+
+**The cost.** In a halt, each `get` of an overdue round and each `latest` goes to every listed mirror, and takes 5 s if one is silent. `wait` and `watch` ask once and then listen, as before.
+
+All three tests fail on 023d439. RERUNPC

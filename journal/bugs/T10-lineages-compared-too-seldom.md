@@ -1,0 +1,18 @@
+# T10: Retired keys fooled the TypeScript client, though an honest mirror was listed
+
+**State:** fixed. **Found by:** a tester. **Test:** `is not fooled by two forgers in a first wait, though the honest server is slower`, `compares the lineages before it answers, when it is used again after a day`, `asks again within 90 s if the honest server gave no lineage at first`
+
+**How it showed.** Two mirrors of three held a retired committee's keys, and a first `wait` gave their forged value. One such mirror fooled a client for hours if the honest one had answered 503 at its start.
+
+**The cause.** A client that waited compared two lineages at its start, and the rest over minutes, to spare the mirrors handshakes. A server that had failed counted as compared for a day.
+And silent servers had only 200 ms, so an honest one that was a little further away came too late.
+
+**The fix.** Every survey asks every server, and no answer leaves the client until each has replied or has been silent for 0.8 s. A server that gave no lineage is asked again about once a minute.
+
+**What no client can do.** An honest mirror that is silent looks like a dead one, and dead ones must not stop a client. So if every honest mirror is down, or slower than that, forgers can still fool a client that was given no `committee`.
+It stops with `conflict` as soon as one answers. The 0.8 s is what the bound of one second for a first read leaves.
+
+**The cost.** A new client makes one handshake with each listed mirror, where one that waited made at most four. A silent mirror costs its first call 0.8 s, and can make one round a day that much later.
+Four tests that counted those handshakes now count the new ones exactly. Their limits on time are unchanged.
+
+All three tests fail on 023d439. RERUN
