@@ -95,6 +95,29 @@ func TestTheJournalsIndexListsEveryEntry(t *testing.T) {
 	}
 }
 
+// A fix must take away both the mark on its test and its line, and a new mark needs a line.
+func TestTheKnownIssuesAreTheBugsWhoseTestsAreExpectedToFail(t *testing.T) {
+	_, section, _ := strings.Cut(readProse(t, "README.md"), "\n## Known issues\n")
+	section, _, _ = strings.Cut(section, "\n## ")
+	listed := captures(`\[(\w+)\]\(journal/bugs/`, strings.Join(captures(`(?m)^\|([^|]*)\|`, section), " "))
+	var marked []string
+	for _, path := range append(filesEndingIn(t, "_test.go"), filesEndingIn(t, ".test.js")...) {
+		if path != "internal/testkit/known/known_test.go" && path != "js/test/known.test.js" { // those test the marks themselves
+			marked = append(marked, captures(`(?:known\.Bug\(t, |knownBug\(\s*)"(\w+)"`, readProse(t, path))...)
+		}
+	}
+	for _, id := range marked {
+		if !slices.Contains(listed, id) {
+			t.Errorf("a test of %s is expected to fail, but the README's known issues do not list it", id)
+		}
+	}
+	for _, id := range listed {
+		if !slices.Contains(marked, id) {
+			t.Errorf("the README's known issues list %s, but no test of it is expected to fail", id)
+		}
+	}
+}
+
 func TestEveryAlertHasAnEntryInTheRunbook(t *testing.T) {
 	alerts := captures(`alert: (\w+)`, readProse(t, "deploy/prometheus/alerts.yml"))
 	entries := captures(`(?m)^### (Tallyglass\w+)\n+[^#\n]`, readProse(t, "docs/RUNBOOK.md"))
