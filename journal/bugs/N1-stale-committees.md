@@ -8,6 +8,6 @@
 
 **The fix.** The call first compares every server's lineage. **The cost** is a request to each.
 
-The test fails on 023d439. RERUNN
+The test fails on 023d439. The tester's script passes on real processes, and so does its control.
 
 The tester also noted that the default closing time uses the lookahead of the genesis, though a motion may have changed it. That moves only the default: the plan states its closing time, and the window lasts four hours.

@@ -10,4 +10,4 @@
 
 **The cost.** With a silent mirror in the list, a look-up of a draw that really is pending takes 5 s.
 
-The test fails on 023d439. RERUNN
+The test fails on 023d439. The tester's script passes on real processes, and so does its control.

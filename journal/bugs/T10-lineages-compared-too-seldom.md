@@ -15,4 +15,5 @@ It stops with `conflict` as soon as one answers. The 0.8 s is what the bound of 
 **The cost.** A new client makes one handshake with each listed mirror, where one that waited made at most four. A silent mirror costs its first call 0.8 s, and can make one round a day that much later.
 Four tests that counted those handshakes now count the new ones exactly. Their limits on time are unchanged.
 
-All three tests fail on 023d439. RERUN
+All three tests fail on 023d439. The tester's case of the busy mirror failed once more, since the minute was at first counted on a clock that stands still in sleep. It passes now.
+The case of two forgers now ends with `conflict` in `connect`, before any call, which its script had to be told to accept.

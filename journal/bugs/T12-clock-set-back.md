@@ -8,4 +8,4 @@
 
 **The fix.** A verified round proves that its due time has passed. The client now keeps that bound against `performance.now()` too, which nobody can set back. Each long wait reads the latest round once.
 
-Both tests fail on 023d439. RERUN
+Both tests fail on 023d439. The tester's case passes over real sockets, and so does its control.

@@ -9,4 +9,4 @@
 **The fix.** A denial sends the read to all other servers, outside the budget, as in [R6b](R6b-not-yet-in-typescript.md). After a plain failure, the machine that both
 clients share lets a read go on to a server that has not failed lately, which is the fix for G2.
 
-Both tests fail on 023d439. RERUN
+Both tests fail on 023d439. The tester's case passes over real sockets, and so does its control.

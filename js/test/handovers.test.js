@@ -150,15 +150,15 @@ describe("a client", () => {
     assert.deepEqual(await client.get(9), JSON.parse(documents["/v1/rounds/9"]));
   });
 
-  test("asks again within 90 s if the honest server gave no lineage at first", async (t) => {
+  test("asks again within 90 s if the honest server gave no lineage at first", async () => {
     const honest = { lineage: handovers, answer: () => "busy" };
     const failures = [];
     const onFailure = ({ error }) => failures.push(error.code);
-    const client = network({ lineage: [], own: forged }, honest).client(0, { onFailure });
+    const net = network({ lineage: [], own: forged }, honest);
+    const client = net.client(0, { onFailure });
     await client.get(9);
     delete honest.answer;
-    const later = performance.now() + 90_000;
-    t.mock.method(performance, "now", () => later);
+    net.clock.now += 90_000;
     for (let calls = 0; calls < 100 && !failures.includes("conflict"); calls++) {
       await client.get(9).catch(() => {});
       await sleep(1);

@@ -235,6 +235,17 @@ for (const slow of [350, 2000]) {
   });
 }
 
+test("in a halt, calls of latest that wait for a silent server do not hold up reads of the past", async () => {
+  mock.timers.tick(60_000);
+  const lag = (_, round) => (round > 5 ? Infinity : 20);
+  const { client } = network({ servers: 3, lag, silent: (server) => server === 2 });
+  const asking = async () => {
+    for (let i = 0; i < 225; i++) await pause(1000 / 7.5).then(() => void client.latest().catch(() => {}));
+  };
+  asking();
+  atMost(await readSteadily(client, 30), 5000);
+});
+
 /** Of ten servers, the first that is read takes 4.9 s, or 3.1 s if the second is asked too. The second never answers. */
 function withTwoSlowReaders() {
   const { fetch: send, urls } = network({ servers: 10 });

@@ -21,9 +21,10 @@ const AGAIN = 60_000;
 
 export class Handovers {
   #surveyedAt?: number;
-  /** The servers whose lineage has not been compared since then, and when to ask them again. */
+  /** The servers whose lineage has not been compared since then, and when they were last asked. */
   #uncompared = new Set<number>();
-  #askAt = 0;
+  #askedAt = 0;
+  readonly #again = between(AGAIN / 2, (AGAIN * 3) / 2);
   readonly #asking = new Map<number, Promise<void>>();
   /** The highest number of a handover that has passed its checks. */
   #reached = 0;
@@ -45,8 +46,8 @@ export class Handovers {
     const now = this.servers.now();
     const begins = this.#surveyedAt === undefined || Math.abs(now - this.#surveyedAt) >= DAY;
     if (begins) [this.#surveyedAt, this.#uncompared] = [now, new Set(this.servers.urls.keys())];
-    else if (this.#uncompared.size === 0 || performance.now() < this.#askAt) return;
-    this.#askAt = performance.now() + between(AGAIN / 2, (AGAIN * 3) / 2);
+    else if (this.#uncompared.size === 0 || Math.abs(now - this.#askedAt) < this.#again) return;
+    this.#askedAt = now;
     if (begins) this.#surveyed = this.compareAll();
     else for (const mirror of this.#uncompared) this.#ask(mirror, { once: true }).catch(() => {});
   }
