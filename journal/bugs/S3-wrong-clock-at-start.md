@@ -1,0 +1,18 @@
+# S3: A wrong clock at a mirror's start took rounds back, or left it at 503
+
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAnOldFolderThatIsOnTimeByASlowClockIsNotTheLatest`, `TestAClockThatWasFastAtTheStartCountsOnlyUntilItIsSetRight`, `TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers`, `TestASlowClockAndALiarTogetherTakeNoRoundBack`
+
+**How it showed.** With an old folder, a clock a minute slow and no upstream in reach, a mirror took rounds back. One that started an hour fast gave 503 long after its clock had been set right.
+
+**Cause.** The round that was due at the start was trusted alone, and for ever.
+
+**Fix.** Beside the clock, a mirror must have heard an upstream, and hold what any has proved. It asks all of them until then, since the three that it has chosen may be dead.
+A member had the same flaw. It must now have heard from f + 1 others who are no further, or have opened a round from shares, or had a halt confirmed. One without a seat must have copied a round.
+A start that turns out to lie in the future is moved back to the present.
+
+**What is left.** An old folder, a slow clock and a liar that answers first still take rounds back, until an honest source is heard. The last test shows that, and is expected to fail.
+Such a mirror sees just what a sound one sees whose other 39 upstreams are dead, and that one must serve. So no rule can mend one case and keep the other.
+
+**Cost.** A server that restarts with no source in reach gives 503 for `latest` and for streams at once. A member that restarts may need up to a period more before it names the latest round.
+
+**Runs.** The first three tests fail on the old code. The scenes `slow-clock` and `fast-clock` and their controls are sound.
