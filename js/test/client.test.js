@@ -128,6 +128,14 @@ test("a silent server has five seconds, however large its answer might have been
   assert.ok(error.code === "unavailable" && took < 5100, `took ${took} ms`);
 });
 
+test("a request ends on time though its fetch ignores the signal, as undici's does after a 421", async () => {
+  const { urls, options } = network("honest");
+  const fetch = async (address, init) =>
+    address.endsWith("/rounds/3") ? new Response(new ReadableStream()) : options.fetch(address, init);
+  const { error, took } = await elapse(new Client(chain, urls, { fetch }).get(3));
+  assert.ok(error.code === "unavailable" && took < 5100, `took ${took} ms`);
+});
+
 test("a large answer earns more time as it comes, and one that only drips does not", async () => {
   for (const [padding, code] of [
     [100_000, undefined],

@@ -60,7 +60,7 @@ function childOf(signal: AbortSignal): AbortController {
   return child;
 }
 
-/** An answer of at most limit bytes. */
+/** An answer of at most limit bytes. Its end does not rely on fetch, which in Node forgets the signal after a 421. */
 export async function download(send: typeof fetch, request: Request, limit: number): Promise<Uint8Array> {
   const ended = childOf(request.signal);
   let earned = 0;
@@ -70,8 +70,8 @@ export async function download(send: typeof fetch, request: Request, limit: numb
   };
   let timer = setTimeout(expire, TIMEOUT);
   try {
-    const response = await open(send, { ...request, signal: ended.signal });
-    const body = await readAtMost(response, limit, (bytes) => (earned += bytes / SLOWEST));
+    const read = (response: Response) => readAtMost(response, limit, (bytes) => (earned += bytes / SLOWEST));
+    const body = await orAbort(open(send, { ...request, signal: ended.signal }).then(read), ended.signal);
     if (countValues(body) > MAX_VALUES) throw malformed("it has too many values");
     return body;
   } catch (error) {
@@ -91,9 +91,9 @@ export const HEARTBEAT = "";
  */
 export async function openStream(send: typeof fetch, request: Request, count: number): Promise<AsyncIterable<string>> {
   const ended = childOf(request.signal);
-  const response = await open(send, { ...request, signal: ended.signal }).catch(asRefusal);
+  const response = await orAbort(open(send, { ...request, signal: ended.signal }), ended.signal).catch(asRefusal);
   const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
-  const read = async () => (await reader?.read().catch(asRefusal))?.value;
+  const read = async () => reader && (await orAbort(reader.read(), ended.signal).catch(asRefusal)).value;
   let text = "";
 
   /** The lines before the next empty one. */
