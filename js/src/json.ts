@@ -13,10 +13,15 @@ export type Json = null | boolean | number | string | Json[] | Map<string, Json>
 export type Shape<T> = (value: Json, where: string) => T;
 
 const MAX_DEPTH = 16;
+// A file of nothing but {} or [] would take a hundred times its size in memory. Those that true documents have in
+// great numbers, such as a bracket's matches and a hidden list's entries, are longer than this.
+const [LEAST_ARRAY, LEAST_OBJECT, SPARE] = [8, 32, 1 << 16];
 const WORD = /true|false|null|0|-?[1-9][0-9]*/y;
 
 class Parser {
   at = 0;
+  /** The least text that the arrays and objects so far would take up in a true document. */
+  needed = 0;
   constructor(readonly text: string) {}
 
   fail(why = "is not the JSON that belongs there"): never {
@@ -56,12 +61,15 @@ class Parser {
 
   value(depth: number): Json {
     if (depth > MAX_DEPTH) this.fail("is nested too deeply");
+    if (this.needed > this.text.length + SPARE) this.fail("follows more arrays and objects than any document has");
     if (this.take("[")) {
+      this.needed += LEAST_ARRAY;
       const array: Json[] = [];
       this.items("]", () => array.push(this.value(depth + 1)));
       return array;
     }
     if (this.take("{")) {
+      this.needed += LEAST_OBJECT;
       const fields = new Map<string, Json>();
       this.items("}", () => {
         const key = this.string();

@@ -3,16 +3,28 @@ package strictjson
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
 	"reflect"
+	"slices"
 )
+
+var errNotStrict = errors.New("a field is unknown, missing, repeated or not in its one encoding")
+
+// small is the size up to which a document cannot cost much memory, whatever it holds.
+const small = 64 << 10
 
 // Unmarshal accepts what json.Marshal would write for v, up to white space,
 // escapes and the order of keys. encoding/json alone would let unknown, missing,
 // repeated or differently cased keys through, and so let a reader see an
 // unchecked field.
 func Unmarshal(data []byte, v any) error {
+	if len(data) > small && json.Valid(data) && !fills(decoder(data), reflect.TypeOf(v)) {
+		return errNotStrict
+	}
 	if err := json.Unmarshal(data, v); err != nil {
 		return err
 	}
@@ -20,8 +32,8 @@ func Unmarshal(data []byte, v any) error {
 	if err != nil || bytes.Equal(bytes.TrimSpace(data), want) {
 		return err
 	}
-	if countTokens(data) != countTokens(want) || !reflect.DeepEqual(tree(data), tree(want)) {
-		return errors.New("a field is unknown, missing, repeated or not in its one encoding")
+	if !bytes.Equal(digest(data), digest(want)) {
+		return errNotStrict
 	}
 	return nil
 }
@@ -34,16 +46,36 @@ func decoder(data []byte) *json.Decoder {
 	return d
 }
 
-func tree(data []byte) (v any) {
-	_ = decoder(data).Decode(&v) // data is known to be JSON
-	return v
+// digest is the same for two documents just if they differ only in white space, escapes and the order of keys.
+// Trees of them would take fifty times their size, and would hide repeated keys.
+func digest(data []byte) []byte {
+	h := sha256.New()
+	writeValue(h, decoder(data))
+	return h.Sum(nil)
 }
 
-// countTokens sees repeated keys, of which a tree keeps only the last.
-func countTokens(data []byte) (count int) {
-	for d := decoder(data); ; count++ {
-		if _, err := d.Token(); err != nil {
-			return count
+// writeValue writes the next value in a form that no other has. The input is known to be JSON.
+func writeValue(w io.Writer, d *json.Decoder) {
+	token, _ := d.Token()
+	switch token {
+	case json.Delim('['):
+		fmt.Fprint(w, "[")
+		for d.More() {
+			writeValue(w, d)
 		}
+	case json.Delim('{'):
+		var members [][]byte
+		for h := sha256.New(); d.More(); h.Reset() {
+			writeValue(h, d) // the key
+			writeValue(h, d)
+			members = append(members, h.Sum(nil))
+		}
+		slices.SortFunc(members, bytes.Compare)
+		fmt.Fprintf(w, "{%x", members)
+	default:
+		fmt.Fprintf(w, "%T %#v,", token, token)
+		return
 	}
+	end, _ := d.Token()
+	fmt.Fprint(w, end)
 }

@@ -29,8 +29,11 @@ func TestOnlySpacingEscapesAndOrderMayDiffer(t *testing.T) {
 		`{"result":{"winner":"Ann"},"numbers":[-0]}`:               false,
 		good + "{}": false,
 	} {
-		if err := strictjson.Unmarshal([]byte(text), new(receipt)); (err == nil) != accepted {
-			t.Errorf("%s: %v", text, err)
+		for _, padding := range []int{0, 1 << 20} { // a long document is looked through before it is decoded
+			padded := text + strings.Repeat(" ", padding)
+			if err := strictjson.Unmarshal([]byte(padded), new(receipt)); (err == nil) != accepted {
+				t.Errorf("%s, with %d spaces: %v", text, padding, err)
+			}
 		}
 	}
 }
