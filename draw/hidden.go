@@ -133,20 +133,20 @@ func (h *HiddenList) matches(list *Summary) bool {
 	return left == 0 && root == list.Root
 }
 
-// Find returns the position of exactly this name, counted from 0. If it is not
-// found, the error wraps [ErrNotListed] only if every entry could be tried.
+// ErrNotFound reports that a hidden list does not find a name. That never shows the name to be absent:
+// the plan fixes no salt, so whoever passes the file on can change one, or leave it out.
+var ErrNotFound = errors.New("this file does not find the name, and cannot show whether it is on the list")
+
+// Find returns the position of exactly this name, counted from 0, or else [ErrNotFound].
 func (h *HiddenList) Find(name string) (int, error) {
 	named := func(e HiddenEntry) bool { return e.isNamed(name) }
-	switch position := slices.IndexFunc(h.Entries, named); {
-	case position >= 0 && slices.ContainsFunc(h.Entries[position+1:], named):
+	position := slices.IndexFunc(h.Entries, named)
+	if position < 0 {
+		return 0, ErrNotFound
+	} else if slices.ContainsFunc(h.Entries[position+1:], named) {
 		return 0, invalid("hidden list", fmt.Errorf("%q is on it more than once", name))
-	case position >= 0:
-		return position, nil
-	case slices.ContainsFunc(h.Entries, func(e HiddenEntry) bool { return e.Salt == nil }):
-		return 0, fmt.Errorf("%q is not among the names that this file lets anybody look up; "+
-			"ask the organiser for a proof of entry", name)
 	}
-	return 0, fmt.Errorf("%q is %w", name, ErrNotListed)
+	return position, nil
 }
 
 // VerifyHidden is [Verify] with the file of a [HiddenList] in place of the list.
@@ -198,7 +198,8 @@ func (h *HiddenList) fillInNames(numbered, stated Result) error {
 		for i, name := range names {
 			position, _ := strconv.Atoi(drawn[i]) // numbered wrote it
 			if printable([]byte(name)) != nil || strings.TrimSpace(name) == "" || !h.Entries[position].isNamed(name) {
-				return fmt.Errorf("entry %d was drawn, and is not shown to be %.100q", position+1, name)
+				return fmt.Errorf("entry %d was drawn, and is not shown to be %.100q; "+
+					"either the receipt or the hidden list has been changed", position+1, name)
 			}
 			if earlier, seen := positions[skeleton(name)]; seen && earlier != position {
 				return fmt.Errorf("%q is on the list more than once", name)

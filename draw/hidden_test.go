@@ -117,8 +117,20 @@ func TestHiddenListVectors(t *testing.T) {
 				t.Errorf("%s: the file names %s", c.Name, l.Name(i))
 			}
 		}
-		if _, err := h.Find("Mallory"); err == nil || errors.Is(err, ErrNotListed) == c.OnlyDrawn {
+		if _, err := h.Find("Mallory"); !errors.Is(err, ErrNotFound) {
 			t.Errorf("%s: a stranger gets %v", c.Name, err)
 		}
+	}
+}
+
+// The root fixes no salt, so a file in which the winner's has been changed is still valid.
+func TestAHiddenListNeverCallsANameAbsent(t *testing.T) {
+	list := must(ReadList(strings.NewReader("Ann\nBo\nCy\n"), Layout{Format: Text}))
+	plan := must(commit(Rules{Method: Winners, Count: 1}, list))
+	hidden := must(plan.Hide(list))
+	hidden.Entries[1].Salt[0] ^= 1
+	changed := must(VerifyHiddenList(hidden.JSON(), Trust{Chain: plan.Chain, Plan: plan.Hash()}))
+	if _, err := changed.Find("Bo"); err == nil || errors.Is(err, ErrNotListed) {
+		t.Errorf("an entrant whose salt was changed gets %v", err)
 	}
 }

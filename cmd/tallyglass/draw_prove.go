@@ -112,9 +112,9 @@ func findEntry(data []byte, trust draw.Trust, name string) (*draw.Proof, error) 
 		return nil, verdict(err)
 	}
 	position, err := hidden.Find(name)
-	if errors.Is(err, draw.ErrNotListed) {
-		return nil, invalid{fmt.Errorf("this file does not find %q; see that it is spelled exactly as it was entered. "+
-			"A hidden list cannot show that a name is absent, so if you entered, ask for your proof of entry", name)}
+	if errors.Is(err, draw.ErrNotFound) {
+		return nil, fmt.Errorf("%w; see that %q is spelled exactly as it was entered, "+
+			"or ask the organiser for a proof of entry", err, name)
 	} else if err != nil {
 		return nil, verdict(err)
 	}

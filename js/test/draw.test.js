@@ -88,7 +88,10 @@ const checks = {
     for (const [i, { name }] of list.entrants.entries()) {
       assert.equal(draw.findHidden(hidden, name), !c.only_drawn || drawn.includes(name) ? i : "unknown");
     }
-    assert.equal(draw.findHidden(hidden, "Mallory"), c.only_drawn ? "unknown" : "absent");
+    assert.equal(draw.findHidden(hidden, "Mallory"), "unknown");
+    // The root fixes no salt, so a file in which all have been changed is still valid.
+    const salted = { plan, entries: hidden.entries.map((entry) => ({ ...entry, salt: all.chain })) };
+    assert.equal(draw.findHidden(draw.verifyHiddenList(JSON.stringify(salted), trust), drawn[0]), "unknown");
   },
   times(c) {
     if (c.error) assert.throws(() => draw.parseTime(c.name), new RegExp(c.error.replace("+", "\\+")));
@@ -228,4 +231,11 @@ test("a proof is refused for an entry that no list can hold, though it leads to 
   }
   const { plan } = JSON.parse(named("receipts", "dice").receipt);
   assert.throws(() => draw.inspectEntry(JSON.stringify({ ...base, plan })), /has no list/);
+});
+
+test("a hostile file is refused before all of it is in memory", () => {
+  for (const item of ["{}", "[0]"]) {
+    const file = `{"entries":[${`${item},`.repeat(1 << 18)}${item}]}`;
+    assert.throws(() => draw.inspectHiddenList(file), { code: "malformed", message: /more arrays and objects/ });
+  }
 });

@@ -7,7 +7,7 @@ import { check, hasCode, unknown } from "../errors.js";
 import type { Claim } from "../registry/claim.js";
 import { closingTime } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
-import { readTitles } from "./file.js";
+import { ListError, readTitles } from "./file.js";
 import { guessLayout, type Layout } from "./layout.js";
 import type { List } from "./list.js";
 import { type Outcome, outcomeOf } from "./methods.js";
@@ -97,7 +97,13 @@ function* rows(titles: string[], length: number): Generator<string[]> {
 function* layoutsOf(file: string | Uint8Array): Generator<Layout> {
   yield guessLayout(file, "text");
   const table = guessLayout(file, "csv");
-  const titles = readTitles(file, table);
+  let titles: string[];
+  try {
+    titles = readTitles(file, table);
+  } catch (error) {
+    if (error instanceof ListError) return; // it may still be the list, with another separator than the guess
+    throw error;
+  }
   for (let length = 0; length <= 4; length++) {
     for (const name_columns of rows(titles, length)) {
       for (const weight_column of [undefined, ...titles]) yield { ...table, name_columns, weight_column };

@@ -93,11 +93,14 @@ export function verifyHiddenList(document: Document, trust: PlanTrust): HiddenLi
   return hidden;
 }
 
-/** The position of exactly this name, from 0. It is "absent" only if every entry could be tried, and else "unknown". */
-export function findHidden({ entries }: HiddenList, name: string): number | "absent" | "unknown" {
+/**
+ * The position of exactly this name, from 0, or else "unknown". A hidden list never shows that a name is absent: the plan
+ * fixes no salt, so whoever passes the file on can change one, or leave it out.
+ */
+export function findHidden({ entries }: HiddenList, name: string): number | "unknown" {
   const positions = [...entries.keys()].filter((i) => isNamed(entries[i], name));
   check(positions.length <= 1, `${quote(name)} is on the list more than once`);
-  return positions[0] ?? (entries.every(({ salt }) => salt) ? "absent" : "unknown");
+  return positions[0] ?? "unknown";
 }
 
 /** @internal The result for a verified value of the plan's round, with each position, from 0, in place of its name. */
