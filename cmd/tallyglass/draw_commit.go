@@ -35,7 +35,7 @@ type commitFlags struct {
 	out          string
 	announced    string
 	unregistered bool
-	dryRun       bool
+	dryRun, yes  bool
 	round        uint64
 	lastFault    atomic.Pointer[client.ServerError]
 }
@@ -57,7 +57,11 @@ A text FILE has a name on each line. A .csv FILE starts with a header that has a
 "name" column, and perhaps a "weight" column: each entrant's number of tickets.
 Choose other columns with --name-column and --weight-column. The separator and the
 encoding are guessed and shown, and the plan records them for whoever checks it.
-No name may hold an invisible character, or look the same as another.`,
+No name may hold an invisible character, or look the same as another.
+
+On a terminal, commit shows how it read the list, and asks before it registers it.
+With no terminal it asks nothing, but refuses a list that it may have misread, such
+as one that ends in a "Total". Look at that with --dry-run, and accept it with --yes.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.commit(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
@@ -67,6 +71,7 @@ No name may hold an invisible character, or look the same as another.`,
 	flags := cmd.Flags()
 	flags.StringVar(&f.announced, "draw", "", "refuse to go on unless the plan has this `ID`, as \"draw id\" printed it")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show the plan and how the list was read, and register nothing")
+	flags.BoolVar(&f.yes, "yes", false, "take the list as it was read, and ask nothing")
 	flags.BoolVar(&f.unregistered, "unregistered", false, "do not register the plan; --in then counts from now")
 	flags.Uint64Var(&f.round, "round", 0, "  and use this `ROUND`, in place of --in or --at")
 	return cmd
@@ -117,11 +122,9 @@ func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) erro
 	}
 	var list *draw.List
 	if !drawsNumbers(f.rules.Method) || f.given("bets") {
-		list, err = f.list.read(f.given)
+		list, err = f.acceptList(ctx, stderr)
 		if err != nil {
 			return err
-		} else if !f.given("weight-column") && slices.ContainsFunc(list.OtherColumns(), ticketsTitle.MatchString) {
-			fmt.Fprintln(stderr, "Warning: a column seems to hold tickets. They count only if you give --weight-column.")
 		}
 	}
 	now, err := safeNow(ctx, c, stderr) // after the list, which may take seconds
@@ -176,11 +179,10 @@ func (f *commitFlags) write(plan *draw.Plan) error {
 	return err
 }
 
-// describeNewPlan also shows the ends of the list, by which an organiser can see that it was misread.
 func describeNewPlan(w io.Writer, plan *draw.Plan, list *draw.List) {
 	describePlan(w, plan)
 	if list != nil {
-		fmt.Fprintf(w, "first     %q\nlast      %q\n", list.Name(0), list.Name(list.Len()-1))
+		describeEnds(w, list)
 	}
 	describeList(w, plan, list)
 }

@@ -26,7 +26,7 @@ It gives one of four answers:
 
   drawn       with the numbers, or the places on the list (exit status 0)
   registered  with the time of its round (exit status 0)
-  pending     it is not registered yet, which may change (exit status 3)
+  pending     the mirrors show no plan so far (exit status 3)
   void        it will never have a result (exit status 1)`,
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -63,7 +63,7 @@ func lookUp(ctx context.Context, c *client.Client, id beacon.DrawID) (*draw.Clai
 		err = pending{fmt.Errorf("these mirrors show no plan as of %s, and nothing later, so the draw may have been held; "+
 			"its closing time is %s; try another --url", through.Format(beacon.TimeLayout), closes)}
 	case err != nil:
-		err = pending{fmt.Errorf("%w; its closing time is %s", err, closes)}
+		err = pending{fmt.Errorf("%w, as far as these mirrors show; its closing time is %s", err, closes)}
 	}
 	return claim, stamp, err
 }

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"errors"
@@ -9,7 +8,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -157,8 +155,6 @@ func (f *commitFlags) register(
 	describeNewPlan(stderr, plan, list)
 	if f.dryRun {
 		return nil
-	} else if !again && list != nil && isTerminal(os.Stdin) && isTerminal(stderr) && !confirmed(ctx, stderr) {
-		return errors.New("nothing was written or sent")
 	} else if !again {
 		if err := f.write(plan); err != nil {
 			return err
@@ -172,22 +168,6 @@ func (f *commitFlags) register(
 	}
 	_, err = fmt.Fprintln(stdout, plan.ID())
 	return err
-}
-
-// confirmed asks before the one step that cannot be undone.
-func confirmed(ctx context.Context, stderr io.Writer) bool {
-	fmt.Fprint(stderr, "\nOnce this list is sent, no other can count for the ID. Type yes if it was read rightly: ")
-	answer := make(chan string, 1)
-	go func() {
-		line, _ := bufio.NewReader(os.Stdin).ReadString('\n') // no answer is no confirmation
-		answer <- strings.TrimSpace(line)
-	}()
-	select {
-	case line := <-answer:
-		return line == "yes"
-	case <-ctx.Done():
-		return false
-	}
 }
 
 // checkAnnounced catches a slip in the flags, which would register some other ID and leave the tickets' own void.

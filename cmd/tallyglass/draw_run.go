@@ -90,6 +90,9 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 	if err != nil {
 		return err
 	}
+	if err := checkReceiptPath(f.out, plan); err != nil { // another draw may have taken the name during the wait
+		return err
+	}
 	if err := durable.ReplaceShared(f.out, receipt, 0o644); err != nil {
 		return err
 	}
