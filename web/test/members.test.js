@@ -97,5 +97,10 @@ describe("the page's members", { timeout: 300_000 }, () => {
     await sees(page, "#warnings .bad", "This beacon has two histories");
     assert.equal(await page.innerText("#number"), "–");
     await inspect(page, "conflict");
+
+    // The mirror now shows only the lineage that the page saw first, which may be the false one.
+    Object.assign(served, documents);
+    await page.reload();
+    await sees(page, "#warnings .bad", "This beacon has two histories");
   });
 });

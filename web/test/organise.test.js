@@ -57,6 +57,17 @@ async function registerSenseless(client) {
   return (await client.register(Buffer.concat([claim, signature]).toString("hex"))).id;
 }
 
+/**
+ * Keeps the rounds after a time from a mirror's visitors, until the function that it returns is called. Otherwise, on a
+ * busy machine, a draw could come before the test had seen what the page shows while it waits.
+ */
+function holdRounds(mirror, time) {
+  const { tamper } = mirror;
+  const isHeld = (path) => Number(/\/rounds\/(\d+)$/.exec(path)?.[1]) >= client.roundAt(time);
+  mirror.tamper = (path, body) => (isHeld(path) ? undefined : body);
+  return () => (mirror.tamper = tamper);
+}
+
 let net, client;
 before(async () => {
   const quick = "--period 1s --rounds-per-epoch 1 --epochs-per-block 2 --lookahead 6s --timeout 1s".split(" ");
@@ -101,10 +112,12 @@ function testsIn(brand, start) {
 
     async function loadSpreadsheet(page, count) {
       await page.setInputFiles("#entrants", onDisk("Teilnehmer.csv", spreadsheet(count)));
-      await sees(page, "#reading .bad", "is repeated"); // until then, the boxes may be those of the last file
+      await sees(page, "#reading .bad", "tick the columns"); // until then, the boxes may be those of the last file
+      await page.check("[value=Vorname][type=checkbox]");
       await page.check("[value=Nachname][type=checkbox]");
       await page.selectOption("#weight-column", "Lose");
       await sees(page, "#reading", `"Vorname" + "Nachname" and tickets from "Lose"`);
+      await page.check("#read-rightly"); // the ø and the ñ could be other letters
     }
 
     /** In Firefox, fill adds to a number instead of replacing it. */
@@ -185,6 +198,9 @@ function testsIn(brand, start) {
       const { keyboard } = page;
       await tabTo(page, "#entrants");
       await page.setInputFiles("#entrants", onDisk("Teilnehmer.csv", spreadsheet(40))); // the chooser is the system's
+      await sees(page, "#reading .bad", "tick the columns");
+      await tabTo(page, "[value=Vorname]");
+      await keyboard.press("Space");
       await sees(page, "#reading .bad", /"Amara" is repeated.*tick one more column/);
       await tabTo(page, "[value=Nachname]");
       await keyboard.press("Space");
@@ -193,6 +209,9 @@ function testsIn(brand, start) {
       await sees(page, "#reading", /40 entrants, who hold 79 tickets.*Windows-1252, with semicolons/);
       await sees(page, "#first-rows", "Amara Okafor1Bruno Silva2");
       await sees(page, "#privacy-note", "left out: “E-Mail”");
+      await tabTo(page, "#read-rightly", "Shift+Tab");
+      await keyboard.press("Space");
+      const release = holdRounds(mirror, Date.now() + 30_000);
       for (const [field, text] of Object.entries({ "#title": "Spring raffle", "#count": "3", "#alternates": "2" })) {
         await tabTo(page, field);
         await keyboard.type(text);
@@ -216,12 +235,19 @@ function testsIn(brand, start) {
       await sees(page, `${NEWEST} [role=status]`, /^Registered/);
       t.diagnostic(`registered after ${Date.now() - started} ms; the link has ${link.length} characters`);
 
+      const due = +client.due((await client.stamp(id)).round);
+      await entrant.evaluate((due) => {
+        window.realNow = Date.now;
+        Date.now = () => Math.min(realNow(), due - 1500); // the countdown waits for the test, as the round does
+      }, due);
       await sees(entrant, "#wait", /The draw is in\s*00:00:\d\d/);
       await tabTo(entrant, "#entrant");
       await entrant.keyboard.type("bruno s\n");
       await sees(entrant, ".hits", "Bruno Silva is on the list, with 2 of the 79 tickets");
       await assertNothingIsGreen(entrant);
       await look(entrant, "countdown-phone");
+      await entrant.evaluate(() => void (Date.now = realNow));
+      release();
       await tabTo(page, `${NEWEST} a.button`);
       await keyboard.press("Enter");
       await sees(entrant, "#verdict .good", "This draw checks out");
@@ -268,6 +294,7 @@ function testsIn(brand, start) {
       await loadSpreadsheet(page, 500);
       await retype(page, "#count", "2");
       await page.selectOption("#privacy", "private");
+      const release = holdRounds(mirror, Date.now() + 25_000);
       const { link } = await register(page, "Members’ prize", { seconds: 25 });
       await sees(page, NEWEST, "publish the file members-prize-proofs.json too");
       const proofs = await download(page, "-proofs.json");
@@ -285,6 +312,7 @@ function testsIn(brand, start) {
       await sees(entrant, ".hits", "Jürgen Müller (entry 8) is on the list, with 2 of the 999 tickets");
       await find(entrant, "Jürgen");
       await sees(entrant, ".hits", "does not find");
+      release();
       await sees(entrant, "#verdict .good", "This draw checks out");
       await sees(page, "#verdict .good", "This draw checks out");
       const winners = await drawn(page);
@@ -310,7 +338,7 @@ function testsIn(brand, start) {
       await sees(entrant, "#verdict .bad", "a weight or the order differs");
       const friend = [0, 1, 2].map(nameOf).find((name) => !winners.includes(name));
       await check(withPart(named, "result", JSON.stringify({ winners: [friend, winners[1]] })), proofs);
-      await sees(entrant, "#verdict .bad", "The result in this link or file is false");
+      await sees(entrant, "#verdict .bad", "Either the result or the file of proofs is false");
       assert.deepEqual(await drawn(entrant), []);
 
       await page.click("#save-receipt");

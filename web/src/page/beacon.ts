@@ -1,7 +1,7 @@
 // What the page knows of the beacon. The sections draw themselves from this.
 import type { Committee, Info, Progress, Round } from "../../../js/src/index.js";
 import { WINDOW } from "../../../js/src/registry/id.js";
-import type { BeaconNews, Failure, Known } from "../worker/rounds.js";
+import type { BeaconNews, Earlier, Failure, Known, Remembered } from "../worker/rounds.js";
 import { Verifier } from "./verifier.js";
 
 export interface Beacon {
@@ -17,7 +17,7 @@ export interface Beacon {
   trouble?: Failure;
   /** The last false answer. It is never forgotten. */
   lie?: Failure;
-  /** Two lineages were certified, so the page has stopped. */
+  /** Two lineages were certified, so the page has stopped, on this visit or an earlier one. */
   conflict?: Failure;
 }
 
@@ -63,26 +63,50 @@ export function remember(key: string, value: string): void {
   } catch {}
 }
 
+function lineages(): Earlier["lineages"] {
+  try {
+    return JSON.parse(recall("lineages"));
+  } catch {
+    // An older page kept only the newest committee of the last chain.
+    return recall("committee") ? { [recall("verified")]: { newest: recall("committee"), all: [] } } : {};
+  }
+}
+
+export const remembered = (chain: string): Remembered => lineages()[chain] ?? { all: [] };
+
+function learn(chain: string, lesson: Partial<Remembered>): void {
+  remember("lineages", JSON.stringify({ ...lineages(), [chain]: { ...remembered(chain), ...lesson } }));
+}
+
 /** What a worker starts from. Until the lineage has been fetched again, it must require the committee of the last visit. */
 export function known(): Known {
   const { info, progress } = beacon;
-  const remembered = recall("verified") === info!.chain ? recall("committee") : "";
-  return { info: info!, progress, committee: remembered || undefined };
+  return { info: info!, progress, committee: remembered(info!.chain).newest };
 }
+
+/** Whether there is a mirror that has neither given its lineage yet, nor failed. */
+export const isComparing = () => !!beacon.url && !beacon.progress && !beacon.trouble && !beacon.conflict;
 
 function hear(news: BeaconNews): void {
   if ("info" in news) {
-    Object.assign(beacon, { info: news.info, trouble: undefined });
-    if (recall("verified") !== news.info.chain) remember("committee", "");
-    remember("verified", news.info.chain);
+    const { chain } = news.info;
+    Object.assign(beacon, { info: news.info, trouble: undefined, conflict: remembered(chain).conflict });
+    if (beacon.conflict) follower?.stop();
+    learn(chain, {}); // before the line below can part an older page's committee from its chain
+    remember("verified", chain);
     announce("chain");
   } else if ("progress" in news) {
     const grown = news.committees.length > Math.max(1, beacon.committees.length);
     Object.assign(beacon, news);
-    remember("committee", news.progress.committee);
+    // Another tab may have learned more, or another lineage, and this one must not undo that.
+    const { newest } = remembered(beacon.info!.chain);
+    const all = news.committees.map(({ hash, firstRound }) => ({ hash, firstRound }));
+    if (!newest || all.some(({ hash }) => hash === newest))
+      learn(beacon.info!.chain, { newest: news.progress.committee, all });
     if (grown) announce("handover");
   } else if ("failure" in news && news.failure.code === "conflict") {
     Object.assign(beacon, { conflict: news.failure, committees: [], rounds: [] });
+    learn(beacon.info!.chain, { conflict: news.failure });
     follower?.stop();
     announce("handover");
   } else if ("round" in news) {
@@ -100,11 +124,12 @@ let follower: Verifier | undefined;
 export function connect(url: string, trusted: string): void {
   follower?.stop();
   beacon = { url: url.replace(/\/+$/, ""), trusted, committees: [], rounds: [] };
+  beacon.conflict = remembered(trusted).conflict;
   announce("chain");
   announce("news");
   if (!url) return;
   follower = new Verifier((news) => hear(news as BeaconNews));
   follower
-    .run("follow", beacon.url, trusted, { chain: recall("verified"), committee: recall("committee") || undefined })
+    .run("follow", beacon.url, trusted, { chain: recall("verified"), lineages: lineages() })
     .catch(({ message }) => hear({ failure: { code: "unavailable", message } }));
 }

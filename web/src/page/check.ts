@@ -3,10 +3,11 @@ import { closingTime } from "../../../js/src/registry/id.js";
 import type { Report } from "../worker/draws.js";
 import type { Failure, News } from "../worker/rounds.js";
 import { type Address, isAtDraw, linkTo, ownMirror, readAddress } from "./address.js";
-import { beacon, fromDisk, known, on } from "./beacon.js";
+import { beacon, fromDisk, isComparing, known, on, remembered } from "./beacon.js";
 import { countDownTo } from "./countdown.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, onChosen, save } from "./files.js";
+import { openChannel } from "./kept.js";
 import { clearRecord, writeRecord } from "./record.js";
 import { finder, result } from "./result.js";
 import { details, type Knowledge, verdict } from "./verdict.js";
@@ -18,6 +19,8 @@ const files: { receipt?: File; list?: File } = {};
 let open: Address | undefined;
 let verifier: Verifier | undefined;
 let report: Report | undefined;
+/** The files wait for the mirror's lineage, which may show that a receipt's committee had retired. */
+let awaitsLineage = false;
 
 const trustedChain = () => beacon.info?.chain ?? beacon.trusted;
 
@@ -156,14 +159,17 @@ async function examineId({ id, fragment }: Address): Promise<void> {
 
 async function examineFiles(receipt: File): Promise<void> {
   const { info, trusted } = beacon;
+  awaitsLineage = isComparing();
+  if (awaitsLineage) return;
   verifier = new Verifier();
-  report = await verifier.run("examine", receipt, files.list, info ? known() : trusted);
+  report = await verifier.run("examine", receipt, files.list, info ? known() : trusted, remembered(trustedChain()).all);
   show();
 }
 
 async function examine(): Promise<void> {
   verifier?.stop();
   report = undefined;
+  awaitsLineage = false;
   countDownTo();
   fill(byId("wait-trouble"));
   if (!open && !files.receipt) return say(files.list && notice("warn", "Now add the receipt, or look up the ID"));
@@ -234,9 +240,7 @@ function followAddress(): void {
   try {
     if (isAtDraw()) next = readAddress(location.href);
   } catch {
-    // A mistyped ID is offered for mending. A hash is not: it counts only if the reader had it from elsewhere.
-    const typed = location.pathname.split("/").at(-1)!.replaceAll("%20", " ");
-    byId<HTMLInputElement>("published").value = readPublished(typed).unclear ? typed : "";
+    // The box is left alone. What it holds counts as published, and so must come from the reader and not from a link.
     lookUp(location.href, byId("published-trouble"));
     byId("check").scrollIntoView();
   }
@@ -298,11 +302,14 @@ export function startCheck(): void {
       openDraw();
     };
   }
+  // A tab that has a whole link open sends its claim too, which must end when the organiser forgets that plan.
+  openChannel().onmessage = ({ data }) => data === open?.id && lookUpAlone();
   acceptDrops();
   if (!fromDisk) {
     addEventListener("popstate", followAddress);
     followAddress();
   }
   on("chain", examine);
+  on("news", () => awaitsLineage && !isComparing() && examine());
   on("handover", examine); // it may show that the receipt's committee had retired
 }

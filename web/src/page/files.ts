@@ -24,7 +24,13 @@ export const button = (id: string, label: string, onclick: () => void) =>
 export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.format) {
   const name = plan?.registration?.name.replace(/[^\w-]+/g, "-").slice(0, 63) || `draw-${id.slice(0, 21)}`;
   const list = `${name}-list.${format === "text" ? "txt" : "csv"}`;
-  return { list, plan: `${name}-plan.json`, proofs: `${name}-proofs.json`, receipt: `${name}-receipt.json` };
+  return {
+    list,
+    link: `${name}-link.txt`,
+    plan: `${name}-plan.json`,
+    proofs: `${name}-proofs.json`,
+    receipt: `${name}-receipt.json`,
+  };
 }
 
 /** A labelled text with a button that copies it. */

@@ -10,6 +10,12 @@ export interface Kept extends Planned {
 
 const STORE = "draws";
 
+/**
+ * Tells every tab that the draws have changed, or one would go on registering a draw that has been forgotten. A message is
+ * the ID of a draw that was forgotten before it was registered, or else empty.
+ */
+export const openChannel = () => new BroadcastChannel("tallyglass.draws");
+
 /** Runs one request, and waits until it is on the disk. It fails if storage is forbidden or full. */
 function transact<T>(mode: IDBTransactionMode, ask: (store: IDBObjectStore) => IDBRequest<T>): Promise<T> {
   return new Promise((resolve, reject) => {
@@ -17,27 +23,46 @@ function transact<T>(mode: IDBTransactionMode, ask: (store: IDBObjectStore) => I
     opening.onupgradeneeded = () => opening.result.createObjectStore(STORE, { keyPath: "id" });
     opening.onerror = () => reject(opening.error);
     opening.onsuccess = () => {
-      const transaction = opening.result.transaction(STORE, mode, { durability: "strict" });
-      const request = ask(transaction.objectStore(STORE));
-      transaction.oncomplete = () => resolve(request.result);
-      transaction.onabort = () => reject(transaction.error);
+      try {
+        const transaction = opening.result.transaction(STORE, mode, { durability: "strict" });
+        const request = ask(transaction.objectStore(STORE));
+        transaction.oncomplete = () => resolve(request.result);
+        transaction.onabort = () => reject(transaction.error);
+      } catch (error) {
+        reject(error);
+      }
       opening.result.close(); // which lets the transaction finish
     };
   });
 }
 
-export const keptDraws = (): Promise<Kept[]> => transact("readonly", (store) => store.getAll()).catch(() => []);
+export const keptDraws = (): Promise<Kept[]> => transact("readonly", (store) => store.getAll());
 
-/** Says whether the draw is kept now. */
-export const keep = (draw: Kept): Promise<boolean> =>
-  transact("readwrite", (store) => store.put(draw)).then(Boolean, () => false);
-
-/** Adds an ending, unless another tab has forgotten the draw meanwhile, or has put another in its place. */
-export const keepEnding = ({ id, signed }: Kept, ending: Ending) =>
-  transact("readwrite", (store) => {
-    const request = store.get(id);
-    request.onsuccess = () => request.result?.signed === signed && store.put({ ...request.result, ending });
+/**
+ * Changes what is kept for a draw's ID, unless that is another plan, and says whether it was this one or none. The look and
+ * the change are one transaction, so neither another tab nor a failed read can make one plan take another's place.
+ */
+async function change({ id, signed }: Kept, how: (store: IDBObjectStore, earlier?: Kept) => unknown): Promise<boolean> {
+  const isOurs = (earlier?: Kept) => !earlier || earlier.signed === signed;
+  const earlier = await transact("readwrite", (store) => {
+    const request: IDBRequest<Kept | undefined> = store.get(id);
+    request.onsuccess = () => isOurs(request.result) && how(store, request.result);
     return request;
-  }).catch(() => {});
+  });
+  return isOurs(earlier);
+}
 
-export const forget = (id: string) => transact("readwrite", (store) => store.delete(id)).catch(() => {});
+/** The same plan may come again with another link, which is private where the first was public. */
+export async function keep(draw: Kept): Promise<"kept" | "taken" | "refused"> {
+  void navigator.storage?.persist?.().catch(() => {}); // or the browser may clear the draws when its disk is short
+  return change(draw, (store, earlier) => store.put({ ...earlier, ...draw })).then(
+    (isOurs) => (isOurs ? "kept" : "taken"),
+    () => "refused",
+  );
+}
+
+/** It does not bring back a draw that another tab has forgotten meanwhile. */
+export const keepEnding = (draw: Kept, ending: Ending) =>
+  change(draw, (store, earlier) => earlier && store.put({ ...earlier, ending })).catch(() => {});
+
+export const forget = (draw: Kept) => change(draw, (store) => store.delete(draw.id)).catch(() => {});

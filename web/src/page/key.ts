@@ -1,5 +1,4 @@
 // The organiser's key. The browser keeps the one that it made, and a loaded one never overwrites that.
-import { recall, remember } from "./beacon.js";
 import { byId, fill, groups, notice } from "./dom.js";
 import { onChosen, save } from "./files.js";
 import { Verifier } from "./verifier.js";
@@ -20,14 +19,29 @@ function show(key: Key, source: string): Key {
   return key;
 }
 
+const STORED_AS = "tallyglass.key";
+
+/**
+ * Stores a new key only if the browser has just been seen to have none, and returns the one that it has. Another tab may
+ * have made one while this key was being made.
+ */
+function keptOr({ file }: Key): string | undefined {
+  try {
+    if (!localStorage.getItem(STORED_AS)) localStorage.setItem(STORED_AS, file);
+    return localStorage.getItem(STORED_AS) ?? undefined;
+  } catch {
+    return undefined;
+  }
+}
+
 async function browsersOwn(): Promise<Key> {
-  const key = await read(recall("key") || undefined).catch(() => read());
-  remember("key", key.file);
-  const kept = recall("key") === key.file;
-  return show(
-    key,
-    kept ? "This browser keeps the secret part." : "This browser cannot keep the secret part, so save it now.",
-  );
+  const made = await read();
+  const file = keptOr(made);
+  const kept = file && (await read(file).catch(() => undefined));
+  if (kept) return show(kept, "This browser keeps the secret part.");
+  const why = file ? "cannot read the key that it keeps, and has left it alone" : "cannot keep a key";
+  byId<HTMLDetailsElement>("own-key").open = true;
+  return show(made, `This browser ${why}. This one lasts only until you close the page, so save it now.`);
 }
 
 export const organiserKey = () => (current ??= browsersOwn());

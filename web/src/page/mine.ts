@@ -3,10 +3,10 @@
 import { closingTime } from "../../../js/src/registry/id.js";
 import type { Ending, Planned, Wait } from "../worker/organise.js";
 import { linkTo } from "./address.js";
-import { beacon, on, timesOf } from "./beacon.js";
+import { beacon, known, on, timesOf } from "./beacon.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, save } from "./files.js";
-import { forget, keep, keepEnding, type Kept, keptDraws } from "./kept.js";
+import { forget, keep, keepEnding, type Kept, keptDraws, openChannel } from "./kept.js";
 import { Verifier } from "./verifier.js";
 import { roughly, moment, number, sentence } from "./words.js";
 
@@ -15,15 +15,22 @@ const USUAL_BLOCKS = 5;
 
 const verifiers: Verifier[] = [];
 
-/** Tells other tabs that the draws have changed. Or one would go on registering a draw that has been forgotten. */
-const tabs = new BroadcastChannel("tallyglass.draws");
+const tabs = openChannel();
 tabs.onmessage = showAll;
 
+/** The draws that storage held when it could last be read, with this page's changes since. */
+let kept = new Map<string, Kept>();
 /** The draws that storage has refused. They last as long as the page. */
 const unkept = new Map<string, Kept>();
-const allDraws = async () => [...(await keptDraws()).filter(({ id }) => !unkept.has(id)), ...unkept.values()];
+
 const cannotKeep = () =>
-  notice("warn", "This browser cannot keep the draw", "Copy its link now, and leave this page open.");
+  notice("warn", "This browser cannot keep the draw", "Keep the files that it saved, and leave this page open.");
+const cannotRead = () =>
+  notice(
+    "warn",
+    "This browser cannot read the draws that it keeps",
+    "None of them is changed. Try reloading the page.",
+  );
 
 function ended({ status, due }: Ending): HTMLElement {
   if (status === "registered") {
@@ -61,6 +68,7 @@ function howToPublish({ id, private: isPrivate, inLink, rewritten }: Kept, fileN
   const what = isPrivate ? "file of proofs" : "list";
   return [
     `The closing time is ${moment(+closes)}.`,
+    isPrivate ? "The list is private." : "The list is public, so visitors see every name.",
     "Entrants can trust the draw only if they had its link or its ID before then.",
     inLink
       ? `No server holds your ${what}: it is inside the link.`
@@ -80,10 +88,15 @@ function card(draw: Kept, status: HTMLElement): HTMLDetailsElement {
   const link = linkTo(beacon.url, { id, fragment });
   const fileName = fileNameOf(draw);
   const remove = async () => {
-    if (!confirm("This browser may hold the only copy of the draw’s link and list. Forget them?")) return;
-    unkept.delete(id);
-    await forget(id);
-    tabs.postMessage("");
+    const still = draw.ending
+      ? ""
+      : " The plan may be registered all the same, if it has been sent or anybody has its link.";
+    if (!confirm(`This browser may hold the only copy of the draw’s link and list.${still} Forget them?`)) return;
+    for (const draws of [kept, unkept]) draws.delete(id);
+    await forget(draw);
+    // There may be room for the others now.
+    for (const other of unkept.values()) await tryToKeep(other);
+    tabs.postMessage(draw.ending ? "" : id);
     showAll();
   };
   return el(
@@ -104,13 +117,12 @@ function card(draw: Kept, status: HTMLElement): HTMLDetailsElement {
 }
 
 async function register(draw: Kept, say: (status: Child) => void): Promise<void> {
-  const { url, info, progress } = beacon;
   const started = Date.now();
   const verifier = new Verifier((news) => "wait" in news && say(waiting(draw.id, started, news.wait)));
   verifiers.push(verifier);
   say(waiting(draw.id, started, {}));
   try {
-    const ending = await verifier.run("register", url, { info: info!, progress }, draw.signed);
+    const ending = await verifier.run("register", beacon.url, known(), draw.signed);
     await keepEnding(draw, ending);
     say(ended(ending));
   } catch (error) {
@@ -134,30 +146,42 @@ function show(draw: Kept): HTMLDetailsElement {
 }
 
 async function showAll(): Promise<void> {
-  const draws = await allDraws();
+  const read = await keptDraws().catch(() => undefined);
+  if (read) kept = new Map(read.map((draw) => [draw.id, draw]));
   for (const verifier of verifiers.splice(0)) verifier.stop();
-  fill(byId("my-draws"));
-  byId("mine").hidden = true;
+  fill(byId("my-draws"), !read && cannotRead());
+  byId("mine").hidden = !!read;
+  const draws = [...new Map([...kept, ...unkept]).values()];
   const ours = draws.filter(({ plan }) => JSON.parse(plan).chain === beacon.info?.chain);
   ours.sort((a, b) => a.made - b.made).forEach(show);
 }
 
+/** Puts a draw in storage, or else in memory. It returns false, and does neither, if another plan has its ID. */
+async function tryToKeep(draw: Kept): Promise<boolean> {
+  const earlier = unkept.get(draw.id) ?? kept.get(draw.id);
+  if (earlier && earlier.signed !== draw.signed) return false;
+  const outcome = await keep(draw);
+  if (outcome === "refused") unkept.set(draw.id, draw);
+  if (outcome === "kept") {
+    kept.set(draw.id, draw);
+    unkept.delete(draw.id);
+  }
+  return outcome !== "taken";
+}
+
 /** Keeps a new draw, and only then begins to register it, so that the chain never has a plan that its maker has lost. */
 export async function addDraw(planned: Planned): Promise<void> {
-  const earlier = (await allDraws()).find(({ id }) => id === planned.id);
-  if (earlier && earlier.signed !== planned.signed) {
+  const draw = { ...planned, made: Date.now() };
+  if (!(await tryToKeep(draw))) {
     const advice = "For a new draw, choose another title or closing time";
     throw new Error(`you have made a draw with this title, closing time and rules, from another list. ${advice}`);
   }
-  // The same plan may come with another link, which is private where the first was public.
-  const draw = { made: Date.now(), ...earlier, ...planned };
-  const kept = await keep(draw);
-  if (kept) unkept.delete(draw.id);
-  else unkept.set(draw.id, draw);
+  // No browser promises to keep anything. The link holds the plan and its signature, and the file if that is short.
+  save(new Blob([`${linkTo(beacon.url, draw)}\n`]), fileNames(draw.id, JSON.parse(draw.plan)).link);
+  if (unkept.has(draw.id) || !draw.inLink || draw.rewritten) save(draw.file, fileNameOf(draw));
   tabs.postMessage("");
   await showAll();
   const shown = byId(`link-${draw.id}`).closest("details")!;
-  if (!kept || !draw.inLink || draw.rewritten) save(draw.file, fileNameOf(draw));
   shown.open = true;
   const link = byId<HTMLInputElement>(`link-${draw.id}`);
   link.focus({ preventScroll: true });

@@ -2,11 +2,11 @@
 import { parseTime } from "../../../js/src/draw/time.js";
 import type { Info } from "../../../js/src/index.js";
 import type { Order } from "../worker/organise.js";
-import { beacon, on, timesOf } from "./beacon.js";
+import { beacon, known, on, timesOf } from "./beacon.js";
 import { byId, type Child, fill, notice } from "./dom.js";
 import { organiserKey, startKey } from "./key.js";
 import { addDraw } from "./mine.js";
-import { loaded, startReading } from "./reading.js";
+import { isInDoubt, loaded, startReading } from "./reading.js";
 import { roughly, sentence } from "./words.js";
 
 const input = (id: string) => byId<HTMLInputElement>(id);
@@ -19,11 +19,13 @@ function offer(id: string, offered: boolean): void {
   input(id).disabled = input(id).parentElement!.hidden = !offered;
 }
 
-/** The choice is left as it is while it is not on offer, so that a look at another method cannot undo it. */
-const isPrivate = () => !input("privacy").disabled && input("privacy").value === "private";
+/** Only the organiser ever changes this choice. A method that cannot honour it is refused. */
+const isPrivate = () => input("privacy").value === "private";
+const NO_PRIVATE_BRACKET = "a bracket names everybody, so its list must be public";
 
 function whoSeesWhat(): string {
   const others = (loaded?.reading.list?.otherColumns ?? []).map((title) => `“${title}”`).join(", ");
+  if (isPrivate() && input("method").value === "bracket") return sentence(NO_PRIVATE_BRACKET);
   if (isPrivate()) {
     return (
       "You publish a file of proofs, with a hash in place of each name. Entrants can find themselves in it, and anybody " +
@@ -51,7 +53,6 @@ function fitForm(): void {
   offer("closes-at", input("closes").value === "");
   offer("at", input("when").value === "");
   byId("closes-note").textContent = whatClosingMeans();
-  offer("privacy", method !== "bracket"); // a bracket names everybody
   byId("privacy-note").textContent = whoSeesWhat();
 }
 
@@ -81,6 +82,7 @@ function chosenClosing(info: Info): number | undefined {
 async function orderFromForm(info: Info): Promise<Order> {
   const { list } = loaded!.reading;
   const method = input("method").value;
+  if (method === "bracket" && isPrivate()) throw new Error(NO_PRIVATE_BRACKET);
   if (method === "bracket" && list!.weight > list!.count)
     throw new Error("a bracket has no tickets; choose “One each”");
   const [count, alternates, seeds] = ["count", "alternates", "seeds"].map((id) =>
@@ -101,8 +103,13 @@ async function orderFromForm(info: Info): Promise<Order> {
 let [busy, waiting] = [false, false];
 
 async function submit(): Promise<void> {
-  const { url, info, progress } = beacon;
+  const { url, info } = beacon;
+  waiting = false;
   if (!loaded) return void say(notice("warn", "First load a list that can be read"));
+  if (isInDoubt()) {
+    byId("read-rightly").focus();
+    return void say(notice("warn", "First answer the question about your list", "It cannot be mended afterwards."));
+  }
   if (!url) return void say(notice("warn", "Registering needs a mirror", "Choose one at the foot of this page."));
   waiting = !info;
   if (!info) return void say(notice("busy", "Waiting for the mirror…"));
@@ -111,7 +118,7 @@ async function submit(): Promise<void> {
   // Another reading would end the worker that holds the list.
   byId<HTMLFieldSetElement>("source").disabled = busy = true;
   try {
-    await addDraw(await verifier.run("planDraw", { info, progress }, await orderFromForm(info)));
+    await addDraw(await verifier.run("planDraw", known(), await orderFromForm(info)));
     say();
   } catch (error) {
     say(notice("bad", "This plan cannot be made", sentence((error as Error).message)));
@@ -123,6 +130,7 @@ async function submit(): Promise<void> {
 export function startOrganise(): void {
   startKey();
   startReading(() => {
+    waiting = false; // Register was pressed for another reading
     fitForm();
     if (!loaded) return;
     say();

@@ -1,5 +1,6 @@
 // An organiser's list: how it was read, and the choice of another way.
-import type { Layout } from "../../../js/src/draw/index.js";
+import type { Entrant, Layout } from "../../../js/src/draw/index.js";
+import type { Doubt } from "../worker/doubts.js";
 import type { Reading } from "../worker/organise.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { onChosen } from "./files.js";
@@ -10,6 +11,8 @@ import { counted, number, sentence } from "./words.js";
 export let loaded: { file: File; reading: Reading; verifier: Verifier } | undefined;
 
 let file: File;
+/** What the organiser has said of its layout. The rest is guessed. */
+let chosen: Partial<Layout> = {};
 let verifier: Verifier | undefined;
 let announce: () => void;
 
@@ -17,14 +20,15 @@ const select = (id: string) => byId<HTMLSelectElement>(id);
 
 function showColumns({ layout, titles }: Reading): void {
   const named = titles.filter((title) => title !== "");
+  const ticked = layout.name_columns ?? named.filter((title) => /^name$/i.test(title));
   const box = (value: string) =>
-    Object.assign(el("input"), { type: "checkbox", value, checked: layout.name_columns?.includes(value) });
+    Object.assign(el("input"), { type: "checkbox", value, checked: ticked.includes(value) });
   fill(byId("name-columns"), ...named.map((title) => el("label.choice", box(title), name(title))));
   // A column of this title counts whenever no other is chosen.
-  const alwaysWeighted = named.some((title) => /^weight$/i.test(title));
+  const byDefault = named.find((title) => /^weight$/i.test(title));
   const options = named.map((title) => new Option(`As many as in “${title}”`, title));
-  fill(select("weight-column"), !alwaysWeighted && new Option("One each", ""), ...options);
-  select("weight-column").value = layout.weight_column ?? "";
+  fill(select("weight-column"), !byDefault && new Option("One each", ""), ...options);
+  select("weight-column").value = layout.weight_column ?? byDefault ?? "";
   for (const field of ["format", "encoding", "separator"] as const) select(field).value = layout[field] ?? "";
   byId("columns").hidden = named.length === 0;
   select("separator").disabled = layout.format !== "csv";
@@ -34,36 +38,54 @@ function summary({ layout, titles, list, error }: Reading): Child[] {
   if (!list) {
     const twice = /is repeated|looks the same/.test(error!);
     const hint = twice && " If these are two people, tick one more column that tells them apart.";
-    return [notice("bad", "This list cannot be used as it is read now", sentence(error!), hint)];
+    const table = layout.format === "text" && !twice && " If it is a table, read the file another way, below.";
+    return [notice("bad", "This list cannot be used as it is read now", sentence(error!), hint, table)];
   }
   const tickets = list.weight > list.count ? `, who hold ${counted(list.weight, "ticket")}` : "";
   const header = layout.format === "csv" && " The first row gave the titles, and is not in the draw.";
   const mend =
     titles.length === 1 && ` If “${titles[0]}” is an entrant, read the file another way: as a name on each line.`;
+  const tone = list.doubts.length > 0 ? "warn" : "plain";
   return [
-    notice("plain", counted(list.count, "entrant") + tickets, `It was read as ${list.description}.`, header, mend),
+    notice(tone, counted(list.count, "entrant") + tickets, `It was read as ${list.description}.`, header, mend),
+    list.doubts.length > 0 && question(list.doubts),
   ];
 }
 
-function firstRows({ list }: Reading): Child[] {
+/** Every reading makes this anew, so an answer never counts for another file or layout. */
+function question(doubts: Doubt[]): HTMLElement {
+  const box = Object.assign(el("input"), { type: "checkbox", id: "read-rightly" });
+  return el(
+    "div",
+    ...doubts.map(({ text }) => notice("warn", "Is this as you meant it?", text)),
+    el("label.choice", box, "I have checked, and the list is right as it is read"),
+  );
+}
+
+/** Whether the organiser has still to answer a question about the list. */
+export const isInDoubt = () => byId<HTMLInputElement>("read-rightly")?.checked === false;
+
+function ends({ list }: Reading): Child[] {
   if (!list) return [];
-  const rows = list.first.map((entrant) => el("tr", el("td", name(entrant.name)), el("td", number(entrant.weight))));
-  const more = list.count - rows.length;
+  const row = (entrant: Entrant) => el("tr", el("td", name(entrant.name)), el("td", number(entrant.weight)));
+  const more = list.count - list.first.length - list.last.length;
+  const gap =
+    more > 0 && el("tr", Object.assign(el("td.small", `And ${number(more)} more, and then:`), { colSpan: 2 }));
   const head = el("thead", el("tr", el("th", "Name"), el("th", "Tickets")));
-  return [el("table", head, el("tbody", ...rows)), more > 0 && el("p.small", `And ${number(more)} more.`)];
+  return [el("table", head, el("tbody", ...list.first.map(row), gap, ...list.last.map(row)))];
 }
 
 /** `keepControls` spares the control that the organiser is using, and so its focus. */
-async function read(chosen: Partial<Layout>, { keepControls = false } = {}): Promise<void> {
+async function read(choices: Partial<Layout>, { keepControls = false } = {}): Promise<void> {
   verifier?.stop();
   verifier = new Verifier();
-  loaded = undefined;
+  [chosen, loaded] = [choices, undefined];
   fill(byId("reading"), notice("busy", "Reading…"));
   try {
     const reading = await verifier.run("readList", file, chosen);
     if (!keepControls) showColumns(reading);
     fill(byId("reading"), ...summary(reading));
-    fill(byId("first-rows"), ...firstRows(reading));
+    fill(byId("first-rows"), ...ends(reading));
     byId("layout").hidden = false;
     if (reading.list) loaded = { file, reading, verifier };
   } catch (error) {
@@ -73,26 +95,28 @@ async function read(chosen: Partial<Layout>, { keepControls = false } = {}): Pro
   announce();
 }
 
-function chosenSyntax(): Partial<Layout> {
-  const [format, encoding, separator] = ["format", "encoding", "separator"].map((id) => select(id).value);
-  return { format, encoding, separator: format === "csv" ? separator : "" };
-}
-
-function chosenColumns(): Partial<Layout> {
+function chosenNames(): Partial<Layout> {
   const ticked = byId("name-columns").querySelectorAll<HTMLInputElement>(":checked");
-  return { name_columns: [...ticked].map(({ value }) => value), weight_column: select("weight-column").value };
+  return { name_columns: [...ticked].map(({ value }) => value) };
 }
 
 export function startReading(onRead: () => void): void {
   announce = onRead;
-  onChosen(byId("entrants"), (chosen) => {
-    file = chosen;
+  onChosen(byId("entrants"), (next) => {
+    file = next;
     byId("entrants-name").textContent = file.name;
     byId("entrants").parentElement!.classList.add("filled");
     byId("layout").hidden = true; // its choices are those of the file before
     read({});
   });
   select("format").onchange = () => read({ format: select("format").value });
-  select("encoding").onchange = select("separator").onchange = () => read(chosenSyntax());
-  byId("columns").onchange = () => read({ ...chosenSyntax(), ...chosenColumns() }, { keepControls: true });
+  for (const field of ["encoding", "separator"]) {
+    select(field).onchange = () => {
+      const { name_columns: _names, weight_column: _weight, ...syntax } = chosen; // the titles may be others now
+      read({ ...syntax, [field]: select(field).value });
+    };
+  }
+  const choose = (columns: Partial<Layout>) => read({ ...chosen, ...columns }, { keepControls: true });
+  byId("name-columns").onchange = () => choose(chosenNames());
+  select("weight-column").onchange = () => choose({ weight_column: select("weight-column").value });
 }

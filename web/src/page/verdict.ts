@@ -29,9 +29,11 @@ function isPublished({ kind, id, hash }: Report, { published }: Knowledge): bool
   return published.id === id && (kind === "receipt" || kind === "id" || undefined);
 }
 
-function failureTitle({ kind, failed }: Report): string {
+function failureTitle({ kind, failed, hidden }: Report): string {
   const { step, code } = failed!;
   if (step === "list") return "This is not the list of a valid draw with this plan";
+  // No hash fixes a salt, so a true result fails too beside a file of proofs that has been changed.
+  if (step === "result" && hidden) return "Either the result or the file of proofs is false";
   if (step === "result") return `The result in this ${kind === "id" ? "link or file" : "receipt"} is false`;
   if (kind === "id") return code === "malformed" ? "This link or file is damaged" : "This link or file is not valid";
   return code === "malformed" ? "This file is damaged, or is not a receipt" : `This ${kind} is not valid`;
@@ -102,7 +104,7 @@ function ofFiles(report: Report, known: Knowledge): Headline {
 function notYet(asOf: Date): Headline {
   if (+asOf > Date.now()) {
     const proved = `This mirror shows no plan for this ID so far. Its draw cannot be before ${moment(+asOf)}.`;
-    return ["plain", "Not registered yet", proved, " This page keeps looking."];
+    return ["plain", "Not registered yet, as far as this mirror shows", proved, " This page keeps looking."];
   }
   return [
     "warn",
@@ -161,7 +163,8 @@ function listNotes({ readAs, otherColumns = [], looksLikeTable, hidden, format, 
 
 function listSteps(report: Report): Step[] {
   const { rules, failed, listMatches, hidden, entrant, kind } = report;
-  if (failed?.step === "list") return [["bad", "The list differs from the one that the plan fixed."]];
+  if (failed?.step === "list" && failed.code !== "unknown")
+    return [["bad", "The list differs from the one that the plan fixed."]];
   if (!rules!.entrants) return report.id ? [["plain", "The plan fixes no file of bets."]] : [];
   const entry: Step[] = entrant
     ? [["good", name(entrant.name), ` is entry ${number(entrant.position + 1)} of the list that the plan fixed.`]]
@@ -178,7 +181,8 @@ function listSteps(report: Report): Step[] {
   ];
 }
 
-function resultStep({ kind, result, failed }: Report): Step {
+function resultStep({ kind, result, failed, hidden }: Report): Step {
+  if (failed?.step === "result" && hidden) return ["bad", "The file of proofs does not give the result’s names."];
   if (failed?.step === "result") return ["bad", "Repeating the draw gives a different result."];
   if (!result) return ["warn", "The draw has not been repeated."];
   return ["good", kind === "id" ? "This browser made the draw itself." : "Repeating the draw gives the same result."];

@@ -1,9 +1,10 @@
+import { readHandover } from "../../../js/src/beacon/handover.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { drawPositions } from "../../../js/src/draw/hidden.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check, unknown } from "../../../js/src/errors.js";
 import type { Chain, Document } from "../../../js/src/index.js";
-import { type Failure, failureOf, type Known, restore } from "./rounds.js";
+import { type Failure, failureOf, type Known, type Remembered, restore } from "./rounds.js";
 
 export type Step = "document" | "list" | "result";
 
@@ -43,27 +44,22 @@ const MOST_SHOWN = 1000;
 /** What the last examination verified. */
 export const verified: { list?: draw.List; proofs?: draw.HiddenList; result?: draw.Result } = {};
 
-const isProofs = (file: Uint8Array) =>
-  /^\s*\{.*"entries"\s*:\s*\[/s.test(new TextDecoder().decode(file.subarray(0, 1 << 14))) && isJSON(file);
-
-/** A list may begin as a document does, since entrants choose their own names. */
-function isJSON(file: Uint8Array): boolean {
-  try {
-    return !!JSON.parse(new TextDecoder().decode(file));
-  } catch {
-    return false;
-  }
-}
-
 type Kind = "receipt" | "plan" | "proof" | "proofs";
 
-/** Only a guess, of which verifier is to judge the file. It is undefined for what may be a list. */
-export function kindOf(document: Uint8Array): Kind | undefined {
-  const text = new TextDecoder().decode(document.subarray(0, 1 << 16));
-  if (!/^\s*\{/.test(text)) return undefined;
-  if (/"(plan_hash|result|info)"\s*:/.test(text)) return "receipt";
-  if (isProofs(document)) return "proofs";
-  return /"position"\s*:/.test(text) ? "proof" : /"method"\s*:/.test(text) ? "plan" : undefined;
+/**
+ * Which verifier is to judge a file. It is undefined for what may be a list. A list may begin just as a document does,
+ * since entrants choose their own names, so only the keys of a whole JSON object count.
+ */
+export function kindOf(file: Uint8Array): Kind | undefined {
+  if (!/^\s*\{/.test(new TextDecoder().decode(file.subarray(0, 1 << 16)))) return undefined;
+  let fields: object;
+  try {
+    fields = JSON.parse(new TextDecoder().decode(file));
+  } catch {
+    return undefined;
+  }
+  if (!("plan" in fields)) return "method" in fields && "chain" in fields ? "plan" : undefined;
+  return "entries" in fields ? "proofs" : "position" in fields ? "proof" : "receipt";
 }
 
 /** Checks a document as far as it can be checked alone, and gives what it says. */
@@ -85,7 +81,7 @@ export function readDocument(kind: Kind, document: Uint8Array, chain: draw.Trust
 
 /** Checks a list, or its file of proofs, against the report's plan, or else against the claim of its ID. */
 export function takeList(report: Report, file: Uint8Array): void {
-  if (isProofs(file)) {
+  if (kindOf(file) === "proofs") {
     const proofs = draw.inspectHiddenList(file);
     check(draw.planHash(proofs.plan) === report.hash, "the file of proofs is for another plan");
     verified.proofs = proofs;
@@ -125,7 +121,23 @@ export function keepResult(report: Report, result: draw.Result): void {
   report.result = { ...start, ...(drums && { drums: drums.map((numbers) => numbers.slice(0, MOST_SHOWN)) }) };
 }
 
-export async function examine(file: File, listFile: File | undefined, trusted: Known | string): Promise<Report> {
+/** Holds a sound receipt to the committees that earlier visits have verified, which needs no mirror. */
+function checkCommittees(receipt: Uint8Array, round: number, seen: Remembered["all"]): void {
+  const { lineage = [] }: Pick<draw.Receipt, "lineage"> = JSON.parse(new TextDecoder().decode(receipt));
+  const agrees = seen
+    .slice(1)
+    .every(({ hash, firstRound }, i) =>
+      lineage[i] ? readHandover(lineage[i]).header.next === hash : round < firstRound,
+    );
+  check(agrees, "it contradicts a change of members that this browser has verified before");
+}
+
+export async function examine(
+  file: File,
+  listFile: File | undefined,
+  trusted: Known | string,
+  seen: Remembered["all"],
+): Promise<Report> {
   const document = new Uint8Array(await file.arrayBuffer());
   const chain = typeof trusted === "string" ? trusted : restore(trusted);
   const kind = kindOf(document) ?? "receipt";
@@ -136,7 +148,9 @@ export async function examine(file: File, listFile: File | undefined, trusted: K
     if (required && kind === "receipt" && !(chain as Chain).lineage.named(required)) {
       throw unknown("this mirror has not yet given a change of members that this browser has seen before");
     }
-    const plan = Object.assign(report, readDocument(kind, document, chain)).plan!;
+    const read = readDocument(kind, document, chain);
+    if (kind === "receipt") checkCommittees(document, read.round!, seen);
+    const plan = Object.assign(report, read).plan!;
     Object.assign(report, { rules: plan, hash: draw.planHash(plan), id: plan.registration && draw.drawId(plan) });
 
     step = "list";
@@ -174,20 +188,17 @@ function locate(entrant: Hit, listedAs = entrant.name): Hit {
   return { ...entrant, part: "bracket", place: at + 1, rival: result!.bracket![at].find((n) => n !== entrant.name) };
 }
 
-/** `unknown` says that a file of proofs cannot tell whether it has the name. */
-export type Hits = { hits: Hit[]; others: number; unknown?: boolean };
+export type Hits = { hits: Hit[]; others: number };
 
 /** A hash gives no near matches. Only the two ways to write an accent are tried, since they look the same. */
 function searchProofs(proofs: draw.HiddenList, text: string, unnamed: boolean): Hits {
-  let unknown = false;
   for (const name of new Set([text, text.normalize("NFC"), text.normalize("NFD")])) {
     const position = draw.findHidden(proofs, name);
-    unknown = position === "unknown";
     if (typeof position !== "number") continue;
     const hit = { name, weight: proofs.entries[position].weight, entry: entryAt(position) };
     return { hits: [locate(hit, unnamed ? hit.entry : name)], others: 0 };
   }
-  return { hits: [], others: 0, unknown };
+  return { hits: [], others: 0 };
 }
 
 /** The entrant of exactly this name, and then a few whose names contain it. */

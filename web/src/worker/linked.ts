@@ -29,7 +29,7 @@ async function readGiven(report: Report, chain: Chain, fragment: string, files: 
   report.link = { private: link.private, hasFile: !!link.file };
   for (const file of files) {
     const bytes = new Uint8Array(await file.arrayBuffer());
-    const kind = kindOf(bytes);
+    const kind = kindOf(bytes) ?? (/\.json$/i.test(file.name) ? "receipt" : undefined); // which is then a damaged one
     if (kind === undefined || kind === "proofs") given.list = bytes;
     if (kind === "receipt") given.receipt = bytes;
     if (kind) documents.push(readDocument(kind, bytes, chain));

@@ -1,10 +1,12 @@
 // The organiser's side. The one thing that is sent from here is a claim, which holds no name and no title.
 import { fromHex, utf8 } from "../../../js/src/bytes.js";
 import * as draw from "../../../js/src/draw/index.js";
+import { columnTitle } from "../../../js/src/draw/text.js";
 import { check, hasCode } from "../../../js/src/errors.js";
 import { type Chain, Client, type Waiting } from "../../../js/src/index.js";
 import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
 import { earliestAfter } from "../../../js/src/registry/id.js";
+import { type Doubt, doubtsAbout } from "./doubts.js";
 import { json, writeLink, writeShortLink } from "./link.js";
 import { type Failure, failureOf, type Known, restore, tell } from "./rounds.js";
 
@@ -18,59 +20,42 @@ export function readKey(file?: string): { key: string; file: string } {
 export interface Reading {
   layout: draw.Layout;
   titles: string[];
-  list?: Pick<draw.List, "description" | "count" | "weight" | "root" | "otherColumns"> & { first: draw.Entrant[] };
+  list?: Pick<draw.List, "description" | "count" | "weight" | "root" | "otherColumns"> & {
+    /** The two ends, which is where a misreading shows. No entrant is in both. */
+    first: draw.Entrant[];
+    last: draw.Entrant[];
+    doubts: Doubt[];
+  };
   error?: string;
 }
 
-const ROWS_SHOWN = 5;
+const [FIRST_SHOWN, LAST_SHOWN] = [5, 2];
 
 // What the last reading gave.
 let bytes: Uint8Array;
 let list: draw.List;
 
-function guessFormat(fileName: string): draw.Format {
-  if (/\.[ct]sv$/i.test(fileName)) return "csv";
-  try {
-    return new draw.List(bytes, draw.guessLayout(bytes, "text")).looksLikeTable ? "csv" : "text";
-  } catch (error) {
-    return (error as draw.ListError).line === 1 || bytes.includes(0x09) ? "csv" : "text";
-  }
-}
-
-/** Only a start, which the organiser sees and can change. */
-function guessColumns(titles: string[]): Partial<draw.Layout> {
-  const like = (pattern: RegExp) => titles.filter((title) => pattern.test(title));
-  const [weight_column] = like(/^(weight|(number of )?(tickets|entries|chances))$/i);
-  const guesses = [
-    like(/^((first|given|last|family|sur|fore)[ _]?)?name$/i).slice(0, 4),
-    like(/^((full )?name|entrant|participant|player|team|vorname)$/i).slice(0, 1),
-  ];
-  return { name_columns: guesses.find((names) => names.length > 0), weight_column };
-}
-
-/** Reads a list, and guesses whatever has not been chosen. */
+/** Reads a list just as "tallyglass draw commit" does. `chosen` stands for its flags. */
 export async function readList(file: File, chosen: Partial<draw.Layout>): Promise<Reading> {
   bytes = new Uint8Array(await file.arrayBuffer());
-  const format = (chosen.format as draw.Format) ?? guessFormat(file.name);
+  const format = (chosen.format as draw.Format) ?? (/\.[ct]sv$/i.test(file.name) ? "csv" : "text");
   const reading: Reading = { layout: { ...draw.guessLayout(bytes, format), ...chosen }, titles: [] };
   try {
     const isWorkbook = /\.(xlsx?|ods|numbers)$/i.test(file.name);
     check(!isWorkbook, "this is a workbook; in your spreadsheet program, choose Save As, and then “CSV UTF-8”");
-    if (format === "csv") {
-      reading.titles = draw.readTitles(bytes, reading.layout);
-      reading.layout = { ...guessColumns(reading.titles), ...reading.layout };
-      // A first row with no known title may be an entrant, who would be left out of the draw.
-      const ask =
-        "if the first row holds titles, choose a column for the names; if it is an entrant, add titles above it";
-      check(reading.layout.name_columns?.length || reading.titles.length === 0, ask);
-    }
+    if (format === "csv") reading.titles = draw.readTitles(bytes, reading.layout);
+    check(
+      !reading.titles.length || chosen.name_columns?.length || reading.titles.some((t) => columnTitle(t) === "name"),
+      "if the first row holds titles, tick the columns that make up a name. If it is an entrant, add titles above it",
+    );
     list = new draw.List(bytes, reading.layout);
     const { description, count, weight, root, otherColumns } = list;
-    const last = list.nameAt(count - 1); // the page does not show it
-    check(!/^((grand )?total\W*\d*|\(\d+ rows\))$/i.test(last), `its last row, “${last}”, is a sum; remove it`);
-    const entrantAt = (_: unknown, i: number) => ({ name: list.nameAt(i), weight: list.weightAt(i) });
-    const first = Array.from({ length: Math.min(count, ROWS_SHOWN) }, entrantAt);
-    reading.list = { description, count, weight, root, otherColumns, first };
+    const entrants = (from: number, to: number) =>
+      Array.from({ length: to - from }, (_, i) => ({ name: list.nameAt(from + i), weight: list.weightAt(from + i) }));
+    const first = entrants(0, Math.min(count, FIRST_SHOWN));
+    const last = entrants(Math.max(first.length, count - LAST_SHOWN), count);
+    const doubts = doubtsAbout(list, bytes, chosen);
+    reading.list = { description, count, weight, root, otherColumns, first, last, doubts };
   } catch (error) {
     reading.error = failureOf(error).message;
   }
@@ -145,7 +130,7 @@ export type Wait = { height?: number; accepted: number; failure?: Failure };
 export type Ending = { status: "registered" | "void" | "taken"; due?: number };
 
 export async function register(url: string, known: Known, signed: string): Promise<Ending> {
-  const client = new Client(restore(known), [url]);
+  const client = new Client(restore(known), [url], { committee: known.committee });
   const onWait = ({ stamp, accepted, failure }: Waiting) =>
     tell({ wait: { height: stamp?.height, accepted, failure: failure && failureOf(failure.error) } });
   try {

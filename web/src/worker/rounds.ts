@@ -47,10 +47,18 @@ export interface Known {
 
 export const restore = ({ info, progress }: Known) => Chain.restore(JSON.stringify(info), info.chain, progress);
 
-/** What the page verified on an earlier visit: a chain's hash, and its newest committee's. */
+/** What earlier visits have learned of one chain's lineage. */
+export interface Remembered {
+  /** The hash of the newest committee. */
+  newest?: string;
+  all: Pick<Committee, "hash" | "firstRound">[];
+  conflict?: Failure;
+}
+
+/** What the page verified on earlier visits: the last genesis, by its hash, and the lineage of each chain. */
 export interface Earlier {
   chain: string;
-  committee?: string;
+  lineages: Record<string, Remembered | undefined>;
 }
 
 async function fetchChain(url: string, trusted: string, verifiedBefore: string): Promise<Chain> {
@@ -126,7 +134,7 @@ export async function follow(url: string, trusted: string, earlier: Earlier): Pr
   tell({ info: chain.info });
   const client = new Client(chain, [url], {
     ...waiting,
-    committee: chain.hash === earlier.chain ? earlier.committee : undefined,
+    committee: earlier.lineages[chain.hash]?.newest,
   });
   await watch(client).catch((error) => tell({ failure: failureOf(error) })); // only a conflict ends it
 }

@@ -1,0 +1,160 @@
+// What an organiser's browser must never lose, leak or misread. No claim leaves these tests, so they wait for no block.
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import { after, before, describe, test } from "node:test";
+import { inflateSync } from "node:zlib";
+import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
+import { inspect, launch, open, sees, startLiar } from "./browser.js";
+
+const NAMES = ["Amara", "Bruno", "Chen", "Dalia"];
+const NEWEST = "#my-draws > .mine:first-of-type";
+const fileIn = (link) => inflateSync(Buffer.from(/&file=([\w-]+)/.exec(link)[1], "base64url")).toString();
+const links = (page) => page.locator(".mine [id^=link-]").evaluateAll((all) => all.map(({ value }) => value));
+
+/** While `window.failing` names a request to storage, that request fails as it does on a full or a bad disk. */
+function breakableStorage() {
+  for (const method of ["put", "getAll"]) {
+    const real = IDBObjectStore.prototype[method];
+    IDBObjectStore.prototype[method] = function (...args) {
+      const request = real.apply(this, args);
+      if (window.failing === method) this.transaction.abort();
+      return request;
+    };
+  }
+}
+const fail = (page, method) => page.evaluate((method) => void (window.failing = method), method);
+
+describe("an organiser's draws", { timeout: 300_000 }, () => {
+  let net, browser, closes;
+  before(async () => {
+    const quick = "--period 1s --rounds-per-epoch 1 --epochs-per-block 2 --lookahead 6s --timeout 1s".split(" ");
+    [net, browser] = await Promise.all([startDevnet("--members=4", ...quick), launch()]);
+    closes = new Date(+lastMinute() + 9 * 3_600_000).toISOString().slice(0, 16); // in Tokyo
+  });
+  after(() => Promise.all([browser?.close(), net?.stop()]));
+
+  async function visit(t) {
+    const mirror = Object.assign(await startLiar(t, net.mirrors[0].url), { swallow: 202 });
+    const page = await open(t, browser, mirror.url, { script: breakableStorage });
+    page.on("dialog", (dialog) => dialog.accept());
+    return page;
+  }
+
+  async function load(page, lines, name = "list.txt") {
+    await page.setInputFiles("#entrants", { name, mimeType: "text/plain", buffer: Buffer.from(lines.join("\n")) });
+    await sees(page, "#reading", /\d entrants/);
+  }
+
+  async function press(page, title) {
+    await page.fill("#title", title);
+    await page.selectOption("#closes", "");
+    await page.fill("#closes-at", closes);
+    await page.click("#register");
+    await page.locator("#planning .busy").waitFor({ state: "detached" });
+  }
+
+  async function submit(page, title, names = NAMES) {
+    await load(page, names);
+    await press(page, title);
+    return (await links(page))[0];
+  }
+
+  async function forget(page, title) {
+    const card = page.locator(".mine", { hasText: new RegExp(`^${title}`) });
+    await card.locator("[id^=forget-]").click();
+    await card.waitFor({ state: "detached" });
+  }
+
+  test("a draw that is forgotten in one tab is given up in every other", async (t) => {
+    const page = await visit(t);
+    const link = await submit(page, "Gala");
+    const [other, linked] = [await page.context().newPage(), await page.context().newPage()];
+    await Promise.all([other.goto(page.url()), linked.goto(link)]);
+    await sees(other, ".mine", "Gala");
+    await sees(linked, "#draw-title", "Gala");
+    await forget(page, "Gala");
+    await linked.waitForURL(link.split("#")[0]); // it has dropped the signed plan, and so cannot send it
+    await other.locator(".mine").waitFor({ state: "detached" });
+    const corrected = await submit(page, "Gala", [...NAMES, "Grace"]);
+    await sees(other, ".mine", "Gala");
+    assert.deepEqual(await links(other), [corrected]);
+  });
+
+  test("a failed read of storage lets no plan take another's place", async (t) => {
+    const page = await visit(t);
+    const first = await submit(page, "Gala");
+    await page.addInitScript(`window.failing = "getAll";`);
+    await page.reload();
+    await submit(page, "Gala", [...NAMES, "Grace"]);
+    const again = await page.context().newPage();
+    await again.goto(page.url());
+    await sees(again, ".mine", "Gala");
+    assert.deepEqual(await links(again), [first]);
+    await sees(page, "#planning .bad", "from another list");
+    await sees(page, "#my-draws", "cannot read the draws that it keeps");
+  });
+
+  test("a draw that full storage refuses stays, and is kept once there is room", async (t) => {
+    const page = await visit(t);
+    await submit(page, "Old");
+    await fail(page, "put");
+    const link = await submit(page, "New");
+    await sees(page, NEWEST, "cannot keep the draw");
+    await submit(page, "New", [...NAMES, "Grace"]);
+    assert.match(await page.innerText("#planning"), /from another list/);
+    await fail(page, undefined);
+    await forget(page, "Old");
+    await page.reload();
+    await sees(page, "#state", "verified");
+    assert.deepEqual(await links(page), [link]);
+  });
+
+  test("a draw's link is saved as a file, since a browser may clear its storage", async (t) => {
+    const page = await visit(t);
+    const saved = page.waitForEvent("download", (file) => file.suggestedFilename() === "gala-link.txt");
+    const link = await submit(page, "Gala");
+    assert.equal(readFileSync(await (await saved).path(), "utf8"), `${link}\n`);
+  });
+
+  test("a key that cannot be read is not overwritten", async (t) => {
+    const page = await visit(t);
+    const damaged = '{"seed": "00';
+    await page.evaluate((text) => localStorage.setItem("tallyglass.key", text), damaged);
+    await submit(page, "Gala");
+    assert.equal(await page.evaluate(() => localStorage.getItem("tallyglass.key")), damaged);
+    await sees(page, "#key-status", "save it now");
+  });
+
+  test("Private gives a link with no names, after Public or a look at a bracket", async (t) => {
+    const page = await visit(t);
+    assert.match(fileIn(await submit(page, "Clinic")), /Amara/);
+    await page.selectOption("#privacy", "private");
+    assert.doesNotMatch(fileIn(await submit(page, "Clinic")), /Amara/);
+    await page.selectOption("#method", "bracket");
+    await submit(page, "Ward");
+    assert.match(await page.innerText("#planning"), /list must be public/);
+    await page.selectOption("#method", "winners");
+    await submit(page, "Ward");
+    await page.reload();
+    await sees(page, ".mine", "Ward");
+    assert.deepEqual(
+      (await links(page)).map((link) => /Amara/.test(fileIn(link))),
+      [false, false],
+    );
+  });
+
+  test("a list that may be misread is shown to its end, and needs an answer for each reading", async (t) => {
+    const page = await visit(t);
+    const rows = ["name,weight", ..."ABCDEFGH".split("").map((name) => `${name},1`), "Total,8"];
+    await load(page, rows, "list.csv");
+    await sees(page, "#first-rows", "Total8");
+    await page.check("#read-rightly");
+    await load(page, rows, "again.csv");
+    await press(page, "Raffle");
+    assert.deepEqual(await links(page), []);
+    await inspect(page, "doubt");
+    await page.check("#read-rightly");
+    await press(page, "Raffle");
+    await sees(page, NEWEST, "Raffle");
+  });
+});

@@ -1,0 +1,164 @@
+// Green means proved, and red means disproved, whatever a link, a name or a retired committee's keys can do.
+import assert from "node:assert/strict";
+import { execFileSync } from "node:child_process";
+import { once } from "node:events";
+import { readFileSync } from "node:fs";
+import { createServer } from "node:http";
+import { after, before, describe, test } from "node:test";
+import { deflateSync } from "node:zlib";
+import * as draw from "../../js/dist/draw/index.js";
+import { Client } from "../../js/dist/index.js";
+import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
+import { assertNothingIsGreen, drop, launch, open, sees } from "./browser.js";
+
+const NAMES = ["Amara", "Bruno", "Chen", "Dalia"];
+const SAVED_COPY = new URL("../index.html", import.meta.url).href;
+const enter = (page, box, text) => page.fill(box, text).then(() => page.press(box, "Enter"));
+
+let browser;
+before(async () => (browser = await launch()));
+after(() => browser?.close());
+
+describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
+  let net, client, url;
+  before(async () => {
+    const quick = "--period 1s --rounds-per-epoch 1 --epochs-per-block 2 --lookahead 6s --timeout 1s".split(" ");
+    net = await startDevnet("--members=4", ...quick);
+    url = net.mirrors[0].url;
+    client = await Client.connect(net.chain, [url]);
+  });
+  after(() => net?.stop());
+
+  /** Holds a draw of one winner. `linkWith` gives its link, with a list or a file of proofs. */
+  async function hold(list) {
+    const [organiser, entrants] = [draw.Organiser.generate(), new draw.List(list, "text")];
+    const plan = organiser.plan(client.chain, { method: "winners", count: 1, entrants, closes: lastMinute() });
+    const stamp = await client.register(organiser.sign(plan));
+    const { result } = draw.run(client.chain, plan, await client.wait(stamp.round), entrants, { stamp });
+    const pack = (text) => deflateSync(text).toString("base64url");
+    const address = `${url}/d/${stamp.id}`;
+    const linkWith = (file) => `${address}#plan=${pack(JSON.stringify(plan))}&file=${pack(file)}&end`;
+    return { plan, winner: result.winners[0], address, linkWith };
+  }
+
+  test("is not green for a hash that only the page's address gave", async (t) => {
+    const [round, entrants] = [await client.get(1), new draw.List(NAMES.join("\n"))];
+    const late = draw.commit(client.chain, { method: "winners", count: 1, entrants, round: 1 }, { now: 0 });
+    const receipt = draw.run(client.chain, late, round, entrants);
+    const page = await open(t, browser, `${url}/d/${receipt.plan_hash}`);
+    await drop(page, { "receipt.json": JSON.stringify(receipt), "list.txt": NAMES.join("\n") });
+    await sees(page, "#outcome .winners", receipt.result.winners[0]);
+    await assertNothingIsGreen(page);
+  });
+
+  test("does not tell a winner whose salt was changed that she is absent", async (t) => {
+    const { plan, winner, linkWith } = await hold(NAMES.join("\n"));
+    const proofs = draw.hideList(plan, NAMES.join("\n"));
+    proofs.entries[NAMES.indexOf(winner)].salt = "00".repeat(32);
+    const page = await open(t, browser, linkWith(JSON.stringify(proofs)));
+    await sees(page, "#verdict .good", "This draw checks out");
+    await enter(page, "#entrant", winner);
+    await sees(page, ".hits", winner);
+    assert.match(await page.innerText(".hits"), /does not find.*cannot show that somebody is absent/);
+  });
+
+  test("is not made red by names that begin as documents do", async (t) => {
+    const list = ['{"entries":[', '{"result":', '{"position":', '{"method":', ...NAMES].join("\n");
+    const { address, linkWith } = await hold(list);
+    const colour = (page) => page.locator("#verdict :is(.good, .bad)").getAttribute("class");
+    assert.match(await colour(await open(t, browser, linkWith(list))), /good/, "with the list in the link");
+    const page = await open(t, browser, address);
+    await drop(page, { "list.txt": list });
+    assert.match(await colour(page), /good/, "with the list as a file");
+  });
+});
+
+describe("a retired committee's keys", { timeout: 300_000 }, () => {
+  let made, receipts;
+
+  async function startMirror(answers) {
+    const mirror = { answers, lineage: Promise.resolve() };
+    const server = createServer(async ({ url }, response) => {
+      const path = url.replace(/^\/chains\/\w+|\?.*/g, "");
+      if (path === "/v1/lineage") await mirror.lineage;
+      const body = mirror.answers[path];
+      response.writeHead(body ? 200 : 500, { "Access-Control-Allow-Origin": "*" }).end(body);
+    });
+    await once(server.listen(0, "127.0.0.1").unref(), "listening");
+    return Object.assign(mirror, { url: `http://127.0.0.1:${server.address().port}` });
+  }
+
+  before(async () => {
+    made = JSON.parse(execFileSync("go", ["run", "testdata/retired.go"], { cwd: new URL(".", import.meta.url) }));
+    receipts = {};
+    for (const history of ["honest", "forged"]) {
+      const client = await Client.connect(made.chain, [(await startMirror(made[history])).url]);
+      const stamp = await client.stamp(made.id);
+      const receipt = draw.run(client.chain, made.plan, await client.get(stamp.round), undefined, { stamp });
+      receipts[history] = JSON.stringify(receipt);
+    }
+  });
+
+  async function visit(t, mirror) {
+    const page = await open(t, browser, SAVED_COPY, { allowed: mirror.url });
+    await page.fill("#trusted", made.chain);
+    await enter(page, "#mirror", mirror.url);
+    return page;
+  }
+
+  /** A saved copy that has seen the true history once. */
+  async function returning(t) {
+    const mirror = await startMirror(made.honest);
+    const page = await visit(t, mirror);
+    await sees(page, "#committees", "Renewed keys");
+    return { page, mirror };
+  }
+
+  async function verdictOn(page, history) {
+    await page.fill("#published", made.id);
+    await drop(page, { "receipt.json": receipts[history] });
+    return page.locator("#verdict .notice:not(.busy)").getAttribute("class");
+  }
+
+  test("make no round, receipt or draw green at their own mirror", async (t) => {
+    const { page, mirror } = await returning(t);
+    mirror.answers = made.forged;
+    await page.reload();
+    await sees(page, "#warnings", "lacks a change of members");
+    await enter(page, "#round", "35");
+    assert.doesNotMatch(await page.locator("#found-status .notice:not(.busy)").getAttribute("class"), /good/);
+    assert.doesNotMatch(await verdictOn(page, "forged"), /good/);
+    await page.reload();
+    await enter(page, "#published", made.id);
+    await sees(page, "#verdict .warn", "has not answered yet");
+  });
+
+  test("make no receipt green where there is no mirror", async (t) => {
+    const { page } = await returning(t);
+    await enter(page, "#mirror", "");
+    assert.doesNotMatch(await verdictOn(page, "forged"), /good/);
+    assert.match(await verdictOn(page, "honest"), /good/);
+  });
+
+  test("are not let in by a visit to another chain", async (t) => {
+    const { page, mirror } = await returning(t);
+    const other = readFileSync(new URL("../../docs/vectors/chains/changing.json", import.meta.url), "utf8");
+    mirror.answers = { "/v1/info": other };
+    await enter(page, "#trusted", "");
+    await sees(page, "#chain", JSON.parse(other).chain);
+    mirror.answers = made.forged;
+    await enter(page, "#trusted", made.chain);
+    await sees(page, "#chain", made.chain);
+    assert.doesNotMatch(await verdictOn(page, "forged"), /good/);
+  });
+
+  test("make no receipt green while a true mirror's lineage is on its way", async (t) => {
+    const mirror = await startMirror(made.honest);
+    let arrive;
+    mirror.lineage = new Promise((resolve) => (arrive = resolve));
+    const page = await visit(t, mirror);
+    const first = verdictOn(page, "forged");
+    setTimeout(arrive, 2000);
+    assert.doesNotMatch(await first, /good/);
+  });
+});
