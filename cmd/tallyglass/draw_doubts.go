@@ -27,6 +27,7 @@ var (
 	namePartTitle = regexp.MustCompile(
 		`^((first|given|middle|last|family|sur|fore)[ _]?name|vorname|nachname|prénom|apellidos?)$`)
 	noTitle     = regexp.MustCompile(`@|^[0-9]+$`)
+	phrase      = regexp.MustCompile(`^([\pL0-9.,:/-]+ ){2,}[\pL0-9.,:/-]+$`)
 	numberAtEnd = regexp.MustCompile(`[,;|] *[0-9]+$`)
 )
 
@@ -99,11 +100,12 @@ func onlyIf(holds bool, text string) string {
 }
 
 // standsOut reports whether a name lacks a digit, an @ or a space that five or more others all have,
-// or has one that they all lack.
+// or is a phrase, such as "Spring raffle 2030", with one that they all lack.
 func standsOut(name string, others []string) bool {
 	return len(others) >= 5 && slices.ContainsFunc([]string{"0123456789", "@", " "}, func(marks string) bool {
-		alike := func(other string) bool { return strings.ContainsAny(other, marks) == strings.ContainsAny(name, marks) }
-		return !slices.ContainsFunc(others, alike)
+		has := strings.ContainsAny(name, marks)
+		alike := func(other string) bool { return strings.ContainsAny(other, marks) == has }
+		return (!has || phrase.MatchString(name)) && !slices.ContainsFunc(others, alike)
 	})
 }
 

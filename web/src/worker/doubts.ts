@@ -20,6 +20,7 @@ const TITLE = new RegExp(
 const TICKETS = /\b(tickets|entries|chances|weights?|quantity|qty|lose|anzahl|billets|boletos)\b/;
 const NAME_PART = /^((first|given|middle|last|family|sur|fore)[ _]?name|vorname|nachname|prénom|apellidos?)$/;
 const NO_TITLE = /@|^[0-9]+$/;
+const PHRASE = /^([\p{L}0-9.,:/-]+ ){2,}[\p{L}0-9.,:/-]+$/u;
 const NUMBER_AT_END = /[,;|] *[0-9]+$/;
 
 /**
@@ -31,10 +32,15 @@ const UNSURE_LETTERS = /[^ -~ÁÂÄÇÉËÍÎÓÔÖÚÜßáâäçéëíîóôö�
 /** How many entrants are looked at, at each end of a list. */
 const LOOKED_AT = 500;
 
-/** Whether a name lacks a digit, an @ or a space that five or more others all have, or has one that they all lack. */
+/**
+ * Whether a name lacks a digit, an @ or a space that five or more others all have, or is a phrase, such as "Spring
+ * raffle 2030", with one that they all lack.
+ */
 const standsOut = (name: string, others: string[]) =>
   others.length >= 5 &&
-  [/[0-9]/, /@/, / /].some((mark) => others.every((other) => mark.test(other) !== mark.test(name)));
+  [/[0-9]/, /@/, / /].some(
+    (mark) => (!mark.test(name) || PHRASE.test(name)) && others.every((other) => mark.test(other) !== mark.test(name)),
+  );
 
 function unsureName(list: List): string | undefined {
   for (const { name } of list) if (UNSURE_LETTERS.test(name)) return name;
