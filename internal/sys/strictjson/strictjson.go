@@ -7,9 +7,10 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"hash"
 	"reflect"
 	"slices"
+	"strconv"
 )
 
 var errNotStrict = errors.New("a field is unknown, missing, repeated or not in its one encoding")
@@ -55,27 +56,40 @@ func digest(data []byte) []byte {
 }
 
 // writeValue writes the next value in a form that no other has. The input is known to be JSON.
-func writeValue(w io.Writer, d *json.Decoder) {
+func writeValue(h hash.Hash, d *json.Decoder) {
 	token, _ := d.Token()
-	switch token {
-	case json.Delim('['):
-		fmt.Fprint(w, "[")
+	switch token := token.(type) {
+	case json.Delim:
+		h.Write([]byte{byte(token)})
+		if token == '{' {
+			writeMembers(h, d)
+		}
 		for d.More() {
-			writeValue(w, d)
-		}
-	case json.Delim('{'):
-		var members [][]byte
-		for h := sha256.New(); d.More(); h.Reset() {
-			writeValue(h, d) // the key
 			writeValue(h, d)
-			members = append(members, h.Sum(nil))
 		}
-		slices.SortFunc(members, bytes.Compare)
-		fmt.Fprintf(w, "{%x", members)
+		_, _ = d.Token() // the closing bracket
+	case string:
+		h.Write(strconv.AppendQuote(nil, token))
+	case json.Number:
+		h.Write([]byte(token))
 	default:
-		fmt.Fprintf(w, "%T %#v,", token, token)
-		return
+		fmt.Fprint(h, token)
 	}
-	end, _ := d.Token()
-	fmt.Fprint(w, end)
+	h.Write([]byte{';'})
+}
+
+// writeMembers writes one hash for all of an object's keys and values, whatever their order.
+func writeMembers(h hash.Hash, d *json.Decoder) {
+	var members [][sha256.Size]byte
+	part := sha256.New()
+	for ; d.More(); part.Reset() {
+		writeValue(part, d) // the key
+		writeValue(part, d)
+		members = append(members, [sha256.Size]byte(part.Sum(nil)))
+	}
+	slices.SortFunc(members, func(a, b [sha256.Size]byte) int { return bytes.Compare(a[:], b[:]) })
+	for i := range members {
+		part.Write(members[i][:])
+	}
+	h.Write(part.Sum(nil))
 }
