@@ -37,4 +37,4 @@ export async function startDevnet(...flags) {
 }
 
 /** A closing time that is just past, so that a test need not wait for it. */
-export const lastMinute = () => new Date(60_000 * Math.floor(Date.now() / 60_000));
+export const lastMinute = () => new Date(Date.now() - (Date.now() % 60_000));
