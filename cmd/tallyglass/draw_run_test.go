@@ -1,0 +1,42 @@
+package main
+
+import (
+	"io"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// A fileMaker makes a file whenever it is written to.
+type fileMaker string
+
+func (path fileMaker) Write(b []byte) (int, error) {
+	return len(b), os.WriteFile(string(path), []byte("another draw's receipt"), 0o644)
+}
+
+func TestAReceiptReplacesNoFileThatCameDuringTheWait(t *testing.T) {
+	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 60_000})
+	url, stop := apitest.Live(network, 1)
+	defer stop()
+	chain, dir := chaintest.Must(beacon.ParseInfo(network.Info())), t.TempDir()
+	dice := draw.Rules{Method: draw.Integers, Count: 1, Range: &draw.Range{Min: 1, Max: 6}}
+	plan := chaintest.Must(draw.Commit(chain, 1, time.Unix(0, 0), dice, nil))
+	if err := os.WriteFile(dir+"/plan.json", plan.JSON(), 0o644); err != nil {
+		t.Fatal(err)
+	}
+
+	cmd := drawRunCommand()
+	cmd.SetArgs([]string{"--url", url, "--chain", chain.Hash().String(), "--out", dir + "/out.json", dir + "/plan.json"})
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(fileMaker(dir + "/out.json")) // the command describes the plan just before it waits
+	if err := cmd.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "not a receipt of this plan") {
+		t.Errorf("got %v", err)
+	}
+}
