@@ -33,7 +33,7 @@ func holdsItems(t reflect.Type) bool {
 	case json.Unmarshaler, encoding.TextUnmarshaler:
 		return false
 	}
-	return t.Kind() == reflect.Struct || t.Kind() == reflect.Slice && t.Elem().Kind() != reflect.Uint8
+	return t.Kind() == reflect.Struct || (t.Kind() == reflect.Slice && t.Elem().Kind() != reflect.Uint8)
 }
 
 func itemsFill(d *json.Decoder, item reflect.Type) bool {
@@ -76,7 +76,7 @@ func fieldType(t reflect.Type, key json.Token) (found reflect.Type) {
 		switch isEmbedded := name == "" && field.Anonymous && inner.Kind() == reflect.Struct; {
 		case isEmbedded && found == nil:
 			found = fieldType(inner, key)
-		case !isEmbedded && (name == key || name == "" && field.Name == key):
+		case !isEmbedded && (name == key || (name == "" && field.Name == key)):
 			return field.Type
 		}
 	}
