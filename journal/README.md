@@ -120,6 +120,102 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)
 
+## Bugs
+Each bug of version 3 has a file, with how it showed, its cause, its fix, what that cost, and its test. Those that are not wholly fixed are also in
+[the known issues](../README.md#known-issues).
+
+| ID | what happened | state | found by |
+| --- | --- | --- | --- |
+| [M1](bugs/M1-old-disk-fork.md) | One old disk, two empty ones and 39 colluders gave a round two values | fixed in part | a tester |
+| [M2](bugs/M2-resume-fork.md) | One resume gave a round two values, though the command said that it took more | fixed | a tester |
+| [M3](bugs/M3-empty-disk-halt.md) | With 39 members down, one empty disk stops the beacon | open | a tester |
+| [M4](bugs/M4-shunned-member.md) | Colluders kept a member from ever replacing its record | fixed in part | a tester |
+| [M6](bugs/M6-second-ballot.md) | A member with an old disk can sign a second ballot | open | a tester |
+| [M7](bugs/M7-resumes-at-two-heights.md) | The test that loses every record halted after the advised resumes | not a bug | a tester |
+| [K2](bugs/K2-refused-block-stops-height.md) | With a motion pending, links that failed and came back stopped agreement for good | fixed | a tester |
+| [K3](bugs/K3-read-error-in-heights.md) | One failed listing of the heights folder ended a running member | fixed | a tester |
+| [C1](bugs/C1-moved-keys-folder.md) | Taking a seat back on the same server erased the new keys | fixed | a tester |
+| [C2](bugs/C2-motion-without-a-quorum.md) | One member could carry a motion that submit had refused, and end the chain | fixed in part | a tester |
+| [C3](bugs/C3-term-from-a-server.md) | One lying upstream put the renewal after a theft off by a term | fixed | a tester |
+| [C4](bugs/C4-alarm-ends.md) | The alarm for a stolen seat ended by itself | fixed | a tester |
+| [C5](bugs/C5-leaver-keeps-keys.md) | A leaver that was down for a short while never erased its keys | fixed | a tester |
+| [C6](bugs/C6-padded-motion.md) | Approvals that do not count made a motion too long | fixed | a tester |
+| [D1](bugs/D1-wipe-of-last-copy.md) | status allowed wiping the only holder of some history | fixed | a tester |
+| [D2](bugs/D2-empty-backup.md) | The backup of the keys in the guide could be empty, and succeed | fixed | a tester |
+| [D3](bugs/D3-restore-misses-a-mirror.md) | restore said that nothing was missing, without having heard a slower mirror | fixed | a tester |
+| [D4](bugs/D4-damaged-inode.md) | One bad bit in an inode stopped a member at every start | fixed | a tester |
+| [D5](bugs/D5-files-of-version-2.md) | Sound files of version 2 were called damaged or lost | fixed | a tester |
+| [D6](bugs/D6-old-folder-takes-back.md) | An old folder took back a draw's result, and the lineage | fixed | a tester |
+| [D7](bugs/D7-lost-seal-blocks-upgrades.md) | One seal that nobody had blocked every upgrade | fixed | a tester |
+| [D8](bugs/D8-key-without-checksum.md) | A damaged key was taken for another key | fixed | a tester |
+| [O1](bugs/O1-margin-of-one-committee.md) | status allowed stopping a member by the margin of only one of two committees | fixed | a tester |
+| [O2](bugs/O2-waiting-motion-blocks-all.md) | A motion that had to wait kept every other motion out | fixed | a tester |
+| [O3](bugs/O3-renewal-dropped-silently.md) | The replacement of an operator key was dropped, and every tool reported success | fixed | a tester |
+| [O4](bugs/O4-small-faults-of-the-tools.md) | status passed at a member whose seat was taken, and the yearly renewal could destroy the new backup | fixed | a tester |
+| [O5](bugs/O5-restored-keys-called-replaced.md) | A member restored from a good backup said that its keys were replaced | fixed | a tester |
+| [S1](bugs/S1-one-word.md) | A mirror on an old folder believed its upstreams, and took rounds back | fixed | a tester |
+| [S2](bugs/S2-echo.md) | Two mirrors that followed each other kept a false halt alive | fixed | a tester |
+| [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed in part | a tester |
+| [S4](bugs/S4-stream-skips.md) | A paused reader's stream skipped a round | fixed | a tester |
+| [S5](bugs/S5-switching-protocols.md) | A server that answered 101 hung whoever had asked it | fixed | a tester |
+| [S6](bugs/S6-full-port.md) | Idle strangers kept mirrors out of a member's public port | fixed | a tester |
+| [S7](bugs/S7-two-handovers.md) | One stranger stopped a mirror when two handovers came close together | fixed | a tester |
+| [S8](bugs/S8-hung-sources.md) | Hung upstreams made a mirror's refill take minutes or hours | fixed | a tester |
+| [S9](bugs/S9-many-headers.md) | Short headers took a mirror to 1.7 GiB | fixed | a tester |
+| [S10](bugs/S10-swollen-status.md) | Hostile upstreams swelled a mirror through its status | fixed | a tester |
+| [S11](bugs/S11-behind-nginx.md) | Behind nginx, one network shut every newcomer out | fixed | a tester |
+| [S12](bugs/S12-seal-hole.md) | A true block from far ahead held a mirror up | fixed | a tester |
+| [S13](bugs/S13-dropped-claims.md) | Upstreams that dropped claims kept draws out for many blocks | fixed | a tester |
+| [S14](bugs/S14-members-take-back.md) | Members that were emptied, paused or cut off denied public rounds | fixed in part | a review |
+| [G1](bugs/G1-endless-lineage.md) | One mirror with no key hung a watch and a registration for ever | fixed | a tester |
+| [G2](bugs/G2-false-not-yet.md) | A published round was called unpublished on one mirror's word | fixed | a tester |
+| [G3](bugs/G3-retired-keys.md) | Retired keys made a client give a forged round, though honest mirrors were listed | fixed | a tester |
+| [G4](bugs/G4-watch-falls-behind.md) | After one pause, a watch fell ever further behind | fixed | a tester |
+| [G5](bugs/G5-committees-cut-short.md) | One mirror cut the list of committees short | fixed | a tester |
+| [G6](bugs/G6-silent-mirrors.md) | Silent mirrors made reads fail while good ones were idle | fixed | a tester |
+| [G7](bugs/G7-burst-of-reads.md) | A burst of reads fails though every mirror is well | fixed in part | a tester |
+| [G8](bugs/G8-two-streams.md) | Mirrors that hold rounds back delay a watcher for over 5 s | open | a tester |
+| [G9](bugs/G9-escape-codes.md) | A mirror could write escape codes to the reader's terminal | fixed | a tester |
+| [G10](bugs/G10-lookahead.md) | The lookahead ignored a motion that had changed it | fixed | a tester |
+| [G11](bugs/G11-costly-certificates.md) | Costly certificates made a new client's read take seconds | fixed | a tester |
+| [T1](bugs/T1-hash-in-the-address.md) | A link made a plan that came after its round green | fixed | a tester |
+| [T2](bugs/T2-private-hands-out-names.md) | An organiser who chose Private was handed a link with every name | fixed | a tester |
+| [T3](bugs/T3-kept-draws-lost.md) | The page overwrote or dropped a kept draw, and registered a forgotten one | fixed | a tester |
+| [T4](bugs/T4-salt-says-absent.md) | A changed salt told the winner that she was not on the list | fixed | a tester |
+| [T5](bugs/T5-node-crash.md) | One mirror ended the process of a client in Node 20 | fixed | a tester |
+| [T6](bugs/T6-one-mirror-voids-a-draw.md) | One hostile mirror made a draw void in TypeScript | fixed | a tester |
+| [T7](bugs/T7-look-ups-spend-retries.md) | Look-ups spent the retries that reads needed | fixed | a tester |
+| [T8](bugs/T8-reads-queue.md) | Reads queued without bound in TypeScript | fixed | a tester, and the promise check (R10) |
+| [T9](bugs/T9-committee-guards-the-chain.md) | A given committee did not guard the client's chain | fixed | a tester |
+| [T9b](bugs/T9b-page-remembered-committee.md) | The committee that the page remembered did not guard its checks | fixed | a tester |
+| [T10](bugs/T10-lineages-compared-too-seldom.md) | Retired keys fooled the TypeScript client, though an honest mirror was listed | fixed | a tester |
+| [T11](bugs/T11-watch-stays-behind.md) | A TypeScript watch that had fallen behind stayed behind | fixed in part | a tester |
+| [T12](bugs/T12-clock-set-back.md) | A clock that was set back made a long wait late | fixed | a tester |
+| [T13](bugs/T13-name-like-json.md) | An entrant's name turned an honest draw red | fixed | a tester |
+| [W1](bugs/W1-first-entrant-dropped.md) | The page left the first entrant out of a list with no titles | fixed | a tester |
+| [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
+| [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |
+| [W4](bugs/W4-stalled-registration.md) | One lying mirror stalled a registration | fixed | a tester |
+| [W5](bugs/W5-register-oversleeps.md) | Register slept through its window | fixed | a tester |
+| [W6](bugs/W6-dropped-claims.md) | Mirrors that dropped claims made a draw late or void | fixed | a tester |
+| [W7](bugs/W7-old-look-ups.md) | A flood hides draws that are over four hours old | open | a tester |
+| [W8](bugs/W8-hostile-file-memory.md) | A hostile file of 20 MB took a checker gigabytes | fixed | a tester |
+| [W9](bugs/W9-empty-key-or-plan.md) | A killed `draw commit` left an empty file that stopped every later run | fixed | a tester |
+| [W10](bugs/W10-zero-id.md) | With the ID of all zeros, an unregistered receipt was called proved | fixed | a tester |
+| [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
+| [R7](bugs/R7-slow-link.md) | On a slow link, the first round takes 15 s or more | open | the promise check |
+| [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
+| [N2](bugs/N2-pending-on-one-word.md) | TypeScript called a registered draw pending, though a listed mirror had it | fixed | a tester |
+| [N6](bugs/N6-halt-blocks-the-past.md) | In a halt, calls of `latest` held up reads of the past in TypeScript | fixed | a tester |
+| [N7](bugs/N7-misdirected-request.md) | One mirror that answered 421 hung the TypeScript client for good | fixed | a tester |
+| [L1](bugs/L1-reads-at-500-a-second.md) | A test of reads had lost its case of 500 a second | fixed | a review |
+| [L2](bugs/L2-honest-mirror-lost.md) | Liars can push out an honest mirror that a client has found | open | a review |
+| [L3](bugs/L3-three-withhold.md) | Three of eight mirrors that hold rounds back delay a crowd for 5.7 s | open | a review |
+| [L4](bugs/L4-nine-silent-servers.md) | Nine silent mirrors cost a TypeScript wait 10.5 s, and its test had been eased | fixed | a review |
+| [L5](bugs/L5-mount-namespaces.md) | Another program's mount namespace failed CI's disk scenarios | fixed | a review |
+| [L6](bugs/L6-tests-on-busy-cores.md) | Three tests failed by chance | fixed | a review |
+| [L7](bugs/L7-firefox-test-raced-its-draw.md) | Two tests of the page raced their own draws | fixed | a tester |
+
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
 
