@@ -8,10 +8,13 @@ as R9, and also a new client's read of 3.5 s behind hung handshakes.
 **Cause.** A running client asked only two mirrors at a time until they timed out. One that watches had a handshake only every 4 s, and none began
 while three others hung.
 
-**Fix.** After 2.5 s a read counts its silent mirrors as failed, and doubles those that it asks. It may then open a first connection to each at once,
+**Fix.** After 2.5 s a read counts its silent mirrors as failed, and asks all the rest, outside the budget for retries. A first fix doubled them
+within that budget, and behind seven silent mirrors it still left reads late in 7 runs of 60. It may then open a first connection to each at once,
 which leaves the budget for handshakes in debt. The event `readDial` has a new field for that, `urgent`, in both machines and in `follow.json`.
 
-**Cost.** When all mirrors take over 2.5 s, a client may dial its whole list once. No crowd has tried that, and `lab/storm` does not model it.
+**Cost.** When all mirrors take over 2.5 s, each read goes to all of them, as far as the client has connections, and it may dial its whole list once.
+No crowd has tried that, and `lab/storm` does not model it.
 
-**Run.** The test fails on 023d439, and three of its cases fail without the debt. With real programs and three mirrors frozen, none of 9,000 reads
-failed and the slowest took 2.5 s. The slowest transcript took 2.8 s. The promise check's steps were not run again for this file.
+**Run.** The test fails on 023d439, and three of its cases failed with the first fix before it had the debt. With real programs and three mirrors
+frozen, none of 9,000 reads failed and the slowest took 2.5 s. The slowest transcript took 2.8 s. The promise check's steps were not run again for
+this file.
