@@ -28,7 +28,7 @@ var quietScenarios = []Scenario{
 		r.expectAllOnTime(r.Others(), func() {
 			r.Pause(r.Victims)
 			r.expectMargin(0)
-			r.expectQuiet()
+			r.expectQuietAfterTrouble()
 			r.expectWaking()
 		})
 		r.Resume(r.Victims)
@@ -58,7 +58,11 @@ const (
 	attackedRound = byzantine.Onset + 4
 	// marginWithin is how soon a member's status must show a failure.
 	marginWithin = 10 * time.Second
-	activeGauge  = "tallyglass_active"
+	// troubleRounds is how long a round that nobody announces keeps every member active (rule 27).
+	troubleRounds = 16
+	// quietWithin is how many rounds members have to turn quiet.
+	quietWithin = troubleRounds + 4
+	activeGauge = "tallyglass_active"
 )
 
 // FewReaders gives readers to only the f + 1 members that the mirrors then all follow. It is for Setup.
@@ -132,9 +136,40 @@ func (r *Run) expectAllOnTime(m Members, f func()) {
 }
 
 // expectQuiet waits until the running members without readers are quiet. Otherwise a scenario would show nothing.
-func (r *Run) expectQuiet() {
+func (r *Run) expectQuiet() { r.expectQuietSince(time.Now()) }
+
+// expectQuietAfterTrouble is expectQuiet for when the victims stand still. Each round that only they are to open
+// starts the wait anew, and at 120 members there are nine of those in a row. A round that comes after
+// the members should be quiet excuses nothing, and nor does one whose openers have lost their links.
+func (r *Run) expectQuietAfterTrouble() {
+	since := time.Now()
+	for round, last := uint64(attackedRound), uint64(attackedRound); round <= last+troubleRounds+1; round++ {
+		openers := Members(reveal.Openers(r.Schedule, round))
+		if len(openers.Without(r.Victims)) > 0 {
+			continue
+		}
+		r.Wait(time.Until(r.Due(round - 1)))
+		if !r.stillLinked(openers) {
+			break
+		}
+		if last = round; r.Due(round).After(since) {
+			since = r.Due(round)
+		}
+	}
+	r.expectQuietSince(since)
+}
+
+// stillLinked reports whether any member without readers has a link to one of these.
+func (r *Run) stillLinked(m Members) bool {
+	return slices.ContainsFunc(r.unread().Without(r.Victims), func(i int) bool {
+		report, err := statusOf(r.ctx, r.Net.Members[i])
+		return err == nil && slices.ContainsFunc(m, func(other int) bool { return report.Members[other].Reachable })
+	})
+}
+
+func (r *Run) expectQuietSince(since time.Time) {
 	m := r.unread().Without(r.All().Without(r.fit()))
-	r.awaitEach("quiet", m, time.Now().Add(20*r.Period()), func(_ int, metrics map[string]float64) bool {
+	r.awaitEach("quiet", m, since.Add(quietWithin*r.Period()), func(_ int, metrics map[string]float64) bool {
 		active, known := metrics[activeGauge]
 		return known && active == 0
 	})

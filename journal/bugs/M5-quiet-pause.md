@@ -1,0 +1,15 @@
+# M5: The scenario quiet-pause asked larger committees for what the protocol forbids
+
+**State:** fixed in part. **Found by:** a tester. **Test:** the scenario `quiet-pause`
+
+**How it showed.** At 31 members the scenario failed, because members without readers did not turn quiet within 20 rounds of the pause.
+
+**The cause** was in the test. A round that nobody announces keeps every member active for 16 more (rule 27). The scenario pauses the openers of as many rounds as f allows.
+That is one round at 7 members, seven at 31 and nine at 120, but the deadline was the same for all.
+
+**The fix.** The 20 rounds now count from the last round that only paused members were to open, if that is later. A round excuses nothing if it comes after the members should
+have been quiet, or if its openers have lost their links by then. At 7 and 9 members the deadline is where it was.
+
+**What is left.** One late round before the pause also keeps members active. The run then fails with no fault made, or pauses its victims too late to show anything.
+
+**What was run.** It passed at 7 members.
