@@ -10,4 +10,4 @@
 its test is expected to fail. No read gets a wrong answer: the error is `ErrUnavailable`. A queue with no time limit would grow without bound, so the
 cure is more requests on each connection. That was not tried.
 
-**Run.** The test of 200 fails on 023d439. With real programs, none of 200 reads failed and the slowest took 4.3 s. Of 1,000, 616 failed.
+**Run.** The test of 200 fails on 023d439. With real programs, none of 200 reads failed and the slowest took 3.9 s. Of 1,000, 522 failed.
