@@ -32,6 +32,9 @@ func (f *beaconFlags) addFlags(cmd *cobra.Command) {
 }
 
 func (f *beaconFlags) addForce(cmd *cobra.Command) {
+	// Forcing keeps members who play dead from blocking their own removal, a gain that has no figure. It is off because
+	// the checks that it skips catch changes that could halt the beacon. Turn it on only when you know the refusal's
+	// reason to be false. See journal/operator-commands.md.
 	cmd.Flags().BoolVar(&f.force, "force", false, "accept a change that is valid but looks unsafe")
 }
 
@@ -127,6 +130,9 @@ a lost one, give --name, and a mirror's --url.`,
 	flags.StringVar(&out, "out", "renewal.json", "the `FILE` to write")
 	flags.StringVar(&plan.Name, "name", "", "the seat's `NAME`, if the key folder holds none of its keys")
 	flags.StringVar(&operator, "operator", "", "also replace the operator key, by the one with this .pub `FILE`")
+	// Renewals that wait for the next term share one handover, which keeps the lineage short. That gain was not
+	// measured. It is off because a renewal after a theft must not wait. Turn it on for planned renewals. See
+	// journal/operator-commands.md.
 	flags.BoolVar(&plan.NextTerm, "next-term", false, "wait for the next term, as a planned renewal should")
 	flags.Uint8Var(&plan.Level, "level", 0,
 		"use at least this `LEVEL`, 0 to 3, to outrank a renewal that was signed before")

@@ -71,7 +71,13 @@ as one that ends in a "Total". Look at that with --dry-run, and accept it with -
 	flags := cmd.Flags()
 	flags.StringVar(&f.announced, "draw", "", "refuse to go on unless the plan has this `ID`, as \"draw id\" printed it")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show the plan and how the list was read, and register nothing")
+	// Taking the list as it was read lets a script use one that only looks misread, a gain that has no figure. It is off
+	// because a misreading is final once the plan is registered. Turn it on after --dry-run has shown the reading. See
+	// journal/bugs/W3-list-sent-unseen.md.
 	flags.BoolVar(&f.yes, "yes", false, "take the list as it was read, and ask nothing")
+	// An unregistered draw takes seconds, where a registered one takes about two minutes and then ten. It is off because
+	// nothing then proves that the plan came before its round. Turn it on if every checker gets the plan's hash
+	// beforehand. See journal/registering-in-blocks.md.
 	flags.BoolVar(&f.unregistered, "unregistered", false, "do not register the plan; --in then counts from now")
 	flags.Uint64Var(&f.round, "round", 0, "  and use this `ROUND`, in place of --in or --at")
 	return cmd

@@ -41,6 +41,9 @@ For a member that has a seat already, use "tallyglass renew" instead.`,
 		"the `host:port` at which other members reach this one; it can change later")
 	flags.StringVar(&f.operator, "operator", "", "the public half of the operator key, as a `file`")
 	flags.StringVar(&f.join, "join", "", "the genesis `file` of a running chain to join (default: a new ceremony)")
+	// A rehearsal makes a card in one command in place of three. It is off because it leaves the operator key on the
+	// server, where a thief would get it too. Turn it on only for a beacon that nobody relies on. See
+	// journal/operator-commands.md.
 	flags.BoolVar(&f.rehearsal, "rehearsal", false,
 		"for trying things out: make the operator key in the same folder, and sign the card at once")
 	for _, flag := range []string{"keys", "name", "address"} {

@@ -44,13 +44,22 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.peers, "peers", "", "the `FILE` of members' addresses; edits take effect without a restart")
 	flags.StringVar(&f.keys, "keys", "", "the `DIR` that keygen wrote; it also holds the signing record")
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` for history, which is fetched again if lost")
+	// With mirrors to restore from, a member refills a lost history while it takes part, even if no member has it. The
+	// gain was not measured by itself. It is off because only the operator knows which mirrors to name. Turn it on when
+	// many members have lost their data. See journal/refilling-from-mirrors.md.
 	flags.StringSliceVar(&f.restoreFrom, "restore-from", nil,
 		"the `URL` of a mirror to ask for the newest block before voting, and to fetch missing history from; repeat it")
+	// No flood can crowd out a listed organiser: beside 39 colluders, all 41 of its plans were confirmed, in 305 s at
+	// most (docs/results/draws.md). Nobody is listed by default, since whom to favour is the operator's choice. List
+	// those whose draws must not fail. See journal/registering-in-blocks.md.
 	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
 	flags.StringVar(&f.Listen, "listen", ":7400", "the `ADDRESS` for other members")
 	flags.IntVar(&f.UplinkMbit, "uplink-mbit", mesh.DefaultUplinkMbit,
 		"the `SPEED` of the network link in Mbit/s; blocks and history use three quarters of it at most")
 	flags.StringVar(&f.HTTP, "http", "127.0.0.1:7401", "the `ADDRESS` of the HTTP API, which is strictly limited")
+	// The reserved port keeps a flood on --http from shutting out the operator's own mirrors. That gain was not measured
+	// by itself. It is off because only a firewall keeps strangers from it. Turn it on, behind one, if you run a mirror.
+	// See journal/shielding-members.md.
 	flags.StringVar(&f.Reserved, "reserved-http", "",
 		"an `ADDRESS` of the API outside those limits; let only your own mirrors reach it")
 	f.Limits = api.MemberLimits()
@@ -58,6 +67,8 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	flags.IntVar(&f.Limits.PerAddress, "max-per-address", f.Limits.PerAddress, "of those, from one address")
 	flags.IntVar(&f.Limits.Rate, "max-rate", f.Limits.Rate,
 		"requests a second to --http; every 8 KiB of an answer counts as one more")
+	// Metrics feed the alerts and the dashboard, a gain that has no figure. They are off because anybody who reaches the
+	// address can spend CPU on profiles. Turn them on in production, at a private address. See journal/running-it.md.
 	flags.StringVar(&f.Metrics, "metrics", "", "the `ADDRESS` of /metrics and /debug/pprof/; keep it private")
 	for _, name := range []string{"genesis", "peers", "keys", "dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))

@@ -51,16 +51,33 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
 	flags.StringSliceVar(&f.upstreams, "upstream", nil, "the `URL` of a member or mirror to follow; repeat it")
+	// A listed organiser's claims are handed on before all others. A mirror's part in that gain was not measured by
+	// itself. Nobody is listed by default, since that is the operator's choice. List the same keys as at your member.
+	// See journal/registering-in-blocks.md.
 	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
+	// A retired mirror keeps an ended chain's draws checkable with no upstream, a gain that has no figure. It is off so
+	// that a forgotten upstream is an error, and not a mirror that never moves. Turn it on once the chain has ended and
+	// the mirror holds all of it. See journal/real-lists.md.
 	flags.BoolVar(&f.retired, "retired", false, "follow nobody, and serve the history in --dir of a chain that has ended")
 	flags.StringVar(&f.dir, "dir", "", "the `FOLDER` for history")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: ask the upstreams)")
 	flags.StringVar(&f.http, "http", "127.0.0.1:8080", "the `HOST:PORT` for readers")
+	// As at a member, metrics feed the alerts, a gain that has no figure, and are off because profiles cost CPU. Turn
+	// them on in production, at a private address. See journal/running-it.md.
 	flags.StringVar(&f.metrics, "metrics", "", "the `HOST:PORT` of /metrics and /debug/pprof/; keep it private")
+	// TLS lets pages on HTTPS read the mirror, and keeps those on the path from changing its own page. That gain has no
+	// figure. It is off because it needs a certificate, and a proxy in front may do it. Turn it on if readers connect
+	// directly. See journal/admission.md for what handshakes cost.
 	flags.StringVar(&f.cert, "tls-cert", "", "serve TLS with this PEM `FILE`, which is read again when renewed")
 	flags.StringVar(&f.key, "tls-key", "", "the certificate's key `FILE`")
+	// Dropping old shares saves most of the disk: with 90d they take 22 GB, where five years of history take 0.56 TB
+	// (both calculated). It is off because audits and members' restores need shares. Turn it on at a mirror that only
+	// serves readers. See journal/storage-layout.md.
 	flags.StringVar(&f.keepShares, "keep-shares", "forever", "keep encrypted shares for this `TIME`, such as 90d or 12h")
 	flags.IntVar(&f.limits.Connections, "max-connections", f.limits.Connections, "readers' connections at once")
+	// A limit keeps one address from filling the mirror. Its gain was not measured, and a full mirror evicts its largest
+	// user anyway. It is off because all readers behind a proxy share one address. Turn it on if readers connect
+	// directly. See journal/sharing-a-mirror.md.
 	flags.IntVar(&f.limits.PerAddress, "max-per-address", 0,
 		"connections from one address (default: no limit, to suit a proxy in front)")
 	f.logging.addFlags(cmd)

@@ -23,8 +23,13 @@ type servers struct {
 
 func (s *servers) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringSliceVar(&s.urls, "url", nil, "a mirror's `URL`; repeat it to survive bad mirrors")
+	// A pin keeps one stream at a trusted mirror. With 39 of 47 mirrors hostile, the longest simulated wait was 2.3 s
+	// with it and 7.8 s without. It is off because only the user knows whom to trust. Pin a mirror that you run. See
+	// journal/following.md.
 	cmd.Flags().StringVar(&s.pinned, "pin", "", "the `URL` of a mirror that you trust to be prompt, to follow always")
 	cmd.Flags().StringVar(&s.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
+	// With a committee, retired keys can forge nothing even if every mirror lies, a gain that has no figure. It is off
+	// because a first run knows no committee. Give it whenever an earlier run has verified one. See journal/lineage.md.
 	cmd.Flags().StringVar(&s.committee, "committee", "", "refuse a lineage that lacks the committee with this `HASH`")
 }
 

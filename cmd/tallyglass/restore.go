@@ -53,6 +53,9 @@ could not be finished.`,
 	flags.StringVar(&f.config, "config", "", "the member's TOML `FILE`, for the flags that are not given")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE`")
 	flags.StringVar(&f.dir, "dir", "", "the member's data `DIR`")
+	// Fetching only the recent past took 1.0 and 1.8 s, where the rest took 229 and 271 s. It is off because it leaves
+	// the past missing. Turn it on to end a halt soon, and let the member's restore-from fetch the rest. See
+	// journal/refilling-from-mirrors.md.
 	flags.BoolVar(&f.recent, "recent", false, "stop as soon as the member has what it needs to take part")
 	return cmd
 }

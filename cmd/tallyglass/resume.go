@@ -58,6 +58,9 @@ The exit status is 1 if a check says that the member must not resume.`,
 	flags.StringArrayVar(&urls, "url", []string{"http://127.0.0.1:7401"},
 		"the `URL` of this member's API; give it again for mirrors and other members to check with")
 	flags.BoolVar(&yes, "yes", false, "do not ask for confirmation")
+	// Ignoring claims keeps colluders from ending the chain by lying, a gain that has no figure. It is off because true
+	// claims prevent a needless resume, which brings a fork nearer. Turn it on only when other operators have confirmed
+	// that the claims are false. See journal/trusting-status.md.
 	flags.BoolVar(&request.IgnoreClaims, "ignore-claims", false,
 		"skip the checks that rest on other members' word, if some lie to keep agreement stopped")
 	return cmd

@@ -70,7 +70,13 @@ member whose keys were replaced, and that can therefore never take part again.`,
 	}
 	cmd.Flags().StringVar(&url, "url", "http://127.0.0.1:7401", "the `URL` of a member's or a mirror's API")
 	cmd.Flags().BoolVar(&asJSON, "json", false, "print JSON")
+	// A least margin lets a script stop before it takes one member too many down, a gain that has no figure. It is off
+	// because a plain status asks only whether all is well. Give it before each wave of an upgrade or a wipe. See
+	// journal/trusting-status.md.
 	cmd.Flags().IntVar(&least, "min-margin", 0, "also exit with status 1 unless `N` more members could be wiped")
+	// Ignoring the past spares an upgrade the days for which a member may be fetching it. That gain was not measured. It
+	// is off because a wipe could then destroy the last copy. Turn it on only for restarts that keep the disk. See
+	// journal/trusting-status.md.
 	cmd.Flags().BoolVar(&ignorePast, "ignore-past", false,
 		"with --min-margin, do not count who holds the past, as for a restart")
 	return cmd

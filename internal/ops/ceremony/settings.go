@@ -31,6 +31,9 @@ func (s *Settings) AddFlags(f *pflag.FlagSet) {
 	f.DurationVar(&s.Timeout, "timeout", 0, "how long members wait for a proposer (default derived)")
 	f.Uint64Var(&s.BlocksPerTerm, "blocks-per-term", 0,
 		"blocks in a term, for which a renewal is valid (default 90 days')")
+	// The raw form lets an auditor check each dealer's own shares. It is not the usual choice because at 120 members it
+	// keeps 16.4 KB a round in place of 7.0, and an epoch's check takes 439 ms in place of 237. Choose it for a chain
+	// that needs that record. See journal/raw-or-mixed.md.
 	f.StringVar(&s.Form, "form", "", "the form of the encrypted shares in a block (default derived)")
 }
 

@@ -14,8 +14,13 @@ export interface ClientOptions {
    * The hash of a committee that you have verified before: chain.progress.committee. No round is accepted until the
    * lineage holds it, so the keys of earlier committees can forge nothing.
    */
+  // This gain has no figure. There is none by default, because a first run knows no committee. Give one whenever you
+  // have one. See journal/lineage.md.
   committee?: string;
   /** One of the URLs, whose server you trust to be prompt. While it works, one of the two streams is from there. */
+  // The gain was measured only for Go, in simulation: a wait of 2.3 s in place of 7.8 s, with 39 of 47 mirrors
+  // hostile. There is none by default, because only the user knows whom to trust. Pin a mirror that you run. See
+  // journal/following.md.
   pinned?: string;
   /** Whether nobody is looking, in place of document.hidden, which a worker lacks. The client then holds no stream. */
   hidden?: () => boolean;
