@@ -44,9 +44,9 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.peers, "peers", "", "the `FILE` of members' addresses; edits take effect without a restart")
 	flags.StringVar(&f.keys, "keys", "", "the `DIR` that keygen wrote; it also holds the signing record")
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` for history, which is fetched again if lost")
-	// With mirrors to restore from, a member refills a lost history while it takes part, even if no member has it. The
-	// gain was not measured by itself. It is off because only the operator knows which mirrors to name. Turn it on when
-	// many members have lost their data. See journal/refilling-from-mirrors.md.
+	// With mirrors, a member refills a lost history that no member has, and notices an old disk before it votes. These
+	// gains have no figure. It is off because only the operator knows which mirrors to name. Turn it on in production.
+	// See journal/refilling-from-mirrors.md and journal/bugs/M1-old-disk-fork.md.
 	flags.StringSliceVar(&f.restoreFrom, "restore-from", nil,
 		"the `URL` of a mirror to ask for the newest block before voting, and to fetch missing history from; repeat it")
 	// No flood can crowd out a listed organiser: beside 39 colluders, all 41 of its plans were confirmed, in 305 s at
