@@ -12,4 +12,4 @@ have been quiet, or if its openers have lost their links by then. At 7 and 9 mem
 
 **What is left.** One late round before the pause also keeps members active. The run then fails with no fault made, or pauses its victims too late to show anything.
 
-**What was run.** It passed at 7 members.
+**What was run.** It passed once each at 7, 9 and 31 members. The failure of the old form at 31 is the tester's run, and was not repeated. It has not been run at 120.
