@@ -2,11 +2,16 @@ package fetch
 
 import "time"
 
-// serversWait is how long a member that starts lets its servers hold its first vote up.
-// They are not trusted, and all operators may have named the same one, so it must end.
-const serversWait = 20 * time.Second
+const (
+	// serversWait is how long a member that could vote lets its servers hold that up.
+	// They are not trusted, and all operators may have named the same one, so it must end.
+	serversWait = 20 * time.Second
+	// awaitedPause is the longest pause between two tries of a server until then.
+	awaitedPause = 2 * time.Second
+)
 
-// Behind reports whether a member's servers have shown that a height is decided, or may yet.
+// Behind reports whether a member's servers have shown that a height is decided, or may yet. The wait for them
+// begins with the first call. That must come once the member hears its peers, since its network may be down until then.
 //
 // If a quorum's disks are all restored by accident, no member is left to tell them so. They would
 // decide old heights again in less time than it takes to fetch the newest block from a mirror.
@@ -14,7 +19,23 @@ func (f *Fetcher) Behind(height uint64) bool {
 	if len(f.Servers) == 0 {
 		return false
 	}
+	f.waitBegan.CompareAndSwap(nil, new(time.Now()))
+	unheard := int(f.copied.Load()) < len(f.Servers) // read first, so that the height includes what they have shown
+	known := f.knownHeight()
 	// The newest height may need this member's vote after all, if only colluders hold its block.
-	known, waiting := f.knownHeight(), time.Since(f.began) < serversWait
-	return height < known || (waiting && (height == known || int(f.copied.Load()) < len(f.Servers)))
+	return height < known || (f.awaitsServers() && (height == known || unheard))
+}
+
+// awaitsServers reports whether a member's wait for its servers is under way, or still to come.
+func (f *Fetcher) awaitsServers() bool {
+	began := f.waitBegan.Load()
+	return f.Member != nil && (began == nil || time.Since(*began) < serversWait)
+}
+
+// retryAfter shortens the pause before a server is tried again, if the member's first vote waits for it.
+func (f *Fetcher) retryAfter(pause time.Duration) time.Duration {
+	if f.awaitsServers() {
+		return min(pause, awaitedPause)
+	}
+	return pause
 }

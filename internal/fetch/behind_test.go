@@ -3,6 +3,7 @@ package fetch
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
@@ -11,17 +12,42 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-// Otherwise one mirror that every operator has named could stop the beacon.
-func TestAServerHoldsAMemberUpForLongOnlyWithProof(t *testing.T) {
+// idleMember is a member that has no peers.
+type idleMember struct{ Member }
+
+func (idleMember) Speed() int { return 1 << 20 }
+
+// withSilentServer returns a member's fetcher that is not running.
+func withSilentServer(t *testing.T) *Fetcher {
 	chain, log := chaintest.New(1, 4, spec.Params{}).Chain, slog.New(slog.DiscardHandler)
 	s := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, log))
-	defer s.Close()
+	t.Cleanup(func() { s.Close() })
 	silent := chaintest.Must(upstream.New("http://127.0.0.1:1"))
-	f := New(Config{Chain: chain, Store: s, Servers: []*upstream.Server{silent}, Log: log})
+	return New(Config{Chain: chain, Store: s, Servers: []*upstream.Server{silent}, Member: idleMember{}, Log: log})
+}
+
+// A restored machine may be up long before its network is. Its peers and its mirror then become reachable together.
+func TestTheWaitForServersBeginsWhenTheMemberCouldVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		f := withSilentServer(t)
+		time.Sleep(time.Hour)
+		if f.retryAfter(time.Minute) > serversWait/5 || !f.Behind(1) {
+			t.Error("the wait was spent while nobody could be reached")
+		}
+		time.Sleep(serversWait)
+		if f.retryAfter(time.Minute) != time.Minute {
+			t.Error("a dead server is pressed for ever")
+		}
+	})
+}
+
+// Otherwise one mirror that every operator has named could stop the beacon.
+func TestAServerHoldsAMemberUpForLongOnlyWithProof(t *testing.T) {
+	f := withSilentServer(t)
 	if !f.Behind(1) {
 		t.Error("it does not wait for the server")
 	}
-	f.began = time.Now().Add(-serversWait)
+	f.waitBegan.Store(new(time.Now().Add(-serversWait)))
 	if f.Behind(1) {
 		t.Error("it still waits for the server")
 	}

@@ -78,8 +78,8 @@ type Fetcher struct {
 	lost  atomic.Pointer[[history.Parts]spans]
 	cores chan struct{} // a semaphore
 
-	began  time.Time
-	copied atomic.Int32 // counts the servers whose newest state [Fetcher.Follow] has copied
+	waitBegan atomic.Pointer[time.Time] // nil until [Fetcher.Behind] is called
+	copied    atomic.Int32              // counts the servers whose newest state [Fetcher.Follow] has copied
 
 	urgentWrites, pastWrites [history.Parts]sync.Mutex
 
@@ -100,7 +100,7 @@ func New(c Config) *Fetcher {
 	c.Cores = max(1, c.Cores)
 	f := &Fetcher{Config: c, wake: make(chan struct{}, 1), cores: make(chan struct{}, c.Cores)}
 	f.checker.Chain, f.checker.Store = c.Chain, c.Store
-	f.machine, f.began = newMachine(c, f.send), time.Now()
+	f.machine = newMachine(c, f.send)
 	f.lost.Store(new([history.Parts]spans))
 	return f
 }

@@ -146,7 +146,7 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 					f.Failed(s, err)
 				}
 				observe(s, err)
-				if err == nil || !delay.Sleep(ctx, backoff.Next()) {
+				if err == nil || !delay.Sleep(ctx, f.retryAfter(backoff.Next())) {
 					return nil
 				}
 			}

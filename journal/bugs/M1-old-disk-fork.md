@@ -1,6 +1,6 @@
 # M1: One old disk, two empty ones and 39 colluders gave a round two values
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork`, `TestOldAndResumedRecordsDoNotBringALostOneBack`, `TestOldDisks`, `TestOldDisksWithinTheBound`, `TestAProofFromTooFewAnswersEndsWithItsCommittee`, `TestAQuorumOnOldDisksAsksItsMirrorBeforeItVotes`, and `TestOneOldDiskMoreCannotFork`, which is expected to fail
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork`, `TestOldAndResumedRecordsDoNotBringALostOneBack`, `TestOldDisks`, `TestOldDisksWithinTheBound`, `TestAProofFromTooFewAnswersEndsWithItsCommittee`, `TestAQuorumOnOldDisksAsksItsMirrorBeforeItVotes`, `TestTheWaitForServersBeginsWhenTheMemberCouldVote`, and `TestOneOldDiskMoreCannotFork`, which is expected to fail
 
 The promise check found it too, as R1. It is fixed as far as any design allows: beside f colluders, n − 3f − 1 old disks are now harmless, with any number of empty ones.
 That is two at 120 members, and none at 4, 7 or 10.
@@ -21,6 +21,7 @@ So one old disk let every empty one vote a second time. The model and the simula
   Thieves of a retired committee could then have had an old record called proved.
 - A member whose operator has named mirrors takes their newest block before it votes. That catches a whole quorum that is restored by accident, which needs no colluder.
   It waits only 20 s for a mirror, or one mirror could stop the beacon. So it is a guard against accidents, and no part of the bound. It is off unless `restore-from` is set.
+  A review broke its first form, whose 20 s ran from the start: members that were up 27 s before their network forked. The wait now begins when the member hears its peers, and the mirror is tried every 2 s until it ends.
 - `genesis`, `motion`, `status` and `resume` say how many old disks the committee allows for.
 
 ## Why no design can do better
@@ -33,11 +34,11 @@ A, C and K are a quorum. In both worlds they hold the same bytes and send the sa
 In the second world only f are faulty, so the brief demands a new block. In the first that block is a fork, since its dealings are new. So a design either forks with k old disks beside f colluders, or halts
 for ever after a restart of all with f dead. Only something outside the members' disks can tell: a counter in hardware, a mirror that is trusted, or an operator.
 
-Let some of K have empty disks in both worlds, and the same holds. This fix therefore halts where one of exactly q members is empty and the rest have just restarted.
+Let some of K have empty disks in both worlds, and the same holds. This fix therefore halts where k of exactly q members start together, and any of them is empty.
 
 ## What it cost
 - The wire version is 11, so all members must upgrade at once. The signing record's format has not changed.
-- After a restart of all with exactly 81 up, all 81 need their records, where 79 did. Otherwise it takes one more member, or a resume.
+- With exactly 81 up, agreement stops if three or more start together and any of those has lost its record. Before, that took three without records. One more member, or a resume, ends it.
 - Each start writes the record once more. A member whose mirror is down votes 20 s later.
 - A member with an old disk can still sign [a second ballot](M6-second-ballot.md).
 
