@@ -34,11 +34,12 @@ A, C and K are a quorum. In both worlds they hold the same bytes and send the sa
 In the second world only f are faulty, so the brief demands a new block. In the first that block is a fork, since its dealings are new. So a design either forks with k old disks beside f colluders, or halts
 for ever after a restart of all with f dead. Only something outside the members' disks can tell: a counter in hardware, a mirror that is trusted, or an operator.
 
-Let some of K have empty disks in both worlds, and the same holds. This fix therefore halts where k of exactly q members start together, and any of them is empty.
+Let some of K have empty disks in both worlds, and the same holds. This fix therefore halts where fewer than q members have records, and some of those have just started.
 
 ## What it cost
 - The wire version is 11, so all members must upgrade at once. The signing record's format has not changed.
-- With exactly 81 up, agreement stops if three or more start together and any of those has lost its record. Before, that took three without records. One more member, or a resume, ends it.
+- Agreement now stops, where it went on before, if just 80 of the members that are up have records and two of those have just started, or 79 and one. A restart of all with 40 records lost is such a case.
+  It always takes more than f members down or empty, and the status names the resumes that end it. A review showed this at 6 members. The model cannot, since it asks for progress only with at most f faulty.
 - Each start writes the record once more. A member whose mirror is down votes 20 s later.
 - A member with an old disk can still sign [a second ballot](M6-second-ballot.md).
 
@@ -55,4 +56,4 @@ From outside, each member was a process, and the colluders ran a build that answ
 
 `TestOldDisks` found a fork in 5 of its first 60 schedules on 023d439, and passes the first 200 now. Two planted flaws put the bug back, and it finds both at seed 5.
 The model holds for 5 members with one old disk and for 6 with two, and forks with one more. It also shows that to doubt one answer fewer forks, and that to doubt one more strands a member.
-Without the wait for the mirror, the test of that fails with "round 25 has two forms".
+Without the wait for the mirror, the test of that fails with "round 25 has two forms". The review's case, with the network down for 27 s, was played again on real members and was safe.

@@ -4,7 +4,8 @@
 
 This is what [the fix for M1](M1-old-disk-fork.md) leaves of the promise that a member with an old disk never signs two conflicting votes.
 
-**How it shows.** A member votes, and is restored to a disk from before that. If none of the first q − 1 members to answer it has seen the vote, it goes by the old record, and may vote otherwise.
+**How it shows.** A member votes, and is restored to a disk from before that. If none of the first q − 1 members to answer it remembers the vote, it goes by the old record, and may vote otherwise.
+A review showed that this is so even if all had seen it, once they have restarted: a member then remembers only the votes of the last decision.
 The others may then hold proof against it. No round gets two values unless 2q − n members collude, are restored or are resumed at that height.
 
 **The cause.** An unproved record still votes. If it did not, a member that merely restarts while a height is under way would have to sit that height out, and with f down that is a halt.
