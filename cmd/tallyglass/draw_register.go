@@ -157,6 +157,10 @@ func (f *commitFlags) register(
 	}
 	describeNewPlan(stderr, plan, list)
 	if f.dryRun {
+		fmt.Fprintln(stderr, "\nThis was a dry run, so no plan was written or sent.")
+		if !again && !f.given("closes") {
+			fmt.Fprintln(stderr, "Do not publish this ID. Without --closes, a later run may give another.")
+		}
 		return nil
 	} else if !again {
 		if err := f.write(plan); err != nil {

@@ -83,8 +83,10 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 		describeRound(stderr, c.Chain(), number)
 	}
 	round, err := countDown(ctx, c, number, stderr)
-	if err != nil {
+	if err != nil && ctx.Err() != nil {
 		return errors.New("interrupted; nothing is lost, so run the same command again at any time")
+	} else if err != nil {
+		return err
 	}
 	receipt, err := plan.Run(c.Chain(), stamp, round, list, f.extend)
 	if err != nil {
@@ -117,7 +119,7 @@ func checkReceiptPath(path string, plan *draw.Plan) error {
 	return nil
 }
 
-// countDown waits for a round. It fails only when ctx ends.
+// countDown waits for a round. It outlasts every failure but a conflict of lineages, until ctx ends.
 func countDown(
 	ctx context.Context, c *client.Client, number uint64, stderr io.Writer,
 ) (round *beacon.Round, err error) {

@@ -1,13 +1,17 @@
 package main
 
 import (
+	"errors"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -37,6 +41,41 @@ func TestAReceiptReplacesNoFileThatCameDuringTheWait(t *testing.T) {
 	cmd.SetOut(io.Discard)
 	cmd.SetErr(fileMaker(dir + "/out.json")) // the command describes the plan just before it waits
 	if err := cmd.ExecuteContext(t.Context()); err == nil || !strings.Contains(err.Error(), "not a receipt of this plan") {
+		t.Errorf("got %v", err)
+	}
+}
+
+func TestAConflictOfLineagesIsNotCalledAnInterruption(t *testing.T) {
+	dir := t.TempDir()
+	args := []string{"--out", dir + "/out.json", dir + "/plan.json"}
+	var info []byte
+	for renewer := range 2 {
+		network := chaintest.New(1, 7, spec.Params{StartMS: 946684800_000, RoundsPerEpoch: 2, EpochsPerBlock: 2})
+		network.Change(2, spec.Changes{Renewals: network.Renew(2, renewer)})
+		info = network.Info()
+		answers := map[string][]byte{"info": info, "lineage": network.LineageJSON(1, false)}
+		mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if answer, ok := answers[r.URL.Path[strings.LastIndex(r.URL.Path, "/")+1:]]; ok {
+				w.Write(answer)
+			} else {
+				w.WriteHeader(http.StatusServiceUnavailable)
+			}
+		}))
+		defer mirror.Close()
+		args = append(args, "--url", mirror.URL)
+	}
+	chain := chaintest.Must(beacon.ParseInfo(info))
+	dice := draw.Rules{Method: draw.Integers, Count: 1, Range: &draw.Range{Min: 1, Max: 6}}
+	plan := chaintest.Must(draw.Commit(chain, 20, time.Unix(0, 0), dice, nil))
+	if err := os.WriteFile(dir+"/plan.json", plan.JSON(), 0o644); err != nil {
+		t.Fatal(err)
+	}
+
+	cmd := drawRunCommand()
+	cmd.SetArgs(append(args, "--chain", chain.Hash().String()))
+	cmd.SetOut(io.Discard)
+	cmd.SetErr(io.Discard)
+	if err := cmd.ExecuteContext(t.Context()); !errors.Is(err, client.ErrConflict) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -9,3 +9,5 @@
 **The fix.** The tests' proxy holds the draw's round back, and the countdown stops short, until the test has looked. They keep their times and all that they demand.
 
 **What was run.** With a pause of 35 s put before the entrant's visit, in Firefox, both old tests failed and both new ones passed.
+
+A second tester compared the old tests with the new, and found every demand and time kept.

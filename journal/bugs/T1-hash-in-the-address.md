@@ -11,3 +11,5 @@
 **The cost.** A reader whose link has a mistyped ID must type the ID again.
 
 **What was run.** The test fails on 023d439. The tester's script passes, with its controls.
+
+A second tester read every way from the address to that box and to the trusted hash, and found no other.

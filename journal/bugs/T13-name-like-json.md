@@ -6,8 +6,10 @@
 
 **The cause.** The page told a list from a document by patterns in its first bytes, which entrants choose.
 
-**The fix.** A file counts as a document only if all of it is one JSON object with that document's keys (`kindOf`), or if its name ends in `.json`.
+**The fix.** A file counts as a document only if all of it is one JSON object with that document's keys (`kindOf`), or if it is given as the receipt and its name ends in `.json`.
 
 **The cost.** A document is parsed once more.
 
 **What was run.** The test fails on 023d439. The tester's script passes, with its controls.
+
+A second tester tried a list of JSON records, which was red if its file's name ended in `.json` (AP5).

@@ -11,3 +11,5 @@
 **The cost.** One more click for an organiser who turns from a private raffle to a bracket.
 
 **What was run.** The test fails on 023d439. The tester's script passes, with its controls.
+
+A second tester read the change and reran its test, and found no link with names for a private list.

@@ -14,3 +14,5 @@ The page asks the browser not to evict its storage. Since a browser may refuse, 
 **The cost.** One small download for each draw, and perhaps a question from the browser. A claim that has been sent, or whose link others have, cannot be called back, and the page says so before it forgets one.
 
 **What was run.** All five tests fail on 023d439. The tester's script passes, with its controls. With a second tab, the chain and the browser had the corrected list in 4 of 4 tries.
+
+A second tester opened the page in a Firefox that blocks all cookies, where the channel between tabs stopped it (AP1).

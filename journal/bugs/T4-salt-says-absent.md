@@ -13,3 +13,5 @@ a list as differing from the plan's when it merely could not find out how that w
 **The cost.** An entrant who was really left off cannot prove that from the file, and must ask for a proof of entry. Proving absence would change every list's root.
 
 **What was run.** Both tests fail on 023d439, and so do the cases `hidden_lists` of `js/test/draw.test.js`. The tester's script passes, with its controls.
+
+A second tester read the command, the page and both libraries for another claim of absence, and found none.

@@ -14,3 +14,5 @@ A tab never stores a lineage that lacks the remembered committee. A file is judg
 A browser that has never seen the handover, and has no honest mirror, can still be fooled, as any offline check can.
 
 **What was run.** The first four tests fail on 023d439. The last one's reload was not run there. The tester's script passes, with its controls.
+
+A second tester tried other orders of visits, an older page's memory and a second tab, and found AP3 and AP4.

@@ -13,3 +13,5 @@ Both ask if a title looks like an entrant's address or number. The cases in `cmd
 
 **What was run.** The table has the tester's 21 lists. Its tests use functions that 023d439 lacks, so they were not run there, where the tester's script showed the bug.
 That script now passes all its 47 tests, through the real command and page.
+
+A second tester read the page's and the command's readings side by side, and found no difference.

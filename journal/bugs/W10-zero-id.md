@@ -11,3 +11,5 @@
 **The cost.** None.
 
 **What was run.** The test fails on 023d439. The tester's script passes, with its controls.
+
+A second tester read the other flags, and found that `--plan` refuses all zeros too.

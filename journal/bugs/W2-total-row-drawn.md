@@ -13,3 +13,5 @@ names that is not used; a table or a formatted document read as text; and letter
 No program can know a heading that looks just like the names below it. For that, the organiser is shown both ends of the list (W3).
 
 **What was run.** The last two tests fail on 023d439. The tester's script passes all its 47 tests: each of its 21 lists is refused or asked about, by both tools.
+
+A second tester gave the command 24 lists: 11 honest ones of odd shapes needed `--yes` or another flag, and a last line "Total entries: 3" below only three names passed with no question.

@@ -15,3 +15,5 @@ With no terminal it asks nothing, but refuses a list that is in doubt (W2). `--d
 
 Two leads were mended beside it. `draw run` looks at `--out` again after its wait, so that it no longer replaces a receipt that another draw has put there meanwhile
 (`TestAReceiptReplacesNoFileThatCameDuringTheWait`, which fails on 023d439). And the command and the page say "not registered yet" only as far as their mirrors show.
+
+A second tester followed the README's walk on a terminal, which worked, and found AP2 and AP6 beside it.

@@ -13,3 +13,5 @@ TypeScript refuses a text with more arrays and objects than a true document of i
 
 **What was run.** Both tests fail on 023d439, where the files took 94 to 394 times their size. The tester's script passes, with its control. The real command took 75 MB for the receipt
 of empty drums, where 023d439 took 2,191 MB. The short tests of `draw`, `beacon`, `spec` and `evidence` also pass when every document, however small, is read against its type.
+
+A second tester checked honest receipts and a hidden list of up to 100,000 items in Go and TypeScript, which all passed, and saw a hostile file of 21 MB take the page about 520 MB.

@@ -19,8 +19,8 @@ function installed(program, variable) {
 export const launch = () => chromium.launch({ executablePath: installed("chromium", "CHROMIUM") });
 
 /** An ordinary Firefox, over WebDriver BiDi. Playwright is pinned, since later ones send commands that this lacks. */
-export const launchFirefox = () =>
-  firefox.launch({ channel: "moz-firefox", executablePath: installed("firefox-esr", "FIREFOX") });
+export const launchFirefox = (firefoxUserPrefs) =>
+  firefox.launch({ channel: "moz-firefox", executablePath: installed("firefox-esr", "FIREFOX"), firefoxUserPrefs });
 
 /** The hash of "body {}", which Playwright tries to add to a page in Firefox for each picture. */
 const SCREENSHOT_STYLE = "sha256-YjaKGiklmzC6wjXA513HAMmzus8VE61XCOT+SmwNZWA=";

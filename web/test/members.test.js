@@ -91,12 +91,18 @@ describe("the page's members", { timeout: 300_000 }, () => {
     const { page, served } = await visit(t, documents, 9);
     await sees(page, ".changes .renewed", "member-004");
     await sees(page, "#number", "8");
+    const other = await page.context().newPage(); // which hears nothing from the mirror but its genesis
+    await other.route(/\/v1\/(?!info)/, (route) => route.abort());
+    await other.goto(page.url());
+    await sees(other, "#chain", JSON.parse(documents["/v1/info"]).chain);
+    await page.bringToFront();
     served.handovers = JSON.parse(input("lineage", "a second successor")).handovers;
     served["/v1/epochs/4/seal"] = input("seal", "evidence of a larger committee");
     served["/v1/rounds/9"] = input("round", "after renewals");
     await sees(page, "#warnings .bad", "This beacon has two histories");
     assert.equal(await page.innerText("#number"), "–");
     await inspect(page, "conflict");
+    await sees(other, "#warnings .bad", "This beacon has two histories");
 
     // The mirror now shows only the lineage that the page saw first, which may be the false one.
     Object.assign(served, documents);

@@ -9,7 +9,7 @@ import { deflateSync } from "node:zlib";
 import * as draw from "../../js/dist/draw/index.js";
 import { Client } from "../../js/dist/index.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
-import { assertNothingIsGreen, drop, launch, open, sees } from "./browser.js";
+import { assertNothingIsGreen, drop, launch, launchFirefox, open, sees } from "./browser.js";
 
 const NAMES = ["Amara", "Bruno", "Chen", "Dalia"];
 const SAVED_COPY = new URL("../index.html", import.meta.url).href;
@@ -70,6 +70,24 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     const page = await open(t, browser, address);
     await drop(page, { "list.txt": list });
     assert.match(await colour(page), /good/, "with the list as a file");
+  });
+
+  test("is not made red by the name of a list's file", async (t) => {
+    const list = [1, 2, 3].map((ticket) => JSON.stringify({ ticket })).join("\n");
+    const page = await open(t, browser, (await hold(list)).address);
+    await page.setInputFiles("#list", { name: "tickets.json", mimeType: "text/plain", buffer: Buffer.from(list) });
+    assert.match(await page.locator("#verdict :is(.good, .bad)").getAttribute("class"), /good/);
+    await drop(page, { "receipt.json": '{"plan_hash": "' });
+    await sees(page, "#verdict .bad", "This link or file is damaged");
+  });
+
+  test("is given in a Firefox that blocks all cookies", async (t) => {
+    const [list, strict] = [NAMES.join("\n"), await launchFirefox({ "network.cookie.cookieBehavior": 2 })];
+    t.after(() => strict.close());
+    const { linkWith } = await hold(list);
+    const page = await strict.newPage();
+    await page.goto(linkWith(list));
+    await sees(page, "#verdict .good", "This draw checks out");
   });
 });
 
@@ -136,6 +154,18 @@ describe("a retired committee's keys", { timeout: 300_000 }, () => {
   test("make no receipt green where there is no mirror", async (t) => {
     const { page } = await returning(t);
     await enter(page, "#mirror", "");
+    assert.doesNotMatch(await verdictOn(page, "forged"), /good/);
+    assert.match(await verdictOn(page, "honest"), /good/);
+  });
+
+  test("make no receipt green where only an older page has seen them retire", async (t) => {
+    const { page } = await returning(t);
+    await enter(page, "#mirror", "");
+    await page.evaluate((chain) => {
+      localStorage.setItem("tallyglass.committee", JSON.parse(localStorage["tallyglass.lineages"])[chain].newest);
+      localStorage.removeItem("tallyglass.lineages");
+    }, made.chain);
+    await page.reload();
     assert.doesNotMatch(await verdictOn(page, "forged"), /good/);
     assert.match(await verdictOn(page, "honest"), /good/);
   });

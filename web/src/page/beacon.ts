@@ -105,10 +105,8 @@ function hear(news: BeaconNews): void {
       learn(beacon.info!.chain, { newest: news.progress.committee, all });
     if (grown) announce("handover");
   } else if ("failure" in news && news.failure.code === "conflict") {
-    Object.assign(beacon, { conflict: news.failure, committees: [], rounds: [] });
     learn(beacon.info!.chain, { conflict: news.failure });
-    follower?.stop();
-    announce("handover");
+    return stopFor(news.failure);
   } else if ("round" in news) {
     beacon.rounds = [news.round, ...beacon.rounds].sort((a, b) => b.round - a.round).slice(0, KEPT_ROUNDS);
     if (beacon.rounds[0] === news.round) beacon.trouble = undefined;
@@ -120,6 +118,19 @@ function hear(news: BeaconNews): void {
 }
 
 let follower: Verifier | undefined;
+
+// A conflict that another tab has found stops this one too, whose own mirror may never show it.
+addEventListener("storage", () => {
+  const { conflict } = remembered(beacon.info?.chain ?? beacon.trusted);
+  if (conflict && !beacon.conflict) stopFor(conflict);
+});
+
+function stopFor(conflict: Failure): void {
+  Object.assign(beacon, { conflict, committees: [], rounds: [] });
+  follower?.stop();
+  announce("handover");
+  announce("news");
+}
 
 export function connect(url: string, trusted: string): void {
   follower?.stop();

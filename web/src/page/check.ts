@@ -151,8 +151,7 @@ async function examineId({ id, fragment }: Address): Promise<void> {
   if (!url) return say(notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page."));
   if (!info) return;
   verifier = new Verifier(hear);
-  const given = [files.receipt, files.list].filter((file) => file !== undefined);
-  report = await verifier.run("followDraw", url, known(), id, fragment, given);
+  report = await verifier.run("followDraw", url, known(), id, fragment, files);
   fill(byId("wait-trouble"));
   show();
 }
@@ -162,7 +161,7 @@ async function examineFiles(receipt: File): Promise<void> {
   awaitsLineage = isComparing();
   if (awaitsLineage) return;
   verifier = new Verifier();
-  report = await verifier.run("examine", receipt, files.list, info ? known() : trusted, remembered(trustedChain()).all);
+  report = await verifier.run("examine", receipt, files.list, info ? known() : trusted, remembered(trustedChain()));
   show();
 }
 

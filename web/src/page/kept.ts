@@ -14,7 +14,13 @@ const STORE = "draws";
  * Tells every tab that the draws have changed, or one would go on registering a draw that has been forgotten. A message is
  * the ID of a draw that was forgotten before it was registered, or else empty.
  */
-export const openChannel = () => new BroadcastChannel("tallyglass.draws");
+export function openChannel(): Pick<BroadcastChannel, "onmessage" | "postMessage"> {
+  try {
+    return new BroadcastChannel("tallyglass.draws");
+  } catch {
+    return { onmessage: null, postMessage() {} }; // Firefox forbids it along with storage, so tabs share no draws
+  }
+}
 
 /** Runs one request, and waits until it is on the disk. It fails if storage is forbidden or full. */
 function transact<T>(mode: IDBTransactionMode, ask: (store: IDBObjectStore) => IDBRequest<T>): Promise<T> {

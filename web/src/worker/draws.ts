@@ -3,7 +3,7 @@ import * as draw from "../../../js/src/draw/index.js";
 import { drawPositions } from "../../../js/src/draw/hidden.js";
 import { drawsNumbers } from "../../../js/src/draw/plan.js";
 import { check, unknown } from "../../../js/src/errors.js";
-import type { Chain, Document } from "../../../js/src/index.js";
+import { Chain, type Document } from "../../../js/src/index.js";
 import { type Failure, failureOf, type Known, type Remembered, restore } from "./rounds.js";
 
 export type Step = "document" | "list" | "result";
@@ -132,11 +132,22 @@ function checkCommittees(receipt: Uint8Array, round: number, seen: Remembered["a
   check(agrees, "it contradicts a change of members that this browser has verified before");
 }
 
+/**
+ * An older page remembered only the newest committee, and not when any began. So with no mirror, a receipt from before
+ * that committee cannot be told from one that retired keys have forged.
+ */
+function checkReaches(receipt: Uint8Array, newest: string): void {
+  const { info, lineage = [] }: draw.Receipt = JSON.parse(new TextDecoder().decode(receipt));
+  const [first] = Chain.restore(JSON.stringify(info), info.chain).committees;
+  if (first.hash === newest || lineage.some((handover) => readHandover(handover).header.next === newest)) return;
+  throw unknown("this browser has seen a change of members that the receipt lacks, and needs a mirror to compare them");
+}
+
 export async function examine(
   file: File,
   listFile: File | undefined,
   trusted: Known | string,
-  seen: Remembered["all"],
+  { newest, all }: Remembered,
 ): Promise<Report> {
   const document = new Uint8Array(await file.arrayBuffer());
   const chain = typeof trusted === "string" ? trusted : restore(trusted);
@@ -149,7 +160,8 @@ export async function examine(
       throw unknown("this mirror has not yet given a change of members that this browser has seen before");
     }
     const read = readDocument(kind, document, chain);
-    if (kind === "receipt") checkCommittees(document, read.round!, seen);
+    if (kind === "receipt") checkCommittees(document, read.round!, all);
+    if (kind === "receipt" && newest && !required && all.length === 0) checkReaches(document, newest);
     const plan = Object.assign(report, read).plan!;
     Object.assign(report, { rules: plan, hash: draw.planHash(plan), id: plan.registration && draw.drawId(plan) });
 

@@ -21,15 +21,19 @@ interface Given {
   receipt?: Uint8Array;
 }
 
+/** What the reader put in the page's two boxes. Either may hold any kind of file. */
+type Files = { receipt?: File; list?: File };
+
 /** Puts the plan in the report, if the link or a file has it. A reader's files are used in place of the link's. */
-async function readGiven(report: Report, chain: Chain, fragment: string, files: File[]): Promise<Given> {
+async function readGiven(report: Report, chain: Chain, fragment: string, files: Files): Promise<Given> {
   const link = await readLink(fragment);
   const given: Given = { link, list: link.file };
   const documents: Partial<Report>[] = link.plan ? [readDocument("plan", link.plan, chain)] : [];
   report.link = { private: link.private, hasFile: !!link.file };
-  for (const file of files) {
+  for (const file of [files.receipt, files.list].filter((file) => file !== undefined)) {
     const bytes = new Uint8Array(await file.arrayBuffer());
-    const kind = kindOf(bytes) ?? (/\.json$/i.test(file.name) ? "receipt" : undefined); // which is then a damaged one
+    const meantAsReceipt = file === files.receipt && /\.json$/i.test(file.name);
+    const kind = kindOf(bytes) ?? (meantAsReceipt ? "receipt" : undefined); // which is then a damaged one
     if (kind === undefined || kind === "proofs") given.list = bytes;
     if (kind === "receipt") given.receipt = bytes;
     if (kind) documents.push(readDocument(kind, bytes, chain));
@@ -99,7 +103,7 @@ async function finish(report: Report, given: Given, chain: Chain, round: Round):
 }
 
 /** Follows a draw to its end, for as long as that takes. It tells the page of each answer and failure meanwhile. */
-export async function followDraw(url: string, known: Known, id: string, fragment: string, files: File[]) {
+export async function followDraw(url: string, known: Known, id: string, fragment: string, files: Files) {
   const chain = restore(known);
   const client = new Client(chain, [url], { ...waiting, committee: known.committee });
   const report: Report = { kind: "id", id, link: { private: false, hasFile: false } };
