@@ -216,6 +216,12 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L5](bugs/L5-mount-namespaces.md) | Another program's mount namespace failed CI's disk scenarios | fixed | a review |
 | [L6](bugs/L6-tests-on-busy-cores.md) | Three tests failed by chance | fixed | a review |
 | [L7](bugs/L7-firefox-test-raced-its-draw.md) | Two tests of the page raced their own draws | fixed | a tester |
+| [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
+| [AP2](bugs/AP2-conflict-called-an-interruption.md) | `draw run` called a conflict of lineages an interruption | fixed | a tester |
+| [AP3](bugs/AP3-older-pages-committee.md) | With no mirror, a committee that an older page had remembered guarded nothing | fixed | a tester |
+| [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
+| [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
+| [AP6](bugs/AP6-dry-run-shows-an-id.md) | A dry run showed an ID with no word that it would not be the draw's | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
