@@ -191,3 +191,16 @@ func TestNoLineageHoldsACallForLong(t *testing.T) {
 		})
 	}
 }
+
+// A wait for an old round opens no stream, so no stream would ask the honest mirror in the comparison's place.
+func TestASlowHandshakeDoesNotCancelTheComparison(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		time.Sleep(time.Until(changing().Due(40)))
+		all := mirrors{startMirror(t, serving(retired(), 0)), startMirror(t, serving(changing(), 3))}
+		all[1].handshakeTime.Store(int64(time.Second))
+		c := all.clientOf(genesisOf(changing()))
+		c.Wait(t.Context(), 24)
+		time.Sleep(2 * time.Second)
+		wantConflict(t, errorOf(c.Wait(t.Context(), 25)))
+	})
+}

@@ -179,3 +179,63 @@ func TestAReadGetsNoDenialThatIsOlderThanItself(t *testing.T) {
 		wantRound(t, 9, r, err)
 	})
 }
+
+// The one good mirror is far away, so most reads run out of time in the client's own queue for it.
+// The beacon halted at round 9. The other reads are each of another round, so that they share no request.
+func TestAServerThatAReadNeverReachedDoesNotCountAsAsked(t *testing.T) {
+	repeat(t, 4, readInAFullQueue) // since the read may be lucky, and get a connection
+}
+
+func readInAFullQueue(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1000)
+		c := mirrors{startMirror(t, stuckAt(1)), startMirror(t, slow(time.Second, stuckAt(9)))}.client()
+		var burst sync.WaitGroup
+		for i := range uint64(600) {
+			burst.Go(func() {
+				if i != 200 {
+					c.Get(t.Context(), 10+i)
+				} else if err := errorOf(c.Get(t.Context(), 9)); isDenial(err) {
+					t.Errorf("got %v", err)
+				}
+			})
+			time.Sleep(step)
+		}
+		burst.Wait()
+	})
+}
+
+// Nothing more can be had from a silent server, so it must not hide a halt, however many reads wait for it.
+func TestASilentServerCountsAsAsked(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(9)
+		all := mirrors{startMirror(t, stuckAt(2)), startMirror(t, stuckAt(2)), startMirror(t, stuckAt(2))}
+		c := all.client()
+		c.Latest(t.Context())
+		all[1].silent.Store(true)
+		var reads sync.WaitGroup
+		for range 100 {
+			time.Sleep(10 * step)
+			reads.Go(func() {
+				if err := errorOf(c.Latest(t.Context())); !isDenial(err) {
+					t.Errorf("got %v", err)
+				}
+			})
+		}
+		reads.Wait()
+	})
+}
+
+// getByASlowClock reads round 50, which two liars deny. It is public, but the client's clock is a minute slow.
+func getByASlowClock(t *testing.T, seen uint64) {
+	advanceTo(50)
+	c := newFleet(stuckAt(seen), stuckAt(seen), honest).client(
+		client.WithClock(func() time.Time { return time.Now().Add(-time.Minute) }))
+	chaintest.Must(c.Get(t.Context(), seen))
+	r, err := c.Get(t.Context(), 50)
+	wantRound(t, 50, r, err)
+}
+
+func TestAClockThatARoundHasProvedSlowExcusesNoDenial(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) { getByASlowClock(t, 49) })
+}

@@ -60,6 +60,8 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 	response, err := c.http.Do(request)
 	if errors.Is(err, errSettled) {
 		return nil, errSettled
+	} else if errors.Is(err, errQueued) {
+		return nil, errQueued
 	} else if err != nil {
 		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
 	} else if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted {

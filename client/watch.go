@@ -21,9 +21,9 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	if err := c.checkNumber(round); err != nil {
 		return nil, err
 	}
-	c.compareIfDue(true)
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
 	read := c.isBetterRead(round)
+	c.compareIfDue(!read)
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
 	var readFailure failures
 	for ; ctx.Err() == nil && c.lineage.conflict() == nil; read = true {

@@ -12,3 +12,5 @@ left. It costs nothing.
 
 **Run.** Both tests fail on 023d439. With real programs, `watch` beside such a mirror printed its three rounds in 5 s, and `draw commit` took 35 s.
 The controls took 5 s and 30 s.
+
+A second tester read the fix for another way to keep a lineage going, found none, and did not run the real programs again.

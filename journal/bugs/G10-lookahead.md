@@ -13,3 +13,5 @@ not depend on the figure.
 **Cost.** On a chain that has had a handover, `draw commit` calls `Committees` once.
 
 **Run.** The first test fails on 023d439, and the second fails if the changes are not fetched. With real programs the chain said 54 s.
+
+A second tester read the fix for a path on which `draw commit` lacks the changes, found none, and did not run the real programs again.

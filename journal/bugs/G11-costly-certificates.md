@@ -13,3 +13,5 @@ and large keys instead. A tester found that it shut out honest mirrors with P-52
 
 **Run.** The cases "too long" and "of one name" fail on 023d439. The read beside 39 such mirrors took 0.6 s. Real mirrors with P-256, P-521 and RSA
 keys of 6,144 bits were all read.
+
+A tester read the new check for ways to pass a false certificate and found none, and read real mirrors with those three kinds of key again.

@@ -15,3 +15,5 @@ overdue and the streams are replaying the past.
 
 **Run.** The first test fails on 023d439, and the second failed with only the first fix. With real programs, the watch was 0.0 s late after its pause.
 In the second scene, at mirrors 300 ms away, the round came 0.5 to 1.4 s late.
+
+A tester ran the second scene again, and the round came 0.6 to 1.4 s late.

@@ -12,3 +12,5 @@ newest hash saved a retired one.
 **Cost.** A connection to each mirror for each call, and 10 s if one is silent.
 
 **Run.** The test fails on 023d439. With real programs, none of 20 lists was cut short.
+
+A second tester read the fix for another way for one mirror to cut the list short, found none, and did not run the real programs again.

@@ -18,3 +18,5 @@ No crowd has tried that, and `lab/storm` does not model it.
 **Run.** The test fails on 023d439, and three of its cases failed with the first fix before it had the debt. With real programs and three mirrors
 frozen, none of 9,000 reads failed and the slowest took 2.5 s. The slowest transcript took 2.5 s. The promise check's steps were not run again for
 this file.
+
+A second tester read the fix for a read that a silent mirror could still hold, found none, and did not run the real programs again.

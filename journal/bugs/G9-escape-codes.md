@@ -9,3 +9,5 @@
 **Fix.** It replaces each character that cannot be printed. It costs nothing.
 
 **Run.** The case "with escape codes" fails on 023d439. The real command printed question marks in their place.
+
+A second tester read the fix for another way for a mirror's bytes to reach an error, found none, and did not run the real programs again.

@@ -15,3 +15,5 @@ one.
 s.
 
 **Run.** Both tests fail on 023d439. With real programs, six draws beside the liar were registered in 4 or 5 s, and `draw find` took 36 s.
+
+A second tester read the fix for a request that could put a step off, found none, and did not run the real programs again.

@@ -11,3 +11,5 @@
 **Cost.** One look-up in each block at each mirror, during a long wait.
 
 **Run.** The test fails on 023d439. The real command registered in 4 s with either clock, twice each. No real machine was suspended.
+
+A second tester read the fix for a clock that could make it miss the window, found none, and did not run the real programs again.

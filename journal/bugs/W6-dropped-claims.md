@@ -12,3 +12,5 @@
 
 **Run.** The test fails on 023d439. With real programs, eight draws beside 12 such mirrors took 35 or 36 s, as the controls did. After a halt of two
 hours, all 24 draws were registered, six of them beside eight such mirrors.
+
+A second tester read the fix for a mirror that would not get the claim, found none, and did not run the real programs again.
