@@ -11,3 +11,5 @@
 **Cost.** The test takes about 30 s, for the signatures of 30,000 reads, so `-short` leaves that rate out.
 
 **Run.** The case fails on 023d439, and passes now.
+
+A tester checked that the case is back with the same limits as the other rates, and saw it pass.
