@@ -11,3 +11,5 @@
 **The cost.** If all mirrors take over 750 ms, a new client asks each of them for the genesis. A large crowd of TypeScript clients was not measured.
 
 Both tests fail on 023d439.
+
+A second tester found the old limit restored, tried a silent mirror during a halt, and found [AT3](AT3-wait-sits-out-a-silent-mirror.md).

@@ -8,3 +8,5 @@
 
 **The fix.** The first test now holds shares back until enough rounds are sealed. The second's demand for rounds that are sealed ahead has moved to `TestAReaderMakesAQuietMemberActive`, whose rounds are sealed beforehand.
 Members also get ports that no outgoing connection can take. `lastMinute` reads the clock once. No limit changed, and the product was not at fault.
+
+A second tester took the sending on a new link out of the product, and the first test failed twice in two runs, as it should.

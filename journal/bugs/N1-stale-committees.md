@@ -11,3 +11,5 @@
 The test fails on 023d439. The tester's script passes on real processes, and so does its control.
 
 The tester also noted that the default closing time uses the lookahead of the genesis, though a motion may have changed it. That moves only the default: the plan states its closing time, and the window lasts four hours.
+
+A second tester ran the script again, and it passed.

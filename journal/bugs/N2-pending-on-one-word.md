@@ -11,3 +11,5 @@
 **The cost.** With a silent mirror in the list, a look-up of a draw that really is pending takes 5 s.
 
 The test fails on 023d439. The tester's script passes on real processes, and so does its control.
+
+A second tester ran the script again, which passed, and found that such look-ups held up other reads: [AT4](AT4-denied-reads-hold-the-line.md).

@@ -7,3 +7,5 @@
 **The cause.** Each `latest` holds a place for 5 s while it waits for the silent mirror. The first fix for [T8](T8-reads-queue.md) added places only when a read ended, and only up to 16.
 
 **The fix.** Places are also added when a read arrives, up to 64. In the tester's script the slowest read then took 2.1 s.
+
+A second tester made a few such calls and then no more, and found [AT4](AT4-denied-reads-hold-the-line.md).

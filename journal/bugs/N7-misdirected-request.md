@@ -7,6 +7,8 @@ Two such reads kept both places in the line, and every later read hung too.
 
 **The cause.** Node's `fetch` repeats a request after a 421, and then no longer ends it when its signal is aborted. The client's deadlines only aborted that signal.
 
-**The fix.** Every request, and every read from a stream, ends when its signal does, whatever `fetch` does. The stalled socket stays open until the mirror closes it or undici's own limit of five minutes passes.
+**The fix.** Every request, and every read from a stream, ends when its signal does, whatever `fetch` does. That alone leaves the stalled socket open.
 
 The test fails without the fix. The tester's script passes on real processes.
+
+A second tester kept the stalled answer alive with single bytes, and found [AT6](AT6-421-keeps-the-program-alive.md).

@@ -14,3 +14,5 @@ It now has 5 s, and earns more only by the bytes that it sends.
 **The cost.** In a halt, each `get` of an overdue round and each `latest` goes to every listed mirror, and takes 5 s if one is silent. `wait` and `watch` ask once and then listen, as before.
 
 All three tests fail on 023d439.
+
+A second tester tried denials that the clock makes plausible, and found [AT2](AT2-stale-on-one-word.md) and [AT5](AT5-fresh-round-refused.md).

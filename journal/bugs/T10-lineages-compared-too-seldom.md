@@ -17,3 +17,5 @@ Four tests that counted those handshakes now count the new ones exactly. Their l
 
 All three tests fail on 023d439. The tester's case of the busy mirror failed once more, since the minute was at first counted on a clock that stands still in sleep. It passes now.
 The case of two forgers now ends with `conflict` in `connect`, before any call, which its script had to be told to accept.
+
+A second tester kept the client's thread busy during the survey, and found [AT1](AT1-pause-spends-the-grace.md).

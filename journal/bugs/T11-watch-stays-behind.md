@@ -10,3 +10,5 @@
 
 **What is left.** A watch that is further behind still reads, and the same two mirrors keep it behind. Its rounds are right and in order.
 The streams cannot replay a distant past, since a client has only one pair of them, which callers who wait for the present need. The cure is that reads leave slow mirrors, or that a client follows every mirror, as for G8.
+
+A second tester read the change for a skipped or repeated round, and found none.

@@ -9,3 +9,5 @@
 **The fix.** A verified round proves that its due time has passed. The client now keeps that bound against `performance.now()` too, which nobody can set back. Each long wait reads the latest round once.
 
 Both tests fail on 023d439. The tester's case passes over real sockets, and so does its control.
+
+A second tester read the change for a clock that makes a wait late, and found none.

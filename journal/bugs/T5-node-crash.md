@@ -12,3 +12,5 @@ The other way was to drop Node 20, which would have left its users with the cras
 **The cost.** The package has a third dependency. A global `fetch`, or a proxy that is set on it, applies only if it is passed as the option `fetch`.
 
 The test fails on 023d439. The tester's case passes over real sockets, and so does its control.
+
+A second tester sent 5,440 broken answers, and the process lived.

@@ -12,3 +12,5 @@ No loop waits for another, so no limit on a server's turn is needed. A first att
 **The cost.** Each mirror gets one request a block for each claim that is waiting. These requests do not share the two places of reads, so many draws that are awaited at once open more connections.
 
 The second test replaces one that expected the claim at one server a block. Both fail on 023d439. The tester's case passes over real sockets, and so does its control.
+
+A second tester registered draws beside a mirror that answered 421, and all were registered.

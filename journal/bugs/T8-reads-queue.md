@@ -12,3 +12,5 @@ Waits for draws no longer use these places: see [T6](T6-one-mirror-voids-a-draw.
 **The cost.** A client that is behind can hold 64 connections to a mirror.
 
 Both tests fail on 023d439. The tester's case passes over real sockets, and so does its control.
+
+A second tester filled the places with reads that wait for a silent mirror, and found [AT4](AT4-denied-reads-hold-the-line.md).

@@ -12,3 +12,5 @@ had forged, and `chain.progress.committee` offered the genesis for keeping. The 
 **The cost.** The requirement stays on a chain that is shared with other clients.
 
 Both tests fail on 023d439. The tester's case passes over real sockets, and so does its control.
+
+A second tester read the change for a check that passes without the required committee, and found none.

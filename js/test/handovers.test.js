@@ -140,6 +140,13 @@ describe("a client", () => {
     }
   });
 
+  test("does not count the time for which its caller keeps the thread as an honest server's silence", async () => {
+    const net = network({ lineage: [], own: forged }, { lineage: handovers, before: () => sleep(100) });
+    const reading = net.client(0).get(9);
+    Atomics.wait(new Int32Array(new SharedArrayBuffer(4)), 0, 0, 1000);
+    assert.deepEqual(await reading, JSON.parse(documents["/v1/rounds/9"]));
+  });
+
   test("compares the lineages before it answers, when it is used again after a day", async () => {
     const honest = { lineage: [] };
     const net = network({ lineage: [], own: forged }, honest);

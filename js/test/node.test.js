@@ -5,6 +5,7 @@ import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
 import { promisify } from "node:util";
+import { Client } from "tallyglass";
 
 // The client runs in a process of its own, since the fetch of Node 20 throws where nothing can catch it.
 test("an answer that ends inside a trailer fails the call, and does not end the process", async (t) => {
@@ -18,4 +19,13 @@ test("an answer that ends inside a trailer fails the call, and does not end the 
   const args = ["--input-type=module", "-e", program, `http://127.0.0.1:${server.address().port}`];
   const { stdout } = await promisify(execFile)(process.execPath, args, { cwd: new URL("..", import.meta.url) });
   assert.equal(stdout, "TallyglassError\n");
+});
+
+test("a request that gets a 421 is not repeated, since nothing could close the second one", async (t) => {
+  let requests = 0;
+  const server = createServer((_, answer) => answer.writeHead(++requests === 1 ? 421 : 503).end());
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  await assert.rejects(Client.connect("00".repeat(32), [`http://127.0.0.1:${server.address().port}`]), /status 421/);
+  assert.equal(requests, 1);
 });

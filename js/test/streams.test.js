@@ -198,6 +198,36 @@ test("latest is not stale on the word of the servers that hold the streams back"
   assert.equal(round, 6);
 });
 
+test("latest is not stale because a server's answer was only just recent enough", async () => {
+  mock.timers.tick(+chain.due(5) + 2500 - Date.now());
+  const { fetch: send, urls } = network({ servers: 2, slow: 1000 });
+  let liar;
+  const fetch = async (address, init) => {
+    if (address.endsWith("latest") && address === (liar ??= address)) return new Response(textOf(4));
+    return send(address, init);
+  };
+  assert.ok((await run(new Client(chain, urls, { fetch }).latest())).round >= 6);
+});
+
+test("a round that has just come is read from the one server that does not deny it", async () => {
+  const { fetch: send, urls } = network({ servers: 4 });
+  const asked = new Set();
+  const fetch = async (address, init) =>
+    address.endsWith("/rounds/3") && asked.add(address).size < 4
+      ? new Response("{}", { status: 404, headers: { "Retry-After": "1" } })
+      : send(address, init);
+  const client = new Client(chain, urls, { fetch });
+  assert.equal((await run(client.wait(3).then(() => client.get(3)))).round, 3);
+});
+
+test("a wait for an overdue round has it when it comes, though a server is silent", async () => {
+  mock.timers.tick(+chain.due(5) + 4000 - Date.now());
+  const lag = (_, round) => (round < 5 ? 20 : 6000);
+  const { client } = network({ servers: 3, lag, silent: (server) => server === 2 });
+  await run(client.wait(5));
+  atMost([Date.now() - chain.due(5) - 6000], 250);
+});
+
 for (const [kind, answer] of [
   ["three liars", (server) => server < 3 && new Response("{}", { status: 404, headers: { "Retry-After": "1" } })],
   ["one dead server", (server) => server < 1 && Promise.reject(new TypeError("fetch failed"))],
@@ -245,6 +275,34 @@ test("in a halt, calls of latest that wait for a silent server do not hold up re
   asking();
   atMost(await readSteadily(client, 30), 5000);
 });
+
+/** In a halt, with one server of two silent, makes some calls at once, and then reads a round of the past. */
+async function readsThePastAfter(count, call) {
+  mock.timers.tick(60_000);
+  const lag = (_, round) => (round > 5 ? Infinity : 20);
+  const { client } = network({ servers: 2, lag, silent: (server) => server === 1 });
+  await run(client.get(1));
+  for (let i = 0; i < count; i++) call(client).catch(() => {});
+  const start = Date.now();
+  await run(client.get(1));
+  assert.ok(Date.now() - start <= 2500, `the read took ${Date.now() - start} ms`);
+}
+
+test("two gets of an overdue round do not hold up a read of the past", () =>
+  readsThePastAfter(2, (client) => client.get(6)));
+
+test("200 calls of latest do not hold up a read of the past", () =>
+  readsThePastAfter(200, (client) => client.latest()));
+
+test("200 look-ups of a draw do not hold up a read of the past", () => {
+  const { id } = vectors("registry").stamps[0];
+  return readsThePastAfter(200, (client) => client.stamp(id));
+});
+
+test(
+  "200 gets of an overdue round do not hold up a read of the past",
+  knownBug("AT4", /the read took \d{5} ms/, () => readsThePastAfter(200, (client) => client.get(6))),
+);
 
 /** Of ten servers, the first that is read takes 4.9 s, or 3.1 s if the second is asked too. The second never answers. */
 function withTwoSlowReaders() {

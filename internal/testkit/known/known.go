@@ -23,7 +23,8 @@ const playing = "TALLYGLASS_KNOWN_BUG"
 //
 // Bug plays the rest of the test in a process of its own, since a failure cannot be taken back in this one.
 // The test then passes only if that process failed and printed something that matches the regular
-// expression symptom. So it turns red once the bug is fixed, and also if it breaks for another reason.
+// expression symptom. So it turns red once the bug is fixed, and also if it fails without that symptom,
+// or the race detector reports a race.
 func Bug(t *testing.T, id, symptom string) (played bool) {
 	t.Helper()
 	if os.Getenv(playing) == t.Name() {
@@ -41,6 +42,8 @@ func Bug(t *testing.T, id, symptom string) (played bool) {
 		t.Skipf("the test of bug %s cannot run here:\n%s", id, said)
 	case err == nil:
 		t.Errorf("bug %s no longer shows: remove this mark, and its line in the README's known issues", id)
+	case strings.Contains(string(said), "WARNING: DATA RACE"):
+		t.Errorf("the test of bug %s also has a data race:\n%s", id, said)
 	case !regexp.MustCompile(symptom).Match(said):
 		t.Errorf("the test of bug %s failed (%v), but not with %q:\n%s", id, err, symptom, said)
 	default:

@@ -18,6 +18,8 @@ func TestMarked(t *testing.T) {
 	case "passes":
 	case "breaks":
 		t.Fatal("something else")
+	case "races":
+		t.Fatal("WARNING: DATA RACE, and the symptom")
 	default:
 		t.Fatal("the symptom")
 	}
@@ -27,6 +29,7 @@ func TestAMarkedTestIsGreenOnlyWhileItsBugShows(t *testing.T) {
 	for outcome, want := range map[string]string{
 		"shows":  "--- PASS: TestMarked",
 		"passes": "bug X1 no longer shows",
+		"races":  "also has a data race",
 		"breaks": `but not with "the symptom"`,
 	} {
 		run := exec.Command(os.Args[0], "-test.v", "-test.run=^TestMarked$")

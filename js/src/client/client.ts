@@ -121,7 +121,10 @@ export class Client {
     return this.chain.roundAt(time);
   }
 
-  /** A round. It fails with not-yet if the round is not due, or if every server has been asked and none has it. */
+  /**
+   * A round. It fails with not-yet if every server has been asked and none has it. Until 250 ms after the round is due,
+   * the word of one or two servers is enough, so use wait for a round that may still be on its way.
+   */
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
     return this.#read(round, this.#roundQuery(round), signal);
   }
@@ -135,31 +138,42 @@ export class Client {
    */
   async latest({ signal }: CallOptions = {}): Promise<Round> {
     const { now } = this.#servers;
-    const [wanted, acceptable] = [this.roundAt(now() - SETTLING), this.roundAt(now() - TOLERANCE)];
+    const wanted = this.roundAt(now() - SETTLING);
+    const acceptable = () => this.roundAt(now() - TOLERANCE);
     const stale = (round: Round) => new StaleError(round, now() - +this.due(round.round + 1));
-    const query: Query<void> = {
+    const query = (enough: () => number): Query<void> => ({
       what: "the latest round",
       path: "/v1/rounds/latest",
       limit: MAX_ROUND,
+      line: "latest",
       screen: (body, get) => this.#seals.screen(body, get),
       verify: (body) => {
         const round = this.#verifyRound(body);
-        if (round.round < wanted) throw stale(round);
+        if (round.round < enough()) throw stale(round);
       },
-      plausible: (error) =>
-        error instanceof StaleError ? error.round.round >= acceptable : error.code === "not-yet" && acceptable === 0,
+    });
+    const ask = (query: Query<void>) =>
+      this.#ask(query, signal).catch((error) => {
+        if (!(error instanceof TallyglassError && error.is("stale"))) throw error;
+      });
+    let believed = false;
+    await ask({
+      ...query(() => wanted),
+      plausible: (error) => {
+        const plausible =
+          error instanceof StaleError ? error.round.round >= acceptable() : error.code === "not-yet" && !acceptable();
+        believed ||= plausible;
+        return plausible;
+      },
       // A late round looks the same at every server. If the streams lack it too, asking all would only cost handshakes.
       opinions: this.#isAwaited((this.#newest?.round ?? 0) + 1) ? 1 : undefined,
-    };
-    try {
-      await this.#ask(query, signal);
-    } catch (error) {
-      if (!(error instanceof TallyglassError && error.is("stale"))) throw error;
-    }
-    const newest = this.#newest!;
+    });
     // The clock is read again, or a server could age its answer by holding it back.
-    if (newest.round < this.roundAt(now() - TOLERANCE)) throw stale(newest);
-    return newest;
+    const isStale = () => this.#newest!.round < acceptable();
+    // An answer that was good enough when it came may have ended the read early, so all servers are heard first.
+    if (isStale() && (believed || this.#newest!.round >= wanted)) await ask(query(acceptable));
+    if (isStale()) throw stale(this.#newest!);
+    return this.#newest!;
   }
 
   /** A round, as soon as it exists. This outlasts halts of the beacon and failures of every server. */
@@ -186,18 +200,34 @@ export class Client {
       let listen = true;
       if (!this.#streams.covers(round) && early() <= 0 && !current) {
         try {
-          return await this.#ask(query, signal);
+          return await this.#readOrHear(round, query, signal);
         } catch (error) {
           if (!isServers(error)) throw error;
           listen = error.is("not-yet") && round > (this.#newest?.round ?? 0);
         }
       }
-      // Streams that start with a round that exists prove themselves at once, so the machine dials no third.
-      const from = Math.min(round, Math.max(1, this.roundAt(this.#now())));
-      const streamed = listen && (await this.#streams.wait(round, from, signal));
+      const streamed = listen && (await this.#hear(round, signal));
       if (streamed) return streamed;
       await sleep(Math.min(Math.max(0, early()), LEAD) + between(SETTLING, 3 * SETTLING), signal);
     }
+  }
+
+  #hear(round: number, signal?: AbortSignal): Promise<Round | undefined> {
+    // Streams that start with a round that exists prove themselves at once, so the machine dials no third.
+    return this.#streams.wait(round, Math.min(round, Math.max(1, this.roundAt(this.#now()))), signal);
+  }
+
+  /** After a denial a read waits for silent servers. The round may come meanwhile, so the streams listen beside it. */
+  async #readOrHear(round: number, query: Query<Round>, signal?: AbortSignal): Promise<Round> {
+    const ended = new AbortController();
+    let onDenial!: () => void;
+    const denied = new Promise<void>((resolve) => (onDenial = resolve));
+    const read = this.#ask({ ...query, onDenial }, ended.signal);
+    const heard = denied.then(async () => {
+      await sleep(SETTLING, ended.signal);
+      return (round > (this.#newest?.round ?? 0) && (await this.#hear(round, ended.signal))) || read;
+    });
+    return orAbort(Promise.race([read, heard]), signal).finally(() => ended.abort());
   }
 
   /**
@@ -352,7 +382,8 @@ export class Client {
       screen: (body, get) => this.#seals.screen(body, get, round),
       verify: (body) => this.#verifyRound(body),
       // That the streams lack the round too shows nothing, since both their servers may be stuck.
-      plausible: ({ code }) => code === "not-yet" && this.#now() < +this.due(round) + SETTLING,
+      plausible: ({ code }) =>
+        code === "not-yet" && round > (this.#newest?.round ?? 0) && this.#now() < +this.due(round) + SETTLING,
       opinions: 2,
     };
   }

@@ -3,7 +3,7 @@ import { readAnswer, readHandover } from "../beacon/handover.js";
 import type { Lineage } from "../beacon/lineage.js";
 import { check, hasCode, invalid } from "../errors.js";
 import { nextTask } from "../steps.js";
-import { between, tooSlow } from "./http.js";
+import { afterListening, between, tooSlow } from "./http.js";
 import type { Get, Servers } from "./servers.js";
 
 const MAX_ANSWER = 2 << 20;
@@ -86,15 +86,15 @@ export class Handovers {
   /** Waits until some work has ended, or has taught nothing for a time. */
   #untilIdle(work: Promise<unknown>, time: number): Promise<void> {
     return new Promise((resolve) => {
-      let timer: ReturnType<typeof setTimeout>;
+      let cancel: () => void;
       const look = (before?: number) => {
         const reached = this.#reached;
         if (reached === before) resolve();
-        else timer = setTimeout(() => look(reached), time);
+        else cancel = afterListening(time, () => look(reached));
       };
       look();
       work.then(() => {
-        clearTimeout(timer);
+        cancel();
         resolve();
       });
     });

@@ -66,9 +66,9 @@ export async function download(send: typeof fetch, request: Request, limit: numb
   let earned = 0;
   const expire = () => {
     if (earned < 1) return ended.abort(tooSlow());
-    [timer, earned] = [setTimeout(expire, earned), 0];
+    [cancel, earned] = [afterListening(earned, expire), 0];
   };
-  let timer = setTimeout(expire, TIMEOUT);
+  let cancel = afterListening(TIMEOUT, expire);
   try {
     const read = (response: Response) => readAtMost(response, limit, (bytes) => (earned += bytes / SLOWEST));
     const body = await orAbort(open(send, { ...request, signal: ended.signal }).then(read), ended.signal);
@@ -77,7 +77,7 @@ export async function download(send: typeof fetch, request: Request, limit: numb
   } catch (error) {
     return asRefusal(error);
   } finally {
-    clearTimeout(timer);
+    cancel();
     ended.abort();
   }
 }
@@ -177,6 +177,24 @@ export function orAbort<T>(promise: Promise<T>, signal?: AbortSignal): Promise<T
     signal?.addEventListener("abort", abort, { once: true });
     promise.then(resolve, reject).finally(() => signal?.removeEventListener("abort", abort));
   });
+}
+
+/** The most that one pause of this process counts towards a server's silence, in milliseconds. */
+const BEAT = 100;
+
+/**
+ * Calls back once this process has been able to hear servers for a time, and returns what cancels that. With a plain
+ * timer, a caller that keeps the thread for a second would make every server look silent for that second.
+ */
+export function afterListening(milliseconds: number, then: () => void): () => void {
+  let timer: ReturnType<typeof setTimeout>;
+  const count = (left: number) => {
+    // A browser delays each timer of a hidden page by a second or more.
+    const beat = globalThis.document?.hidden ? left : Math.min(left, BEAT);
+    timer = setTimeout(() => (left > beat ? count(left - beat) : then()), beat);
+  };
+  count(milliseconds);
+  return () => clearTimeout(timer);
 }
 
 export function sleep(milliseconds: number, signal?: AbortSignal): Promise<void> {

@@ -46,8 +46,12 @@ export interface Query<T> {
    * are waited for only if it is "all".
    */
   opinions?: number | "all";
+  /** Hears of each denial after which the read waits for every server. */
+  onDenial?(): void;
   /** The client has no round yet, or may be gone after this query, so it may soon ask all servers at once. */
   hurried?: boolean;
+  /** Queries that often wait for silent servers take turns apart, or enough of them would keep all rounds from being read. */
+  line?: "latest" | "draws";
 }
 
 // Times are in milliseconds.
@@ -60,8 +64,8 @@ const [STARTING, SLOWNESS_LASTS] = [10_000, 30_000];
 /** How long silent servers may hold up a plausible refusal. */
 const REFUSAL_WAIT = 900;
 /**
- * How many reads are under way at once. fetch opens a connection for any request that finds none free, so a mirror that
- * is slow over a handshake would otherwise be sent another for every read.
+ * How many reads of one line are under way at once. fetch opens a connection for any request that finds none free, so a
+ * mirror that is slow over a handshake would otherwise be sent another for every read.
  */
 const READS = 2;
 /** While reads wait for longer than LONG_WAIT, more run at once, up to this many. */
@@ -72,12 +76,12 @@ class Line {
   #running = 0;
   #places = READS;
   readonly #waiting: { since: number; start: () => void }[] = [];
+  #timer?: ReturnType<typeof setTimeout>;
 
   join<T>(work: () => Promise<T>, signal?: AbortSignal): Promise<T> {
     const run = async () => {
-      this.#advance();
       if (this.#running < this.#places) this.#running++;
-      else await new Promise<void>((start) => this.#waiting.push({ since: performance.now(), start }));
+      else await new Promise<void>((start) => this.#enqueue(start));
       try {
         signal?.throwIfAborted();
         return await work();
@@ -89,10 +93,20 @@ class Line {
     return orAbort(run(), signal);
   }
 
+  #enqueue(start: () => void): void {
+    this.#waiting.push({ since: performance.now(), start });
+    this.#advance();
+  }
+
   #advance(): void {
+    const patience = () => this.#waiting[0].since + LONG_WAIT - performance.now();
+    const canGrow = () => this.#waiting.length > 0 && this.#places < MOST_READS;
     if (this.#running === 0 && this.#waiting.length === 0) this.#places = READS;
-    if (performance.now() - this.#waiting[0]?.since > LONG_WAIT) this.#places = Math.min(2 * this.#places, MOST_READS);
+    if (canGrow() && patience() <= 0) this.#places *= 2;
     for (; this.#running < this.#places && this.#waiting.length > 0; this.#running++) this.#waiting.shift()!.start();
+    // The reads that hold the places may all be waiting for a silent server, so that nothing else happens.
+    clearTimeout(this.#timer);
+    if (canGrow()) this.#timer = setTimeout(() => this.#advance(), Math.max(0, patience()));
   }
 }
 
@@ -110,7 +124,7 @@ export class Servers {
   /** How long a read waits before it asks a second server, in place of HEDGE, and until when that holds. */
   #patience?: number;
   #patientUntil?: number;
-  readonly #reads = new Line();
+  readonly #lines = { rest: new Line(), latest: new Line(), draws: new Line() };
 
   constructor(hash: string, urls: readonly string[], options: ClientOptions) {
     this.urls = listOf(urls, options.pinned);
@@ -152,7 +166,7 @@ export class Servers {
 
   /** The first answer that verifies. No request or timer outlasts it. */
   ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
-    return this.#reads.join(() => this.#race(query, signal), signal);
+    return this.#lines[query.line ?? "rest"].join(() => this.#race(query, signal), signal);
   }
 
   /** Asks one server, another for each that fails, all if one denies, and more in waves while none answers. */
@@ -198,6 +212,7 @@ export class Servers {
           } else if (error.is("not-yet") || error.is("stale")) {
             // The clock may be fast or the beacon late, so a mirror is blamed for lacking a round only if another has it.
             this.report(mirror, error);
+            query.onDenial?.();
             askTheRest();
           } else {
             this.driver.step({ kind: "readFailed", mirror });
