@@ -169,8 +169,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [S13](bugs/S13-dropped-claims.md) | Upstreams that dropped claims kept draws out for many blocks | fixed | a tester |
 | [S14](bugs/S14-members-take-back.md) | Members that were emptied, paused or cut off denied public rounds | fixed in part | a review |
 | [G1](bugs/G1-endless-lineage.md) | One mirror with no key hung a watch and a registration for ever | fixed | a tester |
-| [G2](bugs/G2-false-not-yet.md) | A published round was called unpublished on one mirror's word | fixed | a tester |
-| [G3](bugs/G3-retired-keys.md) | Retired keys made a client give a forged round, though honest mirrors were listed | fixed | a tester |
+| [G2](bugs/G2-false-not-yet.md) | A published round was called unpublished on one mirror's word | fixed in part | a tester |
+| [G3](bugs/G3-retired-keys.md) | Retired keys made a client give a forged round, though honest mirrors were listed | fixed in part | a tester |
 | [G4](bugs/G4-watch-falls-behind.md) | After one pause, a watch fell ever further behind | fixed | a tester |
 | [G5](bugs/G5-committees-cut-short.md) | One mirror cut the list of committees short | fixed | a tester |
 | [G6](bugs/G6-silent-mirrors.md) | Silent mirrors made reads fail while good ones were idle | fixed | a tester |
@@ -203,10 +203,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [W8](bugs/W8-hostile-file-memory.md) | A hostile file of 20 MB took a checker gigabytes | fixed | a tester |
 | [W9](bugs/W9-empty-key-or-plan.md) | A killed `draw commit` left an empty file that stopped every later run | fixed | a tester |
 | [W10](bugs/W10-zero-id.md) | With the ID of all zeros, an unregistered receipt was called proved | fixed | a tester |
+| [R6](bugs/R6-not-yet-in-go.md) | The Go client said "not yet" on the word of the mirrors that held its streams | fixed | the promise check |
 | [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round takes 15 s or more | open | the promise check |
 | [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
 | [N2](bugs/N2-pending-on-one-word.md) | TypeScript called a registered draw pending, though a listed mirror had it | fixed | a tester |
+| [N3](bugs/N3-valid-certificates-refused.md) | The Go client refused honest mirrors whose certificates had large keys | fixed | a tester |
+| [N4](bugs/N4-wait-starved-by-the-past.md) | A caller in the past kept another from ever getting its round | fixed | a tester |
+| [N5](bugs/N5-burst-believes-one-liar.md) | A burst of reads believed one mirror that feigned a halt | fixed | a tester |
 | [N6](bugs/N6-halt-blocks-the-past.md) | In a halt, calls of `latest` held up reads of the past in TypeScript | fixed | a tester |
 | [N7](bugs/N7-misdirected-request.md) | One mirror that answered 421 hung the TypeScript client for good | fixed | a tester |
 | [L1](bugs/L1-reads-at-500-a-second.md) | A test of reads had lost its case of 500 a second | fixed | a review |
@@ -216,12 +220,21 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L5](bugs/L5-mount-namespaces.md) | Another program's mount namespace failed CI's disk scenarios | fixed | a review |
 | [L6](bugs/L6-tests-on-busy-cores.md) | Three tests failed by chance | fixed | a review |
 | [L7](bugs/L7-firefox-test-raced-its-draw.md) | Two tests of the page raced their own draws | fixed | a tester |
+| [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
+| [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
+| [AG2](bugs/AG2-comparison-dropped.md) | A first wait dropped a slow mirror from the comparison of lineages | fixed | a tester |
 | [AP2](bugs/AP2-conflict-called-an-interruption.md) | `draw run` called a conflict of lineages an interruption | fixed | a tester |
+| [AT2](bugs/AT2-stale-on-one-word.md) | TypeScript called a healthy beacon stale on the word of one mirror | fixed | a tester |
 | [AP3](bugs/AP3-older-pages-committee.md) | With no mirror, a committee that an older page had remembered guarded nothing | fixed | a tester |
+| [AT3](bugs/AT3-wait-sits-out-a-silent-mirror.md) | One silent mirror made a TypeScript wait over 4 s late | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
+| [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed in part | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
+| [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |
 | [AP6](bugs/AP6-dry-run-shows-an-id.md) | A dry run showed an ID with no word that it would not be the draw's | fixed | a tester |
+| [AT6](bugs/AT6-421-keeps-the-program-alive.md) | One mirror kept a program in Node from exiting | fixed | a tester |
+| [AT7](bugs/AT7-mark-hides-a-race.md) | The mark of an open bug could hide a data race | fixed | a review |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
