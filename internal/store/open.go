@@ -141,6 +141,7 @@ func (s *Store) load() error {
 	if s.readOnly {
 		return nil
 	}
+	s.markLeftovers()
 	for _, t := range s.tables {
 		if err := errors.Join(t.saveIndex(), t.indexFile.repair()); err != nil {
 			return err

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"math"
 	"path/filepath"
+
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A member's second copy is a store of its own, beside the keys. It gets every
@@ -15,13 +17,19 @@ import (
 // Members open at most 64 rounds ahead of each other, so by then enough have them.
 const pendingRounds = 128
 
-var pendingKinds = []Kind{Commitments, Shares, Claims, Seals} // what a block holds goes first, as always
+var (
+	pendingKinds = []Kind{Commitments, Shares, Claims, Seals} // what a block holds goes first, as always
+	everything   = Span{0, math.MaxUint64}
+)
 
 // attachPending gives each copy what only the other has, and joins them.
 func (s *Store) attachPending(pending *Store) error {
 	err := copyBlocks(s, pending)
 	s.pending = pending
 	if err != nil {
+		return err
+	}
+	if err := copyRecords(s.tables[Openings], pending.tables[Openings], everything); err != nil {
 		return err
 	}
 	if err := s.attachNewestFile(); err != nil {
@@ -62,19 +70,26 @@ func (s *Store) checkPending(ctx context.Context) error {
 	}
 	for _, kind := range pendingKinds {
 		// Only up to the head: a seal that is being stored must not be shown before its tip.
-		if err := copyRecords(s.tables[kind], s.pending.tables[kind], s.expected(kind).End); err != nil {
+		if err := copyRecords(s.tables[kind], s.pending.tables[kind], Span{0, s.expected(kind).End}); err != nil {
 			return err
 		}
 	}
 	return copyBlocks(s.pending, s)
 }
 
-// copyBlocks copies all that is sound and not pruned, except for openings.
+// copyBlocks copies all that is sound and not pruned, except for openings and leftovers.
 func copyBlocks(to, from *Store) error {
-	for _, kind := range pendingKinds {
-		if err := copyRecords(to.tables[kind], from.tables[kind], math.MaxUint64); err != nil {
+	certified := from.Head().Certified
+	for _, kind := range blockContents {
+		if err := copyRecords(to.tables[kind], from.tables[kind], Span{0, from.expected(kind).End}); err != nil {
 			return err
 		}
+	}
+	if err := to.eraseLeftovers(certified); err != nil {
+		return err
+	}
+	if err := copyRecords(to.tables[Seals], from.tables[Seals], everything); err != nil {
+		return err
 	}
 	from.tipMu.Lock()
 	value := from.tipFile.value
@@ -85,9 +100,9 @@ func copyBlocks(to, from *Store) error {
 	return to.saveTip(value)
 }
 
-// copyRecords copies the sound records below a number.
-func copyRecords(to, from *table, end uint64) error {
-	rest := from.contents.Load().held.within(Span{to.contents.Load().floor, end})
+// copyRecords copies the sound records of a span.
+func copyRecords(to, from *table, span Span) error {
+	rest := from.contents.Load().held.within(Span{max(span.First, to.contents.Load().floor), span.End})
 	for len(rest) > 0 {
 		zone := from.zoneOf(rest[0].First)
 		r, err := from.read(zone.intersect(Span{rest[0].First, rest.end()}), false)
@@ -118,7 +133,24 @@ func (s *Store) prunePending() error {
 		return nil
 	}
 	height := s.chain.HeightOf(s.chain.EpochOf(opened - pendingRounds + 1))
+	if err := s.keepCues(head.Certified, s.chain.RoundsThrough(height-1)); err != nil {
+		return err
+	}
 	epoch, tables := s.chain.FirstEpoch(height), s.pending.tables
 	return errors.Join(tables[Seals].prune(height), tables[Claims].prune(height),
 		tables[Commitments].prune(epoch), tables[Shares].prune(epoch))
+}
+
+// keepCues gives the second copy the openings, up to a round, that a height after the certified one may need
+// to start. Without their blocks they could not be opened again, and the chain would halt. A motion can set
+// any lookahead, so they reach back as far as the longest.
+func (s *Store) keepCues(certified, last uint64) error {
+	cues := Span{s.chain.RoundsThrough(certified-min(certified, spec.LookaheadLimit)) + 1, last + 1}
+	first, second := s.tables[Openings], s.pending.tables[Openings]
+	for _, lacking := range first.contents.Load().held.within(cues).minus(second.contents.Load().held) {
+		if err := copyRecords(second, first, lacking); err != nil {
+			return err
+		}
+	}
+	return second.prune(cues.First)
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // wantRecent fails unless a store has the tip, and every block from a height on.
@@ -103,4 +105,29 @@ func TestTheScrubRepairsTheSecondCopy(t *testing.T) {
 	}
 	must(t, d.Remove("/data"))
 	wantRecent(t, openMemberOn(t, d), 6, 11)
+}
+
+// A height starts with the opening of its cue, which a motion may put as far back as the longest lookahead.
+func TestLosingTheDataFolderLosesNoCue(t *testing.T) {
+	const blocks = spec.LookaheadLimit + 12
+	random, d := rand.New(rand.NewPCG(1, 1)), newMemDisk()
+	s := openMemberOn(t, d)
+	must(t, grow(s, blocks))
+	check := func(seen view) {
+		left := d.afterPowerCut(random)
+		must(t, left.Remove("/data"))
+		after := openMemberOn(t, left)
+		held, oldest := readAll(t, after).held, after.Head().Certified+1-spec.LookaheadLimit
+		for round := chain.RoundsThrough(oldest-1) + 1; round <= seen.round; round++ {
+			epoch, height := chain.EpochOf(round), chain.HeightOf(chain.EpochOf(round))
+			canOpen := held[Shares].covers(Span{epoch, epoch + 1}) && held[Seals].covers(Span{height, height + 1})
+			if !canOpen && !held[Openings].covers(Span{round, round + 1}) {
+				t.Fatalf("round %d is neither held, nor can it be opened again", round)
+			}
+		}
+	}
+	atEveryWrite(t, d, s, func() error { return grow(s, blocks+1) }, check)
+	if kept := s.pending.Held(Openings); spans(kept).count() > spec.LookaheadLimit*blockRounds {
+		t.Errorf("the second copy keeps the openings %v", kept)
+	}
 }

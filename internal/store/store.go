@@ -170,6 +170,11 @@ func (s *Store) put(kind Kind, b batch) error {
 		}
 		numbers = numbers.push(Span{number, number + 1})
 	}
+	if kind == Seals {
+		if err := s.eraseLeftovers(numbers.end()); err != nil {
+			return err
+		}
+	}
 	record := func(number uint64) []byte { return b[number] }
 	if s.pending != nil {
 		if err := s.pending.tables[kind].put(numbers, record); err != nil {
@@ -200,7 +205,7 @@ func (s *Store) sealBatch(seals []*spec.Seal) (batch, error) {
 }
 
 // PutSeals stores seals of any heights. Like every Put, it leaves alone the
-// records that are held and sound.
+// records that are held and sound, unless a crash left them beyond the head (see leftovers.go).
 func (s *Store) PutSeals(seals ...*spec.Seal) error {
 	b, err := s.sealBatch(seals)
 	if err != nil {
@@ -215,6 +220,9 @@ func (s *Store) PutOpenings(first uint64, openings ...spec.Opening) error {
 	span := Span{first, first + uint64(len(openings))}
 	if first < 1 || first > s.chain.LastRound() || span.End-1 > s.chain.LastRound() {
 		return fmt.Errorf("there are no rounds from %d to %d", first, span.End-1)
+	}
+	if err := s.eraseLeftovers(s.chain.HeightOf(s.chain.EpochOf(max(first, span.End-1))) + 1); err != nil {
+		return err
 	}
 	err := s.tables[Openings].put(spansOf(span), func(round uint64) []byte { return openings[round-first][:] })
 	if err != nil {

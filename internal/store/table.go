@@ -36,6 +36,7 @@ type contents struct {
 	held       spans  // durable, and sound as far as is known
 	damaged    spans  // found damaged by this process, and not yet replaced
 	unreadable spans  // damaged, and still so after they were written again
+	leftovers  spans  // found beyond the head at the start, and not stored again since
 	end        uint64 // the number after the highest that was ever held
 	floor      uint64 // records below it are pruned
 }
@@ -198,6 +199,7 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 		return err
 	}
 	t.publish(nil, c.held.within(r.Span).minus(r.sound()))
+	t.settleLeftovers(r, numbers, record)
 	wanted := numbers.minus(t.contents.Load().held)
 	if len(wanted) == 0 {
 		return nil

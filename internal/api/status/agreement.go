@@ -151,7 +151,10 @@ func (r Report) Advice() (steps []string) {
 		steps = append(steps, fmt.Sprintf("Bring back the %d members that are not heard from, with their disks as they are. "+
 			"If that is nearly all of them, it is %s that is cut off.", absent, r.ViewOf))
 	}
-	if a.Resume == nil {
+	if a.Resume == nil && r.Lost != "" {
+		return append(steps, fmt.Sprintf("No member that answers has %s, and agreement may need that. "+
+			"Run \"tallyglass restore\" on one member, from a mirror. Wipe nothing.", r.Lost))
+	} else if a.Resume == nil {
 		return append(steps, "Compare other members' views and logs. Stop, wipe and restore nothing meanwhile.")
 	}
 	condition := "Operators agree"
