@@ -357,6 +357,9 @@ func (m *Machine) openReady(now time.Time) (more bool) {
 	}
 	for {
 		m.release(now)
+		if m.halted(now) && len(m.net.Peers())+1 < m.committee.Quorum() {
+			return false // its shares may add up to a quorum of members that were never up together
+		}
 		if secrets := m.interpolateBacklog(); secrets != nil {
 			open(secrets...)
 			return true

@@ -10,6 +10,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // seven has f = 2, q = 5 and three rounds an epoch.
@@ -41,6 +42,36 @@ func TestHaltsBelowQuorumAndResumesWithoutAGap(t *testing.T) {
 	s.justAfter(9)
 	s.wantRounds(0, 9)
 	s.wantRounds(4, 9)
+}
+
+// exchangeInAHalt never has more than four members up after round 1, but exchanges one of them for another.
+func exchangeInAHalt(t *testing.T, afterRound uint64) *sim {
+	s := seven(t)
+	s.justAfter(1)
+	for _, m := range s.members[4:] {
+		m.stop()
+	}
+	s.justAfter(afterRound)
+	s.members[3].stop()
+	s.members[4].start()
+	s.justAfter(12)
+	return s
+}
+
+func TestMembersThatTakeTurnsDoNotEndAHalt(t *testing.T) {
+	s := exchangeInAHalt(t, 8)
+	s.wantRounds(0, 1)
+	s.wantRounds(4, 1)
+	s.members[3].start()
+	s.justAfter(13)
+	s.wantRounds(0, 13)
+}
+
+func TestMembersThatTakeTurnsOpenNoRoundAsAHaltBegins(t *testing.T) {
+	if known.Bug(t, "K4", `member 0 holds 2 rounds, want 1`) {
+		return
+	}
+	exchangeInAHalt(t, 2).wantRounds(0, 1)
 }
 
 func TestNothingLeavesBeforeTheSeal(t *testing.T) {
