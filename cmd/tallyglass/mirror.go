@@ -153,5 +153,9 @@ func keepFlag(text string) (time.Duration, error) {
 	if err != nil || keep < 0 {
 		return 0, fmt.Errorf(`--keep-shares takes "forever" or a time such as 90d or 12h, not %q`, text)
 	}
+	if strings.TrimLeft(text, "+.0123456789") == "m" {
+		return 0, fmt.Errorf("--keep-shares %s could mean minutes or months, and dropped shares are gone; "+
+			"give days, hours or seconds, such as 180d", text)
+	}
 	return max(keep, 1), nil
 }

@@ -39,6 +39,17 @@ func TestEveryFlagOfAMirrorReachesItsSettings(t *testing.T) {
 	}
 }
 
+func TestATimeToKeepSharesThatCouldMeanMonthsIsRefused(t *testing.T) {
+	for text, taken := range map[string]bool{
+		"6m": false, "1.5m": false, "6M": false, "6mo": false, "1y": false,
+		"180d": true, "1h30m": true, "360s": true, "500ms": true, "0": true, "forever": true,
+	} {
+		if keep, err := keepFlag(text); (err == nil) != taken {
+			t.Errorf("%q gives %v and the error %v", text, keep, err)
+		}
+	}
+}
+
 func TestEveryFlagOfAMemberReachesItsSettings(t *testing.T) {
 	file := filepath.Join(t.TempDir(), "t.toml")
 	chaintest.Must(0, os.WriteFile(file, []byte(`[member]
