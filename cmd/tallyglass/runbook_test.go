@@ -53,7 +53,7 @@ func TestPlannedChanges(t *testing.T) {
 	b.carry(bea, eve, cy, ann)
 	b.awaitCommittee(bea, 4, "ann bea cy eve")
 
-	until(b.ctx, t, "ann to erase her old keys", func() bool { return len(ceremony.SeedFolders(ann.keys())) == 1 })
+	until(b.ctx, t, "ann to erase her old keys", func() bool { return len(chaintest.Must(ceremony.SeedFolders(ann.keys()))) == 1 })
 	ann.follow("The yearly renewal", 3)
 	if left := chaintest.Must(filepath.Glob(ann.path("backup-*"))); len(left) != 1 {
 		t.Errorf("these backups are left: %v", left)

@@ -61,7 +61,7 @@ func TestAMemberErasesOnlyAFileThatHoldsTheKeysThatItMeans(t *testing.T) {
 		t.Error("it claims to have erased keys that were moved away")
 	}
 	chaintest.Must(0, os.Rename(ceremony.SeedPath(dir+".old"), path))
-	if err := s.keyFolder.erase(old); err != nil || len(ceremony.SeedFolders(dir)) > 0 {
+	if err := s.keyFolder.erase(old); err != nil || !ceremony.HoldsNoKeys(dir) {
 		t.Errorf("its own keys were not erased: %v", err)
 	}
 }
@@ -85,6 +85,45 @@ func TestAMemberWhoseFolderHoldsOtherKeysEnds(t *testing.T) {
 			t.Errorf("after a minute, it has ended with %v", err)
 		}
 	})
+}
+
+// Its memory may hold the only sound copy of the keys, and a restart would take the file for other keys.
+func TestAMemberOutlivesDamageToAKeyFileWithoutAChecksum(t *testing.T) {
+	cfg, dir := onRealKeys(t)
+	line := bytes.TrimSpace(chaintest.Must(os.ReadFile(ceremony.SeedPath(dir))))
+	write := func(digits []byte) {
+		chaintest.Must(0, os.WriteFile(ceremony.SeedPath(dir), append([]byte("TALLYGLASS-SECRET-SEED-1-"), digits...), 0o600))
+	}
+	digits := line[len(line)-64:]
+	write(digits)
+	chaintest.Must(0, os.Remove(ceremony.CardPath(dir))) // renewed and restored keys have none
+	s := chaintest.Must(OpenServices(cfg, new(stubTransport)))
+	defer s.Close()
+	digits[bytes.IndexAny(digits, "0123456789")] ^= 1
+	write(digits)
+	if err := errors.Join(s.checkKeyFolders(), s.agreement.Load().order.Note(1)); err != nil {
+		t.Errorf("it ends with: %v", err)
+	}
+	if s.keyFolder.erase(s.roster.Sets()[0]) == nil {
+		t.Error("it erased a file that may hold other keys")
+	}
+}
+
+func TestAFolderOfKeysThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
+	for _, unreadable := range []string{"renewed", "renewed/1"} {
+		cfg, dir := onRealKeys(t)
+		path := filepath.Join(dir, unreadable)
+		chaintest.Must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+		chaintest.Must(0, os.Symlink(path, path)) // a loop, since permissions do not stop root
+		s, err := OpenServices(cfg, new(stubTransport))
+		if err == nil {
+			s.Close()
+			t.Errorf("a member starts though it cannot read %s", unreadable)
+		}
+		if _, err := ceremony.FindSeat(dir, cfg.Chain.Newest()); err == nil {
+			t.Errorf("the tools find a seat though they cannot read %s", unreadable)
+		}
+	}
 }
 
 // Version 2 summed its records otherwise, so they look damaged to whoever does not know that.

@@ -84,7 +84,8 @@ func besiegers(ctx context.Context, plot harness.Plot, c *member.Config) {
 		next := PlannedPath(keys, b.chain.Newest().Members[b.Self].Version.Level+1)
 		_ = os.Mkdir(ceremony.RequestsPath(keys), 0o700)
 		_ = os.Rename(next, filepath.Join(ceremony.RequestsPath(keys), filepath.Base(next))) // unless that is done
-		for _, folder := range ceremony.SeedFolders(keys) {
+		folders, _ := ceremony.SeedFolders(keys)                                             // it looks again in a second
+		for _, folder := range folders {
 			if private, err := ceremony.LoadKeys(folder); err == nil {
 				b.beginLinks(private.Link, begun)
 			}

@@ -360,7 +360,7 @@ func (r *Run) watchOldKeys() {
 // hasLeft reports whether a member has stopped for good, as a leaver may once it holds no keys.
 func (r *Run) hasLeft(i int) bool {
 	s, p := &r.states[i], r.Net.Members[i]
-	if !s.leaving || s.down || !dead(p) || len(ceremony.SeedFolders(p.Keys)) > 0 {
+	if !s.leaving || s.down || !dead(p) || !ceremony.HoldsNoKeys(p.Keys) {
 		return false
 	}
 	s.absent = true

@@ -3,8 +3,10 @@ package ceremony
 import (
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -20,18 +22,33 @@ func RenewedPath(dir string) string { return filepath.Join(dir, "renewed") }
 func RequestsPath(dir string) string { return filepath.Join(dir, "requests") }
 
 // SeedFolders returns the folders that hold node keys: perhaps dir itself, and those of later keys.
-func SeedFolders(dir string) (folders []string) {
+// With an error there may be more, in folders that cannot be read.
+func SeedFolders(dir string) (folders []string, err error) {
+	note := func(failure error) {
+		if failure != nil && !errors.Is(failure, fs.ErrNotExist) && !errors.Is(failure, syscall.ENOTDIR) {
+			err = errors.Join(err, fmt.Errorf("looking for node keys: %w", failure))
+		}
+	}
 	candidates := []string{dir}
-	entries, _ := os.ReadDir(RenewedPath(dir)) // most members have none
+	entries, failure := os.ReadDir(RenewedPath(dir))
+	note(failure)
 	for _, e := range entries {
 		candidates = append(candidates, filepath.Join(RenewedPath(dir), e.Name()))
 	}
 	for _, folder := range candidates {
-		if _, err := os.Stat(SeedPath(folder)); err == nil {
+		_, failure := os.Stat(SeedPath(folder))
+		note(failure)
+		if failure == nil {
 			folders = append(folders, folder)
 		}
 	}
-	return folders
+	return folders, err
+}
+
+// HoldsNoKeys reports whether a key folder is sure to hold no node keys.
+func HoldsNoKeys(dir string) bool {
+	folders, err := SeedFolders(dir)
+	return len(folders) == 0 && err == nil
 }
 
 // A Seat is a set of node keys in a key folder, with its place in a committee.
@@ -46,10 +63,14 @@ type Seat struct {
 func (s *Seat) Name() string { return s.Committee.Members[s.Number].Name }
 
 // FindSeat returns the seat that the keys in dir have in the last possible one of the
-// committees, or nil if they have none. It fails if there are no keys, or damaged ones.
+// committees, or nil if they have none. It fails if there are no keys, or damaged or unreadable ones.
 func FindSeat(dir string, committees ...*spec.Committee) (found *Seat, err error) {
+	folders, err := SeedFolders(dir)
+	if err != nil {
+		return nil, err
+	}
 	_, err = LoadKeys(dir)
-	for _, folder := range SeedFolders(dir) {
+	for _, folder := range folders {
 		private, failure := LoadKeys(folder)
 		if failure != nil {
 			return nil, failure
@@ -88,13 +109,17 @@ func LoadRequest(path string) (spec.Changes, error) {
 // ErrOtherKeys is a folder that holds sound keys, but not those that were read from it.
 var ErrOtherKeys = errors.New("it holds other keys than it did")
 
-// CheckKeys fails unless a folder holds these very keys.
+// CheckKeys fails unless a folder holds these very keys. A seed that has neither a
+// checksum nor a card cannot be told from a damaged one, so it never gives [ErrOtherKeys].
 func CheckKeys(dir string, held *keys.Private) error {
-	seed, _, err := loadSeed(SeedPath(dir), nodeSeed)
-	if err == nil && !held.ComeFrom(seed) {
+	file, err := loadSeed(SeedPath(dir), nodeSeed)
+	switch {
+	case err != nil || held.ComeFrom(file.seed):
+		return err
+	case file.checked:
 		return fmt.Errorf("%s: %w", dir, ErrOtherKeys)
 	}
-	return err
+	return fmt.Errorf("%s has changed, and may be damaged; restore it from its backup", SeedPath(dir))
 }
 
 // EraseKeys erases the seed in a folder. It fails, and erases nothing, unless that is the seed of these keys.

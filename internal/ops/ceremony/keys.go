@@ -128,11 +128,18 @@ func seedLine(kind string, seed keys.Seed, seat string) string {
 	return fmt.Sprintf("%s2-%x-%s", kind, sum[:8], content)
 }
 
+// A seedFile is what a seed's file holds.
+type seedFile struct {
+	seed    keys.Seed
+	seat    string
+	checked bool // by its checksum, or by the card beside it
+}
+
 // loadSeed also reads format 1, which has no checksum.
-func loadSeed(path, kind string) (_ keys.Seed, seat string, err error) {
+func loadSeed(path, kind string) (seedFile, error) {
 	data, err := ReadFile(path)
 	if err != nil {
-		return keys.Seed{}, "", err
+		return seedFile{}, err
 	}
 	line := strings.TrimSpace(string(data))
 	head, seat, named := strings.Cut(line, " ")
@@ -140,26 +147,26 @@ func loadSeed(path, kind string) (_ keys.Seed, seat string, err error) {
 	decoded, err := hex.DecodeString(digits)
 	if err == nil && len(decoded) == len(keys.Seed{}) && (!named || spec.CheckName(seat) == nil) {
 		seed := keys.Seed(decoded)
-		formatOne := head == kind+"1-"+digits
-		if formatOne && kind == nodeSeed && contradictsCard(filepath.Dir(path), seed) {
-			return keys.Seed{}, "", fmt.Errorf("%s is damaged, or the card beside it is for other keys; "+
-				"restore it from its backup, or move that card away", path)
+		if line == seedLine(kind, seed, seat) {
+			return seedFile{seed, seat, true}, nil
 		}
-		if formatOne || line == seedLine(kind, seed, seat) {
-			return seed, seat, nil
+		if head == kind+"1-"+digits {
+			data, _ := ReadFile(CardPath(filepath.Dir(path))) // renewed and restored keys have no card
+			card, hasCard := ParseCard(data)
+			checked := hasCard && kind == nodeSeed
+			if checked && contradicts(card, seed) {
+				return seedFile{}, fmt.Errorf("%s is damaged, or the card beside it is for other keys; "+
+					"restore it from its backup, or move that card away", path)
+			}
+			return seedFile{seed, seat, checked}, nil
 		}
 	}
-	return keys.Seed{}, "", fmt.Errorf("%s is damaged; restore it from its backup", path)
+	return seedFile{}, fmt.Errorf("%s is damaged; restore it from its backup", path)
 }
 
-// contradictsCard reports whether a seed of node keys lies beside a card for other keys. For
+// contradicts reports whether a card is for other node keys than a seed's. For
 // a file without a checksum, nothing else shows damage.
-func contradictsCard(dir string, seed keys.Seed) bool {
-	data, _ := ReadFile(CardPath(dir)) // renewed and restored keys have no card
-	card, ok := ParseCard(data)
-	if !ok {
-		return false
-	}
+func contradicts(card Card, seed keys.Seed) bool {
 	// Two keys are compared, so that damage to the card is not taken for damage to the seed.
 	private := keys.Derive(seed)
 	return !private.Owns(&card.Member) && !bytes.HasSuffix(private.Consensus, card.Member.ConsensusKey)
@@ -167,13 +174,13 @@ func contradictsCard(dir string, seed keys.Seed) bool {
 
 // LoadKeys reads the node keys that [Keygen] left in dir.
 func LoadKeys(dir string) (*keys.Private, error) {
-	seed, seat, err := loadSeed(SeedPath(dir), nodeSeed)
+	file, err := loadSeed(SeedPath(dir), nodeSeed)
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%s holds no keys; name the folder that \"tallyglass keygen\" made", dir)
 	} else if err != nil {
 		return nil, err
 	}
-	private := keys.Derive(seed)
-	private.Name = seat
+	private := keys.Derive(file.seed)
+	private.Name = file.seat
 	return private, nil
 }

@@ -47,11 +47,11 @@ func LoadOperatorKey(path string) (ed25519.PrivateKey, error) {
 	if err == nil && !strings.HasPrefix(string(data), operatorSeed) {
 		return nil, fmt.Errorf("%s is not an operator key; name the .key file from \"tallyglass keygen operator\"", path)
 	}
-	seed, _, err := loadSeed(path, operatorSeed)
+	file, err := loadSeed(path, operatorSeed)
 	if err != nil {
 		return nil, err
 	}
-	return keys.DeriveOperator(seed), nil
+	return keys.DeriveOperator(file.seed), nil
 }
 
 // LoadOperatorPublic reads the public half that [CreateOperatorPair] wrote.

@@ -207,7 +207,7 @@ func (b *Beacon) Submit(request spec.Changes) (path string, err error) {
 			return "", r.Err
 		}
 	}
-	if len(ceremony.SeedFolders(b.Keys)) == 0 {
+	if ceremony.HoldsNoKeys(b.Keys) {
 		return "", fmt.Errorf("%s holds no keys, so no member would look there; name the member's key folder", b.Keys)
 	}
 	if err := b.checkOwner(); err != nil {

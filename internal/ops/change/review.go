@@ -74,11 +74,15 @@ func (b *Beacon) forced(r Result) Result {
 
 // reviewKeys catches a renewal that would give the seat to keys that no server runs.
 func (b *Beacon) reviewKeys(renewed *spec.Member) Result {
-	for _, folder := range ceremony.SeedFolders(b.Keys) {
+	folders, unreadable := ceremony.SeedFolders(b.Keys)
+	for _, folder := range folders {
 		private, err := ceremony.LoadKeys(folder)
 		if err == nil && private.Owns(renewed) {
 			return Result{Check: "keys", Text: "the new node keys are in " + folder}
 		}
+	}
+	if unreadable != nil {
+		return Result{Check: "keys", Err: unreadable}
 	}
 	return Result{Check: "keys", Err: refuse("the new node keys of %s are not in this member's key folder, "+
 		"so the seat would go to a server that may not exist", renewed.Name)}

@@ -68,7 +68,7 @@ func (n *Net) StartAll() error {
 // hasLeft reports whether a member has erased the last of its keys.
 func (p *Process) hasLeft() bool {
 	_, err := os.Stat(filepath.Join(p.Keys, "pending"))
-	return p.Keys != "" && err == nil && len(ceremony.SeedFolders(p.Keys)) == 0
+	return p.Keys != "" && err == nil && ceremony.HoldsNoKeys(p.Keys)
 }
 
 // Start runs p.Argv. Calls for one process must not overlap.

@@ -83,7 +83,8 @@ func (f *findings) seat(seat *ceremony.Seat) {
 
 // secrets checks where the secrets lie. seat may be nil.
 func (f *findings) secrets(files Files, seat *ceremony.Seat) {
-	for _, folder := range ceremony.SeedFolders(files.Keys) {
+	folders, _ := ceremony.SeedFolders(files.Keys) // FindSeat has reported any failure
+	for _, folder := range folders {
 		secret := ceremony.SeedPath(folder)
 		if info, err := os.Stat(secret); err == nil && info.Mode()&0o077 != 0 && runtime.GOOS != "windows" {
 			f.add("keys", Fail, "other users have access to the secret; chmod 600 %s", secret)
