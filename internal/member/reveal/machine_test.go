@@ -16,6 +16,13 @@ import (
 // seven has f = 2, q = 5 and three rounds an epoch.
 func seven(t *testing.T) *sim { return newSim(t, worlds()[1], 1) }
 
+// sevenLinked is for a machine that is given shares by hand. Their senders are up, and so count as its peers.
+func sevenLinked(t *testing.T) *sim {
+	s := seven(t)
+	s.justAfter(0)
+	return s
+}
+
 func (s *sim) justAfter(round uint64) { s.runUntil(s.Due(round).Add(300 * time.Millisecond)) }
 
 func (s *sim) wantRounds(id, want int) {
@@ -268,7 +275,7 @@ func (s *sim) give(m *Machine, round uint64, from int, p curve.G1) {
 }
 
 func TestAFormerLiarIsHeardAtOnceWhenRoundsArePaced(t *testing.T) {
-	s := seven(t)
+	s := sevenLinked(t)
 	m, late := NewMachine(s.Chain.Committee(0), 0, 0, s.members[0], s.random), s.Due(50)
 	m.Add(s.epoch(0, 0))
 	m.Sealed(3)
@@ -319,7 +326,7 @@ func TestAFalseOfferHoldsOnlyUntilItCanBeChecked(t *testing.T) {
 
 // Most members have lost their stores. They open round 1 again, before one that has kept more has answered.
 func TestAnEmptyMemberIsNotCaughtUpByOpeningAnOldRound(t *testing.T) {
-	s := seven(t)
+	s := sevenLinked(t)
 	m := NewMachine(s.Chain.Committee(0), 0, 0, s.members[0], s.random)
 	m.Add(s.epoch(0, 0))
 	m.Sealed(100)
@@ -361,7 +368,7 @@ func TestAColluderThatGivesEachRoundFirstDoesNotKeepAMemberFromServing(t *testin
 
 // An empty member opens round 1 with other empty members, is given two more, and opens round 4 with them.
 func TestAnEmptyMemberThatWasFarBehindWaitsAnew(t *testing.T) {
-	s := seven(t)
+	s := sevenLinked(t)
 	m, now := NewMachine(s.Chain.Committee(0), 0, 0, s.members[0], s.random), s.Due(9)
 	m.Add(s.epoch(0, 0))
 	m.Add(s.epoch(1, 0))
@@ -467,7 +474,7 @@ func TestAHaltedMemberAsksThoseWhoMayKnowBetter(t *testing.T) {
 
 // The real mathematics, uncached: one wrong share among a backlog's.
 func TestABacklogIsOpenedTogetherUnlessAShareIsWrong(t *testing.T) {
-	s := seven(t)
+	s := sevenLinked(t)
 	for _, liar := range []int{0, 1} { // 0 is the member itself, so then nobody lies
 		m := NewMachine(s.Chain.Committee(0), 0, 0, s.members[0], s.random)
 		m.Add(s.epoch(0, 0).(cached).Epoch)
@@ -489,7 +496,7 @@ func TestABacklogIsOpenedTogetherUnlessAShareIsWrong(t *testing.T) {
 
 // The gap is counted from the first member to open a round, and this one may be the last.
 func TestThePaceDoesNotAddTheTimeThatOpeningTook(t *testing.T) {
-	s := seven(t)
+	s := sevenLinked(t)
 	m, released := NewMachine(s.Chain.Committee(0), 0, 0, s.members[0], s.random), s.Due(50)
 	m.Add(s.epoch(0, 0))
 	m.Sealed(3)
@@ -509,7 +516,7 @@ func TestThePaceDoesNotAddTheTimeThatOpeningTook(t *testing.T) {
 // On a busy machine a member can be seconds behind the first to clear a backlog, though it holds every share.
 func TestThePaceDoesNotWaitForABacklogThatHasItsShares(t *testing.T) {
 	const backlog = 3 * roundsPerCheck
-	s := seven(t)
+	s := sevenLinked(t)
 	m, late := NewMachine(s.Chain.Committee(0), 0, 0, s.members[0], s.random), s.Due(500)
 	for epoch := range s.EpochOf(backlog+1) + 1 {
 		m.Add(s.epoch(epoch, 0))
