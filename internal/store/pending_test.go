@@ -126,7 +126,10 @@ func TestLosingTheDataFolderLosesNoCue(t *testing.T) {
 			}
 		}
 	}
-	atEveryWrite(t, d, s, func() error { return grow(s, blocks+1) }, check)
+	check(viewOf(s))
+	if !testing.Short() {
+		atEveryWrite(t, d, s, func() error { return grow(s, blocks+1) }, check)
+	}
 	if kept := s.pending.Held(Openings); spans(kept).count() > spec.LookaheadLimit*blockRounds {
 		t.Errorf("the second copy keeps the openings %v", kept)
 	}
