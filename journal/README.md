@@ -135,6 +135,13 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [M7](bugs/M7-resumes-at-two-heights.md) | The test that loses every record halted after the advised resumes | not a bug | a tester |
 | [K2](bugs/K2-refused-block-stops-height.md) | With a motion pending, links that failed and came back stopped agreement for good | fixed | a tester |
 | [K3](bugs/K3-read-error-in-heights.md) | One failed listing of the heights folder ended a running member | fixed | a tester |
+| [K4](bugs/K4-members-take-turns.md) | Rounds were published in a halt, by members that were never up together | fixed in part | a tester |
+| [K6](bugs/K6-lost-cue.md) | The chain halted if all data folders were lost while agreement was behind | fixed | a tester |
+| [K7](bugs/K7-old-disk-denies-seal.md) | A member on an old disk denied a seal that it had served | fixed | a tester |
+| [K8](bugs/K8-leftover-shares.md) | What a crash left of one block could pass for another block's shares and claims | fixed | a tester |
+| [K9](bugs/K9-unreadable-renewed-keys.md) | A folder of renewed keys that could not be read was taken for an empty one | fixed | a tester |
+| [K10](bugs/K10-flipped-bit-ends-member.md) | One flipped bit in an old key file ended a running member | fixed | a tester |
+| [K11](bugs/K11-months-read-as-minutes.md) | A mirror that was to keep shares for "6m" kept them for six minutes | fixed | a tester |
 | [C1](bugs/C1-moved-keys-folder.md) | Taking a seat back on the same server erased the new keys | fixed | a tester |
 | [C2](bugs/C2-motion-without-a-quorum.md) | One member could carry a motion that submit had refused, and end the chain | fixed in part | a tester |
 | [C3](bugs/C3-term-from-a-server.md) | One lying upstream put the renewal after a theft off by a term | fixed | a tester |
