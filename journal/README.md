@@ -193,7 +193,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [T5](bugs/T5-node-crash.md) | One mirror ended the process of a client in Node 20 | fixed | a tester |
 | [T6](bugs/T6-one-mirror-voids-a-draw.md) | One hostile mirror made a draw void in TypeScript | fixed | a tester |
 | [T7](bugs/T7-look-ups-spend-retries.md) | Look-ups spent the retries that reads needed | fixed | a tester |
-| [T8](bugs/T8-reads-queue.md) | Reads queued without bound in TypeScript | fixed | a tester, and the promise check (R10) |
+| [T8](bugs/T8-reads-queue.md) | Reads queued without bound in TypeScript | fixed | a tester |
 | [T9](bugs/T9-committee-guards-the-chain.md) | A given committee did not guard the client's chain | fixed | a tester |
 | [T9b](bugs/T9b-page-remembered-committee.md) | The committee that the page remembered did not guard its checks | fixed | a tester |
 | [T10](bugs/T10-lineages-compared-too-seldom.md) | Retired keys fooled the TypeScript client, though an honest mirror was listed | fixed | a tester |
@@ -213,6 +213,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [R6](bugs/R6-not-yet-in-go.md) | The Go client said "not yet" on the word of the mirrors that held its streams | fixed | the promise check |
 | [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round takes 15 s or more | open | the promise check |
+| [R10](bugs/R10-slow-reads-in-typescript.md) | With three bad mirrors, a TypeScript read takes over 5 s | fixed in part | the promise check |
 | [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
 | [N2](bugs/N2-pending-on-one-word.md) | TypeScript called a registered draw pending, though a listed mirror had it | fixed | a tester |
 | [N3](bugs/N3-valid-certificates-refused.md) | The Go client refused honest mirrors whose certificates had large keys | fixed | a tester |

@@ -304,6 +304,24 @@ test(
   knownBug("AT4", /the read took \d{5} ms/, () => readsThePastAfter(200, (client) => client.get(6))),
 );
 
+test(
+  "a new watcher's read takes at most 5 s, though three servers of six ignore reads",
+  knownBug("R10", /the read took \d+ ms/, async () => {
+    const { fetch: send, urls } = network({ servers: 6 });
+    const read = new Set();
+    const fetch = async (address, init) => {
+      const { hostname, pathname } = new URL(address);
+      while (pathname.includes("/rounds/") && [...read.add(hostname)].indexOf(hostname) < 3) await tick(init.signal);
+      return send(address, init);
+    };
+    const client = new Client(chain, urls, { fetch });
+    await run(client.wait(2));
+    const start = Date.now();
+    await run(client.get(1));
+    assert.ok(Date.now() - start <= 5000, `the read took ${Date.now() - start} ms`);
+  }),
+);
+
 /** Of ten servers, the first that is read takes 4.9 s, or 3.1 s if the second is asked too. The second never answers. */
 function withTwoSlowReaders() {
   const { fetch: send, urls } = network({ servers: 10 });
