@@ -56,4 +56,6 @@ From outside, each member was a process, and the colluders ran a build that answ
 
 `TestOldDisks` found a fork in 5 of its first 60 schedules on 023d439, and passes the first 200 now. Two planted flaws put the bug back, and it finds both at seed 5.
 The model holds for 5 members with one old disk and for 6 with two, and forks with one more. It also shows that to doubt one answer fewer forks, and that to doubt one more strands a member.
+It lacks one step of the product: a proof is also carried to the record of renewed keys. That is safe by argument alone, since the process began before those keys had a seat.
+A review played 21 random splits at 6 members with a lying colluder, and found no fork within the bound.
 Without the wait for the mirror, the test of that fails with "round 25 has two forms". The review's case, with the network down for 27 s, was played again on real members and was safe.
