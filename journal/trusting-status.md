@@ -61,7 +61,7 @@ The page cannot verify any of this. It shows the mirror's word only as a warning
 
 ## Resume
 The dangerous mistake is a wrong height. A height that has passed makes the member lie to those who poll it. Height 1,
-after every disk is lost, would make the whole chain again. So the command wants the operator's own running member at
+after every disk is lost, would make the whole chain again, and is [always refused](bugs/AO1-chain-made-twice.md). The command wants the operator's own running member at
 that height, asks mirrors what they hold, and checks everything again after the operator has confirmed.
 
 It also refuses once enough members have resumed. That rests on members' word, and a check that colluders can trip

@@ -135,9 +135,9 @@ func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 		"on a disk not mounted":    {"mkdir keys", false},
 		"behind a broken link":     {"ln -s ../nowhere keys", false},
 	} {
-		paste := func(heading string, block int) (succeeded bool, backup string, oldBackupLeft bool) {
+		paste := func(layout, heading string, block int) (succeeded bool, backup string, oldBackupLeft bool) {
 			root := t.TempDir()
-			script := "mkdir disk server; echo the-seed > disk/secret.key; touch old.tar; cd server; " + c.layout + "\n" +
+			script := "mkdir disk server; echo the-seed > disk/secret.key; touch old.tar; cd server; " + layout + "\n" +
 				"systemctl() { :; }\n" + strings.ReplaceAll(documentedBlocks(t, heading)[block], "/var/lib/tallyglass", ".")
 			cmd := exec.Command("sh", "-c", script)
 			cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=../new.tar", "OLD_BACKUPS=../*.tar") // which matches the new one too
@@ -147,14 +147,19 @@ func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 			return succeeded, string(saved), err == nil
 		}
 		for heading, block := range map[string]int{"Backups": 0, "The yearly renewal": 3} {
-			succeeded, backup, oldLeft := paste(heading, block)
+			succeeded, backup, oldLeft := paste(c.layout, heading, block)
 			if succeeded != c.saved || (backup == "the-seed\n") != c.saved || (!c.saved && !oldLeft) {
 				t.Errorf("with the keys %s, %q: success is %v, the backup holds %q, and the old one being left is %v",
 					name, heading, succeeded, backup, oldLeft)
 			}
 		}
+		// A backup that fails has already emptied its file, so it must not be given one that exists.
+		again := c.layout + "; echo earlier > ../earlier; tar -cf ../new.tar -C .. earlier"
+		if succeeded, backup, _ := paste(again, "Backups", 0); succeeded || backup != "earlier\n" {
+			t.Errorf("with the keys %s, a backup over an earlier one: success is %v, and it holds %q", name, succeeded, backup)
+		}
 		// A leaver's empty folder is the only sign that it has erased its keys.
-		if _, _, oldLeft := paste("Leaving", 1); oldLeft != (c.layout != "mkdir keys") {
+		if _, _, oldLeft := paste(c.layout, "Leaving", 1); oldLeft != (c.layout != "mkdir keys") {
 			t.Errorf("with the keys %s, a leaver's backup being left is %v", name, oldLeft)
 		}
 	}

@@ -332,7 +332,8 @@ func TestARecordThatIsLostEverywhereIsNamedAndBlocksNoUpgrade(t *testing.T) {
 			m.get("/v1/epochs/0/shares")
 		}
 		r := all[0].status()
-		return strings.Contains(r.Table(), "the shares of epochs 0") && r.Alarm() == nil && r.CanStop(1) == nil && r.CanSpare(1) != nil
+		return strings.Contains(r.Table(), "the shares of epochs 0") && r.Members[0].Says.MissingRounds > 0 &&
+			r.Alarm() == nil && r.CanStop(1) == nil && r.CanSpare(1) != nil
 	})
 }
 

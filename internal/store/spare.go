@@ -21,18 +21,23 @@ type spareDisk struct {
 	root string // the store's own folder, which has no spare
 }
 
-// inUse returns where a path's file or folder really is.
-func (d spareDisk) inUse(path string) string {
+// inUse returns where a path's file or folder really is. It fails if the machine cannot look, as when it is out of
+// descriptors. To go on with the old name would pass for damage, or write where no later read looks.
+func (d spareDisk) inUse(path string) (string, error) {
 	if !d.mayHaveSpare(path) {
-		return path
+		return path, nil
 	}
-	path = filepath.Join(d.inUse(filepath.Dir(path)), filepath.Base(path))
+	dir, err := d.inUse(filepath.Dir(path))
+	if err != nil {
+		return "", err
+	}
+	path = filepath.Join(dir, filepath.Base(path))
 	spare, err := d.disk.Open(path+spareSuffix, os.O_RDONLY)
 	if err != nil {
-		return path
+		return path, durable.UnlessDamage(err)
 	}
 	spare.Close()
-	return path + spareSuffix
+	return path + spareSuffix, nil
 }
 
 func (d spareDisk) mayHaveSpare(path string) bool {
@@ -47,7 +52,10 @@ func (d spareDisk) needsSpare(path string, err error) bool {
 }
 
 func (d spareDisk) Open(path string, flag int) (file, error) {
-	path = d.inUse(path)
+	path, err := d.inUse(path)
+	if err != nil {
+		return nil, err
+	}
 	f, err := d.disk.Open(path, flag)
 	if flag&os.O_CREATE != 0 && d.needsSpare(path, err) {
 		return d.disk.Open(path+spareSuffix, flag)
@@ -56,8 +64,11 @@ func (d spareDisk) Open(path string, flag int) (file, error) {
 }
 
 func (d spareDisk) MkdirAll(dir string) error {
-	dir = d.inUse(dir)
-	err := d.disk.MkdirAll(dir)
+	dir, err := d.inUse(dir)
+	if err != nil {
+		return err
+	}
+	err = d.disk.MkdirAll(dir)
 	if d.needsSpare(dir, err) {
 		return d.disk.MkdirAll(dir + spareSuffix)
 	}
@@ -66,7 +77,11 @@ func (d spareDisk) MkdirAll(dir string) error {
 
 // List gives a spare the name of what it replaces.
 func (d spareDisk) List(dir string) ([]string, error) {
-	names, err := d.disk.List(d.inUse(dir))
+	dir, err := d.inUse(dir)
+	if err != nil {
+		return nil, err
+	}
+	names, err := d.disk.List(dir)
 	for i, name := range names {
 		names[i] = strings.TrimSuffix(name, spareSuffix)
 	}
@@ -74,5 +89,19 @@ func (d spareDisk) List(dir string) ([]string, error) {
 	return slices.Compact(names), err
 }
 
-func (d spareDisk) Remove(path string) error     { return d.disk.Remove(d.inUse(path)) }
-func (d spareDisk) Rename(from, to string) error { return d.disk.Rename(d.inUse(from), d.inUse(to)) }
+func (d spareDisk) Remove(path string) error {
+	path, err := d.inUse(path)
+	if err != nil {
+		return err
+	}
+	return d.disk.Remove(path)
+}
+
+func (d spareDisk) Rename(from, to string) error {
+	from, fromErr := d.inUse(from)
+	to, toErr := d.inUse(to)
+	if err := errors.Join(fromErr, toErr); err != nil {
+		return err
+	}
+	return d.disk.Rename(from, to)
+}

@@ -80,3 +80,47 @@ func TestAStoreWorksThoughTheFolderOfATableIsUnusable(t *testing.T) {
 		must(t, s.Close())
 	}
 }
+
+// A busyMachine has no descriptor left for one opening, after so many others.
+type busyMachine struct {
+	disk
+	after *int
+}
+
+func (d busyMachine) Open(path string, flag int) (file, error) {
+	if *d.after--; *d.after == -1 {
+		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.EMFILE}
+	}
+	return d.disk.Open(path, flag)
+}
+
+func TestALackOfDescriptorsNeitherHidesASpareNorSetsItAside(t *testing.T) {
+	for _, name := range []string{"shares/000000000000", "shares"} {
+		for _, mended := range []bool{false, true} {
+			for opening := range 8 {
+				root, dead, after := t.TempDir(), "nothing", -1
+				path := filepath.Join(root, "shares/000000000000")
+				d := spareDisk{busyMachine{deadInode{name: &dead}, &after}, root}
+				must(t, writeParts(d, path, part{0, []byte("old")}))
+				dead = filepath.Join(root, name)
+				must(t, writeParts(d, path, part{0, []byte("kept")}))
+				if mended {
+					dead = "nothing"
+				}
+				want := "kept"
+				after = opening
+				if writeParts(d, path, part{4, []byte("more")}) == nil {
+					want += "more"
+				}
+				after = -1
+				if got := chaintest.Must(os.ReadFile(spareOf(root, name))); string(got) != want {
+					t.Errorf("with a spare for %s, and opening %d refused, it holds %q and not %q", name, opening, got, want)
+				}
+			}
+		}
+	}
+}
+
+func spareOf(root, name string) string {
+	return filepath.Join(root, strings.Replace("shares/000000000000", name, name+spareSuffix, 1))
+}

@@ -22,3 +22,4 @@ Counting no newcomer at all would let f members veto any large addition, and wou
 **Cost.** A removal waits while too few of those that stay are up, even with `--force`. So colluders that stay can keep out a removal which needs them for its quorum. No format has changed.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `refused-motion` passed once, as did the control. `TestHandovers` passed with seeds 1 to 200. It was not played at 120 members.
+A second tester read it as colluders would, and found no fork, but a way to slow every height ([AO4](AO4-removal-puts-heights-off.md)).

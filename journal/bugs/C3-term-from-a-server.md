@@ -12,3 +12,4 @@ that the seat has already. Its status now shows that renewal as `held back` ([O3
 **Cost.** The machine's clock must be right, as it must for a member. In a halt that spans the end of a term, a renewal names the new term, and waits until the backlog is cleared.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `false-height` passed once, as did the control.
+A second tester read the change, and found no way to break it.

@@ -12,3 +12,4 @@ A leaver stops when it has erased its keys, even if such unused ones remain.
 **Cost.** A machine with an empty store cannot tell, and says `waiting for a seat` ([O5](O5-restored-keys-called-replaced.md)).
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `stolen-seat` passed once, as did the control. That a leaver with unused keys stops is checked by the last test, which was seen to fail only at its earlier step.
+A second tester read the change, and found no way to break it.

@@ -14,3 +14,4 @@ A store that never reached the first round of those keys, such as an empty one, 
 **Cost.** A stranger's call can now cost one small read of the store, within the strangers' account. No message is new.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `leaver-reboots` passed once, as did the control.
+A second tester read the change, and found no way to break it.

@@ -10,3 +10,4 @@
 `collect --out` keeps every signature on purpose, since its draft may be older than a signer's operator key. This costs nothing.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `padded-motion` passed once, as did the control.
+A second tester read the change, and found no way to break it.

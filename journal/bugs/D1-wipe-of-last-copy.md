@@ -12,3 +12,4 @@
 The test had demanded the unsafe answer, and now demands that a member may be stopped and may not be wiped.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's stories `wipe` and `restored` passed once, as did the control.
+A second tester saw the test fail without the fix, and had it also demand that the member which names the loss still counts it.

@@ -10,3 +10,4 @@
 The test pastes all three from the documents into a shell, with the keys in seven places. This costs nothing.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `backup` passed once, as did the control.
+A second tester ran the lines twice with one name, and lost the first backup ([AO5](AO5-backup-over-a-backup.md)).

@@ -13,3 +13,4 @@ The help and the runbook now say that what the folder held before is checked by 
 **Cost.** A mirror that hangs costs its timeout, and one that drips up to a minute.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `restore` passed once, as did the control.
+A second tester ran 78 restores from a running beacon, some with a dead server named, and all succeeded.

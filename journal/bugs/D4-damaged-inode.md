@@ -12,3 +12,4 @@ A `FORMAT` that cannot be replaced is done without. The signing record gets no s
 **Cost.** Each opening of a store's file first looks for a spare, which is one or two more system calls.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `inode` passed once, as did the control.
+A second tester made the opening of a spare fail, and lost a file ([AO2](AO2-spare-overlooked.md)).

@@ -9,3 +9,4 @@
 **Fix.** `audit` checks the format, and the old checksum is known. A member reads the version of its records before it opens any store, so it refuses with nothing changed. This costs nothing.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `old-format` passed once, as did the control.
+A second tester read the change, and found no way to break it.

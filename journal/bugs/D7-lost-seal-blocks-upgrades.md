@@ -9,3 +9,4 @@
 **Fix.** An upgrade no longer depends on who holds the past, or on what is called lost: see [D1](D1-wipe-of-last-copy.md), which has the cost too. The test loses shares and not a seal, since `--ignore-past` reads no count of any kind.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `lost-seal` passed once, as did the control.
+A second tester read the change, and found no way to break it.

@@ -12,3 +12,4 @@ Renewed keys of format 1 have no card, but they name their seat, so their member
 **Cost.** An older release cannot read new key files, and calls them damaged.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `damaged-key` passed once, as did the control.
+A second tester damaged a running member's key of format 2, and the member ran on.

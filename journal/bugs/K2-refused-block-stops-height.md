@@ -11,3 +11,4 @@
 **Cost.** A height that falls to one of those makers carries no removal, which then waits for the next.
 
 **What was run.** The tests were seen to fail with the fix taken out. The tester's script passed once. Its control was not run.
+A second tester found that the last makers come too late to be relied on at every height ([AO4](AO4-removal-puts-heights-off.md)).

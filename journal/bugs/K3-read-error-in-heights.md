@@ -9,3 +9,4 @@
 **Fix.** It passes over both. What is left is removed at a later height. This costs nothing.
 
 **What was run.** The test was seen to fail without the fix. The tester's script passed once. Its control was not run.
+A second tester read the change, and found no way to break it.

@@ -11,3 +11,4 @@
 **Cost.** For one lookahead after such a change, `--min-margin` fails at a new machine, at a leaver, and at a mirror that passes on their views. The metric of the margin is still that of the committees seen.
 
 **What was run.** The tests were seen to fail with the fix taken out. The tester's script passed once, as did its control.
+A second tester read the change, and found no way to break it.

@@ -11,3 +11,4 @@
 **Cost.** None worth measuring.
 
 **What was run.** The tests were seen to fail with the fix taken out. The tester's script passed once, as did its control.
+A second tester read the change, and found no way to break it.

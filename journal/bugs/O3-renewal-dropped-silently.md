@@ -11,3 +11,4 @@
 **Cost.** The line `held back` stays until the operator deletes that request's file.
 
 **What was run.** The tests were seen to fail with the fix taken out. The tester's script passed once, as did its control.
+A second tester found by reading that `submit` only warns of a twin for the next term if a renewal for this term waits too, which leaves it to `held back`.

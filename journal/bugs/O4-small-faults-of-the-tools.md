@@ -11,3 +11,4 @@
 **Cost.** After a planned move, `status` on the old machine fails for its last minutes, as its alert already did.
 
 **What was run.** The tests were seen to fail with the fix taken out. The tester's script was not run again, and systemd was not run.
+A second tester read the change, and found no way to break it.

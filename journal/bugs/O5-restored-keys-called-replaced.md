@@ -11,3 +11,4 @@
 **Cost.** A data folder from before the renewal, restored beside the renewed keys, still gives the false alarm until the member has learned the lineage.
 
 **What was run.** The test was seen to fail without the fix. The tester's script passed once, and so did `stolen-seat` again.
+A second tester read the change, and found no way to break it.

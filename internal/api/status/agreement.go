@@ -154,6 +154,10 @@ func (r Report) Advice() (steps []string) {
 	if a.Resume == nil {
 		return append(steps, "Compare other members' views and logs. Stop, wipe and restore nothing meanwhile.")
 	}
+	if a.Height == 1 {
+		return append(steps, "Nobody may resume at height 1, since that could make every round a second time. Run "+
+			"\"tallyglass restore\" on one member. If no server has a block of this chain, hold a new ceremony.")
+	}
 	condition := "Operators agree"
 	if absent > 0 {
 		condition = "If that fails or is not enough, operators agree"

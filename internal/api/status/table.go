@@ -86,7 +86,7 @@ func (r Report) banner() string {
 	for i, step := range r.Advice() {
 		paragraphs = append(paragraphs, fmt.Sprintf("%d. %s", i+1, step))
 	}
-	if a.Resume != nil {
+	if a.Resume != nil && a.Height > 1 {
 		paragraphs = append(paragraphs, "", "These may resume: "+strings.Join(a.Resume.Candidates, ", "))
 	}
 	var b strings.Builder

@@ -138,6 +138,34 @@ func TestAMotionThatBecomesUnsafeDuringAHeightDoesNotStopIt(t *testing.T) {
 	}
 }
 
+// A linkedToAll member keeps its links to the colluders, which say nothing on them.
+type linkedToAll struct{ *member }
+
+func (m linkedToAll) Peers() (peers []int) {
+	for id := range m.Size() {
+		if id != m.id {
+			peers = append(peers, id)
+		}
+	}
+	return peers
+}
+
+// Colluders make a removal look safe to every honest member but one, without whose vouch there is no quorum.
+// They can do that at every height, so it may not take until the wave of the last f + 1 makers, which is wave 3.
+func TestColludersCannotUseARemovalToPutEveryHeightOff(t *testing.T) {
+	net := chaintest.New(1, 25, spec.Params{EpochsPerBlock: 1})
+	c, motion := newCluster(t, net, 1), net.Move([]string{"member-000", "member-001", "member-002"}, nil)
+	for _, m := range c.members {
+		m.motions, m.down = []*spec.Motion{motion}, m.id >= net.Quorum()
+		if m.id != net.Quorum()-1 {
+			m.machine.Net = linkedToAll{m}
+		}
+	}
+	if c.finish(c.WaveStart(3, true)); c.Newest().Number != 0 {
+		t.Error("the motion was carried")
+	}
+}
+
 // Members 1 and 2 lack their link, and so reach too few. But a quorum of vouches shows enough if nobody is removed.
 func TestAMotionThatRemovesNobodyNeverWaits(t *testing.T) {
 	c := withTwoOfSevenDown(t, nil, nil)

@@ -82,6 +82,11 @@ func (r Request) AwaitPickup(ctx context.Context) error {
 
 // Check changes nothing.
 func (r Request) Check(ctx context.Context) (found Findings, err error) {
+	// No server's emptiness shows that a chain has not begun, and one that has not has nothing to lose.
+	if r.Height == 1 {
+		return found, refuse("members that have lost all their data wait at height 1 too, and would make every round " +
+			"a second time; run tallyglass restore, or hold a new ceremony if no server has a block of this chain")
+	}
 	found, err = r.askOwnMember(ctx)
 	if err != nil {
 		return found, err
@@ -105,10 +110,6 @@ func (r Request) Check(ctx context.Context) (found Findings, err error) {
 		if view.Relays > 0 {
 			found.Mirrors++
 		}
-	}
-	if r.Height == 1 && found.Mirrors == 0 {
-		return found, refuse("members that have lost all their data wait at height 1 too, and would make every round " +
-			"a second time; name a mirror of this chain with --url")
 	}
 	return found, nil
 }

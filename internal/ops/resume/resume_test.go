@@ -132,8 +132,11 @@ func TestWhatPreventsAResume(t *testing.T) {
 
 func TestMembersThatLostEverythingCannotBeginTheChainAgain(t *testing.T) {
 	s := newScene(t, 1)
-	_, err := s.Check(t.Context())
-	check(t, err) // the chain has really not begun
+	s.IgnoreClaims = true
+	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) {
+		t.Errorf("with a mirror that is as empty as the members: %v", err)
+	}
+	s.IgnoreClaims = false
 	check(t, s.mirror.Store.PutShares(apitest.Shares(0), apitest.Shares(1)))
 	check(t, s.mirror.Store.PutClaims(1, net.Record(1)))
 	check(t, s.mirror.Store.PutTip(net.Seal(1).Epochs))
@@ -143,5 +146,12 @@ func TestMembersThatLostEverythingCannotBeginTheChainAgain(t *testing.T) {
 	s.Servers = s.Servers[:1]
 	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) {
 		t.Errorf("with no mirror: %v", err)
+	}
+}
+
+func TestStatusAdvisesNoResumeAtTheFirstHeight(t *testing.T) {
+	advice := strings.Join(view(0, 0, 1).Advice(), "\n")
+	if strings.Contains(advice, "--height") || !strings.Contains(advice, "tallyglass restore") {
+		t.Errorf("the advice is:\n%s", advice)
 	}
 }
