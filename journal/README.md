@@ -229,15 +229,19 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L6](bugs/L6-tests-on-busy-cores.md) | Three tests failed by chance | fixed | a review |
 | [L7](bugs/L7-firefox-test-raced-its-draw.md) | Two tests of the page raced their own draws | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
+| [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
 | [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
 | [AG2](bugs/AG2-comparison-dropped.md) | A first wait dropped a slow mirror from the comparison of lineages | fixed | a tester |
+| [AO2](bugs/AO2-spare-overlooked.md) | A lack of descriptors made a store overlook its spare | fixed | a tester |
 | [AP2](bugs/AP2-conflict-called-an-interruption.md) | `draw run` called a conflict of lineages an interruption | fixed | a tester |
 | [AT2](bugs/AT2-stale-on-one-word.md) | TypeScript called a healthy beacon stale on the word of one mirror | fixed | a tester |
 | [AP3](bugs/AP3-older-pages-committee.md) | With no mirror, a committee that an older page had remembered guarded nothing | fixed | a tester |
 | [AT3](bugs/AT3-wait-sits-out-a-silent-mirror.md) | One silent mirror made a TypeScript wait over 4 s late | fixed | a tester |
+| [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed in part | a tester |
+| [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
 | [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |
 | [AP6](bugs/AP6-dry-run-shows-an-id.md) | A dry run showed an ID with no word that it would not be the draw's | fixed | a tester |
