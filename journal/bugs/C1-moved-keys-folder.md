@@ -16,4 +16,4 @@ Between the check and the write of a record there is the time of one write. An o
 The simulation's first keys had a one-byte stand-in for their file, which is now their true seed.
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's stories `take-back-running` and `take-back-restarted` passed once, as did the control.
-A second tester changed one digit of a running member's key file of format 1 that had no card. That cannot be told from other keys, so the member ends, which is a further cost of this fix; with format 2 it runs on.
+A second tester changed one digit of a running member's key file of format 1 that had no card, and the member ended. That is [K10](K10-flipped-bit-ends-member.md).
