@@ -14,3 +14,5 @@ for as long as it lacks a block that could have been certified before it started
 **Cost.** The format changes: `total` is optional, and an older verifier refuses an answer without it. That is for up to a block after each start, and while a server is cut off. Readers then make one request more.
 
 **Runs.** The first two tests fail on the old code. The story `old-folder` and its control pass.
+
+A second tester read both clients' handling of an answer without `total`, and found that TypeScript could miss a conflict ([AS5](AS5-conflict-without-a-total.md)). Reading the look-up of a draw showed no way to take a result back.

@@ -251,6 +251,11 @@ describe("a client", () => {
     assert.equal((await network({ answer }).connect()).chain.committees.length, 4);
   });
 
+  test("stops at a shorter lineage that conflicts with its own, though that server names no total", async () => {
+    const answer = (query) => answerOfLineage(fork, query, 1).replace(/,"total":\d+/, "");
+    await assert.rejects(network({ lineage: handovers }, { answer }).client(3).get(6), { code: "conflict" });
+  });
+
   test("cannot be kept asking by a server that promises more", async () => {
     const answers = [lineageOf([], 9), lineageOf([], 1), lineageOf([handovers[0]], 9), lineageOf([handovers[2]], 9)];
     for (const answer of answers) {

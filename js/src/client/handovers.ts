@@ -154,9 +154,9 @@ export class Handovers {
     }
   }
 
-  /** Returns how many handovers the server says that it has. */
-  async #fetchFrom(lineage: Lineage, next: number, get: Get, changes: boolean): Promise<number> {
-    for (let taught = performance.now(); ;) {
+  /** Returns how many handovers the server says that it has, or 1 if it names no total and has none from `first` on. */
+  async #fetchFrom(lineage: Lineage, first: number, get: Get, changes: boolean): Promise<number> {
+    for (let next = first, taught = performance.now(); ;) {
       // Otherwise a server could give each known handover by itself, and slowly.
       if (performance.now() - taught > 2 * PATIENCE) throw tooSlow();
       const held = lineage.committees.length + lineage.rosters.length;
@@ -173,7 +173,7 @@ export class Handovers {
         this.#reached = Math.max(this.#reached, number);
         next++;
       }
-      if (handovers.length === 0 || next > total) return total;
+      if (handovers.length === 0 || next > total) return total === Infinity && next === first ? 1 : total;
       if (lineage.committees.length + lineage.rosters.length > held) taught = performance.now();
     }
   }
