@@ -115,6 +115,10 @@ func (s *Service) Next() uint64 { return s.next.Load() }
 // it had asked, which after a restart of all saves waiting for its question. It also stops counting as quiet.
 func (s *Service) Linked(ctx context.Context, peer int) {
 	s.messages.Offer(ctx, peer, &wire.WantRounds{}, 0)
+	// Nobody speaks unasked before round 1. But it may only seem so early, to an empty disk and a slow clock.
+	if s.Next() == 1 && s.overdue() < 0 {
+		s.Net.Send(&wire.WantRounds{First: 1}, peer)
+	}
 }
 
 // CaughtUp reports whether the store holds the newest round there is, as far as this member can tell.
@@ -250,7 +254,7 @@ func (s *Service) tellOfStore(m *Machine, last uint64) {
 func (s *Service) publish(ctx context.Context, m *Machine, opened []spec.Opening) {
 	s.active.Store(m.Active())
 	s.corroborated = s.corroborated || m.Corroborated()
-	s.noteCaughtUp(m.CaughtUp() && (s.corroborated || m.Next() == 1), m.Next()-1) // before round 1, nobody has spoken
+	s.noteCaughtUp(m.CaughtUp() && s.corroborated, m.Next()-1)
 	s.queueForDisk(ctx, m.Next(), opened)
 	if m.HaltConfirmed() && s.Store.Head().Round+1 == m.Next() {
 		s.noteLevel()

@@ -276,6 +276,40 @@ func TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers(t *testing.T
 	}
 }
 
+// Member 0 has an empty disk, and by its clock the chain has not begun. In the second case that is so.
+func TestAMemberBelievesThatTheChainHasNotBegunOnlyIfTheOthersSaySo(t *testing.T) {
+	for _, begun := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			c := newCluster(t, 1)
+			early := c.hosts[0]
+			for _, h := range c.hosts[1:] {
+				h.start()
+			}
+			if begun {
+				c.justAfter(6)
+				early.clockLag = 24 * time.Hour
+			}
+			early.start()
+			synctest.Wait()
+			if early.service.CaughtUp() {
+				t.Fatalf("it is caught up before it has heard anybody (begun: %v)", begun)
+			}
+			for peer := 1; peer < c.Size(); peer++ {
+				early.service.Linked(t.Context(), peer)
+			}
+			for range 50 {
+				time.Sleep(10 * time.Millisecond)
+				if held := early.store.Head().Round; begun && held < 6 && early.service.CaughtUp() {
+					t.Fatalf("it is caught up with round %d", held)
+				}
+			}
+			if !begun && (!early.service.CaughtUp() || !time.Now().Before(c.Due(1))) {
+				t.Error("it is not caught up before round 1")
+			}
+		})
+	}
+}
+
 // Readers must be able to get the latest round throughout a halt.
 func TestAHaltNeverLooksLikeBeingBehind(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
