@@ -64,6 +64,8 @@ type Config struct {
 	// NewsAge is how long ago a member last told this mirror, or one above it, that there is no newer round.
 	// A server without it never says that a round which is due does not exist.
 	NewsAge func() time.Duration
+	// Proved is the newest round that an upstream has proved to this mirror. The news is of the rounds after that one.
+	Proved func() uint64
 
 	// Limits apply to Listener. The zero value is [MirrorLimits].
 	Limits Limits
@@ -84,8 +86,8 @@ type Config struct {
 
 type server struct {
 	Config
-	startedMS atomic.Int64 // see [server.start]
-	metrics   *httpd.Metrics
+	started atomic.Pointer[time.Time] // see [server.start]
+	metrics *httpd.Metrics
 
 	chainPath     []byte // what a URL that names this chain starts with
 	errOtherChain error
@@ -109,7 +111,7 @@ func newServer(c Config) *server {
 		page:          httpd.NewDocument([]byte(c.Page.HTML), "text/html; charset=utf-8"),
 		caches:        newCaches(c.Limits),
 	}
-	s.startedMS.Store(c.Now().UnixMilli())
+	s.started.Store(new(c.Now()))
 	return s
 }
 

@@ -16,13 +16,15 @@ import (
 // that it is not. Nor can the word of others: all who answer may lie, or have lost as much. Only the clock
 // bounds what an earlier run can have served. So whatever could have existed at the start is never denied.
 
-// start returns when the server started. A clock that was fast then counts only until it has been set back.
+// start returns when the server started, by the clock as it is now. The time since then is the monotonic
+// clock's, so a clock that was fast or slow at the start counts only until it has been set right.
 func (s *server) start() time.Time {
-	now := s.Now().UnixMilli()
-	if started := s.startedMS.Load(); now < started {
-		s.startedMS.CompareAndSwap(started, now)
+	started, now := s.started.Load(), s.Now()
+	if now.Before(*started) { // only a Now that does not keep the monotonic time can go back
+		s.started.CompareAndSwap(started, new(now))
+		return now
 	}
-	return time.UnixMilli(s.startedMS.Load())
+	return now.Add(-now.Sub(*started))
 }
 
 // mayHaveServed reports whether an earlier run could have served a round that lies beyond the store's head.
@@ -49,6 +51,15 @@ func (s *server) knowsLineage() bool {
 	return s.CaughtUp() && !s.begunAtStart(unseen)
 }
 
+// mayHaveServedBlock reports whether an earlier run could have served a block that the store lacks.
+// A handover that the server has lost may have made the lookahead as long as any can be.
+func (s *server) mayHaveServedBlock(height uint64) bool {
+	if !s.knowsLineage() {
+		height -= min(height-1, spec.LookaheadLimit)
+	}
+	return s.begunAtStart(height)
+}
+
 // roundNotYet returns nil if the store holds a round, and otherwise says what the server knows of it.
 func (s *server) roundNotYet(number uint64) error {
 	head := s.Store.Head().Round
@@ -58,7 +69,7 @@ func (s *server) roundNotYet(number uint64) error {
 		return errCatchingUp
 	}
 	due := s.Chain.Due(number)
-	if !due.After(s.Now()) && !s.heardOfHalt(head) {
+	if (!due.After(s.Now()) && !s.heardOfHalt(head)) || (s.Proved != nil && number <= s.Proved()) {
 		detail := fmt.Sprintf("round %d is due, and has not reached this server", number)
 		return httpd.Later(http.StatusServiceUnavailable, detail)
 	}

@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 	"time"
+	"unsafe"
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/member/schedule"
@@ -91,6 +92,7 @@ func TestAServerOnAnOldDiskDeniesNoBlock(t *testing.T) {
 		return fmt.Sprintf("/v1/epochs/%d/%s", network.FirstEpoch(height), part)
 	}
 	s.wantStatus(503, path(3, "seal"), path(4, "shares"), "/v1/history/blocks/4/5?wait=0s")
+	s.Seal(3)
 	s.wantStatus(404, path(4, "seal"), path(5, "shares"))
 }
 
@@ -112,4 +114,45 @@ func TestAServerOnAnOldDiskTakesBackNoResult(t *testing.T) {
 	if a := get(s.URL + path); !bytes.Contains(a.Body, []byte(`"drawn"`)) {
 		t.Errorf("with its round, the draw is %d %.100s", a.Status, a.Body)
 	}
+}
+
+// The clock was a minute slow at the start, and has been set right since. The server had served round 6.
+func TestAClockThatWasSlowAtTheStartCountsOnlyUntilItIsSetRight(t *testing.T) {
+	s, setClock := startAt(t, reading(network.Due(6).Add(-time.Minute), 0), freshNews)
+	s.Open(2)
+	setClock(reading(network.Due(7), network.Period()))
+	s.wantStatus(503, "/v1/rounds/latest", "/v1/rounds/6?wait=0s")
+	s.Open(6)
+	s.wantStatus(200, "/v1/rounds/latest")
+
+	// Nor does a step back count, once it has been undone.
+	s, setClock = startAt(t, reading(network.Due(6), 0), freshNews)
+	s.Open(2)
+	setClock(reading(network.Due(1), time.Second))
+	get(s.URL + "/v1/rounds/latest")
+	setClock(reading(network.Due(7), network.Period()))
+	s.wantStatus(503, "/v1/rounds/latest", "/v1/rounds/6?wait=0s")
+}
+
+// reading returns what time.Now gives on a machine whose clock has been set: any time of day with any monotonic time.
+// Package time has no way to make one, so this writes the field that holds the second.
+func reading(wall time.Time, monotonic time.Duration) time.Time {
+	now := time.Now()
+	now = now.Add(wall.Sub(now.Round(0)))
+	(*struct {
+		_         uint64
+		monotonic time.Duration
+	})(unsafe.Pointer(&now)).monotonic = time.Hour + monotonic
+	return now
+}
+
+// A handover in block 4, which the server lacks, may have lengthened the lookahead.
+func TestAServerThatMayLackAHandoverDeniesNoBlockByTheOldLookahead(t *testing.T) {
+	s, _ := startAt(t, startOfHeight(4))
+	s.Seal(2)
+	path := func(height uint64) string { return fmt.Sprintf("/v1/epochs/%d/seal", network.FirstEpoch(height)) }
+	s.wantStatus(503, path(4), path(100))
+	s.wantStatus(404, path(200))
+	s.Seal(3)
+	s.wantStatus(404, path(4), path(100))
 }

@@ -90,7 +90,7 @@ func (s *server) getDraw(req *request) error {
 		if err != nil {
 			return nil, err
 		}
-		if stamp.Claim == nil && !stamp.Void && (!s.CaughtUp() || s.begunAtStart(head.Sealed+1+sealed.blocksLater)) {
+		if stamp.Claim == nil && !stamp.Void && (!s.CaughtUp() || s.mayHaveServedBlock(head.Sealed+1+sealed.blocksLater)) {
 			return nil, errCatchingUp // the blocks that it lacks may hold the claim
 		}
 		overdue := stamp.Claim != nil && stamp.Round > head.Round && stamp.Round <= s.Chain.RoundAt(s.Now())

@@ -61,7 +61,7 @@ func (s *server) awaitEpoch(req *request, reached stage) (uint64, error) {
 func (s *server) awaitBlock(req *request, reached stage, height uint64, wait time.Duration) error {
 	if s.await(req, wait, func(h store.Head) bool { return reached.newest(h) >= height }) {
 		return nil
-	} else if !s.CaughtUp() || s.begunAtStart(height+reached.blocksLater) {
+	} else if !s.CaughtUp() || s.mayHaveServedBlock(height+reached.blocksLater) {
 		return errCatchingUp
 	}
 	first := s.Chain.FirstEpoch(height)

@@ -181,7 +181,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		Page: api.Page{HTML: web.Page, Policy: web.Policy()},
 	}
 	if !m.retired() {
-		c.NewsAge = m.newsAge
+		c.NewsAge, c.Proved = m.newsAge, m.newest.Load
 	}
 	return api.Serve(ctx, c)
 }

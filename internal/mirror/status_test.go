@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -141,4 +142,64 @@ func TestASlowClockAndALiarTogetherTakeNoRoundBack(t *testing.T) {
 	m := start(t, config(t.TempDir(), liar.Now, liar.URL, "http://127.0.0.1:1"))
 	m.complete()
 	m.wantStatus("/v1/rounds/latest", 503)
+}
+
+// losingOpenings relays to a server. Once lose has been called, its answers with openings are lost.
+func losingOpenings(t *testing.T, url string) (relay string, lose func()) {
+	var lost atomic.Bool
+	return proxy(t, url, func(r *http.Request, body []byte) []byte {
+		if apitest.Asks(r, history.Openings) && lost.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		return body
+	}), func() { lost.Store(true) }
+}
+
+func TestAMirrorDeniesNoRoundThatAnUpstreamHasProved(t *testing.T) {
+	t.Parallel()
+	node := apitest.Start(t)
+	node.Open(2)
+	lossy, lose := losingOpenings(t, node.URL)
+	relay, await := asked(t, lossy)
+	m := start(t, config(t.TempDir(), node.Now, relay))
+	m.awaitStatus("/v1/rounds/latest", 200)
+	lose()
+	node.Open(5)
+	node.SetClock(net.Due(6))
+	await()
+	m.wantStatus("/v1/rounds/3?wait=0s", 503)
+	m.wantStatus("/v1/rounds/5?wait=0s", 503)
+}
+
+// The mirror has held the newest round since it started, so only the proof of round 20 speaks against the halt.
+func TestARunningMirrorBelievesNoHaltAgainstAProvedRound(t *testing.T) {
+	t.Parallel()
+	node, stuck := apitest.Start(t), apitest.Start(t)
+	node.Open(2)
+	stuck.Open(2)
+	lossy, lose := losingOpenings(t, node.URL)
+	honest, awaitHonest := asked(t, lossy)
+	liar, awaitLiar := asked(t, stuck.URL)
+	m := start(t, config(t.TempDir(), node.Now, liar, honest))
+	m.awaitStatus("/v1/rounds/latest", 200)
+	lose()
+	node.Open(20)
+	node.SetClock(net.Due(1000))
+	awaitHonest()
+	awaitLiar()
+	m.wantStatus("/v1/rounds/latest", 503)
+}
+
+func TestAMirrorThatHasRunSinceBeforeTheFirstBlockNamesTheTotalOfHandovers(t *testing.T) {
+	t.Parallel()
+	node := apitest.Start(t)
+	node.SetClock(net.Due(0).Add(-24 * time.Hour))
+	m := start(t, config(t.TempDir(), node.Now, node.URL))
+	m.awaitStatus("/v1/info", 200)
+	node.Open(2)
+	m.matches(2)
+	m.awaitStatus("/v1/rounds/latest", 200)
+	if got := apitest.Get(m.url + "/v1/lineage").Body; string(got) != `{"handovers":[],"total":0}`+"\n" {
+		t.Errorf("its lineage is %s", got)
+	}
 }

@@ -19,3 +19,5 @@ An older server refuses the new parameter, so upstreams must be upgraded before 
 
 **Runs.** The tests fail on the old code. The scene `one-word` and its control are sound. In `true-halt`, both restarted mirrors gave 503 for `latest` and kept streams, and had a new `latest` 0.3 s after the halt.
 The promise check's step for R2 was not run again.
+
+A second tester changed the lookahead behind an old folder's back, and got a seal denied ([AS4](AS4-longer-lookahead.md)). The change to `TestAHaltIsToldFromBeingBehind` had left one rule unguarded, which `TestARunningMirrorBelievesNoHaltAgainstAProvedRound` now guards.

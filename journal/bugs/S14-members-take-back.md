@@ -18,3 +18,5 @@ A running server's `latest` may still lag in these cases, which takes nothing ba
 **Cost.** That of S1. In a halt, a client that reads from members is told that they are unavailable, and not that the round is not published yet.
 
 **Runs.** The first three tests fail on the old code. `amnesia-fork` passes without the excuse. The tester's scripts are sound: that for empty disks with kills and with a partition, and that for the newcomer. Their controls were not run.
+
+A second tester paused a mirror that had only an honest upstream, and got 404 for public rounds ([AS1](AS1-proved-round-denied.md)). The first tester's cases are [K1](K1-two-empty-disks-in-a-halt.md) and [K5](K5-newcomer-takes-latest-back.md).

@@ -8,7 +8,7 @@
 
 **Fix.** Beside the clock, a mirror must have heard an upstream, and hold what any has proved. It asks all of them until then, since the three that it has chosen may be dead.
 A member had the same flaw. It must now have heard from f + 1 others who are no further, or have opened a round from shares, or had a halt confirmed. One without a seat must have copied a round.
-A start that turns out to lie in the future is moved back to the present.
+When the clock is set right, so is the time of the start.
 
 **What is left.** An old folder, a slow clock and a liar that answers first still take rounds back, until an honest source is heard. The last test shows that, and is expected to fail.
 Such a mirror sees just what a sound one sees whose other 39 upstreams are dead, and that one must serve. So no rule can mend one case and keep the other.
@@ -16,3 +16,5 @@ Such a mirror sees just what a sound one sees whose other 39 upstreams are dead,
 **Cost.** A server that restarts with no source in reach gives 503 for `latest` and for streams at once. A member that restarts may need up to a period more before it names the latest round.
 
 **Runs.** The first three tests fail on the old code. The scenes `slow-clock` and `fast-clock` and their controls are sound.
+
+A second tester set a slow clock right after the start, and started an emptied member before the genesis by its clock. Both took rounds back, and are fixed: [AS2](AS2-clock-set-right.md) and [AS3](AS3-before-round-1.md). Ten members that restarted with no readers were healthy within 2 s.

@@ -14,3 +14,5 @@ Strangers can make the member send 34 Mbit/s more (calculated). By reading, over
 
 **Runs.** The tests fail on the old code. The longest wait for a round was 2.6 s in each of the scenes `crowd-39`, `crowd-300` and `crowd-busy`, and 2.0 s in the control of `crowd-300`.
 The other two controls, and the promise check's steps for R5, were not run.
+
+A second tester started a mirror while 300 networks held every place of its one upstream, and it answered all of 200 requests for `latest`.
