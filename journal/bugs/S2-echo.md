@@ -11,3 +11,5 @@
 **Cost.** A proxy between two mirrors must pass that header on. Each mirror in a line adds up to half a second to the age, so one that is about ten mirrors from a member gives 503 for `latest` in a halt (calculated).
 
 **Runs.** The test fails on the old code. The scene `echo` and its control are sound.
+
+A second tester ran `echo` again, which was sound, and read how the age is passed on. It is not sent in the first 3 s of lateness, which delays the lapse and does not prevent it.

@@ -9,3 +9,5 @@
 **Fix.** `httpd.Conn.Write` refuses every write after a failed one. The stream ends, and its reader resumes from the last whole round. It costs nothing.
 
 **Runs.** The test fails on the old code. In the scene `paused-reader`, none of 22 readers had a gap or a garbled event, and the control is sound. The promise check's step for R3 was not run again.
+
+A second tester read the stream's loop and `Conn.Write`, and saw no way to skip a round.
