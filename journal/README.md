@@ -133,9 +133,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [M5](bugs/M5-quiet-pause.md) | The scenario quiet-pause asked larger committees for what the protocol forbids | fixed in part | a tester |
 | [M6](bugs/M6-second-ballot.md) | A member with an old disk can sign a second ballot | open | a tester |
 | [M7](bugs/M7-resumes-at-two-heights.md) | The test that loses every record halted after the advised resumes | not a bug | a tester |
+| [K1](bugs/K1-two-empty-disks-in-a-halt.md) | In a halt, two members with empty disks took rounds back | fixed | a tester |
 | [K2](bugs/K2-refused-block-stops-height.md) | With a motion pending, links that failed and came back stopped agreement for good | fixed | a tester |
 | [K3](bugs/K3-read-error-in-heights.md) | One failed listing of the heights folder ended a running member | fixed | a tester |
 | [K4](bugs/K4-members-take-turns.md) | Rounds were published in a halt, by members that were never up together | fixed in part | a tester |
+| [K5](bugs/K5-newcomer-takes-latest-back.md) | A newcomer on a disk one round old took `latest` back | fixed | a tester |
 | [K6](bugs/K6-lost-cue.md) | The chain halted if all data folders were lost while agreement was behind | fixed | a tester |
 | [K7](bugs/K7-old-disk-denies-seal.md) | A member on an old disk denied a seal that it had served | fixed | a tester |
 | [K8](bugs/K8-leftover-shares.md) | What a crash left of one block could pass for another block's shares and claims | fixed | a tester |
@@ -231,18 +233,23 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
+| [AS1](bugs/AS1-proved-round-denied.md) | A mirror denied rounds that its upstream had just proved | fixed | a tester |
 | [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
 | [AG2](bugs/AG2-comparison-dropped.md) | A first wait dropped a slow mirror from the comparison of lineages | fixed | a tester |
 | [AO2](bugs/AO2-spare-overlooked.md) | A lack of descriptors made a store overlook its spare | fixed | a tester |
 | [AP2](bugs/AP2-conflict-called-an-interruption.md) | `draw run` called a conflict of lineages an interruption | fixed | a tester |
+| [AS2](bugs/AS2-clock-set-right.md) | A clock that was slow at the start let a server take rounds back after it had been set right | fixed | a tester |
 | [AT2](bugs/AT2-stale-on-one-word.md) | TypeScript called a healthy beacon stale on the word of one mirror | fixed | a tester |
 | [AP3](bugs/AP3-older-pages-committee.md) | With no mirror, a committee that an older page had remembered guarded nothing | fixed | a tester |
+| [AS3](bugs/AS3-before-round-1.md) | An emptied member whose clock stood before the genesis denied every round | fixed | a tester |
 | [AT3](bugs/AT3-wait-sits-out-a-silent-mirror.md) | One silent mirror made a TypeScript wait over 4 s late | fixed | a tester |
 | [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
+| [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed in part | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
+| [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
 | [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |
 | [AP6](bugs/AP6-dry-run-shows-an-id.md) | A dry run showed an ID with no word that it would not be the draw's | fixed | a tester |
 | [AT6](bugs/AT6-421-keeps-the-program-alive.md) | One mirror kept a program in Node from exiting | fixed | a tester |
