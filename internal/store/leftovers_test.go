@@ -4,6 +4,9 @@ import (
 	"errors"
 	"math/rand/v2"
 	"testing"
+
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // withLeftovers returns the disk of a store that died before the tip of a block at height 4, which others then replaced.
@@ -54,6 +57,49 @@ func TestLeftoversInOneCopyGiveWayToTheOthersBlock(t *testing.T) {
 			readAll(t, s.pending)
 		}
 	}
+}
+
+// The first copy was restored, but for the block at height 4. Its openings move the second copy's head as cues.
+func TestCuesDoNotCarryTheSecondCopyPastItsLeftovers(t *testing.T) {
+	for _, last := range []uint64{8 * blockRounds, 9 * blockRounds} { // the second copy then begins at height 4, or 5
+		d := withLeftovers(t, openMemberOn)
+		must(t, openOn(t, d).PutOpenings(1, openings(Span{1, last + 1})...))
+		for range 2 {
+			s := openMemberOn(t, d)
+			must(t, s.checkPending(t.Context()))
+			readAll(t, s)
+			readAll(t, s.pending)
+		}
+	}
+}
+
+func TestLeftoversOfTwoCrashesAreNotTakenForOtherBlocks(t *testing.T) {
+	if known.Bug(t, "K8", `commitments at 8 are wrong`) {
+		return
+	}
+	d := withLeftovers(t, openOn)
+	first, last := shares(102), shares(103)
+	first.Epoch, last.Epoch = 8, 9
+	must(t, openOn(t, d).PutShares(first, last))
+	s := openOn(t, d.afterPowerCut(nil))
+	must(t, errors.Join(certify(s, 4), certify(s, 5)))
+	readAll(t, s)
+}
+
+func TestATipThatAResumeReplacedLeavesNothingBehind(t *testing.T) {
+	if known.Bug(t, "K8", `commitments at 6 are wrong`) {
+		return
+	}
+	d := newMemDisk()
+	s := openOn(t, d)
+	must(t, grow(s, 2))
+	first, last := shares(100), shares(101)
+	first.Epoch, last.Epoch = 6, 7
+	lost := chaintest.ShapedSeal(chain, 4, randomBytes(Seals, 100, chain.SealSizeAt(4)))
+	must(t, errors.Join(s.PutShares(first, last), s.PutClaims(4, claims(101)), s.PutTip(lost.Epochs, seal(3))))
+	s = openOn(t, d.afterPowerCut(nil))
+	must(t, errors.Join(certify(s, 5), refill(s)))
+	readAll(t, s)
 }
 
 func TestHistoryThatHasLostItsHeadIsNotErased(t *testing.T) {

@@ -145,6 +145,9 @@ func (s *Store) prunePending() error {
 // to start. Without their blocks they could not be opened again, and the chain would halt. A motion can set
 // any lookahead, so they reach back as far as the longest.
 func (s *Store) keepCues(certified, last uint64) error {
+	if err := s.pending.eraseLeftovers(certified); err != nil { // since openings move its head
+		return err
+	}
 	cues := Span{s.chain.RoundsThrough(certified-min(certified, spec.LookaheadLimit)) + 1, last + 1}
 	first, second := s.tables[Openings], s.pending.tables[Openings]
 	for _, lacking := range first.contents.Load().held.within(cues).minus(second.contents.Load().held) {

@@ -11,4 +11,5 @@ and would not help once their keys are erased. If agreement has stopped and reco
 
 **Cost.** One more synced write for each block, and 64 bytes a round beside the keys, in files of 1 MiB. A member that never held a cue's opening cannot keep it.
 
-**What was run.** The tests were seen to fail without the fix. The tester's script broke once before the fix, and was sound once after it. Its control was not run. The simulation's usual schedules passed.
+**What was run.** The tests were seen to fail without the fix. The tester's script broke once before the fix, and was sound once after it. The simulation's usual schedules passed.
+A second tester ran the script and its control, and wiped all data folders after an upgrade from the last release. All three were sound.
