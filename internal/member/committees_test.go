@@ -3,6 +3,7 @@ package member
 import (
 	"errors"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 
@@ -11,6 +12,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -44,6 +46,35 @@ func TestKeysAreErasedOnlyWhenNoRoundCanNeedThem(t *testing.T) {
 		}
 		if s.mayErase(renewed) || s.mayErase(keys.Set{Private: keys.Derive(keys.Seed{})}) {
 			t.Errorf("%s: the new keys may be erased, or those that have yet to get a seat", name)
+		}
+	}
+}
+
+// Member 0 renews at height 2. Its new keys may be in what it cannot read, so it must not end as one that has left.
+func TestAMemberThatCannotReadAllItsKeysDoesNotStopForGood(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 1, EpochsPerBlock: 1, LookaheadMS: 4000})
+	handover := net.Change(2, spec.Changes{Renewals: net.Renew(2, 0)})
+	for name, c := range map[string]struct {
+		spoil func(renewed string) error
+		left  bool
+	}{
+		"no new keys": {func(string) error { return nil }, true},
+		"a folder":    {func(renewed string) error { return os.Symlink(renewed, renewed) }, false},
+		"a file":      {func(renewed string) error { return os.MkdirAll(ceremony.SeedPath(renewed+"/1"), 0o700) }, false},
+	} {
+		dir := t.TempDir()
+		s := chaintest.Must(OpenServices(Config{
+			Chain: net.AtGenesis(), Keys: net.Keys[0], Record: ceremony.RecordPath(dir), Dir: t.TempDir(),
+			Log: slog.New(slog.DiscardHandler),
+		}, newLinks()))
+		defer s.Close()
+		chaintest.Must(0, errors.Join(c.spoil(ceremony.RenewedPath(dir)),
+			s.store.PutHandovers(handover), s.store.PutOpenings(1, make([]spec.Opening, 2+EraseAfter)...)))
+		for range 2 { // only the first look complains
+			_ = s.takeUpNewKeys()
+		}
+		if err := s.eraseOldKeys(); err == nil || errors.Is(err, errLeft) != c.left {
+			t.Errorf("%s: it ends with: %v", name, err)
 		}
 	}
 }

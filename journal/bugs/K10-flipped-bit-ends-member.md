@@ -11,3 +11,4 @@
 **Cost.** If an operator puts other keys of format 1, without a card, in the place of a running member's, the member no longer notices. No command makes such keys now, and the runbook says to stop the member first.
 
 **What was run.** The test was seen to fail without the fix. The case was not played on real processes.
+A second tester read the fix, and found nothing beyond its stated cost.

@@ -11,3 +11,4 @@
 **Cost.** A mirror that did mean minutes does not start until its setting is written otherwise, such as `360s`.
 
 **What was run.** The test was seen to fail without the fix. No mirror was run with that setting.
+A second tester read the fix, and found that no document or script gives such a value.

@@ -14,4 +14,5 @@ A member cannot know that a sender is still there, so no rule closes this wholly
 
 **Cost.** After a halt, links that fail in turn no longer let shares add up. One member must have a quorum at once, and the others fetch its openings.
 
-**What was run.** The first test was seen to fail without the fix. The tester's script broke once before the fix, and was sound once after it. Its control was not run.
+**What was run.** The first test was seen to fail without the fix. The tester's script broke once before the fix, and was sound once after it.
+A second tester ran the script and its control, members that link to only some others, and a halt across a handover. No new halt or late round came of them.

@@ -12,4 +12,5 @@ A running member logs it and goes on, and the tools fail with it.
 
 **Cost.** A member whose first keys are still in use does not start until the folder can be read.
 
-**What was run.** The test was seen to fail without the fix. The case was not played on real processes.
+**What was run.** The test was seen to fail without the fix.
+A second tester played the case on a real, running member, and found [BK2](BK2-unreadable-keys-end-member.md).
