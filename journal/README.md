@@ -140,7 +140,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [K5](bugs/K5-newcomer-takes-latest-back.md) | A newcomer on a disk one round old took `latest` back | fixed | a tester |
 | [K6](bugs/K6-lost-cue.md) | The chain halted if all data folders were lost while agreement was behind | fixed | a tester |
 | [K7](bugs/K7-old-disk-denies-seal.md) | A member on an old disk denied a seal that it had served | fixed | a tester |
-| [K8](bugs/K8-leftover-shares.md) | What a crash left of one block could pass for another block's shares and claims | fixed | a tester |
+| [K8](bugs/K8-leftover-shares.md) | What a crash left of one block could pass for another block's shares and claims | fixed in part | a tester |
 | [K9](bugs/K9-unreadable-renewed-keys.md) | A folder of renewed keys that could not be read was taken for an empty one | fixed | a tester |
 | [K10](bugs/K10-flipped-bit-ends-member.md) | One flipped bit in an old key file ended a running member | fixed | a tester |
 | [K11](bugs/K11-months-read-as-minutes.md) | A mirror that was to keep shares for "6m" kept them for six minutes | fixed | a tester |
@@ -254,6 +254,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AP6](bugs/AP6-dry-run-shows-an-id.md) | A dry run showed an ID with no word that it would not be the draw's | fixed | a tester |
 | [AT6](bugs/AT6-421-keeps-the-program-alive.md) | One mirror kept a program in Node from exiting | fixed | a tester |
 | [AT7](bugs/AT7-mark-hides-a-race.md) | The mark of an open bug could hide a data race | fixed | a review |
+| [BK1](bugs/BK1-cues-pass-leftovers.md) | The cues carried the second copy's head past what a crash had left | fixed | a tester |
+| [BK2](bugs/BK2-unreadable-keys-end-member.md) | A member that could not read its renewed keys stopped for good | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
