@@ -4,6 +4,7 @@ import (
 	"io"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -24,6 +25,7 @@ func (s *star) renewedSeat(links int) {
 func (s *star) sendHalves(peer int, in ...Class) {
 	from := s.members[peer]
 	from.stop()
+	synctest.Wait() // the end of the old fast lane closes the bulk lane, which must not be the new one yet
 	conn := chaintest.Must(from.handshake(s.t.Context(), from.peer(hub), Bulk))
 	s.t.Cleanup(func() { conn.NetConn().Close() })
 	var frames []frame
