@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
+	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -18,6 +19,10 @@ const mostIssuers = 4
 func (p *pool) transportFor(to *url.URL) *http.Transport {
 	transport := p.transport.Clone()
 	secure := transport.TLSClientConfig
+	if hasSecureProxy(transport, to) { // whose certificate is not the server's, and gets the usual check
+		usual := &tls.Dialer{NetDialer: &net.Dialer{Timeout: timeout}, Config: &tls.Config{RootCAs: secure.RootCAs}}
+		transport.DialTLSContext = usual.DialContext
+	}
 	secure.InsecureSkipVerify = true // VerifyConnection does that work, also for a handshake that resumes
 	secure.VerifyConnection = func(state tls.ConnectionState) error {
 		chain := state.PeerCertificates
@@ -33,6 +38,14 @@ func (p *pool) transportFor(to *url.URL) *http.Transport {
 		return err
 	}
 	return transport
+}
+
+func hasSecureProxy(transport *http.Transport, to *url.URL) bool {
+	if transport.Proxy == nil {
+		return false
+	}
+	proxy, _ := transport.Proxy(&http.Request{URL: to}) // the dial reports an error
+	return proxy != nil && proxy.Scheme == "https"
 }
 
 // issuersIn returns the first few issuers in a chain. Those of one name are tried in every order, so a

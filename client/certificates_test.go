@@ -12,8 +12,10 @@ import (
 	"fmt"
 	"io"
 	"math/big"
+	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/url"
 	"slices"
 	"strings"
 	"testing"
@@ -92,6 +94,46 @@ func TestOnlyATrueAndCheapChainOfCertificatesIsAccepted(t *testing.T) {
 				t.Errorf("got %q", err)
 			}
 		})
+	}
+}
+
+// A handshake does not name an IP address, so the proxy's certificate could be taken for the server's.
+func TestAProxyThatIsNamedByItsAddressIsCheckedAsItself(t *testing.T) {
+	for host, refusal := range map[string]string{"mirror.test": "", "another.test": "not mirror.test"} {
+		chain, root := issued{nil, host, elliptic.P256(), time.Now().Add(time.Hour)}.sign()
+		mirror := httptest.NewUnstartedServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			w.Write(network().Info())
+		}))
+		mirror.TLS = &tls.Config{Certificates: []tls.Certificate{chain}}
+		mirror.StartTLS()
+		defer mirror.Close()
+		proxy := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+			far := chaintest.Must(net.Dial("tcp", mirror.Listener.Addr().String()))
+			defer far.Close()
+			near, _, _ := w.(http.Hijacker).Hijack()
+			defer near.Close()
+			io.WriteString(near, "HTTP/1.1 200 OK\r\n\r\n")
+			go io.Copy(far, near)
+			io.Copy(near, far)
+		}))
+		defer proxy.Close()
+		dial := func(roots ...*x509.Certificate) error {
+			return errorOf(client.Dial(t.Context(), reader().Hash(), []string{"https://mirror.test"},
+				client.AdjustTransport(func(transport *http.Transport) {
+					transport.Proxy = http.ProxyURL(chaintest.Must(url.Parse(proxy.URL)))
+					transport.TLSClientConfig.RootCAs = x509.NewCertPool()
+					for _, root := range roots {
+						transport.TLSClientConfig.RootCAs.AddCert(root)
+					}
+				})))
+		}
+		err := dial(root, proxy.Certificate())
+		if (err == nil) != (refusal == "") || !strings.Contains(fmt.Sprint(err), refusal) {
+			t.Errorf("with a certificate for %s, got %v", host, err)
+		}
+		if err := dial(root); !strings.Contains(fmt.Sprint(err), "unknown authority") {
+			t.Errorf("with a proxy of another root, got %v", err)
+		}
 	}
 }
 

@@ -204,3 +204,24 @@ func TestASlowHandshakeDoesNotCancelTheComparison(t *testing.T) {
 		wantConflict(t, errorOf(c.Wait(t.Context(), 25)))
 	})
 }
+
+// Only the server that failed is asked again, or one that is dead would cost all the others a handshake a minute.
+func TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		f := newFleet(serving(retired(), 0), serving(retired(), 0), dead)
+		c := newClientOf(changing(), f)
+		chaintest.Must(c.Get(t.Context(), 25))
+		getAfter90Seconds := func() {
+			time.Sleep(90 * time.Second)
+			before := f.lineages.Load()
+			c.Get(t.Context(), 25)
+			if time.Sleep(time.Second); f.lineages.Load()-before != 1 {
+				t.Errorf("it asked for %d lineages", f.lineages.Load()-before)
+			}
+		}
+		getAfter90Seconds()
+		f.servers[2] = serving(changing(), 3)
+		getAfter90Seconds()
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}

@@ -14,7 +14,7 @@ import (
 
 const (
 	compareEvery = 24 * time.Hour
-	compareAgain = time.Hour // after a comparison that some server missed
+	compareAgain = time.Minute // is about how long it is before a server that gave no lineage is asked again
 	// pageWait is how long a slow server may hold answers up, for each page of the lineage.
 	// What it says later still counts.
 	pageWait       = 2 * hedge
@@ -35,6 +35,8 @@ type lineage struct {
 	mu        sync.Mutex
 	compareAt time.Time     // it is zero until the first comparison begins
 	latest    chan struct{} // is like first, for the last comparison that answers must wait for
+	missed    []string      // the servers that have failed to give their lineage, and are not being asked
+	againAt   time.Time     // when they are asked again
 	err       error         // the conflict
 	stopped   chan struct{} // is closed when err is set
 }
@@ -186,17 +188,23 @@ func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
 // compareIfDue begins a comparison of all servers' lineages, if it is time for one. Only a call does
 // this, so an unused client sends nothing. staying says that the client is about to open streams.
 func (c *Client) compareIfDue(staying bool) {
-	c.lineage.mu.Lock()
-	defer c.lineage.mu.Unlock()
-	if c.chain != nil && c.lineage.overdue(c.now()) >= 0 {
+	l := c.lineage
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if c.chain != nil && overdue(l.compareAt, c.now()) >= 0 {
 		c.compareAll(staying)
+	} else if len(l.missed) > 0 && overdue(l.againAt, c.now()) >= 0 {
+		for _, server := range l.missed {
+			go c.compare(purpose{oneOff: true}.attach(context.Background()), server)
+		}
+		l.missed = nil
 	}
 }
 
-// overdue returns how long ago a comparison fell due. It reads both of the machine's
+// overdue returns how long ago something fell due. It reads both of the machine's
 // clocks, since one stands still while the machine sleeps, and the other can be set back.
-func (l *lineage) overdue(now time.Time) time.Duration {
-	return max(now.Sub(l.compareAt), now.Round(0).Sub(l.compareAt))
+func overdue(due, now time.Time) time.Duration {
+	return max(now.Sub(due), now.Round(0).Sub(due))
 }
 
 // compareAll asks every server for its lineage in the background. The channel is closed
@@ -211,10 +219,10 @@ func (c *Client) compareAll(staying bool) (heardAll <-chan struct{}) {
 		}
 	}
 	// A client that has followed the beacon all along has missed no handover, so its rounds are not held up.
-	if !c.feed.streaming() || l.overdue(now) > time.Minute {
+	if !c.feed.streaming() || overdue(l.compareAt, now) > time.Minute {
 		l.latest = compared
 	}
-	l.compareAt = now.Add(compareEvery)
+	l.compareAt, l.missed = now.Add(compareEvery), nil
 	first, _ := c.feed.pick(nil, false)
 	second, _ := c.feed.pick([]int{first}, false)
 	var asking sync.WaitGroup
@@ -242,10 +250,13 @@ func (c *Client) compareAll(staying bool) (heardAll <-chan struct{}) {
 func (c *Client) awaitPromptServers(heardAll <-chan struct{}) {
 	const fullPage = spec.MaxLineageSize / 4 // the JSON of a page is at least this long, unless it is the last
 	for waited := 0; waited == 0 || waited <= len(c.chain.Lineage())/fullPage; waited++ {
+		over := make(chan struct{})
+		timer := afterListening(pageWait, func() { close(over) })
 		select {
 		case <-heardAll:
+			timer.stop()
 			return
-		case <-time.After(pageWait):
+		case <-over:
 		}
 		// The pages that came in time are checked first, however long a forger's makes that take.
 		c.lineage.verifying <- struct{}{}
@@ -254,15 +265,25 @@ func (c *Client) awaitPromptServers(heardAll <-chan struct{}) {
 }
 
 func (c *Client) compare(ctx context.Context, server string) {
-	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
+	attempt, cancel := context.WithCancel(ctx)
 	defer cancel()
-	if c.learn(ctx, server, c.chain, false) == nil {
+	began, timer := time.Now(), afterListening(compareTimeout, cancel)
+	err := c.learn(attempt, server, c.chain, false)
+	listened := timer.stop()
+	if err == nil {
+		return
+	} else if listened < timeout/2 && time.Since(began) >= timeout {
+		c.compare(ctx, server) // this process was paused, which the transport counts against a handshake
 		return
 	}
-	c.lineage.mu.Lock()
-	defer c.lineage.mu.Unlock()
-	if again := c.now().Add(compareAgain); again.Before(c.lineage.compareAt) {
-		c.lineage.compareAt = again
+	l := c.lineage
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.missed) == 0 {
+		l.againAt = c.now().Add(between(compareAgain/2, compareAgain*3/2)) // so that a crowd does not come all at once
+	}
+	if !slices.Contains(l.missed, server) {
+		l.missed = append(l.missed, server)
 	}
 }
 

@@ -93,11 +93,11 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 // So with one deadline for both, a busy client would close each connection as soon as it had it.
 func timed(ctx context.Context, allowed time.Duration) (context.Context, func()) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := time.AfterFunc(allowed, func() { cancel(context.DeadlineExceeded) })
-	restart := sync.OnceFunc(func() { timer.Reset(allowed) })
+	timer := afterListening(allowed, func() { cancel(context.DeadlineExceeded) })
+	restart := sync.OnceFunc(timer.restart)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { restart() }})
 	return ctx, func() {
-		timer.Stop()
+		timer.stop()
 		cancel(nil)
 	}
 }

@@ -14,3 +14,5 @@ the liar's word was the only one, and was passed on.
 A mirror that answers slowly on purpose can bring that about. A silent one cannot, which the second test guards.
 
 **Run.** The first test fails without the fix. The same scene on real programs then gave no denial in 3 runs.
+
+A second tester made 1,000 reads at once beside a liar in TypeScript, and all succeeded.

@@ -12,3 +12,5 @@ But a wait for a past round is a read, and opens no stream. So that mirror was n
 
 **Run.** The test fails without the fix. With real programs, none of 3 clients gave the forged round after those five seconds. The first answer can still be
 forged, which is the open part of [G3](G3-retired-keys.md).
+
+A second tester found that a mirror which the comparison has missed in any other way was still left out for an hour ([B2](B2-lineage-asked-after-an-hour.md)).

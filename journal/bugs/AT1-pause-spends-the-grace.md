@@ -11,3 +11,5 @@
 **The cost.** A busy program gives silent servers longer. A hidden page keeps the plain timer, since a browser would stretch each step to a second.
 
 The test fails without the fix. The tester's script, which serves the vectors' forged documents over real sockets, passes with pauses of 1 s and of 6 s.
+
+A second tester found the same flaw in Go ([B1](B1-pause-spends-the-wait.md)).

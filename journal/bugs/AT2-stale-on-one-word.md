@@ -11,3 +11,5 @@
 **The cost.** A call that meets the beginning of a halt asks twice.
 
 The test fails without the fix. The tester's script passes on real processes.
+
+A second tester played the same scene against the Go client, and none of 25 reads was called stale.

@@ -15,3 +15,5 @@ and large keys instead. A tester found that it shut out honest mirrors with P-52
 keys of 6,144 bits were all read.
 
 A tester read the new check for ways to pass a false certificate and found none, and read real mirrors with those three kinds of key again.
+
+Another found that it refused a proxy that is named by its address ([B3](B3-proxy-by-address.md)).

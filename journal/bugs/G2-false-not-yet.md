@@ -32,3 +32,5 @@ this rule forbids. That demand now holds for a client that only waits. With read
 when a mirror was cut off, and none when one was killed. The second tester's scene gave no false answer.
 
 A tester who attacked the fix with bursts beside a liar found that a mirror counted as asked though the request had never left the client ([AG1](AG1-request-never-sent.md)).
+
+The slow clock misleads the TypeScript client too ([R6b](R6b-not-yet-in-typescript.md)).

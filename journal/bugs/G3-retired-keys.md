@@ -17,8 +17,8 @@ One silent mirror delays the first answer by half a second.
 **What is still open.** A retired quorum's keys can still make a client give a forged round in two ways. The last two tests show them, and are expected to fail.
 
 - Every honest mirror takes over half a second, handshake included, or fails the comparison. With real programs and round trips of 0.8 s, `get` printed
-  the forged round in 10 runs of 10, and at 50 ms in none. The client stops only when an honest lineage comes, and a comparison that failed is repeated
-  only after an hour. Waiting for every mirror was tried, and passes that test. But one silent mirror then costs each new client 10 s, where P37 promises
+  the forged round in 10 runs of 10, and at 50 ms in none. The client stops only when an honest lineage comes, and a mirror that failed is asked
+  again after about a minute. Waiting for every mirror was tried, and passes that test. But one silent mirror then costs each new client 10 s, where P37 promises
   under 1 s, and an honest mirror that is slower still cannot be told from a dead one. It was not kept.
 - The handover came after the client's last comparison, which may be a day old, and the client reads from the forger. With real programs, 5 of 5 such
   clients gave the forged round, beside two prompt honest mirrors. Only a comparison before every answer would end that, which was not tried.
@@ -29,3 +29,5 @@ One silent mirror delays the first answer by half a second.
 programs, none of 80 runs of `get` and `watch` printed a forged round, and none of 40 clients of the library gave one.
 
 A tester who attacked the fix with slow honest mirrors showed those two cases, and found that a first `Wait` could drop a mirror from the comparison ([AG2](AG2-comparison-dropped.md)).
+
+Another tester found [B1](B1-pause-spends-the-wait.md) and [B2](B2-lineage-asked-after-an-hour.md), and showed both open cases in TypeScript too ([T10](T10-lineages-compared-too-seldom.md)).

@@ -1,6 +1,6 @@
 # R6b: The TypeScript client said "not yet" on the word of one mirror
 
-**State:** fixed. **Found by:** the promise check. **Test:** `a round that is due is not not-yet on the word of the servers that hold the streams back`, `latest is not stale on the word of the servers that hold the streams back`, `a round that the client has seen is never not-yet`
+**State:** fixed in part. **Found by:** the promise check. **Test:** `a round that is due is not not-yet on the word of the servers that hold the streams back`, `latest is not stale on the word of the servers that hold the streams back`, `a round that the client has seen is never not-yet`, and, expected to fail, `a slow clock and two liars deny no public round`
 
 **How it showed.** A mirror that had a client's stream was stuck, or feigned a halt. `get` of a round that good mirrors had held for seconds failed as `not-yet`, 201 times in one run.
 
@@ -10,6 +10,9 @@
 **The fix.** Only the clock can make a denial plausible. After any other, `Servers` asks every server at once, and waits for each. A round that the client has
 already seen fails as `unavailable`, whatever the servers say. A silent server used to have time for the largest answer that it might send, which was 38 s for a transcript.
 It now has 5 s, and earns more only by the bytes that it sends.
+
+**What is still open.** The open case of [G2](G2-false-not-yet.md) holds here too, and its test is marked with that ID. A client whose clock is slow, and that has seen no round which
+proves that, believes two denials of a public round. With real programs, a clock an hour slow, and three liars among four mirrors, 7 clients of 10 did so. With a true clock none did.
 
 **The cost.** In a halt, each `get` of an overdue round and each `latest` goes to every listed mirror, and takes 5 s if one is silent. `wait` and `watch` ask once and then listen, as before.
 

@@ -1,6 +1,6 @@
 # T10: Retired keys fooled the TypeScript client, though an honest mirror was listed
 
-**State:** fixed. **Found by:** a tester. **Test:** `is not fooled by two forgers in a first wait, though the honest server is slower`, `compares the lineages before it answers, when it is used again after a day`, `asks again within 90 s if the honest server gave no lineage at first`
+**State:** fixed in part. **Found by:** a tester. **Test:** `is not fooled by two forgers in a first wait, though the honest server is slower`, `compares the lineages before it answers, when it is used again after a day`, `asks again within 90 s if the honest server gave no lineage at first`, and, expected to fail, `is not fooled by a retired committee, though the honest server takes three seconds`, `is not fooled by a committee that has retired since the last comparison`
 
 **How it showed.** Two mirrors of three held a retired committee's keys, and a first `wait` gave their forged value. One such mirror fooled a client for hours if the honest one had answered 503 at its start.
 
@@ -9,8 +9,11 @@ And silent servers had only 200 ms, so an honest one that was a little further a
 
 **The fix.** Every survey asks every server, and no answer leaves the client until each has replied or has been silent for 0.8 s. A server that gave no lineage is asked again about once a minute.
 
-**What no client can do.** An honest mirror that is silent looks like a dead one, and dead ones must not stop a client. So if every honest mirror is down, or slower than that, forgers can still fool a client that was given no `committee`.
+**What no client can do.** An honest mirror that is silent looks like a dead one, and dead ones must not stop a client. So if every honest mirror is down, or slower than that, forgers can still fool a client, unless its `committee` is newer than their keys.
 It stops with `conflict` as soon as one answers. The 0.8 s is what the bound of one second for a first read leaves.
+
+**What is still open.** Both open cases of [G3](G3-retired-keys.md) hold here too, and their tests are marked with that ID. With real programs and an honest mirror a second away,
+8 clients of 8 gave the forged round, and at 50 ms none. When the honest mirror showed the handover only after the day's comparison, 5 of 5 gave it.
 
 **The cost.** A new client makes one handshake with each listed mirror, where one that waited made at most four. A silent mirror costs its first call 0.8 s, and can make one round a day that much later.
 Four tests that counted those handshakes now count the new ones exactly. Their limits on time are unchanged.
@@ -19,3 +22,5 @@ All three tests fail on 023d439. The tester's case of the busy mirror failed onc
 The case of two forgers now ends with `conflict` in `connect`, before any call, which its script had to be told to accept.
 
 A second tester kept the client's thread busy during the survey, and found [AT1](AT1-pause-spends-the-grace.md).
+
+A third found [B5](B5-committee-skips-the-comparison.md). A prompt mirror that hid the last of 1,639 handovers did not make the client miss it at an honest one that took 0.7 s a page.

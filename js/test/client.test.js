@@ -2,6 +2,7 @@ import assert from "node:assert/strict";
 import { mock, test } from "node:test";
 import { Chain, Client } from "tallyglass";
 import { elapse, simulateTime } from "./clock.js";
+import { knownBug } from "./known.js";
 import { lineageOf } from "./lineage.js";
 import { inThisOrder } from "./order.js";
 import { responseOf, streamOf, tick } from "./stream.js";
@@ -122,6 +123,16 @@ test("a round that the client has seen is never not-yet", async (t) => {
     assert.ok(error.code === "unavailable" && !error.is("not-yet"), error.code);
   }
 });
+
+test(
+  "a slow clock and two liars deny no public round",
+  knownBug("G2", /it said not-yet/, async () => {
+    const { urls, options } = network("behind", "behind", "honest");
+    const client = new Client(chain, urls, { ...options, now: () => Date.now() - 300_000 });
+    const { error } = await elapse(client.get(3));
+    assert.ok(!error, `it said ${error?.code}`);
+  }),
+);
 
 test("a silent server has five seconds, however large its answer might have been", async () => {
   const { error, took } = await elapse(network("silent").client.transcript(2));

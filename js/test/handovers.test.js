@@ -4,6 +4,8 @@ import { describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { Chain, Client } from "tallyglass";
 import * as draw from "tallyglass/draw";
+import { afterListening } from "../dist/client/http.js";
+import { knownBug } from "./known.js";
 import { answerOfLineage, brief, lineageOf } from "./lineage.js";
 import { inThisOrder } from "./order.js";
 import { chainFor, handoversOf, text, vectors } from "./vectors.js";
@@ -173,6 +175,32 @@ describe("a client", () => {
     await assert.rejects(client.get(9), { code: "conflict" });
   });
 
+  const isNotFooled = async (client) => {
+    const round = await client.get(9).catch((error) => assert.equal(error.code, "conflict"));
+    assert.notDeepEqual(round, JSON.parse(forged["/v1/rounds/9"]), "it gave the forged round");
+  };
+
+  test(
+    "is not fooled by a retired committee, though the honest server takes three seconds",
+    knownBug("G3", /it gave the forged round/, () => {
+      // This is counted as the client counts, so a busy machine cannot change the order.
+      const before = () => new Promise((resolve) => afterListening(3000, resolve));
+      return isNotFooled(network({ lineage: [], own: forged }, { lineage: handovers, before }).client(0));
+    }),
+  );
+
+  test(
+    "is not fooled by a committee that has retired since the last comparison",
+    knownBug("G3", /it gave the forged round/, async () => {
+      const honest = { lineage: [] };
+      const net = network({ lineage: [], own: forged }, honest);
+      const client = await net.connect();
+      honest.lineage = handovers;
+      net.clock.now += 3_600_000;
+      await isNotFooled(client);
+    }),
+  );
+
   test("does not connect if no server gives the committee that it was given", async () => {
     const required = { committee: knowing(1).progress.committee };
     await assert.rejects(network({ lineage: [], own: forged }).connect(required), { code: "unknown" });
@@ -204,6 +232,16 @@ describe("a client", () => {
     for (const known of [0, 2]) {
       const { client } = network({ lineage: fork }, { lineage: handovers, before: () => sleep(20) });
       assert.equal((await client(known, required).get(13)).round, 13);
+    }
+  });
+
+  // The given committee may have retired since, and the first server may hold its keys.
+  test("that was given a committee's hash takes the later handovers from a server that is not the first to reach it", async () => {
+    for (const delay of [0, 20]) {
+      const hiding = { lineage: handovers.slice(0, 1) };
+      const net = network(hiding, { lineage: handovers, before: () => sleep(delay) });
+      const client = await net.connect({ committee: knowing(1).progress.committee });
+      assert.equal(client.chain.committees.length, 4);
     }
   });
 

@@ -116,6 +116,19 @@ describe("an organiser's draws", { timeout: 300_000 }, () => {
     assert.equal(readFileSync(await (await saved).path(), "utf8"), `${link}\n`);
   });
 
+  test("a private draw's link is not saved under the name of one that shows the entrants", async (t) => {
+    const page = await visit(t);
+    const saved = [];
+    await load(page, NAMES);
+    for (const privacy of ["public", "private"]) {
+      await page.selectOption("#privacy", privacy);
+      const file = page.waitForEvent("download", (file) => file.suggestedFilename().includes("-link"));
+      await press(page, "Hospice");
+      saved.push((await file).suggestedFilename());
+    }
+    assert.deepEqual(saved, ["hospice-link.txt", "hospice-link-without-names.txt"]);
+  });
+
   test("a key that cannot be read is not overwritten", async (t) => {
     const page = await visit(t);
     const damaged = '{"seed": "00';

@@ -128,9 +128,15 @@ export class Handovers {
     // Nothing is kept from a lineage without that committee. It may be a forgery, and would shut out the true one.
     const trial = this.lineage.copy();
     await this.#fetchInto(trial, get, changes).catch((error) => {
+      this.lineage.throwIfConflict();
       if (!trial.lacksRequired) throw error;
       throw hasCode(error, "conflict") ? invalid("its lineage contradicts itself") : error;
     });
+    await this.#keep(trial);
+  }
+
+  /** Takes what a trial has learned, if that includes the required committee. */
+  async #keep(trial: Lineage): Promise<void> {
     if (trial.lacksRequired) return;
     for (const { brief, full } of trial.handovers) {
       await nextTask();
@@ -164,8 +170,12 @@ export class Handovers {
       const { handovers, total } = readAnswer(body);
       for (const text of handovers) {
         await nextTask();
-        // Another server has led to the required committee. A forger could make this trial last for ever.
-        if (lineage !== this.lineage && !this.lineage.lacksRequired) return 0;
+        // Another server has led to the required committee, and may have hidden what came after. So this one goes on,
+        // but with the client's own lineage, since a forger could make a trial last for ever.
+        if (lineage !== this.lineage && !this.lineage.lacksRequired) {
+          await this.#keep(lineage);
+          lineage = this.lineage;
+        }
         // Every server sends the whole lineage, with certificates of its own, and one check of each handover is enough.
         const handover = readHandover(text);
         const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: lineage.required });

@@ -27,6 +27,8 @@ export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.form
   return {
     list,
     link: `${name}-link.txt`,
+    // An organiser who chose Public by mistake has both files, and must not publish the wrong one.
+    linkWithoutNames: `${name}-link-without-names.txt`,
     plan: `${name}-plan.json`,
     proofs: `${name}-proofs.json`,
     receipt: `${name}-receipt.json`,

@@ -177,7 +177,8 @@ export async function addDraw(planned: Planned): Promise<void> {
     throw new Error(`you have made a draw with this title, closing time and rules, from another list. ${advice}`);
   }
   // No browser promises to keep anything. The link holds the plan and its signature, and the file if that is short.
-  save(new Blob([`${linkTo(beacon.url, draw)}\n`]), fileNames(draw.id, JSON.parse(draw.plan)).link);
+  const names = fileNames(draw.id, JSON.parse(draw.plan));
+  save(new Blob([`${linkTo(beacon.url, draw)}\n`]), draw.private ? names.linkWithoutNames : names.link);
   if (unkept.has(draw.id) || !draw.inLink || draw.rewritten) save(draw.file, fileNameOf(draw));
   tabs.postMessage("");
   await showAll();

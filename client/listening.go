@@ -1,0 +1,69 @@
+package client
+
+import (
+	"sync"
+	"time"
+)
+
+// beat is the most that one pause of this process counts towards a server's silence.
+const beat = 50 * time.Millisecond
+
+// A listeningTimer counts only the time for which this process could hear servers. By a plain
+// timer, a process that was stopped for a second would find that every server had been silent for that second.
+type listeningTimer struct {
+	mu       sync.Mutex
+	timer    *time.Timer
+	step     time.Duration // that the timer is counting, or zero once it has been stopped or has run out
+	listened time.Duration
+	allowed  time.Duration
+}
+
+// afterListening is like [time.AfterFunc].
+func afterListening(allowed time.Duration, then func()) *listeningTimer {
+	l := &listeningTimer{step: min(beat, allowed), allowed: allowed}
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.timer = time.AfterFunc(l.step, func() {
+		if l.count() {
+			then()
+		}
+	})
+	return l
+}
+
+// count ends a step, and reports whether it was the last.
+func (l *listeningTimer) count() bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.step == 0 {
+		return false
+	}
+	l.listened += l.step
+	l.beginStep()
+	return l.step == 0
+}
+
+func (l *listeningTimer) beginStep() {
+	l.step = min(beat, l.allowed-l.listened)
+	if l.step > 0 {
+		l.timer.Reset(l.step)
+	}
+}
+
+// restart allows the whole time again, unless the timer has been stopped or has run out.
+func (l *listeningTimer) restart() {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.step > 0 {
+		l.listened = 0
+		l.beginStep()
+	}
+}
+
+func (l *listeningTimer) stop() (listened time.Duration) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.timer.Stop()
+	l.step = 0
+	return l.listened
+}
