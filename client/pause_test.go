@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -20,9 +21,10 @@ func TestAPauseOfTheClientIsNoSilenceOfAnHonestServer(t *testing.T) {
 	const playing = "TALLYGLASS_TEST_PAUSES"
 	if os.Getenv(playing) != "" {
 		good := serving(changing(), 3)
+		stop := sync.OnceFunc(func() { syscall.Kill(os.Getpid(), syscall.SIGSTOP) })
 		pausing := func(r *http.Request) (*http.Response, error) {
 			response, err := good(r)
-			syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+			stop()
 			for range 5 { // the signal takes a moment, and then every timer that has run out fires
 				time.Sleep(2 * time.Millisecond)
 			}
