@@ -9,3 +9,5 @@
 **The fix.** If the read is still under way 250 ms after a denial, the streams listen beside it.
 
 The test fails without the fix. In the tester's script, on real processes, the round now comes after 0.2 s.
+
+A second tester played the scene again, and each wait ended within 13 ms of the good mirror having the round.

@@ -14,3 +14,5 @@ The first three tests fail without the fix. In the tester's script, on real proc
 
 **What is left.** Gets of an overdue round share a line with those of the past. In a halt, with one mirror of two paused, 200 of them at once held up `get(1)` for 12 s.
 No answer is wrong. To free their places would let one silent mirror take any number of sockets, so the cure is to bound the requests at each server.
+
+A second tester played the scene of the look-ups again, and each read took under 0.2 s.

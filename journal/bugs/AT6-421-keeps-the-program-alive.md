@@ -9,3 +9,5 @@
 **The fix.** The client's own `fetch` fails a request that gets a 421, and does not repeat it. A caller who passes Node's `fetch` as an option still has the leak.
 
 The test fails without the fix. The tester's script passes on real processes.
+
+A second tester played the scene again, and the program exited.
