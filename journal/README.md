@@ -198,7 +198,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [T8](bugs/T8-reads-queue.md) | Reads queued without bound in TypeScript | fixed | a tester |
 | [T9](bugs/T9-committee-guards-the-chain.md) | A given committee did not guard the client's chain | fixed | a tester |
 | [T9b](bugs/T9b-page-remembered-committee.md) | The committee that the page remembered did not guard its checks | fixed | a tester |
-| [T10](bugs/T10-lineages-compared-too-seldom.md) | Retired keys fooled the TypeScript client, though an honest mirror was listed | fixed | a tester |
+| [T10](bugs/T10-lineages-compared-too-seldom.md) | Retired keys fooled the TypeScript client, though an honest mirror was listed | fixed in part | a tester |
 | [T11](bugs/T11-watch-stays-behind.md) | A TypeScript watch that had fallen behind stayed behind | fixed in part | a tester |
 | [T12](bugs/T12-clock-set-back.md) | A clock that was set back made a long wait late | fixed | a tester |
 | [T13](bugs/T13-name-like-json.md) | An entrant's name turned an honest draw red | fixed | a tester |
@@ -213,7 +213,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [W9](bugs/W9-empty-key-or-plan.md) | A killed `draw commit` left an empty file that stopped every later run | fixed | a tester |
 | [W10](bugs/W10-zero-id.md) | With the ID of all zeros, an unregistered receipt was called proved | fixed | a tester |
 | [R6](bugs/R6-not-yet-in-go.md) | The Go client said "not yet" on the word of the mirrors that held its streams | fixed | the promise check |
-| [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
+| [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed in part | the promise check |
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round takes 15 s or more | open | the promise check |
 | [R10](bugs/R10-slow-reads-in-typescript.md) | With three bad mirrors, a TypeScript read takes over 5 s | fixed in part | the promise check |
 | [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
@@ -255,8 +255,13 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AP6](bugs/AP6-dry-run-shows-an-id.md) | A dry run showed an ID with no word that it would not be the draw's | fixed | a tester |
 | [AT6](bugs/AT6-421-keeps-the-program-alive.md) | One mirror kept a program in Node from exiting | fixed | a tester |
 | [AT7](bugs/AT7-mark-hides-a-race.md) | The mark of an open bug could hide a data race | fixed | a review |
+| [B1](bugs/B1-pause-spends-the-wait.md) | A pause of the Go client let retired keys fool it | fixed | a tester |
 | [BK1](bugs/BK1-cues-pass-leftovers.md) | The cues carried the second copy's head past what a crash had left | fixed | a tester |
+| [B2](bugs/B2-lineage-asked-after-an-hour.md) | The Go client waited an hour to ask again for a lineage | fixed | a tester |
 | [BK2](bugs/BK2-unreadable-keys-end-member.md) | A member that could not read its renewed keys stopped for good | fixed | a tester |
+| [B3](bugs/B3-proxy-by-address.md) | The Go client refused an HTTPS proxy that was named by its address | fixed | a tester |
+| [B4](bugs/B4-two-links-one-name.md) | The page saved a public and a private link under one name | fixed | a tester |
+| [B5](bugs/B5-committee-skips-the-comparison.md) | The option `committee` made the TypeScript client skip honest lineages | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
