@@ -124,6 +124,24 @@ func TestAClientThatMayHaveMissedAHandoverComparesBeforeItAnswers(t *testing.T) 
 	})
 }
 
+func TestAServerThatNamedNoTotalIsAskedAgainWithinAnHour(t *testing.T) {
+	bubble(t, "it had started on an old folder", func(t *testing.T) {
+		var caughtUp atomic.Bool
+		forger, after := serving(retired(), 0), farAndHonest()
+		before := onLineage(always(200, (&spec.Lineage{Total: spec.UnknownTotal}).JSON()), always(503, nil))
+		c := newClientOf(changing(), newFleet(forger, forger, func(r *http.Request) (*http.Response, error) {
+			if caughtUp.Load() {
+				return after(r)
+			}
+			return before(r)
+		}))
+		chaintest.Must(c.Get(t.Context(), 1))
+		caughtUp.Store(true)
+		time.Sleep(time.Hour + time.Minute)
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}
+
 func TestAnAnswerThatIsOnlyTheBestToBeHadWaitsForTheComparisonToo(t *testing.T) {
 	bubble(t, "a latest round that is a little stale", func(t *testing.T) {
 		time.Sleep(time.Until(changing().Due(25).Add(time.Second)))

@@ -14,7 +14,7 @@ import (
 
 const (
 	compareEvery = 24 * time.Hour
-	compareAgain = time.Hour // after a comparison that some server missed
+	compareAgain = time.Hour // after a comparison that some server missed, or named no total in
 	// pageWait is how long a slow server may hold answers up, for each page of the lineage.
 	// What it says later still counts.
 	pageWait       = 2 * hedge
@@ -72,6 +72,12 @@ func (l *lineage) stop(err error) {
 // learn extends a chain by all the lineage that a server has. It asks for the newest
 // known handover again, which is enough to see whether the server agrees with all before.
 func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, changes bool) error {
+	_, err := c.learnWhole(ctx, server, chain, changes)
+	return err
+}
+
+// learnWhole is learn, and reports whether the server named a total. One that names none may lack handovers.
+func (c *Client) learnWhole(ctx context.Context, server string, chain *beacon.Chain, changes bool) (whole bool, err error) {
 	known, query := chain.Committees(), ""
 	from := len(known) - 1
 	if changes {
@@ -81,12 +87,14 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 		}
 	}
 	newsAt := time.Now()
-	err := spec.ReadLineage(uint64(max(1, from)), func(from uint64) ([]byte, error) {
+	err = spec.ReadLineage(uint64(max(1, from)), func(from uint64) ([]byte, error) {
+		whole = false // only the last page counts, and an empty one without a total is not passed on
 		if time.Since(newsAt) > newsLimit {
 			return nil, unavailable(errors.New("its pages teach nothing"))
 		}
 		return c.fetch(ctx, server, fmt.Sprintf("/v1/lineage?from=%d%s", from, query), spec.MaxLineageSize)
 	}, func(l *spec.Lineage) error {
+		whole = l.Total != spec.UnknownTotal
 		c.lineage.verifying <- struct{}{}
 		defer func() { <-c.lineage.verifying }()
 		before := chain.Committees()
@@ -104,9 +112,9 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 		return err
 	})
 	if err != nil {
-		return fmt.Errorf("the lineage: %w", err)
+		return false, fmt.Errorf("the lineage: %w", err)
 	}
-	return nil
+	return whole, nil
 }
 
 // knowledge grows with each handover that is learned, and again when its changes are.
@@ -256,7 +264,7 @@ func (c *Client) awaitPromptServers(heardAll <-chan struct{}) {
 func (c *Client) compare(ctx context.Context, server string) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
-	if c.learn(ctx, server, c.chain, false) == nil {
+	if whole, _ := c.learnWhole(ctx, server, c.chain, false); whole {
 		return
 	}
 	c.lineage.mu.Lock()

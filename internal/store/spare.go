@@ -32,12 +32,25 @@ func (d spareDisk) inUse(path string) (string, error) {
 		return "", err
 	}
 	path = filepath.Join(dir, filepath.Base(path))
-	spare, err := d.disk.Open(path+spareSuffix, os.O_RDONLY)
-	if err != nil {
-		return path, durable.UnlessDamage(err)
+	found, err := d.exists(path + spareSuffix)
+	if found {
+		path += spareSuffix
 	}
-	spare.Close()
-	return path + spareSuffix, nil
+	return path, err
+}
+
+// exists asks the folder about a name that cannot be opened, since damage may pass and is no sign of absence.
+// If the folder is damaged too, the answer is no, so that those of its files which are sound stay in use.
+func (d spareDisk) exists(path string) (bool, error) {
+	f, err := d.disk.Open(path, os.O_RDONLY)
+	if err == nil {
+		f.Close()
+		return true, nil
+	} else if errors.Is(err, fs.ErrNotExist) || !durable.IsDamage(err) {
+		return false, durable.UnlessDamage(err)
+	}
+	names, err := d.disk.List(filepath.Dir(path))
+	return slices.Contains(names, filepath.Base(path)), durable.UnlessDamage(err)
 }
 
 func (d spareDisk) mayHaveSpare(path string) bool {

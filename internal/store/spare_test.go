@@ -11,6 +11,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // A deadInode is a real disk on which one name cannot be looked up, and so neither can anything below it.
@@ -79,6 +80,57 @@ func TestAStoreWorksThoughTheFolderOfATableIsUnusable(t *testing.T) {
 		must(t, err)
 		must(t, s.Close())
 	}
+}
+
+// A badLookUp is a disk on which looking a spare up fails once, and so may the listing of its folder.
+type badLookUp struct {
+	osDisk
+	opening, listing *error
+}
+
+func (d badLookUp) Open(path string, flag int) (file, error) {
+	if err := *d.opening; err != nil && strings.HasSuffix(path, spareSuffix) {
+		*d.opening = nil
+		return nil, err
+	}
+	return d.osDisk.Open(path, flag)
+}
+
+func (d badLookUp) List(dir string) ([]string, error) {
+	if err := *d.listing; err != nil {
+		*d.listing = nil
+		return nil, err
+	}
+	return d.osDisk.List(dir)
+}
+
+// writeWhileLookUpsFail appends to a file, and fails the test unless the next read finds all of it.
+func writeWhileLookUpsFail(t *testing.T, hasSpare bool, listing error) {
+	root, opening := t.TempDir(), error(syscall.EIO)
+	path := filepath.Join(root, "shares/000000000000")
+	if hasSpare {
+		must(t, writeParts(osDisk{}, path, part{0, []byte("old")}))
+		must(t, os.Mkdir(filepath.Dir(spareOf(root, "shares")), 0o700))
+	}
+	must(t, writeParts(spareDisk{osDisk{}, root}, path, part{0, []byte("kept")}))
+	d := spareDisk{badLookUp{opening: &opening, listing: &listing}, root}
+	must(t, writeParts(d, path, part{4, []byte("more")}))
+	if got := chaintest.Must(os.ReadFile(chaintest.Must(d.inUse(path)))); string(got) != "keptmore" {
+		t.Errorf("a confirmed write is hidden: the file holds %q", got)
+	}
+}
+
+func TestAPassingReadErrorHidesNoWrite(t *testing.T) {
+	writeWhileLookUpsFail(t, true, nil)
+	writeWhileLookUpsFail(t, false, nil)
+	writeWhileLookUpsFail(t, false, syscall.EIO)
+}
+
+func TestTwoPassingReadErrorsInARowHideNoWrite(t *testing.T) {
+	if known.Bug(t, "BS1", "a confirmed write is hidden") {
+		return
+	}
+	writeWhileLookUpsFail(t, true, syscall.EIO)
 }
 
 // A busyMachine has no descriptor left for one opening, after so many others.

@@ -12,3 +12,4 @@ At a later height, old folders beside old mirrors can mislead the command in the
 **Cost.** If more than f members lose their records before the first block, or say so, the operators must hold a new ceremony. The first test had demanded that an empty mirror be enough, and now demands a refusal.
 
 **What was run.** The tests were seen to fail without the fix. On real processes the story gave two values once before the fix, and none once after it. Its control, in which the mirror keeps its folder, passed before the fix.
+Another tester read the changed test, and found it stricter than before.

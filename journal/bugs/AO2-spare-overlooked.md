@@ -12,3 +12,4 @@ The member renamed the sound file to `.unreadable`, and lost all its seals. In t
 **Cost.** None. A write that fails ends the member, as ever.
 
 **What was run.** The test was seen to fail without the fix. On real processes, with the errors injected by strace, the file was lost once before the fix, and kept once after it. The control passed before the fix.
+Another tester made the opening of a spare fail with `EIO`, and a write was hidden ([BS1](BS1-read-error-hides-a-write.md)).

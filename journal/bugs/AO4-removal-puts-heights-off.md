@@ -14,3 +14,4 @@ What is valid, and what is vouched for, has not changed.
 **Cost.** A height that reaches wave 2 after a removal was tried carries none, and the motion waits for the next. Colluders can still make each height take two waves more, until the motion expires.
 
 **What was run.** The test was seen to fail without the fix. It was not played at 120 members.
+Another tester read it as colluders would, and found no fork and no new way to hold a removal back. Colluders in all of the first four places can still put one height off to wave 3.

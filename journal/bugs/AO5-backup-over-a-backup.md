@@ -9,3 +9,4 @@
 **Fix.** The lines fail if `BACKUP` exists, as those of the yearly renewal do. This costs nothing.
 
 **What was run.** The test was seen to fail without the fix. The tester's script failed before it, and passes with it.
+Another tester read the lines, and found no way for them to spoil an earlier backup.

@@ -11,3 +11,4 @@ even one that proved the very round to be out.
 **Fix.** A mirror answers 503 for every round up to the newest that an upstream has proved. It costs nothing.
 
 **Runs.** The test fails without the fix. With it, neither script gave a 404 on real processes. Without the pause, the old program gave none either.
+Another tester read the fix, and found no way round it.

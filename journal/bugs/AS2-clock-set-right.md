@@ -14,3 +14,4 @@ So a clock that had been slow at any moment, however short, switched the guard o
 Time in which the machine was suspended moves the start forward, which only makes the server more careful.
 
 **Runs.** The test fails without the fix. With it, the script gets 503 on real processes, as its control with a true clock did before.
+Another tester read the fix, and found no way round it.

@@ -12,3 +12,4 @@ for a moment if it could reach the others, and for as long as it could not. Nobo
 **Cost.** Before round 1, a member gives 503 in place of 404, also at `/healthz`, until enough others have answered: f + 1, or one in a committee of four. No message has changed.
 
 **Runs.** The test fails without the fix. With it, the script gets only 503 until the member has caught up, linked or cut off. Its control, with a clock 5 s slow, was sound before.
+Another tester read the fix, and found no way round it.

@@ -12,3 +12,4 @@ upstream, and gave 404 for that seal.
 **Cost.** For as long as its lineage has no `total`, a server gives 503 in place of 404 for the next 128 blocks.
 
 **Runs.** The test fails without the fix. With it, the script gets 503 on real processes, as its control without the motion did before.
+Another tester read the fix and the change to `TestAServerOnAnOldDiskDeniesNoBlock`, and found no way round the one, and no denial that the other newly allows.

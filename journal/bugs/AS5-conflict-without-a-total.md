@@ -10,3 +10,4 @@ The client counted that server as compared, and went on. If the longer lineage i
 **Fix.** Such a server is read from its first handover, as the Go client reads it. That costs one more reading of its lineage.
 
 **Runs.** The test fails without the fix. It was not tried on real processes.
+Another tester found that both clients counted such a server as compared for a day ([BS2](BS2-no-total-counted-as-compared.md)).

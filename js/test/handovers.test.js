@@ -173,6 +173,22 @@ describe("a client", () => {
     await assert.rejects(client.get(9), { code: "conflict" });
   });
 
+  test("asks again within 90 s if the honest server named no total at first", async () => {
+    const honest = { lineage: handovers, answer: () => '{"handovers":[]}' };
+    const net = network({ lineage: [], own: forged }, honest);
+    const client = net.client(0);
+    await client.get(9);
+    delete honest.answer;
+    await sleep(0); // so that the first requests have ended
+    net.asked.length = 0;
+    net.clock.now += 90_000;
+    await client.get(9).catch(() => {});
+    assert.deepEqual([...new Set(net.asked.map(({ server }) => server))], ["s1"]);
+    const stopped = () => client.get(9).then(() => false, Boolean);
+    while (!(await stopped())) await sleep(1);
+    await assert.rejects(client.get(9), { code: "conflict" });
+  });
+
   test("does not connect if no server gives the committee that it was given", async () => {
     const required = { committee: knowing(1).progress.committee };
     await assert.rejects(network({ lineage: [], own: forged }).connect(required), { code: "unknown" });

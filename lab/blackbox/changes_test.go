@@ -47,6 +47,16 @@ var changeForgeries = []forgery{
 			}
 		})
 	}},
+	{"a server that never names the total", oneLineage, func(f forger) {
+		f.eachLineage(func(rd *read) { f.replace(rd, `,"total":2`, "") })
+	}},
+	{"a total that shrinks with a lost disk", oneLineage, func(f forger) {
+		rd := f.last(askLineage)
+		f.cutLineage(rd, 1)
+		step := span{Kind: spanStep, Name: stepsThatLoseHistory[0], From: rd.Sent, To: rd.Got}
+		fault := span{Kind: spanFault, Servers: []int{rd.Server}, From: rd.Sent, To: rd.Got}
+		f.Spans = append(f.Spans, step, fault)
+	}},
 	{"a server without the lineage", oneLineage, func(f forger) {
 		f.eachLineage(func(rd *read) { rd.Status = http.StatusServiceUnavailable })
 	}},

@@ -119,7 +119,9 @@ func (c *checker) checkLineage() (whole []handover, seen []time.Time) {
 		if round := c.at[rd.Server].before(rd.Sent); round > 0 {
 			needed = max(needed, holder(whole, c.chain.EpochOf(round)+1))
 		}
-		if !c.refilling(rd) {
+		named := namesTotal(c.Bodies[rd.Bodies[0]])
+		c.expectOf(oneLineage, named || !c.owesTotal(rd), rd, "it names no total, though it has caught up")
+		if named || !c.refilling(rd) {
 			c.expectOf(oneLineage, len(list) >= needed, rd, "it has %d handovers, and had or needed %d", len(list), needed)
 		}
 		lengths[rd.Server].add(uint64(len(list)), rd.Got)
@@ -132,6 +134,29 @@ func (c *checker) checkLineage() (whole []handover, seen []time.Time) {
 		}
 	}
 	return whole, seen
+}
+
+func namesTotal(body []byte) bool {
+	var lineage struct{ Total *int }
+	json.Unmarshal(body, &lineage) // verifying refuses what is not JSON
+	return lineage.Total != nil
+}
+
+// owesTotal reports whether a server had neither of the two excuses for naming no total. It held the newest round that
+// can exist, so it was not catching up. And that round's block cannot have begun before the server last started.
+func (c *checker) owesTotal(rd read) bool {
+	started := c.chain.Due(0)
+	if tenure := c.Tenures[rd.Server]; tenure.From.After(started) {
+		started = tenure.From
+	}
+	for _, s := range c.spans(spanFault) {
+		if slices.Contains(s.Servers, rd.Server) && !s.From.After(rd.Got) && s.To.After(started) {
+			started = s.To
+		}
+	}
+	round := c.at[rd.Server].before(rd.Sent)
+	return c.present(rd.Server, rd.Got) && rd.Got.Before(c.chain.Due(round+1)) &&
+		round >= c.chain.firstRoundOfBlock(c.chain.heightAfter(started))
 }
 
 // refilling reports whether the present step has taken the server's history from it.

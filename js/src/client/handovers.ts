@@ -16,7 +16,7 @@ const DAY = 86_400_000;
  */
 const GRACE = 800;
 const PATIENCE = 5000;
-/** About how long it is before the servers that gave no lineage are asked again. */
+/** About how long it is before the servers that gave no lineage, or no total, are asked again. */
 const AGAIN = 60_000;
 
 export class Handovers {
@@ -39,7 +39,7 @@ export class Handovers {
    * Asks every server for its lineage, at the first call and then once a day. Servers that hold a retired committee's
    * keys could otherwise hide the handover. Only a call does this, so an unused client sends nothing.
    *
-   * A server counts as compared only once it has answered, since the one honest server may be busy at first.
+   * A server counts as compared only once it has named a total, since the one honest server may be busy or behind.
    */
   survey(): void {
     this.lineage.throwIfConflict();
@@ -70,7 +70,7 @@ export class Handovers {
     if (this.#asking.has(mirror)) return this.#asking.get(mirror)!;
     const ended = new AbortController();
     const asking = this.#fetch(this.servers.getter(mirror, ended.signal, { once })).then(
-      () => void this.#uncompared.delete(mirror),
+      (whole) => void (whole && this.#uncompared.delete(mirror)),
       (error) => {
         if (!ended.signal.aborted) throw error;
       },
@@ -122,40 +122,47 @@ export class Handovers {
     return attempt();
   }
 
-  /** Takes all that a server has and we lack. */
-  async #fetch(get: Get, { changes = false } = {}): Promise<void> {
+  /** Takes all that a server has and we lack. Returns false if it names no total, and so may lack some itself. */
+  async #fetch(get: Get, { changes = false } = {}): Promise<boolean> {
     if (!this.lineage.lacksRequired) return this.#fetchInto(this.lineage, get, changes);
     // Nothing is kept from a lineage without that committee. It may be a forgery, and would shut out the true one.
     const trial = this.lineage.copy();
-    await this.#fetchInto(trial, get, changes).catch((error) => {
+    const whole = await this.#fetchInto(trial, get, changes).catch((error) => {
       if (!trial.lacksRequired) throw error;
       throw hasCode(error, "conflict") ? invalid("its lineage contradicts itself") : error;
     });
-    if (trial.lacksRequired) return;
+    if (trial.lacksRequired) return whole;
     for (const { brief, full } of trial.handovers) {
       await nextTask();
       this.lineage.take(readHandover(full ?? brief), { checkCertificate: false, trusted: this.lineage.required });
     }
+    return whole;
   }
 
   /**
    * This asks for the last handover that both have too, since a server that
    * disagrees on any handover disagrees on that one. Each step back is taken only once, so no server can make this loop.
    */
-  async #fetchInto(lineage: Lineage, get: Get, changes: boolean): Promise<void> {
+  async #fetchInto(lineage: Lineage, get: Get, changes: boolean): Promise<boolean> {
     const { committees, rosters } = lineage;
     const from = Math.max(1, (changes ? rosters : committees).length - 1);
     try {
-      const total = await this.#fetchFrom(lineage, from, get, changes);
-      if (total > 0 && total < from) await this.#fetchFrom(lineage, total, get, changes);
+      const { total, has } = await this.#fetchFrom(lineage, from, get, changes);
+      if (has > 0 && has < from) await this.#fetchFrom(lineage, has, get, changes);
+      return total < Infinity;
     } catch (error) {
       if (!hasCode(error, "unknown") || from === 1) throw error;
-      await this.#fetchFrom(lineage, 1, get, changes); // its lineage left ours earlier
+      return (await this.#fetchFrom(lineage, 1, get, changes)).total < Infinity; // its lineage left ours earlier
     }
   }
 
-  /** Returns how many handovers the server says that it has, or 1 if it names no total and has none from `first` on. */
-  async #fetchFrom(lineage: Lineage, first: number, get: Get, changes: boolean): Promise<number> {
+  /** `has` is the server's total, or 1 if it names none and has no handover from `first` on. */
+  async #fetchFrom(
+    lineage: Lineage,
+    first: number,
+    get: Get,
+    changes: boolean,
+  ): Promise<{ total: number; has: number }> {
     for (let next = first, taught = performance.now(); ;) {
       // Otherwise a server could give each known handover by itself, and slowly.
       if (performance.now() - taught > 2 * PATIENCE) throw tooSlow();
@@ -165,7 +172,7 @@ export class Handovers {
       for (const text of handovers) {
         await nextTask();
         // Another server has led to the required committee. A forger could make this trial last for ever.
-        if (lineage !== this.lineage && !this.lineage.lacksRequired) return 0;
+        if (lineage !== this.lineage && !this.lineage.lacksRequired) return { total, has: 0 };
         // Every server sends the whole lineage, with certificates of its own, and one check of each handover is enough.
         const handover = readHandover(text);
         const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: lineage.required });
@@ -173,7 +180,8 @@ export class Handovers {
         this.#reached = Math.max(this.#reached, number);
         next++;
       }
-      if (handovers.length === 0 || next > total) return total === Infinity && next === first ? 1 : total;
+      const has = total === Infinity && next === first ? 1 : total;
+      if (handovers.length === 0 || next > total) return { total, has };
       if (lineage.committees.length + lineage.rosters.length > held) taught = performance.now();
     }
   }
