@@ -77,7 +77,9 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 }
 
 // learnWhole is learn, and reports whether the server named a total. One that names none may lack handovers.
-func (c *Client) learnWhole(ctx context.Context, server string, chain *beacon.Chain, changes bool) (whole bool, err error) {
+func (c *Client) learnWhole(
+	ctx context.Context, server string, chain *beacon.Chain, changes bool,
+) (whole bool, err error) {
 	known, query := chain.Committees(), ""
 	from := len(known) - 1
 	if changes {

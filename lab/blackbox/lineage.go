@@ -143,7 +143,8 @@ func namesTotal(body []byte) bool {
 }
 
 // owesTotal reports whether a server had neither of the two excuses for naming no total. It held the newest round that
-// can exist, so it was not catching up. And that round's block cannot have begun before the server last started.
+// can exist, so it was not catching up. And that round's seal needs a block which cannot have begun before the
+// server last started.
 func (c *checker) owesTotal(rd read) bool {
 	started := c.chain.Due(0)
 	if tenure := c.Tenures[rd.Server]; tenure.From.After(started) {
@@ -156,7 +157,7 @@ func (c *checker) owesTotal(rd read) bool {
 	}
 	round := c.at[rd.Server].before(rd.Sent)
 	return c.present(rd.Server, rd.Got) && rd.Got.Before(c.chain.Due(round+1)) &&
-		round >= c.chain.firstRoundOfBlock(c.chain.heightAfter(started))
+		round >= c.chain.firstRoundOfBlock(c.chain.heightAfter(started)-1)
 }
 
 // refilling reports whether the present step has taken the server's history from it.
