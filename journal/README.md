@@ -257,8 +257,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AT7](bugs/AT7-mark-hides-a-race.md) | The mark of an open bug could hide a data race | fixed | a review |
 | [B1](bugs/B1-pause-spends-the-wait.md) | A pause of the Go client let retired keys fool it | fixed | a tester |
 | [BK1](bugs/BK1-cues-pass-leftovers.md) | The cues carried the second copy's head past what a crash had left | fixed | a tester |
+| [BS1](bugs/BS1-read-error-hides-a-write.md) | A passing read error sent a write to the file that a spare hides | fixed in part | a tester |
 | [B2](bugs/B2-lineage-asked-after-an-hour.md) | The Go client waited an hour to ask again for a lineage | fixed | a tester |
 | [BK2](bugs/BK2-unreadable-keys-end-member.md) | A member that could not read its renewed keys stopped for good | fixed | a tester |
+| [BS2](bugs/BS2-no-total-counted-as-compared.md) | A server that named no total counted as compared for a day | fixed | a tester |
 | [B3](bugs/B3-proxy-by-address.md) | The Go client refused an HTTPS proxy that was named by its address | fixed | a tester |
 | [B4](bugs/B4-two-links-one-name.md) | The page saved a public and a private link under one name | fixed | a tester |
 | [B5](bugs/B5-committee-skips-the-comparison.md) | The option `committee` made the TypeScript client skip honest lineages | fixed | a tester |
