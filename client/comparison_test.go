@@ -124,7 +124,7 @@ func TestAClientThatMayHaveMissedAHandoverComparesBeforeItAnswers(t *testing.T) 
 	})
 }
 
-func TestAServerThatNamedNoTotalIsAskedAgainWithinAnHour(t *testing.T) {
+func TestAServerThatNamedNoTotalIsAskedAgain(t *testing.T) {
 	bubble(t, "it had started on an old folder", func(t *testing.T) {
 		var caughtUp atomic.Bool
 		forger, after := serving(retired(), 0), farAndHonest()

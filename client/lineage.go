@@ -204,11 +204,23 @@ func (c *Client) compareIfDue(staying bool) {
 	if c.chain != nil && overdue(l.compareAt, c.now()) >= 0 {
 		c.compareAll(staying)
 	} else if len(l.missed) > 0 && overdue(l.againAt, c.now()) >= 0 {
-		for _, server := range l.missed {
-			go c.compare(purpose{oneOff: true}.attach(context.Background()), server)
-		}
-		l.missed = nil
+		c.compareMissed()
 	}
+}
+
+// compareMissed asks again the servers that gave no lineage. The caller holds the lineage's lock.
+func (c *Client) compareMissed() {
+	l, compared := c.lineage, make(chan struct{})
+	// A client that was idle would have asked long ago, so it answers nothing until it has.
+	if overdue(l.againAt, c.now()) > time.Minute {
+		l.latest = compared
+	}
+	var asking sync.WaitGroup
+	for _, server := range l.missed {
+		asking.Go(func() { c.compare(purpose{oneOff: true}.attach(context.Background()), server) })
+	}
+	l.missed = nil
+	c.closeWhenHeard(&asking, compared)
 }
 
 // overdue returns how long ago something fell due. It reads both of the machine's
@@ -243,6 +255,11 @@ func (c *Client) compareAll(staying bool) (heardAll <-chan struct{}) {
 		}
 		asking.Go(func() { c.compare(why.attach(context.Background()), server) })
 	}
+	return c.closeWhenHeard(&asking, compared)
+}
+
+// closeWhenHeard closes compared once the prompt servers have been heard, and its result once all have.
+func (c *Client) closeWhenHeard(asking *sync.WaitGroup, compared chan struct{}) (heardAll <-chan struct{}) {
 	done := make(chan struct{})
 	go func() {
 		asking.Wait()
