@@ -4,9 +4,19 @@ import { once } from "node:events";
 import { mkdtempSync, readFileSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join, resolve } from "node:path";
+import { setTimeout as sleep } from "node:timers/promises";
 import { fileURLToPath } from "node:url";
 
 const root = fileURLToPath(new URL("../../..", import.meta.url));
+
+async function untilItServes(url) {
+  for (const deadline = Date.now() + 30_000; Date.now() < deadline; await sleep(20)) {
+    const response = await fetch(`${url}/v1/rounds/latest`).catch(() => undefined);
+    await response?.arrayBuffer();
+    if (response?.ok) return;
+  }
+  throw new Error(`the devnet's mirror at ${url} gives no latest round`);
+}
 
 export async function startDevnet(...flags) {
   const dir = mkdtempSync(join(tmpdir(), "tallyglass-js-"));
@@ -22,8 +32,11 @@ export async function startDevnet(...flags) {
     child.stdout.on("data", (data) => /^round 1 /m.test((output += data)) && resolve());
     ended.then(() => reject(new Error(`the devnet ended:\n${output}`)), reject);
   });
+  const layout = JSON.parse(readFileSync(join(dir, "net", "devnet.json"), "utf8"));
+  // That round may have come from a member. A mirror answers 503 until it knows that it has caught up.
+  for (const { url } of layout.mirrors) await untilItServes(url);
   return {
-    ...JSON.parse(readFileSync(join(dir, "net", "devnet.json"), "utf8")),
+    ...layout,
     binary,
     dir,
     /** Runs the Go command in the scratch folder, and returns what it prints. */
