@@ -169,7 +169,7 @@ func Choose(c *spec.Chain, s *store.Store, want Want, bytes int) store.Span {
 	end := min(want.End, want.Part.At(c, c.RoundsThrough(s.Head().Certified)+1))
 	held := []store.Span{{First: 1, End: end}}
 	if want.Part != Blocks {
-		held = s.Held(want.Part.Kind())
+		held = s.Servable(want.Part.Kind())
 	}
 	held = store.Intersect(held, []store.Span{{End: end}})
 	if len(held) == 0 {

@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 
@@ -24,7 +23,6 @@ type disk interface {
 	List(dir string) ([]string, error)
 	MkdirAll(dir string) error // durably
 	Remove(path string) error
-	Rename(from, to string) error
 }
 
 // A file is an open file or folder.
@@ -59,9 +57,8 @@ func (osDisk) List(dir string) ([]string, error) {
 	return f.Readdirnames(0)
 }
 
-func (osDisk) MkdirAll(dir string) error    { return durable.MkdirAll(dir) }
-func (osDisk) Remove(path string) error     { return os.Remove(path) }
-func (osDisk) Rename(from, to string) error { return os.Rename(from, to) }
+func (osDisk) MkdirAll(dir string) error { return durable.MkdirAll(dir) }
+func (osDisk) Remove(path string) error  { return os.Remove(path) }
 
 func (f osFile) Size() (int64, error) {
 	info, err := f.Stat()
@@ -71,23 +68,12 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// openToWrite opens a file, or makes an empty one with a durable name. A file
-// that is too damaged to open is renamed, or it would stop every start.
-func openToWrite(d disk, path string) (file, error) {
-	f, err := d.Open(path, os.O_RDWR)
-	if !durable.IsDamage(err) {
-		return f, err
-	}
-	if !errors.Is(err, fs.ErrNotExist) {
-		// If it is too damaged even for that, [spareDisk] makes the new file under another name.
-		if err := durable.UnlessDamage(d.Rename(path, path+".unreadable")); err != nil {
-			return nil, err
-		}
-	}
+// create makes an empty file with a durable name.
+func create(d disk, path string) (file, error) {
 	if err := d.MkdirAll(filepath.Dir(path)); err != nil {
 		return nil, err
 	}
-	f, err = d.Open(path, os.O_RDWR|os.O_CREATE)
+	f, err := d.Open(path, os.O_RDWR|os.O_CREATE)
 	if err != nil {
 		return nil, err
 	}
@@ -112,8 +98,8 @@ type part struct {
 }
 
 // writeParts writes durably.
-func writeParts(d disk, path string, parts ...part) error {
-	f, err := openToWrite(d, path)
+func writeParts(d disk, places []string, parts ...part) error {
+	f, err := openToWrite(d, places)
 	if err != nil {
 		return err
 	}
@@ -125,19 +111,24 @@ func writeParts(d disk, path string, parts ...part) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-// flush makes a file or folder read as it would after a power cut. A process
+// flush makes files or folders read as they would after a power cut. A process
 // that was killed can leave writes in the cache that are not yet on the disk,
 // and a failed sync can leave some there that never will be.
-func flush(d disk, path string) error {
-	f, err := d.Open(path, os.O_RDONLY)
-	if err != nil {
-		return durable.UnlessDamage(err)
+func flush(d disk, paths ...string) error {
+	for _, path := range paths {
+		f, err := d.Open(path, os.O_RDONLY)
+		if durable.IsDamage(err) {
+			continue
+		} else if err != nil {
+			return err
+		}
+		err = f.Sync()
+		f.Uncache(0, 0)
+		f.Close()
+		if err != nil {
+			return err
+		}
 	}
-	defer f.Close()
-	if err := f.Sync(); err != nil {
-		return err
-	}
-	f.Uncache(0, 0)
 	return nil
 }
 

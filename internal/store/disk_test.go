@@ -162,14 +162,6 @@ func (d *memDisk) Remove(path string) error {
 	})
 }
 
-func (d *memDisk) Rename(from, to string) error {
-	return d.do("rename", from, func() error {
-		d.files[to] = d.files[from]
-		delete(d.files, from)
-		return nil
-	})
-}
-
 type memFile struct {
 	disk *memDisk
 	path string

@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"runtime/debug"
+	"sync"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/registry"
@@ -15,7 +16,7 @@ import (
 )
 
 // The chain has 14 rounds an epoch and 28 a block, and shares of several sectors.
-// The store checks no cryptography, so the records are only random bytes.
+// The store checks no signature, so the records are only random bytes, which the headers hash.
 var (
 	chain = chaintest.New(1, 40, spec.Params{RoundsPerEpoch: 14, EpochsPerBlock: 2}).Chain
 	quiet = slog.New(slog.DiscardHandler)
@@ -37,8 +38,22 @@ func randomBytes(kind Kind, number uint64, size int) []byte {
 	return data
 }
 
+var sealBytes sync.Map // their encodings, by height, since hashing a block's contents is slow
+
 func seal(height uint64) *spec.Seal {
-	return chaintest.ShapedSeal(chain, height, randomBytes(Seals, height, chain.SealSizeAt(height)))
+	data, known := sealBytes.Load(height)
+	if !known {
+		data = sealOf(height, claims(height), shares(2*height-2), shares(2*height-1)).Bytes()
+		sealBytes.Store(height, data)
+	}
+	return chaintest.Must(chain.ParseSeal(bytes.Clone(data.([]byte))))
+}
+
+// sealOf returns a seal whose headers hold some contents.
+func sealOf(height uint64, claims *registry.Record, shares ...*spec.EncryptedShares) *spec.Seal {
+	s := chaintest.ShapedSeal(chain, height, randomBytes(Seals, height, chain.SealSizeAt(height)))
+	chaintest.Bind(s, claims, shares...)
+	return s
 }
 
 func openings(span Span) (list []spec.Opening) {

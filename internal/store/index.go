@@ -8,6 +8,7 @@ import (
 	"io/fs"
 	"math"
 	"slices"
+	"strings"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -88,14 +89,21 @@ func (t *table) openZone(zone Span) error {
 
 // listFiles returns the slots of each of the table's files, in order.
 func (t *table) listFiles() (files []Span, err error) {
-	names, err := t.store.disk.List(t.dir)
-	for _, name := range names {
-		if slots, ok := t.parseName(name); ok {
-			files = append(files, slots)
+	for _, dir := range withSpare(t.dir) {
+		names, listErr := t.store.disk.List(dir)
+		if durable.UnlessDamage(listErr) != nil {
+			return nil, listErr
+		} else if listErr != nil && !errors.Is(listErr, fs.ErrNotExist) {
+			err = listErr
+		}
+		for _, name := range names {
+			if slots, ok := t.parseName(strings.TrimSuffix(name, spareSuffix)); ok {
+				files = append(files, slots)
+			}
 		}
 	}
 	slices.SortFunc(files, func(a, b Span) int { return cmp.Compare(a.First, b.First) })
-	return files, err
+	return slices.Compact(files), err
 }
 
 // load finds out what the table holds, from its index and a bounded number of zones.
@@ -148,15 +156,13 @@ func (t *table) recoverWrites(x index) error {
 	if t.store.readOnly {
 		return nil
 	}
-	paths := []string{t.dir}
+	paths := withSpare(t.dir)
 	for _, first := range x.openZones {
-		paths = append(paths, t.path(first))
+		paths = append(paths, t.places(first)...)
 	}
 	slices.Sort(paths)
-	for _, path := range slices.Compact(paths) {
-		if err := flush(t.store.disk, path); err != nil {
-			return err
-		}
+	if err := flush(t.store.disk, slices.Compact(paths)...); err != nil {
+		return err
 	}
 	return t.replayRedo()
 }
@@ -168,7 +174,7 @@ func (t *table) presumeHeld(x index) (spans, error) {
 		return nil, err
 	}
 	held := x.held
-	if err == nil || errors.Is(err, fs.ErrNotExist) { // a list that cannot be read proves nothing
+	if err == nil { // a list that cannot be read proves nothing
 		absent := spansOf(Span{0, x.end}).minus(spans(nil).union(files))
 		held = held.minus(absent)
 	}
@@ -191,5 +197,5 @@ func (t *table) presumeHeld(x index) (spans, error) {
 	if t.store.readOnly {
 		return held.union(unlisted), nil
 	}
-	return held.union(unlisted), flush(t.store.disk, t.path(unlisted.end()-1))
+	return held.union(unlisted), flush(t.store.disk, t.places(unlisted.end()-1)...)
 }

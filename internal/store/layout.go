@@ -1,7 +1,6 @@
 package store
 
 import (
-	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -260,14 +259,17 @@ func (r run) set(number uint64, record []byte) {
 	copy(slot[r.recordEnd(number):], sum[:])
 }
 
+func (r run) storedChecksum(number uint64) [checksumSize]byte {
+	return [checksumSize]byte(r.slotOf(number)[r.recordEnd(number):])
+}
+
+// isBlank reports whether a slot was never written, like most of a young zone.
+func (r run) isBlank(number uint64) bool { return r.storedChecksum(number) == [checksumSize]byte{} }
+
 // sound returns the numbers whose checksums are right.
 func (r run) sound() (set spans) {
 	for number := r.First; number < r.End; number++ {
-		stored := r.slotOf(number)[r.recordEnd(number):][:checksumSize]
-		if [checksumSize]byte(stored) == [checksumSize]byte{} {
-			continue // never written, and most of a young zone is like that
-		}
-		if sum := r.checksum(number, r.record(number)); bytes.Equal(sum[:], stored) {
+		if !r.isBlank(number) && r.checksum(number, r.record(number)) == r.storedChecksum(number) {
 			set = set.push(Span{number, number + 1})
 		}
 	}

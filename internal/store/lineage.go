@@ -20,7 +20,7 @@ func newLineageFile(d disk, dir string, chain *spec.Chain) stateFile {
 // It changes nothing on the disk, and the store may be in use. The store checked each certificate
 // before it wrote the handover, so that is not done again, and dir must be the caller's own.
 func LoadLineage(dir string, chain *spec.Chain) error {
-	f := newLineageFile(spareDisk{osDisk{}, dir}, dir, chain)
+	f := newLineageFile(osDisk{}, dir, chain)
 	if err := f.load(); err != nil {
 		return err
 	}

@@ -89,7 +89,7 @@ func TestAnyOneCopyOfTheLineageIsEnough(t *testing.T) {
 	for sound := range copies { // each start must also repair the others, for the next
 		for i, name := range copies {
 			if i != sound {
-				must(t, writeParts(osDisk{}, filepath.Join(whole, name), part{500, []byte("bad")}))
+				must(t, writeParts(osDisk{}, withSpare(filepath.Join(whole, name)), part{500, []byte("bad")}))
 			}
 		}
 		s = open()

@@ -67,7 +67,7 @@ func Inspect(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, fmt.Errorf("there is no store in %s", dir)
 	}
-	s := newStore(spareDisk{osDisk{}, dir}, dir, chain, log, historyGeometry)
+	s := newStore(osDisk{}, dir, chain, log, historyGeometry)
 	s.readOnly = true
 	_ = s.fail(errors.New("the store was opened for reading alone"))
 	return s.lockAndLoad()
@@ -77,7 +77,7 @@ func openLocked(dir string, chain *spec.Chain, log *slog.Logger, g geometry) (*S
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
-	return newStore(spareDisk{osDisk{}, dir}, dir, chain, log, g).lockAndLoad()
+	return newStore(osDisk{}, dir, chain, log, g).lockAndLoad()
 }
 
 func newStore(d disk, dir string, chain *spec.Chain, log *slog.Logger, g geometry) *Store {
@@ -141,7 +141,6 @@ func (s *Store) load() error {
 	if s.readOnly {
 		return nil
 	}
-	s.markLeftovers()
 	for _, t := range s.tables {
 		if err := errors.Join(t.saveIndex(), t.indexFile.repair()); err != nil {
 			return err

@@ -50,8 +50,12 @@ func (s *Store) attachNewestFile() error {
 		return err
 	}
 	t := s.tables[Openings]
-	if f.value != nil {
-		redo := t.parseRedo(f.value)
+	values, err := f.everyValue()
+	if err != nil {
+		return err
+	}
+	for _, value := range values {
+		redo := t.parseRedo(value)
 		if err := t.put(redo.sound(), redo.record); err != nil {
 			return err
 		}
@@ -77,16 +81,12 @@ func (s *Store) checkPending(ctx context.Context) error {
 	return copyBlocks(s.pending, s)
 }
 
-// copyBlocks copies all that is sound and not pruned, except for openings and leftovers.
+// copyBlocks copies all that is sound and not pruned, except for openings and what lies beyond the head.
 func copyBlocks(to, from *Store) error {
-	certified := from.Head().Certified
 	for _, kind := range blockContents {
 		if err := copyRecords(to.tables[kind], from.tables[kind], Span{0, from.expected(kind).End}); err != nil {
 			return err
 		}
-	}
-	if err := to.eraseLeftovers(certified); err != nil {
-		return err
 	}
 	if err := copyRecords(to.tables[Seals], from.tables[Seals], everything); err != nil {
 		return err
@@ -145,9 +145,6 @@ func (s *Store) prunePending() error {
 // to start. Without their blocks they could not be opened again, and the chain would halt. A motion can set
 // any lookahead, so they reach back as far as the longest.
 func (s *Store) keepCues(certified, last uint64) error {
-	if err := s.pending.eraseLeftovers(certified); err != nil { // since openings move its head
-		return err
-	}
 	cues := Span{s.chain.RoundsThrough(certified-min(certified, spec.LookaheadLimit)) + 1, last + 1}
 	first, second := s.tables[Openings], s.pending.tables[Openings]
 	for _, lacking := range first.contents.Load().held.within(cues).minus(second.contents.Load().held) {

@@ -20,7 +20,7 @@ func (t *table) writeShared(r run, wanted spans) error {
 	if err := redoFile.save(redo); err != nil {
 		return err
 	}
-	f, err := openToWrite(t.store.disk, t.path(r.First))
+	f, err := openToWrite(t.store.disk, t.places(r.First))
 	if err != nil {
 		return err
 	}
@@ -75,17 +75,21 @@ func (t *table) replayRedo() error {
 	if t.redoFile.value == nil {
 		return nil
 	}
-	redo := t.parseRedo(t.redoFile.value)
+	values, err := t.redoFile.everyValue()
+	for _, value := range values {
+		err = errors.Join(err, t.restore(t.parseRedo(value)))
+	}
+	return err
+}
+
+func (t *table) restore(redo run) error {
 	r, err := t.read(redo.Span, true)
 	if err != nil {
 		return err
 	}
-	lacking := redo.sound().minus(r.sound())
-	if len(lacking) == 0 {
+	if len(redo.sound().minus(r.sound())) == 0 {
 		return nil
 	}
-	for _, s := range lacking {
-		copy(r.slots(s), redo.slots(s))
-	}
-	return writeParts(t.store.disk, t.path(r.First), part{t.offset(r.First), r.data})
+	r.fillFrom(redo)
+	return writeParts(t.store.disk, t.places(r.First), part{t.offset(r.First), r.data})
 }

@@ -5,116 +5,45 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
+// A file that cannot be opened must not stop the store, so a write then goes to a spare beside it. Nobody can
+// tell whether such an error will last: it may pass at once, or fsck may bring the file back. So no file is
+// ever given up. A write goes to the first of its places that opens, and a read looks in all of them.
+// That is safe because every record has a checksum, and every value that can change has a version too.
+
 const spareSuffix = ".spare"
 
-// A spareDisk works round names that the file system cannot even look up, as when an inode is damaged.
-// Such a file or folder can be neither renamed nor removed, so a spare beside it takes its place.
-// A spare is used for as long as it exists, since fsck may bring the old file back without what was written since.
-type spareDisk struct {
-	disk
-	root string // the store's own folder, which has no spare
+// withSpare returns the places of a file or a folder.
+func withSpare(path string) []string { return []string{path, path + spareSuffix} }
+
+// places returns those of the file that holds a number. A table's folder may have a spare too.
+func (l *layout) places(number uint64) (places []string) {
+	name := filepath.Base(l.path(number))
+	for _, dir := range withSpare(l.dir) {
+		places = append(places, withSpare(filepath.Join(dir, name))...)
+	}
+	return places
 }
 
-// inUse returns where a path's file or folder really is. It fails if the machine cannot look, as when it is out of
-// descriptors. To go on with the old name would pass for damage, or write where no later read looks.
-func (d spareDisk) inUse(path string) (string, error) {
-	if !d.mayHaveSpare(path) {
-		return path, nil
-	}
-	dir, err := d.inUse(filepath.Dir(path))
-	if err != nil {
-		return "", err
-	}
-	path = filepath.Join(dir, filepath.Base(path))
-	found, err := d.exists(path + spareSuffix)
-	if found {
-		path += spareSuffix
-	}
-	return path, err
-}
-
-// exists asks the folder about a name that cannot be opened, since damage may pass and is no sign of absence.
-// If the folder is damaged too, the answer is no, so that those of its files which are sound stay in use.
-func (d spareDisk) exists(path string) (bool, error) {
-	f, err := d.disk.Open(path, os.O_RDONLY)
-	if err == nil {
-		f.Close()
-		return true, nil
-	} else if errors.Is(err, fs.ErrNotExist) || !durable.IsDamage(err) {
-		return false, durable.UnlessDamage(err)
-	}
-	names, err := d.disk.List(filepath.Dir(path))
-	return slices.Contains(names, filepath.Base(path)), durable.UnlessDamage(err)
-}
-
-func (d spareDisk) mayHaveSpare(path string) bool {
-	below, err := filepath.Rel(d.root, path)
-	return err == nil && below != "." && filepath.IsLocal(below)
-}
-
-// needsSpare reports whether an error from making a file or a folder shows that its name is unusable.
-func (d spareDisk) needsSpare(path string, err error) bool {
-	return durable.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) &&
-		d.mayHaveSpare(path) && !strings.HasSuffix(path, spareSuffix)
-}
-
-func (d spareDisk) Open(path string, flag int) (file, error) {
-	path, err := d.inUse(path)
-	if err != nil {
-		return nil, err
-	}
-	f, err := d.disk.Open(path, flag)
-	if flag&os.O_CREATE != 0 && d.needsSpare(path, err) {
-		return d.disk.Open(path+spareSuffix, flag)
+// openToWrite opens the first of a file's places that is not damaged.
+func openToWrite(d disk, places []string) (f file, err error) {
+	for _, path := range places {
+		f, err = d.Open(path, os.O_RDWR)
+		if errors.Is(err, fs.ErrNotExist) {
+			return create(d, path)
+		} else if !durable.IsDamage(err) {
+			break
+		}
 	}
 	return f, err
 }
 
-func (d spareDisk) MkdirAll(dir string) error {
-	dir, err := d.inUse(dir)
-	if err != nil {
-		return err
+// fillFrom takes from another run of the same slots the sound records that this one lacks.
+func (r run) fillFrom(other run) {
+	for _, s := range other.sound().minus(r.sound()) {
+		copy(r.slots(s), other.slots(s))
 	}
-	err = d.disk.MkdirAll(dir)
-	if d.needsSpare(dir, err) {
-		return d.disk.MkdirAll(dir + spareSuffix)
-	}
-	return err
-}
-
-// List gives a spare the name of what it replaces.
-func (d spareDisk) List(dir string) ([]string, error) {
-	dir, err := d.inUse(dir)
-	if err != nil {
-		return nil, err
-	}
-	names, err := d.disk.List(dir)
-	for i, name := range names {
-		names[i] = strings.TrimSuffix(name, spareSuffix)
-	}
-	slices.Sort(names)
-	return slices.Compact(names), err
-}
-
-func (d spareDisk) Remove(path string) error {
-	path, err := d.inUse(path)
-	if err != nil {
-		return err
-	}
-	return d.disk.Remove(path)
-}
-
-func (d spareDisk) Rename(from, to string) error {
-	from, fromErr := d.inUse(from)
-	to, toErr := d.inUse(to)
-	if err := errors.Join(fromErr, toErr); err != nil {
-		return err
-	}
-	return d.disk.Rename(from, to)
 }

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"errors"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -11,59 +12,93 @@ import (
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
-// A deadInode is a real disk on which one name cannot be looked up, and so neither can anything below it.
-type deadInode struct {
+// A failingDisk is a real one on which some look-ups fail.
+type failingDisk struct {
 	osDisk
-	name *string
+	dead   string // a name that cannot be looked up, and so neither can anything below it
+	err    error  // with which so many look-ups fail, after so many others
+	after  int
+	errors int
 }
 
-func (d deadInode) lookUp(path string) error {
-	if strings.HasPrefix(path+"/", *d.name+"/") {
+func (d *failingDisk) lookUp(path string) error {
+	if d.dead != "" && strings.HasPrefix(path+"/", d.dead+"/") {
 		return &fs.PathError{Op: "lookup", Path: path, Err: syscall.EBADMSG}
+	}
+	if d.after--; d.after < 0 && d.errors > 0 {
+		d.errors--
+		return &fs.PathError{Op: "lookup", Path: path, Err: d.err}
 	}
 	return nil
 }
 
-func (d deadInode) Open(path string, flag int) (file, error) {
+func (d *failingDisk) Open(path string, flag int) (file, error) {
 	if err := d.lookUp(path); err != nil {
 		return nil, err
 	}
-	return d.osDisk.Open(path, flag)
+	f, err := d.osDisk.Open(path, flag)
+	return unsynced{f}, err
 }
 
-func (d deadInode) MkdirAll(dir string) error {
+func (d *failingDisk) List(dir string) ([]string, error) {
+	if err := d.lookUp(dir); err != nil {
+		return nil, err
+	}
+	return d.osDisk.List(dir)
+}
+
+func (d *failingDisk) MkdirAll(dir string) error {
 	if err := d.lookUp(dir); err != nil {
 		return err
 	}
-	return d.osDisk.MkdirAll(dir)
+	return os.MkdirAll(dir, 0o700)
 }
 
-func (d deadInode) Rename(from, to string) error {
-	if err := d.lookUp(from); err != nil {
-		return err
+// An unsynced file saves time where no power is cut.
+type unsynced struct{ file }
+
+func (unsynced) Sync() error { return nil }
+
+func putClaims(s *Store, height uint64) error { return s.PutClaims(height, claims(height)) }
+
+// openWide opens a store whose claims lie in one file.
+func openWide(t *testing.T, d disk, root string) *Store {
+	s := newStore(d, root, chain, quiet, historyGeometry)
+	must(t, s.load())
+	return s
+}
+
+func wantClaims(t *testing.T, s *Store, heights ...uint64) {
+	t.Helper()
+	must(t, s.Scrub(t.Context()))
+	for _, height := range heights {
+		if _, err := s.Claims(height); err != nil {
+			t.Fatalf("a confirmed write is hidden: the claims at %d: %v", height, err)
+		}
 	}
-	return d.osDisk.Rename(from, to)
+	readAll(t, s)
+}
+
+var deadNames = []string{"claims/000000000000", "claims"}
+
+// withASpare returns a store that wrote height 1 to a file, and height 2 while that file's name was dead.
+func withASpare(t *testing.T, name string) (*Store, *failingDisk) {
+	d, root := new(failingDisk), t.TempDir()
+	s := openWide(t, d, root)
+	must(t, putClaims(s, 1))
+	d.dead = filepath.Join(root, name)
+	must(t, putClaims(s, 2))
+	return s, d
 }
 
 func TestANameThatCannotBeLookedUpGetsASpareThatOutlastsFsck(t *testing.T) {
-	for _, name := range []string{"shares/000000000000", "shares"} {
-		root := t.TempDir()
-		path, dead := filepath.Join(root, "shares/000000000000"), "nothing"
-		d := spareDisk{deadInode{name: &dead}, root}
-		must(t, writeParts(d, path, part{0, []byte("old")}))
-		dead = filepath.Join(root, name)
-		must(t, writeParts(d, path, part{0, []byte("newer")}))
-		for _, dead = range []string{dead, "nothing"} {
-			if size, err := sizeOf(d, path); err != nil || size != int64(len("newer")) {
-				t.Errorf("with %s damaged, the file has %d bytes: %v", dead, size, err)
-			}
-			if names := chaintest.Must(d.List(filepath.Dir(path))); len(names) != 1 || names[0] != filepath.Base(path) {
-				t.Errorf("with %s damaged, the folder lists %v", dead, names)
-			}
-		}
+	for _, name := range deadNames {
+		s, d := withASpare(t, name)
+		wantClaims(t, openWide(t, d, s.dir), 2)
+		d.dead = ""
+		wantClaims(t, openWide(t, d, s.dir), 1, 2)
 	}
 }
 
@@ -82,97 +117,72 @@ func TestAStoreWorksThoughTheFolderOfATableIsUnusable(t *testing.T) {
 	}
 }
 
-// A badLookUp is a disk on which looking a spare up fails once, and so may the listing of its folder.
-type badLookUp struct {
-	osDisk
-	opening, listing *error
-}
-
-func (d badLookUp) Open(path string, flag int) (file, error) {
-	if err := *d.opening; err != nil && strings.HasSuffix(path, spareSuffix) {
-		*d.opening = nil
-		return nil, err
-	}
-	return d.osDisk.Open(path, flag)
-}
-
-func (d badLookUp) List(dir string) ([]string, error) {
-	if err := *d.listing; err != nil {
-		*d.listing = nil
-		return nil, err
-	}
-	return d.osDisk.List(dir)
-}
-
-// writeWhileLookUpsFail appends to a file, and fails the test unless the next read finds all of it.
-func writeWhileLookUpsFail(t *testing.T, hasSpare bool, listing error) {
-	root, opening := t.TempDir(), error(syscall.EIO)
-	path := filepath.Join(root, "shares/000000000000")
-	if hasSpare {
-		must(t, writeParts(osDisk{}, path, part{0, []byte("old")}))
-		must(t, os.Mkdir(filepath.Dir(spareOf(root, "shares")), 0o700))
-	}
-	must(t, writeParts(spareDisk{osDisk{}, root}, path, part{0, []byte("kept")}))
-	d := spareDisk{badLookUp{opening: &opening, listing: &listing}, root}
-	must(t, writeParts(d, path, part{4, []byte("more")}))
-	if got := chaintest.Must(os.ReadFile(chaintest.Must(d.inUse(path)))); string(got) != "keptmore" {
-		t.Errorf("a confirmed write is hidden: the file holds %q", got)
-	}
-}
-
-func TestAPassingReadErrorHidesNoWrite(t *testing.T) {
-	writeWhileLookUpsFail(t, true, nil)
-	writeWhileLookUpsFail(t, false, nil)
-	writeWhileLookUpsFail(t, false, syscall.EIO)
-}
-
-func TestTwoPassingReadErrorsInARowHideNoWrite(t *testing.T) {
-	if known.Bug(t, "BS1", "a confirmed write is hidden") {
-		return
-	}
-	writeWhileLookUpsFail(t, true, syscall.EIO)
-}
-
-// A busyMachine has no descriptor left for one opening, after so many others.
-type busyMachine struct {
-	disk
-	after *int
-}
-
-func (d busyMachine) Open(path string, flag int) (file, error) {
-	if *d.after--; *d.after == -1 {
-		return nil, &fs.PathError{Op: "open", Path: path, Err: syscall.EMFILE}
-	}
-	return d.disk.Open(path, flag)
-}
-
-func TestALackOfDescriptorsNeitherHidesASpareNorSetsItAside(t *testing.T) {
-	for _, name := range []string{"shares/000000000000", "shares"} {
-		for _, mended := range []bool{false, true} {
-			for opening := range 8 {
-				root, dead, after := t.TempDir(), "nothing", -1
-				path := filepath.Join(root, "shares/000000000000")
-				d := spareDisk{busyMachine{deadInode{name: &dead}, &after}, root}
-				must(t, writeParts(d, path, part{0, []byte("old")}))
-				dead = filepath.Join(root, name)
-				must(t, writeParts(d, path, part{0, []byte("kept")}))
-				if mended {
-					dead = "nothing"
-				}
-				want := "kept"
-				after = opening
-				if writeParts(d, path, part{4, []byte("more")}) == nil {
-					want += "more"
-				}
-				after = -1
-				if got := chaintest.Must(os.ReadFile(spareOf(root, name))); string(got) != want {
-					t.Errorf("with a spare for %s, and opening %d refused, it holds %q and not %q", name, opening, got, want)
-				}
-			}
+// writeWhileLookUpsFail has some look-ups in a row fail, at each step of a write in turn.
+// It fails the test unless the next start finds all that was confirmed.
+func writeWhileLookUpsFail(t *testing.T, err error, inARow int, prepare func() (*Store, *failingDisk), held ...uint64) {
+	for step := 0; ; step++ {
+		s, d := prepare()
+		d.err, d.after, d.errors = err, step, inARow
+		confirmed := held
+		if putErr := putClaims(s, 3); putErr == nil {
+			confirmed = append(confirmed, 3)
+		} else if !errors.Is(putErr, err) && d.dead == "" {
+			t.Fatal(putErr)
+		}
+		untouched := d.errors == inARow
+		d.errors, d.dead = 0, ""
+		wantClaims(t, openWide(t, d, s.dir), confirmed...)
+		if untouched {
+			return
 		}
 	}
 }
 
-func spareOf(root, name string) string {
-	return filepath.Join(root, strings.Replace("shares/000000000000", name, name+spareSuffix, 1))
+func TestAPassingReadErrorHidesNoWrite(t *testing.T) {
+	writeWhileLookUpsFail(t, syscall.EIO, 1, func() (*Store, *failingDisk) {
+		d := new(failingDisk)
+		s := openWide(t, d, t.TempDir())
+		must(t, putClaims(s, 1))
+		return s, d
+	}, 1)
+}
+
+func TestPassingReadErrorsInARowHideNoWrite(t *testing.T) {
+	for _, name := range deadNames {
+		for inARow := 1; inARow <= 3; inARow++ {
+			writeWhileLookUpsFail(t, syscall.EIO, inARow, func() (*Store, *failingDisk) {
+				s, d := withASpare(t, name)
+				d.dead = ""
+				return s, d
+			}, 2)
+		}
+	}
+}
+
+func TestALackOfDescriptorsNeitherHidesASpareNorSetsItAside(t *testing.T) {
+	for _, name := range deadNames {
+		for _, mended := range []bool{false, true} {
+			writeWhileLookUpsFail(t, syscall.EMFILE, 1, func() (*Store, *failingDisk) {
+				s, d := withASpare(t, name)
+				if mended {
+					d.dead = ""
+				}
+				return s, d
+			}, 2)
+		}
+	}
+}
+
+// A redo file has one copy. If a start cannot read that, the versions in its spare begin again at 1.
+func TestAnOldRedoFileThatComesBackHidesNoRound(t *testing.T) {
+	d, root := new(failingDisk), t.TempDir()
+	put := func(s *Store, round uint64) { must(t, s.PutOpenings(round, openings(Span{round, round + 1})...)) }
+	s := openWide(t, d, root)
+	put(s, 1)
+	put(s, 2)
+	d.dead = filepath.Join(root, "openings.redo.0")
+	put(openWide(t, d, root), 3)
+	d.dead = ""
+	must(t, os.Truncate(s.tables[Openings].path(1), 0)) // as a power cut may do
+	must(t, second(openWide(t, d, root).Openings(1, 3)))
 }

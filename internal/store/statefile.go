@@ -47,13 +47,15 @@ func (f *stateFile) checksum(body []byte) []byte {
 func (f *stateFile) load() error {
 	versions := make([]uint64, f.copies)
 	for i := range versions {
-		version, value, err := f.readCopy(i)
-		if durable.UnlessDamage(err) != nil {
-			return err
-		}
-		versions[i] = version
-		if version > f.version {
-			f.version, f.value = version, value
+		for _, path := range withSpare(f.copyPath(i)) {
+			version, value, err := f.readCopy(path)
+			if durable.UnlessDamage(err) != nil {
+				return err
+			}
+			versions[i] = max(versions[i], version)
+			if version > f.version {
+				f.version, f.value = version, value
+			}
 		}
 	}
 	f.stale = nil
@@ -65,9 +67,23 @@ func (f *stateFile) load() error {
 	return nil
 }
 
+// everyValue returns the sound value of each place, whatever its version. It is for a file of one copy,
+// whose versions begin again after a start that could not read it.
+func (f *stateFile) everyValue() (values [][]byte, err error) {
+	for _, path := range withSpare(f.copyPath(0)) {
+		_, value, err := f.readCopy(path)
+		if durable.UnlessDamage(err) != nil {
+			return nil, err
+		} else if value != nil {
+			values = append(values, value)
+		}
+	}
+	return values, nil
+}
+
 // readCopy returns version 0 for a copy that is not sound.
-func (f *stateFile) readCopy(i int) (version uint64, value []byte, err error) {
-	in, err := f.disk.Open(f.copyPath(i), os.O_RDONLY)
+func (f *stateFile) readCopy(path string) (version uint64, value []byte, err error) {
+	in, err := f.disk.Open(path, os.O_RDONLY)
 	if err != nil {
 		return 0, nil, err
 	}
@@ -124,7 +140,7 @@ func (f *stateFile) repair() error {
 	data = append(data, f.value...)
 	copy(data, f.checksum(data[32:]))
 	for _, i := range f.stale {
-		if err := writeParts(f.disk, f.copyPath(i), part{0, data[:cap(data)]}); err != nil {
+		if err := writeParts(f.disk, withSpare(f.copyPath(i)), part{0, data[:cap(data)]}); err != nil {
 			return err
 		}
 	}
@@ -142,7 +158,7 @@ func (f *stateFile) check() (bad int, err error) {
 
 func (f *stateFile) flush() error {
 	for i := range f.copies {
-		if err := flush(f.disk, f.copyPath(i)); err != nil {
+		if err := flush(f.disk, withSpare(f.copyPath(i))...); err != nil {
 			return err
 		}
 	}

@@ -11,8 +11,8 @@
 // no other is touched. Reads find such records, and so does a slow scrub in the
 // background. The owner fills the holes that [Store.Missing] lists.
 //
-// The store verifies no cryptography: callers store only what they verified.
-// The exception is the lineage, with which the store extends the chain that it was given.
+// The store verifies no signature: callers store only what they verified. The exception is the lineage,
+// with which the store extends the chain that it was given. But it does hold a block's contents to its headers.
 // All methods are safe for concurrent use.
 package store
 
@@ -170,11 +170,6 @@ func (s *Store) put(kind Kind, b batch) error {
 		}
 		numbers = numbers.push(Span{number, number + 1})
 	}
-	if kind == Seals {
-		if err := s.eraseLeftovers(numbers.end()); err != nil {
-			return err
-		}
-	}
 	record := func(number uint64) []byte { return b[number] }
 	if s.pending != nil {
 		if err := s.pending.tables[kind].put(numbers, record); err != nil {
@@ -205,7 +200,7 @@ func (s *Store) sealBatch(seals []*spec.Seal) (batch, error) {
 }
 
 // PutSeals stores seals of any heights. Like every Put, it leaves alone the
-// records that are held and sound, unless a crash left them beyond the head (see leftovers.go).
+// records that are held and sound, unless only a header could say whose they are (see belong.go).
 func (s *Store) PutSeals(seals ...*spec.Seal) error {
 	b, err := s.sealBatch(seals)
 	if err != nil {
@@ -220,9 +215,6 @@ func (s *Store) PutOpenings(first uint64, openings ...spec.Opening) error {
 	span := Span{first, first + uint64(len(openings))}
 	if first < 1 || first > s.chain.LastRound() || span.End-1 > s.chain.LastRound() {
 		return fmt.Errorf("there are no rounds from %d to %d", first, span.End-1)
-	}
-	if err := s.eraseLeftovers(s.chain.HeightOf(s.chain.EpochOf(max(first, span.End-1))) + 1); err != nil {
-		return err
 	}
 	err := s.tables[Openings].put(spansOf(span), func(round uint64) []byte { return openings[round-first][:] })
 	if err != nil {
@@ -354,7 +346,7 @@ func (s *Store) Round(round uint64) (*spec.Round, error) {
 // Claims returns the claims of the block at a height. If their record is not held
 // it fails, since that block may have registered any draw.
 func (s *Store) Claims(height uint64) (*registry.Record, error) {
-	record, err := s.get(Claims, height)
+	record, err := s.getContents(Claims, height)
 	if err != nil {
 		return nil, err
 	}
@@ -362,10 +354,12 @@ func (s *Store) Claims(height uint64) (*registry.Record, error) {
 }
 
 // Commitments returns an epoch's commitments.
-func (s *Store) Commitments(epoch uint64) ([]byte, error) { return s.get(Commitments, epoch) }
+func (s *Store) Commitments(epoch uint64) ([]byte, error) {
+	return s.getContents(Commitments, epoch)
+}
 
 // Encrypted returns an epoch's encrypted shares.
-func (s *Store) Encrypted(epoch uint64) ([]byte, error) { return s.get(Shares, epoch) }
+func (s *Store) Encrypted(epoch uint64) ([]byte, error) { return s.getContents(Shares, epoch) }
 
 // Shares returns an epoch's commitments and encrypted shares. A member holds
 // them from when they are decided, which is before they may be served.

@@ -36,7 +36,6 @@ type contents struct {
 	held       spans  // durable, and sound as far as is known
 	damaged    spans  // found damaged by this process, and not yet replaced
 	unreadable spans  // damaged, and still so after they were written again
-	leftovers  spans  // found beyond the head at the start, and not stored again since
 	end        uint64 // the number after the highest that was ever held
 	floor      uint64 // records below it are pruned
 }
@@ -67,16 +66,37 @@ func (t *table) reportDamage(lost spans) {
 	})
 }
 
-// read returns slots of one zone. Those that damage keeps it from reading are zeros.
-func (t *table) read(span Span, uncached bool) (run, error) {
+// read returns slots of one zone. Those that damage keeps it from reading are zeros, as are those of another block.
+func (t *table) read(span Span, uncached bool) (r run, err error) {
+	for _, path := range t.places(span.First) {
+		found, err := t.readPlace(path, span, uncached)
+		if err == nil {
+			err = t.dropForeign(found)
+		}
+		if err != nil {
+			return run{}, err
+		} else if r.data == nil {
+			r = found
+		} else if found.data != nil {
+			r.fillFrom(found)
+		}
+	}
+	if r.data == nil {
+		r = t.newRun(span)
+	}
+	return r, nil
+}
+
+// readPlace returns a run of no slots if there is no such file, or it is too damaged to open.
+func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
 	t.store.readers <- struct{}{}
 	defer func() { <-t.store.readers }()
-	r := t.newRun(span)
-	f, err := t.store.disk.Open(t.path(span.First), os.O_RDONLY)
+	f, err := t.store.disk.Open(path, os.O_RDONLY)
 	if err != nil {
-		return r, durable.UnlessDamage(err)
+		return run{}, durable.UnlessDamage(err)
 	}
 	defer f.Close()
+	r := t.newRun(span)
 	if uncached {
 		f.Uncache(t.offset(span.First), int64(len(r.data)))
 		defer f.Uncache(t.offset(span.First), int64(len(r.data)))
@@ -161,18 +181,28 @@ func (t *table) checkZone(zone Span) (run, error) {
 
 // filled returns those of a file's slots that it is long enough to hold.
 func (t *table) filled(slots Span) (Span, error) {
-	size, err := sizeOf(t.store.disk, t.path(slots.First))
+	var size int64
+	for _, path := range t.places(slots.First) {
+		here, err := sizeOf(t.store.disk, path)
+		if durable.UnlessDamage(err) != nil {
+			return Span{}, err
+		}
+		size = max(size, here)
+	}
 	e := t.eraOf(slots.First)
 	padding := e.slot - e.size - checksumSize
 	if t.kind == Claims {
 		padding = e.slot - 1 // a short record ends its file anywhere in its slot
 	}
 	count := uint64(size+int64(padding)) / uint64(e.slot)
-	return Span{slots.First, min(slots.End, slots.First+count)}, durable.UnlessDamage(err)
+	return Span{slots.First, min(slots.End, slots.First+count)}, nil
 }
 
-// put durably stores records by their numbers, except those that are held and sound.
+// put durably stores records by their numbers, as far as [table.toWrite] wants them.
 func (t *table) put(numbers spans, record func(number uint64) []byte) error {
+	if t.kind == Seals {
+		defer t.store.checkContents(numbers.minus(t.contents.Load().held))
+	}
 	for rest := numbers; len(rest) > 0; {
 		zone := t.zoneOf(rest[0].First)
 		if err := t.putZone(rest.within(zone), record); err != nil {
@@ -199,10 +229,9 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 		return err
 	}
 	t.publish(nil, c.held.within(r.Span).minus(r.sound()))
-	t.settleLeftovers(r, numbers, record)
-	wanted := numbers.minus(t.contents.Load().held)
+	wanted, err := t.toWrite(r, numbers, record)
 	if len(wanted) == 0 {
-		return nil
+		return err
 	}
 	for _, s := range wanted {
 		for number := s.First; number < s.End; number++ {
@@ -261,7 +290,7 @@ func (t *table) write(r run, wanted spans) error {
 			parts = append(parts, part{t.offset(number), r.used(number)})
 		}
 	}
-	return writeParts(t.store.disk, t.path(r.First), parts...)
+	return writeParts(t.store.disk, t.places(r.First), parts...)
 }
 
 // prune gives up the records below a number, and deletes the files that hold no others.
@@ -290,7 +319,9 @@ func (t *table) prune(before uint64) error {
 	files, err := t.listFiles()
 	for _, slots := range files {
 		if slots.End <= before {
-			err = errors.Join(err, durable.UnlessDamage(t.store.disk.Remove(t.path(slots.First))))
+			for _, path := range t.places(slots.First) {
+				err = errors.Join(err, durable.UnlessDamage(t.store.disk.Remove(path)))
+			}
 		}
 	}
 	return durable.UnlessDamage(err)

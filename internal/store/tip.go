@@ -40,9 +40,6 @@ func (s *Store) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
 	if _, _, err := s.parseTip(value); err != nil {
 		return fmt.Errorf("the block at height %d: %w", height, err)
 	}
-	if err := s.eraseLeftovers(height); err != nil {
-		return err
-	}
 	// Claims that were stored and then found damaged are a hole like any other.
 	if c := s.tables[Claims].contents.Load(); !c.held.union(c.damaged).covers(Span{height, height + 1}) {
 		return fmt.Errorf("the claims of the block at height %d: %w", height, ErrMissing)
@@ -110,6 +107,7 @@ func (s *Store) applyTip(value []byte) error {
 	}
 	if t.height > s.tip.Load().height {
 		s.tip.Store(t)
+		s.checkContents(spansOf(Span{t.height, t.height + 1}))
 		s.publishHead()
 	}
 	return nil

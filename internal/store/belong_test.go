@@ -3,10 +3,8 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
+	"slices"
 	"testing"
-
-	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // withLeftovers returns the disk of a store that died before the tip of a block at height 4, which others then replaced.
@@ -67,16 +65,29 @@ func TestCuesDoNotCarryTheSecondCopyPastItsLeftovers(t *testing.T) {
 		for range 2 {
 			s := openMemberOn(t, d)
 			must(t, s.checkPending(t.Context()))
-			readAll(t, s)
-			readAll(t, s.pending)
+			wantLeftoversHidden(t, s)
+			wantLeftoversHidden(t, s.pending)
+		}
+		s := openMemberOn(t, d)
+		must(t, errors.Join(refill(s), refill(s), s.checkPending(t.Context())))
+		readAll(t, s)
+		readAll(t, s.pending)
+	}
+}
+
+// wantLeftoversHidden fails if a store that has no header at height 4 gives anything of that block.
+func wantLeftoversHidden(t *testing.T, s *Store) {
+	t.Helper()
+	for epoch := uint64(6); epoch < 8; epoch++ {
+		for _, err := range []error{second(s.Commitments(epoch)), second(s.Encrypted(epoch)), second(s.Claims(4))} {
+			if !errors.Is(err, ErrMissing) && !errors.Is(err, ErrPruned) {
+				t.Errorf("with no header at height 4, a read there gives %v", err)
+			}
 		}
 	}
 }
 
 func TestLeftoversOfTwoCrashesAreNotTakenForOtherBlocks(t *testing.T) {
-	if known.Bug(t, "K8", `commitments at 8 are wrong`) {
-		return
-	}
 	d := withLeftovers(t, openOn)
 	first, last := shares(102), shares(103)
 	first.Epoch, last.Epoch = 8, 9
@@ -87,15 +98,12 @@ func TestLeftoversOfTwoCrashesAreNotTakenForOtherBlocks(t *testing.T) {
 }
 
 func TestATipThatAResumeReplacedLeavesNothingBehind(t *testing.T) {
-	if known.Bug(t, "K8", `commitments at 6 are wrong`) {
-		return
-	}
 	d := newMemDisk()
 	s := openOn(t, d)
 	must(t, grow(s, 2))
 	first, last := shares(100), shares(101)
 	first.Epoch, last.Epoch = 6, 7
-	lost := chaintest.ShapedSeal(chain, 4, randomBytes(Seals, 100, chain.SealSizeAt(4)))
+	lost := sealOf(4, claims(101), first, last)
 	must(t, errors.Join(s.PutShares(first, last), s.PutClaims(4, claims(101)), s.PutTip(lost.Epochs, seal(3))))
 	s = openOn(t, d.afterPowerCut(nil))
 	must(t, errors.Join(certify(s, 5), refill(s)))
@@ -112,5 +120,44 @@ func TestHistoryThatHasLostItsHeadIsNotErased(t *testing.T) {
 	must(t, s.PutSeals(seal(10)))
 	if held := readAll(t, s).held[Shares]; !held.covers(Span{2, 20}) {
 		t.Errorf("it holds the shares of epochs %v", held)
+	}
+}
+
+// Whichever way a wrong record has come to the disk, as from a release that kept it, its header shows it up.
+func TestContentsThatTheirHeaderContradictsAreHoles(t *testing.T) {
+	d := history(t, 4)
+	s := openOn(t, d)
+	for kind, number := range map[Kind]uint64{Commitments: 3, Shares: 2, Claims: 2} {
+		table := s.tables[kind]
+		r := table.newRun(Span{number, number + 1})
+		r.set(number, wantedRecord(table, 100))
+		must(t, table.write(r, spans{r.Span}))
+	}
+	s = openOn(t, d)
+	must(t, s.Scrub(t.Context()))
+	for _, kind := range blockContents {
+		if holes := s.Missing(kind); Count(holes) != 1 {
+			t.Errorf("the holes in the %s are %v", kind, holes)
+		}
+	}
+	must(t, refill(s))
+	wantWhole(t, s)
+}
+
+func TestNothingReplacesContentsThatTheirHeaderHolds(t *testing.T) {
+	s := openOn(t, history(t, 2))
+	other := shares(100)
+	for other.Epoch = range uint64(6) { // of two sealed blocks, and of the tip
+		must(t, errors.Join(s.PutShares(other), s.PutClaims(chain.HeightOf(other.Epoch), claims(101))))
+	}
+	wantWhole(t, s)
+}
+
+func TestContentsAreNotServedUntilTheirHeaderIsHeld(t *testing.T) {
+	s := openOn(t, withLeftovers(t, openOn))
+	must(t, certify(s, 6))
+	wantLeftoversHidden(t, s)
+	if got := s.Servable(Claims); !slices.Equal(got, []Span{{1, 3}, {6, 7}}) {
+		t.Errorf("it would serve the claims of %v", got)
 	}
 }
