@@ -141,7 +141,10 @@ func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 				"systemctl() { :; }\n" + strings.ReplaceAll(documentedBlocks(t, heading)[block], "/var/lib/tallyglass", ".")
 			cmd := exec.Command("sh", "-c", script)
 			cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=../new.tar", "OLD_BACKUPS=../*.tar") // which matches the new one too
-			succeeded = cmd.Run() == nil
+			said, failure := cmd.CombinedOutput()
+			if succeeded = failure == nil; !succeeded && len(said) == 0 {
+				t.Errorf("with the keys %s, the lines of %q fail and say nothing", name, heading)
+			}
 			saved, _ := exec.Command("tar", "-xOf", filepath.Join(root, "new.tar")).Output()
 			_, err := os.Stat(filepath.Join(root, "old.tar"))
 			return succeeded, string(saved), err == nil

@@ -98,7 +98,9 @@ func (s *server) getDraw(req *request) error {
 			return nil, errCatchingUp // its round may be out
 		}
 		if queue != req.queue() {
-			req.conn.Charge(int(stamp.Height+1-id.FirstHeight(s.Chain.Params)) * registry.MaxRecordSize)
+			blocks := stamp.Height + 1 - id.FirstHeight(s.Chain.Params)
+			req.conn.Charge(int(blocks) * registry.MaxRecordSize)
+			queue.Refund(req.conn, uint32(registry.Window-blocks))
 		}
 		return s.renderDraw(stamp, head.Round)
 	}

@@ -8,6 +8,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api/httpd"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
@@ -75,9 +76,8 @@ func newQueues(l Limits) *queues {
 		costRecord:     httpd.NewQueue(8*l.Workers, 4096),
 		costTranscript: httpd.NewQueue(l.Workers, 1024),
 		costDraw:       httpd.NewQueue(1, 1024),
-		// So few that all are served in time. A flood's network loses its places to anybody else.
-		costSearch: httpd.NewQueue(1, 16),
-		costBulk:   httpd.NewQueue(l.Workers, 1024),
+		costSearch:     httpd.NewSlowQueue(16, registry.Window), // its work is counted in blocks
+		costBulk:       httpd.NewQueue(l.Workers, 1024),
 	}
 }
 

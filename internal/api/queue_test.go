@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -15,7 +16,6 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // startServer holds two sealed blocks, of which one round is open.
@@ -83,11 +83,8 @@ func TestACachedTranscriptNeedsNoQueue(t *testing.T) {
 	wantStatuses(map[string]int{"rounds/1/transcript": 200, "rounds/latest/transcript": 200})
 }
 
-// Strangers in 16 networks can keep the queue for searches full, since each search may read 256 blocks.
+// A search may read 256 blocks. Here one is held up, while strangers in 32 networks take every place.
 func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
-	if known.Bug(t, "W7", `(?s)the queue is free.*got 503, want 200`) {
-		return
-	}
 	network := chaintest.New(1, 4, spec.Params{StartMS: 1_000_000_000_000, RoundsPerEpoch: 1, EpochsPerBlock: 1})
 	claim := chaintest.Claim(network.Hash(), "ann", "old", network.Due(0), "")
 	id := claim.ID(network.Hash())
@@ -102,12 +99,56 @@ func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
 	chaintest.Must(0, s.Store.PutOpenings(height, network.Open(height).Proof.Opening))
 	chaintest.Must(0, s.Store.PutSeals(network.Seal(height+registry.Window)))
 	s.Retired = true
-	jam, wantStatuses := serveJammable(t, s)
-	found := map[string]int{"draws/" + id.String(): 200}
-	wantStatuses(found)
-	if !t.Failed() {
-		t.Log("it is found while the queue is free")
+	l, queues := chaintest.Must(net.Listen("tcp", "127.0.0.1:0")), newQueues(s.Limits)
+	var holdUp sync.Once
+	searching, release := make(chan struct{}), make(chan struct{})
+	endpoint := httpd.NewEndpoint(s.Limits.Limits, s.metrics, s.broadcaster, func(c *httpd.Conn) httpd.Handler {
+		return func() *httpd.Problem {
+			holdUp.Do(func() {
+				c.Detach()
+				go queues[costSearch].Run(c, func() error { close(searching); <-release; return nil })
+				<-searching
+			})
+			return s.handle(&request{conn: c, queues: queues})
+		}
+	})
+	var serving sync.WaitGroup
+	serving.Go(func() { endpoint.Serve(t.Context(), l, nil) })
+	t.Cleanup(serving.Wait)
+	lookUp := func(network byte, id registry.ID) int {
+		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, network, 1)}}
+		client := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+		response, err := client.Get("http://" + l.Addr().String() + "/v1/draws/" + id.String())
+		if err != nil {
+			return 0 // as strangers do that are still waiting when the test ends
+		}
+		defer response.Body.Close()
+		return response.StatusCode
 	}
-	jam(costSearch)
-	wantStatuses(found)
+	const networks, each = 32, 3
+	refused := make(chan int, networks*each)
+	for i := range byte(networks * each) {
+		unused := id
+		unused[len(id)-1] ^= 1 + i
+		serving.Go(func() { refused <- lookUp(i%networks, unused) })
+	}
+	for range networks*each - 16 {
+		<-refused
+	}
+	// Three readers ask, since the queue may take one for a stranger, with a chance of one in 2,000.
+	answers := make(chan int, 3)
+	for reader := range byte(cap(answers)) {
+		serving.Go(func() { answers <- lookUp(100+reader, id) })
+	}
+	for range cap(answers) {
+		select {
+		case <-refused: // a stranger has lost its place
+		case status := <-answers:
+			answers <- status
+		}
+	}
+	close(release)
+	if got := []int{<-answers, <-answers, <-answers}; !slices.Contains(got, http.StatusOK) {
+		t.Errorf("the readers got %v", got)
+	}
 }

@@ -26,6 +26,11 @@ func (f *Fetcher) Behind(height uint64) bool {
 	return height < known || (f.awaitsServers() && (height == known || unheard))
 }
 
+// HoldsUp reports whether the servers are why a member that has heard its peers does not vote yet.
+func (f *Fetcher) HoldsUp() bool {
+	return f.waitBegan.Load() != nil && f.Behind(f.Store.Head().Certified+1)
+}
+
 // awaitsServers reports whether a member's wait for its servers is under way, or still to come.
 func (f *Fetcher) awaitsServers() bool {
 	began := f.waitBegan.Load()

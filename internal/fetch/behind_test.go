@@ -30,8 +30,11 @@ func withSilentServer(t *testing.T) *Fetcher {
 func TestTheWaitForServersBeginsWhenTheMemberCouldVote(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		f := withSilentServer(t)
+		if f.HoldsUp() {
+			t.Error("it is said to wait for its server before it has heard its peers")
+		}
 		time.Sleep(time.Hour)
-		if f.retryAfter(time.Minute) > serversWait/5 || !f.Behind(1) {
+		if f.retryAfter(time.Minute) > serversWait/5 || !f.Behind(1) || !f.HoldsUp() {
 			t.Error("the wait was spent while nobody could be reached")
 		}
 		time.Sleep(serversWait)

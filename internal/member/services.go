@@ -186,7 +186,8 @@ func (s *Services) build() error {
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
 		LinkedAt: s.transport.LinkedAt, Refused: s.transport.Refused,
 		Evidence: s.evidence.Against, Requests: s.changes.Pending, Now: s.Now, Log: s.Log,
-		Renewing: s.changes.Renewing, Lost: func() string { return fetch.Describe(s.fetcher.Lost()) },
+		Renewing: s.changes.Renewing, HeldUp: s.fetcher.HoldsUp,
+		Lost: func() string { return fetch.Describe(s.fetcher.Lost()) },
 	})
 	return nil
 }

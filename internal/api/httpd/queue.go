@@ -1,6 +1,7 @@
 package httpd
 
 import (
+	"hash/maphash"
 	"net"
 	"time"
 )
@@ -10,6 +11,7 @@ import (
 type Queue struct {
 	running chan struct{}
 	waiting *fairSet[chan struct{}] // each is closed if it loses its place
+	turns   *turns                  // in the stead of waiting, if jobs are slow
 }
 
 const maxQueueWait = 2 * time.Second
@@ -19,9 +21,28 @@ func NewQueue(workers, places int) *Queue {
 	return &Queue{running: make(chan struct{}, workers), waiting: newFairSet[chan struct{}](places, 0)}
 }
 
+// NewSlowQueue returns a queue of one worker, in which networks go first that have lately asked for
+// little work. Each request counts as the most work that a job can be, but for what [Queue.Refund] gives back.
+func NewSlowQueue(places int, mostWork uint32) *Queue {
+	return &Queue{
+		running: make(chan struct{}, 1),
+		turns:   &turns{places: places, price: mostWork, seed: maphash.MakeSeed(), halvedAt: time.Now()},
+	}
+}
+
+// Refund notes by how much a request's job in a slow queue was less than the most work.
+func (q *Queue) Refund(c *Conn, unused uint32) { q.turns.refund(c, unused) }
+
 // Run runs a job for a connection's request, or fails with a [Problem].
 func (q *Queue) Run(c *Conn, job func() error) error {
 	c.Detach()
+	if q.turns != nil {
+		if !q.turns.take(c) {
+			return errBusy
+		}
+		defer q.turns.pass()
+		return q.resume(job)
+	}
 	select {
 	case q.running <- struct{}{}:
 	default:

@@ -60,11 +60,9 @@ func (r Report) writeChanges(w io.Writer) {
 			r.Unseen[0], r.ViewOf)
 	}
 	if r.Standing != nil {
-		label := "seat"
-		for _, line := range wrap(r.Standing.String(), bannerWidth) {
-			fmt.Fprintf(w, "%s\t%s\n", label, strings.TrimSpace(line))
-			label = ""
-		}
+		writeSeat(w, r.Standing.String())
+	} else if r.OperatorKeyReplaced {
+		writeSeat(w, OperatorKeyAdvice)
 	}
 	for _, request := range r.Requests {
 		if request.Refused == "" {
@@ -75,5 +73,13 @@ func (r Report) writeChanges(w io.Writer) {
 	}
 	if old := r.Names(func(m Member) bool { return r.KeyAge(m) > OldKeys }); len(old) > 0 {
 		fmt.Fprintf(w, "old keys\tover a year old, and due for renewal: %s\n", strings.Join(old, ", "))
+	}
+}
+
+func writeSeat(w io.Writer, text string) {
+	label := "seat"
+	for _, line := range wrap(text, bannerWidth) {
+		fmt.Fprintf(w, "%s\t%s\n", label, strings.TrimSpace(line))
+		label = ""
 	}
 }

@@ -99,6 +99,8 @@ type Report struct {
 	Lost string `json:"lost,omitempty"`
 	// Standing is nil if ViewOf has a seat in the newest committee.
 	Standing *Standing `json:"standing,omitempty"`
+	// OperatorKeyReplaced is set if ViewOf's seat has got another operator key, and has kept its node keys.
+	OperatorKeyReplaced bool `json:"operator_key_replaced,omitempty"`
 }
 
 // NoSeat is the ViewOf of a member that has no view, since it has yet to get a seat or has lost it. Its report
@@ -186,11 +188,13 @@ func (r Report) Absent() []string { return r.Names(func(m Member) bool { return 
 // complete counts the members that take part and hold all of the past.
 func (r Report) complete() int { return len(r.Names(func(m Member) bool { return m.State == OK })) }
 
-// Alarm says why rounds have stopped or are about to, or why ViewOf can never take part again, or returns nil.
+// Alarm says why rounds have stopped or are about to, or why ViewOf has lost its seat, or returns nil.
 func (r Report) Alarm() error {
 	switch {
 	case r.State == KeysReplaced || (r.Relays == 0 && r.Standing != nil && r.Standing.Kind == KeysReplaced):
 		return errors.New("this member's keys were replaced")
+	case r.Relays == 0 && r.OperatorKeyReplaced:
+		return errors.New("this member's operator key was replaced")
 	case r.Agreement.Alarming():
 		return errors.New(r.Agreement.verdict() + ": " + r.Agreement.timeLeft())
 	case r.Halt != nil:

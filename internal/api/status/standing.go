@@ -33,3 +33,8 @@ func (s Standing) String() string {
 	return "These keys have no seat yet, and wait for a motion or a renewal. " +
 		"If they should have one already, check the keys folder, the genesis and peers.json."
 }
+
+// OperatorKeyAdvice tells an operator what [Report.OperatorKeyReplaced] means, and what to do.
+const OperatorKeyAdvice = "This seat was given another operator key while its node keys stayed, which tallyglass renew " +
+	"never does. Unless you did that, a thief has both kinds of key: have the other operators take the seat back. " +
+	"If you did, renew the node keys."

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -104,6 +105,14 @@ func StandingOf(last *spec.Committee, name string) *status.Standing {
 		standing.Kind = status.KeysReplaced
 	}
 	return standing
+}
+
+// OperatorKeyReplaced reports whether a seat has another operator key than when it got its node keys. That is how
+// a thief of both kinds of key would take it, since the member then goes on working as if nothing had happened.
+func OperatorKeyReplaced(c *spec.Committee, member int) bool {
+	first := c.Chain().CommitteeAt(c.KeysSince(member))
+	before, _ := first.Find(c.Members[member].Name) // the keys got the seat there
+	return !bytes.Equal(first.Members[before].OperatorKey, c.Members[member].OperatorKey)
 }
 
 // stranded reports whether a member has lost both its seat and its links, as when it is started from an old backup.

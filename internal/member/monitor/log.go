@@ -17,7 +17,8 @@ type logged struct {
 	missing []string
 	halted  bool
 
-	standing status.Standing
+	standing            status.Standing
+	operatorKeyReplaced bool
 
 	agreement status.AgreementLog
 }
@@ -28,6 +29,10 @@ func (mon *Monitor) log(r *status.Report) {
 		mon.logged.standing = *r.Standing
 		mon.Log.Warn(r.Standing.String())
 	}
+	if r.OperatorKeyReplaced && !mon.logged.operatorKeyReplaced {
+		mon.Log.Error(status.OperatorKeyAdvice)
+	}
+	mon.logged.operatorKeyReplaced = r.OperatorKeyReplaced
 	if r.ViewOf == status.NoSeat {
 		return
 	}

@@ -20,7 +20,7 @@ var (
 	halted     = describe("halted", "1 if this member has listened for long enough, and no round came.")
 
 	seated       = describe("seated", "0 while this member has no seat, and so no view of the beacon.")
-	keysReplaced = describe("keys_replaced", "1 if this member's seat has been given keys that it does not hold.")
+	keysReplaced = describe("keys_replaced", "1 if this member's seat has been given other keys, of either kind.")
 
 	resumesNeeded = describe("resumes_needed", "How many members must resume for agreement to go on.")
 
@@ -53,7 +53,8 @@ func (mon *Monitor) Collect(out chan<- prometheus.Metric) {
 	}
 	r := mon.Report()
 	gauge(seated, status.GaugeOf(r.ViewOf != status.NoSeat))
-	gauge(keysReplaced, status.GaugeOf(r.Standing != nil && r.Standing.Kind == status.KeysReplaced))
+	nodeKeysReplaced := r.Standing != nil && r.Standing.Kind == status.KeysReplaced
+	gauge(keysReplaced, status.GaugeOf(nodeKeysReplaced || r.OperatorKeyReplaced))
 	if r.ViewOf == status.NoSeat {
 		return
 	}

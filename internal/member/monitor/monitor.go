@@ -41,6 +41,7 @@ type Config struct {
 	Requests  func() []status.Request
 	Renewing  func() bool      // reports whether a valid renewal of this member waits for a block
 	Lost      func() string    // names the records that no member seems to have
+	HeldUp    func() bool      // reports whether this member's first vote waits for a mirror
 	Now       func() time.Time // the wall clock; intervals are by the monotonic one
 	Log       *slog.Logger
 }
@@ -201,6 +202,8 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 		return r, r.Agreement
 	}
 	mon.describeCommittees(r, seats, linked)
+	newest := seats[len(seats)-1]
+	r.OperatorKeyReplaced = OperatorKeyReplaced(newest.Committee, newest.Self)
 	if r.State == status.Halted {
 		// A round that was itself overdue may be followed at once.
 		since := c.Due(mon.round).Add(max(c.Period(), mon.lag))
@@ -336,6 +339,9 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 		m.State = status.NoRecord
 	case !m.Says.Votes && votes:
 		m.State = status.Abstaining
+		if member == seat.Self && mon.HeldUp() {
+			m.Detail = "it waits for the newest block of its restore-from mirror"
+		}
 	case m.Says.MissingRounds > 0:
 		m.State = status.Fetching
 	}

@@ -36,7 +36,8 @@ type actor struct {
 	abstains, recordless, unready    bool
 	stale, missing                   uint64 // rounds by which its shares are behind; rounds of the past
 	blocksBehind                     int
-	born                             time.Time     // its links are as old
+	born                             time.Time // its links are as old
+	heldUp                           bool
 	frozen                           chan struct{} // until it is closed
 	skew                             time.Duration
 }
@@ -186,7 +187,8 @@ func play(t *testing.T, scene func(*stage)) {
 				Chain: chain(), Roster: roster.New(keys.Set{Private: network().Keys[i]}), Net: seat{s, i}, Head: s.head, Log: log,
 				Condition: seat{s, i}.condition, LinkedAt: seat{s, i}.linkedAt, Evidence: func(string) []string { return nil },
 				Requests: func() []status.Request { return nil }, Lost: func() string { return "" },
-				Now: func() time.Time { return time.Now().Add(s.actor(i).skew) },
+				HeldUp: func() bool { return s.actor(i).heldUp },
+				Now:    func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {
 					return map[bool]error{true: errors.New("it speaks wire version 9")}[s.actor(member).otherVersion]
 				},
@@ -603,4 +605,15 @@ func TestRenewedKeysOnAnEmptyDiskAreNotCalledReplaced(t *testing.T) {
 	if got := mon.Standing().Kind; got != status.AwaitingSeat {
 		t.Errorf("it says %q", got)
 	}
+}
+
+func TestAMemberSaysThatItWaitsForItsMirror(t *testing.T) {
+	play(t, func(s *stage) {
+		for _, heldUp := range []bool{false, true} {
+			s.set(actor{abstains: true, heldUp: heldUp}, 0)
+			if table := s.run(1).Table(); strings.Contains(table, "restore-from") != heldUp {
+				s.t.Errorf("its waiting for a mirror is %v, and it says:\n%s", heldUp, table)
+			}
+		}
+	})
 }

@@ -71,6 +71,8 @@ func (f *findings) seat(seat *ceremony.Seat) {
 		f.add("keys", Fail, "%v", standing)
 	case standing != nil:
 		f.add("keys", Warn, "%v", standing)
+	case monitor.OperatorKeyReplaced(c, seat.Number):
+		f.add("keys", Fail, "%s", status.OperatorKeyAdvice)
 	case time.Since(since) > status.OldKeys:
 		f.add("keys", Warn, "they are %s's, and over a year old; run tallyglass renew", seat.Name())
 	default:

@@ -41,6 +41,8 @@ type Request struct {
 	// IgnoreClaims skips the checks that rest on what other members say of themselves.
 	// Otherwise colluders could prevent every resume, and so end the chain.
 	IgnoreClaims bool
+	// LastRound is the newest round that any reader ever got, as the operator has found out, or nil.
+	LastRound *uint64
 }
 
 // Findings are what a request's checks showed.
@@ -111,7 +113,29 @@ func (r Request) Check(ctx context.Context) (found Findings, err error) {
 			found.Mirrors++
 		}
 	}
-	return found, nil
+	return found, r.checkPublished(ctx, found.Seat.Committee.Chain())
+}
+
+// checkPublished catches servers that have all gone back to old folders, and so look just like a beacon that
+// has halted. Only a server that was running when the rounds stopped can tell, and only such a one names a
+// latest round. If there is none, the operator must bring that round from the readers.
+func (r Request) checkPublished(ctx context.Context, chain *spec.Chain) error {
+	if r.LastRound != nil {
+		if *r.LastRound > chain.RoundsThrough(r.Height-2) {
+			return refuse("round %d was published, so height %d is certified, and its rounds would be made a second "+
+				"time; find a server that holds that round, and run tallyglass restore", *r.LastRound, r.Height)
+		}
+		return nil
+	}
+	for _, server := range r.Servers {
+		_, err := server.Latest(ctx, chain)
+		if refusal, ok := errors.AsType[*upstream.Refusal](err); err == nil || (ok && refusal.NotYet) {
+			return nil // it names that round, or knows that there has been none
+		}
+	}
+	return refuse("none of these servers knows the latest round, so all may have started on old folders; add with " +
+		"--url one that has run since before the rounds stopped, or ask the readers for the newest round that any " +
+		"of them ever got, and give it as --last-round")
 }
 
 func (r Request) checkRecord(seat *ceremony.Seat) error {

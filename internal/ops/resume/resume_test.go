@@ -9,6 +9,7 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
@@ -154,4 +155,29 @@ func TestStatusAdvisesNoResumeAtTheFirstHeight(t *testing.T) {
 	if strings.Contains(advice, "--height") || !strings.Contains(advice, "tallyglass restore") {
 		t.Errorf("the advice is:\n%s", advice)
 	}
+}
+
+// Servers that were all put back on old folders open what those had sealed, and then look as if they had halted.
+func TestOldFoldersBesideOldMirrorsAllowNoResume(t *testing.T) {
+	s := newScene(t, 4)
+	s.Servers = nil
+	for i := range 2 {
+		server := apitest.Start(t, func(c *api.Config) {
+			c.Status = func() []byte { return s.served.Load()[i] }
+			c.Retired, c.Now = false, func() time.Time { return net.Due(net.RoundsThrough(9)) }
+		})
+		server.Open(net.RoundsThrough(2))
+		s.Servers = append(s.Servers, chaintest.Must(upstream.New(server.URL)))
+	}
+	s.IgnoreClaims = true
+	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) || !strings.Contains(err.Error(), "--last-round") {
+		t.Fatalf("with no server that saw the rounds stop: %v", err)
+	}
+	s.LastRound = new(net.RoundsThrough(2) + 1)
+	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) {
+		t.Fatalf("with a reader that got a later round: %v", err)
+	}
+	s.LastRound = new(net.RoundsThrough(2))
+	_, err := s.Do(t.Context())
+	check(t, err)
 }
