@@ -2,6 +2,8 @@ package mirror_test
 
 import (
 	"bytes"
+	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -12,8 +14,10 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // servesLineageOf allows for a mirror that started after these chains had ended, and so names no total.
@@ -114,4 +118,57 @@ func TestAMirrorKeepsToItsLineageWhenAnUpstreamHasAnother(t *testing.T) {
 		apitest.Get(fmt.Sprint(m.url, "/v1/rounds/", last+1)).Status == 200 {
 		t.Error("the mirror serves something of the fork")
 	}
+}
+
+// startBesideThieves runs an empty mirror whose honest upstream is slow, and whose other one has the genesis's
+// keys. They go on as if that committee had never retired, or hand over to one of their own.
+func startBesideThieves(t *testing.T, handOver bool, slowness time.Duration) (c mirror.Config, truth *chaintest.Network) {
+	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
+	truth, fork := chaintest.Changing(1, p), chaintest.New(1, 7, p)
+	if handOver {
+		fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	}
+	member, stopMember := apitest.Live(truth, truth.RoundsThrough(7))
+	t.Cleanup(stopMember)
+	thieves, stopThieves := apitest.Live(fork, fork.RoundsThrough(7))
+	t.Cleanup(stopThieves)
+	slow := proxy(t, member, func(r *http.Request, body []byte) []byte {
+		delay.Sleep(r.Context(), slowness)
+		return body
+	})
+	c = config(t.TempDir(), nil, thieves, slow)
+	c.Hash = truth.Hash()
+	return c, truth
+}
+
+func wantTrueRound(t *testing.T, c mirror.Config, truth *chaintest.Network) {
+	last := truth.RoundsThrough(7)
+	if !bytes.Equal(start(t, c).awaitStatus(fmt.Sprint("/v1/rounds/", last), 200).Body, truth.Open(last).JSON()) {
+		t.Error("the mirror serves the thieves' round")
+	}
+}
+
+func TestAnEmptyMirrorHearsEveryLineageBeforeItStoresAnything(t *testing.T) {
+	c, truth := startBesideThieves(t, false, 200*time.Millisecond)
+	wantTrueRound(t, c, truth)
+}
+
+func TestAnEmptyMirrorChoosesNeitherOfTwoLineages(t *testing.T) {
+	c, _ := startBesideThieves(t, true, 200*time.Millisecond)
+	for range 2 { // since a mirror that has ended is started again
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+		defer cancel()
+		c.Listener = apitest.Listen()
+		if err := mirror.Run(ctx, c); !errors.Is(err, spec.ErrConflict) {
+			t.Fatalf("it ended with %v", err)
+		}
+	}
+}
+
+func TestASlowHonestUpstreamKeepsAnEmptyMirrorFromAFork(t *testing.T) {
+	if known.Bug(t, "J9", "the mirror serves the thieves' round") {
+		return
+	}
+	c, truth := startBesideThieves(t, false, time.Minute)
+	wantTrueRound(t, c, truth)
 }

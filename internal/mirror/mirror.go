@@ -14,6 +14,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
@@ -152,6 +153,10 @@ func (m *mirror) run(stop context.Context) error {
 		defer stopFollowing()
 		return m.serve(serving, m.caughtUp, func() []byte { return m.relayStatus(serving) })
 	})
+	if err := m.settleLineage(ctx); err != nil {
+		stopServing()
+		return errors.Join(err, group.Wait())
+	}
 	for _, u := range sources {
 		group.Go(func() error { return m.follow(ctx, u, m.fetchSeal) })
 		group.Go(func() error { return m.follow(ctx, u, m.fetchOpenings) })

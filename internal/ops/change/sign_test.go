@@ -72,3 +72,15 @@ func TestASignerIsShownNoControlCharacters(t *testing.T) {
 		}
 	}
 }
+
+// A draft holds the lineage, so colluders who renew all the time must not be able to make it unreadable.
+// Blanks stand in for their handovers, which would take long to check.
+func TestADraftHasRoomForTwentyYearsOfColludersHandovers(t *testing.T) {
+	net := chaintest.Churning(1)
+	draft := change.Draft{Changes: spec.Changes{Motion: net.Move(nil, []string{"zed"})}, Chain: net.Chain}
+	each := 2*len(net.Handovers(1)[0].Bytes()) + len(`"",`)
+	long := append(draft.JSON(), strings.Repeat(" ", 4*chaintest.MostHandoversInFiveYears*each)...)
+	if _, err := sign(t, long, net.OperatorOf(*net.Newest().Members[0])); err != nil {
+		t.Error(err)
+	}
+}

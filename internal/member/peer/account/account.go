@@ -42,7 +42,7 @@ type Account struct {
 	work   [Parts]Bucket
 	held   [Parts]atomic.Int64
 
-	address            atomic.Uint64 // the hash of the last at which the link's key was proved
+	address            atomic.Uint64 // the hash of the last at which the link's key was proved, or else dialled
 	knocks, handshakes Bucket        // begun from that address, and finished from any
 }
 

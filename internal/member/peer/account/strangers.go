@@ -95,6 +95,14 @@ func (s *Strangers) Admit(remote net.Addr, seats iter.Seq[*Account]) bool {
 	return s.handshakes.take(0.5)
 }
 
+// Dialled notes where a seat was reached, which stands in for its address until it has proved its key. After a
+// restart of all, each end's dial is then expected by the other, even if the first ones were refused as strangers'.
+func (s *Strangers) Dialled(remote net.Addr, a *Account) {
+	if host := hostOf(remote); host.IsValid() {
+		a.address.CompareAndSwap(0, maphash.Comparable(s.seed, host))
+	}
+}
+
 // Proved notes that a handshake has proved a link's key. Who is at the other end is known
 // only when the work is done, so the network has to answer for a seat that does this too often.
 func (s *Strangers) Proved(remote net.Addr, a *Account) {

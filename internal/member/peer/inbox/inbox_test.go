@@ -8,6 +8,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 const (
@@ -239,4 +240,32 @@ func TestAMessageThatIsNoLongerWantedIsSkipped(t *testing.T) {
 	if handled != 2 {
 		t.Errorf("%d were handled", handled)
 	}
+}
+
+// Agreement saves the first value of a height while it handles the message that brought it. That is two syncs,
+// of 100 ms each here. After a halt the heights come every 5 s, and the nearest seat is always first.
+func TestOurOwnSlowDiskCostsAnHonestSeatNoVote(t *testing.T) {
+	if known.Bug(t, "J5", `the vote at height \d+ was dropped`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		in, ctx := New(account.Agreement), seat(t, 120)
+		for height := 1; height <= 30; height++ {
+			voted := false
+			in.Offer(ctx, 1, &wire.Value{}, 100)
+			in.Offer(ctx, 1, &wire.Vote{}, 100)
+			for len(in.C) > 0 {
+				_ = in.Handle(<-in.C, func(_ int, m wire.Message) error {
+					if _, voted = m.(*wire.Vote); !voted {
+						time.Sleep(200 * time.Millisecond)
+					}
+					return nil
+				})
+			}
+			if !voted {
+				t.Fatalf("the vote at height %d was dropped", height)
+			}
+			time.Sleep(5 * time.Second)
+		}
+	})
 }

@@ -68,6 +68,7 @@ func (m *Mesh) handshake(ctx context.Context, peer *peer, offered ...Lane) (*tls
 	if err != nil {
 		return nil, err
 	}
+	m.strangers.Dialled(raw.RemoteAddr(), &peer.account)
 	metered := m.meter(raw)
 	metered.dialled = true
 	conn := tls.Client(metered, m.clientConfig(peer, offered...))

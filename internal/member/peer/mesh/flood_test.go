@@ -1,11 +1,14 @@
 package mesh
 
 import (
+	"context"
+	"crypto/ed25519"
 	"io"
 	"net"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/tlstest"
 )
 
@@ -72,6 +75,57 @@ func TestAFloodOfHeartbeatsIsReadSlowly(t *testing.T) {
 		began := time.Now()
 		if <-b.got; time.Since(began) < 5*time.Second {
 			t.Errorf("100 keepalives were read in %v", time.Since(began))
+		}
+	})
+}
+
+type from struct {
+	net.Conn
+	host byte
+}
+
+func (c from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host)} }
+
+// Neither end remembers the other's address, and the flood takes all that strangers have.
+func TestMembersThatRestartTogetherLinkThroughAnyFlood(t *testing.T) {
+	scenario(t, func(t *testing.T, w *wires) {
+		flooded := make(chan struct{})
+		w.configure = func(c *Config) {
+			self := c.Self
+			c.Dial = func(ctx context.Context, member int) (net.Conn, error) {
+				<-flooded
+				if member > 1 {
+					return nil, net.ErrClosed
+				}
+				near, far := net.Pipe()
+				select {
+				case w.ports[member].conns <- from{far, byte(self)}:
+					return from{near, byte(member)}, nil
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
+		}
+		ends := []end{w.member(0), w.member(1)}
+		for self, e := range ends {
+			other := Peer{Key: ed25519.PublicKey(four().Members[1-self].LinkKey), Own: four().Keys[self].Link}
+			other.Name, other.Dials, other.Accepts = four().Members[1-self].Name, true, true
+			chaintest.Must(0, e.SetPeers(map[int]Peer{1 - self: other}, Sizes{Members: 4}))
+		}
+		flood := func() {
+			for _, e := range ends {
+				for e.strangers.Admit(from{host: 99}.RemoteAddr(), e.table.Load().accounts) {
+				}
+			}
+		}
+		flood()
+		close(flooded)
+		for range 5000 {
+			time.Sleep(time.Millisecond)
+			flood()
+		}
+		if len(ends[0].Peers()) != 1 {
+			t.Error("they have no link after 5 s")
 		}
 	})
 }
