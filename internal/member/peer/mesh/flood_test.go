@@ -2,7 +2,6 @@ package mesh
 
 import (
 	"context"
-	"crypto/ed25519"
 	"io"
 	"net"
 	"testing"
@@ -86,16 +85,19 @@ type from struct {
 
 func (c from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host)} }
 
-// Neither end remembers the other's address, and the flood takes all that strangers have.
+// Neither end remembers the other's address, and the flood takes all that strangers have, just before each dial.
 func TestMembersThatRestartTogetherLinkThroughAnyFlood(t *testing.T) {
 	scenario(t, func(t *testing.T, w *wires) {
-		flooded := make(chan struct{})
+		const other = 4 // a number that no peer has yet
+		var ends []end
 		w.configure = func(c *Config) {
 			self := c.Self
-			c.Dial = func(ctx context.Context, member int) (net.Conn, error) {
-				<-flooded
-				if member > 1 {
+			c.Dial = func(ctx context.Context, peer int) (net.Conn, error) {
+				if peer != other {
 					return nil, net.ErrClosed
+				}
+				member := 1 - self
+				for e := ends[member]; e.strangers.Admit(from{host: 99}.RemoteAddr(), e.table.Load().accounts); {
 				}
 				near, far := net.Pipe()
 				select {
@@ -106,24 +108,11 @@ func TestMembersThatRestartTogetherLinkThroughAnyFlood(t *testing.T) {
 				}
 			}
 		}
-		ends := []end{w.member(0), w.member(1)}
+		ends = []end{w.member(0), w.member(1)}
 		for self, e := range ends {
-			other := Peer{Key: ed25519.PublicKey(four().Members[1-self].LinkKey), Own: four().Keys[self].Link}
-			other.Name, other.Dials, other.Accepts = four().Members[1-self].Name, true, true
-			chaintest.Must(0, e.SetPeers(map[int]Peer{1 - self: other}, Sizes{Members: 4}))
+			chaintest.Must(0, e.SetPeers(map[int]Peer{other: either(e.Key, ends[1-self].Key)}, small))
 		}
-		flood := func() {
-			for _, e := range ends {
-				for e.strangers.Admit(from{host: 99}.RemoteAddr(), e.table.Load().accounts) {
-				}
-			}
-		}
-		flood()
-		close(flooded)
-		for range 5000 {
-			time.Sleep(time.Millisecond)
-			flood()
-		}
+		time.Sleep(5 * time.Second)
 		if len(ends[0].Peers()) != 1 {
 			t.Error("they have no link after 5 s")
 		}
