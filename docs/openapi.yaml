@@ -358,6 +358,7 @@ paths:
                   margin: {type: integer}
                   unseen_committees: {type: array, items: {type: integer}, description: "The committees with unopened rounds in which the member has no seat. `margin` leaves them out, so the true one may be lower."}
                   lost: {type: string, description: "The records that every member which answers has denied, in words. A slow or absent one may still hold them."}
+                  operator_key_replaced: {type: boolean, description: "The member's seat has got another operator key and has kept its node keys, as after a theft of both."}
                   members: {type: array, items: {type: object}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}

@@ -78,7 +78,7 @@ These were argued from the code, and have no new test unless one is named.
 ## What is left
 
 - Colluders can add 156 handovers a term, or about 3,100 in five years. New readers and offline receipts must go through them all. Removing those members by a motion is the only remedy,
-  and it must come before about 6,000 handovers, since a draft holds the lineage and may take 16 MiB.
+  and a draft, which holds the lineage, now has [room for over 70 years of them](bugs/J6-draft-too-long.md).
 - A motion that q operators sign can still ruin the timing, or remove enough honest members that the colluders are over a third. `sign` marks the first as unsafe, and nothing can tell the second.
 - CometBFT names a voter by 160 bits of a hash of its key, and panics if two have one name. Two colluders would need about 2^80 steps to find such keys.
 - Within one term, a higher level that was signed before a theft can still replace the keys that came after it. `submit` warns of that, and `renew --level` outranks it.

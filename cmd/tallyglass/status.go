@@ -32,7 +32,7 @@ a margin. The view also lists the changes that wait, and the age of each seat's 
 
 The exit status is 1 if the beacon has halted, or if agreement on new blocks is
 overdue or has stopped, even though sealed rounds still come. It is also 1 for a
-member whose keys were replaced, and that can therefore never take part again.`,
+member whose keys were replaced, or whose seat was given to another operator key.`,
 		Example: "  tallyglass status --url http://127.0.0.1:7401\n" +
 			"  tallyglass status --ignore-past --min-margin 20 && systemctl restart tallyglass-member",
 		Args: cobra.NoArgs,

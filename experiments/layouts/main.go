@@ -30,6 +30,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -118,6 +119,7 @@ func fill(s layout) {
 		var deep []*spec.EncryptedShares
 		for range blocks {
 			seal := chaintest.ShapedSeal(chain, height, random(chain.SealSizeAt(height)))
+			var sets []*spec.EncryptedShares
 			for i := range seal.Epochs {
 				e := &spec.EncryptedShares{Epoch: chain.FirstEpoch(height) + uint64(i)}
 				seal.Epochs[i].Header.Epoch = e.Epoch
@@ -127,7 +129,9 @@ func fill(s layout) {
 				if left <= *commitments {
 					e.Commitments, deep = random(chain.Scheme().CommitmentsSize()), append(deep, e)
 				}
+				sets = append(sets, e)
 			}
+			chaintest.Bind(seal, new(registry.Record), sets...)
 			seals, height = append(seals, seal), height+1
 		}
 		openings := make([]spec.Opening, blocks*block)

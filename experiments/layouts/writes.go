@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/experiments/layouts/pebblestore"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -31,6 +32,7 @@ func appendRounds(s layout) {
 			Commitments: random(chain.Scheme().CommitmentsSize()),
 			Encrypted:   random(chain.Scheme().SharesSize()),
 		}
+		chaintest.Bind(seal, new(registry.Record), shares)
 		began := time.Now()
 		must(0, errors.Join(s.PutShares(shares), s.PutSeals(seal)))
 		blocks = append(blocks, time.Since(began))

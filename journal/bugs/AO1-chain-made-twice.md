@@ -7,7 +7,7 @@
 **Cause.** At height 1 the command demanded a mirror, and took one that held nothing for a sign that the chain had not begun. A mirror that copies from emptied members holds nothing either.
 
 **Fix.** Nobody can resume at height 1, and `status` does not advise it. A chain that has no block has nothing to lose by a new ceremony.
-At a later height, old folders beside old mirrors can mislead the command in the same way. No check can tell that, and the command warns of it.
+At a later height, old folders beside old mirrors could mislead the command in the same way ([U1](U1-resume-on-old-folders.md)).
 
 **Cost.** If more than f members lose their records before the first block, or say so, the operators must hold a new ceremony. The first test had demanded that an empty mirror be enough, and now demands a refusal.
 

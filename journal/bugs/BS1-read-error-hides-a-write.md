@@ -1,16 +1,20 @@
-# BS1: A passing read error sent a write to the file that a spare hides
+# BS1: A passing read error hid a write, or a whole file
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAPassingReadErrorHidesNoWrite`, `TestTwoPassingReadErrorsInARowHideNoWrite`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAPassingReadErrorHidesNoWrite`, `TestPassingReadErrorsInARowHideNoWrite`, `TestAnOldRedoFileThatComesBackHidesNoRound`
 
 **How it showed.** A mirror's openings were in a spare folder, beside the old one, as after fsck. For 6 s, opening the spare failed with `EIO`. The mirror wrote three openings to the old file,
-and at its next start it logged them as damaged. With the seals' folder it came to lack a seal. No reader was refused a round in these runs.
+and at its next start it logged them as damaged. A review then suspected that one such error has a sound file renamed to `.unreadable`, and the first test showed that.
 
-**Cause.** The fix for [AO2](AO2-spare-overlooked.md) still took damage, in opening a spare, to mean that there is none.
+**Cause.** The store chose one of a file's names by whether it could open them, and gave up the others. But nobody can tell whether an error will last.
 
-**Fix.** When a spare cannot be opened, the listing of its folder says whether it exists. That costs a listing, and only after an error.
+**A first fix** asked the folder's listing when a spare could not be opened. Two errors in a row got past that.
 
-**What is left.** If that listing fails too, and the old file then opens, the write is still hidden. The second test shows that, and is expected to fail. It was not tried on real processes.
-Such records are later found missing or damaged, and are fetched again. To fail the write instead would stop a server at every start if one block of a large folder had gone bad for good.
+**Fix.** No file is ever renamed or given up. A write goes to the first of its places that opens, and a read takes the sound records from all of them. So it does not matter where a write went.
+Of a value that can change, the newest version counts. A redo file has only one copy, whose versions may begin again, so each of its places is replayed.
 
-**What was run.** The first test was seen to fail without the fix. On real processes, with the errors injected by strace, the old file was written in both runs of the final script before the fix,
-and not in the one run after it. The control passed before the fix.
+**Cost.** A read tries four names, where it tried three. A spare is no longer a whole copy, so an operator must keep both files, and an older release would overlook part of such a store, and fetch it again.
+
+**What no rule can mend.** Up to 64 openings share a sector. If it cannot be read just as a round is added, it is written without the others, or one bad sector would stop the server. They become holes, and are fetched again.
+
+**What was run.** The first two tests were seen to fail without the fix. They fail one, two or three look-ups in a row, at every step of a write. The last guards the fix itself.
+BSRUN

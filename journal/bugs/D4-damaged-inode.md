@@ -6,7 +6,7 @@
 
 **Cause.** A file that could not be opened was renamed, but a rename must look the name up just as the open did.
 
-**Fix.** A file or a table's folder whose name is unusable gets a spare beside it (`store.spareDisk`). The spare is used for as long as it exists, because fsck may bring back the old file without what was written since.
+**Fix.** A file or a table's folder whose name is unusable gets a spare beside it. Reads look in both ([BS1](BS1-read-error-hides-a-write.md)), because fsck may bring back the old file without what was written since.
 A `FORMAT` that cannot be replaced is done without. The signing record gets no spare on purpose, since fsck could then bring back an old record. Such damage there, to the files of the height in progress, or to a folder above the tables, makes a write fail, and the runbook says to run fsck.
 
 **Cost.** Each opening of a store's file first looks for a spare, which is one or two more system calls.

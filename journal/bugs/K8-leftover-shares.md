@@ -1,21 +1,21 @@
 # K8: What a crash left of one block could pass for another block's shares and claims
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestWhatACrashLeftOfOneBlockIsNotTakenForAnothers`, `TestLeftoversInOneCopyGiveWayToTheOthersBlock`, `TestHistoryThatHasLostItsHeadIsNotErased`, `TestLeftoversOfTwoCrashesAreNotTakenForOtherBlocks`, `TestATipThatAResumeReplacedLeavesNothingBehind`
+**State:** fixed. **Found by:** a tester. **Test:** `TestWhatACrashLeftOfOneBlockIsNotTakenForAnothers`, `TestLeftoversOfTwoCrashesAreNotTakenForOtherBlocks`, `TestATipThatAResumeReplacedLeavesNothingBehind`, `TestContentsThatTheirHeaderContradictsAreHoles`, `TestContentsAreNotServedUntilTheirHeaderIsHeld`, `TestNothingReplacesContentsThatTheirHeaderHolds`
 
 **How it showed.** The tester suspected it, and a test of the store then showed it. A member dies between a block's shares and its tip. The others lose that block, resume, and agree on another.
 The member then keeps the first block's commitments, shares and claims for good, as those of the second.
 
-**Cause.** The store never replaces a sound record, and took those beyond its head to be as final as the others.
+**Cause.** Those records are stored by number, and their checksums do not say which block they are of. The store never replaced a sound one.
 
-**Fix.** A start marks them as leftovers. A leftover that is stored again is compared, and replaced if it differs. Any other is erased before the head passes it, and is then fetched like any hole.
-Of a run of blocks beyond the head only the first is marked, since such a run is history whose seals were lost.
+**A first fix** marked what a start found beyond the head, and erased it before the head passed it. That missed a stored tip and two crashes in a row, and every write that moves a head had to remember it
+([BK1](BK1-cues-pass-leftovers.md)). It is gone.
 
-**Cost.** After such a crash, one block may be fetched again. A store that has lost its newest seals, rounds and tip together also erases the first
-sound block of each run beyond its head, and needs another server to give that back.
+**Fix.** Every read of such a record is held to its header, if the store has that. One that is contradicted is damage: it becomes a hole, and is fetched again. A new seal or tip has its block read at once, and the scrub
+reads the rest, so what earlier releases kept is found too. A record without a header is kept, may be replaced, and is not served. Nothing is erased on a guess.
 
-**What is left.** This does not undo a handover or a tip that was stored. Those hold the first block's certificate, so the resume has then made two certified blocks, which is the risk that it warns of.
-Nor does it cover a second crash at the same step of the next height, with the later of the two blocks being replaced. The last two tests show that case and the tip's, and are expected to fail.
-The cure is to check such records against the new block's headers. The store does no cryptography, and erasing them unchecked could destroy history.
+**Cost.** Each such read also reads the seal, and hashes the record a second time. While a seal is lost, its block's shares and claims get 503 too. A replaced block is logged as damage. No format has changed.
 
-**What was run.** The first two tests were seen to fail without the fix, and the third guards the fix itself. The simulation's usual schedules passed. The case was not played on real processes.
-A second tester lowered the heads of real members and a mirror, on folders that the last release had written, and every audit passed afterwards. By reading, that tester found [BK1](BK1-cues-pass-leftovers.md).
+**What this does not undo.** A member that had stored the lost block's certificate holds proof of two certified blocks at one height, which is the risk that `resume` warns of.
+By reading, it refuses the other block's seal, which does not fit the seal before it, until its operator empties its folders. It serves nothing of the one block as the other's.
+
+**What was run.** The second to fifth tests were seen to fail without the fix, and the last guards the fix itself. The case was not played on real processes.

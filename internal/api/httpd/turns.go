@@ -76,7 +76,8 @@ func (t *turns) join(c *Conn) *asker {
 func (t *turns) pass() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.busy = len(t.waiting) > 0; t.busy {
+	t.busy = len(t.waiting) > 0
+	if t.busy {
 		t.tell(slices.MinFunc(t.waiting, byDebt), true)
 	}
 }

@@ -35,6 +35,6 @@ func (s Standing) String() string {
 }
 
 // OperatorKeyAdvice tells an operator what [Report.OperatorKeyReplaced] means, and what to do.
-const OperatorKeyAdvice = "This seat was given another operator key while its node keys stayed, which tallyglass renew " +
-	"never does. Unless you did that, a thief has both kinds of key: have the other operators take the seat back. " +
-	"If you did, renew the node keys."
+const OperatorKeyAdvice = "This seat was given another operator key while its node keys stayed, which " +
+	"tallyglass renew never does. Unless you did that, a thief has both kinds of key: have the other operators " +
+	"take the seat back. If you did, renew the node keys."
