@@ -120,9 +120,10 @@ func (d *memDisk) do(op, path string, f func() error) error {
 }
 
 func (d *memDisk) children(dir string) (names []string) {
+	prefix := dir + "/"
 	for path := range d.files {
-		if filepath.Dir(path) == dir {
-			names = append(names, filepath.Base(path))
+		if name, ok := strings.CutPrefix(path, prefix); ok && !strings.Contains(name, "/") {
+			names = append(names, name)
 		}
 	}
 	return names
