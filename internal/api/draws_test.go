@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestALookUpFollowsADrawToItsRound(t *testing.T) {
@@ -115,5 +116,20 @@ func TestThePageOfADrawDropsItsQuery(t *testing.T) {
 		if to := chaintest.Must(from.Parse(a.Header.Get("Location"))); a.Status != 404 && to.String() != from.String() {
 			t.Errorf("%s leads to %v", path, to)
 		}
+	}
+}
+
+// The beacon has halted before the draw's round, and the server has started since that was due.
+func TestAServerThatStartsInAHaltGivesTheStampOfAnOverdueDraw(t *testing.T) {
+	if known.Bug(t, "E3", "the stamp is withheld") {
+		return
+	}
+	s, _ := startAt(t, network.Due(20))
+	s.Seal(4)
+	s.Open(8)
+	s.SetClock(network.Due(20))
+	a := get(fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash())))
+	if !bytes.Contains(a.Body, []byte(`"stamp"`)) {
+		t.Errorf("the stamp is withheld: %d %.100s", a.Status, a.Body)
 	}
 }

@@ -17,4 +17,5 @@ Of a value that can change, the newest version counts. A redo file has only one 
 **What no rule can mend.** Up to 64 openings share a sector. If it cannot be read just as a round is added, it is written without the others, or one bad sector would stop the server. They become holes, and are fetched again.
 
 **What was run.** The first two tests were seen to fail without the fix. They fail one, two or three look-ups in a row, at every step of a write. The last guards the fix itself.
-BSRUN
+On real processes, every second opening of a mirror's file of rounds failed for 6 s. The old code renamed the file, and gave up 13 rounds at once. The new code wrote to a spare, and logged one round as damaged.
+Both held every round in the end. The tester's script now reports a write to the old file, with its control too, since that is no longer a fault. It found no round lost.

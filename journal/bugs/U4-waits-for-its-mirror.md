@@ -8,4 +8,4 @@
 
 **Fix.** The member's own row now says what it waits for. Other members still see only `abstaining`, so no message has changed.
 
-**What was run.** The first test was seen to fail with the note taken out. U4RUN
+**What was run.** The first test was seen to fail with the note taken out. On real processes, a member with a dead mirror showed the note, and was `ok` 20 s later.
