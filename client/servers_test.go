@@ -118,7 +118,7 @@ const secondsLag = 200 * time.Millisecond
 func streamOf(r *http.Request, head func() uint64, round func(uint64) []byte) (*http.Response, error) {
 	next, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
 	count, _ := strconv.Atoi(r.FormValue("count"))
-	second := r.FormValue("role") == "second"
+	second := r.FormValue("role") != "first"
 	return writing(r, func(w io.Writer) {
 		fmt.Fprint(w, "retry: 1000\n\n")
 		for range count {

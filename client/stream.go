@@ -13,9 +13,6 @@ import (
 	"tallyglass.example/tallyglass/internal/follow"
 )
 
-// lateAfter is how overdue a round must be, for the machine to hear that it was late.
-const lateAfter = time.Second
-
 // A stream carries out the machine's orders for one server. It has one request under way at a time, so it
 // needs one connection. It has no timeouts, since the machine closes a stream that is silent or behind.
 type stream struct {
@@ -80,16 +77,12 @@ func (s *stream) run() error {
 func (s *stream) serve(ask follow.Action) error {
 	s.compareIfDue(true) // since one wait may last for days
 	s.next, s.spoke = ask.From, false
-	role := "second"
-	if ask.First {
-		role = "first"
-	}
 	for left := ask.Count; left > 0; {
 		count, err := s.prepare(left)
 		if err != nil {
 			return err
 		}
-		path := fmt.Sprintf("/v1/stream?from=%d&count=%d&role=%s", s.next, count, role)
+		path := fmt.Sprintf("/v1/stream?from=%d&count=%d&role=%s", s.next, count, ask.Role)
 		if err := s.listen(path, count); err != nil {
 			return err
 		}
@@ -172,5 +165,5 @@ func (s *stream) takeRound(ctx context.Context, data []byte) (follow.Event, erro
 		return follow.Event{}, err
 	}
 	s.next++
-	return follow.Event{Kind: follow.Round, Round: r.Number, Late: s.now().Sub(r.Due) > lateAfter}, nil
+	return follow.Event{Kind: follow.Round, Round: r.Number}, nil
 }

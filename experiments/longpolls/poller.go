@@ -258,7 +258,7 @@ func (p *poller) send(c *call, conn *storm.Conn) {
 		}
 		p.finish(c, event.Kind)
 	}
-	conn.Ask(c.query.round, 1, true, c.hold+time.Millisecond)
+	conn.Ask(c.query.round, 1, follow.First, c.hold+time.Millisecond)
 	p.After(c.hold+pollTimeout, func() { p.timeOut(c) })
 }
 

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"github.com/valyala/fasthttp"
+
+	"tallyglass.example/tallyglass/internal/api/httpd"
 )
 
 // A query is a request's parameters. given says which were there.
@@ -18,7 +20,7 @@ type query struct {
 	at          time.Time
 	changes     bool
 	held        bool
-	second      bool // the role
+	role        httpd.Role
 	claim       []byte
 }
 
@@ -68,7 +70,7 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 		case claimParameter:
 			q.claim, err = parseHex("claim", value)
 		case roleParameter:
-			q.second, err = parseRole(value)
+			q.role, err = parseRole(value)
 		}
 		if p&allowed&^q.given == 0 {
 			return q, badRequest("the parameter %.40q is repeated, or means nothing here", name)
@@ -118,11 +120,14 @@ func wantTrue(what string, text []byte) error {
 	return nil
 }
 
-func parseRole(text []byte) (second bool, err error) {
-	if string(text) != "first" && string(text) != "second" {
-		return false, badRequest("role must be first or second")
+var roleNames = map[string]httpd.Role{"first": httpd.First, "second": httpd.Second, "further": httpd.Further}
+
+func parseRole(text []byte) (httpd.Role, error) {
+	role, ok := roleNames[string(text)]
+	if !ok {
+		return 0, badRequest("role must be first, second or further")
 	}
-	return string(text) == "second", nil
+	return role, nil
 }
 
 func parseWait(text []byte) (time.Duration, error) {

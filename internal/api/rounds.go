@@ -100,7 +100,7 @@ func (s *server) resolve(req *request) (number uint64, final bool, err error) {
 
 // holdTime returns how long to hold a request for a round that is not stored.
 func (s *server) holdTime(number uint64, q query) (time.Duration, error) {
-	if !q.second { // a mirror that has other upstreams for speed
+	if q.role == httpd.First { // a mirror that has other upstreams for speed
 		s.OnReader()
 	}
 	early := s.Chain.Due(number).Sub(s.Now())

@@ -55,11 +55,7 @@ func (s *stream) advance() {
 	} else if s.left == 0 {
 		return
 	}
-	wait := conn.Wait
-	if s.req.query.second {
-		wait = conn.WaitSecond
-	}
-	wait(s.next, formEvent+int(s.framing()), heartbeatAfter(s.Chain.Period()), s.resume)
+	conn.WaitAs(s.req.query.role, s.next, formEvent+int(s.framing()), heartbeatAfter(s.Chain.Period()), s.resume)
 }
 
 // heartbeatAfter has an extra quarter, so that a round which is a little late causes no heartbeat.

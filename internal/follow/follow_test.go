@@ -38,10 +38,9 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 	for range length {
 		actions, wake := m.Step(now, event)
 		steps = append(steps, step{now, event, actions, wake})
-		for i, a := range actions {
-			inPlace := i > 0 && actions[i-1] == Action{Kind: Close, Mirror: a.Mirror} // which adds no connection
+		for _, a := range actions {
 			switch l := links[a.Mirror]; {
-			case a.Kind == Dial && l == nil && (len(links) < 2+max(2, config.Mirrors/6) || m.isPinned(a.Mirror) || inPlace):
+			case a.Kind == Dial && l == nil:
 				links[a.Mirror] = &link{}
 			case a.Kind == Ask && l != nil && l.connected && l.left == 0 && a.From <= next && a.Count > 0:
 				*l = link{connected: true, next: a.From, left: a.Count, heardAt: now}
@@ -85,7 +84,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 			l.heardAt = now
 			l.left, event = l.left-1, Event{Kind: Heartbeat, Mirror: mirror, Early: choice < 20}
 		default:
-			event = Event{Kind: Round, Mirror: mirror, Round: l.next, Late: now/(15*config.Period)%2 == 1}
+			event = Event{Kind: Round, Mirror: mirror, Round: l.next}
 			l.next, l.left, next = l.next+1, l.left-1, max(next, l.next+1)
 		}
 	}

@@ -31,7 +31,6 @@ func startFollower(u *User) {
 // step returns the machine's action that concerns a read, if there is one.
 func (f *follower) step(event follow.Event) (answer follow.Action) {
 	if event.Kind == follow.Round {
-		event.Late = f.Overdue(event.Round) > time.Second
 		f.Deliver(event.Round)
 	}
 	actions, wake := f.machine.Step(follow.Millis(f.now.Milliseconds()), event)
@@ -90,7 +89,7 @@ func (f *follower) perform(action follow.Action) {
 			f.step(event)
 		})
 	case follow.Ask:
-		f.conns[action.Mirror].Ask(action.From, action.Count, action.First, Period*5/4)
+		f.conns[action.Mirror].Ask(action.From, action.Count, action.Role, Period*5/4)
 	case follow.Close:
 		f.conns[action.Mirror].Close()
 		delete(f.conns, action.Mirror)

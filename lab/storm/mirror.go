@@ -20,10 +20,11 @@ const (
 
 // Admission says how mirrors treat newcomers. Those of version 2 have none of these rules.
 type Admission struct {
-	NewestFirst bool // the newest hello is signed first, and one that has waited 3 s is dropped
-	RefuseEarly bool // a full mirror refuses before it signs
-	EvictIdle   bool // a newcomer takes the place of an idle connection
-	EvictSecond bool // a second stream that has waited for 3 s counts as idle
+	NewestFirst  bool // the newest hello is signed first, and one that has waited 3 s is dropped
+	RefuseEarly  bool // a full mirror refuses before it signs
+	EvictIdle    bool // a newcomer takes the place of an idle connection
+	EvictSecond  bool // a second stream that has waited for 3 s counts as idle
+	EvictFurther bool // a further stream gives its place up before anybody else
 }
 
 // A fault is what is wrong with a mirror.
@@ -81,13 +82,13 @@ type Conn struct {
 type request struct {
 	next  uint64
 	left  int
-	first bool
+	role  follow.Role
 	quiet time.Duration // after this long with no round, a heartbeat is sent
 }
 
 func (m *mirror) scaled(cost time.Duration) time.Duration {
 	cores := freeCores / float64(min(8, len(m.mirrors)))
-	return time.Duration(float64(cost) * fullCrowd / float64(m.Clients) / cores)
+	return time.Duration(float64(cost) * float64(m.crowd()) / float64(m.Clients) / cores)
 }
 
 // work queues a request or a write, and returns how long it is until that is done. Both go before handshakes.
@@ -142,10 +143,14 @@ func (m *mirror) broadcast(round uint64) {
 	m.have = max(m.have, round)
 	m.conns = slices.DeleteFunc(m.conns, func(c *Conn) bool { return c.gone })
 	for _, c := range m.conns {
-		if c.first {
+		switch {
+		case c.left == 0:
+		case c.role == follow.First:
 			c.flush()
-		} else if c.left > 0 {
+		case c.role == follow.Second:
 			m.After(m.Between(120*time.Millisecond, 200*time.Millisecond), c.flush)
+		default:
+			m.After(200*time.Millisecond, c.flush)
 		}
 	}
 }
@@ -212,11 +217,14 @@ func (m *mirror) finishSigning(c *Conn) {
 // makeRoom says whether a newcomer can have a place, and frees one if that is needed and allowed.
 func (m *mirror) makeRoom(newcomer *Conn) bool {
 	// A mirror that everybody pins is sized for that.
-	if m.open < cmp.Or(m.Places, maxConnections)*m.Clients/fullCrowd || (m.scenario.pinned && m == m.mirrors[0]) {
+	if m.open < cmp.Or(m.Places, maxConnections)*m.Clients/m.crowd() || (m.scenario.pinned && m == m.mirrors[0]) {
+		return true
+	}
+	if m.Admission.EvictFurther && m.evict(func(c *Conn) bool { return c.role == follow.Further }) {
 		return true
 	}
 	idle := func(c *Conn) bool {
-		second := m.Admission.EvictSecond && !c.first && m.now-c.askedAt > 3*time.Second
+		second := m.Admission.EvictSecond && c.role != follow.First && m.now-c.askedAt > 3*time.Second
 		return (c.left == 0 && m.now-c.since > 3*time.Second) || (c.left > 0 && second)
 	}
 	fair := func(c *Conn) bool { return idle(c) && m.held[c.user.network] >= m.held[newcomer.user.network] }
@@ -279,8 +287,8 @@ func (c *Conn) Close() {
 }
 
 // Ask requests count events, starting at a round. A heartbeat is sent whenever the quiet time passes with no round.
-func (c *Conn) Ask(from uint64, count int, first bool, quiet time.Duration) {
-	r := request{from, count, first, quiet}
+func (c *Conn) Ask(from uint64, count int, role follow.Role, quiet time.Duration) {
+	r := request{from, count, role, quiet}
 	delay := c.user.trip
 	if c.user.scenario.pooled {
 		delay += c.mirror.share(0) // the request waits its turn among the reads

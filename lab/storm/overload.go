@@ -41,10 +41,10 @@ type read struct {
 
 // overload has the crowd read at the full load, and for a minute at three times the mirrors' capacity.
 func overload(w *world) {
-	w.readRate = 3 * capacity
+	w.readRate = 3 * capacity * max(1, w.Groups)
 	w.After(time.Minute, func() {
 		w.readRate = fullReads
-		w.result.Served = float64(w.served) * fullCrowd / float64(w.Clients) / float64(60*capacity)
+		w.result.Served = float64(w.served) * float64(w.crowd()) / float64(w.Clients) / float64(60*capacity)
 	})
 	w.served = 0
 }

@@ -16,13 +16,14 @@ import (
 var (
 	report    = flag.String("report", "", "print the results of the scenarios whose names match")
 	clients   = flag.Int("clients", 2000, "the size of the crowd")
+	groups    = flag.Int("groups", guideGroups, "into which the 40,000 are split, each with mirrors of its own")
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 3, "how many runs to take the worst of")
 	each      = flag.Bool("each", false, "print every run, with the client that waited longest")
 	trace     = flag.Int("trace", 0, "print every step of this client; give one scenario and one seed")
 	handshake = flag.Duration("handshake", 500*time.Microsecond, "the CPU time that one costs a mirror")
-	places    = flag.Int("places", maxConnections, "for connections at each mirror, for the full crowd")
-	admission = flag.String("admission", "newest,early,idle,second", "the mirrors' rules for newcomers")
+	places    = flag.Int("places", maxConnections, "for connections at each mirror")
+	admission = flag.String("admission", "newest,early,idle,second,further", "the mirrors' rules for newcomers")
 )
 
 func TestReport(t *testing.T) {
@@ -30,8 +31,8 @@ func TestReport(t *testing.T) {
 		t.Skip("needs -report")
 	}
 	has := func(rule string) bool { return strings.Contains(*admission, rule) }
-	setup := Setup{Clients: *clients, Handshake: *handshake, Places: *places, Trace: *trace,
-		Admission: Admission{has("newest"), has("early"), has("idle"), has("second")}}
+	setup := Setup{Clients: *clients, Groups: *groups, Handshake: *handshake, Places: *places, Trace: *trace,
+		Admission: Admission{has("newest"), has("early"), has("idle"), has("second"), has("further")}}
 	for _, scenario := range Scenarios {
 		if !regexp.MustCompile(*report).MatchString(scenario.Name) {
 			continue

@@ -7,8 +7,10 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
+const guideGroups = 3
+
 var usual = Setup{Clients: 400, Handshake: 500 * time.Microsecond, Seed: 1,
-	Admission: Admission{NewestFirst: true, RefuseEarly: true, EvictIdle: true, EvictSecond: true}}
+	Admission: Admission{NewestFirst: true, RefuseEarly: true, EvictIdle: true, EvictSecond: true, EvictFurther: true}}
 
 func play(name string) Result { return Run(Named(name), usual) }
 

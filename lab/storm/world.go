@@ -28,7 +28,9 @@ const (
 // A Setup says who meets a scenario.
 type Setup struct {
 	// Clients is the size of the crowd. Mirrors shrink with it, so that the load on them is that of 40,000.
-	Clients   int
+	Clients int
+	// Groups, if set, splits the 40,000 into so many groups, each of which lists mirrors of its own. One group is simulated.
+	Groups    int
 	Client    func(*User) // starts a client that has other rules than the real ones, if it is set
 	Admission Admission
 	Handshake time.Duration // the CPU time that one costs a mirror
@@ -52,6 +54,9 @@ type Result struct {
 	Victim   int           // the client that had the longest wait,
 	VictimAt time.Duration // and when that ended, counted from the start of the warm-up
 }
+
+// crowd is how many real clients the simulated ones stand for.
+func (s Setup) crowd() int { return fullCrowd / max(1, s.Groups) }
 
 func (r Result) String() string {
 	text := fmt.Sprintf("wait %5.1f s  lag %6.2f s  slow %4.1f%%  settled %5.1f s  handshakes %5.2f  failed reads %d",

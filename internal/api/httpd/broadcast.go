@@ -17,7 +17,7 @@ import (
 // A waiter has no goroutine. Its client's next request costs as much as its answer
 // does, so a broadcaster writes to every socket first, and reads from them afterwards.
 type Broadcaster struct {
-	// SecondsWithin is how long after the last of the others the last [Conn.WaitSecond]
+	// SecondsWithin is how long after the last [First] the last [Second]
 	// is served. It must be set before any other use.
 	SecondsWithin time.Duration
 
@@ -36,10 +36,25 @@ func NewBroadcaster(m *Metrics) *Broadcaster {
 	return &Broadcaster{metrics: m, waiters: map[wish][]*Conn{}, advanced: make(chan struct{})}
 }
 
-// A wish is the item that a waiter wants, and whether it will let others go first.
+// A Role says how much a waiter depends on this server.
+type Role int
+
+const (
+	// First is served at once.
+	First Role = iota
+	// Second expects the item from elsewhere too. It is served later, while reads go on, so that it adds nothing
+	// to the peak. Its connection counts as idle until its next request. A full server thus takes a client's spare
+	// away, rather than refuse a newcomer who may have no stream at all.
+	Second
+	// Further expects it from two other servers. It is served after the seconds, and has a place only while
+	// nobody else needs that.
+	Further
+)
+
+// A wish is the item that a waiter wants, and in which role.
 type wish struct {
 	number uint64
-	second bool
+	role   Role
 	rank   int // the lowest is written to first
 }
 
@@ -78,14 +93,13 @@ func (c *Conn) Wait(number uint64, form int, wait time.Duration, then func(serve
 	w.form, w.end, w.then, w.served = form, time.Now().Add(wait), then, false
 }
 
-// WaitSecond is [Conn.Wait] for a client that expects the item from elsewhere too. It is
-// served after the others, while reads go on, so that it adds nothing to the peak.
-//
-// The connection counts as idle from now until its next request. A full server thus takes
-// a client's spare away, rather than refuse a newcomer who may have no stream at all.
-func (c *Conn) WaitSecond(number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
+// WaitAs is [Conn.Wait] in any role.
+func (c *Conn) WaitAs(role Role, number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
 	c.Wait(number, form, wait, then)
-	c.waiter.second, c.waiter.rank = true, 0
+	if role == First {
+		return
+	}
+	c.waiter.role, c.waiter.rank = role, 0
 	if c.idleSince.Load() == 0 {
 		c.becomeIdle()
 	}
@@ -145,10 +159,10 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 		switch forms, err := render(wanted.number); {
 		case err != nil:
 			waiters = append(waiters, list...)
-		case wanted.second:
-			defer func() { go b.deliverSeconds(forms, list) }() // once all the others have been written to
-		default:
+		case wanted.role == First:
 			waiters = append(waiters, b.deliver(forms, list)...)
+		default:
+			defer func() { go b.deliverLater(wanted.role, forms, list) }() // once all the firsts have been written to
 		}
 	}
 	if len(waiters) > 0 {
@@ -211,10 +225,14 @@ func (b *Broadcaster) deliver(forms [][]byte, waiters []*Conn) []*Conn {
 	return slices.DeleteFunc(done, func(c *Conn) bool { return c == nil })
 }
 
-// deliverSeconds spreads its batches over the last two fifths of SecondsWithin. The wait before
+// deliverLater spreads the batches of seconds over the last two fifths of SecondsWithin. The wait before
 // them lets a client tell which of two servers is serving it first, even if that one is further away.
-func (b *Broadcaster) deliverSeconds(forms [][]byte, waiters []*Conn) {
-	spread := b.SecondsWithin * 2 / 5
+// Further waiters begin when that time is over, so however many they are, they make no second late.
+func (b *Broadcaster) deliverLater(role Role, forms [][]byte, waiters []*Conn) {
+	var spread time.Duration
+	if role == Second {
+		spread = b.SecondsWithin * 2 / 5
+	}
 	begin := time.Now().Add(b.SecondsWithin - spread)
 	forEach(len(waiters), mostCores(), func(w *socket.Worker, i int) {
 		if i%batch == 0 {

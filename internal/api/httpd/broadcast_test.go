@@ -18,7 +18,7 @@ func TestSecondWaitersStopNeitherReadsNorEachOther(t *testing.T) {
 			s.broadcaster.SecondsWithin = 10 * time.Millisecond
 			s.newHandler = func(c *Conn) Handler {
 				return func() *Problem {
-					c.WaitSecond(1, 0, time.Hour, func(bool) *Problem { return nil })
+					c.WaitAs(Second, 1, 0, time.Hour, func(bool) *Problem { return nil })
 					return nil
 				}
 			}
@@ -41,7 +41,7 @@ func TestAFullServerGivesASecondsPlaceToANewcomerButNotAFirsts(t *testing.T) {
 		s.conns.limit, s.conns.idle = 2, func(c *Conn) bool { return c.idleFor(0) }
 		s.hook = func(c *Conn) {
 			if string(c.Path) == "/second" {
-				c.WaitSecond(1, 0, time.Hour, func(bool) *Problem { return nil })
+				c.WaitAs(Second, 1, 0, time.Hour, func(bool) *Problem { return nil })
 			}
 		}
 	})
@@ -82,9 +82,9 @@ func TestANetworkWithManyWaitersIsWrittenToLast(t *testing.T) {
 
 func TestASecondStreamCountsAsIdleFromItsFirstWait(t *testing.T) {
 	c := &Conn{}
-	c.WaitSecond(1, 0, time.Hour, nil)
+	c.WaitAs(Second, 1, 0, time.Hour, nil)
 	time.Sleep(time.Millisecond)
-	if c.WaitSecond(2, 0, time.Hour, nil); !c.idleFor(time.Millisecond) {
+	if c.WaitAs(Second, 2, 0, time.Hour, nil); !c.idleFor(time.Millisecond) {
 		t.Error("each round starts the count again")
 	}
 }

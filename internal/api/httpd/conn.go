@@ -44,6 +44,7 @@ type Conn struct {
 	in       *input      // nil while there is nothing in it
 	from     netip.Addr
 	place    place
+	further  place   // among the endpoint's furthers, if its last request was one
 	handle   Handler // nil until the first bytes have come
 
 	closed    chan struct{} // once the connection is evicted or the server stops
@@ -59,7 +60,7 @@ type Conn struct {
 	visiting bool // it has no place
 
 	readBy, writeBy time.Time    // the connection's deadlines
-	idleSince       atomic.Int64 // counted from started; 0 during a handshake or a request, but see WaitSecond
+	idleSince       atomic.Int64 // counted from started; 0 during a handshake or a request, but see Second
 	wasBehind       atomic.Bool  // at some time it had not taken what was written
 	waiter          waiter
 }
@@ -146,6 +147,7 @@ func (c *Conn) Serve(w *socket.Worker) {
 			return
 		} else if then == nil {
 			c.answer()
+			c.endpoint.setFurther(c, c.waiter.then != nil && c.waiter.role == Further)
 		} else {
 			c.waiter.then = nil
 			c.finish(then(c.waiter.served))

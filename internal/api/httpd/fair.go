@@ -11,8 +11,8 @@ import (
 
 // A fairSet shares a bounded number of places among networks. While there is
 // room, anybody may take as many as they like, so a proxy that speaks for
-// thousands needs no exception. Once it is full, a newcomer takes a place from
-// the network that holds the most, or failing that an idle one.
+// thousands needs no exception. Once it is full, a newcomer takes a place that was only lent,
+// or else one from the network that holds the most, or failing that an idle one.
 //
 // Networks are compared from the widest down. Otherwise the holder of an IPv6
 // /48 could pass for 65,536 clients.
@@ -20,6 +20,8 @@ type fairSet[T any] struct {
 	limit      int
 	perAddress int          // for one IPv4 address or IPv6 /64; 0 for no limit
 	idle       func(T) bool // whether an item would hardly miss its place; it is called under mu
+	// lent, if set, names a place that goes before any other, and names none twice. It is called under mu.
+	lent func() (place, bool)
 
 	mu       sync.Mutex
 	root     network
@@ -110,6 +112,13 @@ func (s *fairSet[T]) heldBy(prefix netip.Prefix) int {
 // victim returns the place that a newcomer may take. The loser must be left with
 // as many as the newcomer then has, or the two would take turns for ever.
 func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
+	for s.lent != nil {
+		if p, ok = s.lent(); !ok {
+			break
+		} else if p.element.Value != nil { // or it has been lost already
+			return p, true
+		}
+	}
 	within := &s.root
 	for _, prefix := range newcomer {
 		if within == nil || len(within.parts) == 0 {
@@ -117,9 +126,7 @@ func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 		}
 		largest := within.parts[0]
 		if largest.held > s.heldBy(prefix)+1 {
-			for len(largest.parts) > 0 {
-				largest = largest.parts[0]
-			}
+			largest = largest.largestAddress()
 			if p, ok := s.idlePlace(largest); ok {
 				return p, true
 			}
@@ -128,6 +135,28 @@ func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 		within = s.networks[prefix]
 	}
 	return s.anyIdlePlace(newcomer)
+}
+
+// largestAddress follows the parts that hold the most, down to the narrowest.
+func (n *network) largestAddress() *network {
+	for len(n.parts) > 0 {
+		n = n.parts[0]
+	}
+	return n
+}
+
+// takeFromLargest removes the newest item of the network that holds the most. Older ones are thus left in peace,
+// while those who keep coming back keep losing, and learn to stay away.
+func (s *fairSet[T]) takeFromLargest() (item T, ok bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.root.held == 0 {
+		return item, false
+	}
+	n := s.root.largestAddress()
+	item = n.places.Back().Value.(T)
+	s.free(place{network: n, element: n.places.Back()})
+	return item, true
 }
 
 // anyIdlePlace looks at the newcomer's own address, then in its network, and then in the others.

@@ -1,0 +1,166 @@
+package follow
+
+import "slices"
+
+// A handshake costs a mirror as much as thirty reads, and a whole crowd has the same trouble at once. So a client has
+// three speeds. It hurries until it has two streams. It joins its other mirrors at leisure. And when a round is
+// overdue, it searches: it dials every mirror that it lacks. A late beacon sets off no crowd, since that lacks none.
+
+const (
+	// helloLimit is how long a mirror lets a hello wait. An attempt that is older holds no other up.
+	helloLimit Millis = 3000
+	// dialLimit is for the five round trips of an attempt: TCP, TLS, the lineage and two seals.
+	dialLimit   Millis = 10_000
+	mostStretch        = 3 // times dialLimit, on the slowest link
+
+	dialGap     Millis = 500  // between hurried handshakes, unless one has failed
+	spread      Millis = 200  // many clients have the same trouble at once, so each picks a moment within this time
+	failedPause Millis = 2000 // a mirror that failed is left alone for about this long
+
+	hurried             = 4      // lost streams that are replaced at once, though another works
+	replaceEvery Millis = 10_000 // after those, one is replaced in each such time
+
+	joinAfter Millis = 10_000 // a crowd has about this long to get its first streams
+	steady    Millis = 10_000 // a stream that has lasted so long makes up for its mirror's earlier losses
+	// The pause before a mirror is joined again doubles with each loss. It does so less often if the mirror did not
+	// answer, since an attempt then costs it nothing.
+	mostDoublings, mostDoublingsUnanswered = 7, 3
+
+	// patience is how much longer than a period a client waits between two rounds. With a period of 2 s, it leaves
+	// just enough of the promised 5 s for one handshake.
+	patience Millis = 2600
+)
+
+// A pause says when a mirror may be dialled again.
+type pause struct {
+	restedAt  Millis // not sooner, for any reason
+	joinAt    Millis // and then at the latest
+	doublings int
+	cutAt     Millis // when the last of its streams began that it answered and that did not last
+}
+
+func (m *Machine) putOffSearch() { m.searchAt = m.now + m.config.Period + patience + m.below(spread/2) }
+
+func (m *Machine) searching() bool { return m.now >= m.searchAt }
+
+// putOffJoining is for a client that has no stream, as the rest of its crowd may not. The pinned mirror waits for
+// nothing, or hostile ones could keep it out by making their attempts slowly.
+func (m *Machine) putOffJoining() {
+	for mirror := range m.pauses {
+		if !m.isPinned(mirror) {
+			m.pauses[mirror].joinAt = m.now + m.about(joinAfter)
+		}
+	}
+}
+
+// nextDial returns the mirror to dial next, and when, which is Never if no handshake is called for.
+func (m *Machine) nextDial() (mirror int, at Millis) {
+	if !m.wanted || len(m.streams) == m.config.Mirrors {
+		return 0, Never
+	}
+	turn := m.nextTurn()
+	at = Never
+	for _, candidate := range m.queue {
+		p := m.pauses[candidate]
+		due := min(turn, p.joinAt)
+		// A mirror that has cut a stream of this search is full. In a halt, its clients would push each other out for ever.
+		if p.cutAt < m.searchAt {
+			due = min(due, m.searchAt)
+		}
+		if ready := max(m.now, p.restedAt, due); ready < at && m.streamFrom(candidate) == nil {
+			mirror, at = candidate, ready
+		}
+	}
+	return mirror, at
+}
+
+// nextTurn returns when a client that lacks a first or a second stream may begin a handshake.
+// With no stream that works, it has up to three attempts under way, and otherwise one.
+func (m *Machine) nextTurn() Millis {
+	turn, most := m.dialAt, kept+1
+	if working := m.working(); working >= kept || (working == 0 && m.spoken() >= kept) {
+		return Never
+	} else if working > 0 {
+		turn, most = max(m.dialAt, m.replaceAt), 1
+	}
+	for _, s := range slices.Backward(m.streams) { // the newest first
+		if !s.works {
+			most--
+		}
+		if most == 0 {
+			return max(turn, s.began+helloLimit)
+		}
+	}
+	return turn
+}
+
+func (m *Machine) dial(mirror int) {
+	m.sendToBack(mirror)
+	// If every mirror is too slow, the client's own link may be, and it would otherwise never get a stream.
+	limit := dialLimit * Millis(min(1+m.timeouts/m.config.Mirrors, mostStretch))
+	s := &stream{mirror: mirror, began: m.now, deadline: m.now + limit, owedAt: Never, dialling: true, polls: m.polling}
+	m.streams = append(m.streams, s)
+	m.dialAt = m.now + dialGap
+	m.actions = append(m.actions, Action{Kind: Dial, Mirror: mirror})
+}
+
+// redial ends a stream's request, which takes a new connection. The stream keeps its role meanwhile.
+func (m *Machine) redial(s *stream) {
+	s.dialling, s.began, s.deadline, s.owedAt = true, m.now, m.now+dialLimit, Never
+	m.actions = append(m.actions, Action{Kind: Close, Mirror: s.mirror}, Action{Kind: Dial, Mirror: s.mirror})
+}
+
+// rest leaves a mirror alone for a while. The pause binds no other, or one liar could stop all dialling.
+func (m *Machine) rest(mirror int) {
+	m.pauses[mirror].restedAt = m.now + m.about(failedPause)
+	m.sendToBack(mirror)
+}
+
+func (m *Machine) sendToBack(mirror int) {
+	at := slices.Index(m.queue, mirror)
+	m.queue = append(slices.Delete(m.queue, at, at+1), mirror)
+}
+
+// drop gives up a stream that failed. A full mirror gives a further or second stream's place to a newcomer. If the
+// loser always dialled again at once, clients would take each other's places as fast as mirrors can sign.
+func (m *Machine) drop(s *stream) {
+	m.close(s, true)
+	// A proxy that reloads cuts streams that work. A client with one mirror then loses no round by dialling again.
+	if s.works {
+		m.sendToBack(s.mirror)
+	} else {
+		m.rest(s.mirror)
+	}
+	m.planRejoining(s)
+	if s.works && m.working() == 0 {
+		m.putOffJoining()
+	}
+	// A second loss must not put off the handshake that the first called for. That one is never begun in this
+	// very instant, so that two losses which come together call for one handshake at a time.
+	if soon := m.now + 1 + m.below(spread); m.dialAt <= m.now || soon < m.dialAt {
+		m.dialAt = soon
+	}
+	if s.works && (s.role != Further || m.now-s.began >= steady) {
+		m.paidAt -= readDialEvery // the reads have probably lost their connection too
+	}
+	if m.working() < kept && !m.isPinned(s.mirror) {
+		m.replaceAt = min(max(m.replaceAt, m.now-hurried*replaceEvery), m.now) + replaceEvery
+	}
+}
+
+// planRejoining sets when the mirror of a lost stream is dialled, if the client is in no hurry.
+func (m *Machine) planRejoining(s *stream) {
+	p, most := &m.pauses[s.mirror], mostDoublingsUnanswered
+	switch {
+	case s.works && m.now-s.began >= steady:
+		p.doublings = 0
+	case !s.dialling && s.spokeAt != Never && s.role == Further:
+		p.cutAt, most = s.began, mostDoublings
+	}
+	p.doublings = min(p.doublings, most)
+	p.joinAt = m.now + m.about(failedPause<<p.doublings)
+	if m.isPinned(s.mirror) && s.works && p.doublings == 0 {
+		p.joinAt = m.now + 1 + m.below(spread)
+	}
+	p.doublings++
+}
