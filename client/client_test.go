@@ -249,7 +249,7 @@ func TestWaitOutlastsAnOutageAndSaysWhy(t *testing.T) {
 	})
 }
 
-func TestWatchHasNoGaps(t *testing.T) { watchThroughFaults(t, promised-period) }
+func TestWatchHasNoGaps(t *testing.T) { watchThroughFaults(t, time.Second) }
 
 // watchThroughFaults fails if a round is as late as the limit while a server is good.
 func watchThroughFaults(t *testing.T, limit time.Duration) {

@@ -132,7 +132,8 @@ func (s *stream) listen(path string, count int) error {
 		}
 		if !s.spoke { // a head alone would prove nothing, since some proxies pass it on and hold the rest back
 			s.spoke = true
-			s.feed.hear(s, follow.Event{Kind: follow.Spoke})
+			dueIn := follow.Millis(max(0, s.Due(s.next).Sub(s.now())).Milliseconds())
+			s.feed.hear(s, follow.Event{Kind: follow.Spoke, DueIn: dueIn})
 		}
 		data, isRound := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
 		if !isRound && string(data) != ":" {

@@ -9,9 +9,11 @@ import "slices"
 const (
 	// helloLimit is how long a mirror lets a hello wait. An attempt that is older holds no other up.
 	helloLimit Millis = 3000
-	// dialLimit is for the five round trips of an attempt: TCP, TLS, the lineage and two seals.
-	dialLimit   Millis = 10_000
-	mostStretch        = 3 // times dialLimit, on the slowest link
+	// An attempt has five round trips: TCP, TLS, the lineage and two seals. It gets slowDial until one has shown how
+	// far away the mirror is. After that it gets less, since an attempt that hangs hides a mirror that has recovered.
+	quickDial   Millis = 2500
+	slowDial    Millis = 10_000
+	mostStretch        = 10 // times helloLimit are added on the slowest link
 
 	dialGap     Millis = 500  // between hurried handshakes, unless one has failed
 	spread      Millis = 200  // many clients have the same trouble at once, so each picks a moment within this time
@@ -22,26 +24,52 @@ const (
 
 	joinAfter Millis = 10_000 // a crowd has about this long to get its first streams
 	steady    Millis = 10_000 // a stream that has lasted so long makes up for its mirror's earlier losses
-	// The pause before a mirror is joined again doubles with each loss. It does so less often if the mirror did not
-	// answer, since an attempt then costs it nothing.
-	mostDoublings, mostDoublingsUnanswered = 7, 3
+	// The pause before a mirror is joined again doubles with each loss, up to lostPause. But a mirror that cuts a new
+	// further stream is full, and each attempt costs it a handshake. The pause then grows eightfold, up to fullPause.
+	lostPause Millis = 16_000
+	fullPause Millis = 300_000
 
-	// patience is how much longer than a period a client waits between two rounds. With a period of 2 s, it leaves
-	// just enough of the promised 5 s for one handshake.
+	// A round is overdue when it is this much more than a period behind the last. A further stream has it by then.
+	overdue Millis = 400
+	// patience is how much longer than a period a client waits before it is alarmed, and spares no mirror. With a
+	// period of 2 s, that leaves just enough of the promised 5 s for one handshake.
 	patience Millis = 2600
 )
 
-// A pause says when a mirror may be dialled again.
+// A pause says when a mirror may be dialled again, and for how long.
 type pause struct {
-	restedAt  Millis // not sooner, for any reason
+	restedAt  Millis // not sooner, unless a search begins
 	joinAt    Millis // and then at the latest
-	doublings int
-	cutAt     Millis // when the last of its streams began that it answered and that did not last
+	length    Millis // about how long the last pause before joining was
+	dialledAt Millis
+	dialLimit Millis
+	full      bool // it has cut its last stream, which was a new further one
 }
 
-func (m *Machine) putOffSearch() { m.searchAt = m.now + m.config.Period + patience + m.below(spread/2) }
+// putOffSearch follows each new round. Until the first, a client has no reason to think that it is quicker than its crowd.
+func (m *Machine) putOffSearch() {
+	next := m.now + m.config.Period + m.below(spread/2)
+	m.searchAt, m.alarmAt = next+overdue, next+patience
+	if m.newestAt == Never {
+		m.searchAt = m.alarmAt
+	}
+}
 
-func (m *Machine) searching() bool { return m.now >= m.searchAt }
+func (m *Machine) alarmed() bool { return m.now >= m.alarmAt }
+
+// searchTurn returns when a search dials a mirror. It tries each at once, whatever has gone before, and then whenever
+// that has rested. But the clients of a full mirror must not push each other out at every late round, or all through a halt.
+func (m *Machine) searchTurn(p pause) Millis {
+	switch {
+	case p.full && p.dialledAt < m.alarmAt:
+		return min(max(m.searchAt, p.dialledAt+lostPause), m.alarmAt)
+	case p.full:
+		return p.dialledAt + lostPause
+	case p.dialledAt < m.searchAt:
+		return m.searchAt
+	}
+	return min(p.restedAt, p.dialledAt+helloLimit)
+}
 
 // putOffJoining is for a client that has no stream, as the rest of its crowd may not. The pinned mirror waits for
 // nothing, or hostile ones could keep it out by making their attempts slowly.
@@ -62,12 +90,8 @@ func (m *Machine) nextDial() (mirror int, at Millis) {
 	at = Never
 	for _, candidate := range m.queue {
 		p := m.pauses[candidate]
-		due := min(turn, p.joinAt)
-		// A mirror that has cut a stream of this search is full. In a halt, its clients would push each other out for ever.
-		if p.cutAt < m.searchAt {
-			due = min(due, m.searchAt)
-		}
-		if ready := max(m.now, p.restedAt, due); ready < at && m.streamFrom(candidate) == nil {
+		ready := max(m.now, min(max(p.restedAt, min(turn, p.joinAt)), m.searchTurn(p)))
+		if ready < at && m.streamFrom(candidate) == nil {
 			mirror, at = candidate, ready
 		}
 	}
@@ -97,16 +121,16 @@ func (m *Machine) nextTurn() Millis {
 func (m *Machine) dial(mirror int) {
 	m.sendToBack(mirror)
 	// If every mirror is too slow, the client's own link may be, and it would otherwise never get a stream.
-	limit := dialLimit * Millis(min(1+m.timeouts/m.config.Mirrors, mostStretch))
+	limit := m.pauses[mirror].dialLimit + helloLimit*Millis(min(m.timeouts/m.config.Mirrors, mostStretch))
 	s := &stream{mirror: mirror, began: m.now, deadline: m.now + limit, owedAt: Never, dialling: true, polls: m.polling}
 	m.streams = append(m.streams, s)
-	m.dialAt = m.now + dialGap
+	m.dialAt, m.pauses[mirror].dialledAt = m.now+dialGap, m.now
 	m.actions = append(m.actions, Action{Kind: Dial, Mirror: mirror})
 }
 
 // redial ends a stream's request, which takes a new connection. The stream keeps its role meanwhile.
 func (m *Machine) redial(s *stream) {
-	s.dialling, s.began, s.deadline, s.owedAt = true, m.now, m.now+dialLimit, Never
+	s.dialling, s.began, s.deadline, s.owedAt = true, m.now, m.now+m.pauses[s.mirror].dialLimit, Never
 	m.actions = append(m.actions, Action{Kind: Close, Mirror: s.mirror}, Action{Kind: Dial, Mirror: s.mirror})
 }
 
@@ -150,17 +174,17 @@ func (m *Machine) drop(s *stream) {
 
 // planRejoining sets when the mirror of a lost stream is dialled, if the client is in no hurry.
 func (m *Machine) planRejoining(s *stream) {
-	p, most := &m.pauses[s.mirror], mostDoublingsUnanswered
+	p, lasted := &m.pauses[s.mirror], s.works && m.now-s.began >= steady
+	p.full = !lasted && s.cut && s.role == Further && (s.works || s.spokeAt != Never)
 	switch {
-	case s.works && m.now-s.began >= steady:
-		p.doublings = 0
-	case !s.dialling && s.spokeAt != Never && s.role == Further:
-		p.cutAt, most = s.began, mostDoublings
+	case lasted && m.isPinned(s.mirror):
+		p.length = spread
+	case lasted:
+		p.length = failedPause
+	case p.full:
+		p.length = min(max(8*p.length, lostPause), fullPause)
+	default:
+		p.length = min(max(2*p.length, failedPause), lostPause)
 	}
-	p.doublings = min(p.doublings, most)
-	p.joinAt = m.now + m.about(failedPause<<p.doublings)
-	if m.isPinned(s.mirror) && s.works && p.doublings == 0 {
-		p.joinAt = m.now + 1 + m.below(spread)
-	}
-	p.doublings++
+	p.joinAt = m.now + m.about(p.length)
 }

@@ -77,7 +77,7 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		case !l.connected:
 			l.connected, event = true, Event{Kind: Connected, Mirror: mirror}
 		case !l.spoke:
-			l.spoke, event = true, Event{Kind: Spoke, Mirror: mirror}
+			l.spoke, event = true, Event{Kind: Spoke, Mirror: mirror, DueIn: Millis(choice%3) * config.Period / 2}
 		case halted && l.next == next && now < l.heardAt+config.Period:
 			event = Event{Kind: Tick}
 		case (halted || choice < 60) && l.next == next:

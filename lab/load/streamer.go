@@ -12,7 +12,7 @@ import (
 )
 
 // A streamer is one of the crowd that acts as the shipped clients do. It runs their own rules, a
-// [follow.Machine], and so keeps a first and a second stream. Before each it fetches the seals that it will need.
+// [follow.Machine], and so keeps a stream from every server. Before each request it fetches the seals that it will need.
 type streamer struct {
 	*worker
 	tls     *tls.Config
@@ -25,19 +25,13 @@ type streamer struct {
 	sealed uint64 // the newest height whose seal it has asked for
 }
 
-// age is how long a streamer seems to have been following when it starts. The rules first try another mirror after
-// five to fifteen minutes, so a new crowd would be spared those handshakes for the whole of a short run.
-const age = 5 * time.Minute
-
 func (w *worker) addStreamer(next uint64, connect time.Time) {
 	config := follow.Config{Mirrors: len(w.servers), Period: follow.Millis(w.chain.PeriodMS), Seed: rand.Uint32()}
 	s := &streamer{worker: w, tls: newTLS(len(w.servers)), machine: follow.New(config),
 		feeds: make([]*feed, len(w.servers)), next: next}
 	s.timer = w.loop.NewTimer(func() { s.step(follow.Event{Kind: follow.Tick}) })
-	s.machine.Step(0, follow.Event{Kind: follow.Want, Round: 1})
-	s.machine.Step(0, follow.Event{Kind: follow.Want})
 	w.at(connect, func() {
-		s.born = time.Now().Add(-age)
+		s.born = time.Now()
 		s.step(follow.Event{Kind: follow.Want, Round: next})
 	})
 }
@@ -93,13 +87,9 @@ func (f *feed) ask() {
 
 func (f *feed) askForStream() {
 	r, c := f.request, f.conn
-	role := "&role=second"
-	if r.First {
-		role = "&role=first"
-	}
 	f.countInWindow(streamsAsked)
 	f.owed, f.round, c.stream = false, r.From, true
-	c.send("/v1/stream?from=", int64(r.From), "&count="+strconv.Itoa(r.Count)+role)
+	c.send("/v1/stream?from=", int64(r.From), "&count="+strconv.Itoa(r.Count)+"&role="+string(r.Role))
 }
 
 func (f *feed) answered(c *conn, answer *response) {
@@ -134,21 +124,24 @@ func (f *feed) takeRound(answer *response) {
 		f.countInWindow(copies)
 	} else if f.next++; round <= f.last {
 		f.deliver(round, answer)
-		if !f.request.First && round >= f.worker.first {
+		if f.request.Role != follow.First && round >= f.worker.first {
 			f.tally.Counts[fromSecond]++
 		}
 		if round == f.last {
 			f.finish()
 		}
 	}
-	late := answer.read.Sub(f.chain.Due(round)) > time.Second
-	f.step(follow.Event{Kind: follow.Round, Mirror: f.mirror, Round: round, Late: late})
+	f.step(follow.Event{Kind: follow.Round, Mirror: f.mirror, Round: round})
 }
 
 func (f *feed) opened()      { f.tell(follow.Connected) }
-func (f *feed) spoke()       { f.tell(follow.Spoke) }
 func (f *feed) beat()        { f.tell(follow.Heartbeat) }
 func (f *feed) broken(*conn) { f.tell(follow.Failed) }
+
+func (f *feed) spoke() {
+	dueIn := follow.Millis(max(0, time.Until(f.chain.Due(f.round))).Milliseconds())
+	f.step(follow.Event{Kind: follow.Spoke, Mirror: f.mirror, DueIn: dueIn})
+}
 
 // ended follows a stream's last event, on which the machine has asked for the next, unless the end came early.
 func (f *feed) ended() {

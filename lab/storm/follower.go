@@ -32,6 +32,8 @@ func startFollower(u *User) {
 func (f *follower) step(event follow.Event) (answer follow.Action) {
 	if event.Kind == follow.Round {
 		f.Deliver(event.Round)
+	} else if event.Kind == follow.Spoke {
+		event.DueIn = follow.Millis(max(0, -f.Overdue(f.next)).Milliseconds())
 	}
 	actions, wake := f.machine.Step(follow.Millis(f.now.Milliseconds()), event)
 	if f.number == f.Trace && event.Kind != follow.Read && event.Kind != follow.ReadDial {

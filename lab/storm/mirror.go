@@ -51,14 +51,15 @@ type mirror struct {
 	have  uint64
 	crept time.Duration
 
-	conns      []*Conn // those that it has admitted; some may since have closed
-	open       int
-	held       [networks]int // of those, by network
-	hellos     []*Conn
-	signing    bool
-	busyUntil  time.Duration // with requests and writes
-	readsUntil time.Duration // see share
-	stolen     time.Duration // by those, from the handshake in hand
+	conns        []*Conn // those that it has admitted; some may since have closed
+	open         int
+	held         [networks]int // of those, by network
+	hellos       []*Conn
+	signing      bool
+	busyUntil    time.Duration // with requests and writes
+	furtherUntil time.Duration // with writes to further streams, which give way to those
+	readsUntil   time.Duration // see share
+	stolen       time.Duration // by those, from the handshake in hand
 }
 
 // A Conn is a connection, as both of its ends see it.
@@ -92,10 +93,14 @@ func (m *mirror) scaled(cost time.Duration) time.Duration {
 }
 
 // work queues a request or a write, and returns how long it is until that is done. Both go before handshakes.
-func (m *mirror) work(cost time.Duration) time.Duration {
-	m.busyUntil = max(m.busyUntil, m.now) + m.scaled(cost)
+func (m *mirror) work(cost time.Duration, further bool) time.Duration {
 	m.stolen += m.scaled(cost)
 	m.share(cost)
+	m.furtherUntil = max(m.furtherUntil, m.now) + m.scaled(cost)
+	if further {
+		return m.furtherUntil - m.now
+	}
+	m.busyUntil = max(m.busyUntil, m.now) + m.scaled(cost)
 	return m.busyUntil - m.now
 }
 
@@ -319,7 +324,7 @@ func (c *Conn) flush() {
 
 func (c *Conn) write(event follow.Event, cost time.Duration) {
 	m := c.mirror
-	delay := m.work(cost)
+	delay := m.work(cost, c.role == follow.Further && event.Kind != follow.Spoke)
 	c.buffered = append(c.buffered, event)
 	if m.fault != buffering || c.left == 0 {
 		c.tell(delay, c.buffered...)

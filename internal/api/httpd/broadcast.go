@@ -237,6 +237,7 @@ func (b *Broadcaster) deliverLater(role Role, forms [][]byte, waiters []*Conn) {
 	forEach(len(waiters), mostCores(), func(w *socket.Worker, i int) {
 		if i%batch == 0 {
 			time.Sleep(time.Until(begin.Add(spread * time.Duration(i) / time.Duration(len(waiters)))))
+			b.awaitWrites() // in a backlog, the next item's firsts may be due already
 		}
 		if c := waiters[i]; c.receive(w, forms) {
 			c.Serve(w)
