@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"crypto/x509"
 	"errors"
-	"net"
 	"net/http"
 	"net/url"
 	"slices"
@@ -20,7 +19,7 @@ func (p *pool) transportFor(to *url.URL) *http.Transport {
 	transport := p.transport.Clone()
 	secure := transport.TLSClientConfig
 	if hasSecureProxy(transport, to) { // whose certificate is not the server's, and gets the usual check
-		usual := &tls.Dialer{NetDialer: &net.Dialer{Timeout: timeout}, Config: &tls.Config{RootCAs: secure.RootCAs}}
+		usual := &tls.Dialer{Config: &tls.Config{RootCAs: secure.RootCAs}}
 		transport.DialTLSContext = usual.DialContext
 	}
 	secure.InsecureSkipVerify = true // VerifyConnection does that work, also for a handshake that resumes

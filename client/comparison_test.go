@@ -223,7 +223,7 @@ func TestASlowHandshakeDoesNotCancelTheComparison(t *testing.T) {
 	})
 }
 
-// Only the server that failed is asked again, or one that is dead would cost all the others a handshake a minute.
+// The first server is not asked again, since it has given the very round.
 func TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		f := newFleet(serving(retired(), 0), serving(retired(), 0), dead)
@@ -233,7 +233,7 @@ func TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds(t *testing.T) {
 			time.Sleep(90 * time.Second)
 			before := f.lineages.Load()
 			c.Get(t.Context(), 25)
-			if time.Sleep(time.Second); f.lineages.Load()-before != 1 {
+			if time.Sleep(time.Second); f.lineages.Load()-before != 2 {
 				t.Errorf("it asked for %d lineages", f.lineages.Load()-before)
 			}
 		}
@@ -241,5 +241,88 @@ func TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds(t *testing.T) {
 		f.servers[2] = serving(changing(), 3)
 		getAfter90Seconds()
 		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}
+
+// The members change just after the client's last comparison, and their old keys are stolen as soon as they retire.
+func TestAHandoverSinceTheLastComparisonAllowsNoForgery(t *testing.T) {
+	for _, later := range []time.Duration{4 * period, time.Hour} { // the first is a block
+		for _, away := range []time.Duration{0, 700 * time.Millisecond} {
+			bubble(t, fmt.Sprint(later, " later/", away, " away"), func(t *testing.T) {
+				f := newFleet(serving(retired(), 0), serving(retired(), 0))
+				c := newClientOf(changing(), f)
+				chaintest.Must(c.Get(t.Context(), 1))
+				time.Sleep(later)
+				f.servers[1] = slow(away, serving(changing(), 3))
+				// If the true lineage comes before any forged seal, the forger is only a server that lies.
+				r, err := c.Get(t.Context(), 25)
+				if away > 0 || err != nil || !slices.Equal(r.JSON(), changing().Open(25).JSON()) {
+					wantConflict(t, err)
+				}
+			})
+		}
+	}
+}
+
+// Round 8 is the first committee's last. The honest server has given round 6, of the epoch before.
+func TestAServersRoundCoversOnlyTheNextEpoch(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var changed atomic.Bool
+		forger, after := serving(retired(), 0), farAndHonest()
+		f := newFleet(func(r *http.Request) (*http.Response, error) {
+			if changed.Load() {
+				return onLineage(after, dead)(r)
+			}
+			return forger(r)
+		}, forger)
+		c := newClientOf(changing(), f)
+		chaintest.Must(c.Get(t.Context(), 6))
+		changed.Store(true)
+		time.Sleep(time.Hour)
+		wantConflict(t, errorOf(c.Get(t.Context(), 9)))
+	})
+}
+
+func TestAWatcherSeldomAsksTheServersThatItFollows(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		f := newFleet(honest, honest)
+		c := f.client()
+		watch(t, c, 1, 4, step)
+		before := f.lineages.Load()
+		if watch(t, c, 5, 40, step); f.lineages.Load() != before {
+			t.Errorf("it asked for %d lineages", f.lineages.Load()-before)
+		}
+	})
+}
+
+func TestComparisonsWithASilentServerDelayNoRound(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var asked atomic.Int64
+		counted := func(r *http.Request) (*http.Response, error) {
+			if r.Close { // as the requests of a comparison are, and those of a stream are not
+				asked.Add(1)
+			}
+			return silent(r)
+		}
+		c := newFleet(honest, honest, counted).client()
+		watch(t, c, 1, 30, step)
+		if most := int64(30*period/(4*period*2/3)) + 1; asked.Load() > most {
+			t.Errorf("it was asked %d times, want at most %d", asked.Load(), most)
+		}
+		watch(t, c, 60, 60, step) // no round comes in between
+	})
+}
+
+func TestNoCommitteesAreListedOnTheWordOfAServerThatIsCatchingUp(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		behind := always(200, (&spec.Lineage{Total: spec.UnknownTotal}).JSON())
+		committees, err := newClientOf(changing(), newFleet(behind)).Committees(t.Context())
+		if !errors.Is(err, client.ErrUnavailable) {
+			t.Errorf("got %d committees of 4, and %v", len(committees), err)
+		}
+		committees, err = newClientOf(changing(), newFleet(behind, farAndHonest())).Committees(t.Context())
+		if len(committees) != 4 {
+			t.Errorf("beside a good server, got %d committees of 4, and %v", len(committees), err)
+		}
 	})
 }

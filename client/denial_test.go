@@ -239,3 +239,58 @@ func getByASlowClock(t *testing.T, seen uint64) {
 func TestAClockThatARoundHasProvedSlowExcusesNoDenial(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) { getByASlowClock(t, 49) })
 }
+
+// The client has seen only round 1, so nothing tells it that its clock is slow.
+func TestASlowClockAndTwoLiarsDenyNoPublicRound(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) { getByASlowClock(t, 1) })
+}
+
+// Each poll after the first must wait for its turn at the further servers, which is longer than the silent one has.
+func TestEarlyPollsAreSharedAndStillReachEveryServer(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(50)
+		var head atomic.Uint64
+		f := newFleet(stuckAt(1), stuckAt(1), silent, upTo(head.Load))
+		c := f.client(client.WithClock(func() time.Time { return time.Now().Add(-time.Minute) }))
+		var polls sync.WaitGroup
+		for range 100 {
+			polls.Go(func() {
+				began := time.Now()
+				if _, err := c.Get(t.Context(), 50); !errors.Is(err, client.ErrNotYet) || time.Since(began) > 2*time.Second {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			})
+			time.Sleep(2 * step)
+		}
+		if polls.Wait(); f.requests(3) > 3 {
+			t.Errorf("polls over 2 s made %d requests at the last server", f.requests(3))
+		}
+		head.Store(50)
+		r, err := c.Get(t.Context(), 50)
+		wantRound(t, 50, r, err)
+	})
+}
+
+func TestARoundThatIsDueAndAtNoServerIsOverdue(t *testing.T) {
+	overdue := onReads(always(503, []byte(`{"overdue":true}`)))
+	for name, other := range map[string]server{"at all": overdue, "though a liar denies it": stuckAt(8)} {
+		bubble(t, name, func(t *testing.T) {
+			advanceTo(9)
+			_, err := newFleet(other, overdue, overdue).client().Get(t.Context(), 9)
+			if !errors.Is(err, client.ErrOverdue) || isDenial(err) {
+				t.Errorf("got %v", err)
+			}
+		})
+	}
+	bubble(t, "but only once every server has been asked, whatever the budget", func(t *testing.T) {
+		advanceTo(9)
+		f := newFleet(slices.Repeat([]server{overdue}, 8)...)
+		c := f.client()
+		for range 50 {
+			c.Get(t.Context(), 9)
+		}
+		f.servers[7] = honest
+		r, err := c.Get(t.Context(), 9)
+		wantRound(t, 9, r, err)
+	})
+}

@@ -62,7 +62,7 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 	if !errors.Is(err, errPending) || ctx.Err() != nil {
 		return final, err
 	}
-	if err := c.verdict(ctx); err != nil {
+	if err := c.verdictOn(ctx, noRound); err != nil {
 		return nil, fmt.Errorf("cannot get the draw %v: %w", id, err)
 	}
 	mu.Lock()

@@ -15,11 +15,13 @@ import (
 // [beacon.ErrInvalid] or [beacon.ErrMalformed]. When servers fail in different
 // ways, the error matches each of them.
 var (
-	// ErrNotYet reports that what was asked for is not published. Unless it is a round that is not due
-	// by this machine's clock, every server has been asked, and none gave it in time.
+	// ErrNotYet reports that what was asked for is not published. Every server has been asked, and none gave it in time.
 	ErrNotYet = errors.New("not published yet")
 	// ErrUnavailable reports that a server could not be reached, or gave no answer.
 	ErrUnavailable = errors.New("unavailable")
+	// ErrOverdue reports that a round is due, and has not reached a server. No server can tell whether the
+	// beacon is late or it is cut off, so the round may exist. It matches [ErrUnavailable] too.
+	ErrOverdue = fmt.Errorf("%w (the round is due, and has not reached it)", ErrUnavailable)
 	// ErrWrongChain reports a server of some other chain.
 	ErrWrongChain = beacon.ErrWrongChain
 	// ErrConflict reports that servers have proved two lineages. Every later call fails with it too.
@@ -61,15 +63,33 @@ func (f failures) Unwrap() []error { return f }
 
 // unconfirmed is for a call that has ended before every server was heard. It keeps only the
 // text of denials, so that no caller takes them for the truth.
-func (f failures) unconfirmed() failures {
+func (f failures) unconfirmed() failures { return f.asHearsay(isDenial) }
+
+// ifAllWereReached is unconfirmed if a server never got the request.
+func (f failures) ifAllWereReached() failures {
+	if errors.Is(f, errQueued) {
+		return f.unconfirmed()
+	}
+	return f
+}
+
+func (f failures) withoutNotYet() failures {
+	return f.asHearsay(func(err error) bool { return errors.Is(err, ErrNotYet) })
+}
+
+// asHearsay keeps only the text of some servers' failures.
+func (f failures) asHearsay(picks func(error) bool) failures {
 	f = slices.Clone(f)
 	for i, err := range f {
-		if fault, ok := err.(*ServerError); ok && isDenial(err) {
+		if fault, ok := err.(*ServerError); ok && picks(err) {
 			f[i] = &ServerError{fault.URL, unavailable(fmt.Errorf("it says: %v", fault.Err))}
 		}
 	}
 	return f
 }
+
+// isLack reports whether a server has said that it lacks something, which may be the beacon's fault.
+func isLack(err error) bool { return isDenial(err) || errors.Is(err, ErrOverdue) }
 
 // isDenial reports whether a server has said that something does not exist yet, which nothing can prove.
 func isDenial(err error) bool { return errors.Is(err, ErrNotYet) || errors.As(err, new(*StaleError)) }

@@ -29,11 +29,21 @@ func AdjustTransport(adjust func(*http.Transport)) Option {
 }
 
 // AfterFirstComparison starts a client as it is once it has asked all its servers for the
-// lineage, and those connections have closed. It lets a test count handshakes from zero.
+// lineage, and those connections have closed. It does not ask again, so a test can count the other handshakes.
 func AfterFirstComparison() Option {
 	return func(c *Client) {
-		c.lineage.compareAt = c.now().Add(compareEvery)
+		CompareNoMore(c)
+		c.lineage.begun = true
 		close(c.lineage.first)
+	}
+}
+
+// CompareNoMore has a client make no further comparison for a day, whose handshakes another test counts.
+func CompareNoMore(c *Client) {
+	c.lineage.mu.Lock()
+	defer c.lineage.mu.Unlock()
+	for _, server := range c.servers {
+		c.lineage.witness(server).askedAt = c.now().Add(compareEvery)
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -12,16 +13,8 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-const (
-	compareEvery = 24 * time.Hour
-	compareAgain = time.Minute // is about how long it is before a server that gave no lineage, or no total, is asked again
-	// pageWait is how long a slow server may hold answers up, for each page of the lineage.
-	// What it says later still counts.
-	pageWait       = 2 * hedge
-	compareTimeout = 2 * timeout
-	// newsLimit is how long a server may go on with pages of handovers that the client has already.
-	newsLimit = 2 * timeout
-)
+// newsLimit is how long a server may go on with pages of handovers that the client has already.
+const newsLimit = 2 * timeout
 
 // lineage is a client's watch over the changes of committee.
 type lineage struct {
@@ -32,18 +25,19 @@ type lineage struct {
 
 	first chan struct{} // is closed once answers need not wait for the first comparison
 
+	// margin is the part of the notice by which a comparison is renewed early. It differs, so that a crowd spreads out.
+	margin float64
+
 	mu        sync.Mutex
-	compareAt time.Time     // it is zero until the first comparison begins
-	latest    chan struct{} // is like first, for the last comparison that answers must wait for
-	missed    []string      // the servers that have failed to give their lineage, and are not being asked
-	againAt   time.Time     // when they are asked again
-	err       error         // the conflict
-	stopped   chan struct{} // is closed when err is set
+	begun     bool                // whether the first comparison has
+	witnesses map[string]*witness // by server
+	err       error               // the conflict
+	stopped   chan struct{}       // is closed when err is set
 }
 
 func newLineage() *lineage {
-	first := make(chan struct{})
-	return &lineage{verifying: make(chan struct{}, 1), first: first, latest: first, stopped: make(chan struct{})}
+	return &lineage{verifying: make(chan struct{}, 1), first: make(chan struct{}), margin: 0.2 + 0.13*rand.Float64(),
+		witnesses: map[string]*witness{}, stopped: make(chan struct{})}
 }
 
 // trustedIn returns the number of the newest committee that is beyond doubt, if a chain has it.
@@ -175,9 +169,10 @@ func unproven(err error) error {
 
 // Committees returns all the chain's committees with their members' names, oldest first.
 // No server can prove that it has left no handover out, so each call hears them all, for up to 10 s.
+// It fails with [ErrUnavailable] unless one of them says that it has caught up.
 func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
 	c.lineage.mu.Lock()
-	heardAll := c.compareAll(false)
+	_, heardAll := c.compare(c.servers, false)
 	c.lineage.mu.Unlock()
 	select {
 	case <-heardAll:
@@ -185,146 +180,21 @@ func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
 	}
 	return ask(ctx, c, query[[]beacon.Committee]{
 		what: "the committees", path: fmt.Sprint("/v1/lineage?from=", len(c.chain.Committees())), limit: spec.MaxLineageSize,
-		screen: func(ctx context.Context, server string, _ []byte) error { return c.learn(ctx, server, c.chain, true) },
+		screen: func(ctx context.Context, server string, _ []byte) error {
+			whole, err := c.learnWhole(ctx, server, c.chain, true)
+			if err == nil && !whole {
+				return errNoTotal
+			}
+			return err
+		},
 		verify: func([]byte) ([]beacon.Committee, error) {
 			committees := c.chain.Committees()
 			if committees[len(committees)-1].Members == nil {
-				return nil, ErrNotYet
+				return nil, unavailable(errors.New("it lacks the newest changes"))
 			}
 			return committees, nil
 		}})
 }
 
-// compareIfDue begins a comparison of all servers' lineages, if it is time for one. Only a call does
-// this, so an unused client sends nothing. staying says that the client is about to open streams.
-func (c *Client) compareIfDue(staying bool) {
-	l := c.lineage
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if c.chain != nil && overdue(l.compareAt, c.now()) >= 0 {
-		c.compareAll(staying)
-	} else if len(l.missed) > 0 && overdue(l.againAt, c.now()) >= 0 {
-		c.compareMissed()
-	}
-}
-
-// compareMissed asks again the servers that gave no lineage. The caller holds the lineage's lock.
-func (c *Client) compareMissed() {
-	l, compared := c.lineage, make(chan struct{})
-	// A client that was idle would have asked long ago, so it answers nothing until it has.
-	if overdue(l.againAt, c.now()) > time.Minute {
-		l.latest = compared
-	}
-	var asking sync.WaitGroup
-	for _, server := range l.missed {
-		asking.Go(func() { c.compare(purpose{oneOff: true}.attach(context.Background()), server) })
-	}
-	l.missed = nil
-	c.closeWhenHeard(&asking, compared)
-}
-
-// overdue returns how long ago something fell due. It reads both of the machine's
-// clocks, since one stands still while the machine sleeps, and the other can be set back.
-func overdue(due, now time.Time) time.Duration {
-	return max(now.Sub(due), now.Round(0).Sub(due))
-}
-
-// compareAll asks every server for its lineage in the background. The channel is closed
-// when all have answered or failed. The caller holds the lineage's lock.
-func (c *Client) compareAll(staying bool) (heardAll <-chan struct{}) {
-	l, now, compared := c.lineage, c.now(), make(chan struct{})
-	var settled <-chan struct{}
-	if l.compareAt.IsZero() {
-		compared = l.first
-		if staying { // from then on, its streams ask, and need the connections
-			settled = l.first
-		}
-	}
-	// A client that has followed the beacon all along has missed no handover, so its rounds are not held up.
-	if !c.feed.streaming() || overdue(l.compareAt, now) > time.Minute {
-		l.latest = compared
-	}
-	l.compareAt, l.missed = now.Add(compareEvery), nil
-	first, _ := c.feed.pick(nil, false)
-	second, _ := c.feed.pick([]int{first}, false)
-	var asking sync.WaitGroup
-	for i, server := range c.servers {
-		why := purpose{oneOff: true}
-		if i == first || i == second { // the client will use these connections again
-			why = purpose{needed: fromTheStart(), settled: settled}
-		}
-		asking.Go(func() { c.compare(why.attach(context.Background()), server) })
-	}
-	return c.closeWhenHeard(&asking, compared)
-}
-
-// closeWhenHeard closes compared once the prompt servers have been heard, and its result once all have.
-func (c *Client) closeWhenHeard(asking *sync.WaitGroup, compared chan struct{}) (heardAll <-chan struct{}) {
-	done := make(chan struct{})
-	go func() {
-		asking.Wait()
-		close(done)
-	}()
-	go func() {
-		c.awaitPromptServers(done)
-		close(compared)
-	}()
-	return done
-}
-
-// awaitPromptServers returns once every server that is prompt has had its lineage checked. Only pages
-// that have been proved make that time longer, so a server that holds no key cannot draw it out.
-func (c *Client) awaitPromptServers(heardAll <-chan struct{}) {
-	const fullPage = spec.MaxLineageSize / 4 // the JSON of a page is at least this long, unless it is the last
-	for waited := 0; waited == 0 || waited <= len(c.chain.Lineage())/fullPage; waited++ {
-		over := make(chan struct{})
-		timer := afterListening(pageWait, func() { close(over) })
-		select {
-		case <-heardAll:
-			timer.stop()
-			return
-		case <-over:
-		}
-		// The pages that came in time are checked first, however long a forger's makes that take.
-		c.lineage.verifying <- struct{}{}
-		<-c.lineage.verifying
-	}
-}
-
-func (c *Client) compare(ctx context.Context, server string) {
-	attempt, cancel := context.WithCancel(ctx)
-	defer cancel()
-	began, timer := time.Now(), afterListening(compareTimeout, cancel)
-	whole, _ := c.learnWhole(attempt, server, c.chain, false)
-	listened := timer.stop()
-	if whole {
-		return
-	} else if listened < timeout/2 && time.Since(began) >= timeout {
-		c.compare(ctx, server) // this process was paused, which the transport counts against a handshake
-		return
-	}
-	l := c.lineage
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if len(l.missed) == 0 {
-		l.againAt = c.now().Add(between(compareAgain/2, compareAgain*3/2)) // so that a crowd does not come all at once
-	}
-	if !slices.Contains(l.missed, server) {
-		l.missed = append(l.missed, server)
-	}
-}
-
-// verdict says whether a verified answer may be returned, once the lineages have been compared.
-// Every answer passes through it.
-func (c *Client) verdict(ctx context.Context) error {
-	c.compareIfDue(false) // the call may have begun before the machine slept
-	c.lineage.mu.Lock()
-	latest := c.lineage.latest
-	c.lineage.mu.Unlock()
-	select {
-	case <-latest:
-		return c.lineage.conflict()
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
+// errNoTotal is the failure of a server that is catching up, and so may lack the newest handovers.
+var errNoTotal = unavailable(errors.New("it does not know whether its lineage is complete"))

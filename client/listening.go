@@ -31,6 +31,13 @@ func afterListening(allowed time.Duration, then func()) *listeningTimer {
 	return l
 }
 
+// listenFor is like [time.After].
+func listenFor(allowed time.Duration) <-chan struct{} {
+	over := make(chan struct{})
+	afterListening(allowed, func() { close(over) })
+	return over
+}
+
 // count ends a step, and reports whether it was the last.
 func (l *listeningTimer) count() bool {
 	l.mu.Lock()

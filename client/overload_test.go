@@ -48,6 +48,7 @@ func TestANewClientMakesFourHandshakesAndOneForEachOtherMirror(t *testing.T) {
 						c = chaintest.Must(client.Dial(t.Context(), reader().Hash(), all.urls(), all.options()...))
 					}
 					watch(t, c, from, from, time.Minute)
+					client.CompareNoMore(c)
 					defer keepReading(t, c)()
 					watch(t, c, from+1, 12, time.Minute)
 					if got := all.dials(); got > 4+6 {

@@ -3,7 +3,9 @@
 package client_test
 
 import (
+	"crypto/tls"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
@@ -15,11 +17,34 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-// No fake clock can stop a process, so the test plays itself in another, which stops when the honest server is asked.
-// The pause is longer than every limit that a comparison has.
-func TestAPauseOfTheClientIsNoSilenceOfAnHonestServer(t *testing.T) {
+// playsItself runs a test again in another process, since no fake clock can stop one. It reports whether this is that
+// process, which must stop itself once. It goes on after the pause.
+func playsItself(t *testing.T, pause time.Duration) bool {
 	const playing = "TALLYGLASS_TEST_PAUSES"
 	if os.Getenv(playing) != "" {
+		return true
+	}
+	t.Parallel()
+	var output strings.Builder
+	player := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
+	player.Env, player.Stdout, player.Stderr = append(os.Environ(), playing+"=1"), &output, &output
+	chaintest.Must(0, player.Start())
+	var status syscall.WaitStatus
+	chaintest.Must(syscall.Wait4(player.Process.Pid, &status, syscall.WUNTRACED, nil))
+	if !status.Stopped() {
+		t.Fatalf("it ended without a pause, with status %d", status.ExitStatus())
+	}
+	time.Sleep(pause)
+	chaintest.Must(0, player.Process.Signal(syscall.SIGCONT))
+	if err := player.Wait(); err != nil {
+		t.Errorf("%v: %s", err, &output)
+	}
+	return false
+}
+
+// The process stops when the honest server is asked. The pause is longer than every limit that a comparison has.
+func TestAPauseOfTheClientIsNoSilenceOfAnHonestServer(t *testing.T) {
+	if playsItself(t, 11*time.Second) {
 		good := serving(changing(), 3)
 		stop := sync.OnceFunc(func() { syscall.Kill(os.Getpid(), syscall.SIGSTOP) })
 		pausing := func(r *http.Request) (*http.Response, error) {
@@ -38,21 +63,24 @@ func TestAPauseOfTheClientIsNoSilenceOfAnHonestServer(t *testing.T) {
 		if err == nil {
 			t.Errorf("got the forged round %d", r.Number)
 		}
+	}
+}
+
+// The process stops in a read's handshake with the one server that has the round. The other denies it.
+func TestAPauseInAHandshakeIsNoSilenceOfAServer(t *testing.T) {
+	if !playsItself(t, 6*time.Second) {
 		return
 	}
-	t.Parallel()
-	var output strings.Builder
-	player := exec.CommandContext(t.Context(), os.Args[0], "-test.run=^"+t.Name()+"$")
-	player.Env, player.Stdout, player.Stderr = append(os.Environ(), playing+"=1"), &output, &output
-	chaintest.Must(0, player.Start())
-	var status syscall.WaitStatus
-	chaintest.Must(syscall.Wait4(player.Process.Pid, &status, syscall.WUNTRACED, nil))
-	if !status.Stopped() {
-		t.Fatalf("it ended without a pause, with status %d", status.ExitStatus())
+	stop := sync.OnceFunc(func() { syscall.Kill(os.Getpid(), syscall.SIGSTOP) })
+	pausing := func(s *httptest.Server) {
+		s.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
+			stop()
+			for range 5 {
+				time.Sleep(2 * time.Millisecond)
+			}
+			return nil, nil
+		}
 	}
-	time.Sleep(11 * time.Second)
-	chaintest.Must(0, player.Process.Signal(syscall.SIGCONT))
-	if err := player.Wait(); err != nil {
-		t.Errorf("%v: %s", err, &output)
-	}
+	r, err := mirrors{startMirror(t, stuckAt(0)), startMirror(t, honest, pausing)}.client().Get(t.Context(), 1)
+	wantRound(t, 1, r, err)
 }

@@ -72,14 +72,17 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 		return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
 	}
 	var problem struct {
-		Detail string
-		Chain  *beacon.Hash // the one that it serves, if that is not ours
+		Detail  string
+		Overdue bool
+		Chain   *beacon.Hash // the one that it serves, if that is not ours
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxRound))
 	_ = json.Unmarshal(body, &problem) // the status says enough without it
 	switch {
 	case response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != "":
 		return nil, ErrNotYet
+	case response.StatusCode == http.StatusServiceUnavailable && problem.Overdue:
+		return nil, ErrOverdue
 	case problem.Chain != nil:
 		return nil, fmt.Errorf("%w, %v", ErrWrongChain, *problem.Chain)
 	case problem.Detail != "": // it is quoted, as it may reach a terminal

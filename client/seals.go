@@ -41,6 +41,7 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 	} else if !bytes.Equal(seal.Certificates[c.chain.EpochOf(doc.Round)-seal.FirstEpoch], doc.Proof.Certificate) {
 		return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
 	}
+	c.lineage.noteRound(server, doc.Round)
 	if wanted == 0 { // the latest round is asked for again and again, and needs only one check
 		seal.Prepare(doc.Round)
 	}

@@ -82,6 +82,8 @@ func burst(t *testing.T, count int) {
 
 func TestABurstOf200ReadsSucceeds(t *testing.T) { burst(t, 200) }
 
+func TestABurstOf1000ReadsSucceeds(t *testing.T) { burst(t, 1000) }
+
 // A program is busy for 10 s, so its streams close, and its next round is read. The hostile mirrors
 // give true answers, but each only just in time, and only one round for each range.
 func TestAWatchThatHasPausedCatchesUp(t *testing.T) {

@@ -46,6 +46,20 @@ func (c *Client) fetchTogether(ctx context.Context, server, path string, limit i
 	}
 }
 
+// delay returns how long it would be until every server's joint request for a path had been sent.
+func (t *together) delay(servers []string, path string) (longest time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, server := range servers {
+		if last := t.last[server+path]; last != nil && last.closed {
+			longest = max(longest, time.Until(last.at)+togetherEvery)
+		} else if last != nil {
+			longest = max(longest, time.Until(last.at))
+		}
+	}
+	return longest
+}
+
 func (t *together) join(url string, fetch func(context.Context) ([]byte, error)) *jointRequest {
 	t.mu.Lock()
 	defer t.mu.Unlock()

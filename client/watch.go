@@ -24,6 +24,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
 	read := c.isBetterRead(round)
 	c.compareIfDue(!read)
+	defer c.compareBefore(round)()
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
 	var readFailure failures
 	for ; ctx.Err() == nil && c.lineage.conflict() == nil; read = true {
@@ -148,7 +149,7 @@ func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
 	defer cancel()
 	rounds, _ := ask(ctx, c, query[[]*beacon.Round]{
 		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound, round: from,
-		plausible: isDenial, // no caller hears of it
+		tolerable: isLack, // no caller hears of it
 		screen: func(ctx context.Context, server string, body []byte) error {
 			documents, err := splitBatch(body)
 			for i := 0; err == nil && i < len(documents); i++ {

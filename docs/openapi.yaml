@@ -55,8 +55,8 @@ paths:
         holds, also during a halt; a server that is catching up answers 503.
         So does one that lacks a round which was due when it started, since it may have
         served that round before, and a mirror that is late and can reach none of its upstreams,
-        since it cannot tell a halt from being cut off. A round that is due and not held gets 503,
-        or 404 from a mirror that has since been told of a halt.
+        since it cannot tell a halt from being cut off. A round that is due and not held gets 503
+        with `overdue`, also in a halt. Only a mirror of a retired chain gives 404 for it.
       parameters:
         - $ref: "#/components/parameters/round"
         - $ref: "#/components/parameters/wait"
@@ -464,7 +464,7 @@ components:
       description: This mirror does not keep shares so old.
       content: *problem
     NotYet:
-      description: It does not exist yet.
+      description: It does not exist yet. A round that is due gets 503 instead.
       headers: &retry
         Cache-Control: {$ref: "#/components/headers/NoStore"}
         Retry-After: {$ref: "#/components/headers/Retry-After"}
@@ -486,6 +486,9 @@ components:
         status: {type: integer}
         detail: {type: string}
         chain: {$ref: "#/components/schemas/Hash"}
+        overdue:
+          type: boolean
+          description: The round is due, and has not reached this server. The beacon may be late, or the server cut off.
     Info:
       type: object
       additionalProperties: false

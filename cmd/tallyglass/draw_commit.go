@@ -293,7 +293,7 @@ func safeNow(ctx context.Context, c *client.Client, stderr io.Writer) (time.Time
 	switch stale, late := errors.AsType[*client.StaleError](err); {
 	case late:
 		fmt.Fprintf(stderr, "Warning: %v. The plan goes by this machine's clock, so see that it is right.\n", stale)
-	case errors.Is(err, client.ErrNotYet):
+	case isAwaited(err):
 	case err != nil:
 		return now, fmt.Errorf("%w; it is needed to check this machine's clock", err)
 	case latest.Due.After(now):

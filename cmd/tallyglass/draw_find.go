@@ -77,7 +77,7 @@ func findDraw(ctx context.Context, c *client.Client, id beacon.DrawID, most int,
 	switch {
 	case err == nil:
 		fmt.Fprintln(w, "status    drawn")
-	case !errors.Is(err, client.ErrNotYet):
+	case !isAwaited(err):
 		return fmt.Errorf("the draw is registered for round %d, but: %w", stamp.Round, err)
 	case time.Since(c.Due(stamp.Round)) > c.Chain().Period():
 		fmt.Fprintln(w, "status    registered, and its round is overdue at these mirrors")

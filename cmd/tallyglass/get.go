@@ -70,7 +70,7 @@ func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err e
 	}
 	r, err := f.round(ctx, c, number)
 	switch {
-	case errors.Is(err, client.ErrNotYet) && !errors.Is(err, client.ErrConflict): // so not every answer was forged
+	case isAwaited(err) && !errors.Is(err, client.ErrConflict): // so not every answer was forged
 		return nil, err
 	case err != nil:
 		return nil, verdict(err)
@@ -103,7 +103,7 @@ func (f *getFlags) round(ctx context.Context, c *client.Client, number uint64) (
 		return c.Wait(ctx, number)
 	}
 	r, err := c.Get(ctx, number)
-	if errors.Is(err, client.ErrNotYet) {
+	if isAwaited(err) {
 		err = fmt.Errorf("%w; it is due at %s, and --wait waits for it", err, c.Due(number).Format(beacon.TimeLayout))
 	}
 	return r, err

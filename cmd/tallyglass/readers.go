@@ -69,6 +69,11 @@ func soonest(ctx context.Context, c *client.Client, now time.Time) (time.Time, e
 	return draw.Soonest(c.Chain(), now.Add(time.Since(began))), nil
 }
 
+// isAwaited reports whether a round is still to come, or is due and has reached no mirror.
+func isAwaited(err error) bool {
+	return errors.Is(err, client.ErrNotYet) || errors.Is(err, client.ErrOverdue)
+}
+
 // warnings tells why a wait drags on, at most every 10 s for each server.
 func warnings() client.Option {
 	var mu sync.Mutex

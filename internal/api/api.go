@@ -64,7 +64,7 @@ type Config struct {
 	// NewsAge is how long ago a member last told this mirror, or one above it, that there is no newer round.
 	// A server without it never says that a round which is due does not exist.
 	NewsAge func() time.Duration
-	// Proved is the newest round that an upstream has proved to this mirror. The news is of the rounds after that one.
+	// Proved is the newest round that an upstream has proved to this mirror. It is out, whatever the clock says.
 	Proved func() uint64
 
 	// Limits apply to Listener. The zero value is [MirrorLimits].

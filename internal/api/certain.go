@@ -62,23 +62,20 @@ func (s *server) mayHaveServedBlock(height uint64) bool {
 
 // roundNotYet returns nil if the store holds a round, and otherwise says what the server knows of it.
 func (s *server) roundNotYet(number uint64) error {
-	head := s.Store.Head().Round
-	if number <= head {
+	if number <= s.Store.Head().Round {
 		return nil
 	} else if !s.CaughtUp() || s.mayHaveServed(number) {
 		return errCatchingUp
 	}
 	due := s.Chain.Due(number)
-	if (!due.After(s.Now()) && !s.heardOfHalt(head)) || (s.Proved != nil && number <= s.Proved()) {
+	// A halt looks just like being cut off, or hearing only liars. So a round that is due is never denied.
+	if (!due.After(s.Now()) && !s.Retired) || (s.Proved != nil && number <= s.Proved()) {
 		detail := fmt.Sprintf("round %d is due, and has not reached this server", number)
-		return httpd.Later(http.StatusServiceUnavailable, detail)
+		p := httpd.Later(http.StatusServiceUnavailable, detail)
+		p.More = map[string]any{"overdue": true}
+		return p
 	}
 	return s.notYet(fmt.Sprintf("round %d does not exist yet; it is due at %s", number, due.Format(spec.TimeLayout)), due)
-}
-
-// heardOfHalt reports whether the server has been told that the round after its head is not out, since that fell due.
-func (s *server) heardOfHalt(head uint64) bool {
-	return s.Retired || (s.NewsAge != nil && s.NewsAge() <= s.Now().Sub(s.Chain.Due(head+1)))
 }
 
 func (s *server) notYet(detail string, expected time.Time) error {

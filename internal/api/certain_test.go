@@ -3,6 +3,7 @@ package api_test
 import (
 	"bytes"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -69,13 +70,17 @@ func TestAMemberNeverDeniesARoundThatIsDue(t *testing.T) {
 	}
 }
 
-func TestAMirrorDeniesARoundThatIsDueOnlyOnNewsFromSinceThen(t *testing.T) {
+// Its news of a halt may come from liars.
+func TestAMirrorNeverDeniesARoundThatIsDue(t *testing.T) {
 	s, setClock := startAt(t, network.Due(0), func(c *api.Config) { c.NewsAge = func() time.Duration { return time.Second } })
 	s.Open(2)
 	setClock(network.Due(3).Add(time.Second / 2))
 	s.wantStatus(503, "/v1/rounds/3?wait=0s")
 	setClock(network.Due(3).Add(4 * time.Second))
-	s.wantStatus(404, "/v1/rounds/3?wait=0s")
+	s.wantStatus(503, "/v1/rounds/3?wait=0s", "/v1/rounds/3/transcript?wait=0s", "/v1/rounds?from=3&wait=0s")
+	if body := get(s.URL + "/v1/rounds/3?wait=0s").Body; !strings.Contains(string(body), `"overdue":true`) {
+		t.Errorf("a client cannot tell %s from a fault", body)
+	}
 	if age := get(s.URL + "/v1/rounds/latest").Header.Get(api.NewsAgeHeader); age != "1000ms" {
 		t.Errorf("it gives the age of its news as %q", age)
 	}

@@ -43,6 +43,7 @@ type source struct {
 	*upstream.Server
 	warned   atomic.Int64  // Unix time
 	gave     atomic.Uint64 // the last true round that it has given, first or not
+	tried    func()        // takes it out of the mirror's count of untried upstreams
 	probedAt uint64        // the round that the mirror was waiting for at its last probe
 }
 
@@ -64,7 +65,7 @@ func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Conte
 			continue
 		case errors.As(err, new(history.StoreError)):
 			return err
-		// A member holds a poll in a halt too, but then refuses it, since it cannot know that the round does not exist.
+		// A server holds a poll in a halt too, but then refuses it, since it cannot know that the round does not exist.
 		case refused && (refusal.NotYet || time.Since(began) >= longPollTime):
 			worked = time.Now()
 		case history.IsLie(err) || errors.As(err, new(*tls.CertificateVerificationError)):

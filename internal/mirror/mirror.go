@@ -77,6 +77,7 @@ type mirror struct {
 	openingsMu sync.Mutex         // held to append
 
 	newest    atomic.Uint64             // the highest round that an upstream has proved
+	untried   atomic.Int64              // upstreams whose first word on their newest round is still awaited
 	heard     atomic.Bool               // an upstream has told its newest round since the start
 	confirmed atomic.Pointer[time.Time] // when a member last had nothing that we lack
 	wasLevel  atomic.Bool               // see level
@@ -137,6 +138,11 @@ func (m *mirror) run(stop context.Context) error {
 	for _, server := range m.Upstreams {
 		sources[server] = &source{Server: server}
 		ordered = append(ordered, sources[server])
+	}
+	m.untried.Store(int64(len(ordered)))
+	for _, u := range ordered {
+		u.tried = sync.OnceFunc(func() { m.untried.Add(-1) })
+		defer time.AfterFunc(firstWordWait, u.tried).Stop()
 	}
 	m.choice = newChoice(ordered, m.metrics.chosen)
 	m.fetcher = fetch.New(fetch.Config{

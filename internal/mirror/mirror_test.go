@@ -259,7 +259,9 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 	if a := m.awaitStatus("/v1/rounds/latest", 200); !bytes.Equal(a.Body, apitest.Round(20).JSON()) {
 		t.Errorf("latest is %s", a.Body)
 	}
-	m.awaitStatus("/v1/rounds/21", 404)
+	if a := m.awaitStatus("/v1/rounds/21", 503); !bytes.Contains(a.Body, []byte(`"overdue":true`)) {
+		t.Errorf("the next round gives %s", a.Body)
+	}
 	m.awaitStatus("/healthz", 503)
 
 	// Cut off from all who know, it cannot tell a halt any more.

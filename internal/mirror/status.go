@@ -21,6 +21,8 @@ const (
 	// flicker to 503 when the whole beacon halts.
 	probeAhead = 2 * time.Second
 	confirmFor = 5 * time.Second
+	// firstWordWait is how long after a start a silent upstream keeps the mirror from being level.
+	firstWordWait = 2 * time.Second
 	// maxRoundsInFlight is how many rounds may be on their way to a mirror that is keeping up
 	// with a backlog.
 	maxRoundsInFlight = 8
@@ -35,10 +37,11 @@ func (m *mirror) caughtUp() bool {
 }
 
 // level reports whether the mirror has, at some time since it started, held all that its upstreams had told of.
-// Its own clock is not enough, since an old folder is on time by a slow one.
+// Its own clock is not enough, since an old folder is on time by a slow one. Nor is the first upstream
+// to answer, which may lie.
 func (m *mirror) level() bool {
-	// heard is read before newest, which that upstream has raised by then.
-	if !m.wasLevel.Load() && m.heard.Load() && m.store.Head().Round >= m.newest.Load() {
+	// untried and heard are read before newest, which those upstreams have raised by then.
+	if !m.wasLevel.Load() && m.untried.Load() == 0 && m.heard.Load() && m.store.Head().Round >= m.newest.Load() {
 		m.wasLevel.Store(true)
 	}
 	return m.wasLevel.Load()
@@ -61,6 +64,7 @@ func (m *mirror) probe(ctx context.Context, u *source) (err error) {
 	u.probedAt = head + 1
 	if late || !m.level() {
 		err = m.compare(ctx, u)
+		u.tried()
 	}
 	if late && (stuck || m.Chain.RoundAt(now) > head+openingsPerPoll) {
 		err = errors.Join(err, m.fetcher.CopyNewest(ctx, u.Server))

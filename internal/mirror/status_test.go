@@ -119,9 +119,6 @@ func TestAMirrorHearsOfAHaltFromAMemberThatRestartedInIt(t *testing.T) {
 
 // The beacon has published round 3. The mirror reaches only an upstream that feigns a halt.
 func TestAMirrorThatReachesOnlyALiarDeniesNoPublicRound(t *testing.T) {
-	if known.Bug(t, "S14", `gives 404 .*, want 503`) {
-		return
-	}
 	liar := apitest.Start(t)
 	liar.Open(2)
 	relay, await := asked(t, liar.URL)
@@ -142,6 +139,34 @@ func TestASlowClockAndALiarTogetherTakeNoRoundBack(t *testing.T) {
 	m := start(t, config(t.TempDir(), liar.Now, liar.URL, "http://127.0.0.1:1"))
 	m.complete()
 	m.wantStatus("/v1/rounds/latest", 503)
+}
+
+// As above, but an honest upstream is in reach. It answers only once the liar has been heard.
+func TestALiarThatAnswersFirstTakesNoRoundBack(t *testing.T) {
+	liar, node := apitest.Start(t), apitest.Start(t)
+	liar.Open(2)
+	node.Open(9)
+	answer := make(chan struct{})
+	slow := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+		select {
+		case <-answer:
+		case <-r.Context().Done():
+		}
+		return body
+	})
+	began := time.Now()
+	m := start(t, config(t.TempDir(), liar.Now, liar.URL, slow))
+	m.matches(2)
+	for time.Since(began) < time.Second {
+		// On a busy machine, the honest upstream's time may have run out.
+		if a := apitest.Get(m.url + "/v1/rounds/latest"); a.Status != 503 && time.Since(began) < 2*time.Second {
+			t.Fatalf("latest gives %d %.40s", a.Status, a.Body)
+		}
+		time.Sleep(20 * time.Millisecond)
+	}
+	close(answer)
+	m.matches(9)
+	m.awaitStatus("/v1/rounds/latest", 200)
 }
 
 // losingOpenings relays to a server. Once lose has been called, its answers with openings are lost.

@@ -9,6 +9,7 @@ export type ErrorCode =
   | "taken" // another plan was registered first for the same draw ID
   | "void" // no plan was registered for the draw ID in time
   | "not-yet" // not published yet
+  | "overdue" // due, and at no server; none can tell whether the beacon is late or it is cut off
   | "stale" // verified, but not current
   | "unavailable" // no answer
   | "no-such-round"; // a number that no round will ever have
@@ -45,6 +46,9 @@ export const invalid = (why: string) => new TallyglassError("invalid", why);
 export const unknown = (why: string) => new TallyglassError("unknown", why);
 
 export const hasCode = (error: unknown, code: ErrorCode) => error instanceof TallyglassError && error.code === code;
+
+/** Whether a server has said that it lacks a round, which may be the beacon's fault. */
+export const isLack = (error: TallyglassError) => error.is("not-yet") || error.is("overdue");
 
 /** Refuses as invalid unless the condition holds. */
 export function check(condition: unknown, otherwise: string): asserts condition {

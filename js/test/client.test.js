@@ -2,7 +2,6 @@ import assert from "node:assert/strict";
 import { mock, test } from "node:test";
 import { Chain, Client } from "tallyglass";
 import { elapse, simulateTime } from "./clock.js";
-import { knownBug } from "./known.js";
 import { lineageOf } from "./lineage.js";
 import { inThisOrder } from "./order.js";
 import { responseOf, streamOf, tick } from "./stream.js";
@@ -18,6 +17,7 @@ rounds.set(2, JSON.stringify({ ...JSON.parse(transcript), dealers: undefined }))
 simulateTime(+chain.due(3) + 500);
 
 const notYet = () => new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
+const overdue = () => new Response('{"overdue":true}', { status: 503, headers: { "Retry-After": "1" } });
 const documents = {
   "/v1/info": text("chains/n4"),
   "/v1/rounds/2/transcript": transcript,
@@ -124,15 +124,25 @@ test("a round that the client has seen is never not-yet", async (t) => {
   }
 });
 
-test(
-  "a slow clock and two liars deny no public round",
-  knownBug("G2", /it said not-yet/, async () => {
-    const { urls, options } = network("behind", "behind", "honest");
-    const client = new Client(chain, urls, { ...options, now: () => Date.now() - 300_000 });
-    const { error } = await elapse(client.get(3));
-    assert.ok(!error, `it said ${error?.code}`);
-  }),
-);
+test("a slow clock and two liars deny no public round", async () => {
+  const { urls, options } = network("behind", "behind", "honest");
+  const client = new Client(chain, urls, { ...options, now: () => Date.now() - 300_000 });
+  const { error } = await elapse(client.get(3));
+  assert.ok(!error, `it said ${error?.code}`);
+});
+
+test("a round that is due and at no server is overdue, though a liar denies it", async (t) => {
+  t.mock.method(kinds, "honest", overdue);
+  for (const names of [["honest"], ["behind", "honest"]]) {
+    const { error } = await elapse(network(...names).client.get(3));
+    assert.ok(error.code === "overdue" && !error.is("not-yet"), error.code);
+  }
+});
+
+test("a silent server holds up the denial of a future round for under a second", async () => {
+  const { error, took } = await elapse(network("silent", "honest", "honest", "honest").client.get(100));
+  assert.ok(error.code === "not-yet" && took < 1000, `${error.code} after ${took} ms`);
+});
 
 test("a silent server has five seconds, however large its answer might have been", async () => {
   const { error, took } = await elapse(network("silent").client.transcript(2));

@@ -189,17 +189,48 @@ describe("a client", () => {
     }),
   );
 
-  test(
-    "is not fooled by a committee that has retired since the last comparison",
-    knownBug("G3", /it gave the forged round/, async () => {
-      const honest = { lineage: [] };
-      const net = network({ lineage: [], own: forged }, honest);
-      const client = await net.connect();
-      honest.lineage = handovers;
-      net.clock.now += 3_600_000;
-      await isNotFooled(client);
-    }),
-  );
+  test("is not fooled by a committee that has retired since the last comparison", async () => {
+    const honest = { lineage: [] };
+    const net = network({ lineage: [], own: forged }, honest);
+    const client = await net.connect();
+    honest.lineage = handovers;
+    net.clock.now += 3_600_000;
+    await isNotFooled(client);
+  });
+
+  test("is not fooled by a committee that has retired one block after the last comparison", async () => {
+    const honest = { lineage: [] };
+    const net = network({ lineage: [], own: forged }, honest);
+    const client = await net.connect();
+    honest.lineage = handovers;
+    net.clock.now += client.due(5) - client.due(1);
+    await isNotFooled(client);
+  });
+
+  // This is counted as the client counts, so a busy machine cannot change the order.
+  const taking = (time) => () => new Promise((resolve) => afterListening(time, resolve));
+
+  test("lists the committees of a server that takes over a second", async () => {
+    const honest = { lineage: [] };
+    const client = await network({ lineage: [] }, honest).connect();
+    Object.assign(honest, { lineage: handovers.slice(0, 1), before: taking(1200) });
+    assert.equal((await client.committees()).length, 2);
+  });
+
+  test("lists no committees on the word of a server that is catching up", async () => {
+    const behind = { answer: () => '{"handovers":[]}' };
+    await assert.rejects(network(behind).client(0).committees(), { code: "unavailable" });
+    assert.equal((await network(behind, { lineage: handovers }).client(0).committees()).length, 4);
+  });
+
+  // The first server's lineage never reaches the given committee, so the client keeps none of it.
+  test("waits for a server that goes on teaching, though a lineage that it has refused was longer", async () => {
+    const net = network({ lineage: handovers.slice(0, 2) }, { lineage: handovers, before: taking(600) });
+    const client = net.client(0, { committee: knowing(3).progress.committee });
+    await client.get(13).catch(assert.ifError);
+    const firstPages = net.asked.filter(({ search }) => search === "?from=1");
+    assert.equal(firstPages.length, 2, "it gave up on the comparison, and began again");
+  });
 
   test("asks again within 90 s if the honest server named no total at first", async () => {
     const honest = { lineage: handovers, answer: () => '{"handovers":[]}' };
@@ -211,7 +242,7 @@ describe("a client", () => {
     net.asked.length = 0;
     net.clock.now += 90_000;
     await client.get(9).catch(() => {});
-    assert.deepEqual([...new Set(net.asked.map(({ server }) => server))], ["s1"]);
+    assert.deepEqual([...new Set(net.asked.map(({ server }) => server))], ["s0", "s1"]);
     const stopped = () => client.get(9).then(() => false, Boolean);
     while (!(await stopped())) await sleep(1);
     await assert.rejects(client.get(9), { code: "conflict" });
@@ -284,7 +315,7 @@ describe("a client", () => {
     "left its own earlier": [2, [...fork, brief(handovers[2])]],
   };
   for (const [kind, [known, lineage]] of Object.entries(forks)) {
-    test(`asks every server again after a day, and stops at a lineage that ${kind}`, async () => {
+    test(`asks every server again after a block, and stops at a lineage that ${kind}`, async () => {
       const other = { lineage: [] };
       const net = network({ lineage: handovers.slice(0, known) }, other);
       let stopped;
@@ -294,12 +325,11 @@ describe("a client", () => {
       // The second handover of the last fork is from a committee that the client has never heard of.
       other.lineage = lineage.map((h, i) => (i === 1 ? h.slice(0, 80) + "ff".repeat(32) + h.slice(144) : h));
       net.asked.length = 0;
-      net.clock.now += 86_399_000;
       await client.get(6);
       assert.deepEqual(net.asked, []);
 
-      net.clock.now += 1000;
-      await client.get(6).catch(() => {});
+      net.clock.now += 8000;
+      await assert.rejects(client.get(6), { code: "conflict" });
       assert.equal((await failure).error.code, "conflict");
       for (const call of [client.get(6), client.latest(), client.wait(6), client.watch().next()]) {
         await assert.rejects(call, { code: "conflict" });

@@ -143,11 +143,16 @@ test("watchers with one list pick different servers, unless one is pinned", asyn
   assert.throws(() => network({ pinned: "http://s17" }), TypeError);
 });
 
-test("a watcher compares every server's lineage before its first round, and then leaves all but two alone", async () => {
+test("a watcher compares every server's lineage before its first round, and seldom asks those that it follows", async () => {
   const { of, requests } = await watch(95);
   const atFirst = of("lineage").filter(({ at }) => at <= of("stream")[0].at);
   assert.equal(new Set(atFirst.map(({ server }) => server)).size, 4);
-  assert.equal(requests.filter(({ server }) => server >= 2).length, 2);
+  const followed = new Set(of("stream").map(({ server }) => server));
+  for (const server of followed) assert.ok(of("lineage").filter((request) => request.server === server).length <= 2);
+  // The others get only a request for the lineage, in two thirds of the notice at most.
+  const notice = Math.min(chain.lineage.params.roundsPerBlock * chain.period, 60_000);
+  const each = Math.ceil((95 * chain.period) / ((notice * 2) / 3));
+  assert.ok(requests.filter(({ server }) => !followed.has(server)).length <= each * (4 - followed.size));
 });
 
 for (const skew of [0, -700, 10_000, -3_600_000]) {

@@ -4,7 +4,7 @@ import type { Round } from "../beacon/round.js";
 import type { Shares } from "../beacon/shares.js";
 import type { Transcript } from "../beacon/transcript.js";
 import { fromHex } from "../bytes.js";
-import { TallyglassError } from "../errors.js";
+import { isLack, TallyglassError } from "../errors.js";
 import { hex } from "../json.js";
 import { CLAIM_SIZE, readClaim } from "../registry/claim.js";
 import { parseId } from "../registry/id.js";
@@ -14,7 +14,7 @@ import { Handovers } from "./handovers.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
 import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
-import { type ClientOptions, type Get, isServers, type Query, Servers } from "./servers.js";
+import { type ClientOptions, type Get, isServers, type Query, Servers, withoutNotYet } from "./servers.js";
 import { Streams } from "./streams.js";
 
 export interface CallOptions {
@@ -63,8 +63,9 @@ const LEAD = 20_000;
  * one that gives it sooner. Other requests go to one server. If that one fails, lies or takes a quarter of a second,
  * others are asked too, and the first verified answer wins. A client needs no closing.
  *
- * It follows the chain when the members or their keys change. It asks all its servers for those handovers at its start
- * and once a day. If two certified ones conflict, every call fails with the code conflict from then on.
+ * It follows the chain when the members or their keys change. No answer leaves until every server has given a round of
+ * late, or been asked for those handovers within the last block (a minute at most). If two certified ones conflict,
+ * every call fails with the code conflict from then on.
  */
 export class Client {
   readonly chain: Chain;
@@ -89,7 +90,7 @@ export class Client {
     this.chain = chain;
     this.#servers = urls instanceof Servers ? urls : new Servers(chain.hash, urls, options);
     if (options.committee !== undefined) chain.lineage.require(trustedHash(options.committee, "committee"));
-    this.#handovers = new Handovers(chain.lineage, this.#servers);
+    this.#handovers = new Handovers(chain, this.#servers);
     this.#seals = new Seals(chain, this.#handovers);
     this.#registry = new Registry(chain, this.#servers, this.#handovers);
     this.#streams = new Streams(chain, this.#servers, this.#handovers, this.#seals, (body) => this.#verifyRound(body));
@@ -122,8 +123,8 @@ export class Client {
   }
 
   /**
-   * A round. It fails with not-yet if every server has been asked and none has it. Until 250 ms after the round is due,
-   * the word of one or two servers is enough, so use wait for a round that may still be on its way.
+   * A round. It fails with not-yet if that is still to come, and with overdue if it is due and no server has it.
+   * Either takes a word from every server, so use wait and do not poll.
    */
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
     return this.#read(round, this.#roundQuery(round), signal);
@@ -189,11 +190,15 @@ export class Client {
     // Before it trusts its clock with a long sleep, the client learns from the latest round whether that is slow.
     // The naps are short, because timers stand still while a laptop sleeps.
     for (let learned = false; early() > LEAD;) {
-      this.#handovers.survey();
       learned ||= await this.latest({ signal }).then(() => true, falseIfServers);
       await sleep(Math.min(early() - LEAD, LEAD), signal);
     }
 
+    const stopSurvey = this.#handovers.surveyBefore(round, +this.due(round) - this.#now());
+    return this.#obtain(round, query, early, signal, current).finally(stopSurvey);
+  }
+
+  async #obtain(round: number, query: Query<Round>, early: () => number, signal?: AbortSignal, current = false) {
     for (; ; current = false) {
       signal?.throwIfAborted();
       this.#handovers.survey();
@@ -203,7 +208,7 @@ export class Client {
           return await this.#readOrHear(round, query, signal);
         } catch (error) {
           if (!isServers(error)) throw error;
-          listen = error.is("not-yet") && round > (this.#newest?.round ?? 0);
+          listen = isLack(error) && round > (this.#newest?.round ?? 0);
         }
       }
       const streamed = listen && (await this.#hear(round, signal));
@@ -290,17 +295,22 @@ export class Client {
     return this.#ask(query, signal);
   }
 
-  /** The committees that any server knows, oldest first, each with its members' names and what changed. */
+  /**
+   * The committees that any server knows, oldest first, each with its members' names and what changed. Every server is
+   * heard, which takes 5 s if one is silent. It fails as unavailable unless one of them says that it has caught up.
+   */
   async committees({ signal }: CallOptions = {}): Promise<Committee[]> {
     signal?.throwIfAborted();
-    this.#handovers.survey();
-    await orAbort(this.#handovers.compareAll(), signal);
+    await orAbort(this.#handovers.hearAll(), signal);
     const query: Query<Committee[]> = {
       what: "the changes of members",
       // This usually has an empty answer. It finds a server that is up, from which the screen fetches what is lacking.
       path: `/v1/lineage?from=${this.chain.lineage.committees.length}`,
       limit: MAX_DOCUMENT,
-      screen: (_, get) => this.#learnMembers(this.chain.lastRound, get),
+      screen: async (_, get) => {
+        await this.#handovers.takeWhole(get);
+        await this.#learnMembers(this.chain.lastRound, get);
+      },
       verify: () => this.chain.committees.filter(({ members }) => members),
     };
     return this.#ask(query, signal);
@@ -311,13 +321,13 @@ export class Client {
    * `find`, in tallyglass/draw, turns it into an answer.
    */
   async stamp(id: string, { signal }: CallOptions = {}): Promise<Stamp> {
-    this.#handovers.survey();
+    this.#handovers.survey(Infinity);
     return this.#registry.lookUp(parseId(id), signal);
   }
 
   /** The same, as soon as it is final. Like wait, this outlasts every failure. */
   async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
-    this.#handovers.survey();
+    this.#handovers.survey(Infinity);
     return this.#registry.settle(parseId(id), undefined, onWait, signal);
   }
 
@@ -328,7 +338,7 @@ export class Client {
   async register(signed: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
     const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
     const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
-    this.#handovers.survey();
+    this.#handovers.survey(Infinity);
     const stamp = await this.#registry.settle(id, signed, onWait, signal);
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
@@ -364,9 +374,8 @@ export class Client {
   async #read<T>(round: number, query: Query<T>, signal?: AbortSignal): Promise<T> {
     const exists = round <= (this.#newest?.round ?? 0);
     return this.#ask(query, signal).catch((error) => {
-      if (!exists || !isServers(error) || error.code !== "not-yet") throw error;
-      const behind = new TallyglassError("unavailable", "it is behind");
-      const failures = error.failures.map(({ url, error }) => ({ url, error: error.is("not-yet") ? behind : error }));
+      if (!exists || !isServers(error) || !isLack(error)) throw error;
+      const failures = withoutNotYet(error.failures);
       throw new TallyglassError("unavailable", `round ${round} exists, but no server gives it`, failures);
     });
   }
@@ -384,7 +393,6 @@ export class Client {
       // That the streams lack the round too shows nothing, since both their servers may be stuck.
       plausible: ({ code }) =>
         code === "not-yet" && round > (this.#newest?.round ?? 0) && this.#now() < +this.due(round) + SETTLING,
-      opinions: 2,
     };
   }
 

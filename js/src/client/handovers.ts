@@ -1,7 +1,14 @@
 // How a client keeps its chain's lineage up to date: SPEC.md, section 11.
+//
+// A retired quorum's keys can forge rounds for a client that has missed their handover. So no answer leaves unless
+// every server has had its chance to show one. Either of two things gives a server that chance:
+// - It was asked for its lineage within the notice that a handover gives. A server holds a handover before it serves
+//   the first round of the old committee's last block. So if it shows none, the committee has a block still to serve.
+// - It has given a round at most one epoch before the answer's. That round's header names the next epoch's committee.
+import type { Chain } from "../beacon/chain.js";
 import { readAnswer, readHandover } from "../beacon/handover.js";
 import type { Lineage } from "../beacon/lineage.js";
-import { check, hasCode, invalid } from "../errors.js";
+import { check, hasCode, invalid, TallyglassError } from "../errors.js";
 import { nextTask } from "../steps.js";
 import { afterListening, between, tooSlow } from "./http.js";
 import type { Get, Servers } from "./servers.js";
@@ -9,6 +16,7 @@ import type { Get, Servers } from "./servers.js";
 const MAX_ANSWER = 2 << 20;
 
 // Times are in milliseconds.
+/** How often a server is asked though its rounds agree. */
 const DAY = 86_400_000;
 /**
  * How long calls wait for silent servers to give their lineage, so that those cost a read less than a second. They may
@@ -16,46 +24,128 @@ const DAY = 86_400_000;
  */
 const GRACE = 800;
 const PATIENCE = 5000;
-/** About how long it is before the servers that gave no lineage, or no total, are asked again. */
-const AGAIN = 60_000;
+/**
+ * The notice is a block. The least keeps a toy chain's clients from doing nothing but compare, and the most has a server
+ * that failed asked again soon.
+ */
+const [LEAST_NOTICE, MOST_NOTICE] = [8000, 60_000];
+
+/** A time by both of the machine's clocks, since one can be set back, and the other stands still while it sleeps. */
+interface Moment {
+  wall: number;
+  steady: number;
+}
+
+/** What the client knows of one server's lineage. */
+interface Witness {
+  /** When the newest request for it began that answers no longer wait for. */
+  askedAt?: Moment;
+  /** Ends at that point of the survey that is under way, if there is one. */
+  survey?: Promise<void>;
+  /** The newest round that its stream has given, or 0. */
+  gave: number;
+}
 
 export class Handovers {
-  #surveyedAt?: number;
-  /** The servers whose lineage has not been compared since then, and when they were last asked. */
-  #uncompared = new Set<number>();
-  #askedAt = 0;
-  readonly #again = between(AGAIN / 2, (AGAIN * 3) / 2);
-  readonly #asking = new Map<number, Promise<void>>();
-  /** The highest number of a handover that has passed its checks. */
-  #reached = 0;
-  #surveyed: Promise<void> = Promise.resolve();
+  readonly lineage: Lineage;
+  readonly #witnesses: Witness[];
+  readonly #notice: number;
+  /** How early a survey is renewed. It differs, so that a crowd spreads out. */
+  readonly #margin: number;
+  readonly #asking = new Map<number, { since: Moment; done: Promise<void> }>();
+  /** How many handovers have passed their checks, in the client's lineage or in one that is on trial. */
+  #taken = 0;
+  /** The newest round that any stream has given. */
+  #newest = 0;
 
   constructor(
-    readonly lineage: Lineage,
+    readonly chain: Chain,
     readonly servers: Servers,
-  ) {}
-
-  /**
-   * Asks every server for its lineage, at the first call and then once a day. Servers that hold a retired committee's
-   * keys could otherwise hide the handover. Only a call does this, so an unused client sends nothing.
-   *
-   * A server counts as compared only once it has named a total, since the one honest server may be busy or behind.
-   */
-  survey(): void {
-    this.lineage.throwIfConflict();
-    const now = this.servers.now();
-    const begins = this.#surveyedAt === undefined || Math.abs(now - this.#surveyedAt) >= DAY;
-    if (begins) [this.#surveyedAt, this.#uncompared] = [now, new Set(this.servers.urls.keys())];
-    else if (this.#uncompared.size === 0 || Math.abs(now - this.#askedAt) < this.#again) return;
-    this.#askedAt = now;
-    if (begins) this.#surveyed = this.compareAll();
-    else for (const mirror of this.#uncompared) this.#ask(mirror, { once: true }).catch(() => {});
+  ) {
+    this.lineage = chain.lineage;
+    this.#witnesses = servers.urls.map(() => ({ gave: 0 }));
+    this.#notice = Math.min(Math.max(LEAST_NOTICE, this.lineage.params.roundsPerBlock * chain.period), MOST_NOTICE);
+    this.#margin = between(this.#notice / 5, this.#notice / 3);
   }
 
-  /** Asks every server now, and returns when all have answered or failed, or the rest have been silent for a while. */
-  compareAll(): Promise<void> {
-    const answers = this.servers.inOrder().map((mirror, place) => this.#ask(mirror, { once: place >= 2 }));
-    return this.#untilIdle(Promise.allSettled(answers), GRACE);
+  /** Hears that a server's stream has given a true round. That spares a client which follows it nearly every survey. */
+  noteRound(mirror: number, round: number): void {
+    this.#witnesses[mirror].gave = Math.max(this.#witnesses[mirror].gave, round);
+    this.#newest = Math.max(this.#newest, round);
+  }
+
+  /**
+   * Asks the servers that will soon cease to cover a round, so that a client in steady use never waits for them. Only a
+   * call does this, so an unused client sends nothing.
+   */
+  survey(round = this.#newest): void {
+    this.lineage.throwIfConflict();
+    this.#askUncovered(round, this.#now(), this.#margin);
+  }
+
+  /** Does that shortly before a round is due, which is so many milliseconds away. It returns what cancels this. */
+  surveyBefore(round: number, due: number): () => void {
+    const lead = between(this.#notice / 9, this.#notice / 6); // which is within every client's margin
+    const timer = setTimeout(() => this.#askUncovered(round, this.#now(), this.#margin), Math.max(0, due - lead));
+    return () => clearTimeout(timer);
+  }
+
+  /**
+   * Waits until every server covers a round. No answer may leave the client before that. One that no round can cover,
+   * such as a stamp, gives Infinity.
+   */
+  async surveyed(round = this.#newest): Promise<void> {
+    // It looks again after each survey, since that may have begun before the machine slept.
+    for (let now = this.#now(), survey; (survey = this.#askUncovered(round, now));) await survey;
+    this.lineage.throwIfConflict();
+  }
+
+  /** Asks every server now, and returns when all have answered, failed or run out of time. */
+  async hearAll(): Promise<void> {
+    this.lineage.throwIfConflict();
+    await this.#begin(this.servers.inOrder());
+  }
+
+  /** Takes a server's lineage, and refuses the server if it is catching up, and so may lack the newest handovers. */
+  async takeWhole(get: Get): Promise<void> {
+    if (await this.#fetch(get, { changes: true })) return;
+    throw new TallyglassError("unavailable", "it does not know whether its lineage is complete");
+  }
+
+  #now(): Moment {
+    return { wall: this.servers.now(), steady: performance.now() };
+  }
+
+  #covers({ askedAt, gave }: Witness, round: number, now: Moment, margin: number): boolean {
+    if (!askedAt) return false;
+    const { params } = this.lineage;
+    const lasts = gave > 0 && params.epochOf(round) <= params.epochOf(gave) + 1 ? DAY : this.#notice;
+    return Math.max(now.wall - askedAt.wall, now.steady - askedAt.steady) + margin < lasts;
+  }
+
+  /** Sees to it that every server is being asked which does not cover a round, and returns what to wait for, if any. */
+  #askUncovered(round: number, now: Moment, margin = 0): Promise<void> | undefined {
+    const uncovered = this.#witnesses.filter((witness) => !this.#covers(witness, round, now, margin));
+    if (uncovered.length === 0) return undefined;
+    const due = (mirror: number) => uncovered.includes(this.#witnesses[mirror]) && !this.#witnesses[mirror].survey;
+    const mirrors = this.servers.inOrder().filter(due);
+    if (mirrors.length > 0) this.#begin(mirrors);
+    return uncovered[0].survey;
+  }
+
+  /**
+   * Begins a survey, which ends when all its servers have answered or failed, or the rest have been silent for a while.
+   * It returns what ends once the silent ones have run out of time as well.
+   */
+  #begin(mirrors: number[]): Promise<unknown> {
+    const kept = this.servers.inOrder().slice(0, 2);
+    const heardAll = Promise.allSettled(mirrors.map((mirror) => this.#ask(mirror, { once: !kept.includes(mirror) })));
+    const over = this.#untilIdle(heardAll, GRACE);
+    for (const mirror of mirrors) {
+      const [witness, { since }] = [this.#witnesses[mirror], this.#asking.get(mirror)!];
+      witness.survey ??= over.then(() => void Object.assign(witness, { askedAt: since, survey: undefined }));
+    }
+    return heardAll;
   }
 
   #ask(mirror: number, how: { once: boolean }): Promise<void> {
@@ -67,15 +157,15 @@ export class Handovers {
    * would wait. If the server is being asked already, a second request would only open a second connection.
    */
   compare(mirror: number, { once = false } = {}): Promise<void> {
-    if (this.#asking.has(mirror)) return this.#asking.get(mirror)!;
+    if (this.#asking.has(mirror)) return this.#asking.get(mirror)!.done;
     const ended = new AbortController();
     const asking = this.#fetch(this.servers.getter(mirror, ended.signal, { once })).then(
-      (whole) => void (whole && this.#uncompared.delete(mirror)),
+      () => {},
       (error) => {
         if (!ended.signal.aborted) throw error;
       },
     );
-    this.#asking.set(mirror, asking);
+    this.#asking.set(mirror, { since: this.#now(), done: asking });
     this.#untilIdle(Promise.allSettled([asking]), PATIENCE).then(() => {
       this.#asking.delete(mirror);
       ended.abort();
@@ -88,9 +178,9 @@ export class Handovers {
     return new Promise((resolve) => {
       let cancel: () => void;
       const look = (before?: number) => {
-        const reached = this.#reached;
-        if (reached === before) resolve();
-        else cancel = afterListening(time, () => look(reached));
+        const taken = this.#taken;
+        if (taken === before) resolve();
+        else cancel = afterListening(time, () => look(taken));
       };
       look();
       work.then(() => {
@@ -98,12 +188,6 @@ export class Handovers {
         resolve();
       });
     });
-  }
-
-  /** Waits until the newest survey has had its time. No answer may leave the client before that. */
-  async surveyed(): Promise<void> {
-    await this.#surveyed;
-    this.lineage.throwIfConflict();
   }
 
   /** Runs a check of a server's answer. If that needs more of the lineage, the same server must give it. */
@@ -185,9 +269,10 @@ export class Handovers {
         }
         // Every server sends the whole lineage, with certificates of its own, and one check of each handover is enough.
         const handover = readHandover(text);
+        const known = lineage.committees.length;
         const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: lineage.required });
         check(number === next, `it sent another handover in place of number ${next}`);
-        this.#reached = Math.max(this.#reached, number);
+        this.#taken += lineage.committees.length - known;
         next++;
       }
       const has = total === Infinity && next === first ? 1 : total;

@@ -29,7 +29,7 @@ function asRefusal(error: unknown): never {
   throw unavailable(cause?.message || message || "no answer");
 }
 
-/** The head of a 200, or of a 202 to a POST. Any other status is thrown as not-yet, wrong-chain or unavailable. */
+/** The head of a 200, or of a 202 to a POST. Any other status is thrown as the refusal that it means. */
 async function open(send: typeof fetch, { url, signal, once, method }: Request): Promise<Response> {
   // Node frees a connection one task after its answer ends. A request that came sooner would open another.
   await nextTask();
@@ -153,13 +153,14 @@ function countValues(body: Uint8Array): number {
 }
 
 function refusal(status: number, body: Uint8Array): TallyglassError {
-  const { chain, detail } = problemIn(body);
+  const { chain, detail, overdue } = problemIn(body);
+  if (status === 503 && overdue === true) return new TallyglassError("overdue", "it is due, and has not come");
   if (typeof chain === "string") return new TallyglassError("wrong-chain", `it serves chain ${quote(chain, 64)}`);
   const why = typeof detail === "string" ? `, ${quote(detail, 200)}` : "";
   return Object.assign(unavailable(`status ${status}${why}`), { status });
 }
 
-function problemIn(body: Uint8Array): { chain?: unknown; detail?: unknown } {
+function problemIn(body: Uint8Array): { chain?: unknown; detail?: unknown; overdue?: unknown } {
   try {
     return JSON.parse(fromUTF8(body) ?? "") ?? {};
   } catch {

@@ -36,11 +36,14 @@ export class Registry {
     readonly handovers: Handovers,
   ) {}
 
-  #verify(id: string, body: Uint8Array, get: Get): Promise<Stamp> {
+  async #verify(id: string, body: Uint8Array, get: Get): Promise<Stamp> {
     const fields = parse(body);
     if (!(fields instanceof Map)) throw malformed("the answer must be an object");
     const stamp = anyHex(fields.get("stamp") ?? null, "the stamp");
-    return this.handovers.following(get, () => this.chain.verifyStamp(id, fromHex(stamp)));
+    await this.handovers.surveyed(Infinity);
+    const verified = await this.handovers.following(get, () => this.chain.verifyStamp(id, fromHex(stamp)));
+    await this.handovers.surveyed(Infinity); // the server may have drawn that out
+    return verified;
   }
 
   /** The first final stamp, or else the newest. One server's "none yet" is not enough, since it may be hiding a claim. */

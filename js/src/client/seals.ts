@@ -13,7 +13,7 @@ import type { Get } from "./servers.js";
 /** How many blocks' seals are remembered. */
 const KEPT_BLOCKS = 64;
 /** The ways in which an honest mirror can fail to give a seal. */
-const EXCUSED = ["not-yet", "unavailable", "unknown"] as const;
+const EXCUSED = ["not-yet", "overdue", "unavailable", "unknown"] as const;
 
 /** Verified seals. */
 export class Seals {
@@ -33,11 +33,12 @@ export class Seals {
     const { round, certificate } = claimOf(body);
     if (!Number.isInteger(round) || round < 1 || round > this.chain.lastRound) throw malformed("it is not a round");
     check(round === (wanted ?? round), `it is round ${round}, not ${wanted}`);
-    await this.handovers.surveyed(); // a seal that is held may be from before the day's survey
+    await this.handovers.surveyed(round); // so that the true lineage is known before a forged seal comes
     const { epochs } = await this.of(round, get);
     const epoch = epochs[this.#epochOf(round) % epochs.length];
     const pinned = splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
     check(certificate === pinned, "its certificate is not the one that the seal pins");
+    await this.handovers.surveyed(round); // the server may have drawn that out
   }
 
   /** The seal of a round's block. Whoever serves a round has its seal too, and the handovers that both need. */

@@ -1,7 +1,7 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
-import { type ErrorCode, type ServerFailure, TallyglassError } from "../errors.js";
+import { type ErrorCode, isLack, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { download, openStream, orAbort, type Request } from "./http.js";
+import { afterListening, download, openStream, orAbort, type Request } from "./http.js";
 
 export interface ClientOptions {
   /** Sends the requests, in place of the global fetch, or in Node that of undici. */
@@ -48,7 +48,7 @@ export interface Query<T> {
   plausible?(error: TallyglassError): boolean;
   /**
    * How many plausible denials are believed. By default, servers are asked in turn while the retries last. Silent ones
-   * are waited for only if it is "all".
+   * are waited for only if it is "all". A "not-yet" is always put to every server, since the clock may be slow.
    */
   opinions?: number | "all";
   /** Hears of each denial after which the read waits for every server. */
@@ -68,6 +68,8 @@ const WAVE = 3000;
 const [STARTING, SLOWNESS_LASTS] = [10_000, 30_000];
 /** How long silent servers may hold up a plausible refusal. */
 const REFUSAL_WAIT = 900;
+/** How long they may hold up the denial of a round that is not due, once all have been asked. */
+const EARLY_WAIT = 700;
 /**
  * How many reads of one line are under way at once. fetch opens a connection for any request that finds none free, so a
  * mirror that is slow over a handshake would otherwise be sent another for every read.
@@ -116,7 +118,16 @@ class Line {
 }
 
 /** When servers fail in different ways, the first of these names the whole. */
-const TELLING: ErrorCode[] = ["stale", "not-yet", "invalid", "malformed", "wrong-chain", "unknown", "unavailable"];
+const TELLING: ErrorCode[] = [
+  "stale",
+  "not-yet",
+  "overdue",
+  "invalid",
+  "malformed",
+  "wrong-chain",
+  "unknown",
+  "unavailable",
+];
 
 /** Untrusted servers, of which the first to give a verified answer wins. They are known by their place in `urls`. */
 export class Servers {
@@ -183,14 +194,21 @@ export class Servers {
     const start = performance.now();
     const gap = query.hurried ? HEDGE : WAVE;
     let denials = 0;
+    let cancelEarlyWait: (() => void) | undefined;
 
     const end = () => {
+      cancelEarlyWait?.();
       timers.forEach(clearTimeout);
       for (const { ended } of running.values()) ended.abort();
     };
     const answer = new Promise<T>((resolve, reject) => {
       const inOrder = () => tried.flatMap((mirror) => failures.get(mirror) ?? []);
-      const giveUp = () => reject(summarise(query.what, inOrder()));
+      const giveUp = () => {
+        const error = summarise(query.what, inOrder());
+        // No honest server denies a round that is due.
+        const doubted = error.code === "not-yet" && error.is("overdue") && !query.plausible?.(error);
+        reject(doubted ? summarise(query.what, withoutNotYet(error.failures)) : error);
+      };
       const attempt = async (mirror: number) => {
         const [ended, since] = [new AbortController(), performance.now()];
         const get = this.getter(mirror, ended.signal);
@@ -209,12 +227,16 @@ export class Servers {
           if (!isServers(error)) return reject(error);
           running.delete(mirror);
           failures.set(mirror, { url: this.urls[mirror], error });
-          if (query.plausible?.(error)) {
+          if (query.plausible?.(error) && error.code === "not-yet") {
+            // If the round falls due meanwhile, the silent servers have their whole time.
+            cancelEarlyWait ??= afterListening(EARLY_WAIT, () => query.plausible!(error) && giveUp());
+            askTheRest();
+          } else if (query.plausible?.(error)) {
             if (++denials === query.opinions) return giveUp();
             if (query.opinions === "all") return askTheRest();
             launch(1);
             timers.push(setTimeout(giveUp, Math.max(0, start + REFUSAL_WAIT - performance.now())));
-          } else if (error.is("not-yet") || error.is("stale")) {
+          } else if (isLack(error) || error.is("stale")) {
             // The clock may be fast or the beacon late, so a mirror is blamed for lacking a round only if another has it.
             this.report(mirror, error);
             query.onDenial?.();
@@ -281,6 +303,12 @@ function listOf(urls: readonly string[], pinned?: string): string[] {
   }
   if (pinned !== undefined && !urls.includes(pinned)) throw new TypeError("the pinned URL must be one of the servers'");
   return [...new Set([pinned ?? urls[0], ...urls].map((url) => url.replace(/\/+$/, "")))];
+}
+
+/** Keeps servers' denials that cannot be true from being taken for the answer. */
+export function withoutNotYet(failures: readonly ServerFailure[]): ServerFailure[] {
+  const behind = new TallyglassError("unavailable", "it is behind");
+  return failures.map(({ url, error }) => ({ url, error: error.is("not-yet") ? behind : error }));
 }
 
 function summarise(what: string, failures: ServerFailure[]): TallyglassError {

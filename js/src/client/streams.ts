@@ -134,6 +134,7 @@ export class Streams {
             tell({ kind: "heartbeat", mirror, early: this.#overdue(from) < 0 });
           } else {
             const round = await this.#check(from, data, get);
+            this.handovers.noteRound(mirror, from);
             tell({ kind: "round", mirror, round: from, late: this.#overdue(from) > LATE });
             this.#deliver(round);
             from++;

@@ -77,7 +77,7 @@ export async function find(client: Client, id: string, options: CallOptions = {}
   try {
     return answerOf(client.chain, stamp, await client.get(answer.round, options));
   } catch (error) {
-    if (hasCode(error, "not-yet")) return answer;
+    if (hasCode(error, "not-yet") || hasCode(error, "overdue")) return answer;
     throw error;
   }
 }

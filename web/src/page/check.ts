@@ -135,7 +135,7 @@ function showTrouble({ code, message }: Failure): void {
   if (code === "invalid" || code === "malformed") {
     const lie = notice("bad", "This mirror sent a false answer for this draw", sentence(message), advice);
     if (!byId("wait-trouble").hasChildNodes()) fill(byId("wait-trouble"), lie);
-  } else if (!report && code !== "not-yet")
+  } else if (!report && code !== "not-yet" && code !== "overdue")
     say(notice("warn", "This mirror has not answered yet", sentence(message), advice));
 }
 

@@ -19,8 +19,8 @@ function explain({ code, message }: Failure, info: Info, round: number, what: st
   if (code === "conflict") return notice("bad", "This beacon has two histories", sentence(message));
   if (code === "unavailable" || code === "unknown")
     return notice("warn", `The mirror did not give ${what}`, sentence(message));
-  if (code !== "not-yet") return notice("bad", `The mirror lied about ${what}`, sentence(message));
-  return due > Date.now()
+  if (code !== "not-yet" && code !== "overdue") return notice("bad", `The mirror lied about ${what}`, sentence(message));
+  return code === "not-yet" && due > Date.now()
     ? notice(
         "warn",
         `Round ${number(round)} does not exist yet`,

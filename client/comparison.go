@@ -1,0 +1,201 @@
+package client
+
+import (
+	"context"
+	"math"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/spec"
+)
+
+// A retired quorum's keys can forge rounds for a client that has missed their handover. So no answer leaves
+// unless every server has had its chance to show one. Either of two things gives a server that chance:
+//
+//   - It was asked for its lineage within the notice that a handover gives. A server holds a handover before it serves
+//     the first round of the old committee's last block. So if it shows none, the committee has a block still to serve.
+//   - It has given a round at most one epoch before the answer's. That round's header names the next epoch's committee.
+//
+// By the second, a client that follows a server's stream need not ask it more than once a day.
+
+const (
+	// The notice is a block. The least keeps a toy chain's clients from doing nothing but compare,
+	// and the most has a server that failed asked again soon.
+	leastNotice, mostNotice = 8 * time.Second, time.Minute
+	// compareEvery is how often a server is asked though its rounds agree.
+	compareEvery = 24 * time.Hour
+	// pageWait is how long a slow server may hold answers up, for each page of the lineage. It is what the bound
+	// of a second for a new client's read leaves. What the server says later still counts.
+	pageWait       = 3 * hedge
+	compareTimeout = 2 * timeout
+	// noRound stands for an answer that no round of a server can cover, such as a stamp.
+	noRound = math.MaxUint64
+)
+
+// A witness is what the client knows of one server's lineage.
+type witness struct {
+	askedAt time.Time     // when the newest comparison began that answers no longer wait for
+	asking  chan struct{} // is closed at that point of the comparison that is under way, if there is one
+	gave    uint64        // the newest round that it has given with the certificate that the client expected
+}
+
+func (c *Client) notice() time.Duration {
+	return min(max(leastNotice, time.Duration(c.chain.RoundsPerBlock())*c.chain.Period()), mostNotice)
+}
+
+// covers reports whether a server need not be asked, before an answer about a round leaves at some time.
+func (c *Client) covers(w *witness, round uint64, at time.Time) bool {
+	lasts := c.notice()
+	if w.gave > 0 && c.chain.EpochOf(max(1, round)) <= c.chain.EpochOf(w.gave)+1 {
+		lasts = compareEvery
+	}
+	return !w.askedAt.IsZero() && age(w.askedAt, at) < lasts
+}
+
+// age returns how long ago something was. It reads both of the machine's
+// clocks, since one stands still while the machine sleeps, and the other can be set back.
+func age(then, now time.Time) time.Duration { return max(now.Sub(then), now.Round(0).Sub(then)) }
+
+// witness returns a server's record. The caller holds the lock.
+func (l *lineage) witness(server string) *witness {
+	if l.witnesses[server] == nil {
+		l.witnesses[server] = &witness{}
+	}
+	return l.witnesses[server]
+}
+
+// noteRound takes a round that has passed screening. That is check enough, since a liar excuses only itself.
+func (l *lineage) noteRound(server string, round uint64) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w := l.witness(server)
+	w.gave = max(w.gave, round)
+}
+
+// compareIfDue is [Client.compareAhead] for the newest round.
+func (c *Client) compareIfDue(staying bool) { c.compareAhead(c.feed.newest().Number, staying) }
+
+// compareAhead asks the servers that will soon cease to cover a round, so that a client in steady use never waits for
+// them. Only a call does this, so an unused client sends nothing. staying says that it is about to open streams.
+func (c *Client) compareAhead(round uint64, staying bool) {
+	if c.chain == nil {
+		return
+	}
+	c.lineage.mu.Lock()
+	defer c.lineage.mu.Unlock()
+	c.compareUncovered(round, c.now().Add(time.Duration(c.lineage.margin*float64(c.notice()))), staying)
+}
+
+// compareBefore calls compareAhead shortly before a round is due, unless stop is called sooner.
+func (c *Client) compareBefore(round uint64) (stop func() bool) {
+	lead := between(c.notice()/10, c.notice()/6) // which is within every client's margin
+	return time.AfterFunc(c.Due(round).Sub(c.now())-lead, func() { c.compareAhead(round, false) }).Stop
+}
+
+// compareUncovered sees to it that every server is being asked which does not cover a round at some time. It
+// returns what to wait for, or nil if all cover it. The caller holds the lineage's lock.
+func (c *Client) compareUncovered(round uint64, at time.Time, staying bool) (pending <-chan struct{}) {
+	var due []string
+	for _, server := range c.servers {
+		if w := c.lineage.witness(server); c.covers(w, round, at) {
+			continue
+		} else if w.asking != nil {
+			pending = w.asking
+		} else {
+			due = append(due, server)
+		}
+	}
+	if len(due) > 0 {
+		pending, _ = c.compare(due, staying)
+	}
+	return pending
+}
+
+// compare asks servers for their lineages in the background. One channel is closed when the prompt
+// ones have been heard, and the other when all have answered or failed. The caller holds the lineage's lock.
+func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll <-chan struct{}) {
+	l, now, prompt, all := c.lineage, c.now(), make(chan struct{}), make(chan struct{})
+	kept, known := map[string]purpose{}, len(c.chain.Committees())
+	if !l.begun {
+		l.begun, prompt = true, l.first
+		why := purpose{needed: fromTheStart()}
+		if staying { // from then on, its streams ask, and need the connections
+			why.settled = l.first
+		}
+		first, _ := c.feed.pick(nil, false)
+		second, _ := c.feed.pick([]int{first}, false)
+		kept[c.servers[first]], kept[c.servers[second]] = why, why // the client will use these connections again
+	}
+	var asking sync.WaitGroup
+	for _, server := range servers {
+		why, ok := kept[server]
+		why.oneOff = !ok
+		l.witness(server).asking = prompt
+		asking.Go(func() {
+			ctx, cancel := context.WithCancel(why.attach(context.Background()))
+			defer cancel()
+			defer afterListening(compareTimeout, cancel).stop()
+			_ = c.learn(ctx, server, c.chain, false) // a conflict stops the client, and nothing else can be helped
+		})
+	}
+	go func() {
+		asking.Wait()
+		close(all)
+	}()
+	go func() {
+		c.awaitPromptServers(all, known)
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for _, server := range servers {
+			if w := l.witness(server); w.asking == prompt {
+				w.askedAt, w.asking = now, nil
+			}
+		}
+		close(prompt)
+	}()
+	return prompt, all
+}
+
+// awaitPromptServers returns once every server that is prompt has had its lineage checked. Only pages that have been
+// proved since so many committees were known make that time longer, so a server that holds no key cannot draw it out.
+func (c *Client) awaitPromptServers(heardAll <-chan struct{}, known int) {
+	const fullPage = spec.MaxLineageSize / 4 // the JSON of a page is at least this long, unless it is the last
+	pages := func() int {
+		all := len(c.chain.Committees())
+		return len(c.chain.Lineage()) * (all - known) / max(1, all-1) / fullPage
+	}
+	for waited := 0; waited == 0 || waited <= pages(); waited++ {
+		over := make(chan struct{})
+		timer := afterListening(pageWait, func() { close(over) })
+		select {
+		case <-heardAll:
+			timer.stop()
+			return
+		case <-over:
+		}
+		// The pages that came in time are checked first, however long a forger's makes that take.
+		c.lineage.verifying <- struct{}{}
+		<-c.lineage.verifying
+	}
+}
+
+// verdict is [Client.verdictOn] for a round that the client has seen.
+func (c *Client) verdict(ctx context.Context) error { return c.verdictOn(ctx, c.feed.newest().Number) }
+
+// verdictOn says whether a verified answer about a round may be returned, once every server covers it.
+// Every answer passes through it.
+func (c *Client) verdictOn(ctx context.Context, round uint64) error {
+	for verifiedAt := c.now(); ; {
+		c.lineage.mu.Lock()
+		pending := c.compareUncovered(round, verifiedAt, false)
+		c.lineage.mu.Unlock()
+		if pending == nil {
+			return c.lineage.conflict()
+		}
+		select {
+		case <-pending: // and look again, since it may have begun before the machine slept
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
