@@ -326,3 +326,14 @@ func TestNoCommitteesAreListedOnTheWordOfAServerThatIsCatchingUp(t *testing.T) {
 		}
 	})
 }
+
+// The clock moves on by minutes during the first comparison, as it does when the process is paused.
+func TestADeadServersSecondComparisonDoesNotEndTheFirst(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var paused atomic.Int64
+		f := newFleet(slow(2*step, serving(retired(), 0)), farAndHonest(), dead)
+		c := newClientOf(changing(), f, client.WithClock(func() time.Time { return time.Now().Add(time.Duration(paused.Load())) }))
+		time.AfterFunc(step, func() { paused.Store(int64(155 * time.Second)) })
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}

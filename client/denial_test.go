@@ -294,3 +294,23 @@ func TestARoundThatIsDueAndAtNoServerIsOverdue(t *testing.T) {
 		wantRound(t, 9, r, err)
 	})
 }
+
+// In a halt, the refusals of the latest round use up the budget for retries, and make every server look failed.
+func TestADeadServerFailsNoReadOfThePastInAHalt(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(9)
+		cutOff := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return respond(503, nil)
+			}
+			return honest(r)
+		}
+		c := newFleet(dead, cutOff, cutOff).client()
+		for range 150 {
+			c.Latest(t.Context())
+			r, err := c.Get(t.Context(), 3)
+			wantRound(t, 3, r, err)
+			time.Sleep(25 * step)
+		}
+	})
+}

@@ -156,9 +156,8 @@ func TestALiarThatAnswersFirstTakesNoRoundBack(t *testing.T) {
 	})
 	began := time.Now()
 	m := start(t, config(t.TempDir(), liar.Now, liar.URL, slow))
-	m.matches(2)
-	for time.Since(began) < time.Second {
-		// On a busy machine, the honest upstream's time may have run out.
+	for time.Since(began) < 1900*time.Millisecond {
+		// On a busy machine, the honest upstream's time may run out during a request.
 		if a := apitest.Get(m.url + "/v1/rounds/latest"); a.Status != 503 && time.Since(began) < 2*time.Second {
 			t.Fatalf("latest gives %d %.40s", a.Status, a.Body)
 		}

@@ -207,6 +207,15 @@ describe("a client", () => {
     await isNotFooled(client);
   });
 
+  test("holds its answer for a server that gave no lineage, when it is used again", async () => {
+    const honest = { lineage: handovers, answer: () => "busy" };
+    const net = network({ lineage: [], own: forged }, honest);
+    const client = await net.connect();
+    Object.assign(honest, { answer: undefined, before: () => sleep(100) });
+    net.clock.now += 3_600_000;
+    await isNotFooled(client);
+  });
+
   // This is counted as the client counts, so a busy machine cannot change the order.
   const taking = (time) => () => new Promise((resolve) => afterListening(time, resolve));
 

@@ -101,7 +101,8 @@ test("an organiser's key is saved and loaded, and shows in no log", () => {
 });
 
 test("the soonest closing time is the last whole minute within a lookahead, but never one that has passed", () => {
-  const soonest = (lookahead_ms, now) => +draw.soonestClosing({ info: { genesis: { lookahead_ms } } }, now);
+  const soonest = (lookahead_ms, now) =>
+    +draw.soonestClosing({ info: { genesis: { lookahead_ms } }, committees: [] }, now);
   assert.deepEqual([soonest(570_000, 29_999), soonest(570_000, 30_000)], [540_000, 600_000]);
   assert.deepEqual([soonest(6000, 0), soonest(6000, 59_999)], [60_000, 60_000]);
 });
@@ -220,4 +221,12 @@ describe("a client", () => {
     assert.deepEqual([status, asOf], ["pending", chain.due(pending.height * params.roundsPerBlock)]);
     assert.equal((await elapse(clientOf(forger).stamp(id))).error.code, "invalid");
   });
+});
+
+test("the soonest closing time goes by the lookahead that the newest motion has set", () => {
+  const committees = [
+    {},
+    ...[120_000, 600_000, undefined].map((lookahead_ms) => ({ changes: { settings: { lookahead_ms } } })),
+  ];
+  assert.equal(+draw.soonestClosing({ info: { genesis: { lookahead_ms: 4000 } }, committees }, 0), 600_000);
 });

@@ -86,11 +86,14 @@ describe("the page's members", { timeout: 300_000 }, () => {
       handovers: read("chains/changing-lineage").handovers.slice(0, 1),
     };
     // Whenever the page asks for the latest round, it gets round 8. Round 9's seal then needs more of the lineage.
-    for (let round = 9; round < 99; round++)
+    for (let round = 8; round < 99; round++)
       documents[`/v1/rounds/${round}`] = input("round", "the header of a handover");
     const { page, served } = await visit(t, documents, 9);
     await sees(page, ".changes .renewed", "member-004");
     await sees(page, "#number", "8");
+    await page.fill("#round", "8");
+    await page.press("#round", "Enter");
+    await sees(page, "#found-status", "Round 8 is verified");
     const other = await page.context().newPage(); // which hears nothing from the mirror but its genesis
     await other.route(/\/v1\/(?!info)/, (route) => route.abort());
     await other.goto(page.url());
@@ -101,6 +104,8 @@ describe("the page's members", { timeout: 300_000 }, () => {
     served["/v1/rounds/9"] = input("round", "after renewals");
     await sees(page, "#warnings .bad", "This beacon has two histories");
     assert.equal(await page.innerText("#number"), "–");
+    await sees(page, "#found-status", "This beacon has two histories");
+    assert.equal(await page.innerText("#found"), "");
     await inspect(page, "conflict");
     await sees(other, "#warnings .bad", "This beacon has two histories");
 

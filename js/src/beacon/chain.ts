@@ -28,6 +28,12 @@ export interface Committee {
   readonly changes?: Changes;
 }
 
+/** @internal The lookahead in milliseconds that is in force, as far as the committees' changes are known. */
+export function lookaheadOf({ genesis }: Info, committees: readonly Committee[]): number {
+  const settings = committees.map(({ changes }) => changes?.settings.lookahead_ms);
+  return settings.findLast((lookahead) => lookahead !== undefined) ?? genesis.lookahead_ms;
+}
+
 /** What a chain has learned since its genesis. */
 export interface Progress {
   /** The newest committee's hash. It proves the handovers, so keep it where nobody else can change it. */

@@ -1,6 +1,6 @@
 // Looking a draw ID up, and getting a claim registered. Only a verified stamp settles anything: what a server says
 // about a claim, whether it accepts or refuses, proves nothing.
-import type { Chain } from "../beacon/chain.js";
+import { type Chain, lookaheadOf } from "../beacon/chain.js";
 import { fromHex } from "../bytes.js";
 import { hasCode, malformed, type ServerFailure, TallyglassError } from "../errors.js";
 import { anyHex, parse } from "../json.js";
@@ -78,7 +78,7 @@ export class Registry {
   async settle(id: string, claim?: string, onWait?: (waiting: Waiting) => void, signal?: AbortSignal): Promise<Stamp> {
     const { chain, servers } = this;
     const block = chain.lineage.params.roundsPerBlock * chain.period;
-    const nearsAt = +closingTime(id) - 2 * (chain.info.genesis.lookahead_ms + block + EARLY_PAUSE);
+    const nearsAt = +closingTime(id) - 2 * (lookaheadOf(chain.info, chain.committees) + block + EARLY_PAUSE);
     const pause = Math.min(Math.max(block / 2, SHORTEST_PAUSE), LONGEST_PAUSE);
     const rest = (time: number, signal: AbortSignal) => sleep(servers.now() < nearsAt ? EARLY_PAUSE : time, signal);
     let stamp: Stamp | undefined;

@@ -12,7 +12,7 @@ export interface ClientOptions {
   onFailure?: (failure: ServerFailure) => void;
   /**
    * The hash of a committee that you have verified before: chain.progress.committee. No round is accepted until the
-   * lineage holds it, so the keys of earlier committees can forge nothing.
+   * lineage holds it, so the keys of earlier committees can forge no later round.
    */
   // This gain has no figure. There is none by default, because a first run knows no committee. Give one whenever you
   // have one. See journal/lineage.md.

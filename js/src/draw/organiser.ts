@@ -1,7 +1,7 @@
 // Who registers a draw.
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { randomBytes } from "@noble/hashes/utils.js";
-import type { Chain } from "../beacon/chain.js";
+import { type Chain, lookaheadOf } from "../beacon/chain.js";
 import { concat, fromHex, hash, toHex, u32 } from "../bytes.js";
 import { check } from "../errors.js";
 import { type Document, hex, object, parse } from "../json.js";
@@ -24,9 +24,10 @@ export interface Schedule {
 /**
  * Blocks are made one lookahead before their rounds, so a draw that closes then can go into the block that is being
  * made now. The clock is the organiser's own, since a mirror that chose the time would choose the ID.
+ * A motion can change the lookahead, which a client's chain learns from `committees`.
  */
 export function soonestClosing(chain: Chain, now = Date.now()): Date {
-  const withinLookahead = Math.floor((now + chain.info.genesis.lookahead_ms) / MINUTE);
+  const withinLookahead = Math.floor((now + lookaheadOf(chain.info, chain.committees)) / MINUTE);
   return new Date(MINUTE * Math.max(withinLookahead, Math.floor(now / MINUTE) + 1));
 }
 

@@ -1,4 +1,5 @@
 // What the page knows of the beacon. The sections draw themselves from this.
+import { lookaheadOf } from "../../../js/src/beacon/chain.js";
 import type { Committee, Info, Progress, Round } from "../../../js/src/index.js";
 import { WINDOW } from "../../../js/src/registry/id.js";
 import type { BeaconNews, Earlier, Failure, Known, Remembered } from "../worker/rounds.js";
@@ -27,8 +28,13 @@ export const fromDisk = !location.protocol.startsWith("http");
 export let beacon: Beacon = { url: "", trusted: "", committees: [], rounds: [] };
 
 type Listeners = (() => void)[];
-/** `handover` is for a new committee or a conflict, and `news` for anything at all. */
-const listeners = { chain: [] as Listeners, handover: [] as Listeners, news: [] as Listeners };
+/** `handover` is for a new committee or a conflict, `committees` also for their changes, and `news` for anything at all. */
+const listeners = {
+  chain: [] as Listeners,
+  handover: [] as Listeners,
+  committees: [] as Listeners,
+  news: [] as Listeners,
+};
 export const on = (event: keyof typeof listeners, listener: () => void) => listeners[event].push(listener);
 const announce = (event: keyof typeof listeners) => listeners[event].forEach((listener) => listener());
 
@@ -38,9 +44,10 @@ export const dueAt = ({ genesis }: Info, round: number) => genesis.genesis_unix_
  * How long a block lasts, and about when a plan with some closing time can be registered. A block is made one lookahead
  * before its rounds, and the last few of the window are left out, since a claim takes a while to reach one.
  */
-export function timesOf({ genesis }: Info, closes: number) {
+export function timesOf(info: Info, closes: number) {
+  const { genesis } = info;
   const block = genesis.cap * genesis.rounds_per_epoch * genesis.period_ms;
-  const opens = closes - genesis.lookahead_ms;
+  const opens = closes - lookaheadOf(info, beacon.committees);
   return { block, opens, lastChance: opens + (WINDOW - 6) * block };
 }
 
@@ -104,6 +111,7 @@ function hear(news: BeaconNews): void {
     if (!newest || all.some(({ hash }) => hash === newest))
       learn(beacon.info!.chain, { newest: news.progress.committee, all });
     if (grown) announce("handover");
+    announce("committees");
   } else if ("failure" in news && news.failure.code === "conflict") {
     learn(beacon.info!.chain, { conflict: news.failure });
     return stopFor(news.failure);

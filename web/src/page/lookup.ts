@@ -7,6 +7,8 @@ import { Verifier } from "./verifier.js";
 import { duration, moment, number, sentence } from "./words.js";
 
 let verifier: Verifier | undefined;
+/** What picks the round that is shown, or is being checked. */
+let chosen: ((info: Info) => number) | undefined;
 
 function show(status: Child, ...body: Child[]): void {
   fill(byId("found-status"), status);
@@ -19,7 +21,8 @@ function explain({ code, message }: Failure, info: Info, round: number, what: st
   if (code === "conflict") return notice("bad", "This beacon has two histories", sentence(message));
   if (code === "unavailable" || code === "unknown")
     return notice("warn", `The mirror did not give ${what}`, sentence(message));
-  if (code !== "not-yet" && code !== "overdue") return notice("bad", `The mirror lied about ${what}`, sentence(message));
+  if (code !== "not-yet" && code !== "overdue")
+    return notice("bad", `The mirror lied about ${what}`, sentence(message));
   return code === "not-yet" && due > Date.now()
     ? notice(
         "warn",
@@ -49,6 +52,7 @@ function dealers({ dealers }: Transcript, members: readonly string[]): Child[] {
 
 async function find(choose: (info: Info) => number): Promise<void> {
   verifier?.stop();
+  chosen = choose;
   const { url, info, conflict } = beacon;
   if (conflict) return show(notice("bad", "This beacon has two histories", sentence(conflict.message)));
   if (!info) return show(notice("warn", "Not connected to a mirror yet"));
@@ -77,6 +81,7 @@ function findTyped(): void {
   const digits = byId<HTMLInputElement>("round").value.replace(/[\s,#]/g, "");
   if (/^\d+$/.test(digits)) return void find(() => Number(digits));
   verifier?.stop();
+  chosen = undefined;
   show(notice("warn", "A round’s number is a whole number, such as 42"));
 }
 
@@ -105,7 +110,9 @@ export function startLookup(): void {
   addEventListener("hashchange", followLink);
   on("chain", () => {
     verifier?.stop();
+    chosen = undefined;
     show(null);
     followLink();
   });
+  on("handover", () => chosen && find(chosen)); // it may show that the round's committee had retired
 }

@@ -116,13 +116,25 @@ function card(draw: Kept, status: HTMLElement): HTMLDetailsElement {
   ) as HTMLDetailsElement;
 }
 
+/** What draws each waiting card again. Its times change if a motion turns out to have changed the lookahead. */
+const waitingCards = new Set<() => void>();
+
 async function register(draw: Kept, say: (status: Child) => void): Promise<void> {
   const started = Date.now();
-  const verifier = new Verifier((news) => "wait" in news && say(waiting(draw.id, started, news.wait)));
+  let wait: Partial<Wait> = {};
+  const sayWaiting = () => say(waiting(draw.id, started, wait));
+  const verifier = new Verifier((news) => {
+    if (!("wait" in news)) return;
+    wait = news.wait;
+    sayWaiting();
+  });
   verifiers.push(verifier);
-  say(waiting(draw.id, started, {}));
+  waitingCards.add(sayWaiting);
+  sayWaiting();
   try {
-    const ending = await verifier.run("register", beacon.url, known(), draw.signed);
+    const ending = await verifier
+      .run("register", beacon.url, known(), draw.signed)
+      .finally(() => waitingCards.delete(sayWaiting));
     await keepEnding(draw, ending);
     say(ended(ending));
   } catch (error) {
@@ -149,6 +161,7 @@ async function showAll(): Promise<void> {
   const read = await keptDraws().catch(() => undefined);
   if (read) kept = new Map(read.map((draw) => [draw.id, draw]));
   for (const verifier of verifiers.splice(0)) verifier.stop();
+  waitingCards.clear();
   fill(byId("my-draws"), !read && cannotRead());
   byId("mine").hidden = !!read;
   const draws = [...new Map([...kept, ...unkept]).values()];
@@ -190,4 +203,7 @@ export async function addDraw(planned: Planned): Promise<void> {
   shown.scrollIntoView({ block: "nearest" });
 }
 
-export const startMine = () => on("chain", showAll);
+export function startMine(): void {
+  on("chain", showAll);
+  on("committees", () => waitingCards.forEach((sayWaiting) => sayWaiting()));
+}

@@ -1,4 +1,5 @@
 // An organiser's choices, on their way to a plan.
+import { lookaheadOf } from "../../../js/src/beacon/chain.js";
 import { parseTime } from "../../../js/src/draw/time.js";
 import type { Info } from "../../../js/src/index.js";
 import type { Order } from "../worker/organise.js";
@@ -41,7 +42,7 @@ function whatClosingMeans(): string {
   if (input("closes").value !== "0") {
     return `${rule} The plan is registered at about that time, so this page or the link must be open then.`;
   }
-  const lookahead = beacon.info?.genesis.lookahead_ms ?? 0;
+  const lookahead = beacon.info ? lookaheadOf(beacon.info, beacon.committees) : 0;
   return `${rule} The soonest is at most ${roughly(Math.max(lookahead, 60_000))} away, so be ready to publish.`;
 }
 
@@ -147,4 +148,5 @@ export function startOrganise(): void {
   };
   on("chain", () => waiting && submit());
   on("chain", fitForm);
+  on("committees", fitForm);
 }
