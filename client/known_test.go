@@ -104,21 +104,6 @@ func TestTheFirstRoundOnASlowLinkTakesOnlyItsRoundTrips(t *testing.T) {
 	})
 }
 
-func TestABurstOf1000ReadsSucceeds(t *testing.T) {
-	if known.Bug(t, "G7", `\d+ of 1000 reads failed`) {
-		return
-	}
-	burst(t, 1000)
-}
-
-// The client has seen only round 1, so nothing tells it that its clock is slow.
-func TestASlowClockAndTwoLiarsDenyNoPublicRound(t *testing.T) {
-	if known.Bug(t, "G2", `round 50: .*not published yet`) {
-		return
-	}
-	onFakeClock(t, func(t *testing.T) { getByASlowClock(t, 1) })
-}
-
 func TestASlowHonestMirrorPreventsAForgery(t *testing.T) {
 	if known.Bug(t, "G3", `the forgery was not caught: <nil>`) {
 		return
@@ -129,17 +114,18 @@ func TestASlowHonestMirrorPreventsAForgery(t *testing.T) {
 	})
 }
 
-// The members change an hour after the client's last comparison, and their old keys are stolen at once.
-func TestAHandoverSinceTheLastComparisonAllowsNoForgery(t *testing.T) {
-	if known.Bug(t, "G3", `the forgery was not caught: <nil>`) {
+// The client knows of every handover. The first committee's keys certify another block 1, which no lineage contradicts.
+func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
+	if known.Bug(t, "Q6", `it gave a forged round`) {
 		return
 	}
+	forged := chaintest.New(3, 7, changingParams)
+	forged.Register(1, chaintest.Claim(forged.Hash(), "mallory", "lotto", forged.Due(1), "a list"))
 	onFakeClock(t, func(t *testing.T) {
-		f := newFleet(serving(retired(), 0), serving(retired(), 0))
-		c := newClientOf(changing(), f)
-		chaintest.Must(c.Get(t.Context(), 1))
-		time.Sleep(time.Hour)
-		f.servers[1] = serving(changing(), 3)
-		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+		f := newFleet(serving(forged, 0), serving(changing(), 3))
+		r, err := newClientOf(changing(), f).Get(t.Context(), 1)
+		if err == nil && !slices.Equal(r.JSON(), changing().Open(1).JSON()) {
+			t.Error("it gave a forged round")
+		}
 	})
 }

@@ -63,7 +63,7 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 	} else if errors.Is(err, errQueued) {
 		return nil, errQueued
 	} else if err != nil {
-		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
+		return nil, unanswered{unavailable(cmp.Or(context.Cause(ctx), err))}
 	} else if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted {
 		return response.Body, nil
 	}
@@ -72,14 +72,17 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 		return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
 	}
 	var problem struct {
-		Detail string
-		Chain  *beacon.Hash // the one that it serves, if that is not ours
+		Detail  string
+		Overdue bool
+		Chain   *beacon.Hash // the one that it serves, if that is not ours
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxRound))
 	_ = json.Unmarshal(body, &problem) // the status says enough without it
 	switch {
 	case response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != "":
 		return nil, ErrNotYet
+	case response.StatusCode == http.StatusServiceUnavailable && problem.Overdue:
+		return nil, ErrOverdue
 	case problem.Chain != nil:
 		return nil, fmt.Errorf("%w, %v", ErrWrongChain, *problem.Chain)
 	case problem.Detail != "": // it is quoted, as it may reach a terminal
@@ -87,6 +90,11 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 	}
 	return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
 }
+
+// unanswered is the failure of a request to which no server has begun an answer.
+type unanswered struct{ error }
+
+func (u unanswered) Unwrap() error { return u.error }
 
 // timed allows a request some time to get a connection, and as long again from then on. A request
 // that ends early closes its connection, and a new one goes to the request that has waited longest.

@@ -1,6 +1,6 @@
 // Looking a draw ID up, and getting a claim registered. Only a verified stamp settles anything: what a server says
 // about a claim, whether it accepts or refuses, proves nothing.
-import type { Chain } from "../beacon/chain.js";
+import { type Chain, lookaheadOf } from "../beacon/chain.js";
 import { fromHex } from "../bytes.js";
 import { hasCode, malformed, type ServerFailure, TallyglassError } from "../errors.js";
 import { anyHex, parse } from "../json.js";
@@ -36,11 +36,14 @@ export class Registry {
     readonly handovers: Handovers,
   ) {}
 
-  #verify(id: string, body: Uint8Array, get: Get): Promise<Stamp> {
+  async #verify(id: string, body: Uint8Array, get: Get): Promise<Stamp> {
     const fields = parse(body);
     if (!(fields instanceof Map)) throw malformed("the answer must be an object");
     const stamp = anyHex(fields.get("stamp") ?? null, "the stamp");
-    return this.handovers.following(get, () => this.chain.verifyStamp(id, fromHex(stamp)));
+    await this.handovers.surveyed(Infinity);
+    const verified = await this.handovers.following(get, () => this.chain.verifyStamp(id, fromHex(stamp)));
+    await this.handovers.surveyed(Infinity); // the server may have drawn that out
+    return verified;
   }
 
   /** The first final stamp, or else the newest. One server's "none yet" is not enough, since it may be hiding a claim. */
@@ -75,7 +78,7 @@ export class Registry {
   async settle(id: string, claim?: string, onWait?: (waiting: Waiting) => void, signal?: AbortSignal): Promise<Stamp> {
     const { chain, servers } = this;
     const block = chain.lineage.params.roundsPerBlock * chain.period;
-    const nearsAt = +closingTime(id) - 2 * (chain.info.genesis.lookahead_ms + block + EARLY_PAUSE);
+    const nearsAt = +closingTime(id) - 2 * (lookaheadOf(chain.info, chain.committees) + block + EARLY_PAUSE);
     const pause = Math.min(Math.max(block / 2, SHORTEST_PAUSE), LONGEST_PAUSE);
     const rest = (time: number, signal: AbortSignal) => sleep(servers.now() < nearsAt ? EARLY_PAUSE : time, signal);
     let stamp: Stamp | undefined;
