@@ -55,6 +55,3 @@ func CheckSlowly(c *Client, d time.Duration) {
 
 // AwaitComparison returns when an answer could.
 func AwaitComparison(ctx context.Context, c *Client) error { return c.verdict(ctx) }
-
-// Seeded fixes the moments that a client picks at random. It must come before [InOrder].
-func Seeded(seed uint32) Option { return func(c *Client) { c.rules.Seed = seed } }

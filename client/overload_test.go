@@ -34,8 +34,9 @@ func (all mirrors) cut(handshake time.Duration) {
 	}
 }
 
-// A client has four handshakes for its streams and reads. The six mirrors that it does not follow get one each, for their lineages.
-func TestANewClientMakesFourHandshakesAndOneForEachOtherMirror(t *testing.T) {
+// A client has four handshakes for its streams and reads. The six other mirrors get one each for their lineages,
+// and one each when it joins them.
+func TestANewClientMakesFourHandshakesAndTwoForEachOtherMirror(t *testing.T) {
 	for _, slow := range []time.Duration{0, 300 * time.Millisecond, time.Second, 2 * time.Second} {
 		for _, from := range []uint64{1, 2} { // the round that is due, and the next
 			for _, dials := range []bool{false, true} {
@@ -51,7 +52,7 @@ func TestANewClientMakesFourHandshakesAndOneForEachOtherMirror(t *testing.T) {
 					client.CompareNoMore(c)
 					defer keepReading(t, c)()
 					watch(t, c, from+1, 12, time.Minute)
-					if got := all.dials(); got > 4+6 {
+					if got := all.dials(); got > 4+2*6 {
 						t.Errorf("%d connections", got)
 					}
 					for i, m := range all {

@@ -55,13 +55,15 @@ func TestAPinnedMirrorIsDialledAgainAtOnce(t *testing.T) {
 	}
 }
 
-// In about one run of 30, a liar's new stream gives the round in the same instant, and wins the place. That may
-// cost another search, but no more. TestAnHonestMirrorThatWasFoundIsNeverLost has the rule that should hold.
-func TestAnHonestMirrorThatWasFoundIsKept(t *testing.T) {
-	for _, c := range []struct{ hostile, good int }{{3, 1}, {3, 7}, {9, 1}} {
+// If the honest mirrors are 20 ms away, the liars are always the first to give a round that they have held back.
+func TestAnHonestMirrorThatWasFoundIsNeverLost(t *testing.T) {
+	for _, c := range []struct {
+		hostile, good int
+		away          time.Duration
+	}{{3, 1, 0}, {3, 7, 0}, {9, 1, 0}, {3, 1, 2 * step}, {3, 7, 2 * step}, {9, 1, 2 * step}, {39, 1, 2 * step}} {
 		bubble(t, fmt.Sprint(c), func(t *testing.T) {
-			waits := longWaitsAmongLiars(t, c.hostile, c.good, 0)
-			if len(waits) > 4 || slices.Max(append(waits, 0)) > 45*time.Second {
+			waits := longWaitsAmongLiars(t, c.hostile, c.good, c.away)
+			if len(waits) > 1 || slices.Max(append(waits, 0)) > promised {
 				t.Errorf("in 5 minutes, it had the waits %v", waits)
 			}
 		})
@@ -71,9 +73,7 @@ func TestAnHonestMirrorThatWasFoundIsKept(t *testing.T) {
 // longWaitsAmongLiars watches for 5 minutes, and returns the waits of over 4 s. The hostile mirrors are prompt
 // while the client listens to an honest mirror, and hold rounds back while it does not. A new stream of theirs
 // takes just under each limit to connect and to prove itself. An honest stream takes the time away to begin.
-func longWaitsAmongLiars(
-	t *testing.T, hostile, honestOnes int, away time.Duration, options ...client.Option,
-) (waits []time.Duration) {
+func longWaitsAmongLiars(t *testing.T, hostile, honestOnes int, away time.Duration) (waits []time.Duration) {
 	advanceTo(2)
 	var listening atomic.Int64
 	var head atomic.Uint64
@@ -131,7 +131,7 @@ func longWaitsAmongLiars(
 	// The third hostile one comes just after the first honest one.
 	servers = slices.Insert(servers, hostile-1, good)
 	f := newFleet(append(servers, slices.Repeat([]server{good}, honestOnes-1)...)...)
-	client, last := f.client(options...), time.Now()
+	client, last := f.client(), time.Now()
 	for round := uint64(3); round < 150; round++ {
 		r, err := client.Wait(t.Context(), round)
 		wantRound(t, round, r, err)
@@ -143,8 +143,7 @@ func longWaitsAmongLiars(
 	return waits
 }
 
-// The beacon halts once, for 12 s. The client's search uses up its list meanwhile,
-// and two hostile mirrors of four must not end up with its streams.
+// The beacon halts once, for 12 s. Two hostile mirrors of four must not end up with the client's only streams.
 func TestHostileMirrorsWinNothingByAHalt(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {
 		advanceTo(2)
@@ -189,15 +188,17 @@ func TestWaitOnASlowLink(t *testing.T) {
 			c := all.clientOf(reader())
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
-			var worst time.Duration
+			var last time.Time
 			for n := uint64(3); n < 60; n++ {
 				r, err := c.Wait(ctx, n)
 				if err != nil {
 					t.Fatalf("after %d dials: %.150v", all.dials(), err)
 				}
-				worst = max(worst, time.Since(r.Due))
+				if wait := time.Since(last); n > 3 && wait > promised {
+					t.Errorf("round %d came %v after the one before", r.Number, wait)
+				}
+				last = time.Now()
 			}
-			t.Logf("the worst lag was %v, with %d dials", worst, all.dials())
 		})
 	}
 	// A page of lineage may have 2 MiB, and the client's own floor is 64 KiB/s.
@@ -217,5 +218,57 @@ func TestWaitOnASlowLink(t *testing.T) {
 		if _, err := c.Wait(ctx, 25); err != nil {
 			t.Errorf("after %d requests for the lineage: %.150v", f.lineages.Load(), err)
 		}
+	})
+}
+
+func TestMirrorsThatHoldRoundsBackDelayNoRoundByFiveSeconds(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2)
+		c := newFleet(append(slices.Repeat([]server{stuckAt(5)}, 7), honest)...).client()
+		watch(t, c, 3, 6, promised-period)
+	})
+}
+
+// Two mirrors of ten, which have the client's first and second streams, do not go on when a halt of 30 s is over.
+func TestMirrorsThatTurnInAHaltDelayNoRoundByFiveSeconds(t *testing.T) {
+	repeat(t, 10, func(t *testing.T) {
+		onFakeClock(t, func(t *testing.T) {
+			advanceTo(2)
+			resumes := network().Due(6).Add(30 * time.Second)
+			good := upTo(func() uint64 {
+				if time.Now().Before(resumes) {
+					return min(5, current())
+				}
+				return current()
+			})
+			c := newFleet(append([]server{stuckAt(5), stuckAt(5)}, slices.Repeat([]server{good}, 8)...)...).client()
+			watch(t, c, 3, 6, time.Hour)
+			if late := time.Since(resumes); late > promised {
+				t.Errorf("round 6 came %v after the halt", late)
+			}
+		})
+	})
+}
+
+// All eight mirrors are honest. A first round needs six round trips: TCP, TLS, the lineage, two seals and the stream.
+func TestTheFirstRoundOnASlowLinkTakesOnlyItsRoundTrips(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		const trip = time.Second
+		advanceTo(2)
+		all := startMirrors(t, 8, func(r *http.Request) (*http.Response, error) {
+			if err := pause(r, trip); err != nil {
+				return nil, err
+			}
+			return honest(r)
+		})
+		all.cut(2 * trip)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		began := time.Now()
+		r, err := all.clientOf(reader()).Wait(ctx, 3)
+		if wantRound(t, 3, r, err); time.Since(began) > 6*trip+promised {
+			t.Errorf("the first round took %v", time.Since(began))
+		}
+		time.Sleep(time.Minute)
 	})
 }

@@ -94,12 +94,13 @@ func sealing(s server) server {
 }
 
 func TestBadServersCostAWaiterABoundedTime(t *testing.T) {
+	// The client starts half a period before the round is due.
 	for name, test := range map[string]struct {
 		bad     server
 		allowed time.Duration
 	}{
 		"dead": {dead, time.Second}, "busy": {always(503, nil), time.Second}, "endless": {endless, time.Second},
-		"silent": {silent, 7 * time.Second}, "stale": {stuckAt(2), 17 * time.Second},
+		"silent": {silent, promised - period/2}, "stale": {stuckAt(2), promised - period/2},
 	} {
 		bubble(t, name, func(t *testing.T) {
 			advanceTo(8)
@@ -213,7 +214,7 @@ func TestAStreamCrossesHandoversWithNoLag(t *testing.T) {
 	})
 }
 
-func TestAllCallersShareTwoStreams(t *testing.T) {
+func TestAllCallersShareOneStreamFromEachMirror(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {
 		advanceTo(30)
 		all := startMirrors(t, 4, honest)
@@ -241,7 +242,7 @@ func TestAllCallersShareTwoStreams(t *testing.T) {
 		callers.Go(func() { follow(1, 0, period) })
 		callers.Go(func() { follow(32, 2*period, time.Hour) })
 		advanceTo(70)
-		if got := all.dials(); got > 4 {
+		if got := all.dials(); got > 4+2 { // for the streams, and for reads
 			t.Errorf("%d connections", got)
 		}
 		callers.Wait()
@@ -267,7 +268,7 @@ func TestStreamsCloseWhenNobodyWaits(t *testing.T) {
 			watch(t, c, 1, 4, step)
 			ctx, cancel := context.WithTimeout(t.Context(), period/2)
 			defer cancel()
-			if _, err := c.Wait(ctx, 5); !errors.Is(err, context.DeadlineExceeded) || f.open.Load() != 2 {
+			if _, err := c.Wait(ctx, 5); !errors.Is(err, context.DeadlineExceeded) || f.open.Load() < 2 {
 				t.Fatalf("with %d streams: %v", f.open.Load(), err)
 			}
 			time.Sleep(10 * time.Second)

@@ -134,7 +134,7 @@ func addLoadFlags(f *pflag.FlagSet, c *load.Config, rate, waiters int) {
 	f.DurationVar(&c.Warmup, "read-warmup", 0, "how long to make reads before the window, without counting them")
 	f.Float64Var(&c.Burst, "burst", 2, "how many times busier the tenth of a period after each due time is")
 	f.IntVar(&c.Waiters, "waiters", waiters, "connections that wait for each round")
-	f.BoolVar(&c.TwoStreams, "two-streams", false, "make the waiters act as the shipped clients do, with a first and a second stream each")
+	f.BoolVar(&c.Shipped, "shipped", false, "make the waiters act as the shipped clients do, with a stream from each server")
 	f.BoolVar(&c.Spares, "spares", false, "make the waiters act as version 2's clients did, with a long poll and a spare connection each")
 	f.IntVar(&c.Streams, "streams", 0, "connections that follow the event stream")
 	m := load.DefaultMix

@@ -67,7 +67,7 @@ func (s *streamer) wantRest(want string) {
 }
 
 func TestACountedStreamEndsAndLeavesItsConnectionOpen(t *testing.T) {
-	for _, role := range []string{"first", "second"} {
+	for _, role := range []string{"first", "second", "further"} {
 		s := start(t, period(time.Minute))
 		s.Open(4)
 		c := newStreamer(t, s.URL)
@@ -102,20 +102,22 @@ func TestAStreamWithNoRoundHasAHeartbeatUnlessItsServerIsBehind(t *testing.T) {
 	c.open("count=1", "1.1").wantRest(event(2))
 }
 
-// A slow machine can only make the second stream later.
-func TestASecondStreamIsWrittenToLater(t *testing.T) {
-	s := start(t, period(time.Minute))
-	s.Open(1)
-	second := newStreamer(t, s.URL).open("from=2&count=1&role=second", "1.1")
-	s.await("waiting", 1)
-	began := time.Now()
-	s.Open(2)
-	second.wantRest(event(2))
-	if took := time.Since(began); took < 120*time.Millisecond {
-		t.Errorf("it had the round after %v", took)
+// A slow machine can only make these streams later.
+func TestSecondAndFurtherStreamsAreWrittenToLater(t *testing.T) {
+	for role, least := range map[string]time.Duration{"second": 120 * time.Millisecond, "further": 200 * time.Millisecond} {
+		s := start(t, period(time.Minute))
+		s.Open(1)
+		later := newStreamer(t, s.URL).open("from=2&count=1&role="+role, "1.1")
+		s.await("waiting", 1)
+		began := time.Now()
+		s.Open(2)
+		later.wantRest(event(2))
+		if took := time.Since(began); took < least {
+			t.Errorf("a %s stream had the round after %v", role, took)
+		}
+		expect(t, "another role", get(s.URL+"/v1/stream?role=third"), 400, nil)
+		expect(t, "no events", get(s.URL+"/v1/stream?count=0"), 400, nil)
 	}
-	expect(t, "another role", get(s.URL+"/v1/stream?role=third"), 400, nil)
-	expect(t, "no events", get(s.URL+"/v1/stream?count=0"), 400, nil)
 }
 
 // A pausedReader is a connection whose write of one event times out, as if its reader woke only after that.

@@ -35,9 +35,9 @@ type Config struct {
 
 	Waiters int // connections that ask for each round with ?wait=
 	Streams int // connections that follow /v1/stream
-	// TwoStreams makes the waiters act as the shipped clients do, and Spares as those of version 2 did.
-	// Each then has two connections. Otherwise they are plain long polls.
-	TwoStreams, Spares bool
+	// Shipped makes the waiters act as the shipped clients do, with a connection to each server.
+	// Spares makes them act as those of version 2 did, with two. Otherwise they are plain long polls.
+	Shipped, Spares bool
 	// Reconnect, unless zero, is when every connection is dropped, and made again at once.
 	Reconnect time.Time
 
@@ -74,17 +74,17 @@ func (c Config) Lead() time.Duration {
 // connecting is how long the crowd takes to arrive.
 func (c Config) connecting() time.Duration { return time.Duration(c.crowdConnections()) * connectEach }
 
-// settling is how long the last to arrive has before the window. The shipped clients need a round to settle on two mirrors.
+// settling is how long the last to arrive has before the window. The shipped clients need a round to settle on a first stream.
 func (c Config) settling() time.Duration {
-	if c.TwoStreams {
+	if c.Shipped {
 		return 4 * time.Second
 	}
 	return time.Second / 2
 }
 
 func (c Config) crowdConnections() int {
-	if c.TwoStreams { // a client whose round is overdue tries two more mirrors, and a process must have files for that
-		return 3*c.Waiters + c.Streams
+	if c.Shipped {
+		return max(2, len(c.URLs))*c.Waiters + c.Streams
 	} else if c.Spares {
 		return 2*c.Waiters + c.Streams
 	}
@@ -110,8 +110,8 @@ func (c Config) withDefaults() (Config, error) {
 	m := c.Mix
 	if len(c.URLs) == 0 {
 		return c, errors.New("a load needs a server's URL")
-	} else if c.TwoStreams && c.Spares {
-		return c, errors.New("waiters can keep two streams or a spare connection, but not both")
+	} else if c.Shipped && c.Spares {
+		return c, errors.New("waiters can keep streams or a spare connection, but not both")
 	} else if min(c.Rate, c.Connections, c.Waiters, c.Streams, m.Latest, m.Recent, m.Old, m.Transcript, m.NotYet) < 0 || c.Burst <= 0 || min(c.Duration, c.Warmup) < 0 {
 		return c, fmt.Errorf("no number of a load can be negative: %+v", c)
 	}

@@ -48,14 +48,14 @@ func TestReadersOutliveADeadServer(t *testing.T) {
 }
 
 // The rounds are old, so each stream ends as soon as it has been asked for.
-func TestWaitersWithTwoStreamsAskAgainOnOneConnection(t *testing.T) {
+func TestShippedWaitersAskAgainOnOneConnection(t *testing.T) {
 	t.Parallel()
 	params := spec.Params{StartMS: time.Now().Add(-time.Minute).UnixMilli(), PeriodMS: 200, RoundsPerEpoch: 2, EpochsPerBlock: 4}
 	network := chaintest.New(1, 4, params)
 	url, stop := apitest.Live(network, 32)
 	defer stop()
 	apitest.Get(url + "/v1/rounds/32?wait=60s")
-	c := Config{URLs: []string{url}, Waiters: 1, TwoStreams: true, Start: network.Due(0), Duration: 32 * network.Period()}
+	c := Config{URLs: []string{url}, Waiters: 1, Shipped: true, Start: network.Due(0), Duration: 32 * network.Period()}
 	r := chaintest.Must(newRun(t.Context(), network.Chain, c))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()

@@ -32,7 +32,7 @@ func (w *worker) addWaiter(i int, connect time.Time) {
 		return
 	}
 	w.unfinished++
-	if w.TwoStreams && i < w.Waiters {
+	if w.Shipped && i < w.Waiters {
 		w.addStreamer(next, connect)
 		return
 	} else if w.Spares && i < w.Waiters {

@@ -10,7 +10,7 @@ import (
 	"tallyglass.example/tallyglass/internal/follow"
 )
 
-// These figures are for the full crowd, and come from the guide to sizing a mirror.
+// These figures are for real mirrors, and come from the guide to sizing a mirror.
 const (
 	freeCores      = 11.5 // up to eight mirrors share 16, of which 300,000 reads a second take the rest
 	maxConnections = 18_000

@@ -17,6 +17,7 @@ var (
 	report    = flag.String("report", "", "print the results of the scenarios whose names match")
 	clients   = flag.Int("clients", 2000, "the size of the crowd")
 	groups    = flag.Int("groups", guideGroups, "into which the 40,000 are split, each with mirrors of its own")
+	whole     = flag.Bool("whole", false, "judge the scenarios with a simulated client for each real one")
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 3, "how many runs to take the worst of")
 	each      = flag.Bool("each", false, "print every run, with the client that waited longest")

@@ -56,6 +56,17 @@ var Scenarios = []Scenario{
 	{Name: "late-rounds-and-death", length: 90 * time.Second, script: lateRoundsAndDeath},
 	{Name: "too-few-places", length: 90 * time.Second, listed: 5, script: lateRoundsAndDeath},
 	{Name: "halt", length: 2 * time.Minute, script: func(w *world) { w.lateBy[w.newest()+2] = time.Minute }},
+	{Name: "halt-and-four-withhold", length: 2 * time.Minute, script: haltAndStrike(4)},
+	{Name: "halt-and-39-withhold-pinned", length: 90 * time.Second, listed: 47, pinned: true, script: haltAndStrike(39)},
+	{Name: "two-return-and-six-withhold", length: time.Minute, script: func(w *world) {
+		for i, m := range w.mirrors {
+			if i < 2 {
+				m.failFor(dead, 10*time.Second)
+			} else {
+				w.After(40*time.Second, func() { m.set(withholding) })
+			}
+		}
+	}},
 	{Name: "crowd-starts", length: 90 * time.Second, together: true, script: func(*world) {}},
 	{Name: "crowd-starts-at-five", length: 90 * time.Second, together: true, script: strike(dead, 3)},
 	{Name: "rolling-restart", reads: true, length: 2 * time.Minute, script: func(w *world) {
@@ -123,6 +134,16 @@ func strike(f fault, count int) func(*world) {
 	}
 }
 
+// haltAndStrike halts the beacon for a minute. Halfway, the last mirrors begin to hold rounds back.
+func haltAndStrike(count int) func(*world) {
+	return func(w *world) {
+		w.lateBy[w.newest()+2] = time.Minute
+		for _, m := range w.mirrors[len(w.mirrors)-count:] {
+			w.After(30*time.Second, func() { m.set(withholding) })
+		}
+	}
+}
+
 func lateRoundsAndDeath(w *world) {
 	w.delayRounds(3)
 	w.After(14*time.Second, func() { w.mirrors[0].set(dead) })
@@ -165,8 +186,7 @@ func (w *world) skewClocks(share float64) {
 }
 
 // strikeAtRandom adds a fault about every 10 s. At most two mirrors are faulty at a time, so that the rest
-// can carry the crowd. At most one of them withholds or delays rounds, since two that do so are no different,
-// to their clients, from a late beacon.
+// can carry the crowd. At most one of them withholds or delays rounds. strikeRoughly has no such rule.
 func (w *world) strikeAtRandom() {
 	faulty, deceiving := 0, false
 	for _, m := range w.mirrors {

@@ -20,20 +20,17 @@ while read -r name file edit; do
 	fi
 	go test -c -vet=off -ldflags=-s -overlay "$scratch/overlay.json" -o "$folder/$name" ./lab/storm
 done <<'EDITS'
-second-stream follow s/(kept += )2/\11/
-roles follow s/First: s.first/First: true/
+roles follow s/Role: s.role/Role: First/
 role-change follow s/m.score < 0/false/
 silence follow s/return m.config.Period\*5\/4 \+ 500/return 600_000/
 behind follow s/return m.config.Period\/4 \+ 500/return 600_000/
 polling follow s/m.polling \|\| s.mute/false/
-dial-gap follow s/(dialGap +Millis = )500/\11/
-parallel-dials follow s/len\(m.streams\) <= kept:/len(m.streams) == 0:/
-pause follow s/m.about\(failedPause\)/1/
-no-hurry follow s/(replaceEvery +Millis = )10_000/\10/
 read-pause follow s/^\t\tm.rest\(event.Mirror.*//
-search search s/return m.searchAt/return Never/
-two-at-once search s/max\(2, m.config.Mirrors\/6\)/1/
-on-time search s/m.now-onTime < m.dueAt/true/
-one-sweep search s/m.searched >= max\(.*\)/false/
+dial-gap dial s/(dialGap +Millis = )500/\11/
+pause dial s/m.about\(failedPause\)/1/
+no-hurry dial s/(replaceEvery +Millis = )10_000/\10/
+joining dial s/min\(turn, p.joinAt\)/turn/
+full dial s/p.full = /p.full = false \&\& /
+search dial s/m.searchTurn\(p\)/Never/
 read-budget reads s/if m.wanted/if false/
 EDITS

@@ -34,7 +34,7 @@ type Setup struct {
 	Client    func(*User) // starts a client that has other rules than the real ones, if it is set
 	Admission Admission
 	Handshake time.Duration // the CPU time that one costs a mirror
-	Places    int           // at each mirror, for the full crowd, if not as many as a real one has
+	Places    int           // at each mirror, if not as many as a real one has
 	Seed      uint64
 	Trace     int // the number of a client, counted from 1, whose every step is printed
 }

@@ -133,6 +133,7 @@ func (s *server) publish() {
 	s.timer.Set(s.Params.Due(due + 1))
 	s.waiting = slices.DeleteFunc(s.waiting, func(c *client) bool { return c.catchUp(due) })
 	// Second streams are served when a mirror would serve them: in batches, over the end of a tenth of the period.
+	// Further streams are served among them.
 	within := s.Params.Period() / 10
 	seconds, begin := s.seconds, time.Now().Add(within*3/5)
 	s.seconds = nil
@@ -198,7 +199,7 @@ func (c *client) beginStream(query []byte) {
 	c.socket.Write(streamHead)
 	switch {
 	case c.catchUp(c.Params.RoundAt(time.Now())):
-	case bytes.HasPrefix(query, []byte("&role=second")):
+	case bytes.HasPrefix(query, []byte("&role=second")), bytes.HasPrefix(query, []byte("&role=further")):
 		c.seconds = append(c.seconds, c)
 	default:
 		c.waiting = append(c.waiting, c)

@@ -54,11 +54,11 @@ func TestEverybodyReconnectsAndResumes(t *testing.T) {
 	}
 }
 
-func TestWaitersWithTwoStreamsGetEachRoundFromBoth(t *testing.T) {
+func TestShippedWaitersGetEachRoundFromBothServers(t *testing.T) {
 	t.Parallel()
 	chain, answers := prepared()
 	c := fourRounds(serve(t, answers, false), serve(t, answers, false))
-	c.TwoStreams = true
+	c.Shipped = true
 	r := chaintest.Must(load.Run(t.Context(), chain, c))
 	if r.Wrong+r.Missed > 0 || r.Deliveries != 40 || r.Copies < 10 || r.FromSecond == 40 {
 		t.Errorf("%+v", r)

@@ -59,6 +59,46 @@ func TestAFullServerGivesASecondsPlaceToANewcomerButNotAFirsts(t *testing.T) {
 	newcomer.want("one")
 }
 
+// A connection that has since asked for something else is no longer a further one.
+func TestAFullServerGivesTheNewestFurthersPlaceAwayBeforeAnyOther(t *testing.T) {
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.broadcaster.SecondsWithin = time.Millisecond
+		s.conns.limit, s.conns.idle = 4, func(c *Conn) bool { return c.idleFor(0) }
+		s.hook = func(c *Conn) {
+			if role, ok := map[string]Role{"/second": Second, "/further": Further}[string(c.Path)]; ok {
+				c.WaitAs(role, 1, 0, time.Hour, func(bool) *Problem { return nil })
+			}
+		}
+	})
+	wait := func(path string, waiters, furthers int) *testClient {
+		c := s.dial().ask(path)
+		s.awaitWaiters(waiters)
+		s.eventually("the furthers are counted", func() bool { return len(s.furthers.items()) == furthers })
+		return c
+	}
+	second, older, newer, first := wait("/second", 1, 0), wait("/further", 2, 1), wait("/further", 3, 2), wait("/wait/1", 4, 2)
+	newcomer := s.dial().ask("/a", "/wait/1").want("/a")
+	newer.wantClosed()
+	s.eventually("the newer has gone", func() bool { return level(s.metrics.connections) == 4 })
+	s.awaitWaiters(4)
+	s.broadcast(1, []byte("one"))
+	for _, c := range []*testClient{first, newcomer, second, older} {
+		c.want("one")
+	}
+	older.ask("/a").want("/a")
+	s.eventually("none is further", func() bool { return len(s.furthers.items()) == 0 })
+}
+
+func TestFurtherPlacesAreTakenFromTheNetworkThatHasTheMost(t *testing.T) {
+	furthers := newFairSet[string](10, 0)
+	for _, address := range []string{"192.0.2.1", "192.0.2.1", "198.51.100.1"} {
+		furthers.add(netip.MustParseAddr(address), address)
+	}
+	if got, _ := furthers.takeFromLargest(); got != "192.0.2.1" {
+		t.Errorf("%q lost its place", got)
+	}
+}
+
 func TestANetworkWithManyWaitersIsWrittenToLast(t *testing.T) {
 	metrics := NewMetrics()
 	b, places := NewBroadcaster(metrics), newFairSet[*Conn](1000, 0)
