@@ -29,7 +29,7 @@ const (
 	lostPause Millis = 16_000
 	fullPause Millis = 300_000
 
-	// A round is overdue when it is this much more than a period behind the last. A further stream has it by then.
+	// A round is overdue this long after the earlier ones let the client expect it. A further stream has it by then.
 	overdue Millis = 400
 	// patience is how much longer than a period a client waits before it is alarmed, and spares no mirror. With a
 	// period of 2 s, that leaves just enough of the promised 5 s for one handshake.
@@ -46,13 +46,30 @@ type pause struct {
 	full      bool // it has cut its last stream, which was a new further one
 }
 
-// putOffSearch follows each new round. Until the first, a client has no reason to think that it is quicker than its crowd.
-func (m *Machine) putOffSearch() {
-	next := m.now + m.config.Period + m.below(spread/2)
-	m.searchAt, m.alarmAt = next+overdue, next+patience
-	if m.newestAt == Never {
-		m.searchAt = m.alarmAt
+// expectFirst is for a client that has had no round. It has no reason to think that it is quicker than its crowd.
+func (m *Machine) expectFirst() {
+	m.dueAt, m.alarmAt = Never, m.now+m.config.Period+patience+m.below(spread/2)
+	m.searchAt = m.alarmAt
+}
+
+// expectNext follows each new round. One that is late does not put the next off, or two mirrors could fall ever
+// further behind, a little at a time. The small addition allows for a clock that runs fast.
+func (m *Machine) expectNext() {
+	m.dueAt = min(m.dueAt, m.now) + m.config.Period + m.config.Period/2000 + 1
+	moment := m.below(spread / 2)
+	m.searchAt, m.alarmAt = m.dueAt+m.overdueAfter()+moment, m.now+m.config.Period+patience+moment
+}
+
+// overdueAfter allows for the quickest of the streams' handshakes. If all were slow, then the link is long or a crowd
+// is arriving. Either makes rounds late, and more handshakes would not help.
+func (m *Machine) overdueAfter() Millis {
+	after := patience
+	for _, s := range m.streams {
+		if !s.dialling {
+			after = min(after, overdue+2*s.slack)
+		}
 	}
+	return after
 }
 
 func (m *Machine) alarmed() bool { return m.now >= m.alarmAt }
@@ -119,7 +136,7 @@ func (m *Machine) nextTurn() Millis {
 }
 
 func (m *Machine) dial(mirror int) {
-	m.sendToBack(mirror)
+	sendToBack(m.queue, mirror)
 	// If every mirror is too slow, the client's own link may be, and it would otherwise never get a stream.
 	limit := m.pauses[mirror].dialLimit + helloLimit*Millis(min(m.timeouts/m.config.Mirrors, mostStretch))
 	s := &stream{mirror: mirror, began: m.now, deadline: m.now + limit, owedAt: Never, dialling: true, polls: m.polling}
@@ -137,12 +154,13 @@ func (m *Machine) redial(s *stream) {
 // rest leaves a mirror alone for a while. The pause binds no other, or one liar could stop all dialling.
 func (m *Machine) rest(mirror int) {
 	m.pauses[mirror].restedAt = m.now + m.about(failedPause)
-	m.sendToBack(mirror)
+	sendToBack(m.queue, mirror)
 }
 
-func (m *Machine) sendToBack(mirror int) {
-	at := slices.Index(m.queue, mirror)
-	m.queue = append(slices.Delete(m.queue, at, at+1), mirror)
+func sendToBack(order []int, mirror int) {
+	at := slices.Index(order, mirror)
+	copy(order[at:], order[at+1:])
+	order[len(order)-1] = mirror
 }
 
 // drop gives up a stream that failed. A full mirror gives a further or second stream's place to a newcomer. If the
@@ -151,7 +169,7 @@ func (m *Machine) drop(s *stream) {
 	m.close(s, true)
 	// A proxy that reloads cuts streams that work. A client with one mirror then loses no round by dialling again.
 	if s.works {
-		m.sendToBack(s.mirror)
+		sendToBack(m.queue, s.mirror)
 	} else {
 		m.rest(s.mirror)
 	}
@@ -175,14 +193,17 @@ func (m *Machine) drop(s *stream) {
 // planRejoining sets when the mirror of a lost stream is dialled, if the client is in no hurry.
 func (m *Machine) planRejoining(s *stream) {
 	p, lasted := &m.pauses[s.mirror], s.works && m.now-s.began >= steady
+	wasFull := p.full
 	p.full = !lasted && s.cut && s.role == Further && (s.works || s.spokeAt != Never)
 	switch {
 	case lasted && m.isPinned(s.mirror):
 		p.length = spread
 	case lasted:
 		p.length = failedPause
-	case p.full:
-		p.length = min(max(8*p.length, lostPause), fullPause)
+	case p.full && wasFull:
+		p.length = min(8*p.length, fullPause)
+	case p.full: // or it has only been restarted
+		p.length = lostPause
 	default:
 		p.length = min(max(2*p.length, failedPause), lostPause)
 	}

@@ -121,6 +121,26 @@ func TestRetriesAreATenthOfReads(t *testing.T) {
 	}
 }
 
+// If a lost stream moved its mirror, a restart of each in turn would send a whole crowd's reads to the same one.
+func TestLostStreamsLeaveTheOrderOfReadsAlone(t *testing.T) {
+	const mirrors = 4
+	chosen := map[int]bool{}
+	for seed := range uint32(40) {
+		m := New(Config{Mirrors: mirrors, Period: 2000, Seed: seed})
+		m.Step(0, Event{Kind: Want, Round: 1})
+		m.Step(5000, Event{Kind: Tick}) // which dials all
+		for mirror := range mirrors {
+			m.Step(5000, Event{Kind: Failed, Mirror: mirror})
+		}
+		m.Step(5000, Event{Kind: Want})
+		actions, _ := m.Step(60_000, Event{Kind: Read})
+		chosen[actions[0].Mirror] = true
+	}
+	if len(chosen) < mirrors {
+		t.Errorf("the reads went only to %v", chosen)
+	}
+}
+
 func TestTheTranscriptsAreCurrent(t *testing.T) {
 	const path = "../../docs/vectors/clients/follow.json"
 	var transcripts [][]byte

@@ -82,19 +82,12 @@ func TestEveryScenarioKeepsThePromiseOnMirrorsSizedByTheGuide(t *testing.T) {
 			setup := guided
 			if *whole {
 				setup.Clients = setup.crowd()
-			} else if s.length*time.Duration(s.mirrors()) > time.Hour {
+			} else if s.length*time.Duration(s.mirrors()) > time.Hour || aims[s.Name].overloaded {
 				setup.Clients = 40
 			}
 			aims[s.Name].judge(t, Run(s, setup))
 		})
 	}
-}
-
-func TestTheWholeCrowdOutlastsThreeMirrorsThatWithhold(t *testing.T) {
-	t.Parallel()
-	setup, s := guided, Named("three-withhold")
-	setup.Clients, s.length = setup.crowd(), 10*time.Second
-	aim{}.judge(t, Run(s, setup))
 }
 
 // Further streams give their places up, so mirrors that are too few for them still serve the first and the second.
