@@ -25,9 +25,9 @@ const (
 	joinAfter Millis = 10_000 // a crowd has about this long to get its first streams
 	steady    Millis = 10_000 // a stream that has lasted so long makes up for its mirror's earlier losses
 	// The pause before a mirror is joined again doubles with each loss, up to lostPause. But a mirror that cuts a new
-	// further stream is full, and each attempt costs it a handshake. The pause then grows eightfold, up to fullPause.
-	lostPause Millis = 16_000
-	fullPause Millis = 300_000
+	// further stream is full, and each attempt costs it a handshake. The pause is then longer, and grows eightfold.
+	lostPause                     Millis = 16_000
+	leastFullPause, mostFullPause Millis = 20_000, 300_000
 
 	// A round is overdue this long after the earlier ones let the client expect it. A further stream has it by then.
 	overdue Millis = 400
@@ -85,7 +85,20 @@ func (m *Machine) searchTurn(p pause) Millis {
 	case p.dialledAt < m.searchAt:
 		return m.searchAt
 	}
-	return min(p.restedAt, p.dialledAt+helloLimit)
+	return max(min(p.restedAt, p.dialledAt+helloLimit), m.misledAt())
+}
+
+// misledAt returns from when the client's streams or attempts may be keeping it from a good mirror. While all mirrors
+// refuse it, it only hurries. A crowd would otherwise meet them with a handshake for each, just as they return.
+func (m *Machine) misledAt() Millis {
+	at := Never
+	for _, s := range m.streams {
+		if s.works {
+			return 0
+		}
+		at = min(at, s.began+failedPause)
+	}
+	return at
 }
 
 // putOffJoining is for a client that has no stream, as the rest of its crowd may not. The pinned mirror waits for
@@ -193,19 +206,18 @@ func (m *Machine) drop(s *stream) {
 // planRejoining sets when the mirror of a lost stream is dialled, if the client is in no hurry.
 func (m *Machine) planRejoining(s *stream) {
 	p, lasted := &m.pauses[s.mirror], s.works && m.now-s.began >= steady
-	wasFull := p.full
 	p.full = !lasted && s.cut && s.role == Further && (s.works || s.spokeAt != Never)
 	switch {
+	case p.full && p.length > lostPause:
+		p.length = min(8*p.length, mostFullPause)
+	case p.full: // or it has only been restarted
+		p.length = leastFullPause
 	case lasted && m.isPinned(s.mirror):
 		p.length = spread
 	case lasted:
 		p.length = failedPause
-	case p.full && wasFull:
-		p.length = min(8*p.length, fullPause)
-	case p.full: // or it has only been restarted
-		p.length = lostPause
 	default:
-		p.length = min(max(2*p.length, failedPause), lostPause)
+		p.length = max(p.length, min(max(2*p.length, failedPause), lostPause))
 	}
 	p.joinAt = m.now + m.about(p.length)
 }
