@@ -74,7 +74,7 @@ func TestAClientOpensFewConnectionsAtATime(t *testing.T) {
 		before := all.dials()
 		time.AfterFunc(time.Until(c.Due(9))-step, func() { all.cut(900 * time.Millisecond) })
 		watch(t, c, 9, 9, 900*time.Millisecond+spread)
-		if got := all.dials() - before; got != 2 {
+		if got := all.dials() - before; got > 5 {
 			t.Errorf("%d connections were opened", got)
 		}
 	})

@@ -188,13 +188,17 @@ func TestWaitOnASlowLink(t *testing.T) {
 			c := all.clientOf(reader())
 			ctx, cancel := context.WithTimeout(t.Context(), 5*time.Minute)
 			defer cancel()
-			var last time.Time
+			last := time.Now()
 			for n := uint64(3); n < 60; n++ {
 				r, err := c.Wait(ctx, n)
 				if err != nil {
 					t.Fatalf("after %d dials: %.150v", all.dials(), err)
 				}
-				if wait := time.Since(last); n > 3 && wait > promised {
+				trips := time.Duration(1) // for the request that follows two seals
+				if n == 3 {
+					trips = 6
+				}
+				if wait := time.Since(last); wait > promised+trips*trip {
 					t.Errorf("round %d came %v after the one before", r.Number, wait)
 				}
 				last = time.Now()

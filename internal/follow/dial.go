@@ -206,7 +206,8 @@ func (m *Machine) drop(s *stream) {
 // planRejoining sets when the mirror of a lost stream is dialled, if the client is in no hurry.
 func (m *Machine) planRejoining(s *stream) {
 	p, lasted := &m.pauses[s.mirror], s.works && m.now-s.began >= steady
-	p.full = !lasted && s.cut && s.role == Further && (s.works || s.spokeAt != Never)
+	// One that has been sooner than the first and the second is needed, and its mirror must be tried again in any case.
+	p.full = !lasted && !s.led && s.cut && s.role == Further && (s.works || s.spokeAt != Never)
 	switch {
 	case p.full && p.length > lostPause:
 		p.length = min(8*p.length, mostFullPause)

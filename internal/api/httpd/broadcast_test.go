@@ -72,6 +72,9 @@ func TestAFullServerGivesTheNewestFurthersPlaceAwayBeforeAnyOther(t *testing.T) 
 	})
 	wait := func(path string, waiters, furthers int) *testClient {
 		c := s.dial().ask(path)
+		if path != "/wait/1" {
+			c.want(path)
+		}
 		s.awaitWaiters(waiters)
 		s.eventually("the furthers are counted", func() bool { return len(s.furthers.items()) == furthers })
 		return c
