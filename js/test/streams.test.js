@@ -8,7 +8,6 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Chain, Client, TallyglassError } from "tallyglass";
 import { openStream } from "../dist/client/http.js";
-import { knownBug } from "./known.js";
 import { lineageOf } from "./lineage.js";
 import { responseOf, streamOf, tick } from "./stream.js";
 import { chainNamed, text, vectors } from "./vectors.js";
@@ -56,7 +55,7 @@ async function run(promise) {
 
 /**
  * Servers are numbered as they are first asked, so 0 has the first stream and 1 the second. One has each
- * round lag(server, round) ms after it is due, and gives it to a second stream 150 ms later. It says nothing while
+ * round lag(server, round) ms after it is due, and gives it to any stream but a first 150 ms later. It says nothing while
  * silent(server) is true, and takes slow ms over a read. hostile(server, from, count) may give a stream's text in its place.
  */
 function network({ servers = 4, lag = () => 20, silent = () => false, slow = 0, hostile, skew = 0, ...options } = {}) {
@@ -67,7 +66,7 @@ function network({ servers = 4, lag = () => 20, silent = () => false, slow = 0, 
     if (!hosts.includes(hostname)) hosts.push(hostname);
     const server = hosts.indexOf(hostname);
     requests.push({ hostname, server, kind, name, signal, at: Date.now(), role: searchParams.get("role") });
-    const extra = searchParams.get("role") === "second" ? 150 : 0;
+    const extra = ["second", "further"].includes(searchParams.get("role")) ? 150 : 0;
     const has = (round) => Date.now() >= +chain.due(round) + lag(server, round) + extra;
     const speak = async () => {
       while (silent(server)) await tick(signal);
@@ -143,11 +142,21 @@ test("watchers with one list pick different servers, unless one is pinned", asyn
   assert.throws(() => network({ pinned: "http://s17" }), TypeError);
 });
 
-test("a watcher compares every server's lineage before its first round, and then leaves all but two alone", async () => {
-  const { of, requests } = await watch(95);
+test("a watcher compares every server's lineage before its first round, and soon has one stream from each", async () => {
+  const { client, of, open, failures } = network({ servers: 6 });
+  const roles = () =>
+    open()
+      .map(({ role }) => role)
+      .sort();
+  const each = (round) => {
+    if (round === 3) assert.deepEqual(roles(), ["first", "second"]);
+    if (round >= 9) assert.deepEqual(roles(), ["first", "further", "further", "further", "further", "second"]);
+  };
+  verify.resetCalls();
+  await run(follow(client, 40, { each: (round) => pause(500).then(() => each(round)) }));
   const atFirst = of("lineage").filter(({ at }) => at <= of("stream")[0].at);
-  assert.equal(new Set(atFirst.map(({ server }) => server)).size, 4);
-  assert.equal(requests.filter(({ server }) => server >= 2).length, 2);
+  assert.equal(new Set(atFirst.map(({ server }) => server)).size, 6);
+  assert.deepEqual([verify.callCount(), of("rounds"), open(), failures], [40, [], [], []]);
 });
 
 for (const skew of [0, -700, 10_000, -3_600_000]) {
@@ -299,28 +308,75 @@ test("200 look-ups of a draw do not hold up a read of the past", () => {
   return readsThePastAfter(200, (client) => client.stamp(id));
 });
 
-test(
-  "200 gets of an overdue round do not hold up a read of the past",
-  knownBug("AT4", /the read took \d{5} ms/, () => readsThePastAfter(200, (client) => client.get(6))),
-);
+test("200 gets of an overdue round do not hold up a read of the past", () =>
+  readsThePastAfter(200, (client) => client.get(6)));
 
-test(
-  "a new watcher's read takes at most 5 s, though three servers of six ignore reads",
-  knownBug("R10", /the read took \d+ ms/, async () => {
-    const { fetch: send, urls } = network({ servers: 6 });
-    const read = new Set();
-    const fetch = async (address, init) => {
-      const { hostname, pathname } = new URL(address);
-      while (pathname.includes("/rounds/") && [...read.add(hostname)].indexOf(hostname) < 3) await tick(init.signal);
-      return send(address, init);
-    };
-    const client = new Client(chain, urls, { fetch });
-    await run(client.wait(2));
-    const start = Date.now();
-    await run(client.get(1));
-    assert.ok(Date.now() - start <= 5000, `the read took ${Date.now() - start} ms`);
-  }),
-);
+test("200 gets of an overdue round all end, and take few connections to a silent server", async () => {
+  mock.timers.tick(60_000);
+  const lag = (_, round) => (round > 5 ? Infinity : 20);
+  const { client, of } = network({ servers: 2, lag, silent: (server) => server === 1 });
+  await run(client.get(1));
+  const start = Date.now();
+  await run(Promise.all(Array.from({ length: 200 }, () => assert.rejects(client.get(6)))));
+  atMost([Date.now() - start], 5100);
+  assert.equal(of("rounds").filter(({ server, name }) => server === 1 && name === "6").length, 2);
+});
+
+/** The first few servers that are asked for a round answer no read from then on. The others take `slow` ms. */
+function ignoringReads(bad, conditions) {
+  const { fetch: send, urls } = network(conditions);
+  const read = new Set();
+  const fetch = async (address, init) => {
+    const { hostname, pathname } = new URL(address);
+    while (pathname.includes("/rounds/") && [...read.add(hostname)].indexOf(hostname) < bad) await tick(init.signal);
+    return send(address, init);
+  };
+  return new Client(chain, urls, { fetch });
+}
+
+test("a new watcher's read takes at most 5 s, though three servers of six ignore reads", async () => {
+  const client = ignoringReads(3, { servers: 6 });
+  await run(client.wait(2));
+  const start = Date.now();
+  await run(client.get(1));
+  assert.ok(Date.now() - start <= 5000, `the read took ${Date.now() - start} ms`);
+});
+
+// One mirror can be in a list under several addresses.
+for (const [bad, servers] of [
+  [4, 15],
+  [39, 40],
+]) {
+  test(`each of a watcher's reads takes at most 5 s, though the first ${bad} servers of ${servers} ignore reads`, async () => {
+    const client = ignoringReads(bad, { servers, slow: 300 });
+    await run(client.wait(7));
+    atMost(await readSteadily(client, 10), 5000);
+  });
+}
+
+for (const bad of [0, 5]) {
+  test(`a burst of 1,000 reads takes at most 5 s at servers 100 ms away, if ${bad} of six ignore reads`, async () => {
+    mock.timers.tick(60_000);
+    const [client, start] = [ignoringReads(bad, { servers: 6, slow: 100 }), Date.now()];
+    await run(Promise.all(Array.from({ length: 1000 }, () => client.get(1))));
+    atMost([Date.now() - start], 5000);
+  });
+}
+
+test("a burst of reads does not fail in a browser, which makes a seventh request to a host wait", async (t) => {
+  globalThis.document = { hidden: false };
+  t.after(() => delete globalThis.document);
+  mock.timers.tick(60_000);
+  const { fetch: send, urls } = network({ servers: 1, slow: 600 });
+  const connections = Array(6).fill(Promise.resolve());
+  const fetch = (address, init) => {
+    const answer = connections.shift().then(() => send(address, init));
+    connections.push(answer.catch(() => {}));
+    return answer;
+  };
+  const client = new Client(chain, urls, { fetch });
+  await run(Promise.all(Array.from({ length: 100 }, () => client.get(1))));
+});
 
 /** Of ten servers, the first that is read takes 4.9 s, or 3.1 s if the second is asked too. The second never answers. */
 function withTwoSlowReaders() {
@@ -344,31 +400,41 @@ async function catchesUpAfter(busy) {
 test("a watch whose caller was busy for 6 s catches up, though two servers are slow to read", () =>
   catchesUpAfter(6000));
 
-test(
-  "a watch whose caller was busy for 100 s catches up, though two servers are slow to read",
-  knownBug("T11", /still \d+ ms behind/, () => catchesUpAfter(100_000)),
-);
+test("a watch whose caller was busy for 100 s catches up, though two servers are slow to read", () =>
+  catchesUpAfter(100_000));
 
-test(
-  "a watcher has its round within 5 s of the one server that does not hold it back",
-  knownBug("G8", /round 8 came \d+ ms late/, async () => {
-    const lag = (server, round) => (round < 8 ? 20 : server === 11 ? 30_000 : 200_000);
-    const { lags } = await watch(8, { servers: 12, lag });
-    assert.ok(lags[8] - 30_000 <= 5000, `round 8 came ${lags[8] - 30_000} ms late`);
-  }),
-);
+test("a watcher has its round within 5 s of the one server that does not hold it back", async () => {
+  const lag = (server, round) => (round < 8 ? 20 : server === 11 ? 30_000 : 200_000);
+  const { lags } = await watch(8, { servers: 12, lag });
+  assert.ok(lags[8] - 30_000 <= 5000, `round 8 came ${lags[8] - 30_000} ms late`);
+});
 
-test("late rounds bring in no third server, even for a caller who asks for the latest, and a death then costs little", async () => {
-  const lag = (_, round) => ([4, 6, 8].includes(round) ? 2500 : 20);
-  const { client, requests } = network({ servers: 10, lag, silent: (server) => server === 0 && since(11) });
-  // Each of the other eight is asked for its lineage at the start, and for nothing else.
-  const toOthers = () => requests.filter(({ server }) => server >= 2).length;
-  const watching = follow(client, 13, { each: (round) => round === 10 && assert.equal(toOthers(), 8) });
+test("servers that all turn on a watcher at once, but for one, cost a second stream's delay", async () => {
+  const { lags } = await watch(16, {
+    servers: 12,
+    lag: (server, round) => (round < 10 || server === 11 ? 20 : Infinity),
+  });
+  atMost(lags, 180);
+});
+
+test("late rounds cause no new connection, even for a caller who asks for the latest, and a death then costs little", async () => {
+  const lag = (_, round) => ([10, 12, 14].includes(round) ? 2500 : 20);
+  const { client, of } = network({ servers: 10, lag, silent: (server) => server === 0 && since(17) });
+  // Each dial begins with a request for the lineage.
+  const each = (round) => {
+    if (round !== 16) return;
+    assert.deepEqual(
+      of("lineage").filter(({ at }) => at > chain.due(9)),
+      [],
+    );
+    assert.equal(new Set(of("rounds").map(({ server }) => server)).size, 1);
+  };
+  const watching = follow(client, 19, { each });
   const reading = async () => {
-    for (await pause(1000); !since(10); await pause(100)) await client.latest();
+    for (await pause(1000); !since(16); await pause(100)) await client.latest();
   };
   const [lags] = await run(Promise.all([watching, reading()]));
-  atMost(lags.slice(10), 180);
+  atMost(lags.slice(16), 180);
 });
 
 test("a watcher still finds the one server that has not fallen silent", async () => {
@@ -382,7 +448,7 @@ test("a first stream that dawdles more and more costs a second stream's delay, a
   atMost([lags[42]], 30);
 });
 
-test("a new client watches with two servers, though all take seconds over a first request", async (t) => {
+test("a new client begins with two servers, though all take seconds over a first request", async (t) => {
   const { fetch: send, urls, requests } = network({ servers: 8 });
   const ready = new Map();
   const fetch = async (address, init) => {
@@ -394,11 +460,13 @@ test("a new client watches with two servers, though all take seconds over a firs
   t.mock.method(Chain, "verify", (_, __, run) => run([].values(), chain));
   const client = await run(Client.connect(chain.hash, urls, { fetch }));
   requests.length = 0; // connect has asked every server for its lineage
+  const leisure = Date.now() + 5000;
   await run(follow(client, 6, { each: (round) => client.get(round) }));
-  assert.equal(new Set(requests.map(({ hostname }) => hostname)).size, 2);
+  const hurried = requests.filter(({ kind, at }) => kind === "rounds" || at < leisure);
+  assert.equal(new Set(hurried.map(({ hostname }) => hostname)).size, 2);
 });
 
-test("in a halt, a watcher holds under three streams on average, and has the next round at once", async () => {
+test("in a halt, a watcher holds one stream from each server, and has the next round at once", async () => {
   const { client, open } = network({ servers: 12, lag: (_, round) => (round === 8 ? 120_000 : 20) });
   const held = [];
   const counting = async () => {
@@ -407,7 +475,7 @@ test("in a halt, a watcher holds under three streams on average, and has the nex
   const [lags] = await run(Promise.all([follow(client, 8), counting()]));
   assert.ok(lags[8] <= 120_030, `${lags[8]} ms`);
   const mean = held.reduce((sum, count) => sum + count) / held.length;
-  assert.ok(mean >= 2 && mean < 3, `${mean} streams`);
+  assert.ok(mean >= 11 && Math.max(...held) === 12, `${mean} streams`);
 });
 
 test("a watcher behind a proxy that buffers is on time after a few seconds", async () => {
@@ -452,7 +520,7 @@ for (const [name, piece] of Object.entries(floods)) {
 }
 
 test("callers share the streams, which close soon after the last has left", async () => {
-  const { client, of, open } = network();
+  const { client, of, open } = network({ servers: 2 });
   const oneByOne = async () => {
     for (let round = 2; round <= 6; round++) await client.wait(round).then(() => pause(1500));
   };
@@ -514,12 +582,27 @@ test("a single call opens no stream, and nor does a hidden page, which still get
   atMost(await run(follow(client, 15, { from: 6, each })), 1000);
 });
 
-test("a reader asks no second server while all are slow", async () => {
+test("a reader asks no second server while all take 1.5 s", async () => {
   mock.timers.tick(60_000);
-  const { client, of } = network({ slow: 3000 });
+  const { client, of } = network({ slow: 1500 });
   for (let round = 1; round <= 8; round++) await run(client.get(round));
   const askedFor = (round) => of("rounds").filter(({ name }) => name === `${round}`).length;
   assert.ok(askedFor(1) > 1 && [6, 7, 8].every((round) => askedFor(round) === 1));
+});
+
+test("while all servers take 3 s, a reader has two requests at a time at each but its first", async () => {
+  mock.timers.tick(60_000);
+  const { client, of } = network({ slow: 3000 });
+  const atOthers = [];
+  const counting = async () => {
+    for (let i = 0; i < 300; i++) {
+      await pause(100);
+      atOthers.push(of("rounds").filter(({ server, signal }) => server > 0 && !signal.aborted).length);
+    }
+  };
+  counting();
+  await readSteadily(client, 30);
+  atMost(atOthers, 3 * 2);
 });
 
 test("one server that streams well and reads slowly cannot keep a client patient", async () => {
@@ -539,19 +622,30 @@ test("one server that streams well and reads slowly cannot keep a client patient
   atMost(took.slice(5), 300);
 });
 
-test("a watcher whose dials take longer than the machine allows still gets its rounds", async () => {
-  const { fetch: send, urls } = network({ servers: 3 });
+/** Servers behind a link with a round trip of so many ms. */
+function farAway(roundTrip, servers) {
+  const { fetch: send, urls } = network({ servers });
   const warm = new Set();
   const fetch = async (address, init) => {
     const { hostname } = new URL(address);
     // A new connection takes two more round trips, and an abort loses it.
-    await pause(warm.has(hostname) ? 900 : 2700);
+    await pause(warm.has(hostname) ? roundTrip : 3 * roundTrip);
     if (init.signal.aborted) warm.delete(hostname);
     init.signal.throwIfAborted();
     warm.add(hostname);
     return send(address, init);
   };
-  atMost((await run(follow(new Client(chain, urls, { fetch }), 15))).slice(12), 1000);
+  return new Client(chain, urls, { fetch });
+}
+
+test("a watcher whose dials take seconds is soon on time", async () => {
+  atMost((await run(follow(farAway(900, 3), 15))).slice(12), 1000);
+});
+
+test("the first round on a slow link takes only its round trips", async () => {
+  const start = Date.now();
+  await run(farAway(1000, 6).wait(2));
+  atMost([Date.now() - start], 6100); // TCP, TLS, the lineage, two seals and the stream
 });
 
 test("reads of the past do not cost the streams their seals", async () => {
@@ -592,7 +686,7 @@ test("a redirect is not followed", async (t) => {
   assert.ok(paths.length > 0 && !paths.includes("/x"));
 });
 
-test("a burst of reads shares two connections, and one that is aborted does not wait for its turn", async () => {
+test("a burst of reads has two connections until a server answers, and one that is aborted does not wait for its turn", async () => {
   mock.timers.tick(60_000);
   const { client, of } = network({ slow: 100 });
   const reads = Promise.all(Array.from({ length: 40 }, () => client.get(1)));
@@ -600,23 +694,33 @@ test("a burst of reads shares two connections, and one that is aborted does not 
   const stopped = client.get(2, { signal: stop.signal });
   stop.abort();
   await assert.rejects(stopped, { name: "AbortError" });
-  for (let i = 0; i < 15; i++) {
-    await run(pause(100));
-    assert.ok(of("rounds").filter(({ signal }) => !signal.aborted).length <= 2);
-  }
+  await run(pause(80));
+  assert.equal(of("rounds").length, 2);
   await run(reads);
   assert.equal(of("rounds").length, 40);
 });
 
-test("retries are a tenth of the reads, beyond a first allowance", async () => {
+test("a read finds the one server that has recovered, however many reads have just failed", async () => {
+  const { fetch: send, urls } = network();
   let sent = 0;
-  const fetch = async (address) => {
-    if (!address.includes("lineage")) sent++;
+  let mended;
+  const fetch = async (address, init) => {
+    if (!address.includes("/rounds/") || address.startsWith(mended)) return send(address, init);
+    sent++;
     return new Response("{}", { status: 503 });
   };
-  const { client } = network({ fetch });
-  for (let i = 0; i < 300; i++) await assert.rejects(client.get(1), { code: "unavailable" });
-  assert.ok(sent <= 300 + 30 + 24, `${sent} requests`);
+  const client = new Client(chain, urls, { fetch });
+  for (let i = 0; i < 100; i++) await assert.rejects(client.get(1), { code: "unavailable" });
+  const failed = sent;
+  for (mended of urls) assert.equal((await client.get(1)).round, 1);
+  assert.equal(failed, 100 * urls.length);
+});
+
+test("second opinions are a tenth of the reads, beyond a first allowance", async () => {
+  mock.timers.tick(2600);
+  const { client, of } = network({ lag: (_, round) => (round < 2 ? 20 : Infinity) });
+  for (let i = 0; i < 300; i++) await client.latest();
+  assert.ok(of("rounds").length <= 300 + 30 + 24, `${of("rounds").length} requests`);
 });
 
 test("a connection that the server has closed fails no read", async () => {

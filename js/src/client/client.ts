@@ -59,9 +59,9 @@ const LEAD = 20_000;
  * there is no way to turn that off. Each round is also held to its block's seal, so every client gets the same
  * bytes for it, and not only the same value.
  *
- * While any caller waits for a round, the client keeps event streams from two servers, and takes each round from the
- * one that gives it sooner. Other requests go to one server. If that one fails, lies or takes a quarter of a second,
- * others are asked too, and the first verified answer wins. A client needs no closing.
+ * While any caller waits for a round, the client keeps an event stream from every server, and takes each round from the
+ * one that gives it soonest. Other requests go to one server. If that one fails, lies or takes a quarter of a second,
+ * others are asked too, and all of them after 2 s. The first verified answer wins. A client needs no closing.
  *
  * It follows the chain when the members or their keys change. It asks all its servers for those handovers at its start
  * and once a day. If two certified ones conflict, every call fails with the code conflict from then on.
@@ -145,7 +145,6 @@ export class Client {
       what: "the latest round",
       path: "/v1/rounds/latest",
       limit: MAX_ROUND,
-      line: "latest",
       screen: (body, get) => this.#seals.screen(body, get),
       verify: (body) => {
         const round = this.#verifyRound(body);
@@ -213,7 +212,7 @@ export class Client {
   }
 
   #hear(round: number, signal?: AbortSignal): Promise<Round | undefined> {
-    // Streams that start with a round that exists prove themselves at once, so the machine dials no third.
+    // Streams that start with a round that exists prove themselves at once, so the machine need not hurry to dial more.
     return this.#streams.wait(round, Math.min(round, Math.max(1, this.roundAt(this.#now()))), signal);
   }
 
@@ -245,7 +244,7 @@ export class Client {
         signal?.throwIfAborted();
         // A watch that is far behind keeps two requests under way, so that distance slows it less.
         while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
-          // A watch that is a little behind opens streams again. Two slow servers could keep one that reads behind for good.
+          // A watch that is a little behind opens streams again. They replay rounds faster than it could read them.
           const resumes = next > current && this.#streams.couldReplay(next, this.roundAt());
           const round = this.#wait(next, ended.signal, next++ === current || resumes);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts
@@ -381,7 +380,7 @@ export class Client {
       limit: MAX_ROUND,
       screen: (body, get) => this.#seals.screen(body, get, round),
       verify: (body) => this.#verifyRound(body),
-      // That the streams lack the round too shows nothing, since both their servers may be stuck.
+      // That the streams lack the round too shows nothing, since the one good server may not have a stream yet.
       plausible: ({ code }) =>
         code === "not-yet" && round > (this.#newest?.round ?? 0) && this.#now() < +this.due(round) + SETTLING,
       opinions: 2,

@@ -23,17 +23,18 @@ export class Driver {
     this.#machine = new Machine(config);
   }
 
-  /** Tells the machine something, and returns the mirror that it picks if that was a read. */
-  step(event: Event): number | undefined {
+  /** All mirrors, in the order in which they would be dialled. */
+  get queue(): readonly number[] {
+    return this.#machine.queue;
+  }
+
+  step(event: Event): void {
     const now = Math.floor(performance.now());
     const { actions, wake } = this.#machine.step(now, event);
     clearTimeout(this.#timer);
     if (wake !== NEVER) this.#timer = setTimeout(() => this.step({ kind: "tick" }), wake - now);
-    let picked: number | undefined;
     for (const action of actions) {
-      if (action.kind === "readFrom") {
-        picked = action.mirror;
-      } else if (action.kind === "dial") {
+      if (action.kind === "dial") {
         const stream = { mirror: action.mirror, closed: new AbortController() };
         this.#streams.set(action.mirror, stream);
         this.onDial(stream);
@@ -44,6 +45,5 @@ export class Driver {
         this.#streams.delete(action.mirror);
       }
     }
-    return picked;
   }
 }

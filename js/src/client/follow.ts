@@ -1,8 +1,8 @@
 // The rules by which a client waits for rounds at mirrors that it does not trust.
 //
-// This is a line-by-line port of the Go package internal/follow, whose comments give the reason for each rule.
-// docs/vectors/clients/follow.json holds the two to the same behaviour. Times are whole milliseconds, on a clock
-// that never goes back.
+// This is a line-by-line port of the Go package internal/follow, whose comments give the reason for each rule. It
+// leaves out the rules for reads, which are in servers.ts and lines.ts. docs/vectors/clients/follow.json holds the two
+// to the same behaviour. Times are whole milliseconds, on a clock that never goes back.
 
 /** The time to wake a machine that waits for nothing. */
 export const NEVER = Number.MAX_SAFE_INTEGER;
@@ -10,12 +10,15 @@ export const NEVER = Number.MAX_SAFE_INTEGER;
 const KEPT = 2;
 const MOST_EVENTS = 30;
 const FEW_EVENTS = 2;
-const MOST_STRETCH = 10;
 const BEST_SCORE = 5;
 
-const DIAL_LIMIT = 3000;
 const MUTE_LIMIT = 1000;
+const MOST_SLACK = 2000;
 const LEAD = 60;
+
+const HELLO_LIMIT = 3000;
+const DIAL_LIMIT = 10_000;
+const MOST_STRETCH = 3;
 
 const DIAL_GAP = 500;
 const SPREAD = 200;
@@ -24,16 +27,11 @@ const FAILED_PAUSE = 2000;
 const HURRIED = 4;
 const REPLACE_EVERY = 10_000;
 
-const PATIENCE = 2600;
-const ON_TIME = 1000;
-const LATE_ROUNDS = 5;
-const ROTATE_EVERY = 600_000;
-const HALTED_EVERY = 40_000;
+const JOIN_AFTER = 10_000;
+const STEADY = 10_000;
+const [MOST_DOUBLINGS, MOST_DOUBLINGS_UNANSWERED] = [7, 3];
 
-const RETRY_PRICE = 10;
-const RESERVE = 5 * RETRY_PRICE;
-const CALM = 1000;
-const READ_DIAL_EVERY = 4000;
+const PATIENCE = 2600;
 
 export interface Config {
   /** How many there are. They are numbered from 0. */
@@ -41,7 +39,7 @@ export interface Config {
   period: number;
   /** 32 bits. Each client needs its own, or a crowd would move as one. */
   seed: number;
-  /** The user trusts mirror 0, so one stream is from there whenever it can be. */
+  /** The user trusts mirror 0, so its stream is never a further one. */
   pinned?: boolean;
 }
 
@@ -50,17 +48,17 @@ export type Event =
   | { kind: "want"; round: number }
   | { kind: "tick" }
   | { kind: "connected" | "spoke" | "failed" | "readFailed"; mirror: number }
-  | { kind: "round"; mirror: number; round: number; late?: boolean }
-  | { kind: "heartbeat"; mirror: number; early?: boolean }
-  | { kind: "read"; tried: readonly number[]; hedge?: boolean }
-  | { kind: "readDial"; urgent?: boolean };
+  | { kind: "round"; mirror: number; round: number }
+  | { kind: "heartbeat"; mirror: number; early?: boolean };
+
+/** Tells a mirror how much the client depends on a stream. */
+export type Role = "first" | "second" | "further";
 
 /** Something that a machine has its driver do. */
 export type Action =
-  | { kind: "dial" | "readFrom"; mirror: number }
+  | { kind: "dial"; mirror: number }
   | { kind: "close"; mirror: number; failed: boolean }
-  | { kind: "ask"; mirror: number; from: number; count: number; first: boolean }
-  | { kind: "readWait"; pause: number };
+  | { kind: "ask"; mirror: number; from: number; count: number; role: Role };
 
 interface Stream {
   mirror: number;
@@ -71,14 +69,21 @@ interface Stream {
   beatAt: number;
   have: number;
   left: number;
+  slack: number;
+  role?: Role;
   dialling?: boolean;
-  first?: boolean;
   unproven?: boolean;
   idle?: boolean;
   mute?: boolean;
   works?: boolean;
-  probe: boolean;
   polls: boolean;
+}
+
+interface Pause {
+  restedAt: number;
+  joinAt: number;
+  doublings: number;
+  cutAt: number;
 }
 
 /** One client's state. It does nothing until it gets a "want". */
@@ -89,39 +94,33 @@ export class Machine {
   #actions: Action[] = [];
 
   #queue: number[] = [];
-  #rested: number[];
+  #pauses: Pause[];
   #streams: Stream[] = [];
   #first?: Stream;
+  #second?: Stream;
   #score = 0;
-  #timeouts = 0;
   #polling = false;
 
   #wanted = false;
   #newest = 0;
   #newestAt = 0;
+
+  #timeouts = 0;
   #dialAt = 0;
   #replaceAt = -NEVER;
-  #pinAt = 0;
-
-  #dueAt = 0;
-  #trustUntil = 0;
   #searchAt = 0;
-  #searching = false;
-  #rescuer?: Stream;
-  #searched = 0;
-  #rotateAt = 0;
-
-  #paidAt = 0;
-  #retriedAt = 0;
-  #retryCredit: number;
 
   constructor(config: Config) {
     this.#config = config;
     this.#random = config.seed;
-    this.#rested = new Array(config.mirrors).fill(0);
-    this.#retryCredit = this.#mostCredit();
+    this.#pauses = Array.from({ length: config.mirrors }, () => ({ restedAt: 0, joinAt: 0, doublings: 0, cutAt: 0 }));
     for (let mirror = 0; mirror < config.mirrors; mirror++) this.#queue.splice(this.#below(mirror + 1), 0, mirror);
     if (config.pinned) this.#queue = [0, ...this.#queue.filter((mirror) => mirror !== 0)];
+  }
+
+  /** All mirrors, in the order in which they would be dialled. */
+  get queue(): readonly number[] {
+    return this.#queue;
   }
 
   /**
@@ -133,14 +132,12 @@ export class Machine {
     this.#actions = [];
     const heard = "mirror" in event && this.#streamFrom(event.mirror);
     if (event.kind === "want") this.#want(event.round);
-    else if (event.kind === "read") this.#read(event.tried, event.hedge);
     else if (event.kind === "readFailed") this.#rest(event.mirror);
-    else if (event.kind === "readDial") this.#readDial(event.urgent);
     else if (heard) this.#hear(heard, event);
     for (const s of [...this.#streams]) {
       if (Math.min(s.deadline, s.owedAt) <= now) {
         if (s.mute) this.#polling = true;
-        if (s.dialling) this.#timeouts++;
+        if (s.dialling && this.#working() === 0) this.#timeouts++;
         this.#drop(s);
       }
     }
@@ -156,9 +153,9 @@ export class Machine {
     while (this.#streams.length > 0) this.#close(this.#streams[0], false);
     this.#wanted = round > 0;
     if (this.#wanted) {
-      this.#newest = round - 1;
-      this.#dialAt = this.#pinAt = this.#now;
-      this.#beginWaiting();
+      [this.#newest, this.#newestAt, this.#dialAt] = [round - 1, NEVER, this.#now];
+      this.#putOffJoining();
+      this.#putOffSearch();
     }
   }
 
@@ -169,15 +166,15 @@ export class Machine {
         s.dialling = false;
         s.idle = true;
         s.have = this.#newest;
+        s.slack = Math.min(Math.floor((this.#now - s.began) / 2), MOST_SLACK);
         return this.#ask(s);
       case "spoke":
         s.mute = false;
         s.spokeAt = this.#now;
         s.deadline = this.#now + this.#silenceLimit();
-        if (!s.works && this.#spoken() === KEPT && this.#now < this.#searchAt) this.#abandonAttempts();
         return;
       case "round":
-        this.#takeRound(s, event.round, event.late);
+        this.#takeRound(s, event.round);
         return this.#noteProgress(s);
       case "heartbeat":
         return this.#takeHeartbeat(s, event.early);
@@ -186,23 +183,21 @@ export class Machine {
     }
   }
 
-  #takeRound(s: Stream, round: number, late?: boolean): void {
+  #takeRound(s: Stream, round: number): void {
     s.have = round;
     s.owedAt = NEVER;
     s.unproven = s.idle = false;
-    if (this.#searching) s.probe = false;
     if (s.have > this.#newest) {
       this.#newest = s.have;
       this.#newestAt = this.#now;
-      this.#noteRound(late);
-      if (this.#searching && !s.works) [this.#rescuer, this.#searched] = [s, 0];
+      this.#putOffSearch();
     }
     for (const other of this.#streams) {
       if (!other.dialling && other.have < this.#newest) {
-        other.owedAt = Math.min(other.owedAt, this.#now + this.#behindLimit());
+        other.owedAt = Math.min(other.owedAt, this.#now + this.#behindLimit() + other.slack);
       }
     }
-    if (!this.#first || s.first || s.have < this.#newest) return;
+    if (!this.#first || s !== this.#second || s.role !== "second" || s.have < this.#newest) return;
     if (this.#now - this.#newestAt >= LEAD) this.#score = Math.min(this.#score + 1, BEST_SCORE);
     else this.#score--;
   }
@@ -211,7 +206,7 @@ export class Machine {
     if (this.#now < s.beatAt) return this.#drop(s);
     s.beatAt = this.#now + this.#beatLimit();
     s.idle = true;
-    if (early && this.#dueAt === NEVER) this.#beginWaiting();
+    if (early && this.#newestAt === NEVER) this.#putOffSearch();
     if (this.#isStuck(s)) return this.#redial(s);
     this.#noteProgress(s);
   }
@@ -223,104 +218,55 @@ export class Machine {
     s.deadline = this.#now + this.#silenceLimit();
     s.left--;
     if (s.left === 0) this.#ask(s);
-    if (this.#working() > KEPT) {
-      const spare = this.#streams.reduce((a, b) => (this.#worth(b) < this.#worth(a) ? b : a));
-      this.#close(spare, false);
-    }
-    s.probe = false;
   }
 
-  #worth(s: Stream): number {
-    if (!s.works || s === this.#rescuer || this.#isPinned(s.mirror)) return 2;
-    if (s.probe) return -1;
-    return s === this.#first ? 1 : 0;
-  }
-
-  #abandonAttempts(): void {
-    for (const s of this.#streams.filter((s) => s.dialling || s.mute)) {
-      if (!this.#isPinned(s.mirror)) this.#close(s, false);
+  #cast(s: Stream): Role {
+    const fit = s.works || this.#working() < KEPT;
+    if (s === this.#second && (!this.#first || this.#score < 0)) {
+      [this.#first, this.#second, this.#score] = [s, this.#first, 0];
+    } else if (fit && !this.#first) {
+      [this.#first, this.#score] = [s, 0];
+    } else if (fit && !this.#second && s !== this.#first) {
+      this.#second = s;
     }
+    if (s === this.#first) return "first";
+    return s === this.#second || this.#isPinned(s.mirror) ? "second" : "further";
   }
 
   #ask(s: Stream): void {
-    if (!this.#first || (this.#first !== s && this.#score < 0)) {
-      this.#first = s;
-      this.#score = 0;
-    }
-    s.first = this.#first === s;
-    s.unproven = !this.#searching;
-    s.left = 1;
+    s.role = this.#cast(s);
+    s.unproven = !this.#searching();
     s.spokeAt = NEVER;
     s.deadline = this.#now + this.#silenceLimit();
     s.beatAt = this.#now + this.#beatLimit();
-    const unsettled = !s.first && (!this.#first.works || this.#streams.length > KEPT);
-    if (!s.polls)
-      s.left = (this.#searching && s.idle) || unsettled ? FEW_EVENTS : MOST_EVENTS - this.#below(MOST_EVENTS / 2);
+    s.left = this.#eventsFor(s);
     if (!s.polls && !s.works) {
       s.mute = true;
-      s.deadline = this.#now + MUTE_LIMIT;
+      s.deadline = this.#now + MUTE_LIMIT + s.slack;
     }
-    this.#actions.push({ kind: "ask", mirror: s.mirror, from: s.have + 1, count: s.left, first: s.first });
+    this.#actions.push({ kind: "ask", mirror: s.mirror, from: s.have + 1, count: s.left, role: s.role });
   }
 
-  #nextDial(): { mirror: number; at: number } {
-    let next = { mirror: 0, at: NEVER };
-    if (!this.#wanted) return next;
-    const working = this.#working();
-    const turn = this.#nextTurn();
-    let earliest = working >= KEPT ? Math.max(turn, this.#rotateAt) : turn;
-    earliest = Math.min(earliest, this.#nextSearch());
-    for (const mirror of this.#queue) {
-      const at = Math.max(this.#now, earliest, this.#rested[mirror]);
-      if (at < next.at && !this.#streamFrom(mirror)) next = { mirror, at };
+  #eventsFor(s: Stream): number {
+    if (s.polls) return 1;
+    if (this.#searching() && s.idle) return FEW_EVENTS;
+    if (s.role === "further") {
+      const least = Math.min(Math.max(this.#config.mirrors - KEPT, FEW_EVENTS), MOST_EVENTS / 2);
+      return least + this.#below(least + 1);
     }
-    const at = Math.max(this.#now, this.#rested[0], Math.min(this.#pinAt, this.#searchAt));
-    return this.#isPinned(0) && at <= next.at && !this.#streamFrom(0) ? { mirror: 0, at } : next;
+    if (s === this.#second && !this.#first!.works) return FEW_EVENTS;
+    return MOST_EVENTS - this.#below(MOST_EVENTS / 2);
   }
 
-  #nextTurn(): number {
-    const working = this.#working();
-    if (working === 0 && this.#spoken() < KEPT && this.#streams.length <= KEPT) return this.#dialAt;
-    if (working === this.#streams.length && working <= KEPT) return Math.max(this.#dialAt, this.#replaceAt);
-    return NEVER;
-  }
-
-  #dial(mirror: number): void {
-    if (this.#isPinned(mirror)) this.#pinAt = this.#now + this.#about(REPLACE_EVERY);
-    const probe = this.#noteAttempt();
-    this.#sendToBack(mirror);
-    const limit = DIAL_LIMIT * Math.min(1 + Math.floor(this.#timeouts / this.#config.mirrors), MOST_STRETCH);
-    const times = { began: this.#now, deadline: this.#now + limit, owedAt: NEVER, spokeAt: NEVER, beatAt: 0 };
-    this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, probe, polls: this.#polling });
-    this.#dialAt = this.#now + DIAL_GAP;
-    this.#actions.push({ kind: "dial", mirror });
-  }
-
-  #rest(mirror: number): void {
-    this.#rested[mirror] = this.#now + this.#about(FAILED_PAUSE);
-    this.#sendToBack(mirror);
-  }
-
-  #sendToBack(mirror: number): void {
-    this.#queue = [...this.#queue.filter((other) => other !== mirror), mirror];
-  }
-
-  #drop(s: Stream): void {
-    this.#close(s, true);
-    if (s.works) this.#sendToBack(s.mirror);
-    else this.#rest(s.mirror);
-    if (s.works) this.#paidAt -= READ_DIAL_EVERY;
-    if (s.dialling) this.#searched = Math.max(0, this.#searched - 1);
-    const soon = this.#now + 1 + this.#below(SPREAD);
-    if (this.#dialAt <= this.#now || soon < this.#dialAt) this.#dialAt = soon;
-    if (this.#isPinned(s.mirror)) return;
-    this.#replaceAt =
-      Math.min(Math.max(this.#replaceAt, this.#now - HURRIED * REPLACE_EVERY), this.#now) + REPLACE_EVERY;
+  #isStuck(s: Stream): boolean {
+    const covered = this.#streams.some((other) => other !== s && other.works && !other.dialling);
+    return this.#searching() && s.role !== "further" && s.unproven === true && s.left > FEW_EVENTS && covered;
   }
 
   #close(s: Stream, failed: boolean): void {
     this.#streams = this.#streams.filter((other) => other !== s);
     if (this.#first === s) this.#first = undefined;
+    else if (this.#second === s) this.#second = undefined;
     this.#actions.push({ kind: "close", mirror: s.mirror, failed });
   }
 
@@ -363,40 +309,55 @@ export class Machine {
     return ((x ^ (x >>> 16)) >>> 0) % limit;
   }
 
-  #beginWaiting(): void {
-    this.#dueAt = NEVER;
-    this.#trust();
-    this.#putOffSearch();
-  }
-
-  #noteRound(late?: boolean): void {
-    if (this.#dueAt === NEVER && late && !this.#searchedAll()) return;
-    if (this.#now - ON_TIME < this.#dueAt) this.#trust();
-    const { period } = this.#config;
-    this.#dueAt = Math.min(this.#dueAt, this.#now) + period + Math.floor(period / 2000) + 1;
-    this.#putOffSearch();
-  }
-
-  #trust(): void {
-    if (this.#searching || this.#rotateAt === 0) this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
-    this.#searching = false;
-    this.#searched = 0;
-    this.#trustUntil = this.#now + this.#about(LATE_ROUNDS * this.#config.period);
-  }
+  // The rest is dial.go.
 
   #putOffSearch(): void {
-    const since = Math.min(this.#now, this.#trustUntil);
-    this.#searchAt = since + this.#config.period + PATIENCE + this.#below(SPREAD / 2);
+    this.#searchAt = this.#now + this.#config.period + PATIENCE + this.#below(SPREAD / 2);
   }
 
-  #nextSearch(): number {
-    const most = KEPT + Math.max(2, Math.floor(this.#config.mirrors / 6));
-    return this.#working() === 0 || this.#searchedAll() || this.#streams.length >= most ? NEVER : this.#searchAt;
+  #searching(): boolean {
+    return this.#now >= this.#searchAt;
   }
 
-  #isStuck(s: Stream): boolean {
-    const covered = this.#streams.some((other) => other !== s && other.works && !other.dialling);
-    return this.#searching && s.unproven === true && s.left > FEW_EVENTS && covered;
+  #putOffJoining(): void {
+    for (const [mirror, pause] of this.#pauses.entries()) {
+      if (!this.#isPinned(mirror)) pause.joinAt = this.#now + this.#about(JOIN_AFTER);
+    }
+  }
+
+  #nextDial(): { mirror: number; at: number } {
+    let next = { mirror: 0, at: NEVER };
+    if (!this.#wanted || this.#streams.length === this.#config.mirrors) return next;
+    const turn = this.#nextTurn();
+    for (const mirror of this.#queue) {
+      const pause = this.#pauses[mirror];
+      let due = Math.min(turn, pause.joinAt);
+      if (pause.cutAt < this.#searchAt) due = Math.min(due, this.#searchAt);
+      const at = Math.max(this.#now, pause.restedAt, due);
+      if (at < next.at && !this.#streamFrom(mirror)) next = { mirror, at };
+    }
+    return next;
+  }
+
+  #nextTurn(): number {
+    let [turn, most] = [this.#dialAt, KEPT + 1];
+    const working = this.#working();
+    if (working >= KEPT || (working === 0 && this.#spoken() >= KEPT)) return NEVER;
+    if (working > 0) [turn, most] = [Math.max(this.#dialAt, this.#replaceAt), 1];
+    for (const s of [...this.#streams].reverse()) {
+      if (!s.works) most--;
+      if (most === 0) return Math.max(turn, s.began + HELLO_LIMIT);
+    }
+    return turn;
+  }
+
+  #dial(mirror: number): void {
+    this.#sendToBack(mirror);
+    const limit = DIAL_LIMIT * Math.min(1 + Math.floor(this.#timeouts / this.#config.mirrors), MOST_STRETCH);
+    const times = { began: this.#now, deadline: this.#now + limit, owedAt: NEVER, spokeAt: 0, beatAt: 0, slack: 0 };
+    this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, polls: this.#polling });
+    this.#dialAt = this.#now + DIAL_GAP;
+    this.#actions.push({ kind: "dial", mirror });
   }
 
   #redial(s: Stream): void {
@@ -407,50 +368,38 @@ export class Machine {
     this.#actions.push({ kind: "close", mirror: s.mirror, failed: false }, { kind: "dial", mirror: s.mirror });
   }
 
-  #searchedAll(): boolean {
-    return this.#searched >= Math.max(6, this.#config.mirrors - KEPT);
+  #rest(mirror: number): void {
+    this.#pauses[mirror].restedAt = this.#now + this.#about(FAILED_PAUSE);
+    this.#sendToBack(mirror);
   }
 
-  #noteAttempt(): boolean {
-    if (this.#working() === 0 || this.#now < this.#searchAt) {
-      if (this.#working() >= KEPT && this.#rotateAt <= this.#now) {
-        this.#rotateAt = this.#now + this.#about(ROTATE_EVERY);
-        this.#rescuer = undefined;
-      }
-      return false;
-    }
-    this.#searching = true;
-    this.#searched++;
-    if (this.#searchedAll()) this.#rotateAt = this.#now + this.#about(HALTED_EVERY);
-    return true;
+  #sendToBack(mirror: number): void {
+    this.#queue = [...this.#queue.filter((other) => other !== mirror), mirror];
   }
 
-  #mostCredit(): number {
-    return RETRY_PRICE * (this.#config.mirrors + 20);
+  #drop(s: Stream): void {
+    this.#close(s, true);
+    if (s.works) this.#sendToBack(s.mirror);
+    else this.#rest(s.mirror);
+    this.#planRejoining(s);
+    if (s.works && this.#working() === 0) this.#putOffJoining();
+    const soon = this.#now + 1 + this.#below(SPREAD);
+    if (this.#dialAt <= this.#now || soon < this.#dialAt) this.#dialAt = soon;
+    if (this.#working() >= KEPT || this.#isPinned(s.mirror)) return;
+    this.#replaceAt =
+      Math.min(Math.max(this.#replaceAt, this.#now - HURRIED * REPLACE_EVERY), this.#now) + REPLACE_EVERY;
   }
 
-  #read(tried: readonly number[], hedge?: boolean): void {
-    const followed = this.#queue.filter((mirror) => this.#streamFrom(mirror));
-    const order = [...followed, ...this.#queue].filter((mirror) => !tried.includes(mirror));
-    if (this.#now - this.#retriedAt >= CALM) this.#retryCredit = Math.max(this.#retryCredit, KEPT * RETRY_PRICE);
-    const failed = (mirror: number) => this.#rested[mirror] > this.#now;
-    const sound = order.find((mirror) => !failed(mirror));
-    const free = this.#retryCredit < RETRY_PRICE && !hedge && sound !== undefined && tried.some(failed);
-    if (tried.length === 0) this.#retryCredit = Math.min(this.#retryCredit + 1, this.#mostCredit());
-    else if (!free) {
-      if (order.length === 0 || this.#retryCredit < RETRY_PRICE) return;
-      if (!hedge || this.#retryCredit > RESERVE) this.#retryCredit -= RETRY_PRICE;
-      else if (this.#now - this.#retriedAt < CALM) return;
-      this.#retriedAt = this.#now;
-    }
-    this.#actions.push({ kind: "readFrom", mirror: sound ?? order[0] });
-  }
-
-  #readDial(urgent?: boolean): void {
-    const price = this.#wanted ? READ_DIAL_EVERY : DIAL_GAP;
-    const saved = this.#wanted && !urgent ? KEPT + Math.min(1, this.#spoken()) : this.#config.mirrors + KEPT;
-    const pause = this.#paidAt - this.#now - (saved - 1) * price;
-    if (pause > 0) this.#actions.push({ kind: "readWait", pause: Math.min(pause, DIAL_GAP) });
-    else this.#paidAt = Math.max(this.#paidAt, this.#now) + price;
+  #planRejoining(s: Stream): void {
+    const pause = this.#pauses[s.mirror];
+    let most = MOST_DOUBLINGS_UNANSWERED;
+    if (s.works && this.#now - s.began >= STEADY) pause.doublings = 0;
+    else if (!s.dialling && s.spokeAt !== NEVER && s.role === "further")
+      [pause.cutAt, most] = [s.began, MOST_DOUBLINGS];
+    pause.doublings = Math.min(pause.doublings, most);
+    pause.joinAt = this.#now + this.#about(FAILED_PAUSE << pause.doublings);
+    if (this.#isPinned(s.mirror) && s.works && pause.doublings === 0)
+      pause.joinAt = this.#now + 1 + this.#below(SPREAD);
+    pause.doublings++;
   }
 }

@@ -21,7 +21,10 @@ const SLOWEST = 64;
 const CLOSED = ["ECONNRESET", "EPIPE", "UND_ERR_SOCKET"];
 
 const unavailable = (why: string) => new TallyglassError("unavailable", why);
-export const tooSlow = () => unavailable("no answer in time");
+
+/** A server took too long, where other failures show at least that it answers. */
+export class Silence extends TallyglassError {}
+export const tooSlow = () => new Silence("unavailable", "no answer in time");
 
 function asRefusal(error: unknown): never {
   if (error instanceof TallyglassError) throw error;

@@ -59,7 +59,6 @@ export class Registry {
       // While the stamp's last round is still to come, the draw cannot be over, so that is no server's fault.
       plausible: ({ code }) => code === "stale" && this.servers.now() < +this.chain.due(newest!.through),
       opinions: "all",
-      line: "draws",
     };
     await this.servers.ask(query, signal).catch((error) => {
       if (!hasCode(error, "stale")) throw error;

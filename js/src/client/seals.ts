@@ -80,6 +80,7 @@ export class Seals {
   async #fetch(first: number, get: Get): Promise<Seal> {
     const { rounds_per_epoch, cap } = this.chain.info.genesis;
     const body = await get(`/v1/epochs/${first}/seal`, (cap + 1) * (2048 + 256 * rounds_per_epoch));
+    if (this.#held.has(first)) return this.#held.get(first)!; // many reads or streams may have asked for it at once
     const seal = await this.handovers.following(get, () => this.chain.verifySeal(body));
     const { epoch } = readHeader(fromHex(seal.epochs[0].slice(0, 2 * HEADER_SIZE)));
     check(epoch === first, "the seal is another block's");

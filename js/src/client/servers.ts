@@ -1,7 +1,8 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
 import { type ErrorCode, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { download, openStream, orAbort, type Request } from "./http.js";
+import { download, openStream, orAbort, type Request, Silence, tooSlow } from "./http.js";
+import { Lines, type Outcome, type Turn } from "./lines.js";
 
 export interface ClientOptions {
   /** Sends the requests, in place of the global fetch, or in Node that of undici. */
@@ -17,10 +18,9 @@ export interface ClientOptions {
   // This gain has no figure. There is none by default, because a first run knows no committee. Give one whenever you
   // have one. See journal/lineage.md.
   committee?: string;
-  /** One of the URLs, whose server you trust to be prompt. While it works, one of the two streams is from there. */
-  // The gain was measured only for Go, in simulation: a wait of 2.3 s in place of 7.8 s, with 39 of 47 mirrors
-  // hostile. There is none by default, because only the user knows whom to trust. Pin a mirror that you run. See
-  // journal/following.md.
+  /** One of the URLs, whose server you trust. It is asked first, and a full mirror does not close its stream first. */
+  // This gain has no figure. There is none by default, because only the user knows whom to trust. Pin a mirror that
+  // you run. See journal/following.md.
   pinned?: string;
   /** Whether nobody is looking, in place of document.hidden, which a worker lacks. The client then holds no stream. */
   hidden?: () => boolean;
@@ -55,65 +55,25 @@ export interface Query<T> {
   onDenial?(): void;
   /** The client has no round yet, or may be gone after this query, so it may soon ask all servers at once. */
   hurried?: boolean;
-  /** Queries that often wait for silent servers take turns apart, or enough of them would keep all rounds from being read. */
-  line?: "latest" | "draws";
 }
 
 // Times are in milliseconds.
 /** How long a read usually waits for a server before it asks a second. */
 const HEDGE = 250;
-/** How long it waits before it asks still more, unless it is hurried. A busy mirror may take so long over a handshake. */
-const WAVE = 3000;
+/**
+ * How long after its call a read goes to every server, whatever else has happened. Of the promised 5 s, that leaves a
+ * good server enough for a handshake, the answer and a seal.
+ */
+const OVERDUE = 2000;
 /** How long a new client allows for slow handshakes, and how long it counts that two servers were slow together. */
 const [STARTING, SLOWNESS_LASTS] = [10_000, 30_000];
 /** How long silent servers may hold up a plausible refusal. */
 const REFUSAL_WAIT = 900;
-/**
- * How many reads of one line are under way at once. fetch opens a connection for any request that finds none free, so a
- * mirror that is slow over a handshake would otherwise be sent another for every read.
- */
-const READS = 2;
-/** While reads wait for longer than LONG_WAIT, more run at once, up to this many. */
-const [LONG_WAIT, MOST_READS] = [2000, 64];
 
-/** Runs a few pieces of work at once, and has the rest wait for their turn. */
-class Line {
-  #running = 0;
-  #places = READS;
-  readonly #waiting: { since: number; start: () => void }[] = [];
-  #timer?: ReturnType<typeof setTimeout>;
-
-  join<T>(work: () => Promise<T>, signal?: AbortSignal): Promise<T> {
-    const run = async () => {
-      if (this.#running < this.#places) this.#running++;
-      else await new Promise<void>((start) => this.#enqueue(start));
-      try {
-        signal?.throwIfAborted();
-        return await work();
-      } finally {
-        this.#running--;
-        this.#advance();
-      }
-    };
-    return orAbort(run(), signal);
-  }
-
-  #enqueue(start: () => void): void {
-    this.#waiting.push({ since: performance.now(), start });
-    this.#advance();
-  }
-
-  #advance(): void {
-    const patience = () => this.#waiting[0].since + LONG_WAIT - performance.now();
-    const canGrow = () => this.#waiting.length > 0 && this.#places < MOST_READS;
-    if (this.#running === 0 && this.#waiting.length === 0) this.#places = READS;
-    if (canGrow() && patience() <= 0) this.#places *= 2;
-    for (; this.#running < this.#places && this.#waiting.length > 0; this.#running++) this.#waiting.shift()!.start();
-    // The reads that hold the places may all be waiting for a silent server, so that nothing else happens.
-    clearTimeout(this.#timer);
-    if (canGrow()) this.#timer = setTimeout(() => this.#advance(), Math.max(0, patience()));
-  }
-}
+/** A request that only saves time, or gets a second opinion, costs this much credit. Each read earns 1. */
+const PRICE = 10;
+/** A client that has spent no credit for this long can afford two such requests again. */
+const CALM = 1000;
 
 /** When servers fail in different ways, the first of these names the whole. */
 const TELLING: ErrorCode[] = ["stale", "not-yet", "invalid", "malformed", "wrong-chain", "unknown", "unavailable"];
@@ -129,12 +89,17 @@ export class Servers {
   /** How long a read waits before it asks a second server, in place of HEDGE, and until when that holds. */
   #patience?: number;
   #patientUntil?: number;
-  readonly #lines = { rest: new Line(), latest: new Line(), draws: new Line() };
+  readonly #lines: Lines;
+  readonly #mostCredit: number;
+  #credit: number;
+  #spentAt = 0;
 
   constructor(hash: string, urls: readonly string[], options: ClientOptions) {
     this.urls = listOf(urls, options.pinned);
     const seed = Math.floor(Math.random() * 2 ** 32);
     this.driver = new Driver({ mirrors: this.urls.length, period: 0, seed, pinned: options.pinned !== undefined });
+    this.#lines = new Lines(this.driver.queue); // so that a first stream can use the connection of a first read
+    this.#credit = this.#mostCredit = PRICE * (this.urls.length + 20);
     this.now = options.now ?? Date.now;
     this.hidden = options.hidden ?? (() => globalThis.document?.hidden === true);
     this.#hash = hash;
@@ -162,96 +127,133 @@ export class Servers {
     return openStream(this.#send, { url: this.#address(mirror, path), signal }, count);
   }
 
-  /** All servers, beginning with the two that the client will use anyway. Each client goes on from its own place. */
+  /** All servers, in the order in which a read would ask them. */
   inOrder(): number[] {
-    const first = this.driver.step({ kind: "read", tried: [] })!;
-    const rest = this.urls.map((_, i) => (first + i) % this.urls.length);
-    return [...new Set([first, this.driver.step({ kind: "read", tried: [first] }) ?? first, ...rest])];
+    return [...this.#lines.order];
   }
 
-  /** The first answer that verifies. No request or timer outlasts it. */
-  ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
-    return this.#lines[query.line ?? "rest"].join(() => this.#race(query, signal), signal);
-  }
-
-  /** Asks one server, another for each that fails, all if one denies, and more in waves while none answers. */
-  #race<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
+  /**
+   * The first answer that verifies. No request or timer outlasts it.
+   *
+   * It asks one server, another for each that fails or is slow, and all if one denies or the read is overdue.
+   */
+  async ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
+    signal?.throwIfAborted();
+    /** The servers that have been asked, or in whose lines the read waits. */
     const tried: number[] = [];
     const running = new Map<number, { ended: AbortController; since: number }>();
     const failures = new Map<number, ServerFailure>();
     const timers: ReturnType<typeof setTimeout>[] = [];
-    const start = performance.now();
-    const gap = query.hurried ? HEDGE : WAVE;
+    let turn!: Turn;
+    let start = 0;
     let denials = 0;
+    let [overdue, over] = [false, false];
 
     const end = () => {
+      over = true;
+      this.#lines.withdraw(turn);
       timers.forEach(clearTimeout);
       for (const { ended } of running.values()) ended.abort();
     };
     const answer = new Promise<T>((resolve, reject) => {
       const inOrder = () => tried.flatMap((mirror) => failures.get(mirror) ?? []);
       const giveUp = () => reject(summarise(query.what, inOrder()));
-      const attempt = async (mirror: number) => {
+      const attempt = async (mirror: number): Promise<Outcome> => {
         const [ended, since] = [new AbortController(), performance.now()];
         const get = this.getter(mirror, ended.signal);
         running.set(mirror, { ended, since });
         try {
           const body = await get(query.path, query.limit);
           await query.screen?.(body, get);
-          if (ended.signal.aborted) return;
+          if (ended.signal.aborted) return "dropped";
           resolve(query.verify(body));
           end(); // at once, so that no other answer is verified
-          const outrun = tried.filter((other, place) => place < tried.indexOf(mirror) || failures.has(other));
-          for (const other of outrun) this.driver.step({ kind: "readFailed", mirror: other });
+          this.#lines.noteWinner(mirror, [...failures.keys(), ...running.keys()]);
+          const outrun = [...running].filter(([, other]) => other.since < since).map(([other]) => other);
+          for (const other of [...failures.keys(), ...outrun]) this.driver.step({ kind: "readFailed", mirror: other });
           this.#learn(since, running.values());
+          return "answered";
         } catch (error) {
-          if (ended.signal.aborted) return;
-          if (!isServers(error)) return reject(error);
-          running.delete(mirror);
-          failures.set(mirror, { url: this.urls[mirror], error });
-          if (query.plausible?.(error)) {
-            if (++denials === query.opinions) return giveUp();
-            if (query.opinions === "all") return askTheRest();
-            launch(1);
-            timers.push(setTimeout(giveUp, Math.max(0, start + REFUSAL_WAIT - performance.now())));
-          } else if (error.is("not-yet") || error.is("stale")) {
-            // The clock may be fast or the beacon late, so a mirror is blamed for lacking a round only if another has it.
-            this.report(mirror, error);
-            query.onDenial?.();
-            askTheRest();
-          } else {
-            this.driver.step({ kind: "readFailed", mirror });
-            this.report(mirror, error);
-            launch(1);
-          }
+          if (ended.signal.aborted) return "dropped";
+          fail(mirror, error);
+          return error instanceof Silence ? "silent" : "answered";
         }
       };
-      const askOne = (mirror: number) => {
+      const fail = (mirror: number, error: unknown) => {
+        if (!isServers(error)) return reject(error);
+        running.delete(mirror);
+        failures.set(mirror, { url: this.urls[mirror], error });
+        try {
+          goOnAfter(mirror, error);
+        } catch (thrown) {
+          reject(thrown); // by the user's onFailure
+        }
+      };
+      const goOnAfter = (mirror: number, error: TallyglassError) => {
+        if (query.plausible?.(error)) {
+          if (++denials === query.opinions) return giveUp();
+          if (query.opinions === "all") return askTheRest();
+          askOnCredit(1);
+          timers.push(setTimeout(giveUp, Math.max(0, start + REFUSAL_WAIT - performance.now())));
+        } else if (error.is("not-yet") || error.is("stale")) {
+          this.report(mirror, error);
+          query.onDenial?.();
+          askTheRest();
+        } else {
+          this.report(mirror, error);
+          askEach(untried().slice(0, 1));
+        }
+      };
+      const untried = () => this.#lines.order.filter((mirror) => !tried.includes(mirror));
+      const askEach = (mirrors: number[]) => {
+        if (over) return;
+        tried.push(...mirrors);
+        for (const mirror of mirrors) this.#lines.join(mirror, turn);
+        if (failures.size === tried.length) giveUp();
+      };
+      // This needs no credit. A budget that had run out would turn one server's word into the client's answer.
+      const askTheRest = () => askEach(untried());
+      const askOnCredit = (count: number) => askEach(untried().filter((_, i) => i < count && this.#spend()));
+      const hedge = (count: number) => {
+        if (query.hurried && count < Infinity) timers.push(setTimeout(hedge, HEDGE, count < 2 ? 2 : Infinity));
+        askOnCredit(count);
+      };
+      const beginAt = (mirror: number) => {
         tried.push(mirror);
-        attempt(mirror).catch(reject);
+        start = performance.now();
+        this.#patientUntil ??= start + STARTING;
+        const patience = this.#patience ?? (query.hurried ? HEDGE : OVERDUE);
+        timers.push(setTimeout(hedge, start < this.#patientUntil ? patience : HEDGE, 1));
       };
-      // This spends no retries. A budget that had run out would turn one server's word into the client's answer.
-      const askTheRest = () => {
-        for (const mirror of this.urls.keys()) if (!tried.includes(mirror)) askOne(mirror);
-        if (running.size === 0) giveUp();
+      turn = {
+        start: (mirror, leave) => {
+          if (tried.length === 0) beginAt(mirror);
+          attempt(mirror).then(leave);
+        },
+        givesUp: (mirror) => {
+          if (overdue) fail(mirror, tooSlow());
+          return overdue;
+        },
       };
-      const launch = (count: number, hedge = false) => {
-        for (; count > 0; count--) {
-          const mirror = this.driver.step({ kind: "read", tried, hedge });
-          if (mirror === undefined) break; // all have been tried, or the retries are used up
-          askOne(mirror);
-        }
-        if (running.size === 0) giveUp();
+      const escalate = () => {
+        overdue = true;
+        askTheRest();
+        this.#lines.widenFront();
       };
-      const wave = (count: number) => {
-        timers.push(setTimeout(wave, gap, count < 2 ? 2 : query.hurried ? Infinity : 3));
-        launch(count, true);
-      };
-      this.#patientUntil ??= start + STARTING;
-      timers.push(setTimeout(wave, start < this.#patientUntil ? (this.#patience ?? gap) : HEDGE, 1));
-      launch(1);
+      this.#credit = Math.min(this.#credit + 1, this.#mostCredit);
+      timers.push(setTimeout(escalate, OVERDUE));
+      this.#lines.joinFront(turn);
     });
     return orAbort(answer, signal).finally(end);
+  }
+
+  /** Pays for a request that a read can do without, and returns whether there was credit for it. */
+  #spend(): boolean {
+    const now = performance.now();
+    if (now - this.#spentAt >= CALM) this.#credit = Math.max(this.#credit, 2 * PRICE);
+    if (this.#credit < PRICE) return false;
+    [this.#credit, this.#spentAt] = [this.#credit - PRICE, now];
+    return true;
   }
 
   /**
@@ -263,7 +265,7 @@ export class Servers {
     const now = performance.now();
     const later = [...attempts].filter(({ since }) => since > asked).map(({ since }) => HEDGE + 2 * (now - since));
     if (later.length > 0) [this.#patience, this.#patientUntil] = [Math.max(...later), now + SLOWNESS_LASTS];
-    this.#patience = Math.max(HEDGE, Math.min(this.#patience ?? WAVE, 2 * (now - asked)));
+    this.#patience = Math.max(HEDGE, Math.min(this.#patience ?? OVERDUE, 2 * (now - asked)));
   }
 }
 

@@ -15,8 +15,6 @@ import { type Get, isServers, type Servers } from "./servers.js";
 const NEAR = 32;
 /** How long the streams stay open for a caller who is busy with one round, and may come back for the next, in ms. */
 const LINGER = 2000;
-/** How long after its due time a round counts as late, in ms. */
-const LATE = 1000;
 
 interface Waiter {
   round: number;
@@ -120,21 +118,21 @@ export class Streams {
     await this.seals.ahead(next, this.servers.getter(mirror, new AbortController().signal));
     tell({ kind: "connected", mirror });
     for (;;) {
-      let { from, count, first } = stream.ask!;
+      let { from, count, role } = stream.ask!;
       while (count > 0) {
         // A seal that was fetched in the middle of a request would need a second connection, and would make its round
         // late. So a request ends where the seals do. If even the first is lacking, the request ends with one event.
         const events = Math.max(1, Math.min(count, await this.seals.ahead(from, get)));
-        const path = `/v1/stream?from=${from}&count=${events}&role=${first ? "first" : "second"}`;
+        const path = `/v1/stream?from=${from}&count=${events}&role=${role}`;
         this.seals.prepare(from);
         const answer = await this.servers.openStream(mirror, path, events, closed.signal);
         tell({ kind: "spoke", mirror });
         for await (const data of answer) {
           if (data === HEARTBEAT) {
-            tell({ kind: "heartbeat", mirror, early: this.#overdue(from) < 0 });
+            tell({ kind: "heartbeat", mirror, early: this.servers.now() < +this.chain.due(from) });
           } else {
             const round = await this.#check(from, data, get);
-            tell({ kind: "round", mirror, round: from, late: this.#overdue(from) > LATE });
+            tell({ kind: "round", mirror, round: from });
             this.#deliver(round);
             from++;
           }
@@ -147,11 +145,7 @@ export class Streams {
     }
   }
 
-  #overdue(round: number): number {
-    return this.servers.now() - +this.chain.due(round);
-  }
-
-  /** Honest mirrors all send the same text, so the second stream's copy of a round costs only a comparison. */
+  /** Honest mirrors all send the same text, so each later copy of a round costs only a comparison. */
   async #check(number: number, data: string, get: Get): Promise<Round> {
     const known = this.#recent.get(number);
     if (known && JSON.stringify(known) === data) return known;
