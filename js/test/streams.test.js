@@ -153,10 +153,11 @@ test("a watcher compares every server's lineage before its first round, and soon
     if (round >= 9) assert.deepEqual(roles(), ["first", "further", "further", "further", "further", "second"]);
   };
   verify.resetCalls();
-  await run(follow(client, 40, { each: (round) => pause(500).then(() => each(round)) }));
+  await run(follow(client, 95, { each: (round) => pause(500).then(() => each(round)) }));
   const atFirst = of("lineage").filter(({ at }) => at <= of("stream")[0].at);
   assert.equal(new Set(atFirst.map(({ server }) => server)).size, 6);
-  assert.deepEqual([verify.callCount(), of("rounds"), open(), failures], [40, [], [], []]);
+  assert.equal(of("lineage").length, 2 * 6); // once at the start, and once for its stream
+  assert.deepEqual([verify.callCount(), of("rounds"), open(), failures], [95, [], [], []]);
 });
 
 for (const skew of [0, -700, 10_000, -3_600_000]) {
@@ -320,6 +321,23 @@ test("200 gets of an overdue round all end, and take few connections to a silent
   await run(Promise.all(Array.from({ length: 200 }, () => assert.rejects(client.get(6)))));
   atMost([Date.now() - start], 5100);
   assert.equal(of("rounds").filter(({ server, name }) => server === 1 && name === "6").length, 2);
+});
+
+test("in a halt, calls of latest do not pile up at a server that ignores them and answers other reads", async () => {
+  mock.timers.tick(60_000);
+  const { fetch: send, urls } = network({ servers: 2, lag: (_, round) => (round > 5 ? Infinity : 20) });
+  const fetch = async (address, init) => {
+    while (address.startsWith(urls[1]) && address.endsWith("latest")) await tick(init.signal);
+    return send(address, init);
+  };
+  const client = new Client(chain, urls, { fetch });
+  const call = async (_, i) => {
+    await pause((i * 1000) / 7.5);
+    const start = Date.now();
+    await assert.rejects(i % 4 === 0 ? client.get(6) : client.latest());
+    return Date.now() - start;
+  };
+  atMost(await run(Promise.all(Array.from({ length: 225 }, call))), 7100);
 });
 
 /** The first few servers that are asked for a round answer no read from then on. The others take `slow` ms. */
@@ -528,6 +546,29 @@ test("callers share the streams, which close soon after the last has left", asyn
   assert.deepEqual([of("stream").length, of("rounds").length], [2, 0]);
   await run(pause(600));
   assert.deepEqual(open(), []);
+});
+
+test("a watch that has ended leaves no request at a silent server, which would keep the program alive", async () => {
+  const { requests } = await watch(12, {
+    silent: (server) => server === 3 && since(2),
+    lag: (_, round) => (round < 12 ? 20 : 4000),
+  });
+  assert.deepEqual(
+    requests.filter(({ signal }) => !signal.aborted),
+    [],
+  );
+});
+
+test("a slow clock and a liar deny no round to a read that waits in line at the honest server", async () => {
+  mock.timers.tick(60_000);
+  const { fetch: send, urls } = network({ servers: 2, slow: 400 });
+  let liar;
+  const fetch = async (address, init) =>
+    address.includes("/rounds/") && address.startsWith((liar ??= new URL(address).origin))
+      ? new Response("{}", { status: 404, headers: { "Retry-After": "1" } })
+      : send(address, init);
+  const client = new Client(chain, urls, { fetch, now: () => Date.now() - 60_000 });
+  await run(Promise.all([...Array.from({ length: 300 }, () => client.get(1)), client.get(20)]));
 });
 
 test("a slow caller holds up nobody, and reads the rounds that the client has no longer kept", async () => {

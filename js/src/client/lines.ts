@@ -19,14 +19,13 @@ export type Outcome = "answered" | "dropped" | "silent";
 export interface Turn {
   /** Sends the request. `leave` must be called once, when that has ended. */
   start(mirror: number, leave: (outcome: Outcome) => void): void;
-  /** Hears that the server has answered nothing for as long as a request may take. Returns whether the turn is over. */
+  /** Hears that the server has let another request run out of time. Returns whether the turn is over. */
   givesUp(mirror: number): boolean;
 }
 
 interface Line {
   running: number;
   places: number;
-  answers: number;
   waiting: Turn[];
 }
 
@@ -39,7 +38,7 @@ export class Lines {
 
   constructor(order: readonly number[]) {
     this.#order = [...order];
-    this.#lines = this.#order.map(() => ({ running: 0, places: FEWEST, answers: 0, waiting: [] }));
+    this.#lines = this.#order.map(() => ({ running: 0, places: FEWEST, waiting: [] }));
   }
 
   get order(): readonly number[] {
@@ -73,40 +72,37 @@ export class Lines {
     this.#order = [winner, ...this.#order.filter((mirror) => !asked.includes(mirror)), ...losers];
   }
 
-  #isAwaited(mirror: number): boolean {
+  /** Whether any read waits for a place at a server. */
+  isAwaited(mirror: number): boolean {
     return this.#lines[mirror].waiting.length > 0 || (mirror === this.#order[0] && this.#unsent.size > 0);
   }
 
   #widen(mirror: number): void {
     const line = this.#lines[mirror];
-    if (this.#isAwaited(mirror)) line.places = Math.min(2 * line.places, most());
+    if (this.isAwaited(mirror)) line.places = Math.min(2 * line.places, most());
     this.#advance(mirror);
   }
 
   #advance(mirror: number): void {
     const line = this.#lines[mirror];
-    while (line.running < line.places && this.#isAwaited(mirror)) {
+    while (line.running < line.places && this.isAwaited(mirror)) {
       // The pick is random, so that servers which share a burst do not all work on the same reads. Nor can a liar then
       // know which reads a good server has been sent, and keep it at two places by answering only those.
       const [turn] = line.waiting.length > 0 ? line.waiting.splice(below(line.waiting.length), 1) : this.#unsent;
-      const { answers } = line;
       this.#unsent.delete(turn);
       line.running++;
-      turn.start(mirror, (outcome) => this.#leave(mirror, outcome, answers));
+      turn.start(mirror, (outcome) => this.#leave(mirror, outcome));
     }
     if (line.running === 0) line.places = FEWEST;
   }
 
-  #leave(mirror: number, outcome: Outcome, answersBefore: number): void {
+  #leave(mirror: number, outcome: Outcome): void {
     const line = this.#lines[mirror];
     line.running--;
-    if (outcome === "answered") {
-      line.answers++;
-      return this.#widen(mirror);
-    }
+    if (outcome === "answered") return this.#widen(mirror);
     line.places = FEWEST;
     // Reads that need every server's word would otherwise wait for a silent one two at a time, without end.
-    if (outcome === "silent" && line.answers === answersBefore) {
+    if (outcome === "silent") {
       for (const turn of line.waiting.splice(0)) if (!turn.givesUp(mirror)) line.waiting.push(turn);
     }
     this.#advance(mirror);

@@ -1,7 +1,7 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
-import { type ErrorCode, type ServerFailure, TallyglassError } from "../errors.js";
+import { type ErrorCode, isLack, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { download, openStream, orAbort, type Request, Silence, tooSlow } from "./http.js";
+import { afterListening, download, openStream, orAbort, type Request, Silence, tooSlow } from "./http.js";
 import { Lines, type Outcome, type Turn } from "./lines.js";
 
 export interface ClientOptions {
@@ -48,7 +48,7 @@ export interface Query<T> {
   plausible?(error: TallyglassError): boolean;
   /**
    * How many plausible denials are believed. By default, servers are asked in turn while the retries last. Silent ones
-   * are waited for only if it is "all".
+   * are waited for only if it is "all". A "not-yet" is always put to every server, since the clock may be slow.
    */
   opinions?: number | "all";
   /** Hears of each denial after which the read waits for every server. */
@@ -69,6 +69,8 @@ const OVERDUE = 2000;
 const [STARTING, SLOWNESS_LASTS] = [10_000, 30_000];
 /** How long silent servers may hold up a plausible refusal. */
 const REFUSAL_WAIT = 900;
+/** How long they may hold up the denial of a round that is not due, once all have been asked. */
+const EARLY_WAIT = 700;
 
 /** A request that only saves time, or gets a second opinion, costs this much credit. Each read earns 1. */
 const PRICE = 10;
@@ -76,7 +78,16 @@ const PRICE = 10;
 const CALM = 1000;
 
 /** When servers fail in different ways, the first of these names the whole. */
-const TELLING: ErrorCode[] = ["stale", "not-yet", "invalid", "malformed", "wrong-chain", "unknown", "unavailable"];
+const TELLING: ErrorCode[] = [
+  "stale",
+  "not-yet",
+  "overdue",
+  "invalid",
+  "malformed",
+  "wrong-chain",
+  "unknown",
+  "unavailable",
+];
 
 /** Untrusted servers, of which the first to give a verified answer wins. They are known by their place in `urls`. */
 export class Servers {
@@ -148,16 +159,32 @@ export class Servers {
     let start = 0;
     let denials = 0;
     let [overdue, over] = [false, false];
+    /** A server's word that the round is still to come, if the clock agrees. */
+    let early: TallyglassError | undefined;
+    let cancelEarlyWait: (() => void) | undefined;
 
     const end = () => {
       over = true;
+      cancelEarlyWait?.();
       this.#lines.withdraw(turn);
       timers.forEach(clearTimeout);
       for (const { ended } of running.values()) ended.abort();
     };
     const answer = new Promise<T>((resolve, reject) => {
       const inOrder = () => tried.flatMap((mirror) => failures.get(mirror) ?? []);
-      const giveUp = () => reject(summarise(query.what, inOrder()));
+      const giveUp = () => {
+        const error = summarise(query.what, inOrder());
+        // No honest server denies a round that is due.
+        const doubted = error.code === "not-yet" && error.is("overdue") && !query.plausible?.(error);
+        reject(doubted ? summarise(query.what, withoutNotYet(error.failures)) : error);
+      };
+      // The silent servers have their whole time if the round falls due meanwhile, or if reads wait in their lines.
+      // This read may be one of those, and a server that has not been sent it may have the round.
+      const beginEarlyWait = () => {
+        const isCrowded = () => tried.some((mirror) => !failures.has(mirror) && this.#lines.isAwaited(mirror));
+        cancelEarlyWait?.();
+        cancelEarlyWait = afterListening(EARLY_WAIT, () => query.plausible!(early!) && !isCrowded() && giveUp());
+      };
       const attempt = async (mirror: number): Promise<Outcome> => {
         const [ended, since] = [new AbortController(), performance.now()];
         const get = this.getter(mirror, ended.signal);
@@ -190,12 +217,16 @@ export class Servers {
         }
       };
       const goOnAfter = (mirror: number, error: TallyglassError) => {
-        if (query.plausible?.(error)) {
+        if (query.plausible?.(error) && error.code === "not-yet") {
+          if (!early) beginEarlyWait();
+          early = error;
+          askTheRest();
+        } else if (query.plausible?.(error)) {
           if (++denials === query.opinions) return giveUp();
           if (query.opinions === "all") return askTheRest();
           askOnCredit(1);
           timers.push(setTimeout(giveUp, Math.max(0, start + REFUSAL_WAIT - performance.now())));
-        } else if (error.is("not-yet") || error.is("stale")) {
+        } else if (isLack(error) || error.is("stale")) {
           this.report(mirror, error);
           query.onDenial?.();
           askTheRest();
@@ -228,6 +259,7 @@ export class Servers {
       turn = {
         start: (mirror, leave) => {
           if (tried.length === 0) beginAt(mirror);
+          if (early) beginEarlyWait();
           attempt(mirror).then(leave);
         },
         givesUp: (mirror) => {
@@ -283,6 +315,12 @@ function listOf(urls: readonly string[], pinned?: string): string[] {
   }
   if (pinned !== undefined && !urls.includes(pinned)) throw new TypeError("the pinned URL must be one of the servers'");
   return [...new Set([pinned ?? urls[0], ...urls].map((url) => url.replace(/\/+$/, "")))];
+}
+
+/** Keeps servers' denials that cannot be true from being taken for the answer. */
+export function withoutNotYet(failures: readonly ServerFailure[]): ServerFailure[] {
+  const behind = new TallyglassError("unavailable", "it is behind");
+  return failures.map(({ url, error }) => ({ url, error: error.is("not-yet") ? behind : error }));
 }
 
 function summarise(what: string, failures: ServerFailure[]): TallyglassError {

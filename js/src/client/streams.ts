@@ -112,10 +112,8 @@ export class Streams {
       this.servers.driver.step(event);
     };
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
-    // That goes on even if the machine gives up, or a client on a slow link would begin from nothing at every dial.
-    const next = this.#next;
-    await this.handovers.compare(mirror);
-    await this.seals.ahead(next, this.servers.getter(mirror, new AbortController().signal));
+    await this.handovers.compareBy(mirror, get);
+    await this.seals.ahead(this.#next, get);
     tell({ kind: "connected", mirror });
     for (;;) {
       let { from, count, role } = stream.ask!;
@@ -132,6 +130,7 @@ export class Streams {
             tell({ kind: "heartbeat", mirror, early: this.servers.now() < +this.chain.due(from) });
           } else {
             const round = await this.#check(from, data, get);
+            this.handovers.noteRound(mirror, from);
             tell({ kind: "round", mirror, round: from });
             this.#deliver(round);
             from++;
