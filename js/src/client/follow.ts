@@ -17,8 +17,9 @@ const MOST_SLACK = 2000;
 const LEAD = 60;
 
 const HELLO_LIMIT = 3000;
-const DIAL_LIMIT = 10_000;
-const MOST_STRETCH = 3;
+const QUICK_DIAL = 2500;
+const SLOW_DIAL = 10_000;
+const MOST_STRETCH = 10;
 
 const DIAL_GAP = 500;
 const SPREAD = 200;
@@ -29,8 +30,10 @@ const REPLACE_EVERY = 10_000;
 
 const JOIN_AFTER = 10_000;
 const STEADY = 10_000;
-const [MOST_DOUBLINGS, MOST_DOUBLINGS_UNANSWERED] = [7, 3];
+const LOST_PAUSE = 16_000;
+const FULL_PAUSE = 300_000;
 
+const OVERDUE = 400;
 const PATIENCE = 2600;
 
 export interface Config {
@@ -47,7 +50,8 @@ export interface Config {
 export type Event =
   | { kind: "want"; round: number }
   | { kind: "tick" }
-  | { kind: "connected" | "spoke" | "failed" | "readFailed"; mirror: number }
+  | { kind: "connected" | "failed" | "readFailed"; mirror: number }
+  | { kind: "spoke"; mirror: number; dueIn?: number }
   | { kind: "round"; mirror: number; round: number }
   | { kind: "heartbeat"; mirror: number; early?: boolean };
 
@@ -76,14 +80,17 @@ interface Stream {
   idle?: boolean;
   mute?: boolean;
   works?: boolean;
+  cut?: boolean;
   polls: boolean;
 }
 
 interface Pause {
   restedAt: number;
   joinAt: number;
-  doublings: number;
-  cutAt: number;
+  length: number;
+  dialledAt: number;
+  dialLimit: number;
+  full: boolean;
 }
 
 /** One client's state. It does nothing until it gets a "want". */
@@ -109,11 +116,13 @@ export class Machine {
   #dialAt = 0;
   #replaceAt = -NEVER;
   #searchAt = 0;
+  #alarmAt = 0;
 
   constructor(config: Config) {
     this.#config = config;
     this.#random = config.seed;
-    this.#pauses = Array.from({ length: config.mirrors }, () => ({ restedAt: 0, joinAt: 0, doublings: 0, cutAt: 0 }));
+    const pause = { restedAt: 0, joinAt: 0, length: 0, dialledAt: 0, dialLimit: SLOW_DIAL, full: false };
+    this.#pauses = Array.from({ length: config.mirrors }, () => ({ ...pause }));
     for (let mirror = 0; mirror < config.mirrors; mirror++) this.#queue.splice(this.#below(mirror + 1), 0, mirror);
     if (config.pinned) this.#queue = [0, ...this.#queue.filter((mirror) => mirror !== 0)];
   }
@@ -162,16 +171,19 @@ export class Machine {
   #hear(s: Stream, event: Event): void {
     switch (event.kind) {
       case "connected":
-        if (this.#now - s.began < DIAL_LIMIT) this.#timeouts = 0;
+        if (this.#now - s.began < HELLO_LIMIT) this.#timeouts = 0;
         s.dialling = false;
         s.idle = true;
         s.have = this.#newest;
         s.slack = Math.min(Math.floor((this.#now - s.began) / 2), MOST_SLACK);
+        this.#pauses[s.mirror].dialLimit = Math.min(QUICK_DIAL + 2 * (this.#now - s.began), SLOW_DIAL);
         return this.#ask(s);
       case "spoke":
         s.mute = false;
         s.spokeAt = this.#now;
         s.deadline = this.#now + this.#silenceLimit();
+        if (this.#newestAt === NEVER)
+          this.#searchAt = Math.min(this.#searchAt, this.#now + (event.dueIn ?? 0) + OVERDUE);
         return;
       case "round":
         this.#takeRound(s, event.round);
@@ -179,6 +191,7 @@ export class Machine {
       case "heartbeat":
         return this.#takeHeartbeat(s, event.early);
       case "failed":
+        s.cut = true;
         return this.#drop(s);
     }
   }
@@ -230,12 +243,13 @@ export class Machine {
       this.#second = s;
     }
     if (s === this.#first) return "first";
-    return s === this.#second || this.#isPinned(s.mirror) ? "second" : "further";
+    if (s === this.#second || this.#isPinned(s.mirror) || (!s.works && this.#alarmed())) return "second";
+    return "further";
   }
 
   #ask(s: Stream): void {
     s.role = this.#cast(s);
-    s.unproven = !this.#searching();
+    s.unproven = !this.#alarmed();
     s.spokeAt = NEVER;
     s.deadline = this.#now + this.#silenceLimit();
     s.beatAt = this.#now + this.#beatLimit();
@@ -249,7 +263,7 @@ export class Machine {
 
   #eventsFor(s: Stream): number {
     if (s.polls) return 1;
-    if (this.#searching() && s.idle) return FEW_EVENTS;
+    if (this.#alarmed() && s.idle) return FEW_EVENTS;
     if (s.role === "further") {
       const least = Math.min(Math.max(this.#config.mirrors - KEPT, FEW_EVENTS), MOST_EVENTS / 2);
       return least + this.#below(least + 1);
@@ -260,7 +274,7 @@ export class Machine {
 
   #isStuck(s: Stream): boolean {
     const covered = this.#streams.some((other) => other !== s && other.works && !other.dialling);
-    return this.#searching() && s.role !== "further" && s.unproven === true && s.left > FEW_EVENTS && covered;
+    return this.#alarmed() && s.role !== "further" && s.unproven === true && s.left > FEW_EVENTS && covered;
   }
 
   #close(s: Stream, failed: boolean): void {
@@ -312,11 +326,21 @@ export class Machine {
   // The rest is dial.go.
 
   #putOffSearch(): void {
-    this.#searchAt = this.#now + this.#config.period + PATIENCE + this.#below(SPREAD / 2);
+    const next = this.#now + this.#config.period + this.#below(SPREAD / 2);
+    this.#alarmAt = next + PATIENCE;
+    this.#searchAt = this.#newestAt === NEVER ? this.#alarmAt : next + OVERDUE;
   }
 
-  #searching(): boolean {
-    return this.#now >= this.#searchAt;
+  #alarmed(): boolean {
+    return this.#now >= this.#alarmAt;
+  }
+
+  #searchTurn({ full, dialledAt, restedAt }: Pause): number {
+    if (full && dialledAt < this.#alarmAt)
+      return Math.min(Math.max(this.#searchAt, dialledAt + LOST_PAUSE), this.#alarmAt);
+    if (full) return dialledAt + LOST_PAUSE;
+    if (dialledAt < this.#searchAt) return this.#searchAt;
+    return Math.min(restedAt, dialledAt + HELLO_LIMIT);
   }
 
   #putOffJoining(): void {
@@ -331,9 +355,8 @@ export class Machine {
     const turn = this.#nextTurn();
     for (const mirror of this.#queue) {
       const pause = this.#pauses[mirror];
-      let due = Math.min(turn, pause.joinAt);
-      if (pause.cutAt < this.#searchAt) due = Math.min(due, this.#searchAt);
-      const at = Math.max(this.#now, pause.restedAt, due);
+      const due = Math.max(pause.restedAt, Math.min(turn, pause.joinAt));
+      const at = Math.max(this.#now, Math.min(due, this.#searchTurn(pause)));
       if (at < next.at && !this.#streamFrom(mirror)) next = { mirror, at };
     }
     return next;
@@ -353,17 +376,19 @@ export class Machine {
 
   #dial(mirror: number): void {
     this.#sendToBack(mirror);
-    const limit = DIAL_LIMIT * Math.min(1 + Math.floor(this.#timeouts / this.#config.mirrors), MOST_STRETCH);
+    const stretch = Math.min(Math.floor(this.#timeouts / this.#config.mirrors), MOST_STRETCH);
+    const limit = this.#pauses[mirror].dialLimit + HELLO_LIMIT * stretch;
     const times = { began: this.#now, deadline: this.#now + limit, owedAt: NEVER, spokeAt: 0, beatAt: 0, slack: 0 };
     this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, polls: this.#polling });
     this.#dialAt = this.#now + DIAL_GAP;
+    this.#pauses[mirror].dialledAt = this.#now;
     this.#actions.push({ kind: "dial", mirror });
   }
 
   #redial(s: Stream): void {
     s.dialling = true;
     s.began = this.#now;
-    s.deadline = this.#now + DIAL_LIMIT;
+    s.deadline = this.#now + this.#pauses[s.mirror].dialLimit;
     s.owedAt = NEVER;
     this.#actions.push({ kind: "close", mirror: s.mirror, failed: false }, { kind: "dial", mirror: s.mirror });
   }
@@ -392,14 +417,11 @@ export class Machine {
 
   #planRejoining(s: Stream): void {
     const pause = this.#pauses[s.mirror];
-    let most = MOST_DOUBLINGS_UNANSWERED;
-    if (s.works && this.#now - s.began >= STEADY) pause.doublings = 0;
-    else if (!s.dialling && s.spokeAt !== NEVER && s.role === "further")
-      [pause.cutAt, most] = [s.began, MOST_DOUBLINGS];
-    pause.doublings = Math.min(pause.doublings, most);
-    pause.joinAt = this.#now + this.#about(FAILED_PAUSE << pause.doublings);
-    if (this.#isPinned(s.mirror) && s.works && pause.doublings === 0)
-      pause.joinAt = this.#now + 1 + this.#below(SPREAD);
-    pause.doublings++;
+    const lasted = s.works && this.#now - s.began >= STEADY;
+    pause.full = !lasted && s.cut === true && s.role === "further" && (s.works === true || s.spokeAt !== NEVER);
+    if (lasted) pause.length = this.#isPinned(s.mirror) ? SPREAD : FAILED_PAUSE;
+    else if (pause.full) pause.length = Math.min(Math.max(8 * pause.length, LOST_PAUSE), FULL_PAUSE);
+    else pause.length = Math.min(Math.max(2 * pause.length, FAILED_PAUSE), LOST_PAUSE);
+    pause.joinAt = this.#now + this.#about(pause.length);
   }
 }

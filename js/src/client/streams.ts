@@ -124,10 +124,10 @@ export class Streams {
         const path = `/v1/stream?from=${from}&count=${events}&role=${role}`;
         this.seals.prepare(from);
         const answer = await this.servers.openStream(mirror, path, events, closed.signal);
-        tell({ kind: "spoke", mirror });
+        tell({ kind: "spoke", mirror, dueIn: this.#dueIn(from) });
         for await (const data of answer) {
           if (data === HEARTBEAT) {
-            tell({ kind: "heartbeat", mirror, early: this.servers.now() < +this.chain.due(from) });
+            tell({ kind: "heartbeat", mirror, early: this.#dueIn(from) > 0 });
           } else {
             const round = await this.#check(from, data, get);
             this.handovers.noteRound(mirror, from);
@@ -142,6 +142,10 @@ export class Streams {
         count -= events;
       }
     }
+  }
+
+  #dueIn(round: number): number {
+    return Math.max(0, Math.ceil(+this.chain.due(round) - this.servers.now()));
   }
 
   /** Honest mirrors all send the same text, so each later copy of a round costs only a comparison. */
