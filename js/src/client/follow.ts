@@ -115,6 +115,7 @@ export class Machine {
   #timeouts = 0;
   #dialAt = 0;
   #replaceAt = -NEVER;
+  #dueAt = 0;
   #searchAt = 0;
   #alarmAt = 0;
 
@@ -164,7 +165,7 @@ export class Machine {
     if (this.#wanted) {
       [this.#newest, this.#newestAt, this.#dialAt] = [round - 1, NEVER, this.#now];
       this.#putOffJoining();
-      this.#putOffSearch();
+      this.#expectFirst();
     }
   }
 
@@ -183,7 +184,7 @@ export class Machine {
         s.spokeAt = this.#now;
         s.deadline = this.#now + this.#silenceLimit();
         if (this.#newestAt === NEVER)
-          this.#searchAt = Math.min(this.#searchAt, this.#now + (event.dueIn ?? 0) + OVERDUE);
+          this.#searchAt = Math.min(this.#searchAt, this.#now + (event.dueIn ?? 0) + this.#overdueAfter());
         return;
       case "round":
         this.#takeRound(s, event.round);
@@ -203,7 +204,7 @@ export class Machine {
     if (s.have > this.#newest) {
       this.#newest = s.have;
       this.#newestAt = this.#now;
-      this.#putOffSearch();
+      this.#expectNext();
     }
     for (const other of this.#streams) {
       if (!other.dialling && other.have < this.#newest) {
@@ -219,7 +220,7 @@ export class Machine {
     if (this.#now < s.beatAt) return this.#drop(s);
     s.beatAt = this.#now + this.#beatLimit();
     s.idle = true;
-    if (early && this.#newestAt === NEVER) this.#putOffSearch();
+    if (early && this.#newestAt === NEVER) this.#expectFirst();
     if (this.#isStuck(s)) return this.#redial(s);
     this.#noteProgress(s);
   }
@@ -325,10 +326,21 @@ export class Machine {
 
   // The rest is dial.go.
 
-  #putOffSearch(): void {
-    const next = this.#now + this.#config.period + this.#below(SPREAD / 2);
-    this.#alarmAt = next + PATIENCE;
-    this.#searchAt = this.#newestAt === NEVER ? this.#alarmAt : next + OVERDUE;
+  #expectFirst(): void {
+    this.#dueAt = NEVER;
+    this.#searchAt = this.#alarmAt = this.#now + this.#config.period + PATIENCE + this.#below(SPREAD / 2);
+  }
+
+  #expectNext(): void {
+    const { period } = this.#config;
+    this.#dueAt = Math.min(this.#dueAt, this.#now) + period + Math.floor(period / 2000) + 1;
+    const moment = this.#below(SPREAD / 2);
+    this.#searchAt = this.#dueAt + this.#overdueAfter() + moment;
+    this.#alarmAt = this.#now + period + PATIENCE + moment;
+  }
+
+  #overdueAfter(): number {
+    return Math.min(PATIENCE, ...this.#streams.filter((s) => !s.dialling).map((s) => OVERDUE + 2 * s.slack));
   }
 
   #alarmed(): boolean {
@@ -418,9 +430,10 @@ export class Machine {
   #planRejoining(s: Stream): void {
     const pause = this.#pauses[s.mirror];
     const lasted = s.works && this.#now - s.began >= STEADY;
+    const wasFull = pause.full;
     pause.full = !lasted && s.cut === true && s.role === "further" && (s.works === true || s.spokeAt !== NEVER);
     if (lasted) pause.length = this.#isPinned(s.mirror) ? SPREAD : FAILED_PAUSE;
-    else if (pause.full) pause.length = Math.min(Math.max(8 * pause.length, LOST_PAUSE), FULL_PAUSE);
+    else if (pause.full) pause.length = wasFull ? Math.min(8 * pause.length, FULL_PAUSE) : LOST_PAUSE;
     else pause.length = Math.min(Math.max(2 * pause.length, FAILED_PAUSE), LOST_PAUSE);
     pause.joinAt = this.#now + this.#about(pause.length);
   }
