@@ -106,6 +106,11 @@ export class Handovers {
     await this.#begin(this.servers.inOrder());
   }
 
+  /** Takes a server's lineage for a stream. The request ends with that, so that it cannot keep a program alive. */
+  async compareBy(mirror: number, get: Get): Promise<void> {
+    await (this.#asking.get(mirror)?.done ?? this.#fetch(get));
+  }
+
   /** Takes a server's lineage, and refuses the server if it is catching up, and so may lack the newest handovers. */
   async takeWhole(get: Get): Promise<void> {
     if (await this.#fetch(get, { changes: true })) return;
@@ -149,14 +154,14 @@ export class Handovers {
   }
 
   #ask(mirror: number, how: { once: boolean }): Promise<void> {
-    return this.compare(mirror, how).catch((error) => this.servers.report(mirror, error));
+    return this.#compare(mirror, how).catch((error) => this.servers.report(mirror, error));
   }
 
   /**
    * Takes what a server has, for as long as that teaches something, which with a long lineage is more than any stream
    * would wait. If the server is being asked already, a second request would only open a second connection.
    */
-  compare(mirror: number, { once = false } = {}): Promise<void> {
+  #compare(mirror: number, { once }: { once: boolean }): Promise<void> {
     if (this.#asking.has(mirror)) return this.#asking.get(mirror)!.done;
     const ended = new AbortController();
     const asking = this.#fetch(this.servers.getter(mirror, ended.signal, { once })).then(
