@@ -31,7 +31,8 @@ const REPLACE_EVERY = 10_000;
 const JOIN_AFTER = 10_000;
 const STEADY = 10_000;
 const LOST_PAUSE = 16_000;
-const FULL_PAUSE = 300_000;
+const LEAST_FULL_PAUSE = 20_000;
+const MOST_FULL_PAUSE = 300_000;
 
 const OVERDUE = 400;
 const PATIENCE = 2600;
@@ -80,6 +81,7 @@ interface Stream {
   idle?: boolean;
   mute?: boolean;
   works?: boolean;
+  led?: boolean;
   cut?: boolean;
   polls: boolean;
 }
@@ -182,7 +184,7 @@ export class Machine {
       case "spoke":
         s.mute = false;
         s.spokeAt = this.#now;
-        s.deadline = this.#now + this.#silenceLimit();
+        s.deadline = this.#now + this.#silenceLimit(s);
         if (this.#newestAt === NEVER)
           this.#searchAt = Math.min(this.#searchAt, this.#now + (event.dueIn ?? 0) + this.#overdueAfter());
         return;
@@ -204,6 +206,7 @@ export class Machine {
     if (s.have > this.#newest) {
       this.#newest = s.have;
       this.#newestAt = this.#now;
+      s.led = true;
       this.#expectNext();
     }
     for (const other of this.#streams) {
@@ -229,7 +232,7 @@ export class Machine {
     if (s.polls && this.#now - s.spokeAt >= this.#beatLimit()) s.polls = this.#polling = false;
     s.works = true;
     s.mute = false;
-    s.deadline = this.#now + this.#silenceLimit();
+    s.deadline = this.#now + this.#silenceLimit(s);
     s.left--;
     if (s.left === 0) this.#ask(s);
   }
@@ -252,7 +255,7 @@ export class Machine {
     s.role = this.#cast(s);
     s.unproven = !this.#alarmed();
     s.spokeAt = NEVER;
-    s.deadline = this.#now + this.#silenceLimit();
+    s.deadline = this.#now + this.#silenceLimit(s);
     s.beatAt = this.#now + this.#beatLimit();
     s.left = this.#eventsFor(s);
     if (!s.polls && !s.works) {
@@ -266,7 +269,7 @@ export class Machine {
     if (s.polls) return 1;
     if (this.#alarmed() && s.idle) return FEW_EVENTS;
     if (s.role === "further") {
-      const least = Math.min(Math.max(this.#config.mirrors - KEPT, FEW_EVENTS), MOST_EVENTS / 2);
+      const least = Math.min(Math.max(this.#working() - KEPT, FEW_EVENTS), MOST_EVENTS / 2);
       return least + this.#below(least + 1);
     }
     if (s === this.#second && !this.#first!.works) return FEW_EVENTS;
@@ -289,8 +292,8 @@ export class Machine {
     return Math.min(Math.floor(this.#config.period / 2), 5000);
   }
 
-  #silenceLimit(): number {
-    return Math.floor((this.#config.period * 5) / 4) + 500;
+  #silenceLimit(s: Stream): number {
+    return Math.floor((this.#config.period * 5) / 4) + 500 + 2 * s.slack;
   }
 
   #behindLimit(): number {
@@ -352,7 +355,11 @@ export class Machine {
       return Math.min(Math.max(this.#searchAt, dialledAt + LOST_PAUSE), this.#alarmAt);
     if (full) return dialledAt + LOST_PAUSE;
     if (dialledAt < this.#searchAt) return this.#searchAt;
-    return Math.min(restedAt, dialledAt + HELLO_LIMIT);
+    return Math.max(Math.min(restedAt, dialledAt + HELLO_LIMIT), this.#misledAt());
+  }
+
+  #misledAt(): number {
+    return Math.min(NEVER, ...this.#streams.map((s) => (s.works ? 0 : s.began + FAILED_PAUSE)));
   }
 
   #putOffJoining(): void {
@@ -430,11 +437,12 @@ export class Machine {
   #planRejoining(s: Stream): void {
     const pause = this.#pauses[s.mirror];
     const lasted = s.works && this.#now - s.began >= STEADY;
-    const wasFull = pause.full;
-    pause.full = !lasted && s.cut === true && s.role === "further" && (s.works === true || s.spokeAt !== NEVER);
-    if (lasted) pause.length = this.#isPinned(s.mirror) ? SPREAD : FAILED_PAUSE;
-    else if (pause.full) pause.length = wasFull ? Math.min(8 * pause.length, FULL_PAUSE) : LOST_PAUSE;
-    else pause.length = Math.min(Math.max(2 * pause.length, FAILED_PAUSE), LOST_PAUSE);
+    const answered = s.works === true || s.spokeAt !== NEVER;
+    pause.full = !lasted && !s.led && s.cut === true && s.role === "further" && answered;
+    if (pause.full && pause.length > LOST_PAUSE) pause.length = Math.min(8 * pause.length, MOST_FULL_PAUSE);
+    else if (pause.full) pause.length = LEAST_FULL_PAUSE;
+    else if (lasted) pause.length = this.#isPinned(s.mirror) ? SPREAD : FAILED_PAUSE;
+    else pause.length = Math.max(pause.length, Math.min(Math.max(2 * pause.length, FAILED_PAUSE), LOST_PAUSE));
     pause.joinAt = this.#now + this.#about(pause.length);
   }
 }
