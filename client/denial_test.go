@@ -23,7 +23,7 @@ func isDenial(err error) bool {
 	return errors.Is(err, client.ErrNotYet) || errors.As(err, new(*client.StaleError))
 }
 
-// The client's two streams come from mirrors that feign a halt, and the one good mirror is the last of twelve.
+// The client's first two streams come from mirrors that feign a halt, and the one good mirror is the last of twelve.
 func TestMirrorsThatFeignAHaltAreNotBelieved(t *testing.T) {
 	for name, read := range map[string]func(context.Context, *client.Client) error{
 		"Get":        func(ctx context.Context, c *client.Client) error { return errorOf(c.Get(ctx, 9)) },

@@ -98,7 +98,7 @@ func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*b
 	return seal, nil
 }
 
-// prepareRound does the part of a round's check that can be done before it is out. Both streams then share one check.
+// prepareRound does the part of a round's check that can be done before it is out. All streams then share one check.
 func (c *Client) prepareRound(round uint64) {
 	if seal := c.heldSeal(round); seal != nil {
 		seal.Prepare(round)

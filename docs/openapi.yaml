@@ -151,7 +151,8 @@ paths:
           description: |
             A `second` stream is sent each new round 120 to 200 ms after the server's `first`
             streams, or proportionally sooner if the period is under 2 s. It suits a client's spare.
-          schema: {type: string, enum: [first, second], default: first}
+            A `further` stream is sent it after that, and is the first to be closed when the server is full.
+          schema: {type: string, enum: [first, second, further], default: first}
       responses:
         "200":
           description: Rounds and heartbeats.
@@ -216,7 +217,8 @@ paths:
           description: |
             Waiting as `second` does not count as reading, so a member with no other reader gives
             a new round about 200 ms later. A mirror asks all but three of its upstreams in this way.
-          schema: {type: string, enum: [first, second], default: first}
+            Here `further` means the same as `second`.
+          schema: {type: string, enum: [first, second, further], default: first}
       responses:
         "200":
           description: |

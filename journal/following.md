@@ -1,5 +1,7 @@
 # A client that follows two streams: which rules it needs
 
+*Two streams later proved too few. [G8](bugs/G8-two-streams.md) tells how a stream from every mirror replaced them, and which rules went.*
+
 After a few late rounds, the long-polling clients of version 2 filled every mirror with idle connections, and some then had no round for 19 to 34 s.
 Their successor keeps event streams from two mirrors, and its rules are a small machine, `internal/follow`, which was shaped in a simulation of crowds.
 The collapse is gone, but a client needs more places at the mirrors, and faults that meet a very late round can still make it wait over 5 s.

@@ -5,6 +5,7 @@ import "slices"
 // A handshake costs a mirror as much as thirty reads, and a whole crowd has the same trouble at once. So a client has
 // three speeds. It hurries until it has two streams. It joins its other mirrors at leisure. And when a round is
 // overdue, it searches: it dials every mirror that it lacks. A late beacon sets off no crowd, since that lacks none.
+// Once a round has come, the wall clock has no part in that.
 
 const (
 	// helloLimit is how long a mirror lets a hello wait. An attempt that is older holds no other up.
