@@ -185,9 +185,9 @@ func (c *Client) verdict(ctx context.Context) error { return c.verdictOn(ctx, c.
 // verdictOn says whether a verified answer about a round may be returned, once every server covers it.
 // Every answer passes through it.
 func (c *Client) verdictOn(ctx context.Context, round uint64) error {
-	for verifiedAt := c.now(); ; {
+	for {
 		c.lineage.mu.Lock()
-		pending := c.compareUncovered(round, verifiedAt, false)
+		pending := c.compareUncovered(round, c.now(), false)
 		c.lineage.mu.Unlock()
 		if pending == nil {
 			return c.lineage.conflict()

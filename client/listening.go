@@ -8,6 +8,9 @@ import (
 // beat is the most that one pause of this process counts towards a server's silence.
 const beat = 50 * time.Millisecond
 
+// longPause is how long a pause must be, for a server to have closed a connection because of it.
+const longPause = time.Second
+
 // A listeningTimer counts only the time for which this process could hear servers. By a plain
 // timer, a process that was stopped for a second would find that every server had been silent for that second.
 type listeningTimer struct {
@@ -16,11 +19,13 @@ type listeningTimer struct {
 	step     time.Duration // that the timer is counting, or zero once it has been stopped or has run out
 	listened time.Duration
 	allowed  time.Duration
+	stepAt   time.Time // when the step began
+	paused   bool      // whether an earlier step had a long pause
 }
 
 // afterListening is like [time.AfterFunc].
 func afterListening(allowed time.Duration, then func()) *listeningTimer {
-	l := &listeningTimer{step: min(beat, allowed), allowed: allowed}
+	l := &listeningTimer{step: min(beat, allowed), allowed: allowed, stepAt: time.Now()}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.timer = time.AfterFunc(l.step, func() {
@@ -51,6 +56,7 @@ func (l *listeningTimer) count() bool {
 }
 
 func (l *listeningTimer) beginStep() {
+	l.paused, l.stepAt = l.paused || age(l.stepAt, time.Now()) > longPause, time.Now()
 	l.step = min(beat, l.allowed-l.listened)
 	if l.step > 0 {
 		l.timer.Reset(l.step)
@@ -67,10 +73,12 @@ func (l *listeningTimer) restart() {
 	}
 }
 
-func (l *listeningTimer) stop() (listened time.Duration) {
+// stop reports whether this process has had a long pause while the timer ran.
+func (l *listeningTimer) stop() (paused bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.timer.Stop()
+	paused = l.paused || (l.step > 0 && age(l.stepAt, time.Now()) > longPause)
 	l.step = 0
-	return l.listened
+	return paused
 }

@@ -4,12 +4,14 @@ package client_test
 
 import (
 	"crypto/tls"
+	"errors"
 	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -66,19 +68,32 @@ func TestAPauseOfTheClientIsNoSilenceOfAnHonestServer(t *testing.T) {
 	}
 }
 
-// The process stops in a read's handshake with the one server that has the round. The other denies it.
 func TestAPauseInAHandshakeIsNoSilenceOfAServer(t *testing.T) {
-	if !playsItself(t, 6*time.Second) {
-		return
+	if playsItself(t, 6*time.Second) {
+		pauseInAHandshake(t, nil)
 	}
-	stop := sync.OnceFunc(func() { syscall.Kill(os.Getpid(), syscall.SIGSTOP) })
+}
+
+func TestAHandshakeThatAServerGaveUpDuringAPauseIsMadeAgain(t *testing.T) {
+	if playsItself(t, 2*time.Second) {
+		pauseInAHandshake(t, errors.New("the client took too long"))
+	}
+}
+
+// pauseInAHandshake stops the process in a read's handshake with the one server that has the round.
+// That handshake then ends with an error, if one is given. The other server denies the round.
+func pauseInAHandshake(t *testing.T, ending error) {
+	var stopped atomic.Bool
 	pausing := func(s *httptest.Server) {
 		s.TLS.GetConfigForClient = func(*tls.ClientHelloInfo) (*tls.Config, error) {
-			stop()
+			if stopped.Swap(true) {
+				return nil, nil
+			}
+			syscall.Kill(os.Getpid(), syscall.SIGSTOP)
 			for range 5 {
 				time.Sleep(2 * time.Millisecond)
 			}
-			return nil, nil
+			return nil, ending
 		}
 	}
 	r, err := mirrors{startMirror(t, stuckAt(0)), startMirror(t, honest, pausing)}.client().Get(t.Context(), 1)

@@ -31,10 +31,19 @@ func (c *Client) fetch(ctx context.Context, server, path string, limit int64) ([
 	return c.request(ctx, http.MethodGet, server, path, limit)
 }
 
-// request is fetch with any method.
+// request is fetch with any method. A server may close a connection on which this process has long been paused.
+// That is no failure of the server's, so the request is made again.
 func (c *Client) request(ctx context.Context, method, server, path string, limit int64) ([]byte, error) {
-	ctx, cancel := timed(ctx, timeout+time.Duration(limit/slowestBPS)*time.Second)
-	defer cancel()
+	for {
+		attempt, end := timed(ctx, timeout+time.Duration(limit/slowestBPS)*time.Second)
+		body, err := c.download(attempt, method, server, path, limit)
+		if paused := end(); !paused || !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
+			return body, err
+		}
+	}
+}
+
+func (c *Client) download(ctx context.Context, method, server, path string, limit int64) ([]byte, error) {
 	answer, err := c.send(ctx, method, server, path)
 	if err != nil {
 		return nil, err
@@ -99,14 +108,14 @@ func (u unanswered) Unwrap() error { return u.error }
 // timed allows a request some time to get a connection, and as long again from then on. A request
 // that ends early closes its connection, and a new one goes to the request that has waited longest.
 // So with one deadline for both, a busy client would close each connection as soon as it had it.
-func timed(ctx context.Context, allowed time.Duration) (context.Context, func()) {
+func timed(ctx context.Context, allowed time.Duration) (_ context.Context, end func() (paused bool)) {
 	ctx, cancel := context.WithCancelCause(ctx)
 	timer := afterListening(allowed, func() { cancel(context.DeadlineExceeded) })
 	restart := sync.OnceFunc(timer.restart)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { restart() }})
-	return ctx, func() {
-		timer.stop()
-		cancel(nil)
+	return ctx, func() bool {
+		defer cancel(nil)
+		return timer.stop()
 	}
 }
 

@@ -96,7 +96,7 @@ export class Handovers {
    */
   async surveyed(round = this.#newest): Promise<void> {
     // It looks again after each survey, since that may have begun before the machine slept.
-    for (let now = this.#now(), survey; (survey = this.#askUncovered(round, now));) await survey;
+    for (let survey; (survey = this.#askUncovered(round, this.#now()));) await survey;
     this.lineage.throwIfConflict();
   }
 
