@@ -5,7 +5,7 @@
 **How it showed.** A mirror with one honest upstream was paused for 7 s. As it went on, it said for a moment that public rounds did not exist yet, after 5 pauses of 6.
 When the upstream's answers with openings were lost, it said so for eight rounds on end.
 
-**Cause.** The fix for [S14](S14-members-take-back.md) lets a mirror give 404 for a round that is due only on news of a halt. But any `latest` within eight rounds of the mirror's own counted as such news,
+**Cause.** The fix for [S14](S14-members-take-back.md) at first let a mirror give 404 for a round that was due, on news of a halt. But any `latest` within eight rounds of the mirror's own counted as such news,
 even one that proved the very round to be out.
 
 **Fix.** A mirror answers 503 for every round up to the newest that an upstream has proved. It costs nothing.

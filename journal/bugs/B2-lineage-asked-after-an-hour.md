@@ -7,7 +7,7 @@
 
 **Cause.** A comparison that some mirror had missed was repeated after an hour. [T10](T10-lineages-compared-too-seldom.md) had mended this only in TypeScript.
 
-**Fix.** The mirrors that failed, and only those, are asked again after 30 to 90 s. No answer waits for them, so until one replies the client can
+**Fix.** A mirror that failed is asked again within a minute, as is every mirror whose rounds the client does not get. Until it replies the client can
 still be fooled, which is the open part of [G3](G3-retired-keys.md).
 
 **Cost.** A client that is in use dials each mirror that has given no lineage about once a minute.

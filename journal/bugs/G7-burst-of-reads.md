@@ -1,15 +1,17 @@
 # G7: A burst of reads fails though every mirror is well
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestABurstOf200ReadsSucceeds`, `TestABurstOf1000ReadsSucceeds`
+**State:** fixed. **Found by:** a tester. **Test:** `TestABurstOf200ReadsSucceeds`, `TestABurstOf1000ReadsSucceeds`
 
 **How it showed.** At mirrors 100 ms away, 19 of 200 reads that were made at once failed with "no answer in time", and over 800 of 1,000.
 
 **Cause.** A client opens at most four connections to a mirror, with one request on each, and a request that has queued for 5 s ends.
 
-**Fix.** With the fix for G6, a read that has stalled moves to other mirrors, and that is enough for 200. A burst of 1,000 still fails in part, and
-its test is expected to fail. The error is `ErrUnavailable`. A queue with no time limit would grow without bound, so the
-cure is more requests on each connection. That was not tried.
+**Fix.** With the fix for G6, a read that has stalled moves to other mirrors, and that is enough for 200. Of 1,000, half still failed. The limit of four is there to spare a mirror that is slow,
+but it also held back a client whose mirror was prompt. So while a mirror's answers take under half a second, a client opens one connection to it for every 16 reads that wait, up to 48 (`client/burst.go`).
 
-**Run.** The test of 200 fails on 023d439. With real programs, none of 200 reads failed and the slowest took 3.9 s. Of 1,000, 522 failed.
+**Cost.** A burst costs up to 47 more handshakes at a mirror in 30 s, and their places until they have been idle that long. The queue is still bounded. Several thousand reads at once,
+or a burst at mirrors that are over half a second away, can still fail with `ErrUnavailable`, whose text says that the client had too many requests.
+
+**Run.** The test of 200 fails on 023d439. With real programs, none of 200 reads failed and the slowest took 3.9 s. Of 1,000, 522 failed with only the first fix, as the test of 1,000 does. With both, none of the 1,000 failed, and the slowest took 2.7 s.
 
 A tester added one lying mirror to such a burst, and got a false `ErrNotYet`. That is [AG1](AG1-request-never-sent.md), which is fixed.

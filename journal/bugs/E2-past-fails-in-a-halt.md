@@ -1,0 +1,14 @@
+# E2: Reads of the past failed at one dead mirror in a halt
+
+**State:** fixed. **Found by:** a tester. **Test:** `TestADeadServerFailsNoReadOfThePastInAHalt`
+
+**How it showed.** In a halt in which mirrors answered 503 for `latest`, a Go client that also polled that failed 44 of 150 reads of an old round, having asked only the one dead mirror of three.
+
+**Cause.** The refusals of `latest` had spent the budget for retries, and made every mirror count as failed.
+
+**Fix.** The budget spares busy mirrors, and a read that no mirror has begun to answer has burdened none. So it goes on to the next, outside that budget. Handshakes keep their own.
+The TypeScript client had the same flaw, and now retries every failed read ([R10](R10-slow-reads-in-typescript.md)).
+
+**Cost.** When all mirrors are dead, a read tries each before it fails.
+
+**Run.** The test fails on cf67b38. With the tester's script and three mirrors, none of the Go client's 150 reads failed.
