@@ -1,15 +1,13 @@
-# L2: Liars can push out an honest mirror that a client has found
+# L2: Liars could push out an honest mirror that a client had found
 
-**State:** open. **Found by:** a review. **Test:** `TestAnHonestMirrorThatWasFoundIsNeverLost`
+**State:** fixed. **Found by:** a review. **Test:** `TestAnHonestMirrorThatWasFoundIsNeverLost`
 
-**How it shows.** `TestAnHonestMirrorThatWasFoundIsKept` once allowed one long wait, and had been eased to four. In its old form it fails in about one
-run of 20, by a race that no seed fixes.
+**How it showed.** The test once allowed one long wait, and had been eased to four. With its old limit and 39 liars it failed for ten seeds of ten,
+and one wait lasted 23 minutes of the fake clock.
 
-**Cause.** The liars become prompt as soon as the client opens a stream from an honest mirror. If one of them gives the missing round first, it keeps
-the place, and the honest stream is closed.
+**Cause.** The liars became prompt as soon as the client opened a stream from an honest mirror. If one of them gave the missing round first, it kept
+the place, and the honest stream was closed.
 
-**What it takes.** The new design that G8 needs. No fix was tried.
+**The fix** and its cost are those of [G8](G8-two-streams.md). No stream that works is closed for another.
 
-**Run.** The new test has the old limit and all the old cases, and is expected to fail. Its honest mirrors are 20 ms away, so that the liars always
-win the race. With 39 liars it then failed for ten seeds of ten. **In two of those, one wait lasted 23 minutes** of the fake clock. The eased test
-stays beside it.
+**Run.** The test passes with its old limit, and now also allows no wait of over 5 s. It has taken over the cases of the eased test, which is gone.
