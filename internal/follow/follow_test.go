@@ -38,10 +38,9 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 	for range length {
 		actions, wake := m.Step(now, event)
 		steps = append(steps, step{now, event, actions, wake})
-		for i, a := range actions {
-			inPlace := i > 0 && actions[i-1] == Action{Kind: Close, Mirror: a.Mirror} // which adds no connection
+		for _, a := range actions {
 			switch l := links[a.Mirror]; {
-			case a.Kind == Dial && l == nil && (len(links) < 2+max(2, config.Mirrors/6) || m.isPinned(a.Mirror) || inPlace):
+			case a.Kind == Dial && l == nil:
 				links[a.Mirror] = &link{}
 			case a.Kind == Ask && l != nil && l.connected && l.left == 0 && a.From <= next && a.Count > 0:
 				*l = link{connected: true, next: a.From, left: a.Count, heardAt: now}
@@ -78,14 +77,14 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		case !l.connected:
 			l.connected, event = true, Event{Kind: Connected, Mirror: mirror}
 		case !l.spoke:
-			l.spoke, event = true, Event{Kind: Spoke, Mirror: mirror}
+			l.spoke, event = true, Event{Kind: Spoke, Mirror: mirror, DueIn: Millis(choice%3) * config.Period / 2}
 		case halted && l.next == next && now < l.heardAt+config.Period:
 			event = Event{Kind: Tick}
 		case (halted || choice < 60) && l.next == next:
 			l.heardAt = now
 			l.left, event = l.left-1, Event{Kind: Heartbeat, Mirror: mirror, Early: choice < 20}
 		default:
-			event = Event{Kind: Round, Mirror: mirror, Round: l.next, Late: now/(15*config.Period)%2 == 1}
+			event = Event{Kind: Round, Mirror: mirror, Round: l.next}
 			l.next, l.left, next = l.next+1, l.left-1, max(next, l.next+1)
 		}
 	}
@@ -119,6 +118,26 @@ func TestRetriesAreATenthOfReads(t *testing.T) {
 	}
 	if actions, _ := m.Step(reads+calm, Event{Kind: Read, Tried: []int{0}}); len(actions) == 0 {
 		t.Error("no retry after a calm second")
+	}
+}
+
+// If a lost stream moved its mirror, a restart of each in turn would send a whole crowd's reads to the same one.
+func TestLostStreamsLeaveTheOrderOfReadsAlone(t *testing.T) {
+	const mirrors = 4
+	chosen := map[int]bool{}
+	for seed := range uint32(40) {
+		m := New(Config{Mirrors: mirrors, Period: 2000, Seed: seed})
+		m.Step(0, Event{Kind: Want, Round: 1})
+		m.Step(5000, Event{Kind: Tick}) // which dials all
+		for mirror := range mirrors {
+			m.Step(5000, Event{Kind: Failed, Mirror: mirror})
+		}
+		m.Step(5000, Event{Kind: Want})
+		actions, _ := m.Step(60_000, Event{Kind: Read})
+		chosen[actions[0].Mirror] = true
+	}
+	if len(chosen) < mirrors {
+		t.Errorf("the reads went only to %v", chosen)
 	}
 }
 

@@ -10,7 +10,7 @@ import (
 	"tallyglass.example/tallyglass/internal/follow"
 )
 
-// These figures are for the full crowd, and come from the guide to sizing a mirror.
+// These figures are for real mirrors, and come from the guide to sizing a mirror.
 const (
 	freeCores      = 11.5 // up to eight mirrors share 16, of which 300,000 reads a second take the rest
 	maxConnections = 18_000
@@ -20,10 +20,11 @@ const (
 
 // Admission says how mirrors treat newcomers. Those of version 2 have none of these rules.
 type Admission struct {
-	NewestFirst bool // the newest hello is signed first, and one that has waited 3 s is dropped
-	RefuseEarly bool // a full mirror refuses before it signs
-	EvictIdle   bool // a newcomer takes the place of an idle connection
-	EvictSecond bool // a second stream that has waited for 3 s counts as idle
+	NewestFirst  bool // the newest hello is signed first, and one that has waited 3 s is dropped
+	RefuseEarly  bool // a full mirror refuses before it signs
+	EvictIdle    bool // a newcomer takes the place of an idle connection
+	EvictSecond  bool // a second stream that has waited for 3 s counts as idle
+	EvictFurther bool // a further stream gives its place up before anybody else
 }
 
 // A fault is what is wrong with a mirror.
@@ -50,14 +51,15 @@ type mirror struct {
 	have  uint64
 	crept time.Duration
 
-	conns      []*Conn // those that it has admitted; some may since have closed
-	open       int
-	held       [networks]int // of those, by network
-	hellos     []*Conn
-	signing    bool
-	busyUntil  time.Duration // with requests and writes
-	readsUntil time.Duration // see share
-	stolen     time.Duration // by those, from the handshake in hand
+	conns        []*Conn // those that it has admitted; some may since have closed
+	open         int
+	held         [networks]int // of those, by network
+	hellos       []*Conn
+	signing      bool
+	busyUntil    time.Duration // with requests and writes
+	furtherUntil time.Duration // with writes to further streams, which give way to those
+	readsUntil   time.Duration // see share
+	stolen       time.Duration // by those, from the handshake in hand
 }
 
 // A Conn is a connection, as both of its ends see it.
@@ -81,20 +83,24 @@ type Conn struct {
 type request struct {
 	next  uint64
 	left  int
-	first bool
+	role  follow.Role
 	quiet time.Duration // after this long with no round, a heartbeat is sent
 }
 
 func (m *mirror) scaled(cost time.Duration) time.Duration {
 	cores := freeCores / float64(min(8, len(m.mirrors)))
-	return time.Duration(float64(cost) * fullCrowd / float64(m.Clients) / cores)
+	return time.Duration(float64(cost) * float64(m.crowd()) / float64(m.Clients) / cores)
 }
 
 // work queues a request or a write, and returns how long it is until that is done. Both go before handshakes.
-func (m *mirror) work(cost time.Duration) time.Duration {
-	m.busyUntil = max(m.busyUntil, m.now) + m.scaled(cost)
+func (m *mirror) work(cost time.Duration, further bool) time.Duration {
 	m.stolen += m.scaled(cost)
 	m.share(cost)
+	m.furtherUntil = max(m.furtherUntil, m.now) + m.scaled(cost)
+	if further {
+		return m.furtherUntil - m.now
+	}
+	m.busyUntil = max(m.busyUntil, m.now) + m.scaled(cost)
 	return m.busyUntil - m.now
 }
 
@@ -142,10 +148,14 @@ func (m *mirror) broadcast(round uint64) {
 	m.have = max(m.have, round)
 	m.conns = slices.DeleteFunc(m.conns, func(c *Conn) bool { return c.gone })
 	for _, c := range m.conns {
-		if c.first {
+		switch {
+		case c.left == 0:
+		case c.role == follow.First:
 			c.flush()
-		} else if c.left > 0 {
+		case c.role == follow.Second:
 			m.After(m.Between(120*time.Millisecond, 200*time.Millisecond), c.flush)
+		default:
+			m.After(200*time.Millisecond, c.flush)
 		}
 	}
 }
@@ -212,11 +222,14 @@ func (m *mirror) finishSigning(c *Conn) {
 // makeRoom says whether a newcomer can have a place, and frees one if that is needed and allowed.
 func (m *mirror) makeRoom(newcomer *Conn) bool {
 	// A mirror that everybody pins is sized for that.
-	if m.open < cmp.Or(m.Places, maxConnections)*m.Clients/fullCrowd || (m.scenario.pinned && m == m.mirrors[0]) {
+	if m.open < cmp.Or(m.Places, maxConnections)*m.Clients/m.crowd() || (m.scenario.pinned && m == m.mirrors[0]) {
+		return true
+	}
+	if m.Admission.EvictFurther && m.evict(func(c *Conn) bool { return c.role == follow.Further }) {
 		return true
 	}
 	idle := func(c *Conn) bool {
-		second := m.Admission.EvictSecond && !c.first && m.now-c.askedAt > 3*time.Second
+		second := m.Admission.EvictSecond && c.role != follow.First && m.now-c.askedAt > 3*time.Second
 		return (c.left == 0 && m.now-c.since > 3*time.Second) || (c.left > 0 && second)
 	}
 	fair := func(c *Conn) bool { return idle(c) && m.held[c.user.network] >= m.held[newcomer.user.network] }
@@ -279,8 +292,8 @@ func (c *Conn) Close() {
 }
 
 // Ask requests count events, starting at a round. A heartbeat is sent whenever the quiet time passes with no round.
-func (c *Conn) Ask(from uint64, count int, first bool, quiet time.Duration) {
-	r := request{from, count, first, quiet}
+func (c *Conn) Ask(from uint64, count int, role follow.Role, quiet time.Duration) {
+	r := request{from, count, role, quiet}
 	delay := c.user.trip
 	if c.user.scenario.pooled {
 		delay += c.mirror.share(0) // the request waits its turn among the reads
@@ -311,7 +324,7 @@ func (c *Conn) flush() {
 
 func (c *Conn) write(event follow.Event, cost time.Duration) {
 	m := c.mirror
-	delay := m.work(cost)
+	delay := m.work(cost, c.role == follow.Further && event.Kind != follow.Spoke)
 	c.buffered = append(c.buffered, event)
 	if m.fault != buffering || c.left == 0 {
 		c.tell(delay, c.buffered...)
