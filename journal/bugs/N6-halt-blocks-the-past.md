@@ -9,3 +9,5 @@
 **The fix.** Places are also added when a read arrives, up to 64. In the tester's script the slowest read then took 2.1 s.
 
 A second tester made a few such calls and then no more, and found [AT4](AT4-denied-reads-hold-the-line.md).
+
+The rules for reads have since been replaced, as [R10](R10-slow-reads-in-typescript.md) describes. The tests named here still hold.

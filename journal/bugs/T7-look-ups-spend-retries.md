@@ -12,3 +12,5 @@ clients share lets a read go on to a server that has not failed lately, which is
 Both tests fail on 023d439. The tester's case passes over real sockets, and so does its control.
 
 A second tester read the paths that spend retries, and found only [AT5](AT5-fresh-round-refused.md).
+
+The rules for reads have since been replaced, as [R10](R10-slow-reads-in-typescript.md) describes. The tests named here still hold.

@@ -16,3 +16,5 @@ The promise check saw this too, and what it still sees is in [R10](R10-slow-read
 Both tests fail on 023d439. The tester's case passes over real sockets, and so does its control.
 
 A second tester filled the places with reads that wait for a silent mirror, and found [AT4](AT4-denied-reads-hold-the-line.md).
+
+The rules for reads have since been replaced, as [R10](R10-slow-reads-in-typescript.md) describes. The tests named here still hold.
