@@ -82,3 +82,19 @@ func (l *listeningTimer) stop() (paused bool) {
 	l.step = 0
 	return paused
 }
+
+// An alarm is like a timer with a channel. On a fake clock, many of those that end together crash Go's race detector.
+type alarm struct {
+	*time.Timer
+	rang chan struct{}
+}
+
+func newAlarm(after time.Duration) alarm {
+	rang := make(chan struct{}, 1)
+	return alarm{rang: rang, Timer: time.AfterFunc(after, func() {
+		select {
+		case rang <- struct{}{}:
+		default:
+		}
+	})}
+}

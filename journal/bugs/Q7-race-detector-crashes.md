@@ -1,0 +1,11 @@
+# Q7: The client's tests now and then crashed the race detector
+
+**State:** fixed. **Found by:** a developer. **Test:** `TestOverloadedMirrorsGetFewHandshakes`
+
+**How it showed.** With `-race`, that test ended with a segmentation fault or a failed check inside the detector, in 3 runs of 8 on cf67b38. No user's program is affected, but CI could fail by chance.
+
+**Cause.** It seems to be a fault of Go 1.26, when many timers that have channels end at one instant of a fake clock. That was inferred from the stack and from the cure, and not proved.
+
+**Fix.** Reads and the pool use an `alarm`, which is built on `time.AfterFunc`. Changing the pool alone was not enough: 5 runs of 16 still crashed. It costs nothing.
+
+**Run.** With both changes, 11 runs of 11 passed.
