@@ -140,7 +140,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [K5](bugs/K5-newcomer-takes-latest-back.md) | A newcomer on a disk one round old took `latest` back | fixed | a tester |
 | [K6](bugs/K6-lost-cue.md) | The chain halted if all data folders were lost while agreement was behind | fixed | a tester |
 | [K7](bugs/K7-old-disk-denies-seal.md) | A member on an old disk denied a seal that it had served | fixed | a tester |
-| [K8](bugs/K8-leftover-shares.md) | What a crash left of one block could pass for another block's shares and claims | fixed in part | a tester |
+| [K8](bugs/K8-leftover-shares.md) | What a crash left of one block could pass for another block's shares and claims | fixed | a tester |
 | [K9](bugs/K9-unreadable-renewed-keys.md) | A folder of renewed keys that could not be read was taken for an empty one | fixed | a tester |
 | [K10](bugs/K10-flipped-bit-ends-member.md) | One flipped bit in an old key file ended a running member | fixed | a tester |
 | [K11](bugs/K11-months-read-as-minutes.md) | A mirror that was to keep shares for "6m" kept them for six minutes | fixed | a tester |
@@ -176,15 +176,15 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [S11](bugs/S11-behind-nginx.md) | Behind nginx, one network shut every newcomer out | fixed | a tester |
 | [S12](bugs/S12-seal-hole.md) | A true block from far ahead held a mirror up | fixed | a tester |
 | [S13](bugs/S13-dropped-claims.md) | Upstreams that dropped claims kept draws out for many blocks | fixed | a tester |
-| [S14](bugs/S14-members-take-back.md) | Members that were emptied, paused or cut off denied public rounds | fixed in part | a review |
+| [S14](bugs/S14-members-take-back.md) | Members that were emptied, paused or cut off denied public rounds | fixed | a review |
 | [G1](bugs/G1-endless-lineage.md) | One mirror with no key hung a watch and a registration for ever | fixed | a tester |
-| [G2](bugs/G2-false-not-yet.md) | A published round was called unpublished on one mirror's word | fixed in part | a tester |
+| [G2](bugs/G2-false-not-yet.md) | A published round was called unpublished on one mirror's word | fixed | a tester |
 | [G3](bugs/G3-retired-keys.md) | Retired keys made a client give a forged round, though honest mirrors were listed | fixed in part | a tester |
 | [G4](bugs/G4-watch-falls-behind.md) | After one pause, a watch fell ever further behind | fixed | a tester |
 | [G5](bugs/G5-committees-cut-short.md) | One mirror cut the list of committees short | fixed | a tester |
 | [G6](bugs/G6-silent-mirrors.md) | Silent mirrors made reads fail while good ones were idle | fixed | a tester |
-| [G7](bugs/G7-burst-of-reads.md) | A burst of reads fails though every mirror is well | fixed in part | a tester |
-| [G8](bugs/G8-two-streams.md) | Mirrors that hold rounds back delay a watcher for over 5 s | open | a tester |
+| [G7](bugs/G7-burst-of-reads.md) | A burst of reads fails though every mirror is well | fixed | a tester |
+| [G8](bugs/G8-two-streams.md) | Mirrors that held rounds back delayed a watcher for over 5 s | fixed | a tester |
 | [G9](bugs/G9-escape-codes.md) | A mirror could write escape codes to the reader's terminal | fixed | a tester |
 | [G10](bugs/G10-lookahead.md) | The lookahead ignored a motion that had changed it | fixed | a tester |
 | [G11](bugs/G11-costly-certificates.md) | Costly certificates made a new client's read take seconds | fixed | a tester |
@@ -199,7 +199,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [T9](bugs/T9-committee-guards-the-chain.md) | A given committee did not guard the client's chain | fixed | a tester |
 | [T9b](bugs/T9b-page-remembered-committee.md) | The committee that the page remembered did not guard its checks | fixed | a tester |
 | [T10](bugs/T10-lineages-compared-too-seldom.md) | Retired keys fooled the TypeScript client, though an honest mirror was listed | fixed in part | a tester |
-| [T11](bugs/T11-watch-stays-behind.md) | A TypeScript watch that had fallen behind stayed behind | fixed in part | a tester |
+| [T11](bugs/T11-watch-stays-behind.md) | A TypeScript watch that had fallen behind stayed behind | fixed | a tester |
 | [T12](bugs/T12-clock-set-back.md) | A clock that was set back made a long wait late | fixed | a tester |
 | [T13](bugs/T13-name-like-json.md) | An entrant's name turned an honest draw red | fixed | a tester |
 | [W1](bugs/W1-first-entrant-dropped.md) | The page left the first entrant out of a list with no titles | fixed | a tester |
@@ -208,14 +208,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [W4](bugs/W4-stalled-registration.md) | One lying mirror stalled a registration | fixed | a tester |
 | [W5](bugs/W5-register-oversleeps.md) | Register slept through its window | fixed | a tester |
 | [W6](bugs/W6-dropped-claims.md) | Mirrors that dropped claims made a draw late or void | fixed | a tester |
-| [W7](bugs/W7-old-look-ups.md) | A flood hides draws that are over four hours old | open | a tester |
+| [W7](bugs/W7-old-look-ups.md) | A flood hid draws that are over four hours old | fixed | a tester |
 | [W8](bugs/W8-hostile-file-memory.md) | A hostile file of 20 MB took a checker gigabytes | fixed | a tester |
 | [W9](bugs/W9-empty-key-or-plan.md) | A killed `draw commit` left an empty file that stopped every later run | fixed | a tester |
 | [W10](bugs/W10-zero-id.md) | With the ID of all zeros, an unregistered receipt was called proved | fixed | a tester |
 | [R6](bugs/R6-not-yet-in-go.md) | The Go client said "not yet" on the word of the mirrors that held its streams | fixed | the promise check |
-| [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed in part | the promise check |
-| [R7](bugs/R7-slow-link.md) | On a slow link, the first round takes 15 s or more | open | the promise check |
-| [R10](bugs/R10-slow-reads-in-typescript.md) | With three bad mirrors, a TypeScript read takes over 5 s | fixed in part | the promise check |
+| [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
+| [R7](bugs/R7-slow-link.md) | On a slow link, the first round took 15 s or more | fixed | the promise check |
+| [R10](bugs/R10-slow-reads-in-typescript.md) | With bad mirrors, a TypeScript read took over 5 s | fixed | the promise check |
 | [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
 | [N2](bugs/N2-pending-on-one-word.md) | TypeScript called a registered draw pending, though a listed mirror had it | fixed | a tester |
 | [N3](bugs/N3-valid-certificates-refused.md) | The Go client refused honest mirrors whose certificates had large keys | fixed | a tester |
@@ -224,8 +224,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [N6](bugs/N6-halt-blocks-the-past.md) | In a halt, calls of `latest` held up reads of the past in TypeScript | fixed | a tester |
 | [N7](bugs/N7-misdirected-request.md) | One mirror that answered 421 hung the TypeScript client for good | fixed | a tester |
 | [L1](bugs/L1-reads-at-500-a-second.md) | A test of reads had lost its case of 500 a second | fixed | a review |
-| [L2](bugs/L2-honest-mirror-lost.md) | Liars can push out an honest mirror that a client has found | open | a review |
-| [L3](bugs/L3-three-withhold.md) | Three of eight mirrors that hold rounds back delay a crowd for 5.7 s | open | a review |
+| [L2](bugs/L2-honest-mirror-lost.md) | Liars could push out an honest mirror that a client had found | fixed | a review |
+| [L3](bugs/L3-three-withhold.md) | Three of eight mirrors that held rounds back delayed a crowd for 5.7 s | fixed | a review |
 | [L4](bugs/L4-nine-silent-servers.md) | Nine silent mirrors cost a TypeScript wait 10.5 s, and its test had been eased | fixed | a review |
 | [L5](bugs/L5-mount-namespaces.md) | Another program's mount namespace failed CI's disk scenarios | fixed | a review |
 | [L6](bugs/L6-tests-on-busy-cores.md) | Three tests failed by chance | fixed | a review |
@@ -248,7 +248,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
-| [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed in part | a tester |
+| [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
@@ -258,13 +258,39 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AT7](bugs/AT7-mark-hides-a-race.md) | The mark of an open bug could hide a data race | fixed | a review |
 | [B1](bugs/B1-pause-spends-the-wait.md) | A pause of the Go client let retired keys fool it | fixed | a tester |
 | [BK1](bugs/BK1-cues-pass-leftovers.md) | The cues carried the second copy's head past what a crash had left | fixed | a tester |
-| [BS1](bugs/BS1-read-error-hides-a-write.md) | A passing read error sent a write to the file that a spare hides | fixed in part | a tester |
+| [BS1](bugs/BS1-read-error-hides-a-write.md) | A passing read error hid a write, or a whole file | fixed | a tester |
 | [B2](bugs/B2-lineage-asked-after-an-hour.md) | The Go client waited an hour to ask again for a lineage | fixed | a tester |
 | [BK2](bugs/BK2-unreadable-keys-end-member.md) | A member that could not read its renewed keys stopped for good | fixed | a tester |
 | [BS2](bugs/BS2-no-total-counted-as-compared.md) | A server that named no total counted as compared for a day | fixed | a tester |
 | [B3](bugs/B3-proxy-by-address.md) | The Go client refused an HTTPS proxy that was named by its address | fixed | a tester |
 | [B4](bugs/B4-two-links-one-name.md) | The page saved a public and a private link under one name | fixed | a tester |
 | [B5](bugs/B5-committee-skips-the-comparison.md) | The option `committee` made the TypeScript client skip honest lineages | fixed | a tester |
+| [E2](bugs/E2-past-fails-in-a-halt.md) | Reads of the past failed at one dead mirror in a halt | fixed | a tester |
+| [E3](bugs/E3-draw-hidden-in-a-halt.md) | In a halt, a restarted server withholds the stamp of an overdue draw | open | a tester |
+| [H1](bugs/H1-second-comparison-ends-the-first.md) | A dead mirror's second comparison let an answer go before the first had ended | fixed | a tester |
+| [H3](bugs/H3-page-names-the-wrong-period.md) | The page named the wrong period for a registration after a motion | fixed | a tester |
+| [H4](bugs/H4-look-up-outlives-a-conflict.md) | A round that had been looked up stayed green after a conflict | fixed | a tester |
+| [J1](bugs/J1-forty-lost-records.md) | 40 records that are lost in one vote stop agreement until somebody resumes | not a bug | a review |
+| [J2](bugs/J2-block-lost-in-a-vote.md) | A block is lost if 42 members lose their copies during its vote | not a bug | a review |
+| [J3](bugs/J3-restart-in-a-halt.md) | A server that starts in a halt answers 503 for the latest round and for pending draws | not a bug | a review |
+| [J4](bugs/J4-flood-after-a-restart-of-all.md) | After a restart of all, a flood kept members from their links for minutes | fixed | a review |
+| [J5](bugs/J5-slow-disk-drops-votes.md) | A member's own slow disk can make it drop an honest seat's votes | open | a review |
+| [J6](bugs/J6-draft-too-long.md) | After 6,000 handovers no motion could be drafted | not a bug | a review |
+| [J7](bugs/J7-leaver-away.md) | A leaver that was away for 192 rounds never erased its keys | fixed | a review |
+| [J8](bugs/J8-pending-on-a-liars-word.md) | A lying mirror can call a registered draw pending for ten minutes | not a bug | a review |
+| [J9](bugs/J9-empty-mirror-first-lineage.md) | An empty mirror kept whichever lineage it heard first | fixed in part | a review |
+| [J10](bugs/J10-room-for-two-mirrors.md) | Strangers in 39 networks left a member's public port room for two mirrors | fixed | a review |
+| [Q1](bugs/Q1-short-lineage.md) | A server that was behind gave a short list of committees, with no error | fixed | a review |
+| [Q2](bugs/Q2-committees-miss-a-slow-mirror.md) | The TypeScript client listed too few committees beside a slow honest mirror | fixed | a review |
+| [Q3](bugs/Q3-missed-lineage-in-the-background.md) | An idle TypeScript client answered before it had asked again for a lineage that it had missed | fixed | a review |
+| [Q4](bugs/Q4-refused-lineage-hides-progress.md) | A refused lineage made the TypeScript client give up on an honest one | fixed | a review |
+| [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
+| [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | open | a review |
+| [Q7](bugs/Q7-race-detector-crashes.md) | The client's tests now and then crashed the race detector | fixed | a developer |
+| [U1](bugs/U1-resume-on-old-folders.md) | Resumes on old folders, beside old mirrors, gave a round two values | fixed | a review |
+| [U2](bugs/U2-operator-key-replaced.md) | A thief could take a seat with no alarm | fixed | a review |
+| [U3](bugs/U3-silent-backup.md) | The guide's lines for a backup failed without a word | fixed | a review |
+| [U4](bugs/U4-waits-for-its-mirror.md) | The status did not say that a member waits for its mirror | fixed | a review |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
