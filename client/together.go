@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // togetherEvery is the least time between two joint requests for one thing at one server.
@@ -76,7 +74,12 @@ func (t *together) join(url string, fetch func(context.Context) ([]byte, error))
 	t.last[url] = r
 	go func() {
 		defer close(r.done)
-		delay.Sleep(ctx, time.Until(r.at))
+		turn := newAlarm(time.Until(r.at))
+		defer turn.Stop()
+		select {
+		case <-turn.rang:
+		case <-ctx.Done():
+		}
 		t.mu.Lock()
 		r.closed = true
 		t.mu.Unlock()

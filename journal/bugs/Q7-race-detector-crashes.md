@@ -8,4 +8,4 @@
 
 **Fix.** Reads and the pool use an `alarm`, which is built on `time.AfterFunc`. Changing the pool alone was not enough: 5 runs of 16 still crashed. It costs nothing.
 
-**Run.** With both changes, 11 runs of 11 passed.
+**Run.** With both changes, 11 runs of 11 passed. `TestBadServersCostLessThanASecond` then crashed once in the same way, where joint requests sleep for no time. With an alarm there too, its cases of denial passed 12 runs of 12.
