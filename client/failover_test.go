@@ -329,6 +329,9 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 			}
 			c := all.client()
 			watch(t, c, 1, 8, step)
+			for _, m := range all {
+				m.dials.Store(0)
+			}
 			lag.Store(int64(time.Hour))
 			const seconds = 7
 			ctx, cancel := context.WithTimeout(t.Context(), seconds*time.Second)
@@ -341,8 +344,8 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 					t.Errorf("mirror %d was dialled %d times", i, m.dials.Load())
 				}
 			}
-			// Each read asks two mirrors, and all reads together ask each other mirror once a second.
-			if requests > 2*10*seconds+8*seconds {
+			// Each read asks two mirrors, and all reads together ask each mirror once more a second.
+			if requests > 2*10*seconds+10*seconds {
 				t.Errorf("%d reads made %d requests", 10*seconds, requests)
 			}
 		})

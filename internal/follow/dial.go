@@ -76,12 +76,13 @@ func (m *Machine) overdueAfter() Millis {
 func (m *Machine) alarmed() bool { return m.now >= m.alarmAt }
 
 // searchTurn returns when a search dials a mirror. It tries each at once, whatever has gone before, and then whenever
-// that has rested. But the clients of a full mirror must not push each other out at every late round, or all through a halt.
+// that has rested. But a full mirror's clients must not push each other out at every late round, or all through a halt.
 func (m *Machine) searchTurn(p pause) Millis {
+	spared := p.full && p.length > leastFullPause // a single cut may have been a restart
 	switch {
-	case p.full && p.dialledAt < m.alarmAt:
+	case spared && p.dialledAt < m.alarmAt:
 		return min(max(m.searchAt, p.dialledAt+lostPause), m.alarmAt)
-	case p.full:
+	case spared:
 		return p.dialledAt + lostPause
 	case p.dialledAt < m.searchAt:
 		return m.searchAt

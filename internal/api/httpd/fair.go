@@ -113,10 +113,11 @@ func (s *fairSet[T]) heldBy(prefix netip.Prefix) int {
 // as many as the newcomer then has, or the two would take turns for ever.
 func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 	for s.lent != nil {
-		if p, ok = s.lent(); !ok {
+		lent, found := s.lent()
+		if !found {
 			break
-		} else if p.element.Value != nil { // or it has been lost already
-			return p, true
+		} else if lent.element.Value != nil { // or it has been lost already
+			return lent, true
 		}
 	}
 	within := &s.root

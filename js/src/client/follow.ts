@@ -269,7 +269,7 @@ export class Machine {
     if (s.polls) return 1;
     if (this.#alarmed() && s.idle) return FEW_EVENTS;
     if (s.role === "further") {
-      const least = Math.min(Math.max(this.#working() - KEPT, FEW_EVENTS), MOST_EVENTS / 2);
+      const least = Math.min(Math.max(this.#working() - KEPT, 1), MOST_EVENTS / 2);
       return least + this.#below(least + 1);
     }
     if (s === this.#second && !this.#first!.works) return FEW_EVENTS;
@@ -350,10 +350,11 @@ export class Machine {
     return this.#now >= this.#alarmAt;
   }
 
-  #searchTurn({ full, dialledAt, restedAt }: Pause): number {
-    if (full && dialledAt < this.#alarmAt)
+  #searchTurn({ full, length, dialledAt, restedAt }: Pause): number {
+    const spared = full && length > LEAST_FULL_PAUSE;
+    if (spared && dialledAt < this.#alarmAt)
       return Math.min(Math.max(this.#searchAt, dialledAt + LOST_PAUSE), this.#alarmAt);
-    if (full) return dialledAt + LOST_PAUSE;
+    if (spared) return dialledAt + LOST_PAUSE;
     if (dialledAt < this.#searchAt) return this.#searchAt;
     return Math.max(Math.min(restedAt, dialledAt + HELLO_LIMIT), this.#misledAt());
   }
