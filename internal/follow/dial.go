@@ -217,7 +217,7 @@ func (m *Machine) planRejoining(s *stream) {
 		p.length = leastFullPause
 	case lasted && m.isPinned(s.mirror):
 		p.length = spread
-	case lasted:
+	case lasted || s.led:
 		p.length = failedPause
 	default:
 		p.length = max(p.length, min(max(2*p.length, failedPause), lostPause))

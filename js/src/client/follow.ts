@@ -180,6 +180,8 @@ export class Machine {
         s.have = this.#newest;
         s.slack = Math.min(Math.floor((this.#now - s.began) / 2), MOST_SLACK);
         this.#pauses[s.mirror].dialLimit = Math.min(QUICK_DIAL + 2 * (this.#now - s.began), SLOW_DIAL);
+        if (this.#newestAt !== NEVER && this.#now < this.#searchAt)
+          s.owedAt = Math.max(this.#searchAt, this.#now + OVERDUE + 2 * s.slack);
         return this.#ask(s);
       case "spoke":
         s.mute = false;
@@ -442,7 +444,8 @@ export class Machine {
     pause.full = !lasted && !s.led && s.cut === true && s.role === "further" && answered;
     if (pause.full && pause.length > LOST_PAUSE) pause.length = Math.min(8 * pause.length, MOST_FULL_PAUSE);
     else if (pause.full) pause.length = LEAST_FULL_PAUSE;
-    else if (lasted) pause.length = this.#isPinned(s.mirror) ? SPREAD : FAILED_PAUSE;
+    else if (lasted && this.#isPinned(s.mirror)) pause.length = SPREAD;
+    else if (lasted || s.led) pause.length = FAILED_PAUSE;
     else pause.length = Math.max(pause.length, Math.min(Math.max(2 * pause.length, FAILED_PAUSE), LOST_PAUSE));
     pause.joinAt = this.#now + this.#about(pause.length);
   }
