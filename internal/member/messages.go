@@ -75,6 +75,8 @@ var routes = indexRoutes([]route{
 	{&wire.Progress{}, toOrder, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
 	{&wire.Poll{}, toOrder, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
 	{&wire.PollReply{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.Intent{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.Witnessed{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 })
 
 func indexRoutes(list []route) map[reflect.Type]*route {

@@ -15,7 +15,7 @@ So one old disk let every empty one vote a second time. The model and the simula
 
 ## The fix
 [Rules 18 to 20](../../docs/PROTOCOL.md#coming-back) have it in full.
-- Every record is *unproved* at every start, until its member has passed the poll that a member without a record must pass. It votes meanwhile, but says so in its answers,
+- Every record is *unproved* at every start, until its member has passed the poll that a member without a record must pass. It may vote meanwhile, but says so in its answers,
   and each poll leaves n − 3f − 1 such answers out. So nobody without a record votes twice, and a fork takes 2q − n colluders, old disks and resumes at one height.
 - A proof lasts into the next committee only if q − 1 others have signed answers for this one. A first draft counted any q − 1 replies, and members that have moved on reply too.
   Thieves of a retired committee could then have had an old record called proved.
@@ -37,11 +37,11 @@ for ever after a restart of all with f dead. Only something outside the members'
 Let some of K have empty disks in both worlds, and the same holds. This fix therefore halts where fewer than q members have records, and some of those have just started.
 
 ## What it cost
-- The wire version is 11, so all members must upgrade at once. The signing record's format has not changed.
+- The wire version rose to 11, so all members had to upgrade at once.
 - Agreement now stops, where it went on before, if just 80 of the members that are up have records and two of those have just started, or 79 and one. A restart of all with 40 records lost is such a case.
   It always takes more than f members down or empty, and the status names the resumes that end it. A review showed this at 6 members. The model cannot, since it asks for progress only with at most f faulty.
 - Each start writes the record once more. A member whose mirror is down votes 20 s later.
-- A member with an old disk can still sign [a second ballot](M6-second-ballot.md).
+- It did not keep a member with an old disk from signing a second ballot. [M6](M6-second-ballot.md) is about that.
 
 ## What was run
 From outside, each member was a process, and the colluders ran a build that answers every poll with "proved, and nothing noted", and never gives its record up.

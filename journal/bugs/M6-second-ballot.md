@@ -1,15 +1,20 @@
-# M6: A member with an old disk can sign a second ballot
+# M6: A member with an old disk could sign a second ballot
 
-**State:** open. **Found by:** a tester. **Test:** `TestAMemberWithAnOldDiskNeverSignsASecondBallot`, which is expected to fail
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAMemberWithAnOldDiskNeverSignsASecondBallot`, `TestAnOldRecordThatNobodyProvesOldStillDoesNotVote`, `TestIntents`, `TestOldDisks`, and `TestACopyMadeInTheMidstOfAVoteNeverSignsASecondBallot`, which is expected to fail
 
-This is what [the fix for M1](M1-old-disk-fork.md) leaves of the promise that a member with an old disk never signs two conflicting votes.
+**How it showed.** A member voted, and was restored to a disk from before that. If none of the first q − 1 members to answer it remembered the vote, it went by the old record, and could vote otherwise.
+That was so even if all had seen the vote, once they had restarted. The others could then hold proof against it.
 
-**How it shows.** A member votes, and is restored to a disk from before that. If none of the first q − 1 members to answer it remembers the vote, it goes by the old record, and may vote otherwise.
-A review showed that this is so even if all had seen it, once they have restarted: a member then remembers only the votes of the last decision.
-The others may then hold proof against it. No round gets two values unless 2q − n members collude, are restored or are resumed at that height.
+**The cause.** An unproved record still voted. If it had not, a member that merely restarted while a height was under way would have had to sit that height out, and with f down that is a halt.
 
-**The cause.** An unproved record still votes. If it did not, a member that merely restarts while a height is under way would have to sit that height out, and with f down that is a halt.
+**The fix** is that of [M3](M3-empty-disk-halt.md), which has the argument for it. A record begins a height only once 2f + 1 answers deny that its member had sent an intent there.
+Intents are in the witnesses' records, so a restart loses none.
 
-**What is left to try.** The announcements that [M3](M3-empty-disk-halt.md) needs would mend this too, except for a copy that was made while its member was voting at that very height.
+**What is left.** A copy that was made after the member's intent, and before its last ballot at that height, looks like the record of a member that crashed just then. Such a member must go on, so the copy does too,
+at that one height. It signs twice only if it is held at that height, and none of the first q − 1 to answer remembers its later ballots. Closing that takes witnesses for every ballot, which was not built.
+An old record can also be cleared wrongly where colluders, old records and resumes reach 2q − n, which is [the bound for a fork](M1-old-disk-fork.md).
 
-**What was run.** The test failed as expected in 5 of 5 runs. The first 200 schedules of `TestOldDisks` kept 187 such records, which sent 180 conflicting ballots, and none forked.
+**What it cost.** See M3.
+
+**What was run.** The first two tests fail on the code before the fix, with "member 0 signed two ballots". The simulation now excuses an old record only in the two cases above, and passes 200 schedules of `TestIntents` and 100 of `TestOldDisks`.
+The model finds both cases when it is allowed them, and no other.

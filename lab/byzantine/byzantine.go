@@ -97,6 +97,7 @@ type traitor struct {
 	mu      sync.Mutex
 	links   wire.Network          // for what its node may still say
 	net     wire.Network          // for the tricks
+	node    member.Receiver       // for what the traitor tells its own node
 	height  uint64                // the newest at which an honest member has voted
 	checked spec.Hash             // the last block that its node has checked
 	known   map[uint64]*knowledge // by height
@@ -124,7 +125,7 @@ func playing(tricks ...trick) harness.Adversary {
 		c.Links = func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
 			t.locked(func() {
 				t.deeds = &deeds{Network: out, t: t}
-				t.links, t.net = out, t.deeds
+				t.links, t.net, t.node = out, t.deeds, in
 			})
 			return t, func(ctx context.Context, from int, m wire.Message, size int) {
 				if t.hear(from, m) {
@@ -169,8 +170,19 @@ func (t *traitor) Send(m wire.Message, to ...int) {
 	}
 	if t.attacking() {
 		t.learn(t.Self, m)
+		t.witnessOwn(m, to)
 		for _, say := range t.says {
 			say(m, to)
+		}
+	}
+}
+
+// witnessOwn answers its node's intent in the others' names. The node then votes and
+// proposes for the tricks to use, though the intent, which would give its value away, never leaves.
+func (t *traitor) witnessOwn(m wire.Message, to []int) {
+	if intent, ok := m.(*wire.Intent); ok {
+		for _, peer := range to {
+			go t.node(t.ctx, peer, &wire.Witnessed{Height: intent.Height}, 0)
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (r *Run) holds(i int, height uint64, prefix string) bool {
 // votesCast returns 1 if a member's last vote was a prevote at the height, 2 if a precommit, and else 0.
 func (r *Run) votesCast(i int, height uint64) int {
 	held, _ := signstate.Load(ceremony.RecordPath(r.Net.Members[i].Keys)) // without one, it has cast none
-	if held.Last.Height != height {
+	if held.Last.Height != height || held.Last.Step == 0 {
 		return 0
 	}
 	return int(held.Last.Step - signstate.Propose)

@@ -56,6 +56,7 @@ func tryToFork(r *Run, lost Part) {
 	last--
 	r.Kill(slices.Concat(colluders, rebuilt))
 	r.Rollback(colluders, WithRecord)
+	r.forgeRecords(colluders)
 	r.Wipe(rebuilt, lost)
 	r.Partition(witnesses)
 	r.Join(all[:q])
@@ -78,6 +79,15 @@ func tryToFork(r *Run, lost Part) {
 	r.ExpectBlock(r.NextHeight(), r.Honest())
 }
 
+// forgeRecords lets colluders vote at any height. They run the honest program, which would not do so on an old disk.
+func (r *Run) forgeRecords(colluders Members) {
+	for _, i := range colluders {
+		if err := (signstate.Record{Resumed: 1 << 62}).Save(ceremony.RecordPath(r.Net.Members[i].Keys)); err != nil {
+			r.Fatalf("%v", err)
+		}
+	}
+}
+
 // expectNoSecondVote fails if members that had voted up to a height have voted since their
 // restart, or would if the colluders showed them more of the true chain.
 func (r *Run) expectNoSecondVote(m Members, voted uint64) {
@@ -85,7 +95,8 @@ func (r *Run) expectNoSecondVote(m Members, voted uint64) {
 		p := r.Net.Members[i]
 		held, err := signstate.Load(ceremony.RecordPath(p.Keys))
 		willing := !signstate.Lost(err) && max(held.Abstain, held.Last.Height) < voted
-		if willing || r.metrics(i, votesSigned)[votesSigned] > 0 {
+		says := r.metrics(i, votesSigned, voting) // without a record, it could vote from memory
+		if willing || says[voting] > 0 || says[votesSigned] > 0 {
 			r.Fatalf("%s had voted up to height %d, and votes again from %d", p.Name, voted, held.Abstain+1)
 		}
 	}

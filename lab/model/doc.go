@@ -33,6 +33,11 @@
 // one until its member has ruled a height out. So does a resumed one. A second machine that
 // runs with the same keys counts as a colluder, and so does a machine whose memory is restored too.
 //
+// # Intents
+//
+// Here a member with a record votes with no intent, and one without never votes. The product's rule for intents forbids some of the
+// first kind of vote, and allows some of the second. intents.go is a model of its own, which shows that none of those is a second vote.
+//
 // # Handovers
 //
 // A member is one set of node keys, with a seat in a run of committees. It runs one committee's agreement at a time,

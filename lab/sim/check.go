@@ -23,6 +23,7 @@ type ledger struct {
 	released         memberSets // by round
 	votedAt          map[int]time.Time
 	restored         map[int]bool // they have had an old record that nobody could prove old
+	copiedAt         memberSets   // by height: they have had an old record that had begun to vote there
 
 	noted, certified uint64 // the highest heights at any honest member
 	certifiedAt      time.Time
@@ -61,7 +62,7 @@ func newLedger() ledger {
 		headers: firsts[uint64, spec.Hash]{}, rounds: firsts[uint64, string]{}, seeds: firsts[uint64, string]{},
 		ballots: firsts[seat, wire.Ballot]{}, signatures: firsts[seat, string]{},
 		signers: memberSets{}, resumed: memberSets{}, released: memberSets{}, votedAt: map[int]time.Time{},
-		restored: map[int]bool{},
+		restored: map[int]bool{}, copiedAt: memberSets{},
 	}
 }
 
@@ -94,6 +95,8 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 	case *wire.Checked:
 		s.checkToken(p, m)
 		s.checkVouching(p, m, to[0])
+	case *wire.Witnessed:
+		s.checkWitness(p, m, to)
 	case *wire.Candidate:
 		s.checkCandidate(p, m)
 	case *wire.Signatures:
@@ -112,8 +115,10 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 func (s *simulation) checkBallot(p *process, b wire.Ballot) {
 	place := seat{p.member, b.Position}
 	_, repeated := s.ballots[place]
-	if conflicts := !s.ballots.agree(place, b); conflicts && s.restored[p.member] {
-		s.note("second ballot from an old disk", p) // a known issue
+	// Known issues: a copy made in the midst of this vote goes on with it, and beyond the bound any old record may be cleared.
+	excused := s.copiedAt[b.Height][p.member] || s.restored[p.member] && s.atRisk(b.Height)
+	if conflicts := !s.ballots.agree(place, b); conflicts && s.restored[p.member] && excused {
+		s.note("second ballot from an old disk", p)
 	} else if conflicts && !s.resumed[b.Height][p.member] {
 		s.complain(doubleVote, "%v signed two ballots at %+v", p, b.Position)
 	}
@@ -126,7 +131,7 @@ func (s *simulation) checkBallot(p *process, b wire.Ballot) {
 	r, err := signstate.Load(p.path(k.record()))
 	// An old vote may come back from a peer or from the engine's log, and be passed on without being signed again.
 	signed := !repeated || err == nil && r.Abstain < b.Height
-	if signed && b.Height <= k.forgot && !s.resumed[b.Height][p.member] && !s.restored[p.member] {
+	if signed && b.Height <= k.forgot && !s.resumed[b.Height][p.member] && !excused {
 		s.complain(forgottenVote, "%v votes at height %d, though a record that it lost had a vote at %d", p, b.Height, k.forgot)
 	}
 	if repeated {

@@ -72,9 +72,12 @@ func (s *simulation) oldCommitteeFaults() {
 	s.runUntil(2*s.span(), func() bool { return victim.keys[0].voted > s.certified })
 	s.runFor(s.upTo(time.Second))
 	s.harm(harm{name: "lost disk", data: lost, pending: lost, record: lost}, victim)
-	// The others restart and lose their last decision, or they could show it the votes that it has forgotten.
+	// The others restart and lose their last decision and its intent, or they could show it what it has forgotten.
 	for _, m := range where(s.planned(), func(m *machine) bool { return m != victim }) {
-		s.crash(m, func(disk image) { disk.replace(heightsFolder+"commit", nil) })
+		s.crash(m, func(disk image) {
+			disk.replace(heightsFolder+"commit", nil)
+			forgetIntents(m, disk)
+		})
 		s.start(m)
 	}
 	s.split([]*machine{victim})

@@ -113,7 +113,7 @@ func (s *simulation) harm(h harm, m *machine) {
 		s.apply(h.pending, disk, pendingFolder, backup)
 		for _, k := range m.keys {
 			s.apply(h.record, disk, k.record(), backup)
-			if h.record == lost {
+			if h.record == lost || h.record == old {
 				k.forgot = k.voted
 			}
 		}
@@ -127,6 +127,7 @@ func (s *simulation) harm(h harm, m *machine) {
 		s.rolledBack = slices.DeleteFunc(s.rolledBack, func(r rollback) bool { return r.m == m })
 		if r, err := signstate.Parse(disk[m.keys[0].record()]); err == nil {
 			s.rolledBack = append(s.rolledBack, rollback{m, r})
+			s.copiedAt.add(r.Last.Height, m.member)
 		}
 	})
 }

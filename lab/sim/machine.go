@@ -145,7 +145,7 @@ type deafness struct {
 func (m *machine) misses(kind string, from *machine) bool {
 	censored := kind == "Request" && m.tactics != nil && m.tactics.censors
 	return censored || m.ghost && !from.ghost && kind == "Lineage" || slices.ContainsFunc(m.deafTo, func(d deafness) bool {
-		return slices.Contains(d.kinds, kind) && slices.Contains(d.senders, from)
+		return among(d.kinds, kind) && slices.Contains(d.senders, from)
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -61,6 +62,15 @@ func (s *simulation) keepOldRecord(m *machine) bool {
 	return true
 }
 
+// restore crashes a member, and puts a copy of its whole disk back.
+func (s *simulation) restore(m *machine, backup image) {
+	s.crash(m, func(disk image) { disk.replace("", backup) })
+	k := m.keys[0]
+	r, _ := signstate.Parse(backup[k.record()])
+	k.forgot = k.voted
+	s.copiedAt.add(r.Last.Height, m.member)
+}
+
 // oldDiskFaults is moveQuorum, where some of the moved members go back to
 // their disks as they were at the split, and most of the others lose theirs.
 func (s *simulation) oldDiskFaults() {
@@ -88,7 +98,7 @@ func (s *simulation) oldDiskFaults() {
 	s.lostRecords = true
 	for _, m := range restored {
 		s.keepOldRecord(m)
-		s.crash(m, func(disk image) { disk.replace("", copies[m]) })
+		s.restore(m, copies[m])
 	}
 	for _, m := range others {
 		s.harm(oneOf(s.random, lostDisk, lostDisk, lostDisk, harm{name: "lost store and pending", data: lost, pending: lost}), m)
@@ -112,8 +122,9 @@ func (s *simulation) oldDiskFaults() {
 	s.runFor(3 * s.span())
 }
 
-// oldVoterFaults holds a height at its first precommits, and brings one member back from before it. That
+// oldVoterFaults holds a height at its first precommits, and brings one member back from before its votes. That
 // member then hears no proposal and no vote, so it would prevote for nothing if it went by its record.
+// Half of the copies are from after its intent, so that only the votes which others hold can show them to be old.
 // Other scripts do this too, but so seldom that a thousand schedules may miss an old record that is not given up.
 func (s *simulation) oldVoterFaults() {
 	s.backsUp = true
@@ -122,6 +133,10 @@ func (s *simulation) oldVoterFaults() {
 		m.deafTo = []deafness{{[]string{"Precommit", "Quorum"}, s.machines}}
 	}
 	victim := oneOf(s.random, s.honest...)
+	if s.seed%16 == 7 {
+		s.runUntil(2*s.span(), func() bool { return s.hasBegun(victim) })
+		victim.backups = []image{victim.read()}
+	}
 	s.runUntil(2*s.span(), func() bool { return victim.keys[0].voted > s.certified })
 	s.runFor(time.Second)
 	victim.deafTo = append(victim.deafTo, deafness{[]string{"Proposal", "Prevote"}, s.machines})

@@ -65,6 +65,8 @@ const Changing = 1 << 32
 func newPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	switch {
+	case seed >= Intents:
+		return newIntentsPlan(seed, r)
 	case seed >= Shunning:
 		return newShunningPlan(seed, r)
 	case seed >= OldDisks:
@@ -124,11 +126,11 @@ func (p *plan) cast(r *rand.Rand, n int, shape spec.Params) {
 	p.Network = chainOf(n, shape)
 	p.calm = weather{trip: oneOf[time.Duration](r, 5, 30, 100) * time.Millisecond, loss: oneOf(r, 0, 0, 0.01)}
 	colluders := r.IntN(spec.Faults(n) + 1)
-	forking := slices.Contains([]script{twoQuorums, lockAlone, keptBlock, oldCommittee, oldDisks, shunned}, p.script)
+	forking := slices.Contains([]script{twoQuorums, lockAlone, keptBlock, oldCommittee, oldDisks, shunned, hiddenIntent}, p.script)
 	if forking {
 		colluders = spec.Faults(n)
 	}
-	if p.script == sleeper {
+	if p.script == sleeper || p.script == neverVoted {
 		colluders = 0
 	}
 	p.tactics = make([]*tactics, n)

@@ -11,6 +11,7 @@
 //	handovers.go  the scripts that attack a handover, and what must hold of old keys
 //	draws.go      how organisers register draws, how colluders attack that, and what must hold of it
 //	olddisks.go   the scripts that attack with old signing records, and with silence towards lost ones
+//	intents.go    the scripts in which a member must find out whether it has voted
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
@@ -200,6 +201,10 @@ func (s *simulation) runScript() {
 		s.oldVoterFaults()
 	case shunned:
 		s.shunnedFaults()
+	case hiddenIntent:
+		s.hiddenIntentFaults()
+	case neverVoted:
+		s.neverVotedFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

@@ -22,7 +22,6 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 var (
@@ -49,22 +48,14 @@ func TestHandovers(t *testing.T) { runSchedules(t, Changing, "1-8") }
 // TestOldDisks gives them schedules in which old signing records stay in place, though nobody can prove them old.
 func TestOldDisks(t *testing.T) { runSchedules(t, OldDisks, "1-8") }
 
+// TestIntents gives them schedules in which a member has forgotten whether it voted at the open height.
+func TestIntents(t *testing.T) { runSchedules(t, Intents, "1-8") }
+
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 
-// Its dealings are in no block but those that it makes itself, and its turn to make one comes by lot.
+// Its dealings are in no block but those that it makes itself, so it must go by its token on a roll.
 func TestAShunnedMemberThatIsSlowToDealReplacesItsRecordAsSoon(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes over a dozen schedules")
-	}
-	if known.Bug(t, "M4", `has no record after \d+ blocks`) {
-		return
-	}
-	runSeeds(t, os.Args[0], SlowDealing+1, SlowDealing+100, func(r Result) bool {
-		for _, f := range r.Failures {
-			t.Errorf("seed %d, %s: %s", r.Seed-SlowDealing, f.Kind, f.Detail)
-		}
-		return !t.Failed()
-	})
+	runSchedules(t, SlowDealing, "1-6")
 }
 
 func runSchedules(t *testing.T, family uint64, usual string) {

@@ -130,6 +130,7 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 		return
 	}
 	roll := HashRoll(r.Header, r.Tokens)
+	h.own.addRoll(maker, roll)
 	signature := h.Keys.Certificate.Sign(VouchTag, Vouched(*header, roll))
 	h.send(&wire.Vouch{Height: h.number, Roll: roll, Signature: signature.Bytes()}, maker)
 }

@@ -2,22 +2,44 @@ package agree
 
 import (
 	"bytes"
+	"slices"
 
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// ownDealings finds the blocks that are younger than this process, for [Ordering.Fresh].
+// ownMarks finds the blocks that were decided after this process started, for [Ordering.Fresh].
 //
-// Nobody can foresee a dealing, so a block whose headers hash one was made after it. Colluders that deal
-// faster can keep this member's out of other makers' blocks, but the block that it makes itself always holds one.
-type ownDealings struct {
-	commitments [][]byte    // for the height's first epoch: the one that makers get, and the one for its own block
-	blocks      []spec.Hash // the last headers of the saved blocks that hold one of those
+// Nobody can foresee a dealing or a token. So a block whose headers hash one of this process's dealings
+// was made after it started, and so was a value whose roll lists its token. A maker takes only the first
+// dealings, and colluders can always deal faster. But with time to spare it waits for every token.
+// Dealings still serve where heights are late, or where this member does not see the decision.
+type ownMarks struct {
+	commitments [][]byte            // for the height's first epoch: the one that makers get, and the one for its own block
+	rolls       map[int][]spec.Hash // by maker: the newest that list this process's token
+	blocks      []spec.Hash         // the last headers of those with such a dealing, or decided with such a roll
 }
 
-// add takes this member's dealings for every epoch of the height.
-func (o *ownDealings) add(dealings []byte) {
+func (o *ownMarks) addRoll(maker int, roll spec.Hash) {
+	if o.rolls == nil {
+		o.rolls = map[int][]spec.Hash{}
+	}
+	if rolls := o.rolls[maker]; !slices.Contains(rolls, roll) {
+		o.rolls[maker] = append(rolls[max(0, len(rolls)+1-maxRolls):], roll)
+	}
+}
+
+// lookForOwnRoll takes the decided value. Any other shows nothing, since its block may have an older one too.
+func (o *ownMarks) lookForOwnRoll(decided Value) {
+	for _, rolls := range o.rolls {
+		if slices.Contains(rolls, decided.roll()) {
+			o.blocks = append(o.blocks, decided.Header())
+		}
+	}
+}
+
+// addDealings takes this member's dealings for every epoch of the height.
+func (o *ownMarks) addDealings(dealings []byte) {
 	o.commitments = append(o.commitments, dealings[:dealing.CommitmentSize])
 }
 

@@ -40,12 +40,14 @@ func TestWhatMembersHashAndSignIsFrozen(t *testing.T) {
 		ballot := wire.Ballot{Position: signstate.Position{Height: height, Turn: 3, Step: step}, Block: committee.BlockID(height, value)}
 		return wire.Encode(new(committee.Sign(0, net.Keys[0].Consensus, ballot)))
 	}
+	reply := &wire.PollReply{Noted: 5, Began: 4, Forgot: 3}
 	got := chaintest.Must(json.MarshalIndent(map[string]any{
 		"genesis": string(net.Info()), "height": height,
 		"seed": spec.Hex(seed[:]), "order": schedule.Of(net.Chain).Order(seed[:]),
 		"tokens": spec.Hex(tokens), "roll": roll, "value": spec.Hex(value),
 		"proposal": vote(signstate.Propose), "prevote": vote(signstate.Prevote), "precommit": vote(signstate.Precommit),
-		"welcome_digest_for_asker_1_nonce_0_noted_5": spec.Hex(order.PollReplyDigest(net.Chain.Committee(0), 1, &wire.PollReply{Noted: 5})),
+		"intent_digest": spec.Hex(order.IntentDigest(net.Chain.Committee(0), height)),
+		"welcome_digest_for_asker_1_nonce_0_noted_5_began_4_forgot_3": spec.Hex(order.PollReplyDigest(net.Chain.Committee(0), 1, reply)),
 	}, "", " "))
 	if *update {
 		os.WriteFile(vectorsPath, got, 0o644)

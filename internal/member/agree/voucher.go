@@ -36,6 +36,8 @@ func Vouched(last spec.Header, roll spec.Hash) []byte {
 // Header returns the hash of the block's last header. The value must have passed [CheckValue].
 func (v Value) Header() spec.Hash { return curve.Hash("header", v[:spec.HeaderSize]) }
 
+func (v Value) roll() spec.Hash { return spec.Hash(v[spec.HeaderSize:vouchedSize]) }
+
 func (v Value) voucher() []byte { return v[vouchedSize:] }
 
 // couldName is the cheap part of comparing a block with a value. It only saves work,

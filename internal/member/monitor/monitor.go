@@ -270,15 +270,24 @@ func countVotes(r *status.Report, a status.Agreement, begun bool) status.Agreeme
 	}
 	a.State = status.Stopped
 	a.Why = fmt.Sprintf("%d members must vote, and %s sees %d that do", r.Quorum, r.ViewOf, voters)
-	holders := len(r.Names(func(m status.Member) bool { return m.Present() && m.Says.HasRecord }))
-	candidates := r.Names(func(m status.Member) bool {
-		return m.Present() && !m.Says.HasRecord && m.Says.Certified+1 == a.Height
-	})
-	if needed := r.Quorum - holders; needed > 0 && needed <= len(candidates) {
+	needed, candidates := resumesFor(r, a.Height, func(c *status.Claims) bool { return c.HasRecord || c.Votes })
+	if needed <= 0 {
+		// A member that votes from memory answers no poll, and those that have just restarted may need its answer.
+		needed, candidates = resumesFor(r, a.Height, func(c *status.Claims) bool { return c.HasRecord })
+	}
+	if needed > 0 && needed <= len(candidates) {
 		a.Why += fmt.Sprintf("; %d have lost their signing records, and cannot return by themselves", len(candidates))
 		a.Resume = &status.Resume{Needed: needed, Candidates: candidates}
 	}
 	return a
+}
+
+// resumesFor returns how many members must resume at a height for a quorum to be fit, and those that could.
+func resumesFor(r *status.Report, height uint64, fit func(*status.Claims) bool) (needed int, candidates []string) {
+	needed = r.Quorum - len(r.Names(func(m status.Member) bool { return m.Present() && fit(m.Says) }))
+	return needed, r.Names(func(m status.Member) bool {
+		return m.Present() && !fit(m.Says) && m.Says.Certified+1 == height
+	})
 }
 
 func explain(r *status.Report, c status.Committee) string {

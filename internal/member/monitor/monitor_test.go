@@ -604,3 +604,18 @@ func TestRenewedKeysOnAnEmptyDiskAreNotCalledReplaced(t *testing.T) {
 		t.Errorf("it says %q", got)
 	}
 }
+
+// Each resume is a risk, and one of a member that votes from memory helps only those that wait for its answer.
+func TestAMemberThatVotesFromMemoryIsTheLastToBeResumed(t *testing.T) {
+	sound, remembers := status.Claims{HasRecord: true, Votes: true}, status.Claims{Votes: true}
+	for want, third := range map[string]status.Claims{"c": {}, "b": {HasRecord: true}} {
+		r := &status.Report{Quorum: 3}
+		for i, says := range []status.Claims{sound, remembers, third} {
+			r.Members = append(r.Members, status.Member{Name: string(rune('a' + i)), State: status.OK, Reachable: true, Says: &says})
+		}
+		got := countVotes(r, status.Agreement{Height: 1}, true).Resume
+		if got == nil || got.Needed != 1 || !slices.Equal(got.Candidates, []string{want}) {
+			t.Errorf("only %s should resume, but the advice is %+v", want, got)
+		}
+	}
+}

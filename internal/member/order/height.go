@@ -22,6 +22,8 @@ type height struct {
 	value  []byte // the first valid one
 	voter  *voter
 
+	intents intents
+
 	engine      *engine // from when there is an order and a value, until the decision
 	began       time.Time
 	view        view
@@ -66,6 +68,7 @@ func (s *Service) enter(number uint64) *height {
 	h := &height{
 		Service: s, number: number, repaired: make([]delay.Pacer, s.Committee.Size()),
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{}, forgers: map[int]bool{},
+		intents: intents{witnesses: map[int]bool{}},
 	}
 	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}}
 	for _, value := range s.Heights.All(number, valuePrefix) {
@@ -81,6 +84,9 @@ func (h *height) ballot(step signstate.Step, block wire.BlockID) wire.Ballot {
 }
 
 func (h *height) advance(ctx context.Context) error {
+	if err := h.exchangeIntents(); err != nil {
+		return err
+	}
 	if h.reported {
 		h.showDecision()
 		return nil
@@ -140,6 +146,10 @@ func (h *height) startIfReady() error {
 	held := h.signer.state()
 	if h.value == nil || h.order == nil || !held.checked {
 		return nil
+	}
+	expectsToVote := held.mayBegin(h.number) || (held.exists && !held.isCleared(h.number) && h.number > held.Abstain)
+	if expectsToVote && !held.mayVote(h.number) {
+		return nil // the engine asks for each vote only once
 	}
 	if own, ok := recorded(held.Vote); ok && own.Height == h.number {
 		h.recalled = own.Position

@@ -65,38 +65,38 @@ func TestOneOldDiskMoreCannotFork(t *testing.T) {
 	tryToFork(t, 3)
 }
 
-// The others have noted the height, so the poll cannot rule it out, although this member never voted there.
-func TestWithFDownAMemberThatNeverVotedReturnsFromAnEmptyDisk(t *testing.T) {
-	if known.Bug(t, "M3", `height 2 was not decided within`) {
-		return
-	}
-	scenario(t, 6, func(c *cluster) {
-		c.start(0, 1, 2, 3, 4)
-		c.decide(1, time.Minute)
-		c.members[0].crash()
-		c.enter(2)
-		c.rebuild(0)
-		c.decide(2, 10*time.Minute)
-	})
-}
-
-// Nobody who is up has seen its vote, so nothing shows that the record is old.
-func TestAMemberWithAnOldDiskNeverSignsASecondBallot(t *testing.T) {
+// The copy is made after its intent, so it looks like the record of a member that merely crashed there. With f
+// others down, such a member must vote. Nobody who is up has seen its vote, so nothing shows that the record is old.
+func TestACopyMadeInTheMidstOfAVoteNeverSignsASecondBallot(t *testing.T) {
 	if known.Bug(t, "M6", `member 0 signed two ballots`) {
 		return
 	}
 	scenario(t, 6, func(c *cluster) {
 		m := c.members[0]
-		c.dropWhen(func(from, _ int, m wire.Message) bool {
-			_, asks := m.(*wire.Poll)
-			return from == 0 && !asks
-		})
+		c.dropWhen(func(_, to int, w wire.Message) bool { return to == 0 && is[*wire.Witnessed](w) })
 		c.start(0, 1, 2, 3, 4)
+		time.Sleep(time.Second)
+		midVote := chaintest.Must(os.ReadFile(m.record))
+		c.loseBallotsOf(0)
 		time.Sleep(10 * time.Second)
-		m.crash()
-		m.wipe()
-		chaintest.Must(0, signstate.Record{}.Save(m.record))
-		m.start()
+		m.comeBackWith(midVote)
 		time.Sleep(10 * time.Second)
+	})
+}
+
+// The others know that it has begun to vote, but not what it has signed. The height cannot end without it.
+func TestWithFDownAMemberThatHadVotedReturnsFromAnEmptyDisk(t *testing.T) {
+	if known.Bug(t, "M3", `height 1 was not decided within`) {
+		return
+	}
+	scenario(t, 6, func(c *cluster) {
+		c.settle(0, 1, 2, 3, 4)
+		c.loseBallotsOf(0)
+		c.enter(1)
+		time.Sleep(10 * time.Second)
+		c.members[0].crash()
+		c.dropWhen(nil)
+		c.rebuild(0)
+		c.decide(1, 10*time.Minute)
 	})
 }

@@ -11,17 +11,26 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-// denyAll has colluders tell every poll that they have proved their records, and know of no height.
+// reply sends a colluder's message from within a function that drops messages, which holds the cluster's lock.
+func (c *cluster) reply(colluder int, m wire.Message, to int) {
+	if asker := c.members[to]; asker.service != nil {
+		go asker.service.Deliver(asker.ctx, colluder, m, 100)
+	}
+}
+
+// denyAll has colluders witness every intent, and yet tell every poll that they have proved their records and know of no height.
 func (c *cluster) denyAll(colluders ...int) {
 	c.dropWhen(func(from, _ int, m wire.Message) bool {
+		if intent, ok := m.(*wire.Intent); ok {
+			for _, colluder := range colluders {
+				c.reply(colluder, &wire.Witnessed{Height: intent.Height}, from)
+			}
+		}
 		if question, ok := m.(*wire.Poll); ok {
-			asker := c.members[from]
 			for _, colluder := range colluders {
 				w := &wire.PollReply{Nonce: question.Nonce, HasRecord: true, Proved: true}
 				w.Signature = [64]byte(ed25519.Sign(c.Keys[colluder].Consensus, PollReplyDigest(c.Chain.Committee(0), from, w)))
-				if asker.service != nil {
-					go asker.service.Deliver(asker.ctx, colluder, w, 100)
-				}
+				c.reply(colluder, w, from)
 			}
 		}
 		return false

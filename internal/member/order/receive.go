@@ -11,10 +11,17 @@ func (h *height) receive(from int, m wire.Message) error {
 	if p, ok := m.(*wire.Progress); ok && p.Height == h.number {
 		h.repair(from, p)
 	}
+	if in, ok := m.(*wire.Intent); ok && in.Height == h.number {
+		return h.receiveIntent(from, in)
+	}
 	if h.reported || h.forgers[from] {
 		return nil
 	}
 	switch m := m.(type) {
+	case *wire.Witnessed:
+		if m.Height == h.number {
+			h.intents.witnesses[from] = true
+		}
 	case *wire.Value:
 		if m.Height == h.number {
 			return h.learnFirst(m.Value)

@@ -240,6 +240,11 @@ func (s Schedule) WorstTurn(turn int) time.Duration {
 	return sum(first) + time.Duration(turn)*sum(growth) + 2*s.Hop()
 }
 
+// Prelude is the longest time from when one honest member holds a value until all may vote. One that cannot
+// vote shows the value after five hops. That takes a trip, and the intents and their answers take two more.
+// The rest is for saving those.
+func (s Schedule) Prelude() time.Duration { return 10 * s.Hop() }
+
 // slowestHeight is the longest time from a cue to its certificate, if so many
 // of the first makers and of the first proposers are faulty.
 func (s Schedule) slowestHeight(makers, proposers int) time.Duration {
@@ -247,8 +252,8 @@ func (s Schedule) slowestHeight(makers, proposers int) time.Duration {
 	total := s.WaveStart(WaveOf(makers)+1, false) + time.Duration(min(makers, 1))*s.Wave()
 	// Waves stand still during a check, which takes a fifth as long as gathering.
 	total += time.Duration(makers+1) * s.gathering() / 5
-	// A voucher that was shown to few spreads, and after the decision the block may have to be fetched.
-	total += (10 + 20) * s.Hop()
+	// After the decision the block may have to be fetched.
+	total += s.Prelude() + 20*s.Hop()
 	for turn := range proposers + 1 {
 		total += s.WorstTurn(turn)
 	}

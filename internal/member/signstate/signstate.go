@@ -48,6 +48,7 @@ func (p Position) After(other Position) bool {
 
 // A Record is the state of a member's consensus key.
 type Record struct {
+	// Last is the last ballot signed. It has no step if the member has only told of its intent to vote at that height.
 	Last Position
 	// Vote is the last vote signed at Last.Height, to send again after a crash.
 	Vote []byte
@@ -67,6 +68,28 @@ type Record struct {
 	Resumed uint64
 	// Provisional, unless it is zero, is the first height of the only committee in which the record holds.
 	Provisional uint64
+	// Intents are those that this member has witnessed at the height Noted.
+	Intents []Intent
+	// Forgot is the height through which the record may lack intents, because an
+	// operator wrote it, or a release that had none. Any old copy lacks some too, but cannot know.
+	Forgot uint64
+}
+
+// An Intent is another member's signed word that it is about to vote.
+type Intent struct {
+	Member    uint16
+	Signature [64]byte
+}
+
+// Began returns the highest height at which the record may have witnessed a member's
+// intent, and the signature if it holds that. It keeps only the intents of one height.
+func (r Record) Began(member int) (height uint64, signature [64]byte) {
+	for _, in := range r.Intents {
+		if int(in.Member) == member {
+			return r.Noted, in.Signature
+		}
+	}
+	return max(r.Abstain, max(r.Noted, 1)-1), signature
 }
 
 // Covers reports whether a record is honest about a vote of its member's. A
@@ -75,7 +98,8 @@ func (r Record) Covers(vote Position) bool {
 	return !vote.After(r.Last) || vote.Height <= max(r.Abstain, r.Resumed)
 }
 
-const version = 4
+// Records of the version before are still read, since to call them lost would stop a committee that upgrades.
+const version, versionWithoutIntents = 5, 4
 
 // Bytes returns the contents of the record's file, which end in a checksum.
 func (r Record) Bytes() []byte {
@@ -91,6 +115,12 @@ func (r Record) Bytes() []byte {
 	for _, field := range [][]byte{r.Vote, r.Lock} {
 		b.AddUint16LengthPrefixed(func(b *cryptobyte.Builder) { b.AddBytes(field) })
 	}
+	b.AddUint64(r.Forgot)
+	b.AddUint16(uint16(len(r.Intents)))
+	for _, in := range r.Intents {
+		b.AddUint16(in.Member)
+		b.AddBytes(in.Signature[:])
+	}
 	b.AddBytes(r.Polka)
 	return durable.AddChecksum(b.BytesOrPanic())
 }
@@ -105,7 +135,7 @@ func Parse(file []byte) (Record, error) {
 }
 
 func decode(data []byte) (r Record, err error) {
-	if len(data) > 0 && data[0] != version {
+	if len(data) > 0 && data[0] != version && data[0] != versionWithoutIntents {
 		return Record{}, ErrVersion
 	}
 	in := cryptobyte.String(data)
@@ -114,11 +144,24 @@ func decode(data []byte) (r Record, err error) {
 		in.ReadUint64(&r.Noted) && in.ReadUint64(&r.Abstain) && in.ReadUint64(&r.Resumed) && in.ReadUint64(&r.Provisional) &&
 		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Vote)) &&
 		in.ReadUint16LengthPrefixed((*cryptobyte.String)(&r.Lock))
-	if !ok {
+	if ok && data[0] == versionWithoutIntents {
+		r.Forgot = r.Noted
+	} else if !ok || !r.readIntents(&in) {
 		return Record{}, durable.ErrLost
 	}
 	r.Polka = in
 	return r, nil
+}
+
+func (r *Record) readIntents(in *cryptobyte.String) bool {
+	var count uint16
+	ok := in.ReadUint64(&r.Forgot) && in.ReadUint16(&count)
+	for ; ok && count > 0; count-- {
+		var next Intent
+		ok = in.ReadUint16(&next.Member) && in.CopyBytes(next.Signature[:])
+		r.Intents = append(r.Intents, next)
+	}
+	return ok
 }
 
 // Create writes the record of a key that has signed nothing. It never overwrites.
@@ -137,7 +180,7 @@ func Resume(path string, height uint64) error {
 	case !Lost(err):
 		return err
 	}
-	return Record{Noted: height, Abstain: height - 1, Resumed: height}.Save(path)
+	return Record{Noted: height, Abstain: height - 1, Resumed: height, Forgot: height}.Save(path)
 }
 
 // Lost reports whether an error from [Load] means that there is no record to go by.

@@ -16,6 +16,7 @@ import (
 var sample = signstate.Record{
 	Last: signstate.Position{Height: 7, Turn: 2, Step: signstate.Precommit},
 	Vote: []byte("vote"), Lock: []byte("lock"), Polka: []byte("polka"), Noted: 8, Abstain: 3, Resumed: 4,
+	Intents: []signstate.Intent{{Member: 5, Signature: [64]byte{6}}}, Forgot: 4,
 }.Bytes()
 
 func TestAnyDamageIsNoticed(t *testing.T) {
@@ -42,7 +43,7 @@ func TestNoFieldIsLostWhenItAloneIsSet(t *testing.T) {
 	zero := []byte{0}
 	for _, r := range []signstate.Record{
 		{Last: signstate.Position{Height: 1}}, {Last: signstate.Position{Turn: 1}}, {Last: signstate.Position{Step: 1}},
-		{Vote: zero}, {Lock: zero}, {Polka: zero}, {Noted: 1}, {Abstain: 1}, {Resumed: 1},
+		{Vote: zero}, {Lock: zero}, {Polka: zero}, {Noted: 1}, {Abstain: 1}, {Resumed: 1}, {Forgot: 1}, {Intents: []signstate.Intent{{}}},
 	} {
 		if got, err := signstate.Parse(r.Bytes()); err != nil || fmt.Sprint(got) != fmt.Sprint(r) {
 			t.Errorf("%+v comes back as %+v: %v", r, got, err)
@@ -56,7 +57,7 @@ func FuzzParse(f *testing.F) {
 	f.Add([]byte{})
 	f.Fuzz(func(t *testing.T, body []byte) {
 		data := durable.AddChecksum(body)
-		if r, err := signstate.Parse(data); err == nil && !bytes.Equal(r.Bytes(), data) {
+		if r, err := signstate.Parse(data); err == nil && data[0] == sample[0] && !bytes.Equal(r.Bytes(), data) {
 			t.Error("a record has a second encoding")
 		}
 	})
@@ -64,10 +65,21 @@ func FuzzParse(f *testing.F) {
 
 func TestAnotherReleasesRecordIsNotTakenForDamage(t *testing.T) {
 	usedByVersion1 := []byte{0: 1, 8: 7, 25: 0}
-	for _, body := range [][]byte{usedByVersion1, []byte("\x05 whatever a later release keeps")} {
+	for _, body := range [][]byte{usedByVersion1, []byte("\x06 whatever a later release keeps")} {
 		if _, err := signstate.Parse(durable.AddChecksum(body)); !errors.Is(err, signstate.ErrVersion) {
 			t.Errorf("version %d: got %v", body[0], err)
 		}
+	}
+}
+
+// Its member may have seen any other vote at the height that it noted, with no intent.
+func TestARecordOfTheReleaseBeforeIsReadAndHasForgottenItsIntents(t *testing.T) {
+	body := append([]byte{0: 4, 8: 7, 13: 2, 21: 8, 47: 1, 48: 'v', 50: 0}, "polka"...)
+	want := signstate.Record{
+		Last: signstate.Position{Height: 7, Step: signstate.Prevote}, Vote: []byte("v"), Polka: []byte("polka"), Noted: 8, Forgot: 8,
+	}
+	if got, err := signstate.Parse(durable.AddChecksum(body)); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("got %+v: %v", got, err)
 	}
 }
 

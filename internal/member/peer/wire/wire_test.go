@@ -23,7 +23,8 @@ var samples = []Message{
 	&Value{1, []byte{2}}, &vote, &Quorum{[]Vote{vote, vote, nothing}, []byte{4}}, &Proposal{vote, []byte{2}},
 	&Progress{1, true, 2, false, 3, []byte{4}, []byte{5}},
 	&WantLineage{1}, &Lineage{1, [][]byte{{2}, {3}}}, &Request{[]byte{1}},
-	&Poll{[16]byte{1}}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, true, [64]byte{3}},
+	&Poll{[16]byte{1}}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}},
+	&Intent{1, [64]byte{2}, []byte{3}}, &Witnessed{1},
 	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false}, []byte{4}},
 }
 

@@ -1,0 +1,90 @@
+package order
+
+import (
+	"crypto/ed25519"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/crypto/curve"
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+// intents let a member find out whether it has voted at a height, whatever became of its disk. Before its
+// first ballot there it tells all of its intent, and waits until q − 1 others have put that in their records.
+//
+// Only the other f, the colluders and witnesses with old disks can then deny it, and a poll leaves the last out.
+// So a member has not voted at a height if 2f + 1 answers deny its intent. Unless its record shows that it
+// has begun the height, it votes there only then. That holds for a lost record and an old one alike.
+//
+// A witness that loses its record does not deny it either. It held a value, so it gets a new
+// record only for a later height, and that says that anybody may have voted at the earlier ones.
+//
+// An intent is signed, so that one witness can prove a record stale. A member with such a record
+// could otherwise neither vote nor be resumed, and with f others down nothing would end the halt.
+type intents struct {
+	unsaved   []signstate.Intent // of others, to be saved and answered
+	witnesses map[int]bool       // of this member's own
+	saved     delay.Pacer
+	told      delay.Pacer
+}
+
+// IntentDigest returns what a member signs before it votes at a height.
+func IntentDigest(c *spec.Committee, height uint64) []byte {
+	chain := c.Chain().Hash()
+	sum := curve.Hash("intent", chain[:], binary.BigEndian.AppendUint64(nil, height))
+	return sum[:]
+}
+
+func (s *Service) isOwnIntent(height uint64, signature [64]byte) bool {
+	key := s.Key.Public().(ed25519.PublicKey)
+	return signature != [64]byte{} && ed25519.Verify(key, IntentDigest(s.Committee, height), signature[:])
+}
+
+// receiveIntent does not check the signature, since only its sender is ever shown it.
+func (h *height) receiveIntent(from int, m *wire.Intent) error {
+	err := h.learnFirst(m.Value)
+	known := slices.ContainsFunc(h.intents.unsaved, func(in signstate.Intent) bool { return int(in.Member) == from })
+	if h.value != nil && !known {
+		h.intents.unsaved = append(h.intents.unsaved, signstate.Intent{Member: uint16(from), Signature: m.Signature})
+	}
+	return err
+}
+
+// saveIntentsEvery lets the intents of a height share a few writes, where each could take one.
+func (s *Service) saveIntentsEvery() time.Duration { return s.schedule.Hop() / 8 }
+
+// exchangeIntents saves and answers the others' intents, and tells of this member's until it has its witnesses.
+func (h *height) exchangeIntents() error {
+	in, held, now := &h.intents, h.signer.state(), time.Now()
+	open := h.value != nil && h.order != nil && h.decision() == nil
+	waits := open && held.mayBegin(h.number) && !held.isWitnessed(h.number)
+	begins := waits && held.Last.Height < h.number
+	if begins && !held.exists {
+		h.Log.Info("voting from memory, since the others show that this member had not begun to vote", "height", h.number)
+	}
+	if begins || (len(in.unsaved) > 0 && in.saved.Ready(now, h.saveIntentsEvery())) {
+		if err := h.signer.witness(h.number, in.unsaved, begins); err != nil {
+			return err
+		}
+		var senders []int
+		for _, intent := range in.unsaved {
+			senders = append(senders, int(intent.Member))
+		}
+		in.unsaved = nil
+		h.Net.Send(&wire.Witnessed{Height: h.number}, senders...)
+	}
+	switch {
+	case !waits:
+	case len(in.witnesses) >= h.Committee.Quorum()-1:
+		h.signer.markWitnessed(h.number)
+	case in.told.Ready(now, 3*h.schedule.Hop()):
+		signature := ed25519.Sign(h.Key, IntentDigest(h.Committee, h.number))
+		silent := slices.DeleteFunc(h.Net.Peers(), func(member int) bool { return in.witnesses[member] })
+		h.Net.Send(&wire.Intent{Height: h.number, Signature: [64]byte(signature), Value: h.value}, silent...)
+	}
+	return nil
+}

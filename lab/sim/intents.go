@@ -1,0 +1,129 @@
+package sim
+
+import (
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/member/signstate"
+)
+
+// Intents is added to a seed to give a schedule that attacks the rule by which a member finds out whether it has voted.
+const Intents = 5 << 32
+
+const (
+	hiddenIntent script = "hidden intent" // a member votes with the fewest witnesses, and then forgets that it has
+	neverVoted   script = "never voted"   // with f down, one more loses its disk before it has voted
+)
+
+// newIntentsPlan leaves out committees of 3f + 1, in which f + 1 faults are beyond every design.
+func newIntentsPlan(seed uint64, r *rand.Rand) plan {
+	p := plan{seed: seed, script: hiddenIntent, keepsOldRecords: true}
+	if seed%4 == 0 {
+		p.script = neverVoted
+	}
+	p.cast(r, oneOf(r, 5, 5, 6, 6, 6, 6, 8, 9), oneOf(r, usualShapes...))
+	for _, t := range p.tactics {
+		if t != nil {
+			*t = tactics{lies: true}
+		}
+	}
+	return p
+}
+
+// among reports whether a kind of message is in a list. An intent goes with the value that it
+// carries, or it would leak that. Whoever keeps back its vouching keeps back its witnessing too.
+func among(kinds []string, kind string) bool {
+	like, has := map[string]string{"Intent": "Value", "Witnessed": "Vouch"}[kind]
+	return slices.Contains(kinds, kind) || has && slices.Contains(kinds, like)
+}
+
+// hasBegun reports whether a member's record shows an intent or a ballot at the open height.
+func (s *simulation) hasBegun(m *machine) bool {
+	r, _ := signstate.Load(s.recordAt(m, s.certified+1))
+	return r.Last.Height > s.certified
+}
+
+// forgetIntents leaves a member's records as an upgrade from the release without intents would.
+func forgetIntents(m *machine, disk image) {
+	for _, k := range m.keys {
+		if r, err := signstate.Parse(disk[k.record()]); err == nil {
+			r.Intents, r.Forgot = nil, r.Noted
+			disk[k.record()] = r.Bytes()
+		}
+	}
+}
+
+// checkWitness demands that an intent is in the record before it is answered, if there is a record.
+func (s *simulation) checkWitness(p *process, w *wire.Witnessed, to []int) {
+	r, err := signstate.Load(s.recordAt(p.machine, w.Height))
+	if err != nil || s.changing { // where a peer's number need not be its member's
+		return
+	}
+	for _, member := range to {
+		if began, _ := r.Began(member); max(began, r.Forgot) < w.Height {
+			s.fail(unsaved, "%v witnessed an intent of member %d at height %d, which its record lacks", p, member, w.Height)
+		}
+	}
+}
+
+// hiddenIntentFaults holds a height open, and keeps one member's intent from f honest ones, or from one more so that it must
+// not vote. Nobody sees its ballots. It then loses its record or goes back to an old one, and so do some of its witnesses.
+// It hears no proposal from then on, so if it voted again, it would vote otherwise.
+func (s *simulation) hiddenIntentFaults() {
+	s.awaitHeight(2)
+	s.runFor(time.Second)
+	members := someOf(s.random, len(s.honest), s.honest)
+	victim, unaware := members[0], members[1:][:s.faults()+s.random.IntN(2)]
+	witnesses := members[1+len(unaware):]
+	unheard := witnesses[:s.random.IntN(2)] // so that it may be cleared after it has forgotten the victim's intent
+	copies := map[*machine]image{}
+	for _, m := range s.machines {
+		copies[m] = m.read()
+		m.deafTo = []deafness{{[]string{"Precommit", "Quorum"}, s.machines}, {[]string{"Proposal", "Prevote"}, []*machine{victim}}}
+		m.deafTo = append(m.deafTo, deafness{[]string{"Intent"}, unheard})
+		if slices.Contains(unaware, m) {
+			m.deafTo = append(m.deafTo, deafness{[]string{"Intent"}, []*machine{victim}})
+		}
+	}
+	s.runUntil(2*s.span(), func() bool { return victim.keys[0].voted > s.certified })
+	s.runFor(time.Second)
+
+	s.lostRecords = true
+	var remembering []*machine
+	for _, m := range slices.Concat([]*machine{victim}, witnesses) {
+		switch luck := s.random.IntN(4); {
+		case luck < 2 && s.keepOldRecord(m):
+			s.restore(m, copies[m])
+		case luck < 3 || m == victim:
+			s.harm(harm{name: "lost record", record: lost, losesLogs: true}, m)
+		default:
+			remembering = append(remembering, m)
+			s.crash(m, nil)
+		}
+	}
+	victim.deafTo = append(victim.deafTo, deafness{[]string{"Proposal", "Prevote"}, s.machines})
+	if s.chance(0.5) {
+		victim.deafTo = append(victim.deafTo, deafness{[]string{"PollReply"}, remembering})
+	}
+	s.startAll()
+	s.runFor(2 * s.span())
+}
+
+// neverVotedFaults needs no operator, though the height cannot end without the member that lost its disk.
+func (s *simulation) neverVotedFaults() {
+	s.awaitHeight(1)
+	members := someOf(s.random, len(s.honest), s.honest)
+	s.strike(harm{name: "crash"}, members[:s.faults()])
+	s.awaitHeight(3)
+	kind := oneOf(s.random, "Checked", "Roll", "Vouch", "Value")
+	before := s.sent[kind]
+	s.runUntil(2*s.span(), func() bool { return s.sent[kind] > before })
+	unbegun := slices.DeleteFunc(members[s.faults():], s.hasBegun)
+	s.strikeAndRestart(lostDisk, someOf(s.random, 1, unbegun))
+	from := s.certified
+	if !s.runUntil(haltAfter, func() bool { return s.certified >= from+2 }) {
+		s.fail(halt, "no block after height %d, though the emptied member had not voted there", s.certified)
+	}
+}
