@@ -128,10 +128,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | --- | --- | --- | --- |
 | [M1](bugs/M1-old-disk-fork.md) | One old disk, two empty ones and 39 colluders gave a round two values | fixed in part | a tester |
 | [M2](bugs/M2-resume-fork.md) | One resume gave a round two values, though the command said that it took more | fixed | a tester |
-| [M3](bugs/M3-empty-disk-halt.md) | With 39 members down, one empty disk stops the beacon | open | a tester |
-| [M4](bugs/M4-shunned-member.md) | Colluders kept a member from ever replacing its record | fixed in part | a tester |
+| [M3](bugs/M3-empty-disk-halt.md) | With 39 members down, one empty disk stopped the beacon | fixed in part | a tester |
+| [M4](bugs/M4-shunned-member.md) | Colluders kept a member from ever replacing its record | fixed | a tester |
 | [M5](bugs/M5-quiet-pause.md) | The scenario quiet-pause asked larger committees for what the protocol forbids | fixed in part | a tester |
-| [M6](bugs/M6-second-ballot.md) | A member with an old disk can sign a second ballot | open | a tester |
+| [M6](bugs/M6-second-ballot.md) | A member with an old disk could sign a second ballot | fixed in part | a tester |
 | [M7](bugs/M7-resumes-at-two-heights.md) | The test that loses every record halted after the advised resumes | not a bug | a tester |
 | [K1](bugs/K1-two-empty-disks-in-a-halt.md) | In a halt, two members with empty disks took rounds back | fixed | a tester |
 | [K2](bugs/K2-refused-block-stops-height.md) | With a motion pending, links that failed and came back stopped agreement for good | fixed | a tester |
