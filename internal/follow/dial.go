@@ -217,8 +217,10 @@ func (m *Machine) planRejoining(s *stream) {
 		p.length = leastFullPause
 	case lasted && m.isPinned(s.mirror):
 		p.length = spread
-	case lasted || s.led:
+	case lasted:
 		p.length = failedPause
+	case s.led: // which ends a run of cuts
+		p.length = min(max(2*p.length, failedPause), lostPause)
 	default:
 		p.length = max(p.length, min(max(2*p.length, failedPause), lostPause))
 	}

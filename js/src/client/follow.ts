@@ -445,7 +445,8 @@ export class Machine {
     if (pause.full && pause.length > LOST_PAUSE) pause.length = Math.min(8 * pause.length, MOST_FULL_PAUSE);
     else if (pause.full) pause.length = LEAST_FULL_PAUSE;
     else if (lasted && this.#isPinned(s.mirror)) pause.length = SPREAD;
-    else if (lasted || s.led) pause.length = FAILED_PAUSE;
+    else if (lasted) pause.length = FAILED_PAUSE;
+    else if (s.led) pause.length = Math.min(Math.max(2 * pause.length, FAILED_PAUSE), LOST_PAUSE);
     else pause.length = Math.max(pause.length, Math.min(Math.max(2 * pause.length, FAILED_PAUSE), LOST_PAUSE));
     pause.joinAt = this.#now + this.#about(pause.length);
   }
