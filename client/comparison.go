@@ -37,6 +37,7 @@ type witness struct {
 	askedAt time.Time     // when the newest comparison began that answers no longer wait for
 	asking  chan struct{} // is closed at that point of the comparison that is under way, if there is one
 	gave    uint64        // the newest round that it has given with the certificate that the client expected
+	agreed  uint64        // the newest handover that it has shown in a comparison, or else [lineage.given]
 }
 
 func (c *Client) notice() time.Duration {
@@ -59,7 +60,7 @@ func age(then, now time.Time) time.Duration { return max(now.Sub(then), now.Roun
 // witness returns a server's record. The caller holds the lock.
 func (l *lineage) witness(server string) *witness {
 	if l.witnesses[server] == nil {
-		l.witnesses[server] = &witness{}
+		l.witnesses[server] = &witness{agreed: l.given}
 	}
 	return l.witnesses[server]
 }
@@ -118,6 +119,7 @@ func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll 
 	kept, known := map[string]purpose{}, len(c.chain.Committees())
 	if !l.begun {
 		l.begun, prompt = true, l.first
+		known = int(l.given) + 1 // Dial may have taken more from one server, and the others must repeat that
 		why := purpose{needed: fromTheStart()}
 		if staying { // from then on, its streams ask, and need the connections
 			why.settled = l.first
@@ -135,7 +137,7 @@ func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll 
 			ctx, cancel := context.WithCancel(why.attach(context.Background()))
 			defer cancel()
 			defer afterListening(compareTimeout, cancel).stop()
-			_ = c.learn(ctx, server, c.chain, false) // a conflict stops the client, and nothing else can be helped
+			c.compareWith(ctx, server)
 		})
 	}
 	go func() {
@@ -147,13 +149,31 @@ func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll 
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for _, server := range servers {
-			if w := l.witness(server); w.asking == prompt {
-				w.askedAt, w.asking = now, nil
+			w := l.witness(server)
+			w.askedAt = now // even if a later comparison has begun, since calls of Committees may overlap without end
+			if w.asking == prompt {
+				w.asking = nil
 			}
 		}
 		close(prompt)
 	}()
 	return prompt, all
+}
+
+// compareWith asks a server for all that has followed the handover on which it last agreed. The client's newest may be a
+// forger's. Asked for that one, an honest server would have to be asked again, and would have only half its time.
+func (c *Client) compareWith(ctx context.Context, server string) {
+	l := c.lineage
+	l.mu.Lock()
+	w := l.witness(server)
+	from := w.agreed
+	l.mu.Unlock()
+	// A conflict stops the client, and nothing else can be helped.
+	read, _ := c.learnFrom(ctx, server, c.chain, from, false)
+	newest := uint64(len(c.chain.Committees()) - 1)
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	w.agreed = max(w.agreed, min(read.through, newest))
 }
 
 // awaitPromptServers returns once every server that is prompt has had its lineage checked. Only pages that have been

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -334,6 +335,53 @@ func TestADeadServersSecondComparisonDoesNotEndTheFirst(t *testing.T) {
 		f := newFleet(slow(2*step, serving(retired(), 0)), farAndHonest(), dead)
 		c := newClientOf(changing(), f, client.WithClock(func() time.Time { return time.Now().Add(time.Duration(paused.Load())) }))
 		time.AfterFunc(step, func() { paused.Store(int64(155 * time.Second)) })
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}
+
+// Each call begins a comparison while the one before still waits for the silent server.
+func TestOverlappingComparisonsHoldNoAnswerUp(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1)
+		c := newFleet(honest, honest, silent).client()
+		var calls sync.WaitGroup
+		calls.Go(func() {
+			began := time.Now()
+			if _, err := c.Get(t.Context(), 1); err != nil || time.Since(began) > time.Second {
+				t.Errorf("the read took %v (error: %v)", time.Since(began), err)
+			}
+		})
+		for range 40 {
+			time.Sleep(time.Second / 2)
+			calls.Go(func() { c.Committees(t.Context()) })
+		}
+		calls.Wait()
+	})
+}
+
+// The honest server has given round 2, so nobody asks it before the forger's lineage has been taken. It answers each
+// request in time, but not two in a row.
+func TestAForgedLineageCostsAnHonestServerNoSecondRequest(t *testing.T) {
+	longFork := chaintest.New(3, 7, changingParams)
+	for height := range uint64(4) {
+		longFork.Change(2+height, spec.Changes{Renewals: longFork.Renew(2+height, int(height))})
+	}
+	onFakeClock(t, func(t *testing.T) {
+		var changed atomic.Bool
+		before, after := serving(retired(), 0), slow(500*time.Millisecond, serving(changing(), 3))
+		forger := serving(longFork, 4)
+		phase := func(later server) server {
+			return func(r *http.Request) (*http.Response, error) {
+				if changed.Load() {
+					return later(r)
+				}
+				return before(r)
+			}
+		}
+		c := newClientOf(changing(), newFleet(phase(after), phase(forger)))
+		chaintest.Must(c.Get(t.Context(), 2))
+		changed.Store(true)
+		time.Sleep(time.Hour)
 		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
 	})
 }

@@ -296,21 +296,46 @@ func TestARoundThatIsDueAndAtNoServerIsOverdue(t *testing.T) {
 }
 
 // In a halt, the refusals of the latest round use up the budget for retries, and make every server look failed.
+// Each read is of another round, since the client gives a round that it holds when the servers fail.
 func TestADeadServerFailsNoReadOfThePastInAHalt(t *testing.T) {
-	onFakeClock(t, func(t *testing.T) {
-		advanceTo(9)
-		cutOff := func(r *http.Request) (*http.Response, error) {
-			if strings.HasSuffix(r.URL.Path, "/latest") {
-				return respond(503, nil)
-			}
-			return honest(r)
+	cutOff := func(r *http.Request) (*http.Response, error) {
+		if strings.HasSuffix(r.URL.Path, "/latest") {
+			return respond(503, nil)
 		}
-		c := newFleet(dead, cutOff, cutOff).client()
-		for range 150 {
-			c.Latest(t.Context())
-			r, err := c.Get(t.Context(), 3)
-			wantRound(t, 3, r, err)
-			time.Sleep(25 * step)
+		return honest(r)
+	}
+	for name, bad := range map[string]server{"by itself": dead, "behind a proxy": always(503, nil)} {
+		bubble(t, name, func(t *testing.T) {
+			advanceTo(151)
+			c := newFleet(bad, cutOff, cutOff).client()
+			for number := uint64(1); number <= 150; number++ {
+				c.Latest(t.Context())
+				r, err := c.Get(t.Context(), number)
+				wantRound(t, number, r, err)
+				time.Sleep(25 * step)
+			}
+		})
+	}
+}
+
+// The caller's time runs out before the good server has answered.
+func TestOneServersOverdueIsNotPassedOnBeforeTheRestAreHeard(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1)
+		f := newFleet(honest, honest)
+		c := f.client()
+		chaintest.Must(c.Latest(t.Context()))
+		advanceTo(4)
+		f.servers[0], f.servers[1] = onReads(always(503, []byte(`{"overdue":true}`))), slow(time.Second, honest)
+		for name, call := range map[string]func(context.Context) error{
+			"Latest": func(ctx context.Context) error { return errorOf(c.Latest(ctx)) },
+			"Get":    func(ctx context.Context) error { return errorOf(c.Get(ctx, 4)) },
+		} {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Second/2)
+			if err := call(ctx); isDenial(err) || errors.Is(err, client.ErrOverdue) || !errors.Is(err, context.DeadlineExceeded) {
+				t.Errorf("%s gave: %v", name, err)
+			}
+			cancel()
 		}
 	})
 }

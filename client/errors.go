@@ -62,8 +62,8 @@ type failures []error
 func (f failures) Unwrap() []error { return f }
 
 // unconfirmed is for a call that has ended before every server was heard. It keeps only the
-// text of denials, so that no caller takes them for the truth.
-func (f failures) unconfirmed() failures { return f.asHearsay(isDenial) }
+// text of what servers say that they lack, so that no caller takes that for the truth.
+func (f failures) unconfirmed() failures { return f.asHearsay(isLack) }
 
 // ifAllWereReached is unconfirmed if a server never got the request.
 func (f failures) ifAllWereReached() failures {

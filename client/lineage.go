@@ -19,6 +19,7 @@ const newsLimit = 2 * timeout
 // lineage is a client's watch over the changes of committee.
 type lineage struct {
 	trusted *beacon.Hash // a committee that the true lineage holds
+	given   uint64       // the newest handover that the client has from its caller, and not on a server's word alone
 	// verifying has one place, which servers' pages get in the order in which they came.
 	// So only the first pays for decoding the keys.
 	verifying chan struct{}
@@ -76,29 +77,46 @@ func (c *Client) learn(ctx context.Context, server string, chain *beacon.Chain, 
 func (c *Client) learnWhole(
 	ctx context.Context, server string, chain *beacon.Chain, changes bool,
 ) (whole bool, err error) {
-	known, query := chain.Committees(), ""
+	known := chain.Committees()
 	from := len(known) - 1
+	if brief := slices.IndexFunc(known, func(c beacon.Committee) bool { return c.Members == nil }); changes && brief >= 0 {
+		from = brief
+	}
+	read, err := c.learnFrom(ctx, server, chain, uint64(from), changes)
+	return read.whole && err == nil, err
+}
+
+// A reading is how far one server's lineage has been taken.
+type reading struct {
+	through uint64 // the number of its last handover that has passed the checks
+	whole   bool   // whether it named a total
+}
+
+// learnFrom takes a server's handovers from some number on.
+func (c *Client) learnFrom(
+	ctx context.Context, server string, chain *beacon.Chain, from uint64, changes bool,
+) (read reading, err error) {
+	query, newsAt := "", time.Now()
 	if changes {
 		query = "&changes=true"
-		if brief := slices.IndexFunc(known, func(c beacon.Committee) bool { return c.Members == nil }); brief >= 0 {
-			from = brief
-		}
 	}
-	newsAt := time.Now()
-	err = spec.ReadLineage(uint64(max(1, from)), func(from uint64) ([]byte, error) {
-		whole = false // only the last page counts, and an empty one without a total is not passed on
+	err = spec.ReadLineage(max(1, from), func(first uint64) ([]byte, error) {
+		from, read.whole = first, false // only the last page counts, and an empty one without a total is not passed on
 		if time.Since(newsAt) > newsLimit {
 			return nil, unavailable(errors.New("its pages teach nothing"))
 		}
 		return c.fetch(ctx, server, fmt.Sprintf("/v1/lineage?from=%d%s", from, query), spec.MaxLineageSize)
 	}, func(l *spec.Lineage) error {
-		whole = l.Total != spec.UnknownTotal
+		read.whole = l.Total != spec.UnknownTotal
 		c.lineage.verifying <- struct{}{}
 		defer func() { <-c.lineage.verifying }()
 		before := chain.Committees()
 		err := chain.VerifyLineage(newsIn(l, before).JSON())
 		if knowledge(chain.Committees()) > knowledge(before) {
 			newsAt = time.Now()
+		}
+		if err == nil && len(l.Handovers) > 0 {
+			read.through = from + uint64(len(l.Handovers)) - 1
 		}
 		// This keeps its place meanwhile, so that no answer is let go between the check and its verdict.
 		if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {
@@ -110,9 +128,9 @@ func (c *Client) learnWhole(
 		return err
 	})
 	if err != nil {
-		return false, fmt.Errorf("the lineage: %w", err)
+		return read, fmt.Errorf("the lineage: %w", err)
 	}
-	return whole, nil
+	return read, nil
 }
 
 // knowledge grows with each handover that is learned, and again when its changes are.

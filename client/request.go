@@ -72,7 +72,7 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 	} else if errors.Is(err, errQueued) {
 		return nil, errQueued
 	} else if err != nil {
-		return nil, unanswered{unavailable(cmp.Or(context.Cause(ctx), err))}
+		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
 	} else if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted {
 		return response.Body, nil
 	}
@@ -99,11 +99,6 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 	}
 	return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
 }
-
-// unanswered is the failure of a request to which no server has begun an answer.
-type unanswered struct{ error }
-
-func (u unanswered) Unwrap() error { return u.error }
 
 // timed allows a request some time to get a connection, and as long again from then on. A request
 // that ends early closes its connection, and a new one goes to the request that has waited longest.

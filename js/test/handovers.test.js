@@ -226,6 +226,18 @@ describe("a client", () => {
     assert.equal((await client.committees()).length, 2);
   });
 
+  // The longer lineage plays the forged one. The other server answers each request in time, but not two in a row.
+  test("needs no second request of a server, after it has taken a lineage that the server lacks", async () => {
+    const [forger, honest] = [{ lineage: [] }, { lineage: [] }];
+    const net = network(forger, honest);
+    const client = await net.connect();
+    forger.lineage = handovers;
+    await client.get(13);
+    Object.assign(honest, { lineage: fork, before: taking(600) });
+    net.clock.now += 8000;
+    await assert.rejects(client.get(13), { code: "conflict" });
+  });
+
   test("lists no committees on the word of a server that is catching up", async () => {
     const behind = { answer: () => '{"handovers":[]}' };
     await assert.rejects(network(behind).client(0).committees(), { code: "unavailable" });

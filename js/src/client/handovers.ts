@@ -44,6 +44,15 @@ interface Witness {
   survey?: Promise<void>;
   /** The newest round that its stream has given, or 0. */
   gave: number;
+  /** The newest handover that it has shown in a survey, or else that the client had from its caller. */
+  agreed: number;
+}
+
+interface Fetching {
+  /** Whether the handovers' changes are wanted too. */
+  changes?: boolean;
+  /** The server's record, in a survey. */
+  witness?: Witness;
 }
 
 export class Handovers {
@@ -63,7 +72,7 @@ export class Handovers {
     readonly servers: Servers,
   ) {
     this.lineage = chain.lineage;
-    this.#witnesses = servers.urls.map(() => ({ gave: 0 }));
+    this.#witnesses = servers.urls.map(() => ({ gave: 0, agreed: this.lineage.committees.length - 1 }));
     this.#notice = Math.min(Math.max(LEAST_NOTICE, this.lineage.params.roundsPerBlock * chain.period), MOST_NOTICE);
     this.#margin = between(this.#notice / 5, this.#notice / 3);
   }
@@ -164,7 +173,8 @@ export class Handovers {
   #compare(mirror: number, { once }: { once: boolean }): Promise<void> {
     if (this.#asking.has(mirror)) return this.#asking.get(mirror)!.done;
     const ended = new AbortController();
-    const asking = this.#fetch(this.servers.getter(mirror, ended.signal, { once })).then(
+    const get = this.servers.getter(mirror, ended.signal, { once });
+    const asking = this.#fetch(get, { witness: this.#witnesses[mirror] }).then(
       () => {},
       (error) => {
         if (!ended.signal.aborted) throw error;
@@ -212,11 +222,11 @@ export class Handovers {
   }
 
   /** Takes all that a server has and we lack. Returns false if it names no total, and so may lack some itself. */
-  async #fetch(get: Get, { changes = false } = {}): Promise<boolean> {
-    if (!this.lineage.lacksRequired) return this.#fetchInto(this.lineage, get, changes);
+  async #fetch(get: Get, how: Fetching = {}): Promise<boolean> {
+    if (!this.lineage.lacksRequired) return this.#fetchInto(this.lineage, get, how);
     // Nothing is kept from a lineage without that committee. It may be a forgery, and would shut out the true one.
     const trial = this.lineage.copy();
-    const whole = await this.#fetchInto(trial, get, changes).catch((error) => {
+    const whole = await this.#fetchInto(trial, get, how).catch((error) => {
       this.lineage.throwIfConflict();
       if (!trial.lacksRequired) throw error;
       throw hasCode(error, "conflict") ? invalid("its lineage contradicts itself") : error;
@@ -237,17 +247,23 @@ export class Handovers {
   /**
    * This asks for the last handover that both have too, since a server that
    * disagrees on any handover disagrees on that one. Each step back is taken only once, so no server can make this loop.
+   *
+   * A survey goes by the handover on which the server last agreed. The client's newest may be a forger's. Asked for that
+   * one, an honest server would have to be asked again, and would have only half its time.
    */
-  async #fetchInto(lineage: Lineage, get: Get, changes: boolean): Promise<boolean> {
+  async #fetchInto(lineage: Lineage, get: Get, how: Fetching): Promise<boolean> {
     const { committees, rosters } = lineage;
-    const from = Math.max(1, (changes ? rosters : committees).length - 1);
+    const from = Math.max(
+      1,
+      Math.min((how.changes ? rosters : committees).length - 1, how.witness?.agreed ?? Infinity),
+    );
     try {
-      const { total, has } = await this.#fetchFrom(lineage, from, get, changes);
-      if (has > 0 && has < from) await this.#fetchFrom(lineage, has, get, changes);
+      const { total, has } = await this.#fetchFrom(lineage, from, get, how);
+      if (has > 0 && has < from) await this.#fetchFrom(lineage, has, get, how);
       return total < Infinity;
     } catch (error) {
       if (!hasCode(error, "unknown") || from === 1) throw error;
-      return (await this.#fetchFrom(lineage, 1, get, changes)).total < Infinity; // its lineage left ours earlier
+      return (await this.#fetchFrom(lineage, 1, get, how)).total < Infinity; // its lineage left ours earlier
     }
   }
 
@@ -256,7 +272,7 @@ export class Handovers {
     lineage: Lineage,
     first: number,
     get: Get,
-    changes: boolean,
+    { changes, witness }: Fetching,
   ): Promise<{ total: number; has: number }> {
     for (let next = first, taught = performance.now(); ;) {
       // Otherwise a server could give each known handover by itself, and slowly.
@@ -278,6 +294,7 @@ export class Handovers {
         const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: lineage.required });
         check(number === next, `it sent another handover in place of number ${next}`);
         this.#taken += lineage.committees.length - known;
+        if (witness) witness.agreed = Math.max(witness.agreed, next);
         next++;
       }
       const has = total === Infinity && next === first ? 1 : total;
