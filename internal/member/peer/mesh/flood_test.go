@@ -1,11 +1,13 @@
 package mesh
 
 import (
+	"context"
 	"io"
 	"net"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/tlstest"
 )
 
@@ -72,6 +74,47 @@ func TestAFloodOfHeartbeatsIsReadSlowly(t *testing.T) {
 		began := time.Now()
 		if <-b.got; time.Since(began) < 5*time.Second {
 			t.Errorf("100 keepalives were read in %v", time.Since(began))
+		}
+	})
+}
+
+type from struct {
+	net.Conn
+	host byte
+}
+
+func (c from) RemoteAddr() net.Addr { return &net.TCPAddr{IP: net.IPv4(192, 0, 2, c.host)} }
+
+// Neither end remembers the other's address, and the flood takes all that strangers have, just before each dial.
+func TestMembersThatRestartTogetherLinkThroughAnyFlood(t *testing.T) {
+	scenario(t, func(t *testing.T, w *wires) {
+		const other = 4 // a number that no peer has yet
+		var ends []end
+		w.configure = func(c *Config) {
+			self := c.Self
+			c.Dial = func(ctx context.Context, peer int) (net.Conn, error) {
+				if peer != other {
+					return nil, net.ErrClosed
+				}
+				member := 1 - self
+				for e := ends[member]; e.strangers.Admit(from{host: 99}.RemoteAddr(), e.table.Load().accounts); {
+				}
+				near, far := net.Pipe()
+				select {
+				case w.ports[member].conns <- from{far, byte(self)}:
+					return from{near, byte(member)}, nil
+				case <-ctx.Done():
+					return nil, ctx.Err()
+				}
+			}
+		}
+		ends = []end{w.member(0), w.member(1)}
+		for self, e := range ends {
+			chaintest.Must(0, e.SetPeers(map[int]Peer{other: either(e.Key, ends[1-self].Key)}, small))
+		}
+		time.Sleep(5 * time.Second)
+		if len(ends[0].Peers()) != 1 {
+			t.Error("they have no link after 5 s")
 		}
 	})
 }
