@@ -296,6 +296,21 @@ func TestAWatcherSeldomAsksTheServersThatItFollows(t *testing.T) {
 	})
 }
 
+// The tests that count a reader's handshakes switch comparisons off, so this one bounds what those add.
+func TestAReaderAsksEachServerAboutOnceInANotice(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		const notice, lasts = 4 * period, 30 * period
+		advanceTo(1)
+		f := newFleet(honest, honest, honest, honest)
+		stop := keepReading(t, f.client())
+		time.Sleep(lasts)
+		stop()
+		if most := 3 * int64(lasts/(notice*2/3)+1); f.lineages.Load() > most+2 { // the server that is read is seldom asked
+			t.Errorf("it asked for %d lineages", f.lineages.Load())
+		}
+	})
+}
+
 func TestComparisonsWithASilentServerDelayNoRound(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		var asked atomic.Int64

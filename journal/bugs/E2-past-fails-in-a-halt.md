@@ -6,9 +6,9 @@
 
 **Cause.** The refusals of `latest` had spent the budget for retries, and made every mirror count as failed.
 
-**Fix.** The budget spares busy mirrors, and a read that no mirror has begun to answer has burdened none. So it goes on to the next, outside that budget. Handshakes keep their own.
+**Fix.** At first a read went on, outside that budget, if no mirror had begun to answer it. A second tester put the dead mirror behind nginx, and reads failed again. The rule that holds now is in [Y3](Y3-past-fails-behind-a-proxy.md).
 The TypeScript client had the same flaw, and now retries every failed read ([R10](R10-slow-reads-in-typescript.md)).
 
-**Cost.** When all mirrors are dead, a read tries each before it fails.
+**Cost.** That of Y3.
 
 **Run.** The test fails on cf67b38. With the tester's script and three mirrors, none of the Go client's 150 reads failed.

@@ -35,3 +35,5 @@ The last two tests fail on cf67b38. With real programs, the slow clock and the t
 A tester who attacked the fix with bursts beside a liar found that a mirror counted as asked though the request had never left the client ([AG1](AG1-request-never-sent.md)).
 
 The slow clock misled the TypeScript client too ([R6b](R6b-not-yet-in-typescript.md)).
+
+Another tester let a call end early beside a mirror that said `overdue`, and found [Y2](Y2-overdue-on-one-word.md).

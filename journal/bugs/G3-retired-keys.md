@@ -29,6 +29,7 @@ In one, the committee has never changed, mirror A is honest, and B hangs. In the
 in both, so for that second the client receives the same bytes. P37 obliges it to answer within a second in the first world, so it answers in the second too. Any longer bound only moves the line,
 and with none, one dead mirror stops every client. Signs of life do not help: a hostile B can finish its handshake, send a head and drip bytes with no key at all, and P37 covers that as well. The one sign that it cannot fake is a certified handover, and that stops the client already.
 Waiting for every mirror was tried, and passed the test, but one silent mirror then cost each new client 10 s. The wait was raised from 0.5 s to what P37 leaves, and this part is given up.
+P37 binds only a new client. A later comparison could wait for several seconds under P35, which would only move the line too, and it does not.
 
 The first way also assumes that the honest mirror is on time. While a backlog is cleared after a halt, a block takes less than its span. And on a toy chain whose blocks are under 8 s, the comparison lasts longer than the notice.
 Retired keys can also forge rounds of their own time, which is [Q6](Q6-retired-keys-forge-their-past.md).
@@ -43,3 +44,5 @@ The tests of the later handover fail on cf67b38. With real programs, none of 5 c
 A tester who attacked the fix with slow honest mirrors showed the slow mirror and the later handover, and found that a first `Wait` could drop a mirror from the comparison ([AG2](AG2-comparison-dropped.md)).
 
 Another tester found [B1](B1-pause-spends-the-wait.md) and [B2](B2-lineage-asked-after-an-hour.md), and showed both cases in TypeScript too ([T10](T10-lineages-compared-too-seldom.md)).
+
+A third tester let forgers make handovers of their own, and overlapped comparisons beside a silent mirror, and found [Y4](Y4-forger-halves-the-wait.md) and [Y1](Y1-overlapping-comparisons.md).

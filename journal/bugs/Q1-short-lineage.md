@@ -11,3 +11,5 @@
 **Cost.** They also fail while every listed server has restarted in a halt, and so does `draw commit` on a chain that has had a handover.
 
 **Run.** Both tests fail on cf67b38. It was not shown on real programs.
+
+A second tester read the fix and its callers, and found no fault. It was not tried on real programs.

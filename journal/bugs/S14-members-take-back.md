@@ -20,3 +20,6 @@ A running server's `latest` may still lag in these cases, which takes nothing ba
 **Runs.** Each test fails without its part of the fix. `amnesia-fork` passes without the excuse. The tester's scripts are sound: that for empty disks with kills and with a partition, and that for the newcomer. Their controls were not run.
 
 A second tester paused a mirror that had only an honest upstream, and got 404 for public rounds ([AS1](AS1-proved-round-denied.md)). The first tester's cases are [K1](K1-two-empty-disks-in-a-halt.md) and [K5](K5-newcomer-takes-latest-back.md).
+
+A third found [Y2](Y2-overdue-on-one-word.md), and halted a beacon beside clients and mirrors of two older builds, and behind nginx. All had the next round as soon as the halt ended, and nginx kept no 503.
+But nginx passes a 503 on to its next mirror, so in a halt a request waits once at each: `?wait=2s` took 4 s with two behind it.

@@ -25,3 +25,5 @@ The case of two forgers now ends with `conflict` in `connect`, before any call, 
 A second tester kept the client's thread busy during the survey, and found [AT1](AT1-pause-spends-the-grace.md).
 
 A third found [B5](B5-committee-skips-the-comparison.md). A prompt mirror that hid the last of 1,639 handovers did not make the client miss it at an honest one that took 0.7 s a page.
+
+A fourth found that a forged lineage cost an honest mirror a second request ([Y4](Y4-forger-halves-the-wait.md)).
