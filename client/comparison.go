@@ -160,8 +160,8 @@ func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll 
 	return prompt, all
 }
 
-// compareWith asks a server for all that has followed the handover on which it last agreed. The client's newest may be a
-// forger's. Asked for that one, an honest server would have to be asked again, and would have only half its time.
+// compareWith asks a server for all that has followed the handover on which it last agreed. The client's newest may
+// be a forger's. Asked for that one, an honest server would have to be asked again, and would have only half its time.
 func (c *Client) compareWith(ctx context.Context, server string) {
 	l := c.lineage
 	l.mu.Lock()
