@@ -9,3 +9,5 @@
 **Fix.** It is made again at each handover or conflict, as a draw's check is. That costs one more read.
 
 **Run.** The test fails in Chromium without the fix. The tester's script was not run again.
+
+A second tester read the fix and ran its test in Chromium, and found no fault.

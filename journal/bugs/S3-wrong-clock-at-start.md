@@ -20,3 +20,5 @@ The cure of [S14](S14-members-take-back.md) does not reach it: that goes by whic
 **Runs.** The first four tests fail without their fixes. The scenes `slow-clock` and `fast-clock` and their controls are sound.
 
 A second tester set a slow clock right after the start, and started an emptied member before the genesis by its clock. Both took rounds back, and are fixed: [AS2](AS2-clock-set-right.md) and [AS3](AS3-before-round-1.md). Ten members that restarted with no readers were healthy within 2 s.
+
+A second tester checked the argument for what is left, and found it sound. An honest upstream that fails at once ends its wait too, so the case can begin sooner than 2 s.
