@@ -291,6 +291,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [U2](bugs/U2-operator-key-replaced.md) | A thief could take a seat with no alarm | fixed | a review |
 | [U3](bugs/U3-silent-backup.md) | The guide's lines for a backup failed without a word | fixed | a review |
 | [U4](bugs/U4-waits-for-its-mirror.md) | The status did not say that a member waits for its mirror | fixed | a review |
+| [Y1](bugs/Y1-overlapping-comparisons.md) | Calls of `Committees` that overlapped held up every answer | fixed | a tester |
+| [Y2](bugs/Y2-overdue-on-one-word.md) | One mirror's "overdue" made a healthy beacon stale | fixed | a tester |
+| [Y3](bugs/Y3-past-fails-behind-a-proxy.md) | Reads of the past still failed in a halt, if the dead mirror was behind nginx | fixed | a tester |
+| [Y4](bugs/Y4-forger-halves-the-wait.md) | A forger could halve the time that honest mirrors have to show a handover | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
