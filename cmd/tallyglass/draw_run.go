@@ -104,11 +104,18 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 
 // checkReceiptPath lets a receipt replace only another of the same plan.
 func checkReceiptPath(path string, plan *draw.Plan) error {
-	f, err := os.Open(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	info, err := os.Stat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
 		_, err = os.Stat(filepath.Dir(path))
 		return err
-	} else if err != nil {
+	case err != nil:
+		return err
+	case !info.Mode().IsRegular(): // reading a pipe or a terminal could take for ever
+		return fmt.Errorf("%s is not a regular file; choose another --out", path)
+	}
+	f, err := os.Open(path)
+	if err != nil {
 		return err
 	}
 	defer f.Close()

@@ -1,7 +1,9 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -9,6 +11,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
@@ -76,6 +80,32 @@ func TestAConflictOfLineagesIsNotCalledAnInterruption(t *testing.T) {
 	cmd.SetOut(io.Discard)
 	cmd.SetErr(io.Discard)
 	if err := cmd.ExecuteContext(t.Context()); !errors.Is(err, client.ErrConflict) {
+		t.Errorf("got %v", err)
+	}
+}
+
+// The test holds the pipe open, as a command does with its own output.
+func TestAReceiptIsNotLookedForInAPipe(t *testing.T) {
+	r, w, err := os.Pipe()
+	chaintest.Must(0, err)
+	defer r.Close()
+	defer w.Close()
+	defer time.AfterFunc(5*time.Second, func() { w.Close() }).Stop()
+	err = checkReceiptPath(fmt.Sprint("/dev/fd/", r.Fd()), new(draw.Plan))
+	if err == nil || !strings.Contains(err.Error(), "not a regular file") {
+		t.Errorf("got %v", err)
+	}
+}
+
+// An unset variable must not turn the guard off.
+func TestAnEmptyCommitteeIsRefused(t *testing.T) {
+	var s servers
+	cmd := new(cobra.Command)
+	s.addFlags(cmd)
+	chaintest.Must(0, cmd.ParseFlags([]string{"--url", "http://127.0.0.1:1", "--chain", strings.Repeat("ab", 32), "--committee", ""}))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+	defer cancel()
+	if _, err := s.dial(ctx); err == nil || !strings.HasPrefix(err.Error(), "--committee") {
 		t.Errorf("got %v", err)
 	}
 }

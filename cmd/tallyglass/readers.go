@@ -17,8 +17,9 @@ import (
 
 // servers are the flags of the commands that read from a beacon.
 type servers struct {
-	chain, committee, pinned string
-	urls                     []string
+	chain, pinned string
+	committee     *string // nil unless it is given, so that an empty one is refused
+	urls          []string
 }
 
 func (s *servers) addFlags(cmd *cobra.Command) {
@@ -30,7 +31,10 @@ func (s *servers) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&s.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
 	// With a committee, retired keys can forge nothing even if every mirror lies, a gain that has no figure. It is off
 	// because a first run knows no committee. Give it whenever an earlier run has verified one. See journal/lineage.md.
-	cmd.Flags().StringVar(&s.committee, "committee", "", "refuse a lineage that lacks the committee with this `HASH`")
+	cmd.Flags().Func("committee", "refuse a lineage that lacks the committee with this `HASH`", func(hash string) error {
+		s.committee = &hash
+		return nil
+	})
 }
 
 func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.Client, error) {
@@ -43,9 +47,9 @@ func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.C
 	if err != nil {
 		return nil, err
 	}
-	if s.committee != "" {
+	if s.committee != nil {
 		var committee beacon.Hash
-		if err := committee.UnmarshalText([]byte(s.committee)); err != nil {
+		if err := committee.UnmarshalText([]byte(*s.committee)); err != nil {
 			return nil, fmt.Errorf("--committee: %w", err)
 		}
 		options = append(options, client.WithCommittee(committee))

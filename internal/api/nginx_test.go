@@ -1,12 +1,24 @@
 package api_test
 
 import (
+	"bufio"
+	"errors"
 	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestThroughNginx(t *testing.T) {
@@ -81,4 +93,109 @@ func TestNginxCountsAnIPv4NetworkAsOneReader(t *testing.T) {
 		t.Errorf("its headers are %v", a.Header)
 	}
 	s.Open(2)
+}
+
+// lookUpsThatPass makes 20 look-ups at once from each of some networks, and counts those that nginx passes to a mirror.
+func lookUpsThatPass(t *testing.T, networks int) (passed int) {
+	const each = 20
+	reached, release := make(chan bool, 2*networks*each), make(chan struct{})
+	mirror := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		if r.URL.Path != "/healthz" {
+			reached <- true
+			<-release
+		}
+	}))
+	defer mirror.Close()
+	url := apitest.Nginx(t, mirror.URL, "readers 1000;", "readers 1000; set_real_ip_from 127.0.0.1; real_ip_header X-From;")
+	var asking sync.WaitGroup
+	defer asking.Wait()
+	defer close(release)
+	for i := range networks * each {
+		asking.Go(func() {
+			get(fmt.Sprint(url, named, "/v1/draws/", i), "X-From", fmt.Sprintf("192.0.%d.1", i%networks))
+			reached <- false
+		})
+	}
+	for range networks * each {
+		if <-reached {
+			passed++
+		}
+	}
+	return passed
+}
+
+// searchPlaces is how many look-ups of old draws a mirror takes at once. Behind nginx it cannot tell whose they are.
+const searchPlaces = 16
+
+func TestNginxLetsNoNetworkTakeEveryPlaceForSearches(t *testing.T) {
+	if passed := lookUpsThatPass(t, 1); passed == 0 || passed > searchPlaces/8 {
+		t.Errorf("%d look-ups passed", passed)
+	}
+}
+
+func TestNginxLetsNoNineNetworksTakeEveryPlaceForSearches(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip("nginx is not installed")
+	}
+	if known.Bug(t, "H6", `18 look-ups passed`) {
+		return
+	}
+	if passed := lookUpsThatPass(t, 9); passed >= searchPlaces {
+		t.Errorf("%d look-ups passed", passed)
+	}
+}
+
+// sendToNginx opens a connection, and sends some bytes as they are.
+func sendToNginx(t *testing.T, url, text string) net.Conn {
+	conn := chaintest.Must(net.Dial("tcp", strings.TrimPrefix(url, "http://")))
+	t.Cleanup(func() { conn.Close() })
+	io.WriteString(conn, text) // nginx may have closed it already
+	return conn
+}
+
+func TestNginxGivesUpOnHalfARequestWithinSeconds(t *testing.T) {
+	t.Parallel()
+	s := start(t)
+	s.Open(1)
+	conn := sendToNginx(t, apitest.Nginx(t, s.URL), "GET /v1/info HTTP/1.1\r\n")
+	conn.SetReadDeadline(time.Now().Add(30 * time.Second))
+	if _, err := io.ReadAll(conn); errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Error("the connection is still open")
+	}
+}
+
+// This nginx has 512 connections, and no firewall before it. The timeout is long, as if the stranger kept opening more.
+func TestHalfRequestsFromOneAddressDoNotFillNginx(t *testing.T) {
+	if _, err := exec.LookPath("nginx"); err != nil {
+		t.Skip("nginx is not installed")
+	}
+	if known.Bug(t, "H5", `a newcomer got no round`) {
+		return
+	}
+	s := start(t)
+	s.Open(1)
+	url := apitest.Nginx(t, s.URL, "client_header_timeout 5s", "client_header_timeout 60s")
+	for range 600 {
+		sendToNginx(t, url, "GET /v1/info HTTP/1.1\r\n")
+		time.Sleep(time.Millisecond)
+	}
+	conn := sendToNginx(t, url, "GET /v1/rounds/1 HTTP/1.0\r\n\r\n")
+	conn.SetReadDeadline(time.Now().Add(2 * time.Second))
+	if answer, err := io.ReadAll(conn); !strings.Contains(string(answer), " 200 ") {
+		t.Errorf("a newcomer got no round: %v", err)
+	}
+}
+
+func TestNginxRefusesBadRequestsWithProblemDocuments(t *testing.T) {
+	s := start(t)
+	s.Open(1)
+	url := apitest.Nginx(t, s.URL)
+	for request, status := range map[string]int{
+		"GET /%zz HTTP/1.1": 400, "GET / HTTP/1.1\r\nX: " + strings.Repeat("x", 9000): 400, "TRACE / HTTP/1.1": 405,
+	} {
+		a := chaintest.Must(http.ReadResponse(bufio.NewReader(sendToNginx(t, url, request+"\r\nHost: a\r\n\r\n")), nil))
+		if a.Body.Close(); a.StatusCode != status || a.Header.Get("Content-Type") != "application/problem+json" {
+			t.Errorf("%.20q gives %d with %v", request, a.StatusCode, a.Header)
+		}
+	}
 }

@@ -206,3 +206,18 @@ func TestSlowCopiesOfBlocksDoNotDelayAMissedHeight(t *testing.T) {
 		t.Errorf("a missed height took %v", slowest)
 	}
 }
+
+// A member that has lost its lineage cuts true answers by the size of an older committee.
+func TestOnlyAMemberWithATipCallsSharesOfAnotherLengthALie(t *testing.T) {
+	for _, part := range []history.Part{history.Commitments, history.Shares} {
+		for _, tipLost := range []bool{true, false} {
+			s := newSim(t, 1, 1000)
+			s.view.tipLost = tipLost
+			r := s.ask(s.peer(1), history.Want{Part: part, First: 3, End: 4}, true, s.now)
+			saves := s.receive(r, &history.Answer{Want: r.want, First: 3, Records: zeros[:part.Size(s.chain, 3)+48]}, nil, s.now)
+			if saves || history.IsLie(r.to.err) == tipLost {
+				t.Errorf("with tipLost %v, longer %s give %v", tipLost, part, r.to.err)
+			}
+		}
+	}
+}

@@ -179,7 +179,7 @@ func (f *Fetcher) signal() {
 	}
 }
 
-// Expect tells that a checked seal names the block at a height, so that the servers should have it.
+// Expect tells that a checked seal or handover names the block at a height, so that the servers should have it.
 func (f *Fetcher) Expect(height uint64) {
 	f.locked(func() { f.machine.expect(height, time.Now()) })
 	f.signal()

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -146,7 +147,7 @@ func (m *machine) receive(r *request, a *history.Answer, err error, now time.Tim
 	}
 	var records [][]byte
 	if err == nil {
-		records, err = a.Split(m.chain)
+		records, err = m.split(a)
 	}
 	if err != nil {
 		m.fail(r, err, now)
@@ -179,6 +180,16 @@ func (m *machine) receive(r *request, a *history.Answer, err error, now time.Tim
 		r.rates[i] = w.perHorizon(r.arrivedBefore[i], r.took)
 	}
 	return true
+}
+
+// split cuts up an answer. The length of commitments and shares depends on their committee, and they do not
+// name it. Only the tip shows that the lineage is whole, so without one a wrong length proves no lie.
+func (m *machine) split(a *history.Answer) ([][]byte, error) {
+	records, err := a.Split(m.chain)
+	if part := a.Want.Part; err != nil && m.view.tipLost && (part == history.Commitments || part == history.Shares) {
+		return nil, fmt.Errorf("%s of a length that does not fit: %w", part, spec.ErrUnknownCommittee)
+	}
+	return records, err
 }
 
 // saved ends what receive began. The next view must be taken after the records were stored.

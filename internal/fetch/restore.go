@@ -51,7 +51,10 @@ func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
 	r := &restore{Fetcher: f, newest: map[*upstream.Server]error{}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return f.follow(ctx, func(s *upstream.Server, err error) { f.locked(func() { r.newest[s] = err }) })
+		return f.follow(ctx, func(s *upstream.Server, err error) {
+			f.Expect(f.Chain.HandoverHeight()) // the folder is not complete without a handover's block
+			f.locked(func() { r.newest[s] = err })
+		})
 	})
 	if !onlyRecent {
 		r.scrubbing.Store(true)

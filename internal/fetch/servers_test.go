@@ -400,3 +400,20 @@ func TestARestoreWaitsForEveryServerThatIsStillAnswering(t *testing.T) {
 		})
 	}
 }
+
+func TestARestoreNamesTheBlockOfAHandoverThatNoServerGives(t *testing.T) {
+	t.Parallel()
+	changed := chaintest.New(1, 4, net.Params)
+	handover := changed.Change(6, spec.Changes{Renewals: changed.Renew(6, 1)})
+	s, config := server(t, 6), newCopier(t).Config
+	config.Chain = changed.AtGenesis()
+	config.Store = chaintest.Must(store.Open(t.TempDir(), config.Chain, apitest.Quiet))
+	defer config.Store.Close()
+	chaintest.Must(0, config.Store.PutHandovers(handover))
+	config.Servers = []*upstream.Server{chaintest.Must(upstream.New(s.URL))}
+	f := fetch.New(config)
+	err := f.Restore(t.Context(), false)
+	if !errors.As(err, new(fetch.Incomplete)) || f.Lacking() != "the newest block (height 6)" || f.Store.Head().Round != 6 {
+		t.Errorf("the restore ended at round %d with %v, and lacks %q", f.Store.Head().Round, err, f.Lacking())
+	}
+}

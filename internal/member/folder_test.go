@@ -139,3 +139,40 @@ func TestTheSigningRecordOfVersion2StopsAMemberBeforeItChangesAnything(t *testin
 		t.Error("it wrote to its folders first")
 	}
 }
+
+func TestAMemberReportsDamageToItsKeyFileOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var log bytes.Buffer
+		cfg, dir := onRealKeys(t)
+		cfg.Log = slog.New(slog.NewTextHandler(&log, nil))
+		s := chaintest.Must(OpenServices(cfg, new(stubTransport)))
+		defer s.Close()
+		s.agreement.Load().started = true // so that only the watch on the folder runs
+		file := chaintest.Must(os.ReadFile(ceremony.SeedPath(dir)))
+		for want := range 2 {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			err := s.followCommittees(ctx, new(errgroup.Group))
+			cancel()
+			if got := bytes.Count(log.Bytes(), []byte("a file of node keys is damaged")); err != nil || got != want {
+				t.Errorf("it ended with %v, and reported damage %d times and not %d", err, got, want)
+			}
+			file[len(file)-10] ^= 1
+			chaintest.Must(0, os.WriteFile(ceremony.SeedPath(dir), file, 0o600))
+		}
+	})
+}
+
+// The entry in the folder is a link, so its size and time stay the same while the file behind it fails.
+func TestARequestIsReadAgainAfterAnError(t *testing.T) {
+	f, path := &requestFolder{dir: t.TempDir()}, filepath.Join(t.TempDir(), "file")
+	chaintest.Must(0, os.WriteFile(path, chaintest.New(1, 4, spec.Params{}).Renew(2, 0)[0].JSON(), 0o600))
+	chaintest.Must(0, os.Symlink(path, filepath.Join(f.dir, "renewal.json")))
+	heal := chaintest.MakeUnreadable(path)
+	if requests, unreadable := f.read(); len(requests) > 0 || unreadable["renewal.json"] == nil {
+		t.Errorf("a bad disk gives %d requests, and the errors %v", len(requests), unreadable)
+	}
+	heal()
+	if requests, unreadable := f.read(); len(requests) != 1 || len(unreadable) > 0 {
+		t.Errorf("a disk that is well again gives %d requests, and the errors %v", len(requests), unreadable)
+	}
+}

@@ -164,7 +164,7 @@ func (s *Services) build() error {
 	head := s.store.Head()
 	s.evidence = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
-	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir), log: s.Log}
+	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
 		WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,

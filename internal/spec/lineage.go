@@ -142,3 +142,7 @@ func readPages(from uint64, fetch func(uint64) ([]byte, error), keep func(*Linea
 		}
 	}
 }
+
+// HandoverHeight returns the height of the block that holds the newest known handover, or 0 if there is none.
+// A handover bears that block's certificate, so it proves the height certified even to one who lacks the block.
+func (c *Chain) HandoverHeight() uint64 { return c.HeightOf(c.Newest().Since) - 1 }

@@ -15,11 +15,16 @@ const (
 	scrubRest  = 5 * time.Minute        // after each pass over a table
 	// saveEvery is the most of the scrub's progress that a crash can lose.
 	saveEvery = time.Minute
+	// rereadEvery is how long damaged records rest before they are read again.
+	rereadEvery = 5 * time.Second
 )
 
 // scrub reads every record again and again, until the store is closed, so that
 // damage is found while others still have a sound copy.
 func (s *Store) scrub() {
+	for _, t := range s.tables {
+		s.background.Go(t.reread)
+	}
 	var restUntil [len(kindNames)]time.Time
 	nextSave := time.Now().Add(saveEvery)
 	for {
@@ -48,6 +53,32 @@ func (s *Store) scrub() {
 			nextSave = time.Now().Add(saveEvery)
 		}
 	}
+}
+
+// reread reads damaged records again and again, until the store is closed. A disk that has only failed for a
+// while then soon gives them back, even if no peer has them, or if fetching them has been put off.
+func (t *table) reread() {
+	for open := true; open; {
+		open = t.store.pause(rereadEvery) && t.rereadDamaged()
+	}
+}
+
+// rereadDamaged checks each zone that has damaged records. It keeps to the scrub's pace,
+// except while records are coming back. It reports whether the store is still open.
+func (t *table) rereadDamaged() (open bool) {
+	for rest := t.contents.Load().damaged; len(rest) > 0; {
+		zone := t.zoneOf(rest[0].First)
+		_ = t.checkZoneIfChanged(zone) // the next pass tries again
+		var pause time.Duration
+		if len(t.contents.Load().damaged.within(zone)) > 0 {
+			pause = scrubPause
+		}
+		if !t.store.pause(pause) {
+			return false
+		}
+		rest = t.contents.Load().damaged.within(Span{zone.End, everything.End})
+	}
+	return true
 }
 
 // pause waits for d, and then until the peak of a round is over. It reports whether the store is still open.

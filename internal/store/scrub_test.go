@@ -3,6 +3,8 @@ package store
 import (
 	"slices"
 	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -110,4 +112,28 @@ func TestWhatAStartReadsDoesNotGrowWithTheChain(t *testing.T) {
 	if young, old := read(40), read(160); old > young+4*small.zoneBytes {
 		t.Errorf("a start reads %d bytes of a young store, and %d of an old one", young, old)
 	}
+}
+
+// The scrub has made its pass, and rests for minutes.
+func TestRecordsComeBackWithinSecondsOfTheirDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d := history(t, 10)
+		var failing atomic.Bool
+		d.before = func(op, _ string) error {
+			if op == "read" && failing.Load() {
+				return syscall.EIO
+			}
+			return nil
+		}
+		s := startScrub(t, openOn(t, d))
+		time.Sleep(saveEvery + saveEvery/2)
+		failing.Store(true)
+		if _, err := s.Seal(3); err == nil {
+			t.Fatal("the disk did not fail")
+		}
+		time.Sleep(10 * time.Second)
+		failing.Store(false)
+		time.Sleep(15 * time.Second)
+		wantWhole(t, s)
+	})
 }

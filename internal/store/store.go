@@ -152,7 +152,7 @@ func (s *Store) Missing(kind Kind) []Span {
 }
 
 // Unreadable returns the holes that were filled, and could not be read back. They stay holes until
-// a later repair can be read, or the scrub finds that the disk gives them after all.
+// a later repair can be read, or the disk gives them after all.
 func (s *Store) Unreadable(kind Kind) []Span {
 	return slices.Clone(s.tables[kind].contents.Load().unreadable)
 }

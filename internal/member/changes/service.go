@@ -41,6 +41,8 @@ const (
 var errOvertaken = errors.New("another change of the seat took its place, and it was never carried out; " +
 	"draft it again if you still want it, and delete its file")
 
+var errUnreadable = errors.New("it cannot be read; see the member's log")
+
 // A Store is the part of [store.Store] that this package uses.
 type Store interface {
 	Head() store.Head
@@ -61,7 +63,8 @@ type Config struct {
 	// WouldHalt reports whether this member holds a motion back, since it would leave no quorum in reach.
 	WouldHalt func(*spec.Motion) bool
 	// Own returns the requests that the operator has given this member, by the names of their files.
-	Own  func() map[string]spec.Changes
+	// It also names the files that cannot be read.
+	Own  func() (requests map[string]spec.Changes, unreadable map[string]error)
 	Now  func() time.Time
 	Seed uint64 // picks whom to ask
 	Log  *slog.Logger
@@ -81,7 +84,7 @@ type Service struct {
 
 // An ownRequest never changes once it is listed.
 type ownRequest struct {
-	message *wire.Request
+	message *wire.Request // nil if its file cannot be read
 	what    string
 	renews  bool
 	height  uint64 // at which it was last checked
@@ -198,9 +201,16 @@ func (s *Service) reviewOwn() (unsettled []*wire.Request) {
 	before := s.own
 	s.mu.Unlock()
 	reviewed := map[string]*ownRequest{}
-	for file, request := range s.Own() {
+	requests, unreadable := s.Own()
+	for file, err := range unreadable {
+		if r := before[file]; r == nil || !errors.Is(r.refusal, errUnreadable) {
+			s.Log.Warn("a request cannot be read", "file", file, "error", err)
+		}
+		reviewed[file] = &ownRequest{what: "a file of requests", refusal: errUnreadable}
+	}
+	for file, request := range requests {
 		r, encoded := before[file], request.Bytes()
-		if r == nil || r.height != height || r.number != c.Number || !slices.Equal(r.message.Changes, encoded) {
+		if r == nil || r.message == nil || r.height != height || r.number != c.Number || !slices.Equal(r.message.Changes, encoded) {
 			r = &ownRequest{message: &wire.Request{Changes: encoded}, what: describe(request), height: height, number: c.Number}
 			s.review(r, c, request)
 			s.logReview(file, before[file], r)

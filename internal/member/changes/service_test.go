@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -30,7 +31,7 @@ func newWorld(chain *spec.Chain) *world {
 	w.Service = New(Config{
 		Chain: chain, Store: w, Net: w, Now: time.Now, Log: slog.New(slog.DiscardHandler),
 		WouldHalt: func(m *spec.Motion) bool { return len(m.Remove) == 1 },
-		Isolated:  func() bool { return false }, Own: func() map[string]spec.Changes { return nil },
+		Isolated:  func() bool { return false }, Own: func() (map[string]spec.Changes, map[string]error) { return nil, nil },
 	})
 	return w
 }
@@ -130,7 +131,9 @@ func TestAMemberWithoutLinksCallsForTheLineageAndHandsInItsRenewal(t *testing.T)
 	synctest.Test(t, func(t *testing.T) {
 		honest, w := newWorld(net.Chain), newWorld(net.AtGenesis())
 		w.Isolated, w.Contacts = func() bool { return true }, func() []string { return []string{"honest", "silent"} }
-		w.Own = func() map[string]spec.Changes { return map[string]spec.Changes{"renewal.json": renewal} }
+		w.Own = func() (map[string]spec.Changes, map[string]error) {
+			return map[string]spec.Changes{"renewal.json": renewal}, nil
+		}
 		w.Call = func(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
 			if name == "silent" {
 				<-ctx.Done()
@@ -156,7 +159,9 @@ func TestOnlyARenewalThatABlockCouldHoldCountsAsRenewing(t *testing.T) {
 		"for the next term": {Renewals: net.Renew(11, 0)}, "a motion": {Motion: net.Move(nil, []string{"zoe"})},
 	} {
 		w := newWorld(net.Chain)
-		w.Own = func() map[string]spec.Changes { return map[string]spec.Changes{"request.json": request} }
+		w.Own = func() (map[string]spec.Changes, map[string]error) {
+			return map[string]spec.Changes{"request.json": request}, nil
+		}
 		if w.reviewOwn(); w.Renewing() != (name == "valid") {
 			t.Errorf("with a request that is %s, renewing is %v", name, w.Renewing())
 		}
@@ -185,9 +190,26 @@ func TestARenewalWhosePlaceAnotherTookIsNotCalledSettled(t *testing.T) {
 	net.Change(2, spec.Changes{Renewals: net.Renew(2, 0)})
 	w := newWorld(net.Chain)
 	for name, request := range map[string]spec.Changes{"overtaken": overtaken, "carried": carried} {
-		w.Own = func() map[string]spec.Changes { return map[string]spec.Changes{name: request} }
+		w.Own = func() (map[string]spec.Changes, map[string]error) { return map[string]spec.Changes{name: request}, nil }
 		if w.reviewOwn(); (len(w.Pending()) == 1) != (name == "overtaken") {
 			t.Errorf("of a renewal that was %s, the status lists %v", name, w.Pending())
 		}
+	}
+}
+
+func TestAFileThatCannotBeReadIsHeldBackUntilItCan(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{})
+	w := newWorld(net.Chain)
+	w.Own = func() (map[string]spec.Changes, map[string]error) {
+		return nil, map[string]error{"renewal.json": syscall.EIO}
+	}
+	if w.reviewOwn(); len(w.Pending()) != 1 || w.Pending()[0].Refused == "" {
+		t.Errorf("it lists %v", w.Pending())
+	}
+	w.Own = func() (map[string]spec.Changes, map[string]error) {
+		return map[string]spec.Changes{"renewal.json": {Renewals: net.Renew(1, 0)}}, nil
+	}
+	if w.reviewOwn(); !w.Renewing() {
+		t.Errorf("once it can be read, it lists %v", w.Pending())
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -83,15 +84,18 @@ func (d Dir) Heights() (heights []uint64, err error) {
 
 // Repair sets aside every folder that cannot be listed, since nothing could be saved in it either.
 // Its files are then lost. Only the member may call this, and before it uses the folders.
-func (d Dir) Repair() error {
-	if err := setAsideIfUnreadable(string(d)); err != nil {
-		return err
-	}
+//
+// It returns the newest height that may have had a folder: 0 if none had, and the greatest
+// number there is if that is lost. It lists them only once, since an error may come and go.
+func (d Dir) Repair() (newest uint64, err error) {
 	heights, err := d.Heights()
-	for _, height := range heights {
-		err = errors.Join(err, setAsideIfUnreadable(d.folder(height)))
+	if durable.IsDamage(err) {
+		return math.MaxUint64, durable.SetAside(string(d))
 	}
-	return err
+	for _, height := range heights {
+		newest, err = height, errors.Join(err, setAsideIfUnreadable(d.folder(height)))
+	}
+	return newest, err
 }
 
 func setAsideIfUnreadable(folder string) error {

@@ -1,10 +1,13 @@
 package heightdir_test
 
 import (
+	"context"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/member/heightdir"
 )
@@ -48,5 +51,25 @@ func TestAFolderThatCannotBeListedDoesNotFailAPrune(t *testing.T) {
 	}
 	if err := heightdir.Dir(path).Prune(2); err != nil {
 		t.Error(err)
+	}
+}
+
+// The folder is a link, which points in turn to a sound folder and to itself.
+func TestAnErrorThatComesAndGoesDoesNotFailARepair(t *testing.T) {
+	path, sound := filepath.Join(t.TempDir(), "heights"), t.TempDir()
+	ctx, stop := context.WithCancel(t.Context())
+	var flipping sync.WaitGroup
+	defer flipping.Wait()
+	defer stop()
+	flipping.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			os.Symlink([]string{sound, path}[i%2], path+".next")
+			os.Rename(path+".next", path)
+		}
+	})
+	for end := time.Now().Add(time.Second); time.Now().Before(end); os.Remove(path + ".unreadable") {
+		if _, err := heightdir.Dir(path).Repair(); err != nil {
+			t.Fatal(err)
+		}
 	}
 }

@@ -10,6 +10,8 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
 // until runs the stage until member 0 reports a state, and returns how long that took.
@@ -77,6 +79,23 @@ func TestLostRecordsAreExplainedWithinSeconds(t *testing.T) {
 		}
 		s.set(actor{}, 1, 2, 3, 4)
 		s.until(status.OnTime, 2*time.Second)
+	})
+}
+
+func TestNobodyIsToldToResumeAtAHeightThatAHandoverProves(t *testing.T) {
+	changed := chaintest.New(1, 7, chain().Params)
+	changed.Change(2, spec.Changes{Renewals: changed.Renew(2, 6)})
+	play(t, func(s *stage) {
+		s.stick(true)
+		s.set(actor{recordless: true, blocksBehind: int(s.head().Sealed)}, 0, 1, 2, 3, 4, 5, 6)
+		cfg := s.monitors[0].Config
+		cfg.Chain, cfg.Refused = changed.Chain, func(int) error { return nil }
+		s.monitors[0] = New(cfg)
+		go s.monitors[0].Run(s.t.Context())
+		r := s.run(60)
+		if advice := strings.Join(r.Advice(), " "); r.Agreement.Resume != nil || !strings.Contains(advice, "handover proves") {
+			s.t.Error(r.Table())
+		}
 	})
 }
 

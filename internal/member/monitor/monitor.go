@@ -214,6 +214,10 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 	if r.Standing == nil { // a leaver does not see who votes
 		suspected = countVotes(r, suspected, now.After(c.Due(1)))
 	}
+	handover := c.HandoverHeight()
+	if handover >= suspected.Height {
+		suspected.Resume = nil // that height is certified, and must not be decided again
+	}
 	if suspected.Since.IsZero() || suspected.Since.After(mon.alarmingSince) {
 		suspected.Since = status.Timestamp(mon.alarmingSince)
 	}
@@ -223,6 +227,9 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 	}
 	if mon.alarmingTicks >= status.ListenTicks {
 		r.Raise(suspected)
+	}
+	if r.Agreement.Alarming() && handover >= r.Agreement.Height {
+		r.Lost = cmp.Or(r.Lost, fmt.Sprintf("the block at height %d, which a handover proves to be certified", handover))
 	}
 	return r, suspected
 }

@@ -168,10 +168,12 @@ func (m *Machine) HaltConfirmed() bool {
 
 // Corroborated reports whether an honest member has been heard, and is no further than this one.
 // Until then, a member on an old disk cannot tell being on time from having a slow clock.
+// One that has released its share of the oldest unopened round is no witness, since this member
+// may have opened that round with those very shares before it restarted.
 func (m *Machine) Corroborated() bool {
 	level := 0
 	for member, latest := range m.latest {
-		if m.noNewerRound[member] || (latest > 0 && latest <= m.next) {
+		if latest < m.next && (latest > 0 || m.noNewerRound[member]) {
 			level++
 		}
 	}

@@ -548,3 +548,17 @@ func TestColludersAloneCannotConfirmAHalt(t *testing.T) {
 		}
 	}
 }
+
+// Member 0 has restarted with a slow clock. In its last run it may have opened round 3 with the same shares.
+func TestSharesOfTheNextRoundDoNotShowThatItIsUnopened(t *testing.T) {
+	s := sevenLinked(t)
+	for round, want := range map[uint64]bool{2: true, 3: false} {
+		m := NewMachine(s.Chain.Committee(0), 0, 2, s.members[0], s.random)
+		for from := 1; from <= 3; from++ {
+			s.give(m, round, from, s.share(round, from))
+		}
+		if m.Corroborated() != want {
+			t.Errorf("after shares of round %d, Corroborated is %v", round, !want)
+		}
+	}
+}

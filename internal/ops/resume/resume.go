@@ -179,6 +179,9 @@ func (r Request) askOwnMember(ctx context.Context) (Findings, error) {
 	if err := ceremony.LoadLineage(r.Keys, chain); err != nil {
 		return Findings{}, err
 	}
+	if err := r.checkLineage("this member", chain); err != nil {
+		return Findings{}, err
+	}
 	seat, err := ceremony.FindSeat(r.Keys, chain.CommitteeOfHeight(r.Height))
 	if err != nil {
 		return Findings{}, err
@@ -224,6 +227,19 @@ func (r Request) checkHoldings(ctx context.Context, server *upstream.Server, cha
 	if certified >= r.Height {
 		return refuse("%s says that height %d is certified; if the members do not fetch it, run tallyglass restore",
 			server.URL, r.Height)
+	}
+	if err := server.Lineage(ctx, chain, chain.ExtendBy); err != nil {
+		return fmt.Errorf("asking %s: %w; leave out a server that does not answer", server.URL, err)
+	}
+	return r.checkLineage(server.URL, chain)
+}
+
+// checkLineage catches a handover that has outlived its block. A second block at that height would give later rounds
+// a second value, or leave every member with a lineage that its blocks contradict.
+func (r Request) checkLineage(holder string, chain *spec.Chain) error {
+	if height := chain.HandoverHeight(); height >= r.Height {
+		return refuse("%s holds a handover which proves that height %d is certified; find a server that holds that "+
+			"block, and run tallyglass restore", holder, height)
 	}
 	return nil
 }

@@ -5,7 +5,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"net/http"
+	"net/http/httptest"
 	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -18,6 +21,8 @@ import (
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/resume"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -180,4 +185,37 @@ func TestOldFoldersBesideOldMirrorsAllowNoResume(t *testing.T) {
 	s.LastRound = new(net.RoundsThrough(2))
 	_, err := s.Do(t.Context())
 	check(t, err)
+}
+
+// A member stores a handover before its block, and handovers spread by themselves. So one can outlive its block.
+func TestAHandoverForbidsAResumeAtItsHeightOrBelow(t *testing.T) {
+	for _, height := range []uint64{3, 4, 6} {
+		changed := chaintest.New(1, 4, net.Params)
+		handover := changed.Change(height, spec.Changes{Renewals: changed.Renew(height, 1)})
+		for holder, give := range map[string]func(*scene){
+			"the member": func(s *scene) {
+				pending := chaintest.Must(store.Open(filepath.Join(s.Keys, "pending", "blocks"), changed.AtGenesis(), apitest.Quiet))
+				check(t, errors.Join(pending.PutHandovers(handover), pending.Close()))
+			},
+			"a mirror": func(s *scene) {
+				mirror := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+					if strings.HasSuffix(r.URL.Path, "/lineage") {
+						w.Write(changed.LineageJSON(1, true))
+					} else {
+						w.Write(apitest.Get(s.mirror.URL + r.RequestURI).Body)
+					}
+				}))
+				t.Cleanup(mirror.Close)
+				s.Servers[1] = chaintest.Must(upstream.New(mirror.URL))
+			},
+		} {
+			s := newScene(t, 4)
+			s.IgnoreClaims = true
+			give(s)
+			_, err := s.Do(t.Context())
+			if refused := errors.Is(err, resume.ErrRefused); refused != (height >= 4) || (!refused && err != nil) {
+				t.Errorf("when %s holds a handover of height %d, a resume at height 4 gives %v", holder, height, err)
+			}
+		}
+	}
 }
