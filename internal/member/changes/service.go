@@ -210,7 +210,8 @@ func (s *Service) reviewOwn() (unsettled []*wire.Request) {
 	}
 	for file, request := range requests {
 		r, encoded := before[file], request.Bytes()
-		if r == nil || r.message == nil || r.height != height || r.number != c.Number || !slices.Equal(r.message.Changes, encoded) {
+		same := r != nil && r.message != nil && slices.Equal(r.message.Changes, encoded)
+		if !same || r.height != height || r.number != c.Number {
 			r = &ownRequest{message: &wire.Request{Changes: encoded}, what: describe(request), height: height, number: c.Number}
 			s.review(r, c, request)
 			s.logReview(file, before[file], r)
