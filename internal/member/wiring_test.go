@@ -386,8 +386,8 @@ func TestBadFilesInTheKeysFolderAreReportedOnceAndNeverUsed(t *testing.T) {
 			t.Errorf("it logged %q %d times", words, n)
 		}
 	}
-	if len(m.status().Requests) > 0 {
-		t.Errorf("it lists the requests %v", m.status().Requests)
+	if listed := m.status().Requests; len(listed) != 1 || !strings.Contains(listed[0].Refused, "cannot be read") {
+		t.Errorf("it lists the requests %v", listed)
 	}
 
 	m.stop()
