@@ -114,8 +114,10 @@ func TestEmergencyChanges(t *testing.T) {
 			return r.Agreement.Resume != nil && len(r.Agreement.Resume.Candidates) == 4
 		})
 	}
+	// Every server has restarted, perhaps after the last sealed round was due. No folder here is old, so that round is the last.
 	for _, s := range b.sites[:3] {
-		s.wants("has a new record", fmt.Sprint("tallyglass resume --yes --keys keys --url http://", s.http, " --height ", stopped.Agreement.Height))
+		s.wants("has a new record", fmt.Sprint("tallyglass resume --yes --keys keys --url http://", s.http,
+			" --height ", stopped.Agreement.Height, " --last-round ", stopped.SealedRound))
 	}
 	b.awaitView(dan, "new rounds", func(r status.Report) bool { return r.Round > stopped.SealedRound })
 }
