@@ -84,14 +84,11 @@ func TestLostRecordsAreExplainedWithinSeconds(t *testing.T) {
 
 func TestNobodyIsToldToResumeAtAHeightThatAHandoverProves(t *testing.T) {
 	changed := chaintest.New(1, 7, chain().Params)
-	changed.Change(2, spec.Changes{Renewals: changed.Renew(2, 6)})
-	play(t, func(s *stage) {
+	handover, held := changed.Change(2, spec.Changes{Renewals: changed.Renew(2, 6)}), changed.AtGenesis()
+	playOn(t, held, func(s *stage) {
 		s.stick(true)
 		s.set(actor{recordless: true, blocksBehind: int(s.head().Sealed)}, 0, 1, 2, 3, 4, 5, 6)
-		cfg := s.monitors[0].Config
-		cfg.Chain, cfg.Refused = changed.Chain, func(int) error { return nil }
-		s.monitors[0] = New(cfg)
-		go s.monitors[0].Run(s.t.Context())
+		chaintest.Must(0, held.Extend(handover))
 		r := s.run(60)
 		if advice := strings.Join(r.Advice(), " "); r.Agreement.Resume != nil || !strings.Contains(advice, "handover proves") {
 			s.t.Error(r.Table())

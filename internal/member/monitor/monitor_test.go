@@ -173,8 +173,10 @@ func (s *stage) run(seconds int) *status.Report {
 }
 
 // play starts a healthy beacon, and runs it for 20 s.
-func play(t *testing.T, scene func(*stage)) {
-	chain()
+func play(t *testing.T, scene func(*stage)) { playOn(t, chain(), scene) }
+
+// playOn is for a copy of the chain that the scene extends.
+func playOn(t *testing.T, c *spec.Chain, scene func(*stage)) {
 	synctest.Test(t, func(t *testing.T) {
 		s := &stage{t: t, changed: make(chan struct{})}
 		s.agree()
@@ -184,13 +186,13 @@ func play(t *testing.T, scene func(*stage)) {
 				log = slog.New(slog.NewTextHandler(&s.log, nil))
 			}
 			s.monitors = append(s.monitors, New(Config{
-				Chain: chain(), Roster: roster.New(keys.Set{Private: network().Keys[i]}), Net: seat{s, i}, Head: s.head, Log: log,
+				Chain: c, Roster: roster.New(keys.Set{Private: network().Keys[i]}), Net: seat{s, i}, Head: s.head, Log: log,
 				Condition: seat{s, i}.condition, LinkedAt: seat{s, i}.linkedAt, Evidence: func(string) []string { return nil },
 				Requests: func() []status.Request { return nil }, Lost: func() string { return "" },
 				HeldUp: func() bool { return s.actor(i).heldUp },
 				Now:    func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {
-					return map[bool]error{true: errors.New("it speaks wire version 9")}[s.actor(member).otherVersion]
+					return map[bool]error{true: errors.New("it speaks wire version 9")}[member < 7 && s.actor(member).otherVersion]
 				},
 			}))
 		}
