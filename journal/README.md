@@ -265,11 +265,21 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [B3](bugs/B3-proxy-by-address.md) | The Go client refused an HTTPS proxy that was named by its address | fixed | a tester |
 | [B4](bugs/B4-two-links-one-name.md) | The page saved a public and a private link under one name | fixed | a tester |
 | [B5](bugs/B5-committee-skips-the-comparison.md) | The option `committee` made the TypeScript client skip honest lineages | fixed | a tester |
+| [E1](bugs/E1-heights-at-handover.md) | A passing read error at a handover ended a member | fixed | a tester |
 | [E2](bugs/E2-past-fails-in-a-halt.md) | Reads of the past failed at one dead mirror in a halt | fixed | a tester |
 | [E3](bugs/E3-draw-hidden-in-a-halt.md) | In a halt, a restarted server withholds the stamp of an overdue draw | open | a tester |
+| [E4](bugs/E4-read-errors-outlast.md) | Sound records stayed holes long after their disk had recovered | fixed | a tester |
+| [E6](bugs/E6-honest-called-lying.md) | A member that had lost its lineage called honest members liars | fixed | a tester |
+| [F1](bugs/F1-renewal-shreds-the-sound-key.md) | The yearly renewal could destroy the only sound copy of new keys | fixed | a tester |
+| [F2](bugs/F2-read-error-drops-a-request.md) | One failed read dropped a request for good | fixed | a tester |
+| [F4](bugs/F4-resume-ignores-the-lineage.md) | A resume was allowed at a height that a handover proved certified | fixed | a tester |
 | [H1](bugs/H1-second-comparison-ends-the-first.md) | A dead mirror's second comparison let an answer go before the first had ended | fixed | a tester |
 | [H3](bugs/H3-page-names-the-wrong-period.md) | The page named the wrong period for a registration after a motion | fixed | a tester |
 | [H4](bugs/H4-look-up-outlives-a-conflict.md) | A round that had been looked up stayed green after a conflict | fixed | a tester |
+| [H5](bugs/H5-half-requests-fill-nginx.md) | Half requests from one address filled nginx | fixed in part | a tester |
+| [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws | fixed in part | a tester |
+| [H7](bugs/H7-slow-clock-takes-a-round-back.md) | An emptied member with a slow clock denied its last round for a moment | fixed | a tester |
+| [H8](bugs/H8-small-faults-of-the-commands.md) | A receipt for a pipe hung, and an empty committee turned the guard off | fixed | a tester |
 | [J1](bugs/J1-forty-lost-records.md) | 40 records that are lost in one vote stop agreement until somebody resumes | not a bug | a review |
 | [J2](bugs/J2-block-lost-in-a-vote.md) | A block is lost if 42 members lose their copies during its vote | not a bug | a review |
 | [J3](bugs/J3-restart-in-a-halt.md) | A server that starts in a halt answers 503 for the latest round and for pending draws | not a bug | a review |
