@@ -34,7 +34,7 @@ const (
 
 // A witness is what the client knows of one server's lineage.
 type witness struct {
-	askedAt time.Time     // when the newest comparison began that answers no longer wait for
+	askedAt moment        // when the newest comparison began that answers no longer wait for
 	asking  chan struct{} // is closed at that point of the comparison that is under way, if there is one
 	gave    uint64        // the newest round that it has given with the certificate that the client expected
 	agreed  uint64        // the newest handover that it has shown in a comparison, or else [lineage.given]
@@ -45,13 +45,20 @@ func (c *Client) notice() time.Duration {
 }
 
 // covers reports whether a server need not be asked, before an answer about a round leaves at some time.
-func (c *Client) covers(w *witness, round uint64, at time.Time) bool {
+func (c *Client) covers(w *witness, round uint64, at moment) bool {
 	lasts := c.notice()
 	if w.gave > 0 && c.chain.EpochOf(max(1, round)) <= c.chain.EpochOf(w.gave)+1 {
 		lasts = compareEvery
 	}
-	return !w.askedAt.IsZero() && age(w.askedAt, at) < lasts
+	return w.askedAt != moment{} && max(age(w.askedAt.machine, at.machine), age(w.askedAt.caller, at.caller)) < lasts
 }
+
+// A moment is a time by the machine's clocks and by the one from [WithClock]. The caller's may be set
+// back or stand still, so it can make a comparison older, but never younger.
+type moment struct{ machine, caller time.Time }
+
+// momentIn returns the moment that is some time from now.
+func (c *Client) momentIn(d time.Duration) moment { return moment{time.Now().Add(d), c.now().Add(d)} }
 
 // age returns how long ago something was. It reads both of the machine's
 // clocks, since one stands still while the machine sleeps, and the other can be set back.
@@ -84,7 +91,7 @@ func (c *Client) compareAhead(round uint64, staying bool) {
 	}
 	c.lineage.mu.Lock()
 	defer c.lineage.mu.Unlock()
-	c.compareUncovered(round, c.now().Add(time.Duration(c.lineage.margin*float64(c.notice()))), staying)
+	c.compareUncovered(round, c.momentIn(time.Duration(c.lineage.margin*float64(c.notice()))), staying)
 }
 
 // compareBefore calls compareAhead shortly before a round is due, unless stop is called sooner.
@@ -95,7 +102,7 @@ func (c *Client) compareBefore(round uint64) (stop func() bool) {
 
 // compareUncovered sees to it that every server is being asked which does not cover a round at some time. It
 // returns what to wait for, or nil if all cover it. The caller holds the lineage's lock.
-func (c *Client) compareUncovered(round uint64, at time.Time, staying bool) (pending <-chan struct{}) {
+func (c *Client) compareUncovered(round uint64, at moment, staying bool) (pending <-chan struct{}) {
 	var due []string
 	for _, server := range c.servers {
 		if w := c.lineage.witness(server); c.covers(w, round, at) {
@@ -115,7 +122,7 @@ func (c *Client) compareUncovered(round uint64, at time.Time, staying bool) (pen
 // compare asks servers for their lineages in the background. One channel is closed when the prompt
 // ones have been heard, and the other when all have answered or failed. The caller holds the lineage's lock.
 func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll <-chan struct{}) {
-	l, now, prompt, all := c.lineage, c.now(), make(chan struct{}), make(chan struct{})
+	l, now, prompt, all := c.lineage, c.momentIn(0), make(chan struct{}), make(chan struct{})
 	kept, known := map[string]purpose{}, len(c.chain.Committees())
 	if !l.begun {
 		l.begun, prompt = true, l.first
@@ -207,7 +214,7 @@ func (c *Client) verdict(ctx context.Context) error { return c.verdictOn(ctx, c.
 func (c *Client) verdictOn(ctx context.Context, round uint64) error {
 	for {
 		c.lineage.mu.Lock()
-		pending := c.compareUncovered(round, c.now(), false)
+		pending := c.compareUncovered(round, c.momentIn(0), false)
 		c.lineage.mu.Unlock()
 		if pending == nil {
 			return c.lineage.conflict()

@@ -125,6 +125,20 @@ func TestAClientThatMayHaveMissedAHandoverComparesBeforeItAnswers(t *testing.T) 
 	})
 }
 
+// The caller's clock is corrected by an hour just after a comparison, so it shows that one as new an hour later.
+func TestAClockThatIsSetBackMakesNoComparisonLastLonger(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var setBack atomic.Int64
+		f := newFleet(serving(retired(), 0), serving(retired(), 0))
+		c := newClientOf(changing(), f, client.WithClock(func() time.Time { return time.Now().Add(-time.Duration(setBack.Load())) }))
+		chaintest.Must(c.Get(t.Context(), 1))
+		setBack.Store(int64(time.Hour))
+		time.Sleep(time.Hour)
+		f.servers[1] = farAndHonest()
+		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+	})
+}
+
 func TestAServerThatNamedNoTotalIsAskedAgain(t *testing.T) {
 	bubble(t, "it had started on an old folder", func(t *testing.T) {
 		var caughtUp atomic.Bool

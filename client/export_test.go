@@ -43,7 +43,7 @@ func CompareNoMore(c *Client) {
 	c.lineage.mu.Lock()
 	defer c.lineage.mu.Unlock()
 	for _, server := range c.servers {
-		c.lineage.witness(server).askedAt = c.now().Add(compareEvery)
+		c.lineage.witness(server).askedAt = c.momentIn(compareEvery)
 	}
 }
 
