@@ -374,6 +374,32 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 	})
 }
 
+// Round 9 is a second late. The reading goroutine is held up just as it finds its answer stale, and the round comes meanwhile.
+func TestARefusalThatCrossesItsRoundCostsNoHandshake(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var answered atomic.Bool
+		all := startMirrors(t, 2, func(r *http.Request) (*http.Response, error) {
+			answered.Store(strings.HasSuffix(r.URL.Path, "/latest"))
+			return lateBy(9, lagOf(time.Second))(r)
+		})
+		c := all.client(client.WithClock(func() time.Time {
+			if answered.Swap(false) {
+				time.Sleep(2 * step)
+			}
+			return time.Now()
+		}))
+		watch(t, c, 1, 8, step)
+		chaintest.Must(c.Get(t.Context(), 1)) // which opens the connection for reads
+		go c.Wait(t.Context(), 9)
+		time.Sleep(time.Until(c.Due(9)) + time.Second - step)
+		before := all.dials()
+		r, err := c.Latest(t.Context())
+		if wantRound(t, 9, r, err); all.dials() > before {
+			t.Errorf("%d new connections, though no mirror failed", all.dials()-before)
+		}
+	})
+}
+
 func TestARunningClientStillFindsTheOneGoodServer(t *testing.T) {
 	for kind, bad := range map[string]server{"silent": silent, "stale": stuckAt(8), "dead": dead} {
 		start := func(t *testing.T) *client.Client {
