@@ -109,6 +109,19 @@ func TestAMemberOutlivesDamageToAKeyFileWithoutAChecksum(t *testing.T) {
 	}
 }
 
+func TestALinkThatLeadsNowhereIsNotTakenForAbsentKeys(t *testing.T) {
+	for _, link := range []string{"renewed", "renewed/1", "renewed/1/secret.key"} {
+		_, dir := onRealKeys(t)
+		path := filepath.Join(dir, link)
+		chaintest.Must(0, os.MkdirAll(filepath.Dir(path), 0o700))
+		chaintest.Must(0, os.Symlink(filepath.Join(dir, "a disk that is not mounted"), path))
+		folder := keyFolder{dir: dir, loaded: map[string]bool{}, complaints: map[string]bool{}}
+		if _, err := folder.newKeys(); err == nil || folder.unusable == nil {
+			t.Errorf("a member takes %s for absent, and would stop for good without the keys there", link)
+		}
+	}
+}
+
 func TestAFolderOfKeysThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 	for _, unreadable := range []string{"renewed", "renewed/1"} {
 		cfg, dir := onRealKeys(t)

@@ -119,7 +119,7 @@ func (s *Store) saveLineage(handovers []*spec.Handover) error {
 		value = append(binary.BigEndian.AppendUint32(value, uint32(len(encoded))), encoded...)
 	}
 	s.savedHandovers = len(handovers)
-	return s.fail(s.lineageFile.save(value))
+	return s.fail(s.lineageFile.saveGrown(value, uint64(len(handovers))))
 }
 
 // committeeOf returns the committee of the header with which a record begins. If the

@@ -70,6 +70,16 @@ func (t *table) parseRedo(value []byte) run {
 	return run{t.layout, Span{first, first + uint64(len(data)/e.slot)}, e.size, e.slot, data}
 }
 
+// fillFromRedo gives a run what it lacks of the last writes to shared sectors. If a sector cannot be read just
+// as a round is added, the write would otherwise blank the rounds before that one. The caller holds t.mu.
+func (t *table) fillFromRedo(r run) {
+	for _, f := range []*stateFile{&t.redoFile, t.newestFile} {
+		if f != nil && f.value != nil {
+			r.fillFrom(t.parseRedo(f.value))
+		}
+	}
+}
+
 // replayRedo restores the records of the last write to shared sectors.
 func (t *table) replayRedo() error {
 	if t.redoFile.value == nil {

@@ -33,17 +33,29 @@ func openToWrite(d disk, places []string) (f file, err error) {
 	for _, path := range places {
 		f, err = d.Open(path, os.O_RDWR)
 		if errors.Is(err, fs.ErrNotExist) {
-			return create(d, path)
-		} else if !durable.IsDamage(err) {
+			// Once the folder is there, a failure may be that of a sync, which must stop the store.
+			if f, err = create(d, path); err == nil || opens(d, filepath.Dir(path)) {
+				break
+			}
+		}
+		if !durable.IsDamage(err) {
 			break
 		}
 	}
 	return f, err
 }
 
-// fillFrom takes from another run of the same slots the sound records that this one lacks.
+func opens(d disk, path string) bool {
+	f, err := d.Open(path, os.O_RDONLY)
+	if err == nil {
+		f.Close()
+	}
+	return err == nil
+}
+
+// fillFrom takes from another run the sound records that this one lacks.
 func (r run) fillFrom(other run) {
-	for _, s := range other.sound().minus(r.sound()) {
+	for _, s := range other.sound().within(r.Span).minus(r.sound()) {
 		copy(r.slots(s), other.slots(s))
 	}
 }

@@ -104,8 +104,19 @@ func TestANameThatCannotBeLookedUpGetsASpareThatOutlastsFsck(t *testing.T) {
 
 // No test can damage a real inode, but a file where a folder should be is as unusable.
 func TestAStoreWorksThoughTheFolderOfATableIsUnusable(t *testing.T) {
-	net, dir := chaintest.New(1, 4, spec.Params{}), t.TempDir()
+	dir := t.TempDir()
 	must(t, os.WriteFile(filepath.Join(dir, Seals.String()), nil, 0o600))
+	wantASealKept(t, dir)
+}
+
+func TestAStoreWorksThoughTheFolderOfATableCannotBeMade(t *testing.T) {
+	dir := t.TempDir()
+	must(t, os.Symlink(filepath.Join(dir, "a disk that is gone", "seals"), filepath.Join(dir, Seals.String())))
+	wantASealKept(t, dir)
+}
+
+func wantASealKept(t *testing.T, dir string) {
+	net := chaintest.New(1, 4, spec.Params{})
 	for range 2 {
 		s := chaintest.Must(Open(dir, net.Chain, slog.New(slog.DiscardHandler)))
 		if s.Head().Sealed == 0 {
@@ -118,7 +129,7 @@ func TestAStoreWorksThoughTheFolderOfATableIsUnusable(t *testing.T) {
 }
 
 // writeWhileLookUpsFail has some look-ups in a row fail, at each step of a write in turn.
-// It fails the test unless the next start finds all that was confirmed.
+// It fails the test unless the next start finds all that was confirmed. Only an error of the machine may fail the write.
 func writeWhileLookUpsFail(t *testing.T, err error, inARow int, prepare func() (*Store, *failingDisk), held ...uint64) {
 	for step := 0; ; step++ {
 		s, d := prepare()
@@ -126,8 +137,8 @@ func writeWhileLookUpsFail(t *testing.T, err error, inARow int, prepare func() (
 		confirmed := held
 		if putErr := putClaims(s, 3); putErr == nil {
 			confirmed = append(confirmed, 3)
-		} else if !errors.Is(putErr, err) && d.dead == "" {
-			t.Fatal(putErr)
+		} else if errors.Is(err, syscall.EIO) || !errors.Is(putErr, err) {
+			t.Fatalf("with %d errors from step %d on, the write fails: %v", inARow, step, putErr)
 		}
 		untouched := d.errors == inARow
 		d.errors, d.dead = 0, ""
@@ -154,7 +165,7 @@ func TestPassingReadErrorsInARowHideNoWrite(t *testing.T) {
 				s, d := withASpare(t, name)
 				d.dead = ""
 				return s, d
-			}, 2)
+			}, 1, 2)
 		}
 	}
 }
@@ -168,7 +179,7 @@ func TestALackOfDescriptorsNeitherHidesASpareNorSetsItAside(t *testing.T) {
 					d.dead = ""
 				}
 				return s, d
-			}, 2)
+			}, 1, 2)
 		}
 	}
 }
@@ -185,4 +196,55 @@ func TestAnOldRedoFileThatComesBackHidesNoRound(t *testing.T) {
 	d.dead = ""
 	must(t, os.Truncate(s.tables[Openings].path(1), 0)) // as a power cut may do
 	must(t, second(openWide(t, d, root).Openings(1, 3)))
+}
+
+// One bad block of inodes can take both copies of a file. The versions in their spares must not begin again at 1.
+func TestOldCopiesThatComeBackHideNoHandoverAndNoTip(t *testing.T) {
+	d, net := newMemDisk(), changing()
+	open := func() *Store {
+		s := newStore(d, "/data", net.AtGenesis(), quiet, historyGeometry)
+		must(t, s.load())
+		return s
+	}
+	put := func(s *Store, height uint64) {
+		must(t, s.PutHandovers(net.Handovers(1)[:net.CommitteeOfHeight(height+1).Number]...))
+		must(t, errors.Join(s.PutClaims(height, net.Record(height)), s.PutTip(net.Block(height))))
+	}
+	s := open()
+	for height := uint64(1); height <= 4; height++ {
+		put(s, height)
+	}
+	for _, damaged := range []bool{true, false} {
+		for _, name := range []string{"lineage.0", "lineage.1", "tip.0", "tip.1"} {
+			d.files["/data/"+name].unopenable = damaged
+		}
+		if s = open(); damaged {
+			put(s, 5)
+		}
+	}
+	if handovers, tip := s.chain.Newest().Number, s.Head().Certified; handovers != 3 || tip != 5 {
+		t.Errorf("it had 3 handovers and the tip at height 5, and now has %d and %d", handovers, tip)
+	}
+}
+
+// A new round is written with the rest of its sector, which must not be taken for blank because one read has failed.
+func TestAFailedReadAsARoundIsAddedCostsNoEarlierRound(t *testing.T) {
+	forBothRoles(t, func(t *testing.T, open func(testing.TB, disk) *Store) {
+		d := newMemDisk()
+		s := open(t, d)
+		must(t, s.PutOpenings(1, openings(Span{1, 10})...))
+		failures := 2 // since a read that fails is made again, sector by sector
+		d.before = func(op, path string) error {
+			if op == "read" && path == s.tables[Openings].path(1) {
+				if failures--; failures >= 0 {
+					return syscall.EIO
+				}
+			}
+			return nil
+		}
+		must(t, s.PutOpenings(10, openings(Span{10, 11})...))
+		d.before = nil
+		must(t, second(s.Openings(1, 10)))
+		must(t, second(open(t, d.afterPowerCut(nil)).Openings(1, 10)))
+	})
 }

@@ -128,6 +128,13 @@ func (f *stateFile) save(value []byte) error {
 	return f.repair()
 }
 
+// saveGrown saves a value that only grows, with a version that is no less than its size. So an old
+// copy that fsck brings back cannot outrank one that was written while no copy could be read.
+func (f *stateFile) saveGrown(value []byte, size uint64) error {
+	f.version = max(f.version+1, size) - 1
+	return f.save(value)
+}
+
 // repair writes the value to the copies that lack it.
 func (f *stateFile) repair() error {
 	if len(f.stale) == 0 {

@@ -228,7 +228,8 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 	if err != nil {
 		return err
 	}
-	t.publish(nil, c.held.within(r.Span).minus(r.sound()))
+	lost := c.held.within(r.Span).minus(r.sound())
+	t.publish(nil, lost)
 	wanted, err := t.toWrite(r, numbers, record)
 	if len(wanted) == 0 {
 		return err
@@ -237,6 +238,10 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 		for number := s.First; number < s.End; number++ {
 			r.set(number, record(number))
 		}
+	}
+	if len(lost) > 0 {
+		t.fillFromRedo(r)
+		wanted = wanted.union(Intersect(lost, r.sound()))
 	}
 	if err := t.store.fail(t.write(r, wanted)); err != nil {
 		return err

@@ -86,7 +86,7 @@ func (s *Store) saveTip(value []byte) error {
 		return err
 	}
 	if t, _, err := s.parseTip(value); err == nil && t.height > s.tip.Load().height {
-		if err := s.fail(s.tipFile.save(value)); err != nil {
+		if err := s.fail(s.tipFile.saveGrown(value, t.height)); err != nil {
 			return err
 		}
 	}

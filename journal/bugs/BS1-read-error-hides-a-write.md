@@ -14,8 +14,8 @@ Of a value that can change, the newest version counts. A redo file has only one 
 
 **Cost.** A read tries four names, where it tried three. A spare is no longer a whole copy, so an operator must keep both files, and an older release would overlook part of such a store, and fetch it again.
 
-**What no rule can mend.** Up to 64 openings share a sector. If it cannot be read just as a round is added, it is written without the others, or one bad sector would stop the server. They become holes, and are fetched again.
-
 **What was run.** The first two tests were seen to fail without the fix. They fail one, two or three look-ups in a row, at every step of a write. The last guards the fix itself.
 On real processes, every second opening of a mirror's file of rounds failed for 6 s. The old code renamed the file, and gave up 13 rounds at once. The new code wrote to a spare, and logged one round as damaged.
 Both held every round in the end. The tester's script now reports a write to the old file, with its control too, since that is no longer a fault. It found no round lost.
+
+A second tester found that the fix had caused [X2](X2-old-copies-outrank-spares.md) and [X4](X4-folder-cannot-be-made.md), and had left [X6](X6-read-error-blanks-rounds.md). The tests of look-ups now also demand that the write succeeds, and that the old file's record is still read.

@@ -9,3 +9,5 @@ nobody can tell them from colluders that are silent, and all who do answer can s
 `status` names it, and the test follows its advice until the chain goes on.
 
 The second half of the admission was that colluders can keep the rest from ever returning. That is [M4](M4-shunned-member.md). Nothing was changed or newly shown here.
+
+A second tester checked this verdict by reading, and agrees.

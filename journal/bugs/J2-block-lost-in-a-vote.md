@@ -8,3 +8,5 @@
 Its secrets cannot be made again, and nobody can know that it was not certified, so to go on by itself the beacon would have to risk a second block at that height.
 
 The promise (P17) is about data folders, of which all may be lost at once. The test guards that. Nothing was changed here, and the runbook's steps for this case were not played.
+
+A second tester checked this verdict by reading, and agrees.

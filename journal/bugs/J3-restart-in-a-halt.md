@@ -8,3 +8,5 @@
 To answer would be to risk taking back a round or a registration, and both of those bugs did. The promise (P26) is that the past is served, and numbered rounds are. So are final stamps, but for those of draws whose round is overdue, which is [E3](E3-draw-hidden-in-a-halt.md).
 
 Nothing was changed here. The tests, which existed, demand the 503.
+
+A second tester checked this verdict by reading, and agrees.

@@ -11,3 +11,5 @@
 **Cost.** None. It does not help two members that both dial from other addresses than they listen on, nor against a flood that fills the kernel's queue. The guide's firewall is for those.
 
 **What was run.** The test failed 5 times of 5 on the old code, and passed 30 of 30 with the fix. The case was not played on real processes.
+
+A second tester checked by reading that a colluder who gives an honest member's address takes none of that member's handshakes.

@@ -8,3 +8,5 @@
 
 **Why no design can do better with one mirror.** A mirror that withholds a block cannot be told from one at which it has not arrived. And the page comes from that mirror, which could as well change it.
 So the page says "as far as this mirror shows", and only what the stamp proves: that the draw cannot be before a given time. Nothing was changed here.
+
+A second tester checked this verdict by reading, and agrees.

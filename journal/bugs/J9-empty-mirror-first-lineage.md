@@ -15,3 +15,5 @@ If two upstreams prove different handovers, it cannot know which is true, and en
 and to wait for all would let one dead upstream stop every new mirror, against P22. By reading, a member with an empty disk also keeps the first lineage that it hears. That was not tried or changed.
 
 **What was run.** The first two tests fail on the old code. The case was not played on real processes.
+
+A second tester checked by reading that only a quorum's certificate can end a mirror or lengthen its wait, so that 39 colluders can do neither.

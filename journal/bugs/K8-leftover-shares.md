@@ -19,3 +19,5 @@ reads the rest, so what earlier releases kept is found too. A record without a h
 By reading, it refuses the other block's seal, which does not fit the seal before it, until its operator empties its folders. It serves nothing of the one block as the other's.
 
 **What was run.** The second to fifth tests were seen to fail without the fix, and the last guards the fix itself. The case was not played on real processes.
+
+A second tester read every caller, the locks and the copying between a member's two stores, and found no way to have a foreign record served or a sound one replaced for good.

@@ -14,3 +14,5 @@ A running member logs it and goes on, and the tools fail with it.
 
 **What was run.** The test was seen to fail without the fix.
 A second tester played the case on a real, running member, and found [BK2](BK2-unreadable-keys-end-member.md).
+
+A link that leads nowhere was still taken for an absent folder ([X5](X5-link-to-absent-keys.md)).

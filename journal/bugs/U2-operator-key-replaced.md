@@ -12,3 +12,5 @@ It is worked out from the lineage, so it outlasts a restart.
 **Cost.** An operator who made such a change with other tools has the alarm until it renews its node keys. The status report has a new field.
 
 **What was run.** The test fails on the old code. The case was not played on real processes.
+
+A second tester read the rules for renewals and motions, and found no way to change a seat's operator key, keep its node keys, and raise no alarm.

@@ -9,3 +9,5 @@
 **Fix.** All three end by saying that they have failed, and what they need. That costs nothing.
 
 **What was run.** The test pastes them into a shell, and now fails if they fail in silence. It was seen to fail with the old lines.
+
+A second tester read the lines and their test, and found no fault.

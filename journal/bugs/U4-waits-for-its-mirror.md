@@ -9,3 +9,5 @@
 **Fix.** The member's own row now says what it waits for. Other members still see only `abstaining`, so no message has changed.
 
 **What was run.** The first test was seen to fail with the note taken out. On real processes, a member with a dead mirror showed the note, and was `ok` 20 s later.
+
+A second tester read the change, and found no fault.

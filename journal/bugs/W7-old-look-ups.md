@@ -17,3 +17,5 @@ Networks share 65,536 counters by a secret hash. So a flood from 1,000 networks 
 
 **Runs.** The first test fails on the old code. It had replaced the queue by one that refuses everything, which no queue could pass, and now fills the real one from 32 networks.
 With the tester's script, the draw was found 20 times of 20 under floods from 0, 4, 32 and 200 networks.
+
+A second tester looked for a refund that is more than was charged, found none, and restored five tests that the change had overwritten ([X1](X1-five-tests-overwritten.md)).

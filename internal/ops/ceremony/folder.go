@@ -24,25 +24,38 @@ func RequestsPath(dir string) string { return filepath.Join(dir, "requests") }
 // SeedFolders returns the folders that hold node keys: perhaps dir itself, and those of later keys.
 // With an error there may be more, in folders that cannot be read.
 func SeedFolders(dir string) (folders []string, err error) {
-	note := func(failure error) {
-		if failure != nil && !errors.Is(failure, fs.ErrNotExist) && !errors.Is(failure, syscall.ENOTDIR) {
+	note := func(path string, failure error) {
+		if errors.Is(failure, fs.ErrNotExist) {
+			failure = errors.Join(brokenLink(path), brokenLink(filepath.Dir(path)))
+		}
+		if failure != nil && !errors.Is(failure, syscall.ENOTDIR) {
 			err = errors.Join(err, fmt.Errorf("looking for node keys: %w", failure))
 		}
 	}
 	candidates := []string{dir}
 	entries, failure := os.ReadDir(RenewedPath(dir))
-	note(failure)
+	note(RenewedPath(dir), failure)
 	for _, e := range entries {
 		candidates = append(candidates, filepath.Join(RenewedPath(dir), e.Name()))
 	}
 	for _, folder := range candidates {
 		_, failure := os.Stat(SeedPath(folder))
-		note(failure)
+		note(SeedPath(folder), failure)
 		if failure == nil {
 			folders = append(folders, folder)
 		}
 	}
 	return folders, err
+}
+
+// brokenLink fails if a path is a link that leads nowhere. There may be keys behind it, on a disk that is not mounted.
+func brokenLink(path string) error {
+	if target, err := os.Readlink(path); err == nil {
+		if _, err := os.Stat(path); err != nil {
+			return fmt.Errorf("%s is a link to %s, which is not there; bring that back, or remove the link", path, target)
+		}
+	}
+	return nil
 }
 
 // HoldsNoKeys reports whether a key folder is sure to hold no node keys.

@@ -20,6 +20,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/resume"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 var net = apitest.Network()
@@ -154,6 +155,30 @@ func TestStatusAdvisesNoResumeAtTheFirstHeight(t *testing.T) {
 	advice := strings.Join(view(0, 0, 1).Advice(), "\n")
 	if strings.Contains(advice, "--height") || !strings.Contains(advice, "tallyglass restore") {
 		t.Errorf("the advice is:\n%s", advice)
+	}
+}
+
+// Blocks are sealed a lookahead before their rounds. So servers on folders that are younger than that still open
+// the round that is due at their start, and name a latest one, though they may have served later seals and stamps.
+func TestFoldersYoungerThanTheLookaheadAllowNoResume(t *testing.T) {
+	if known.Bug(t, "X3", "the resume is accepted") {
+		return
+	}
+	s := newScene(t, 4)
+	s.Servers = nil
+	for i := range 2 {
+		server := apitest.Start(t, func(c *api.Config) {
+			c.Status = func() []byte { return s.served.Load()[i] }
+			c.Retired, c.Now = false, func() time.Time { return net.Due(net.RoundsThrough(2)) }
+		})
+		server.Open(net.RoundsThrough(2))
+		s.Servers = append(s.Servers, chaintest.Must(upstream.New(server.URL)))
+	}
+	_, err := s.Do(t.Context())
+	if err == nil {
+		t.Fatal("the resume is accepted, though every server started after height 4 had begun")
+	} else if !errors.Is(err, resume.ErrRefused) {
+		t.Fatal(err)
 	}
 }
 

@@ -1,0 +1,14 @@
+# X5: A link that led nowhere was taken for absent keys, and a member stopped for good
+
+**State:** fixed. **Found by:** a tester. **Test:** `TestALinkThatLeadsNowhereIsNotTakenForAbsentKeys`
+
+**How it showed.** `keys/renewed` was a link to another disk, which was missing when the member started after its renewal. The member erased its old keys, said that its keys were replaced, and exited with status 0.
+So systemd would not have started it again, though it still had its seat.
+
+**Cause.** Since [K9](K9-unreadable-renewed-keys.md), only a path that does not exist counts as absent. But a link that leads nowhere gives the same error.
+
+**Fix.** Such a link now counts as a folder that cannot be read, whether it stands for `renewed`, a folder in it, or a `secret.key`. The error names it.
+
+**Cost.** A member does not start until such a link is mended or removed.
+
+**What was run.** The test was seen to fail without the fix. On real processes the member exited with status 0 before the fix, with status 2 and the link's name after it, and not at all while the link was sound, once each.
