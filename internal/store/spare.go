@@ -33,9 +33,9 @@ func openToWrite(d disk, places []string) (f file, err error) {
 	for _, path := range places {
 		f, err = d.Open(path, os.O_RDWR)
 		if errors.Is(err, fs.ErrNotExist) {
-			// Once the folder is there, a failure may be that of a sync, which must stop the store.
-			if f, err = create(d, path); err == nil || opens(d, filepath.Dir(path)) {
-				break
+			f, err = create(d, path)
+			if err == nil || opens(d, filepath.Dir(path)) {
+				break // once the folder is there, a failure may be that of a sync, which must stop the store
 			}
 		}
 		if !durable.IsDamage(err) {
