@@ -98,9 +98,15 @@ func (s *Store) checkHandovers(handovers []*spec.Handover) (committees []*spec.C
 		if err != nil {
 			return committees, err
 		}
-		if s.chain.Committee(next.Number) == nil {
-			committees, check = append(committees, next), next.Follow
+		if s.chain.Committee(next.Number) != nil {
+			continue
 		}
+		// A tip is shown only once its lineage is held. So this is of another block, as of one that a resume replaced.
+		if height, tip := s.chain.HeightOf(next.Since-1), s.tip.Load().height; height <= tip {
+			return committees, fmt.Errorf("%w: a handover is certified at height %d, and the block at height %d without it",
+				spec.ErrConflict, height, tip)
+		}
+		committees, check = append(committees, next), next.Follow
 	}
 	return committees, nil
 }

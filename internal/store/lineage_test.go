@@ -142,3 +142,19 @@ func TestOnlyValidHandoversAreStored(t *testing.T) {
 		t.Errorf("%d handovers were kept, or nobody was told", known)
 	}
 }
+
+// Operators may resume past a block that only an absent member holds. Its handover is certified all the same.
+func TestAHandoverThatTheStoredBlocksContradictIsRefused(t *testing.T) {
+	net, lost := chaintest.New(1, 7, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2}), changing().Handovers(1)[0]
+	for tip := uint64(1); tip <= 3; tip++ { // the handover is at height 2
+		d := newMemDisk()
+		s := startOn(t, d)
+		must(t, errors.Join(s.PutClaims(tip, net.Record(tip)), s.PutTip(net.Block(tip))))
+		for _, s := range []*Store{startOn(t, d.afterKill()), s} {
+			err := s.PutHandovers(lost)
+			if taken := s.chain.Newest().Number > 0; taken != (tip == 1) || taken == errors.Is(err, spec.ErrConflict) {
+				t.Errorf("with the tip at height %d, its being taken is %v, and the error is %v", tip, taken, err)
+			}
+		}
+	}
+}

@@ -1,0 +1,17 @@
+# X7: A member that returned with a lost block's handover ended the others for good
+
+**State:** fixed. **Found by:** a tester. **Test:** `TestAHandoverThatTheStoredBlocksContradictIsRefused`
+
+**How it showed.** One of four members stored a block's handover, and all lost the block. It was away while the others resumed and agreed on another block at that height. When it returned, one of them took its handover,
+and then ended at every start, so the beacon halted. If the others restarted just then, all three ended like that, and their mirror took the handover too.
+
+**Cause.** A chain refuses a handover that contradicts an epoch whose certificate this process has checked. But a member need not check what it has agreed on itself, and a start checks nothing that is stored.
+
+**Fix.** The store refuses a new handover at or below the height of its tip, as a conflict. A tip is shown only once its lineage is held, so that handover is of another history.
+
+**Cost.** A mirror whose blocks have run out ends with that error if an upstream shows it such a handover at its start, as for any conflict there ([J9](J9-empty-mirror-first-lineage.md)).
+
+**What this does not undo.** Two blocks were certified at one height, which is the risk that `resume` warns of. The member that returned takes no part while it holds the handover.
+By reading, a server on an empty folder that hears it first takes it too, as in J9.
+
+**What was run.** The test was seen to fail without the fix. On real processes, the beacon halted with and without the restart, once each. With the fix it went on in both, and nobody else took the handover.
