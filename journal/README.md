@@ -301,6 +301,13 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [U2](bugs/U2-operator-key-replaced.md) | A thief could take a seat with no alarm | fixed | a review |
 | [U3](bugs/U3-silent-backup.md) | The guide's lines for a backup failed without a word | fixed | a review |
 | [U4](bugs/U4-waits-for-its-mirror.md) | The status did not say that a member waits for its mirror | fixed | a review |
+| [X1](bugs/X1-five-tests-overwritten.md) | Five tests of pipelining were overwritten | fixed | a tester |
+| [X2](bugs/X2-old-copies-outrank-spares.md) | Old copies that came back hid a newer lineage and tip | fixed | a tester |
+| [X3](bugs/X3-resume-within-the-lookahead.md) | Resumes on folders that are younger than the lookahead replace a sealed block | open | a tester |
+| [X4](bugs/X4-folder-cannot-be-made.md) | A table's folder that could not be made stopped every start | fixed | a tester |
+| [X5](bugs/X5-link-to-absent-keys.md) | A link that led nowhere was taken for absent keys, and a member stopped for good | fixed | a tester |
+| [X6](bugs/X6-read-error-blanks-rounds.md) | A read error, just as a round was added, erased up to 63 earlier rounds | fixed | a tester |
+| [X7](bugs/X7-lost-handover-returns.md) | A member that returned with a lost block's handover ended the others for good | fixed | a tester |
 | [Y1](bugs/Y1-overlapping-comparisons.md) | Calls of `Committees` that overlapped held up every answer | fixed | a tester |
 | [Y2](bugs/Y2-overdue-on-one-word.md) | One mirror's "overdue" made a healthy beacon stale | fixed | a tester |
 | [Y3](bugs/Y3-past-fails-behind-a-proxy.md) | Reads of the past still failed in a halt, if the dead mirror was behind nginx | fixed | a tester |
