@@ -83,6 +83,15 @@ func TestARecordOfTheReleaseBeforeIsReadAndHasForgottenItsIntents(t *testing.T) 
 	}
 }
 
+// It has dropped the intents of those heights, or never had them.
+func TestARecordDeniesNoHeightBeforeItsNoteOrThatItSitsOut(t *testing.T) {
+	for _, r := range []signstate.Record{{Noted: 8}, {Noted: 7, Abstain: 7}} {
+		if began, _ := r.Began(1); began != 7 {
+			t.Errorf("%+v denies the heights above %d", r, began)
+		}
+	}
+}
+
 func TestResumeNeverReplacesAWholeRecord(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "record")
 	if err := os.WriteFile(path, sample[1:], 0o600); err != nil {
