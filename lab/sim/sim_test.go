@@ -54,8 +54,9 @@ func TestIntents(t *testing.T) { runSchedules(t, Intents, "1-8") }
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 
 // Its dealings are in no block but those that it makes itself, so it must go by its token on a roll.
+// Its turn to make one comes by lot, so the first dozen schedules pass without that rule.
 func TestAShunnedMemberThatIsSlowToDealReplacesItsRecordAsSoon(t *testing.T) {
-	runSchedules(t, SlowDealing, "1-6")
+	runSchedules(t, SlowDealing, "1-100")
 }
 
 func runSchedules(t *testing.T, family uint64, usual string) {
