@@ -4,8 +4,6 @@ import (
 	"context"
 	"sync"
 	"time"
-
-	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // togetherEvery is the least time between two joint requests for one thing at one server.
@@ -46,6 +44,20 @@ func (c *Client) fetchTogether(ctx context.Context, server, path string, limit i
 	}
 }
 
+// delay returns how long it would be until every server's joint request for a path had been sent.
+func (t *together) delay(servers []string, path string) (longest time.Duration) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for _, server := range servers {
+		if last := t.last[server+path]; last != nil && last.closed {
+			longest = max(longest, time.Until(last.at)+togetherEvery)
+		} else if last != nil {
+			longest = max(longest, time.Until(last.at))
+		}
+	}
+	return longest
+}
+
 func (t *together) join(url string, fetch func(context.Context) ([]byte, error)) *jointRequest {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -62,7 +74,12 @@ func (t *together) join(url string, fetch func(context.Context) ([]byte, error))
 	t.last[url] = r
 	go func() {
 		defer close(r.done)
-		delay.Sleep(ctx, time.Until(r.at))
+		turn := newAlarm(time.Until(r.at))
+		defer turn.Stop()
+		select {
+		case <-turn.rang:
+		case <-ctx.Done():
+		}
 		t.mu.Lock()
 		r.closed = true
 		t.mu.Unlock()

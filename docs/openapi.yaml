@@ -55,8 +55,8 @@ paths:
         holds, also during a halt; a server that is catching up answers 503.
         So does one that lacks a round which was due when it started, since it may have
         served that round before, and a mirror that is late and can reach none of its upstreams,
-        since it cannot tell a halt from being cut off. A round that is due and not held gets 503,
-        or 404 from a mirror that has since been told of a halt.
+        since it cannot tell a halt from being cut off. A round that is due and not held gets 503
+        with `overdue`, also in a halt. Only a mirror of a retired chain gives 404 for it.
       parameters:
         - $ref: "#/components/parameters/round"
         - $ref: "#/components/parameters/wait"
@@ -151,7 +151,8 @@ paths:
           description: |
             A `second` stream is sent each new round 120 to 200 ms after the server's `first`
             streams, or proportionally sooner if the period is under 2 s. It suits a client's spare.
-          schema: {type: string, enum: [first, second], default: first}
+            A `further` stream is sent it after that, and is the first to be closed when the server is full.
+          schema: {type: string, enum: [first, second, further], default: first}
       responses:
         "200":
           description: Rounds and heartbeats.
@@ -216,7 +217,8 @@ paths:
           description: |
             Waiting as `second` does not count as reading, so a member with no other reader gives
             a new round about 200 ms later. A mirror asks all but three of its upstreams in this way.
-          schema: {type: string, enum: [first, second], default: first}
+            Here `further` means the same as `second`.
+          schema: {type: string, enum: [first, second, further], default: first}
       responses:
         "200":
           description: |
@@ -358,6 +360,7 @@ paths:
                   margin: {type: integer}
                   unseen_committees: {type: array, items: {type: integer}, description: "The committees with unopened rounds in which the member has no seat. `margin` leaves them out, so the true one may be lower."}
                   lost: {type: string, description: "The records that every member which answers has denied, in words. A slow or absent one may still hold them."}
+                  operator_key_replaced: {type: boolean, description: "The member's seat has got another operator key and has kept its node keys, as after a theft of both."}
                   members: {type: array, items: {type: object}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
@@ -464,7 +467,7 @@ components:
       description: This mirror does not keep shares so old.
       content: *problem
     NotYet:
-      description: It does not exist yet.
+      description: It does not exist yet. A round that is due gets 503 instead.
       headers: &retry
         Cache-Control: {$ref: "#/components/headers/NoStore"}
         Retry-After: {$ref: "#/components/headers/Retry-After"}
@@ -486,6 +489,9 @@ components:
         status: {type: integer}
         detail: {type: string}
         chain: {$ref: "#/components/schemas/Hash"}
+        overdue:
+          type: boolean
+          description: The round is due, and has not reached this server. The beacon may be late, or the server cut off.
     Info:
       type: object
       additionalProperties: false

@@ -18,7 +18,7 @@ func TestSecondWaitersStopNeitherReadsNorEachOther(t *testing.T) {
 			s.broadcaster.SecondsWithin = 10 * time.Millisecond
 			s.newHandler = func(c *Conn) Handler {
 				return func() *Problem {
-					c.WaitSecond(1, 0, time.Hour, func(bool) *Problem { return nil })
+					c.WaitAs(Second, 1, 0, time.Hour, func(bool) *Problem { return nil })
 					return nil
 				}
 			}
@@ -41,7 +41,7 @@ func TestAFullServerGivesASecondsPlaceToANewcomerButNotAFirsts(t *testing.T) {
 		s.conns.limit, s.conns.idle = 2, func(c *Conn) bool { return c.idleFor(0) }
 		s.hook = func(c *Conn) {
 			if string(c.Path) == "/second" {
-				c.WaitSecond(1, 0, time.Hour, func(bool) *Problem { return nil })
+				c.WaitAs(Second, 1, 0, time.Hour, func(bool) *Problem { return nil })
 			}
 		}
 	})
@@ -57,6 +57,49 @@ func TestAFullServerGivesASecondsPlaceToANewcomerButNotAFirsts(t *testing.T) {
 	s.broadcast(1, []byte("one"))
 	first.want("one")
 	newcomer.want("one")
+}
+
+// A connection that has since asked for something else is no longer a further one.
+func TestAFullServerGivesTheNewestFurthersPlaceAwayBeforeAnyOther(t *testing.T) {
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.broadcaster.SecondsWithin = time.Millisecond
+		s.conns.limit, s.conns.idle = 4, func(c *Conn) bool { return c.idleFor(0) }
+		s.hook = func(c *Conn) {
+			if role, ok := map[string]Role{"/second": Second, "/further": Further}[string(c.Path)]; ok {
+				c.WaitAs(role, 1, 0, time.Hour, func(bool) *Problem { return nil })
+			}
+		}
+	})
+	wait := func(path string, waiters, furthers int) *testClient {
+		c := s.dial().ask(path)
+		if path != "/wait/1" {
+			c.want(path)
+		}
+		s.awaitWaiters(waiters)
+		s.eventually("the furthers are counted", func() bool { return len(s.furthers.items()) == furthers })
+		return c
+	}
+	second, older, newer, first := wait("/second", 1, 0), wait("/further", 2, 1), wait("/further", 3, 2), wait("/wait/1", 4, 2)
+	newcomer := s.dial().ask("/a", "/wait/1").want("/a")
+	newer.wantClosed()
+	s.eventually("the newer has gone", func() bool { return level(s.metrics.connections) == 4 })
+	s.awaitWaiters(4)
+	s.broadcast(1, []byte("one"))
+	for _, c := range []*testClient{first, newcomer, second, older} {
+		c.want("one")
+	}
+	older.ask("/a").want("/a")
+	s.eventually("none is further", func() bool { return len(s.furthers.items()) == 0 })
+}
+
+func TestFurtherPlacesAreTakenFromTheNetworkThatHasTheMost(t *testing.T) {
+	furthers := newFairSet[string](10, 0)
+	for _, address := range []string{"192.0.2.1", "192.0.2.1", "198.51.100.1"} {
+		furthers.add(netip.MustParseAddr(address), address)
+	}
+	if got, _ := furthers.takeFromLargest(); got != "192.0.2.1" {
+		t.Errorf("%q lost its place", got)
+	}
 }
 
 func TestANetworkWithManyWaitersIsWrittenToLast(t *testing.T) {
@@ -82,9 +125,9 @@ func TestANetworkWithManyWaitersIsWrittenToLast(t *testing.T) {
 
 func TestASecondStreamCountsAsIdleFromItsFirstWait(t *testing.T) {
 	c := &Conn{}
-	c.WaitSecond(1, 0, time.Hour, nil)
+	c.WaitAs(Second, 1, 0, time.Hour, nil)
 	time.Sleep(time.Millisecond)
-	if c.WaitSecond(2, 0, time.Hour, nil); !c.idleFor(time.Millisecond) {
+	if c.WaitAs(Second, 2, 0, time.Hour, nil); !c.idleFor(time.Millisecond) {
 		t.Error("each round starts the count again")
 	}
 }
