@@ -58,6 +58,7 @@ In each, `status` names the resumes that end the halt.
 - Each height takes two more trips and 2n² small messages. The lookahead is unchanged: the ten hops that it allowed for a value to spread now hold these trips too (`schedule.Prelude`, `TestAllVoteSoonAfterTheFirstHoldsAValue`).
 - The record grows by 66 bytes for each member, and is written a few more times at each height, at most eight times a hop. A colluder can force one write a height.
 - With f down, an old disk that had sent its intent now stops agreement until it is resumed, even if nobody had seen a vote of it. Before, it went on, and could sign twice.
+- A member votes only while it has links of its own to q − 1 others ([V5](V5-one-broken-link.md)).
 - A member that restarts needs 2f + 1 answers from records before it begins a height, where any q − 1 replies did. Any q members with records are enough for that.
 
 ## What was run
@@ -77,3 +78,6 @@ An old record was then cleared and voted again, as the argument allows, so the s
 
 Twenty-odd scenarios about records, wipes, restarts, colluders and handovers passed at 7 members. `stalled-amnesia`, `all-records-lost` and `worst-order` first failed, on timing or because the attacker could not act, while their two cores
 were full with other clusters. Each passed with cores to spare, and `worst-order` failed on the crowded ones before the fix too. Nothing was run at 120 members, and the promise check's own step was not run again.
+
+A second tester upgraded running committees of 4 and 6 at four points of a height, with f down, and each went on within 4 s. That tester found no way to two values, but one new halt, [V5](V5-one-broken-link.md),
+and planted faults that the unit tests missed, for which `order/witnesses_test.go` was written.

@@ -17,3 +17,4 @@ Faster colluders cannot crowd a token out, as they can a dealing. Only a member 
 
 **What was run.** In the tester's case the record was back within 2 blocks after the first fix, and on 023d439 it was not back after 30.
 The test of the slow dealer failed before the second fix, and passes 100 of 100 schedules with it. Taking that fix out is a planted flaw, which is found at seed 14. In the tester's case, run again, the record was back within 2 blocks.
+A second tester went through the argument for the token, against retired committees and blocks that are vouched for again, found no gap, and put the slow dealer's test back to all 100 seeds, since the first 13 pass without the fix.

@@ -18,3 +18,4 @@ An old record can also be cleared wrongly where colluders, old records and resum
 
 **What was run.** The first two tests fail on the code before the fix, with "member 0 signed two ballots". The simulation now excuses an old record only in the two cases above, and passes 200 schedules of `TestIntents` and 100 of `TestOldDisks`.
 The model finds both cases when it is allowed them, and no other.
+A second tester killed members at each write of the record, brought them back with old or empty disks, and got no second vote. With lying colluders, a voter was cleared again only with one old disk more than the allowance (`TestAVoterIsClearedAgainOnlyBeyondTheAllowanceForOldDisks`).

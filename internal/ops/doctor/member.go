@@ -64,7 +64,7 @@ func (f *findings) record(dir string) {
 	case unwritable != nil:
 		f.add("record", Fail, "%v; let this user write in %s", unwritable, dir)
 	case signstate.Lost(err):
-		f.add("record", Warn, "it is lost or damaged, so the member votes only once the others have let it make a new one; "+
+		f.add("record", Warn, "it is lost or damaged, so the member votes only where the others show that it has not voted; "+
 			"restore no old copy, and resume only if status says so")
 	case err != nil:
 		f.add("record", Fail, "%v", err)
