@@ -301,6 +301,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [U2](bugs/U2-operator-key-replaced.md) | A thief could take a seat with no alarm | fixed | a review |
 | [U3](bugs/U3-silent-backup.md) | The guide's lines for a backup failed without a word | fixed | a review |
 | [U4](bugs/U4-waits-for-its-mirror.md) | The status did not say that a member waits for its mirror | fixed | a review |
+| [V5](bugs/V5-one-broken-link.md) | With f members down, one broken link stops agreement | open | a tester |
 | [X1](bugs/X1-five-tests-overwritten.md) | Five tests of pipelining were overwritten | fixed | a tester |
 | [X2](bugs/X2-old-copies-outrank-spares.md) | Old copies that came back hid a newer lineage and tip | fixed | a tester |
 | [X3](bugs/X3-resume-within-the-lookahead.md) | Resumes on folders that are younger than the lookahead replace a sealed block | open | a tester |
