@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"sync"
 	"testing"
 	"time"
 )
@@ -71,4 +72,56 @@ func TestALateRoundCostsNoStreamThatCannotBeReplaced(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 	})
+}
+
+// In a halt the good mirror refuses streams, and each attempt takes the reads' connection with it. The other mirrors
+// close every connection, so the reads that go on to them keep the budget for handshakes in debt.
+func TestBadMirrorsCannotSpendTheHandshakeThatAReadNeeds(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2)
+		closing := func(*http.Request) (*http.Response, error) { panic(http.ErrAbortHandler) }
+		good := func(r *http.Request) (*http.Response, error) {
+			if isStream(r) {
+				return respond(http.StatusServiceUnavailable, nil)
+			}
+			return stuckAt(2)(r)
+		}
+		c := append(startMirrors(t, 2, closing), startMirror(t, good)).client()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var callers sync.WaitGroup
+		callers.Go(func() { c.Wait(ctx, 3) })
+		for ; ctx.Err() == nil; time.Sleep(period / 2) {
+			callers.Go(func() {
+				began := time.Now()
+				if _, err := c.Get(t.Context(), 1); err != nil || time.Since(began) > promised {
+					t.Errorf("a read took %v: %v", time.Since(began), err)
+				}
+			})
+		}
+		callers.Wait()
+		time.Sleep(time.Minute)
+	})
+}
+
+// The good mirror refuses streams in a halt, as one does that hears no member. The others take their time to refuse.
+func TestSlowRefusalsHideNoMirrorThatHasRecovered(t *testing.T) {
+	for halt := 30 * time.Second; halt < 50*time.Second; halt += 4 * time.Second {
+		bubble(t, halt.String(), func(t *testing.T) {
+			advanceTo(2)
+			resumes := time.Now().Add(halt)
+			good := func(r *http.Request) (*http.Response, error) {
+				if time.Now().Before(resumes) {
+					return respond(http.StatusServiceUnavailable, nil)
+				}
+				return honest(r)
+			}
+			bad := slow(1800*time.Millisecond, always(http.StatusServiceUnavailable, nil))
+			c := newFleet(append(slices.Repeat([]server{bad}, 39), good)...).client()
+			watch(t, c, 3, 3, time.Hour)
+			if late := time.Since(resumes); late > promised {
+				t.Errorf("round 3 came %v after the halt", late)
+			}
+		})
+	}
 }

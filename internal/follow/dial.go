@@ -35,6 +35,9 @@ const (
 	// patience is how much longer than a period a client waits before it is alarmed, and spares no mirror. With a
 	// period of 2 s, that leaves just enough of the promised 5 s for one handshake.
 	patience Millis = 2600
+	// mostUntried is how long a search leaves a mirror alone, though all refuse. Hurrying may take far longer to come
+	// back to one that has recovered, if the list is long or the others refuse slowly.
+	mostUntried Millis = 3500
 )
 
 // A pause says when a mirror may be dialled again, and for how long.
@@ -86,7 +89,7 @@ func (m *Machine) searchTurn(p pause) Millis {
 	case p.dialledAt < m.searchAt:
 		return m.searchAt
 	}
-	return max(min(p.restedAt, p.dialledAt+helloLimit), m.misledAt())
+	return min(max(min(p.restedAt, p.dialledAt+helloLimit), m.misledAt()), p.dialledAt+mostUntried)
 }
 
 // misledAt returns from when the client's streams or attempts may be keeping it from a good mirror. While all mirrors

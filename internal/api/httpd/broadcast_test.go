@@ -97,8 +97,37 @@ func TestFurtherPlacesAreTakenFromTheNetworkThatHasTheMost(t *testing.T) {
 	for _, address := range []string{"192.0.2.1", "192.0.2.1", "198.51.100.1"} {
 		furthers.add(netip.MustParseAddr(address), address)
 	}
-	if got, _ := furthers.takeFromLargest(); got != "192.0.2.1" {
+	if got, _ := furthers.takeFromLargest(netip.Prefix{}); got != "192.0.2.1" {
 		t.Errorf("%q lost its place", got)
+	}
+}
+
+func TestANetworkThatTakesEveryPlaceCostsNoOtherItsFurtherStreams(t *testing.T) {
+	const limit = 16
+	places, furthers := newFairSet[string](limit, 0), newFairSet[place](limit, 0)
+	places.lent = furthers.takeFromLargest
+	add := func(address, role string) (evicted string) {
+		from := netip.MustParseAddr(address)
+		p, evicted, refused := places.add(from, address+" "+role)
+		if role == "further" && refused == nil {
+			furthers.add(from, p)
+		}
+		return evicted
+	}
+	add("192.0.2.1", "further")
+	add("192.0.2.1", "further")
+	for range 2 * limit {
+		if evicted := add("203.0.113.1", "first"); evicted != "" {
+			t.Errorf("the hog took the place of %s", evicted)
+		}
+	}
+	for i := range 10 { // until it holds a quarter
+		if evicted := add(fmt.Sprintf("10.0.%d.1", i), "first"); evicted != "203.0.113.1 first" {
+			t.Errorf("a newcomer took the place of %s", evicted)
+		}
+	}
+	if evicted := add("198.51.100.1", "first"); evicted != "192.0.2.1 further" {
+		t.Errorf("with no hog, a newcomer took the place of %s", evicted)
 	}
 }
 

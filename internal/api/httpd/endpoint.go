@@ -34,7 +34,7 @@ import (
 // Limits bound what the readers of one endpoint can cost.
 type Limits struct {
 	// Connections are open at once. When there are that many, a new one takes the place of
-	// a [Further] waiter, or failing that of one from the network that holds the most.
+	// a [Further] waiter, or failing that of one from the network that holds the most. See [fairSet.hog] too.
 	Connections int
 	PerAddress  int // of those, from one IPv4 address or IPv6 /64; 0 for no limit
 	// Rate is requests a second, from everybody together; 0 for no limit. A large

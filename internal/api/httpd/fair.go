@@ -20,8 +20,8 @@ type fairSet[T any] struct {
 	limit      int
 	perAddress int          // for one IPv4 address or IPv6 /64; 0 for no limit
 	idle       func(T) bool // whether an item would hardly miss its place; it is called under mu
-	// lent, if set, names a place that goes before any other, and names none twice. It is called under mu.
-	lent func() (place, bool)
+	// lent, if set, names a place in a network that goes before any other, and names none twice. It is called under mu.
+	lent func(within netip.Prefix) (place, bool)
 
 	mu       sync.Mutex
 	root     network
@@ -113,7 +113,7 @@ func (s *fairSet[T]) heldBy(prefix netip.Prefix) int {
 // as many as the newcomer then has, or the two would take turns for ever.
 func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 	for s.lent != nil {
-		if p, ok = s.lent(); !ok {
+		if p, ok = s.lent(s.hog()); !ok {
 			break
 		} else if p.element.Value != nil { // or it has been lost already
 			return p, true
@@ -137,6 +137,15 @@ func (s *fairSet[T]) victim(newcomer []netip.Prefix) (p place, ok bool) {
 	return s.anyIdlePlace(newcomer)
 }
 
+// hog returns the network that holds the most, if that is over a quarter of all places, and otherwise the zero prefix.
+// While there is one, the others keep their lent places. Or one stranger could take every client's further stream.
+func (s *fairSet[T]) hog() netip.Prefix {
+	if len(s.root.parts) == 0 || s.root.parts[0].held <= s.limit/4 {
+		return netip.Prefix{}
+	}
+	return s.root.parts[0].prefix
+}
+
 // largestAddress follows the parts that hold the most, down to the narrowest.
 func (n *network) largestAddress() *network {
 	for len(n.parts) > 0 {
@@ -146,14 +155,18 @@ func (n *network) largestAddress() *network {
 }
 
 // takeFromLargest removes the newest item of the network that holds the most. Older ones are thus left in peace,
-// while those who keep coming back keep losing, and learn to stay away.
-func (s *fairSet[T]) takeFromLargest() (item T, ok bool) {
+// while those who keep coming back keep losing, and learn to stay away. It looks within a prefix, unless that is zero.
+func (s *fairSet[T]) takeFromLargest(within netip.Prefix) (item T, ok bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.root.held == 0 {
+	n := &s.root
+	if within.IsValid() {
+		n = s.networks[within]
+	}
+	if n == nil || n.held == 0 {
 		return item, false
 	}
-	n := s.root.largestAddress()
+	n = n.largestAddress()
 	item = n.places.Back().Value.(T)
 	s.free(place{network: n, element: n.places.Back()})
 	return item, true

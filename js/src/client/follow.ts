@@ -36,6 +36,7 @@ const MOST_FULL_PAUSE = 300_000;
 
 const OVERDUE = 400;
 const PATIENCE = 2600;
+const MOST_UNTRIED = 3500;
 
 export interface Config {
   /** How many there are. They are numbered from 0. */
@@ -355,7 +356,7 @@ export class Machine {
       return Math.min(Math.max(this.#searchAt, dialledAt + LOST_PAUSE), this.#alarmAt);
     if (full) return dialledAt + LOST_PAUSE;
     if (dialledAt < this.#searchAt) return this.#searchAt;
-    return Math.max(Math.min(restedAt, dialledAt + HELLO_LIMIT), this.#misledAt());
+    return Math.min(Math.max(Math.min(restedAt, dialledAt + HELLO_LIMIT), this.#misledAt()), dialledAt + MOST_UNTRIED);
   }
 
   #misledAt(): number {
