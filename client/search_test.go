@@ -235,7 +235,7 @@ func TestMirrorsThatHoldRoundsBackDelayNoRoundByFiveSeconds(t *testing.T) {
 
 // Two mirrors of ten, which have the client's first and second streams, do not go on when a halt of 30 s is over.
 func TestMirrorsThatTurnInAHaltDelayNoRoundByFiveSeconds(t *testing.T) {
-	repeat(t, 10, func(t *testing.T) {
+	repeat(t, 30, func(t *testing.T) {
 		onFakeClock(t, func(t *testing.T) {
 			advanceTo(2)
 			resumes := network().Due(6).Add(30 * time.Second)

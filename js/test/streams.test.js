@@ -455,6 +455,16 @@ test("late rounds cause no new connection, even for a caller who asks for the la
   atMost(lags.slice(16), 180);
 });
 
+test("a death costs little after late rounds, though those came before the watcher had joined every server", async () => {
+  const lag = (_, round) => ([4, 6, 8].includes(round) ? 2500 : 20);
+  const { client } = network({ servers: 10, lag, silent: (server) => server === 0 && since(11) });
+  const reading = async () => {
+    for (await pause(1000); !since(10); await pause(100)) await client.latest();
+  };
+  const [lags] = await run(Promise.all([follow(client, 13), reading()]));
+  atMost(lags.slice(10), 180);
+});
+
 test("a watcher still finds the one server that has not fallen silent", async () => {
   const { lags } = await watch(12, { servers: 6, silent: (server) => server < 5 && since(12) });
   assert.ok(lags[12] < 900 + 3 * 3000 + 100, `${lags[12]} ms`);

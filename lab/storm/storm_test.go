@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // guideGroups is what the guide asks for: no mirror is in the lists of over a third of 40,000 clients.
@@ -134,6 +136,31 @@ func TestReadsLeaveRoomForStreamsAtCrowdedMirrors(t *testing.T) {
 	t.Parallel()
 	if r := Run(Named("readers-start"), crowded); r.Settled > 15*time.Second {
 		t.Errorf("the start: %v", r)
+	}
+}
+
+func TestADeathFailsNoReadAtCrowdedMirrors(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "Z3", `a death: wait +2\.\d s .* failed reads [1-9]`) {
+		return
+	}
+	if r := Run(Named("readers-lose-one"), crowded); r.Lag > unnoticed || r.FailedReads > 0 {
+		t.Errorf("a death: %v", r)
+	}
+}
+
+// The limits are those that clients with only two streams kept, and further streams must leave nobody worse off.
+func TestHostileMirrorsCostOnlyABoundedTimeAtCrowdedMirrors(t *testing.T) {
+	for name, limit := range map[string]time.Duration{
+		"hostile-39": 21 * time.Second, "39-withhold": 21 * time.Second, "39-withhold-or-hang": 21 * time.Second,
+		"39-hang": 45 * time.Second,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			if r := Run(Named(name), crowded); r.Wait > limit || r.Settled > limit {
+				t.Error(r)
+			}
+		})
 	}
 }
 
