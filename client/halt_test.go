@@ -125,3 +125,30 @@ func TestSlowRefusalsHideNoMirrorThatHasRecovered(t *testing.T) {
 		})
 	}
 }
+
+// Strangers in many networks keep the good mirror full, so it soon cuts each further stream. The others hold rounds back.
+func TestAFullMirrorsRoundComesSoonAfterAHalt(t *testing.T) {
+	for halt := 30 * time.Second; halt < 46*time.Second; halt += 4 * time.Second {
+		bubble(t, halt.String(), func(t *testing.T) {
+			advanceTo(2)
+			resumes := network().Due(15).Add(halt)
+			full := func(r *http.Request) (*http.Response, error) {
+				if r.FormValue("role") == "further" {
+					ctx, cut := context.WithCancel(r.Context())
+					time.AfterFunc(100*time.Millisecond, cut)
+					r = r.WithContext(ctx)
+				}
+				return upTo(func() uint64 {
+					if time.Now().Before(resumes) {
+						return min(14, current())
+					}
+					return current()
+				})(r)
+			}
+			watch(t, newFleet(stuckAt(14), stuckAt(14), full).client(), 3, 15, time.Hour)
+			if late := time.Since(resumes); late > promised {
+				t.Errorf("round 15 came %v after the halt", late)
+			}
+		})
+	}
+}

@@ -47,8 +47,11 @@ type pause struct {
 	length    Millis // about how long the last pause before joining was
 	dialledAt Millis
 	dialLimit Millis
-	full      bool // it has cut its last stream, which was a new further one
+	full      bool // it has cut its last stream, which was a new spare one
 }
+
+// wasFull reports whether the mirror has been full, and no stream from it has lasted or led since.
+func (p pause) wasFull() bool { return p.length >= leastFullPause }
 
 // expectFirst is for a client that has had no round. It has no reason to think that it is quicker than its crowd.
 func (m *Machine) expectFirst() {
@@ -211,8 +214,10 @@ func (m *Machine) drop(s *stream) {
 // planRejoining sets when the mirror of a lost stream is dialled, if the client is in no hurry.
 func (m *Machine) planRejoining(s *stream) {
 	p, lasted := &m.pauses[s.mirror], s.works && m.now-s.began >= steady
+	// See cast. A mirror that cuts even those second streams is overfull, and must be spared all the more.
+	spare := s.role == Further || (s.role == Second && p.wasFull() && m.alarmed())
 	// One that has been sooner than the first and the second is needed, and its mirror must be tried again in any case.
-	p.full = !lasted && !s.led && s.cut && s.role == Further && (s.works || s.spokeAt != Never)
+	p.full = !lasted && !s.led && s.cut && spare && (s.works || s.spokeAt != Never)
 	switch {
 	case p.full && p.length > lostPause:
 		p.length = min(8*p.length, mostFullPause)

@@ -250,8 +250,12 @@ export class Machine {
       this.#second = s;
     }
     if (s === this.#first) return "first";
-    if (s === this.#second || this.#isPinned(s.mirror) || (!s.works && this.#alarmed())) return "second";
-    return "further";
+    if (s === this.#second || this.#isPinned(s.mirror)) return "second";
+    return this.#alarmed() && (!s.works || this.#wasFull(s.mirror)) ? "second" : "further";
+  }
+
+  #wasFull(mirror: number): boolean {
+    return this.#pauses[mirror].length >= LEAST_FULL_PAUSE;
   }
 
   #ask(s: Stream): void {
@@ -442,7 +446,8 @@ export class Machine {
     const pause = this.#pauses[s.mirror];
     const lasted = s.works && this.#now - s.began >= STEADY;
     const answered = s.works === true || s.spokeAt !== NEVER;
-    pause.full = !lasted && !s.led && s.cut === true && s.role === "further" && answered;
+    const spare = s.role === "further" || (s.role === "second" && this.#wasFull(s.mirror) && this.#alarmed());
+    pause.full = !lasted && !s.led && s.cut === true && spare && answered;
     if (pause.full && pause.length > LOST_PAUSE) pause.length = Math.min(8 * pause.length, MOST_FULL_PAUSE);
     else if (pause.full) pause.length = LEAST_FULL_PAUSE;
     else if (lasted && this.#isPinned(s.mirror)) pause.length = SPREAD;
