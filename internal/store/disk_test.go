@@ -120,9 +120,10 @@ func (d *memDisk) do(op, path string, f func() error) error {
 }
 
 func (d *memDisk) children(dir string) (names []string) {
+	prefix := dir + "/"
 	for path := range d.files {
-		if filepath.Dir(path) == dir {
-			names = append(names, filepath.Base(path))
+		if name, ok := strings.CutPrefix(path, prefix); ok && !strings.Contains(name, "/") {
+			names = append(names, name)
 		}
 	}
 	return names
@@ -158,14 +159,6 @@ func (d *memDisk) MkdirAll(string) error { return nil }
 func (d *memDisk) Remove(path string) error {
 	return d.do("remove", path, func() error {
 		maps.DeleteFunc(d.files, func(p string, _ *memData) bool { return p == path || strings.HasPrefix(p, path+"/") })
-		return nil
-	})
-}
-
-func (d *memDisk) Rename(from, to string) error {
-	return d.do("rename", from, func() error {
-		d.files[to] = d.files[from]
-		delete(d.files, from)
 		return nil
 	})
 }

@@ -41,6 +41,7 @@ type Config struct {
 	Requests  func() []status.Request
 	Renewing  func() bool      // reports whether a valid renewal of this member waits for a block
 	Lost      func() string    // names the records that no member seems to have
+	HeldUp    func() bool      // reports whether this member's first vote waits for a mirror
 	Now       func() time.Time // the wall clock; intervals are by the monotonic one
 	Log       *slog.Logger
 }
@@ -201,6 +202,8 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 		return r, r.Agreement
 	}
 	mon.describeCommittees(r, seats, linked)
+	newest := seats[len(seats)-1]
+	r.OperatorKeyReplaced = OperatorKeyReplaced(newest.Committee, newest.Self)
 	if r.State == status.Halted {
 		// A round that was itself overdue may be followed at once.
 		since := c.Due(mon.round).Add(max(c.Period(), mon.lag))
@@ -270,15 +273,24 @@ func countVotes(r *status.Report, a status.Agreement, begun bool) status.Agreeme
 	}
 	a.State = status.Stopped
 	a.Why = fmt.Sprintf("%d members must vote, and %s sees %d that do", r.Quorum, r.ViewOf, voters)
-	holders := len(r.Names(func(m status.Member) bool { return m.Present() && m.Says.HasRecord }))
-	candidates := r.Names(func(m status.Member) bool {
-		return m.Present() && !m.Says.HasRecord && m.Says.Certified+1 == a.Height
-	})
-	if needed := r.Quorum - holders; needed > 0 && needed <= len(candidates) {
+	needed, candidates := resumesFor(r, a.Height, func(c *status.Claims) bool { return c.HasRecord || c.Votes })
+	if needed <= 0 {
+		// A member that votes from memory answers no poll, and those that have just restarted may need its answer.
+		needed, candidates = resumesFor(r, a.Height, func(c *status.Claims) bool { return c.HasRecord })
+	}
+	if needed > 0 && needed <= len(candidates) {
 		a.Why += fmt.Sprintf("; %d have lost their signing records, and cannot return by themselves", len(candidates))
 		a.Resume = &status.Resume{Needed: needed, Candidates: candidates}
 	}
 	return a
+}
+
+// resumesFor returns how many members must resume at a height for a quorum to be fit, and those that could.
+func resumesFor(r *status.Report, height uint64, fit func(*status.Claims) bool) (needed int, candidates []string) {
+	needed = r.Quorum - len(r.Names(func(m status.Member) bool { return m.Present() && fit(m.Says) }))
+	return needed, r.Names(func(m status.Member) bool {
+		return m.Present() && !fit(m.Says) && m.Says.Certified+1 == height
+	})
 }
 
 func explain(r *status.Report, c status.Committee) string {
@@ -336,6 +348,9 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 		m.State = status.NoRecord
 	case !m.Says.Votes && votes:
 		m.State = status.Abstaining
+		if member == seat.Self && mon.HeldUp() {
+			m.Detail = "it waits for the newest block of its restore-from mirror"
+		}
 	case m.Says.MissingRounds > 0:
 		m.State = status.Fetching
 	}
