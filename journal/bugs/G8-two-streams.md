@@ -38,3 +38,6 @@ The 120 clients on a core of their own had every round within 258 ms of its due 
 A crowd that starts within 2 s on too few cores of its own stays late for 20 s or more: 750 clients in one process on one core did so before this fix, and after it.
 With 1,200 on two cores it happened in three runs of four after the fix, and not in the one run before it. Sparing the mirrors a search while all handshakes are slow did not help.
 With enough cores for the clients, 1,100 had their first round within 2 s from mirrors that shared one core.
+
+A second tester ran real Go and TypeScript clients through waves of ten kinds of hostile mirror, behind nginx, and beside the programs of cf67b38 both ways. No round was skipped, repeated or 5 s late,
+and nothing leaked. Halts showed two faults, [Z1](Z1-slow-refusals.md) and [Z2](Z2-stranger-takes-further-streams.md). The old checks of 39 hostile mirrors on crowded ones were restored, and pass with their old limits.

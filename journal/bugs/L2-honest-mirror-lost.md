@@ -11,3 +11,5 @@ the place, and the honest stream was closed.
 **The fix** and its cost are those of [G8](G8-two-streams.md). No stream that works is closed for another.
 
 **Run.** The test passes with its old limit, and now also allows no wait of over 5 s. It has taken over the cases of the eased test, which is gone.
+
+A second tester checked that the test has every case of the two that it replaces, and limits that are as strict.
