@@ -8,8 +8,8 @@ Reads of the past took over 5 s or failed, also with a period of 2 s. It still s
 **Cause.** All mirrors share one budget for the handshakes of reads. The dials of the dead mirror kept it at the limit of its debt. Meanwhile, each attempt at a stream took the
 reads' connection to a good mirror, so they had none, and could not open one. A hostile mirror that closes its connections does the same, so refunding refused dials would not have been enough.
 
-**The fix.** A read that has stalled for 2.5 s may open a first connection to a mirror whatever the budget says, unless reads have dialled that mirror within 30 s and no stream has taken a connection since.
-The TypeScript client has no such budget.
+**The fix.** A read that has stalled for 2.5 s may open a first connection to a mirror that has had a stream, whatever the budget says, unless reads have dialled that mirror within 30 s and no stream has taken a connection since.
+A first version did so for every mirror, and gave a client that only reads more handshakes than `TestOverloadedMirrorsGetFewHandshakes` allows. The TypeScript client has no such budget.
 
 **The cost.** At most one more handshake for each mirror in 30 s, and one for each stream that is opened, while reads stall.
 
