@@ -114,10 +114,26 @@ func TestEmergencyChanges(t *testing.T) {
 			return r.Agreement.Resume != nil && len(r.Agreement.Resume.Candidates) == 4
 		})
 	}
+	// Every server has restarted, perhaps after the last sealed round was due. No folder here is old, so that round is the last.
 	for _, s := range b.sites[:3] {
-		s.wants("has a new record", fmt.Sprint("tallyglass resume --yes --keys keys --url http://", s.http, " --height ", stopped.Agreement.Height))
+		s.wants("has a new record", fmt.Sprint("tallyglass resume --yes --keys keys --url http://", s.http,
+			" --height ", stopped.Agreement.Height, " --last-round ", stopped.SealedRound))
 	}
 	b.awaitView(dan, "new rounds", func(r status.Report) bool { return r.Round > stopped.SealedRound })
+}
+
+func TestTheYearlyRenewalKeepsTheBackupOfKeysThatHaveChangedSince(t *testing.T) {
+	t.Parallel()
+	for now, sound := range map[string]bool{"the-seed": true, "the-seef": false} {
+		root := t.TempDir()
+		cmd := exec.Command("sh", "-c", "mkdir keys; echo the-seed > keys/secret.key; tar -cf old.tar keys/secret.key; echo "+
+			now+" > keys/secret.key\n"+documentedBlocks(t, "The yearly renewal")[3])
+		cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old.tar")
+		said, failure := cmd.CombinedOutput()
+		if _, gone := os.Stat(filepath.Join(root, "old.tar")); (failure == nil) != sound || (gone != nil) != sound {
+			t.Errorf("with %s, the lines end with %v and the old backup with %v:\n%s", now, failure, gone, said)
+		}
+	}
 }
 
 // The lines are run as an operator pastes them, in a shell that goes on after a failure.

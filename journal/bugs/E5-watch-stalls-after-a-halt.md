@@ -13,4 +13,4 @@ A first version did so for every mirror, and gave a client that only reads more 
 
 **The cost.** At most one more handshake for each mirror in 30 s, and one for each stream that is opened, while reads stall.
 
-**Run.** The test failed with reads of up to 10 s, and passes. In two runs of the tester's script, no client waited over 3.3 s, and no read failed or took over 5 s.
+**Run.** The test failed with reads of up to 10 s, and passes. In two runs of the tester's script, no client waited over 3.6 s, and no read failed or took over 5 s.
