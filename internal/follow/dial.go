@@ -35,6 +35,9 @@ const (
 	// patience is how much longer than a period a client waits before it is alarmed, and spares no mirror. With a
 	// period of 2 s, that leaves just enough of the promised 5 s for one handshake.
 	patience Millis = 2600
+	// mostUntried is how long a search leaves a mirror alone, though all refuse. Hurrying may take far longer to come
+	// back to one that has recovered, if the list is long or the others refuse slowly.
+	mostUntried Millis = 3500
 )
 
 // A pause says when a mirror may be dialled again, and for how long.
@@ -44,8 +47,11 @@ type pause struct {
 	length    Millis // about how long the last pause before joining was
 	dialledAt Millis
 	dialLimit Millis
-	full      bool // it has cut its last stream, which was a new further one
+	full      bool // it has cut its last stream, which was a new spare one
 }
+
+// wasFull reports whether the mirror has been full, and no stream from it has lasted or led since.
+func (p pause) wasFull() bool { return p.length >= leastFullPause }
 
 // expectFirst is for a client that has had no round. It has no reason to think that it is quicker than its crowd.
 func (m *Machine) expectFirst() {
@@ -87,7 +93,7 @@ func (m *Machine) searchTurn(p pause) Millis {
 	case p.dialledAt < m.searchAt:
 		return m.searchAt
 	}
-	return max(min(p.restedAt, p.dialledAt+helloLimit), m.misledAt())
+	return min(max(min(p.restedAt, p.dialledAt+helloLimit), m.misledAt()), p.dialledAt+mostUntried)
 }
 
 // misledAt returns from when the client's streams or attempts may be keeping it from a good mirror. While all mirrors
@@ -208,8 +214,10 @@ func (m *Machine) drop(s *stream) {
 // planRejoining sets when the mirror of a lost stream is dialled, if the client is in no hurry.
 func (m *Machine) planRejoining(s *stream) {
 	p, lasted := &m.pauses[s.mirror], s.works && m.now-s.began >= steady
+	// See cast. A mirror that cuts even those second streams is overfull, and must be spared all the more.
+	spare := s.role == Further || (s.role == Second && p.wasFull() && m.alarmed())
 	// One that has been sooner than the first and the second is needed, and its mirror must be tried again in any case.
-	p.full = !lasted && !s.led && s.cut && s.role == Further && (s.works || s.spokeAt != Never)
+	p.full = !lasted && !s.led && s.cut && spare && (s.works || s.spokeAt != Never)
 	switch {
 	case p.full && p.length > lostPause:
 		p.length = min(8*p.length, mostFullPause)
