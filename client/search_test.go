@@ -143,6 +143,21 @@ func longWaitsAmongLiars(t *testing.T, hostile, honestOnes int, away time.Durati
 	return waits
 }
 
+// One mirror is dead. The other is well, but a balancer has passed one request for a stream to a machine that gets stuck.
+func TestTheLastStreamCannotHideARoundThatItsMirrorHas(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2)
+		var passed atomic.Bool
+		c := newFleet(onStreams(func(r *http.Request) (*http.Response, error) {
+			if !passed.Swap(true) {
+				return stuckAt(4)(r)
+			}
+			return honest(r)
+		}), dead).client()
+		watch(t, c, 3, 9, time.Second-step)
+	})
+}
+
 // The beacon halts once, for 12 s. Two hostile mirrors of four must not end up with the client's only streams.
 func TestHostileMirrorsWinNothingByAHalt(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {

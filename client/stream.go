@@ -10,7 +10,9 @@ import (
 	"net/http"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // A stream carries out the machine's orders for one server. It has one request under way at a time, so it
@@ -153,8 +155,27 @@ func (s *stream) listen(path string, count int) error {
 			return err
 		}
 		s.feed.hear(s, event)
+		if !isRound && !event.Early && s.feed.restsOn(s, s.next) {
+			go s.checkLateness(s.next)
+		}
 	}
 	return nil
+}
+
+var errStuck = errors.New("its stream held back a round that could be read")
+
+// checkLateness reads a round that the last stream calls late. Its request may be stuck at a mirror that is well, as
+// when a balancer has passed it to a machine that is behind. No other stream could show that, and the machine never
+// gives the last one up on suspicion.
+func (s *stream) checkLateness(round uint64) {
+	_, err := ask(s.ctx, s.Client, query[*beacon.Round]{
+		path: fmt.Sprint("/v1/rounds/", round), limit: maxRound, round: round,
+		tolerable: isLack, // no caller hears of it
+		screen:    s.screenFor(round), verify: s.verifyRound})
+	// The round may have come out only just now, and be on its way in the stream too.
+	if err == nil && delay.Sleep(s.ctx, hedge) && s.feed.restsOn(s, round) {
+		s.cancel(unavailable(errStuck))
+	}
 }
 
 func (s *stream) takeRound(ctx context.Context, data []byte) (follow.Event, error) {
