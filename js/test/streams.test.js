@@ -169,6 +169,21 @@ for (const skew of [0, -700, 10_000, -3_600_000]) {
   });
 }
 
+test("the last stream cannot hide a round that its mirror has", async () => {
+  // One request for a stream goes to a machine that gets stuck, and the other server is dead.
+  const lag = (_, round) => (round < 5 ? 20 : Infinity);
+  const [{ fetch: stuck }, { fetch: well, urls }] = [network({ lag }), network({ servers: 2 })];
+  let passed = false;
+  const fetch = async (address, init) => {
+    if (!address.startsWith(urls[0])) throw new TypeError("fetch failed");
+    if (passed || !address.includes("/stream")) return well(address, init);
+    passed = true;
+    return stuck(address, init);
+  };
+  const lags = await run(follow(new Client(chain, urls, { fetch }), 9));
+  atMost(lags.slice(2), 1000);
+});
+
 test("a wait for a distant round is on time though the clock is an hour slow", async () => {
   mock.timers.tick(10_000);
   const { client, of } = network({ skew: -3_600_000 });

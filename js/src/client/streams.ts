@@ -7,7 +7,7 @@ import { nextTask } from "../steps.js";
 import type { Stream } from "./driver.js";
 import type { Event } from "./follow.js";
 import type { Handovers } from "./handovers.js";
-import { HEARTBEAT, orAbort } from "./http.js";
+import { HEARTBEAT, MAX_ROUND, orAbort, sleep } from "./http.js";
 import type { Seals } from "./seals.js";
 import { type Get, isServers, type Servers } from "./servers.js";
 
@@ -15,6 +15,8 @@ import { type Get, isServers, type Servers } from "./servers.js";
 const NEAR = 32;
 /** How long the streams stay open for a caller who is busy with one round, and may come back for the next, in ms. */
 const LINGER = 2000;
+/** How long a round that has been read may still be on its way in a stream, in ms. */
+const CROSSING = 250;
 
 interface Waiter {
   round: number;
@@ -29,6 +31,8 @@ export class Streams {
   #next = 0;
   readonly #recent = new Map<number, Round>();
   readonly #waiters = new Set<Waiter>();
+  /** The streams that have given a round or a heartbeat. */
+  readonly #working = new Set<Stream>();
   #idle?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -93,6 +97,7 @@ export class Streams {
   async #run(stream: Stream): Promise<void> {
     const { mirror, closed } = stream;
     const thrown = await this.#listen(stream).catch((error) => error);
+    this.#working.delete(stream);
     const error = closed.signal.aborted ? closed.signal.reason : thrown;
     if (isServers(error)) {
       if (!closed.signal.aborted) this.servers.driver.step({ kind: "failed", mirror });
@@ -126,8 +131,12 @@ export class Streams {
         const answer = await this.servers.openStream(mirror, path, events, closed.signal);
         tell({ kind: "spoke", mirror, dueIn: this.#dueIn(from) });
         for await (const data of answer) {
+          this.#working.add(stream);
           if (data === HEARTBEAT) {
-            tell({ kind: "heartbeat", mirror, early: this.#dueIn(from) > 0 });
+            const early = this.#dueIn(from) > 0;
+            tell({ kind: "heartbeat", mirror, early });
+            // If that read fails, the stream's word stands.
+            if (!early && this.#restsOn(stream, from)) this.#checkLateness(stream, from, get).catch(() => {});
           } else {
             const round = await this.#check(from, data, get);
             this.handovers.noteRound(mirror, from);
@@ -142,6 +151,28 @@ export class Streams {
         count -= events;
       }
     }
+  }
+
+  /**
+   * Whether a client that has had rounds has lost all its other streams, and one has still to give a round.
+   * A client with one server has lost none. Its whole crowd would be in that state at every late round.
+   */
+  #restsOn(stream: Stream, round: number): boolean {
+    const isLast = this.#working.size === 1 && !stream.closed.signal.aborted;
+    return isLast && this.servers.urls.length > 1 && this.#recent.size > 0 && this.#next === round;
+  }
+
+  /**
+   * Reads a round that the last stream calls late. Its request may be stuck at a mirror that is well, as when a balancer
+   * has passed it to a machine that is behind. No other stream could show that, and the machine never gives the last
+   * one up on suspicion.
+   */
+  async #checkLateness(stream: Stream, round: number, get: Get): Promise<void> {
+    const body = await get(`/v1/rounds/${round}`, MAX_ROUND);
+    await this.seals.screen(body, get, round);
+    this.verify(body);
+    await sleep(CROSSING, stream.closed.signal);
+    if (this.#restsOn(stream, round)) this.servers.driver.step({ kind: "failed", mirror: stream.mirror });
   }
 
   #dueIn(round: number): number {
