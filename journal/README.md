@@ -269,6 +269,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [E2](bugs/E2-past-fails-in-a-halt.md) | Reads of the past failed at one dead mirror in a halt | fixed | a tester |
 | [E3](bugs/E3-draw-hidden-in-a-halt.md) | In a halt, a restarted server withholds the stamp of an overdue draw | open | a tester |
 | [E4](bugs/E4-read-errors-outlast.md) | Sound records stayed holes long after their disk had recovered | fixed | a tester |
+| [E5](bugs/E5-watch-stalls-after-a-halt.md) | A Go watch stalled for 20 s after a halt, beside one dead mirror | fixed | a tester |
 | [E6](bugs/E6-honest-called-lying.md) | A member that had lost its lineage called honest members liars | fixed | a tester |
 | [F1](bugs/F1-renewal-shreds-the-sound-key.md) | The yearly renewal could destroy the only sound copy of new keys | fixed | a tester |
 | [F2](bugs/F2-read-error-drops-a-request.md) | One failed read dropped a request for good | fixed | a tester |
@@ -313,6 +314,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Y2](bugs/Y2-overdue-on-one-word.md) | One mirror's "overdue" made a healthy beacon stale | fixed | a tester |
 | [Y3](bugs/Y3-past-fails-behind-a-proxy.md) | Reads of the past still failed in a halt, if the dead mirror was behind nginx | fixed | a tester |
 | [Y4](bugs/Y4-forger-halves-the-wait.md) | A forger could halve the time that honest mirrors have to show a handover | fixed | a tester |
+| [Z1](bugs/Z1-slow-refusals.md) | Mirrors that refused slowly hid a good one after a halt | fixed | a tester |
+| [Z2](bugs/Z2-stranger-takes-further-streams.md) | A stranger who filled a good mirror delayed its clients after a halt | fixed | a tester |
+| [Z3](bugs/Z3-crowded-mirrors.md) | On too few mirrors, one's death fails some reads | open | a review |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
