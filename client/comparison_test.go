@@ -414,3 +414,24 @@ func TestAForgedLineageCostsAnHonestServerNoSecondRequest(t *testing.T) {
 		wantConflict(t, errorOf(c.Get(t.Context(), 25)))
 	})
 }
+
+// The dead server is due for a comparison every few rounds, and the streams make requests while they linger.
+func TestStreamsThatLingerBeginNoComparison(t *testing.T) {
+	for last := uint64(9); last < 21; last++ {
+		bubble(t, fmt.Sprint(last), func(t *testing.T) {
+			var asked atomic.Int64
+			c := newFleet(honest, honest, honest, func(r *http.Request) (*http.Response, error) {
+				if r.Close { // as the requests of a comparison are
+					asked.Add(1)
+				}
+				return dead(r)
+			}).clientOf(reader())
+			watch(t, c, 1, last, time.Second)
+			time.Sleep(step)
+			before := asked.Load()
+			if time.Sleep(time.Minute); asked.Load() > before {
+				t.Error("a comparison began after the last call")
+			}
+		})
+	}
+}

@@ -77,7 +77,9 @@ func (s *stream) run() error {
 
 // serve may split what the machine asks for, so that no request outruns the seals that the client holds.
 func (s *stream) serve(ask follow.Action) error {
-	s.compareIfDue(true) // since one wait may last for days
+	if s.feed.hasWaiters() { // one wait may last for days, but a stream that only lingers must begin nothing
+		s.compareIfDue(true)
+	}
 	s.next, s.spoke = ask.From, false
 	for left := ask.Count; left > 0; {
 		count, err := s.prepare(left)
