@@ -124,14 +124,14 @@ func TestEmergencyChanges(t *testing.T) {
 
 func TestTheYearlyRenewalKeepsTheBackupOfKeysThatHaveChangedSince(t *testing.T) {
 	t.Parallel()
-	for now, sound := range map[string]bool{"the-seed": true, "the-seef": false} {
+	for now, sound := range map[string]bool{`the-seed\n`: true, `the-seef\n`: false, "": false} {
 		root := t.TempDir()
-		cmd := exec.Command("sh", "-c", "mkdir keys; echo the-seed > keys/secret.key; tar -cf old.tar keys/secret.key; echo "+
-			now+" > keys/secret.key\n"+documentedBlocks(t, "The yearly renewal")[3])
+		cmd := exec.Command("sh", "-c", "mkdir keys; echo the-seed > keys/secret.key; tar -cf old.tar keys/secret.key; printf '"+
+			now+"' > keys/secret.key\n"+documentedBlocks(t, "The yearly renewal")[3])
 		cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old.tar")
 		said, failure := cmd.CombinedOutput()
 		if _, gone := os.Stat(filepath.Join(root, "old.tar")); (failure == nil) != sound || (gone != nil) != sound {
-			t.Errorf("with %s, the lines end with %v and the old backup with %v:\n%s", now, failure, gone, said)
+			t.Errorf("with %q, the lines end with %v and the old backup with %v:\n%s", now, failure, gone, said)
 		}
 	}
 }

@@ -11,3 +11,5 @@
 **Cost.** The member reads each key file twice a second in place of once. The damage shows in the log, and not in `status` or a metric.
 
 **Runs.** Both tests fail without the fix. The tester's script, given the runbook's new lines, stops at that step, and the member comes back from the old backup. In its control the lines succeed.
+
+A second tester emptied the file instead, which the comparison missed: see [FA1](FA1-empty-key-passes.md).
