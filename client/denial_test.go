@@ -12,6 +12,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -316,6 +317,27 @@ func TestADeadServerFailsNoReadOfThePastInAHalt(t *testing.T) {
 			}
 		})
 	}
+}
+
+// In a halt, servers also refuse to say that a draw is pending, which Register asks again and again.
+func TestRefusedLookUpsFailNoReadOfThePastInAHalt(t *testing.T) {
+	cutOff := func(r *http.Request) (*http.Response, error) {
+		if strings.HasSuffix(r.URL.Path, "/latest") || strings.Contains(r.URL.Path, "/draws/") {
+			return respond(503, nil)
+		}
+		return honest(r)
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(61)
+		c := newFleet(dead, cutOff, cutOff).client()
+		for number := uint64(1); number <= 60; number++ {
+			c.Latest(t.Context())
+			c.Stamp(t.Context(), beacon.DrawID{})
+			r, err := c.Get(t.Context(), number)
+			wantRound(t, number, r, err)
+			time.Sleep(25 * step)
+		}
+	})
 }
 
 // The caller's time runs out before the good server has answered.
