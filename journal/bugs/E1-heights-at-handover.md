@@ -11,3 +11,5 @@
 **Cost.** An operator may have to resume such a member again.
 
 **Runs.** Both tests fail without the fix. The tester's script is sound.
+
+A second tester read the change and ran the script again, and found no fault.

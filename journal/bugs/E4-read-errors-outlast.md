@@ -11,3 +11,5 @@
 **Cost.** While a kind of record has damage, its files get up to five more reads of a zone a second. A pass takes 0.2 s for each zone that stays damaged, so a lost file delays the others.
 
 **Runs.** The test fails without the fix. With the tester's script, the mirror was complete 4 s after its disk. After the errors on all members, those were complete in 4 s.
+
+A second tester failed the reads of every member and a mirror for 15 s, and all were complete within seconds of their disks.

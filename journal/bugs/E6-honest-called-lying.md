@@ -11,3 +11,5 @@
 **Cost.** During that time a source that does send a wrong length is only paused briefly. Wrong contents are still a lie.
 
 **Runs.** The test fails without the fix. The tester's script, which had failed at the first restart, was sound in all six.
+
+A second tester read the change and its tests, and found no fault, but made no run of real programs against it.

@@ -11,3 +11,5 @@
 **Cost.** A file that is no request is read every second until it is removed.
 
 **Runs.** Both tests fail when the failure is remembered and left unlisted again. In the tester's script, the renewal is now held back while reads fail, and then carried.
+
+A second tester put an empty file, a folder and a looping link among the requests: each was logged once and listed until it was removed, and a renewal beside them was carried.

@@ -12,3 +12,5 @@ nginx's http block cannot bound such connections by itself, so the bug remains w
 **Cost.** A header must arrive within 5 s. An operator has one more file to install.
 
 **Runs.** The first two tests fail without the fix. With the rules loaded, the tester's script had all 40 newcomers served. The rule for IPv6 was loaded, and not tried.
+
+A second tester read the change and its tests, and found no fault, but made no run of real programs against it.

@@ -11,3 +11,5 @@
 **Cost.** A member with a slow clock that starts in a halt may give 503 for longer, if the others have released just one overdue round.
 
 **Runs.** The test fails without the fix. The tester's script found no 404 in 14 starts with a slow clock, and none in the 7 of its control.
+
+A second tester read the change and its tests, and found no fault, but made no run of real programs against it.

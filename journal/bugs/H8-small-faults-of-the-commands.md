@@ -11,3 +11,5 @@
 **Cost.** A script that passes an empty `--committee` on its first run must leave the flag out.
 
 **Runs.** Both tests fail without the fix. The tester had no script.
+
+A second tester gave `get` an empty and a blank `--committee`, and both were refused.

@@ -9,3 +9,5 @@
 **Fix.** Every comparison counts. It costs nothing.
 
 **Run.** The test fails without the fix. With real programs, the read then took 0.77 s.
+
+A second tester read the change and its tests, and found no fault, but made no run of real programs against it.

@@ -9,3 +9,5 @@
 **Fix.** It is. That costs nothing. In TypeScript such a call throws only its signal's reason.
 
 **Run.** The test fails without the fix. With real programs, both calls then gave only the deadline, as they do when that mirror answers with a plain 503.
+
+A second tester read the change and its tests, and found no fault, but made no run of real programs against it.

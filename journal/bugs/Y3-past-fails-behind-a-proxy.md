@@ -12,3 +12,5 @@ The test reads another round each time, and has both kinds of dead mirror.
 **Cost.** While all mirrors fail, each gets a few more reads of the past: one for each round that is earlier than all that it has just failed to give.
 
 **Run.** The case with the proxy fails without the fix. With real programs, none of 30 reads then failed.
+
+A second tester added refused look-ups of a draw, and reads of the past failed again: see [FA3](FA3-look-ups-fail-the-past.md).

@@ -13,3 +13,5 @@ Both requests had to fit into one wait, each with a handshake of its own. TypeSc
 **Cost.** After a handover, each mirror's next answer holds it, though the client has it already. A Go client that is given an old committee reads all later handovers from every mirror, as one with no committee does.
 
 **Run.** Both tests fail without the fix. With real programs, all 16 Go clients then stopped with a conflict. TypeScript was shown only by its test.
+
+A second tester read the change and its tests, and found no fault, but made no run of real programs against it.
