@@ -23,6 +23,15 @@ func (c *Chain) Committees() (committees []Committee) {
 	return committees
 }
 
+// HandoverAfter returns the first round of the committee that follows a round's own, if the chain knows one.
+func (c *Chain) HandoverAfter(round uint64) (firstRound uint64, known bool) {
+	next := c.spec.Committee(c.spec.CommitteeOfRound(round).Number + 1)
+	if next == nil {
+		return 0, false
+	}
+	return next.FirstRound(next.Since), true
+}
+
 // VerifyLineage checks the body of /v1/lineage, and adds its committees to the chain. Ask for it
 // from the number of committees that the chain knows, until that number stops growing. Transcripts
 // and shares need it with changes=true. Handovers that are known already do no harm.

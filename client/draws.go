@@ -41,6 +41,7 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 	}
 	final, err := ask(ctx, c, query[*beacon.Stamp]{
 		what: fmt.Sprint("the draw ", id), path: fmt.Sprint("/v1/draws/", id), limit: maxLookUp, thorough: true,
+		release: c.verdictOnStamp,
 		screen: func(ctx context.Context, server string, body []byte) error {
 			if _, err := verify(body); errors.Is(err, beacon.ErrUnknownCommittee) {
 				return c.learn(ctx, server, c.chain, false)
@@ -49,6 +50,9 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		},
 		verify: func(body []byte) (*beacon.Stamp, error) {
 			stamp, err := verify(body)
+			if err == nil && stamp.Final {
+				c.compareBlock(c.blockOf(stamp.Through)) // while the lineages are being compared
+			}
 			if err != nil || stamp.Final {
 				return stamp, unproven(err)
 			}
@@ -66,8 +70,12 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		return nil, fmt.Errorf("cannot get the draw %v: %w", id, err)
 	}
 	mu.Lock()
-	defer mu.Unlock()
-	return furthest, nil
+	pending := furthest
+	mu.Unlock()
+	if err := c.verdictOnStamp(ctx, pending); err != nil {
+		return nil, fmt.Errorf("cannot get the draw %v: %w", id, err)
+	}
+	return pending, nil
 }
 
 // Register sends a signed claim, from package draw, until the chain has a final stamp for its ID.

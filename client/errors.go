@@ -24,7 +24,8 @@ var (
 	ErrOverdue = fmt.Errorf("%w (the round is due, and has not reached it)", ErrUnavailable)
 	// ErrWrongChain reports a server of some other chain.
 	ErrWrongChain = beacon.ErrWrongChain
-	// ErrConflict reports that servers have proved two lineages. Every later call fails with it too.
+	// ErrConflict reports that servers have proved two lineages, or two versions of one block.
+	// Every later call fails with it too.
 	ErrConflict = beacon.ErrConflict
 	// ErrNoSuchRound reports a number that no round will ever have.
 	ErrNoSuchRound = errors.New("no such round")

@@ -2,11 +2,9 @@ package client_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
@@ -25,21 +23,5 @@ func TestASlowHonestMirrorPreventsAForgery(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		f := newFleet(serving(retired(), 0), slow(time.Second, serving(changing(), 3)))
 		wantConflict(t, errorOf(newClientOf(changing(), f).Get(t.Context(), 25)))
-	})
-}
-
-// The client knows of every handover. The first committee's keys certify another block 1, which no lineage contradicts.
-func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
-	if known.Bug(t, "Q6", `it gave a forged round`) {
-		return
-	}
-	forged := chaintest.New(3, 7, changingParams)
-	forged.Register(1, chaintest.Claim(forged.Hash(), "mallory", "lotto", forged.Due(1), "a list"))
-	onFakeClock(t, func(t *testing.T) {
-		f := newFleet(serving(forged, 0), serving(changing(), 3))
-		r, err := newClientOf(changing(), f).Get(t.Context(), 1)
-		if err == nil && !slices.Equal(r.JSON(), changing().Open(1).JSON()) {
-			t.Error("it gave a forged round")
-		}
 	})
 }

@@ -99,6 +99,7 @@ func (c *Client) learnWhole(
 		err := chain.VerifyLineage(newsIn(l, before).JSON())
 		if knowledge(chain.Committees()) > knowledge(before) {
 			newsAt = time.Now()
+			c.past.noteGrowth()
 		}
 		// This keeps its place meanwhile, so that no answer is let go between the check and its verdict.
 		if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {

@@ -36,7 +36,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 			readFailure, _ = errors.AsType[failures](err)
 		}
 		r := c.hear(ctx, round)
-		if r != nil && c.verdict(ctx) == nil {
+		if r != nil && c.verdictOnLive(ctx, r) == nil {
 			return r, nil
 		} else if read { // the round exists, but servers will not give it
 			longest := backoff.Next()
@@ -85,7 +85,7 @@ func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, er
 		}
 		if ctx.Err() != nil {
 			return
-		} else if r := c.feed.await(ctx, round); r != nil && c.verdict(ctx) == nil {
+		} else if r := c.feed.await(ctx, round); r != nil && c.verdictOnLive(ctx, r) == nil {
 			heard <- r
 			cancel()
 		}
@@ -123,8 +123,13 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 			// A short batch means that the servers are behind too, or busy. Ranges
 			// cost them more than single rounds, so do not ask again at once.
 			batchAt = next + batch
-			for _, r := range c.batch(ctx, next) {
-				if ctx.Err() != nil || c.verdict(ctx) != nil { // the loop may be slow, and a conflict may have shown since
+			rounds := c.batch(ctx, next)
+			for _, r := range rounds { // all at once, so that a silent server holds the batch up only once
+				c.compareBlock(c.blockOf(r.Number))
+			}
+			for _, r := range rounds {
+				// The loop may be slow, and a conflict may have shown since.
+				if ctx.Err() != nil || c.verdict(ctx) != nil || c.verdictOnRead(ctx, r) != nil {
 					break
 				}
 				next++

@@ -3,7 +3,7 @@ export type ErrorCode =
   | "malformed" // not in the specified shape
   | "invalid" // well formed, and false
   | "unknown" // it cannot be judged without more of the lineage, which proves no lie
-  | "conflict" // the members' keys have certified two different lineages, so nothing more can be trusted
+  | "conflict" // the members' keys have certified two lineages, or two versions of a block, so nothing more can be trusted
   | "wrong-chain" // of a chain other than the trusted one
   | "unproven" // a draw with no fault, which is not shown to be the one that was published
   | "taken" // another plan was registered first for the same draw ID

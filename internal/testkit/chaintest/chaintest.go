@@ -70,6 +70,14 @@ func New(seed uint64, n int, p spec.Params) *Network {
 	return net
 }
 
+// DealOtherwise gives the epochs that are not decided yet other values, as a quorum's keys could.
+func (n *Network) DealOtherwise() *Network {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	n.random = Random(1 << 63)
+	return n
+}
+
 // Must panics on an error that would mean a broken fixture.
 func Must[T any](v T, err error) T {
 	if err != nil {

@@ -49,6 +49,11 @@ export class Lineage {
     if (this.#conflict) throw this.#conflict;
   }
 
+  /** Notes that some keys have signed two histories, and returns what every check throws from now on. */
+  stop(why: string): TallyglassError {
+    return (this.#conflict ??= new TallyglassError("conflict", why));
+  }
+
   /** The hash of a committee that the user has verified before. Until the lineage holds it, nothing is verified. */
   get required(): string | undefined {
     return this.#required;
@@ -124,8 +129,7 @@ export class Lineage {
     if (known ? known.hash !== next.hash : this.#accepted >= header.epoch) {
       check(next.number > (this.named(trusted)?.number ?? 0), "the handover does not lead to the trusted committee");
       const why = `committee ${old.number} has certified two different futures, from epoch ${header.epoch} or before`;
-      this.#conflict = new TallyglassError("conflict", why);
-      throw this.#conflict;
+      throw this.stop(why);
     }
     if (!known) {
       this.committees.push(next);

@@ -12,6 +12,7 @@ import type { Stamp } from "../registry/stamp.js";
 import { inSlices } from "../steps.js";
 import { Handovers } from "./handovers.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
+import { Past } from "./past.js";
 import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
 import { type ClientOptions, type Get, isServers, type Query, Servers, withoutNotYet } from "./servers.js";
@@ -45,6 +46,8 @@ export class StaleError extends TallyglassError {
 const MAX_DOCUMENT = 2 << 20;
 /** How many rounds a watch that is far behind asks for at once. */
 const PIPELINE = 2;
+/** How many rounds early it compares a retired committee's block, so that a silent server does not hold each one up. */
+const AHEAD = 64;
 
 // Times are in milliseconds.
 /** How long after its due time a round may still be on its way in a healthy beacon. */
@@ -65,13 +68,15 @@ const LEAD = 20_000;
  *
  * It follows the chain when the members or their keys change. No answer leaves until every server has given a round of
  * late, or been asked for those handovers within the last block (a minute at most). If two certified ones conflict,
- * every call fails with the code conflict from then on.
+ * every call fails with the code conflict from then on. So it does if two servers prove different versions of a block
+ * that a retired committee has sealed. Every server is asked for that seal, before the first answer from the block.
  */
 export class Client {
   readonly chain: Chain;
   readonly #servers: Servers;
   readonly #handovers: Handovers;
   readonly #seals: Seals;
+  readonly #past: Past;
   readonly #registry: Registry;
   readonly #streams: Streams;
   #newest?: Round;
@@ -92,6 +97,7 @@ export class Client {
     if (options.committee !== undefined) chain.lineage.require(trustedHash(options.committee, "committee"));
     this.#handovers = new Handovers(chain, this.#servers);
     this.#seals = new Seals(chain, this.#handovers);
+    this.#past = new Past(chain, this.#servers, this.#seals);
     this.#registry = new Registry(chain, this.#servers, this.#handovers);
     this.#streams = new Streams(chain, this.#servers, this.#handovers, this.#seals, (body) => this.#verifyRound(body));
   }
@@ -127,7 +133,9 @@ export class Client {
    * Either takes a word from every server, so use wait and do not poll.
    */
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
-    return this.#read(round, this.#roundQuery(round), signal);
+    const read = await this.#read(round, this.#roundQuery(round), signal);
+    await this.#past.confirmRound(read, signal);
+    return read;
   }
 
   /**
@@ -172,8 +180,9 @@ export class Client {
     const isStale = () => this.#newest!.round < acceptable();
     // An answer that was good enough when it came may have ended the read early, so all servers are heard first.
     if (isStale() && (believed || this.#newest!.round >= wanted)) await ask(query(acceptable));
-    if (isStale()) throw stale(this.#newest!);
-    return this.#newest!;
+    const newest = await this.#confirmLive(this.#newest!, signal);
+    if (newest.round < acceptable()) throw stale(newest);
+    return newest;
   }
 
   /** A round, as soon as it exists. This outlasts halts of the beacon and failures of every server. */
@@ -194,7 +203,17 @@ export class Client {
     }
 
     const stopSurvey = this.#handovers.surveyBefore(round, +this.due(round) - this.#now());
-    return this.#obtain(round, query, early, signal, current).finally(stopSurvey);
+    return this.#confirmLive(await this.#obtain(round, query, early, signal, current).finally(stopSurvey), signal);
+  }
+
+  /**
+   * A handover is known a lookahead before it happens. Until then the keys are not retired keys, and a crowd that follows
+   * the chain need not dial every server for each block.
+   */
+  async #confirmLive(round: Round, signal?: AbortSignal): Promise<Round> {
+    const present = Math.max(this.roundAt(this.#now()), this.#newest?.round ?? 0);
+    if (this.#past.retirementOf(round.round) <= present) await this.#past.confirmRound(round, signal);
+    return round;
   }
 
   async #obtain(round: number, query: Query<Round>, early: () => number, signal?: AbortSignal, current = false) {
@@ -251,6 +270,7 @@ export class Client {
         while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
           // A watch that is a little behind opens streams again. They replay rounds faster than it could read them.
           const resumes = next > current && this.#streams.couldReplay(next, this.roundAt());
+          if (next + AHEAD < current) this.#past.compareAhead(next + AHEAD);
           const round = this.#wait(next, ended.signal, next++ === current || resumes);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts
           asked.push(round);
@@ -278,7 +298,9 @@ export class Client {
       },
       verify: (body) => this.chain.verifyTranscript(body),
     };
-    return this.#read(round, query, signal);
+    const transcript = await this.#read(round, query, signal);
+    await this.#past.confirmRound(transcript, signal);
+    return transcript;
   }
 
   /** The encrypted shares of a verified round's epoch, after repeating the members' check of every one of them. */
@@ -321,13 +343,13 @@ export class Client {
    */
   async stamp(id: string, { signal }: CallOptions = {}): Promise<Stamp> {
     this.#handovers.survey(Infinity);
-    return this.#registry.lookUp(parseId(id), signal);
+    return this.#past.confirmStamp(await this.#registry.lookUp(parseId(id), signal), signal);
   }
 
   /** The same, as soon as it is final. Like wait, this outlasts every failure. */
   async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
     this.#handovers.survey(Infinity);
-    return this.#registry.settle(parseId(id), undefined, onWait, signal);
+    return this.#past.confirmStamp(await this.#registry.settle(parseId(id), undefined, onWait, signal), signal);
   }
 
   /**
@@ -338,7 +360,7 @@ export class Client {
     const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
     const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
     this.#handovers.survey(Infinity);
-    const stamp = await this.#registry.settle(id, signed, onWait, signal);
+    const stamp = await this.#past.confirmStamp(await this.#registry.settle(id, signed, onWait, signal), signal);
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
     throw new TallyglassError("taken", `the draw ${id} already has a plan with another list, ${stamp.claim.hash}`);

@@ -22,7 +22,7 @@ const DAY = 86_400_000;
  * How long calls wait for silent servers to give their lineage, so that those cost a read less than a second. They may
  * answer for longer, and then the client stops if it has been misled meanwhile.
  */
-const GRACE = 800;
+export const GRACE = 800;
 const PATIENCE = 5000;
 /**
  * The notice is a block. The least keeps a toy chain's clients from doing nothing but compare, and the most has a server

@@ -10,7 +10,7 @@ const FEWEST = 2;
  * It never has more than this. A browser has six connections to a host, of which the stream and the lineage may need
  * two. A further request would wait inside the browser, while its time ran out.
  */
-const most = () => ("document" in globalThis || "importScripts" in globalThis ? 4 : 64);
+export const most = () => ("document" in globalThis || "importScripts" in globalThis ? 4 : 64);
 
 /** How a request ended. It is `dropped` if its read had no more use for it, and `silent` if its time ran out. */
 export type Outcome = "answered" | "dropped" | "silent";

@@ -66,8 +66,26 @@ export class Seals {
 
   /** Does all of a round's check that needs no opening, if its seal is held. */
   prepare(round: number): void {
-    const seal = this.#held.get(this.#blockOf(round));
+    const seal = this.held(round);
     if (seal) this.chain.prepareRound(round, seal);
+  }
+
+  /** The seal of a round's block, if it is at hand. */
+  held(round: number): Seal | undefined {
+    return this.#held.get(this.#blockOf(round));
+  }
+
+  /** What a server gives as the seal of the block that begins with an epoch. */
+  download(first: number, get: Get): Promise<Uint8Array> {
+    const { rounds_per_epoch, cap } = this.chain.info.genesis;
+    return get(`/v1/epochs/${first}/seal`, (cap + 1) * (2048 + 256 * rounds_per_epoch));
+  }
+
+  /** Refuses a verified seal unless its block begins with an epoch. */
+  checkBlock(first: number, seal: Seal): Seal {
+    const { epoch } = readHeader(fromHex(seal.epochs[0].slice(0, 2 * HEADER_SIZE)));
+    check(epoch === first, "the seal is another block's");
+    return seal;
   }
 
   #epochOf(round: number): number {
@@ -79,13 +97,10 @@ export class Seals {
   }
 
   async #fetch(first: number, get: Get): Promise<Seal> {
-    const { rounds_per_epoch, cap } = this.chain.info.genesis;
-    const body = await get(`/v1/epochs/${first}/seal`, (cap + 1) * (2048 + 256 * rounds_per_epoch));
+    const body = await this.download(first, get);
     if (this.#held.has(first)) return this.#held.get(first)!; // many reads or streams may have asked for it at once
     const seal = await this.handovers.following(get, () => this.chain.verifySeal(body));
-    const { epoch } = readHeader(fromHex(seal.epochs[0].slice(0, 2 * HEADER_SIZE)));
-    check(epoch === first, "the seal is another block's");
-    this.#held.set(first, seal);
+    this.#held.set(first, this.checkBlock(first, seal));
     // The two newest stay, so that reads of the past cannot take away what the streams need.
     const needed = [...this.#held.keys()].sort((a, b) => b - a).slice(0, 2);
     if (this.#held.size > KEPT_BLOCKS) this.#held.delete([...this.#held.keys()].find((key) => !needed.includes(key))!);

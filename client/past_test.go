@@ -1,0 +1,230 @@
+package client_test
+
+import (
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+const pastBlocks = 120
+
+// longPast's first committee has made pastBlocks blocks of two rounds, and the second has taken over.
+var (
+	longPastParams = spec.Params{StartMS: changingParams.StartMS, RoundsPerEpoch: 2, EpochsPerBlock: 1}
+	longPast       = sync.OnceValue(func() *chaintest.Network {
+		n := chaintest.New(5, 4, longPastParams)
+		n.Change(pastBlocks, spec.Changes{Renewals: n.Renew(pastBlocks, 0)})
+		return n
+	})
+	// otherPast is the same up to the block of round 2*pastBlocks-3, which is the last that the first committee seals.
+	otherPast = sync.OnceValue(func() *chaintest.Network {
+		n := chaintest.New(5, 4, longPastParams)
+		n.Epoch(pastBlocks - 3)
+		return n.DealOtherwise()
+	})
+	// otherValues is what the first committee of changing could make of its own time.
+	otherValues = sync.OnceValue(func() *chaintest.Network { return chaintest.New(3, 7, changingParams).DealOtherwise() })
+	pastAnswers sync.Map
+)
+
+// archiveOf serves ranges too, and makes each round only once.
+func archiveOf(n *chaintest.Network, shown uint64) server {
+	rest := serving(n, shown)
+	round := func(number int) string {
+		key := [2]any{n, number}
+		if _, ok := pastAnswers.Load(key); !ok {
+			pastAnswers.Store(key, string(n.Open(uint64(number)).JSON()))
+		}
+		body, _ := pastAnswers.Load(key)
+		return body.(string)
+	}
+	return func(r *http.Request) (*http.Response, error) {
+		var number int
+		_, path, _ := strings.Cut(r.URL.RequestURI(), "/v1/")
+		if _, err := fmt.Sscanf(path, "rounds/%d", &number); err == nil {
+			return respond(200, []byte(round(number)))
+		} else if _, err := fmt.Sscanf(path, "rounds?from=%d", &number); err == nil {
+			return respond(200, []byte("["+round(number)+","+round(number+1)+","+round(number+2)+"]"))
+		}
+		return rest(r)
+	}
+}
+
+func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
+	if otherValues().Open(1).Randomness == changing().Open(1).Randomness {
+		t.Fatal("the forgery has the true value")
+	}
+	calls := map[string]func(*testing.T, *client.Client) error{
+		"Get":        func(t *testing.T, c *client.Client) error { return errorOf(c.Get(t.Context(), 1)) },
+		"Transcript": func(t *testing.T, c *client.Client) error { return errorOf(c.Transcript(t.Context(), 1)) },
+		"Wait": func(t *testing.T, c *client.Client) error {
+			advanceTo(30)
+			return errorOf(c.Wait(t.Context(), 1))
+		},
+	}
+	for name, call := range calls {
+		bubble(t, name, func(t *testing.T) {
+			c := newClientOf(changing(), newFleet(serving(otherValues(), 0), farAndHonest()))
+			wantConflict(t, call(t, c))
+			wantConflict(t, errorOf(c.Get(t.Context(), 25)))
+		})
+	}
+	bubble(t, "a forger that shows the true seal when it is asked again", func(t *testing.T) {
+		forger, truthful := serving(otherValues(), 0), serving(changing(), 3)
+		var first sync.Once
+		twoFaced := func(r *http.Request) (*http.Response, error) {
+			answer := forger
+			if isSeal(r) {
+				answer = truthful
+				first.Do(func() { answer = forger })
+			}
+			return answer(r)
+		}
+		wantConflict(t, errorOf(newClientOf(changing(), newFleet(twoFaced, farAndHonest())).Get(t.Context(), 1)))
+	})
+	bubble(t, "a stale latest round", func(t *testing.T) {
+		advanceTo(30)
+		stale := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return respond(200, otherValues().Open(1).JSON())
+			}
+			return serving(otherValues(), 0)(r)
+		}
+		busy := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return dead(r)
+			}
+			return farAndHonest()(r)
+		}
+		wantConflict(t, errorOf(newClientOf(changing(), newFleet(stale, busy)).Latest(t.Context())))
+	})
+	bubble(t, "in a watch", func(t *testing.T) {
+		advanceTo(4 * pastBlocks)
+		f := newFleet(archiveOf(otherPast(), 0), slow(100*time.Millisecond, archiveOf(longPast(), 1)))
+		for r, err := range newClientOf(longPast(), f).Watch(t.Context(), 2*pastBlocks-5) {
+			if err != nil {
+				wantConflict(t, err)
+			} else if r.Number > 2*pastBlocks-4 {
+				t.Fatal("it gave a forged round")
+			}
+		}
+	})
+}
+
+func TestRetiredKeysForgeNoStampOfTheirOwnTime(t *testing.T) {
+	forged := chaintest.New(3, 7, changingParams)
+	claim := chaintest.Claim(forged.Hash(), "mallory", "lotto", forged.Due(1), "a list")
+	forged.Register(1, claim)
+	id := claim.ID(forged.Hash())
+	stamping := func(n *chaintest.Network, rest server) server {
+		return func(r *http.Request) (*http.Response, error) {
+			if strings.Contains(r.URL.Path, "/draws/") {
+				return respond(200, fmt.Appendf(nil, `{"stamp":"%x"}`, n.Stamp(id, 1).Bytes()))
+			}
+			return rest(r)
+		}
+	}
+	onFakeClock(t, func(t *testing.T) {
+		f := newFleet(stamping(forged, serving(changing(), 3)), stamping(changing(), farAndHonest()))
+		wantConflict(t, errorOf(newClientOf(changing(), f).Stamp(t.Context(), beacon.DrawID(id))))
+		f = newFleet(stamping(changing(), serving(changing(), 3)), stamping(changing(), farAndHonest()))
+		if _, err := newClientOf(changing(), f).Stamp(t.Context(), beacon.DrawID(id)); err != nil {
+			t.Errorf("the true stamp: %v", err)
+		}
+	})
+}
+
+// keyless are servers that hold no key, and so must stop nobody.
+func keyless(n *chaintest.Network) map[string]server {
+	onSeals := func(s server) server {
+		rest := archiveOf(n, 1)
+		return func(r *http.Request) (*http.Response, error) {
+			if isSeal(r) {
+				return s(r)
+			}
+			return rest(r)
+		}
+	}
+	altered := n.Seal(1)
+	altered.Epochs[0].Certificate = altered.NextCertificate
+	return map[string]server{"silent": silent, "dead": dead, "just in time": slow(700*time.Millisecond, archiveOf(n, 1)),
+		"silent on seals": onSeals(silent), "with an altered seal": onSeals(always(200, altered.JSON())),
+		"with another block's seal": onSeals(always(200, n.Seal(2).JSON())),
+		"late with its lineage, and then silent": onLineage(slow(700*time.Millisecond, archiveOf(n, 1)), silent)}
+}
+
+func TestBadServersCostAReadOfARetiredBlockLessThanASecond(t *testing.T) {
+	for name, bad := range keyless(longPast()) {
+		bubble(t, name, func(t *testing.T) {
+			start := time.Now()
+			_, err := newClientOf(longPast(), newFleet(bad, bad, bad, archiveOf(longPast(), 1))).Get(t.Context(), 1)
+			if took := time.Since(start); err != nil || took >= time.Second {
+				t.Errorf("it took %v (error: %v)", took, err)
+			}
+		})
+	}
+}
+
+func TestABlockIsComparedOnceAndOnlyIfItsSealIsARetiredCommittees(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		f := newFleet(farAndHonest(), farAndHonest(), farAndHonest())
+		c := newClientOf(changing(), f)
+		for _, step := range []struct{ round, seals int64 }{{1, 4}, {2, 4}, {4, 4}, {17, 5}, {25, 6}} {
+			chaintest.Must(c.Get(t.Context(), uint64(step.round)))
+			if got := f.seals.Load(); got != step.seals {
+				t.Errorf("%d requests for seals after round %d, want %d", got, step.round, step.seals)
+			}
+		}
+	})
+}
+
+func readAtOnce(t *testing.T, c *client.Client) []error {
+	errs := make([]error, pastBlocks-1)
+	var reads sync.WaitGroup
+	for block := range errs {
+		reads.Go(func() { errs[block] = errorOf(c.Get(t.Context(), uint64(2*block+1))) })
+	}
+	reads.Wait()
+	return errs
+}
+
+func TestABurstOfOldReadsIsComparedInTime(t *testing.T) {
+	for _, name := range []string{"silent", "just in time"} {
+		bubble(t, name, func(t *testing.T) {
+			start := time.Now()
+			f := newFleet(keyless(longPast())[name], archiveOf(longPast(), 1))
+			errs := readAtOnce(t, newClientOf(longPast(), f))
+			if took := time.Since(start); took > promised || slices.ContainsFunc(errs, func(e error) bool { return e != nil }) {
+				t.Errorf("it took %v (errors: %v)", took, errs)
+			}
+		})
+	}
+	bubble(t, "a seal that waits for its turn still counts", func(t *testing.T) {
+		f := newFleet(archiveOf(otherPast(), 0), slow(600*time.Millisecond, archiveOf(longPast(), 1)))
+		wantConflict(t, readAtOnce(t, newClientOf(longPast(), f))[pastBlocks-2])
+	})
+}
+
+func TestAWatchCatchesUpAcrossAHandoverBesideASilentServer(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(4 * pastBlocks)
+		start := time.Now()
+		c := newClientOf(longPast(), newFleet(archiveOf(longPast(), 1), silent))
+		for r, err := range c.Watch(t.Context(), 2*pastBlocks-10) {
+			if err != nil || time.Since(start) > promised {
+				t.Fatalf("it has taken %v (error: %v)", time.Since(start), err)
+			} else if r.Number == 2*pastBlocks+4 {
+				break
+			}
+		}
+	})
+}
