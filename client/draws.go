@@ -39,9 +39,14 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		}
 		return c.chain.VerifyStamp(id, doc.Stamp)
 	}
+	// Only a stamp says which block to compare. So a new client has no time to meet silent servers one after another.
+	hurry := make(chan struct{})
+	if !isClosed(c.lineage.first) {
+		defer c.whenRetired(c.blockOf(max(1, c.chain.EarliestRound(id))), func() { close(hurry) })()
+	}
 	final, err := ask(ctx, c, query[*beacon.Stamp]{
 		what: fmt.Sprint("the draw ", id), path: fmt.Sprint("/v1/draws/", id), limit: maxLookUp, thorough: true,
-		release: c.verdictOnStamp,
+		hurry: hurry, release: c.verdictOnStamp,
 		screen: func(ctx context.Context, server string, body []byte) error {
 			if _, err := verify(body); errors.Is(err, beacon.ErrUnknownCommittee) {
 				return c.learn(ctx, server, c.chain, false)

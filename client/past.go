@@ -119,13 +119,19 @@ func (c *Client) verdictOnBlock(ctx context.Context, block uint64, answer facts)
 // compareBlockAhead begins a block's comparison as soon as the lineage calls for it, unless stop is called sooner.
 // A silent server then holds up a read, its lineage and its seal at the same time, and not one after another.
 func (c *Client) compareBlockAhead(block uint64) (stop func()) {
+	return c.whenRetired(block, func() { c.compareBlock(block) })
+}
+
+// whenRetired calls then once the committee that seals a block is known to have a successor, unless stop comes sooner.
+func (c *Client) whenRetired(block uint64, then func()) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		for {
 			c.past.mu.Lock()
 			grown := c.past.grown
 			c.past.mu.Unlock()
-			if c.compareBlock(block) != nil {
+			if _, known := c.retirementOf(block); known {
+				then()
 				return
 			}
 			select {

@@ -15,7 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-const pastBlocks = 120
+const pastBlocks, firstForged = 120, 231
 
 // longPast's first committee has made pastBlocks blocks of two rounds, and the second has taken over.
 var (
@@ -25,10 +25,10 @@ var (
 		n.Change(pastBlocks, spec.Changes{Renewals: n.Renew(pastBlocks, 0)})
 		return n
 	})
-	// otherPast is the same up to the block of round 2*pastBlocks-3, which is the last that the first committee seals.
+	// otherPast has other values from round firstForged on.
 	otherPast = sync.OnceValue(func() *chaintest.Network {
 		n := chaintest.New(5, 4, longPastParams)
-		n.Epoch(pastBlocks - 3)
+		n.Epoch(n.EpochOf(firstForged - 1))
 		return n.DealOtherwise()
 	})
 	// otherValues is what the first committee of changing could make of its own time.
@@ -110,10 +110,10 @@ func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
 	bubble(t, "in a watch", func(t *testing.T) {
 		advanceTo(4 * pastBlocks)
 		f := newFleet(archiveOf(otherPast(), 0), slow(100*time.Millisecond, archiveOf(longPast(), 1)))
-		for r, err := range newClientOf(longPast(), f).Watch(t.Context(), 2*pastBlocks-5) {
+		for r, err := range newClientOf(longPast(), f).Watch(t.Context(), firstForged-2) {
 			if err != nil {
 				wantConflict(t, err)
-			} else if r.Number > 2*pastBlocks-4 {
+			} else if r.Number >= firstForged {
 				t.Fatal("it gave a forged round")
 			}
 		}
@@ -141,6 +141,12 @@ func TestRetiredKeysForgeNoStampOfTheirOwnTime(t *testing.T) {
 			t.Errorf("the true stamp: %v", err)
 		}
 	})
+	bubble(t, "silent servers cost less than a second", func(t *testing.T) {
+		start, f := time.Now(), newFleet(silent, silent, silent, stamping(forged, onLineage(serving(changing(), 3), serving(forged, 0))))
+		if _, err := newClientOf(changing(), f).Stamp(t.Context(), beacon.DrawID(id)); err != nil || time.Since(start) >= time.Second {
+			t.Errorf("it took %v (error: %v)", time.Since(start), err)
+		}
+	})
 }
 
 // keyless are servers that hold no key, and so must stop nobody.
@@ -158,7 +164,7 @@ func keyless(n *chaintest.Network) map[string]server {
 	altered.Epochs[0].Certificate = altered.NextCertificate
 	return map[string]server{"silent": silent, "dead": dead, "just in time": slow(700*time.Millisecond, archiveOf(n, 1)),
 		"silent on seals": onSeals(silent), "with an altered seal": onSeals(always(200, altered.JSON())),
-		"with another block's seal": onSeals(always(200, n.Seal(2).JSON())),
+		"with another block's seal":              onSeals(always(200, n.Seal(2).JSON())),
 		"late with its lineage, and then silent": onLineage(slow(700*time.Millisecond, archiveOf(n, 1)), silent)}
 }
 
@@ -188,7 +194,7 @@ func TestABlockIsComparedOnceAndOnlyIfItsSealIsARetiredCommittees(t *testing.T) 
 }
 
 func readAtOnce(t *testing.T, c *client.Client) []error {
-	errs := make([]error, pastBlocks-1)
+	errs := make([]error, pastBlocks-2) // the lineage alone refuses a forgery of the last two blocks
 	var reads sync.WaitGroup
 	for block := range errs {
 		reads.Go(func() { errs[block] = errorOf(c.Get(t.Context(), uint64(2*block+1))) })
@@ -210,7 +216,7 @@ func TestABurstOfOldReadsIsComparedInTime(t *testing.T) {
 	}
 	bubble(t, "a seal that waits for its turn still counts", func(t *testing.T) {
 		f := newFleet(archiveOf(otherPast(), 0), slow(600*time.Millisecond, archiveOf(longPast(), 1)))
-		wantConflict(t, readAtOnce(t, newClientOf(longPast(), f))[pastBlocks-2])
+		wantConflict(t, readAtOnce(t, newClientOf(longPast(), f))[pastBlocks-3])
 	})
 }
 

@@ -23,6 +23,9 @@ var changing = sync.OnceValue(func() fixture { return fixture{chaintest.Changing
 // unchanged is the same chain as if no committee had ever retired, which is what its old keys could forge.
 func unchanged() fixture { return fixture{chaintest.New(17, 7, changingParams), "changing"} }
 
+// rewritten has other values for the first committee's own rounds. Only a comparison of servers can show that.
+func rewritten() *chaintest.Network { return unchanged().DealOtherwise() }
+
 func learn(c *spec.Chain, handovers []*spec.Handover, brief bool) {
 	for _, h := range handovers {
 		if brief {
@@ -65,6 +68,8 @@ func roundsAcrossHandovers() []vector {
 		round("the header of a handover that is not known", unknown, 8),
 		round("of a committee that is not known", unknown, 13).knowing(1),
 		f.vector("by a retired committee, for one who does not know that", valid, old.Open(9).JSON()),
+		round("of a committee that has retired since", valid, 1).briefly(3),
+		f.vector("another value by a retired committee, for its own time", valid, rewritten().Open(1).JSON()).briefly(3),
 		f.vector("by a retired committee", invalid, old.Open(9).JSON()).briefly(1),
 		f.vector("by a retired committee, long after", invalid, old.Open(25).JSON()).briefly(1),
 		f.vector("by a retired committee, leaving out its handover", invalid, old.Open(8).JSON()).briefly(1),
@@ -112,6 +117,8 @@ func sealsAcrossHandovers() []vector {
 		f.vector("evidence of a smaller committee", valid, f.Seal(5).JSON()).knowing(3),
 		f.vector("evidence of a committee that is not known", unknown, f.Seal(3).JSON()).briefly(1),
 		f.vector("of a committee that is not known", unknown, f.Seal(4).JSON()),
+		f.vector("of a committee that has retired since", valid, f.Seal(1).JSON()).briefly(3),
+		f.vector("other values by a retired committee, for its own time", valid, rewritten().Seal(1).JSON()).briefly(3),
 		f.vector("by a retired committee", invalid, unchanged().Seal(3).JSON()).briefly(1),
 	}
 }

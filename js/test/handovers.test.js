@@ -16,6 +16,8 @@ const [info, hash, handovers] = [text("chains/changing"), knowing(0).hash, hando
 
 const documents = {
   "/v1/info": info,
+  "/v1/rounds/1": input("round", "of a committee that has retired since"),
+  "/v1/epochs/0/seal": input("seal", "of a committee that has retired since"),
   "/v1/rounds/6": input("round", "before a handover that is not known"),
   "/v1/rounds/9": input("round", "after renewals"),
   "/v1/rounds/13": input("round", "of a larger committee"),
@@ -33,6 +35,12 @@ const forged = {
   "/v1/epochs/4/seal": input("seal", "by a retired committee"),
 };
 
+// They also make these, of the committee's own time.
+const rewritten = {
+  "/v1/rounds/1": input("round", "another value by a retired committee, for its own time"),
+  "/v1/epochs/0/seal": input("seal", "other values by a retired committee, for its own time"),
+};
+
 /** Each server has a lineage, which it gives one handover at a time, and may have documents of its own. */
 function network(...servers) {
   const clock = { now: +knowing(0).due(30) };
@@ -40,6 +48,7 @@ function network(...servers) {
   const fetch = async (address, { headers }) => {
     const { hostname, pathname, search, searchParams } = new URL(address);
     const [server, path] = [servers[hostname.slice(1)], pathname.replace(`/chains/${hash}`, "")];
+    if (path.endsWith("/seal")) await server.beforeSeal?.(path);
     if (path !== "/v1/lineage") return new Response(server.own?.[path] ?? documents[path]);
     asked.push({ server: hostname, search, headers });
     await server.before?.();
@@ -132,6 +141,46 @@ describe("a client", () => {
     assert.deepEqual(await network(liar).client(0).get(9), JSON.parse(forged["/v1/rounds/9"]), "the forgery is good");
     const honest = { lineage: handovers, before: () => sleep(1) };
     assert.deepEqual(await network(liar, honest).client(0).get(9), JSON.parse(documents["/v1/rounds/9"]));
+  });
+
+  test("gives no round that a retired committee's keys have forged for its own time", async () => {
+    const liar = { lineage: handovers, own: { ...rewritten, "/v1/rounds/latest": rewritten["/v1/rounds/1"] } };
+    const { randomness } = await network(liar).client(0).get(1);
+    assert.notEqual(randomness, JSON.parse(documents["/v1/rounds/1"]).randomness, "the forgery is good");
+    const honest = { lineage: handovers, beforeSeal: () => sleep(1) };
+    const calls = [(c) => c.get(1), (c) => c.wait(1), (c) => c.watch({ from: 1 }).next(), (c) => c.latest()];
+    for (const call of calls) {
+      const client = network(liar, honest).client(3);
+      await assert.rejects(call(client), { code: "conflict" });
+      await assert.rejects(client.get(13), { code: "conflict" });
+    }
+  });
+
+  test("gives no stamp that a retired committee's keys have forged for its own time", async () => {
+    const { text: id } = vectors("registry").ids[0];
+    // The ID's window begins after the first block, so that block's seal has all that a stamp needs.
+    const stamping = (own) => {
+      const { epochs, pin, evidence } = JSON.parse(own["/v1/epochs/0/seal"]);
+      const stamp = epochs.at(-1).slice(0, 2 * 296) + pin + (evidence.length / 2).toString(16) + evidence;
+      return { lineage: handovers, own: { [`/v1/draws/${id}`]: JSON.stringify({ stamp }) } };
+    };
+    const lookUp = (own) => network(stamping(own), { lineage: handovers }).client(3).stamp(id);
+    assert.equal((await lookUp(documents)).height, 1);
+    await assert.rejects(lookUp(rewritten), { code: "conflict" });
+  });
+
+  test("compares a retired committee's block once, and is not stopped by a server without keys", async () => {
+    const seal = JSON.parse(documents["/v1/epochs/0/seal"]);
+    const altered = JSON.stringify({ ...JSON.parse(rewritten["/v1/epochs/0/seal"]), evidence: seal.evidence });
+    const giving = (body) => ({ lineage: handovers, own: { "/v1/epochs/0/seal": body } });
+    let asked = 0;
+    const silent = { lineage: handovers, beforeSeal: () => new Promise(() => asked++) };
+    const others = [giving(altered), giving(documents["/v1/epochs/2/seal"]), giving("{}"), silent];
+    const client = network({ lineage: handovers }, ...others).client(3);
+    for (let reads = 0; reads < 3; reads++) {
+      assert.deepEqual(await client.get(1), JSON.parse(documents["/v1/rounds/1"]));
+    }
+    assert.equal(asked, 1);
   });
 
   test("is not fooled by two forgers in a first wait, though the honest server is slower", async () => {

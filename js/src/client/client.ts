@@ -223,7 +223,9 @@ export class Client {
       let listen = true;
       if (!this.#streams.covers(round) && early() <= 0 && !current) {
         try {
-          return await this.#readOrHear(round, query, signal);
+          const read = await this.#readOrHear(round, query, signal);
+          await this.#past.confirmRound(read, signal);
+          return read;
         } catch (error) {
           if (!isServers(error)) throw error;
           listen = isLack(error) && round > (this.#newest?.round ?? 0);
