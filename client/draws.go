@@ -42,7 +42,7 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 	// Only a stamp says which block to compare. So a new client has no time to meet silent servers one after another.
 	hurry := make(chan struct{})
 	if !isClosed(c.lineage.first) {
-		defer c.whenRetired(c.blockOf(max(1, c.chain.EarliestRound(id))), func() { close(hurry) })()
+		defer c.whenSucceeded(c.blockOf(max(1, c.chain.EarliestRound(id))), func() { close(hurry) })()
 	}
 	final, err := ask(ctx, c, query[*beacon.Stamp]{
 		what: fmt.Sprint("the draw ", id), path: fmt.Sprint("/v1/draws/", id), limit: maxLookUp, thorough: true,

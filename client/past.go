@@ -77,6 +77,12 @@ func (c *Client) retirementOf(block uint64) (round uint64, known bool) {
 	return c.chain.HandoverAfter((block+1)*c.chain.RoundsPerBlock() + 1)
 }
 
+// hasRetired reports whether that round has come, by the clock or because the client has seen it.
+func (c *Client) hasRetired(block uint64) bool {
+	round, known := c.retirementOf(block)
+	return known && round <= max(c.RoundAt(c.now()), c.feed.newest().Number)
+}
+
 // verdictOnRead says whether a round that has been read may be returned. It comes after [Client.verdictOn],
 // since only the lineage shows who has retired.
 func (c *Client) verdictOnRead(ctx context.Context, r *beacon.Round) error {
@@ -89,7 +95,7 @@ func (c *Client) verdictOnLive(ctx context.Context, r *beacon.Round) error {
 	if err := c.verdict(ctx); err != nil {
 		return err
 	}
-	if retires, _ := c.retirementOf(c.blockOf(r.Number)); retires > max(c.RoundAt(c.now()), c.feed.newest().Number) {
+	if !c.hasRetired(c.blockOf(r.Number)) {
 		return nil
 	}
 	return c.verdictOnRead(ctx, r)
@@ -119,11 +125,22 @@ func (c *Client) verdictOnBlock(ctx context.Context, block uint64, answer facts)
 // compareBlockAhead begins a block's comparison as soon as the lineage calls for it, unless stop is called sooner.
 // A silent server then holds up a read, its lineage and its seal at the same time, and not one after another.
 func (c *Client) compareBlockAhead(block uint64) (stop func()) {
-	return c.whenRetired(block, func() { c.compareBlock(block) })
+	return c.whenSucceeded(block, func() { c.compareBlock(block) })
 }
 
-// whenRetired calls then once the committee that seals a block is known to have a successor, unless stop comes sooner.
-func (c *Client) whenRetired(block uint64, then func()) (stop func()) {
+// compareBlocksFrom begins the comparisons that a watch's next batch of rounds will need, so that a silent server does
+// not hold up each block. It leaves out those that [Client.verdictOnLive] does.
+func (c *Client) compareBlocksFrom(round uint64) {
+	if c.checkNumber(round) != nil {
+		return
+	}
+	for block := c.blockOf(round); block <= c.blockOf(round+batch) && c.hasRetired(block); block++ {
+		c.compareBlock(block)
+	}
+}
+
+// whenSucceeded calls then once the committee that seals a block is known to have a successor, unless stop comes sooner.
+func (c *Client) whenSucceeded(block uint64, then func()) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
 		for {

@@ -225,7 +225,7 @@ func TestAWatchCatchesUpAcrossAHandoverBesideASilentServer(t *testing.T) {
 		advanceTo(4 * pastBlocks)
 		start := time.Now()
 		c := newClientOf(longPast(), newFleet(archiveOf(longPast(), 1), silent))
-		for r, err := range c.Watch(t.Context(), 2*pastBlocks-10) {
+		for r, err := range c.Watch(t.Context(), 2*pastBlocks-40) {
 			if err != nil || time.Since(start) > promised {
 				t.Fatalf("it has taken %v (error: %v)", time.Since(start), err)
 			} else if r.Number == 2*pastBlocks+4 {

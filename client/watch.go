@@ -112,6 +112,7 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 			next = max(1, c.RoundAt(c.now()))
 		}
 		for batchAt := next; ; {
+			c.compareBlocksFrom(next)
 			r, err := c.Wait(ctx, next)
 			if !yield(r, err) || err != nil {
 				return
@@ -123,11 +124,8 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 			// A short batch means that the servers are behind too, or busy. Ranges
 			// cost them more than single rounds, so do not ask again at once.
 			batchAt = next + batch
-			rounds := c.batch(ctx, next)
-			for _, r := range rounds { // all at once, so that a silent server holds the batch up only once
-				c.compareBlock(c.blockOf(r.Number))
-			}
-			for _, r := range rounds {
+			c.compareBlocksFrom(next)
+			for _, r := range c.batch(ctx, next) {
 				// The loop may be slow, and a conflict may have shown since.
 				if ctx.Err() != nil || c.verdict(ctx) != nil || c.verdictOnRead(ctx, r) != nil {
 					break

@@ -46,8 +46,6 @@ export class StaleError extends TallyglassError {
 const MAX_DOCUMENT = 2 << 20;
 /** How many rounds a watch that is far behind asks for at once. */
 const PIPELINE = 2;
-/** How many rounds early it compares a retired committee's block, so that a silent server does not hold each one up. */
-const AHEAD = 64;
 
 // Times are in milliseconds.
 /** How long after its due time a round may still be on its way in a healthy beacon. */
@@ -211,8 +209,7 @@ export class Client {
    * the chain need not dial every server for each block.
    */
   async #confirmLive(round: Round, signal?: AbortSignal): Promise<Round> {
-    const present = Math.max(this.roundAt(this.#now()), this.#newest?.round ?? 0);
-    if (this.#past.retirementOf(round.round) <= present) await this.#past.confirmRound(round, signal);
+    if (this.#past.retirementOf(round.round) <= this.#present()) await this.#past.confirmRound(round, signal);
     return round;
   }
 
@@ -272,12 +269,13 @@ export class Client {
         while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
           // A watch that is a little behind opens streams again. They replay rounds faster than it could read them.
           const resumes = next > current && this.#streams.couldReplay(next, this.roundAt());
-          if (next + AHEAD < current) this.#past.compareAhead(next + AHEAD);
           const round = this.#wait(next, ended.signal, next++ === current || resumes);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts
           asked.push(round);
         }
-        yield await asked.shift()!;
+        const round = await asked.shift()!;
+        this.#past.compareFrom(round.round, this.#present());
+        yield round;
       }
     } finally {
       signal?.removeEventListener("abort", end);
@@ -385,6 +383,10 @@ export class Client {
   /** The time by the clock, or later if the rounds that have been verified prove that. */
   #now(): number {
     return Math.max(this.#servers.now() + this.#slow, performance.now() + this.#origin);
+  }
+
+  #present(): number {
+    return Math.max(this.roundAt(this.#now()), this.#newest?.round ?? 0);
   }
 
   #ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {

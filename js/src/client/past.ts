@@ -15,6 +15,8 @@ import type { Servers } from "./servers.js";
 
 /** For how many blocks a client remembers that it has compared them. */
 const KEPT_COMPARISONS = 4096;
+/** How many rounds early a watch compares a block. */
+const AHEAD = 64;
 
 /**
  * What a seal, round or stamp says of a block: each epoch's pinned certificate, which fits only one header, and the last
@@ -59,9 +61,16 @@ export class Past {
     return (lineage.committees[sealing.number + 1]?.since ?? Infinity) * lineage.params.B + 1;
   }
 
-  /** Begins the comparison that a round will need, if any. */
-  compareAhead(round: number): void {
-    this.#compare(round);
+  /**
+   * Begins the comparisons that a watch's next rounds will need, so that a silent server does not hold up each block.
+   * It leaves out committees that are still in office at the present round.
+   */
+  compareFrom(first: number, present: number): void {
+    const { roundsPerBlock } = this.chain.lineage.params;
+    for (let round = first; round < first + AHEAD + roundsPerBlock; round += roundsPerBlock) {
+      if (this.retirementOf(round) > present) return;
+      this.#compare(round);
+    }
   }
 
   /** Waits until a verified round may leave. The lineages must have been compared, since they show who has retired. */
