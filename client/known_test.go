@@ -5,6 +5,8 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
@@ -23,5 +25,31 @@ func TestASlowHonestMirrorPreventsAForgery(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		f := newFleet(serving(retired(), 0), slow(time.Second, serving(changing(), 3)))
 		wantConflict(t, errorOf(newClientOf(changing(), f).Get(t.Context(), 25)))
+	})
+}
+
+func TestASlowHonestMirrorPreventsAForgeryOfThePast(t *testing.T) {
+	if known.Bug(t, "Q6", `the forgery was not caught: <nil>`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		f := newFleet(serving(otherValues(), 0), slow(time.Second, serving(changing(), 3)))
+		wantConflict(t, errorOf(newClientOf(changing(), f).Get(t.Context(), 1)))
+	})
+}
+
+func TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks(t *testing.T) {
+	if known.Bug(t, "Q6", `the burst took`) {
+		return
+	}
+	const blocks = 300
+	n := chaintest.New(5, 4, longPastParams)
+	n.Change(blocks+1, spec.Changes{Renewals: n.Renew(blocks+1, 0)})
+	onFakeClock(t, func(t *testing.T) {
+		start := time.Now()
+		readAtOnce(t, newClientOf(n, newFleet(archiveOf(n, 1), slow(740*time.Millisecond, always(503, nil)))), blocks)
+		if took := time.Since(start); took > promised {
+			t.Errorf("the burst took %v", took)
+		}
 	})
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"sync"
+	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/crypto/curve"
@@ -15,18 +16,13 @@ import (
 // that rests on such a block leaves only once every server has had its chance to show the block's seal.
 // Two proved versions of one block stop the client, as two lineages do.
 
-const (
-	// keptComparisons is for how many blocks a client remembers that it has compared them.
-	keptComparisons = 4096
-	// mostComparing is for how many seals a server is waited for at a time. Further requests wait for a turn.
-	mostComparing = mostInBurst
-)
+// mostComparing is for how many seals a server is waited for at a time. Further requests wait for a turn.
+const mostComparing = mostInBurst
 
 // past is a client's watch over the blocks that retired committees have sealed. Blocks are counted from 0.
 type past struct {
 	mu     sync.Mutex
 	blocks map[uint64]*pastBlock
-	ended  []uint64             // the blocks whose comparison has, oldest first
 	lines  map[string]*sealLine // by server
 	grown  chan struct{}        // is closed and replaced when the lineage grows
 }
@@ -189,12 +185,11 @@ func (c *Client) compareBlock(block uint64) *pastBlock {
 	go func() {
 		asking.Wait()
 		close(b.heard)
-		p.mu.Lock()
-		defer p.mu.Unlock()
-		if p.ended = append(p.ended, block); len(p.ended) > keptComparisons {
-			delete(p.blocks, p.ended[0])
-			p.ended = p.ended[1:]
-		}
+		time.AfterFunc(c.notice(), func() { // so that a server which failed is asked again, as it is for its lineage
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			delete(p.blocks, block)
+		})
 	}()
 	return b
 }

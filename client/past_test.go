@@ -193,8 +193,24 @@ func TestABlockIsComparedOnceAndOnlyIfItsSealIsARetiredCommittees(t *testing.T) 
 	})
 }
 
-func readAtOnce(t *testing.T, c *client.Client) []error {
-	errs := make([]error, pastBlocks-2) // the lineage alone refuses a forgery of the last two blocks
+func TestAServerThatGaveNoSealIsAskedAgain(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		back := time.Now().Add(time.Second)
+		c := newClientOf(changing(), newFleet(serving(otherValues(), 0), func(r *http.Request) (*http.Response, error) {
+			if isSeal(r) && time.Now().Before(back) {
+				return dead(r)
+			}
+			return farAndHonest()(r)
+		}))
+		chaintest.Must(c.Get(t.Context(), 1))
+		time.Sleep(time.Minute)
+		wantConflict(t, errorOf(c.Get(t.Context(), 1)))
+	})
+}
+
+// readAtOnce reads a round of each of the first blocks.
+func readAtOnce(t *testing.T, c *client.Client, blocks int) []error {
+	errs := make([]error, blocks)
 	var reads sync.WaitGroup
 	for block := range errs {
 		reads.Go(func() { errs[block] = errorOf(c.Get(t.Context(), uint64(2*block+1))) })
@@ -208,7 +224,7 @@ func TestABurstOfOldReadsIsComparedInTime(t *testing.T) {
 		bubble(t, name, func(t *testing.T) {
 			start := time.Now()
 			f := newFleet(keyless(longPast())[name], archiveOf(longPast(), 1))
-			errs := readAtOnce(t, newClientOf(longPast(), f))
+			errs := readAtOnce(t, newClientOf(longPast(), f), pastBlocks)
 			if took := time.Since(start); took > promised || slices.ContainsFunc(errs, func(e error) bool { return e != nil }) {
 				t.Errorf("it took %v (errors: %v)", took, errs)
 			}
@@ -216,7 +232,8 @@ func TestABurstOfOldReadsIsComparedInTime(t *testing.T) {
 	}
 	bubble(t, "a seal that waits for its turn still counts", func(t *testing.T) {
 		f := newFleet(archiveOf(otherPast(), 0), slow(600*time.Millisecond, archiveOf(longPast(), 1)))
-		wantConflict(t, readAtOnce(t, newClientOf(longPast(), f))[pastBlocks-3])
+		const blocks = pastBlocks - 2 // the lineage alone refuses a forgery of the last two
+		wantConflict(t, readAtOnce(t, newClientOf(longPast(), f), blocks)[blocks-1])
 	})
 }
 

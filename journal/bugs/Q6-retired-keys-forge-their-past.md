@@ -1,12 +1,46 @@
 # Q6: Retired keys can forge a round of their own time, beside prompt honest mirrors
 
-**State:** open. **Found by:** a review. **Test:** `TestRetiredKeysForgeNoRoundOfTheirOwnTime`
+**State:** fixed in part. **Found by:** a review. **Test:** `TestRetiredKeysForgeNoRoundOfTheirOwnTime`, `TestRetiredKeysForgeNoStampOfTheirOwnTime`, `TestBadServersCostAReadOfARetiredBlockLessThanASecond`, `TestABurstOfOldReadsIsComparedInTime`, `TestAWatchCatchesUpAcrossAHandoverBesideASilentServer`, `TestAServerThatGaveNoSealIsAskedAgain`, `js/test/handovers.test.js`, and, expected to fail, `TestASlowHonestMirrorPreventsAForgeryOfThePast`, `TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks`
 
-**How it shows.** A client knows of every handover, and reads an old round from a mirror that holds a quorum of the keys of that round's committee. It accepts a block that the committee never decided on.
-The test shows a false header in Go. The same keys can choose the value, and TypeScript makes the same checks.
+**How it showed.** One mirror of three held a retired quorum's keys, and served the true lineage with another first block. `get` printed a forged value for round 1 in 7 runs of 30, and
+the TypeScript client gave it in 3 of 12. The honest mirrors answered in 20 ms.
 
-**Cause.** A round and its seal are judged by their committee's certificates alone. The lineage has no hash by which one old block could be checked without all those after it, so the defences of [G3](G3-retired-keys.md) do not apply. Nor does `WithCommittee`.
-It takes the failure of the assumption that 40 members erase their old keys, and does not touch the rounds of the committee that is in office.
+**Cause.** A round, seal or stamp was judged by its committee's certificates alone, and the defences of [G3](G3-retired-keys.md) compare only lineages.
 
-**What could end it.** Neither was tried. A client could fetch the seal of each such block from all its mirrors, and stop if two differ. That multiplies the reads of the past by the length of the list, and keeps G3's limit on slow mirrors.
-Or each handover could commit to a tree of the old committee's blocks, which changes the format of headers and of every old round's proof.
+**The chain's hashes give no cheaper proof.** A header names only the one before it. To tie an old block to the committee in office, a reader needs every header in between, which is 38 MB for each term of 90 days (calculated).
+A handover's own header is no anchor, since only the old committee certifies it. A tree of old blocks in each handover would do, but changes the signed formats, and would not cover the blocks that exist.
+
+**Fix** (`client/past.go`, `js/src/client/past.ts`). If the committee that seals a block has a known successor, an answer from that block leaves only once every server has been asked for its seal, and has answered or had 0.75 s (0.8 s in TypeScript).
+The answer itself and each verified seal must agree on the pinned certificates and the last header, or the client stops as it does for two lineages. So a forger gains nothing by showing the true seal when it is asked again.
+A seal that does not verify is ignored, so a server without keys stops nobody. A comparison is remembered for up to a minute. No format has changed.
+
+- A server's time counts from its turn, and it has 48 turns at once (64 in Node, 4 in a browser). Otherwise a burst would make an honest server look silent. One that answers nothing in that time loses its whole queue.
+- The Go client begins as soon as the lineage calls for it, so a silent server's two waits overlap. A watch compares 64 rounds ahead.
+- A round from a stream, or the latest round, is compared only once the handover has passed. So a crowd that follows the chain through a handover sends nothing more.
+
+**Cost.** Each old block costs a request and a seal from every mirror, and in Go a connection to each that is apart from those of reads. One silent mirror delays the first read of each block by 0.75 s.
+These times are from single runs with eight mirrors on loopback, without TLS, which shared two cores with the client. The chain had 4 members and blocks of two rounds, and each read was of another block.
+
+| seconds, before → after | all honest | one is silent | one takes 0.7 s |
+| --- | --- | --- | --- |
+| Go, a new client's read | 0.07 → 0.07 | 0.76 → 0.79 | 0.70 → 0.73 |
+| Go, 200 reads at once | 1.0 → 1.3 | 1.0 → 1.3 | 1.1 → 3.6 |
+| Go, 490 reads at once | 1.7 → 2.7 | 1.7 → 2.8 | 1.9 → **8.1** |
+| Go, a watch of 128 rounds across the handover | 1.8 → 1.8 | 2.5 → 2.6 | 2.5 → 2.5 |
+| TypeScript, a read after `connect` | 0.08 → 0.11 | 0.08 → 0.87 | 0.07 → 0.77 |
+| TypeScript, 200 reads at once | 5.2 → 7.1 | 4.9 → 6.9 | not run to its end |
+| TypeScript, the watch | 5.3 → 5.4 | 5.3 → 6.8 | 5.4 → 6.5 |
+
+No read failed. A first version of the watch compared one block after another, and took 24 s and 31 s beside the silent mirror.
+
+**What is left.**
+
+- If every honest mirror fails, lacks the seal or is too slow, the forgery still leaves. G3 shows why no client can do better. A burst that fills the client's own link makes them all slow.
+  A late seal stops the Go client afterwards. TypeScript drops the request, and asks again after a minute.
+- A mirror that answers just in time passes 64 blocks a second in Go, 80 in Node and 5 in a browser. It can so hold a burst that reads about 300 different old blocks (25 in a browser) for over 5 s, against P35 and P44.
+  The client cannot tell it from an honest mirror that is far away. To skip its queue would let forgeries through, so the reads wait.
+- The page has one server, and an offline check has none. Neither can compare.
+- A client whose clock is slow does not compare streamed rounds until the handover has passed by that clock, or it has seen a later round.
+- How a mirror fills its own past from an upstream with such keys was not examined.
+
+**Run.** With the fix, `get` stopped with a conflict in 30 runs of 30, and the TypeScript client in 12 of 12. The tests of forged rounds and stamps fail without it, in both languages.

@@ -13,8 +13,8 @@ import { most } from "./lines.js";
 import type { Seals } from "./seals.js";
 import type { Servers } from "./servers.js";
 
-/** For how many blocks a client remembers that it has compared them. */
-const KEPT_COMPARISONS = 4096;
+/** For how many milliseconds a comparison is remembered. A server that failed is then asked again. */
+const REMEMBERED = 60_000;
 /** How many rounds early a watch compares a block. */
 const AHEAD = 64;
 
@@ -43,7 +43,7 @@ interface Line {
 export class Past {
   readonly #comparisons = new Map<number, Comparison>();
   /** The blocks whose comparison has ended, oldest first. */
-  readonly #ended: number[] = [];
+  readonly #ended: { block: number; at: number }[] = [];
   readonly #lines: Line[];
 
   constructor(
@@ -104,6 +104,7 @@ export class Past {
   /** The comparison of a round's block, which is begun if need be, unless the block needs none. */
   #compare(round: number): Comparison | undefined {
     if (this.#lines.length === 1 || this.retirementOf(round) === Infinity) return undefined;
+    while (performance.now() - this.#ended[0]?.at > REMEMBERED) this.#comparisons.delete(this.#ended.shift()!.block);
     const block = this.#blockOf(round);
     if (this.#comparisons.has(block)) return this.#comparisons.get(block);
     // With the seal that the read has verified, honest servers cost no further check.
@@ -114,9 +115,9 @@ export class Past {
         line.waiting.push({ comparison, over });
         this.#advance(mirror);
       });
-    comparison.heard = Promise.all(this.#lines.map(hear)).then(() => {
-      if (this.#ended.push(block) > KEPT_COMPARISONS) this.#comparisons.delete(this.#ended.shift()!);
-    });
+    comparison.heard = Promise.all(this.#lines.map(hear)).then(() =>
+      this.#ended.push({ block, at: performance.now() }),
+    );
     return comparison;
   }
 
