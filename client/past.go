@@ -135,7 +135,7 @@ func (c *Client) compareBlocksFrom(round uint64) {
 	}
 }
 
-// whenSucceeded calls then once the committee that seals a block is known to have a successor, unless stop comes sooner.
+// whenSucceeded calls then once the committee that seals a block has a known successor, unless stop comes sooner.
 func (c *Client) whenSucceeded(block uint64, then func()) (stop func()) {
 	stopped := make(chan struct{})
 	go func() {
@@ -212,7 +212,8 @@ func (c *Client) hearSeal(server string, line *sealLine, b *pastBlock, block uin
 	leave := func(answered bool) {
 		c.past.mu.Lock()
 		defer c.past.mu.Unlock()
-		if line.running--; answered {
+		line.running--
+		if answered {
 			line.answered++
 		} else if line.answered == before { // it is silent, and a burst must not wait for it again and again
 			for _, turn := range line.waiting {

@@ -121,30 +121,37 @@ func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
 }
 
 func TestRetiredKeysForgeNoStampOfTheirOwnTime(t *testing.T) {
-	forged := chaintest.New(3, 7, changingParams)
+	forged := chaintest.New(3, 7, changingParams).DealOtherwise()
 	claim := chaintest.Claim(forged.Hash(), "mallory", "lotto", forged.Due(1), "a list")
-	forged.Register(1, claim)
 	id := claim.ID(forged.Hash())
-	stamping := func(n *chaintest.Network, rest server) server {
+	forged.Register(2, claim)
+	forged.Change(2, spec.Changes{Renewals: forged.Renew(2, 1, 4)}) // which is the true first handover
+	stamping := func(n *chaintest.Network, through uint64, seals *chaintest.Network) server {
+		rest := onLineage(serving(changing(), 3), serving(seals, 0))
 		return func(r *http.Request) (*http.Response, error) {
 			if strings.Contains(r.URL.Path, "/draws/") {
-				return respond(200, fmt.Appendf(nil, `{"stamp":"%x"}`, n.Stamp(id, 1).Bytes()))
+				return respond(200, fmt.Appendf(nil, `{"stamp":"%x"}`, n.Stamp(id, through).Bytes()))
 			}
 			return rest(r)
 		}
 	}
-	onFakeClock(t, func(t *testing.T) {
-		f := newFleet(stamping(forged, serving(changing(), 3)), stamping(changing(), farAndHonest()))
-		wantConflict(t, errorOf(newClientOf(changing(), f).Stamp(t.Context(), beacon.DrawID(id))))
-		f = newFleet(stamping(changing(), serving(changing(), 3)), stamping(changing(), farAndHonest()))
-		if _, err := newClientOf(changing(), f).Stamp(t.Context(), beacon.DrawID(id)); err != nil {
-			t.Errorf("the true stamp: %v", err)
-		}
-	})
+	lookUp := func(t *testing.T, servers ...server) error {
+		return errorOf(newClientOf(changing(), newFleet(servers...)).Stamp(t.Context(), beacon.DrawID(id)))
+	}
+	for name, through := range map[string]uint64{"pending": 1, "final": 2} {
+		bubble(t, name, func(t *testing.T) {
+			truthful := stamping(changing(), through, changing())
+			wantConflict(t, lookUp(t, stamping(forged, through, changing()), slow(100*time.Millisecond, truthful)))
+			if err := lookUp(t, truthful, truthful); err != nil {
+				t.Errorf("the true stamp: %v", err)
+			}
+		})
+	}
 	bubble(t, "silent servers cost less than a second", func(t *testing.T) {
-		start, f := time.Now(), newFleet(silent, silent, silent, stamping(forged, onLineage(serving(changing(), 3), serving(forged, 0))))
-		if _, err := newClientOf(changing(), f).Stamp(t.Context(), beacon.DrawID(id)); err != nil || time.Since(start) >= time.Second {
-			t.Errorf("it took %v (error: %v)", time.Since(start), err)
+		start := time.Now()
+		err := lookUp(t, silent, silent, silent, stamping(forged, 2, forged))
+		if took := time.Since(start); err != nil || took >= time.Second {
+			t.Errorf("it took %v (error: %v)", took, err)
 		}
 	})
 }
