@@ -39,6 +39,9 @@ func TestASlowHonestMirrorPreventsAForgeryOfThePast(t *testing.T) {
 }
 
 func TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes a long chain")
+	}
 	if known.Bug(t, "Q6", `the burst took`) {
 		return
 	}
