@@ -1,8 +1,12 @@
 package client_test
 
 import (
+	"crypto/x509"
+	"errors"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"sync"
@@ -12,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -257,4 +262,21 @@ func TestAWatchCatchesUpAcrossAHandoverBesideASilentServer(t *testing.T) {
 			}
 		}
 	})
+}
+
+// The other tests replace the transport. On a busy machine the true seal may be late, and then stops the client afterwards.
+func TestSealsAreComparedOverTLS(t *testing.T) {
+	var urls []string
+	roots := x509.NewCertPool()
+	for _, s := range []server{serving(otherValues(), 0), serving(changing(), 3)} {
+		mirror := httptest.NewTLSServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			io.Copy(w, chaintest.Must(s(r)).Body)
+		}))
+		defer mirror.Close()
+		roots.AddCert(mirror.Certificate())
+		urls = append(urls, mirror.URL)
+	}
+	trust := client.AdjustTransport(func(to *http.Transport) { to.TLSClientConfig.RootCAs = roots })
+	c := chaintest.Must(client.New(genesisOf(changing()), urls, trust, client.InOrder(urls)))
+	apitest.Eventually(t, "the conflict", func() bool { return errors.Is(errorOf(c.Get(t.Context(), 1)), client.ErrConflict) })
 }
