@@ -272,13 +272,16 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [E5](bugs/E5-watch-stalls-after-a-halt.md) | A Go watch stalled for 20 s after a halt, beside one dead mirror | fixed | a tester |
 | [E6](bugs/E6-honest-called-lying.md) | A member that had lost its lineage called honest members liars | fixed | a tester |
 | [F1](bugs/F1-renewal-shreds-the-sound-key.md) | The yearly renewal could destroy the only sound copy of new keys | fixed | a tester |
+| [FA1](bugs/FA1-empty-key-passes.md) | The yearly renewal took an empty key file for equal to its backup | fixed | a tester |
 | [F2](bugs/F2-read-error-drops-a-request.md) | One failed read dropped a request for good | fixed | a tester |
-| [F4](bugs/F4-resume-ignores-the-lineage.md) | A resume was allowed at a height that a handover proved certified | fixed | a tester |
+| [FA2](bugs/FA2-look-ups-refused.md) | nginx refused most of a network's ordinary look-ups of draws | fixed | a tester |
+| [FA3](bugs/FA3-look-ups-fail-the-past.md) | In a halt, refused look-ups of a draw made reads of the past fail | fixed | a tester |
+| [F4](bugs/F4-resume-ignores-the-lineage.md) | A resume was allowed at a height that a handover proved certified | fixed in part | a tester |
 | [H1](bugs/H1-second-comparison-ends-the-first.md) | A dead mirror's second comparison let an answer go before the first had ended | fixed | a tester |
 | [H3](bugs/H3-page-names-the-wrong-period.md) | The page named the wrong period for a registration after a motion | fixed | a tester |
 | [H4](bugs/H4-look-up-outlives-a-conflict.md) | A round that had been looked up stayed green after a conflict | fixed | a tester |
 | [H5](bugs/H5-half-requests-fill-nginx.md) | Half requests from one address filled nginx | fixed in part | a tester |
-| [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws | fixed in part | a tester |
+| [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws | open | a tester |
 | [H7](bugs/H7-slow-clock-takes-a-round-back.md) | An emptied member with a slow clock denied its last round for a moment | fixed | a tester |
 | [H8](bugs/H8-small-faults-of-the-commands.md) | A receipt for a pipe hung, and an empty committee turned the guard off | fixed | a tester |
 | [J1](bugs/J1-forty-lost-records.md) | 40 records that are lost in one vote stop agreement until somebody resumes | not a bug | a review |
