@@ -232,6 +232,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L7](bugs/L7-firefox-test-raced-its-draw.md) | Two tests of the page raced their own draws | fixed | a tester |
 | [L8](bugs/L8-new-lane-closed-with-the-old.md) | A test of the links failed about once in 500 runs | fixed | CI |
 | [L9](bugs/L9-mirror-not-yet-level.md) | The page's tests asked a mirror that had not yet caught up | fixed | CI |
+| [L10](bugs/L10-clock-set-back.md) | A caller's clock that was set back made a comparison of lineages last longer | fixed | a review |
+| [L11](bugs/L11-refusal-crosses-its-round.md) | A refusal that crossed its round was held against an honest mirror | fixed | a tester |
+| [L12](bugs/L12-last-stream-stuck.md) | A client's last stream could hide rounds that its mirror had | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
