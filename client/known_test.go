@@ -2,10 +2,10 @@ package client_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -28,18 +28,31 @@ func TestASlowHonestMirrorPreventsAForgery(t *testing.T) {
 	})
 }
 
-// The client knows of every handover. The first committee's keys certify another block 1, which no lineage contradicts.
-func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
-	if known.Bug(t, "Q6", `it gave a forged round`) {
+func TestASlowHonestMirrorPreventsAForgeryOfThePast(t *testing.T) {
+	if known.Bug(t, "Q6", `the forgery was not caught: <nil>`) {
 		return
 	}
-	forged := chaintest.New(3, 7, changingParams)
-	forged.Register(1, chaintest.Claim(forged.Hash(), "mallory", "lotto", forged.Due(1), "a list"))
 	onFakeClock(t, func(t *testing.T) {
-		f := newFleet(serving(forged, 0), serving(changing(), 3))
-		r, err := newClientOf(changing(), f).Get(t.Context(), 1)
-		if err == nil && !slices.Equal(r.JSON(), changing().Open(1).JSON()) {
-			t.Error("it gave a forged round")
+		f := newFleet(serving(otherValues(), 0), slow(time.Second, serving(changing(), 3)))
+		wantConflict(t, errorOf(newClientOf(changing(), f).Get(t.Context(), 1)))
+	})
+}
+
+func TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes a long chain")
+	}
+	if known.Bug(t, "Q6", `the burst took`) {
+		return
+	}
+	const blocks = 300
+	n := chaintest.New(5, 4, longPastParams)
+	n.Change(blocks+1, spec.Changes{Renewals: n.Renew(blocks+1, 0)})
+	onFakeClock(t, func(t *testing.T) {
+		start := time.Now()
+		readAtOnce(t, newClientOf(n, newFleet(archiveOf(n, 1), slow(740*time.Millisecond, always(503, nil)))), blocks)
+		if took := time.Since(start); took > promised {
+			t.Errorf("the burst took %v", took)
 		}
 	})
 }
