@@ -125,6 +125,32 @@ func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
 	})
 }
 
+// The committee in office seals these blocks, so nothing compares them. The forger is the nearest server.
+func TestRetiredKeysSealNoBlockAfterTheirTime(t *testing.T) {
+	other := chaintest.New(5, 4, longPastParams)
+	other.Epoch(pastBlocks - 2)
+	other.DealOtherwise().Change(pastBlocks, spec.Changes{Renewals: other.Renew(pastBlocks, 0)})
+	uncertified := longPast().Block(pastBlocks + 2)
+	uncertified[0].Certificate = make([]byte, len(uncertified[0].Certificate))
+	blocks := map[string][]spec.Epoch{"their last block": other.Block(pastBlocks), "a successor's block": uncertified}
+	for name, block := range blocks {
+		bubble(t, name, func(t *testing.T) {
+			forger := func(r *http.Request) (*http.Response, error) {
+				if isSeal(r) {
+					return respond(200, other.BackdatedSeal(block).JSON())
+				}
+				return archiveOf(other, 1)(r)
+			}
+			round := other.FirstRound(block[0].Header.Epoch)
+			c := newClientOf(longPast(), newFleet(forger, slow(100*time.Millisecond, archiveOf(longPast(), 1))))
+			chaintest.Must(0, c.Chain().VerifyLineage(longPast().LineageJSON(1, false)))
+			if r, err := c.Get(t.Context(), round); err != nil || !slices.Equal(r.JSON(), longPast().Open(round).JSON()) {
+				t.Errorf("it did not give the true round (error: %v)", err)
+			}
+		})
+	}
+}
+
 func TestRetiredKeysForgeNoStampOfTheirOwnTime(t *testing.T) {
 	forged := chaintest.New(3, 7, changingParams).DealOtherwise()
 	claim := chaintest.Claim(forged.Hash(), "mallory", "lotto", forged.Due(1), "a list")

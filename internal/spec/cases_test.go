@@ -473,6 +473,13 @@ func sealVectors() []vector {
 		f.vector("another V", invalid, seal(func(s *spec.Seal) { s.Epochs[1].V = s.Epochs[0].V })),
 		f.vector("header changed", invalid, seal(func(s *spec.Seal) { s.Epochs[0].Header.Shares[0] ^= 1 })),
 		f.vector("evidence for another header", invalid, seal(func(s *spec.Seal) { s.NextCertificate = s.Epochs[0].Certificate })),
+		f.vector("certified: an epoch is out of order", invalid, seal(func(s *spec.Seal) {
+			s.Epochs[1], _ = f.Epoch(5)
+			s.Epochs[1].Header.Previous = s.Epochs[0].Header.Hash()
+			s.NextHeader.Epoch, s.NextHeader.Previous = 6, s.Epochs[1].Header.Hash()
+			s.NextHeader.Certificates = s.Epochs[1].Certificate.Pin(s.Epochs[0].Certificate.Pin(s.Epochs[0].Header.Certificates))
+			s.NextCertificate = f.Certify(s.NextHeader, f.QuorumFrom(0))
+		})),
 		f.vector("certified: does not start a block", invalid, seal(func(s *spec.Seal) {
 			first, _ := f.Epoch(1)
 			next, _ := f.Epoch(3)

@@ -116,6 +116,10 @@ func (c *Chain) CheckSeal(s *Seal) error {
 		if root, _ := c.merkle(e.Header.Epoch, e.V, 0); root != e.Header.Root || e.Header.Hash() != next.Previous {
 			return invalid("seal", fmt.Sprintf("epoch %d is not the one that was decided", e.Header.Epoch))
 		}
+		// The pin's epoch says whose signatures count. With an earlier one, retired keys could seal any block.
+		if e.Header.Epoch+1 != next.Epoch {
+			return invalid("seal", "its headers are not of consecutive epochs")
+		}
 		next = e.Header
 	}
 	return c.CheckCertificate(s.NextHeader, s.NextCertificate)

@@ -179,6 +179,17 @@ func (n *Network) Seal(height uint64) *spec.Seal {
 	return &spec.Seal{Epochs: n.Block(height), NextHeader: pin.Header, NextCertificate: evidence}
 }
 
+// BackdatedSeal returns what the first committee's keys can make for any block: a seal whose pin bears epoch 0.
+func (n *Network) BackdatedSeal(block []spec.Epoch) *spec.Seal {
+	first, _ := n.Epoch(0)
+	pin := first.Header
+	pin.Previous, pin.Certificates = block[len(block)-1].Header.Hash(), block[0].Header.Certificates
+	for _, e := range block {
+		pin.Certificates = e.Certificate.Pin(pin.Certificates)
+	}
+	return &spec.Seal{Epochs: block, NextHeader: pin, NextCertificate: n.Certify(pin, n.QuorumFrom(0))}
+}
+
 // Shares returns an epoch's dealer set as it is stored and served.
 func (n *Network) Shares(epoch uint64) *spec.EncryptedShares {
 	_, set := n.Epoch(epoch)

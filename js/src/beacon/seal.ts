@@ -47,6 +47,8 @@ export function checkSeal(lineage: Lineage, seal: Seal): void {
     check(epoch * params.B < Number.MAX_SAFE_INTEGER, `there is no epoch ${epoch}`);
     check(equal(epochRoot(params, epoch, chunks(vs, 96)), root), `the rounds of epoch ${epoch} are not its header's`);
     check(equal(hash("header", bytes), headers[i + 1].previous), `the header after epoch ${epoch} does not follow it`);
+    // The pin's epoch says whose signatures count. With an earlier one, retired keys could seal any block.
+    check(epoch + 1 === headers[i + 1].epoch, "the seal's headers are not of consecutive epochs");
     running = hash("pin", running, certificate);
   });
   check(equal(running, pin.certificates), "the certificates are not the pinned ones");
