@@ -346,6 +346,18 @@ func (f *registryFixture) addForgedStamps() {
 	next.Previous = twin[1].Hash()
 	add("an unsealed twin, with a header that nobody signed", "invalid", joinHeaders(twin[1], next, seal.NextCertificate), before, full, empty, rival)
 
+	// The first committee's keys put the rival in a block of the committee in office, and sign a header of their own time.
+	const later = 9
+	record := &registry.Record{Before: f.net.Record(first).Before}
+	for range later {
+		record = &registry.Record{Before: record.Hash(f.net.Hash())}
+	}
+	last, backdated := f.net.Block(first + later)[1].Header, f.net.Block(2)[0].Header
+	last.Claims = registry.NewRecord(record.Before, []registry.Signed{f.sign(f.rival.claim())}).Hash(f.net.Hash())
+	backdated.Previous = last.Hash()
+	add("a later block, with a second header of a retired committee's time", "invalid",
+		joinHeaders(last, backdated, f.net.Certify(backdated, f.net.QuorumFrom(0))), before, bytes.Repeat(empty, later), rival)
+
 	wide := slices.Clone(found)
 	wide[1] |= 0x80
 	add("an index beyond the tree", "malformed", f.ending(first+2), before, full, empty, wide, f.lotto.claim().Bytes())

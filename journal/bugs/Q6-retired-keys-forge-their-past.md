@@ -41,6 +41,8 @@ No read failed. A first version of the watch compared one block after another, a
   The client cannot tell it from an honest mirror that is far away. To skip its queue would let forgeries through, so the reads wait.
 - The page has one server, and an offline check has none. Neither can compare.
 - A client whose clock is slow does not compare streamed rounds until the handover has passed by that clock, or it has seen a later round.
-- How a mirror fills its own past from an upstream with such keys was not examined.
+- A mirror can fill its own past from an upstream with such keys, which is [QA2](QA2-mirror-fills-a-forged-past.md).
 
 **Run.** With the fix, `get` stopped with a conflict in 30 runs of 30, and the TypeScript client in 12 of 12. The tests of forged rounds and stamps fail without it, in both languages.
+
+A second tester looked for answers that escape the comparison, and found that those keys could pass for the committee in office, in a seal ([QA1](QA1-backdated-pin.md)) and in a stamp ([QA3](QA3-backdated-stamp.md)).

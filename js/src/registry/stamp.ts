@@ -87,6 +87,8 @@ export function checkStamp(lineage: Lineage, text: string, bytes: Uint8Array): S
   // A certificate of the block itself would not do. After a careless resume there could be two such blocks, with the
   // same values and other claims, but members build on only one of them.
   check(equal(after.previous, hash("header", last.bytes)), "the stamp's second header does not follow its first");
+  // Its epoch says whose signatures count. With an earlier one, retired keys could stamp any block.
+  check(Math.floor(after.epoch / params.genesis.cap) === height, "the stamp's second header is not of the next block");
   lineage.accept(after, certificate);
 
   const through = height * params.roundsPerBlock;
