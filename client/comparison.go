@@ -136,7 +136,7 @@ func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll 
 		asking.Go(func() {
 			ctx, cancel := context.WithCancel(why.attach(context.Background()))
 			defer cancel()
-			defer afterListening(compareTimeout, cancel).stop()
+			defer c.clock.afterFunc(compareTimeout, cancel).stop()
 			c.compareWith(ctx, server)
 		})
 	}
@@ -185,11 +185,10 @@ func (c *Client) awaitPromptServers(heardAll <-chan struct{}, known int) {
 		return len(c.chain.Lineage()) * (all - known) / max(1, all-1) / fullPage
 	}
 	for waited := 0; waited == 0 || waited <= pages(); waited++ {
-		over := make(chan struct{})
-		timer := afterListening(pageWait, func() { close(over) })
+		over, stop := c.clock.after(pageWait)
 		select {
 		case <-heardAll:
-			timer.stop()
+			stop()
 			return
 		case <-over:
 		}

@@ -1,65 +1,162 @@
 package client
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
 
-// beat is the most that one pause of this process counts towards a server's silence.
-const beat = 50 * time.Millisecond
+const (
+	// A clock looks this often whether its process is keeping up. The streams' limits are longer than the reads',
+	// and their clock runs for as long as the client waits.
+	readStep, streamStep = 40 * time.Millisecond, 200 * time.Millisecond
+	// jitter is how late a look may be in a process that is well.
+	jitter = 10 * time.Millisecond
+	// longPause is how long a pause must be, for a server to have closed a connection because of it.
+	longPause = time.Second
+)
 
-// longPause is how long a pause must be, for a server to have closed a connection because of it.
-const longPause = time.Second
+// A listeningClock counts only the time for which this process could hear servers. By a plain clock, a process that is
+// stopped or short of cores finds that every server is silent. It then asks others and dials anew, which slows it more.
+//
+// While it is held, the clock goes in steps, and stands still for as long as the end of a step is late.
+type listeningClock struct {
+	step  time.Duration
+	began time.Time
 
-// A listeningTimer counts only the time for which this process could hear servers. By a plain
-// timer, a process that was stopped for a second would find that every server had been silent for that second.
-type listeningTimer struct {
-	mu       sync.Mutex
-	timer    *time.Timer
-	step     time.Duration // that the timer is counting, or zero once it has been stopped or has run out
-	listened time.Duration
-	allowed  time.Duration
-	stepAt   time.Time // when the step began
-	paused   bool      // whether an earlier step had a long pause
+	mu      sync.Mutex
+	holders int
+	stepAt  time.Time     // when the present step began, or zero if there is none
+	missed  time.Duration // in earlier steps
+	pauses  int           // the long ones among those
 }
 
-// afterListening is like [time.AfterFunc].
-func afterListening(allowed time.Duration, then func()) *listeningTimer {
-	l := &listeningTimer{step: min(beat, allowed), allowed: allowed, stepAt: time.Now()}
+func newListeningClock(step time.Duration) *listeningClock {
+	return &listeningClock{step: step, began: time.Now()}
+}
+
+// hold has the clock watch for pauses until release is called. At other times it is a plain clock, and costs nothing.
+func (c *listeningClock) hold() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holders++
+	if c.stepAt.IsZero() {
+		c.beginStep(time.Now())
+	}
+}
+
+func (c *listeningClock) release() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.holders--
+}
+
+func (c *listeningClock) beginStep(now time.Time) {
+	c.stepAt = now
+	time.AfterFunc(c.step, c.endStep)
+}
+
+func (c *listeningClock) endStep() {
+	// A busy process runs its timers ahead of the goroutines for which data has come. This queues behind those.
+	runtime.Gosched()
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	r := c.readAt(now)
+	c.missed, c.pauses, c.stepAt = r.missed, r.pauses, time.Time{}
+	if c.holders > 0 {
+		c.beginStep(now)
+	}
+}
+
+// A clockReading counts from when its clock was made.
+type clockReading struct {
+	listened, missed time.Duration
+	pauses           int // long ones
+	standing         bool
+}
+
+func (c *listeningClock) read() clockReading {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.readAt(time.Now())
+}
+
+func (c *listeningClock) readAt(now time.Time) clockReading {
+	r := clockReading{missed: c.missed, pauses: c.pauses}
+	if !c.stepAt.IsZero() {
+		late := max(0, now.Sub(c.stepAt)-c.step-jitter)
+		r.missed, r.standing = r.missed+late, late > 0
+		if age(c.stepAt, now) > longPause {
+			r.pauses++
+		}
+	}
+	r.listened = now.Sub(c.began) - r.missed
+	return r
+}
+
+func (c *listeningClock) now() time.Duration { return c.read().listened }
+
+// until returns for how long to set a plain timer, which must look again whether the clock has reached a time.
+func (c *listeningClock) until(at time.Duration) time.Duration {
+	r := c.read()
+	if r.standing && at > r.listened {
+		return max(at-r.listened, c.step)
+	}
+	return at - r.listened
+}
+
+// A listeningTimer holds its clock until it has run out or been stopped.
+type listeningTimer struct {
+	clock   *listeningClock
+	allowed time.Duration
+	pauses  int // that the clock had counted before
+
+	mu    sync.Mutex
+	timer *time.Timer
+	at    time.Duration
+	over  bool
+}
+
+// afterFunc is like [time.AfterFunc].
+func (c *listeningClock) afterFunc(allowed time.Duration, then func()) *listeningTimer {
+	c.hold()
+	r := c.read()
+	l := &listeningTimer{clock: c, allowed: allowed, pauses: r.pauses, at: r.listened + allowed}
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.timer = time.AfterFunc(l.step, func() {
-		if l.count() {
+	l.timer = time.AfterFunc(allowed, func() {
+		if l.hasRunOut() {
 			then()
 		}
 	})
 	return l
 }
 
-// listenFor is like [time.After].
-func listenFor(allowed time.Duration) <-chan struct{} {
-	over := make(chan struct{})
-	afterListening(allowed, func() { close(over) })
-	return over
+// after is like [time.After], but its channel is closed.
+func (c *listeningClock) after(allowed time.Duration) (over <-chan struct{}, stop func() (paused bool)) {
+	closed := make(chan struct{})
+	return closed, c.afterFunc(allowed, func() { close(closed) }).stop
 }
 
-// count ends a step, and reports whether it was the last.
-func (l *listeningTimer) count() bool {
+func (l *listeningTimer) hasRunOut() bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.step == 0 {
+	if l.over {
+		return false
+	} else if left := l.clock.until(l.at); left > 0 {
+		l.timer.Reset(left)
 		return false
 	}
-	l.listened += l.step
-	l.beginStep()
-	return l.step == 0
+	l.end()
+	return true
 }
 
-func (l *listeningTimer) beginStep() {
-	l.paused, l.stepAt = l.paused || age(l.stepAt, time.Now()) > longPause, time.Now()
-	l.step = min(beat, l.allowed-l.listened)
-	if l.step > 0 {
-		l.timer.Reset(l.step)
+func (l *listeningTimer) end() {
+	if !l.over {
+		l.over = true
+		l.timer.Stop()
+		l.clock.release()
 	}
 }
 
@@ -67,20 +164,15 @@ func (l *listeningTimer) beginStep() {
 func (l *listeningTimer) restart() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.step > 0 {
-		l.listened = 0
-		l.beginStep()
-	}
+	l.at = l.clock.now() + l.allowed
 }
 
-// stop reports whether this process has had a long pause while the timer ran.
+// stop reports whether this process has had a long pause since the timer was made.
 func (l *listeningTimer) stop() (paused bool) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.timer.Stop()
-	paused = l.paused || (l.step > 0 && age(l.stepAt, time.Now()) > longPause)
-	l.step = 0
-	return paused
+	l.end()
+	return l.clock.read().pauses > l.pauses
 }
 
 // An alarm is like a timer with a channel. On a fake clock, many of those that end together crash Go's race detector.

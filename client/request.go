@@ -35,7 +35,7 @@ func (c *Client) fetch(ctx context.Context, server, path string, limit int64) ([
 // That is no failure of the server's, so the request is made again.
 func (c *Client) request(ctx context.Context, method, server, path string, limit int64) ([]byte, error) {
 	for {
-		attempt, end := timed(ctx, timeout+time.Duration(limit/slowestBPS)*time.Second)
+		attempt, end := c.timed(ctx, timeout+time.Duration(limit/slowestBPS)*time.Second)
 		body, err := c.download(attempt, method, server, path, limit)
 		if paused := end(); !paused || !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
 			return body, err
@@ -103,9 +103,9 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 // timed allows a request some time to get a connection, and as long again from then on. A request
 // that ends early closes its connection, and a new one goes to the request that has waited longest.
 // So with one deadline for both, a busy client would close each connection as soon as it had it.
-func timed(ctx context.Context, allowed time.Duration) (_ context.Context, end func() (paused bool)) {
+func (c *Client) timed(ctx context.Context, allowed time.Duration) (_ context.Context, end func() (paused bool)) {
 	ctx, cancel := context.WithCancelCause(ctx)
-	timer := afterListening(allowed, func() { cancel(context.DeadlineExceeded) })
+	timer := c.clock.afterFunc(allowed, func() { cancel(context.DeadlineExceeded) })
 	restart := sync.OnceFunc(timer.restart)
 	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { restart() }})
 	return ctx, func() bool {

@@ -22,7 +22,8 @@ type stream struct {
 	asks   chan follow.Action
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	works  bool // it has given a round or a heartbeat; the feed's lock guards this
+	works  bool          // it has given a round or a heartbeat; the feed's lock guards this
+	missed time.Duration // by the feed's clock, at its last heartbeat or else its start; and this
 
 	next  uint64 // the round that it must give next
 	idle  bool   // whether its last event was a heartbeat
@@ -31,6 +32,7 @@ type stream struct {
 
 func (c *Client) openStream(mirror int, next uint64) *stream {
 	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next}
+	s.missed = c.feed.clock.read().missed
 	own := map[string]*connection{}
 	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
 	go func() {

@@ -81,7 +81,7 @@ func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, er
 	first, _ := c.feed.pick(nil, false)
 	go func() {
 		// A new client's streams would only wait for the same handshake as its read.
-		for delay.Sleep(ctx, 2*hedge) && time.Since(c.feed.began) < rush && c.pool.isDialling(c.servers[first]) {
+		for delay.Sleep(ctx, 2*hedge) && c.clock.now() < rush && c.pool.isDialling(c.servers[first]) {
 		}
 		if ctx.Err() != nil {
 			return
@@ -145,8 +145,9 @@ const (
 
 // batch returns what it can quickly get of the rounds that start at from.
 func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
-	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer c.clock.afterFunc(batchTimeout, cancel).stop()
 	rounds, _ := ask(ctx, c, query[[]*beacon.Round]{
 		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound, round: from,
 		tolerable: isLack, // no caller hears of it
