@@ -9,6 +9,8 @@ import (
 	"net/http/httptest"
 	"os"
 	"os/exec"
+	"runtime"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,6 +18,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -98,4 +101,54 @@ func pauseInAHandshake(t *testing.T, ending error) {
 	}
 	r, err := mirrors{startMirror(t, stuckAt(0)), startMirror(t, honest, pausing)}.client().Get(t.Context(), 1)
 	wantRound(t, 1, r, err)
+}
+
+// The pause is longer than a stream may be silent. Each stream that was given up would cost a handshake.
+func TestAPauseOfTheClientCostsItNoStream(t *testing.T) {
+	if playsItself(t, 4*time.Second) {
+		var head atomic.Uint64
+		var failure atomic.Pointer[client.ServerError]
+		f := newFleet(upTo(head.Load), upTo(head.Load))
+		c := f.client(client.WithReport(failure.Store), client.WithClock(func() time.Time { return network().Due(1) }))
+		go func() {
+			for f.requests(0) == 0 || f.requests(1) == 0 {
+				time.Sleep(step)
+			}
+			syscall.Kill(os.Getpid(), syscall.SIGSTOP)
+			for range 5 {
+				time.Sleep(2 * time.Millisecond)
+			}
+			head.Store(1)
+		}()
+		r, err := c.Wait(t.Context(), 1)
+		if wantRound(t, 1, r, err); failure.Load() != nil {
+			t.Errorf("a stream was given up: %v", failure.Load())
+		}
+	}
+}
+
+// Fifty goroutines share the client's one core, so each turn at it takes half a second or more. Its timers
+// still run on time. The first server answers after four turns, which is as soon as a real one could be heard.
+func TestAClientThatIsShortOfCoresAsksNoMoreServers(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	var done atomic.Bool
+	defer done.Store(true)
+	crowded := func(r *http.Request) (*http.Response, error) {
+		for range 50 {
+			go func() {
+				for !done.Load() {
+				}
+			}()
+		}
+		for range 4 {
+			runtime.Gosched()
+		}
+		done.Store(true)
+		return honest(r)
+	}
+	f := newFleet(append([]server{crowded}, slices.Repeat([]server{silent}, 7)...)...)
+	r, err := f.client(client.AfterFirstComparison()).Get(t.Context(), 1)
+	if wantRound(t, 1, r, err); f.requests(2) > 0 { // the second may be asked, if the check of the answer is slow
+		t.Error("a third server was asked")
+	}
 }

@@ -83,6 +83,9 @@ func drive(t *testing.T, config Config, length int) (steps []step) {
 		case (halted || choice < 60) && l.next == next:
 			l.heardAt = now
 			l.left, event = l.left-1, Event{Kind: Heartbeat, Mirror: mirror, Early: choice < 20}
+			if choice%5 == 0 {
+				event.Missed = config.Period / 3
+			}
 		default:
 			event = Event{Kind: Round, Mirror: mirror, Round: l.next}
 			l.next, l.left, next = l.next+1, l.left-1, max(next, l.next+1)
@@ -118,6 +121,18 @@ func TestRetriesAreATenthOfReads(t *testing.T) {
 	}
 	if actions, _ := m.Step(reads+calm, Event{Kind: Read, Tried: []int{0}}); len(actions) == 0 {
 		t.Error("no retry after a calm second")
+	}
+}
+
+func TestHeartbeatsMayComeInABunchOnlyForTheTimeThatTheDriverMissed(t *testing.T) {
+	m := New(Config{Mirrors: 1, Period: 2000})
+	m.Step(0, Event{Kind: Want, Round: 1})
+	m.Step(0, Event{Kind: Connected})
+	for i, missed := range []Millis{3000, 0, 0, 0} { // each needs a second
+		actions, _ := m.Step(0, Event{Kind: Heartbeat, Missed: missed})
+		if closed := slices.Contains(actions, Action{Kind: Close, Failed: true}); closed != (i == 3) {
+			t.Fatalf("after heartbeat %d: %+v", i+1, actions)
+		}
 	}
 }
 

@@ -55,7 +55,7 @@ export type Event =
   | { kind: "connected" | "failed" | "readFailed"; mirror: number }
   | { kind: "spoke"; mirror: number; dueIn?: number }
   | { kind: "round"; mirror: number; round: number }
-  | { kind: "heartbeat"; mirror: number; early?: boolean };
+  | { kind: "heartbeat"; mirror: number; early?: boolean; missed?: number };
 
 /** Tells a mirror how much the client depends on a stream. */
 export type Role = "first" | "second" | "further";
@@ -73,6 +73,7 @@ interface Stream {
   owedAt: number;
   spokeAt: number;
   beatAt: number;
+  leeway: number;
   have: number;
   left: number;
   slack: number;
@@ -195,7 +196,7 @@ export class Machine {
         this.#takeRound(s, event.round);
         return this.#noteProgress(s);
       case "heartbeat":
-        return this.#takeHeartbeat(s, event.early);
+        return this.#takeHeartbeat(s, event.early, event.missed);
       case "failed":
         s.cut = true;
         return this.#drop(s);
@@ -222,8 +223,9 @@ export class Machine {
     else this.#score--;
   }
 
-  #takeHeartbeat(s: Stream, early?: boolean): void {
-    if (this.#now < s.beatAt) return this.#drop(s);
+  #takeHeartbeat(s: Stream, early?: boolean, missed = 0): void {
+    s.leeway += missed - Math.max(0, s.beatAt - this.#now);
+    if (s.leeway < 0) return this.#drop(s);
     s.beatAt = this.#now + this.#beatLimit();
     s.idle = true;
     if (early && this.#newestAt === NEVER) this.#expectFirst();
@@ -406,7 +408,7 @@ export class Machine {
     const stretch = Math.min(Math.floor(this.#timeouts / this.#config.mirrors), MOST_STRETCH);
     const limit = this.#pauses[mirror].dialLimit + HELLO_LIMIT * stretch;
     const times = { began: this.#now, deadline: this.#now + limit, owedAt: NEVER, spokeAt: 0, beatAt: 0, slack: 0 };
-    this.#streams.push({ mirror, ...times, have: 0, left: 0, dialling: true, polls: this.#polling });
+    this.#streams.push({ mirror, ...times, leeway: 0, have: 0, left: 0, dialling: true, polls: this.#polling });
     this.#dialAt = this.#now + DIAL_GAP;
     this.#pauses[mirror].dialledAt = this.#now;
     this.#actions.push({ kind: "dial", mirror });
