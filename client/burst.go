@@ -17,12 +17,14 @@ type burst struct {
 	waiting int  // requests that have no connection yet
 	added   int  // handshakes that were begun for them of late, so that a server which closes connections gets no more
 	prompt  bool // whether the host's last answer was
+
+	freed chan struct{} // is closed and replaced when a connection is freed or lost
 }
 
 // burstAt needs the lock.
 func (p *pool) burstAt(to *url.URL) *burst {
 	if p.bursts[host(to)] == nil {
-		p.bursts[host(to)] = &burst{}
+		p.bursts[host(to)] = &burst{freed: make(chan struct{})}
 	}
 	return p.bursts[host(to)]
 }

@@ -22,8 +22,14 @@ type stream struct {
 	asks   chan follow.Action
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	works  bool          // it has given a round or a heartbeat; the feed's lock guards this
-	missed time.Duration // by the feed's clock, at its last heartbeat or else its start; and this
+
+	// The feed's lock guards these.
+	works   bool          // it has given a round or a heartbeat
+	missed  time.Duration // by the feed's clock, at its last heartbeat or else its start
+	setUp   time.Duration // how long it took to open, which is about four round trips
+	heardAt time.Duration // when its last event came, by the feed's clock, or else when it was dialled
+	lacks   uint64        // the round that it owed at its last event, if that was a heartbeat
+	heard   chan struct{} // if set, is closed and forgotten at its next event, or its end
 
 	next  uint64 // the round that it must give next
 	idle  bool   // whether its last event was a heartbeat
@@ -32,8 +38,9 @@ type stream struct {
 
 func (c *Client) openStream(mirror int, next uint64) *stream {
 	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next}
-	s.missed = c.feed.clock.read().missed
-	own := map[string]*connection{}
+	start := c.feed.clock.read()
+	s.heardAt, s.missed = start.listened, start.missed
+	own := map[origin]*connection{}
 	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
 	go func() {
 		s.cancel(s.run())
