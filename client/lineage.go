@@ -114,6 +114,7 @@ func (c *Client) learnFrom(
 		err := chain.VerifyLineage(newsIn(l, before).JSON())
 		if knowledge(chain.Committees()) > knowledge(before) {
 			newsAt = time.Now()
+			c.past.noteGrowth()
 		}
 		if err == nil && len(l.Handovers) > 0 {
 			read.through = from + uint64(len(l.Handovers)) - 1
