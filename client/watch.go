@@ -23,6 +23,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	}
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
 	read := c.isBetterRead(round)
+	c.feed.noteWait(round)
 	c.compareIfDue(!read)
 	defer c.compareBefore(round)()
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
