@@ -3,7 +3,9 @@ package client_test
 import (
 	"context"
 	"errors"
+	"net"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -69,4 +71,45 @@ func TestAnOldHeartbeatIsNoAnswerToARead(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A full mirror closes further streams first, so idle connections would push out the streams that make them needless.
+func TestReadsInAHaltHoldAPlaceAtOneMirrorOnly(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var open atomic.Int64
+		all := startMirrors(t, 6, stuckAt(10), func(s *httptest.Server) {
+			s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+				open.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1}[state])
+			}
+		})
+		c := all.client()
+		watch(t, c, 1, 10, promised)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go c.Wait(ctx, 11)
+		c.Get(ctx, 50) // which dials every mirror
+		advanceTo(16)
+		c.Latest(ctx)
+		time.Sleep(step)
+		if got := open.Load(); got > 6+1 {
+			t.Errorf("%d connections are open", got)
+		}
+	})
+}
+
+func TestAWatchThatIsALittleBehindKeepsItsStreams(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		all := startMirrors(t, 3, honest)
+		c := all.client()
+		watch(t, c, 1, 30, promised)
+		before := all.dials()
+		for number := uint64(1); number < 6; number++ {
+			time.Sleep(period)
+			watch(t, c, number, number, time.Hour)
+		}
+		watch(t, c, 36, 45, promised)
+		if got := all.dials() - before; got > 1 { // for the reads
+			t.Errorf("%d connections were opened", got)
+		}
+	})
 }
