@@ -12,13 +12,10 @@ import (
 
 // fetchUnlessLacked is [Client.fetchTogether], unless the server's stream says that it lacks the round.
 func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string, limit int64) ([]byte, error) {
-	if number := slices.Index(in.servers, server); !in.isEarly() && in.feed.seemsToLack(number, in.round) {
-		in.pool.closeIdle(server) // a full mirror would rather close a stream, and each read would then dial it
-		if in.feed.awaitLack(in.settled, number, in.round) {
-			return nil, ErrOverdue
-		} else if isClosed(in.settled) {
-			return nil, errSettled
-		}
+	if !in.isEarly() && in.feed.awaitLack(in.settled, slices.Index(in.servers, server), in.round) {
+		return nil, ErrOverdue
+	} else if isClosed(in.settled) {
+		return nil, errSettled
 	}
 	return in.fetchTogether(ctx, server, path, limit)
 }

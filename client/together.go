@@ -33,7 +33,7 @@ type jointRequest struct {
 func (c *Client) fetchTogether(ctx context.Context, server, path string, limit int64) ([]byte, error) {
 	t, url := &c.together, server+path
 	r := t.join(url, func(ctx context.Context) ([]byte, error) {
-		return c.fetch(purpose{needed: fromTheStart()}.attach(ctx), server, path, limit)
+		return c.fetch(purpose{needed: fromTheStart(), brief: c.feed.isWanted()}.attach(ctx), server, path, limit)
 	})
 	defer t.leave(r)
 	select {

@@ -232,6 +232,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L7](bugs/L7-firefox-test-raced-its-draw.md) | Two tests of the page raced their own draws | fixed | a tester |
 | [L8](bugs/L8-new-lane-closed-with-the-old.md) | A test of the links failed about once in 500 runs | fixed | CI |
 | [L9](bugs/L9-mirror-not-yet-level.md) | The page's tests asked a mirror that had not yet caught up | fixed | CI |
+| [L10](bugs/L10-clock-set-back.md) | A caller's clock that was set back made a comparison of lineages last longer | fixed | a review |
+| [L11](bugs/L11-refusal-crosses-its-round.md) | A refusal that crossed its round was held against an honest mirror | fixed | a tester |
+| [L12](bugs/L12-last-stream-stuck.md) | A client's last stream could hide rounds that its mirror had | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
@@ -272,13 +275,16 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [E5](bugs/E5-watch-stalls-after-a-halt.md) | A Go watch stalled for 20 s after a halt, beside one dead mirror | fixed | a tester |
 | [E6](bugs/E6-honest-called-lying.md) | A member that had lost its lineage called honest members liars | fixed | a tester |
 | [F1](bugs/F1-renewal-shreds-the-sound-key.md) | The yearly renewal could destroy the only sound copy of new keys | fixed | a tester |
+| [FA1](bugs/FA1-empty-key-passes.md) | The yearly renewal took an empty key file for equal to its backup | fixed | a tester |
 | [F2](bugs/F2-read-error-drops-a-request.md) | One failed read dropped a request for good | fixed | a tester |
-| [F4](bugs/F4-resume-ignores-the-lineage.md) | A resume was allowed at a height that a handover proved certified | fixed | a tester |
+| [FA2](bugs/FA2-look-ups-refused.md) | nginx refused most of a network's ordinary look-ups of draws | fixed | a tester |
+| [FA3](bugs/FA3-look-ups-fail-the-past.md) | In a halt, refused look-ups of a draw made reads of the past fail | fixed | a tester |
+| [F4](bugs/F4-resume-ignores-the-lineage.md) | A resume was allowed at a height that a handover proved certified | fixed in part | a tester |
 | [H1](bugs/H1-second-comparison-ends-the-first.md) | A dead mirror's second comparison let an answer go before the first had ended | fixed | a tester |
 | [H3](bugs/H3-page-names-the-wrong-period.md) | The page named the wrong period for a registration after a motion | fixed | a tester |
 | [H4](bugs/H4-look-up-outlives-a-conflict.md) | A round that had been looked up stayed green after a conflict | fixed | a tester |
 | [H5](bugs/H5-half-requests-fill-nginx.md) | Half requests from one address filled nginx | fixed in part | a tester |
-| [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws | fixed in part | a tester |
+| [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws | open | a tester |
 | [H7](bugs/H7-slow-clock-takes-a-round-back.md) | An emptied member with a slow clock denied its last round for a moment | fixed | a tester |
 | [H8](bugs/H8-small-faults-of-the-commands.md) | A receipt for a pipe hung, and an empty committee turned the guard off | fixed | a tester |
 | [J1](bugs/J1-forty-lost-records.md) | 40 records that are lost in one vote stop agreement until somebody resumes | not a bug | a review |
