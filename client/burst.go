@@ -21,7 +21,8 @@ type burst struct {
 	freed chan struct{} // has a place for the news that a connection may be free
 }
 
-// wakeOne has one waiting request look for a free connection. If each answer woke all, a long queue would cost its square.
+// wakeOne has one waiting request look for a free connection.
+// If each answer woke all, a long queue would cost its square.
 func (b *burst) wakeOne() {
 	select {
 	case b.freed <- struct{}{}:

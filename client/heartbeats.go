@@ -6,9 +6,9 @@ import (
 	"time"
 )
 
-// In a halt, every read of the present must hear every server. Requests for that would multiply a crowd's load, and their
-// connections would take the places of its streams. But a server sends a heartbeat only while it has neither the stream's
-// next round nor any later one, which is all that it would answer. So a read takes the next heartbeat for its answer.
+// In a halt, every read of the present must hear every server. Requests for that would multiply a crowd's load, and
+// their connections would take the places of its streams. But a server sends a heartbeat only while it has neither
+// the stream's next round nor any later one, which is all that it would answer. So a read takes that for its answer.
 
 // fetchUnlessLacked is [Client.fetchTogether], unless the server's stream says that it lacks the round.
 func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string, limit int64) ([]byte, error) {
@@ -20,8 +20,9 @@ func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string
 	return in.fetchTogether(ctx, server, path, limit)
 }
 
-// awaitLack reports whether a server has said since this call that it has no round which the client has not seen. It gives
-// up as soon as the stream brings a round or ends. Heartbeats that may have been on their way at the call do not count.
+// awaitLack reports whether a server has said since this call that it has no round which the client has not seen.
+// It gives up as soon as the stream brings a round or ends.
+// Heartbeats that may have been on their way at the call do not count.
 func (f *feed) awaitLack(settled <-chan struct{}, server int, round uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
