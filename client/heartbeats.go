@@ -12,7 +12,8 @@ import (
 
 // fetchUnlessLacked is [Client.fetchTogether], unless the server's stream says that it lacks the round.
 func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string, limit int64) ([]byte, error) {
-	if !in.isEarly() && in.feed.awaitLack(in.settled, slices.Index(in.servers, server), in.round) {
+	worthAWait := in.round > 0 && !in.isEarly() && in.chain.Period()*5/4 <= stalled // or heartbeats are too far apart
+	if worthAWait && in.feed.awaitLack(in.settled, slices.Index(in.servers, server), in.round) {
 		return nil, ErrOverdue
 	} else if isClosed(in.settled) {
 		return nil, errSettled
