@@ -17,12 +17,23 @@ type burst struct {
 	waiting int  // requests that have no connection yet
 	added   int  // handshakes that were begun for them of late, so that a server which closes connections gets no more
 	prompt  bool // whether the host's last answer was
+
+	freed chan struct{} // has a place for the news that a connection may be free
+}
+
+// wakeOne has one waiting request look for a free connection.
+// If each answer woke all, a long queue would cost its square.
+func (b *burst) wakeOne() {
+	select {
+	case b.freed <- struct{}{}:
+	default:
+	}
 }
 
 // burstAt needs the lock.
 func (p *pool) burstAt(to *url.URL) *burst {
 	if p.bursts[host(to)] == nil {
-		p.bursts[host(to)] = &burst{}
+		p.bursts[host(to)] = &burst{freed: make(chan struct{}, 1)}
 	}
 	return p.bursts[host(to)]
 }
@@ -30,7 +41,11 @@ func (p *pool) burstAt(to *url.URL) *burst {
 func (p *pool) countWaiting(to *url.URL, more int) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.burstAt(to).waiting += more
+	b := p.burstAt(to)
+	b.waiting += more
+	if more < 0 && b.waiting > 0 { // it may have taken the news of two connections, or left one unused
+		b.wakeOne()
+	}
 }
 
 // widenForBurst begins one more handshake, if a burst calls for that. It needs the lock.
@@ -43,5 +58,5 @@ func (p *pool) widenForBurst(to *url.URL) {
 	}
 	b.added++
 	time.AfterFunc(idleLimit, func() { p.change(func() { b.added-- }) })
-	go p.add(to) // if that fails, the reads keep their places in the queue
+	go p.add(to, idleLimit) // if that fails, the reads keep their places in the queue
 }

@@ -80,6 +80,16 @@ func (l *lineage) noteRound(server string, round uint64) {
 	w.gave = max(w.gave, round)
 }
 
+// noteAsked takes a lineage that has passed its checks outside a comparison. So after an outage, the
+// handshake that opens a stream is not followed by another for the same question.
+func (l *lineage) noteAsked(server string, at moment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if w := l.witness(server); at.machine.After(w.askedAt.machine) {
+		w.askedAt = at
+	}
+}
+
 // compareIfDue is [Client.compareAhead] for the newest round.
 func (c *Client) compareIfDue(staying bool) { c.compareAhead(c.feed.newest().Number, staying) }
 
@@ -143,7 +153,7 @@ func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll 
 		asking.Go(func() {
 			ctx, cancel := context.WithCancel(why.attach(context.Background()))
 			defer cancel()
-			defer afterListening(compareTimeout, cancel).stop()
+			defer c.clock.afterFunc(compareTimeout, cancel).stop()
 			c.compareWith(ctx, server)
 		})
 	}
@@ -192,11 +202,10 @@ func (c *Client) awaitPromptServers(heardAll <-chan struct{}, known int) {
 		return len(c.chain.Lineage()) * (all - known) / max(1, all-1) / fullPage
 	}
 	for waited := 0; waited == 0 || waited <= pages(); waited++ {
-		over := make(chan struct{})
-		timer := afterListening(pageWait, func() { close(over) })
+		over, stop := c.clock.after(pageWait)
 		select {
 		case <-heardAll:
-			timer.stop()
+			stop()
 			return
 		case <-over:
 		}

@@ -224,7 +224,7 @@ func (c *Client) hearSeal(server string, line *sealLine, b *pastBlock, block uin
 		line.advance()
 	}
 	defer over()
-	defer afterListening(pageWait, func() { leaving.Do(func() { leave(false); over() }) }).stop()
+	defer c.clock.afterFunc(pageWait, func() { leaving.Do(func() { leave(false); over() }) }).stop()
 	body, err := c.fetch(purpose{apart: true}.attach(context.Background()), server,
 		fmt.Sprintf("/v1/epochs/%d/seal", block*c.chain.EpochsPerBlock()), c.chain.MaxSealSize())
 	leaving.Do(func() { leave(true) })

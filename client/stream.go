@@ -24,7 +24,14 @@ type stream struct {
 	asks   chan follow.Action
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	works  bool // it has given a round or a heartbeat; the feed's lock guards this
+
+	// The feed's lock guards these.
+	works   bool          // it has given a round or a heartbeat
+	missed  time.Duration // by the feed's clock, at its last heartbeat or else its start
+	setUp   time.Duration // how long it took to open, which is about four round trips
+	heardAt time.Duration // when its last event came, by the feed's clock, or else when it was dialled
+	lacks   uint64        // the round that it owed at its last event, if that was a heartbeat
+	heard   chan struct{} // if set, is closed and forgotten at its next event, or its end
 
 	next  uint64 // the round that it must give next
 	idle  bool   // whether its last event was a heartbeat
@@ -33,7 +40,9 @@ type stream struct {
 
 func (c *Client) openStream(mirror int, next uint64) *stream {
 	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next}
-	own := map[string]*connection{}
+	start := c.feed.clock.read()
+	s.heardAt, s.missed = start.listened, start.missed
+	own := map[origin]*connection{}
 	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
 	go func() {
 		s.cancel(s.run())
@@ -56,9 +65,11 @@ func (s *stream) fault() error {
 func (s *stream) run() error {
 	<-s.lineage.first // no round is passed on sooner, and the comparison leaves its connections to the streams
 	// Asking for the lineage opens the connection, and compares this server's with the others'.
+	asked := s.momentIn(0)
 	if err := s.learn(s.ctx, s.server, s.chain, false); err != nil {
 		return err
 	}
+	s.lineage.noteAsked(s.server, asked)
 	if _, err := s.prepare(keptRounds); err != nil {
 		return err
 	}

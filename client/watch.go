@@ -23,6 +23,7 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	}
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
 	read := c.isBetterRead(round)
+	c.feed.noteWait(round)
 	c.compareIfDue(!read)
 	defer c.compareBefore(round)()
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
@@ -81,7 +82,7 @@ func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, er
 	first, _ := c.feed.pick(nil, false)
 	go func() {
 		// A new client's streams would only wait for the same handshake as its read.
-		for delay.Sleep(ctx, 2*hedge) && time.Since(c.feed.began) < rush && c.pool.isDialling(c.servers[first]) {
+		for delay.Sleep(ctx, 2*hedge) && c.clock.now() < rush && c.pool.isDialling(c.servers[first]) {
 		}
 		if ctx.Err() != nil {
 			return
@@ -148,8 +149,9 @@ const (
 
 // batch returns what it can quickly get of the rounds that start at from.
 func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
-	ctx, cancel := context.WithTimeout(ctx, batchTimeout)
+	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	defer c.clock.afterFunc(batchTimeout, cancel).stop()
 	rounds, _ := ask(ctx, c, query[[]*beacon.Round]{
 		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound, round: from,
 		tolerable: isLack, // no caller hears of it
