@@ -216,6 +216,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round took 15 s or more | fixed | the promise check |
 | [R10](bugs/R10-slow-reads-in-typescript.md) | With bad mirrors, a TypeScript read took over 5 s | fixed | the promise check |
+| [R12](bugs/R12-crowd-collapses.md) | A crowd of Go clients that was short of cores stayed late for minutes | fixed in part | the promise check |
 | [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
 | [N2](bugs/N2-pending-on-one-word.md) | TypeScript called a registered draw pending, though a listed mirror had it | fixed | a tester |
 | [N3](bugs/N3-valid-certificates-refused.md) | The Go client refused honest mirrors whose certificates had large keys | fixed | a tester |
@@ -235,6 +236,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L10](bugs/L10-clock-set-back.md) | A caller's clock that was set back made a comparison of lineages last longer | fixed | a review |
 | [L11](bugs/L11-refusal-crosses-its-round.md) | A refusal that crossed its round was held against an honest mirror | fixed | a tester |
 | [L12](bugs/L12-last-stream-stuck.md) | A client's last stream could hide rounds that its mirror had | fixed | a tester |
+| [L13](bugs/L13-lingering-streams-compare.md) | Streams that nobody waited on began comparisons of lineages | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
@@ -298,8 +300,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [J9](bugs/J9-empty-mirror-first-lineage.md) | An empty mirror kept whichever lineage it heard first | fixed in part | a review |
 | [J10](bugs/J10-room-for-two-mirrors.md) | Strangers in 39 networks left a member's public port room for two mirrors | fixed | a review |
 | [Q1](bugs/Q1-short-lineage.md) | A server that was behind gave a short list of committees, with no error | fixed | a review |
+| [QA1](bugs/QA1-backdated-pin.md) | Retired keys could seal any later block | fixed | a tester |
 | [Q2](bugs/Q2-committees-miss-a-slow-mirror.md) | The TypeScript client listed too few committees beside a slow honest mirror | fixed | a review |
+| [QA2](bugs/QA2-mirror-fills-a-forged-past.md) | A mirror fills its past with forged blocks, beside prompt honest upstreams | open | a tester |
 | [Q3](bugs/Q3-missed-lineage-in-the-background.md) | An idle TypeScript client answered before it had asked again for a lineage that it had missed | fixed | a review |
+| [QA3](bugs/QA3-backdated-stamp.md) | In TypeScript, retired keys could forge a stamp for any later draw | fixed | a tester |
 | [Q4](bugs/Q4-refused-lineage-hides-progress.md) | A refused lineage made the TypeScript client give up on an honest one | fixed | a review |
 | [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
