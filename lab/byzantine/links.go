@@ -53,6 +53,14 @@ func askers(t *traitor) {
 	})
 }
 
+// askersButTheFirst spares the account of the colluder that makes their blocks. Its block
+// would otherwise wait behind its own questions, and get a voucher only by luck.
+func askersButTheFirst(t *traitor) {
+	if t.rank() > 0 {
+		askers(t)
+	}
+}
+
 // keyUpdates takes over the traitor's links to the targets, and sends as many TLS
 // key updates as they will take. It connects again at once whenever it is dropped.
 // The targets must have higher numbers than the colluders, who then do the dialling.
