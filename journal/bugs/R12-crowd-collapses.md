@@ -39,3 +39,6 @@ A crowd that shares few cores is late until it has paid for them, and reads that
 | the clock | 2.6 | 13 | 41 | |
 | and the heartbeats | | 14 | 23 | 34 |
 | and the attempt that was undone, beside the fix of [Q6](Q6-retired-keys-forge-their-past.md) | | 13 | 74 | 88 |
+
+In a whole run with the fix, the crowd had every round within 1.8 s of the first client through all the faults of some mirrors or members, and no read timed out. Its start took up to 4.3 s.
+It was still 15 s late when all servers were killed, 23 s in the halt that followed, and 38 to 46 s afterwards, and some 19,000 reads timed out in those steps. **So it does not yet recover from those two together.**
