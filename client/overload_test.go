@@ -252,7 +252,8 @@ func TestOverloadedMirrorsGetFewHandshakes(t *testing.T) {
 			delay.Store(int64(min(time.Duration(number-2)*100*time.Millisecond, time.Second)))
 			watch(t, c, number, number, step)
 		}
-		if got := all.dials(); got > 4*8 {
+		const furtherStreams = 8 - 2
+		if got := all.dials(); got > 4*8+furtherStreams {
 			t.Errorf("%d connections for 600 reads", got)
 		}
 	})

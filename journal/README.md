@@ -237,6 +237,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L11](bugs/L11-refusal-crosses-its-round.md) | A refusal that crossed its round was held against an honest mirror | fixed | a tester |
 | [L12](bugs/L12-last-stream-stuck.md) | A client's last stream could hide rounds that its mirror had | fixed | a tester |
 | [L13](bugs/L13-lingering-streams-compare.md) | Streams that nobody waited on began comparisons of lineages | fixed | a tester |
+| [L14](bugs/L14-voucher-never-made.md) | The attacker of worst-order choked on its own flood, and hid no voucher | fixed | CI |
+| [L15](bugs/L15-handshakes-at-their-limit.md) | A count of connections left no room for the further streams | fixed | a developer |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
