@@ -80,16 +80,6 @@ func (l *lineage) noteRound(server string, round uint64) {
 	w.gave = max(w.gave, round)
 }
 
-// noteAsked takes a lineage that has passed its checks outside a comparison. So after an outage, the
-// handshake that opens a stream is not followed by another for the same question.
-func (l *lineage) noteAsked(server string, at moment) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if w := l.witness(server); at.machine.After(w.askedAt.machine) {
-		w.askedAt = at
-	}
-}
-
 // compareIfDue is [Client.compareAhead] for the newest round.
 func (c *Client) compareIfDue(staying bool) { c.compareAhead(c.feed.newest().Number, staying) }
 

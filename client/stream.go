@@ -65,11 +65,9 @@ func (s *stream) fault() error {
 func (s *stream) run() error {
 	<-s.lineage.first // no round is passed on sooner, and the comparison leaves its connections to the streams
 	// Asking for the lineage opens the connection, and compares this server's with the others'.
-	asked := s.momentIn(0)
 	if err := s.learn(s.ctx, s.server, s.chain, false); err != nil {
 		return err
 	}
-	s.lineage.noteAsked(s.server, asked)
 	if _, err := s.prepare(keptRounds); err != nil {
 		return err
 	}

@@ -21,3 +21,5 @@ By reading, it refuses the other block's seal, which does not fit the seal befor
 **What was run.** The second to fifth tests were seen to fail without the fix, and the last guards the fix itself. The case was not played on real processes.
 
 A second tester read every caller, the locks and the copying between a member's two stores, and found no way to have a foreign record served or a sound one replaced for good.
+
+The new check also mends what the planted flaw `draws-unchecked-history` broke, so the simulation no longer found that flaw. It now takes both checks out.

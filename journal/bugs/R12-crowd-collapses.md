@@ -19,10 +19,13 @@ for a core between the two, so the context had ended when the call began. The cl
 
 1. The streams' machine, and the reads' limits on silence, run on a clock that stands still while the process is late (`client/listening.go`). The machine allows heartbeats to come in a bunch for the time that was missed.
 2. One clock serves all of a client's reads, and an answer wakes one waiting request.
-3. A read takes a stream's next heartbeat for that mirror's answer (`client/heartbeats.go`). A connection that only heard a mirror is closed after 4 s. The request that opens a stream counts as a comparison of lineages.
+3. A read takes a stream's next heartbeat for that mirror's answer (`client/heartbeats.go`). A connection that only heard a mirror is closed after 4 s.
 4. A watch that is up to 64 rounds behind keeps its streams.
 
 Closing idle connections at each heartbeat was tried, and undone. It cost a stream that was opened anew one more handshake than `TestALateBeaconStartsNoStampede` allows.
+
+Counting the request that opens a stream as a comparison of lineages was also undone, after the whole run below. A review saw that it asks from the client's newest
+handover, which may be a forger's, so an honest mirror's empty page would have passed for agreement. That was not played.
 
 **The cost.** In a halt, a waiting client's `Latest`, or `Get` of an overdue round, takes up to 3 s to fail, where it took up to 1 s. A stream that is stuck at a mirror that is well speaks for that mirror until its request ends.
 A process that is short of cores finds dead mirrors later by the wall clock. A waiting client wakes five times a second. One that seldom asks every mirror pays handshakes each time.
