@@ -2,7 +2,7 @@
 
 There is one file for each decision. It gives the problem, the options with their numbers, what failed, and the wrong guesses.
 [The architecture page](../docs/ARCHITECTURE.md#glossary) explains the words. Each file has the figures from when its
-decision was made, and [the results](../docs/RESULTS.md) have those of the present code.
+decision was made, and [the results](../docs/RESULTS.md) have later ones, each with its commit.
 
 Tallyglass has had two versions. *Version 1* ended at commit `698e004`. When it was attacked it forked, halted and lost rounds, so
 *version 2* rebuilt its agreement, its links and its store. To follow that story, read [lost records](lost-records.md),

@@ -5,6 +5,9 @@ many fault tests. The rule is that a fault test is never loosened, and that a re
 had written none of it compared the two versions, and planted faults to see which tests would fail.
 A verdict that names no run comes from reading the differences.
 
+This page ends before clients began to follow streams. Tests that were changed after that are not listed here: those that were found to have been eased
+are the bugs whose IDs begin with L in [the index](README.md#bugs), and each other bug's page names the tests that its fix changed.
+
 Here f is the most members that may be faulty, and a *height* is the agreement on one block. A verdict of *inherent* means that
 the test is looser, and that the new design cannot pass the old one.
 

@@ -1,6 +1,6 @@
 # The bias experiment: positive controls
 
-*This page describes version 1, at commit `8a0460a`; [the results](../../docs/RESULTS.md) describe the present code.*
+*This page describes version 1, at commit `8a0460a`; [the results](../../docs/RESULTS.md) describe later versions.*
 
 The output of `tallylab bias controls`: the attacker of the [plan](bias-plan.md) against three weakened beacons, on
 real processes. Each must be pushed past 0.55, and each trips the sharper check that belongs to it. The machine

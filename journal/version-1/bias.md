@@ -1,6 +1,6 @@
 # 39 colluders could not move a bit
 
-*This page describes version 1, at commit `d25230a`; [the results](../../docs/RESULTS.md) describe the present code.*
+*This page describes version 1, at commit `d25230a`; [the results](../../docs/RESULTS.md) describe later versions.*
 
 Over 100,000 real rounds at 120 members, the bit that the coalition wanted was 1 with frequency **0.5014** (95% interval
 0.4983 to 0.5045). The promise is 0.5 ± 0.005. The bit, the tactics and the length were [fixed beforehand](bias-plan.md),

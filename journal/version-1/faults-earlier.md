@@ -1,8 +1,8 @@
 # Faults: the earlier runs
 
-*This page describes version 1, at commits from `5e24c89` to `d9099da`; [the results](../../docs/RESULTS.md) describe the present code.*
+*This page describes version 1, at commits from `5e24c89` to `d9099da`; [the results](../../docs/RESULTS.md) describe later versions.*
 
-These came before [the runs on the present code](faults.md), and are kept so that no failure is dropped. That page
+These came before [the last runs of version 1](faults.md), and are kept so that no failure is dropped. That page
 explains the terms, and lists the bugs that were found. All figures are measured, and times are in seconds.
 
 ## 120 members on 8 cores, the second pass

@@ -1,6 +1,6 @@
 # Faults: what was tried, and what held
 
-*This page describes version 1, at commits from `0390837` to `64769f4`; [the results](../../docs/RESULTS.md) describe the present code.*
+*This page describes version 1, at commits from `0390837` to `64769f4`; [the results](../../docs/RESULTS.md) describe later versions.*
 
 All figures are measured, on real processes, with a 2 s period. Times are in seconds.
 
@@ -8,7 +8,7 @@ All figures are measured, on real processes, with a 2 s period. Times are in sec
   signature was seen, however starved the machine. One run reported early values, [by a recorder's slow clock](#120-members-on-8-machines).
 - **With default settings on several machines, 120 members kept every limit** in the runs that were set up rightly, through power cuts, partitions, slow disks,
   wrong clocks and the worst proposer schedule.
-- **With all 120 on 8 cores, all 47 scenarios kept every limit** on the present code. The runs on several machines are older.
+- **With all 120 on 8 cores, all 47 scenarios kept every limit** on version 1's last code. The runs on several machines are older.
 - **A review found an attack that these runs had missed:** [one valid dealing could halt the beacon](../cancelling-dealer.md). It is fixed, and has a scenario.
 - Many [earlier runs](faults-earlier.md) missed a limit on time, mostly on an overloaded machine.
 - [An independent review](promises.md) checked the promises from outside.

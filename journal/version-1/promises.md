@@ -1,6 +1,6 @@
 # The promises, checked by an independent review
 
-*This page describes version 1, at commits from `2a264f1` to `64769f4`; [the results](../../docs/RESULTS.md) describe the present code.*
+*This page describes version 1, at commits from `2a264f1` to `64769f4`; [the results](../../docs/RESULTS.md) describe later versions.*
 
 A reviewer who wrote none of the code listed what the documents promise, recorded what clients sent and got while real
 processes failed, and checked the record against each promise. The commit is **`64769f4`**, and every figure is **measured**, on one

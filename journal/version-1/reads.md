@@ -1,6 +1,6 @@
 # The read tier, measured
 
-*This page describes version 1, at commit `869e731` and others up to `698e004`; [the results](../../docs/RESULTS.md) describe the present code.*
+*This page describes version 1, at commit `869e731` and others up to `698e004`; [the results](../../docs/RESULTS.md) describe later versions.*
 
 Every figure is measured unless it says otherwise, with the load on the same machine as its mirror.
 Apart from [one run on many](#ten-minutes-on-23-machines), two machines were used, each with 32 virtual cores. The **idle** one (EPYC) ran nothing else, but we had it only for
