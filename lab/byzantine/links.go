@@ -37,7 +37,9 @@ func costlyQuestions(t *traitor, making func(member int)) func() []wire.Message 
 
 // askers try to fill uplinks with answers: the targets' all the time, and
 // those of the last few members that began to make a block.
-func askers(t *traitor) {
+func askers(t *traitor) { keepAsking(t, func(wire.Message) bool { return false }) }
+
+func keepAsking(t *traitor, leaveOut func(question wire.Message) bool) {
 	const remembered = 4
 	var makers []int
 	questions := costlyQuestions(t, func(member int) {
@@ -47,18 +49,19 @@ func askers(t *traitor) {
 	})
 	repeats := 1 + 64/t.Members // small committees have small answers
 	t.every(40*time.Millisecond, func() {
-		for _, question := range slices.Repeat(questions(), repeats) {
+		for _, question := range slices.Repeat(slices.DeleteFunc(questions(), leaveOut), repeats) {
 			t.net.Send(question, slices.Concat(makers, t.targets())...)
 		}
 	})
 }
 
-// askersButTheFirst spares the account of the colluder that makes their blocks. Its block
-// would otherwise wait behind its own questions, and get a voucher only by luck.
-func askersButTheFirst(t *traitor) {
-	if t.rank() > 0 {
-		askers(t)
-	}
+// patientAskers are askers whose maker does not ask for history. That is the one question on the lane
+// which its block takes too, so the block would wait behind it, and get a voucher only by luck.
+func patientAskers(t *traitor) {
+	keepAsking(t, func(question wire.Message) bool {
+		_, bulk := question.(*wire.WantHistory)
+		return bulk && t.rank() == 0
+	})
 }
 
 // keyUpdates takes over the traitor's links to the targets, and sends as many TLS

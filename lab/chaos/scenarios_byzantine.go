@@ -48,9 +48,10 @@ var byzantineScenarios = []Scenario{
 	plot("just-in-time", "propose one after another, as slowly as can be, for two lookaheads",
 		recurring(asProposers, asBoth), firstHonestTurn(twoLookaheads), "Proposal"),
 	plot("worst-order", "come first, try to hide a voucher, propose slowly, hurry members and flood them, for two lookaheads",
-		recurring(asBoth), firstHonestTurn(twoLookaheads), "Candidate", "Proposal", "WantHistory"),
-	plot("patient-maker", "do as in worst-order, but their maker does not flood, so that it surely has a voucher to hide",
-		recurring(asBoth), firstHonestTurn(twoLookaheads), byzantine.HidVoucher, "Proposal", "WantHistory"),
+		recurring(asBoth), byTheirMaker(firstHonestTurn(twoLookaheads), "Candidate", "WantHistory"), "Proposal"),
+	plot("patient-maker", "do as in worst-order, but their maker asks for no history, so that it has a voucher to hide",
+		recurring(asBoth), byTheirMaker(firstHonestTurn(twoLookaheads), "Candidate", "Poll"),
+		byzantine.HidVoucher, "Proposal", "WantHistory"),
 	plot("false-history", "lie about heights, blocks and rounds to a member that has lost its disk and record",
 		anywhere, misleadOne, "PollReply"),
 	plot("false-polls", "lie in the poll of a member that loses its record while it votes",
@@ -87,6 +88,18 @@ func plot(name, summary string, place, play func(*Run), deeds ...string) Scenari
 
 func (r *Run) did(deed string) bool {
 	return slices.ContainsFunc(r.Victims, func(i int) bool { return byzantine.Did(r.sentPath(i), deed) })
+}
+
+// byTheirMaker adds to a play the deeds of the one colluder that [asBoth] puts first among the makers.
+func byTheirMaker(play func(*Run), deeds ...string) func(*Run) {
+	return func(r *Run) {
+		play(r)
+		for _, deed := range deeds {
+			if !byzantine.Did(r.sentPath(r.Victims[0]), deed) {
+				r.Fatalf("the attacker did not act: its maker's deeds lack %q", deed)
+			}
+		}
+	}
 }
 
 // Who the colluders are: drawn by the seed, or the lowest numbers, who dial all the others.
