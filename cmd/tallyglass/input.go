@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"strconv"
 
@@ -36,6 +37,22 @@ func organisersFlag(texts []string) ([]spec.Hash, error) {
 		}
 	}
 	return keys, nil
+}
+
+func proxiesFlag(texts []string) (proxies []netip.Prefix, err error) {
+	for _, text := range texts {
+		network, err := netip.ParsePrefix(text)
+		if address, notAddress := netip.ParseAddr(text); notAddress == nil {
+			network, err = address.Unmap().Prefix(address.Unmap().BitLen())
+		}
+		if err != nil || network.Addr().Is4In6() {
+			return nil, fmt.Errorf("--proxy takes an IP address or a network, such as 127.0.0.1 or 10.0.0.0/24, not %.80q", text)
+		} else if network.Bits() == 0 {
+			return nil, fmt.Errorf("--proxy %s would let anybody pass for any network; name only your own proxies", text)
+		}
+		proxies = append(proxies, network)
+	}
+	return proxies, nil
 }
 
 func roundArgument(text string) (uint64, error) {

@@ -22,7 +22,7 @@ import (
 type mirrorFlags struct {
 	chain, genesis, dir, keepShares string
 	http, metrics, cert, key        string
-	upstreams, organisers           []string
+	upstreams, organisers, proxies  []string
 	retired                         bool
 	limits                          api.Limits
 	logging
@@ -80,6 +80,10 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	// directly. See journal/sharing-a-mirror.md.
 	flags.IntVar(&f.limits.PerAddress, "max-per-address", 0,
 		"connections from one address (default: no limit, to suit a proxy in front)")
+	// Behind a proxy that is not named, all readers are one network, and one stranger can take every place for look-ups
+	// and claims. None is trusted by default, because one that passes the header on unchanged would let strangers pick their
+	// networks. Name yours if it sets the header. See journal/bugs/H6-look-ups-behind-nginx.md.
+	flags.StringSliceVar(&f.proxies, "proxy", nil, "the `ADDRESS` or network of a proxy whose X-Forwarded-For is believed; repeat it")
 	f.logging.addFlags(cmd)
 	configurable(cmd, "mirror", "dir", "genesis", "tls-cert", "tls-key")
 }
@@ -114,6 +118,10 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 		return c, err
 	}
 	c.Organisers, err = organisersFlag(f.organisers)
+	if err != nil {
+		return c, err
+	}
+	c.Proxies, err = proxiesFlag(f.proxies)
 	if err != nil {
 		return c, err
 	}

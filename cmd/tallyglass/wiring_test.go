@@ -27,15 +27,27 @@ func TestEveryFlagOfAMirrorReachesItsSettings(t *testing.T) {
 	f.addFlags(cmd)
 	chaintest.Must(0, cmd.ParseFlags([]string{
 		"--chain", chain.Hash().String(), "--upstream", "http://a", "--dir", dir, "--genesis", genesis, "--organiser", anOrganiser,
-		"--keep-shares", "2d", "--max-connections", "7", "--tls-cert", pem, "--tls-key", pem,
+		"--keep-shares", "2d", "--max-connections", "7", "--tls-cert", pem, "--tls-key", pem, "--proxy", "127.0.0.1",
 	}))
 	c := chaintest.Must(f.config())
-	if c.Chain == nil || len(c.Organisers) != 1 || c.KeepShares != 48*time.Hour || c.Limits.Connections != 7 || c.TLS == nil {
+	if c.Chain == nil || len(c.Organisers) != 1 || c.KeepShares != 48*time.Hour || c.Limits.Connections != 7 || c.TLS == nil ||
+		len(c.Proxies) != 1 {
 		t.Errorf("the settings are %+v", c)
 	}
 	f.http = ""
 	if _, err := f.config(); err == nil {
 		t.Error("it would listen on every interface")
+	}
+}
+
+func TestAProxyIsAnAddressOrANetworkAndNeverEverybody(t *testing.T) {
+	for text, want := range map[string]string{
+		"127.0.0.1": "127.0.0.1/32", "::1": "::1/128", "::ffff:10.0.0.1": "10.0.0.1/32", "10.0.0.0/24": "10.0.0.0/24",
+		"localhost": "", "127.0.0.1:80": "", "": "", "0.0.0.0/0": "", "::/0": "", "::ffff:10.0.0.0/120": "",
+	} {
+		if got, err := proxiesFlag([]string{text}); (err == nil) != (want != "") || (err == nil && got[0].String() != want) {
+			t.Errorf("%q gives %v and the error %v", text, got, err)
+		}
 	}
 }
 

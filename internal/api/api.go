@@ -14,6 +14,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"net/netip"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -69,6 +70,8 @@ type Config struct {
 
 	// Limits apply to Listener. The zero value is [MirrorLimits].
 	Limits Limits
+	// Proxies are trusted to name each request's reader, in X-Forwarded-For. Queues and the pool of claims are shared by that.
+	Proxies []netip.Prefix
 	// Reserved is a second way in, for the operator's own mirrors. It shares no
 	// budget with Listener, so no flood there can shut them out.
 	Reserved net.Listener
@@ -153,6 +156,6 @@ func (s *server) newEndpoint(l Limits, q *queues) *httpd.Endpoint {
 		return func() *httpd.Problem { return s.handle(req) }
 	})
 	endpoint.TakesPost = func(path []byte) bool { return string(bytes.TrimPrefix(path, s.chainPath)) == drawsPath }
-	endpoint.Vital = s.vital
+	endpoint.Vital, endpoint.Proxies = s.vital, s.Proxies
 	return endpoint
 }

@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
-	"os/exec"
 	"strings"
 	"sync"
 	"testing"
@@ -18,7 +17,6 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestThroughNginx(t *testing.T) {
@@ -67,7 +65,7 @@ func TestNginxLimitsEachReader(t *testing.T) {
 	s := start(t)
 	s.Open(1)
 	// The header stands in for addresses that this machine does not have.
-	url := apitest.Nginx(t, s.URL, "readers 1000;", "readers 2; set_real_ip_from 127.0.0.1; real_ip_header X-From;")
+	url := apitest.Nginx(t, s.URL, "readers 1000;", "readers 2;", "real_ip_header proxy_protocol", "real_ip_header X-From")
 	for i, from := range []string{"2001:db8:a:1::1", "2001:db8:a:2::1"} {
 		go get(url+"/v1/rounds/2?wait=30s", "X-From", from)
 		s.await("waiting", i+1)
@@ -81,7 +79,7 @@ func TestNginxLimitsEachReader(t *testing.T) {
 func TestNginxCountsAnIPv4NetworkAsOneReader(t *testing.T) {
 	s := start(t)
 	s.Open(1)
-	url := apitest.Nginx(t, s.URL, "readers 1000;", "readers 2; set_real_ip_from 127.0.0.1; real_ip_header X-From;")
+	url := apitest.Nginx(t, s.URL, "readers 1000;", "readers 2;", "real_ip_header proxy_protocol", "real_ip_header X-From")
 	for i, from := range []string{"192.0.2.1", "192.0.2.2"} {
 		go get(url+"/v1/rounds/2?wait=30s", "X-From", from)
 		s.await("waiting", i+1)
@@ -126,18 +124,47 @@ func lookUpsThatPass(t *testing.T, closes time.Time) (passed int) {
 	return passed
 }
 
-// searchPlaces is how many look-ups of old draws a mirror takes at once. Behind nginx it cannot tell whose they are.
+// searchPlaces is how many look-ups of old draws wait at a mirror.
 const searchPlaces = 16
 
+// One stranger takes every place, and goes on asking after the readers have come.
 func TestNginxLetsNoNetworkTakeEveryPlaceForSearches(t *testing.T) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		t.Skip("nginx is not installed")
+	var asking sync.WaitGroup
+	t.Cleanup(asking.Wait)
+	held := api.HoldSearches(t)
+	held.URL = apitest.Nginx(t, held.URL)
+	release := sync.OnceFunc(func() { close(held.Release) })
+	defer release()
+	const flood, readers = 2 * searchPlaces, 3 // the queue takes one reader in 65,536 for the stranger
+	type outcome struct {
+		ofReader bool
+		status   int
 	}
-	if known.Bug(t, "H6", `20 look-ups passed`) {
-		return
+	outcomes := make(chan outcome, 2*flood+readers)
+	for wave, count := range []byte{flood, readers, flood} {
+		for i := range count {
+			network, id := 100+i, held.ID
+			if wave != 1 {
+				network = 0
+				id[len(id)-1-wave] ^= 1 + i
+			}
+			asking.Go(func() { outcomes <- outcome{wave == 1, held.LookUp(network, id)} })
+		}
+		for range count {
+			<-held.Arrived
+		}
 	}
-	if passed := lookUpsThatPass(t, time.Now().AddDate(0, 0, -7)); passed == 0 || passed > searchPlaces/8 {
-		t.Errorf("%d look-ups passed", passed)
+	found := 0
+	for i := range cap(outcomes) {
+		if i == cap(outcomes)-searchPlaces { // all the others have lost their places
+			release()
+		}
+		if o := <-outcomes; o.ofReader && o.status == http.StatusOK {
+			found++
+		}
+	}
+	if found == 0 {
+		t.Error("no reader found the draw")
 	}
 }
 
@@ -167,26 +194,20 @@ func TestNginxGivesUpOnHalfARequestWithinSeconds(t *testing.T) {
 	}
 }
 
-// This nginx has 512 connections, and no firewall before it. The timeout is long, as if the stranger kept opening more.
+// This nginx has 4,096 connections, and no firewall before it. The timeout is long, as if the stranger kept opening more.
 func TestHalfRequestsFromOneAddressDoNotFillNginx(t *testing.T) {
-	if _, err := exec.LookPath("nginx"); err != nil {
-		t.Skip("nginx is not installed")
-	}
-	if known.Bug(t, "H5", `a newcomer got no round`) {
-		return
-	}
+	t.Parallel()
 	s := start(t)
 	s.Open(1)
 	url := apitest.Nginx(t, s.URL, "client_header_timeout 5s", "client_header_timeout 60s")
-	for range 600 {
+	for range 4800 {
 		sendToNginx(t, url, "GET /v1/info HTTP/1.1\r\n")
 		time.Sleep(time.Millisecond)
 	}
-	conn := sendToNginx(t, url, "GET /v1/rounds/1 HTTP/1.0\r\n\r\n")
-	conn.SetReadDeadline(time.Now().Add(2 * time.Second))
-	if answer, err := io.ReadAll(conn); !strings.Contains(string(answer), " 200 ") {
-		t.Errorf("a newcomer got no round: %v", err)
-	}
+	conn := dialFrom(t, "127.1.0.1", url)
+	conn.SetDeadline(time.Now().Add(20 * time.Second))
+	request(conn, "/v1/rounds/1")
+	expect(t, "a newcomer from another network", answer(conn), 200, round(1).JSON())
 }
 
 func TestNginxRefusesBadRequestsWithProblemDocuments(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"net/netip"
 	"slices"
 	"sync"
 	"testing"
@@ -83,8 +84,16 @@ func TestACachedTranscriptNeedsNoQueue(t *testing.T) {
 	wantStatuses(map[string]int{"rounds/1/transcript": 200, "rounds/latest/transcript": 200})
 }
 
-// A search may read 256 blocks. Here one is held up, while strangers in 32 networks take every place.
-func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
+// HeldSearches is a server with one old draw. A search may read 256 blocks, and here one is held up until Release is closed.
+// It is exported for the test that puts nginx in front.
+type HeldSearches struct {
+	URL     string
+	ID      registry.ID
+	Arrived <-chan struct{} // tells of each look-up
+	Release chan<- struct{}
+}
+
+func HoldSearches(t *testing.T) *HeldSearches {
 	network := chaintest.New(1, 4, spec.Params{StartMS: 1_000_000_000_000, RoundsPerEpoch: 1, EpochsPerBlock: 1})
 	claim := chaintest.Claim(network.Hash(), "ann", "old", network.Due(0), "")
 	id := claim.ID(network.Hash())
@@ -101,30 +110,48 @@ func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
 	s.Retired = true
 	l, queues := chaintest.Must(net.Listen("tcp", "127.0.0.1:0")), newQueues(s.Limits)
 	var holdUp sync.Once
+	arrived := make(chan struct{}, 1000)
 	searching, release := make(chan struct{}), make(chan struct{})
 	endpoint := httpd.NewEndpoint(s.Limits.Limits, s.metrics, s.broadcaster, func(c *httpd.Conn) httpd.Handler {
 		return func() *httpd.Problem {
+			if string(c.Path) == "/healthz" {
+				c.Reply(http.StatusOK, nil, "Content-Length: 0\r\n")
+				return nil
+			}
 			holdUp.Do(func() {
 				c.Detach()
 				go queues[costSearch].Run(c, func() error { close(searching); <-release; return nil })
 				<-searching
 			})
+			arrived <- struct{}{}
 			return s.handle(&request{conn: c, queues: queues})
 		}
 	})
+	endpoint.Proxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
 	var serving sync.WaitGroup
 	serving.Go(func() { endpoint.Serve(t.Context(), l, nil) })
 	t.Cleanup(serving.Wait)
-	lookUp := func(network byte, id registry.ID) int {
-		dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, network, 1)}}
-		client := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
-		response, err := client.Get("http://" + l.Addr().String() + "/v1/draws/" + id.String())
-		if err != nil {
-			return 0 // as strangers do that are still waiting when the test ends
-		}
-		defer response.Body.Close()
-		return response.StatusCode
+	return &HeldSearches{"http://" + l.Addr().String(), id, arrived, release}
+}
+
+// LookUp returns the status that a reader in some network gets.
+func (h *HeldSearches) LookUp(network byte, id registry.ID) int {
+	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, network, 1)}}
+	client := http.Client{Transport: &http.Transport{DialContext: dialer.DialContext, DisableKeepAlives: true}}
+	response, err := client.Get(h.URL + "/v1/draws/" + id.String())
+	if err != nil {
+		return 0 // as strangers do that are still waiting when the test ends
 	}
+	defer response.Body.Close()
+	return response.StatusCode
+}
+
+// Strangers in 32 networks take every place.
+func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	held := HoldSearches(t)
+	id, lookUp, release := held.ID, held.LookUp, held.Release
 	const networks, each = 32, 3
 	refused := make(chan int, networks*each)
 	for i := range byte(networks * each) {

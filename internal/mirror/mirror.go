@@ -20,6 +20,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"net/netip"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -52,9 +53,10 @@ type Config struct {
 	Dir       string
 	Listener  net.Listener
 
-	Chain      *spec.Chain   // fetched, if nil and not in Dir
-	KeepShares time.Duration // how far back; 0 is for ever
-	Organisers []spec.Hash   // whose claims are served first
+	Chain      *spec.Chain    // fetched, if nil and not in Dir
+	KeepShares time.Duration  // how far back; 0 is for ever
+	Organisers []spec.Hash    // whose claims are served first
+	Proxies    []netip.Prefix // that are trusted to name their readers
 	Limits     api.Limits
 	TLS        *tls.Config
 	Log        *slog.Logger
@@ -185,7 +187,7 @@ func (m *mirror) run(stop context.Context) error {
 func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() []byte) error {
 	c := api.Config{
 		Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
-		CaughtUp: caughtUp, Status: status, Retired: m.retired(),
+		CaughtUp: caughtUp, Status: status, Retired: m.retired(), Proxies: m.Proxies,
 		TakesClaims: func() bool { return !m.retired() },
 		OnReader:    func() {}, Evidence: func(string) []byte { return nil }, // only members have a use for these
 		Log: m.Log, Registry: m.Registry, Now: m.Now,

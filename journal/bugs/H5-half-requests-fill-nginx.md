@@ -1,16 +1,18 @@
 # H5: Half requests from one address filled nginx
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestNginxGivesUpOnHalfARequestWithinSeconds`, `TestNginxRefusesBadRequestsWithProblemDocuments`, `TestHalfRequestsFromOneAddressDoNotFillNginx`
+**State:** fixed. **Found by:** a tester. **Test:** `TestHalfRequestsFromOneAddressDoNotFillNginx`, `TestNginxGivesUpOnHalfARequestWithinSeconds`, `TestNginxRefusesBadRequestsWithProblemDocuments`
 
 **How it showed.** One address opened 9,000 connections, and sent only a first line on each. None of 40 newcomers got an answer. The tester also saw that nginx's own 400 and 405 were HTML.
 
-**Cause.** nginx counts a connection against its network only once the whole header has come, and waited 60 s for that.
+**Cause.** nginx's http block counts a connection against its network only once the whole header has come, and waited 60 s for that.
 
-**Fix.** It now waits 5 s, and `deploy/nftables.conf` allows each network 1,200 connections. Those errors are now problem documents.
-nginx's http block cannot bound such connections by itself, so the bug remains where those rules are not loaded. The third test, which is expected to fail, shows that. No test in CI loads the rules, since that takes root.
+**A first fix** made it wait 5 s, gave those errors the API's form, and shipped firewall rules that counted connections. That left the bug wherever the rules were not loaded, and nothing told the operator so.
 
-**Cost.** A header must arrive within 5 s. An operator has one more file to install.
+**Fix.** Readers now come in through nginx's `stream` block, which counts a connection as soon as it is accepted, and allows each network 1,200. It hands them on to the http block, which listens only on loopback.
+`deploy/nginx.conf` has become a whole configuration, so it also sets `worker_connections`, of which Debian's 768 were fewer than one network may take. Without the stream module nginx refuses to start. The firewall rules are gone.
 
-**Runs.** The first two tests fail without the fix. With the rules loaded, the tester's script had all 40 newcomers served. The rule for IPv6 was loaded, and not tried.
+**Cost.** An operator must install the stream module, and replace nginx's main file. Each reader's connection takes two more of nginx's, and its bytes one more hop. A header must arrive within 5 s.
 
-A second tester read the change and its tests, and found no fault, but made no run of real programs against it.
+**The test** now has an nginx of 4,096 connections and 4,800 half requests, in place of 512 and 600, so that it meets the shipped limit. Its newcomer is from another network, as P50 says. It was from the stranger's own address, which no server could have told apart.
+
+**Runs.** RUNS

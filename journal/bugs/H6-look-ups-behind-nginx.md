@@ -1,13 +1,21 @@
-# H6: One address behind nginx hid old draws
+# H6: One address behind nginx hid old draws, and could fill the pool of claims
 
-**State:** open. **Found by:** a tester. **Test:** `TestNginxLetsNoNetworkTakeEveryPlaceForSearches`
+**State:** fixed. **Found by:** a tester. **Test:** `TestNginxLetsNoNetworkTakeEveryPlaceForSearches`, `TestAClaimPassesAStrangersFloodBehindNginx`, `TestOnlyATrustedProxyCanNameAReader`
 
 **How it showed.** One address kept 64 look-ups of old IDs under way through the shipped nginx. `draw find` then succeeded at most 2 times of 20.
+The tester read that the pool of claims had the same fault, and the second test bears that out: after a stranger's 1,024 claims, an organiser's was refused.
 
-**Cause.** A mirror shares its 16 places for searches among networks, and behind nginx all readers are one network.
+**Cause.** A mirror shares its queues and its pool among networks, and behind nginx all readers were one network.
 
-**What was tried.** nginx allowed each network 2 look-ups at once. In the tester's script the draw was then found 20 times of 20, though eight networks could still take every place.
-But nginx cannot tell an old draw from a recent one, and a second tester showed that the limit failed ordinary readers: see [FA2](FA2-look-ups-refused.md). That was the worse bug, so the limit was taken out.
+**A first attempt** had nginx allow each network 2 look-ups at once. But nginx cannot tell an old draw from a recent one, and that failed ordinary readers: see [FA2](FA2-look-ups-refused.md). It was taken out.
 
-**What is left.** The test is expected to fail. By reading, the pool of claims has one line for all unlisted organisers behind nginx too.
-The cure for both is for a mirror to take the reader's address from a proxy that it is told to trust. That was not tried.
+**Fix.** A mirror has the setting `proxy`. A request from such an address counts as that of the last entry in `X-Forwarded-For`, which the proxy itself has written. From anybody else the header is ignored.
+The shipped nginx sets it, and the shipped settings name 127.0.0.1. The program by itself trusts nobody, because a proxy that passed the header on unchanged would let a stranger pass for every network.
+Connections are still shared by the address at their other end, since a proxy uses one for many readers. nginx limits those itself.
+
+**Cost.** An operator with settings of their own must add `proxy`. Whoever can connect from a trusted address can pass for any network.
+
+**The first test was replaced.** It wanted nginx to pass at most two look-ups to a dummy, which was the first attempt's rule, and contradicts the test of FA2.
+It now puts a real server behind nginx, has one stranger send 64 look-ups, and wants the draw to be found.
+
+**Runs.** RUNS

@@ -42,7 +42,8 @@ type Conn struct {
 	secure   *tls.Config // nil without TLS
 	underTLS *tlsSocket  // nil until the handshake is over
 	in       *input      // nil while there is nothing in it
-	from     netip.Addr
+	peer     netip.Addr  // at the other end, by which connections are shared
+	from     netip.Addr  // of the request's reader, by which work is shared; see [readerOf]
 	place    place
 	further  place   // among the endpoint's furthers, if its last request was one
 	handle   Handler // nil until the first bytes have come
@@ -79,7 +80,7 @@ func (e *Endpoint) newConn(accepted net.Conn, secure *tls.Config) *Conn {
 	c.socket.Backlogged = c.backlogged
 	c.stream = c.socket
 	if tcp, ok := accepted.RemoteAddr().(*net.TCPAddr); ok {
-		c.from = tcp.AddrPort().Addr()
+		c.peer = tcp.AddrPort().Addr()
 	}
 	return c
 }
@@ -92,7 +93,7 @@ func (c *Conn) Header(name string) []byte {
 	return c.in.header.Peek(name)
 }
 
-// Network returns the widest network by which the client's fair shares are counted.
+// Network returns the widest network by which the fair shares of the request's reader are counted.
 func (c *Conn) Network() netip.Prefix { return prefixesOf(c.from)[0] }
 
 // IsPost reports whether the request's method is POST.
@@ -287,7 +288,7 @@ func (c *Conn) readRequest() *Problem {
 	} else if length := header.ContentLength(); length > 0 || length == -1 { // -1 is chunked
 		return errBody
 	}
-	c.Path, c.Query = path, query
+	c.Path, c.Query, c.from = path, query, readerOf(c)
 	c.closing = header.ConnectionClose() || !header.IsHTTP11()
 	return nil
 }

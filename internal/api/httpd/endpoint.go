@@ -63,6 +63,8 @@ type Endpoint struct {
 	// Vital, if set, picks requests that are not refused while the rate is spent, since one stranger can spend it.
 	// They are held back for the time that it returns, which bounds their cost. For any other it returns 0.
 	Vital func(path, query []byte) time.Duration
+	// Proxies are believed when they say for whom they make a request.
+	Proxies []netip.Prefix
 
 	limits      Limits
 	metrics     *Metrics
@@ -180,7 +182,7 @@ func (e *Endpoint) closeSocket(c *Conn) {
 
 // admit gives a connection a place, which may cost another its own.
 func (e *Endpoint) admit(c *Conn) *Problem {
-	p, evicted, why := e.conns.add(c.from, c)
+	p, evicted, why := e.conns.add(c.peer, c)
 	if why != nil {
 		return why
 	}
@@ -198,7 +200,7 @@ func (e *Endpoint) admit(c *Conn) *Problem {
 func (e *Endpoint) setFurther(c *Conn, further bool) {
 	switch was := c.further.element != nil; {
 	case further && !was && c.place.element != nil: // a visitor has no place
-		c.further, _, _ = e.furthers.add(c.from, c.place) // that set has no limit
+		c.further, _, _ = e.furthers.add(c.peer, c.place) // that set has no limit
 	case was && !further:
 		e.furthers.remove(c.further)
 		c.further = place{}

@@ -150,7 +150,7 @@ func (s *tlsSocket) Write(b []byte) (int, error) {
 // acquire waits for a place, and then for the end of any broadcast. Even closing a connection can wait for that.
 func (s *tlsSocket) acquire() error {
 	e := s.conn.endpoint
-	s.holding = e.handshakes.enter(s.conn.from, s.conn.left)
+	s.holding = e.handshakes.enter(s.conn.peer, s.conn.left)
 	runtime.Gosched() // or each handshake would pass its core straight to the next, and reads would starve
 	e.broadcaster.awaitWrites()
 	if !s.holding {

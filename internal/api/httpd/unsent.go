@@ -44,7 +44,7 @@ func (e *Endpoint) trimUnsent() {
 	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(a.bytes, b.bytes) })
 	networks := map[netip.Prefix]int{}
 	for i, h := range holders {
-		network := h.conn.Network()
+		network := prefixesOf(h.conn.peer)[0]
 		networks[network] += h.bytes
 		holders[i].rank = networks[network]
 	}

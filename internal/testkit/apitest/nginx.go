@@ -2,6 +2,7 @@ package apitest
 
 import (
 	"fmt"
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -13,7 +14,8 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-// Nginx runs deploy/nginx.conf, with only its addresses and folder changed.
+// Nginx runs deploy/nginx.conf, in one process of 4,096 connections, with its own addresses and folders.
+// Each pair of changes is a text in that file, and what replaces it.
 func Nginx(t *testing.T, upstream string, changes ...string) (url string) {
 	program, err := exec.LookPath("nginx")
 	if err != nil {
@@ -23,13 +25,23 @@ func Nginx(t *testing.T, upstream string, changes ...string) (url string) {
 	free.Close()
 	_, source, _, _ := runtime.Caller(0)
 	shipped := filepath.Join(filepath.Dir(source), "../../../deploy/nginx.conf")
-	site := strings.NewReplacer("/var/cache/nginx/tallyglass", dir+"/cache", "listen 80", "listen "+free.Addr().String(),
-		"127.0.0.1:8080", strings.TrimPrefix(upstream, "http://")).Replace(string(chaintest.Must(os.ReadFile(shipped))))
-	site = strings.NewReplacer(changes...).Replace(site)
+	_, port, _ := net.SplitHostPort(free.Addr().String())
+	var folders string
 	for _, kind := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
-		site += fmt.Sprintf("%s_temp_path %s/%[1]s;\n", kind, dir)
+		folders += fmt.Sprintf(" %s_temp_path %s/%[1]s;", kind, dir)
 	}
-	conf := fmt.Sprintf("daemon off; master_process off; pid %s/pid; events {} http { access_log off; %s }", dir, site)
+	conf := strings.NewReplacer(
+		"user www-data;", "daemon off; master_process off;", "worker_connections 100000", "worker_connections 4096",
+		"/run/nginx.pid", dir+"/pid", "/var/cache/nginx/tallyglass", dir+"/cache", "/var/log/nginx/error.log", "stderr",
+		"access_log /var/log/nginx/access.log;", "access_log off;"+folders,
+		"listen 80", "listen "+free.Addr().String(), ":8079", ":"+port, "127.0.0.1:8080", strings.TrimPrefix(upstream, "http://"),
+	).Replace(string(chaintest.Must(os.ReadFile(shipped))))
+	for i := 0; i < len(changes); i += 2 {
+		if !strings.Contains(conf, changes[i]) {
+			t.Fatalf("nginx.conf lacks %q", changes[i])
+		}
+	}
+	conf = strings.NewReplacer(changes...).Replace(conf)
 	if err := os.WriteFile(dir+"/nginx.conf", []byte(conf), 0o600); err != nil {
 		t.Fatal(err)
 	}

@@ -35,6 +35,7 @@ export async function startMirror(net, name, behindNginx) {
   const flags = [`--chain=${net.chain}`, `--dir=${join(net.dir, name)}`, `--http=${address}`];
   flags.push(...net.nodes.slice(-3).map(({ url }) => `--upstream=${url}`));
   if (!behindNginx) flags.push(`--tls-cert=${net.cert}`, `--tls-key=${net.key}`);
+  else flags.push("--proxy=127.0.0.1");
   const start = () => spawn(net.binary, ["mirror", ...flags], { stdio: "ignore" });
   const nginx = behindNginx && (await startNginx(net, name, address));
   let child = start();
@@ -54,14 +55,21 @@ async function startNginx(net, name, upstream) {
   const [address, dir] = [await freeAddress(), join(net.dir, `${name}-nginx`)];
   mkdirSync(dir, { recursive: true });
   chmodSync(net.dir, 0o755); // as root, nginx runs its workers as nobody
-  const shipped = readFileSync(new URL("../../../deploy/nginx.conf", import.meta.url), "utf8")
-    .replace("/var/cache/nginx/tallyglass", join(dir, "cache"))
-    .replace("127.0.0.1:8080", upstream)
-    .replace("listen 80;", `listen ${address} ssl; ssl_certificate ${net.cert}; ssl_certificate_key ${net.key};`);
   const folders = ["client_body", "proxy", "fastcgi", "uwsgi", "scgi"].map(
     (kind) => `${kind}_temp_path ${dir}/${kind};`,
   );
-  const config = `daemon off; pid ${dir}/pid; events {} http { access_log off; ${folders.join(" ")}\n${shipped} }`;
+  const secure = `ssl_certificate ${net.cert}; ssl_certificate_key ${net.key};`;
+  const config = readFileSync(new URL("../../../deploy/nginx.conf", import.meta.url), "utf8")
+    .replace("user www-data;", "daemon off;")
+    .replace(/worker_processes auto;[^}]*}/, "events { worker_connections 4096; }")
+    .replace("/run/nginx.pid", join(dir, "pid"))
+    .replace("/var/log/nginx/error.log", join(dir, "log"))
+    .replace("/var/cache/nginx/tallyglass", join(dir, "cache"))
+    .replace("access_log /var/log/nginx/access.log;", `access_log off; ${folders.join(" ")} ${secure}`)
+    .replace("127.0.0.1:8080", upstream)
+    .replace("listen 80", `listen ${address}`)
+    .replaceAll(":8079 proxy_protocol", ":8079 ssl proxy_protocol")
+    .replaceAll(":8079", `:${address.split(":")[1]}`);
   writeFileSync(join(dir, "nginx.conf"), config);
   return {
     address,
