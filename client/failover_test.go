@@ -17,6 +17,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -329,6 +330,7 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 			}
 			c := all.client()
 			watch(t, c, 1, 8, step)
+			synctest.Wait() // until every mirror has seen round 8, or some would hold it back and rightly be dialled again
 			for _, m := range all {
 				m.dials.Store(0)
 			}

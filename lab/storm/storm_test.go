@@ -75,8 +75,8 @@ func (a aim) judge(t *testing.T, r Result) {
 	}
 }
 
-// A smaller crowd meets smaller mirrors, so the load is always that of 40,000. The longest scenarios have the
-// smallest, to save time. With -whole, every client of a group is simulated, which takes hours.
+// A smaller crowd meets smaller mirrors, so the load is always that of 40,000. With -short, the longest
+// scenarios have a smaller one still. With -whole, every client of a group is simulated, which takes hours.
 func TestEveryScenarioKeepsThePromiseOnMirrorsSizedByTheGuide(t *testing.T) {
 	for _, s := range Scenarios {
 		t.Run(s.Name, func(t *testing.T) {
@@ -84,7 +84,7 @@ func TestEveryScenarioKeepsThePromiseOnMirrorsSizedByTheGuide(t *testing.T) {
 			setup := guided
 			if *whole {
 				setup.Clients = setup.crowd()
-			} else if s.length*time.Duration(s.mirrors()) > time.Hour || aims[s.Name].overloaded {
+			} else if testing.Short() && (s.length*time.Duration(s.mirrors()) > time.Hour || aims[s.Name].overloaded) {
 				setup.Clients = 40
 			}
 			aims[s.Name].judge(t, Run(s, setup))
