@@ -80,10 +80,11 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	// directly. See journal/sharing-a-mirror.md.
 	flags.IntVar(&f.limits.PerAddress, "max-per-address", 0,
 		"connections from one address (default: no limit, to suit a proxy in front)")
-	// Behind a proxy that is not named, all readers are one network, and one stranger can take every place for look-ups
-	// and claims. None is trusted by default, because one that passes the header on unchanged would let strangers pick their
+	// Behind a proxy that is not named, one stranger can take every place for look-ups and claims, a loss that has no
+	// figure. None is trusted by default, because one that passes the header on unchanged would let strangers pick their
 	// networks. Name yours if it sets the header. See journal/bugs/H6-look-ups-behind-nginx.md.
-	flags.StringSliceVar(&f.proxies, "proxy", nil, "the `ADDRESS` or network of a proxy whose X-Forwarded-For is believed; repeat it")
+	flags.StringSliceVar(&f.proxies, "proxy", nil,
+		"the `ADDRESS` or network of a proxy whose X-Forwarded-For is believed; repeat it")
 	f.logging.addFlags(cmd)
 	configurable(cmd, "mirror", "dir", "genesis", "tls-cert", "tls-key")
 }

@@ -70,7 +70,7 @@ type Config struct {
 
 	// Limits apply to Listener. The zero value is [MirrorLimits].
 	Limits Limits
-	// Proxies are trusted to name each request's reader, in X-Forwarded-For. Queues and the pool of claims are shared by that.
+	// Proxies are trusted to name each request's reader, in X-Forwarded-For. Queues and the pool are shared by that.
 	Proxies []netip.Prefix
 	// Reserved is a second way in, for the operator's own mirrors. It shares no
 	// budget with Listener, so no flood there can shut them out.

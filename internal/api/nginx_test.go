@@ -135,13 +135,14 @@ func TestNginxLetsNoNetworkTakeEveryPlaceForSearches(t *testing.T) {
 	held.URL = apitest.Nginx(t, held.URL)
 	release := sync.OnceFunc(func() { close(held.Release) })
 	defer release()
-	const flood, readers = 2 * searchPlaces, 3 // the queue takes one reader in 65,536 for the stranger
+	// Three ask, since the queue may take one for the stranger. They share a search, so they lose places one by one.
+	const readers, before, after = 3, 2 * searchPlaces, 8 * searchPlaces
 	type outcome struct {
 		ofReader bool
 		status   int
 	}
-	outcomes := make(chan outcome, 2*flood+readers)
-	for wave, count := range []byte{flood, readers, flood} {
+	outcomes := make(chan outcome, before+readers+after)
+	for wave, count := range []byte{before, readers, after} {
 		for i := range count {
 			network, id := 100+i, held.ID
 			if wave != 1 {

@@ -8,6 +8,6 @@
 
 **Fix.** That limit is taken out.
 
-**Cost.** H6 takes one network again, where it took eight.
+**Cost.** H6 took one network again, where it had taken eight, until it was fixed in another way.
 
 **Runs.** The test fails with the limit. With real programs, no call of 100 fails without it, and none fails straight at the mirror.

@@ -15,4 +15,5 @@
 
 **The test** now has an nginx of 4,096 connections and 4,800 half requests, in place of 512 and 600, so that it meets the shipped limit. Its newcomer is from another network, as P50 says. It was from the stranger's own address, which no server could have told apart.
 
-**Runs.** RUNS
+**Runs.** The test fails without the limit in the stream block. The tester's script, adapted to the new file and with no firewall, had all 40 newcomers served.
+Its control, straight at the mirror, ran out of time on busy cores. The stream block's count for IPv6 was not tried.

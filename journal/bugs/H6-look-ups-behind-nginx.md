@@ -16,6 +16,7 @@ Connections are still shared by the address at their other end, since a proxy us
 **Cost.** An operator with settings of their own must add `proxy`. Whoever can connect from a trusted address can pass for any network.
 
 **The first test was replaced.** It wanted nginx to pass at most two look-ups to a dummy, which was the first attempt's rule, and contradicts the test of FA2.
-It now puts a real server behind nginx, has one stranger send 64 look-ups, and wants the draw to be found.
+It now puts a real server behind nginx, has one stranger send 160 look-ups, and wants the draw to be found.
 
-**Runs.** RUNS
+**Runs.** The first two tests fail if nginx does not set the header. In the tester's script, with a real mirror behind nginx, the draw was found 20 times of 20 in both of two floods.
+With the same mirror started without `proxy`, it was found 0 times of 20.

@@ -5,10 +5,12 @@
 **How it showed.** `worst-order` failed twice in a row with "the attacker did not act", though every promise was kept. An earlier commit had failed so once, on overloaded cores.
 
 **The cause** was in the test. The colluder that makes the block also floods two of the members whose tokens it needs. In a trace it never got a quorum of them, so it had no voucher to hide.
-Without its flood it had one in 3 runs of 3. On `cf67b38` it had one in spite of the flood, at three heights of five. We did not trace what has changed. Its questions probably cost its account more, now that reads are checked against headers ([K8](K8-leftover-shares.md)).
+Its questions for history share a lane with its block, which waits behind them. Without those alone it has a voucher, and without any flood it had one in 3 runs of 3.
+On `cf67b38` it had one in spite of the flood, at three heights of five. Its questions probably cost its account more, now that reads are checked against headers ([K8](K8-leftover-shares.md)).
 
-**The fix.** `worst-order` keeps its attacker, flood, length and limits. It demands that the colluders sent a block, and no longer that they hid a voucher.
-The new `patient-maker` makes that demand, with the same limits. Its attacker is the same, except that the maker does not flood.
+**The fix.** `worst-order` keeps its attacker, flood, length and limits. It demands that the maker itself sent a block and flooded, and no longer that it hid a voucher.
+The new `patient-maker` makes that demand, with the same limits, and CI plays it on small machines too. Its attacker is the same, except that the maker leaves `WantHistory` out of its six kinds of question.
 
-**The cost.** One more scenario, of two minutes. No scenario is now sure to have a hidden voucher and the flood of all f at once,
-and in the runs that a reviewer read, nobody had to fetch a block from the colluders. That reviewer accepted the change, and suggests a maker that floods with all but `WantHistory`.
+**The cost.** One more scenario, of two minutes. Neither scenario demands that somebody had to fetch a block from the colluders, and the old one did not either.
+
+**Runs.** A reviewer found a first version too weak, since its maker did not flood at all, and any colluder's block met the demand. Both scenarios pass at 7 members as they are now.

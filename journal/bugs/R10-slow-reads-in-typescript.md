@@ -29,6 +29,6 @@ and an abandoned one costs a handshake. At 7.5 reads a second and four servers t
 
 With lists in random order, one that held back cost 5.27 s before, and waves of three to five failed 44 reads of 596. None failed after, and the slowest took 2.1 s. The promise check itself was not run for this file.
 
-In Node, no read of a burst of 1,000 failed, before or after. It takes about 7 s, because the client's one thread needs 6 ms or more to check each round.
+In Node, no read of a burst of 1,000 failed, before or after. It takes about 7 s, because the client's one thread needs 6 ms or more to check each round: see [H9](H9-burst-outruns-one-thread.md).
 
 A second tester had real clients read while the one good mirror of eight kept changing, and the rest hung, dripped, denied or refused. None of 898 reads failed, and the slowest took 2.7 s.

@@ -8,6 +8,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Chain, Client, TallyglassError } from "tallyglass";
 import { openStream } from "../dist/client/http.js";
+import { knownBug } from "./known.js";
 import { lineageOf } from "./lineage.js";
 import { responseOf, streamOf, tick } from "./stream.js";
 import { chainNamed, text, vectors } from "./vectors.js";
@@ -395,6 +396,30 @@ for (const bad of [0, 5]) {
     atMost([Date.now() - start], 5000);
   });
 }
+
+/** How long a burst of reads takes, if each check keeps the thread for 6 ms, as a real one does. */
+async function checkedBurst(t, count) {
+  mock.timers.tick(60_000);
+  const checks = t.mock.method(chain, "verifyRound", (body) => {
+    mock.timers.setTime(Date.now() + 6);
+    return parse(body);
+  }).mock;
+  const [{ client, failures }, start] = [network({ servers: 6, slow: 20 }), Date.now()];
+  await run(Promise.all(Array.from({ length: count }, (_, i) => client.get(1 + (i % BLOCK)))));
+  assert.deepEqual([checks.callCount(), failures], [count, []]);
+  return Date.now() - start;
+}
+
+test("a burst of 500 reads takes at most 5 s, though each check keeps the thread", async (t) =>
+  atMost([await checkedBurst(t, 500)], 5000));
+
+test(
+  "a burst of 1,000 reads takes at most 5 s, though each check keeps the thread",
+  knownBug("H9", /the burst took [6-8]\d{3} ms/, async (t) => {
+    const took = await checkedBurst(t, 1000);
+    assert.ok(took <= 5000, `the burst took ${took} ms`);
+  }),
+);
 
 test("a burst of reads does not fail in a browser, which makes a seventh request to a host wait", async (t) => {
   globalThis.document = { hidden: false };
