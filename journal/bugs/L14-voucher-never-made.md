@@ -13,4 +13,5 @@ The new `patient-maker` makes that demand, with the same limits, and CI plays it
 
 **The cost.** One more scenario, of two minutes. Neither scenario demands that somebody had to fetch a block from the colluders, and the old one did not either.
 
-**Runs.** A reviewer found a first version too weak, since its maker did not flood at all, and any colluder's block met the demand. Both scenarios pass at 7 members as they are now.
+**Runs.** A reviewer found a first version too weak, since its maker did not flood at all, and any colluder's block met the demand. Both scenarios pass at 7 members as they are now, `patient-maker` in 3 runs of 3.
+Its slowest height took 11 s in two of them, and 22.5 s on overloaded cores, where the schedule allows 23.5.

@@ -10,4 +10,4 @@ A mirror that lost never gave a round which the client had, so the client rightl
 **The fix.** The test waits until all else in that instant has happened. No limit, time or load has changed.
 
 **Runs.** With all nine made to lose, the case failed 60 times of 60 with that message. Left to chance, it did not fail in 1,200 runs, but in 4 of the 300 that were traced some mirror was dialled twice.
-With the fix, none was dialled twice in over 750 runs.
+With the fix, none was dialled twice in 900 runs.
