@@ -239,6 +239,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L13](bugs/L13-lingering-streams-compare.md) | Streams that nobody waited on began comparisons of lineages | fixed | a tester |
 | [L14](bugs/L14-voucher-never-made.md) | The attacker of worst-order choked on its own flood, and hid no voucher | fixed | CI |
 | [L15](bugs/L15-handshakes-at-their-limit.md) | A count of connections left no room for the further streams | fixed | a developer |
+| [L16](bugs/L16-beacon-taken-back-too-soon.md) | A test took the beacon back before every mirror had seen its round | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
@@ -287,10 +288,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [H1](bugs/H1-second-comparison-ends-the-first.md) | A dead mirror's second comparison let an answer go before the first had ended | fixed | a tester |
 | [H3](bugs/H3-page-names-the-wrong-period.md) | The page named the wrong period for a registration after a motion | fixed | a tester |
 | [H4](bugs/H4-look-up-outlives-a-conflict.md) | A round that had been looked up stayed green after a conflict | fixed | a tester |
-| [H5](bugs/H5-half-requests-fill-nginx.md) | Half requests from one address filled nginx | fixed in part | a tester |
-| [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws | open | a tester |
+| [H5](bugs/H5-half-requests-fill-nginx.md) | Half requests from one address filled nginx | fixed | a tester |
+| [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws, and could fill the pool of claims | fixed | a tester |
 | [H7](bugs/H7-slow-clock-takes-a-round-back.md) | An emptied member with a slow clock denied its last round for a moment | fixed | a tester |
 | [H8](bugs/H8-small-faults-of-the-commands.md) | A receipt for a pipe hung, and an empty committee turned the guard off | fixed | a tester |
+| [H9](bugs/H9-burst-outruns-one-thread.md) | A burst of 1,000 reads outruns the TypeScript client's one thread | open | a tester |
 | [J1](bugs/J1-forty-lost-records.md) | 40 records that are lost in one vote stop agreement until somebody resumes | not a bug | a review |
 | [J2](bugs/J2-block-lost-in-a-vote.md) | A block is lost if 42 members lose their copies during its vote | not a bug | a review |
 | [J3](bugs/J3-restart-in-a-halt.md) | A server that starts in a halt answers 503 for the latest round and for pending draws | not a bug | a review |
