@@ -1,6 +1,6 @@
 // Package fetch fills the holes of a store from sources that it does not trust: a member's peers, and
 // servers that are reached over HTTP. Members, mirrors and "tallyglass restore" all use it. Everything
-// fetched proves itself, so a source's word only decides whom to ask. The store's holes are the
+// fetched is proved, so a source's word only decides whom to ask. The store's holes are the
 // only record of what is left to do, so the work can stop at any moment and go on later.
 //
 // Some records are urgent: the newest certified block, the seals and shares of unopened rounds, recent
@@ -40,6 +40,7 @@ type Config struct {
 	Cores   int    // that may check the past at once
 	Seed    uint64 // picks which sources are asked first
 	Log     *slog.Logger
+	Now     func() time.Time // the wall clock; nil means time.Now
 	// Failed is told of each answer of a server that is refused as a lie, and of each
 	// server that does not give its newest state.
 	Failed func(*upstream.Server, error)
@@ -100,7 +101,7 @@ type result struct {
 func New(c Config) *Fetcher {
 	c.Cores = max(1, c.Cores)
 	f := &Fetcher{Config: c, wake: make(chan struct{}, 1), cores: make(chan struct{}, c.Cores)}
-	f.checker.Chain, f.checker.Store = c.Chain, c.Store
+	f.checker.Chain, f.checker.Store, f.checker.Now = c.Chain, c.Store, c.Now
 	f.machine = newMachine(c, f.send)
 	f.lost.Store(new([history.Parts]spans))
 	return f

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -162,6 +163,13 @@ func (m *machine) receive(r *request, a *history.Answer, err error, now time.Tim
 		r.end()
 		return false
 	}
+	// Without the newest of a retired committee's seals, the others cannot be checked.
+	end := a.First + uint64(len(records))
+	if part == history.Seals && end < r.want.End && end <= history.FirstSelfProvingSeal(m.chain) {
+		s.err = nil
+		r.end()
+		return false
+	}
 	// A source nearby could otherwise take nearly every turn with answers of one record.
 	s.dripped[part] = part != history.Blocks && uint64(len(records)) < r.want.Span().Len()/2 && len(a.Records) < r.bytes/2
 	if s.dripped[part] {
@@ -195,6 +203,10 @@ func (m *machine) split(a *history.Answer) ([][]byte, error) {
 // saved ends what receive began. The next view must be taken after the records were stored.
 func (m *machine) saved(r *request, err error, now time.Time) {
 	s, part := r.to, r.want.Part
+	if part == history.Blocks && errors.Is(err, history.ErrUnlinked) {
+		r.end() // its source has kept its word, so a member is not ready without this block or a later one
+		return
+	}
 	if err != nil {
 		m.fail(r, err, now)
 		return

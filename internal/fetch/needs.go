@@ -74,10 +74,13 @@ func (v view) knownEnd(c *spec.Chain, part history.Part) uint64 {
 }
 
 // checkable returns the missing records of a part that could be checked now.
-// Seals prove themselves, and all else is checked against a seal or the tip.
+// All but seals are checked against a seal or the tip.
 func (v view) checkable(c *spec.Chain, part history.Part) spans {
-	if part == history.Seals || len(v.missing[part]) == 0 {
-		return v.missing[part]
+	if len(v.missing[part]) == 0 {
+		return nil
+	}
+	if part == history.Seals {
+		return v.checkableSeals(c)
 	}
 	unproved := v.missing[history.Seals].with(store.Span{First: v.wantedHeight(), End: v.certified + 1})
 	for i, heights := range unproved {
@@ -85,6 +88,26 @@ func (v view) checkable(c *spec.Chain, part history.Part) spans {
 		unproved[i] = store.Span{First: part.At(c, first), End: part.At(c, end)}
 	}
 	return v.missing[part].without(unproved)
+}
+
+// checkableSeals returns the missing seals that prove themselves, and the newest of each hole among the others.
+// A retired committee's seal is proved by the block after it.
+func (v view) checkableSeals(c *spec.Chain) spans {
+	missing := v.missing[history.Seals]
+	checkable := slices.Clone(missing)
+	for i, hole := range checkable {
+		checkable[i].First = max(hole.First, min(history.FirstSelfProvingSeal(c), hole.End-1))
+	}
+	return checkable
+}
+
+// withLinked adds to some checkable records the missing ones that those will prove, if they come in the same answer.
+func (v view) withLinked(c *spec.Chain, part history.Part, span store.Span) store.Span {
+	if part == history.Seals && span.End <= history.FirstSelfProvingSeal(c) {
+		holes := v.missing[part].within(0, span.End)
+		span.First = holes[len(holes)-1].First
+	}
+	return span
 }
 
 // holdsFrom reports whether the store has a tip, and all of some parts from a round on.
@@ -163,6 +186,11 @@ func (m *machine) urgent() []history.Want {
 	wants := []history.Want{{Part: history.Blocks, First: m.view.wantedHeight(), End: history.Endless}}
 	add := func(part history.Part, numbers spans) {
 		for _, span := range numbers {
+			if linked := m.view.withLinked(m.chain, part, span); linked != span {
+				span.First = span.End - min(linked.Len(), m.batch(part, span.End, history.PeerAnswer))
+				wants = append(wants, history.Want{Part: part, First: span.First, End: span.End})
+				continue
+			}
 			for first := span.First; first < span.End && len(wants) < maxUrgent; {
 				// Batches end at fixed places, so that one stays the same while its neighbours fill.
 				size := max(1, uint64(history.PeerAnswer/part.Size(m.chain, first)))
@@ -198,5 +226,5 @@ func (m *machine) urgent() []history.Want {
 	for _, hole := range damage {
 		add(hole.Part, spans{hole.Span()})
 	}
-	return wants
+	return wants[:min(len(wants), maxUrgent)]
 }

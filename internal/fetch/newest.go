@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -62,9 +63,16 @@ func (f *Fetcher) CopyNewest(ctx context.Context, s *upstream.Server) error {
 	if err == nil && round > f.Store.Head().Round {
 		err = f.copyLastRounds(ctx, s, round)
 	}
+	if errors.Is(err, history.ErrUnlinked) { // the newest block will lead down to that round's seal
+		return cmp.Or(f.expectNewestBlock(ctx, s), err)
+	}
 	if err != nil {
 		return err
 	}
+	return f.expectNewestBlock(ctx, s)
+}
+
+func (f *Fetcher) expectNewestBlock(ctx context.Context, s *upstream.Server) error {
 	height, err := s.Newest(ctx, f.Chain, history.Seals)
 	if err != nil || height < max(1, f.knownHeight()) {
 		return err
@@ -142,7 +150,7 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 				err := f.CopyNewest(ctx, s)
 				if errors.As(err, new(history.StoreError)) {
 					return err
-				} else if err != nil && ctx.Err() == nil {
+				} else if err != nil && ctx.Err() == nil && !errors.Is(err, history.ErrUnlinked) {
 					f.Failed(s, err)
 				}
 				observe(s, err)

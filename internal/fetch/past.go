@@ -101,7 +101,7 @@ func (m *machine) nextOfSweep(s *source, l *load, now time.Time) (history.Want, 
 			s.passed[part] = nil
 		}
 		if left := l.wanted[part].without(s.passed[part]); len(left) > 0 {
-			span := left[len(left)-1]
+			span := m.view.withLinked(m.chain, part, left[len(left)-1])
 			count := min(span.Len(), m.batch(part, span.End, bytes))
 			return history.Want{Part: part, First: span.End - count, End: span.End}, true
 		}

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
@@ -44,16 +46,24 @@ type restore struct {
 // Restore copies the servers' newest state, and then fills holes until none is
 // left, or with onlyRecent until [Fetcher.HasRecent]. Meanwhile it reads what the
 // store held, so that damage there becomes holes too. It returns [Incomplete] if
-// the servers give nothing more.
+// the servers give nothing more, and fails if any of them proves another lineage than the store's.
 func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
+	if err := f.SettleLineage(ctx, nil, nil); err != nil {
+		return err
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
+	var contradicted error // under the fetcher's lock
 	r := &restore{Fetcher: f, newest: map[*upstream.Server]error{}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return f.follow(ctx, func(s *upstream.Server, err error) {
 			f.Expect(f.Chain.HandoverHeight()) // the folder is not complete without a handover's block
 			f.locked(func() { r.newest[s] = err })
+			if errors.Is(err, spec.ErrConflict) {
+				f.locked(func() { contradicted = contradiction(s, err) })
+				cancel()
+			}
 		})
 	})
 	if !onlyRecent {
@@ -68,7 +78,8 @@ func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
 		defer r.noteUnheard()
 		return r.await(ctx, onlyRecent)
 	})
-	if err := group.Wait(); err != nil {
+	err := group.Wait()
+	if err := cmp.Or(contradicted, err); err != nil {
 		return err
 	}
 	// A copy that was under way may have moved the head since await looked.
@@ -76,6 +87,12 @@ func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
 		return Incomplete{[]error{errOvertaken}}
 	}
 	return nil
+}
+
+// contradiction is for a server that has proved another lineage. It may have been too slow to be heard before thieves.
+func contradiction(s *upstream.Server, conflict error) error {
+	return fmt.Errorf("%s proves another history than the folder now holds: %w; ask the members' operators which "+
+		"is true, leave out the servers that have the other, and empty the folder if this one is right", s.URL, conflict)
 }
 
 // await returns when the restore is done, or can get no further.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/registry"
@@ -34,13 +35,15 @@ func Stored(err error) error {
 type Checker struct {
 	Chain *spec.Chain
 	Store *store.Store
+	Now   func() time.Time // the wall clock; nil means time.Now
 
 	joining sync.Mutex // held from comparing seals with their neighbours until they are stored
+	doubt   doubt      // under joining
 }
 
-// Check proves an answer that holds records, and returns what stores them. Seals and blocks prove
-// themselves, and all else is checked against the store's seals or tip, so it may fail with [Lacking].
-// put fails with a [StoreError], or with a lie if a seal contradicts one that the store holds.
+// Check proves an answer that holds records, and returns what stores them. Seals and blocks bear
+// certificates, and all else is checked against the store's seals or tip, so it may fail with [Lacking].
+// put fails with a [StoreError], with [ErrUnlinked], or with a lie if a seal contradicts one that the store holds.
 func (k *Checker) Check(a *Answer) (put func() error, err error) {
 	records, err := a.Split(k.Chain)
 	if err != nil {
@@ -90,7 +93,10 @@ func (k *Checker) checkBlock(height uint64, record []byte) (put func() error, er
 		if err := k.join(height, first); err != nil {
 			return err
 		}
-		if err := k.joinSeals(height-1, seals); err != nil {
+		if _, err := k.joinSeals(height-1, seals); err != nil {
+			return err
+		}
+		if err := k.trustCertificate(height); err != nil {
 			return err
 		}
 		if err := errors.Join(k.Store.PutShares(b.Shares...), k.Store.PutClaims(height, b.Claims)); err != nil {
@@ -159,7 +165,11 @@ func (k *Checker) checkSeals(from uint64, records [][]byte) (put func() error, e
 	return func() error {
 		k.joining.Lock()
 		defer k.joining.Unlock()
-		if err := k.joinSeals(from, seals); err != nil {
+		linked, err := k.joinSeals(from, seals)
+		if err == nil && !linked {
+			err = k.trustCertificate(from + uint64(len(seals)))
+		}
+		if err != nil {
 			return err
 		}
 		return Stored(k.Store.PutSeals(seals...))
@@ -181,18 +191,25 @@ func CheckLinks(c *spec.Chain, from uint64, pin *spec.Header, seals []*spec.Seal
 
 // joinSeals compares consecutive seals with their neighbours in the store. Each seal proves itself, but
 // a quorum that had signed two histories could otherwise have one store hold parts of both.
-func (k *Checker) joinSeals(from uint64, seals []*spec.Seal) error {
+// linked says that the store holds the block after them, which hashes them all, or the last of them itself.
+func (k *Checker) joinSeals(from uint64, seals []*spec.Seal) (linked bool, err error) {
 	if len(seals) == 0 {
-		return nil
+		return true, nil
 	}
 	if err := k.join(from, seals[0].Epochs[0].Header); err != nil {
-		return err
+		return false, err
 	}
 	height := from + uint64(len(seals))
-	if next, err := certified(k.Chain, k.Store, height); err == nil && next[0].Header != seals[len(seals)-1].NextHeader {
-		return fmt.Errorf("%w seal: it does not lead to the block that is held at height %d", spec.ErrInvalid, height)
+	pin := seals[len(seals)-1].NextHeader
+	next, err := certified(k.Chain, k.Store, height)
+	if err != nil {
+		held, err := k.Store.Seal(height - 1)
+		return err == nil && held.NextHeader == pin, nil
 	}
-	return nil
+	if next[0].Header != pin {
+		return false, fmt.Errorf("%w seal: it does not lead to the block that is held at height %d", spec.ErrInvalid, height)
+	}
+	return true, nil
 }
 
 // join fails if the store holds the seal before a height, and that names another first header.

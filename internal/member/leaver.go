@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"math"
 	"slices"
 
@@ -16,7 +17,7 @@ import (
 )
 
 // A leaver may erase its keys only when its own store shows that no round needs them. If it is down while
-// the others close its links, it must get those rounds by calls. They prove themselves, so anybody may ask.
+// the others close its links, it must get those rounds by calls. They are public, so anybody may ask.
 
 // callAnswer is how many bytes of openings a call is answered with. A seal comes alone, whatever its size.
 const callAnswer = 1500
@@ -88,28 +89,54 @@ func (s *Services) copyByCall(ctx context.Context, name string) error {
 		return nil
 	}
 	height := history.Seals.At(s.Chain, opened.First+uint64(len(records))-1)
-	sealed, sealRecords := s.callForHistory(ctx, name, history.Seals, store.Span{First: height, End: height + 1})
-	if len(sealRecords) == 0 {
-		return nil
-	}
-	putSeal, err := (&history.Checker{Chain: s.Chain, Store: s.store}).Check(sealed)
-	if err != nil {
+	seal, putSeal := s.callForSeal(ctx, name, height)
+	if seal == nil {
 		return nil
 	}
 	// The openings are checked before the seal is stored, since a seal alone must not move the head.
-	seal, _ := s.Chain.ParseSeal(sealRecords[0]) // it has been checked
 	epochOf := func(epoch uint64) (spec.Epoch, error) { return seal.Epochs[epoch-s.Chain.FirstEpoch(height)], nil }
 	from := max(opened.First, s.Chain.RoundsThrough(height-1)+1)
 	openings := history.ParseOpenings(records[from-opened.First:])
 	if history.CheckOpenings(s.Chain, from, openings, epochOf) != nil {
 		return nil
 	}
-	if err := putSeal(); history.IsLie(err) {
-		return nil
-	} else if err != nil {
+	err := putSeal()
+	if err == nil {
+		return s.store.PutOpenings(from, openings...)
+	}
+	if errors.Is(err, history.ErrUnlinked) {
+		err = s.copySealAbove(ctx, name, height)
+	}
+	if errors.As(err, new(history.StoreError)) {
 		return err
 	}
-	return s.store.PutOpenings(from, openings...)
+	return nil
+}
+
+// copySealAbove takes one step down towards a retired committee's seal, which only the blocks after it can prove.
+func (s *Services) copySealAbove(ctx context.Context, name string, height uint64) error {
+	above := store.Span{First: height + 1, End: history.FirstSelfProvingSeal(s.Chain) + 1}
+	holes := store.Intersect(s.store.Missing(store.Seals), []store.Span{above})
+	if len(holes) == 0 {
+		return nil
+	}
+	if seal, put := s.callForSeal(ctx, name, holes[0].End-1); seal != nil {
+		return put()
+	}
+	return nil
+}
+
+// callForSeal returns a member's seal, checked, with what stores it. It is nil if the call or the check fails.
+func (s *Services) callForSeal(ctx context.Context, name string, height uint64) (seal *spec.Seal, put func() error) {
+	_, records := s.callForHistory(ctx, name, history.Seals, store.Span{First: height, End: height + 1})
+	seals, err := history.ParseSeals(s.Chain, records)
+	if err != nil || len(seals) == 0 {
+		return nil, nil
+	}
+	if put, err = s.fetcher.CheckSeal(height, seals[0]); err != nil {
+		return nil, nil
+	}
+	return seals[0], put
 }
 
 // callForHistory returns a member's answer and the records in it, unchecked. There are none if the call fails.

@@ -115,7 +115,13 @@ func (m *member) run(ctx context.Context) error {
 	defer stop()
 	g, ctx := errgroup.WithContext(ctx)
 	g.Go(func() error { m.mesh.Run(ctx); return nil })
-	g.Go(func() error { defer stop(); return m.Services.Run(ctx) })
+	g.Go(func() error {
+		defer stop()
+		if err := m.settleLineage(ctx); err != nil {
+			return err
+		}
+		return m.Services.Run(ctx)
+	})
 	g.Go(func() error { offpeak.BoundGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	g.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	g.Go(func() error {

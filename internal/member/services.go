@@ -180,7 +180,7 @@ func (s *Services) build() error {
 	s.history = &historyPeers{s, inbox.New(account.Rest), inbox.New(account.Rest)}
 	s.fetcher = fetch.New(fetch.Config{
 		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
-		Seed: s.Seed + 1, Log: s.Log, Failed: fetch.WarnOf(s.Log),
+		Seed: s.Seed + 1, Log: s.Log, Now: s.Now, Failed: fetch.WarnOf(s.Log),
 	})
 	s.monitor = monitor.New(monitor.Config{
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,

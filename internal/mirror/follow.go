@@ -63,10 +63,12 @@ func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Conte
 			afterLie.Reset()
 			worked = time.Now()
 			continue
-		case errors.As(err, new(history.StoreError)):
+		case errors.As(err, new(history.StoreError)), errors.Is(err, errContradicted):
 			return err
 		// A server holds a poll in a halt too, but then refuses it, since it cannot know that the round does not exist.
 		case refused && (refusal.NotYet || time.Since(began) >= longPollTime):
+			worked = time.Now()
+		case errors.Is(err, history.ErrUnlinked): // the fetcher is on its way down to that seal
 			worked = time.Now()
 		case history.IsLie(err) || errors.As(err, new(*tls.CertificateVerificationError)):
 			backoff = &afterLie
@@ -111,6 +113,11 @@ func after(head, from uint64, openings []spec.Opening) (uint64, []spec.Opening) 
 // mirror hears of a retirement that another upstream hides, and its operator of a conflict.
 func (m *mirror) compareLineage(ctx context.Context, u *source) error {
 	err := m.fetcher.CopyLineage(ctx, u.Server)
+	if err == nil || errors.Is(err, spec.ErrConflict) {
+		if err := m.absentees.hear(u.URL, err); err != nil {
+			return err
+		}
+	}
 	if errors.Is(err, spec.ErrConflict) {
 		m.Log.Error("an upstream has another lineage, so a quorum of old keys has been misused; tell the other operators",
 			"upstream", u.URL, "error", err)

@@ -2,74 +2,108 @@ package mirror
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
 	"sync"
-	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-// lineageWait is how long the slowest upstream is given, after the last handover that any has shown.
-// A dead one cannot be told from a slow one, and must not keep the mirror from its rounds.
-const lineageWait = time.Second
+// A mirror whose blocks have run out takes its lineage from the upstreams that answer in time, and those may all be
+// thieves of a retired quorum's keys. So the others keep their say. If the first lineage that one of them shows
+// contradicts what was taken without it, the mirror ends, as it would have at its start.
+
+// errContradicted ends a mirror that may hold a forged history.
+var errContradicted = errors.New("this mirror may hold forged rounds")
+
+// absentees are the upstreams that were not heard when the lineage was settled, and have not been since.
+// They are kept in a file, or a restart would make the mirror sure of a forgery.
+type absentees struct {
+	path string
+
+	mu    sync.Mutex
+	byURL map[string]absence
+}
+
+type absence struct {
+	Committee    uint64 `json:"committee"` // the newest that the mirror knew before
+	Contradicted bool   `json:"contradicted"`
+}
+
+// loadAbsentees fails if one of the upstreams has contradicted the folder.
+func (c Config) loadAbsentees() (*absentees, error) {
+	a := &absentees{path: filepath.Join(c.Dir, "unheard.json")}
+	data, err := os.ReadFile(a.path)
+	if err == nil {
+		err = json.Unmarshal(data, &a.byURL)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading %s: %w; compare this mirror's lineage with another's, and delete that file", a.path, err)
+	}
+	if a.byURL == nil {
+		a.byURL = map[string]absence{}
+	}
+	for _, u := range c.Upstreams {
+		if a.byURL[u.URL].Contradicted {
+			return nil, contradiction(u.URL)
+		}
+	}
+	return a, nil
+}
+
+func contradiction(url string) error {
+	return fmt.Errorf("%w: %w: %s proves another history than the one that was taken while it was silent; ask the "+
+		"members' operators which is true, leave out the upstreams that have the other, and empty the folder if that "+
+		"upstream is right", errContradicted, spec.ErrConflict, url)
+}
+
+// add notes upstreams that have had no say on what follows a committee.
+func (a *absentees) add(urls []string, committee uint64) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	before := len(a.byURL)
+	for _, url := range urls {
+		if _, listed := a.byURL[url]; !listed {
+			a.byURL[url] = absence{Committee: committee}
+		}
+	}
+	if len(a.byURL) == before {
+		return nil
+	}
+	return a.save()
+}
+
+// hear takes the outcome of reading an upstream's lineage, which is nil or a conflict.
+func (a *absentees) hear(url string, outcome error) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	absent, listed := a.byURL[url]
+	if !listed {
+		return nil
+	}
+	conflict, ok := errors.AsType[*spec.ConflictError](outcome)
+	if outcome == nil || (ok && conflict.Committee < absent.Committee) {
+		delete(a.byURL, url)
+		return a.save()
+	}
+	a.byURL[url] = absence{Committee: absent.Committee, Contradicted: true}
+	return errors.Join(contradiction(url), a.save())
+}
+
+func (a *absentees) save() error {
+	data, _ := json.Marshal(a.byURL) // it holds only strings, numbers and truth values
+	return durable.Replace(a.path, data, 0o644)
+}
 
 // settleLineage hears every upstream's lineage before anything is stored, if the mirror's blocks have run out.
-// Its newest committee may then have retired long ago, and a thief of those keys could otherwise give it a
-// false history for good, just by answering first. It fails if two upstreams prove different histories.
 func (m *mirror) settleLineage(ctx context.Context) error {
 	if m.Chain.RoundAt(m.Now()) <= m.Chain.RoundsThrough(m.store.Head().Certified) {
 		return nil
 	}
-	heard, err := m.copyOfChain()
-	if err != nil {
-		return err
-	}
-	ctx, stop := context.WithCancel(ctx)
-	defer stop()
-	patience := time.AfterFunc(lineageWait, stop)
-	defer patience.Stop()
-	var checking sync.Mutex // so that many upstreams cost one check of each handover
-	extend := func(l *spec.Lineage) error {
-		checking.Lock()
-		defer checking.Unlock()
-		for _, h := range l.Handovers {
-			if heard.Knows(h) {
-				continue
-			}
-			if err := heard.Extend(h); err != nil {
-				return err
-			}
-			patience.Reset(lineageWait)
-		}
-		return nil
-	}
-	var asking sync.WaitGroup
-	conflicts := make([]error, len(m.Upstreams))
-	for i, u := range m.Upstreams {
-		asking.Go(func() {
-			// A conflict with what the mirror knew before is for compareLineage, and any other failure for later.
-			conflict, ok := errors.AsType[*spec.ConflictError](u.Lineage(ctx, heard, extend))
-			if ok && conflict.Committee >= m.Chain.Newest().Number {
-				conflicts[i] = fmt.Errorf("%s and another upstream prove different histories: %w", u.URL, conflict)
-			}
-		})
-	}
-	asking.Wait()
-	if err := errors.Join(conflicts...); err != nil {
-		return fmt.Errorf("%w; nothing was stored, so ask the members' operators which is true, "+
-			"and leave out the upstreams that have the other", err)
-	}
-	return m.store.PutHandovers(heard.Handovers(m.Chain.Newest().Number + 1)...)
-}
-
-// copyOfChain returns a chain that can be extended without changing the mirror's.
-func (m *mirror) copyOfChain() (*spec.Chain, error) {
-	chain, err := spec.ParseInfo(m.Chain.Info())
-	for _, h := range m.Chain.Handovers(1) {
-		if err == nil {
-			err = chain.Recall(h)
-		}
-	}
-	return chain, err
+	return m.fetcher.SettleLineage(ctx, nil, m.absentees.add)
 }

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"net/http"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -161,6 +162,61 @@ func TestAnEmptyMirrorChoosesNeitherOfTwoLineages(t *testing.T) {
 		c.Listener = apitest.Listen()
 		if err := mirror.Run(ctx, c); !errors.Is(err, spec.ErrConflict) {
 			t.Fatalf("it ended with %v", err)
+		}
+	}
+}
+
+// The honest upstream gives no lineage until the mirror has taken the thieves' history.
+func TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt(t *testing.T) {
+	for _, handOver := range []bool{false, true} {
+		c, truth := startBesideThieves(t, handOver, 0)
+		var heard atomic.Bool
+		late := proxy(t, c.Upstreams[1].URL, func(_ *http.Request, body []byte) []byte {
+			if heard.Load() {
+				return body
+			}
+			return nil
+		})
+		c.Upstreams = config("", nil, c.Upstreams[0].URL, late).Upstreams
+		fooled := start(t, c)
+		fooled.awaitStatus(fmt.Sprint("/v1/rounds/", truth.RoundsThrough(7)), 200)
+		fooled.stop()
+		heard.Store(true)
+		for range 2 { // the second time, it must remember
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+			defer cancel()
+			c.Listener = apitest.Listen()
+			if err := mirror.Run(ctx, c); !errors.Is(err, spec.ErrConflict) {
+				t.Fatalf("it ended with %v", err)
+			}
+			heard.Store(false)
+		}
+	}
+}
+
+// The forger shows the true lineage, and has other values for the first committee's time.
+func TestAnEmptyMirrorTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
+	t.Parallel()
+	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
+	truth, other := chaintest.New(1, 4, p), chaintest.New(1, 4, p).DealOtherwise()
+	for _, n := range []*chaintest.Network{truth, other} {
+		n.Change(6, spec.Changes{Renewals: n.Renew(6, 0)})
+	}
+	last := truth.RoundsThrough(8)
+	member, stopMember := apitest.Live(truth, last)
+	t.Cleanup(stopMember)
+	forger, stopForger := apitest.Live(other, other.RoundsThrough(5))
+	t.Cleanup(stopForger)
+	slow := proxy(t, member, func(r *http.Request, body []byte) []byte {
+		delay.Sleep(r.Context(), 100*time.Millisecond)
+		return body
+	})
+	c := config(t.TempDir(), nil, forger, slow)
+	c.Hash = truth.Hash()
+	m := start(t, c)
+	for round := uint64(1); round <= last; round++ {
+		if !bytes.Equal(m.awaitStatus(fmt.Sprint("/v1/rounds/", round), 200).Body, truth.Open(round).JSON()) {
+			t.Fatalf("round %d is forged", round)
 		}
 	}
 }

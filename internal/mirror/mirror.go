@@ -72,6 +72,7 @@ type mirror struct {
 	relay   relay
 
 	agreement agreement
+	absentees *absentees
 
 	nextCheck  nextCheck
 	checks     singleflight.Group // honest upstreams send the same bytes
@@ -113,6 +114,9 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	c.Log.Info("mirror started", "chain", c.Hash, "version", version.String())
 	m := &mirror{Config: c, metrics: metrics, cutOffLog: rate.Sometimes{Interval: remindEvery}}
+	if m.absentees, err = c.loadAbsentees(); err != nil {
+		return err
+	}
 	m.store, err = store.Open(filepath.Join(c.Dir, "store"), c.Chain, c.Log)
 	if err != nil {
 		return err
@@ -147,7 +151,7 @@ func (m *mirror) run(stop context.Context) error {
 	}
 	m.choice = newChoice(ordered, m.metrics.chosen)
 	m.fetcher = fetch.New(fetch.Config{
-		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log,
+		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log, Now: m.Now,
 		Cores:  runtime.GOMAXPROCS(0) / 2, // so that half are left for readers
 		Failed: func(s *upstream.Server, err error) { m.noteFailure(sources[s], "invalid", err, true) },
 	})

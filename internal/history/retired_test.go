@@ -8,14 +8,10 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // A mirror fills a hole in pieces, from all its upstreams at once. Here the forger's piece is the first to come.
 func TestRetiredKeysPutNoBlockInAMirrorsPast(t *testing.T) {
-	if known.Bug(t, "QA2", "the store holds a forged block") {
-		return
-	}
 	params := spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2}
 	honest, forger := chaintest.Changing(1, params), chaintest.New(1, 7, params).DealOtherwise()
 	s := chaintest.Must(store.Open(t.TempDir(), honest.Chain, slog.New(slog.DiscardHandler)))

@@ -1,0 +1,66 @@
+package fetch_test
+
+import (
+	"errors"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+var anHourAgo = spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
+
+// serving serves a network through the rounds of a height, with each answer held up by hold.
+func serving(t *testing.T, n *chaintest.Network, height uint64, hold func(*http.Request)) *upstream.Server {
+	address, stop := apitest.Live(n, n.RoundsThrough(height))
+	t.Cleanup(stop)
+	proxy := httputil.NewSingleHostReverseProxy(chaintest.Must(url.Parse(address)))
+	held := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		hold(r)
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(held.Close)
+	return chaintest.Must(upstream.New(held.URL))
+}
+
+func atOnce(*http.Request) {}
+
+func restoreFrom(t *testing.T, n *chaintest.Network, servers ...*upstream.Server) (*fetch.Fetcher, error) {
+	chain := n.AtGenesis()
+	s := chaintest.Must(store.Open(t.TempDir(), chain, apitest.Quiet))
+	t.Cleanup(func() { s.Close() })
+	f := fetch.New(fetch.Config{
+		Chain: chain, Store: s, Servers: servers, Log: apitest.Quiet, Failed: fetch.WarnOf(apitest.Quiet),
+	})
+	return f, f.Restore(t.Context(), false)
+}
+
+func TestARestoreFailsIfEvenASlowServerProvesAnotherLineage(t *testing.T) {
+	t.Parallel()
+	truth, fork := chaintest.Changing(1, anHourAgo), chaintest.New(1, 7, anHourAgo)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	slowly := func(*http.Request) { time.Sleep(1200 * time.Millisecond) }
+	_, err := restoreFrom(t, truth, serving(t, fork, 7, atOnce), serving(t, truth, 7, slowly))
+	if !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+// No block of the new committee exists, and it can make none without the old one's last.
+func TestAChainThatHaltedAtItsHandoverIsRestored(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, 4, anHourAgo)
+	n.Change(6, spec.Changes{Renewals: n.Renew(6, 0)})
+	if f, err := restoreFrom(t, n, serving(t, n, 5, atOnce)); err != nil || f.Lacking() != "" {
+		t.Errorf("it lacks %q (error: %v)", f.Lacking(), err)
+	}
+}
