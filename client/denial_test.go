@@ -340,6 +340,28 @@ func TestRefusedLookUpsFailNoReadOfThePastInAHalt(t *testing.T) {
 	})
 }
 
+func TestRefusedLookUpsFailNoReadOfOldSharesInAHalt(t *testing.T) {
+	cutOff := func(r *http.Request) (*http.Response, error) {
+		if strings.HasSuffix(r.URL.Path, "/latest") || strings.Contains(r.URL.Path, "/draws/") {
+			return respond(503, nil)
+		}
+		return honest(r)
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(61)
+		c := newFleet(dead, cutOff, cutOff).client()
+		first := chaintest.Must(c.Get(t.Context(), 1))
+		for range 60 {
+			c.Latest(t.Context())
+			c.Stamp(t.Context(), beacon.DrawID{})
+			if _, err := c.Shares(t.Context(), first); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(25 * step)
+		}
+	})
+}
+
 // The caller's time runs out before the good server has answered.
 func TestOneServersOverdueIsNotPassedOnBeforeTheRestAreHeard(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {

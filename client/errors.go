@@ -52,6 +52,14 @@ type ServerError struct {
 func (e *ServerError) Error() string { return e.URL + ": " + e.Err.Error() }
 func (e *ServerError) Unwrap() error { return e.Err }
 
+// withoutRound keeps only the text of a failure that holds a round.
+func (e *ServerError) withoutRound() *ServerError {
+	if errors.As(e.Err, new(*StaleError)) {
+		return &ServerError{e.URL, errors.New(e.Err.Error())}
+	}
+	return e
+}
+
 var password = regexp.MustCompile(`(//[^/:]*:)[^/]*@`)
 
 // redacted makes a URL fit for a log, even one that cannot be parsed.

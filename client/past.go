@@ -73,10 +73,16 @@ func (c *Client) retirementOf(block uint64) (round uint64, known bool) {
 	return c.chain.HandoverAfter((block+1)*c.chain.RoundsPerBlock() + 1)
 }
 
-// hasRetired reports whether that round has come, by the clock or because the client has seen it.
-func (c *Client) hasRetired(block uint64) bool {
+// mayHaveRetired reports whether that round has come, by the clock or because the client has seen it. It also may have if
+// the clock is plainly slow: a round has come early by it, or the handover is known sooner than any can be made.
+func (c *Client) mayHaveRetired(block uint64) bool {
 	round, known := c.retirementOf(block)
-	return known && round <= max(c.RoundAt(c.now()), c.feed.newest().Number)
+	if !known {
+		return false
+	}
+	now, newest := c.now(), c.feed.newest().Number
+	longestNotice := c.chain.Lookahead() + 3*time.Duration(c.chain.RoundsPerBlock())*c.chain.Period()
+	return round <= max(c.RoundAt(now), newest) || newest > c.RoundAt(now)+1 || c.Due(round).Sub(now) > longestNotice
 }
 
 // verdictOnRead says whether a round that has been read may be returned. It comes after [Client.verdictOn],
@@ -91,7 +97,7 @@ func (c *Client) verdictOnLive(ctx context.Context, r *beacon.Round) error {
 	if err := c.verdict(ctx); err != nil {
 		return err
 	}
-	if !c.hasRetired(c.blockOf(r.Number)) {
+	if !c.mayHaveRetired(c.blockOf(r.Number)) {
 		return nil
 	}
 	return c.verdictOnRead(ctx, r)
@@ -130,7 +136,7 @@ func (c *Client) compareBlocksFrom(round uint64) {
 	if c.checkNumber(round) != nil {
 		return
 	}
-	for block := c.blockOf(round); block <= c.blockOf(round+batch) && c.hasRetired(block); block++ {
+	for block := c.blockOf(round); block <= c.blockOf(round+batch) && c.mayHaveRetired(block); block++ {
 		c.compareBlock(block)
 	}
 }

@@ -125,6 +125,45 @@ func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
 	})
 }
 
+// By this clock the first handover is still to come, but no handover is known so early.
+func TestASlowClockLetsNoForgeryOfThePastThrough(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		forger := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return respond(200, otherValues().Open(1).JSON())
+			}
+			return serving(otherValues(), 0)(r)
+		}
+		busy := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return dead(r)
+			}
+			return farAndHonest()(r)
+		}
+		slowClock := client.WithClock(func() time.Time { return changing().Due(1).Add(-time.Hour) })
+		c := newClientOf(changing(), newFleet(forger, busy), slowClock)
+		wantConflict(t, errorOf(c.Latest(t.Context())))
+	})
+}
+
+func TestAReportHoldsNoRoundThatHasNotBeenCompared(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(30)
+		stale := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return respond(200, otherValues().Open(1).JSON())
+			}
+			return serving(otherValues(), 0)(r)
+		}
+		var faults []error
+		report := client.WithReport(func(fault *client.ServerError) { faults = append(faults, fault) })
+		newClientOf(changing(), newFleet(stale, dead), report).Latest(t.Context())
+		if all := errors.Join(faults...); all == nil || errors.As(all, new(*client.StaleError)) {
+			t.Errorf("the forged round was reported, or nothing was: %v", all)
+		}
+	})
+}
+
 // The committee in office seals these blocks, so nothing compares them. The forger is the nearest server.
 func TestRetiredKeysSealNoBlockAfterTheirTime(t *testing.T) {
 	other := chaintest.New(5, 4, longPastParams)

@@ -167,6 +167,26 @@ describe("a client", () => {
     const lookUp = (own) => network(stamping(own), { lineage: handovers }).client(3).stamp(id);
     assert.equal((await lookUp(documents)).height, 1);
     await assert.rejects(lookUp(rewritten), { code: "conflict" });
+
+    const waiting = network(stamping(rewritten), { lineage: handovers }).client(3);
+    const onWait = ({ stamp }) => assert.equal(stamp, undefined, "onWait was given the forged stamp");
+    await assert.rejects(waiting.finalStamp(id, { onWait }), { code: "conflict" });
+  });
+
+  test("gives no such round when its clock is so slow that the handover seems still to come", async () => {
+    const liar = { lineage: handovers, own: { ...rewritten, "/v1/rounds/latest": rewritten["/v1/rounds/1"] } };
+    const net = network(liar, { lineage: handovers, beforeSeal: () => sleep(1) });
+    net.clock.now = +knowing(0).due(1) - 3_600_000;
+    await assert.rejects(net.client(3).latest(), { code: "conflict" });
+  });
+
+  test("passes no such round to onFailure", async () => {
+    const liar = { lineage: handovers, own: { ...rewritten, "/v1/rounds/latest": rewritten["/v1/rounds/1"] } };
+    const errors = [];
+    const client = network(liar, { lineage: handovers }).client(3, { onFailure: ({ error }) => errors.push(error) });
+    await assert.rejects(client.latest(), { code: "conflict" });
+    const stale = errors.filter(({ code }) => code === "stale");
+    assert.deepEqual(new Set(stale.map(({ round }) => round)), new Set([undefined]));
   });
 
   test("compares a retired committee's block once, and is not stopped by a server without keys", async () => {

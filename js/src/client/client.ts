@@ -96,7 +96,7 @@ export class Client {
     this.#handovers = new Handovers(chain, this.#servers);
     this.#seals = new Seals(chain, this.#handovers);
     this.#past = new Past(chain, this.#servers, this.#seals);
-    this.#registry = new Registry(chain, this.#servers, this.#handovers);
+    this.#registry = new Registry(chain, this.#servers, this.#handovers, this.#past);
     this.#streams = new Streams(chain, this.#servers, this.#handovers, this.#seals, (body) => this.#verifyRound(body));
   }
 
@@ -209,7 +209,7 @@ export class Client {
    * the chain need not dial every server for each block.
    */
   async #confirmLive(round: Round, signal?: AbortSignal): Promise<Round> {
-    if (this.#past.retirementOf(round.round) <= this.#present()) await this.#past.confirmRound(round, signal);
+    if (this.#past.mayHaveRetired(round.round, this.#present())) await this.#past.confirmRound(round, signal);
     return round;
   }
 
@@ -349,7 +349,7 @@ export class Client {
   /** The same, as soon as it is final. Like wait, this outlasts every failure. */
   async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
     this.#handovers.survey(Infinity);
-    return this.#past.confirmStamp(await this.#registry.settle(parseId(id), undefined, onWait, signal), signal);
+    return this.#registry.settle(parseId(id), undefined, onWait, signal);
   }
 
   /**
@@ -360,7 +360,7 @@ export class Client {
     const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
     const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
     this.#handovers.survey(Infinity);
-    const stamp = await this.#past.confirmStamp(await this.#registry.settle(id, signed, onWait, signal), signal);
+    const stamp = await this.#registry.settle(id, signed, onWait, signal);
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
     throw new TallyglassError("taken", `the draw ${id} already has a plan with another list, ${stamp.claim.hash}`);

@@ -1,7 +1,7 @@
 // A retired quorum's keys can certify another block of their own time, and no lineage contradicts that. So an answer
 // that rests on such a block leaves only once every server has had its chance to show the block's seal.
 // Two proved versions of one block stop the client, as two lineages do.
-import type { Chain } from "../beacon/chain.js";
+import { type Chain, lookaheadOf } from "../beacon/chain.js";
 import { HEADER_SIZE } from "../beacon/header.js";
 import type { Round } from "../beacon/round.js";
 import { fromUTF8 } from "../bytes.js";
@@ -62,13 +62,27 @@ export class Past {
   }
 
   /**
+   * Whether that round has come, given the `present` round by all that the client knows. It also may have if
+   * the clock is plainly slow: a round has come early by it, or the handover is known sooner than any can be made.
+   */
+  mayHaveRetired(round: number, present: number): boolean {
+    const { info, committees, period, lineage } = this.chain;
+    const retirement = this.retirementOf(round);
+    if (retirement === Infinity) return false;
+    const longestNotice = lookaheadOf(info, committees) + 3 * lineage.params.roundsPerBlock * period;
+    const now = this.servers.now();
+    const isSlow = present > this.chain.roundAt(now) + 1 || +this.chain.due(retirement) - now > longestNotice;
+    return retirement <= present || isSlow;
+  }
+
+  /**
    * Begins the comparisons that a watch's next rounds will need, so that a silent server does not hold up each block.
-   * It leaves out committees that are still in office at the present round.
+   * It leaves out committees that are still in office.
    */
   compareFrom(first: number, present: number): void {
     const { roundsPerBlock } = this.chain.lineage.params;
     for (let round = first; round < first + AHEAD + roundsPerBlock; round += roundsPerBlock) {
-      if (this.retirementOf(round) > present) return;
+      if (!this.mayHaveRetired(round, present)) return;
       this.#compare(round);
     }
   }

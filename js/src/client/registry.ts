@@ -8,6 +8,7 @@ import { closingTime } from "../registry/id.js";
 import { MAX_STAMP, type Stamp } from "../registry/stamp.js";
 import type { Handovers } from "./handovers.js";
 import { orAbort, sleep } from "./http.js";
+import type { Past } from "./past.js";
 import { type Get, isServers, type Query, type Servers } from "./servers.js";
 
 /** How far a wait for a final stamp has come. */
@@ -34,6 +35,7 @@ export class Registry {
     readonly chain: Chain,
     readonly servers: Servers,
     readonly handovers: Handovers,
+    readonly past: Past,
   ) {}
 
   async #verify(id: string, body: Uint8Array, get: Get): Promise<Stamp> {
@@ -110,6 +112,7 @@ export class Registry {
       for (;;) {
         const failure = await attempt(mirror, ended, async () => {
           const given = await this.#verify(id, await get(`/v1/draws/${id}`, MAX_ANSWER), get);
+          await this.past.confirmStamp(given, ended);
           stamp = newer(stamp, given);
         });
         if (stamp?.final) return stamp;

@@ -118,6 +118,8 @@ export class Servers {
   }
 
   report(mirror: number, error: TallyglassError): void {
+    // A stale answer's round has not been compared with the other servers', so only the text is passed on.
+    if (error.code === "stale") error = new TallyglassError("stale", error.message);
     this.#options.onFailure?.({ url: this.urls[mirror], error });
   }
 
