@@ -58,3 +58,40 @@ func TestAnEmptyMemberHearsEveryPeersLineageBeforeItTakesOne(t *testing.T) {
 		}
 	}
 }
+
+// Only the thief answers at first. Of seven members, two may collude.
+func TestAFooledMemberEndsForGoodOnceMoreContradictItThanCanCollude(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	config := Config{
+		Keys: fork.Keys[6], Dir: t.TempDir(), Record: filepath.Join(t.TempDir(), "record"),
+		Log: slog.New(slog.DiscardHandler), Now: func() time.Time { return truth.Due(1).Add(time.Hour) },
+	}
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	peers := &lineages{byName: map[string]*chaintest.Network{"member-001": fork}}
+	open := func() (*Services, error) {
+		config.Chain = truth.AtGenesis()
+		return OpenServices(config, peers)
+	}
+	s := chaintest.Must(open())
+	for s.Chain.Newest().Number == 0 {
+		chaintest.Must(0, s.settleLineage(t.Context()))
+	}
+	chaintest.Must(0, s.Close())
+
+	s = chaintest.Must(open())
+	once, stop := context.WithCancel(t.Context())
+	stop()
+	peers.byName["member-002"], peers.byName["member-003"] = truth, truth
+	if err := s.confirmLineage(once); err != nil {
+		t.Errorf("two ended it: %v", err)
+	}
+	peers.byName["member-004"] = truth
+	if err := s.confirmLineage(once); !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("three gave %v", err)
+	}
+	chaintest.Must(0, s.Close())
+	if _, err := open(); !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("the next start gave %v", err)
+	}
+}

@@ -145,6 +145,9 @@ func (s *Services) openFiles() error {
 	if err := version.ClaimDir(s.Dir); err != nil {
 		return err
 	}
+	if err := s.checkNotContradicted(); err != nil {
+		return err
+	}
 	s.store, err = store.OpenMember(filepath.Join(s.Dir, "store"), s.pending("blocks"), s.Chain, s.Log)
 	return err
 }

@@ -42,13 +42,14 @@ func (c Config) loadAbsentees() (*absentees, error) {
 	if err == nil {
 		err = json.Unmarshal(data, &a.byURL)
 	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		return nil, fmt.Errorf("reading %s: %w; compare this mirror's lineage with another's, and delete that file", a.path, err)
-	}
-	if a.byURL == nil {
+	damaged := err != nil && !errors.Is(err, fs.ErrNotExist)
+	if damaged || a.byURL == nil {
 		a.byURL = map[string]absence{}
 	}
 	for _, u := range c.Upstreams {
+		if damaged { // any of them may have been listed
+			a.byURL[u.URL] = absence{}
+		}
 		if a.byURL[u.URL].Contradicted {
 			return nil, contradiction(u.URL)
 		}
@@ -97,7 +98,7 @@ func (a *absentees) hear(url string, outcome error) error {
 
 func (a *absentees) save() error {
 	data, _ := json.Marshal(a.byURL) // it holds only strings, numbers and truth values
-	return durable.Replace(a.path, data, 0o644)
+	return durable.UnlessDamage(durable.Replace(a.path, data, 0o644))
 }
 
 // settleLineage hears every upstream's lineage before anything is stored, if the mirror's blocks have run out.
