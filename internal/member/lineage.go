@@ -45,7 +45,7 @@ func (s *Services) settleLineage(ctx context.Context) error {
 // unconfirmedMark is a file that exists while the lineage may rest on the word of colluders alone.
 func (s *Services) unconfirmedMark() string { return filepath.Join(s.Dir, "unconfirmed") }
 
-// contradictedMark takes its place once that lineage has proved to be false.
+// contradictedMark is a file that exists once that lineage has proved to be false.
 func (s *Services) contradictedMark() string { return filepath.Join(s.Dir, "contradicted") }
 
 // checkNotContradicted keeps a member from serving a forged history again after a restart.

@@ -109,7 +109,7 @@ describe("a retired committee's keys", { timeout: 300_000 }, () => {
   before(async () => {
     made = JSON.parse(execFileSync("go", ["run", "testdata/retired.go"], { cwd: new URL(".", import.meta.url) }));
     receipts = {};
-    for (const history of ["honest", "forged"]) {
+    for (const history of ["honest", "forged", "past", "otherPast"]) {
       const client = await Client.connect(made.chain, [(await startMirror(made[history])).url]);
       const stamp = await client.stamp(made.id);
       const receipt = draw.run(client.chain, made.plan, await client.get(stamp.round), undefined, { stamp });
@@ -149,6 +149,20 @@ describe("a retired committee's keys", { timeout: 300_000 }, () => {
     await page.reload();
     await enter(page, "#published", made.id);
     await sees(page, "#verdict .warn", "has not answered yet");
+  });
+
+  test("make no receipt of their own time green beside the ID's true round", async (t) => {
+    for (const [history, verdict] of [
+      ["past", "#verdict .good"],
+      ["otherPast", "#verdict .bad"],
+    ]) {
+      const page = await visit(t, await startMirror(made.past));
+      await sees(page, "#committees", "Renewed keys");
+      await enter(page, "#published", made.id);
+      await sees(page, "#verdict .good", "");
+      await drop(page, { "receipt.json": receipts[history] });
+      await sees(page, verdict, "");
+    }
   });
 
   test("make no receipt green where there is no mirror", async (t) => {

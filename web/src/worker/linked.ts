@@ -91,6 +91,14 @@ function drawWithoutList(report: Report, { numbers, positions, more }: draw.Outc
 async function finish(report: Report, given: Given, chain: Chain, round: Round): Promise<void> {
   const answer = draw.answerOf(chain, report.answer!.stamp, round) as draw.Answer & { status: "drawn" };
   Object.assign(report, { answer, randomness: round.randomness });
+  if (given.receipt) {
+    // A retired committee's keys can sign a sound receipt with another value, or with a stamp for another round.
+    const own = readDocument("receipt", given.receipt, chain);
+    check(
+      own.round === round.round && own.randomness === round.randomness,
+      "its round is not the one that this ID has",
+    );
+  }
   const receipt = receiptFor(report, given, chain, round);
   if (receipt) {
     repeat(report, receipt, chain);

@@ -1,5 +1,6 @@
 // This prints what two mirrors would answer for one chain, which has a draw of six numbers. One has the true history,
 // in which the first committee retires in block 2. The other's was forged with that committee's keys.
+// In a second pair of histories that committee retires after the draw, and its keys forge the draw's own round.
 package main
 
 import (
@@ -38,6 +39,11 @@ func main() {
 		all["/v1/draws/"+id.String()] = fmt.Sprintf(`{"stamp":%q}`, hex.EncodeToString(n.Stamp(id, 10).Bytes()))
 		return all
 	}
+	retiring := New(1, 7, params)
+	past, otherPast := answers(retiring), answers(New(1, 7, params).DealOtherwise())
+	retiring.Change(12, spec.Changes{Renewals: retiring.Renew(12, 1, 4)})
+	past["/v1/lineage"] = string(retiring.LineageJSON(1, true))
 	Must(0, json.NewEncoder(os.Stdout).Encode(map[string]any{
-		"chain": chain.Hash(), "id": id.String(), "plan": plan, "honest": answers(honest), "forged": answers(forged)}))
+		"chain": chain.Hash(), "id": id.String(), "plan": plan, "honest": answers(honest), "forged": answers(forged),
+		"past": past, "otherPast": otherPast}))
 }
