@@ -73,8 +73,8 @@ func (c *Client) retirementOf(block uint64) (round uint64, known bool) {
 	return c.chain.HandoverAfter((block+1)*c.chain.RoundsPerBlock() + 1)
 }
 
-// mayHaveRetired reports whether that round has come, by the clock or because the client has seen it. It also may have if
-// the clock is plainly slow: a round has come early by it, or the handover is known sooner than any can be made.
+// mayHaveRetired reports whether that round has come, by the clock or because the client has seen it.
+// It also may have if the clock is plainly slow: a round has come early by it, or the handover is known too soon.
 func (c *Client) mayHaveRetired(block uint64) bool {
 	round, known := c.retirementOf(block)
 	if !known {

@@ -133,7 +133,8 @@ func (s *Services) callForSeal(ctx context.Context, name string, height uint64) 
 	if err != nil || len(seals) == 0 {
 		return nil, nil
 	}
-	if put, err = s.fetcher.CheckSeal(height, seals[0]); err != nil {
+	put, err = s.fetcher.CheckSeal(height, seals[0])
+	if err != nil {
 		return nil, nil
 	}
 	return seals[0], put

@@ -114,7 +114,8 @@ func Run(ctx context.Context, c Config) (err error) {
 	}
 	c.Log.Info("mirror started", "chain", c.Hash, "version", version.String())
 	m := &mirror{Config: c, metrics: metrics, cutOffLog: rate.Sometimes{Interval: remindEvery}}
-	if m.absentees, err = c.loadAbsentees(); err != nil {
+	m.absentees, err = c.loadAbsentees()
+	if err != nil {
 		return err
 	}
 	m.store, err = store.Open(filepath.Join(c.Dir, "store"), c.Chain, c.Log)
