@@ -226,6 +226,21 @@ func TestRetiredKeysForgeNoStampOfTheirOwnTime(t *testing.T) {
 	})
 }
 
+// A server that has restarted in a halt cannot say whether an overdue draw has been drawn.
+func TestAStampIsTakenFromARefusal(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		n := chaintest.New(3, 7, changingParams)
+		claim := chaintest.Claim(n.Hash(), "ann", "lotto", n.Due(1), "a list")
+		n.Register(2, claim)
+		id := claim.ID(n.Hash())
+		refusal := fmt.Appendf(nil, `{"status":503,"detail":"catching up","stamp":"%x"}`, n.Stamp(id, 2).Bytes())
+		c := newClientOf(n, newFleet(onLineage(serving(n, 0), always(503, refusal))))
+		if stamp, err := c.Stamp(t.Context(), beacon.DrawID(id)); err != nil || !stamp.Final {
+			t.Errorf("it gave no final stamp (error: %v)", err)
+		}
+	})
+}
+
 // keyless are servers that hold no key, and so must stop nobody.
 func keyless(n *chaintest.Network) map[string]server {
 	onSeals := func(s server) server {

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -58,7 +59,7 @@ func (c *Client) download(ctx context.Context, method, server, path string, limi
 	return body, nil
 }
 
-// send returns once an answer has begun. Any status but a success becomes an error.
+// send returns once an answer has begun. Any status but a success becomes an error, unless it brings a stamp.
 func (c *Client) send(ctx context.Context, method, server, path string) (io.ReadCloser, error) {
 	// The URL names the chain, so that no cache can answer with another's rounds.
 	request, err := http.NewRequestWithContext(ctx, method, server+"/chains/"+c.hash.String()+path, nil)
@@ -83,11 +84,18 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 	var problem struct {
 		Detail  string
 		Overdue bool
+		Stamp   string       // of a draw whose status the server cannot know
 		Chain   *beacon.Hash // the one that it serves, if that is not ours
 	}
-	body, _ := io.ReadAll(io.LimitReader(response.Body, maxRound))
+	isLookUp, limit := strings.HasPrefix(path, "/v1/draws/"), int64(maxRound)
+	if isLookUp {
+		limit = maxLookUp
+	}
+	body, _ := io.ReadAll(io.LimitReader(response.Body, limit))
 	_ = json.Unmarshal(body, &problem) // the status says enough without it
 	switch {
+	case isLookUp && problem.Stamp != "": // which is all that a look-up reads
+		return io.NopCloser(bytes.NewReader(body)), nil
 	case response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != "":
 		return nil, ErrNotYet
 	case response.StatusCode == http.StatusServiceUnavailable && problem.Overdue:

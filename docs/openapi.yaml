@@ -492,6 +492,11 @@ components:
         overdue:
           type: boolean
           description: The round is due, and has not reached this server. The beacon may be late, or the server cut off.
+        stamp:
+          type: string
+          description: |
+            A registered draw's stamp, in hexadecimal. It comes with a 503 if the draw's round is overdue, and this server
+            cannot know whether that round is out.
     Info:
       type: object
       additionalProperties: false

@@ -95,7 +95,10 @@ func (s *server) getDraw(req *request) error {
 		}
 		overdue := stamp.Claim != nil && stamp.Round > head.Round && stamp.Round <= s.Chain.RoundAt(s.Now())
 		if overdue && (!s.CaughtUp() || s.mayHaveServed(stamp.Round)) {
-			return nil, errCatchingUp // its round may be out
+			refusal := *errCatchingUp // its round may be out, but its stamp is true either way
+			refusal.More = map[string]any{"stamp": spec.Hex(stamp.Bytes())}
+			req.conn.Charge(2 * len(stamp.Bytes()))
+			return nil, &refusal
 		}
 		if queue != req.queue() {
 			blocks := stamp.Height + 1 - id.FirstHeight(s.Chain.Params)

@@ -18,7 +18,6 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestALookUpFollowsADrawToItsRound(t *testing.T) {
@@ -121,9 +120,6 @@ func TestThePageOfADrawDropsItsQuery(t *testing.T) {
 
 // The beacon has halted before the draw's round, and the server has started since that was due.
 func TestAServerThatStartsInAHaltGivesTheStampOfAnOverdueDraw(t *testing.T) {
-	if known.Bug(t, "E3", "the stamp is withheld") {
-		return
-	}
 	s, _ := startAt(t, network.Due(20))
 	s.Seal(4)
 	s.Open(8)

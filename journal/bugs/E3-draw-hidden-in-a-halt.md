@@ -1,11 +1,14 @@
-# E3: In a halt, a restarted server withholds the stamp of an overdue draw
+# E3: In a halt, a restarted server withheld the stamp of an overdue draw
 
-**State:** open. **Found by:** a tester. **Test:** `TestAServerThatStartsInAHaltGivesTheStampOfAnOverdueDraw`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAServerThatStartsInAHaltGivesTheStampOfAnOverdueDraw`, `TestAStampIsTakenFromARefusal`, `js/test/handovers.test.js`
 
-**How it shows.** A draw is confirmed, and the beacon halts before its round. A mirror that restarts then, or loses all its upstreams, answers 503 for that ID until the halt ends, though it holds the block.
-The tester showed that on real processes. Nothing false is said. The test fails as expected.
+**How it showed.** A draw was confirmed, and the beacon halted before its round. A mirror that restarted then, or lost all its upstreams, answered 503 for that ID until the halt ended, though it held the block.
+The tester showed that on real processes. Nothing false was said.
 
-**Cause.** It is the cost of [D6](D6-old-folder-takes-back.md). An earlier run may have said `drawn`, so the server may not say `registered`, and it withholds the whole answer.
+**Cause.** It was the cost of [D6](D6-old-folder-takes-back.md). An earlier run may have said `drawn`, so the server may not say `registered`, and it withheld the whole answer.
 
-**What is left to try.** Give the stamp with a fifth status, which says nothing of the round. Clients read only the stamp. The checkers in `lab` judge that field, and D6's test demands the 503, so all of those would change too.
-`draw find` would also have to show a registration whose round it cannot get. No fix was tried.
+**Fix.** The answer is still a 503, which says nothing of the round, but it now holds the stamp. Both clients read nothing else of a look-up, and verify that stamp like any other.
+
+**Cost.** A refusal has one more optional field, and can be as long as a stamp. Older clients ignore it. Where a mirror cannot even say that the round is overdue, `draw find` names the registered round in an error, and prints no plan.
+
+**Run.** RUNS_E3

@@ -180,6 +180,14 @@ describe("a client", () => {
     await assert.rejects(net.client(3).latest(), { code: "conflict" });
   });
 
+  test("takes a stamp from a refusal", async () => {
+    const { epochs, pin, evidence } = JSON.parse(documents["/v1/epochs/0/seal"]);
+    const stamp = epochs.at(-1).slice(0, 2 * 296) + pin + (evidence.length / 2).toString(16) + evidence;
+    const fetch = async () => new Response(JSON.stringify({ status: 503, stamp }), { status: 503 });
+    const client = new Client(knowing(3), ["http://s0"], { fetch });
+    assert.equal((await client.stamp(vectors("registry").ids[0].text)).height, 1);
+  });
+
   test("passes no such round to onFailure", async () => {
     const liar = { lineage: handovers, own: { ...rewritten, "/v1/rounds/latest": rewritten["/v1/rounds/1"] } };
     const errors = [];

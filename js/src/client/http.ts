@@ -32,8 +32,11 @@ function asRefusal(error: unknown): never {
   throw unavailable(cause?.message || message || "no answer");
 }
 
-/** The head of a 200, or of a 202 to a POST. Any other status is thrown as the refusal that it means. */
-async function open(send: typeof fetch, { url, signal, once, method }: Request): Promise<Response> {
+/**
+ * The head of a 200, or of a 202 to a POST. Any other status is thrown as the refusal that it means. But a server that
+ * cannot know a draw's status still gives its stamp, which is all that a look-up reads.
+ */
+async function open(send: typeof fetch, { url, signal, once, method }: Request, limit = MAX_ROUND): Promise<Response> {
   // Node frees a connection one task after its answer ends. A request that came sooner would open another.
   await nextTask();
   signal.throwIfAborted();
@@ -48,7 +51,9 @@ async function open(send: typeof fetch, { url, signal, once, method }: Request):
     return send(url, init);
   });
   if (response.status === (method === "POST" ? 202 : 200)) return response;
-  const body = await readAtMost(response, MAX_ROUND);
+  const isLookUp = url.includes("/v1/draws/");
+  const body = await readAtMost(response, isLookUp ? limit : MAX_ROUND);
+  if (isLookUp && typeof problemIn(body).stamp === "string") return new Response(body as BodyInit);
   if (response.status === 404 && response.headers.has("Retry-After")) {
     throw new TallyglassError("not-yet", "not published yet");
   }
@@ -74,7 +79,7 @@ export async function download(send: typeof fetch, request: Request, limit: numb
   let cancel = afterListening(TIMEOUT, expire);
   try {
     const read = (response: Response) => readAtMost(response, limit, (bytes) => (earned += bytes / SLOWEST));
-    const body = await orAbort(open(send, { ...request, signal: ended.signal }).then(read), ended.signal);
+    const body = await orAbort(open(send, { ...request, signal: ended.signal }, limit).then(read), ended.signal);
     if (countValues(body) > MAX_VALUES) throw malformed("it has too many values");
     return body;
   } catch (error) {
@@ -163,7 +168,7 @@ function refusal(status: number, body: Uint8Array): TallyglassError {
   return Object.assign(unavailable(`status ${status}${why}`), { status });
 }
 
-function problemIn(body: Uint8Array): { chain?: unknown; detail?: unknown; overdue?: unknown } {
+function problemIn(body: Uint8Array): { chain?: unknown; detail?: unknown; overdue?: unknown; stamp?: unknown } {
   try {
     return JSON.parse(fromUTF8(body) ?? "") ?? {};
   } catch {
