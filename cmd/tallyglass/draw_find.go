@@ -73,12 +73,16 @@ func findDraw(ctx context.Context, c *client.Client, id beacon.DrawID, most int,
 	if err != nil {
 		return err
 	}
+	var failure error
 	round, err := c.Get(ctx, stamp.Round)
 	switch {
 	case err == nil:
 		fmt.Fprintln(w, "status    drawn")
+	case errors.Is(err, client.ErrConflict):
+		return err
 	case !isAwaited(err):
-		return fmt.Errorf("the draw is registered for round %d, but: %w", stamp.Round, err)
+		fmt.Fprintln(w, "status    registered, and these mirrors do not say whether it has been drawn")
+		failure = fmt.Errorf("the draw is registered for round %d, but: %w", stamp.Round, err)
 	case time.Since(c.Due(stamp.Round)) > c.Chain().Period():
 		fmt.Fprintln(w, "status    registered, and its round is overdue at these mirrors")
 	default:
@@ -90,7 +94,7 @@ func findDraw(ctx context.Context, c *client.Client, id beacon.DrawID, most int,
 	describeRound(w, c.Chain(), stamp.Round)
 	fmt.Fprintf(w, "\n%s\n", readersRule)
 	if round == nil {
-		return nil
+		return failure
 	} else if claim.Weight != claim.Count {
 		_, err = fmt.Fprintln(w, `Who holds which tickets is only in the list, so "draw run" needs that to name the winners.`)
 		return err

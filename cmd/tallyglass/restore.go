@@ -154,6 +154,8 @@ func explainRestore(fetcher *fetch.Fetcher, err error) error {
 		why = "it was interrupted; run it again to go on"
 	case errors.As(err, new(fetch.Incomplete)):
 		why = err.Error() + "; run it again with another --from"
+	case errors.Is(err, spec.ErrConflict):
+		return invalid{err}
 	default:
 		return err
 	}

@@ -18,15 +18,12 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-// earliestLeak is how soon after it has retired a quorum's keys may all be stolen (H9 in docs/PROTOCOL.md).
-const earliestLeak = 10 * time.Minute
-
 var errNoLineage = errors.New("the call brought no lineage")
 
 // settleLineage hears everybody's lineage before the member takes anything from anybody,
-// if its blocks ran out so long ago that a thief may hold the keys of the newest committee that it knows.
+// if its blocks have run out. A thief may then hold the keys of the newest committee that it knows.
 func (s *Services) settleLineage(ctx context.Context) error {
-	if s.Chain.RoundAt(s.Now().Add(-earliestLeak)) <= s.Chain.RoundsThrough(s.store.Head().Certified) {
+	if s.Chain.RoundAt(s.Now()) <= s.Chain.RoundsThrough(s.store.Head().Certified) {
 		return nil
 	}
 	known := s.Chain.Newest().Number

@@ -9,6 +9,6 @@ The tester showed that on real processes. Nothing false was said.
 
 **Fix.** The answer is still a 503, which says nothing of the round, but it now holds the stamp. Both clients read nothing else of a look-up, and verify that stamp like any other.
 
-**Cost.** A refusal has one more optional field, and can be as long as a stamp. Older clients ignore it. Where a mirror cannot even say that the round is overdue, `draw find` names the registered round in an error, and prints no plan.
+**Cost.** A refusal has one more optional field, and can be as long as a stamp. Older clients ignore it. Where a mirror cannot even say that the round is overdue, `draw find` prints the registration, and then ends with an error.
 
-**Run.** RUNS_E3
+**Run.** The three tests fail without the fix. In the tester's script, `draw find` at the restarted mirror now prints the registration, and then says that it cannot get the round.

@@ -3,7 +3,7 @@
 **State:** fixed in part. **Found by:** a review. **Test:** `TestAnEmptyMirrorHearsEveryLineageBeforeItStoresAnything`, `TestAnEmptyMirrorChoosesNeitherOfTwoLineages`, `TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt`, `TestAnEmptyMemberHearsEveryPeersLineageBeforeItTakesOne`, `TestAFooledMemberEndsForGoodOnceMoreContradictItThanCanCollude`, `TestARestoreFailsIfEvenASlowServerProvesAnotherLineage`, and, expected to fail, `TestASlowHonestUpstreamKeepsAnEmptyMirrorFromAFork`
 
 **How it showed.** In a test, one upstream had a retired quorum's keys, and answered 200 ms before the honest one. The mirror stored the forged rounds, and served them.
-A first fix gave every upstream a second. A mirror that had been fooled all the same then kept the forgery for good, and a restore reported success. By reading, a member took the first lineage too.
+A first fix gave every upstream a second. A mirror that had been fooled all the same then kept the forgery for good, and a restore reported success. A member took the first lineage too, as did `restore` ([TC1](TC1-restore-takes-a-forged-history.md)).
 
 **Cause.** A server stored whatever was proved by the lineage that it knew so far, and kept to that against any conflict.
 
@@ -12,7 +12,7 @@ So the server knows of a retirement before it sees a forged round. If two source
 
 - A mirror does so if its blocks have run out. It notes in `unheard.json` which upstreams gave no answer. If the first lineage that one of those shows, however much later, contradicts what was taken without it,
   the mirror ends, and does not start again with that folder and that upstream.
-- A member does so if its blocks ran out over ten minutes ago, which is the soonest that the protocol allows for such a theft. It calls everybody in its list of addresses, and asks its `restore-from` servers.
+- So does a member. It calls everybody in its list of addresses, and asks its `restore-from` servers.
   If more than f gave no answer, it goes on calling. Once more than f contradict it, it ends, and does not start again on that folder. Fewer cannot end it, or one thief could stop all members that had ever refilled.
 - `restore` always does so, and also fails if any server proves another lineage later on.
 
@@ -26,6 +26,6 @@ To go over to the later lineage is no cure, since a thief can be late too, and c
 
 The same holds for the 5 s in which a later block must come ([QA2](QA2-mirror-fills-a-forged-past.md)), where the first world is a chain that has halted at its handover.
 
-**What was run.** The tests of the mirror and of `restore` fail on the code before their fixes. The member's tests call the new steps themselves, so they could not be run on the old code. The case was not played on real processes.
+**What was run.** The tests of the mirror and of `restore` fail on the code before their fixes. The member's tests call the new steps themselves, so they could not be run on the old code. The mirror's case was not played on real processes.
 
 A second tester checked the first fix by reading: only a quorum's certificate can end a mirror or lengthen its wait, so that 39 colluders can do neither.
