@@ -189,6 +189,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [G10](bugs/G10-lookahead.md) | The lookahead ignored a motion that had changed it | fixed | a tester |
 | [G11](bugs/G11-costly-certificates.md) | Costly certificates made a new client's read take seconds | fixed | a tester |
 | [T1](bugs/T1-hash-in-the-address.md) | A link made a plan that came after its round green | fixed | a tester |
+| [TB1](bugs/TB1-page-prefers-a-receipts-round.md) | At a draw's own address, the page showed a forged receipt's winner in green | fixed | a tester |
+| [TC1](bugs/TC1-restore-takes-a-forged-history.md) | A restore, and an emptied member, stored a forged history beside a prompt honest mirror | fixed | a tester |
 | [T2](bugs/T2-private-hands-out-names.md) | An organiser who chose Private was handed a link with every name | fixed | a tester |
 | [T3](bugs/T3-kept-draws-lost.md) | The page overwrote or dropped a kept draw, and registered a forgotten one | fixed | a tester |
 | [T4](bugs/T4-salt-says-absent.md) | A changed salt told the winner that she was not on the list | fixed | a tester |
@@ -275,7 +277,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [B5](bugs/B5-committee-skips-the-comparison.md) | The option `committee` made the TypeScript client skip honest lineages | fixed | a tester |
 | [E1](bugs/E1-heights-at-handover.md) | A passing read error at a handover ended a member | fixed | a tester |
 | [E2](bugs/E2-past-fails-in-a-halt.md) | Reads of the past failed at one dead mirror in a halt | fixed | a tester |
-| [E3](bugs/E3-draw-hidden-in-a-halt.md) | In a halt, a restarted server withholds the stamp of an overdue draw | open | a tester |
+| [E3](bugs/E3-draw-hidden-in-a-halt.md) | In a halt, a restarted server withheld the stamp of an overdue draw | fixed | a tester |
 | [E4](bugs/E4-read-errors-outlast.md) | Sound records stayed holes long after their disk had recovered | fixed | a tester |
 | [E5](bugs/E5-watch-stalls-after-a-halt.md) | A Go watch stalled for 20 s after a halt, beside one dead mirror | fixed | a tester |
 | [E6](bugs/E6-honest-called-lying.md) | A member that had lost its lineage called honest members liars | fixed | a tester |
@@ -301,16 +303,18 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [J6](bugs/J6-draft-too-long.md) | After 6,000 handovers no motion could be drafted | not a bug | a review |
 | [J7](bugs/J7-leaver-away.md) | A leaver that was away for 192 rounds never erased its keys | fixed | a review |
 | [J8](bugs/J8-pending-on-a-liars-word.md) | A lying mirror can call a registered draw pending for ten minutes | not a bug | a review |
-| [J9](bugs/J9-empty-mirror-first-lineage.md) | An empty mirror kept whichever lineage it heard first | fixed in part | a review |
+| [J9](bugs/J9-empty-mirror-first-lineage.md) | An empty server kept whichever lineage it heard first | fixed in part | a review |
 | [J10](bugs/J10-room-for-two-mirrors.md) | Strangers in 39 networks left a member's public port room for two mirrors | fixed | a review |
 | [Q1](bugs/Q1-short-lineage.md) | A server that was behind gave a short list of committees, with no error | fixed | a review |
 | [QA1](bugs/QA1-backdated-pin.md) | Retired keys could seal any later block | fixed | a tester |
 | [Q2](bugs/Q2-committees-miss-a-slow-mirror.md) | The TypeScript client listed too few committees beside a slow honest mirror | fixed | a review |
-| [QA2](bugs/QA2-mirror-fills-a-forged-past.md) | A mirror fills its past with forged blocks, beside prompt honest upstreams | open | a tester |
+| [QA2](bugs/QA2-mirror-fills-a-forged-past.md) | A mirror filled its past with forged blocks, beside prompt honest upstreams | fixed | a tester |
 | [Q3](bugs/Q3-missed-lineage-in-the-background.md) | An idle TypeScript client answered before it had asked again for a lineage that it had missed | fixed | a review |
 | [QA3](bugs/QA3-backdated-stamp.md) | In TypeScript, retired keys could forge a stamp for any later draw | fixed | a tester |
 | [Q4](bugs/Q4-refused-lineage-hides-progress.md) | A refused lineage made the TypeScript client give up on an honest one | fixed | a review |
+| [QA4](bugs/QA4-callbacks-get-uncompared-answers.md) | Callbacks were handed stamps and rounds that had not been compared | fixed | a review |
 | [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
+| [QA5](bugs/QA5-look-ups-fail-old-shares.md) | In a halt, refused look-ups of a draw made reads of old shares fail | fixed | a review |
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
 | [Q7](bugs/Q7-race-detector-crashes.md) | The client's tests now and then crashed the race detector | fixed | a developer |
 | [U1](bugs/U1-resume-on-old-folders.md) | Resumes on old folders, beside old mirrors, gave a round two values | fixed | a review |
