@@ -20,7 +20,7 @@ func resumeCommand() *cobra.Command {
 		request resume.Request
 		urls    []string
 		yes     bool
-		last    uint64
+		last    struct{ round, sealed uint64 }
 	)
 	cmd := &cobra.Command{
 		Use:   "resume --keys DIR --height H",
@@ -47,7 +47,10 @@ The exit status is 1 if a check says that the member must not resume.`,
 				return err
 			}
 			if cmd.Flags().Changed("last-round") {
-				request.LastRound = &last
+				request.LastRound = &last.round
+			}
+			if cmd.Flags().Changed("last-sealed") {
+				request.LastSealed = &last.sealed
 			}
 			err = runResume(cmd, request, yes)
 			if errors.Is(err, resume.ErrRefused) {
@@ -61,8 +64,10 @@ The exit status is 1 if a check says that the member must not resume.`,
 	flags.Uint64Var(&request.Height, "height", 0, "the height `H` that tallyglass status names")
 	flags.StringArrayVar(&urls, "url", []string{"http://127.0.0.1:7401"},
 		"the `URL` of this member's API; give it again for mirrors and other members to check with")
-	flags.Uint64Var(&last, "last-round", 0,
-		"the newest `ROUND` in the readers' own records, if every server has restarted since rounds stopped")
+	flags.Uint64Var(&last.round, "last-round", 0,
+		"the newest `ROUND` in the readers' own records, if every server has restarted since the height began")
+	flags.Uint64Var(&last.sealed, "last-sealed", 0,
+		"with --last-round, the last `ROUND` that any seal or stamp in the readers' records covers")
 	flags.BoolVar(&yes, "yes", false, "do not ask for confirmation")
 	// Ignoring claims keeps colluders from ending the chain by lying, a gain that has no figure. It is off because true
 	// claims prevent a needless resume, which brings a fork nearer. Turn it on only when other operators have confirmed
@@ -116,9 +121,10 @@ Checked: %[1]s has no record and waits at height %[2]d. No server that was asked
 	} else {
 		fmt.Fprintf(out, "Checked: no member says that it holds that height, and %d must still resume.\n", found.Needed)
 	}
-	if request.LastRound != nil {
-		fmt.Fprintf(out, "NOT CHECKED: that no round after %d was published. If you have that number from a server\n"+
-			"that has restarted, stop: on an old folder it would say the same.\n", *request.LastRound)
+	if request.LastRound != nil && request.LastSealed != nil {
+		fmt.Fprintf(out, "NOT CHECKED: that no round after %d was published, and none after %d sealed. If you have those\n"+
+			"numbers from a server that has restarted, stop: on an old folder it would say the same.\n",
+			*request.LastRound, *request.LastSealed)
 	}
 	if found.Mirrors == 0 {
 		fmt.Fprintln(out, "NOT CHECKED: any mirror. If members have lost data too, stop and name one with --url.")

@@ -26,6 +26,12 @@ func TestEveryRecordIsLost(t *testing.T) {
 		"--rounds-per-epoch", "2", "--epochs-per-block", "4")
 	devnetCommand.await("round 2 ")
 	net := chaintest.Must(devnet.ReadManifest(dir))
+	// A chain's first heights begin before its mirror does, and a resume at one of those needs the readers' word.
+	until(ctx, t, "a height that began after the mirror", func() bool {
+		r, err := status.Parse([]byte(fetchFrom(ctx, net.Mirrors[0].URL+"/v1/status")))
+		shares := fmt.Sprintf("%s/v1/epochs/%d/shares", net.Mirrors[0].URL, 4*(r.Agreement.Height-1))
+		return err == nil && strings.Contains(fetchFrom(ctx, shares), "is not certified yet")
+	})
 	for _, p := range net.Members {
 		chaintest.Must(os.FindProcess(p.PID)).Kill()
 		devnetCommand.await("has stopped")

@@ -117,7 +117,7 @@ func TestEmergencyChanges(t *testing.T) {
 	// Every server has restarted, perhaps after the last sealed round was due. No folder here is old, so that round is the last.
 	for _, s := range b.sites[:3] {
 		s.wants("has a new record", fmt.Sprint("tallyglass resume --yes --keys keys --url http://", s.http,
-			" --height ", stopped.Agreement.Height, " --last-round ", stopped.SealedRound))
+			" --height ", stopped.Agreement.Height, " --last-round ", stopped.SealedRound, " --last-sealed ", stopped.SealedRound))
 	}
 	b.awaitView(dan, "new rounds", func(r status.Report) bool { return r.Round > stopped.SealedRound })
 }
@@ -132,6 +132,28 @@ func TestTheYearlyRenewalKeepsTheBackupOfKeysThatHaveChangedSince(t *testing.T) 
 		said, failure := cmd.CombinedOutput()
 		if _, gone := os.Stat(filepath.Join(root, "old.tar")); (failure == nil) != sound || (gone != nil) != sound {
 			t.Errorf("with %q, the lines end with %v and the old backup with %v:\n%s", now, failure, gone, said)
+		}
+	}
+}
+
+func TestTheYearlyRenewalDestroysNoBackupThatItCouldNotCompare(t *testing.T) {
+	t.Parallel()
+	const emptied = "; : > keys/secret.key"
+	for story, done := range map[string]bool{
+		"tar -cf old.tar ./keys":                               true,
+		"tar -cf old.tar ./keys" + emptied:                     false,
+		"tar -cf old.tar -C keys secret.key" + emptied:         false,
+		"tar -cf - keys big | head -c 4096 >old.tar" + emptied: false,
+		// A later backup is equal, but only since it was made of the damaged file.
+		"tar -cf - keys big | head -c 4096 >old.tar" + emptied + "; tar -cf older.tar keys": false,
+	} {
+		root := t.TempDir()
+		cmd := exec.Command("sh", "-c", "mkdir keys; echo the-seed > keys/secret.key; head -c 20000 /dev/zero > big; "+
+			story+"\n"+documentedBlocks(t, "The yearly renewal")[3])
+		cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old*.tar")
+		said, failure := cmd.CombinedOutput()
+		if _, gone := os.Stat(filepath.Join(root, "old.tar")); (failure == nil) != done || (gone != nil) != done {
+			t.Errorf("after %q, the lines end with %v and the old backup with %v:\n%s", story, failure, gone, said)
 		}
 	}
 }
@@ -153,7 +175,8 @@ func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 	} {
 		paste := func(layout, heading string, block int) (succeeded bool, backup string, oldBackupLeft bool) {
 			root := t.TempDir()
-			script := "mkdir disk server; echo the-seed > disk/secret.key; touch old.tar; cd server; " + layout + "\n" +
+			script := "mkdir disk server; echo the-seed > disk/secret.key; cd server; " + layout + "\n" +
+				"tar -chf ../old.tar keys 2>/dev/null\n" +
 				"systemctl() { :; }\n" + strings.ReplaceAll(documentedBlocks(t, heading)[block], "/var/lib/tallyglass", ".")
 			cmd := exec.Command("sh", "-c", script)
 			cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=../new.tar", "OLD_BACKUPS=../*.tar") // which matches the new one too

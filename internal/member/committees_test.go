@@ -61,6 +61,13 @@ func TestAMemberThatCannotReadAllItsKeysDoesNotStopForGood(t *testing.T) {
 		"no new keys": {func(string) error { return nil }, true},
 		"a folder":    {func(renewed string) error { return os.Symlink(renewed, renewed) }, false},
 		"a file":      {func(renewed string) error { return os.MkdirAll(ceremony.SeedPath(renewed+"/1"), 0o700) }, false},
+
+		"a mount point":        {func(renewed string) error { return os.Mkdir(renewed, 0o700) }, false},
+		"an inner mount point": {func(renewed string) error { return os.MkdirAll(renewed+"/1", 0o700) }, false},
+		"a link to one":        {func(renewed string) error { return os.Symlink(t.TempDir(), renewed) }, false},
+		"keys that were erased": {func(renewed string) error {
+			return errors.Join(os.MkdirAll(renewed+"/1", 0o700), os.WriteFile(ceremony.RecordPath(renewed+"/1"), nil, 0o600))
+		}, true},
 	} {
 		dir := t.TempDir()
 		s := chaintest.Must(OpenServices(Config{

@@ -101,14 +101,28 @@ func (s *Store) checkHandovers(handovers []*spec.Handover) (committees []*spec.C
 		if s.chain.Committee(next.Number) != nil {
 			continue
 		}
-		// A tip is shown only once its lineage is held. So this is of another block, as of one that a resume replaced.
-		if height, tip := s.chain.HeightOf(next.Since-1), s.tip.Load().height; height <= tip {
+		// Such a handover is of another block than the stored one, as of one that a resume replaced.
+		if height, stored := s.chain.HeightOf(next.Since-1), s.lineageWholeThrough(); height <= stored {
 			return committees, fmt.Errorf("%w: a handover is certified at height %d, and the block at height %d without it",
-				spec.ErrConflict, height, tip)
+				spec.ErrConflict, height, stored)
 		}
 		committees, check = append(committees, next), next.Follow
 	}
 	return committees, nil
+}
+
+// lineageWholeThrough returns the height through which the stored blocks show that no handover is missing.
+// The head would not do, since it also counts blocks whose lineage has been lost.
+func (s *Store) lineageWholeThrough() uint64 {
+	tip, sealed := s.tip.Load().height, max(1, s.tables[Seals].contents.Load().held.end())-1
+	if sealed <= tip {
+		return tip // which is shown only once its lineage is held
+	}
+	seal, err := s.Seal(sealed)
+	if err != nil || seal.NextHeader.Committee != s.chain.CommitteeOfHeight(sealed+1).ID() {
+		return tip
+	}
+	return sealed
 }
 
 // saveLineage writes the copies that differ. The caller holds s.lineageMu, or is opening the store.

@@ -158,3 +158,26 @@ func TestAHandoverThatTheStoredBlocksContradictIsRefused(t *testing.T) {
 		}
 	}
 }
+
+func TestSealsContradictAHandoverThoughTheTipIsLost(t *testing.T) {
+	net, lost := chaintest.New(1, 7, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2}), changing().Handovers(1)[0]
+	for sealed := uint64(1); sealed <= 4; sealed++ { // the handover is at height 2
+		s := startOn(t, newMemDisk())
+		must(t, s.PutSeals(net.Seal(sealed)))
+		err := s.PutHandovers(lost)
+		if taken := s.chain.Newest().Number > 0; taken != (sealed == 1) || taken == errors.Is(err, spec.ErrConflict) {
+			t.Errorf("with the seal of height %d, its being taken is %v, and the error is %v", sealed, taken, err)
+		}
+	}
+}
+
+// A renewal changes no record's size, so the seal of its block can be read without it.
+func TestSealsContradictNoHandoverOfTheirOwn(t *testing.T) {
+	net := chaintest.New(1, 7, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2})
+	handover := net.Change(2, spec.Changes{Renewals: net.Renew(2, 1)})
+	for sealed := uint64(1); sealed <= 3; sealed++ {
+		s := startOn(t, newMemDisk())
+		must(t, s.PutSeals(net.Seal(sealed)))
+		must(t, s.PutHandovers(handover))
+	}
+}

@@ -248,3 +248,33 @@ func TestAFailedReadAsARoundIsAddedCostsNoEarlierRound(t *testing.T) {
 		must(t, second(open(t, d.afterPowerCut(nil)).Openings(1, 10)))
 	})
 }
+
+// A reader that meets the errors first takes the rounds out of those that are held. The write must keep them all the same.
+func TestReadsThatFailForAWhileCostNoRoundAndHoldUpNone(t *testing.T) {
+	for _, readerFirst := range []bool{false, true} {
+		forBothRoles(t, func(t *testing.T, open func(testing.TB, disk) *Store) {
+			d := newMemDisk()
+			s := open(t, d)
+			must(t, s.PutOpenings(1, openings(Span{1, 10})...))
+			d.before = func(op, path string) error {
+				if op == "read" && path == s.tables[Openings].path(1) {
+					return syscall.EIO
+				}
+				return nil
+			}
+			if readerFirst && second(s.Openings(1, 9)) == nil {
+				t.Fatal("the read did not fail")
+			}
+			for round := uint64(10); round <= 12; round++ {
+				must(t, s.PutOpenings(round, openings(Span{round, round + 1})...))
+				if head := s.Head().Round; head != round {
+					t.Errorf("round %d was added, and the head is at %d", round, head)
+				}
+			}
+			d.before = nil
+			must(t, s.PutOpenings(13, openings(Span{13, 14})...))
+			must(t, second(s.Openings(1, 13)))
+			must(t, second(open(t, d.afterPowerCut(nil)).Openings(1, 13)))
+		})
+	}
+}

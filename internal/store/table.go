@@ -228,8 +228,7 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 	if err != nil {
 		return err
 	}
-	lost := c.held.within(r.Span).minus(r.sound())
-	t.publish(nil, lost)
+	t.publish(nil, c.held.within(r.Span).minus(r.sound()))
 	wanted, err := t.toWrite(r, numbers, record)
 	if len(wanted) == 0 {
 		return err
@@ -239,18 +238,20 @@ func (t *table) putZone(numbers spans, record func(number uint64) []byte) error 
 			r.set(number, record(number))
 		}
 	}
-	if len(lost) > 0 {
-		t.fillFromRedo(r)
-		wanted = wanted.union(Intersect(lost, r.sound()))
-	}
+	t.fillFromRedo(r)
 	if err := t.store.fail(t.write(r, wanted)); err != nil {
 		return err
 	}
-	if len(Intersect(wanted, t.contents.Load().damaged)) > 0 {
-		return t.readBack(r.Span, wanted)
+	damaged := t.contents.Load().damaged
+	repaired := Intersect(damaged, r.sound())
+	if len(Intersect(wanted, damaged)) > 0 {
+		return t.readBack(r.Span, wanted.union(repaired))
 	}
-	t.publish(wanted, nil)
-	return nil
+	t.publish(wanted, nil) // a new round does not wait until its neighbours can be read
+	if len(repaired) == 0 {
+		return nil
+	}
+	return t.readBack(r.Span, repaired)
 }
 
 // readBack publishes those records of a repair that the disk gives back. A file may take writes and

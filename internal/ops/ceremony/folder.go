@@ -58,6 +58,22 @@ func brokenLink(path string) error {
 	return nil
 }
 
+// CheckMounted fails if a folder for later keys is empty. Even erased keys leave their signing record,
+// so it may be the mount point of a disk that is missing.
+func CheckMounted(dir string) error {
+	folders := []string{RenewedPath(dir)}
+	entries, _ := os.ReadDir(RenewedPath(dir)) // SeedFolders reports what cannot be read
+	for _, e := range entries {
+		folders = append(folders, filepath.Join(RenewedPath(dir), e.Name()))
+	}
+	for _, folder := range folders {
+		if inside, err := os.ReadDir(folder); err == nil && len(inside) == 0 {
+			return fmt.Errorf("%s is empty; mount its disk, or remove it if it has none", folder)
+		}
+	}
+	return nil
+}
+
 // HoldsNoKeys reports whether a key folder is sure to hold no node keys.
 func HoldsNoKeys(dir string) bool {
 	folders, err := SeedFolders(dir)

@@ -43,6 +43,8 @@ type Request struct {
 	IgnoreClaims bool
 	// LastRound is the newest round that any reader ever got, as the operator has found out, or nil.
 	LastRound *uint64
+	// LastSealed is likewise the last round that any reader's seal or stamp covers. Those come a lookahead before the rounds.
+	LastSealed *uint64
 }
 
 // Findings are what a request's checks showed.
@@ -117,25 +119,30 @@ func (r Request) Check(ctx context.Context) (found Findings, err error) {
 }
 
 // checkPublished catches servers that have all gone back to old folders, and so look just like a beacon that
-// has halted. Only a server that was running when the rounds stopped can tell, and only such a one names a
-// latest round. If there is none, the operator must bring that round from the readers.
+// has halted. Only a server that has run since before the height began can tell, and only such a one denies
+// the height's block. If there is none, the operator must find out what the readers hold.
 func (r Request) checkPublished(ctx context.Context, chain *spec.Chain) error {
-	if r.LastRound != nil {
-		if *r.LastRound > chain.RoundsThrough(r.Height-2) {
-			return refuse("round %d was published, so height %d is certified, and its rounds would be made a second "+
-				"time; find a server that holds that round, and run tallyglass restore", *r.LastRound, r.Height)
-		}
+	sealed := chain.RoundsThrough(r.Height - 2) // the block before the height is sealed only by the height's own
+	if r.LastRound != nil && *r.LastRound > sealed {
+		return refuse("round %d was published, so height %d is certified, and its rounds would be made a second "+
+			"time; find a server that holds that round, and run tallyglass restore", *r.LastRound, r.Height)
+	}
+	if r.LastSealed != nil && *r.LastSealed > sealed {
+		return refuse("round %d was sealed, so height %d is certified, and its block would be replaced, with its draws; "+
+			"find a server that holds that block, and run tallyglass restore", *r.LastSealed, r.Height)
+	}
+	if r.LastRound != nil && r.LastSealed != nil {
 		return nil
 	}
 	for _, server := range r.Servers {
-		_, err := server.Latest(ctx, chain)
-		if refusal, ok := errors.AsType[*upstream.Refusal](err); err == nil || (ok && refusal.NotYet) {
-			return nil // it names that round, or knows that there has been none
+		_, err := server.Shares(ctx, chain, chain.FirstEpoch(r.Height))
+		if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.NotYet {
+			return nil
 		}
 	}
-	return refuse("none of these servers knows the latest round, so all may have started on old folders; add with " +
-		"--url one that has run since before the rounds stopped, or ask the readers for the newest round that any " +
-		"of them ever got, and give it as --last-round")
+	return refuse("none of these servers has run since before height %d began, so all may have started on old folders; "+
+		"add with --url one that has, or ask the readers for the newest round that any of them ever got, and for the "+
+		"last round that any of their seals or stamps covers, and give those as --last-round and --last-sealed", r.Height)
 }
 
 func (r Request) checkRecord(seat *ceremony.Seat) error {

@@ -17,6 +17,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
+	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
@@ -25,7 +26,6 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 var net = apitest.Network()
@@ -166,9 +166,6 @@ func TestStatusAdvisesNoResumeAtTheFirstHeight(t *testing.T) {
 // Blocks are sealed a lookahead before their rounds. So servers on folders that are younger than that still open
 // the round that is due at their start, and name a latest one, though they may have served later seals and stamps.
 func TestFoldersYoungerThanTheLookaheadAllowNoResume(t *testing.T) {
-	if known.Bug(t, "X3", "the resume is accepted") {
-		return
-	}
 	s := newScene(t, 4)
 	s.Servers = nil
 	for i := range 2 {
@@ -184,6 +181,37 @@ func TestFoldersYoungerThanTheLookaheadAllowNoResume(t *testing.T) {
 		t.Fatal("the resume is accepted, though every server started after height 4 had begun")
 	} else if !errors.Is(err, resume.ErrRefused) {
 		t.Fatal(err)
+	}
+	s.LastRound = new(net.RoundsThrough(2))
+	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) {
+		t.Fatalf("with the true last round, and no word of the readers' seals: %v", err)
+	}
+	s.LastSealed = new(net.RoundsThrough(3))
+	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) {
+		t.Fatalf("with a reader that holds a later seal: %v", err)
+	}
+	s.LastSealed = s.LastRound
+	_, err = s.Do(t.Context())
+	check(t, err)
+}
+
+func TestOneServerThatHasRunSinceTheHeightBeganAllowsAResume(t *testing.T) {
+	s := newScene(t, 4)
+	s.Servers = nil
+	begins := schedule.Of(net.Chain).Start(4)
+	for i, started := range []time.Time{begins.Add(time.Second), begins.Add(-time.Second)} {
+		server := apitest.Start(t, func(c *api.Config) {
+			c.Status = func() []byte { return s.served.Load()[i] }
+			c.Retired, c.Now = false, func() time.Time { return started }
+		})
+		server.Seal(2)
+		s.Servers = append(s.Servers, chaintest.Must(upstream.New(server.URL)))
+	}
+	_, err := s.Check(t.Context())
+	check(t, err)
+	s.Servers = s.Servers[:1]
+	if _, err := s.Check(t.Context()); !errors.Is(err, resume.ErrRefused) {
+		t.Errorf("without that server: %v", err)
 	}
 }
 
@@ -203,7 +231,7 @@ func TestOldFoldersBesideOldMirrorsAllowNoResume(t *testing.T) {
 	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) || !strings.Contains(err.Error(), "--last-round") {
 		t.Fatalf("with no server that saw the rounds stop: %v", err)
 	}
-	s.LastRound = new(net.RoundsThrough(2) + 1)
+	s.LastRound, s.LastSealed = new(net.RoundsThrough(2)+1), new(net.RoundsThrough(2))
 	if _, err := s.Do(t.Context()); !errors.Is(err, resume.ErrRefused) {
 		t.Fatalf("with a reader that got a later round: %v", err)
 	}
