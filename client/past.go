@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
-	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -35,12 +34,11 @@ type pastBlock struct {
 	proved facts
 }
 
-// facts are what a seal, round or stamp says of a block. The key is an epoch for its pinned certificate, which fits
-// only one header, or else lastHeader.
+// facts are what a seal, round or stamp says of a block. The key is an epoch for the hash of its header, or else lastHeader.
 type facts map[uint64]string
 
-// lastHeader is the key of the hash of a block's last header. The header that seals the block is no such fact,
-// since honest servers may hold different ones after members have lost their records.
+// lastHeader is the key of the hash of a block's last header. The header that seals the block is no such fact, and nor
+// are the certificates that it pins, since honest servers may hold different ones after members have lost their records.
 const lastHeader = noRound
 
 // A sealLine is one server's requests for seals.
@@ -82,7 +80,9 @@ func (c *Client) hasRetired(block uint64) bool {
 // verdictOnRead says whether a round that has been read may be returned. It comes after [Client.verdictOn],
 // since only the lineage shows who has retired.
 func (c *Client) verdictOnRead(ctx context.Context, r *beacon.Round) error {
-	return c.verdictOnBlock(ctx, c.blockOf(r.Number), facts{c.chain.EpochOf(r.Number): string(r.Certificate())})
+	encoded := r.Bytes() // which ends with the header and its certificate
+	header, _ := spec.ParseHeader(encoded[len(encoded)-len(r.Certificate())-spec.HeaderSize:])
+	return c.verdictOnBlock(ctx, c.blockOf(r.Number), facts{c.chain.EpochOf(r.Number): header.Hash().String()})
 }
 
 // verdictOnLive is the whole verdict on a round from the feed. A handover is known a lookahead before it happens. Until
@@ -248,13 +248,13 @@ func (c *Client) factsOf(block uint64, body []byte) facts {
 	if json.Unmarshal(body, &doc) != nil {
 		return nil
 	}
-	says, values := facts{}, int(c.chain.RoundsPerBlock()/c.chain.EpochsPerBlock())*curve.G2Size
+	says := facts{}
 	for i, epoch := range doc.Epochs {
-		if len(epoch) < spec.HeaderSize+values {
+		if len(epoch) < spec.HeaderSize {
 			return nil
 		}
 		header, _ := spec.ParseHeader(epoch)
-		says[block*c.chain.EpochsPerBlock()+uint64(i)] = string(epoch[spec.HeaderSize : len(epoch)-values])
+		says[block*c.chain.EpochsPerBlock()+uint64(i)] = header.Hash().String()
 		says[lastHeader] = header.Hash().String()
 	}
 	return says

@@ -306,3 +306,25 @@ func TestSealsAreComparedOverTLS(t *testing.T) {
 	c := chaintest.Must(client.New(genesisOf(changing()), urls, trust, client.InOrder(urls)))
 	apitest.Eventually(t, "the conflict", func() bool { return errors.Is(errorOf(c.Get(t.Context(), 1)), client.ErrConflict) })
 }
+
+// A resume can replace the block that seals another, and the new one may pin other certificates of the same headers.
+// Anybody may have kept the first seal, and every value is the same in both.
+func TestTwoSealsOfOneBlockAreNoConflict(t *testing.T) {
+	n, seal := changing(), changing().OtherFirstSeal()
+	if err := n.CheckSeal(seal); err != nil || slices.Equal(seal.Epochs[0].Certificate, n.Block(1)[0].Certificate) {
+		t.Fatalf("the second seal is the first, or is not valid: %v", err)
+	}
+	keeper := func(r *http.Request) (*http.Response, error) {
+		if isSeal(r) {
+			time.Sleep(100 * time.Millisecond)
+			return respond(200, seal.JSON())
+		}
+		return dead(r)
+	}
+	bubble(t, "a read", func(t *testing.T) {
+		r, err := newClientOf(n, newFleet(serving(n, 3), keeper)).Get(t.Context(), 1)
+		if err != nil || spec.Hash(r.Randomness) != n.Open(1).Randomness {
+			t.Errorf("it gives %v and %v", r, err)
+		}
+	})
+}

@@ -119,6 +119,7 @@ func sealsAcrossHandovers() []vector {
 		f.vector("of a committee that is not known", unknown, f.Seal(4).JSON()),
 		f.vector("of a committee that has retired since", valid, f.Seal(1).JSON()).briefly(3),
 		f.vector("other values by a retired committee, for its own time", valid, rewritten().Seal(1).JSON()).briefly(3),
+		f.vector("other pinned certificates of the same headers", valid, unchanged().OtherFirstSeal().JSON()).briefly(3),
 		f.vector("by a retired committee", invalid, unchanged().Seal(3).JSON()).briefly(1),
 		f.vector("certified: a later block, with a pin of a retired committee's time", invalid,
 			f.BackdatedSeal(f.Block(6)).JSON()).briefly(3),

@@ -169,6 +169,13 @@ describe("a client", () => {
     await assert.rejects(lookUp(rewritten), { code: "conflict" });
   });
 
+  test("takes two seals of the same headers for no conflict, as after a resume", async () => {
+    const own = { "/v1/epochs/0/seal": input("seal", "other pinned certificates of the same headers") };
+    const client = network({ lineage: handovers }, { lineage: handovers, own }).client(3);
+    assert.equal((await client.get(1)).randomness, JSON.parse(documents["/v1/rounds/1"]).randomness);
+    assert.deepEqual(await client.get(13), JSON.parse(documents["/v1/rounds/13"]));
+  });
+
   test("compares a retired committee's block once, and is not stopped by a server without keys", async () => {
     const seal = JSON.parse(documents["/v1/epochs/0/seal"]);
     const altered = JSON.stringify({ ...JSON.parse(rewritten["/v1/epochs/0/seal"]), evidence: seal.evidence });

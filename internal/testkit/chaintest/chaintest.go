@@ -179,6 +179,19 @@ func (n *Network) Seal(height uint64) *spec.Seal {
 	return &spec.Seal{Epochs: n.Block(height), NextHeader: pin.Header, NextCertificate: evidence}
 }
 
+// OtherFirstSeal returns a seal of the first block that pins other certificates of the same headers.
+// A resume can bring that about, if it replaces the second block.
+func (n *Network) OtherFirstSeal() *spec.Seal {
+	s := n.Seal(1)
+	s.NextHeader.Certificates = spec.Hash{}
+	for i, e := range s.Epochs {
+		s.Epochs[i].Certificate = n.Certify(e.Header, n.QuorumFrom(i+2))
+		s.NextHeader.Certificates = s.Epochs[i].Certificate.Pin(s.NextHeader.Certificates)
+	}
+	s.NextCertificate = n.Certify(s.NextHeader, n.QuorumFrom(0))
+	return s
+}
+
 // BackdatedSeal returns what the first committee's keys can make for any block: a seal whose pin bears epoch 0.
 func (n *Network) BackdatedSeal(block []spec.Epoch) *spec.Seal {
 	first, _ := n.Epoch(0)

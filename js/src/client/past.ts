@@ -19,9 +19,9 @@ const REMEMBERED = 60_000;
 const AHEAD = 64;
 
 /**
- * What a seal, round or stamp says of a block: each epoch's pinned certificate, which fits only one header, and the last
- * header. The header that seals the block is no such fact, since honest servers may hold different ones after members
- * have lost their records.
+ * What a seal, round or stamp says of a block: each epoch's header, and which is the last. The header that seals the
+ * block is no such fact, and nor are the certificates that it pins, since honest servers may hold different ones after
+ * members have lost their records.
  */
 type Facts = Map<number | "last header", string>;
 
@@ -75,7 +75,7 @@ export class Past {
 
   /** Waits until a verified round may leave. The lineages must have been compared, since they show who has retired. */
   async confirmRound({ round, proof }: Round, signal?: AbortSignal): Promise<void> {
-    await this.#confirm(round, new Map([[this.chain.lineage.params.epochOf(round), proof.certificate]]), signal);
+    await this.#confirm(round, new Map([[this.chain.lineage.params.epochOf(round), proof.header]]), signal);
   }
 
   /** The same for a stamp, which begins with its block's last header. */
@@ -165,7 +165,7 @@ export class Past {
   #factsOf(block: number, epochs: readonly string[]): Facts {
     const facts: Facts = new Map();
     epochs.forEach((epoch, i) => {
-      facts.set(this.#firstEpoch(block) + i, epoch.slice(2 * HEADER_SIZE, -2 * 96 * this.chain.lineage.params.B));
+      facts.set(this.#firstEpoch(block) + i, epoch.slice(0, 2 * HEADER_SIZE));
       facts.set("last header", epoch.slice(0, 2 * HEADER_SIZE));
     });
     // A slice would keep its whole epoch in memory.
