@@ -15,14 +15,14 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
-// Every member holds the handover of height 3, and none its block. Their records are new, so they vote there as they
-// would after a resume. While this fails, the command must refuse that resume, and the chain cannot go on.
+// Every member holds the handover of height 3, and none its block. Their records are new, so they may vote as they
+// would after a resume. They decide nothing, since the lost block's rounds may be public, and so the chain cannot go on.
 func TestTheChainGoesOnPastAHandoverWhoseBlockIsLost(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it runs whole members")
 	}
 	t.Parallel()
-	if known.Bug(t, "F4", `its handover is missing from the store`) {
+	if known.Bug(t, "F4", `the members have stopped for want of the block at height 3`) {
 		return
 	}
 	net := chaintest.New(1, 4, spec.Params{StartMS: 1_800_000_000_000, PeriodMS: 500, EpochsPerBlock: 4, LookaheadMS: 13000})
@@ -39,6 +39,10 @@ func TestTheChainGoesOnPastAHandoverWhoseBlockIsLost(t *testing.T) {
 	})
 	m := &machine{http: public[0]}
 	(&beacon{t: t}).until("the new committee opened a round", func() bool {
-		return t.Failed() || m.status().Round > net.RoundsThrough(3)
+		r := m.status()
+		if r.Agreement.Alarming() && r.Lost != "" {
+			t.Fatalf("the members have stopped for want of %s", r.Lost)
+		}
+		return r.Round > net.RoundsThrough(3)
 	})
 }

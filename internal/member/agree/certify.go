@@ -27,6 +27,9 @@ type certifying struct {
 func (m *Machine) signaturesSize() int { return m.Committee.EpochsPerBlock * curve.G1Size }
 
 func (h *height) certify() error {
+	if h.contradictsHandover() {
+		return nil
+	}
 	if h.certifying == nil && h.decided {
 		h.signHeaders()
 	}
@@ -53,6 +56,13 @@ func (h *height) certify() error {
 		}
 	}
 	return h.finish(c)
+}
+
+// contradictsHandover reports whether the lineage shows another block at this height than the value's,
+// as when a member returns with its handover just after a resume. The store would refuse the value's block.
+func (h *height) contradictsHandover() bool {
+	next := h.Committee.Chain().Committee(h.Committee.Number + 1)
+	return next != nil && next.Since == h.Committee.FirstEpoch(h.number+1) && next.Handover().Header.Hash() != h.value.Header()
 }
 
 // signHeaders signs only a block that it has just read from the disk, so that a

@@ -113,7 +113,7 @@ func (h *height) sendToken(maker int) {
 
 // receiveRoll vouches for a block that this process has checked, if its token is on the roll.
 func (h *height) receiveRoll(maker int, r *wire.Roll) {
-	if r.Height != h.number || h.value != nil || !h.admitRoll(maker) {
+	if r.Height != h.number || !h.needsValue() || !h.admitRoll(maker) {
 		return
 	}
 	header := h.checker.verdicts[maker]
@@ -126,7 +126,8 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 		return
 	}
 	// The block stays valid, so it is vouched for if the members come back before another is decided.
-	if motion := h.checker.motions[maker]; motion != nil && WouldHalt(h.Committee, motion, h.Self, h.Net.Peers()) {
+	motion := h.checker.motions[maker]
+	if motion != nil && WouldHalt(h.Committee, motion, h.Self, h.Net.Peers(), h.Answers) {
 		return
 	}
 	roll := HashRoll(r.Header, r.Tokens)
@@ -135,14 +136,19 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 	h.send(&wire.Vouch{Height: h.number, Roll: roll, Signature: signature.Bytes()}, maker)
 }
 
-// WouldHalt reports whether a motion leaves fewer than a quorum of the next committee in reach, even if
-// every newcomer works. That committee could never undo it, so it waits until more members are back.
-// Those whom it removes are not counted, and so gain nothing by playing dead.
-func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int) bool {
-	if len(m.Remove) == 0 {
-		return false // the quorum that vouches for it stays
+// WouldHalt reports whether a motion leaves fewer than a quorum of the next committee in reach. That committee could
+// never undo it, so it waits until more members are up. A newcomer has no link, and is in reach if it answers calls.
+// Those whom the motion removes are not counted, and so gain nothing by playing dead.
+func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int, answers func(newcomer string) bool) bool {
+	if !changesSeats(m) {
+		return false // the quorum that vouches for it stays, and is enough
 	}
-	working := len(m.Add)
+	working := 0
+	for _, newcomer := range m.Add {
+		if answers(newcomer.Name) {
+			working++
+		}
+	}
 	for number, member := range c.Members {
 		if (number == self || slices.Contains(linked, number)) && !slices.Contains(m.Remove, member.Name) {
 			working++
@@ -150,6 +156,8 @@ func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int) bool {
 	}
 	return working < spec.Quorum(c.Size()+len(m.Add)-len(m.Remove))
 }
+
+func changesSeats(m *spec.Motion) bool { return m != nil && len(m.Add)+len(m.Remove) > 0 }
 
 // admitRoll lets through twice as many rolls as an honest maker sends. Without a
 // limit, colluders could keep every member signing.

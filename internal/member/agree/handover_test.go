@@ -8,7 +8,6 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestEveryChangeInABlockIsChecked(t *testing.T) {
@@ -72,6 +71,36 @@ func TestACommitteeStopsAtItsHandover(t *testing.T) {
 		m.restart()
 		if m.advance(); m.Head().Certified != 1 || m.height != 1 {
 			t.Errorf("member %d holds height %d, and has entered %d", m.id, m.Head().Certified, m.height)
+		}
+	}
+}
+
+// Every member holds a handover of height 1, and none its block, as when one returns with it just after a resume.
+// Any other block there would be a second one, and the stores would refuse it.
+func TestNoBlockIsVouchedForAtAHeightThatAHandoverProves(t *testing.T) {
+	for handoverAt := uint64(1); handoverAt <= 2; handoverAt++ {
+		net := chaintest.New(1, 4, spec.Params{EpochsPerBlock: 1})
+		c := newCluster(t, net, 1)
+		net.Change(handoverAt, spec.Changes{Renewals: net.Renew(handoverAt, 3)})
+		if c.run(time.Minute); len(c.decisions) != 0 {
+			t.Errorf("with a handover of height %d, a block was decided at height 1", handoverAt)
+		}
+	}
+}
+
+func TestNoOtherBlockIsCertifiedOnceAHandoverOfItsHeightIsKnown(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{EpochsPerBlock: 1})
+	c := newCluster(t, net, 1)
+	watch(c, func(int, int, *wire.Signatures) wire.Message { return nil })
+	if c.run(time.Minute); len(c.decisions) != 1 {
+		t.Fatal("no block was decided")
+	}
+	net.Change(1, spec.Changes{Renewals: net.Renew(1, 3)})
+	c.tamper = nil
+	c.run(time.Minute)
+	for _, m := range c.members {
+		if m.Head().Certified != 0 {
+			t.Errorf("member %d has stored a block that its lineage contradicts", m.id)
 		}
 	}
 }
@@ -177,13 +206,44 @@ func TestAMotionThatRemovesNobodyNeverWaits(t *testing.T) {
 	}
 }
 
-// Five of the eight members would work, and six are needed. The newcomer has no link to be judged by.
+// Five of the eight members would work, and six are needed.
 func TestAMotionWaitsForANewcomerThatItsQuorumNeeds(t *testing.T) {
-	if known.Bug(t, "C2", "was carried though its newcomer has never run") {
-		return
-	}
 	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
 	if c.run(time.Minute); c.Newest().Number != 0 {
 		t.Error("the motion was carried though its newcomer has never run")
+	}
+	c = withTwoOfSevenDown(t, nil, []string{"zoe"})
+	c.newcomers = []string{"zoe"}
+	if c.run(time.Minute); c.Newest().Number != 1 {
+		t.Error("with its newcomer running, the motion was not carried")
+	}
+}
+
+// Member 0 alone says that the newcomer runs, and stands for a maker that cheats.
+func TestNoHonestMemberVouchesForANeededNewcomerThatItHasNotHeard(t *testing.T) {
+	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
+	c.members[0].machine.Answers = func(string) bool { return true }
+	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
+		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	}
+}
+
+// The newcomer answers until every member has made its one block of the height.
+func TestANewcomerThatStopsDuringAHeightDoesNotStopIt(t *testing.T) {
+	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
+	c.newcomers = []string{"zoe"}
+	watch(c, func(int, int, *wire.Vouch) wire.Message { return nil })
+	c.run(time.Minute)
+	c.newcomers, c.tamper = nil, nil
+	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
+		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	}
+}
+
+func TestANewcomerThatNoQuorumNeedsIsNotWaitedFor(t *testing.T) {
+	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
+	c.members[4].down = false
+	if c.run(time.Minute); c.Newest().Number != 1 {
+		t.Error("the motion was not carried")
 	}
 }

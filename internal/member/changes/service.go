@@ -80,6 +80,8 @@ type Service struct {
 	mu     sync.Mutex
 	claims map[int]uint64 // by peer: the newest committee that it says it knows, if that was news
 	own    map[string]*ownRequest
+
+	newcomers map[string]*newcomer // by name: those whom a waiting motion adds
 }
 
 // An ownRequest never changes once it is listed.
@@ -140,7 +142,7 @@ func (s *Service) Pending() (pending []status.Request) {
 		if !settled(s.Chain.Newest(), r) {
 			what := describe(r)
 			if r.Motion != nil && s.WouldHalt(r.Motion) {
-				what += ", which waits until more of the members that it keeps are up"
+				what += ", which waits until more of the members that it keeps or adds are up"
 			}
 			pending = append(pending, status.Request{What: what})
 		}
@@ -177,6 +179,7 @@ func (s *Service) Run(ctx context.Context) error {
 		for running := true; running; running = delay.Sleep(ctx, offpeak.UntilBeat(s.Chain.Params, s.Now(), tick)) {
 			s.follow()
 			s.makeCalls(ctx, g, random, s.reviewOwn())
+			s.callNewcomers(ctx, g)
 		}
 		return nil
 	})
