@@ -10,6 +10,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/reveal"
+	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/byzantine"
@@ -21,14 +22,15 @@ import (
 var quietScenarios = []Scenario{
 	{Name: "quiet-pause", Summary: "few members have readers, and f that are to open rounds for the rest stand still", Setup: func(r *Run) {
 		r.FewReaders()
-		comingOpeners(r)
 	}, Play: func(r *Run) {
 		r.expectQuiet()
-		r.Wait(time.Until(r.Due(attackedRound - 1).Add(r.Period() / 2)))
+		round, victims := planPause(r.Schedule, r.F, time.Now())
+		r.Victims = victims
+		r.Wait(time.Until(pauseBefore(r.Schedule, round)))
 		r.expectAllOnTime(r.Others(), func() {
 			r.Pause(r.Victims)
 			r.expectMargin(0)
-			r.expectQuietAfterTrouble()
+			r.expectQuietAfterTrouble(round)
 			r.expectWaking()
 		})
 		r.Resume(r.Victims)
@@ -54,7 +56,7 @@ var quietScenarios = []Scenario{
 }
 
 const (
-	// attackedRound is the first whose openers are all victims. The members are quiet by then.
+	// attackedRound is the first whose openers are all victims. The members are usually quiet by then.
 	attackedRound = byzantine.Onset + 4
 	// marginWithin is how soon a member's status must show a failure.
 	marginWithin = 10 * time.Second
@@ -106,12 +108,28 @@ func quietly(place func(*Run)) func(*Run) {
 }
 
 // comingOpeners makes victims of the openers of attackedRound, and of as many later rounds as f allows.
-func comingOpeners(r *Run) {
-	r.Victims = nil
-	for round := uint64(attackedRound); len(r.Victims) < r.F; round++ {
-		r.Victims = append(r.Victims, Members(reveal.Openers(r.Schedule, round)).Without(r.Victims)...)
+func comingOpeners(r *Run) { r.Victims = openersFrom(r.Schedule, r.F, attackedRound) }
+
+// openersFrom returns so many of the members that are to open the rounds from one on.
+func openersFrom(s schedule.Schedule, count int, round uint64) (m Members) {
+	for ; len(m) < count; round++ {
+		m = append(m, Members(reveal.Openers(s, round)).Without(m)...)
 	}
-	r.Victims = slices.Sorted(slices.Values(r.Victims[:r.F]))
+	return slices.Sorted(slices.Values(m[:count]))
+}
+
+// planPause returns the round to attack, and its victims, if the members are quiet now. That is attackedRound unless
+// a late round has kept them active until then. A pause of that round's openers would then show nothing.
+func planPause(s schedule.Schedule, count int, now time.Time) (round uint64, victims Members) {
+	round = attackedRound
+	for pauseBefore(s, round).Before(now) {
+		round++
+	}
+	return round, openersFrom(s, count, round)
+}
+
+func pauseBefore(s schedule.Schedule, round uint64) time.Time {
+	return s.Due(round - 1).Add(s.Period() / 2)
 }
 
 // amongQuiet is for colluders that send no shares. They must delay no member, and deceive none about the margin.
@@ -141,9 +159,9 @@ func (r *Run) expectQuiet() { r.expectQuietSince(time.Now()) }
 // expectQuietAfterTrouble is expectQuiet for when the victims stand still. Each round that only they are to open
 // starts the wait anew, and at 120 members there are nine of those in a row. A round that comes after
 // the members should be quiet excuses nothing, and nor does one whose openers have lost their links.
-func (r *Run) expectQuietAfterTrouble() {
+func (r *Run) expectQuietAfterTrouble(attacked uint64) {
 	since := time.Now()
-	for round, last := uint64(attackedRound), uint64(attackedRound); round <= last+troubleRounds+1; round++ {
+	for round, last := attacked, attacked; round <= last+troubleRounds+1; round++ {
 		openers := Members(reveal.Openers(r.Schedule, round))
 		if len(openers.Without(r.Victims)) > 0 {
 			continue
