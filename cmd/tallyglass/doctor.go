@@ -16,8 +16,8 @@ func doctorCommand() *cobra.Command {
 		Use:   "doctor --config FILE",
 		Short: "Check a member's keys, genesis, peers, clock, disk and file limit",
 		Long: `Check that a member could run here. It takes the settings of "tallyglass member",
-and is safe while that runs. Run it as the same user. The exit status is 1 if a
-check fails.`,
+and is safe while that runs. Run it as the same user, since it also checks that the
+user may use all that is in the folders. The exit status is 1 if a check fails.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			if err := f.check(cmd); err != nil {

@@ -13,6 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -29,8 +30,11 @@ func TestEveryRecordIsLost(t *testing.T) {
 	// A chain's first heights begin before its mirror does, and a resume at one of those needs the readers' word.
 	until(ctx, t, "a height that began after the mirror", func() bool {
 		r, err := status.Parse([]byte(fetchFrom(ctx, net.Mirrors[0].URL+"/v1/status")))
-		shares := fmt.Sprintf("%s/v1/epochs/%d/shares", net.Mirrors[0].URL, 4*(r.Agreement.Height-1))
-		return err == nil && strings.Contains(fetchFrom(ctx, shares), "is not certified yet")
+		if err != nil {
+			return false
+		}
+		answer := apitest.Get(fmt.Sprintf("%s/v1/epochs/%d/shares", net.Mirrors[0].URL, 4*(r.Agreement.Height-1)))
+		return strings.Contains(string(answer.Body), "is not certified yet")
 	})
 	for _, p := range net.Members {
 		chaintest.Must(os.FindProcess(p.PID)).Kill()

@@ -31,8 +31,9 @@ While members or keys change, two committees may have rounds to open, and each h
 a margin. The view also lists the changes that wait, and the age of each seat's keys.
 
 The exit status is 1 if the beacon has halted, or if agreement on new blocks is
-overdue or has stopped, even though sealed rounds still come. It is also 1 for a
-member whose keys were replaced, or whose seat was given to another operator key.`,
+overdue or has stopped, even though sealed rounds still come. It is also 1 if the
+margin is below zero once round 1 is due, and for a member whose keys were replaced,
+or whose seat was given to another operator key.`,
 		Example: "  tallyglass status --url http://127.0.0.1:7401\n" +
 			"  tallyglass status --ignore-past --min-margin 20 && systemctl restart tallyglass-member",
 		Args: cobra.NoArgs,

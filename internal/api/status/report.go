@@ -199,6 +199,8 @@ func (r Report) Alarm() error {
 		return errors.New(r.Agreement.verdict() + ": " + r.Agreement.timeLeft())
 	case r.Halt != nil:
 		return errors.New("the beacon has halted")
+	case r.Margin < 0 && r.State != Waiting:
+		return fmt.Errorf("the margin is %d, so too few members are seen to take part", r.Margin)
 	}
 	return nil
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/ed25519"
 	"log/slog"
 	"net"
+	"path/filepath"
 	"strings"
 	"sync"
 	"time"
@@ -33,6 +34,9 @@ func Member(ctx context.Context, files Files, limits api.Limits) []Finding {
 		}
 		f.running(ctx, files.HTTP, chain.Hash())
 	}
+	pending := filepath.Join(files.Keys, "pending")
+	f.access(files.Keys, func(path string) bool { return strings.HasPrefix(path, pending) })
+	f.access(files.Dir, always)
 	f.disk(files.Dir, chain)
 	f.files(limits.Files())
 	return f

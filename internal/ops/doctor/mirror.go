@@ -47,6 +47,7 @@ func Mirror(ctx context.Context, c mirror.Config) []Finding {
 		f.beacon(slices.MaxFunc(views, func(a, b status.Report) int { return cmp.Compare(a.Round, b.Round) }))
 	}
 	f.clock(offsets, 1500*time.Millisecond) // a report may be that old
+	f.access(c.Dir, always)
 	f.disk(c.Dir, c.Chain)
 	f.files(c.Limits.Files())
 	return f

@@ -15,3 +15,6 @@ func FileLimit() int { return math.MaxInt32 }
 
 // OwnedByAnother is not known on this system.
 func OwnedByAnother(string) bool { return false }
+
+// MayUse is not known on this system.
+func MayUse(string, bool) error { return nil }

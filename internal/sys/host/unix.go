@@ -29,3 +29,12 @@ func OwnedByAnother(path string) bool {
 	var s unix.Stat_t
 	return unix.Stat(path, &s) == nil && int(s.Uid) != unix.Geteuid()
 }
+
+// MayUse fails unless this process may read a path, and also write it if that is asked. It opens nothing.
+func MayUse(path string, write bool) error {
+	mode := uint32(unix.R_OK)
+	if write {
+		mode |= unix.W_OK
+	}
+	return unix.Faccessat(unix.AT_FDCWD, path, mode, unix.AT_EACCESS)
+}
