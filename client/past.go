@@ -34,11 +34,11 @@ type pastBlock struct {
 	proved facts
 }
 
-// facts are what a seal, round or stamp says of a block. The key is an epoch for the hash of its header, or else lastHeader.
+// facts are what a seal, round or stamp says of a block: the hashes of its headers, by epoch or as lastHeader.
 type facts map[uint64]string
 
-// lastHeader is the key of the hash of a block's last header. The header that seals the block is no such fact, and nor
-// are the certificates that it pins, since honest servers may hold different ones after members have lost their records.
+// lastHeader is the key of the hash of a block's last header. The header that seals the block is no such fact,
+// and nor are the certificates that it pins. Honest servers may hold different ones after members have lost records.
 const lastHeader = noRound
 
 // A sealLine is one server's requests for seals.

@@ -1,6 +1,6 @@
 # F4: A resume was allowed at a height that a handover proved certified
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAHandoverForbidsAResumeAtItsHeightOrBelow`, `TestNobodyIsToldToResumeAtAHeightThatAHandoverProves`, `TestARestoreNamesTheBlockOfAHandoverThatNoServerGives`, `TestTheChainGoesOnPastAHandoverWhoseBlockIsLost`
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAHandoverForbidsAResumeAtItsHeightOrBelow`, `TestNobodyIsToldToResumeAtAHeightThatAHandoverProves`, `TestARestoreNamesTheBlockOfAHandoverThatNoServerGives`, `TestTheChainGoesOnPastAHandoverWhoseBlockIsLost`, `TestNoBlockIsVouchedForAtAHeightThatAHandoverProves`
 
 **How it showed.** Every machine was lost, and restored from a mirror that had been cut off. A newcomer told the members of a handover at height 8. `status` still asked for resumes at height 5,
 and a public round got a second value. In another case the block that held a handover was lost, and the members were resumed at its height. They certified a block without the handover, and then ended at every start.
@@ -12,8 +12,16 @@ and a public round got a second value. In another case the block that held a han
 
 **What is left.** If that block is lost everywhere, the chain ends. The members stay up, and serve the past. Colluders that show a handover and keep its block can bring that about too, if too many signing records are lost at that height.
 A second tester judged that this breaks P24 and P70, since `status` then names no way on. P17 holds, because the lineage and the block are both kept beside the keys.
-The chain might be carried on by a new block with the same changes, but that needs a new rule of agreement, and was not tried. The last test, which is expected to fail, shows why `resume` must refuse until then:
-members that vote at that height agree on a block without the handover, and end. It also shows that only the command makes this check. A quorum on [old disks](M1-old-disk-fork.md) needs no resume, and votes though it knows the handover.
+`TestTheChainGoesOnPastAHandoverWhoseBlockIsLost` shows that, and is expected to fail. Members once voted at such a height though they knew the handover, as a quorum on [old disks](M1-old-disk-fork.md) does without any resume.
+They now make and vouch for no block there ([X7](X7-lost-handover-returns.md)).
+
+**What was tried.** Makers put the handover's own changes into a new block at its height, and members certified any block that named the same committee. That is a few lines, since a committee's hash does not depend on the block.
+The test then passed, and the chain went on. But the members served round 12 with the value `3646cb51…`, where the certified block had `f1b3bd22…`. So it was not kept.
+
+**Why no fix is safe.** The lost block's values follow from shares that no honest server has, and rounds may not be skipped. So any way on gives its rounds other values, which is harmless only if they were never opened.
+They can have been opened once the next block was certified. Take a history in which it was, the rounds were read, and all that knew of it was then lost or is with the colluders. Take another in which it was not.
+Only signing records could tell the two apart, by showing that no quorum signed at the next height, and this case begins with their loss. So the members hold the same in both, and a rule that goes on in the second gives two values in the first.
+An ordinary resume runs that risk for a block that may exist. Here the block is known to exist.
 
 **Runs.** The first three tests fail without the fix. In the script for two values, all three resumes are now refused, and the round gets no second value.
 In the script for the lost block they are refused too, and no member ends. That script still reports a failure, because it waits for the chain to go on.

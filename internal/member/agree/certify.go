@@ -62,7 +62,8 @@ func (h *height) certify() error {
 // as when a member returns with its handover just after a resume. The store would refuse the value's block.
 func (h *height) contradictsHandover() bool {
 	next := h.Committee.Chain().Committee(h.Committee.Number + 1)
-	return next != nil && next.Since == h.Committee.FirstEpoch(h.number+1) && next.Handover().Header.Hash() != h.value.Header()
+	return next != nil && next.Since == h.Committee.FirstEpoch(h.number+1) &&
+		next.Handover().Header.Hash() != h.value.Header()
 }
 
 // signHeaders signs only a block that it has just read from the disk, so that a

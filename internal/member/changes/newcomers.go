@@ -9,8 +9,8 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 )
 
-// A newcomer has no link before it has a seat, so only a call shows that it runs. That is no proof of its keys. It shows
-// that a member of this chain answers at the address which this member's operator has for the name.
+// A newcomer has no link before it has a seat, so only a call shows that it runs. That is no proof of its keys.
+// It shows that a member of this chain answers at the address which this member's operator has for the name.
 
 const (
 	callNewcomerEvery = 4 * time.Second

@@ -43,7 +43,7 @@ type Request struct {
 	IgnoreClaims bool
 	// LastRound is the newest round that any reader ever got, as the operator has found out, or nil.
 	LastRound *uint64
-	// LastSealed is likewise the last round that any reader's seal or stamp covers. Those come a lookahead before the rounds.
+	// LastSealed is likewise the last round that any reader's seal or stamp covers. It may be a lookahead later.
 	LastSealed *uint64
 }
 
