@@ -127,7 +127,7 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 	}
 	// The block stays valid, so it is vouched for if the members come back before another is decided.
 	motion := h.checker.motions[maker]
-	if motion != nil && WouldHalt(h.Committee, motion, h.Self, h.Net.Peers(), h.Answers) {
+	if motion != nil && WouldHalt(h.Committee, motion, h.Self, h.Net.Peers(), h.SeemsToRun) {
 		return
 	}
 	roll := HashRoll(r.Header, r.Tokens)
@@ -137,15 +137,15 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 }
 
 // WouldHalt reports whether a motion leaves fewer than a quorum of the next committee in reach. That committee could
-// never undo it, so it waits until more members are up. A newcomer has no link, and is in reach if it answers calls.
+// never undo it, so it waits until more members are up. A newcomer has no link, and counts if it seems to run.
 // Those whom the motion removes are not counted, and so gain nothing by playing dead.
-func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int, answers func(newcomer string) bool) bool {
+func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int, runs func(newcomer string) bool) bool {
 	if !changesSeats(m) {
 		return false // the quorum that vouches for it stays, and is enough
 	}
 	working := 0
 	for _, newcomer := range m.Add {
-		if answers(newcomer.Name) {
+		if runs(newcomer.Name) {
 			working++
 		}
 	}

@@ -2,6 +2,8 @@ package changes
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -13,51 +15,47 @@ import (
 // It shows that a member of this chain answers at the address which this member's operator has for the name.
 
 const (
-	callNewcomerEvery = 4 * time.Second
-	// answerLasts outlasts two calls that are lost.
-	answerLasts = 3*callNewcomerEvery + 2*tick
+	// A newcomer is called at every tick, unless it has answered within callAgainAfter.
+	callAgainAfter = 4 * time.Second
+	answerLasts    = 14 * time.Second
 )
 
-type newcomer struct{ called, answered time.Time }
-
-// Answers reports whether a newcomer, whom a waiting motion adds, has just answered a call.
-func (s *Service) Answers(name string) bool {
+// SeemsToRun reports whether a newcomer, whom a waiting motion adds, has just answered a call. One that this member
+// has no address for is taken on trust, since the newcomer's own addresses are enough to make its links.
+func (s *Service) SeemsToRun(name string) bool {
+	if !slices.Contains(s.Contacts(), name) {
+		return true
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	n := s.newcomers[name]
-	return n != nil && time.Since(n.answered) < answerLasts
+	return time.Since(s.answered[name]) < answerLasts
 }
 
 // callNewcomers does not wait, since they may be dead or silent.
 func (s *Service) callNewcomers(ctx context.Context, g *errgroup.Group) {
 	motions, _ := s.Requests()
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	before := s.newcomers
-	s.newcomers = map[string]*newcomer{}
+	var names []string
 	for _, m := range motions {
 		for _, added := range m.Add {
-			if s.newcomers[added.Name] != nil {
-				continue
-			}
-			n := before[added.Name]
-			if n == nil {
-				n = new(newcomer)
-			}
-			s.newcomers[added.Name] = n
-			if time.Since(n.called) >= callNewcomerEvery {
-				n.called = time.Now()
-				g.Go(func() error { s.callNewcomer(ctx, added.Name, n); return nil })
-			}
+			names = append(names, added.Name)
+		}
+	}
+	slices.Sort(names)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.answered, func(_ string, at time.Time) bool { return time.Since(at) >= answerLasts })
+	for _, name := range slices.Compact(names) {
+		if time.Since(s.answered[name]) >= callAgainAfter {
+			g.Go(func() error { s.callNewcomer(ctx, name); return nil })
 		}
 	}
 }
 
-func (s *Service) callNewcomer(ctx context.Context, name string, n *newcomer) {
+func (s *Service) callNewcomer(ctx context.Context, name string) {
 	answer, _ := s.Call(ctx, name, s.wantLineage()) // a failure is no answer
 	if _, ok := answer.(*wire.Lineage); ok {
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		n.answered = time.Now()
+		s.answered[name] = time.Now()
 	}
 }

@@ -81,7 +81,7 @@ type Service struct {
 	claims map[int]uint64 // by peer: the newest committee that it says it knows, if that was news
 	own    map[string]*ownRequest
 
-	newcomers map[string]*newcomer // by name: those whom a waiting motion adds
+	answered map[string]time.Time // by name: when each newcomer last answered a call
 }
 
 // An ownRequest never changes once it is listed.
@@ -99,7 +99,7 @@ type ownRequest struct {
 func New(cfg Config) *Service {
 	s := &Service{
 		Config: cfg, messages: inbox.New(account.Rest), claims: map[int]uint64{},
-		claimed: make(chan struct{}, 1),
+		claimed: make(chan struct{}, 1), answered: map[string]time.Time{},
 	}
 	s.follow()
 	return s
