@@ -149,6 +149,11 @@ func TestAllLoseTheirDataBetweenAHandoverAndItsSeal(t *testing.T) {
 	all[3].stop()
 	live, newcomer := all[:3], b.newMachine("a")
 	b.wantRounds(1, 1, live...)
+	b.mu.Lock()
+	for _, m := range live {
+		m.knows = []string{"b", "d", "f", "h"} // or they would call the newcomer, and wait until it runs
+	}
+	b.mu.Unlock()
 	live[0].move(spec.Motion{}, newcomer)
 	var first uint64
 	for _, m := range live {
@@ -156,7 +161,7 @@ func TestAllLoseTheirDataBetweenAHandoverAndItsSeal(t *testing.T) {
 	}
 	for _, m := range live {
 		m.stop()
-		m.data = t.TempDir()
+		m.data, m.knows = t.TempDir(), nil
 	}
 	b.until("the new committee's rounds were overdue", func() bool { return b.chain.RoundAt(time.Now()) > first+16 })
 	live = append(slices.Clone(live), newcomer)
