@@ -29,5 +29,6 @@ A newcomer that the quorum needs must answer at the address that members have fo
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `refused-motion` passed once, as did the control. `TestHandovers` passed with seeds 1 to 200. It was not played at 120 members.
 A second tester read it as colluders would, and found no fork, but a way to slow every height ([AO4](AO4-removal-puts-heights-off.md)).
 
-For newcomers, three of the tests in `agree` were seen to fail without the fix. With the first form of the fix, seven real members, two of them down, had an addition forced in. Before the fix, agreement stood still for a minute, until the newcomer was started.
+For newcomers, three of the tests in `agree` were seen to fail without the fix. Seven real members, two of them down, had an addition forced in. Before the fix, agreement stood still for a minute, until the newcomer was started.
 With it, six more blocks were agreed while the motion waited, and it was carried once the newcomer ran.
+`TestHandovers` passed with seeds 1 to 180, and `replace-all` once.

@@ -14,3 +14,4 @@ have been quiet, or if its openers have lost their links by then. At 7 and 9 mem
 That is still round 8 if they are quiet in time. Members that are not quiet within the first 20 rounds still fail the run, on purpose: with no fault made, that takes a round which is most of a second late, or a bug.
 
 **What was run.** It passed once each at 7, 9 and 31 members. The failure of the old form at 31 is the tester's run, and was not repeated. It has not been run at 120.
+The choice of a later round has only its unit test, which fails without it. With that change the scenario passed once more at 7 members.
