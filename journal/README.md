@@ -130,7 +130,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [M2](bugs/M2-resume-fork.md) | One resume gave a round two values, though the command said that it took more | fixed | a tester |
 | [M3](bugs/M3-empty-disk-halt.md) | With 39 members down, one empty disk stopped the beacon | fixed in part | a tester |
 | [M4](bugs/M4-shunned-member.md) | Colluders kept a member from ever replacing its record | fixed | a tester |
-| [M5](bugs/M5-quiet-pause.md) | The scenario quiet-pause asked larger committees for what the protocol forbids | fixed in part | a tester |
+| [M5](bugs/M5-quiet-pause.md) | The scenario quiet-pause asked larger committees for what the protocol forbids | fixed | a tester |
 | [M6](bugs/M6-second-ballot.md) | A member with an old disk could sign a second ballot | fixed in part | a tester |
 | [M7](bugs/M7-resumes-at-two-heights.md) | The test that loses every record halted after the advised resumes | not a bug | a tester |
 | [K1](bugs/K1-two-empty-disks-in-a-halt.md) | In a halt, two members with empty disks took rounds back | fixed | a tester |
@@ -324,11 +324,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [V5](bugs/V5-one-broken-link.md) | With f members down, one broken link stops agreement | open | a tester |
 | [X1](bugs/X1-five-tests-overwritten.md) | Five tests of pipelining were overwritten | fixed | a tester |
 | [X2](bugs/X2-old-copies-outrank-spares.md) | Old copies that came back hid a newer lineage and tip | fixed | a tester |
-| [X3](bugs/X3-resume-within-the-lookahead.md) | Resumes on folders that are younger than the lookahead replace a sealed block | open | a tester |
+| [X3](bugs/X3-resume-within-the-lookahead.md) | Resumes on folders that are younger than the lookahead replace a sealed block | fixed | a tester |
 | [X4](bugs/X4-folder-cannot-be-made.md) | A table's folder that could not be made stopped every start | fixed | a tester |
 | [X5](bugs/X5-link-to-absent-keys.md) | A link that led nowhere was taken for absent keys, and a member stopped for good | fixed | a tester |
 | [X6](bugs/X6-read-error-blanks-rounds.md) | A read error, just as a round was added, erased up to 63 earlier rounds | fixed | a tester |
 | [X7](bugs/X7-lost-handover-returns.md) | A member that returned with a lost block's handover ended the others for good | fixed | a tester |
+| [X8](bugs/X8-two-seals-of-one-block.md) | Two seals of the same block stopped a client with a false conflict | fixed | a review |
+| [X9](bugs/X9-status-below-zero.md) | The status command succeeded at a margin below zero | fixed | a tester |
+| [X10](bugs/X10-doctor-misses-inner-folders.md) | The doctor passed folders that the service could not write | fixed | a review |
 | [Y1](bugs/Y1-overlapping-comparisons.md) | Calls of `Committees` that overlapped held up every answer | fixed | a tester |
 | [Y2](bugs/Y2-overdue-on-one-word.md) | One mirror's "overdue" made a healthy beacon stale | fixed | a tester |
 | [Y3](bugs/Y3-past-fails-behind-a-proxy.md) | Reads of the past still failed in a halt, if the dead mirror was behind nginx | fixed | a tester |
