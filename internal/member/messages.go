@@ -77,6 +77,9 @@ var routes = indexRoutes([]route{
 	{&wire.PollReply{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Intent{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Witnessed{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.Errand{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.CarriedIntent{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.Testimony{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 })
 
 func indexRoutes(list []route) map[reflect.Type]*route {

@@ -96,7 +96,11 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 		s.checkToken(p, m)
 		s.checkVouching(p, m, to[0])
 	case *wire.Witnessed:
-		s.checkWitness(p, m, to)
+		s.checkWitness(p, m.Height, to...)
+	case *wire.Testimony:
+		if int(m.Witness) == p.numberAt(m.Height) { // or it only passes one on
+			s.checkWitness(p, m.Height, int(m.Owner))
+		}
 	case *wire.Candidate:
 		s.checkCandidate(p, m)
 	case *wire.Signatures:

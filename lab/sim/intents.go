@@ -1,10 +1,13 @@
 package sim
 
 import (
+	"crypto/ed25519"
 	"math/rand/v2"
+	"reflect"
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/order"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 )
@@ -12,9 +15,13 @@ import (
 // Intents is added to a seed to give a schedule that attacks the rule by which a member finds out whether it has voted.
 const Intents = 5 << 32
 
+// BrokenLinks gives a schedule in which intents must be carried.
+const BrokenLinks = 6 << 32
+
 const (
 	hiddenIntent script = "hidden intent" // a member votes with the fewest witnesses, and then forgets that it has
 	neverVoted   script = "never voted"   // with f down, one more loses its disk before it has voted
+	brokenLinks  script = "broken links"  // with f down, some of the others cannot hear each other
 )
 
 // newIntentsPlan leaves out committees of 3f + 1, in which f + 1 faults are beyond every design.
@@ -32,11 +39,38 @@ func newIntentsPlan(seed uint64, r *rand.Rand) plan {
 	return p
 }
 
+func newBrokenLinksPlan(seed uint64, r *rand.Rand) plan {
+	p := plan{seed: seed, script: brokenLinks}
+	p.cast(r, oneOf(r, 4, 5, 6, 7), oneOf(r, usualShapes...))
+	return p
+}
+
 // among reports whether a kind of message is in a list. An intent goes with the value that it
 // carries, or it would leak that. Whoever keeps back its vouching keeps back its witnessing too.
 func among(kinds []string, kind string) bool {
-	like, has := map[string]string{"Intent": "Value", "Witnessed": "Vouch"}[kind]
+	like, has := map[string]string{"Intent": "Value", "Witnessed": "Vouch", "Testimony": "Vouch"}[kind]
 	return slices.Contains(kinds, kind) || has && slices.Contains(kinds, like)
+}
+
+// missesCarried keeps an intent from a machine that is deaf to just that of its owner, whoever carries it.
+func (m *machine) missesCarried(message wire.Message) bool {
+	carried, ok := message.(*wire.CarriedIntent)
+	return ok && slices.ContainsFunc(m.deafTo, func(d deafness) bool {
+		isOwner := func(sender *machine) bool { return sender.member == int(carried.Owner) }
+		return slices.Equal(d.kinds, []string{"Intent"}) && slices.ContainsFunc(d.senders, isOwner)
+	})
+}
+
+// forgeTestimonies lets a lying colluder answer an errand in everybody's name, with its own signature.
+func (s *simulation) forgeTestimonies(p *process, peer, owner int, e *wire.Errand) {
+	c := p.chain.CommitteeOfHeight(e.Height)
+	if p.tactics == nil || !p.tactics.lies || p.keysIn(c) == nil {
+		return
+	}
+	signature := [64]byte(ed25519.Sign(p.keysIn(c).Consensus, order.TestimonyDigest(c, e.Height, owner)))
+	for witness := range c.Size() {
+		s.send(p, &wire.Testimony{Height: e.Height, Owner: uint16(owner), Witness: uint16(witness), Signature: signature}, peer)
+	}
 }
 
 // hasBegun reports whether a member's record shows an intent or a ballot at the open height.
@@ -56,14 +90,14 @@ func forgetIntents(m *machine, disk image) {
 }
 
 // checkWitness demands that an intent is in the record before it is answered, if there is a record.
-func (s *simulation) checkWitness(p *process, w *wire.Witnessed, to []int) {
-	r, err := signstate.Load(s.recordAt(p.machine, w.Height))
+func (s *simulation) checkWitness(p *process, height uint64, owners ...int) {
+	r, err := signstate.Load(s.recordAt(p.machine, height))
 	if err != nil || s.changing { // where a peer's number need not be its member's
 		return
 	}
-	for _, member := range to {
-		if began, _ := r.Began(member); max(began, r.Forgot) < w.Height {
-			s.fail(unsaved, "%v witnessed an intent of member %d at height %d, which its record lacks", p, member, w.Height)
+	for _, member := range owners {
+		if began, _ := r.Began(member); max(began, r.Forgot) < height {
+			s.fail(unsaved, "%v witnessed an intent of member %d at height %d, which its record lacks", p, member, height)
 		}
 	}
 }
@@ -125,5 +159,26 @@ func (s *simulation) neverVotedFaults() {
 	from := s.certified
 	if !s.runUntil(haltAfter, func() bool { return s.certified >= from+2 }) {
 		s.fail(halt, "no block after height %d, though the emptied member had not voted there", s.certified)
+	}
+}
+
+// brokenLinksFaults lets nothing pass between one member and one or two others. Every one of them is needed for each height.
+func (s *simulation) brokenLinksFaults() {
+	s.awaitHeight(2)
+	members := someOf(s.random, len(s.honest), s.honest)
+	s.strike(harm{name: "crash"}, members[:s.faults()])
+	up := members[s.faults():]
+	everything := []string{"Prevote", "Precommit"}
+	for _, kind := range wire.Kinds() {
+		everything = append(everything, reflect.TypeOf(kind).Elem().Name())
+	}
+	for _, other := range up[1:][:min(1+s.random.IntN(2), len(up)-2)] {
+		up[0].deafTo = append(up[0].deafTo, deafness{everything, []*machine{other}})
+		other.deafTo = append(other.deafTo, deafness{everything, up[:1]})
+	}
+	for range 3 {
+		if from := s.certified; !s.runUntil(haltAfter, func() bool { return s.certified > from }) {
+			s.fail(halt, "no block after height %d, though one member reaches a quorum", from)
+		}
 	}
 }

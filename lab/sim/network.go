@@ -192,7 +192,7 @@ func (s *simulation) send(from *process, m wire.Message, to ...int) {
 			continue
 		}
 		for _, peer := range to {
-			if l := from.peers[peer]; linked(from, l, other) && !other.misses(kind, from.machine) {
+			if l := from.peers[peer]; linked(from, l, other) && !other.misses(kind, from.machine) && !other.missesCarried(m) {
 				s.dispatch(packet{from: from, to: other.process, link: l.reversed(), kind: kind, data: data})
 			}
 		}
@@ -261,6 +261,9 @@ func (s *simulation) deliver(p packet) {
 		if p.from.tactics == nil {
 			s.echo(p.to, peer, v)
 		}
+	}
+	if e, ok := message.(*wire.Errand); ok && p.from.tactics == nil {
+		s.forgeTestimonies(p.to, peer, p.from.numberAt(e.Height), e)
 	}
 	go p.to.services.Deliver(p.to.ctx, peer, message, len(p.data)) // it blocks a sender that is over budget
 }

@@ -65,6 +65,8 @@ const Changing = 1 << 32
 func newPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	switch {
+	case seed >= BrokenLinks:
+		return newBrokenLinksPlan(seed, r)
 	case seed >= Intents:
 		return newIntentsPlan(seed, r)
 	case seed >= Shunning:
@@ -130,7 +132,7 @@ func (p *plan) cast(r *rand.Rand, n int, shape spec.Params) {
 	if forking {
 		colluders = spec.Faults(n)
 	}
-	if p.script == sleeper || p.script == neverVoted {
+	if p.script == sleeper || p.script == neverVoted || p.script == brokenLinks {
 		colluders = 0
 	}
 	p.tactics = make([]*tactics, n)

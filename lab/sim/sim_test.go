@@ -51,6 +51,9 @@ func TestOldDisks(t *testing.T) { runSchedules(t, OldDisks, "1-8") }
 // TestIntents gives them schedules in which a member has forgotten whether it voted at the open height.
 func TestIntents(t *testing.T) { runSchedules(t, Intents, "1-8") }
 
+// TestBrokenLinks gives them schedules in which f members are down, and some of the others have no link.
+func TestBrokenLinks(t *testing.T) { runSchedules(t, BrokenLinks, "1-4") }
+
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 
 // Its dealings are in no block but those that it makes itself, so it must go by its token on a roll.

@@ -260,7 +260,7 @@ func (s *Service) logReview(file string, before, r *ownRequest) {
 	}
 }
 
-// makeCalls calls one member for each errand, and does not wait, since it may be dead or silent.
+// makeCalls calls one member for each purpose, and does not wait, since it may be dead or silent.
 // Requests go by a call even from a member with links, because a thief of its keys can take those over.
 func (s *Service) makeCalls(ctx context.Context, g *errgroup.Group, random *rand.Rand, requests []*wire.Request) {
 	isolated := s.Isolated()

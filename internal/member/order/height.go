@@ -23,6 +23,7 @@ type height struct {
 	voter  *voter
 
 	intents intents
+	errands errands
 
 	engine      *engine // from when there is an order and a value, until the decision
 	began       time.Time
@@ -68,7 +69,7 @@ func (s *Service) enter(number uint64) *height {
 	h := &height{
 		Service: s, number: number, repaired: make([]delay.Pacer, s.Committee.Size()),
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{}, forgers: map[int]bool{},
-		intents: intents{witnesses: map[int]bool{}},
+		intents: intents{witnesses: map[int]bool{}}, errands: errands{awaited: map[witnessing]bool{}},
 	}
 	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}}
 	for _, value := range s.Heights.All(number, valuePrefix) {
@@ -91,6 +92,7 @@ func (h *height) advance(ctx context.Context) error {
 		h.showDecision()
 		return nil
 	}
+	h.runErrand()
 	if h.value != nil && !h.holding {
 		h.holding = true
 		h.app.Holding(ctx, h.number, h.value)

@@ -26,11 +26,19 @@ import (
 // An intent is signed, so that one witness can prove a record stale. A member with such a record
 // could otherwise neither vote nor be resumed, and with f others down nothing would end the halt.
 type intents struct {
-	unsaved   []signstate.Intent // of others, to be saved and answered
-	witnesses map[int]bool       // of this member's own
+	unsaved   []heardIntent // of others, to be saved and answered
+	witnesses map[int]bool  // of this member's own
 	saved     delay.Pacer
 	told      delay.Pacer
 }
+
+// A heardIntent came from its owner, or from a carrier (see [errands]).
+type heardIntent struct {
+	signstate.Intent
+	from int
+}
+
+func (in heardIntent) isCarried() bool { return in.from != int(in.Member) }
 
 // IntentDigest returns what a member signs before it votes at a height.
 func IntentDigest(c *spec.Committee, height uint64) []byte {
@@ -47,11 +55,39 @@ func (s *Service) isOwnIntent(height uint64, signature [64]byte) bool {
 // receiveIntent does not check the signature, since only its sender is ever shown it.
 func (h *height) receiveIntent(from int, m *wire.Intent) error {
 	err := h.learnFirst(m.Value)
-	known := slices.ContainsFunc(h.intents.unsaved, func(in signstate.Intent) bool { return int(in.Member) == from })
-	if h.value != nil && !known {
-		h.intents.unsaved = append(h.intents.unsaved, signstate.Intent{Member: uint16(from), Signature: m.Signature})
-	}
+	h.hearIntent(heardIntent{signstate.Intent{Member: uint16(from), Signature: m.Signature}, from})
 	return err
+}
+
+// hearIntent lets each peer have two intents waiting: its own, and one that it carries.
+func (h *height) hearIntent(in heardIntent) {
+	alike := func(other heardIntent) bool { return other.from == in.from && other.isCarried() == in.isCarried() }
+	if h.value != nil && !slices.ContainsFunc(h.intents.unsaved, alike) {
+		h.intents.unsaved = append(h.intents.unsaved, in)
+	}
+}
+
+// saveIntents answers the others' intents once they are in the record. With `own`, that also begins the height.
+func (h *height) saveIntents(own bool) error {
+	heard := h.intents.unsaved
+	var intents []signstate.Intent
+	for _, in := range heard {
+		intents = append(intents, in.Intent)
+	}
+	if err := h.signer.witness(h.number, intents, own); err != nil {
+		return err
+	}
+	h.intents.unsaved = nil
+	var owners []int
+	for _, in := range heard {
+		if in.isCarried() {
+			h.testify(in)
+		} else {
+			owners = append(owners, in.from)
+		}
+	}
+	h.Net.Send(&wire.Witnessed{Height: h.number}, owners...)
+	return nil
 }
 
 // saveIntentsEvery lets the intents of a height share a few writes, where each could take one.
@@ -67,15 +103,9 @@ func (h *height) exchangeIntents() error {
 		h.Log.Info("voting from memory, since the others show that this member had not begun to vote", "height", h.number)
 	}
 	if begins || (len(in.unsaved) > 0 && in.saved.Ready(now, h.saveIntentsEvery())) {
-		if err := h.signer.witness(h.number, in.unsaved, begins); err != nil {
+		if err := h.saveIntents(begins); err != nil {
 			return err
 		}
-		var senders []int
-		for _, intent := range in.unsaved {
-			senders = append(senders, int(intent.Member))
-		}
-		in.unsaved = nil
-		h.Net.Send(&wire.Witnessed{Height: h.number}, senders...)
 	}
 	switch {
 	case !waits:
@@ -85,6 +115,7 @@ func (h *height) exchangeIntents() error {
 		signature := ed25519.Sign(h.Key, IntentDigest(h.Committee, h.number))
 		silent := slices.DeleteFunc(h.Net.Peers(), func(member int) bool { return in.witnesses[member] })
 		h.Net.Send(&wire.Intent{Height: h.number, Signature: [64]byte(signature), Value: h.value}, silent...)
+		h.askCarriers([64]byte(signature)) // of which there are none the first time
 	}
 	return nil
 }

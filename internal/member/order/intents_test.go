@@ -12,6 +12,12 @@ import (
 
 func is[M wire.Message](m wire.Message) bool { _, ok := m.(M); return ok }
 
+// isIntentOf reports whether a message is a member's intent, from itself or from a carrier.
+func isIntentOf(owner, from int, m wire.Message) bool {
+	carried, ok := m.(*wire.CarriedIntent)
+	return ok && int(carried.Owner) == owner || from == owner && is[*wire.Intent](m)
+}
+
 // loseBallotsOf lets a member vote, and nobody see it.
 func (c *cluster) loseBallotsOf(id int) {
 	c.dropWhen(func(from, _ int, m wire.Message) bool {
@@ -104,7 +110,7 @@ func TestAnOldRecordThatNobodyProvesOldStillDoesNotVote(t *testing.T) {
 
 func TestNoBallotIsSignedBeforeAQuorumHoldsTheIntent(t *testing.T) {
 	scenario(t, 6, func(c *cluster) {
-		c.dropWhen(func(from, to int, m wire.Message) bool { return from == 0 && to == 4 && is[*wire.Intent](m) })
+		c.dropWhen(func(from, to int, m wire.Message) bool { return isIntentOf(0, from, m) && to == 4 })
 		c.start(0, 1, 2, 3, 4)
 		if time.Sleep(time.Minute); c.votesBy(0, 1) > 0 {
 			t.Fatal("it voted with q − 2 witnesses")
@@ -146,7 +152,7 @@ func TestOneWitnessProvesARecordStaleSoThatItCanBeResumed(t *testing.T) {
 	scenario(t, 7, func(c *cluster) {
 		m := c.members[0]
 		c.settle(0, 1, 2, 3, 4)
-		c.dropWhen(func(from, to int, w wire.Message) bool { return from == 0 && to != 1 && is[*wire.Intent](w) })
+		c.dropWhen(func(from, to int, w wire.Message) bool { return isIntentOf(0, from, w) && to != 1 })
 		c.enter(1)
 		time.Sleep(time.Second)
 		m.crash()

@@ -100,17 +100,3 @@ func TestWithFDownAMemberThatHadVotedReturnsFromAnEmptyDisk(t *testing.T) {
 		c.decide(1, 10*time.Minute)
 	})
 }
-
-// Members 0 and 1 have no link, and the others pass their votes on. But nobody passes an intent on, or its answer.
-func TestWithFDownOneBrokenLinkStopsNothing(t *testing.T) {
-	if known.Bug(t, "V5", `height 1 was not decided within`) {
-		return
-	}
-	scenario(t, 6, func(c *cluster) {
-		c.await(1)
-		c.start(0, 1, 2, 3, 4)
-		time.Sleep(10 * time.Second)
-		c.dropWhen(func(from, to int, _ wire.Message) bool { return from+to == 1 })
-		c.decide(1, 10*time.Minute)
-	})
-}

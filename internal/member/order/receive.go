@@ -22,6 +22,12 @@ func (h *height) receive(from int, m wire.Message) error {
 		if m.Height == h.number {
 			h.intents.witnesses[from] = true
 		}
+	case *wire.Errand:
+		h.receiveErrand(from, m)
+	case *wire.CarriedIntent:
+		h.receiveCarriedIntent(from, m)
+	case *wire.Testimony:
+		h.receiveTestimony(from, m)
 	case *wire.Value:
 		if m.Height == h.number {
 			return h.learnFirst(m.Value)

@@ -68,15 +68,26 @@ func (h *height) somePeers(count int) []int {
 
 // held returns a bit for each member whose vote in a step of this turn has come.
 func (h *height) held(step signstate.Step) []byte {
-	bits := make([]byte, (h.Committee.Size()+7)/8)
 	set, position := h.engine.set(h.view.turn, step), h.ballot(step, wire.BlockID{}).Position
-	for member, i := range h.committee.index {
-		if h.taken[slot{position, member}] || set.GetByIndex(i) != nil {
+	return h.memberBits(func(member int) bool {
+		return h.taken[slot{position, member}] || set.GetByIndex(h.committee.index[member]) != nil
+	})
+}
+
+func (s *Service) bitsSize() int { return (s.Committee.Size() + 7) / 8 }
+
+// memberBits returns a bit for each member, which is set for those that are chosen.
+func (s *Service) memberBits(chosen func(member int) bool) []byte {
+	bits := make([]byte, s.bitsSize())
+	for member := range s.Committee.Size() {
+		if chosen(member) {
 			bits[member/8] |= 1 << (member % 8)
 		}
 	}
 	return bits
 }
+
+func hasBit(bits []byte, member int) bool { return bits[member/8]>>(member%8)&1 == 1 }
 
 // repair sends a peer what its progress shows that it lacks.
 func (h *height) repair(to int, p *wire.Progress) {
@@ -127,7 +138,7 @@ func (h *height) sendLaterTurn(to int, theirs uint32) bool {
 func (h *height) sendMissing(to int, have *wire.Quorum, bits []byte) {
 	have.Votes = slices.DeleteFunc(have.Votes, func(v wire.Vote) bool {
 		i := int(v.Member)
-		return i/8 >= len(bits) || bits[i/8]>>(i%8)&1 == 1
+		return i/8 >= len(bits) || hasBit(bits, i)
 	})
 	if len(have.Votes) > 0 {
 		h.Net.Send(have, to)

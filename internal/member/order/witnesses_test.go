@@ -27,7 +27,7 @@ func votesAgain(t *testing.T, n int, record []byte, oldWitnesses int) (again boo
 		c.settle(all[:q]...)
 		deny := c.drop
 		c.dropWhen(func(from, to int, m wire.Message) bool {
-			hidden := is[*wire.Intent](m) && (from != 0 || to <= f)
+			hidden := is[*wire.Intent](m) && (from != 0 || to <= f) || is[*wire.Errand](m)
 			return deny(from, to, m) || hidden || is[*wire.Vote](m) || is[*wire.Proposal](m) || is[*wire.Quorum](m)
 		})
 		c.enter(1)

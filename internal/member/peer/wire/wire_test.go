@@ -25,6 +25,7 @@ var samples = []Message{
 	&WantLineage{1}, &Lineage{1, [][]byte{{2}, {3}}}, &Request{[]byte{1}},
 	&Poll{[16]byte{1}}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}},
 	&Intent{1, [64]byte{2}, []byte{3}}, &Witnessed{1},
+	&Errand{1, [64]byte{2}, []byte{3}}, &CarriedIntent{1, 2, [64]byte{3}}, &Testimony{1, 2, 3, [64]byte{4}},
 	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false}, []byte{4}},
 }
 
