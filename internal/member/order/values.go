@@ -44,13 +44,15 @@ func (h *height) keep(value []byte) *validValue {
 }
 
 // learn keeps a value if it is valid. It is then on the disk before any vote
-// for it, so that members who are locked on it can always propose it again.
+// for it, so that members who are locked on it can always propose it again. Its sender
+// does not pay for the write: only the first value is kept, and those that a turn's proposal or a quorum names.
 func (h *height) learn(value []byte) error {
 	if h.app.CheckValue(h.number, value) != nil {
 		return nil
 	}
 	v := h.keep(value)
-	return h.Heights.Put(h.number, fmt.Sprintf("%s%x", valuePrefix, v.id.Name), value)
+	name := fmt.Sprintf("%s%x", valuePrefix, v.id.Name)
+	return h.messages.Excuse(func() error { return h.Heights.Put(h.number, name, value) })
 }
 
 // learnNamed is learn for a value that is wanted only if it is the one named.
@@ -94,7 +96,8 @@ func (s *Service) loadCommit() {
 
 // putCommit makes a verified decision durable.
 func (s *Service) putCommit(q *wire.Quorum) error {
-	if err := durable.Replace(s.commitPath(), wire.Encode(q), 0o600); err != nil {
+	save := func() error { return durable.Replace(s.commitPath(), wire.Encode(q), 0o600) }
+	if err := s.messages.Excuse(save); err != nil {
 		return fmt.Errorf("saving a decision: %w", err)
 	}
 	s.commit = q

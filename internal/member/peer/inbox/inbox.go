@@ -39,6 +39,8 @@ type Inbox struct {
 	queues   [][]*item // one for each sender that has anything queued
 	arrivals uint64
 	closed   bool
+
+	excused time.Duration // of the message that is being handled; it belongs to the receiver
 }
 
 type item struct {
@@ -161,10 +163,20 @@ func (in *Inbox) Handle(_ Notice, handle func(from int, m wire.Message) error) e
 		return nil
 	}
 	start := time.Now()
+	in.excused = 0
 	err := handle(it.from, message)
 	if it.account != nil {
-		it.account.ChargeWork(in.part, time.Since(start)+perMessage)
+		it.account.ChargeWork(in.part, time.Since(start)-in.excused+perMessage)
 	}
+	return err
+}
+
+// Excuse runs work for which the sender of the message that is being handled does not pay, such as a write that the receiver
+// must make whoever comes first. Senders must be unable to repeat that work at will. Only the receiver may call this.
+func (in *Inbox) Excuse(work func() error) error {
+	start := time.Now()
+	err := work()
+	in.excused += time.Since(start)
 	return err
 }
 

@@ -8,7 +8,6 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 const (
@@ -245,9 +244,6 @@ func TestAMessageThatIsNoLongerWantedIsSkipped(t *testing.T) {
 // Agreement saves the first value of a height while it handles the message that brought it. That is two syncs,
 // of 100 ms each here. After a halt the heights come every 5 s, and the nearest seat is always first.
 func TestOurOwnSlowDiskCostsAnHonestSeatNoVote(t *testing.T) {
-	if known.Bug(t, "J5", `the vote at height \d+ was dropped`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		in, ctx := New(account.Agreement), seat(t, 120)
 		for height := 1; height <= 30; height++ {
@@ -257,7 +253,7 @@ func TestOurOwnSlowDiskCostsAnHonestSeatNoVote(t *testing.T) {
 			for len(in.C) > 0 {
 				_ = in.Handle(<-in.C, func(_ int, m wire.Message) error {
 					if _, voted = m.(*wire.Vote); !voted {
-						time.Sleep(200 * time.Millisecond)
+						return in.Excuse(func() error { time.Sleep(200 * time.Millisecond); return nil })
 					}
 					return nil
 				})
