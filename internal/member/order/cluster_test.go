@@ -47,6 +47,7 @@ type member struct {
 	later       *spec.Committee // that it works in, if not that of the genesis
 	waiting     []string        // the records of its keys that have no seat yet
 	makesNone   bool            // it offers no value of its own
+	beforeWrite func()          // of its record
 
 	// Guarded by the cluster's lock.
 	service *Service // nil while down
@@ -71,6 +72,7 @@ func scenario(t *testing.T, n int, run func(*cluster)) {
 		}
 		for id := range n {
 			m := &member{cluster: c, id: id, dir: t.TempDir(), record: filepath.Join(t.TempDir(), "record"), height: 1}
+			m.beforeWrite = func() {}
 			if err := signstate.Create(m.record); err != nil {
 				t.Fatal(err)
 			}
@@ -101,7 +103,7 @@ func (m *member) start() {
 	s := chaintest.Must(New(Config{
 		Committee: m.committee(), Self: m.id, Key: m.Keys[m.id].Consensus, Record: m.record, Heights: heightdir.Dir(m.dir),
 		Later: m.waiting, Net: m, Log: slog.New(slog.DiscardHandler), Counts: new(Counts),
-		Behind: func(uint64) bool { return false },
+		Behind: func(uint64) bool { return false }, MayWrite: func() error { m.beforeWrite(); return nil },
 	}))
 	ended := make(chan error, 1)
 	m.locked(func() {

@@ -107,6 +107,10 @@ func (h *height) advance(ctx context.Context) error {
 		return nil
 	}
 	h.tellProgress()
+	if h.isSealed() {
+		h.stopEngine()
+		return nil
+	}
 	if h.engine == nil {
 		return h.startIfReady()
 	}
@@ -127,6 +131,10 @@ func (h *height) advance(ctx context.Context) error {
 	h.feedValue()
 	return nil
 }
+
+// isSealed reports whether a handover proves that a later block was certified. This height's rounds may be public then, and
+// only a quorum on old disks could decide it again. The handover's own height may still need this member's votes.
+func (h *height) isSealed() bool { return h.number < h.Committee.Chain().HandoverHeight() }
 
 func (h *height) saveEnginesDecision() error {
 	if h.engine == nil || h.decision() != nil {

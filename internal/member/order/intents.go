@@ -28,7 +28,7 @@ import (
 type intents struct {
 	unsaved   []heardIntent // of others, to be saved and answered
 	witnesses map[int]bool  // of this member's own
-	saved     delay.Pacer
+	nextSave  time.Time
 	told      delay.Pacer
 }
 
@@ -90,21 +90,28 @@ func (h *height) saveIntents(own bool) error {
 	return nil
 }
 
-// saveIntentsEvery lets the intents of a height share a few writes, where each could take one.
-func (s *Service) saveIntentsEvery() time.Duration { return s.schedule.Hop() / 8 }
+// pauseAfter says how long others' intents wait after a write for them, so that they share a few. A member hears nothing
+// while it writes, and colluders can send theirs one by one. So the pause is longer on a slow disk, and leaves the member three
+// quarters of its time. It has a limit, since the process may have been paused in that write.
+func (s *Service) pauseAfter(write time.Duration) time.Duration {
+	return min(max(3*write, s.schedule.Hop()/8), 3*s.schedule.Hop())
+}
 
 // exchangeIntents saves and answers the others' intents, and tells of this member's until it has its witnesses.
 func (h *height) exchangeIntents() error {
 	in, held, now := &h.intents, h.signer.state(), time.Now()
-	open := h.value != nil && h.order != nil && h.decision() == nil
+	open := h.value != nil && h.order != nil && h.decision() == nil && !h.isSealed()
 	waits := open && held.mayBegin(h.number) && !held.isWitnessed(h.number)
 	begins := waits && held.Last.Height < h.number
 	if begins && !held.exists {
 		h.Log.Info("voting from memory, since the others show that this member had not begun to vote", "height", h.number)
 	}
-	if begins || (len(in.unsaved) > 0 && in.saved.Ready(now, h.saveIntentsEvery())) {
+	if begins || (len(in.unsaved) > 0 && !now.Before(in.nextSave)) {
 		if err := h.saveIntents(begins); err != nil {
 			return err
+		}
+		if !begins {
+			in.nextSave = time.Now().Add(h.pauseAfter(time.Since(now)))
 		}
 	}
 	switch {

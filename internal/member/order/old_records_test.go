@@ -8,6 +8,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -154,4 +155,48 @@ func TestAQuorumThatRestartsTogetherCanStillReplaceARecord(t *testing.T) {
 			c.decide(1, 10*time.Second)
 		})
 	}
+}
+
+// handOverAt gives the cluster a chain of its own, and returns what makes every member learn of a handover at a height.
+func (c *cluster) handOverAt(height uint64) (learn func()) {
+	n := c.Chain.Size()
+	ahead := chaintest.New(1, n, spec.Params{})
+	handover := ahead.Change(height, spec.Changes{Renewals: ahead.Renew(height, n-1)})
+	c.Network = chaintest.New(1, n, spec.Params{})
+	return func() { chaintest.Must(0, c.Chain.Extend(handover)) }
+}
+
+// All have gone back to their first records, so no poll can tell them that they decided this height long ago.
+func TestNobodyVotesAtAHeightThatItsLineageShowsToBeSealed(t *testing.T) {
+	for name, voteFor := range map[string]time.Duration{"before the vote": 0, "in the midst of it": 5 * time.Second} {
+		t.Run(name, func(t *testing.T) {
+			scenario(t, 4, func(c *cluster) {
+				learn := c.handOverAt(2)
+				c.settle(0, 1, 2)
+				if voteFor > 0 {
+					c.loseBallotsOf(0)
+					c.enter(1)
+					time.Sleep(voteFor)
+				}
+				learn()
+				time.Sleep(time.Second)
+				before := c.votesBy(0, 1)
+				c.dropWhen(nil)
+				c.enter(1)
+				if time.Sleep(time.Minute); c.votesBy(0, 1) > before || c.has(1) != "" {
+					t.Errorf("member 0 signed %d more ballots, and the decision is %q", c.votesBy(0, 1)-before, c.has(1))
+				}
+				c.wantVoting(false, 0, 1, 2)
+			})
+		})
+	}
+}
+
+// Colluders can show a handover, and keep its block and the decision to themselves.
+func TestMembersStillFinishTheHeightOfAHandoverThatTheyKnow(t *testing.T) {
+	scenario(t, 4, func(c *cluster) {
+		c.handOverAt(1)()
+		c.start(0, 1, 2)
+		c.decide(1, time.Minute)
+	})
 }

@@ -4,10 +4,12 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -174,4 +176,25 @@ func TestBeingClearedSaysNothingOfALowerHeight(t *testing.T) {
 	if held := (signerState{checked: true, cleared: 5}); held.mayBegin(4) || !held.mayBegin(5) {
 		t.Error("it may not begin from just that height on")
 	}
+}
+
+// Each of six colluders sends its intent just as the write for the one before ends. A member hears nothing while it writes.
+func TestIntentsThatTrickleInLeaveAMemberMostOfItsTime(t *testing.T) {
+	scenario(t, 19, func(c *cluster) {
+		m, hop := c.members[0], schedule.Of(c.Chain).Hop()
+		write, writes := hop/2, new(atomic.Int32)
+		m.beforeWrite = func() { writes.Add(1); time.Sleep(write) }
+		c.settle(0)
+		for colluder := 13; colluder < 19; colluder++ {
+			c.tell(colluder, &wire.Intent{Height: 1, Value: []byte("height 1 ")}, 0)
+			time.Sleep(write + time.Millisecond)
+		}
+		if got := writes.Load(); got > 2 {
+			t.Errorf("it began %d writes in the time that six take", got)
+		}
+		time.Sleep(4 * hop)
+		if saved := chaintest.Must(signstate.Load(m.record)).Intents; len(saved) != 6 {
+			t.Errorf("it saved %d intents", len(saved))
+		}
+	})
 }
