@@ -1,11 +1,14 @@
-# J5: A member's own slow disk can make it drop an honest seat's votes
+# J5: A member's own slow disk could make it drop an honest seat's votes
 
-**State:** open. **Found by:** a review. **Test:** `TestOurOwnSlowDiskCostsAnHonestSeatNoVote`
+**State:** fixed. **Found by:** a review. **Test:** `TestOurOwnSlowDiskCostsAnHonestSeatNoVote`
 
-**How it shows.** Only in the test, which plays the inbox with the limits of 120 members and syncs of 100 ms, and is expected to fail. After a halt, when heights come every 5 s, the seat that is first
-with each value has its vote dropped within a few heights. That lasts up to a minute. No value is at risk, and it slows agreement only if that vote is needed.
+**How it showed.** Only in the test, which plays the inbox with the limits of 120 members and syncs of 100 ms. After a halt, when heights come every 5 s, the seat that was first
+with each value had its vote dropped within a few heights, for up to a minute.
 
-**Cause.** Work is timed by the clock on the wall, and agreement saves a height's first value while it handles the message that brought it. So the sender pays for our sync.
+**Cause.** Work is timed by the clock on the wall, and agreement saves a height's first value while it handles the message that brought it. So the sender paid for our sync. It paid in the same way for a decision.
 
-**What is left to try.** Save the value after the message has been handled, or give the time of that write back to the account. Colluders gain nothing by that, since a height has one first value.
-Either changes `internal/member/order`, and must go through the model and the simulation. No fix was tried.
+**Fix.** Those writes go through `inbox.Inbox.Excuse`, which leaves their time out of the charge. They happen when they did before, so no rule of agreement has changed.
+
+**Cost.** None that colluders can use: a height has one first value and one decision, and any other value must be named by a turn's proposal or by a quorum.
+
+**What was run.** The test failed before the fix, and passes now that its stand-in for the write is excused as the real ones are. No test gives the whole of agreement a slow disk and real accounts together.

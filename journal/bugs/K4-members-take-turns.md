@@ -10,7 +10,12 @@ No value was wrong, early or open to bias, since the rounds were sealed and due,
 **Fix.** Once a round is overdue by a period and a second, a member opens rounds from shares only while it is linked to a quorum. With at most f faulty and the rest connected, it always is.
 
 **What is left.** An exchange before that time still opens the round, as the second test shows. By reasoning, so does an exchange before the link to a member that has gone silent is given up.
-A member cannot know that a sender is still there, so no rule closes this wholly. Asking for the links at every round would only narrow it, and would put timely rounds at the mercy of one link.
+Asking for the links at every round, or for a fresh answer from a quorum before a share leaves, would only narrow it. The first would put timely rounds at the mercy of one link, and the second would make every round two trips later.
+
+**Why no design can close it.** Take any design, and a run in which all members are up and connected, no two of them work at the same instant, and a round is published. Members work for microseconds and trips take milliseconds, so a design
+that keeps P20 has such runs. Now make a second run, with the same messages at the same times. In it each member is paused whenever it is not working, and what is sent to it waits in its socket until the instant at which it
+handled it in the first run. Each member reads the same bytes and the same clock in both runs, so the round is published in both. But in the second, no two members are ever up together. So P23 can hold only
+for a halt that lasts longer than members can be slow, and the only choice is how long that is. Here it is a period and a second, and a shorter time would leave less of the 5 s in which P20 must be kept.
 
 **Cost.** After a halt, links that fail in turn no longer let shares add up. One member must have a quorum at once, and the others fetch its openings.
 

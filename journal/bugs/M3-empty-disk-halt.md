@@ -47,7 +47,8 @@ The last row is also why a cleared member writes no record. Its answers say that
 
 ## What is left
 - A member that loses its record *after* its intent must still sit the height out. That window is the few trips of a vote, where it was all the time from the first note. But with f down, or colluders that hold their votes back,
-  the height then stays open. To close it, each ballot would have to be witnessed before it is cast, with its lock, so that the member could fetch them. That triples every step, and was not built.
+  the height then stays open. Witnesses for every ballot [were tried, and were too slow](M6-second-ballot.md#the-attempt-that-failed). They now know of each lock, but not what it is for. To give the member its record back,
+  each would have to keep every member's lock, with its polka and value, or the member could neither free itself nor bring the others to its side. That was not built, and it is not shown to be impossible.
 - At 3f + 1 members, with f down, only 2f others can answer. And with exactly q up, the answers are too few if two of them have restarted during this height. Those are the cases that
   [no design can tell from an attack](M1-old-disk-fork.md#why-no-design-can-do-better).
 
@@ -56,9 +57,9 @@ In each, `status` names the resumes that end the halt.
 ## What it cost
 - The wire version is 12, and the record's format is 5. The new release reads format 4, but the old one refuses format 5.
 - Each height takes two more trips and 2n² small messages. The lookahead is unchanged: the ten hops that it allowed for a value to spread now hold these trips too (`schedule.Prelude`, `TestAllVoteSoonAfterTheFirstHoldsAValue`).
-- The record grows by 66 bytes for each member, and is written a few more times at each height, at most eight times a hop. A colluder can force one write a height.
+- The record grows by 66 bytes for each member, and is written a few more times at each height, at most eight times a hop. [V8](V8-trickled-intents.md) bounds those that colluders can force.
 - With f down, an old disk that had sent its intent now stops agreement until it is resumed, even if nobody had seen a vote of it. Before, it went on, and could sign twice.
-- A member votes only while it has links of its own to q − 1 others ([V5](V5-one-broken-link.md)).
+- At first a member voted only while it had links of its own to q − 1 others. [V5](V5-one-broken-link.md) mends that.
 - A member that restarts needs 2f + 1 answers from records before it begins a height, where any q − 1 replies did. Any q members with records are enough for that.
 
 ## What was run

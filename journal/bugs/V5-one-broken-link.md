@@ -1,22 +1,20 @@
-# V5: With f members down, one broken link stops agreement
+# V5: With f members down, one broken link stopped agreement
 
-**State:** open. **Found by:** a tester. **Test:** `TestWithFDownOneBrokenLinkStopsNothing`, which is expected to fail
+**State:** fixed. **Found by:** a tester. **Test:** `TestWithFDownOneBrokenLinkStopsNothing`, `TestOneMemberWithLinksToAQuorumIsEnough`, `TestATestimonyCountsOnlyIfItsWitnessSignedItForThisIntent`, `TestColludersCannotMakeACarrierFloodOthers`, `TestBrokenLinks`
 
-**How it showed.** With f members down, the link between two of the others was cut. No block was agreed until it came back, and then one was within 3 s.
-Before [the fix for M3](M3-empty-disk-halt.md), blocks went on. `status` counts both members as voters, so its banner looks like that for a lost block. The runbook now has operators check their links first.
+**How it showed.** With f members down, the link between two of the others was cut. No block was agreed until it came back. Before [the fix for M3](M3-empty-disk-halt.md), blocks went on.
 
-**The cause.** Members pass on each other's votes, but not their intents or the answers to those. So a member votes only while it has links of its own to q − 1 others. Before, it needed those only after a start.
-Colluders that stay silent do as well as members that are down, but they cannot break a link between honest members.
+**The cause.** Members passed on each other's votes, but not their intents or the answers to those. Only the link showed who had witnessed an intent.
 
-**Why it is open.** Only the link shows who has witnessed an intent. To be passed on, that answer would have to be signed, over the committee, the height and the member that it is for. A waiting member would then ask
-a few peers to carry its intent to those that it cannot reach, at a pace that colluders cannot turn into a flood. That changes what the safety of a vote rests on, and there was no time to have it attacked, so it was not built.
+**The fix** is [rule V4](../../docs/PROTOCOL.md#voting-at-a-height-that-is-under-way). A member that still lacks witnesses after three hops asks two peers to carry its intent. The witness checks the owner's signature, and signs its answer,
+so the carrier is not trusted. It is asked only if it has answered itself, which colluders that keep the member waiting have not. It runs one errand a hop, so colluders cannot make it a flood.
 
-**Why the fix for M3 stays.** This halt takes more than f faults, leaves no 81 members that all reach each other, and ends by itself with the link or with one more member. No value is at risk.
-The old bugs were a halt that needed a resume, and [a second vote](M6-second-ballot.md).
+**Why it is safe.** The model of intents already lets any witness take an intent at any time after it was sent, and lets no answer expire. A carrier can do no more than that.
 
-**What was run.** Each member was a process, with f down and one link through a relay that then stopped.
+**What it cost.** The wire version is 13. While all links work, nothing more is sent or signed. Across a broken link each intent takes seven hops or more, for which the schedule does not allow, as it does not for repaired votes.
+Colluders can have a member carry one intent a hop to all others while a height is open, and with 39 of them an honest errand then waits 39 hops.
 
-| members | before the fix for M3 | after |
-| --- | --- | --- |
-| 6 | 6 blocks in 40 s, and rounds on time | no block, in 2 of 2 runs |
-| 7 | 6 blocks in 40 s, and rounds 5 s late on a short lookahead | no block; with the relay left running, 6 blocks |
+**What stays as it was before M3.** Polls are not carried. After a start, and in a new committee, a member must once have had links to q − 1 others.
+
+**What was run.** The first test failed before the fix. The tester's script has six processes, f of them down, and one link through a relay that stops.
+It gave no block in 3 of 3 runs before the fix. After it there were 5 blocks in 40 s, with rounds 5 s late on a short lookahead, as they were before the fix for M3. Its control gave 6 blocks, on time.

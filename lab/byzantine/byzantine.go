@@ -183,7 +183,7 @@ func (t *traitor) Send(m wire.Message, to ...int) {
 func (t *traitor) witnessOwn(m wire.Message, to []int) {
 	if intent, ok := m.(*wire.Intent); ok {
 		for _, peer := range to {
-			go t.node(t.ctx, peer, &wire.Witnessed{Height: intent.Height}, 0)
+			go t.node(t.ctx, peer, &wire.Witnessed{Height: intent.Height, Mark: intent.Mark}, 0)
 		}
 	}
 }

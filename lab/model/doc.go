@@ -37,6 +37,7 @@
 //
 // Here a member with a record votes with no intent, and one without never votes. The product's rule for intents forbids some of the
 // first kind of vote, and allows some of the second. intents.go is a model of its own, which shows that none of those is a second vote.
+// leases.go is one more, for a record that was copied in the midst of a vote, and it has turns and locks.
 //
 // # Handovers
 //

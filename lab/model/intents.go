@@ -12,6 +12,7 @@ import (
 //
 // It takes from the first model that a record is proved or rebuilt for a height only by a process that started before the
 // height had a value. It gives back that only a resumed record, or a copy made after its intent, votes there a second time.
+// leases.go shows that such a copy contradicts nothing.
 //
 // Colluders witness every intent, and deny it to every poll. No intent and no answer to one ever expires.
 

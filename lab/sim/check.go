@@ -119,9 +119,9 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 func (s *simulation) checkBallot(p *process, b wire.Ballot) {
 	place := seat{p.member, b.Position}
 	_, repeated := s.ballots[place]
-	// Known issues: a copy made in the midst of this vote goes on with it, and beyond the bound any old record may be cleared.
-	excused := s.copiedAt[b.Height][p.member] || s.restored[p.member] && s.atRisk(b.Height)
-	if conflicts := !s.ballots.agree(place, b); conflicts && s.restored[p.member] && excused {
+	// A known issue: beyond the bound, an old record may be cleared.
+	excused := s.restored[p.member] && s.atRisk(b.Height)
+	if conflicts := !s.ballots.agree(place, b); conflicts && excused {
 		s.note("second ballot from an old disk", p)
 	} else if conflicts && !s.resumed[b.Height][p.member] {
 		s.complain(doubleVote, "%v signed two ballots at %+v", p, b.Position)
@@ -135,7 +135,8 @@ func (s *simulation) checkBallot(p *process, b wire.Ballot) {
 	r, err := signstate.Load(p.path(k.record()))
 	// An old vote may come back from a peer or from the engine's log, and be passed on without being signed again.
 	signed := !repeated || err == nil && r.Abstain < b.Height
-	if signed && b.Height <= k.forgot && !s.resumed[b.Height][p.member] && !excused {
+	goesOn := s.copiedAt[b.Height][p.member] // a copy from the midst of this vote may, if it contradicts nothing
+	if signed && b.Height <= k.forgot && !s.resumed[b.Height][p.member] && !excused && !goesOn {
 		s.complain(forgottenVote, "%v votes at height %d, though a record that it lost had a vote at %d", p, b.Height, k.forgot)
 	}
 	if repeated {

@@ -18,10 +18,14 @@ const Intents = 5 << 32
 // BrokenLinks gives a schedule in which intents must be carried.
 const BrokenLinks = 6 << 32
 
+// Copies gives one in which a member goes back to copies that were made in the midst of its vote.
+const Copies = 7 << 32
+
 const (
-	hiddenIntent script = "hidden intent" // a member votes with the fewest witnesses, and then forgets that it has
-	neverVoted   script = "never voted"   // with f down, one more loses its disk before it has voted
-	brokenLinks  script = "broken links"  // with f down, some of the others cannot hear each other
+	hiddenIntent  script = "hidden intent" // a member votes with the fewest witnesses, and then forgets that it has
+	neverVoted    script = "never voted"   // with f down, one more loses its disk before it has voted
+	brokenLinks   script = "broken links"  // with f down, some of the others cannot hear each other
+	midVoteCopies script = "copies"        // a member goes back and forth between copies of its disk, at one height
 )
 
 // newIntentsPlan leaves out committees of 3f + 1, in which f + 1 faults are beyond every design.
@@ -42,6 +46,12 @@ func newIntentsPlan(seed uint64, r *rand.Rand) plan {
 func newBrokenLinksPlan(seed uint64, r *rand.Rand) plan {
 	p := plan{seed: seed, script: brokenLinks}
 	p.cast(r, oneOf(r, 4, 5, 6, 7), oneOf(r, usualShapes...))
+	return p
+}
+
+func newCopiesPlan(seed uint64, r *rand.Rand) plan {
+	p := newIntentsPlan(1, r)
+	p.seed, p.script = seed, midVoteCopies
 	return p
 }
 
@@ -181,4 +191,40 @@ func (s *simulation) brokenLinksFaults() {
 			s.fail(halt, "no block after height %d, though one member reaches a quorum", from)
 		}
 	}
+}
+
+// midVoteCopyFaults holds a height open, and copies one member's disk whenever its record has changed. Nobody sees its
+// ballots. It goes back to a copy three times, and hears the others in only some of those lives, so that it would vote otherwise.
+func (s *simulation) midVoteCopyFaults() {
+	s.awaitHeight(2)
+	s.runFor(time.Second)
+	victim, height := oneOf(s.random, s.honest...), s.certified+1
+	for _, m := range s.machines {
+		m.deafTo = []deafness{{[]string{"Precommit", "Quorum"}, s.machines}, {[]string{"Proposal", "Prevote"}, []*machine{victim}}}
+	}
+	s.lostRecords = true
+	s.keepOldRecord(victim)
+	s.runUntil(2*s.span(), func() bool { return s.hasBegun(victim) })
+	var copies []image
+	var last signstate.Record
+	copyIfChanged := func() bool {
+		r, _ := signstate.Load(s.recordAt(victim, height))
+		if r.Last.Height == height && (r.Last != last.Last || r.Mark != last.Mark) {
+			copies, last = append(copies, victim.read()), r
+		}
+		return false
+	}
+	usual := victim.deafTo
+	for range 3 {
+		s.runUntil(oneOf[time.Duration](s.random, 50, 300, 1000, 5000)*time.Millisecond, copyIfChanged)
+		if len(copies) > 0 {
+			s.restore(victim, oneOf(s.random, copies...))
+		}
+		victim.deafTo = usual
+		if s.chance(0.7) {
+			victim.deafTo = append(slices.Clip(usual), deafness{[]string{"Proposal", "Prevote"}, s.machines})
+		}
+		s.startAll()
+	}
+	s.runFor(2 * s.span())
 }

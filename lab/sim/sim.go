@@ -205,6 +205,8 @@ func (s *simulation) runScript() {
 		s.hiddenIntentFaults()
 	case neverVoted:
 		s.neverVotedFaults()
+	case midVoteCopies:
+		s.midVoteCopyFaults()
 	case brokenLinks:
 		s.brokenLinksFaults()
 	case sleeper:

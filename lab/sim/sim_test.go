@@ -54,6 +54,9 @@ func TestIntents(t *testing.T) { runSchedules(t, Intents, "1-8") }
 // TestBrokenLinks gives them schedules in which f members are down, and some of the others have no link.
 func TestBrokenLinks(t *testing.T) { runSchedules(t, BrokenLinks, "1-4") }
 
+// TestCopies gives them schedules in which a member goes back to copies from the midst of its vote.
+func TestCopies(t *testing.T) { runSchedules(t, Copies, "1-6") }
+
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 
 // Its dealings are in no block but those that it makes itself, so it must go by its token on a roll.

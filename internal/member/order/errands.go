@@ -56,7 +56,8 @@ func (h *height) askCarriers(signature [64]byte) {
 	isWitness := func(member int) bool { return h.intents.witnesses[member] }
 	silent := h.memberBits(func(member int) bool { return member != h.Self && !isWitness(member) })
 	carriers := slices.DeleteFunc(h.somePeers(h.Committee.Size()), func(member int) bool { return !isWitness(member) })
-	h.Net.Send(&wire.Errand{Height: h.number, Signature: signature, To: silent}, carriers[:min(errandPeers, len(carriers))]...)
+	request := &wire.Errand{Height: h.number, Signature: signature, To: silent, Mark: h.intents.mark}
+	h.Net.Send(request, carriers[:min(errandPeers, len(carriers))]...)
 }
 
 func (h *height) receiveErrand(from int, m *wire.Errand) {
@@ -76,20 +77,21 @@ func (h *height) runErrand() {
 	for _, witness := range to {
 		h.errands.awaited[witnessing{e.owner, witness}] = true
 	}
-	h.Net.Send(&wire.CarriedIntent{Height: h.number, Owner: uint16(e.owner), Signature: e.Signature}, to...)
+	h.Net.Send(&wire.CarriedIntent{Height: h.number, Owner: uint16(e.owner), Signature: e.Signature, Mark: e.Mark}, to...)
 }
 
 // receiveCarriedIntent checks the signature, or a colluder could keep a member from ever being cleared.
 func (h *height) receiveCarriedIntent(carrier int, m *wire.CarriedIntent) {
-	if m.Height == h.number && h.isSignedBy(m.Owner, IntentDigest(h.Committee, h.number), m.Signature) {
-		h.hearIntent(heardIntent{signstate.Intent{Member: m.Owner, Signature: m.Signature}, carrier})
+	if m.Height == h.number && h.isSignedBy(m.Owner, marked(IntentDigest(h.Committee, h.number), m.Mark), m.Signature) {
+		h.hearIntent(heardIntent{signstate.Intent{Member: m.Owner, Signature: m.Signature, Mark: m.Mark}, carrier})
 	}
 }
 
 // testify answers a carried intent that is in the record.
 func (h *height) testify(in heardIntent) {
-	signature := ed25519.Sign(h.Key, TestimonyDigest(h.Committee, h.number, int(in.Member)))
-	h.Net.Send(&wire.Testimony{Height: h.number, Owner: in.Member, Witness: uint16(h.Self), Signature: [64]byte(signature)}, in.from)
+	t := &wire.Testimony{Height: h.number, Owner: in.Member, Witness: uint16(h.Self), Mark: in.Mark}
+	t.Signature = [64]byte(ed25519.Sign(h.Key, marked(TestimonyDigest(h.Committee, h.number, int(in.Member)), in.Mark)))
+	h.Net.Send(t, in.from)
 }
 
 // receiveTestimony counts one for this member, and passes on one that an errand has asked for.
@@ -98,7 +100,7 @@ func (h *height) receiveTestimony(from int, m *wire.Testimony) {
 	switch {
 	case m.Height != h.number:
 	case int(m.Owner) == h.Self:
-		if h.isSignedBy(m.Witness, TestimonyDigest(h.Committee, h.number, h.Self), m.Signature) {
+		if h.isSignedBy(m.Witness, marked(TestimonyDigest(h.Committee, h.number, h.Self), h.intents.mark), m.Signature) {
 			h.intents.witnesses[int(m.Witness)] = true
 		}
 	case h.errands.awaited[asked]:

@@ -88,6 +88,9 @@ func (h *height) advance(ctx context.Context) error {
 	if err := h.exchangeIntents(); err != nil {
 		return err
 	}
+	if h.running() {
+		h.castWithheld() // before a decision ends this member's votes
+	}
 	if h.reported {
 		h.showDecision()
 		return nil
@@ -129,11 +132,12 @@ func (h *height) advance(ctx context.Context) error {
 	h.castMissedVote()
 	h.propose()
 	h.feedValue()
-	return nil
+	return h.exchangeIntents() // for the ballots of this very step
 }
 
-// isSealed reports whether a handover proves that a later block was certified. This height's rounds may be public then, and
-// only a quorum on old disks could decide it again. The handover's own height may still need this member's votes.
+// isSealed reports whether a handover proves that a later block was certified. This height's rounds may be public
+// then, and only a quorum on old disks could decide it again. The handover's own height may still need this member's
+// votes.
 func (h *height) isSealed() bool { return h.number < h.Committee.Chain().HandoverHeight() }
 
 func (h *height) saveEnginesDecision() error {
@@ -180,7 +184,7 @@ func (h *height) startIfReady() error {
 // vote signs a ballot and sends it to all. The engine calls it too, through the voter.
 func (h *height) vote(b wire.Ballot, t tally) (wire.Vote, error) {
 	var polka *wire.Quorum
-	if b.Step == signstate.Precommit && someBlock(b.Block) {
+	if locks(b) {
 		polka = t.votes(b.Turn, signstate.Prevote)
 		polka.Value = h.named(b.Block)
 	}
@@ -231,20 +235,22 @@ func (h *height) propose() {
 		return
 	}
 	value := h.value
-	turn, hasPolka := h.lastPolka()
-	if hasPolka {
+	if turn, hasPolka := h.lastPolka(); hasPolka {
 		id, _ := h.engine.majority(turn, signstate.Prevote)
 		value = h.named(id)
 	}
 	head, err := h.signer.sign(h.ballot(signstate.Propose, h.committee.BlockID(h.number, value)), nil, nil)
-	if err != nil {
-		return // this member does not vote here, or the engine has timed out
+	if err == nil { // or this member does not vote here, or not yet, or the engine has timed out
+		h.sendProposal(head)
 	}
+}
+
+func (h *height) sendProposal(head wire.Vote) {
 	h.proposals[head.Turn] = head
-	if hasPolka {
+	if turn, hasPolka := h.lastPolka(); hasPolka {
 		h.Net.Send(h.quorum(turn, signstate.Prevote), h.Net.Peers()...) // frees older locks
 	}
-	h.Net.Send(&wire.Proposal{Head: head, Value: value}, h.Net.Peers()...)
+	h.Net.Send(&wire.Proposal{Head: head, Value: h.named(head.Block)}, h.Net.Peers()...)
 }
 
 // feedValue gives the engine the turn's proposal, or a value with a polka that it lacks.
@@ -287,7 +293,7 @@ func (h *height) showDecision() {
 	h.decisionShown = true
 	commit := h.decision()
 	decisive := commit.Votes[0].Ballot
-	own, _ := recorded(h.signer.state().Vote)
+	own, _ := h.signer.state().castVote()
 	differs := func(member int) bool { return h.lastVotes[member].Ballot != decisive }
 	// If every honest member has cast the deciding vote, each gets q of them.
 	if own.Ballot != decisive || slices.ContainsFunc(h.Net.Peers(), differs) {

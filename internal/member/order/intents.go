@@ -17,8 +17,8 @@ import (
 // first ballot there it tells all of its intent, and waits until q − 1 others have put that in their records.
 //
 // Only the other f, the colluders and witnesses with old disks can then deny it, and a poll leaves the last out.
-// So a member has not voted at a height if 2f + 1 answers deny its intent. Unless its record shows that it
-// has begun the height, it votes there only then. That holds for a lost record and an old one alike.
+// So a member has not voted at a height if 2f + 1 answers deny its intent. That holds for a lost record
+// and an old one alike. leases.go tells how a record goes on that shows that it has begun the height.
 //
 // A witness that loses its record does not deny it either. It held a value, so it gets a new
 // record only for a later height, and that says that anybody may have voted at the earlier ones.
@@ -26,8 +26,9 @@ import (
 // An intent is signed, so that one witness can prove a record stale. A member with such a record
 // could otherwise neither vote nor be resumed, and with f others down nothing would end the halt.
 type intents struct {
-	unsaved   []heardIntent // of others, to be saved and answered
-	witnesses map[int]bool  // of this member's own
+	unsaved   []heardIntent  // of others, to be saved and answered
+	mark      signstate.Mark // of this member's newest
+	witnesses map[int]bool   // of that one
 	nextSave  time.Time
 	told      delay.Pacer
 }
@@ -47,23 +48,23 @@ func IntentDigest(c *spec.Committee, height uint64) []byte {
 	return sum[:]
 }
 
-func (s *Service) isOwnIntent(height uint64, signature [64]byte) bool {
+func (s *Service) isOwnIntent(height uint64, mark signstate.Mark, signature [64]byte) bool {
 	key := s.Key.Public().(ed25519.PublicKey)
-	return signature != [64]byte{} && ed25519.Verify(key, IntentDigest(s.Committee, height), signature[:])
+	return signature != [64]byte{} && ed25519.Verify(key, marked(IntentDigest(s.Committee, height), mark), signature[:])
 }
 
 // receiveIntent does not check the signature, since only its sender is ever shown it.
 func (h *height) receiveIntent(from int, m *wire.Intent) error {
 	err := h.learnFirst(m.Value)
-	h.hearIntent(heardIntent{signstate.Intent{Member: uint16(from), Signature: m.Signature}, from})
+	h.hearIntent(heardIntent{signstate.Intent{Member: uint16(from), Signature: m.Signature, Mark: m.Mark}, from})
 	return err
 }
 
-// hearIntent lets each peer have two intents waiting: its own, and one that it carries.
+// hearIntent lets each peer have two intents waiting: its latest, and one that it carries.
 func (h *height) hearIntent(in heardIntent) {
 	alike := func(other heardIntent) bool { return other.from == in.from && other.isCarried() == in.isCarried() }
-	if h.value != nil && !slices.ContainsFunc(h.intents.unsaved, alike) {
-		h.intents.unsaved = append(h.intents.unsaved, in)
+	if h.value != nil {
+		h.intents.unsaved = append(slices.DeleteFunc(h.intents.unsaved, alike), in)
 	}
 }
 
@@ -78,21 +79,19 @@ func (h *height) saveIntents(own bool) error {
 		return err
 	}
 	h.intents.unsaved = nil
-	var owners []int
 	for _, in := range heard {
 		if in.isCarried() {
 			h.testify(in)
 		} else {
-			owners = append(owners, in.from)
+			h.Net.Send(&wire.Witnessed{Height: h.number, Mark: in.Mark}, in.from)
 		}
 	}
-	h.Net.Send(&wire.Witnessed{Height: h.number}, owners...)
 	return nil
 }
 
-// pauseAfter says how long others' intents wait after a write for them, so that they share a few. A member hears nothing
-// while it writes, and colluders can send theirs one by one. So the pause is longer on a slow disk, and leaves the member three
-// quarters of its time. It has a limit, since the process may have been paused in that write.
+// pauseAfter says how long others' intents wait after a write for them, so that they share a few. A member hears
+// nothing while it writes, and colluders can send theirs one by one. So the pause is longer on a slow disk, and
+// leaves the member three quarters of its time. It has a limit, since the process may have been paused in that write.
 func (s *Service) pauseAfter(write time.Duration) time.Duration {
 	return min(max(3*write, s.schedule.Hop()/8), 3*s.schedule.Hop())
 }
@@ -101,8 +100,8 @@ func (s *Service) pauseAfter(write time.Duration) time.Duration {
 func (h *height) exchangeIntents() error {
 	in, held, now := &h.intents, h.signer.state(), time.Now()
 	open := h.value != nil && h.order != nil && h.decision() == nil && !h.isSealed()
-	waits := open && held.mayBegin(h.number) && !held.isWitnessed(h.number)
-	begins := waits && held.Last.Height < h.number
+	votes := open && held.mayBegin(h.number)
+	begins := votes && held.Last.Height < h.number
 	if begins && !held.exists {
 		h.Log.Info("voting from memory, since the others show that this member had not begun to vote", "height", h.number)
 	}
@@ -114,15 +113,30 @@ func (h *height) exchangeIntents() error {
 			in.nextSave = time.Now().Add(h.pauseAfter(time.Since(now)))
 		}
 	}
-	switch {
-	case !waits:
-	case len(in.witnesses) >= h.Committee.Quorum()-1:
-		h.signer.markWitnessed(h.number)
-	case in.told.Ready(now, 3*h.schedule.Hop()):
-		signature := ed25519.Sign(h.Key, IntentDigest(h.Committee, h.number))
+	if !votes {
+		return nil
+	}
+	return h.seekWitnesses()
+}
+
+// seekWitnesses tells of this member's newest intent until q − 1 others hold it, and then of the next if one is needed.
+func (h *height) seekWitnesses() error {
+	in := &h.intents
+	if in.mark == h.signer.state().Mark && len(in.witnesses) >= h.Committee.Quorum()-1 {
+		h.signer.markWitnessed()
+	}
+	if err := h.signer.renewIntent(); err != nil {
+		return err
+	}
+	held := h.signer.state()
+	if in.mark != held.Mark {
+		in.mark, in.witnesses, in.told = held.Mark, map[int]bool{}, delay.Pacer{}
+	}
+	if !held.lease.witnessed && in.told.Ready(time.Now(), 3*h.schedule.Hop()) {
+		signature := [64]byte(ed25519.Sign(h.Key, marked(IntentDigest(h.Committee, h.number), in.mark)))
 		silent := slices.DeleteFunc(h.Net.Peers(), func(member int) bool { return in.witnesses[member] })
-		h.Net.Send(&wire.Intent{Height: h.number, Signature: [64]byte(signature), Value: h.value}, silent...)
-		h.askCarriers([64]byte(signature)) // of which there are none the first time
+		h.Net.Send(&wire.Intent{Height: h.number, Signature: signature, Value: h.value, Mark: in.mark}, silent...)
+		h.askCarriers(signature) // of which there are none the first time
 	}
 	return nil
 }

@@ -65,25 +65,6 @@ func TestOneOldDiskMoreCannotFork(t *testing.T) {
 	tryToFork(t, 3)
 }
 
-// The copy is made after its intent, so it looks like the record of a member that merely crashed there. With f
-// others down, such a member must vote. Nobody who is up has seen its vote, so nothing shows that the record is old.
-func TestACopyMadeInTheMidstOfAVoteNeverSignsASecondBallot(t *testing.T) {
-	if known.Bug(t, "M6", `member 0 signed two ballots`) {
-		return
-	}
-	scenario(t, 6, func(c *cluster) {
-		m := c.members[0]
-		c.dropWhen(func(_, to int, w wire.Message) bool { return to == 0 && is[*wire.Witnessed](w) })
-		c.start(0, 1, 2, 3, 4)
-		time.Sleep(time.Second)
-		midVote := chaintest.Must(os.ReadFile(m.record))
-		c.loseBallotsOf(0)
-		time.Sleep(10 * time.Second)
-		m.comeBackWith(midVote)
-		time.Sleep(10 * time.Second)
-	})
-}
-
 // The others know that it has begun to vote, but not what it has signed. The height cannot end without it.
 func TestWithFDownAMemberThatHadVotedReturnsFromAnEmptyDisk(t *testing.T) {
 	if known.Bug(t, "M3", `height 1 was not decided within`) {

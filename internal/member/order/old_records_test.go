@@ -24,7 +24,7 @@ func (c *cluster) denyAll(colluders ...int) {
 	c.dropWhen(func(from, _ int, m wire.Message) bool {
 		if intent, ok := m.(*wire.Intent); ok {
 			for _, colluder := range colluders {
-				c.reply(colluder, &wire.Witnessed{Height: intent.Height}, from)
+				c.reply(colluder, &wire.Witnessed{Height: intent.Height, Mark: intent.Mark}, from)
 			}
 		}
 		if question, ok := m.(*wire.Poll); ok {

@@ -19,7 +19,7 @@ func (h *height) receive(from int, m wire.Message) error {
 	}
 	switch m := m.(type) {
 	case *wire.Witnessed:
-		if m.Height == h.number {
+		if m.Height == h.number && m.Mark == h.intents.mark {
 			h.intents.witnesses[from] = true
 		}
 	case *wire.Errand:

@@ -33,7 +33,7 @@ func (h *height) feedOwnVotes() {
 		h.engine.feedVote(v)
 	}
 	h.early = nil
-	if own, ok := recorded(h.signer.state().Vote); ok && h.fresh(own) {
+	if own, ok := h.signer.state().castVote(); ok && h.fresh(own) {
 		h.take(own)
 		if own.Position == h.recalled {
 			h.Net.Send(&own, h.Net.Peers()...) // it may never have left
@@ -65,10 +65,11 @@ func (h *height) castMissedVote() {
 	}
 	stuck := time.Since(h.idleFrom) > h.patience(now)
 	step := signstate.Prevote
+	mayPrevote := h.ballot(step, wire.BlockID{}).After(h.signer.state().lease.inherited)
 	switch {
 	case h.view.step < cstypes.RoundStepPrevote || h.view.step == cstypes.RoundStepCommit:
 		return
-	case h.view.step >= cstypes.RoundStepPrecommit || stuck:
+	case h.view.step >= cstypes.RoundStepPrecommit || stuck || !mayPrevote:
 		step = signstate.Precommit
 	}
 	if b := h.ballot(step, wire.BlockID{}); b.After(h.signer.state().Last) {

@@ -48,7 +48,7 @@ func (h *height) tellProgress() {
 	}
 	to := h.somePeers(progressPeers)
 	h.Net.Send(p, to...)
-	if own, ok := recorded(h.signer.state().Vote); ok && own.Height == h.number && own.Turn > turn {
+	if own, ok := h.signer.state().castVote(); ok && own.Height == h.number && own.Turn > turn {
 		h.Net.Send(&own, to...) // the engine has lost its log, and so perhaps have the others
 	}
 }

@@ -139,7 +139,9 @@ func TestABallotFromMemoryGoesIntoARecordThatWasJustResumed(t *testing.T) {
 		m.crash()
 		chaintest.Must(0, signstate.Resume(m.record, 1))
 		next := wire.Ballot{Position: signstate.Position{Height: 1, Turn: 9, Step: signstate.Prevote}}
-		chaintest.Must(s.sign(next, nil, nil))
+		if _, err := s.sign(next, nil, nil); err != errWithheld { // since that turn is not leased
+			t.Fatal(err)
+		}
 		if r := chaintest.Must(signstate.Load(m.record)); r.Last != next.Position {
 			t.Errorf("its record is %+v", r)
 		}

@@ -240,6 +240,11 @@ func (s Schedule) WorstTurn(turn int) time.Duration {
 	return sum(first) + time.Duration(turn)*sum(growth) + 2*s.Hop()
 }
 
+// Witnessing is the longest that a ballot waits for witnesses: two trips, and a hop for the writes. It makes no turn
+// slower than the slowest, since a member does not lock later than that allows, and leases a turn while the one
+// before ends.
+func (s Schedule) Witnessing() time.Duration { return 3 * s.Hop() }
+
 // Prelude is the longest time from when one honest member holds a value until all may vote. One that cannot
 // vote shows the value after five hops. That takes a trip, and the intents and their answers take two more.
 // The rest is for saving those.

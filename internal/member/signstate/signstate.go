@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io/fs"
 	"os"
+	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
 
@@ -68,17 +69,32 @@ type Record struct {
 	Resumed uint64
 	// Provisional, unless it is zero, is the first height of the only committee in which the record holds.
 	Provisional uint64
-	// Intents are those that this member has witnessed at the height Noted.
+	// Intents are those that this member has witnessed at the height Noted. Of each member it
+	// keeps the one with the highest number, or two if several had that number.
 	Intents []Intent
 	// Forgot is the height through which the record may lack intents, because an
 	// operator wrote it, or a release that had none. Any old copy lacks some too, but cannot know.
 	Forgot uint64
+	// Mark is that of the member's newest intent at Last.Height, and Leased is the last turn which that intent is for.
+	Mark   Mark
+	Leased uint32
 }
+
+// A Mark tells a member's intents at one height apart. That of the first is zero. Two copies
+// of one record give their next intents the same number, but not the same nonce.
+type Mark struct {
+	Number uint32
+	Nonce  [16]byte
+}
+
+// Outdates reports whether an intent with this mark shows a record with the other to be a stale copy.
+func (m Mark) Outdates(other Mark) bool { return m != other && m.Number >= other.Number }
 
 // An Intent is another member's signed word that it is about to vote.
 type Intent struct {
 	Member    uint16
 	Signature [64]byte
+	Mark      Mark
 }
 
 // Began returns the highest height at which the record may have witnessed a member's
@@ -92,14 +108,45 @@ func (r Record) Began(member int) (height uint64, signature [64]byte) {
 	return max(r.Abstain, max(r.Noted, 1)-1), signature
 }
 
+// Witness adds an intent at the height Noted, and reports whether that has changed the record.
+func (r *Record) Witness(in Intent) (changed bool) {
+	rivals := 0
+	for _, held := range r.Intents {
+		if held.Member == in.Member && !in.Mark.Outdates(held.Mark) {
+			return false
+		} else if held.Member == in.Member && held.Mark.Number == in.Mark.Number {
+			rivals++
+		}
+	}
+	if rivals > 1 {
+		return false
+	}
+	earlier := func(held Intent) bool { return held.Member == in.Member && held.Mark.Number < in.Mark.Number }
+	r.Intents = append(slices.DeleteFunc(slices.Clone(r.Intents), earlier), in)
+	return true
+}
+
+// IntentOf returns a member's newest intent, or zeros. Of two, it returns one that has another mark than the given one.
+func (r Record) IntentOf(member int, other Mark) (found Intent) {
+	for _, in := range r.Intents {
+		if int(in.Member) == member {
+			found = in
+			if in.Mark != other {
+				break
+			}
+		}
+	}
+	return found
+}
+
 // Covers reports whether a record is honest about a vote of its member's. A
 // record that was rebuilt or resumed lacks the earlier votes by design.
 func (r Record) Covers(vote Position) bool {
 	return !vote.After(r.Last) || vote.Height <= max(r.Abstain, r.Resumed)
 }
 
-// Records of the version before are still read, since to call them lost would stop a committee that upgrades.
-const version, versionWithoutIntents = 5, 4
+// Records of the two versions before are still read, since to call them lost would stop a committee that upgrades.
+const version, versionWithoutMarks, versionWithoutIntents = 6, 5, 4
 
 // Bytes returns the contents of the record's file, which end in a checksum.
 func (r Record) Bytes() []byte {
@@ -121,6 +168,11 @@ func (r Record) Bytes() []byte {
 		b.AddUint16(in.Member)
 		b.AddBytes(in.Signature[:])
 	}
+	b.AddUint32(r.Leased)
+	for _, mark := range r.marks() {
+		b.AddUint32(mark.Number)
+		b.AddBytes(mark.Nonce[:])
+	}
 	b.AddBytes(r.Polka)
 	return durable.AddChecksum(b.BytesOrPanic())
 }
@@ -135,7 +187,7 @@ func Parse(file []byte) (Record, error) {
 }
 
 func decode(data []byte) (r Record, err error) {
-	if len(data) > 0 && data[0] != version && data[0] != versionWithoutIntents {
+	if len(data) > 0 && (data[0] > version || data[0] < versionWithoutIntents) {
 		return Record{}, ErrVersion
 	}
 	in := cryptobyte.String(data)
@@ -149,8 +201,30 @@ func decode(data []byte) (r Record, err error) {
 	} else if !ok || !r.readIntents(&in) {
 		return Record{}, durable.ErrLost
 	}
+	if data[0] <= versionWithoutMarks {
+		r.Leased = r.Last.Turn
+	} else if !r.readMarks(&in) {
+		return Record{}, durable.ErrLost
+	}
 	r.Polka = in
 	return r, nil
+}
+
+// marks lists the member's own, and then those of the intents.
+func (r *Record) marks() []*Mark {
+	marks := []*Mark{&r.Mark}
+	for i := range r.Intents {
+		marks = append(marks, &r.Intents[i].Mark)
+	}
+	return marks
+}
+
+func (r *Record) readMarks(in *cryptobyte.String) bool {
+	ok := in.ReadUint32(&r.Leased)
+	for _, mark := range r.marks() {
+		ok = ok && in.ReadUint32(&mark.Number) && in.CopyBytes(mark.Nonce[:])
+	}
+	return ok
 }
 
 func (r *Record) readIntents(in *cryptobyte.String) bool {

@@ -65,7 +65,7 @@ func FuzzParse(f *testing.F) {
 
 func TestAnotherReleasesRecordIsNotTakenForDamage(t *testing.T) {
 	usedByVersion1 := []byte{0: 1, 8: 7, 25: 0}
-	for _, body := range [][]byte{usedByVersion1, []byte("\x06 whatever a later release keeps")} {
+	for _, body := range [][]byte{usedByVersion1, []byte("\x07 whatever a later release keeps")} {
 		if _, err := signstate.Parse(durable.AddChecksum(body)); !errors.Is(err, signstate.ErrVersion) {
 			t.Errorf("version %d: got %v", body[0], err)
 		}
@@ -80,6 +80,43 @@ func TestARecordOfTheReleaseBeforeIsReadAndHasForgottenItsIntents(t *testing.T) 
 	}
 	if got, err := signstate.Parse(durable.AddChecksum(body)); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
 		t.Errorf("got %+v: %v", got, err)
+	}
+}
+
+// A height that is open during the upgrade must go on, and not in the turn of the last ballot.
+func TestARecordWithoutMarksIsReadAsHavingLeasedItsLastTurn(t *testing.T) {
+	body := append([]byte{0: 5, 8: 7, 12: 3, 13: 2, 21: 7, 59: 1, 61: 9, 125: 0}, "polka"...)
+	want := signstate.Record{
+		Last: signstate.Position{Height: 7, Turn: 3, Step: signstate.Prevote}, Polka: []byte("polka"), Noted: 7,
+		Intents: []signstate.Intent{{Member: 9}}, Leased: 3,
+	}
+	if got, err := signstate.Parse(durable.AddChecksum(body)); err != nil || fmt.Sprint(got) != fmt.Sprint(want) {
+		t.Errorf("got %+v: %v", got, err)
+	}
+}
+
+// Each of two copies of a record must be shown the other's intent, and a member must not be able to grow the record.
+func TestARecordKeepsAMembersNewestIntentAndOneRival(t *testing.T) {
+	mark := func(number uint32, nonce byte) signstate.Mark {
+		return signstate.Mark{Number: number, Nonce: [16]byte{nonce}}
+	}
+	r := signstate.Record{Mark: mark(4, 4), Leased: 2}
+	for _, step := range []struct {
+		mark    signstate.Mark
+		changes bool
+	}{{mark(0, 0), true}, {mark(2, 1), true}, {mark(2, 1), false}, {mark(1, 1), false}, {mark(2, 2), true}, {mark(2, 3), false}} {
+		if r.Witness(signstate.Intent{Member: 1, Mark: step.mark}) != step.changes {
+			t.Errorf("%+v did not change it as it should", step.mark)
+		}
+	}
+	read, err := signstate.Parse(r.Bytes())
+	if err != nil || fmt.Sprint(read) != fmt.Sprint(r) || len(r.Intents) != 2 {
+		t.Fatalf("%+v is read as %+v: %v", r, read, err)
+	}
+	for nonce := range byte(4) {
+		if own := mark(2, nonce); !r.IntentOf(1, own).Mark.Outdates(own) {
+			t.Errorf("the copy with %+v is not shown a rival", own)
+		}
 	}
 }
 

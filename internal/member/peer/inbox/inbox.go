@@ -171,8 +171,9 @@ func (in *Inbox) Handle(_ Notice, handle func(from int, m wire.Message) error) e
 	return err
 }
 
-// Excuse runs work for which the sender of the message that is being handled does not pay, such as a write that the receiver
-// must make whoever comes first. Senders must be unable to repeat that work at will. Only the receiver may call this.
+// Excuse runs work for which the sender of the message that is being handled does not pay, such as a write that the
+// receiver must make whoever comes first. Senders must be unable to repeat that work at will. Only the receiver may
+// call this.
 func (in *Inbox) Excuse(work func() error) error {
 	start := time.Now()
 	err := work()

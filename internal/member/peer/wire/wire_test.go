@@ -13,6 +13,8 @@ var vote = Vote{Ballot{signstate.Position{Height: 7, Turn: 3, Step: signstate.Pr
 
 var nothing = Vote{Ballot{Position: vote.Position}, 301, [64]byte{4}}
 
+var mark = signstate.Mark{Number: 7, Nonce: [16]byte{8}}
+
 var samples = []Message{
 	&RevealedShares{1, []byte{2}}, &WantRounds{1 << 60}, &Openings{1, []byte{2}},
 	&WantShares{1}, &Opened{1, [48]byte{2}, []byte{3}},
@@ -23,9 +25,9 @@ var samples = []Message{
 	&Value{1, []byte{2}}, &vote, &Quorum{[]Vote{vote, vote, nothing}, []byte{4}}, &Proposal{vote, []byte{2}},
 	&Progress{1, true, 2, false, 3, []byte{4}, []byte{5}},
 	&WantLineage{1}, &Lineage{1, [][]byte{{2}, {3}}}, &Request{[]byte{1}},
-	&Poll{[16]byte{1}}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}},
-	&Intent{1, [64]byte{2}, []byte{3}}, &Witnessed{1},
-	&Errand{1, [64]byte{2}, []byte{3}}, &CarriedIntent{1, 2, [64]byte{3}}, &Testimony{1, 2, 3, [64]byte{4}},
+	&Poll{[16]byte{1}, mark}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}, mark},
+	&Intent{1, [64]byte{2}, []byte{3}, mark}, &Witnessed{1, mark},
+	&Errand{1, [64]byte{2}, []byte{3}, mark}, &CarriedIntent{1, 2, [64]byte{3}, mark}, &Testimony{1, 2, 3, [64]byte{4}, mark},
 	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false}, []byte{4}},
 }
 

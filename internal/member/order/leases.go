@@ -1,0 +1,133 @@
+package order
+
+import (
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/member/signstate"
+)
+
+// A copy of a record that was made in the midst of a vote looks like the record of a member that crashed just then,
+// and such a member must go on. So whatever a member casts, either its witnesses can tell that a copy lacks it, or
+// the copy can do without it. To that end a member renews its intent, under a new mark, as the height goes on.
+//
+//   - An intent leases the turns up to some number. In those, proposals, prevotes and precommits for nothing leave at
+//     once.
+//   - A precommit for a block leaves only when an intent is witnessed that was drawn after it was in the record.
+//   - A process that finds a begun record goes on only if 2f + 1 answers know of no other intent (see
+//     [Service.clears]). It then has every lock that has left. In the turns that the record had leased, it signs only
+//     precommits for nothing.
+//
+// Those contradict nothing, and end the turns even with f members down. The process first draws a mark of its own, so
+// that a record with a lock that never left is stale from then on. And a mark is drawn only once the one before is
+// witnessed. Otherwise a copy that nobody had heard from could count higher than the one that has voted.
+
+// errWithheld is a ballot that is in the record, and that [signer.release] will give out.
+var errWithheld = errors.New("the ballot waits for witnesses")
+
+// A lease is what this process knows of its intents at the height of the record's last ballot. No disk can keep it.
+type lease struct {
+	drawn     bool               // the record's mark is this process's own
+	witnessed bool               // q − 1 others have told this process that they hold it
+	drawnAt   signstate.Position // the record's last ballot at that time
+
+	turns    uint32             // ballots of so many turns may leave
+	locks    signstate.Position // and precommits for a block through this one
+	withheld []wire.Vote
+
+	// An earlier process may have cast ballots through this position that the record lacks.
+	inherited signstate.Position
+}
+
+func locks(b wire.Ballot) bool { return b.Step == signstate.Precommit && someBlock(b.Block) }
+
+// mayLeave reports whether a ballot of the record's may be shown to anybody.
+func (h signerState) mayLeave(b wire.Ballot) bool {
+	return b.Height == h.Last.Height && b.Turn < h.lease.turns && !(locks(b) && b.After(h.lease.locks))
+}
+
+// castVote returns the record's last vote, if that may leave.
+func (h signerState) castVote() (wire.Vote, bool) {
+	if v, ok := recorded(h.Vote); ok && h.mayLeave(v.Ballot) {
+		return v, true
+	}
+	return wire.Vote{}, false
+}
+
+// neededTurn is the last that the member should lease. It asks for the next while it waits for the others' precommits.
+func (h signerState) neededTurn() uint32 {
+	if h.Last.Step == signstate.Precommit {
+		return max(h.Leased, h.Last.Turn+1)
+	}
+	return max(h.Leased, h.Last.Turn)
+}
+
+// markWitnessed follows q − 1 answers to the record's newest intent.
+func (s *signer) markWitnessed() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := &s.held.lease
+	l.witnessed = true
+	if l.drawn {
+		l.turns, l.locks = s.held.Leased+1, l.drawnAt
+	}
+}
+
+// renewIntent draws a new mark, if the last one is witnessed and does not let all of the record's ballots leave.
+func (s *signer) renewIntent() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := &s.held
+	lock, locked := recorded(h.Lock)
+	enough := h.lease.drawn && h.neededTurn() == h.Leased && (!locked || h.mayLeave(lock.Ballot))
+	if h.lease.witnessed && !enough {
+		h.Mark.Number, h.Leased = h.Mark.Number+1, h.neededTurn()
+		rand.Read(h.Mark.Nonce[:])
+		h.lease.drawn, h.lease.witnessed, h.lease.drawnAt = true, false, h.Last
+		s.save()
+	}
+	return h.failed
+}
+
+// release gives out the ballots that were withheld, and may leave now.
+func (s *signer) release() (free []wire.Vote) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := &s.held
+	h.lease.withheld = slices.DeleteFunc(slices.Clone(h.lease.withheld), func(v wire.Vote) bool {
+		leaves := h.failed == nil && h.mayLeave(v.Ballot)
+		if leaves {
+			free = append(free, v)
+		}
+		return leaves
+	})
+	return free
+}
+
+// castWithheld sends the ballots that have their witnesses now. The engine was refused them, so it is fed them as a
+// peer's.
+func (h *height) castWithheld() {
+	for _, v := range h.signer.release() {
+		switch {
+		case v.Height != h.number:
+		case v.Step == signstate.Propose:
+			h.sendProposal(v)
+		default:
+			h.Net.Send(&v, h.Net.Peers()...)
+			if h.fresh(v) {
+				h.take(v)
+			}
+		}
+	}
+}
+
+// marked returns what is signed of an intent or a testimony. The first intent of a height has no mark.
+func marked(digest []byte, m signstate.Mark) []byte {
+	if m == (signstate.Mark{}) {
+		return digest
+	}
+	return append(binary.BigEndian.AppendUint32(digest, m.Number), m.Nonce[:]...)
+}
