@@ -217,6 +217,7 @@ func (s *simulation) twoQuorumFaults() {
 func (s *simulation) lockAloneFaults() {
 	s.runFor(s.upTo(s.span()))
 	s.moveQuorum(harm{name: "lost store and pending", data: lost, pending: lost})
+	s.runFor(20 * time.Second) // since they prevote only after the turns that their records had leased
 }
 
 // midHeightFaults keeps changing who misses what, so that a height drags on over

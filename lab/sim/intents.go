@@ -194,37 +194,40 @@ func (s *simulation) brokenLinksFaults() {
 }
 
 // midVoteCopyFaults holds a height open, and copies one member's disk whenever its record has changed. Nobody sees its
-// ballots. It goes back to a copy three times, and hears the others in only some of those lives, so that it would vote otherwise.
+// ballots. It goes back to a copy three times, and misses other messages in each life, so that it would vote otherwise.
+// In half of those lives nobody hears of its intents either, once it has signed a ballot.
 func (s *simulation) midVoteCopyFaults() {
 	s.awaitHeight(2)
 	s.runFor(time.Second)
 	victim, height := oneOf(s.random, s.honest...), s.certified+1
-	for _, m := range s.machines {
-		m.deafTo = []deafness{{[]string{"Precommit", "Quorum"}, s.machines}, {[]string{"Proposal", "Prevote"}, []*machine{victim}}}
-	}
 	s.lostRecords = true
 	s.keepOldRecord(victim)
-	s.runUntil(2*s.span(), func() bool { return s.hasBegun(victim) })
 	var copies []image
 	var last signstate.Record
-	copyIfChanged := func() bool {
-		r, _ := signstate.Load(s.recordAt(victim, height))
-		if r.Last.Height == height && (r.Last != last.Last || r.Mark != last.Mark) {
-			copies, last = append(copies, victim.read()), r
-		}
-		return false
-	}
-	usual := victim.deafTo
-	for range 3 {
-		s.runUntil(oneOf[time.Duration](s.random, 50, 300, 1000, 5000)*time.Millisecond, copyIfChanged)
+	for range 4 {
 		if len(copies) > 0 {
-			s.restore(victim, oneOf(s.random, copies...))
+			s.restore(victim, oneOf(s.random, copies[0], oneOf(s.random, copies...)))
+			s.startAll()
 		}
-		victim.deafTo = usual
-		if s.chance(0.7) {
-			victim.deafTo = append(slices.Clip(usual), deafness{[]string{"Proposal", "Prevote"}, s.machines})
+		for _, m := range s.machines {
+			m.deafTo = []deafness{{[]string{"Precommit", "Quorum"}, s.machines}, {[]string{"Proposal", "Prevote"}, []*machine{victim}}}
 		}
-		s.startAll()
+		missed := oneOf(s.random, nil, []string{"Prevote"}, []string{"Proposal", "Prevote"})
+		victim.deafTo = append(victim.deafTo, deafness{missed, s.machines})
+		hides := s.chance(0.5)
+		s.runUntil(2*s.span(), func() bool { return s.hasBegun(victim) })
+		s.runUntil(oneOf[time.Duration](s.random, 1, 4, 4, 12)*time.Second, func() bool {
+			r, _ := signstate.Load(s.recordAt(victim, height))
+			if r.Last.Height != height || (r.Last == last.Last && r.Mark == last.Mark) {
+				return false
+			}
+			copies, last = append(copies, victim.read()), r
+			for _, m := range s.machines {
+				if hides && r.Last.Step != 0 {
+					m.deafTo = append(m.deafTo, deafness{[]string{"Intent"}, []*machine{victim}})
+				}
+			}
+			return false
+		})
 	}
-	s.runFor(2 * s.span())
 }
