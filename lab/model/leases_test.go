@@ -6,7 +6,6 @@ func searchLeases(t *testing.T, r leaseRules) (story string) {
 	if testing.Short() {
 		t.Skip("a search is slow under the race detector, and has only one goroutine")
 	}
-	t.Parallel()
 	states, story := r.search()
 	t.Logf("%d states\n%s", states, story)
 	return story
