@@ -35,5 +35,5 @@ and one of 48 schedules of `TestOldDisks` never caught up. With even four more h
 The first two tests fail on the code before intents, and the third on the code before leases, with "member 0 signed two ballots". The simulation now excuses an old record only beyond the bound.
 The model of leases holds for two turns and four marks, and catches seven weakened rules. `TestCopies` passes 30 schedules, and finds both of its planted flaws by seed 4.
 Just before the deadline for locks was added, `TestSchedules` passed 100 schedules, `TestOldDisks` 48, `TestIntents` 40, `TestHandovers` 30 and `TestBrokenLinks` 20. With it, each passed its usual ones.
-Two older flaws were masked. `old-record` now takes out the new checks too, and the schedule for `no-lock` keeps its partition 20 s longer. Eight scenarios about restarts, wipes and colluders passed at 7 members.
+Two older flaws were masked. `old-record` now takes out the new checks too, and the schedule for `no-lock` keeps its partition 20 s longer. Nine scenarios about restarts, wipes and colluders passed at 7 members.
 Nothing was run at 120 members, and no second person has yet tried to break the leases.
