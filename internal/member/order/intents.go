@@ -17,8 +17,8 @@ import (
 // first ballot there it tells all of its intent, and waits until q − 1 others have put that in their records.
 //
 // Only the other f, the colluders and witnesses with old disks can then deny it, and a poll leaves the last out.
-// So a member has not voted at a height if 2f + 1 answers deny its intent. Unless its record shows that it
-// has begun the height, it votes there only then. That holds for a lost record and an old one alike.
+// So a member has not voted at a height if 2f + 1 answers deny its intent. That holds for a lost record
+// and an old one alike. leases.go tells how a record goes on that shows that it has begun the height.
 //
 // A witness that loses its record does not deny it either. It held a value, so it gets a new
 // record only for a later height, and that says that anybody may have voted at the earlier ones.
@@ -26,11 +26,20 @@ import (
 // An intent is signed, so that one witness can prove a record stale. A member with such a record
 // could otherwise neither vote nor be resumed, and with f others down nothing would end the halt.
 type intents struct {
-	unsaved   []signstate.Intent // of others, to be saved and answered
-	witnesses map[int]bool       // of this member's own
-	saved     delay.Pacer
+	unsaved   []heardIntent  // of others, to be saved and answered
+	mark      signstate.Mark // of this member's newest
+	witnesses map[int]bool   // of that one
+	nextSave  time.Time
 	told      delay.Pacer
 }
+
+// A heardIntent came from its owner, or from a carrier (see [errands]).
+type heardIntent struct {
+	signstate.Intent
+	from int
+}
+
+func (in heardIntent) isCarried() bool { return in.from != int(in.Member) }
 
 // IntentDigest returns what a member signs before it votes at a height.
 func IntentDigest(c *spec.Committee, height uint64) []byte {
@@ -39,52 +48,95 @@ func IntentDigest(c *spec.Committee, height uint64) []byte {
 	return sum[:]
 }
 
-func (s *Service) isOwnIntent(height uint64, signature [64]byte) bool {
+func (s *Service) isOwnIntent(height uint64, mark signstate.Mark, signature [64]byte) bool {
 	key := s.Key.Public().(ed25519.PublicKey)
-	return signature != [64]byte{} && ed25519.Verify(key, IntentDigest(s.Committee, height), signature[:])
+	return signature != [64]byte{} && ed25519.Verify(key, marked(IntentDigest(s.Committee, height), mark), signature[:])
 }
 
 // receiveIntent does not check the signature, since only its sender is ever shown it.
 func (h *height) receiveIntent(from int, m *wire.Intent) error {
 	err := h.learnFirst(m.Value)
-	known := slices.ContainsFunc(h.intents.unsaved, func(in signstate.Intent) bool { return int(in.Member) == from })
-	if h.value != nil && !known {
-		h.intents.unsaved = append(h.intents.unsaved, signstate.Intent{Member: uint16(from), Signature: m.Signature})
-	}
+	h.hearIntent(heardIntent{signstate.Intent{Member: uint16(from), Signature: m.Signature, Mark: m.Mark}, from})
 	return err
 }
 
-// saveIntentsEvery lets the intents of a height share a few writes, where each could take one.
-func (s *Service) saveIntentsEvery() time.Duration { return s.schedule.Hop() / 8 }
+// hearIntent lets each peer have two intents waiting: its latest, and one that it carries.
+func (h *height) hearIntent(in heardIntent) {
+	alike := func(other heardIntent) bool { return other.from == in.from && other.isCarried() == in.isCarried() }
+	if h.value != nil {
+		h.intents.unsaved = append(slices.DeleteFunc(h.intents.unsaved, alike), in)
+	}
+}
+
+// saveIntents answers the others' intents once they are in the record. With `own`, that also begins the height.
+func (h *height) saveIntents(own bool) error {
+	heard := h.intents.unsaved
+	var intents []signstate.Intent
+	for _, in := range heard {
+		intents = append(intents, in.Intent)
+	}
+	if err := h.signer.witness(h.number, intents, own); err != nil {
+		return err
+	}
+	h.intents.unsaved = nil
+	for _, in := range heard {
+		if in.isCarried() {
+			h.testify(in)
+		} else {
+			h.Net.Send(&wire.Witnessed{Height: h.number, Mark: in.Mark}, in.from)
+		}
+	}
+	return nil
+}
+
+// pauseAfter says how long others' intents wait after a write for them, so that they share a few. A member hears
+// nothing while it writes, and colluders can send theirs one by one. So the pause is longer on a slow disk, and
+// leaves the member three quarters of its time. It has a limit, since the process may have been paused in that write.
+func (s *Service) pauseAfter(write time.Duration) time.Duration {
+	return min(max(3*write, s.schedule.Hop()/8), 3*s.schedule.Hop())
+}
 
 // exchangeIntents saves and answers the others' intents, and tells of this member's until it has its witnesses.
 func (h *height) exchangeIntents() error {
 	in, held, now := &h.intents, h.signer.state(), time.Now()
-	open := h.value != nil && h.order != nil && h.decision() == nil
-	waits := open && held.mayBegin(h.number) && !held.isWitnessed(h.number)
-	begins := waits && held.Last.Height < h.number
+	open := h.value != nil && h.order != nil && h.decision() == nil && !h.isSealed()
+	votes := open && held.mayBegin(h.number)
+	begins := votes && held.Last.Height < h.number
 	if begins && !held.exists {
 		h.Log.Info("voting from memory, since the others show that this member had not begun to vote", "height", h.number)
 	}
-	if begins || (len(in.unsaved) > 0 && in.saved.Ready(now, h.saveIntentsEvery())) {
-		if err := h.signer.witness(h.number, in.unsaved, begins); err != nil {
+	if begins || (len(in.unsaved) > 0 && !now.Before(in.nextSave)) {
+		if err := h.saveIntents(begins); err != nil {
 			return err
 		}
-		var senders []int
-		for _, intent := range in.unsaved {
-			senders = append(senders, int(intent.Member))
+		if !begins {
+			in.nextSave = time.Now().Add(h.pauseAfter(time.Since(now)))
 		}
-		in.unsaved = nil
-		h.Net.Send(&wire.Witnessed{Height: h.number}, senders...)
 	}
-	switch {
-	case !waits:
-	case len(in.witnesses) >= h.Committee.Quorum()-1:
-		h.signer.markWitnessed(h.number)
-	case in.told.Ready(now, 3*h.schedule.Hop()):
-		signature := ed25519.Sign(h.Key, IntentDigest(h.Committee, h.number))
+	if !votes {
+		return nil
+	}
+	return h.seekWitnesses()
+}
+
+// seekWitnesses tells of this member's newest intent until q − 1 others hold it, and then of the next if one is needed.
+func (h *height) seekWitnesses() error {
+	in := &h.intents
+	if in.mark == h.signer.state().Mark && len(in.witnesses) >= h.Committee.Quorum()-1 {
+		h.signer.markWitnessed()
+	}
+	if err := h.signer.renewIntent(); err != nil {
+		return err
+	}
+	held := h.signer.state()
+	if in.mark != held.Mark {
+		in.mark, in.witnesses, in.told = held.Mark, map[int]bool{}, delay.Pacer{}
+	}
+	if !held.lease.witnessed && in.told.Ready(time.Now(), 3*h.schedule.Hop()) {
+		signature := [64]byte(ed25519.Sign(h.Key, marked(IntentDigest(h.Committee, h.number), in.mark)))
 		silent := slices.DeleteFunc(h.Net.Peers(), func(member int) bool { return in.witnesses[member] })
-		h.Net.Send(&wire.Intent{Height: h.number, Signature: [64]byte(signature), Value: h.value}, silent...)
+		h.Net.Send(&wire.Intent{Height: h.number, Signature: signature, Value: h.value, Mark: in.mark}, silent...)
+		h.askCarriers(signature) // of which there are none the first time
 	}
 	return nil
 }

@@ -19,9 +19,15 @@ func (h *height) receive(from int, m wire.Message) error {
 	}
 	switch m := m.(type) {
 	case *wire.Witnessed:
-		if m.Height == h.number {
+		if m.Height == h.number && m.Mark == h.intents.mark {
 			h.intents.witnesses[from] = true
 		}
+	case *wire.Errand:
+		h.receiveErrand(from, m)
+	case *wire.CarriedIntent:
+		h.receiveCarriedIntent(from, m)
+	case *wire.Testimony:
+		h.receiveTestimony(from, m)
 	case *wire.Value:
 		if m.Height == h.number {
 			return h.learnFirst(m.Value)

@@ -4,10 +4,12 @@ import (
 	"crypto/ed25519"
 	"fmt"
 	"os"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -27,7 +29,7 @@ func votesAgain(t *testing.T, n int, record []byte, oldWitnesses int) (again boo
 		c.settle(all[:q]...)
 		deny := c.drop
 		c.dropWhen(func(from, to int, m wire.Message) bool {
-			hidden := is[*wire.Intent](m) && (from != 0 || to <= f)
+			hidden := is[*wire.Intent](m) && (from != 0 || to <= f) || is[*wire.Errand](m)
 			return deny(from, to, m) || hidden || is[*wire.Vote](m) || is[*wire.Proposal](m) || is[*wire.Quorum](m)
 		})
 		c.enter(1)
@@ -137,7 +139,9 @@ func TestABallotFromMemoryGoesIntoARecordThatWasJustResumed(t *testing.T) {
 		m.crash()
 		chaintest.Must(0, signstate.Resume(m.record, 1))
 		next := wire.Ballot{Position: signstate.Position{Height: 1, Turn: 9, Step: signstate.Prevote}}
-		chaintest.Must(s.sign(next, nil, nil))
+		if _, err := s.sign(next, nil, nil); err != errWithheld { // since that turn is not leased
+			t.Fatal(err)
+		}
 		if r := chaintest.Must(signstate.Load(m.record)); r.Last != next.Position {
 			t.Errorf("its record is %+v", r)
 		}
@@ -174,4 +178,25 @@ func TestBeingClearedSaysNothingOfALowerHeight(t *testing.T) {
 	if held := (signerState{checked: true, cleared: 5}); held.mayBegin(4) || !held.mayBegin(5) {
 		t.Error("it may not begin from just that height on")
 	}
+}
+
+// Each of six colluders sends its intent just as the write for the one before ends. A member hears nothing while it writes.
+func TestIntentsThatTrickleInLeaveAMemberMostOfItsTime(t *testing.T) {
+	scenario(t, 19, func(c *cluster) {
+		m, hop := c.members[0], schedule.Of(c.Chain).Hop()
+		write, writes := hop/2, new(atomic.Int32)
+		m.beforeWrite = func() { writes.Add(1); time.Sleep(write) }
+		c.settle(0)
+		for colluder := 13; colluder < 19; colluder++ {
+			c.tell(colluder, &wire.Intent{Height: 1, Value: []byte("height 1 ")}, 0)
+			time.Sleep(write + time.Millisecond)
+		}
+		if got := writes.Load(); got > 2 {
+			t.Errorf("it began %d writes in the time that six take", got)
+		}
+		time.Sleep(4 * hop)
+		if saved := chaintest.Must(signstate.Load(m.record)).Intents; len(saved) != 6 {
+			t.Errorf("it saved %d intents", len(saved))
+		}
+	})
 }
