@@ -56,7 +56,8 @@ paths:
         So does one that lacks a round which was due when it started, since it may have
         served that round before, and a mirror that is late and can reach none of its upstreams,
         since it cannot tell a halt from being cut off. A round that is due and not held gets 503
-        with `overdue`, also in a halt. Only a mirror of a retired chain gives 404 for it.
+        with `overdue`, also in a halt. Only a mirror of a retired chain gives 404 for it,
+        and only beyond the round at which its operator says that the chain ended.
       parameters:
         - $ref: "#/components/parameters/round"
         - $ref: "#/components/parameters/wait"

@@ -49,7 +49,8 @@ member() {
 }
 
 copy "$(node 0)" "$work/server"
-ip netns exec $far "$bin" mirror --retired --chain "$chain" --genesis "$dir/genesis.json" --dir "$work/server" \
+ip netns exec $far "$bin" mirror --retired --last-round 1 --last-sealed 1 \
+	--chain "$chain" --genesis "$dir/genesis.json" --dir "$work/server" \
 	--http 0.0.0.0:80 2>"$work/log" &
 server=http://10.99.0.1
 until get $far $server/v1/info >/dev/null; do sleep 0.1; done

@@ -47,7 +47,7 @@ func (f *beaconFlags) ask(cmd *cobra.Command, needsKeys bool) (*change.Beacon, e
 	if genesis == "" || (needsKeys && keys == "") {
 		return nil, errors.New("name the member's settings with --config, or give --genesis and --keys")
 	}
-	server, err := upstream.New(cmp.Or(f.url, "http://"+member.HTTP))
+	server, err := upstream.New(cmp.Or(f.url, upstream.LocalURL(member.HTTP)))
 	if err != nil {
 		return nil, fmt.Errorf("--url: %w", err)
 	}
@@ -234,9 +234,11 @@ Run it as the member's user. The exit status is 1 if the change is refused.`,
 			if err != nil {
 				return verdict(err)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The member hands in %s whenever it runs.\n"+
-				"The change should be in force from about %s. See \"tallyglass status\".\n",
-				path, b.InForce(request).Format(time.RFC3339))
+			fmt.Fprintf(cmd.OutOrStdout(), "The member hands in %s whenever it runs.\n", path)
+			if !b.Stalled() {
+				fmt.Fprintf(cmd.OutOrStdout(), "The change should be in force from about %s. See \"tallyglass status\".\n",
+					b.InForce(request).Format(time.RFC3339))
+			}
 			warnOf(cmd, b, request)
 			return nil
 		},

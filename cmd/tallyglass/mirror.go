@@ -24,6 +24,7 @@ type mirrorFlags struct {
 	http, metrics, cert, key        string
 	upstreams, organisers, proxies  []string
 	retired                         bool
+	end                             mirror.End
 	limits                          api.Limits
 	logging
 }
@@ -38,7 +39,9 @@ upstreams at once, members or other mirrors, and stores the first answer that
 verifies. Give it more than may be faulty, which is 40 for 120 members, with your
 own member first. Dead, slow or lying ones then cannot hold it up.
 
-With --retired and no upstream, it serves what DIR holds of a chain that has ended.`,
+With --retired and no upstream, it serves a chain that has ended, and says that nothing
+lies beyond it. No folder can show where a chain ended, so give --last-round and
+--last-sealed too. The mirror refuses a folder that stops short of either.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
 	}
@@ -59,6 +62,8 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	// that a forgotten upstream is an error, and not a mirror that never moves. Turn it on once the chain has ended and
 	// the mirror holds all of it. See journal/real-lists.md.
 	flags.BoolVar(&f.retired, "retired", false, "follow nobody, and serve the history in --dir of a chain that has ended")
+	flags.Uint64Var(&f.end.Round, "last-round", 0, "with --retired: the newest `ROUND` that any server ever had")
+	flags.Uint64Var(&f.end.Sealed, "last-sealed", 0, "with --retired: the newest `ROUND` whose seal any server ever had")
 	flags.StringVar(&f.dir, "dir", "", "the `FOLDER` for history")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: ask the upstreams)")
 	flags.StringVar(&f.http, "http", "127.0.0.1:8080", "the `HOST:PORT` for readers")
@@ -90,7 +95,7 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 }
 
 func (f *mirrorFlags) config() (c mirror.Config, err error) {
-	c = mirror.Config{Dir: f.dir, Limits: f.limits}
+	c = mirror.Config{Dir: f.dir, Limits: f.limits, End: f.end}
 	c.Log, err = f.logger(os.Stderr)
 	if err != nil {
 		return c, err
@@ -104,6 +109,11 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 		return c, errors.New("name a member or mirror to follow with --upstream, or give --retired if the chain has ended")
 	case len(f.upstreams) > 0 && f.retired:
 		return c, errors.New("a mirror of a retired chain follows nobody; leave out --upstream or --retired")
+	case f.retired && (f.end.Round == 0 || f.end.Sealed == 0):
+		return c, errors.New("say where the chain ended with --last-round and --last-sealed; " +
+			"take the highest numbers that any operator has, since this folder may be old")
+	case !f.retired && f.end != mirror.End{}:
+		return c, errors.New("--last-round and --last-sealed are for a chain that has ended; give them only with --retired")
 	case f.dir == "":
 		return c, errors.New("name a folder for history with --dir")
 	case (f.cert == "") != (f.key == ""):

@@ -54,6 +54,7 @@ func TestPlannedChanges(t *testing.T) {
 	b.awaitCommittee(bea, 4, "ann bea cy eve")
 
 	until(b.ctx, t, "ann to erase her old keys", func() bool { return len(chaintest.Must(ceremony.SeedFolders(ann.keys()))) == 1 })
+	ann.awaitLeaveToDestroyBackups()
 	ann.follow("The yearly renewal", 3)
 	if left := chaintest.Must(filepath.Glob(ann.path("backup-*"))); len(left) != 1 {
 		t.Errorf("these backups are left: %v", left)
@@ -97,6 +98,10 @@ func TestEmergencyChanges(t *testing.T) {
 	b.carry(bea, ann, bea, cy, dan)
 	b.awaitCommittee(dan, 4, "ann bea cy dan")
 
+	cy.backUp()
+	cy.awaitLeaveToDestroyBackups()
+	cy.follow("The yearly renewal", 3)
+
 	// The remedies for other disasters must still work, now that no key of the genesis is left.
 	cy.stop()
 	os.RemoveAll(cy.path("server/data"))
@@ -122,12 +127,47 @@ func TestEmergencyChanges(t *testing.T) {
 	b.awaitView(dan, "new rounds", func(r status.Report) bool { return r.Round > stopped.SealedRound })
 }
 
+// Two of four machines are lost, so no renewal can be agreed without the keys in their backups.
+func TestABackupOutlivesARenewalThatIsNotInForce(t *testing.T) {
+	t.Parallel()
+	b := holdCeremony(t, quickChain)
+	bea, cy, dan := b.sites[1], b.sites[2], b.sites[3]
+	cy.loseServer()
+	dan.loseServer()
+	halted := b.awaitView(bea, "a halt", func(r status.Report) bool { return r.Halt != nil })
+
+	cy.follow("A machine is lost", 1, 2)
+	if out, err := cy.try("A machine is lost", 3); err != nil ||
+		!strings.Contains(out, "destroy no backup") || strings.Contains(out, "should be in force") {
+		t.Errorf("in a halt, submit ends with %v:\n%s", err, out)
+	}
+	cy.backUp()
+	if out, err := cy.try("The yearly renewal", 3); err == nil {
+		t.Fatalf("the only copy of the seated keys was destroyed:\n%s", out)
+	}
+
+	dan.follow("A machine is lost", 0)
+	b.awaitView(bea, "the backup to open the sealed rounds", func(r status.Report) bool { return r.Round > halted.Round })
+}
+
+func TestCommandsReachAMemberThatListensOnEveryInterface(t *testing.T) {
+	t.Parallel()
+	ann := holdCeremony(t, quickChain).sites[0]
+	everywhere := "TALLYGLASS_MEMBER_HTTP=" + ann.http[strings.LastIndex(ann.http, ":"):]
+	ann.wants("as ann sees it", everywhere+" tallyglass doctor || true")
+	ann.wants("Back up", everywhere+" tallyglass renew --next-term")
+	ann.wants("its status cannot be read", "! tallyglass doctor --http 127.0.0.1:1")
+}
+
+// contentDoctor stands in for the first line of the yearly renewal's last step, in tests of the lines after it.
+const contentDoctor = "runuser() { echo no round needs earlier keys; }\n"
+
 func TestTheYearlyRenewalKeepsTheBackupOfKeysThatHaveChangedSince(t *testing.T) {
 	t.Parallel()
 	for now, sound := range map[string]bool{`the-seed\n`: true, `the-seef\n`: false, "": false} {
 		root := t.TempDir()
 		cmd := exec.Command("sh", "-c", "mkdir keys; echo the-seed > keys/secret.key; tar -cf old.tar keys/secret.key; printf '"+
-			now+"' > keys/secret.key\n"+documentedBlocks(t, "The yearly renewal")[3])
+			now+"' > keys/secret.key\n"+contentDoctor+documentedBlocks(t, "The yearly renewal")[3])
 		cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old.tar")
 		said, failure := cmd.CombinedOutput()
 		if _, gone := os.Stat(filepath.Join(root, "old.tar")); (failure == nil) != sound || (gone != nil) != sound {
@@ -149,7 +189,7 @@ func TestTheYearlyRenewalDestroysNoBackupThatItCouldNotCompare(t *testing.T) {
 	} {
 		root := t.TempDir()
 		cmd := exec.Command("sh", "-c", "mkdir keys; echo the-seed > keys/secret.key; head -c 20000 /dev/zero > big; "+
-			story+"\n"+documentedBlocks(t, "The yearly renewal")[3])
+			story+"\n"+contentDoctor+documentedBlocks(t, "The yearly renewal")[3])
 		cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old*.tar")
 		said, failure := cmd.CombinedOutput()
 		if _, gone := os.Stat(filepath.Join(root, "old.tar")); (failure == nil) != done || (gone != nil) != done {
@@ -177,7 +217,8 @@ func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 			root := t.TempDir()
 			script := "mkdir disk server; echo the-seed > disk/secret.key; cd server; " + layout + "\n" +
 				"tar -chf ../old.tar keys 2>/dev/null\n" +
-				"systemctl() { :; }\n" + strings.ReplaceAll(documentedBlocks(t, heading)[block], "/var/lib/tallyglass", ".")
+				"systemctl() { :; }\n" + contentDoctor +
+				strings.ReplaceAll(documentedBlocks(t, heading)[block], "/var/lib/tallyglass", ".")
 			cmd := exec.Command("sh", "-c", script)
 			cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=../new.tar", "OLD_BACKUPS=../*.tar") // which matches the new one too
 			said, failure := cmd.CombinedOutput()
@@ -346,6 +387,14 @@ func (s *site) loseServer() {
 }
 
 func (s *site) backUp() { s.follow("Backups", 0) }
+
+func (s *site) awaitLeaveToDestroyBackups() {
+	s.Helper()
+	until(s.ctx, s.T, "the old keys to be needed no more", func() bool {
+		out, _ := s.shell("server", "tallyglass doctor")
+		return strings.Contains(out, "no round needs earlier keys")
+	})
+}
 
 // tidy moves the files of an earlier change away.
 func (s *site) tidy() { s.shell(".", "rm -f server/*.json server/*.pub offline/*.json offline/*.pub") }

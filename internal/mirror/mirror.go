@@ -53,6 +53,7 @@ type Config struct {
 	Dir       string
 	Listener  net.Listener
 
+	End        End            // of a retired chain
 	Chain      *spec.Chain    // fetched, if nil and not in Dir
 	KeepShares time.Duration  // how far back; 0 is for ever
 	Organisers []spec.Hash    // whose claims are served first

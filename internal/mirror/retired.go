@@ -9,6 +9,13 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 )
 
+// An End is the operators' word on how far a retired chain got. A folder cannot tell,
+// since its mirror may have been down at the end, or it may be an old copy.
+type End struct {
+	Round  uint64 // the newest that was published
+	Sealed uint64 // the newest round that was sealed; the blocks up to it may hold draws
+}
+
 func (c Config) retired() bool { return len(c.Upstreams) == 0 }
 
 // checkRetiredDir comes before anything is written, so that a mistyped folder is not made.
@@ -25,6 +32,11 @@ func (m *mirror) serveRetired(ctx context.Context) error {
 	last := m.store.Head().Round
 	if last == 0 {
 		return fmt.Errorf("%s holds no round to serve; check --dir", m.Dir)
+	}
+	if last < m.End.Round || m.Chain.RoundsThrough(m.store.Head().Sealed) < m.End.Sealed {
+		return fmt.Errorf("%s stops short of the chain's end, and would deny rounds or draws that exist; "+
+			"first run the mirror with an --upstream that has round %d and the seal of round %d",
+			m.Dir, m.End.Round, m.End.Sealed)
 	}
 	m.metrics.round.Set(float64(last))
 	m.Log.Info("serving a retired chain", "last_round", last, "due", m.Chain.Due(last))

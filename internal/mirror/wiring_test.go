@@ -153,6 +153,25 @@ func TestAMirrorRefusesWhatItCannotServe(t *testing.T) {
 	}
 }
 
+func TestARetiredMirrorRefusesAFolderThatStopsShortOfTheEnd(t *testing.T) {
+	t.Parallel()
+	node, dir := apitest.Start(t), t.TempDir()
+	node.Open(3)
+	filling := start(t, config(dir, node.Now, node.URL))
+	filling.matches(3)
+	filling.stop()
+	sealed := net.RoundsThrough(node.Store.Head().Sealed)
+	for _, end := range []mirror.End{{Round: 4, Sealed: 3}, {Round: 3, Sealed: sealed + 1}} {
+		c := config(dir, node.Now)
+		c.End = end
+		ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second) // spent only on failure
+		if err := mirror.Run(ctx, c); err == nil || !strings.Contains(err.Error(), "stops short") {
+			t.Errorf("with an end at %+v: %v", end, err)
+		}
+		cancel()
+	}
+}
+
 // Only a most is asked for, so a busy machine cannot fail this.
 func TestAMirrorDoesNotHammerItsUpstreams(t *testing.T) {
 	t.Parallel()

@@ -69,6 +69,15 @@ func New(address string) (*Server, error) {
 	return &Server{URL: strings.TrimRight(u.Redacted(), "/"), base: strings.TrimRight(address, "/"), http: client}, nil
 }
 
+// LocalURL returns the URL at which this machine reaches a server of its own that listens at an address.
+// One that listens on every interface, as with ":7401", is reached on loopback.
+func LocalURL(listen string) string {
+	if host, port, err := net.SplitHostPort(listen); err == nil && (host == "" || net.ParseIP(host).IsUnspecified()) {
+		listen = net.JoinHostPort("127.0.0.1", port)
+	}
+	return "http://" + listen
+}
+
 // AsSecond returns the same server, on the same connections. Waiting there for openings does not make a member active.
 func (s Server) AsSecond() *Server {
 	s.role = "&role=second"

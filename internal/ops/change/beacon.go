@@ -236,7 +236,11 @@ func (b *Beacon) fileName(request spec.Changes) string {
 	return fmt.Sprintf("renewal-%s-%v-%.16s.json", r.Member.Name, r.Member.Version, r.Member.ID(r.Chain).String())
 }
 
+// Stalled reports whether the server sees agreement or rounds stand still, so that no change can be agreed.
+func (b *Beacon) Stalled() bool { return b.View.Agreement.Alarming() || b.View.Halt != nil }
+
 // InForce returns about when the first round is due that a request would change, if it were handed in now.
+// It means nothing while the beacon is [Beacon.Stalled].
 func (b *Beacon) InForce(request spec.Changes) time.Time {
 	height := max(b.height()+1, firstHeight(b.Committee, request))
 	return schedule.OfCommittee(b.Committee).Due(b.Committee.RoundsThrough(height) + 1)

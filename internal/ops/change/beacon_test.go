@@ -4,6 +4,7 @@ import (
 	"crypto/ed25519"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -58,5 +59,21 @@ func TestApprovalsThatDoNotCountNeverMakeAMotionTooLong(t *testing.T) {
 	}
 	if saved := chaintest.Must(ceremony.LoadRequest(path)); len(saved.Motion.Approvals) != len(motion.Approvals) {
 		t.Errorf("the member is given %d approvals, of which %d count", len(saved.Motion.Approvals), len(motion.Approvals))
+	}
+}
+
+func TestAMotionTakesAtMostTwoBlocksOffTheLookahead(t *testing.T) {
+	const lookahead, block = 4 * time.Minute, 20 * time.Second
+	p := spec.Params{PeriodMS: 2000, RoundsPerEpoch: 1, EpochsPerBlock: 10, TimeoutMS: 2000, StartMS: time.Now().UnixMilli()}
+	p.LookaheadMS = lookahead.Milliseconds()
+	b := change.Beacon{Committee: chaintest.New(1, 4, p).Newest()}
+	for _, m := range b.Committee.Members {
+		b.View.Members = append(b.View.Members, status.Member{Name: m.Name, State: status.OK})
+	}
+	for cut, refused := range map[time.Duration]bool{2 * block: false, 2*block + 2*time.Second: true, 9 * block: true} {
+		_, err := b.DraftMotion(change.MotionPlan{Lookahead: lookahead - cut, Valid: time.Hour})
+		if (err != nil) != refused || (refused && !strings.Contains(err.Error(), "first to --lookahead 3m20s")) {
+			t.Errorf("taking off %v: %v", cut, err)
+		}
 	}
 }

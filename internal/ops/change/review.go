@@ -26,6 +26,9 @@ const (
 	signaturesCheck = "signed"
 )
 
+const stalledAdvice = "blocks are not being agreed, and no change can come into force until they are; " +
+	"that may take the present keys, so destroy no backup, and restore it if the machine is lost"
+
 // Review checks that a request is valid, and then that it is safe. If it
 // breaks a rule, that is the only result.
 func (b *Beacon) Review(request spec.Changes) []Result {
@@ -34,6 +37,9 @@ func (b *Beacon) Review(request spec.Changes) []Result {
 		return []Result{{Check: rulesCheck, Err: err}}
 	}
 	results := []Result{{Check: rulesCheck, Text: "members would accept its terms and its keys"}}
+	if b.Stalled() {
+		results = append(results, Result{Check: "beacon", Warning: true, Text: stalledAdvice})
+	}
 	if m == nil {
 		renewed := &request.Renewals[0].Member
 		return append(results, b.forced(b.reviewKeys(renewed)), b.reviewLaterRenewals(renewed))
@@ -160,6 +166,10 @@ func reviewTiming(c *spec.Committee, m *spec.Motion) Result {
 // slip is the factor by which a setting can differ from a sound one before it is taken for a slip of the pen.
 const slip = 10
 
+// longestCut is how many blocks one motion may take off the lookahead. No height begins until the rounds have used up
+// the difference (rule H5). A draw takes up to three blocks to register otherwise, and is promised within five.
+const longestCut = 2
+
 // checkTiming refuses only what a motion makes worse, so that a chain with poor settings can still change.
 // Its mistakes are hard to undo, because the next motion needs a block that is made with these settings.
 func checkTiming(c *spec.Committee, m *spec.Motion) error {
@@ -182,6 +192,10 @@ func checkTiming(c *spec.Committee, m *spec.Motion) error {
 	case after.LookaheadMS > before.LookaheadMS && after.Lookahead() > slip*needed:
 		return refuse("a lookahead of %v would delay every later change by as long, and %v is enough",
 			millis(after.LookaheadMS), needed.Round(time.Second))
+	case before.Lookahead()-after.Lookahead() > longestCut*before.Span():
+		return refuse("a lookahead of %v, after %v, would stop blocks for %v, and with them all draws and changes; "+
+			"lower it in steps, first to --lookahead %v", millis(after.LookaheadMS), millis(before.LookaheadMS),
+			before.Lookahead()-after.Lookahead(), before.Lookahead()-longestCut*before.Span())
 	}
 	return nil
 }

@@ -4,10 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"strings"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/monitor"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/change"
@@ -80,6 +82,20 @@ func (f *findings) seat(seat *ceremony.Seat) {
 	}
 	if c == c.Chain().Newest() {
 		f.add("keys", OK, "the seat's operator key is %x", []byte(c.Members[seat.Number].OperatorKey))
+	}
+}
+
+// earlierKeys says so if the seat's earlier keys, and so their backups, may be destroyed. The runbook's commands wait for
+// these words. A machine that replaces a lost one holds a single key from the start, so its files prove nothing.
+func (f *findings) earlierKeys(seat *ceremony.Seat, report status.Report) {
+	c := seat.Committee
+	first := c.FirstRound(c.KeysSince(seat.Number))
+	over := c == c.Chain().Newest() && report.Round >= first-1+member.EraseAfter
+	holdsThePast := slices.ContainsFunc(report.Members, func(m status.Member) bool {
+		return m.Name == seat.Name() && m.Name == report.ViewOf && m.State == status.OK
+	})
+	if over && holdsThePast && report.Alarm() == nil {
+		f.add("keys", OK, "they are in force, and no round needs earlier keys")
 	}
 }
 

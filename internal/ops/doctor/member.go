@@ -3,6 +3,7 @@ package doctor
 import (
 	"context"
 	"crypto/ed25519"
+	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
@@ -29,10 +30,14 @@ func Member(ctx context.Context, files Files, limits api.Limits) []Finding {
 	chain := f.genesis(files)
 	if seat := f.keys(files, chain); seat != nil {
 		f.record(seat.Folder)
-		if seat.Committee.Number == chain.Newest().Number { // the others soon stop answering keys that have no seat
-			f.peers(ctx, files.Peers, seat)
+		// The others soon stop answering keys that have no seat.
+		answers := seat.Committee.Number == chain.Newest().Number && f.peers(ctx, files.Peers, seat)
+		if report, err := askStatus(ctx, files.HTTP, chain.Hash()); err == nil {
+			f.running(report)
+			f.earlierKeys(seat, report)
+		} else if answers {
+			f.add("beacon", Fail, "this member runs, but its status cannot be read, so a halt would not show here: %v", err)
 		}
-		f.running(ctx, files.HTTP, chain.Hash())
 	}
 	pending := filepath.Join(files.Keys, "pending")
 	f.access(files.Keys, func(path string) bool { return strings.HasPrefix(path, pending) })
@@ -77,17 +82,21 @@ func (f *findings) record(dir string) {
 	}
 }
 
-// running tells how the member sees itself and the beacon, if it is running.
-func (f *findings) running(ctx context.Context, address string, chain spec.Hash) {
-	server, err := upstream.New("http://" + address)
+func askStatus(ctx context.Context, address string, chain spec.Hash) (status.Report, error) {
+	server, err := upstream.New(upstream.LocalURL(address))
 	if err != nil {
-		return
+		return status.Report{}, err
 	}
 	defer server.Close()
 	report, err := server.Status(ctx)
-	if err != nil || report.Chain != chain {
-		return // the check of its address says whether it runs
+	if err == nil && report.Chain != chain {
+		err = fmt.Errorf("%s serves chain %v", server.URL, report.Chain)
 	}
+	return report, err
+}
+
+// running tells how the member sees itself and the beacon.
+func (f *findings) running(report status.Report) {
 	f.beacon(report)
 	for _, m := range report.Members {
 		if m.Name == report.ViewOf && m.State != status.OK {
@@ -110,17 +119,18 @@ type probe struct {
 	err    error
 }
 
-func (f *findings) peers(ctx context.Context, path string, seat *ceremony.Seat) {
+// peers reports whether the member itself answers.
+func (f *findings) peers(ctx context.Context, path string, seat *ceremony.Seat) bool {
 	committee, self := seat.Committee, seat.Number
 	directory, err := ceremony.OpenDirectory(path, slog.New(slog.DiscardHandler))
 	if err != nil {
 		f.add("peers", Fail, "%v", err)
-		return
+		return false
 	}
 	probes, err := probeAll(ctx, seat, directory)
 	if err != nil {
 		f.add("peers", Fail, "%v", err)
-		return
+		return false
 	}
 	var offsets []time.Duration
 	for member, p := range probes {
@@ -147,6 +157,7 @@ func (f *findings) peers(ctx context.Context, path string, seat *ceremony.Seat) 
 	f.add("peers", grade, "%d of %d others answer with their key, and %d are needed",
 		len(offsets), committee.Size()-1, needed)
 	f.clock(offsets, 0)
+	return probes[self].err == nil
 }
 
 func probeAll(ctx context.Context, seat *ceremony.Seat, directory *ceremony.Directory) ([]probe, error) {
