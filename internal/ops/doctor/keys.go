@@ -85,8 +85,8 @@ func (f *findings) seat(seat *ceremony.Seat) {
 	}
 }
 
-// earlierKeys says so if the seat's earlier keys, and so their backups, may be destroyed. The runbook's commands wait for
-// these words. A machine that replaces a lost one holds a single key from the start, so its files prove nothing.
+// earlierKeys says so if the seat's earlier keys, and so their backups, may be destroyed. The runbook's commands
+// need these words. A machine that replaces a lost one holds a single key from the start, so its files prove nothing.
 func (f *findings) earlierKeys(seat *ceremony.Seat, report status.Report) {
 	c := seat.Committee
 	first := c.FirstRound(c.KeysSince(seat.Number))
