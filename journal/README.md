@@ -131,7 +131,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [M3](bugs/M3-empty-disk-halt.md) | With 39 members down, one empty disk stopped the beacon | fixed in part | a tester |
 | [M4](bugs/M4-shunned-member.md) | Colluders kept a member from ever replacing its record | fixed | a tester |
 | [M5](bugs/M5-quiet-pause.md) | The scenario quiet-pause asked larger committees for what the protocol forbids | fixed | a tester |
-| [M6](bugs/M6-second-ballot.md) | A member with an old disk could sign a second ballot | fixed in part | a tester |
+| [M6](bugs/M6-second-ballot.md) | A member with an old disk could sign a second ballot | fixed | a tester |
 | [M7](bugs/M7-resumes-at-two-heights.md) | The test that loses every record halted after the advised resumes | not a bug | a tester |
 | [K1](bugs/K1-two-empty-disks-in-a-halt.md) | In a halt, two members with empty disks took rounds back | fixed | a tester |
 | [K2](bugs/K2-refused-block-stops-height.md) | With a motion pending, links that failed and came back stopped agreement for good | fixed | a tester |
@@ -189,11 +189,15 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [G10](bugs/G10-lookahead.md) | The lookahead ignored a motion that had changed it | fixed | a tester |
 | [G11](bugs/G11-costly-certificates.md) | Costly certificates made a new client's read take seconds | fixed | a tester |
 | [T1](bugs/T1-hash-in-the-address.md) | A link made a plan that came after its round green | fixed | a tester |
+| [TA1](bugs/TA1-shorter-lookahead-stops-blocks.md) | A shorter lookahead stopped the registration of draws for as long as it took off | fixed | a tester |
 | [TB1](bugs/TB1-page-prefers-a-receipts-round.md) | At a draw's own address, the page showed a forged receipt's winner in green | fixed | a tester |
 | [TC1](bugs/TC1-restore-takes-a-forged-history.md) | A restore, and an emptied member, stored a forged history beside a prompt honest mirror | fixed | a tester |
 | [T2](bugs/T2-private-hands-out-names.md) | An organiser who chose Private was handed a link with every name | fixed | a tester |
+| [TC2](bugs/TC2-doctor-blind-on-every-interface.md) | With `http = ":7401"`, the doctor passed in a halt and changes could not be drafted | fixed | a tester |
 | [T3](bugs/T3-kept-draws-lost.md) | The page overwrote or dropped a kept draw, and registered a forgotten one | fixed | a tester |
+| [TC3](bugs/TC3-retired-mirror-denies-rounds.md) | A retired mirror denied published rounds, and called a drawn draw pending | fixed | a tester |
 | [T4](bugs/T4-salt-says-absent.md) | A changed salt told the winner that she was not on the list | fixed | a tester |
+| [TC4](bugs/TC4-backups-shredded-before-the-seat.md) | The runbook shredded the only copy of the seated keys | fixed | a tester |
 | [T5](bugs/T5-node-crash.md) | One mirror ended the process of a client in Node 20 | fixed | a tester |
 | [T6](bugs/T6-one-mirror-voids-a-draw.md) | One hostile mirror made a draw void in TypeScript | fixed | a tester |
 | [T7](bugs/T7-look-ups-spend-retries.md) | Look-ups spent the retries that reads needed | fixed | a tester |
@@ -299,7 +303,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [J2](bugs/J2-block-lost-in-a-vote.md) | A block is lost if 42 members lose their copies during its vote | not a bug | a review |
 | [J3](bugs/J3-restart-in-a-halt.md) | A server that starts in a halt answers 503 for the latest round and for pending draws | not a bug | a review |
 | [J4](bugs/J4-flood-after-a-restart-of-all.md) | After a restart of all, a flood kept members from their links for minutes | fixed | a review |
-| [J5](bugs/J5-slow-disk-drops-votes.md) | A member's own slow disk can make it drop an honest seat's votes | open | a review |
+| [J5](bugs/J5-slow-disk-drops-votes.md) | A member's own slow disk could make it drop an honest seat's votes | fixed | a review |
 | [J6](bugs/J6-draft-too-long.md) | After 6,000 handovers no motion could be drafted | not a bug | a review |
 | [J7](bugs/J7-leaver-away.md) | A leaver that was away for 192 rounds never erased its keys | fixed | a review |
 | [J8](bugs/J8-pending-on-a-liars-word.md) | A lying mirror can call a registered draw pending for ten minutes | not a bug | a review |
@@ -321,7 +325,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [U2](bugs/U2-operator-key-replaced.md) | A thief could take a seat with no alarm | fixed | a review |
 | [U3](bugs/U3-silent-backup.md) | The guide's lines for a backup failed without a word | fixed | a review |
 | [U4](bugs/U4-waits-for-its-mirror.md) | The status did not say that a member waits for its mirror | fixed | a review |
-| [V5](bugs/V5-one-broken-link.md) | With f members down, one broken link stops agreement | open | a tester |
+| [V5](bugs/V5-one-broken-link.md) | With f members down, one broken link stopped agreement | fixed | a tester |
+| [V7](bugs/V7-vote-at-a-sealed-height.md) | A quorum on old disks voted at a height that its own lineage showed to be sealed | fixed | a review |
+| [V8](bugs/V8-trickled-intents.md) | Colluders that trickled intents kept a member with a slow disk writing | fixed | a review |
 | [X1](bugs/X1-five-tests-overwritten.md) | Five tests of pipelining were overwritten | fixed | a tester |
 | [X2](bugs/X2-old-copies-outrank-spares.md) | Old copies that came back hid a newer lineage and tip | fixed | a tester |
 | [X3](bugs/X3-resume-within-the-lookahead.md) | Resumes on folders that are younger than the lookahead replace a sealed block | fixed | a tester |
