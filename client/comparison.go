@@ -144,7 +144,7 @@ func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll 
 			ctx, cancel := context.WithCancel(why.attach(context.Background()))
 			defer cancel()
 			defer c.clock.afterFunc(compareTimeout, cancel).stop()
-			c.compareWith(ctx, server)
+			_, _ = c.compareWith(ctx, server) // a conflict stops the client, and nothing else can be helped
 		})
 	}
 	go func() {
@@ -169,18 +169,31 @@ func (c *Client) compare(servers []string, staying bool) (heardPrompt, heardAll 
 
 // compareWith asks a server for all that has followed the handover on which it last agreed. The client's newest may
 // be a forger's. Asked for that one, an honest server would have to be asked again, and would have only half its time.
-func (c *Client) compareWith(ctx context.Context, server string) {
+func (c *Client) compareWith(ctx context.Context, server string) (reading, error) {
 	l := c.lineage
 	l.mu.Lock()
 	w := l.witness(server)
 	from := w.agreed
 	l.mu.Unlock()
-	// A conflict stops the client, and nothing else can be helped.
-	read, _ := c.learnFrom(ctx, server, c.chain, from, false)
+	read, err := c.learnFrom(ctx, server, c.chain, from, false)
 	newest := uint64(len(c.chain.Committees()) - 1)
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	w.agreed = max(w.agreed, min(read.through, newest))
+	return read, err
+}
+
+// compareOnOpening is the first request of a stream. It counts as a comparison if the server has shown its whole
+// lineage, or a client that had lost its streams would dial each server twice.
+func (c *Client) compareOnOpening(ctx context.Context, server string) error {
+	began := c.momentIn(0)
+	read, err := c.compareWith(ctx, server)
+	c.lineage.mu.Lock()
+	defer c.lineage.mu.Unlock()
+	if w := c.lineage.witness(server); err == nil && read.whole && began.machine.After(w.askedAt.machine) {
+		w.askedAt = began
+	}
+	return err
 }
 
 // awaitPromptServers returns once every server that is prompt has had its lineage checked. Only pages that have been

@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/follow"
 )
 
@@ -55,3 +56,13 @@ func CheckSlowly(c *Client, d time.Duration) {
 
 // AwaitComparison returns when an answer could.
 func AwaitComparison(ctx context.Context, c *Client) error { return c.verdict(ctx) }
+
+// GetFromServers is [Client.Get] as it is for a round that no stream has given.
+func GetFromServers(ctx context.Context, c *Client, round uint64) (*beacon.Round, error) {
+	return c.get(ctx, round, nil)
+}
+
+// LatestFromServers is [Client.Latest] as it is when no stream has given the newest round.
+func LatestFromServers(ctx context.Context, c *Client) (*beacon.Round, error) {
+	return c.latest(ctx, nil)
+}

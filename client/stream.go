@@ -4,15 +4,14 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"time"
 
-	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/follow"
-	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // A stream carries out the machine's orders for one server. It has one request under way at a time, so it
@@ -26,12 +25,10 @@ type stream struct {
 	cancel context.CancelCauseFunc
 
 	// The feed's lock guards these.
-	works   bool          // it has given a round or a heartbeat
-	missed  time.Duration // by the feed's clock, at its last heartbeat or else its start
-	setUp   time.Duration // how long it took to open, which is about four round trips
-	heardAt time.Duration // when its last event came, by the feed's clock, or else when it was dialled
-	lacks   uint64        // the round that it owed at its last event, if that was a heartbeat
-	heard   chan struct{} // if set, is closed and forgotten at its next event, or its end
+	works  bool          // it has given a round or a heartbeat
+	missed time.Duration // by the feed's clock, at its last heartbeat or else its start
+	lacks  uint64        // the round that it owed at its last event, if that was a heartbeat
+	check  *check        // the one that reads are waiting for, if any
 
 	next  uint64 // the round that it must give next
 	idle  bool   // whether its last event was a heartbeat
@@ -40,16 +37,13 @@ type stream struct {
 
 func (c *Client) openStream(mirror int, next uint64) *stream {
 	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next}
-	start := c.feed.clock.read()
-	s.heardAt, s.missed = start.listened, start.missed
+	s.missed = c.feed.clock.read().missed
 	own := map[origin]*connection{}
 	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
 	go func() {
 		s.cancel(s.run())
+		c.pool.giveBack(own)
 		c.feed.hear(s, follow.Event{Kind: follow.Failed})
-		for _, conn := range own {
-			conn.Close()
-		}
 	}()
 	return s
 }
@@ -65,10 +59,10 @@ func (s *stream) fault() error {
 func (s *stream) run() error {
 	<-s.lineage.first // no round is passed on sooner, and the comparison leaves its connections to the streams
 	// Asking for the lineage opens the connection, and compares this server's with the others'.
-	if err := s.learn(s.ctx, s.server, s.chain, false); err != nil {
+	if err := s.compareOnOpening(s.ctx, s.server); err != nil {
 		return err
 	}
-	if _, err := s.prepare(keptRounds); err != nil {
+	if _, err := s.prepare(nearRounds); err != nil {
 		return err
 	}
 	s.feed.hear(s, follow.Event{Kind: follow.Connected})
@@ -91,6 +85,9 @@ func (s *stream) serve(ask follow.Action) error {
 	}
 	s.next, s.spoke = ask.From, false
 	for left := ask.Count; left > 0; {
+		if s.idle {
+			s.checkForReads()
+		}
 		count, err := s.prepare(left)
 		if err != nil {
 			return err
@@ -108,6 +105,9 @@ func (s *stream) serve(ask follow.Action) error {
 // events to ask for. Seals exist long before their rounds, except in a halt. It then asks for a single event, which
 // leaves the connection free for the seal when the round has come.
 func (s *stream) prepare(wanted int) (count int, err error) {
+	if s.idle && !s.now().Before(s.Due(s.next)) { // see check
+		wanted = 1
+	}
 	perBlock := s.chain.RoundsPerBlock()
 	for blocks := 0; blocks < 2 && count < wanted; blocks++ {
 		round := s.next + uint64(count)
@@ -160,43 +160,34 @@ func (s *stream) listen(path string, count int) error {
 		}
 		event := follow.Event{Kind: follow.Heartbeat, Early: s.now().Before(s.Due(s.next))}
 		if isRound {
-			event, err = s.takeRound(ctx, data)
-		}
-		if err != nil {
-			return err
+			if err := s.takeIn(ctx, s.next, data); err != nil {
+				return err
+			}
+			event = follow.Event{Kind: follow.Round, Round: s.next}
+			s.next++
 		}
 		s.feed.hear(s, event)
 		if !isRound && !event.Early && s.feed.restsOn(s, s.next) {
-			go s.checkLateness(s.next)
+			go s.checkLast(s.next)
 		}
 	}
 	return nil
 }
 
-var errStuck = errors.New("its stream held back a round that could be read")
-
-// checkLateness reads a round that the last stream calls late. Its request may be stuck at a mirror that is well, as
-// when a balancer has passed it to a machine that is behind. No other stream could show that, and the machine never
-// gives the last one up on suspicion.
-func (s *stream) checkLateness(round uint64) {
-	_, err := ask(s.ctx, s.Client, query[*beacon.Round]{
-		path: fmt.Sprint("/v1/rounds/", round), limit: maxRound, round: round,
-		tolerable: isLack, // no caller hears of it
-		screen:    s.screenFor(round), verify: s.verifyRound})
-	// The round may have come out only just now, and be on its way in the stream too.
-	if err == nil && delay.Sleep(s.ctx, hedge) && s.feed.restsOn(s, round) {
-		s.cancel(unavailable(errStuck))
+// takeIn verifies a round from the stream's server, and leaves it in the feed.
+// Honest servers all send the same text, so each later copy of a round costs only a hash.
+func (s *stream) takeIn(ctx context.Context, round uint64, text []byte) error {
+	digest := sha256.Sum256(text)
+	if s.feed.hasHeard(round, digest) {
+		s.lineage.noteRound(s.server, round)
+		return nil
 	}
-}
-
-func (s *stream) takeRound(ctx context.Context, data []byte) (follow.Event, error) {
-	if err := s.screenRound(ctx, s.server, s.next, data); err != nil {
-		return follow.Event{}, err
+	if err := s.screenRound(ctx, s.server, round, text); err != nil {
+		return err
 	}
-	r, err := s.verifyRound(data)
-	if err != nil {
-		return follow.Event{}, err
+	if _, err := s.verifyRound(text); err != nil {
+		return err
 	}
-	s.next++
-	return follow.Event{Kind: follow.Round, Round: r.Number}, nil
+	s.feed.noteText(round, digest)
+	return nil
 }

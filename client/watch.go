@@ -119,7 +119,8 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 				return
 			}
 			next++
-			if next < batchAt || max(c.RoundAt(c.now()), c.feed.newest().Number) < next+keptRounds {
+			present := max(c.RoundAt(c.now()), c.feed.newest().Number)
+			if next < batchAt || present < next+nearRounds || c.feed.held(next) != nil {
 				continue
 			}
 			// A short batch means that the servers are behind too, or busy. Ranges

@@ -1,0 +1,132 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+// A heartbeat says that a round is late, but only as one request sees it. That may be stuck at a mirror that is well,
+// as when a balancer has passed it to a machine that is behind. So the client checks by reading the round from the same
+// mirror. It does so for reads, which must hear every server before they report a halt, and for its last stream.
+
+// checkWait is how long a read waits for a stream to make a check. The next heartbeat takes 2.5 s at a period of 2 s.
+const checkWait = stalled + hedge
+
+// A check is a stream's next read of the round that it owes. In a halt, a stream asks for one event at a time, and
+// makes the check between two requests. Connections for the reads would take the places of a crowd's streams.
+// One check answers all the reads that asked for it before it was sent, so none gets an answer older than itself.
+type check struct {
+	done   chan struct{} // is closed when lacked is set
+	lacked bool          // the mirror has said that it lacks the round, and so all later ones
+}
+
+// fetchUnlessLacked is [Client.fetchTogether], unless the server's stream finds that it lacks the round.
+func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string, limit int64) ([]byte, error) {
+	worthAWait := !in.isEarly() && in.chain != nil && in.chain.Period()*5/4 < checkWait // or heartbeats are too rare
+	if worthAWait && in.feed.awaitCheck(in.settled, slices.Index(in.servers, server), in.round) {
+		return nil, ErrOverdue
+	} else if isClosed(in.settled) {
+		return nil, errSettled
+	}
+	return in.fetchTogether(ctx, server, path, limit)
+}
+
+// awaitCheck reports whether a server has said since this call that it lacks a round.
+// It gives up as soon as the round is known to exist, or the server's stream ends.
+func (f *feed) awaitCheck(settled <-chan struct{}, server int, round uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	s := f.streams[server]
+	if s == nil || !s.works || round < f.next || f.head >= f.next {
+		return false
+	} else if s.check == nil {
+		s.check = &check{done: make(chan struct{})}
+	}
+	next := s.check
+	over, stop := f.clock.after(checkWait)
+	defer stop()
+	for f.head < round && !isClosed(next.done) && !isClosed(over) && !isClosed(settled) && s.ctx.Err() == nil {
+		arrived := f.arrived
+		f.mu.Unlock()
+		select {
+		case <-arrived:
+		case <-next.done:
+		case <-over:
+		case <-settled:
+		case <-s.ctx.Done():
+		}
+		f.mu.Lock()
+	}
+	return f.head < round && isClosed(next.done) && next.lacked
+}
+
+// checkForReads makes the check that reads are waiting for, if there is one. The stream's connection must be free.
+func (s *stream) checkForReads() {
+	s.feed.mu.Lock()
+	wanted, round := s.check, s.feed.next
+	s.check = nil
+	s.feed.mu.Unlock()
+	if wanted != nil {
+		wanted.lacked = isLack(s.readRound(s.ctx, round))
+		close(wanted.done)
+	}
+}
+
+// readRound reads a round from the stream's own server, and leaves it in the feed.
+func (s *stream) readRound(ctx context.Context, round uint64) error {
+	body, err := s.fetch(ctx, s.server, fmt.Sprint("/v1/rounds/", round), maxRound)
+	if err != nil {
+		return err
+	}
+	return s.takeIn(ctx, round, body)
+}
+
+var errStuck = errors.New("its stream held back a round that could be read")
+
+// loneWait is how long after a heartbeat a client with one server checks. Its whole crowd dials that server then, so
+// it leaves only the last second of the promised five for that.
+const loneWait = 1500 * time.Millisecond
+
+// checkLast checks a round that the last stream calls late. No other stream could show that it is stuck, and
+// the machine never gives the last one up on suspicion.
+func (s *stream) checkLast(round uint64) {
+	if len(s.servers) == 1 && !(delay.Sleep(s.ctx, loneWait) && s.feed.restsOn(s, round)) {
+		return
+	}
+	err := s.readRound(purpose{}.attach(s.ctx), round) // on a connection for reads, since the stream's is in use
+	// The round may have come out only just now, and be on its way in the stream too.
+	if err == nil && delay.Sleep(s.ctx, hedge) && s.feed.restsOn(s, round) {
+		s.cancel(unavailable(errStuck))
+	}
+}
+
+// saysLack reports whether a stream's last event was a heartbeat that showed its
+// server to be no further than the client, and that is short of a round. It needs the lock.
+func (f *feed) saysLack(s *stream, round uint64) bool {
+	return s != nil && s.lacks > 0 && s.lacks <= f.head+1 && f.head < round
+}
+
+// seemsToLack is saysLack for a server. That word may be seconds old, and is never an answer.
+func (f *feed) seemsToLack(server int, round uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.saysLack(f.streams[server], round)
+}
+
+// seemsHalted reports whether most servers seem to lack a round.
+func (f *feed) seemsHalted(round uint64) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	var lacking int
+	for _, s := range f.streams {
+		if f.saysLack(s, round) {
+			lacking++
+		}
+	}
+	return lacking > len(f.client.servers)/2
+}
