@@ -415,6 +415,47 @@ func TestAForgedLineageCostsAnHonestServerNoSecondRequest(t *testing.T) {
 	})
 }
 
+// The client idles through the true handovers. The honest server holds the first, but is catching up, so it names no
+// total and refuses streams. The forger's stream teaches a longer lineage, and then holds its round back for a while.
+func TestAStreamsOpeningPassesForNoComparisonThatItHasNotMade(t *testing.T) {
+	longFork := chaintest.New(3, 7, changingParams)
+	for height := range uint64(2) {
+		longFork.Change(2+height, spec.Changes{Renewals: longFork.Renew(2+height, int(height))})
+	}
+	onFakeClock(t, func(t *testing.T) {
+		var changed atomic.Bool
+		before, forged := serving(retired(), 0), serving(longFork, 2)
+		forger := func(r *http.Request) (*http.Response, error) {
+			if !changed.Load() {
+				return before(r)
+			} else if isStream(r) {
+				return slow(900*time.Millisecond, forged)(r)
+			}
+			return forged(r)
+		}
+		behind := func(r *http.Request) (*http.Response, error) {
+			if !changed.Load() {
+				return before(r)
+			} else if !isLineage(r) {
+				return respond(503, nil)
+			}
+			page := &spec.Lineage{Total: spec.UnknownTotal}
+			if r.FormValue("from") == "1" {
+				page.Handovers = changing().Handovers(1)[:1]
+			}
+			return respond(200, page.JSON())
+		}
+		c := newClientOf(changing(), newFleet(slow(step, forger), behind))
+		chaintest.Must(c.Get(t.Context(), 2))
+		client.NoteRoundFromEveryServer(c, 2)
+		changed.Store(true)
+		time.Sleep(time.Until(changing().Due(25)) - 2*period)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		wantConflict(t, errorOf(c.Wait(ctx, 25)))
+	})
+}
+
 // The dead server is due for a comparison every few rounds, and the streams make requests while they linger.
 func TestStreamsThatLingerBeginNoComparison(t *testing.T) {
 	for last := uint64(9); last < 21; last++ {

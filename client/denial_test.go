@@ -30,6 +30,12 @@ func TestMirrorsThatFeignAHaltAreNotBelieved(t *testing.T) {
 		"Get":        func(ctx context.Context, c *client.Client) error { return errorOf(c.Get(ctx, 9)) },
 		"Transcript": func(ctx context.Context, c *client.Client) error { return errorOf(c.Transcript(ctx, 9)) },
 		"Latest":     func(ctx context.Context, c *client.Client) error { return errorOf(c.Latest(ctx)) },
+		"Get from servers": func(ctx context.Context, c *client.Client) error {
+			return errorOf(client.GetFromServers(ctx, c, 9))
+		},
+		"Latest from servers": func(ctx context.Context, c *client.Client) error {
+			return errorOf(client.LatestFromServers(ctx, c))
+		},
 	} {
 		for _, late := range []time.Duration{step, time.Second, 3 * time.Second} {
 			bubble(t, fmt.Sprint(name, "/", late, " after the round"), func(t *testing.T) {
@@ -69,7 +75,7 @@ func reads(t *testing.T, c *client.Client, count int, gap time.Duration) {
 	for range count {
 		all.Go(func() {
 			began := time.Now()
-			if _, err := c.Get(t.Context(), 1); err != nil || time.Since(began) > promised {
+			if _, err := client.GetFromServers(t.Context(), c, 1); err != nil || time.Since(began) > promised {
 				failed.Add(1)
 				example.Store(fmt.Sprintf("after %v: %.200v", time.Since(began), err))
 			}

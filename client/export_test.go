@@ -59,10 +59,19 @@ func AwaitComparison(ctx context.Context, c *Client) error { return c.verdict(ct
 
 // GetFromServers is [Client.Get] as it is for a round that no stream has given.
 func GetFromServers(ctx context.Context, c *Client, round uint64) (*beacon.Round, error) {
+	c.feed.hasReaders.Store(true)
 	return c.get(ctx, round, nil)
 }
 
 // LatestFromServers is [Client.Latest] as it is when no stream has given the newest round.
 func LatestFromServers(ctx context.Context, c *Client) (*beacon.Round, error) {
+	c.feed.hasReaders.Store(true)
 	return c.latest(ctx, nil)
+}
+
+// NoteRoundFromEveryServer leaves a client as it is when all its servers' streams have given a round.
+func NoteRoundFromEveryServer(c *Client, round uint64) {
+	for _, server := range c.servers {
+		c.lineage.noteRound(server, round)
+	}
 }

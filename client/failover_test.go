@@ -267,7 +267,7 @@ func keepReading(t *testing.T, c *client.Client) (stop func()) {
 	var calls sync.WaitGroup
 	calls.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(100 * time.Millisecond) {
-			calls.Go(func() { c.Latest(ctx) })
+			calls.Go(func() { client.LatestFromServers(ctx, c) })
 		}
 	})
 	return func() {
@@ -389,11 +389,11 @@ func TestARefusalThatCrossesItsRoundCostsNoHandshake(t *testing.T) {
 			return time.Now()
 		}))
 		watch(t, c, 1, 8, step)
-		chaintest.Must(c.Get(t.Context(), 1)) // which opens the connection for reads
+		chaintest.Must(client.GetFromServers(t.Context(), c, 1)) // which opens the connection for reads
 		go c.Wait(t.Context(), 9)
 		time.Sleep(time.Until(c.Due(9)) + time.Second - step)
 		before := all.dials()
-		r, err := c.Latest(t.Context())
+		r, err := client.LatestFromServers(t.Context(), c)
 		if wantRound(t, 9, r, err); all.dials() > before {
 			t.Errorf("%d new connections, though no mirror failed", all.dials()-before)
 		}

@@ -17,8 +17,8 @@ import (
 // checkWait is how long a read waits for a stream to make a check. The next heartbeat takes 2.5 s at a period of 2 s.
 const checkWait = stalled + hedge
 
-// A check is a stream's next read of the round that it owes. In a halt, a stream asks for one event at a time, and
-// makes the check between two requests. Connections for the reads would take the places of a crowd's streams.
+// A check is a stream's next read of the round that it owes. In a halt, the stream of a client that reads asks for one
+// event at a time, and makes the check between two requests. More connections would take a crowd's streams' places.
 // One check answers all the reads that asked for it before it was sent, so none gets an answer older than itself.
 type check struct {
 	done   chan struct{} // is closed when lacked is set

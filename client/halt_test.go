@@ -7,7 +7,9 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -100,6 +102,38 @@ func TestBadMirrorsCannotSpendTheHandshakeThatAReadNeeds(t *testing.T) {
 			})
 		}
 		callers.Wait()
+		time.Sleep(time.Minute)
+	})
+}
+
+// Mirrors that close every connection keep the budget in debt. A hostile one answers one stalled read just ahead of the
+// good one, and no later read.
+func TestAMirrorThatWinsOneReadCannotWasteTheHandshakeThatAnotherIsOwed(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2)
+		closing := func(*http.Request) (*http.Response, error) { panic(http.ErrAbortHandler) }
+		var won atomic.Bool
+		hostile := func(r *http.Request) (*http.Response, error) {
+			if !strings.HasSuffix(r.URL.Path, "/rounds/1") {
+				return stuckAt(2)(r)
+			} else if won.Swap(true) {
+				return silent(r)
+			}
+			return slow(2600*time.Millisecond, honest)(r)
+		}
+		good := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/rounds/1") {
+				return slow(200*time.Millisecond, honest)(r)
+			}
+			return stuckAt(2)(r)
+		}
+		all := slices.Concat(startMirrors(t, 1, hostile), startMirrors(t, 6, closing), startMirrors(t, 1, good))
+		c := all.client()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		go c.Wait(ctx, 3)
+		time.Sleep(20 * time.Second)
+		reads(t, c, 4, 8*time.Second)
 		time.Sleep(time.Minute)
 	})
 }

@@ -158,6 +158,34 @@ func TestTheLastStreamCannotHideARoundThatItsMirrorHas(t *testing.T) {
 	})
 }
 
+// The other mirror refuses streams, and is the first to answer reads, which it calls overdue.
+func TestALiarCannotCoverForTheLastStream(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2)
+		liar := always(http.StatusServiceUnavailable, []byte(`{"overdue":true}`))
+		good := stuckOnce(onReads(slow(300*time.Millisecond, honest)))
+		watch(t, newFleet(good, liar).client(), 3, 9, 1300*time.Millisecond)
+	})
+}
+
+func TestTheOnlyMirrorsStreamCannotHideARound(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2)
+		watch(t, newFleet(stuckOnce(honest)).client(), 3, 9, promised-period)
+	})
+}
+
+// stuckOnce passes the first request for a stream to a machine that gets stuck at round 4.
+func stuckOnce(s server) server {
+	var passed atomic.Bool
+	return func(r *http.Request) (*http.Response, error) {
+		if isStream(r) && !passed.Swap(true) {
+			return stuckAt(4)(r)
+		}
+		return s(r)
+	}
+}
+
 // The beacon halts once, for 12 s. Two hostile mirrors of four must not end up with the client's only streams.
 func TestHostileMirrorsWinNothingByAHalt(t *testing.T) {
 	bubble(t, "", func(t *testing.T) {

@@ -105,7 +105,7 @@ func (s *stream) serve(ask follow.Action) error {
 // events to ask for. Seals exist long before their rounds, except in a halt. It then asks for a single event, which
 // leaves the connection free for the seal when the round has come.
 func (s *stream) prepare(wanted int) (count int, err error) {
-	if s.idle && !s.now().Before(s.Due(s.next)) { // see check
+	if s.idle && s.feed.hasReaders.Load() && !s.now().Before(s.Due(s.next)) { // see check
 		wanted = 1
 	}
 	perBlock := s.chain.RoundsPerBlock()

@@ -291,7 +291,7 @@ func TestAMirrorThatStreamsButStallsNewConnectionsCostsReadsLittle(t *testing.T)
 		for number := uint64(5); number < 20; number++ {
 			watch(t, c, number, number, step)
 			start := time.Now()
-			r, err := c.Get(t.Context(), 1)
+			r, err := client.GetFromServers(t.Context(), c, 1)
 			if wantRound(t, 1, r, err); time.Since(start) > 250*time.Millisecond {
 				t.Errorf("a read took %v", time.Since(start))
 			}

@@ -91,7 +91,7 @@ func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, er
 			cancel()
 		}
 	}()
-	r, err := c.Get(ctx, round)
+	r, err := c.get(ctx, round, nil)
 	if err != nil && len(heard) > 0 {
 		return <-heard, nil
 	}

@@ -184,6 +184,19 @@ test("the last stream cannot hide a round that its mirror has", async () => {
   atMost(lags.slice(2), 1000);
 });
 
+test("the only mirror's stream cannot hide a round", async () => {
+  const lag = (_, round) => (round < 5 ? 20 : Infinity);
+  const [{ fetch: stuck }, { fetch: well, urls }] = [network({ lag }), network({ servers: 1 })];
+  let passed = false;
+  const fetch = async (address, init) => {
+    if (passed || !address.includes("/stream")) return well(address, init);
+    passed = true;
+    return stuck(address, init);
+  };
+  const lags = await run(follow(new Client(chain, urls, { fetch }), 9));
+  atMost(lags.slice(2), 3000);
+});
+
 test("a wait for a distant round is on time though the clock is an hour slow", async () => {
   mock.timers.tick(10_000);
   const { client, of } = network({ skew: -3_600_000 });

@@ -17,6 +17,11 @@ const NEAR = 32;
 const LINGER = 2000;
 /** How long a round that has been read may still be on its way in a stream, in ms. */
 const CROSSING = 250;
+/**
+ * How long after a heartbeat a client with one server reads the late round, in ms. Its whole crowd dials that server
+ * then, so it leaves only the last second of the promised five for that.
+ */
+const LONE_WAIT = 1500;
 
 interface Waiter {
   round: number;
@@ -153,13 +158,10 @@ export class Streams {
     }
   }
 
-  /**
-   * Whether a client that has had rounds has lost all its other streams, and one has still to give a round.
-   * A client with one server has lost none. Its whole crowd would be in that state at every late round.
-   */
+  /** Whether a client that has had rounds has only one stream that works, which has still to give a round. */
   #restsOn(stream: Stream, round: number): boolean {
     const isLast = this.#working.size === 1 && !stream.closed.signal.aborted;
-    return isLast && this.servers.urls.length > 1 && this.#recent.size > 0 && this.#next === round;
+    return isLast && this.#recent.size > 0 && this.#next === round;
   }
 
   /**
@@ -168,6 +170,8 @@ export class Streams {
    * one up on suspicion.
    */
   async #checkLateness(stream: Stream, round: number, get: Get): Promise<void> {
+    if (this.servers.urls.length === 1) await sleep(LONE_WAIT, stream.closed.signal);
+    if (!this.#restsOn(stream, round)) return;
     const body = await get(`/v1/rounds/${round}`, MAX_ROUND);
     await this.seals.screen(body, get, round);
     this.verify(body);

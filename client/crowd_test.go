@@ -1,0 +1,233 @@
+package client_test
+
+import (
+	"context"
+	"errors"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// haltAt10 returns a client that waits for round 11, at a time when that is long overdue.
+func haltAt10(t *testing.T, f *fleet) (_ *client.Client, stop func()) {
+	c := f.client()
+	watch(t, c, 1, 10, promised)
+	ctx, stop := context.WithCancel(t.Context())
+	go c.Wait(ctx, 11)
+	advanceTo(20)
+	return c, stop
+}
+
+// The client has read before, so it has a connection for reads at its first mirror.
+func TestReadsInAHaltHearEveryMirrorOnTheStreamsConnections(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var requests atomic.Int64
+		all := startMirrors(t, 6, func(r *http.Request) (*http.Response, error) {
+			if !isStream(r) && !isSeal(r) && !isLineage(r) {
+				requests.Add(1)
+			}
+			return stuckAt(10)(r)
+		})
+		c := all.client()
+		watch(t, c, 1, 10, promised)
+		chaintest.Must(c.Latest(t.Context()))
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go c.Wait(ctx, 11)
+		advanceTo(25)
+		before := all.dials()
+		requests.Store(0)
+		const reads = 100
+		var callers sync.WaitGroup
+		for range reads {
+			callers.Go(func() {
+				began := time.Now()
+				_, err := c.Latest(t.Context())
+				if !errors.As(err, new(*client.StaleError)) || time.Since(began) > 3*time.Second {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+			})
+			time.Sleep(period / 10)
+		}
+		callers.Wait()
+		// Each read asks one mirror, and the others are asked once for each of their heartbeats.
+		if dials := all.dials() - before; dials > 1 || requests.Load() > reads+5*9 {
+			t.Errorf("%d reads made %d requests and %d connections", reads, requests.Load(), dials)
+		}
+	})
+}
+
+// Seven mirrors feign a halt. The eighth answers reads truly, but its streams go to a machine that is stuck.
+func TestAStuckStreamDoesNotSpeakForItsMirror(t *testing.T) {
+	for late := 4 * time.Second; late < 40*time.Second; late += 7 * time.Second {
+		bubble(t, late.String(), func(t *testing.T) {
+			for _, read := range []func(*client.Client) error{
+				func(c *client.Client) error { return errorOf(c.Latest(t.Context())) },
+				func(c *client.Client) error { return errorOf(c.Get(t.Context(), current()-1)) },
+			} {
+				last := current() + 10
+				c := newFleet(append(slices.Repeat([]server{stuckAt(last)}, 7), onStreams(stuckAt(last)))...).client()
+				watch(t, c, last-9, last, promised)
+				chaintest.Must(c.Latest(t.Context()))
+				ctx, stop := context.WithCancel(t.Context())
+				go c.Wait(ctx, last+1)
+				time.Sleep(period + late)
+				began := time.Now()
+				if err := read(c); err != nil || time.Since(began) > promised {
+					t.Errorf("after %v: %v", time.Since(began), err)
+				}
+				stop()
+			}
+		})
+	}
+}
+
+// Round 9 is as late as the beacon may be.
+func TestAReadOfWhatTheStreamsHaveGivenCostsNoConnection(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		all := startMirrors(t, 2, lateBy(9, lagOf(2500*time.Millisecond)))
+		c := all.client()
+		watch(t, c, 1, 8, step)
+		before := all.dials()
+		go c.Wait(t.Context(), 9)
+		for number := uint64(1); number <= 8; number++ {
+			time.Sleep(period / 4)
+			r, err := c.Get(t.Context(), number)
+			wantRound(t, number, r, err)
+			r, err = c.Latest(t.Context())
+			wantRound(t, 8, r, err)
+		}
+		if got := all.dials() - before; got > 0 {
+			t.Errorf("%d connections were opened", got)
+		}
+	})
+}
+
+func TestAReadEndsWhenAStreamGivesItsRound(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c := newFleet(onReads(silent), onReads(silent)).client()
+		watch(t, c, 1, 8, step)
+		go c.Wait(t.Context(), 9)
+		r, err := c.Get(t.Context(), 9)
+		if wantRound(t, 9, r, err); time.Since(r.Due) > step {
+			t.Errorf("it came %v late", time.Since(r.Due))
+		}
+	})
+}
+
+// Every mirror restarts, and refuses streams until it has caught up.
+func TestAClientThatLostAllMirrorsMakesOneHandshakeWithEach(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		restarted := network().Due(10).Add(period / 2)
+		all := startMirrors(t, 6, func(r *http.Request) (*http.Response, error) {
+			if since := time.Since(restarted); isStream(r) && since >= 0 && since < 15*time.Second {
+				return respond(http.StatusServiceUnavailable, nil)
+			}
+			return honest(r)
+		})
+		c := all.client()
+		watch(t, c, 1, 10, promised)
+		time.Sleep(time.Until(restarted))
+		before := all.dials()
+		all.cut(0)
+		watch(t, c, 11, 11, time.Minute)
+		if got := all.dials() - before; got > 6 {
+			t.Errorf("%d connections were opened", got)
+		}
+	})
+}
+
+// The overdue rounds of a minute come all at once, while the caller is busy.
+func TestTheRoundsThatEndAHaltAreNotReadAgain(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		f := newFleet(upTo(func() uint64 {
+			if current() < 40 {
+				return min(10, current())
+			}
+			return current()
+		}))
+		c := f.client()
+		watch(t, c, 1, 11, time.Hour)
+		time.Sleep(time.Second)
+		f.servers[0] = onReads(silent)
+		ctx, cancel := context.WithTimeout(t.Context(), step)
+		defer cancel()
+		for number := uint64(12); number <= 40; number++ {
+			r, err := c.Wait(ctx, number)
+			wantRound(t, number, r, err)
+		}
+	})
+}
+
+// The halt ends at the last server alone, just before the read. Its stream has hung since its last heartbeat.
+func TestAnOldHeartbeatIsNoAnswerToARead(t *testing.T) {
+	for phase := range time.Duration(10) {
+		onFakeClock(t, func(t *testing.T) {
+			var over atomic.Bool
+			good := while(func() bool { return !over.Load() }, upTo(func() uint64 {
+				if over.Load() {
+					return current()
+				}
+				return min(10, current())
+			}))
+			c, stop := haltAt10(t, newFleet(append(slices.Repeat([]server{stuckAt(10)}, 5), good)...))
+			defer stop()
+			time.Sleep(phase * period / 8)
+			over.Store(true)
+			began := time.Now()
+			r, err := c.Get(t.Context(), 15)
+			if wantRound(t, 15, r, err); time.Since(began) > promised {
+				t.Errorf("it took %v", time.Since(began))
+			}
+		})
+	}
+}
+
+// A full mirror closes further streams first, so idle connections would push out the streams that make them needless.
+func TestReadsInAHaltHoldAPlaceAtOneMirrorOnly(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var open atomic.Int64
+		all := startMirrors(t, 6, stuckAt(10), func(s *httptest.Server) {
+			s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+				open.Add(map[http.ConnState]int64{http.StateNew: 1, http.StateClosed: -1}[state])
+			}
+		})
+		c := all.client()
+		watch(t, c, 1, 10, promised)
+		ctx, stop := context.WithCancel(t.Context())
+		defer stop()
+		go c.Wait(ctx, 11)
+		c.Get(ctx, 50) // which dials every mirror
+		advanceTo(16)
+		c.Latest(ctx)
+		time.Sleep(step)
+		if got := open.Load(); got > 6+1 {
+			t.Errorf("%d connections are open", got)
+		}
+	})
+}
+
+func TestAWatchThatIsALittleBehindKeepsItsStreams(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		all := startMirrors(t, 3, honest)
+		c := all.client()
+		watch(t, c, 1, 30, promised)
+		before := all.dials()
+		for number := uint64(1); number < 6; number++ {
+			time.Sleep(period)
+			watch(t, c, number, number, time.Hour)
+		}
+		watch(t, c, 36, 45, promised)
+		if got := all.dials() - before; got > 1 { // for the reads
+			t.Errorf("%d connections were opened", got)
+		}
+	})
+}
