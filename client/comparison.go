@@ -183,9 +183,16 @@ func (c *Client) compareWith(ctx context.Context, server string) (reading, error
 	return read, err
 }
 
-// compareOnOpening is the first request of a stream. It counts as a comparison if the server has shown its whole
-// lineage, or a client that had lost its streams would dial each server twice.
-func (c *Client) compareOnOpening(ctx context.Context, server string) error {
+// needsComparison reports whether half the notice has passed since a server was asked.
+func (c *Client) needsComparison(server string) bool {
+	c.lineage.mu.Lock()
+	defer c.lineage.mu.Unlock()
+	return !c.covers(c.lineage.witness(server), noRound, c.momentIn(c.notice()/2))
+}
+
+// compareOnStream is compareWith on a stream's connection, which spares a crowd the handshakes of a comparison.
+// It stands for one only if the server has shown its whole lineage.
+func (c *Client) compareOnStream(ctx context.Context, server string) error {
 	began := c.momentIn(0)
 	read, err := c.compareWith(ctx, server)
 	c.lineage.mu.Lock()

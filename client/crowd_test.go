@@ -145,6 +145,29 @@ func TestAClientThatLostAllMirrorsMakesOneHandshakeWithEach(t *testing.T) {
 	})
 }
 
+// The overdue rounds come one after another, and from the first mirror sooner than from the others.
+func TestTheEndOfAHaltCostsAWatchNoHandshake(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		resuming := func(late time.Duration) server {
+			return upTo(func() uint64 {
+				return min(current(), 10+uint64(max(0, time.Since(network().Due(40))-late)/step))
+			})
+		}
+		all := append(startMirrors(t, 1, resuming(time.Second)), startMirrors(t, 5, resuming(1300*time.Millisecond))...)
+		c := all.clientOf(reader())
+		var before atomic.Int64
+		time.AfterFunc(time.Until(c.Due(40)), func() { before.Store(all.dials()) })
+		for r, err := range c.Watch(t.Context(), 1) {
+			if chaintest.Must(r, err).Number == 42 {
+				break
+			}
+		}
+		if got := all.dials() - before.Load(); got > 0 {
+			t.Errorf("%d connections were opened", got)
+		}
+	})
+}
+
 // The overdue rounds of a minute come all at once, while the caller is busy.
 func TestTheRoundsThatEndAHaltAreNotReadAgain(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {

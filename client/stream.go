@@ -59,7 +59,7 @@ func (s *stream) fault() error {
 func (s *stream) run() error {
 	<-s.lineage.first // no round is passed on sooner, and the comparison leaves its connections to the streams
 	// Asking for the lineage opens the connection, and compares this server's with the others'.
-	if err := s.compareOnOpening(s.ctx, s.server); err != nil {
+	if err := s.compareOnStream(s.ctx, s.server); err != nil {
 		return err
 	}
 	if _, err := s.prepare(nearRounds); err != nil {
@@ -88,6 +88,12 @@ func (s *stream) serve(ask follow.Action) error {
 		if s.idle {
 			s.checkForReads()
 		}
+		// A halt ends with many epochs at once. If this server's stream were not the first to give them, it would be dialled.
+		if s.isLate() && s.feed.hasWaiters() && s.needsComparison(s.server) {
+			if err := s.compareOnStream(s.ctx, s.server); err != nil {
+				return err
+			}
+		}
 		count, err := s.prepare(left)
 		if err != nil {
 			return err
@@ -101,11 +107,14 @@ func (s *stream) serve(ask follow.Action) error {
 	return nil
 }
 
+// isLate reports whether the stream's last event was a heartbeat, though its next round is due.
+func (s *stream) isLate() bool { return s.idle && !s.now().Before(s.Due(s.next)) }
+
 // prepare fetches the seals of up to two blocks while the connection is free, and returns how many of the wanted
 // events to ask for. Seals exist long before their rounds, except in a halt. It then asks for a single event, which
 // leaves the connection free for the seal when the round has come.
 func (s *stream) prepare(wanted int) (count int, err error) {
-	if s.idle && s.feed.hasReaders.Load() && !s.now().Before(s.Due(s.next)) { // see check
+	if s.isLate() && s.feed.hasReaders.Load() { // see check
 		wanted = 1
 	}
 	perBlock := s.chain.RoundsPerBlock()

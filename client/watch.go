@@ -120,7 +120,7 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 			}
 			next++
 			present := max(c.RoundAt(c.now()), c.feed.newest().Number)
-			if next < batchAt || present < next+nearRounds || c.feed.held(next) != nil {
+			if next < batchAt || present < next+nearRounds || c.feed.makesBatchNeedless(next) {
 				continue
 			}
 			// A short batch means that the servers are behind too, or busy. Ranges
