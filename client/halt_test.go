@@ -127,13 +127,14 @@ func TestAMirrorThatWinsOneReadCannotWasteTheHandshakeThatAnotherIsOwed(t *testi
 			}
 			return stuckAt(2)(r)
 		}
-		all := slices.Concat(startMirrors(t, 1, hostile), startMirrors(t, 6, closing), startMirrors(t, 1, good))
+		all := slices.Concat(startMirrors(t, 1, hostile), startMirrors(t, 3, onReads(silent)),
+			startMirrors(t, 15, closing), startMirrors(t, 1, good), startMirrors(t, 15, closing))
 		c := all.client()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		go c.Wait(ctx, 3)
+		go c.Wait(ctx, 1000)
 		time.Sleep(20 * time.Second)
-		reads(t, c, 4, 8*time.Second)
+		reads(t, c, 2, 5*time.Second)
 		time.Sleep(time.Minute)
 	})
 }
