@@ -415,45 +415,46 @@ func TestAForgedLineageCostsAnHonestServerNoSecondRequest(t *testing.T) {
 	})
 }
 
-// The client idles through the true handovers. The honest server holds the first, but is catching up, so it names no
-// total and refuses streams. The forger's stream teaches a longer lineage, and then holds its round back for a while.
+// The client idles through the true handovers. The honest server is catching up, so it names no total and refuses
+// streams. The forger's stream teaches a longer lineage, and holds its round back until the other has been dialled.
 func TestAStreamsOpeningPassesForNoComparisonThatItHasNotMade(t *testing.T) {
 	longFork := chaintest.New(3, 7, changingParams)
 	for height := range uint64(2) {
 		longFork.Change(2+height, spec.Changes{Renewals: longFork.Renew(2+height, int(height))})
 	}
-	onFakeClock(t, func(t *testing.T) {
-		var changed atomic.Bool
-		before, forged := serving(retired(), 0), serving(longFork, 2)
-		forger := func(r *http.Request) (*http.Response, error) {
-			if !changed.Load() {
-				return before(r)
-			} else if isStream(r) {
-				return slow(900*time.Millisecond, forged)(r)
+	for name, holdsAfter := range map[string]time.Duration{
+		"it holds the first handover": 0, "it gets that just after it was dialled": 700 * time.Millisecond,
+	} {
+		bubble(t, name, func(t *testing.T) {
+			wakes := changing().Due(25).Add(-2 * period)
+			before, forged := serving(retired(), 0), serving(longFork, 2)
+			forger := func(r *http.Request) (*http.Response, error) {
+				if time.Now().Before(wakes) {
+					return before(r)
+				} else if isStream(r) {
+					return slow(900*time.Millisecond, forged)(r)
+				}
+				return forged(r)
 			}
-			return forged(r)
-		}
-		behind := func(r *http.Request) (*http.Response, error) {
-			if !changed.Load() {
-				return before(r)
-			} else if !isLineage(r) {
-				return respond(503, nil)
+			behind := func(r *http.Request) (*http.Response, error) {
+				if time.Now().Before(wakes) {
+					return before(r)
+				} else if !isLineage(r) {
+					return respond(503, nil)
+				}
+				page := &spec.Lineage{Total: spec.UnknownTotal}
+				if r.FormValue("from") == "1" && time.Since(wakes) >= holdsAfter {
+					page.Handovers = changing().Handovers(1)[:1]
+				}
+				return respond(200, page.JSON())
 			}
-			page := &spec.Lineage{Total: spec.UnknownTotal}
-			if r.FormValue("from") == "1" {
-				page.Handovers = changing().Handovers(1)[:1]
-			}
-			return respond(200, page.JSON())
-		}
-		c := newClientOf(changing(), newFleet(slow(step, forger), behind))
-		chaintest.Must(c.Get(t.Context(), 2))
-		client.NoteRoundFromEveryServer(c, 2)
-		changed.Store(true)
-		time.Sleep(time.Until(changing().Due(25)) - 2*period)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		wantConflict(t, errorOf(c.Wait(ctx, 25)))
-	})
+			c := newClientOf(changing(), newFleet(slow(step, forger), behind))
+			chaintest.Must(c.Get(t.Context(), 2))
+			client.NoteRoundFromEveryServer(c, 2)
+			time.Sleep(time.Until(wakes))
+			wantConflict(t, errorOf(c.Wait(t.Context(), 25)))
+		})
+	}
 }
 
 // The dead server is due for a comparison every few rounds, and the streams make requests while they linger.
