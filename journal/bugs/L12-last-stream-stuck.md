@@ -1,6 +1,6 @@
 # L12: A client's last stream could hide rounds that its mirror had
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestTheLastStreamCannotHideARoundThatItsMirrorHas`, and "the last stream cannot hide a round that its mirror has" in `js/test/streams.test.js`
+**State:** fixed. **Found by:** a tester. **Test:** `TestTheLastStreamCannotHideARoundThatItsMirrorHas`, `TestTheOnlyMirrorsStreamCannotHideARound`, and "the last stream cannot hide a round that its mirror has" and "the only mirror's stream cannot hide a round" in `js/test/streams.test.js`
 
 **How it showed.** `TestWatchHasNoGaps` failed 2 runs of 197, with round 48 over 3 s late. In the new tests a round was 8 s late in Go, and 50 s late in TypeScript, whose test has blocks of the real length.
 
@@ -12,6 +12,7 @@ The machine in `internal/follow` has not changed, so `lab/storm` does not simula
 
 **What it costs.** While the beacon is late, a client that has lost all its streams but one makes a read every 2.5 s, and may need a connection for it.
 
-**What it leaves.** A client with a list of one server makes no such read, since its whole crowd would dial that server at every late round. It depends on that server, and waits until the request ends.
+**A list of one mirror** was at first left out, since its whole crowd would dial that mirror at every late round. Such a client now makes the read 1.5 s after the heartbeat, which is 4 s after its last round.
+So only a round that is 2 s late costs each such client a handshake. [R14](R14-liar-covers-for-last-stream.md) mended the read in Go.
 
-**What was run.** Both new tests failed without the fix, and pass with it.
+**What was run.** The new tests failed without the fix, and pass with it.
