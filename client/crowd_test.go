@@ -26,7 +26,6 @@ func haltAt10(t *testing.T, f *fleet) (_ *client.Client, stop func()) {
 	return c, stop
 }
 
-// The client has read before, so it has a connection for reads at its first mirror.
 func TestReadsInAHaltHearEveryMirrorOnTheStreamsConnections(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		var requests atomic.Int64
@@ -58,8 +57,8 @@ func TestReadsInAHaltHearEveryMirrorOnTheStreamsConnections(t *testing.T) {
 			time.Sleep(period / 10)
 		}
 		callers.Wait()
-		// Each read asks one mirror, and the others are asked once for each of their heartbeats.
-		if dials := all.dials() - before; dials > 1 || requests.Load() > reads+5*9 {
+		// Each mirror is asked once for each of its heartbeats.
+		if dials := all.dials() - before; dials > 0 || requests.Load() > 6*9 {
 			t.Errorf("%d reads made %d requests and %d connections", reads, requests.Load(), dials)
 		}
 	})

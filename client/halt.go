@@ -14,20 +14,36 @@ import (
 // as when a balancer has passed it to a machine that is behind. So the client checks by reading the round from the same
 // mirror. It does so for reads, which must hear every server before they report a halt, and for its last stream.
 
-// checkWait is how long a read waits for a stream to make a check. The next heartbeat takes 2.5 s at a period of 2 s.
-const checkWait = stalled + hedge
+const (
+	// checkWait is how long a read waits for a stream to make a check. That takes up to 2.5 s at a period of 2 s. With
+	// little to spare, a crowd that was slow would dial every mirror, and so become slower.
+	checkWait = 4 * time.Second
+	// readersEvents is the most that a client which reads asks of a further stream, so that its connection is soon free
+	// when a halt begins. The machine dials the other two streams again.
+	readersEvents = 3
+)
 
 // A check is a stream's next read of the round that it owes. In a halt, the stream of a client that reads asks for one
 // event at a time, and makes the check between two requests. More connections would take a crowd's streams' places.
 // One check answers all the reads that asked for it before it was sent, so none gets an answer older than itself.
 type check struct {
-	done   chan struct{} // is closed when lacked is set
-	lacked bool          // the mirror has said that it lacks the round, and so all later ones
+	done   chan struct{} // is closed when the rest is set
+	round  uint64
+	lacked bool // the mirror has said that it lacks the round, and so all later ones
+}
+
+// isForChecksAlone reports whether a read need make no request of its own, since the streams seem to show a halt.
+func (in *inquiry[T]) isForChecksAlone() bool {
+	return in.streamed != nil && !in.isEarly() && in.hasFrequentHeartbeats() && in.feed.seemsHalted(in.round)
+}
+
+func (c *Client) hasFrequentHeartbeats() bool {
+	return c.chain != nil && c.chain.Period()*5/4 <= stalled
 }
 
 // fetchUnlessLacked is [Client.fetchTogether], unless the server's stream finds that it lacks the round.
 func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string, limit int64) ([]byte, error) {
-	worthAWait := !in.isEarly() && in.chain != nil && in.chain.Period()*5/4 < checkWait // or heartbeats are too rare
+	worthAWait := !in.isEarly() && in.hasFrequentHeartbeats()
 	if worthAWait && in.feed.awaitCheck(in.settled, slices.Index(in.servers, server), in.round) {
 		return nil, ErrOverdue
 	} else if isClosed(in.settled) {
@@ -37,42 +53,41 @@ func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string
 }
 
 // awaitCheck reports whether a server has said since this call that it lacks a round.
-// It gives up as soon as the round is known to exist, or the server's stream ends.
+// It gives up as soon as the round is known to exist, or the server's stream fails.
 func (f *feed) awaitCheck(settled <-chan struct{}, server int, round uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	s := f.streams[server]
-	if s == nil || !s.works || round < f.next || f.head >= f.next {
+	if f.streams[server] == nil || f.faults[server] != nil || round < f.next || f.head >= f.next {
 		return false
-	} else if s.check == nil {
-		s.check = &check{done: make(chan struct{})}
+	} else if f.checks[server] == nil {
+		f.checks[server] = &check{done: make(chan struct{})}
 	}
-	next := s.check
+	next := f.checks[server]
 	over, stop := f.clock.after(checkWait)
 	defer stop()
-	for f.head < round && !isClosed(next.done) && !isClosed(over) && !isClosed(settled) && s.ctx.Err() == nil {
-		arrived := f.arrived
+	for f.head < round && f.streams[server] != nil && !isClosed(next.done) && !isClosed(over) && !isClosed(settled) {
+		arrived, ended := f.arrived, f.streams[server].ended
 		f.mu.Unlock()
 		select {
 		case <-arrived:
 		case <-next.done:
 		case <-over:
 		case <-settled:
-		case <-s.ctx.Done():
+		case <-ended:
 		}
 		f.mu.Lock()
 	}
-	return f.head < round && isClosed(next.done) && next.lacked
+	return f.head < round && isClosed(next.done) && next.lacked && next.round <= round
 }
 
 // checkForReads makes the check that reads are waiting for, if there is one. The stream's connection must be free.
 func (s *stream) checkForReads() {
 	s.feed.mu.Lock()
-	wanted, round := s.check, s.feed.next
-	s.check = nil
+	wanted, round := s.feed.checks[s.mirror], s.feed.next
+	delete(s.feed.checks, s.mirror)
 	s.feed.mu.Unlock()
 	if wanted != nil {
-		wanted.lacked = isLack(s.readRound(s.ctx, round))
+		wanted.round, wanted.lacked = round, isLack(s.readRound(s.ctx, round))
 		close(wanted.done)
 	}
 }

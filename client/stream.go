@@ -23,12 +23,12 @@ type stream struct {
 	asks   chan follow.Action
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+	ended  chan struct{} // is closed when the machine has closed it
 
 	// The feed's lock guards these.
 	works  bool          // it has given a round or a heartbeat
 	missed time.Duration // by the feed's clock, at its last heartbeat or else its start
 	lacks  uint64        // the round that it owed at its last event, if that was a heartbeat
-	check  *check        // the one that reads are waiting for, if any
 
 	next  uint64 // the round that it must give next
 	idle  bool   // whether its last event was a heartbeat
@@ -37,7 +37,7 @@ type stream struct {
 
 func (c *Client) openStream(mirror int, next uint64) *stream {
 	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next}
-	s.missed = c.feed.clock.read().missed
+	s.ended, s.missed = make(chan struct{}), c.feed.clock.read().missed
 	own := map[origin]*connection{}
 	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
 	go func() {
@@ -85,16 +85,14 @@ func (s *stream) serve(ask follow.Action) error {
 	}
 	s.next, s.spoke = ask.From, false
 	for left := ask.Count; left > 0; {
-		if s.idle {
-			s.checkForReads()
-		}
+		s.checkForReads()
 		// A halt ends with many epochs at once. If this server's stream were not the first to give them, it would be dialled.
 		if s.isLate() && s.feed.hasWaiters() && s.needsComparison(s.server) {
 			if err := s.compareOnStream(s.ctx, s.server); err != nil {
 				return err
 			}
 		}
-		count, err := s.prepare(left)
+		count, err := s.prepare(min(left, s.mostEvents(ask)))
 		if err != nil {
 			return err
 		}
@@ -107,6 +105,17 @@ func (s *stream) serve(ask follow.Action) error {
 	return nil
 }
 
+// mostEvents returns how long a request may be, for the connection to be free when a [check] is wanted.
+func (s *stream) mostEvents(ask follow.Action) int {
+	switch reads := s.feed.hasReaders.Load(); {
+	case reads && (s.isLate() || (s.feed.seemsHalted(s.next) && s.now().After(s.Due(s.next)))):
+		return 1
+	case reads && ask.Role == follow.Further:
+		return readersEvents
+	}
+	return ask.Count
+}
+
 // isLate reports whether the stream's last event was a heartbeat, though its next round is due.
 func (s *stream) isLate() bool { return s.idle && !s.now().Before(s.Due(s.next)) }
 
@@ -114,9 +123,6 @@ func (s *stream) isLate() bool { return s.idle && !s.now().Before(s.Due(s.next))
 // events to ask for. Seals exist long before their rounds, except in a halt. It then asks for a single event, which
 // leaves the connection free for the seal when the round has come.
 func (s *stream) prepare(wanted int) (count int, err error) {
-	if s.isLate() && s.feed.hasReaders.Load() { // see check
-		wanted = 1
-	}
 	perBlock := s.chain.RoundsPerBlock()
 	for blocks := 0; blocks < 2 && count < wanted; blocks++ {
 		round := s.next + uint64(count)
