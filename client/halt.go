@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,14 +28,24 @@ const (
 // event at a time, and makes the check between two requests. More connections would take a crowd's streams' places.
 // One check answers all the reads that asked for it before it was sent, so none gets an answer older than itself.
 type check struct {
-	done   chan struct{} // is closed when the rest is set
-	round  uint64
-	lacked bool // the mirror has said that it lacks the round, and so all later ones
+	done  chan struct{} // is closed when the rest is set
+	round uint64
+	err   error // a mirror that lacks the round lacks all later ones
 }
 
-// isForChecksAlone reports whether a read need make no request of its own, since the streams seem to show a halt.
+// isForChecksAlone reports whether a read need make no request of its own, since the streams seem to show a halt or its end.
 func (in *inquiry[T]) isForChecksAlone() bool {
-	return in.streamed != nil && !in.isEarly() && in.hasFrequentHeartbeats() && in.feed.seemsHalted(in.round)
+	return in.streamed != nil && !in.isEarly() && in.hasFrequentHeartbeats() &&
+		(in.feed.seemsHalted(in.round) || in.feed.isCatchingUp(in.round))
+}
+
+// isCatchingUp reports whether streams that had reached the present are
+// giving overdue rounds, and will soon come to one that the client has not seen.
+func (f *feed) isCatchingUp(round uint64) bool {
+	stale := f.client.oldestCurrent()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.live && f.head < min(round, stale) && round <= f.head+keptRounds && f.clock.now()-f.headAt < stalled
 }
 
 func (c *Client) hasFrequentHeartbeats() bool {
@@ -52,32 +63,40 @@ func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string
 	return in.fetchTogether(ctx, server, path, limit)
 }
 
-// awaitCheck reports whether a server has said since this call that it lacks a round.
-// It gives up as soon as the round is known to exist, or the server's stream fails.
+// awaitCheck reports whether a server has said since this call that it lacks a round. It gives up as soon as the round
+// is known to exist, or the server's stream fails. It goes on waiting while that stream brings the overdue rounds.
 func (f *feed) awaitCheck(settled <-chan struct{}, server int, round uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.streams[server] == nil || f.faults[server] != nil || round < f.next || f.head >= f.next {
+	if f.faults[server] != nil || round < f.next || f.head > f.next {
 		return false
-	} else if f.checks[server] == nil {
-		f.checks[server] = &check{done: make(chan struct{})}
 	}
-	next := f.checks[server]
-	over, stop := f.clock.after(checkWait)
-	defer stop()
-	for f.head < round && f.streams[server] != nil && !isClosed(next.done) && !isClosed(over) && !isClosed(settled) {
-		arrived, ended := f.arrived, f.streams[server].ended
+	over := make(chan struct{})
+	timer := f.clock.afterFunc(checkWait, func() { close(over) })
+	defer timer.stop()
+	var next *check
+	for s := f.streams[server]; s != nil && f.head < round && !isClosed(over) && !isClosed(settled); s = f.streams[server] {
+		if next == nil || isClosed(next.done) {
+			next = cmp.Or(f.checks[server], &check{done: make(chan struct{})})
+			f.checks[server] = next
+		}
+		arrived, gave := f.arrived, s.gave
 		f.mu.Unlock()
 		select {
 		case <-arrived:
 		case <-next.done:
 		case <-over:
 		case <-settled:
-		case <-ended:
+		case <-s.ended:
 		}
 		f.mu.Lock()
+		if isClosed(next.done) && next.err != nil {
+			return isLack(next.err) && f.head < round && next.round <= round
+		} else if s.gave > gave && round <= s.gave+keptRounds {
+			timer.restart()
+		}
 	}
-	return f.head < round && isClosed(next.done) && next.lacked && next.round <= round
+	return false
 }
 
 // checkForReads makes the check that reads are waiting for, if there is one. The stream's connection must be free.
@@ -87,7 +106,7 @@ func (s *stream) checkForReads() {
 	delete(s.feed.checks, s.mirror)
 	s.feed.mu.Unlock()
 	if wanted != nil {
-		wanted.round, wanted.lacked = round, isLack(s.readRound(s.ctx, round))
+		wanted.round, wanted.err = round, s.readRound(s.ctx, round)
 		close(wanted.done)
 	}
 }

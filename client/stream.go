@@ -28,15 +28,18 @@ type stream struct {
 	// The feed's lock guards these.
 	works  bool          // it has given a round or a heartbeat
 	missed time.Duration // by the feed's clock, at its last heartbeat or else its start
+	gave   uint64        // its last round
 	lacks  uint64        // the round that it owed at its last event, if that was a heartbeat
 
 	next  uint64 // the round that it must give next
 	idle  bool   // whether its last event was a heartbeat
+	fresh bool   // whether it has had no event yet
 	spoke bool   // whether it has begun to answer the machine's last request
 }
 
 func (c *Client) openStream(mirror int, next uint64) *stream {
-	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next}
+	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next,
+		fresh: true}
 	s.ended, s.missed = make(chan struct{}), c.feed.clock.read().missed
 	own := map[origin]*connection{}
 	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
@@ -85,7 +88,9 @@ func (s *stream) serve(ask follow.Action) error {
 	}
 	s.next, s.spoke = ask.From, false
 	for left := ask.Count; left > 0; {
-		s.checkForReads()
+		if s.idle || s.fresh {
+			s.checkForReads()
+		}
 		// A halt ends with many epochs at once. If this server's stream were not the first to give them, it would be dialled.
 		if s.isLate() && s.feed.hasWaiters() && s.needsComparison(s.server) {
 			if err := s.compareOnStream(s.ctx, s.server); err != nil {
@@ -110,7 +115,7 @@ func (s *stream) mostEvents(ask follow.Action) int {
 	switch reads := s.feed.hasReaders.Load(); {
 	case reads && (s.isLate() || (s.feed.seemsHalted(s.next) && s.now().After(s.Due(s.next)))):
 		return 1
-	case reads && ask.Role == follow.Further:
+	case reads && ask.Role == follow.Further && s.next >= s.oldestCurrent():
 		return readersEvents
 	}
 	return ask.Count
@@ -167,7 +172,7 @@ func (s *stream) listen(path string, count int) error {
 		if !isRound && string(data) != ":" {
 			continue
 		}
-		count, s.idle = count-1, !isRound
+		count, s.idle, s.fresh = count-1, !isRound, false
 		ctx := purpose{}.attach(s.ctx) // should the seal be missing after all, it cannot come on this connection
 		if count == 0 {
 			_, _ = io.Copy(io.Discard, answer) // unless that is free
@@ -192,7 +197,7 @@ func (s *stream) listen(path string, count int) error {
 // takeIn verifies a round from the stream's server, and leaves it in the feed.
 // Honest servers all send the same text, so each later copy of a round costs only a hash.
 func (s *stream) takeIn(ctx context.Context, round uint64, text []byte) error {
-	digest := sha256.Sum256(text)
+	digest := sha256.Sum256(bytes.TrimSpace(text))
 	if s.feed.hasHeard(round, digest) {
 		s.lineage.noteRound(s.server, round)
 		return nil
