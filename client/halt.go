@@ -75,7 +75,8 @@ func (f *feed) awaitCheck(settled <-chan struct{}, server int, round uint64) boo
 	timer := f.clock.afterFunc(checkWait, func() { close(over) })
 	defer timer.stop()
 	var next *check
-	for s := f.streams[server]; s != nil && f.head < round && !isClosed(over) && !isClosed(settled); s = f.streams[server] {
+	for f.streams[server] != nil && f.head < round && !isClosed(over) && !isClosed(settled) {
+		s := f.streams[server]
 		if next == nil || isClosed(next.done) {
 			next = cmp.Or(f.checks[server], &check{done: make(chan struct{})})
 			f.checks[server] = next
@@ -101,14 +102,23 @@ func (f *feed) awaitCheck(settled <-chan struct{}, server int, round uint64) boo
 
 // checkForReads makes the check that reads are waiting for, if there is one. The stream's connection must be free.
 func (s *stream) checkForReads() {
-	s.feed.mu.Lock()
-	wanted, round := s.feed.checks[s.mirror], s.feed.next
-	delete(s.feed.checks, s.mirror)
-	s.feed.mu.Unlock()
-	if wanted != nil {
-		wanted.round, wanted.err = round, s.readRound(s.ctx, round)
+	if wanted := s.feed.takeCheck(s); wanted != nil {
+		wanted.err = s.readRound(s.ctx, wanted.round)
 		close(wanted.done)
 	}
+}
+
+// takeCheck returns nil if no check is wanted, or the machine has closed the stream.
+func (f *feed) takeCheck(s *stream) *check {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	wanted := f.checks[s.mirror]
+	if wanted == nil || f.streams[s.mirror] != s {
+		return nil
+	}
+	delete(f.checks, s.mirror)
+	wanted.round = f.next
+	return wanted
 }
 
 // readRound reads a round from the stream's own server, and leaves it in the feed.
