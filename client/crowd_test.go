@@ -167,6 +167,35 @@ func TestTheEndOfAHaltCostsAWatchNoHandshake(t *testing.T) {
 	})
 }
 
+// The overdue rounds take 3 s to come out, and every mirror refuses the reads until then.
+func TestReadsAtTheEndOfAHaltWaitForTheStreams(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		resumes := network().Due(40)
+		all := startMirrors(t, 6, upTo(func() uint64 {
+			return min(current(), 10+uint64(max(0, time.Since(resumes))/(10*step)))
+		}))
+		c := all.client()
+		var callers sync.WaitGroup
+		callers.Go(func() { watch(t, c, 1, 42, time.Hour) })
+		advanceTo(9)
+		chaintest.Must(c.Latest(t.Context()))
+		time.Sleep(time.Until(resumes) - time.Second/2)
+		before := all.dials()
+		for range 30 {
+			callers.Go(func() {
+				if _, err := c.Get(t.Context(), 38); err != nil && time.Since(resumes) > 10*step {
+					t.Error(err)
+				}
+			})
+			time.Sleep(10 * step)
+		}
+		callers.Wait()
+		if got := all.dials() - before; got > 0 {
+			t.Errorf("%d connections were opened", got)
+		}
+	})
+}
+
 // The overdue rounds of a minute come all at once, while the caller is busy.
 func TestTheRoundsThatEndAHaltAreNotReadAgain(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {

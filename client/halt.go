@@ -1,7 +1,6 @@
 package client
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -16,9 +15,11 @@ import (
 // mirror. It does so for reads, which must hear every server before they report a halt, and for its last stream.
 
 const (
-	// checkWait is how long a read waits for a stream to make a check. That takes up to 2.5 s at a period of 2 s. With
+	// checkWait is how long a read waits for the streams in all. A check takes up to 2.5 s at a period of 2 s. With
 	// little to spare, a crowd that was slow would dial every mirror, and so become slower.
 	checkWait = 4 * time.Second
+	// backlogGap is how far apart overdue rounds may come, for the streams to count as catching up.
+	backlogGap = 2 * time.Second
 	// readersEvents is the most that a client which reads asks of a further stream, so that its connection is soon free
 	// when a halt begins. The machine dials the other two streams again.
 	readersEvents = 3
@@ -33,19 +34,9 @@ type check struct {
 	err   error // a mirror that lacks the round lacks all later ones
 }
 
-// isForChecksAlone reports whether a read need make no request of its own, since the streams seem to show a halt or its end.
+// isForChecksAlone reports whether a read need make no request of its own, since the streams seem to show a halt.
 func (in *inquiry[T]) isForChecksAlone() bool {
-	return in.streamed != nil && !in.isEarly() && in.hasFrequentHeartbeats() &&
-		(in.feed.seemsHalted(in.round) || in.feed.isCatchingUp(in.round))
-}
-
-// isCatchingUp reports whether streams that had reached the present are
-// giving overdue rounds, and will soon come to one that the client has not seen.
-func (f *feed) isCatchingUp(round uint64) bool {
-	stale := f.client.oldestCurrent()
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	return f.live && f.head < min(round, stale) && round <= f.head+keptRounds && f.clock.now()-f.headAt < stalled
+	return in.streamed != nil && !in.isEarly() && in.hasFrequentHeartbeats() && in.feed.seemsHalted(in.round)
 }
 
 func (c *Client) hasFrequentHeartbeats() bool {
@@ -54,50 +45,77 @@ func (c *Client) hasFrequentHeartbeats() bool {
 
 // fetchUnlessLacked is [Client.fetchTogether], unless the server's stream finds that it lacks the round.
 func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string, limit int64) ([]byte, error) {
-	worthAWait := !in.isEarly() && in.hasFrequentHeartbeats()
-	if worthAWait && in.feed.awaitCheck(in.settled, slices.Index(in.servers, server), in.round) {
-		return nil, ErrOverdue
-	} else if isClosed(in.settled) {
+	if !in.isEarly() && in.hasFrequentHeartbeats() {
+		if in.feed.awaitCheck(in.settled, in.streamsOver, slices.Index(in.servers, server), in.round) {
+			return nil, ErrOverdue
+		}
+		if _, ok := in.awaitBacklog(in.settled); ok { // the inquiry is about to see that too
+			select {
+			case <-in.settled:
+			case <-in.streamsOver:
+			}
+		}
+	}
+	if isClosed(in.settled) {
 		return nil, errSettled
 	}
 	return in.fetchTogether(ctx, server, path, limit)
 }
 
-// awaitCheck reports whether a server has said since this call that it lacks a round. It gives up as soon as the round
-// is known to exist, or the server's stream fails. It goes on waiting while that stream brings the overdue rounds.
-func (f *feed) awaitCheck(settled <-chan struct{}, server int, round uint64) bool {
+// awaitCheck reports whether a server has said since this call that it lacks a round.
+// It gives up as soon as any stream gives a new round, or the server's stream fails.
+func (f *feed) awaitCheck(settled, over <-chan struct{}, server int, round uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.faults[server] != nil || round < f.next || f.head > f.next {
+	if f.streams[server] == nil || f.faults[server] != nil || round < f.next || f.head >= f.next {
 		return false
+	} else if f.checks[server] == nil {
+		f.checks[server] = &check{done: make(chan struct{})}
 	}
-	over := make(chan struct{})
-	timer := f.clock.afterFunc(checkWait, func() { close(over) })
-	defer timer.stop()
-	var next *check
-	for f.streams[server] != nil && f.head < round && !isClosed(over) && !isClosed(settled) {
-		s := f.streams[server]
-		if next == nil || isClosed(next.done) {
-			next = cmp.Or(f.checks[server], &check{done: make(chan struct{})})
-			f.checks[server] = next
-		}
-		arrived, gave := f.arrived, s.gave
+	next, heard := f.checks[server], f.heard
+	for f.streams[server] != nil && f.heard == heard && !isClosed(next.done) && !isClosed(over) && !isClosed(settled) {
+		ended := f.streams[server].ended // the machine may dial it again
 		f.mu.Unlock()
 		select {
-		case <-arrived:
+		case <-heard:
 		case <-next.done:
 		case <-over:
 		case <-settled:
-		case <-s.ended:
+		case <-ended:
 		}
 		f.mu.Lock()
-		if isClosed(next.done) && next.err != nil {
-			return isLack(next.err) && f.head < round && next.round <= round
-		} else if s.gave > gave && round <= s.gave+keptRounds {
-			timer.restart()
-		}
 	}
-	return false
+	return f.head < round && isClosed(next.done) && isLack(next.err) && next.round <= round
+}
+
+// awaitBacklog waits while the streams bring the rounds that a halt has held up, since the answer will be among them.
+// Until then servers would refuse it, and a whole crowd would dial them all just when it has the most to do.
+func (in *inquiry[T]) awaitBacklog(stop <-chan struct{}) (value T, ok bool) {
+	for in.streamed != nil && !isClosed(stop) && !isClosed(in.streamsOver) {
+		heard := in.feed.nextText()
+		if value, ok = in.streamed(); ok || !in.feed.isCatchingUp(in.round) {
+			return value, ok
+		}
+		quiet := newAlarm(time.Second)
+		select {
+		case <-heard:
+		case <-quiet.rang:
+		case <-stop:
+		case <-in.streamsOver:
+		}
+		quiet.Stop()
+	}
+	return value, false
+}
+
+// isCatchingUp reports whether streams that had reached the present have
+// just given a stale round, and will soon come to one that the client has not seen.
+func (f *feed) isCatchingUp(round uint64) bool {
+	current := f.client.oldestCurrent()
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	near := f.head < min(round, current) && round <= f.head+keptRounds
+	return f.live && near && f.head > 0 && f.clock.now()-f.heardAt < backlogGap
 }
 
 // checkForReads makes the check that reads are waiting for, if there is one. The stream's connection must be free.

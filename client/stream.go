@@ -28,7 +28,6 @@ type stream struct {
 	// The feed's lock guards these.
 	works  bool          // it has given a round or a heartbeat
 	missed time.Duration // by the feed's clock, at its last heartbeat or else its start
-	gave   uint64        // its last round
 	lacks  uint64        // the round that it owed at its last event, if that was a heartbeat
 
 	next  uint64 // the round that it must give next
