@@ -282,3 +282,20 @@ func TestAWatchThatIsALittleBehindKeepsItsStreams(t *testing.T) {
 		}
 	})
 }
+
+// The honest mirror is 0.3 s away, so its seal is in time only on a connection that is open already.
+func TestADistantMirrorIsHeardOnOldBlocksThatAreReadSeldom(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(4 * pastBlocks)
+		const trip = 300 * time.Millisecond
+		all := mirrors{startMirror(t, archiveOf(otherPast(), 0)), startMirror(t, slow(trip, archiveOf(longPast(), 1)))}
+		all[1].handshakeTime.Store(int64(2 * trip))
+		c := all.clientOf(longPast().Reader())
+		for _, number := range []uint64{1, 3} { // the first teaches the lineage
+			chaintest.Must(c.Get(t.Context(), number))
+			time.Sleep(10 * time.Second)
+		}
+		wantConflict(t, errorOf(c.Get(t.Context(), firstForged)))
+		time.Sleep(time.Minute)
+	})
+}

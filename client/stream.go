@@ -43,8 +43,15 @@ func (c *Client) openStream(mirror int, next uint64) *stream {
 	own := map[origin]*connection{}
 	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
 	go func() {
-		s.cancel(s.run())
-		c.pool.giveBack(own)
+		err := s.run()
+		if s.ctx.Err() == nil {
+			c.pool.giveBack(own)
+		} else { // it was given up, and HTTP/2 would keep a connection that has gone silent
+			for _, conn := range own {
+				conn.Close()
+			}
+		}
+		s.cancel(err)
 		c.feed.hear(s, follow.Event{Kind: follow.Failed})
 	}()
 	return s

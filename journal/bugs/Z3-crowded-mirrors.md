@@ -7,4 +7,8 @@ This check passed before the fix of [G8](G8-two-streams.md), though only for two
 
 On the same mirrors, `halt-and-four-withhold` has a lag of up to 9 s, since they have no room even for the second streams of a crowd that searches.
 
-**The cause** of the failed reads has not been traced, and no fix has been tried. The simulated reader lacks the real one's right to overdraw its budget for handshakes when a read stalls, so real clients may do better.
+**The failed reads are the simulation's.** Its reader lacks the real one's rule that a read which has stalled for 2.5 s goes to every mirror, and may overdraw its budget for handshakes.
+With that rule added in a copy, seeds 1 to 3 had no failed read, where they had 61, 52 and 18. The simulation was left as it is, since that does not make the test pass.
+
+**The lag is a lack of places.** It stayed at 0.5 to 0.7 s in that copy. With 24,000 places at each mirror, and not 18,000, it was 0.22 s for seed 1.
+Seven mirrors of 18,000 have just over three places for each client, which needs two streams and a connection for reads. No change to the clients' rules for this was tried.
