@@ -93,7 +93,8 @@ func (f *feed) awaitCheck(settled, over <-chan struct{}, server int, round uint6
 func (in *inquiry[T]) awaitBacklog(stop <-chan struct{}) (value T, ok bool) {
 	for in.streamed != nil && !isClosed(stop) && !isClosed(in.streamsOver) {
 		heard := in.feed.nextText()
-		if value, ok = in.streamed(); ok || !in.feed.isCatchingUp(in.round) {
+		value, ok = in.streamed()
+		if ok || !in.feed.isCatchingUp(in.round) {
 			return value, ok
 		}
 		quiet := newAlarm(time.Second)
