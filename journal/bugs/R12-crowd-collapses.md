@@ -1,6 +1,6 @@
 # R12: A crowd of Go clients that was short of cores stayed late for minutes
 
-**State:** fixed in part. **Found by:** the promise check. **Test:** `TestAPauseOfTheClientCostsItNoStream`, `TestAClientThatIsShortOfCoresAsksNoMoreServers`, `TestAReadInAHaltMakesOneRequestIfTheClientHasStreams`, `TestAnOldHeartbeatIsNoAnswerToARead`, `TestReadsInAHaltHoldAPlaceAtOneMirrorOnly`, `TestAWatchThatIsALittleBehindKeepsItsStreams`, `TestHeartbeatsMayComeInABunchOnlyForTheTimeThatTheDriverMissed`, and, expected to fail, `TestAClientThatLostAllMirrorsMakesThreeHandshakesBeforeItsNextRound`
+**State:** fixed in part. **Found by:** the promise check. **Test:** `TestAPauseOfTheClientCostsItNoStream`, `TestAClientThatIsShortOfCoresAsksNoMoreServers`, the tests of `client/crowd_test.go`, such as `TestAClientThatLostAllMirrorsMakesOneHandshakeWithEach`, and, expected to fail, `TestAClientThatLostAllMirrorsMakesThreeHandshakesBeforeItsNextRound`
 
 **How it showed.** After the fix of [G8](G8-two-streams.md), 1,200 clients that shared three cores and made 800 reads a second were 19 s late when mirrors died in waves.
 From a halt on they were 76 to 117 s late, though all servers had long been well. No round was wrong or skipped.
@@ -8,40 +8,42 @@ From a halt on they were 76 to 117 s late, though all servers had long been well
 Some reads "failed after 0 ms" with "context deadline exceeded". The check makes a read's context of 10 s, and then notes the time. Its goroutine had waited
 for a core between the two, so the context had ended when the call began. The client was right to refuse, but its own work had made that queue.
 
-**Causes,** from profiles and counts of handshakes by their reason. No one function stood out: handshakes took about a third of the time.
+**Causes,** from profiles and counts of handshakes and requests by their reason. No one function stood out. The crowd can pay for about 1,100 handshakes a second, and most troubles called for more.
 
-1. The client took its own slowness for the mirrors' silence. It gave streams up, hedged, sent reads to all mirrors, and dialled for each. Go runs timers ahead of goroutines for which data has come, so even the timers that allowed for pauses did not notice.
-2. Each of those timers woke twenty times a second, and each answer woke every request that waited for a connection. Both costs grew with the queue.
-3. In a halt, every read of the present made a request at every mirror, and kept each connection for 30 s. That filled the mirrors, which close further streams first. Each stream came back and closed another.
-4. A watch that read for 5 s to catch up lost all its streams, and then dialled them again.
+1. The client took its own slowness for the mirrors' silence, and so gave streams up, hedged and dialled. Each of its timers woke twenty times a second, and each answer woke every waiting request.
+2. Nearly all reads were of rounds that the streams had given, or were about to. Each still needed a request and a connection, so they piled up in an outage and dialled beside the streams.
+3. In a halt and at its end, each read dialled every mirror. That filled the mirrors, which closed streams, which were dialled again.
+4. A mirror that is catching up refuses streams, and each refusal threw a sound connection away. One client made 53 handshakes in 15 s.
+5. Rounds that come all at once outran the 16 that a client kept, so a caller read them again one by one. They also outran the other mirrors' streams, so each mirror was dialled for its lineage.
+6. Every stream's copy of a round was decoded and checked.
 
 **The fix.**
 
-1. The streams' machine, and the reads' limits on silence, run on a clock that stands still while the process is late (`client/listening.go`). The machine allows heartbeats to come in a bunch for the time that was missed.
-2. One clock serves all of a client's reads, and an answer wakes one waiting request.
-3. A read takes a stream's next heartbeat for that mirror's answer (`client/heartbeats.go`). A connection that only heard a mirror is closed after 4 s.
-4. A watch that is up to 64 rounds behind keeps its streams.
+1. Limits on silence run on a clock that stands still while the process is late (`client/listening.go`). An answer wakes one waiting request.
+2. `Get` and `Latest` take what the streams have given, and a read ends when a stream gives its round.
+3. In a halt, mirrors are asked on their streams' connections ([R13](R13-stuck-stream-speaks.md)). Reads wait up to 4 s for streams that are bringing overdue rounds. A connection that only confirmed a denial is closed after 4 s.
+4. A refused stream's connection is used again, for up to 30 s.
+5. A client keeps 64 rounds, and a watch that is so far behind keeps its streams. A stream compares lineages on its own connection, when it opens and in a halt ([R16](R16-opening-passes-for-comparison.md)).
+6. A copy whose hash is known is not checked again.
 
-Closing idle connections at each heartbeat was tried, and undone. It cost a stream that was opened anew one more handshake than `TestALateBeaconStartsNoStampede` allows.
+**Attempts that were undone.** Closing idle connections at each heartbeat cost a handshake too many. Heartbeats that stood for answers gave a false halt (R13). Brief connections for all reads caused
+[R15](R15-owed-handshake-wasted.md) and [R17](R17-distant-mirror-not-heard.md). A wait of only 2.75 s for the streams' checks left a slow crowd dialling all through a halt.
 
-Counting the request that opens a stream as a comparison of lineages was also undone, after the whole run below. A review saw that it asks from the client's newest
-handover, which may be a forger's, so an honest mirror's empty page would have passed for agreement. That was not played.
+**The cost.** In a halt, a waiting client's `Latest`, or `Get` of an overdue round, takes up to 3 s to fail, and up to 4 s as the halt begins. It took 1 s with two streams.
+`Latest` gives the streams' newest round until that is stale, so a round that every stream holds back shows there up to 3 s late. A client that reads renews its further streams' requests every 6 s, and not every 12 s.
+A client keeps 48 more rounds. A process that is short of cores finds dead mirrors later by the wall clock. The TypeScript driver still counts its own pauses against streams.
 
-**The cost.** In a halt, a waiting client's `Latest`, or `Get` of an overdue round, takes up to 3 s to fail, where it took up to 1 s. A stream that is stuck at a mirror that is well speaks for that mirror until its request ends.
-A process that is short of cores finds dead mirrors later by the wall clock. A waiting client wakes five times a second. One that seldom asks every mirror pays handshakes each time.
-The TypeScript client has the machine's new rule, but its driver still counts its own pauses against streams.
+**What is left.** A client that has lost all its mirrors needs a handshake with each: it cannot tell slow mirrors from those that hang, and its first round must wait for every mirror's lineage.
+For this crowd that is 7,200 handshakes, or over 6 s of its cores, before the reads and comparisons that still dial beside the streams. Clients that have cores of their own do not queue in that way.
 
-**What is left.** A client that has lost all its mirrors dials them all as soon as a round is overdue, and so do its reads that have stalled. That is some ten handshakes, where two streams took about three.
-A crowd that shares few cores is late until it has paid for them, and reads that keep arriving draw that out.
+**Run.** The tests of causes 2 to 5 fail without the fix. Cause 6 has no test. These are the crowd's worst lags in seconds, each from one whole run of the promise check. The last had two cores for the mirrors and not three, on a busy machine.
 
-**Run.** The first, second, third, fifth and sixth tests fail without the fix. These are the crowd's worst lags in seconds, in single runs of some steps of the promise check, with a profiler, on a machine whose other cores were overloaded:
+| with | mirrors die in waves | all are killed | a halt | afterwards | all lose their data |
+| --- | --- | --- | --- | --- | --- |
+| no fix | 19 | 15 | 76 | 95 | 117 |
+| the clock, and heartbeats as answers | 1.8 | 15 | 23 | 38 | 47 |
+| the same, in another run | | 14 | 23 | 26 | 2.8 |
+| this fix | 1.7 | 14 | 14 | 0.7 | 0.2 |
 
-| with | mirrors die in waves | all are killed | a halt | afterwards |
-| --- | --- | --- | --- | --- |
-| no fix | 27 | 51 | 122 | |
-| the clock | 2.6 | 13 | 41 | |
-| and the heartbeats | | 14 | 23 | 34 |
-| and the attempt that was undone, beside the fix of [Q6](Q6-retired-keys-forge-their-past.md) | | 13 | 74 | 88 |
-
-In a whole run with the fix, the crowd had every round within 1.8 s of the first client through all the faults of some mirrors or members, and no read timed out. Its start took up to 4.3 s.
-It was still 15 s late when all servers were killed, 23 s in the halt that followed, and 38 to 46 s afterwards, and some 19,000 reads timed out in those steps. **So it does not yet recover from those two together.**
+In the last run P30, P31, P38 and P42 to P44 were kept. P32 to P37 were unsure, with 332 late events, where the run before had some 3,900. **The crowd now recovers, but is still 14 s late when it must dial every mirror at once.**
+That run also broke P49, with second streams of up to 353 ms. Whether the fewer cores caused that was not settled. Shorter runs of earlier versions of this fix had lags of 18 to 24 s at the end of the halt.
