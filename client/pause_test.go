@@ -130,6 +130,8 @@ func TestAPauseOfTheClientCostsItNoStream(t *testing.T) {
 // Fifty goroutines share the client's one core, so each turn at it takes half a second or more. Its timers
 // still run on time. The first server answers after four turns, which is as soon as a real one could be heard.
 func TestAClientThatIsShortOfCoresAsksNoMoreServers(t *testing.T) {
+	// The test's servers make their chain at their first answer, which would be a real silence.
+	chaintest.Must(newFleet(honest).client(client.AfterFirstComparison()).Get(t.Context(), 1))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var done atomic.Bool
 	defer done.Store(true)
