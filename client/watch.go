@@ -91,7 +91,7 @@ func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, er
 			cancel()
 		}
 	}()
-	r, err := c.Get(ctx, round)
+	r, err := c.get(ctx, round, nil)
 	if err != nil && len(heard) > 0 {
 		return <-heard, nil
 	}
@@ -119,7 +119,8 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 				return
 			}
 			next++
-			if next < batchAt || max(c.RoundAt(c.now()), c.feed.newest().Number) < next+keptRounds {
+			present := max(c.RoundAt(c.now()), c.feed.newest().Number)
+			if next < batchAt || present < next+nearRounds || c.feed.makesBatchNeedless(next) {
 				continue
 			}
 			// A short batch means that the servers are behind too, or busy. Ranges
