@@ -223,6 +223,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round took 15 s or more | fixed | the promise check |
 | [R10](bugs/R10-slow-reads-in-typescript.md) | With bad mirrors, a TypeScript read took over 5 s | fixed | the promise check |
 | [R12](bugs/R12-crowd-collapses.md) | A crowd of Go clients that was short of cores stayed late for minutes | fixed in part | the promise check |
+| [R13](bugs/R13-stuck-stream-speaks.md) | A stuck stream made a Go client report a halt that was none | fixed | a review |
+| [R14](bugs/R14-liar-covers-for-last-stream.md) | One prompt liar kept a Go client from finding that its last stream was stuck | fixed | a review |
+| [R15](bugs/R15-owed-handshake-wasted.md) | A mirror that won one read could make the next take 12 s | fixed | a review |
+| [R16](bugs/R16-opening-passes-for-comparison.md) | A stream's opening could pass for a comparison of lineages | fixed | a review |
+| [R17](bugs/R17-distant-mirror-not-heard.md) | A distant honest mirror was never heard on old blocks that were read seldom | fixed | a review |
 | [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
 | [N2](bugs/N2-pending-on-one-word.md) | TypeScript called a registered draw pending, though a listed mirror had it | fixed | a tester |
 | [N3](bugs/N3-valid-certificates-refused.md) | The Go client refused honest mirrors whose certificates had large keys | fixed | a tester |
