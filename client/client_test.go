@@ -135,6 +135,23 @@ func TestAQuickDenialDoesNotBeatASlowTruth(t *testing.T) {
 	}
 }
 
+func TestLatestIsNeverOlderThanATranscript(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(9)
+		c := newFleet(func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return stuckAt(8)(r)
+			}
+			return honest(r)
+		}).client()
+		if _, err := c.Transcript(t.Context(), 9); err != nil {
+			t.Fatal(err)
+		}
+		r, err := c.Latest(t.Context())
+		wantRound(t, 9, r, err)
+	})
+}
+
 func TestLatest(t *testing.T) {
 	bubble(t, "a late round is tolerated for 3 s", func(t *testing.T) {
 		c := newFleet(stuckAt(2), stuckAt(8), stuckAt(5)).client()

@@ -279,11 +279,15 @@ func (f facts) include(others facts) bool {
 func (c *Client) prove(b *pastBlock, block uint64, says facts) {
 	for key, fact := range says {
 		if known, ok := b.proved[key]; ok && known != fact {
-			size := c.chain.RoundsPerBlock()
-			c.lineage.stop(fmt.Errorf("%w: a retired committee's keys have certified two versions of rounds %d to %d",
-				ErrConflict, block*size+1, (block+1)*size))
+			c.stopForTwoVersions(block)
 			return
 		}
 		b.proved[key] = fact
 	}
+}
+
+func (c *Client) stopForTwoVersions(block uint64) {
+	size := c.chain.RoundsPerBlock()
+	c.lineage.stop(fmt.Errorf("%w: a retired committee's keys have certified two versions of rounds %d to %d",
+		ErrConflict, block*size+1, (block+1)*size))
 }

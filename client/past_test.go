@@ -360,3 +360,22 @@ func TestSealsAreComparedOverTLS(t *testing.T) {
 	c := chaintest.Must(client.New(genesisOf(changing()), urls, trust, client.InOrder(urls)))
 	apitest.Eventually(t, "the conflict", func() bool { return errors.Is(errorOf(c.Get(t.Context(), 1)), client.ErrConflict) })
 }
+
+// The forger leaves its seal with the client, gives no round that fits it, and is truthful from then on.
+func TestAForgedSealThatIsKeptEndsInAConflict(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		forger, truthful := serving(otherValues(), 0), serving(changing(), 3)
+		var first sync.Once
+		planting := func(r *http.Request) (*http.Response, error) {
+			answer := truthful
+			if isSeal(r) {
+				first.Do(func() { answer = forger })
+			}
+			return answer(r)
+		}
+		c := newClientOf(changing(), newFleet(planting, farAndHonest()))
+		_, _ = c.Get(t.Context(), 1) // this may end before the client knows who has retired
+		time.Sleep(time.Minute)
+		wantConflict(t, errorOf(c.Get(t.Context(), 1)))
+	})
+}

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -39,6 +40,7 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 	if err != nil {
 		return err
 	} else if !bytes.Equal(seal.Certificates[c.chain.EpochOf(doc.Round)-seal.FirstEpoch], doc.Proof.Certificate) {
+		c.challenge(ctx, server, seal)
 		return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
 	}
 	c.lineage.noteRound(server, doc.Round)
@@ -46,6 +48,19 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 		seal.Prepare(doc.Round)
 	}
 	return nil
+}
+
+// challenge hears the seal of a server that contradicts a held one, if retired keys could have made that.
+// Otherwise a forger could leave its seal with the client, which would then blame every honest server.
+func (c *Client) challenge(ctx context.Context, server string, held *beacon.Seal) {
+	block := held.FirstEpoch / c.chain.EpochsPerBlock()
+	if _, known := c.retirementOf(block); !known {
+		return
+	}
+	own, err := c.fetchSeal(ctx, server, held.FirstEpoch)
+	if err == nil && !slices.EqualFunc(own.Certificates, held.Certificates, bytes.Equal) {
+		c.stopForTwoVersions(block)
+	}
 }
 
 // sealOf returns the seal of a round's block. Whoever serves a round has its seal,

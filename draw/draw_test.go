@@ -43,6 +43,20 @@ func TestMisuseSaysWhatIsWrong(t *testing.T) {
 	}
 }
 
+// An organiser could otherwise bind no bets, and publish some once the numbers are known.
+func TestAListIsRefusedIfThePlanBindsNone(t *testing.T) {
+	dice := must(commit(Rules{Method: Integers, Count: 1, Range: &Range{Max: 5}}, nil))
+	receipt := file(must(dice.Run(testChain(), nil, verifiedRound(testRound), nil, 0)))
+	trust := Trust{Chain: dice.Chain, Plan: dice.Hash()}
+	if _, err := verifyBothWays(t, receipt, trust, func(Layout) (*List, error) { return nil, nil }); err != nil {
+		t.Errorf("with no list: %v", err)
+	}
+	bets := func(l Layout) (*List, error) { return ReadList(strings.NewReader("FRIEND 3\n"), l) }
+	if _, err := verifyBothWays(t, receipt, trust, bets); !errors.Is(err, beacon.ErrInvalid) {
+		t.Errorf("with a list: %v", err)
+	}
+}
+
 func TestRunDoesNotTrustItsRound(t *testing.T) {
 	l, round := numbered(2), verifiedRound(testRound)
 	round.Randomness[0]++

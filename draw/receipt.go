@@ -215,8 +215,9 @@ func (t Trust) judge(r *Receipt) (*Receipt, error) {
 }
 
 // Verify checks a receipt's file against what the caller trusts, and repeats
-// the draw. entrants is called for the list if the plan has one, and its error
-// is returned as it is. For a file of bets it may return nil. Without the announced ID
+// the draw. entrants is called for the list, and its error is returned as it is. It returns nil
+// if the caller has none, which will do for a draw of numbers. A list is refused if the plan binds
+// none, since bets that no plan binds could have been written after the draw. Without the announced ID
 // or the plan's published hash, the best that a receipt can get is an [*UnprovenError].
 func Verify(data []byte, trust Trust, entrants func(Layout) (*List, error)) (*Receipt, error) {
 	var doc receiptJSON
@@ -254,13 +255,21 @@ func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Layout) (*List
 		return nil, err
 	}
 	var list *List
-	if p.Entrants != nil && entrants != nil {
-		list, err = entrants(p.Entrants.Layout)
+	if entrants != nil {
+		list, err = entrants(p.layout())
 		if err != nil {
 			return nil, err
 		}
 	}
 	return p.Run(chain, stamp, round, list, doc.Extra)
+}
+
+// layout says how to read a list that is offered for the plan, even if that binds none.
+func (p *Plan) layout() Layout {
+	if p.Entrants == nil {
+		return Layout{Format: Text}
+	}
+	return p.Entrants.Layout
 }
 
 func (r Result) compare(drawn Result) error {

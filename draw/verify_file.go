@@ -18,8 +18,8 @@ const maxDecoded = 512 << 20
 func VerifyFile(file io.ReaderAt, size int64, trust Trust, entrants func(Layout) (*List, error)) (*Receipt, error) {
 	var doc receiptJSON
 	if json.Unmarshal(withoutResult(file, size), &doc) == nil {
-		if entrants != nil && doc.Plan.Entrants != nil {
-			entrants = remember(doc.Plan.Entrants.Layout, entrants)
+		if entrants != nil {
+			entrants = remember(doc.Plan.layout(), entrants)
 		}
 		r, err := doc.repeat(trust.Chain, entrants)
 		if err == nil && r.isWrittenIn(file, size) {

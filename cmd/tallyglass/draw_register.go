@@ -210,7 +210,10 @@ func (f *commitFlags) send(
 	}
 	round, err := plan.RoundOf(c.Chain(), stamp)
 	if errors.Is(err, draw.ErrRival) {
-		_ = os.Remove(f.out) // it can never count, and must not be taken for the plan that does
+		// This plan can never count, and must not be taken for the one that does, which may be in its file by now.
+		if held, _ := os.ReadFile(f.out); bytes.Equal(held, plan.JSON()) {
+			_ = os.Remove(f.out)
+		}
 		return invalid{fmt.Errorf("%w, with another list, and that one is the draw; "+
 			"if this is a different draw, give it its own --name", draw.ErrRival)}
 	} else if err != nil {

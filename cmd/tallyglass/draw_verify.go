@@ -91,8 +91,6 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 		return nil, nil, invalid{fmt.Errorf("%s: %w", path, err)}
 	case err != nil && !isUnproven:
 		return nil, nil, err
-	case list == nil && f.entrants != "":
-		return nil, nil, errNoEntrants
 	case isUnproven && unproven.Claimed.Stamp != nil:
 		return nil, nil, fmt.Errorf("%s: %w; give --draw the ID that you had before its closing time, %s",
 			path, err, unproven.Claimed.Plan.Registration.Closes)

@@ -242,6 +242,12 @@ test("latest never passes an old round off as current, and never goes back", asy
   restore.restore();
 });
 
+test("latest is never older than a transcript", async () => {
+  const { client } = network("behind");
+  assert.equal((await elapse(client.transcript(2))).value.round, 2);
+  assert.equal(JSON.stringify((await elapse(client.latest())).value), rounds.get(2));
+});
+
 test("wait outlasts an outage, without hammering", async () => {
   const { client, requests } = network("forger", "mended");
   const { value, took } = await elapse(client.wait(2));

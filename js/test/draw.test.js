@@ -171,6 +171,16 @@ test("without the list, a result is neither returned nor called valid", () => {
   assert.throws(() => draw.verifyReceipt(receipt, { chain }), /needs the list/);
 });
 
+test("a list is refused if the plan binds none", () => {
+  const { receipt, plan_hash } = named("receipts", "dice");
+  const [{ plan, round }, trust] = [JSON.parse(receipt), { chain, plan: plan_hash }];
+  draw.verifyReceipt(receipt, trust);
+  for (const bets of ["FRIEND 1 2\n", "", new draw.List("FRIEND 1 2\n")]) {
+    assert.throws(() => draw.verifyReceipt(receipt, trust, bets), { code: "invalid" });
+    assert.throws(() => draw.run(chain, plan, round, bets), { code: "invalid" });
+  }
+});
+
 test("run refuses a round that is forged", () => {
   const { plan, round } = JSON.parse(named("receipts", "dice").receipt);
   assert.throws(() => draw.run(chain, plan, { ...round, randomness: "00".repeat(32) }), { code: "invalid" });

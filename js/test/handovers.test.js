@@ -156,6 +156,12 @@ describe("a client", () => {
     }
   });
 
+  test("reports a conflict, and calls no true round invalid, once it holds a forged seal", async () => {
+    const liar = { lineage: handovers, own: { "/v1/epochs/0/seal": rewritten["/v1/epochs/0/seal"] } };
+    const client = network(liar, { lineage: handovers }).client(3);
+    await assert.rejects(client.get(1), { code: "conflict" });
+  });
+
   test("gives no stamp that a retired committee's keys have forged for its own time", async () => {
     const { text: id } = vectors("registry").ids[0];
     // The ID's window begins after the first block, so that block's seal has all that a stamp needs.

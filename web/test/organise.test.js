@@ -513,6 +513,43 @@ function testsIn(brand, start) {
       await sees(await visit(t, link, { script }), "#verdict .good", "This draw checks out");
     });
 
+    test("chooses a closing time by the beacon's clock if its own is slow", async (t) => {
+      const clock = "{ const { now } = Date; Date.now = () => now() - 5 * 3600_000; }";
+      const inWorkers = `globalThis.Blob = class extends Blob { constructor(parts, options) {
+        super(options?.type === "text/javascript" ? [${JSON.stringify(clock)}, ...parts] : parts, options); } };`;
+      const page = await visit(t, url, { script: `(${catchDownloads})(); ${clock} ${inWorkers}` });
+      await loadSpreadsheet(page, 20);
+      for (const [title, delay] of Object.entries({ Later: 3600, Soonest: 0 })) {
+        const { due } = await client.latest().catch((stale) => stale.round); // a busy machine may be behind
+        await page.fill("#title", title);
+        await page.selectOption("#closes", String(delay));
+        await page.click("#register");
+        await sees(page, `${NEWEST} summary`, title);
+        const closes = closingTime((await newest(page)).id);
+        assert.ok(closes >= Date.parse(due) + 1000 * delay, `it closes at ${closes.toJSON()}`);
+      }
+      await submit(page, "Closed");
+      await page.fill("#closes-at", inTokyo(lastMinute() - 3_600_000));
+      await page.click("#register");
+      await sees(page, "#planning .bad", "too long ago");
+    });
+
+    test("registers no form that was changed while it waited for the mirror", async (t) => {
+      const mirror = await startLiar(t, url);
+      mirror.tamper = () => undefined;
+      const page = await visit(t, mirror.url);
+      await loadSpreadsheet(page, 20);
+      await page.fill("#title", "Confirmed");
+      await page.click("#register");
+      await sees(page, "#planning", "Waiting for the mirror");
+      await page.fill("#title", "Half edi");
+      mirror.tamper = (_, body) => body;
+      await sees(page, "#chain", net.chain);
+      await sees(page, "#planning", "Press Register again");
+      await submit(page, "Edited");
+      assert.equal(await page.locator("#my-draws > *").count(), 1);
+    });
+
     test("closes as soon as possible unless told otherwise, and says what a later time or a lack of storage needs", async (t) => {
       const page = await visit(t, url, { script: `(${catchDownloads})(); indexedDB.open = undefined;` });
       await loadSpreadsheet(page, 20);

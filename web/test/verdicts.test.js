@@ -81,6 +81,22 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     await sees(page, "#verdict .bad", "This link or file is damaged");
   });
 
+  test("is not green for bets that the plan does not bind", async (t) => {
+    const organiser = draw.Organiser.generate();
+    const dice = { method: "integers", count: 2, range: { min: 1, max: 6 }, closes: lastMinute() };
+    const plan = organiser.plan(client.chain, dice);
+    const stamp = await client.register(organiser.sign(plan));
+    const receipt = draw.run(client.chain, plan, await client.wait(stamp.round), undefined, { stamp });
+    const [atHome, atDraw] = [await open(t, browser, url), await open(t, browser, `${url}/d/${stamp.id}`)];
+    await atHome.fill("#published", stamp.id);
+    await drop(atHome, { "receipt.json": JSON.stringify(receipt) });
+    for (const page of [atHome, atDraw]) {
+      await sees(page, "#verdict .good", "This draw checks out");
+      await drop(page, { "bets.txt": `FRIEND ${receipt.result.integers.join(" ")}` });
+      await sees(page, "#verdict .bad", "fixes no list");
+    }
+  });
+
   test("is given in a Firefox that blocks all cookies", async (t) => {
     const [list, strict] = [NAMES.join("\n"), await launchFirefox({ "network.cookie.cookieBehavior": 2 })];
     t.after(() => strict.close());
@@ -161,6 +177,19 @@ describe("a retired committee's keys", { timeout: 300_000 }, () => {
       await enter(page, "#published", made.id);
       await sees(page, "#verdict .good", "");
       await drop(page, { "receipt.json": receipts[history] });
+      await sees(page, verdict, "");
+    }
+  });
+
+  test("are found out by Look up when their receipt is loaded already", async (t) => {
+    for (const [history, verdict] of [
+      ["past", ".linked #verdict .good"],
+      ["otherPast", ".linked #verdict .bad"],
+    ]) {
+      const page = await visit(t, await startMirror(made.past));
+      await sees(page, "#committees", "Renewed keys");
+      await verdictOn(page, history);
+      await page.press("#published", "Enter");
       await sees(page, verdict, "");
     }
   });

@@ -296,7 +296,12 @@ export class Client {
         await this.#seals.screen(body, get, round);
         await this.#learnMembers(round, get);
       },
-      verify: (body) => this.chain.verifyTranscript(body),
+      verify: (body) => {
+        const transcript = this.chain.verifyTranscript(body);
+        const { dealers: _, ...plain } = transcript;
+        this.#note(Object.freeze(plain));
+        return transcript;
+      },
     };
     const transcript = await this.#read(round, query, signal);
     await this.#past.confirmRound(transcript, signal);
@@ -426,7 +431,11 @@ export class Client {
   }
 
   #verifyRound(body: Uint8Array): Round {
-    const round = this.chain.verifyRound(body);
+    return this.#note(this.chain.verifyRound(body));
+  }
+
+  /** Learns from a verified round what exists, and what time it is at least. */
+  #note(round: Round): Round {
     if (round.round > (this.#newest?.round ?? 0)) this.#newest = round;
     this.#slow = Math.max(this.#slow, +this.due(round.round) - this.#servers.now());
     this.#origin = Math.max(this.#origin, +this.due(round.round) - performance.now());

@@ -10,7 +10,7 @@ import type { Stamp } from "../registry/stamp.js";
 import { GRACE } from "./handovers.js";
 import { afterListening, orAbort } from "./http.js";
 import { most } from "./lines.js";
-import type { Seals } from "./seals.js";
+import { retirementOf, type Seals, stopForTwoVersions } from "./seals.js";
 import type { Servers } from "./servers.js";
 
 /** For how many milliseconds a comparison is remembered. A server that failed is then asked again. */
@@ -54,20 +54,13 @@ export class Past {
     this.#lines = servers.urls.map(() => ({ running: 0, answered: 0, waiting: [] }));
   }
 
-  /** The first round after the committee that seals a round's block, or Infinity if no successor is known. */
-  retirementOf(round: number): number {
-    const { lineage } = this.chain;
-    const sealing = lineage.holder(this.#firstEpoch(this.#blockOf(round) + 1));
-    return (lineage.committees[sealing.number + 1]?.since ?? Infinity) * lineage.params.B + 1;
-  }
-
   /**
    * Whether that round has come, given the `present` round by all that the client knows. It also may have if
    * the clock is plainly slow: a round has come early by it, or the handover is known sooner than any can be made.
    */
   mayHaveRetired(round: number, present: number): boolean {
     const { info, committees, period, lineage } = this.chain;
-    const retirement = this.retirementOf(round);
+    const retirement = retirementOf(this.chain, round);
     if (retirement === Infinity) return false;
     const longestNotice = lookaheadOf(info, committees) + 3 * lineage.params.roundsPerBlock * period;
     const now = this.servers.now();
@@ -117,7 +110,7 @@ export class Past {
 
   /** The comparison of a round's block, which is begun if need be, unless the block needs none. */
   #compare(round: number): Comparison | undefined {
-    if (this.#lines.length === 1 || this.retirementOf(round) === Infinity) return undefined;
+    if (this.#lines.length === 1 || retirementOf(this.chain, round) === Infinity) return undefined;
     while (performance.now() - this.#ended[0]?.at > REMEMBERED) this.#comparisons.delete(this.#ended.shift()!.block);
     const block = this.#blockOf(round);
     if (this.#comparisons.has(block)) return this.#comparisons.get(block);
@@ -189,12 +182,7 @@ export class Past {
   /** Takes verified facts, and stops the client if they contradict others. */
   #prove({ block, proved }: Comparison, says: Facts): void {
     for (const [key, fact] of says) {
-      if ((proved.get(key) ?? fact) !== fact) {
-        const size = this.chain.lineage.params.roundsPerBlock;
-        const rounds = `rounds ${block * size + 1} to ${(block + 1) * size}`;
-        this.chain.lineage.stop(`a retired committee's keys have certified two versions of ${rounds}`);
-        return;
-      }
+      if ((proved.get(key) ?? fact) !== fact) return stopForTwoVersions(this.chain, block);
       proved.set(key, fact);
     }
   }

@@ -36,7 +36,8 @@ export class Seals {
     await this.handovers.surveyed(round); // so that the true lineage is known before a forged seal comes
     const { epochs } = await this.of(round, get);
     const epoch = epochs[this.#epochOf(round) % epochs.length];
-    const pinned = splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
+    const pinned = this.#certificateIn(epoch);
+    if (certificate !== pinned) await this.#challenge(round, epochs, get);
     check(certificate === pinned, "its certificate is not the one that the seal pins");
     await this.handovers.surveyed(round); // the server may have drawn that out
   }
@@ -88,6 +89,23 @@ export class Seals {
     return seal;
   }
 
+  /**
+   * Hears the seal of a server that contradicts a held one, if retired keys could have made that.
+   * Otherwise a forger could leave its seal with the client, which would then blame every honest server.
+   */
+  async #challenge(round: number, held: readonly string[], get: Get): Promise<void> {
+    const [first, { lineage }] = [this.#blockOf(round), this.chain];
+    if (retirementOf(this.chain, round) === Infinity) return;
+    const { epochs } = this.checkBlock(first, this.chain.verifySeal(await this.download(first, get)));
+    if (epochs.every((epoch, i) => this.#certificateIn(epoch) === this.#certificateIn(held[i]))) return;
+    stopForTwoVersions(this.chain, first / this.chain.info.genesis.cap);
+    lineage.throwIfConflict();
+  }
+
+  #certificateIn(epoch: string): string {
+    return splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
+  }
+
   #epochOf(round: number): number {
     return this.chain.lineage.params.epochOf(round);
   }
@@ -106,6 +124,20 @@ export class Seals {
     if (this.#held.size > KEPT_BLOCKS) this.#held.delete([...this.#held.keys()].find((key) => !needed.includes(key))!);
     return seal;
   }
+}
+
+/** The first round after the committee that seals a round's block, or Infinity if no successor is known. */
+export function retirementOf({ lineage, info }: Chain, round: number): number {
+  const nextBlock = Math.floor((round - 1) / lineage.params.roundsPerBlock) + 1;
+  const sealing = lineage.holder(nextBlock * info.genesis.cap);
+  return (lineage.committees[sealing.number + 1]?.since ?? Infinity) * lineage.params.B + 1;
+}
+
+/** Blocks are counted from 0. */
+export function stopForTwoVersions({ lineage }: Chain, block: number): void {
+  const size = lineage.params.roundsPerBlock;
+  const rounds = `rounds ${block * size + 1} to ${(block + 1) * size}`;
+  lineage.stop(`a retired committee's keys have certified two versions of ${rounds}`);
 }
 
 function claimOf(body: Uint8Array): { round: number; certificate: unknown } {

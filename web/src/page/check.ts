@@ -23,6 +23,7 @@ let report: Report | undefined;
 let awaitsLineage = false;
 
 const trustedChain = () => beacon.info?.chain ?? beacon.trusted;
+const needsMirror = () => notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page.");
 
 function say(status: Child, ...body: Child[]): void {
   // A verdict that has not changed is left alone, or it would be read aloud again at every answer.
@@ -148,7 +149,7 @@ function hear(news: News): void {
 
 async function examineId({ id, fragment }: Address): Promise<void> {
   const { url, info } = beacon;
-  if (!url) return say(notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page."));
+  if (!url) return say(needsMirror());
   if (!info) return;
   verifier = new Verifier(hear);
   report = await verifier.run("followDraw", url, known(), id, fragment, files);
@@ -222,13 +223,15 @@ function lookUpAlone(): void {
   goTo({ id: open!.id, fragment: "" });
 }
 
-/** Takes what was typed into a box. Beside a receipt it is only compared, which needs no server. */
+/** Takes what was typed into a box. A receipt that is loaded stays, and is held to what the mirror gives for the ID. */
 function lookUp(typed: string, trouble: HTMLElement): void {
   const { id, hash, unclear } = readPublished(typed);
   const needsFiles = hash && !files.receipt;
   const why = needsFiles ? "That is a hash. A draw that has no ID is checked from its receipt." : unclear;
   fill(trouble, why && notice("warn", "That cannot be looked up", needsFiles ? why : sentence(why)));
-  if (!id || (!open && report?.kind === "receipt")) return;
+  if (!id) return;
+  // The receipt has been compared with what was typed, and that verdict is all that can be had.
+  if (!open && report?.kind === "receipt" && !beacon.url) return void fill(trouble, needsMirror());
   if (open) clearFiles();
   goTo(readAddress(typed));
 }

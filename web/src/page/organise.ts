@@ -71,17 +71,18 @@ const nameFrom = (title: string) =>
 /** The time in a field, if that is on offer. */
 const timeIn = (id: string) => (input(id).disabled ? undefined : +parseTime(`${input(id).value} ${zone}`));
 
-function chosenClosing(info: Info): number | undefined {
-  const delay = 1000 * Number(input("closes").value);
-  const closes = delay > 0 ? 60_000 * Math.ceil((Date.now() + delay) / 60_000) : timeIn("closes-at");
-  if (closes !== undefined && timesOf(info, closes).lastChance < Date.now()) {
+/** The closing time that a delay or a field gives. With neither it is undefined, which means the soonest. */
+function chosenClosing(info: Info, now: number, delay: number, typed?: number): number | undefined {
+  const closes = delay > 0 ? 60_000 * Math.ceil((now + delay) / 60_000) : typed;
+  if (closes !== undefined && timesOf(info, closes).lastChance < now) {
     throw new Error("that closing time is too long ago; choose a later one");
   }
   return closes;
 }
 
-async function orderFromForm(info: Info): Promise<Order> {
-  const { list } = loaded!.reading;
+/** The whole form is read before anything is awaited, since it can be edited meanwhile. */
+async function orderFromForm(url: string, info: Info): Promise<Order> {
+  const [{ list }, { verifier }] = [loaded!.reading, loaded!];
   const method = input("method").value;
   if (method === "bracket" && isPrivate()) throw new Error(NO_PRIVATE_BRACKET);
   if (method === "bracket" && list!.weight > list!.count)
@@ -90,14 +91,16 @@ async function orderFromForm(info: Info): Promise<Order> {
     input(id).disabled ? 0 : Number(input(id).value),
   );
   const title = input("title").value.trim();
-  return {
+  const [delay, typed] = [1000 * Number(input("closes").value), timeIn("closes-at")];
+  const order = {
     choices: { name: nameFrom(title), title, method, count, alternates, seeds },
     private: isPrivate(),
-    closes: chosenClosing(info),
     at: timeIn("at"),
     after: 1000 * Number(input("when").value),
     keyFile: (await organiserKey()).file,
   };
+  const now = await verifier.run("safeNow", url, known());
+  return { ...order, now, closes: chosenClosing(info, now, delay, typed) };
 }
 
 /** A plan is being made, or will be as soon as the chain has been verified. */
@@ -119,7 +122,7 @@ async function submit(): Promise<void> {
   // Another reading would end the worker that holds the list.
   byId<HTMLFieldSetElement>("source").disabled = busy = true;
   try {
-    await addDraw(await verifier.run("planDraw", known(), await orderFromForm(info)));
+    await addDraw(await verifier.run("planDraw", known(), await orderFromForm(url, info)));
     say();
   } catch (error) {
     say(notice("bad", "This plan cannot be made", sentence((error as Error).message)));
@@ -142,6 +145,11 @@ export function startOrganise(): void {
   input("at").value = input("closes-at").value = `${tomorrow.toISOString().slice(0, 10)}T18:00`;
   for (const label of document.querySelectorAll(".zone")) label.textContent = zone;
   byId("rules").onchange = fitForm;
+  byId("rules").oninput = () => {
+    if (!waiting) return;
+    waiting = false;
+    say(notice("warn", "You have changed the form", "Press Register again when it is ready."));
+  };
   byId("rules").onsubmit = (event) => {
     event.preventDefault();
     if (!busy) submit();

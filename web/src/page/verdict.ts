@@ -163,6 +163,8 @@ function listNotes({ readAs, otherColumns = [], looksLikeTable, hidden, format, 
 
 function listSteps(report: Report): Step[] {
   const { rules, failed, listMatches, hidden, entrant, kind } = report;
+  if (failed?.step === "list" && !rules!.entrants)
+    return [["bad", "The plan fixes no file of bets. To check the numbers alone, start again without one."]];
   if (failed?.step === "list" && failed.code !== "unknown")
     return [["bad", "The list differs from the one that the plan fixed."]];
   if (!rules!.entrants) return report.id ? [["plain", "The plan fixes no file of bets."]] : [];

@@ -81,6 +81,7 @@ export function readDocument(kind: Kind, document: Uint8Array, chain: draw.Trust
 
 /** Checks a list, or its file of proofs, against the report's plan, or else against the claim of its ID. */
 export function takeList(report: Report, file: Uint8Array): void {
+  check(report.rules!.entrants, "the plan fixes no list, so this file could have been written after the draw");
   if (kindOf(file) === "proofs") {
     const proofs = draw.inspectHiddenList(file);
     check(draw.planHash(proofs.plan) === report.hash, "the file of proofs is for another plan");
@@ -167,7 +168,7 @@ export async function examine(
 
     step = "list";
     if (kind === "proofs") listFile = file;
-    if (plan.entrants && listFile && kind !== "proof") takeList(report, new Uint8Array(await listFile.arrayBuffer()));
+    if (listFile && kind !== "proof") takeList(report, new Uint8Array(await listFile.arrayBuffer()));
     if (!report.listMatches && !drawsNumbers(plan)) return report;
     step = "result";
     if (report.kind === "receipt") repeat(report, document, chain);

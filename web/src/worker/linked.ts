@@ -125,7 +125,7 @@ export async function followDraw(url: string, known: Known, id: string, fragment
     step = "list";
     const sameList = !report.plan || draw.planHash(report.plan) === answer.plan;
     check(sameList, "its plan has other entrants than the one that was registered for this ID");
-    if (given.list && answer.rules.entrants) {
+    if (given.list) {
       takeList(report, given.list);
       report.link!.file = new Blob([given.list as BlobPart]);
     }

@@ -1,10 +1,22 @@
 // All verification happens here, off the page's thread. A worker does one job, and is ended to cancel it.
 import { examine, search } from "./draws.js";
 import { followDraw, proofsAgain } from "./linked.js";
-import { planDraw, readKey, readList, register } from "./organise.js";
+import { planDraw, readKey, readList, register, safeNow } from "./organise.js";
 import { follow, lookUp, page } from "./rounds.js";
 
-const jobs = { follow, lookUp, examine, search, followDraw, proofsAgain, readKey, readList, planDraw, register };
+const jobs = {
+  follow,
+  lookUp,
+  examine,
+  search,
+  followDraw,
+  proofsAgain,
+  readKey,
+  readList,
+  planDraw,
+  register,
+  safeNow,
+};
 export type Jobs = typeof jobs;
 
 onmessage = async ({ data: { job, args, hidden }, ports: [reply] }) => {

@@ -1,9 +1,9 @@
-// The organiser's side. The one thing that is sent from here is a claim, which holds no name and no title.
+// The organiser's side. The one thing of theirs that is sent from here is a claim, which holds no name and no title.
 import { fromHex, utf8 } from "../../../js/src/bytes.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { columnTitle } from "../../../js/src/draw/text.js";
-import { check, hasCode } from "../../../js/src/errors.js";
-import { type Chain, Client, type Waiting } from "../../../js/src/index.js";
+import { check, hasCode, isLack } from "../../../js/src/errors.js";
+import { type Chain, Client, StaleError, type Waiting } from "../../../js/src/index.js";
 import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
 import { earliestAfter } from "../../../js/src/registry/id.js";
 import { type Doubt, doubtsAbout } from "./doubts.js";
@@ -80,6 +80,8 @@ export interface Order {
   closes?: number;
   at?: number;
   after: number;
+  /** What safeNow gave. */
+  now: number;
 }
 
 /** All that an organiser must keep of a draw. */
@@ -95,8 +97,19 @@ export interface Planned {
   rewritten: boolean;
 }
 
+/** The clock, unless the beacon proves that it is later than that. A slow one would close a draw in the past. */
+export async function safeNow(url: string, known: Known): Promise<number> {
+  const client = new Client(restore(known), [url], { committee: known.committee });
+  const latest = await client.latest().catch((error) => {
+    if (error instanceof StaleError) return error.round;
+    if (isLack(error)) return undefined;
+    throw new Error(`this computer’s clock cannot be checked against the beacon: ${failureOf(error).message}`);
+  });
+  return Math.max(Date.now(), latest ? Date.parse(latest.due) : 0);
+}
+
 function scheduleOf(chain: Chain, order: Order): draw.Schedule {
-  const closes = order.closes === undefined ? draw.soonestClosing(chain) : new Date(order.closes);
+  const closes = order.closes === undefined ? draw.soonestClosing(chain, order.now) : new Date(order.closes);
   const at = order.at ?? +closes + order.after;
   check(at >= +closes, "the draw cannot be before its closing time");
   return { closes, wait: Math.max(0, chain.roundAt(at - 1) + 1 - earliestAfter(chain.lineage.params, +closes)) };

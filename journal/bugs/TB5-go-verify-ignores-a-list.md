@@ -1,0 +1,12 @@
+# TB5: Go's Verify ignored a list that the plan did not bind
+
+**State:** fixed. **Found by:** a review. **Test:** `TestAListIsRefusedIfThePlanBindsNone`
+
+**How it showed.** A tester read it in the code beside [TB2](TB2-unbound-bets-pass.md), and a test confirmed it. `draw.Verify` and `draw.VerifyFile` called a receipt valid beside any file of bets.
+
+**Cause.** They never called `entrants` for a plan with no list. Only the command noticed that its file had not been read.
+
+**Fix.** They always call it, and refuse a list that the plan does not bind. So a caller that has no list must return nil from it. The command's own check is gone, and
+`draw verify` now exits with 1 in this case, as for any other wrong list, where it exited with 2.
+
+**Run.** The test fails without the fix, and passes with it.
