@@ -28,6 +28,9 @@ type Receipt struct {
 // ErrNeedList reports that the plan has entrants, and none were given.
 var ErrNeedList = errors.New("this draw needs its list of entrants")
 
+// ErrUnboundList reports that a list was given for a plan that binds none.
+var ErrUnboundList = errors.New("the plan has no entrants")
+
 // ErrRival reports that another plan was registered first for the same ID, and is the draw.
 var ErrRival = errors.New("another plan is registered for this ID")
 
@@ -40,7 +43,7 @@ func (p *Plan) CheckList(list *List) error {
 	case list == nil:
 		return ErrNeedList
 	case p.Entrants == nil:
-		return invalid("list", errors.New("the plan has no entrants"))
+		return invalid("list", ErrUnboundList)
 	case list.summary.Count != p.Entrants.Count:
 		return invalid("list", fmt.Errorf("it has %d entrants, and the plan's has %d", list.Len(), p.Entrants.Count))
 	case !list.summary.Layout.equal(p.Entrants.Layout):

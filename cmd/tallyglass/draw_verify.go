@@ -87,6 +87,8 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 		return nil, nil, invalid{fmt.Errorf("%w; so this is not the list of a valid draw", err)}
 	case errors.Is(err, draw.ErrNeedList):
 		return nil, nil, errNoList
+	case errors.Is(err, draw.ErrUnboundList):
+		return nil, nil, errNoEntrants
 	case refused(err):
 		return nil, nil, invalid{fmt.Errorf("%s: %w", path, err)}
 	case err != nil && !isUnproven:

@@ -6,7 +6,6 @@
 
 **Cause.** They never called `entrants` for a plan with no list. Only the command noticed that its file had not been read.
 
-**Fix.** They always call it, and refuse a list that the plan does not bind. So a caller that has no list must return nil from it. The command's own check is gone, and
-`draw verify` now exits with 1 in this case, as for any other wrong list, where it exited with 2.
+**Fix.** They always call it, and refuse a list that the plan does not bind. So a caller that has no list must return nil from it. The error is `ErrUnboundList`, which takes the place of the command's own check.
 
 **Run.** The test fails without the fix, and passes with it.
