@@ -260,7 +260,9 @@ func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Layout) (*List
 	var list *List
 	if entrants != nil {
 		list, err = entrants(p.layout())
-		if err != nil {
+		if p.Entrants == nil && errors.As(err, new(*LineError)) {
+			return nil, invalid("list", ErrUnboundList) // mending that line would not help
+		} else if err != nil {
 			return nil, err
 		}
 	}
