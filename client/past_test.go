@@ -382,3 +382,22 @@ func TestTwoSealsOfOneBlockAreNoConflict(t *testing.T) {
 		}
 	})
 }
+
+// The forger leaves its seal with the client, gives no round that fits it, and is truthful from then on.
+func TestAForgedSealThatIsKeptEndsInAConflict(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		forger, truthful := serving(otherValues(), 0), serving(changing(), 3)
+		var first sync.Once
+		planting := func(r *http.Request) (*http.Response, error) {
+			answer := truthful
+			if isSeal(r) {
+				first.Do(func() { answer = forger })
+			}
+			return answer(r)
+		}
+		c := newClientOf(changing(), newFleet(planting, farAndHonest()))
+		_, _ = c.Get(t.Context(), 1) // this may end before the client knows who has retired
+		time.Sleep(time.Minute)
+		wantConflict(t, errorOf(c.Get(t.Context(), 1)))
+	})
+}
