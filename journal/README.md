@@ -193,17 +193,25 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [TB1](bugs/TB1-page-prefers-a-receipts-round.md) | At a draw's own address, the page showed a forged receipt's winner in green | fixed | a tester |
 | [TC1](bugs/TC1-restore-takes-a-forged-history.md) | A restore, and an emptied member, stored a forged history beside a prompt honest mirror | fixed | a tester |
 | [T2](bugs/T2-private-hands-out-names.md) | An organiser who chose Private was handed a link with every name | fixed | a tester |
+| [TB2](bugs/TB2-unbound-bets-pass.md) | Any file of bets passed the check, if the plan bound none | fixed | a tester |
 | [TC2](bugs/TC2-doctor-blind-on-every-interface.md) | With `http = ":7401"`, the doctor passed in a halt and changes could not be drafted | fixed | a tester |
 | [T3](bugs/T3-kept-draws-lost.md) | The page overwrote or dropped a kept draw, and registered a forgotten one | fixed | a tester |
+| [TB3](bugs/TB3-commit-removes-the-plan-that-counts.md) | A commit that lost to a rival removed the registered plan | fixed | a tester |
 | [TC3](bugs/TC3-retired-mirror-denies-rounds.md) | A retired mirror denied published rounds, and called a drawn draw pending | fixed | a tester |
 | [T4](bugs/T4-salt-says-absent.md) | A changed salt told the winner that she was not on the list | fixed | a tester |
+| [TB4](bugs/TB4-look-up-beside-a-receipt.md) | With a receipt loaded, Look up looked nothing up | fixed | a review |
 | [TC4](bugs/TC4-backups-shredded-before-the-seat.md) | The runbook shredded the only copy of the seated keys | fixed | a tester |
 | [T5](bugs/T5-node-crash.md) | One mirror ended the process of a client in Node 20 | fixed | a tester |
+| [TB5](bugs/TB5-go-verify-ignores-a-list.md) | Go's Verify ignored a list that the plan did not bind | fixed | a review |
 | [T6](bugs/T6-one-mirror-voids-a-draw.md) | One hostile mirror made a draw void in TypeScript | fixed | a tester |
+| [TB6](bugs/TB6-page-closes-by-a-slow-clock.md) | The page chose a closing time by the browser's clock alone | fixed | a review |
 | [T7](bugs/T7-look-ups-spend-retries.md) | Look-ups spent the retries that reads needed | fixed | a tester |
+| [TB7](bugs/TB7-page-registers-a-half-edited-form.md) | The page registered a form that was edited while it waited for the mirror | fixed | a review |
 | [T8](bugs/T8-reads-queue.md) | Reads queued without bound in TypeScript | fixed | a tester |
+| [TB8](bugs/TB8-latest-older-than-a-transcript.md) | The latest round could be older than a transcript that the client had given | fixed | a review |
 | [T9](bugs/T9-committee-guards-the-chain.md) | A given committee did not guard the client's chain | fixed | a tester |
 | [T9b](bugs/T9b-page-remembered-committee.md) | The committee that the page remembered did not guard its checks | fixed | a tester |
+| [TB9](bugs/TB9-kept-forged-seal.md) | A client that held a forged seal called true rounds invalid | fixed | a review |
 | [T10](bugs/T10-lineages-compared-too-seldom.md) | Retired keys fooled the TypeScript client, though an honest mirror was listed | fixed in part | a tester |
 | [T11](bugs/T11-watch-stays-behind.md) | A TypeScript watch that had fallen behind stayed behind | fixed | a tester |
 | [T12](bugs/T12-clock-set-back.md) | A clock that was set back made a long wait late | fixed | a tester |
