@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"os/exec"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -17,6 +19,7 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestThroughNginx(t *testing.T) {
@@ -91,6 +94,40 @@ func TestNginxCountsAnIPv4NetworkAsOneReader(t *testing.T) {
 		t.Errorf("its headers are %v", a.Header)
 	}
 	s.Open(2)
+}
+
+// A port that takes both kinds of address gives an IPv4 reader one of IPv6, and all of those begin alike.
+func TestNginxTellsIPv4NetworksApartOnAnIPv6Port(t *testing.T) {
+	probe, err := net.Listen("tcp6", "[::1]:0")
+	if err != nil {
+		t.Skip("this machine has no IPv6")
+	}
+	probe.Close()
+	s := start(t)
+	s.Open(1)
+	url := apitest.Nginx(t, s.URL, "listen 127.0.0.1:", "listen [::ffff:127.0.0.1]:", "backlog=4096;\n        limit_conn",
+		"ipv6only=off; limit_conn", "callers 1200;", "callers 4;", "readers 1000;", "readers 3;")
+	ask := func(from, path string) net.Conn {
+		conn := dialFrom(t, from, url)
+		conn.SetDeadline(time.Now().Add(30 * time.Second))
+		request(conn, path)
+		return conn
+	}
+	for i := range 3 {
+		ask(fmt.Sprint("127.1.0.", 1+i), "/v1/rounds/2?wait=30s")
+		s.await("waiting", i+1)
+	}
+	expect(t, "the same network", answer(ask("127.1.0.4", "/v1/rounds/1")), 429, nil)
+	expect(t, "another network", answer(ask("127.1.1.1", "/v1/rounds/1")), 200, round(1).JSON())
+	s.Open(2)
+}
+
+// nginx makes its cache's folder, but not the one above that, and Debian's package has no /var/cache/nginx.
+func TestNginxsCacheNeedsNoFolderToBeMadeFirst(t *testing.T) {
+	conf := chaintest.Must(os.ReadFile("../../deploy/nginx.conf"))
+	if !regexp.MustCompile(`proxy_cache_path /var/cache/[^/ ]+ `).Match(conf) {
+		t.Error("the cache's folder is not directly in /var/cache")
+	}
 }
 
 // lookUps is how many readers of one network look a draw up at once.
@@ -207,6 +244,55 @@ func TestHalfRequestsFromOneAddressDoNotFillNginx(t *testing.T) {
 	}
 	conn := dialFrom(t, "127.1.0.1", url)
 	conn.SetDeadline(time.Now().Add(20 * time.Second))
+	request(conn, "/v1/rounds/1")
+	expect(t, "a newcomer from another network", answer(conn), 200, round(1).JSON())
+}
+
+func TestShortConnectionsFromOneAddressDoNotUseUpNginxsPorts(t *testing.T) {
+	churnAtFewPorts(t, "/v1/info")
+}
+
+func TestShortStreamsFromOneAddressDoNotUseUpNginxsPorts(t *testing.T) {
+	if known.Bug(t, "AE5", `a newcomer from another network: got 503`) {
+		return
+	}
+	churnAtFewPorts(t, "/v1/stream?from=2")
+}
+
+// churnAtFewPorts has one address ask for a path and hang up, 700 times, and then wants a newcomer to be served.
+// It plays the test again in a network namespace with only 200 ports. That has no TCP timestamps, without
+// which Linux keeps a port for a minute after its connection has closed.
+func churnAtFewPorts(t *testing.T, path string) {
+	const inside = "TALLYGLASS_TEST_HAS_FEW_PORTS"
+	const setUp = `(ip link set lo up && cd /proc/sys/net/ipv4 && echo 0 >tcp_timestamps && echo 40000 40199 >ip_local_port_range)`
+	if os.Getenv(inside) == "" {
+		if exec.Command("unshare", "--net", "sh", "-c", setUp).Run() != nil {
+			t.Skip("this user cannot set up a network namespace")
+		}
+		play := exec.Command("unshare", "--net", "sh", "-c", setUp+` && exec "$0" "$@"`,
+			chaintest.Must(os.Executable()), "-test.v", "-test.run=^"+t.Name()+"$")
+		play.Env = append(os.Environ(), inside+"=1")
+		if said, err := play.CombinedOutput(); err != nil {
+			t.Errorf("%s", said)
+		} else if strings.Contains(string(said), "--- SKIP") {
+			t.Skipf("%s", said)
+		}
+		return
+	}
+	s := start(t)
+	s.Open(1)
+	url := apitest.Nginx(t, s.URL)
+	for range 700 {
+		conn := sendToNginx(t, url, "GET "+path+" HTTP/1.1\r\nHost: a\r\n\r\n")
+		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
+		conn.(*net.TCPConn).SetLinger(0) // so that the stranger's own port is free at once
+		if conn.Close(); err != nil || response.StatusCode != http.StatusOK {
+			break
+		}
+	}
+	newcomer := net.Dialer{LocalAddr: &net.TCPAddr{IP: net.IPv4(127, 1, 0, 1), Port: 50000}}
+	conn := chaintest.Must(newcomer.Dial("tcp", strings.TrimPrefix(url, "http://")))
+	defer conn.Close()
 	request(conn, "/v1/rounds/1")
 	expect(t, "a newcomer from another network", answer(conn), 200, round(1).JSON())
 }

@@ -16,4 +16,5 @@
 **The test** now has an nginx of 4,096 connections and 4,800 half requests, in place of 512 and 600, so that it meets the shipped limit. Its newcomer is from another network, as P50 says. It was from the stranger's own address, which no server could have told apart.
 
 **Runs.** The test fails without the limit in the stream block. The tester's script, adapted to the new file and with no firewall, had all 40 newcomers served.
-Its control, straight at the mirror, ran out of time on busy cores. The stream block's count for IPv6 was not tried.
+Its control, straight at the mirror, ran out of time on busy cores.
+A second tester found that the count holds for IPv6, that TLS and HTTP/2 pass, and that a reader's own PROXY line is refused, but also found [AE1](AE1-nginx-tests-need-more.md), [AE2](AE2-nginx-does-not-start.md), [AE3](AE3-ipv4-at-an-ipv6-port.md), [AE4](AE4-short-connections-stall-nginx.md) and [AE5](AE5-short-streams-slow-nginx.md).

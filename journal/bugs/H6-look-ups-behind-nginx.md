@@ -20,3 +20,4 @@ It now puts a real server behind nginx, has one stranger send 160 look-ups, and 
 
 **Runs.** The first two tests fail if nginx does not set the header. In the tester's script, with a real mirror behind nginx, the draw was found 20 times of 20 in both of two floods.
 With the same mirror started without `proxy`, it was found 0 times of 20.
+A second tester sent repeated, folded and misspelt headers and escaped line ends through the shipped nginx, and a plain forged one over HTTP/2, and none changed the address that nginx passed on.

@@ -15,3 +15,4 @@ The new `patient-maker` makes that demand, with the same limits, and CI plays it
 
 **Runs.** A reviewer found a first version too weak, since its maker did not flood at all, and any colluder's block met the demand. Both scenarios pass at 7 members as they are now, `patient-maker` in 3 runs of 3.
 Its slowest height took 11 s in two of them, and 22.5 s on overloaded cores, where the schedule allows 23.5.
+A second tester read both scenarios, and found no limit, length or seed eased. A hidden voucher is no longer demanded together with the maker's own flood for history, but each is by one of them.

@@ -11,3 +11,4 @@ A mirror that lost never gave a round which the client had, so the client rightl
 
 **Runs.** With all nine made to lose, the case failed 60 times of 60 with that message. Left to chance, it did not fail in 1,200 runs, but in 4 of the 300 that were traced some mirror was dialled twice.
 With the fix, none was dialled twice in 900 runs.
+A second tester read the change, and found the test as strict, since the wait lets no time pass.

@@ -32,7 +32,7 @@ func Nginx(t *testing.T, upstream string, changes ...string) (url string) {
 	}
 	conf := strings.NewReplacer(
 		"user www-data;", "daemon off; master_process off;", "worker_connections 100000", "worker_connections 4096",
-		"/run/nginx.pid", dir+"/pid", "/var/cache/nginx/tallyglass", dir+"/cache", "/var/log/nginx/error.log", "stderr",
+		"/run/nginx.pid", dir+"/pid", "/var/cache/nginx-tallyglass", dir+"/cache", "/var/log/nginx/error.log", "stderr",
 		"access_log /var/log/nginx/access.log;", "access_log off;"+folders,
 		"listen 80", "listen "+free.Addr().String(), ":8079", ":"+port, "127.0.0.1:8080", strings.TrimPrefix(upstream, "http://"),
 	).Replace(string(chaintest.Must(os.ReadFile(shipped))))
@@ -45,7 +45,13 @@ func Nginx(t *testing.T, upstream string, changes ...string) (url string) {
 	if err := os.WriteFile(dir+"/nginx.conf", []byte(conf), 0o600); err != nil {
 		t.Fatal(err)
 	}
-	nginx := exec.Command(program, "-e", "stderr", "-c", dir+"/nginx.conf")
+	said, _ := exec.Command(program, "-t", "-e", "stderr", "-c", dir+"/nginx.conf").CombinedOutput()
+	if strings.Contains(string(said), `unknown directive "stream"`) {
+		t.Skip("nginx's stream module is not installed")
+	}
+	// A lone process ignores worker_rlimit_nofile, and Go hands on the soft limit that it was started with, often 1,024.
+	const withAllFiles = `ulimit -Sn "$(ulimit -Hn)"; exec "$0" "$@"`
+	nginx := exec.Command("sh", "-c", withAllFiles, program, "-e", "stderr", "-c", dir+"/nginx.conf")
 	nginx.Stderr = t.Output()
 	if err := nginx.Start(); err != nil {
 		t.Fatal(err)

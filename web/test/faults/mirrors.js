@@ -64,7 +64,7 @@ async function startNginx(net, name, upstream) {
     .replace(/worker_processes auto;[^}]*}/, "events { worker_connections 4096; }")
     .replace("/run/nginx.pid", join(dir, "pid"))
     .replace("/var/log/nginx/error.log", join(dir, "log"))
-    .replace("/var/cache/nginx/tallyglass", join(dir, "cache"))
+    .replace("/var/cache/nginx-tallyglass", join(dir, "cache"))
     .replace("access_log /var/log/nginx/access.log;", `access_log off; ${folders.join(" ")} ${secure}`)
     .replace("127.0.0.1:8080", upstream)
     .replace("listen 80", `listen ${address}`)
