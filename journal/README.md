@@ -259,23 +259,28 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L14](bugs/L14-voucher-never-made.md) | The attacker of worst-order choked on its own flood, and hid no voucher | fixed | CI |
 | [L15](bugs/L15-handshakes-at-their-limit.md) | A count of connections left no room for the further streams | fixed | a developer |
 | [L16](bugs/L16-beacon-taken-back-too-soon.md) | A test took the beacon back before every mirror had seen its round | fixed | a tester |
+| [AE1](bugs/AE1-nginx-tests-need-more.md) | The tests of nginx failed on machines with few files or no stream module | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
 | [AS1](bugs/AS1-proved-round-denied.md) | A mirror denied rounds that its upstream had just proved | fixed | a tester |
 | [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
+| [AE2](bugs/AE2-nginx-does-not-start.md) | The shipped nginx did not start on Debian | fixed | a tester |
 | [AG2](bugs/AG2-comparison-dropped.md) | A first wait dropped a slow mirror from the comparison of lineages | fixed | a tester |
 | [AO2](bugs/AO2-spare-overlooked.md) | A lack of descriptors made a store overlook its spare | fixed | a tester |
 | [AP2](bugs/AP2-conflict-called-an-interruption.md) | `draw run` called a conflict of lineages an interruption | fixed | a tester |
 | [AS2](bugs/AS2-clock-set-right.md) | A clock that was slow at the start let a server take rounds back after it had been set right | fixed | a tester |
 | [AT2](bugs/AT2-stale-on-one-word.md) | TypeScript called a healthy beacon stale on the word of one mirror | fixed | a tester |
+| [AE3](bugs/AE3-ipv4-at-an-ipv6-port.md) | On a port for both kinds of address, nginx took all IPv4 readers for one network | fixed | a tester |
 | [AP3](bugs/AP3-older-pages-committee.md) | With no mirror, a committee that an older page had remembered guarded nothing | fixed | a tester |
 | [AS3](bugs/AS3-before-round-1.md) | An emptied member whose clock stood before the genesis denied every round | fixed | a tester |
 | [AT3](bugs/AT3-wait-sits-out-a-silent-mirror.md) | One silent mirror made a TypeScript wait over 4 s late | fixed | a tester |
+| [AE4](bugs/AE4-short-connections-stall-nginx.md) | Short connections from one address stalled nginx, on a machine without TCP timestamps | fixed | a tester |
 | [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
+| [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address use up nginx's ports to a mirror | open | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
