@@ -236,6 +236,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [R15](bugs/R15-owed-handshake-wasted.md) | A mirror that won one read could make the next take 12 s | fixed | a review |
 | [R16](bugs/R16-opening-passes-for-comparison.md) | A stream's opening could pass for a comparison of lineages | fixed | a review |
 | [R17](bugs/R17-distant-mirror-not-heard.md) | A distant honest mirror was never heard on old blocks that were read seldom | fixed | a review |
+| [R18](bugs/R18-furthers-crowd-the-seconds.md) | Further streams competed with second streams that were running late | fixed | the promise check |
 | [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
 | [N2](bugs/N2-pending-on-one-word.md) | TypeScript called a registered draw pending, though a listed mirror had it | fixed | a tester |
 | [N3](bugs/N3-valid-certificates-refused.md) | The Go client refused honest mirrors whose certificates had large keys | fixed | a tester |

@@ -153,8 +153,9 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 	defer b.endAdvance()
 	due := b.takeWaiters(next)
 	var waiters []*Conn
-	byNumber := func(a, b wish) int { return cmp.Compare(a.number, b.number) }
-	for _, wanted := range slices.SortedFunc(maps.Keys(due), byNumber) {
+	later := map[uint64][]func(firstsDone time.Time){} // for each item, its seconds and then its further waiters
+	inOrder := func(a, b wish) int { return cmp.Or(cmp.Compare(a.number, b.number), cmp.Compare(a.role, b.role)) }
+	for _, wanted := range slices.SortedFunc(maps.Keys(due), inOrder) {
 		list := due[wanted]
 		switch forms, err := render(wanted.number); {
 		case err != nil:
@@ -162,8 +163,16 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 		case wanted.role == First:
 			waiters = append(waiters, b.deliver(forms, list)...)
 		default:
-			defer func() { go b.deliverLater(wanted.role, forms, list) }() // once all the firsts have been written to
+			later[wanted.number] = append(later[wanted.number], func(at time.Time) { b.deliverLater(at, wanted.role, forms, list) })
 		}
+	}
+	firstsDone := time.Now()
+	for _, deliveries := range later {
+		go func() {
+			for _, deliver := range deliveries {
+				deliver(firstsDone)
+			}
+		}()
 	}
 	if len(waiters) > 0 {
 		// Their next requests are in no hurry, so most cores are left to other reads.
@@ -227,13 +236,13 @@ func (b *Broadcaster) deliver(forms [][]byte, waiters []*Conn) []*Conn {
 
 // deliverLater spreads the batches of seconds over the last two fifths of SecondsWithin. The wait before
 // them lets a client tell which of two servers is serving it first, even if that one is further away.
-// Further waiters begin when that time is over, so however many they are, they make no second late.
-func (b *Broadcaster) deliverLater(role Role, forms [][]byte, waiters []*Conn) {
+// Further waiters begin when that time is over and the seconds are served, so however many they are, they make no second late.
+func (b *Broadcaster) deliverLater(firstsDone time.Time, role Role, forms [][]byte, waiters []*Conn) {
 	var spread time.Duration
 	if role == Second {
 		spread = b.SecondsWithin * 2 / 5
 	}
-	begin := time.Now().Add(b.SecondsWithin - spread)
+	begin := firstsDone.Add(b.SecondsWithin - spread)
 	forEach(len(waiters), mostCores(), func(w *socket.Worker, i int) {
 		if i%batch == 0 {
 			time.Sleep(time.Until(begin.Add(spread * time.Duration(i) / time.Duration(len(waiters)))))

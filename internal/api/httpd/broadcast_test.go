@@ -36,6 +36,34 @@ func TestSecondWaitersStopNeitherReadsNorEachOther(t *testing.T) {
 	})
 }
 
+// The sleep stands for a crowd of seconds on a busy server, which takes longer than their time.
+func TestFurtherWaitersBeginOnlyWhenTheSecondsAreServed(t *testing.T) {
+	served := make(chan Role, 2)
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.broadcaster.SecondsWithin = time.Millisecond
+		s.newHandler = func(c *Conn) Handler {
+			return func() *Problem {
+				role := map[string]Role{"/second": Second, "/further": Further}[string(c.Path)]
+				c.WaitAs(role, 1, 0, time.Hour, func(bool) *Problem {
+					if role == Second {
+						time.Sleep(200 * time.Millisecond)
+					}
+					served <- role
+					return nil
+				})
+				return nil
+			}
+		}
+	})
+	s.dial().ask("/second")
+	s.dial().ask("/further")
+	s.awaitWaiters(2)
+	s.broadcast(1, []byte("one"))
+	if <-served != Second {
+		t.Error("a further waiter was served while a second still was")
+	}
+}
+
 func TestAFullServerGivesASecondsPlaceToANewcomerButNotAFirsts(t *testing.T) {
 	s := startServer(t, "TLS", func(s *testServer) {
 		s.conns.limit, s.conns.idle = 2, func(c *Conn) bool { return c.idleFor(0) }
