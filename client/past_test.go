@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 const pastBlocks, firstForged = 120, 231
@@ -143,6 +144,28 @@ func TestASlowClockLetsNoForgeryOfThePastThrough(t *testing.T) {
 		slowClock := client.WithClock(func() time.Time { return changing().Due(1).Add(-time.Hour) })
 		c := newClientOf(changing(), newFleet(forger, busy), slowClock)
 		wantConflict(t, errorOf(c.Latest(t.Context())))
+	})
+}
+
+// By this clock round 1 is the newest, and the first handover is eight rounds away, as a true one may be.
+func TestAClockThatStandsJustBeforeAHandoverLetsNoForgeryThrough(t *testing.T) {
+	if known.Bug(t, "Q6", "the forgery was not caught: <nil>") {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1000)
+		forger := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return respond(200, otherValues().Open(1).JSON())
+			}
+			return serving(otherValues(), 0)(r)
+		}
+		slowClock := client.WithClock(func() time.Time { return changing().Due(1) })
+		c := newClientOf(changing(), newFleet(forger, farAndHonest()), slowClock)
+		r, err := c.Latest(t.Context())
+		if err != nil || spec.Hash(r.Randomness) != changing().Open(r.Number).Randomness {
+			wantConflict(t, err)
+		}
 	})
 }
 

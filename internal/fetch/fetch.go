@@ -44,6 +44,9 @@ type Config struct {
 	// Failed is told of each answer of a server that is refused as a lie, and of each
 	// server that does not give its newest state.
 	Failed func(*upstream.Server, error)
+	// Settle, if set, is called when a server's answer has come, before any certificate in it is
+	// checked. So it can have [Fetcher.SettleLineage] come first. If it fails, the answer is dropped.
+	Settle func() error
 }
 
 // A Member is the member that a fetcher works for, and its way to its peers. No method may block.
@@ -100,6 +103,9 @@ type result struct {
 // New returns a fetcher, which does nothing until it is run.
 func New(c Config) *Fetcher {
 	c.Cores = max(1, c.Cores)
+	if c.Settle == nil {
+		c.Settle = func() error { return nil }
+	}
 	f := &Fetcher{Config: c, wake: make(chan struct{}, 1), cores: make(chan struct{}, c.Cores)}
 	f.checker.Chain, f.checker.Store, f.checker.Now = c.Chain, c.Store, c.Now
 	f.machine = newMachine(c, f.send)

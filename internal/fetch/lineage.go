@@ -38,8 +38,9 @@ func (f *Fetcher) SettleLineage(
 	defer stop()
 	patience := time.AfterFunc(lineageWait, stop)
 	defer patience.Stop()
-	var checking sync.Mutex // so that many sources cost one check of each handover
-	extend := func(l *spec.Lineage) error {
+	var checking sync.Mutex            // so that many sources cost one check of each handover
+	firstToShow := map[uint64]string{} // by the committee that hands over
+	extend := func(name string, l *spec.Lineage) error {
 		checking.Lock()
 		defer checking.Unlock()
 		for _, h := range l.Handovers {
@@ -52,6 +53,7 @@ func (f *Fetcher) SettleLineage(
 			if err := heard.Extend(h); err != nil {
 				return err
 			}
+			firstToShow[heard.Newest().Number-1] = name
 			patience.Reset(lineageWait)
 		}
 		return nil
@@ -65,7 +67,8 @@ func (f *Fetcher) SettleLineage(
 	failures := make([]error, len(names))
 	var asking sync.WaitGroup
 	for i, name := range names {
-		asking.Go(func() { failures[i] = readers[name](ctx, heard, extend) })
+		keep := func(l *spec.Lineage) error { return extend(name, l) }
+		asking.Go(func() { failures[i] = readers[name](ctx, heard, keep) })
 	}
 	asking.Wait()
 	var unheard []string
@@ -74,8 +77,8 @@ func (f *Fetcher) SettleLineage(
 		// A source that contradicts what the store held before is only refused, like any other liar.
 		conflict, ok := errors.AsType[*spec.ConflictError](failures[i])
 		if ok && conflict.Committee >= known {
-			return fmt.Errorf("%s and another source prove different histories: %w; nothing was stored, so ask the "+
-				"members' operators which is true, and leave out the sources that have the other", name, conflict)
+			return fmt.Errorf("%s and %s prove different histories: %w; nothing was stored, so ask the members' operators "+
+				"which is true, and leave out the sources that have the other", name, firstToShow[conflict.Committee], conflict)
 		}
 		if failures[i] != nil && !errors.Is(failures[i], spec.ErrConflict) {
 			unheard = append(unheard, name)

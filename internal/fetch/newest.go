@@ -20,6 +20,9 @@ func (f *Fetcher) CopyLineage(ctx context.Context, s *upstream.Server) error {
 }
 
 func (f *Fetcher) putLineage(l *spec.Lineage) error {
+	if err := f.Settle(); err != nil {
+		return err
+	}
 	err := f.Store.PutHandovers(l.Handovers...)
 	if history.IsLie(err) || errors.Is(err, spec.ErrUnknownCommittee) {
 		return err
@@ -29,7 +32,11 @@ func (f *Fetcher) putLineage(l *spec.Lineage) error {
 
 // Following is [upstream.Following], and stores the lineage that it fetches.
 func Following[T any](ctx context.Context, f *Fetcher, s *upstream.Server, fetch func() (T, error)) (T, error) {
-	return upstream.Following(ctx, s, f.Chain, f.putLineage, fetch)
+	answer, err := upstream.Following(ctx, s, f.Chain, f.putLineage, fetch)
+	if err == nil {
+		err = f.Settle()
+	}
+	return answer, err
 }
 
 // Seal returns a server's seal of a height, unchecked. It waits so long for the seal to exist.

@@ -1,7 +1,6 @@
 package member
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -35,59 +34,94 @@ func (s *Services) settleLineage(ctx context.Context) error {
 		if len(unheard) <= spec.Faults(len(readers)) {
 			return nil
 		}
-		return durable.UnlessDamage(durable.Replace(s.unconfirmedMark(), nil, 0o644))
+		return s.setMark(unconfirmed)
 	})
 }
 
-// unconfirmedMark is a file that exists while the lineage may rest on the word of colluders alone.
-func (s *Services) unconfirmedMark() string { return filepath.Join(s.Dir, "unconfirmed") }
+// A mark is an empty file that says how far the stored lineage can be trusted.
+type mark string
 
-// contradictedMark is a file that exists once that lineage has proved to be false.
-func (s *Services) contradictedMark() string { return filepath.Join(s.Dir, "contradicted") }
+const (
+	unconfirmed  mark = "unconfirmed"  // it may rest on the word of colluders alone
+	contradicted mark = "contradicted" // it has proved to be false
+)
+
+// pathsOf has a place beside each copy of the lineage, since either copy fills the other if that is emptied.
+func (s *Services) pathsOf(m mark) []string {
+	return []string{filepath.Join(s.Dir, string(m)), filepath.Join(s.pending("blocks"), string(m))}
+}
+
+func (s *Services) setMark(m mark) (err error) {
+	for _, path := range s.pathsOf(m) {
+		err = errors.Join(err, durable.UnlessDamage(durable.Replace(path, nil, 0o644)))
+	}
+	return err
+}
+
+func (s *Services) hasMark(m mark) bool {
+	return slices.ContainsFunc(s.pathsOf(m), func(path string) bool { _, err := os.Stat(path); return err == nil })
+}
 
 // checkNotContradicted keeps a member from serving a forged history again after a restart.
 func (s *Services) checkNotContradicted() error {
-	if _, err := os.Stat(s.contradictedMark()); err != nil {
-		return nil
+	if s.hasMark(contradicted) {
+		return s.contradiction()
 	}
-	return fmt.Errorf("%w: more members than can collude prove another history than %s holds, so retired keys have "+
-		"forged that one; tell the other operators, and start again with an empty data folder", spec.ErrConflict, s.Dir)
+	return nil
+}
+
+func (s *Services) contradiction() error {
+	return fmt.Errorf("%w: more members than can collude prove another history than this one holds, so retired keys "+
+		"have forged it; tell the other operators, empty both %s and %s, and start again",
+		spec.ErrConflict, s.Dir, s.pending("blocks"))
 }
 
 // confirmLineage goes on calling, if too many were silent when the lineage was settled. It
 // fails once more of them contradict it than can collude, and returns nil once that can no longer happen.
+// No call waits for another, or a colluder that never finished its answer would keep the member fooled.
 func (s *Services) confirmLineage(ctx context.Context) error {
-	if _, err := os.Stat(s.unconfirmedMark()); err != nil {
+	if !s.hasMark(unconfirmed) {
 		return nil
 	}
+	var calls sync.WaitGroup
+	defer calls.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	names := s.contacts()
+	outcomes := make(chan error, len(names))
+	for _, name := range names {
+		calls.Go(func() { outcomes <- s.compareLineage(ctx, name) })
+	}
+	faults, unheard, contradicting := spec.Faults(len(names)), len(names), 0
+	for range names {
+		err := <-outcomes
+		switch {
+		case errors.Is(err, spec.ErrConflict):
+			unheard, contradicting = unheard-1, contradicting+1
+		case err == nil:
+			unheard--
+		}
+		if contradicting > faults {
+			return errors.Join(s.contradiction(), s.setMark(contradicted))
+		}
+		if contradicting+unheard <= faults {
+			for _, path := range s.pathsOf(unconfirmed) {
+				_ = os.Remove(path) // if it stays, the next start only asks again
+			}
+			break
+		}
+	}
+	return nil
+}
+
+// compareLineage calls a member until it has shown a lineage, or ctx ends. It returns how the last try went.
+func (s *Services) compareLineage(ctx context.Context, name string) error {
 	keep := func(l *spec.Lineage) error { return s.store.PutHandovers(l.Handovers...) }
-	unheard := slices.Clone(s.contacts())
-	faults, contradicting := spec.Faults(len(unheard)), 0
 	backoff := delay.Backoff{Min: time.Second, Max: time.Minute}
 	for {
-		outcomes := make([]error, len(unheard))
-		var calls sync.WaitGroup
-		for i, name := range unheard {
-			calls.Go(func() { outcomes[i] = s.lineageOf(name, 0)(ctx, s.Chain, keep) })
-		}
-		calls.Wait()
-		var silent []string
-		for i, err := range outcomes {
-			if errors.Is(err, spec.ErrConflict) {
-				contradicting++
-			} else if err != nil {
-				silent = append(silent, unheard[i])
-			}
-		}
-		unheard = silent
-		switch {
-		case contradicting > faults:
-			return cmp.Or(durable.Replace(s.contradictedMark(), nil, 0o644), s.checkNotContradicted())
-		case contradicting+len(unheard) <= faults:
-			_ = os.Remove(s.unconfirmedMark()) // if it stays, the next start only asks again
-			return nil
-		case !delay.Sleep(ctx, backoff.Next()):
-			return nil
+		err := s.lineageOf(name, 0)(ctx, s.Chain, keep)
+		if err == nil || errors.Is(err, spec.ErrConflict) || !delay.Sleep(ctx, backoff.Next()) {
+			return err
 		}
 	}
 }

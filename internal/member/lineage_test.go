@@ -3,23 +3,32 @@ package member
 import (
 	"context"
 	"errors"
+	"fmt"
 	"log/slog"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // lineages answers each member's calls from a chain of its own, with one handover a page.
 type lineages struct {
 	stubTransport
 	byName map[string]*chaintest.Network
+	hung   string // the one whose calls never end
 }
 
-func (l *lineages) Call(_ context.Context, name string, m wire.Message) (wire.Message, error) {
+func (l *lineages) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	if name == l.hung {
+		<-ctx.Done()
+		return nil, ctx.Err()
+	}
 	net := l.byName[name]
 	if net == nil {
 		return nil, errors.New("it is down")
@@ -52,6 +61,9 @@ func TestAnEmptyMemberHearsEveryPeersLineageBeforeItTakesOne(t *testing.T) {
 		}
 		if handovers == 0 && (err != nil || s.Chain.Newest().ID() != truth.Newest().ID()) {
 			t.Errorf("it knows committee %d (error: %v)", s.Chain.Newest().Number, err)
+		}
+		if said := fmt.Sprint(err); handovers > 0 && strings.Count(said, "member-001")*strings.Count(said, "member-003") != 1 {
+			t.Errorf("the operator is not told both names: %s", said)
 		}
 		if handovers > 0 && (!errors.Is(err, spec.ErrConflict) || s.Chain.Newest().Number > 0) {
 			t.Errorf("beside a fork of %d, it took committee %d (error: %v)", handovers, s.Chain.Newest().Number, err)
@@ -93,5 +105,53 @@ func TestAFooledMemberEndsForGoodOnceMoreContradictItThanCanCollude(t *testing.T
 	chaintest.Must(0, s.Close())
 	if _, err := open(); !errors.Is(err, spec.ErrConflict) {
 		t.Errorf("the next start gave %v", err)
+	}
+}
+
+// fooledBy opens an empty member of seven, which has taken a fork from the only peer that answered.
+func fooledBy(t *testing.T, fork *chaintest.Network) (*Services, *lineages) {
+	peers := &lineages{byName: map[string]*chaintest.Network{"member-001": fork}}
+	s := chaintest.Must(OpenServices(Config{
+		Chain: fork.AtGenesis(), Keys: chaintest.New(1, 7, fork.Params).Keys[6], Dir: t.TempDir(),
+		Record: filepath.Join(t.TempDir(), "record"), Log: slog.New(slog.DiscardHandler),
+		Now: func() time.Time { return fork.Due(1).Add(time.Hour) },
+	}, peers))
+	t.Cleanup(func() { s.Close() })
+	for s.Chain.Newest().Number == 0 {
+		chaintest.Must(0, s.settleLineage(t.Context()))
+	}
+	return s, peers
+}
+
+func TestAColluderThatNeverFinishesItsAnswerKeepsNoMemberFooled(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	s, peers := fooledBy(t, fork)
+	peers.byName["member-002"], peers.byName["member-003"], peers.byName["member-004"] = truth, truth, truth
+	peers.hung = "member-001"
+	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
+	defer stop()
+	if err := s.confirmLineage(ctx); !errors.Is(err, spec.ErrConflict) || ctx.Err() != nil {
+		t.Errorf("it ended with %v, and its patience with %v", err, ctx.Err())
+	}
+}
+
+// The fork removes the member, and goes on for long enough. No honest peer has been heard yet.
+func TestAForgedRemovalErasesNoKeys(t *testing.T) {
+	if known.Bug(t, "AQ3", "it would erase its keys") {
+		return
+	}
+	fork := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
+	fork.Change(2, spec.Changes{Motion: fork.Move([]string{"member-006"}, nil)})
+	s, _ := fooledBy(t, fork)
+	for _, height := range []uint64{1, 2, 36} {
+		apitest.PutSeal(fork, s.store, height)
+		for round := fork.RoundsThrough(height-1) + 1; round <= fork.RoundsThrough(height); round++ {
+			chaintest.Must(0, s.store.PutOpenings(round, fork.Open(round).Proof.Opening))
+		}
+	}
+	if s.mayErase(s.roster.Sets()[0]) {
+		t.Error("it would erase its keys")
 	}
 }

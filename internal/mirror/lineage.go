@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -101,10 +102,27 @@ func (a *absentees) save() error {
 	return durable.UnlessDamage(durable.Replace(a.path, data, 0o644))
 }
 
+// hearingLasts is how long a settled lineage is taken to be current without
+// any newer block, as in a halt. No committee retires and loses its keys so soon.
+const hearingLasts = 30 * time.Second
+
+// A hearing is the last settling of the lineage.
+type hearing struct {
+	mu      sync.Mutex // held while one is under way
+	beganIn uint64     // the round, since the monotonic clock stands still while a machine sleeps
+	failure error
+}
+
 // settleLineage hears every upstream's lineage before anything is stored, if the mirror's blocks have run out.
+// That can be so at its start, and also after it has been paused or cut off. A failure is final.
 func (m *mirror) settleLineage(ctx context.Context) error {
-	if m.Chain.RoundAt(m.Now()) <= m.Chain.RoundsThrough(m.store.Head().Certified) {
-		return nil
+	h := &m.hearing
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	due := m.Chain.RoundAt(m.Now())
+	isFresh := h.beganIn > 0 && due <= h.beganIn+uint64(hearingLasts/m.Chain.Period())
+	if h.failure == nil && !isFresh && due > m.Chain.RoundsThrough(m.store.Head().Certified) {
+		h.beganIn, h.failure = due, m.fetcher.SettleLineage(ctx, nil, m.absentees.add)
 	}
-	return m.fetcher.SettleLineage(ctx, nil, m.absentees.add)
+	return h.failure
 }

@@ -14,6 +14,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/mirror"
+	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -227,4 +228,66 @@ func TestASlowHonestUpstreamKeepsAnEmptyMirrorFromAFork(t *testing.T) {
 	}
 	c, truth := startBesideThieves(t, false, time.Minute)
 	wantTrueRound(t, c, truth)
+}
+
+// A sleeper is a mirror that runs from before the genesis, and hears nothing. Waking moves its clock on by an hour.
+type sleeper struct {
+	running
+	awake atomic.Bool
+	muted [2]atomic.Bool // upstreams that it does not hear even then
+	ended chan error
+}
+
+func startAsleep(t *testing.T, c mirror.Config, truth *chaintest.Network) *sleeper {
+	s := &sleeper{running: running{t: t, url: "http://" + c.Listener.Addr().String()}, ended: make(chan error, 1)}
+	var follows atomic.Bool
+	for i, u := range c.Upstreams {
+		c.Upstreams[i] = chaintest.Must(upstream.New(proxy(t, u.URL, func(_ *http.Request, body []byte) []byte {
+			follows.Store(true)
+			if s.awake.Load() && !s.muted[i].Load() {
+				return body
+			}
+			return nil
+		})))
+	}
+	c.Chain, c.Now = truth.AtGenesis(), func() time.Time {
+		if s.awake.Load() {
+			return time.Now()
+		}
+		return truth.Due(0).Add(-time.Second)
+	}
+	apitest.Background(t, func(ctx context.Context) error {
+		ctx, stop := context.WithTimeout(ctx, time.Minute)
+		defer stop()
+		s.ended <- mirror.Run(ctx, c)
+		return nil
+	})
+	apitest.Eventually(t, "it follows", follows.Load)
+	return s
+}
+
+func TestAMirrorThatWakesHearsEveryLineageBeforeItStoresAnything(t *testing.T) {
+	c, truth := startBesideThieves(t, false, 100*time.Millisecond)
+	m, last := startAsleep(t, c, truth), truth.RoundsThrough(7)
+	m.awake.Store(true)
+	if !bytes.Equal(m.awaitStatus(fmt.Sprint("/v1/rounds/", last), 200).Body, truth.Open(last).JSON()) {
+		t.Error("the mirror serves the thieves' round")
+	}
+}
+
+// The honest upstream is heard at once, or only when the mirror has taken the thieves' history.
+func TestAMirrorThatWakesBetweenTwoLineagesEnds(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		c, truth := startBesideThieves(t, true, 0)
+		m := startAsleep(t, c, truth)
+		m.muted[1].Store(late)
+		m.awake.Store(true)
+		if late {
+			m.awaitStatus(fmt.Sprint("/v1/rounds/", truth.RoundsThrough(7)), 200)
+			m.muted[1].Store(false)
+		}
+		if err := <-m.ended; !errors.Is(err, spec.ErrConflict) {
+			t.Errorf("it ended with %v", err)
+		}
+	}
 }

@@ -75,6 +75,7 @@ type mirror struct {
 
 	agreement agreement
 	absentees *absentees
+	hearing   hearing
 
 	nextCheck  nextCheck
 	checks     singleflight.Group // honest upstreams send the same bytes
@@ -153,13 +154,20 @@ func (m *mirror) run(stop context.Context) error {
 		defer time.AfterFunc(firstWordWait, u.tried).Stop()
 	}
 	m.choice = newChoice(ordered, m.metrics.chosen)
+	following, stopFollowing := context.WithCancel(context.WithoutCancel(stop))
+	group, ctx := errgroup.WithContext(following)
 	m.fetcher = fetch.New(fetch.Config{
 		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log, Now: m.Now,
 		Cores:  runtime.GOMAXPROCS(0) / 2, // so that half are left for readers
 		Failed: func(s *upstream.Server, err error) { m.noteFailure(sources[s], "invalid", err, true) },
+		Settle: func() error {
+			if err := m.settleLineage(ctx); err != nil { // which ends the mirror, and is not the fault of this answer
+				group.Go(func() error { return err })
+				<-ctx.Done()
+			}
+			return ctx.Err()
+		},
 	})
-	following, stopFollowing := context.WithCancel(context.WithoutCancel(stop))
-	group, ctx := errgroup.WithContext(following)
 	serving, stopServing := context.WithCancel(ctx)
 	defer context.AfterFunc(stop, stopServing)()
 	group.Go(func() error {

@@ -12,3 +12,5 @@ The tester showed that on real processes. Nothing false was said.
 **Cost.** A refusal has one more optional field, and can be as long as a stamp. Older clients ignore it. Where a mirror cannot even say that the round is overdue, `draw find` prints the registration, and then ends with an error.
 
 **Run.** The three tests fail without the fix. In the tester's script, `draw find` at the restarted mirror now prints the registration, and then says that it cannot get the round.
+
+A second tester read both clients, and found that a refusal lets a liar say nothing that a success did not.

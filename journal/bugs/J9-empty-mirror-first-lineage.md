@@ -1,6 +1,6 @@
 # J9: An empty server kept whichever lineage it heard first
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestAnEmptyMirrorHearsEveryLineageBeforeItStoresAnything`, `TestAnEmptyMirrorChoosesNeitherOfTwoLineages`, `TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt`, `TestAnEmptyMemberHearsEveryPeersLineageBeforeItTakesOne`, `TestAFooledMemberEndsForGoodOnceMoreContradictItThanCanCollude`, `TestARestoreFailsIfEvenASlowServerProvesAnotherLineage`, and, expected to fail, `TestASlowHonestUpstreamKeepsAnEmptyMirrorFromAFork`
+**State:** fixed in part. **Found by:** a review. **Test:** `TestAnEmptyMirrorHearsEveryLineageBeforeItStoresAnything`, `TestAnEmptyMirrorChoosesNeitherOfTwoLineages`, `TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt`, `TestAnEmptyMemberHearsEveryPeersLineageBeforeItTakesOne`, `TestAFooledMemberEndsForGoodOnceMoreContradictItThanCanCollude`, `TestARestoreFailsIfEvenASlowServerProvesAnotherLineage`, `TestAMemberDoesNotStartBetweenTwoLineages`, and, expected to fail, `TestASlowHonestUpstreamKeepsAnEmptyMirrorFromAFork`
 
 **How it showed.** In a test, one upstream had a retired quorum's keys, and answered 200 ms before the honest one. The mirror stored the forged rounds, and served them.
 A first fix gave every upstream a second. A mirror that had been fooled all the same then kept the forgery for good, and a restore reported success. A member took the first lineage too, as did `restore` ([TC1](TC1-restore-takes-a-forged-history.md)).
@@ -29,3 +29,6 @@ The same holds for the 5 s in which a later block must come ([QA2](QA2-mirror-fi
 **What was run.** The tests of the mirror and of `restore` fail on the code before their fixes. The member's tests call the new steps themselves, so they could not be run on the old code. The mirror's case was not played on real processes.
 
 A second tester checked the first fix by reading: only a quorum's certificate can end a mirror or lengthen its wait, so that 39 colluders can do neither.
+
+Another tester played the second fix on real processes, and found a paused mirror ([AQ1](AQ1-paused-mirror-takes-a-fork.md)), a second copy of the forgery ([AQ2](AQ2-forgery-beside-the-keys.md)) and erased keys ([AQ3](AQ3-forged-removal-erases-keys.md)).
+The error at a start now names both sources, since it had named only the slower, which was mostly the honest one. Two tests now run a whole member, and each fails if one of the two steps is left out.

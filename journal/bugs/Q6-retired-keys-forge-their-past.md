@@ -1,6 +1,6 @@
 # Q6: Retired keys can forge a round of their own time, beside prompt honest mirrors
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestRetiredKeysForgeNoRoundOfTheirOwnTime`, `TestRetiredKeysForgeNoStampOfTheirOwnTime`, `TestBadServersCostAReadOfARetiredBlockLessThanASecond`, `TestABurstOfOldReadsIsComparedInTime`, `TestAWatchCatchesUpAcrossAHandoverBesideASilentServer`, `TestAServerThatGaveNoSealIsAskedAgain`, `TestASlowClockLetsNoForgeryOfThePastThrough`, `js/test/handovers.test.js`, and, expected to fail, `TestASlowHonestMirrorPreventsAForgeryOfThePast`, `TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks`
+**State:** fixed in part. **Found by:** a review. **Test:** `TestRetiredKeysForgeNoRoundOfTheirOwnTime`, `TestRetiredKeysForgeNoStampOfTheirOwnTime`, `TestBadServersCostAReadOfARetiredBlockLessThanASecond`, `TestABurstOfOldReadsIsComparedInTime`, `TestAWatchCatchesUpAcrossAHandoverBesideASilentServer`, `TestAServerThatGaveNoSealIsAskedAgain`, `TestASlowClockLetsNoForgeryOfThePastThrough`, `js/test/handovers.test.js`, and, expected to fail, `TestASlowHonestMirrorPreventsAForgeryOfThePast`, `TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks`, `TestAClockThatStandsJustBeforeAHandoverLetsNoForgeryThrough`
 
 **How it showed.** One mirror of three held a retired quorum's keys, and served the true lineage with another first block. `get` printed a forged value for round 1 in 7 runs of 30, and
 the TypeScript client gave it in 3 of 12. The honest mirrors answered in 20 ms.
@@ -53,3 +53,5 @@ No read failed. A first version of the watch compared one block after another, a
 **Run.** With the fix, `get` stopped with a conflict in 30 runs of 30, and the TypeScript client in 12 of 12. The tests of forged rounds and stamps fail without it, in both languages.
 
 A second tester looked for answers that escape the comparison, and found that those keys could pass for the committee in office, in a seal ([QA1](QA1-backdated-pin.md)) and in a stamp ([QA3](QA3-backdated-stamp.md)).
+
+Another tester tried a slow clock that stands just before the handover. The Go client's `Latest` then gives the forged round beside a prompt honest mirror, as the last test shows.

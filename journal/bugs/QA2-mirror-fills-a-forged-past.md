@@ -26,3 +26,5 @@ So every old block is linked to one of the committee in office, and no time ente
 
 **Run.** The tester's script gave 84 forged rounds and 42 refusals on the old code. With the fix, all 610 were true in two runs beside the forger, and in the control. The first two tests fail without the fix.
 Members were not played beside a forger.
+
+A second tester read how holes, halts and leavers fare, and found no loss beyond the costs above. The scenarios `replace-all` and `thieves` passed.

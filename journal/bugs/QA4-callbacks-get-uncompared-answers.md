@@ -12,3 +12,5 @@ Go's `WithReport` and TypeScript's `onFailure` got a `StaleError` that held a fo
 **Cost.** A wait for a stamp compares each block that it passes while a handover is known to be coming. A report no longer holds a `StaleError`.
 
 **Run.** The three tests fail without the fix.
+
+A second tester read the fix in both clients, and found no fault.

@@ -9,3 +9,5 @@
 **Fix.** It names its round, which costs nothing. The TypeScript client keeps no such account, and retries every failed read ([R10](R10-slow-reads-in-typescript.md)). That was checked by reading.
 
 **Run.** The test fails without the fix.
+
+A second tester read the fix and its test, and found no fault.

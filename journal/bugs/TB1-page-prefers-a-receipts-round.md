@@ -10,3 +10,5 @@ The page said that the draw checks out, and printed the true value beside the fa
 **Fix.** A receipt is refused unless its round has the number and the value of the one that the ID gives. That costs nothing.
 
 **Run.** The test fails in Chromium on the page without the fix, and passes with it. The tester's script was not run again.
+
+A second tester read the fix, and found no way for a receipt with another round to pass beside the ID.

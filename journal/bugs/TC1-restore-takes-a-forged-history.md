@@ -11,3 +11,5 @@ So did a member on an empty disk with both in `restore-from`.
 A first attempt did so for a member only if its blocks had run out over ten minutes before. The tester's script, on a younger chain, still fooled that one, so the condition was dropped.
 
 **Run.** With the fix, the script's member served the true round both ways, in one run each.
+
+A second tester read the fix, and found no way in which sources without a quorum's keys could end a restore or a member.

@@ -1,0 +1,165 @@
+package member_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/changes"
+	"tallyglass.example/tallyglass/internal/member/peer/mesh"
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
+)
+
+// twoHistories returns a chain of seven members, and the fork that its first committee's keys could make.
+func twoHistories() (truth, fork *chaintest.Network) {
+	truth = chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork = chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	return truth, fork
+}
+
+// showLineage returns an address that answers every call with a network's handovers.
+func showLineage(t *testing.T, n *chaintest.Network) string {
+	listener := apitest.Listen()
+	m := chaintest.Must(mesh.New(mesh.Config{
+		Chain: n.Chain, Listener: listener, Log: apitest.Quiet, MaxCall: changes.MaxMessage,
+		Deliver: func(context.Context, int, mesh.Lane, []byte) error { return nil },
+		Linked:  func(context.Context, int) {},
+		Answer: func(data []byte) []byte {
+			answer := &wire.Lineage{After: chaintest.Must(wire.Parse(data)).(*wire.WantLineage).After}
+			for _, h := range n.Handovers(answer.After + 1) {
+				answer.Handovers = append(answer.Handovers, h.Bytes())
+			}
+			return wire.Encode(answer)
+		},
+	}))
+	apitest.Background(t, func(ctx context.Context) error { m.Run(ctx); return nil })
+	return listener.Addr().String()
+}
+
+// An emptied member has lost all but its keys, an hour into its chain. It can reach the names in addresses.
+type emptied struct {
+	network    *chaintest.Network
+	keys, data string
+	addresses  sync.Map
+	early      atomic.Bool // puts its clock before the genesis
+	dialled    atomic.Bool
+}
+
+func newEmptied(t *testing.T, n *chaintest.Network) *emptied {
+	return &emptied{network: n, keys: t.TempDir(), data: t.TempDir()}
+}
+
+func (e *emptied) run(ctx context.Context, most time.Duration) error {
+	ctx, stop := context.WithTimeout(ctx, most)
+	defer stop()
+	n := e.network
+	return member.Run(ctx, member.Config{
+		Chain: n.AtGenesis(), Keys: chaintest.New(1, 7, n.Params).Keys[6], Record: filepath.Join(e.keys, "record"),
+		Dir: e.data, Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: apitest.Quiet,
+		Now: func() time.Time {
+			if e.early.Load() {
+				return n.Due(0).Add(-time.Second)
+			}
+			return n.Due(1).Add(time.Hour)
+		},
+		Dial: func(ctx context.Context, name string) (net.Conn, error) {
+			e.dialled.Store(true)
+			address, up := e.addresses.Load(name)
+			if !up {
+				return nil, net.ErrClosed
+			}
+			return new(net.Dialer).DialContext(ctx, "tcp", address.(string))
+		},
+	})
+}
+
+func (e *emptied) holdsAHandover() bool {
+	chain := e.network.AtGenesis()
+	return store.LoadLineage(filepath.Join(e.data, "store"), chain) == nil && chain.Newest().Number > 0
+}
+
+// Two peers are too few to end the member later, so only its first hearing can.
+func TestAMemberDoesNotStartBetweenTwoLineages(t *testing.T) {
+	t.Parallel()
+	truth, fork := twoHistories()
+	honest, thief := showLineage(t, truth), showLineage(t, fork)
+	for range 10 { // a busy machine may miss the second
+		e := newEmptied(t, truth)
+		e.addresses.Store("member-001", thief)
+		e.addresses.Store("member-003", honest)
+		if err := e.run(t.Context(), 3*time.Second); errors.Is(err, spec.ErrConflict) && !e.holdsAHandover() {
+			return
+		}
+	}
+	t.Error("it always took one of them")
+}
+
+// The honest peers come back only once the member holds the fork. A copy of that lies beside its keys.
+func TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied(t *testing.T) {
+	t.Parallel()
+	truth, fork := twoHistories()
+	honest, e := showLineage(t, truth), newEmptied(t, truth)
+	e.addresses.Store("member-001", showLineage(t, fork))
+	ended := make(chan error, 1)
+	go func() { ended <- e.run(t.Context(), time.Minute) }()
+	apitest.Eventually(t, "it took the fork", e.holdsAHandover)
+	for _, name := range []string{"member-002", "member-003", "member-004"} {
+		e.addresses.Store(name, honest)
+	}
+	if err := <-ended; !errors.Is(err, spec.ErrConflict) {
+		t.Fatalf("it ended with %v", err)
+	}
+
+	e.addresses.Clear()
+	chaintest.Must(0, os.RemoveAll(e.data))
+	if err := e.run(t.Context(), time.Second); !errors.Is(err, spec.ErrConflict) {
+		t.Fatalf("it started on the copy beside its keys (error: %v)", err)
+	}
+	chaintest.Must(0, errors.Join(os.RemoveAll(e.data), os.RemoveAll(filepath.Join(e.keys, "pending", "blocks"))))
+	if err := e.run(t.Context(), time.Second); err != nil || e.holdsAHandover() {
+		t.Errorf("it did not start afresh (error: %v)", err)
+	}
+}
+
+// The member's blocks run out while it runs. Only thieves answer it at first, and then only honest members.
+func TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt(t *testing.T) {
+	t.Parallel()
+	if known.Bug(t, "AQ1", "it keeps the fork") {
+		return
+	}
+	truth, fork := twoHistories()
+	honest, thief, e := showLineage(t, truth), showLineage(t, fork), newEmptied(t, truth)
+	answerWith := func(address string) {
+		for i := range 7 {
+			e.addresses.Store(fmt.Sprintf("member-%03d", i), address)
+		}
+	}
+	e.early.Store(true)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	ended := make(chan error, 1)
+	go func() { ended <- e.run(ctx, time.Minute) }()
+	apitest.Eventually(t, "it has started", e.dialled.Load)
+	answerWith(thief)
+	apitest.Eventually(t, "it took the fork", e.holdsAHandover)
+	e.early.Store(false) // only now, so that it cannot have seen its blocks run out at its start
+	answerWith(honest)
+	defer time.AfterFunc(3*time.Second, stop).Stop()
+	if err := <-ended; !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("it keeps the fork (error: %v)", err)
+	}
+}
