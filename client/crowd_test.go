@@ -26,6 +26,32 @@ func haltAt10(t *testing.T, f *fleet) (_ *client.Client, stop func()) {
 	return c, stop
 }
 
+// The streams' requests are long, since the client has not read before.
+func TestAClientsFirstReadsInAHaltDoNotWaitForItsStreams(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		const reads, servers = 10, 6
+		var requests atomic.Int64
+		c, stop := haltAt10(t, newFleet(slices.Repeat([]server{func(r *http.Request) (*http.Response, error) {
+			if !isStream(r) && !isSeal(r) && !isLineage(r) {
+				requests.Add(1)
+			}
+			return stuckAt(10)(r)
+		}}, servers)...))
+		defer stop()
+		requests.Store(0)
+		for range reads {
+			began := time.Now()
+			_, err := c.Latest(t.Context())
+			if !errors.As(err, new(*client.StaleError)) || time.Since(began) > 3*time.Second {
+				t.Errorf("after %v: %v", time.Since(began), err)
+			}
+		}
+		if requests.Load() > reads*servers {
+			t.Errorf("%d reads made %d requests", reads, requests.Load())
+		}
+	})
+}
+
 func TestReadsInAHaltHearEveryMirrorOnTheStreamsConnections(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		var requests atomic.Int64
@@ -193,6 +219,46 @@ func TestReadsAtTheEndOfAHaltWaitForTheStreams(t *testing.T) {
 		if got := all.dials() - before; got > 0 {
 			t.Errorf("%d connections were opened", got)
 		}
+	})
+}
+
+// Five mirrors feign a halt and its slow end, and answer no read. The sixth answers reads, and refuses streams.
+func TestAFeignedBacklogHidesNoMirrorThatHasNoStream(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		resumes := network().Due(20)
+		dribbling := upTo(func() uint64 { return min(current(), 10+uint64(max(0, time.Since(resumes))/(period*3/4))) })
+		liar := func(r *http.Request) (*http.Response, error) {
+			if isStream(r) {
+				return dribbling(r)
+			}
+			return onReads(silent)(r)
+		}
+		c := newFleet(append(slices.Repeat([]server{liar}, 5), onStreams(always(503, nil)))...).client()
+		watch(t, c, 1, 11, time.Hour)
+		go c.Wait(t.Context(), 20)
+		began := time.Now()
+		r, err := c.Get(t.Context(), 20)
+		if wantRound(t, 20, r, err); time.Since(began) > promised {
+			t.Errorf("the read took %v", time.Since(began))
+		}
+		time.Sleep(time.Minute)
+	})
+}
+
+// The streams stick for as long as the clock is slow, so that their newest round looks current.
+func TestAClockThatARoundHasProvedSlowMakesNoStreamedRoundTheLatest(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		const slowBy = 10 * period
+		stuck := onStreams(stuckAt(8))
+		c := newFleet(stuck, stuck).client(client.WithClock(func() time.Time { return time.Now().Add(-slowBy) }))
+		watch(t, c, 1, 8, promised)
+		ctx, stop := context.WithCancel(t.Context())
+		defer time.Sleep(time.Minute)
+		defer stop()
+		go c.Wait(ctx, 9)
+		advanceTo(18)
+		r, err := c.Latest(t.Context())
+		wantRound(t, 18, r, err)
 	})
 }
 

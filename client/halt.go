@@ -67,7 +67,8 @@ func (in *inquiry[T]) fetchUnlessLacked(ctx context.Context, server, path string
 func (f *feed) awaitCheck(settled, over <-chan struct{}, server int, round uint64) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if f.streams[server] == nil || f.faults[server] != nil || round < f.next || f.head >= f.next {
+	s := f.streams[server]
+	if s == nil || s.unaware.Load() || f.faults[server] != nil || round < f.next || f.head >= f.next {
 		return false
 	} else if f.checks[server] == nil {
 		f.checks[server] = &check{done: make(chan struct{})}
@@ -107,6 +108,22 @@ func (in *inquiry[T]) awaitBacklog(stop <-chan struct{}) (value T, ok bool) {
 		quiet.Stop()
 	}
 	return value, false
+}
+
+// askThoseWithoutStreams is for a read that has waited long for a backlog in vain. Liars can feign one,
+// and too little time is then left to come to the good server in turn. If that had a stream, the round would have come.
+func (in *inquiry[T]) askThoseWithoutStreams() {
+	for server := range in.servers {
+		if !in.feed.hasWorkingStream(server) && !slices.Contains(in.asked, server) {
+			in.askOne(in.requests, server, in.fetchTogether)
+		}
+	}
+}
+
+func (f *feed) hasWorkingStream(server int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.streams[server] != nil && f.streams[server].works
 }
 
 // isCatchingUp reports whether streams that had reached the present have

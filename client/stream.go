@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/follow"
@@ -24,6 +25,10 @@ type stream struct {
 	ctx    context.Context
 	cancel context.CancelCauseFunc
 	ended  chan struct{} // is closed when the machine has closed it
+
+	// unaware says that its request was made before the client had readers, and has several events to go.
+	// No [check] can then come within one heartbeat.
+	unaware atomic.Bool
 
 	// The feed's lock guards these.
 	works  bool          // it has given a round or a heartbeat
@@ -103,6 +108,7 @@ func (s *stream) serve(ask follow.Action) error {
 				return err
 			}
 		}
+		s.unaware.Store(!s.feed.hasReaders.Load())
 		count, err := s.prepare(min(left, s.mostEvents(ask)))
 		if err != nil {
 			return err
@@ -165,6 +171,9 @@ func (s *stream) listen(path string, count int) error {
 	lines := bufio.NewScanner(answer)
 	lines.Buffer(nil, maxRound)
 	for count > 0 {
+		if count == 1 {
+			s.unaware.Store(false)
+		}
 		s.prepareRound(s.next)
 		if !lines.Scan() {
 			return unavailable(errCutShort)
@@ -213,6 +222,9 @@ func (s *stream) takeIn(ctx context.Context, round uint64, text []byte) error {
 	}
 	if _, err := s.verifyRound(text); err != nil {
 		return err
+	}
+	if round > s.RoundAt(s.now())+1 {
+		s.feed.clockWasSlow.Store(true)
 	}
 	s.feed.noteText(round, digest)
 	return nil

@@ -16,3 +16,5 @@ The machine in `internal/follow` has not changed, so `lab/storm` does not simula
 So only a round that is 2 s late costs each such client a handshake. [R14](R14-liar-covers-for-last-stream.md) mended the read in Go.
 
 **What was run.** The new tests failed without the fix, and pass with it.
+
+A second tester read the change for a list of one mirror and ran its Go test, and found no fault.

@@ -47,3 +47,6 @@ For this crowd that is 7,200 handshakes, or over 6 s of its cores, before the re
 
 In the last run P30, P31, P38 and P42 to P44 were kept. P32 to P37 were unsure, with 332 late events, where the run before had some 3,900. **The crowd now recovers, but is still 14 s late when it must dial every mirror at once.**
 That run also broke P49, with second streams of up to 353 ms. Whether the fewer cores caused that was not settled. Shorter runs of earlier versions of this fix had lags of 18 to 24 s at the end of the halt.
+
+A second tester attacked the answers from streams. By reading, none skips a comparison or shares memory. Runs found [AC1](AC1-feigned-backlog.md), [AC2](AC2-slow-clock-old-latest.md) and [AC4](AC4-watch-outruns-its-stream.md),
+and one more cost: while every round comes 8 s late, `Latest` takes up to 6 s to give its `StaleError`, since it waits for the streams twice.

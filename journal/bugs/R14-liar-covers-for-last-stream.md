@@ -9,3 +9,5 @@
 **The fix.** The check asks only the stream's own mirror, as the TypeScript client does. It costs nothing.
 
 **Run.** The test fails without the fix, and passes with it.
+
+A second tester read the change and ran its test, and found no fault.

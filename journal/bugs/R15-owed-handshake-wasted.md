@@ -11,3 +11,5 @@
 **The cost.** After a stalled read, a client holds a place at each mirror for 26 s longer.
 
 **Run.** The test failed six runs of six without the fix, and passed ten of ten with it.
+
+A second tester read the change and ran its test, and found no fault.

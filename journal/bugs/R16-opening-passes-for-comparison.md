@@ -10,3 +10,5 @@ The review's own case, in which that mirror holds the handover from the start, w
 **The fix.** A stream asks exactly as a comparison does, from the handover on which its mirror last agreed. That stands for a comparison only if the mirror names a total. It costs nothing.
 
 **Run.** With the rule of that attempt put back, the test's second case returns the forged round. Both pass with the fix.
+
+A second tester read the change and ran its test, and found no fault.

@@ -11,3 +11,5 @@
 **The cost.** A client that reads old blocks holds a place at each distant mirror for 26 s longer.
 
 **Run.** The test fails without the fix, and passes with it.
+
+A second tester read the change and ran its test, and found no fault.
