@@ -260,6 +260,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L14](bugs/L14-voucher-never-made.md) | The attacker of worst-order choked on its own flood, and hid no voucher | fixed | CI |
 | [L15](bugs/L15-handshakes-at-their-limit.md) | A count of connections left no room for the further streams | fixed | a developer |
 | [L16](bugs/L16-beacon-taken-back-too-soon.md) | A test took the beacon back before every mirror had seen its round | fixed | a tester |
+| [AC1](bugs/AC1-feigned-backlog.md) | Mirrors that feigned the end of a halt made a read take 6.5 s | fixed | a tester |
 | [AE1](bugs/AE1-nginx-tests-need-more.md) | The tests of nginx failed on machines with few files or no stream module | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
@@ -267,6 +268,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AQ1](bugs/AQ1-paused-mirror-takes-a-fork.md) | A mirror that had been paused took a forged history, beside a prompt honest upstream | fixed in part | a tester |
 | [AS1](bugs/AS1-proved-round-denied.md) | A mirror denied rounds that its upstream had just proved | fixed | a tester |
 | [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
+| [AC2](bugs/AC2-slow-clock-old-latest.md) | After a pause, a Go client with a slow clock gave an old round as the latest | fixed | a tester |
 | [AE2](bugs/AE2-nginx-does-not-start.md) | The shipped nginx did not start on Debian | fixed | a tester |
 | [AG2](bugs/AG2-comparison-dropped.md) | A first wait dropped a slow mirror from the comparison of lineages | fixed | a tester |
 | [AO2](bugs/AO2-spare-overlooked.md) | A lack of descriptors made a store overlook its spare | fixed | a tester |
@@ -274,11 +276,13 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AQ2](bugs/AQ2-forgery-beside-the-keys.md) | A fooled member served forged rounds again once its operator had done as it said | fixed | a tester |
 | [AS2](bugs/AS2-clock-set-right.md) | A clock that was slow at the start let a server take rounds back after it had been set right | fixed | a tester |
 | [AT2](bugs/AT2-stale-on-one-word.md) | TypeScript called a healthy beacon stale on the word of one mirror | fixed | a tester |
+| [AC3](bugs/AC3-first-reads-in-a-halt.md) | A Go client's first reads in a halt took 4 s, and a test had been eased to allow it | fixed | a tester |
 | [AE3](bugs/AE3-ipv4-at-an-ipv6-port.md) | On a port for both kinds of address, nginx took all IPv4 readers for one network | fixed | a tester |
 | [AP3](bugs/AP3-older-pages-committee.md) | With no mirror, a committee that an older page had remembered guarded nothing | fixed | a tester |
 | [AQ3](bugs/AQ3-forged-removal-erases-keys.md) | A forged removal made a member erase its keys | fixed in part | a tester |
 | [AS3](bugs/AS3-before-round-1.md) | An emptied member whose clock stood before the genesis denied every round | fixed | a tester |
 | [AT3](bugs/AT3-wait-sits-out-a-silent-mirror.md) | One silent mirror made a TypeScript wait over 4 s late | fixed | a tester |
+| [AC4](bugs/AC4-watch-outruns-its-stream.md) | A watch could dial for a range that its streams were bringing, and a test failed by chance | fixed | a tester |
 | [AE4](bugs/AE4-short-connections-stall-nginx.md) | Short connections from one address stalled nginx, on a machine without TCP timestamps | fixed | a tester |
 | [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
