@@ -12,11 +12,8 @@ trap 'rm -rf "$tree"' EXIT
 git archive "$1" | tar -xC "$tree"
 rm -r "$tree/lab/clients"
 cp -r --parents lab/clients cmd/tallylab/clients.go "$tree"
-build() { CGO_ENABLED=0 go build -C "$tree" -trimpath -ldflags='-s -w' -o "$out/$1" "./cmd/$2"; }
+build() { CGO_ENABLED=0 go build -C "$tree" -trimpath -ldflags='-s -w' -o "$out/$1" "${@:3}" "./cmd/$2"; }
 build tallyglass tallyglass
 build tallylab tallylab
-
-cp lab/crowd/testdata/traitor.go "$tree/internal/api/httpd"
-sed -i 's/c\.stream\.Write(b)/c.stream.Write(betray(b))/' "$tree"/internal/api/httpd/*.go
-grep -q 'Write(betray' "$tree"/internal/api/httpd/*.go || { echo "$0: found no write to pass through betray" >&2; exit 2; }
-build traitor tallyglass
+overlay=$(lab/crowd/traitor.sh "$tree" "$tree/.traitor")
+build traitor tallyglass -overlay "$overlay"

@@ -1,7 +1,7 @@
 package httpd
 
-// build.sh adds this file to a copy of the mirror, and has all that it writes pass through betray.
-// So a mirror of any commit can turn hostile on the connections that its clients already have.
+// traitor.sh adds this file to a build of the mirror, and has all that it writes pass through betray. So a mirror of
+// any commit can turn hostile on the connections that its clients already have. lab/crowd and lab/promises both use it.
 
 import (
 	"bytes"
@@ -35,7 +35,7 @@ func init() {
 }
 
 // betray returns what to send in place of b, which is shared and must stay as it is.
-func betray(b []byte) []byte {
+func betray(c *Conn, b []byte) []byte {
 	deed := deed.Load()
 	if deed == "" {
 		return b
@@ -50,7 +50,21 @@ func betray(b []byte) []byte {
 		newest.CompareAndSwap(seen, &sighting{round, time.Now()})
 	}
 	seen := newest.Load()
+	isRead := !bytes.Contains(b, []byte("\ndata:"))
 	switch deed {
+	case "dawdle": // In this deed and the next two, streams are honest. Reads of rounds are answered truly, but late.
+		if isRead {
+			c.Detach() // or its other connections would wait too
+			time.Sleep(3 * time.Second)
+		}
+	case "ignore":
+		if isRead {
+			return nil
+		}
+	case "refuse":
+		if isRead {
+			return []byte("HTTP/1.1 503 Service Unavailable\r\nRetry-After: 1\r\nContent-Length: 0\r\n\r\n")
+		}
 	case "lie": // The proof is true, and the value is not.
 		b = bytes.Clone(b)
 		_, value, _ := bytes.Cut(b, []byte(`"randomness":"`))
