@@ -1,0 +1,88 @@
+//go:build linux
+
+package main
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+)
+
+func TestASoundRecordBreaksNoPromise(t *testing.T) {
+	j := judgeAll(soundRecord())
+	for n, v := range j.verdicts {
+		for step, b := range v.steps {
+			t.Errorf("P%d is broken in %s: %s", n, step, b.example)
+		}
+	}
+}
+
+// This is stricter than selfTest, which excuses a fault for which the record has no place.
+func TestTheJudgeCatchesEveryPlantedFault(t *testing.T) {
+	p, chain, events := soundRecord()
+	unplanted = judgeAll(p, chain, events)
+	for _, f := range plants {
+		if result := f.try(p, chain, events); result != "caught" {
+			t.Errorf("P%d, %s: %s", f.promise, f.what, result)
+		}
+	}
+}
+
+func TestAPromiseIsKeptOnlyIfItWasPutToTheTest(t *testing.T) {
+	p, chain, events := soundRecord()
+	unplayed := slices.DeleteFunc(slices.Clone(events), func(e event) bool {
+		return e.kind == "played" && e.note == "all-lose-data"
+	})
+	for _, c := range []struct {
+		name   string
+		events []event
+		want   string
+	}{
+		{"the whole record", events, "kept"},
+		{"a step that did not end", unplayed, "NOT TESTED"},
+		{"a fault that took no effect", append(slices.Clone(events), event{kind: "missed", who: 17}), "NOT TESTED"},
+	} {
+		if got := judgeAll(p, chain, c.events).word(17); got != c.want {
+			t.Errorf("with %s, P17 is %s, and should be %s", c.name, got, c.want)
+		}
+	}
+}
+
+func TestTheReportHasTheRowsOfTheList(t *testing.T) {
+	page, err := os.ReadFile("../../docs/PROMISES.md")
+	if err != nil {
+		t.Fatal(err)
+	}
+	rows := regexp.MustCompile(`(?m)^\| P(\d+) \|.*\| (.*) \|$`).FindAllStringSubmatch(string(page), -1)
+	if len(rows) != len(promises)-1 {
+		t.Errorf("the list has %d rows, and the report %d", len(rows), len(promises)-1)
+	}
+	for _, row := range rows {
+		n, _ := strconv.Atoi(row[1])
+		if strings.HasPrefix(row[2], "record") == slices.Contains(elsewhere, n) {
+			t.Errorf("the report does not agree that P%d is checked by %s", n, row[2])
+		}
+	}
+}
+
+// Only a whole run builds the hostile mirror, so a change to the mirror's writing could break it unseen.
+func TestTheHookForHostileMirrorsStillApplies(t *testing.T) {
+	// A pass is cached until something that the test itself has read changes.
+	for _, folder := range []string{"../../internal/api/httpd", "../crowd", "../crowd/testdata"} {
+		os.ReadDir(folder)
+	}
+	overlay, err := exec.Command("../crowd/traitor.sh", "../..", t.TempDir()).CombinedOutput()
+	if err != nil {
+		t.Fatalf("%v: %s", err, overlay)
+	}
+	vet := exec.Command("go", "vet", "-overlay", strings.TrimSpace(string(overlay)), "./internal/api/httpd")
+	vet.Dir = must(filepath.EvalSymlinks(must(filepath.Abs("../.."))))
+	if said, err := vet.CombinedOutput(); err != nil {
+		t.Fatalf("%v: %s", err, said)
+	}
+}

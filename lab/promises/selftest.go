@@ -1,0 +1,160 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"runtime"
+	"slices"
+	"sync"
+
+	"tallyglass.example/tallyglass/beacon"
+)
+
+// A plant is a fault that is put into a copy of a record. It changes the first good event of a kind, by a class of
+// user, in a step. The judge must then count more failures of its promise than it did before.
+type plant struct {
+	promise     int
+	what        string
+	kind, class string
+	step        string
+	change      func(e *event)
+}
+
+// every, in place of a class, has all the events that suit changed.
+const every = "*"
+
+func lose(e *event) { e.kind = "lost" }
+
+func otherValue(e *event) { e.value++ }
+
+func otherBytes(e *event) { e.bytes++ }
+
+func failed(e *event) { e.code = "failed" }
+
+func older(e *event) { e.round -= 5 }
+
+func later(ms int64) func(*event) { return func(e *event) { e.got += ms } }
+
+// unplanted has judged the record as it is.
+var unplanted *judge
+
+var plants = []plant{
+	{1, "a second value", "http-round", "", "calm", otherValue},
+	{2, "other bytes", "http-round", "", "calm", otherBytes},
+	{3, "an answer that does not verify", "http-round", "", "calm", func(e *event) { e.code = "false" }},
+	{4, "a gap in a stream", "http-first", "", "calm", func(e *event) { e.round++ }},
+	{5, "an early round", "http-first", "", "calm", later(-1000)},
+	{11, "rounds lost in a crash", "http-range", every, "kill-everything", lose},
+	{13, "a 404 after a 200", "http-latest", "", "calm", func(e *event) {
+		e.kind, e.code, e.round, e.num = "http-round", "404", 0, e.round-5
+	}},
+	{13, "an older latest", "http-latest", "", "calm", older},
+	{14, "an old latest from an old disk", "http-latest", every, "old-disks", older},
+	{17, "rounds lost with the data folders", "http-range", every, "all-lose-data", lose},
+	{18, "rounds lost to a bad byte", "http-range", every, "bad-bytes", lose},
+	{20, "6 s between rounds", "", every, "calm", later(4000)},
+	{22, "6 s between rounds at mirrors", "http-first", every, "calm", later(4000)},
+	{23, "a round in a halt", "http-first", every, "halt-with-traitors", later(-30_000)},
+	{24, "70 s to resume", "", every, "", func(e *event) {
+		if halts := unplanted.spans["beyond"]; len(halts) > 0 && e.got >= halts[0].to {
+			e.got += 70_000
+		}
+	}},
+	{26, "no past in a halt", "http-round", every, "halt-with-traitors", func(e *event) { e.code = "503" }},
+	{28, "a forged round", "get", "sentinel", "calm", otherValue},
+	{29, "a skipped round", "round", "sentinel", "calm", lose},
+	{30, "6 s between a client's rounds", "round", every, "calm", later(4000)},
+	{31, "500 ms lost to one mirror", "round", "sentinel", "one-dies", later(500)},
+	{32, "12 s lost after late rounds", "round", every, "late-then-death", later(12_000)},
+	{33, "a pinned client 1.5 s late", "round", "pinned", "calm", later(1500)},
+	{35, "a failed read", "get", "sentinel", "calm", failed},
+	{36, "failed reads", "get", every, "three-hang", failed},
+	{37, "a newcomer's read of 1.5 s", "get", "newcomer", "calm", later(1500)},
+	{38, "a stale latest", "latest", "sentinel", "calm", older},
+	{40, "a forged round", "get", "typescript", "calm", otherValue},
+	{41, "a skipped round", "round", "typescript", "calm", lose},
+	{42, "6 s between a client's rounds", "round", every, "calm", later(4000)},
+	{43, "500 ms lost to one mirror", "round", "typescript", "one-dies", later(500)},
+	{44, "a failed read", "get", "typescript", "calm", failed},
+	{45, "a stale latest", "latest", "typescript", "calm", older},
+	{47, "healthy though late", "http-health", "", "calm", func(e *event) { e.num -= 3 }},
+	{48, "a silent stream", "http-first", "", "calm", func(e *event) { e.sent -= 4000 }},
+	{49, "a late second stream", "http-second", "", "calm", later(400)},
+	{52, "a second plan", "http-draw", "", "f-die", otherBytes},
+	{53, "a draw by a round that was public", "registered", every, "", func(e *event) { e.round = 1 }},
+	{54, "a lost stamp", "http-draw", every, "afterwards", func(e *event) { e.code = "pending" }},
+	{55, "failed look-ups", "find", every, "f-die", failed},
+	{56, "stamps that never come", "registered", every, "", lose},
+	{57, "a second result", "find", every, "afterwards", otherValue},
+	{69, "a skipped round", "round", "command", "calm", lose},
+}
+
+func (f plant) suits(e event) bool {
+	user := unplanted.joined[e.who]
+	return (e.code == "ok" || e.code == "200") &&
+		((f.kind == "" && isRound(e)) || e.kind == f.kind) &&
+		(f.step == "" || (unplanted.step(e.got) == f.step && unplanted.played[f.step])) &&
+		(f.class == "" || f.class == every || (user.code == f.class && user.note == ""))
+}
+
+// try plants the fault in a copy of a record. It returns "caught", "MISSED", or "no place" if no event suited it.
+func (f plant) try(p plan, chain *beacon.Chain, record []event) string {
+	events := slices.Clone(record)
+	result := "no place"
+	for i, e := range events {
+		if f.suits(e) {
+			f.change(&events[i])
+			if events[i] != e {
+				result = "MISSED"
+			}
+			if f.class != every {
+				break
+			}
+		}
+	}
+	if judgeAll(p, chain, events).verdicts[f.promise].failures > unplanted.verdicts[f.promise].failures {
+		result = "caught"
+	}
+	return result
+}
+
+// selfTest shows that the judge can fail.
+// It leaves the crowd out, to be quick, and the meters, which could excuse a plant.
+func selfTest(dir string) (status int) {
+	p, chain := loadPlan(dir)
+	record := slices.DeleteFunc(loadRecord(dir), func(e event) bool {
+		return (e.who >= perWorker && e.who < (p.Workers+1)*perWorker) || (e.kind == "http-range" && e.who > 1) ||
+			e.kind == "cpu" || e.kind == "stall"
+	})
+	unplanted = judgeAll(p, chain, record) // which sorts it
+	results, turns := make([]string, len(plants)), make(chan struct{}, min(8, runtime.NumCPU()))
+	var all sync.WaitGroup
+	for n, f := range plants {
+		all.Go(func() {
+			turns <- struct{}{}
+			defer func() { <-turns }()
+			results[n] = f.try(p, chain, record)
+		})
+	}
+	all.Wait()
+	counts := map[string]int{}
+	say := func(result string, promise int, what string) {
+		counts[result]++
+		fmt.Printf("%-8s P%-3d %s\n", result, promise, what)
+	}
+	for n, f := range plants {
+		say(results[n], f.promise, f.what)
+	}
+	unplayed := slices.DeleteFunc(slices.Clone(record), func(e event) bool {
+		return e.kind == "played" && e.note == "all-lose-data"
+	})
+	result := "MISSED"
+	if judgeAll(p, chain, unplayed).word(17) != "kept" {
+		result = "caught"
+	}
+	say(result, 17, "a step that was not played is not called kept")
+	fmt.Printf("The judge caught %d planted faults and missed %d. For %d the record had no place.\n", counts["caught"],
+		counts["MISSED"], counts["no place"])
+	return min(2, 2*counts["MISSED"])
+}
