@@ -30,6 +30,12 @@ func TestMirrorsThatFeignAHaltAreNotBelieved(t *testing.T) {
 		"Get":        func(ctx context.Context, c *client.Client) error { return errorOf(c.Get(ctx, 9)) },
 		"Transcript": func(ctx context.Context, c *client.Client) error { return errorOf(c.Transcript(ctx, 9)) },
 		"Latest":     func(ctx context.Context, c *client.Client) error { return errorOf(c.Latest(ctx)) },
+		"Get from servers": func(ctx context.Context, c *client.Client) error {
+			return errorOf(client.GetFromServers(ctx, c, 9))
+		},
+		"Latest from servers": func(ctx context.Context, c *client.Client) error {
+			return errorOf(client.LatestFromServers(ctx, c))
+		},
 	} {
 		for _, late := range []time.Duration{step, time.Second, 3 * time.Second} {
 			bubble(t, fmt.Sprint(name, "/", late, " after the round"), func(t *testing.T) {
@@ -69,7 +75,7 @@ func reads(t *testing.T, c *client.Client, count int, gap time.Duration) {
 	for range count {
 		all.Go(func() {
 			began := time.Now()
-			if _, err := c.Get(t.Context(), 1); err != nil || time.Since(began) > promised {
+			if _, err := client.GetFromServers(t.Context(), c, 1); err != nil || time.Since(began) > promised {
 				failed.Add(1)
 				example.Store(fmt.Sprintf("after %v: %.200v", time.Since(began), err))
 			}
@@ -335,6 +341,28 @@ func TestRefusedLookUpsFailNoReadOfThePastInAHalt(t *testing.T) {
 			c.Stamp(t.Context(), beacon.DrawID{})
 			r, err := c.Get(t.Context(), number)
 			wantRound(t, number, r, err)
+			time.Sleep(25 * step)
+		}
+	})
+}
+
+func TestRefusedLookUpsFailNoReadOfOldSharesInAHalt(t *testing.T) {
+	cutOff := func(r *http.Request) (*http.Response, error) {
+		if strings.HasSuffix(r.URL.Path, "/latest") || strings.Contains(r.URL.Path, "/draws/") {
+			return respond(503, nil)
+		}
+		return honest(r)
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(61)
+		c := newFleet(dead, cutOff, cutOff).client()
+		first := chaintest.Must(c.Get(t.Context(), 1))
+		for range 60 {
+			c.Latest(t.Context())
+			c.Stamp(t.Context(), beacon.DrawID{})
+			if _, err := c.Shares(t.Context(), first); err != nil {
+				t.Fatal(err)
+			}
 			time.Sleep(25 * step)
 		}
 	})

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
-	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -35,12 +34,11 @@ type pastBlock struct {
 	proved facts
 }
 
-// facts are what a seal, round or stamp says of a block. The key is an epoch for its pinned certificate, which fits
-// only one header, or else lastHeader.
+// facts are what a seal, round or stamp says of a block: the hashes of its headers, by epoch or as lastHeader.
 type facts map[uint64]string
 
 // lastHeader is the key of the hash of a block's last header. The header that seals the block is no such fact,
-// since honest servers may hold different ones after members have lost their records.
+// and nor are the certificates that it pins. Honest servers may hold different ones after members have lost records.
 const lastHeader = noRound
 
 // A sealLine is one server's requests for seals.
@@ -73,16 +71,24 @@ func (c *Client) retirementOf(block uint64) (round uint64, known bool) {
 	return c.chain.HandoverAfter((block+1)*c.chain.RoundsPerBlock() + 1)
 }
 
-// hasRetired reports whether that round has come, by the clock or because the client has seen it.
-func (c *Client) hasRetired(block uint64) bool {
+// mayHaveRetired reports whether that round has come, by the clock or because the client has seen it.
+// It also may have if the clock is plainly slow: a round has come early by it, or the handover is known too soon.
+func (c *Client) mayHaveRetired(block uint64) bool {
 	round, known := c.retirementOf(block)
-	return known && round <= max(c.RoundAt(c.now()), c.feed.newest().Number)
+	if !known {
+		return false
+	}
+	now, newest := c.now(), c.feed.newest().Number
+	longestNotice := c.chain.Lookahead() + 3*time.Duration(c.chain.RoundsPerBlock())*c.chain.Period()
+	return round <= max(c.RoundAt(now), newest) || newest > c.RoundAt(now)+1 || c.Due(round).Sub(now) > longestNotice
 }
 
 // verdictOnRead says whether a round that has been read may be returned. It comes after [Client.verdictOn],
 // since only the lineage shows who has retired.
 func (c *Client) verdictOnRead(ctx context.Context, r *beacon.Round) error {
-	return c.verdictOnBlock(ctx, c.blockOf(r.Number), facts{c.chain.EpochOf(r.Number): string(r.Certificate())})
+	encoded := r.Bytes() // which ends with the header and its certificate
+	header, _ := spec.ParseHeader(encoded[len(encoded)-len(r.Certificate())-spec.HeaderSize:])
+	return c.verdictOnBlock(ctx, c.blockOf(r.Number), facts{c.chain.EpochOf(r.Number): header.Hash().String()})
 }
 
 // verdictOnLive is the whole verdict on a round from the feed. A handover is known a lookahead before it happens. Until
@@ -91,7 +97,7 @@ func (c *Client) verdictOnLive(ctx context.Context, r *beacon.Round) error {
 	if err := c.verdict(ctx); err != nil {
 		return err
 	}
-	if !c.hasRetired(c.blockOf(r.Number)) {
+	if !c.mayHaveRetired(c.blockOf(r.Number)) {
 		return nil
 	}
 	return c.verdictOnRead(ctx, r)
@@ -130,7 +136,7 @@ func (c *Client) compareBlocksFrom(round uint64) {
 	if c.checkNumber(round) != nil {
 		return
 	}
-	for block := c.blockOf(round); block <= c.blockOf(round+batch) && c.hasRetired(block); block++ {
+	for block := c.blockOf(round); block <= c.blockOf(round+batch) && c.mayHaveRetired(block); block++ {
 		c.compareBlock(block)
 	}
 }
@@ -248,13 +254,13 @@ func (c *Client) factsOf(block uint64, body []byte) facts {
 	if json.Unmarshal(body, &doc) != nil {
 		return nil
 	}
-	says, values := facts{}, int(c.chain.RoundsPerBlock()/c.chain.EpochsPerBlock())*curve.G2Size
+	says := facts{}
 	for i, epoch := range doc.Epochs {
-		if len(epoch) < spec.HeaderSize+values {
+		if len(epoch) < spec.HeaderSize {
 			return nil
 		}
 		header, _ := spec.ParseHeader(epoch)
-		says[block*c.chain.EpochsPerBlock()+uint64(i)] = string(epoch[spec.HeaderSize : len(epoch)-values])
+		says[block*c.chain.EpochsPerBlock()+uint64(i)] = header.Hash().String()
 		says[lastHeader] = header.Hash().String()
 	}
 	return says
@@ -273,11 +279,15 @@ func (f facts) include(others facts) bool {
 func (c *Client) prove(b *pastBlock, block uint64, says facts) {
 	for key, fact := range says {
 		if known, ok := b.proved[key]; ok && known != fact {
-			size := c.chain.RoundsPerBlock()
-			c.lineage.stop(fmt.Errorf("%w: a retired committee's keys have certified two versions of rounds %d to %d",
-				ErrConflict, block*size+1, (block+1)*size))
+			c.stopForTwoVersions(block)
 			return
 		}
 		b.proved[key] = fact
 	}
+}
+
+func (c *Client) stopForTwoVersions(block uint64) {
+	size := c.chain.RoundsPerBlock()
+	c.lineage.stop(fmt.Errorf("%w: a retired committee's keys have certified two versions of rounds %d to %d",
+		ErrConflict, block*size+1, (block+1)*size))
 }

@@ -125,6 +125,45 @@ func TestRetiredKeysForgeNoRoundOfTheirOwnTime(t *testing.T) {
 	})
 }
 
+// By this clock the first handover is still to come, but no handover is known so early.
+func TestASlowClockLetsNoForgeryOfThePastThrough(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		forger := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return respond(200, otherValues().Open(1).JSON())
+			}
+			return serving(otherValues(), 0)(r)
+		}
+		busy := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return dead(r)
+			}
+			return farAndHonest()(r)
+		}
+		slowClock := client.WithClock(func() time.Time { return changing().Due(1).Add(-time.Hour) })
+		c := newClientOf(changing(), newFleet(forger, busy), slowClock)
+		wantConflict(t, errorOf(c.Latest(t.Context())))
+	})
+}
+
+func TestAReportHoldsNoRoundThatHasNotBeenCompared(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(30)
+		stale := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return respond(200, otherValues().Open(1).JSON())
+			}
+			return serving(otherValues(), 0)(r)
+		}
+		var faults []error
+		report := client.WithReport(func(fault *client.ServerError) { faults = append(faults, fault) })
+		newClientOf(changing(), newFleet(stale, dead), report).Latest(t.Context())
+		if all := errors.Join(faults...); all == nil || errors.As(all, new(*client.StaleError)) {
+			t.Errorf("the forged round was reported, or nothing was: %v", all)
+		}
+	})
+}
+
 // The committee in office seals these blocks, so nothing compares them. The forger is the nearest server.
 func TestRetiredKeysSealNoBlockAfterTheirTime(t *testing.T) {
 	other := chaintest.New(5, 4, longPastParams)
@@ -183,6 +222,21 @@ func TestRetiredKeysForgeNoStampOfTheirOwnTime(t *testing.T) {
 		err := lookUp(t, silent, silent, silent, stamping(forged, 2, forged))
 		if took := time.Since(start); err != nil || took >= time.Second {
 			t.Errorf("it took %v (error: %v)", took, err)
+		}
+	})
+}
+
+// A server that has restarted in a halt cannot say whether an overdue draw has been drawn.
+func TestAStampIsTakenFromARefusal(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		n := chaintest.New(3, 7, changingParams)
+		claim := chaintest.Claim(n.Hash(), "ann", "lotto", n.Due(1), "a list")
+		n.Register(2, claim)
+		id := claim.ID(n.Hash())
+		refusal := fmt.Appendf(nil, `{"status":503,"detail":"catching up","stamp":"%x"}`, n.Stamp(id, 2).Bytes())
+		c := newClientOf(n, newFleet(onLineage(serving(n, 0), always(503, refusal))))
+		if stamp, err := c.Stamp(t.Context(), beacon.DrawID(id)); err != nil || !stamp.Final {
+			t.Errorf("it gave no final stamp (error: %v)", err)
 		}
 	})
 }
@@ -305,4 +359,45 @@ func TestSealsAreComparedOverTLS(t *testing.T) {
 	trust := client.AdjustTransport(func(to *http.Transport) { to.TLSClientConfig.RootCAs = roots })
 	c := chaintest.Must(client.New(genesisOf(changing()), urls, trust, client.InOrder(urls)))
 	apitest.Eventually(t, "the conflict", func() bool { return errors.Is(errorOf(c.Get(t.Context(), 1)), client.ErrConflict) })
+}
+
+// A resume can replace the block that seals another, and the new one may pin other certificates of the same headers.
+// Anybody may have kept the first seal, and every value is the same in both.
+func TestTwoSealsOfOneBlockAreNoConflict(t *testing.T) {
+	n, seal := changing(), changing().OtherFirstSeal()
+	if err := n.CheckSeal(seal); err != nil || slices.Equal(seal.Epochs[0].Certificate, n.Block(1)[0].Certificate) {
+		t.Fatalf("the second seal is the first, or is not valid: %v", err)
+	}
+	keeper := func(r *http.Request) (*http.Response, error) {
+		if isSeal(r) {
+			time.Sleep(100 * time.Millisecond)
+			return respond(200, seal.JSON())
+		}
+		return dead(r)
+	}
+	bubble(t, "a read", func(t *testing.T) {
+		r, err := newClientOf(n, newFleet(serving(n, 3), keeper)).Get(t.Context(), 1)
+		if err != nil || spec.Hash(r.Randomness) != n.Open(1).Randomness {
+			t.Errorf("it gives %v and %v", r, err)
+		}
+	})
+}
+
+// The forger leaves its seal with the client, gives no round that fits it, and is truthful from then on.
+func TestAForgedSealThatIsKeptEndsInAConflict(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		forger, truthful := serving(otherValues(), 0), serving(changing(), 3)
+		var first sync.Once
+		planting := func(r *http.Request) (*http.Response, error) {
+			answer := truthful
+			if isSeal(r) {
+				first.Do(func() { answer = forger })
+			}
+			return answer(r)
+		}
+		c := newClientOf(changing(), newFleet(planting, farAndHonest()))
+		_, _ = c.Get(t.Context(), 1) // this may end before the client knows who has retired
+		time.Sleep(time.Minute)
+		wantConflict(t, errorOf(c.Get(t.Context(), 1)))
+	})
 }

@@ -56,7 +56,8 @@ paths:
         So does one that lacks a round which was due when it started, since it may have
         served that round before, and a mirror that is late and can reach none of its upstreams,
         since it cannot tell a halt from being cut off. A round that is due and not held gets 503
-        with `overdue`, also in a halt. Only a mirror of a retired chain gives 404 for it.
+        with `overdue`, also in a halt. Only a mirror of a retired chain gives 404 for it,
+        and only beyond the round at which its operator says that the chain ended.
       parameters:
         - $ref: "#/components/parameters/round"
         - $ref: "#/components/parameters/wait"
@@ -492,6 +493,11 @@ components:
         overdue:
           type: boolean
           description: The round is due, and has not reached this server. The beacon may be late, or the server cut off.
+        stamp:
+          type: string
+          description: |
+            A registered draw's stamp, in hexadecimal. It comes with a 503 if the draw's round is overdue, and this server
+            cannot know whether that round is out.
     Info:
       type: object
       additionalProperties: false

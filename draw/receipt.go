@@ -28,6 +28,9 @@ type Receipt struct {
 // ErrNeedList reports that the plan has entrants, and none were given.
 var ErrNeedList = errors.New("this draw needs its list of entrants")
 
+// ErrUnboundList reports that a list was given for a plan that binds none.
+var ErrUnboundList = errors.New("the plan has no entrants")
+
 // ErrRival reports that another plan was registered first for the same ID, and is the draw.
 var ErrRival = errors.New("another plan is registered for this ID")
 
@@ -40,7 +43,7 @@ func (p *Plan) CheckList(list *List) error {
 	case list == nil:
 		return ErrNeedList
 	case p.Entrants == nil:
-		return invalid("list", errors.New("the plan has no entrants"))
+		return invalid("list", ErrUnboundList)
 	case list.summary.Count != p.Entrants.Count:
 		return invalid("list", fmt.Errorf("it has %d entrants, and the plan's has %d", list.Len(), p.Entrants.Count))
 	case !list.summary.Layout.equal(p.Entrants.Layout):
@@ -215,8 +218,9 @@ func (t Trust) judge(r *Receipt) (*Receipt, error) {
 }
 
 // Verify checks a receipt's file against what the caller trusts, and repeats
-// the draw. entrants is called for the list if the plan has one, and its error
-// is returned as it is. For a file of bets it may return nil. Without the announced ID
+// the draw. entrants is called for the list, and its error is returned as it is. It returns nil
+// if the caller has none, which will do for a draw of numbers. A list is refused if the plan binds
+// none, since bets that no plan binds could have been written after the draw. Without the announced ID
 // or the plan's published hash, the best that a receipt can get is an [*UnprovenError].
 func Verify(data []byte, trust Trust, entrants func(Layout) (*List, error)) (*Receipt, error) {
 	var doc receiptJSON
@@ -254,13 +258,23 @@ func (doc *receiptJSON) repeat(trusted beacon.Hash, entrants func(Layout) (*List
 		return nil, err
 	}
 	var list *List
-	if p.Entrants != nil && entrants != nil {
-		list, err = entrants(p.Entrants.Layout)
-		if err != nil {
+	if entrants != nil {
+		list, err = entrants(p.layout())
+		if p.Entrants == nil && errors.As(err, new(*LineError)) {
+			return nil, invalid("list", ErrUnboundList) // mending that line would not help
+		} else if err != nil {
 			return nil, err
 		}
 	}
 	return p.Run(chain, stamp, round, list, doc.Extra)
+}
+
+// layout says how to read a list that is offered for the plan, even if that binds none.
+func (p *Plan) layout() Layout {
+	if p.Entrants == nil {
+		return Layout{Format: Text}
+	}
+	return p.Entrants.Layout
 }
 
 func (r Result) compare(drawn Result) error {

@@ -130,8 +130,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [M2](bugs/M2-resume-fork.md) | One resume gave a round two values, though the command said that it took more | fixed | a tester |
 | [M3](bugs/M3-empty-disk-halt.md) | With 39 members down, one empty disk stopped the beacon | fixed in part | a tester |
 | [M4](bugs/M4-shunned-member.md) | Colluders kept a member from ever replacing its record | fixed | a tester |
-| [M5](bugs/M5-quiet-pause.md) | The scenario quiet-pause asked larger committees for what the protocol forbids | fixed in part | a tester |
-| [M6](bugs/M6-second-ballot.md) | A member with an old disk could sign a second ballot | fixed in part | a tester |
+| [M5](bugs/M5-quiet-pause.md) | The scenario quiet-pause asked larger committees for what the protocol forbids | fixed | a tester |
+| [M6](bugs/M6-second-ballot.md) | A member with an old disk could sign a second ballot | fixed | a tester |
 | [M7](bugs/M7-resumes-at-two-heights.md) | The test that loses every record halted after the advised resumes | not a bug | a tester |
 | [K1](bugs/K1-two-empty-disks-in-a-halt.md) | In a halt, two members with empty disks took rounds back | fixed | a tester |
 | [K2](bugs/K2-refused-block-stops-height.md) | With a motion pending, links that failed and came back stopped agreement for good | fixed | a tester |
@@ -189,15 +189,29 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [G10](bugs/G10-lookahead.md) | The lookahead ignored a motion that had changed it | fixed | a tester |
 | [G11](bugs/G11-costly-certificates.md) | Costly certificates made a new client's read take seconds | fixed | a tester |
 | [T1](bugs/T1-hash-in-the-address.md) | A link made a plan that came after its round green | fixed | a tester |
+| [TA1](bugs/TA1-shorter-lookahead-stops-blocks.md) | A shorter lookahead stopped the registration of draws for as long as it took off | fixed | a tester |
+| [TB1](bugs/TB1-page-prefers-a-receipts-round.md) | At a draw's own address, the page showed a forged receipt's winner in green | fixed | a tester |
+| [TC1](bugs/TC1-restore-takes-a-forged-history.md) | A restore, and an emptied member, stored a forged history beside a prompt honest mirror | fixed | a tester |
 | [T2](bugs/T2-private-hands-out-names.md) | An organiser who chose Private was handed a link with every name | fixed | a tester |
+| [TB2](bugs/TB2-unbound-bets-pass.md) | Any file of bets passed the check, if the plan bound none | fixed | a tester |
+| [TC2](bugs/TC2-doctor-blind-on-every-interface.md) | With `http = ":7401"`, the doctor passed in a halt and changes could not be drafted | fixed | a tester |
 | [T3](bugs/T3-kept-draws-lost.md) | The page overwrote or dropped a kept draw, and registered a forgotten one | fixed | a tester |
+| [TB3](bugs/TB3-commit-removes-the-plan-that-counts.md) | A commit that lost to a rival removed the registered plan | fixed | a tester |
+| [TC3](bugs/TC3-retired-mirror-denies-rounds.md) | A retired mirror denied published rounds, and called a drawn draw pending | fixed | a tester |
 | [T4](bugs/T4-salt-says-absent.md) | A changed salt told the winner that she was not on the list | fixed | a tester |
+| [TB4](bugs/TB4-look-up-beside-a-receipt.md) | With a receipt loaded, Look up looked nothing up | fixed | a review |
+| [TC4](bugs/TC4-backups-shredded-before-the-seat.md) | The runbook shredded the only copy of the seated keys | fixed | a tester |
 | [T5](bugs/T5-node-crash.md) | One mirror ended the process of a client in Node 20 | fixed | a tester |
+| [TB5](bugs/TB5-go-verify-ignores-a-list.md) | Go's Verify ignored a list that the plan did not bind | fixed | a review |
 | [T6](bugs/T6-one-mirror-voids-a-draw.md) | One hostile mirror made a draw void in TypeScript | fixed | a tester |
+| [TB6](bugs/TB6-page-closes-by-a-slow-clock.md) | The page chose a closing time by the browser's clock alone | fixed | a review |
 | [T7](bugs/T7-look-ups-spend-retries.md) | Look-ups spent the retries that reads needed | fixed | a tester |
+| [TB7](bugs/TB7-page-registers-a-half-edited-form.md) | The page registered a form that was edited while it waited for the mirror | fixed | a review |
 | [T8](bugs/T8-reads-queue.md) | Reads queued without bound in TypeScript | fixed | a tester |
+| [TB8](bugs/TB8-latest-older-than-a-transcript.md) | The latest round could be older than a transcript that the client had given | fixed | a review |
 | [T9](bugs/T9-committee-guards-the-chain.md) | A given committee did not guard the client's chain | fixed | a tester |
 | [T9b](bugs/T9b-page-remembered-committee.md) | The committee that the page remembered did not guard its checks | fixed | a tester |
+| [TB9](bugs/TB9-kept-forged-seal.md) | A client that held a forged seal called true rounds invalid | fixed | a review |
 | [T10](bugs/T10-lineages-compared-too-seldom.md) | Retired keys fooled the TypeScript client, though an honest mirror was listed | fixed in part | a tester |
 | [T11](bugs/T11-watch-stays-behind.md) | A TypeScript watch that had fallen behind stayed behind | fixed | a tester |
 | [T12](bugs/T12-clock-set-back.md) | A clock that was set back made a long wait late | fixed | a tester |
@@ -217,6 +231,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round took 15 s or more | fixed | the promise check |
 | [R10](bugs/R10-slow-reads-in-typescript.md) | With bad mirrors, a TypeScript read took over 5 s | fixed | the promise check |
 | [R12](bugs/R12-crowd-collapses.md) | A crowd of Go clients that was short of cores stayed late for minutes | fixed in part | the promise check |
+| [R13](bugs/R13-stuck-stream-speaks.md) | A stuck stream made a Go client report a halt that was none | fixed | a review |
+| [R14](bugs/R14-liar-covers-for-last-stream.md) | One prompt liar kept a Go client from finding that its last stream was stuck | fixed | a review |
+| [R15](bugs/R15-owed-handshake-wasted.md) | A mirror that won one read could make the next take 12 s | fixed | a review |
+| [R16](bugs/R16-opening-passes-for-comparison.md) | A stream's opening could pass for a comparison of lineages | fixed | a review |
+| [R17](bugs/R17-distant-mirror-not-heard.md) | A distant honest mirror was never heard on old blocks that were read seldom | fixed | a review |
 | [N1](bugs/N1-stale-committees.md) | TypeScript listed a retired committee as the newest | fixed | a tester |
 | [N2](bugs/N2-pending-on-one-word.md) | TypeScript called a registered draw pending, though a listed mirror had it | fixed | a tester |
 | [N3](bugs/N3-valid-certificates-refused.md) | The Go client refused honest mirrors whose certificates had large keys | fixed | a tester |
@@ -275,7 +294,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [B5](bugs/B5-committee-skips-the-comparison.md) | The option `committee` made the TypeScript client skip honest lineages | fixed | a tester |
 | [E1](bugs/E1-heights-at-handover.md) | A passing read error at a handover ended a member | fixed | a tester |
 | [E2](bugs/E2-past-fails-in-a-halt.md) | Reads of the past failed at one dead mirror in a halt | fixed | a tester |
-| [E3](bugs/E3-draw-hidden-in-a-halt.md) | In a halt, a restarted server withholds the stamp of an overdue draw | open | a tester |
+| [E3](bugs/E3-draw-hidden-in-a-halt.md) | In a halt, a restarted server withheld the stamp of an overdue draw | fixed | a tester |
 | [E4](bugs/E4-read-errors-outlast.md) | Sound records stayed holes long after their disk had recovered | fixed | a tester |
 | [E5](bugs/E5-watch-stalls-after-a-halt.md) | A Go watch stalled for 20 s after a halt, beside one dead mirror | fixed | a tester |
 | [E6](bugs/E6-honest-called-lying.md) | A member that had lost its lineage called honest members liars | fixed | a tester |
@@ -297,34 +316,41 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [J2](bugs/J2-block-lost-in-a-vote.md) | A block is lost if 42 members lose their copies during its vote | not a bug | a review |
 | [J3](bugs/J3-restart-in-a-halt.md) | A server that starts in a halt answers 503 for the latest round and for pending draws | not a bug | a review |
 | [J4](bugs/J4-flood-after-a-restart-of-all.md) | After a restart of all, a flood kept members from their links for minutes | fixed | a review |
-| [J5](bugs/J5-slow-disk-drops-votes.md) | A member's own slow disk can make it drop an honest seat's votes | open | a review |
+| [J5](bugs/J5-slow-disk-drops-votes.md) | A member's own slow disk could make it drop an honest seat's votes | fixed | a review |
 | [J6](bugs/J6-draft-too-long.md) | After 6,000 handovers no motion could be drafted | not a bug | a review |
 | [J7](bugs/J7-leaver-away.md) | A leaver that was away for 192 rounds never erased its keys | fixed | a review |
 | [J8](bugs/J8-pending-on-a-liars-word.md) | A lying mirror can call a registered draw pending for ten minutes | not a bug | a review |
-| [J9](bugs/J9-empty-mirror-first-lineage.md) | An empty mirror kept whichever lineage it heard first | fixed in part | a review |
+| [J9](bugs/J9-empty-mirror-first-lineage.md) | An empty server kept whichever lineage it heard first | fixed in part | a review |
 | [J10](bugs/J10-room-for-two-mirrors.md) | Strangers in 39 networks left a member's public port room for two mirrors | fixed | a review |
 | [Q1](bugs/Q1-short-lineage.md) | A server that was behind gave a short list of committees, with no error | fixed | a review |
 | [QA1](bugs/QA1-backdated-pin.md) | Retired keys could seal any later block | fixed | a tester |
 | [Q2](bugs/Q2-committees-miss-a-slow-mirror.md) | The TypeScript client listed too few committees beside a slow honest mirror | fixed | a review |
-| [QA2](bugs/QA2-mirror-fills-a-forged-past.md) | A mirror fills its past with forged blocks, beside prompt honest upstreams | open | a tester |
+| [QA2](bugs/QA2-mirror-fills-a-forged-past.md) | A mirror filled its past with forged blocks, beside prompt honest upstreams | fixed | a tester |
 | [Q3](bugs/Q3-missed-lineage-in-the-background.md) | An idle TypeScript client answered before it had asked again for a lineage that it had missed | fixed | a review |
 | [QA3](bugs/QA3-backdated-stamp.md) | In TypeScript, retired keys could forge a stamp for any later draw | fixed | a tester |
 | [Q4](bugs/Q4-refused-lineage-hides-progress.md) | A refused lineage made the TypeScript client give up on an honest one | fixed | a review |
+| [QA4](bugs/QA4-callbacks-get-uncompared-answers.md) | Callbacks were handed stamps and rounds that had not been compared | fixed | a review |
 | [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
+| [QA5](bugs/QA5-look-ups-fail-old-shares.md) | In a halt, refused look-ups of a draw made reads of old shares fail | fixed | a review |
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
 | [Q7](bugs/Q7-race-detector-crashes.md) | The client's tests now and then crashed the race detector | fixed | a developer |
 | [U1](bugs/U1-resume-on-old-folders.md) | Resumes on old folders, beside old mirrors, gave a round two values | fixed | a review |
 | [U2](bugs/U2-operator-key-replaced.md) | A thief could take a seat with no alarm | fixed | a review |
 | [U3](bugs/U3-silent-backup.md) | The guide's lines for a backup failed without a word | fixed | a review |
 | [U4](bugs/U4-waits-for-its-mirror.md) | The status did not say that a member waits for its mirror | fixed | a review |
-| [V5](bugs/V5-one-broken-link.md) | With f members down, one broken link stops agreement | open | a tester |
+| [V5](bugs/V5-one-broken-link.md) | With f members down, one broken link stopped agreement | fixed | a tester |
+| [V7](bugs/V7-vote-at-a-sealed-height.md) | A quorum on old disks voted at a height that its own lineage showed to be sealed | fixed | a review |
+| [V8](bugs/V8-trickled-intents.md) | Colluders that trickled intents kept a member with a slow disk writing | fixed | a review |
 | [X1](bugs/X1-five-tests-overwritten.md) | Five tests of pipelining were overwritten | fixed | a tester |
 | [X2](bugs/X2-old-copies-outrank-spares.md) | Old copies that came back hid a newer lineage and tip | fixed | a tester |
-| [X3](bugs/X3-resume-within-the-lookahead.md) | Resumes on folders that are younger than the lookahead replace a sealed block | open | a tester |
+| [X3](bugs/X3-resume-within-the-lookahead.md) | Resumes on folders that are younger than the lookahead replace a sealed block | fixed | a tester |
 | [X4](bugs/X4-folder-cannot-be-made.md) | A table's folder that could not be made stopped every start | fixed | a tester |
 | [X5](bugs/X5-link-to-absent-keys.md) | A link that led nowhere was taken for absent keys, and a member stopped for good | fixed | a tester |
 | [X6](bugs/X6-read-error-blanks-rounds.md) | A read error, just as a round was added, erased up to 63 earlier rounds | fixed | a tester |
 | [X7](bugs/X7-lost-handover-returns.md) | A member that returned with a lost block's handover ended the others for good | fixed | a tester |
+| [X8](bugs/X8-two-seals-of-one-block.md) | Two seals of the same block stopped a client with a false conflict | fixed | a review |
+| [X9](bugs/X9-status-below-zero.md) | The status command succeeded at a margin below zero | fixed | a tester |
+| [X10](bugs/X10-doctor-misses-inner-folders.md) | The doctor passed folders that the service could not write | fixed | a review |
 | [Y1](bugs/Y1-overlapping-comparisons.md) | Calls of `Committees` that overlapped held up every answer | fixed | a tester |
 | [Y2](bugs/Y2-overdue-on-one-word.md) | One mirror's "overdue" made a healthy beacon stale | fixed | a tester |
 | [Y3](bugs/Y3-past-fails-behind-a-proxy.md) | Reads of the past still failed in a halt, if the dead mirror was behind nginx | fixed | a tester |

@@ -87,12 +87,12 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 		return nil, nil, invalid{fmt.Errorf("%w; so this is not the list of a valid draw", err)}
 	case errors.Is(err, draw.ErrNeedList):
 		return nil, nil, errNoList
+	case errors.Is(err, draw.ErrUnboundList):
+		return nil, nil, errNoEntrants
 	case refused(err):
 		return nil, nil, invalid{fmt.Errorf("%s: %w", path, err)}
 	case err != nil && !isUnproven:
 		return nil, nil, err
-	case list == nil && f.entrants != "":
-		return nil, nil, errNoEntrants
 	case isUnproven && unproven.Claimed.Stamp != nil:
 		return nil, nil, fmt.Errorf("%s: %w; give --draw the ID that you had before its closing time, %s",
 			path, err, unproven.Claimed.Plan.Registration.Closes)

@@ -156,6 +156,12 @@ describe("a client", () => {
     }
   });
 
+  test("reports a conflict, and calls no true round invalid, once it holds a forged seal", async () => {
+    const liar = { lineage: handovers, own: { "/v1/epochs/0/seal": rewritten["/v1/epochs/0/seal"] } };
+    const client = network(liar, { lineage: handovers }).client(3);
+    await assert.rejects(client.get(1), { code: "conflict" });
+  });
+
   test("gives no stamp that a retired committee's keys have forged for its own time", async () => {
     const { text: id } = vectors("registry").ids[0];
     // The ID's window begins after the first block, so that block's seal has all that a stamp needs.
@@ -167,6 +173,41 @@ describe("a client", () => {
     const lookUp = (own) => network(stamping(own), { lineage: handovers }).client(3).stamp(id);
     assert.equal((await lookUp(documents)).height, 1);
     await assert.rejects(lookUp(rewritten), { code: "conflict" });
+
+    const waiting = network(stamping(rewritten), { lineage: handovers }).client(3);
+    const onWait = ({ stamp }) => assert.equal(stamp, undefined, "onWait was given the forged stamp");
+    await assert.rejects(waiting.finalStamp(id, { onWait }), { code: "conflict" });
+  });
+
+  test("gives no such round when its clock is so slow that the handover seems still to come", async () => {
+    const liar = { lineage: handovers, own: { ...rewritten, "/v1/rounds/latest": rewritten["/v1/rounds/1"] } };
+    const net = network(liar, { lineage: handovers, beforeSeal: () => sleep(1) });
+    net.clock.now = +knowing(0).due(1) - 3_600_000;
+    await assert.rejects(net.client(3).latest(), { code: "conflict" });
+  });
+
+  test("takes a stamp from a refusal", async () => {
+    const { epochs, pin, evidence } = JSON.parse(documents["/v1/epochs/0/seal"]);
+    const stamp = epochs.at(-1).slice(0, 2 * 296) + pin + (evidence.length / 2).toString(16) + evidence;
+    const fetch = async () => new Response(JSON.stringify({ status: 503, stamp }), { status: 503 });
+    const client = new Client(knowing(3), ["http://s0"], { fetch });
+    assert.equal((await client.stamp(vectors("registry").ids[0].text)).height, 1);
+  });
+
+  test("passes no such round to onFailure", async () => {
+    const liar = { lineage: handovers, own: { ...rewritten, "/v1/rounds/latest": rewritten["/v1/rounds/1"] } };
+    const errors = [];
+    const client = network(liar, { lineage: handovers }).client(3, { onFailure: ({ error }) => errors.push(error) });
+    await assert.rejects(client.latest(), { code: "conflict" });
+    const stale = errors.filter(({ code }) => code === "stale");
+    assert.deepEqual(new Set(stale.map(({ round }) => round)), new Set([undefined]));
+  });
+
+  test("takes two seals of the same headers for no conflict, as after a resume", async () => {
+    const own = { "/v1/epochs/0/seal": input("seal", "other pinned certificates of the same headers") };
+    const client = network({ lineage: handovers }, { lineage: handovers, own }).client(3);
+    assert.equal((await client.get(1)).randomness, JSON.parse(documents["/v1/rounds/1"]).randomness);
+    assert.deepEqual(await client.get(13), JSON.parse(documents["/v1/rounds/13"]));
   });
 
   test("compares a retired committee's block once, and is not stopped by a server without keys", async () => {

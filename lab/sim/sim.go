@@ -205,6 +205,10 @@ func (s *simulation) runScript() {
 		s.hiddenIntentFaults()
 	case neverVoted:
 		s.neverVotedFaults()
+	case midVoteCopies:
+		s.midVoteCopyFaults()
+	case brokenLinks:
+		s.brokenLinksFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

@@ -23,6 +23,7 @@ type height struct {
 	voter  *voter
 
 	intents intents
+	errands errands
 
 	engine      *engine // from when there is an order and a value, until the decision
 	began       time.Time
@@ -68,7 +69,7 @@ func (s *Service) enter(number uint64) *height {
 	h := &height{
 		Service: s, number: number, repaired: make([]delay.Pacer, s.Committee.Size()),
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{}, forgers: map[int]bool{},
-		intents: intents{witnesses: map[int]bool{}},
+		intents: intents{witnesses: map[int]bool{}}, errands: errands{awaited: map[witnessing]bool{}},
 	}
 	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}}
 	for _, value := range s.Heights.All(number, valuePrefix) {
@@ -87,10 +88,14 @@ func (h *height) advance(ctx context.Context) error {
 	if err := h.exchangeIntents(); err != nil {
 		return err
 	}
+	if h.running() {
+		h.castWithheld() // before a decision ends this member's votes
+	}
 	if h.reported {
 		h.showDecision()
 		return nil
 	}
+	h.runErrand()
 	if h.value != nil && !h.holding {
 		h.holding = true
 		h.app.Holding(ctx, h.number, h.value)
@@ -105,6 +110,10 @@ func (h *height) advance(ctx context.Context) error {
 		return nil
 	}
 	h.tellProgress()
+	if h.isSealed() {
+		h.stopEngine()
+		return nil
+	}
 	if h.engine == nil {
 		return h.startIfReady()
 	}
@@ -123,8 +132,13 @@ func (h *height) advance(ctx context.Context) error {
 	h.castMissedVote()
 	h.propose()
 	h.feedValue()
-	return nil
+	return h.exchangeIntents() // for the ballots of this very step
 }
+
+// isSealed reports whether a handover proves that a later block was certified. This height's rounds may be public
+// then, and only a quorum on old disks could decide it again. The handover's own height may still need this member's
+// votes.
+func (h *height) isSealed() bool { return h.number < h.Committee.Chain().HandoverHeight() }
 
 func (h *height) saveEnginesDecision() error {
 	if h.engine == nil || h.decision() != nil {
@@ -170,7 +184,7 @@ func (h *height) startIfReady() error {
 // vote signs a ballot and sends it to all. The engine calls it too, through the voter.
 func (h *height) vote(b wire.Ballot, t tally) (wire.Vote, error) {
 	var polka *wire.Quorum
-	if b.Step == signstate.Precommit && someBlock(b.Block) {
+	if locks(b) {
 		polka = t.votes(b.Turn, signstate.Prevote)
 		polka.Value = h.named(b.Block)
 	}
@@ -221,20 +235,22 @@ func (h *height) propose() {
 		return
 	}
 	value := h.value
-	turn, hasPolka := h.lastPolka()
-	if hasPolka {
+	if turn, hasPolka := h.lastPolka(); hasPolka {
 		id, _ := h.engine.majority(turn, signstate.Prevote)
 		value = h.named(id)
 	}
 	head, err := h.signer.sign(h.ballot(signstate.Propose, h.committee.BlockID(h.number, value)), nil, nil)
-	if err != nil {
-		return // this member does not vote here, or the engine has timed out
+	if err == nil { // or this member does not vote here, or not yet, or the engine has timed out
+		h.sendProposal(head)
 	}
+}
+
+func (h *height) sendProposal(head wire.Vote) {
 	h.proposals[head.Turn] = head
-	if hasPolka {
+	if turn, hasPolka := h.lastPolka(); hasPolka {
 		h.Net.Send(h.quorum(turn, signstate.Prevote), h.Net.Peers()...) // frees older locks
 	}
-	h.Net.Send(&wire.Proposal{Head: head, Value: value}, h.Net.Peers()...)
+	h.Net.Send(&wire.Proposal{Head: head, Value: h.named(head.Block)}, h.Net.Peers()...)
 }
 
 // feedValue gives the engine the turn's proposal, or a value with a polka that it lacks.
@@ -277,7 +293,7 @@ func (h *height) showDecision() {
 	h.decisionShown = true
 	commit := h.decision()
 	decisive := commit.Votes[0].Ballot
-	own, _ := recorded(h.signer.state().Vote)
+	own, _ := h.signer.state().castVote()
 	differs := func(member int) bool { return h.lastVotes[member].Ballot != decisive }
 	// If every honest member has cast the deciding vote, each gets q of them.
 	if own.Ballot != decisive || slices.ContainsFunc(h.Net.Peers(), differs) {

@@ -1,7 +1,7 @@
 // A retired quorum's keys can certify another block of their own time, and no lineage contradicts that. So an answer
 // that rests on such a block leaves only once every server has had its chance to show the block's seal.
 // Two proved versions of one block stop the client, as two lineages do.
-import type { Chain } from "../beacon/chain.js";
+import { type Chain, lookaheadOf } from "../beacon/chain.js";
 import { HEADER_SIZE } from "../beacon/header.js";
 import type { Round } from "../beacon/round.js";
 import { fromUTF8 } from "../bytes.js";
@@ -10,7 +10,7 @@ import type { Stamp } from "../registry/stamp.js";
 import { GRACE } from "./handovers.js";
 import { afterListening, orAbort } from "./http.js";
 import { most } from "./lines.js";
-import type { Seals } from "./seals.js";
+import { retirementOf, type Seals, stopForTwoVersions } from "./seals.js";
 import type { Servers } from "./servers.js";
 
 /** For how many milliseconds a comparison is remembered. A server that failed is then asked again. */
@@ -19,9 +19,9 @@ const REMEMBERED = 60_000;
 const AHEAD = 64;
 
 /**
- * What a seal, round or stamp says of a block: each epoch's pinned certificate, which fits only one header, and the last
- * header. The header that seals the block is no such fact, since honest servers may hold different ones after members
- * have lost their records.
+ * What a seal, round or stamp says of a block: each epoch's header, and which is the last. The header that seals the
+ * block is no such fact, and nor are the certificates that it pins, since honest servers may hold different ones after
+ * members have lost their records.
  */
 type Facts = Map<number | "last header", string>;
 
@@ -54,28 +54,35 @@ export class Past {
     this.#lines = servers.urls.map(() => ({ running: 0, answered: 0, waiting: [] }));
   }
 
-  /** The first round after the committee that seals a round's block, or Infinity if no successor is known. */
-  retirementOf(round: number): number {
-    const { lineage } = this.chain;
-    const sealing = lineage.holder(this.#firstEpoch(this.#blockOf(round) + 1));
-    return (lineage.committees[sealing.number + 1]?.since ?? Infinity) * lineage.params.B + 1;
+  /**
+   * Whether that round has come, given the `present` round by all that the client knows. It also may have if
+   * the clock is plainly slow: a round has come early by it, or the handover is known sooner than any can be made.
+   */
+  mayHaveRetired(round: number, present: number): boolean {
+    const { info, committees, period, lineage } = this.chain;
+    const retirement = retirementOf(this.chain, round);
+    if (retirement === Infinity) return false;
+    const longestNotice = lookaheadOf(info, committees) + 3 * lineage.params.roundsPerBlock * period;
+    const now = this.servers.now();
+    const isSlow = present > this.chain.roundAt(now) + 1 || +this.chain.due(retirement) - now > longestNotice;
+    return retirement <= present || isSlow;
   }
 
   /**
    * Begins the comparisons that a watch's next rounds will need, so that a silent server does not hold up each block.
-   * It leaves out committees that are still in office at the present round.
+   * It leaves out committees that are still in office.
    */
   compareFrom(first: number, present: number): void {
     const { roundsPerBlock } = this.chain.lineage.params;
     for (let round = first; round < first + AHEAD + roundsPerBlock; round += roundsPerBlock) {
-      if (this.retirementOf(round) > present) return;
+      if (!this.mayHaveRetired(round, present)) return;
       this.#compare(round);
     }
   }
 
   /** Waits until a verified round may leave. The lineages must have been compared, since they show who has retired. */
   async confirmRound({ round, proof }: Round, signal?: AbortSignal): Promise<void> {
-    await this.#confirm(round, new Map([[this.chain.lineage.params.epochOf(round), proof.certificate]]), signal);
+    await this.#confirm(round, new Map([[this.chain.lineage.params.epochOf(round), proof.header]]), signal);
   }
 
   /** The same for a stamp, which begins with its block's last header. */
@@ -103,7 +110,7 @@ export class Past {
 
   /** The comparison of a round's block, which is begun if need be, unless the block needs none. */
   #compare(round: number): Comparison | undefined {
-    if (this.#lines.length === 1 || this.retirementOf(round) === Infinity) return undefined;
+    if (this.#lines.length === 1 || retirementOf(this.chain, round) === Infinity) return undefined;
     while (performance.now() - this.#ended[0]?.at > REMEMBERED) this.#comparisons.delete(this.#ended.shift()!.block);
     const block = this.#blockOf(round);
     if (this.#comparisons.has(block)) return this.#comparisons.get(block);
@@ -165,7 +172,7 @@ export class Past {
   #factsOf(block: number, epochs: readonly string[]): Facts {
     const facts: Facts = new Map();
     epochs.forEach((epoch, i) => {
-      facts.set(this.#firstEpoch(block) + i, epoch.slice(2 * HEADER_SIZE, -2 * 96 * this.chain.lineage.params.B));
+      facts.set(this.#firstEpoch(block) + i, epoch.slice(0, 2 * HEADER_SIZE));
       facts.set("last header", epoch.slice(0, 2 * HEADER_SIZE));
     });
     // A slice would keep its whole epoch in memory.
@@ -175,12 +182,7 @@ export class Past {
   /** Takes verified facts, and stops the client if they contradict others. */
   #prove({ block, proved }: Comparison, says: Facts): void {
     for (const [key, fact] of says) {
-      if ((proved.get(key) ?? fact) !== fact) {
-        const size = this.chain.lineage.params.roundsPerBlock;
-        const rounds = `rounds ${block * size + 1} to ${(block + 1) * size}`;
-        this.chain.lineage.stop(`a retired committee's keys have certified two versions of ${rounds}`);
-        return;
-      }
+      if ((proved.get(key) ?? fact) !== fact) return stopForTwoVersions(this.chain, block);
       proved.set(key, fact);
     }
   }
