@@ -265,16 +265,22 @@ func TestAClockThatARoundHasProvedSlowMakesNoStreamedRoundTheLatest(t *testing.T
 // The overdue rounds of a minute come all at once, while the caller is busy.
 func TestTheRoundsThatEndAHaltAreNotReadAgain(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
-		f := newFleet(upTo(func() uint64 {
+		halting := upTo(func() uint64 {
 			if current() < 40 {
 				return min(10, current())
 			}
 			return current()
-		}))
-		c := f.client()
+		})
+		var caughtUp atomic.Bool
+		c := newFleet(func(r *http.Request) (*http.Response, error) {
+			if caughtUp.Load() {
+				return onReads(silent)(r)
+			}
+			return halting(r)
+		}).client()
 		watch(t, c, 1, 11, time.Hour)
 		time.Sleep(time.Second)
-		f.servers[0] = onReads(silent)
+		caughtUp.Store(true)
 		ctx, cancel := context.WithTimeout(t.Context(), step)
 		defer cancel()
 		for number := uint64(12); number <= 40; number++ {

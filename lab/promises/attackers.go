@@ -91,7 +91,7 @@ func (d *driver) replay(folder string) (stop func()) {
 	p, copied := d.retired, d.path("old", "retired")
 	shell(fmt.Sprintf("rm -rf %[2]s; cp -a --sparse=always %[1]s %[2]s", folder, copied))
 	p.argv = []string{d.path("bin", "tallyglass"), "mirror", "--chain", d.Chain, "--genesis",
-		d.path("net", "genesis.json"), "--retired", "--dir", copied, "--http", ":8080"}
+		d.path("net", "genesis.json"), "--retired", "--last-round", "1", "--last-sealed", "1", "--dir", copied, "--http", ":8080"}
 	d.start(p, 0)
 	serves := false
 	for began := now(); !serves && now() < began+10_000; wait(0.1) {

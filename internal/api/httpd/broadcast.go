@@ -163,7 +163,8 @@ func (b *Broadcaster) Advance(next uint64, render func(number uint64) (forms [][
 		case wanted.role == First:
 			waiters = append(waiters, b.deliver(forms, list)...)
 		default:
-			later[wanted.number] = append(later[wanted.number], func(at time.Time) { b.deliverLater(at, wanted.role, forms, list) })
+			deliver := func(at time.Time) { b.deliverLater(at, wanted.role, forms, list) }
+			later[wanted.number] = append(later[wanted.number], deliver)
 		}
 	}
 	firstsDone := time.Now()
@@ -236,7 +237,8 @@ func (b *Broadcaster) deliver(forms [][]byte, waiters []*Conn) []*Conn {
 
 // deliverLater spreads the batches of seconds over the last two fifths of SecondsWithin. The wait before
 // them lets a client tell which of two servers is serving it first, even if that one is further away.
-// Further waiters begin when that time is over and the seconds are served, so however many they are, they make no second late.
+// Further waiters begin when that time is over and the seconds are served, so however many they are, they make
+// no second late.
 func (b *Broadcaster) deliverLater(firstsDone time.Time, role Role, forms [][]byte, waiters []*Conn) {
 	var spread time.Duration
 	if role == Second {
