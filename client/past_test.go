@@ -361,6 +361,39 @@ func TestSealsAreComparedOverTLS(t *testing.T) {
 	apitest.Eventually(t, "the conflict", func() bool { return errors.Is(errorOf(c.Get(t.Context(), 1)), client.ErrConflict) })
 }
 
+// The keeper has no key. It has only kept the seal that a resume replaced, with a round that fits it.
+func TestASecondSealOfTheSameHeadersStopsNoClientThatHoldsTheFirst(t *testing.T) {
+	n := changing()
+	keeper := func(r *http.Request) (*http.Response, error) {
+		seal, round := n.OtherFirstSeal(), n.Open(2)
+		if strings.HasSuffix(r.URL.Path, "/epochs/0/seal") {
+			return respond(200, seal.JSON())
+		} else if strings.HasSuffix(r.URL.Path, "/rounds/2") {
+			round.Proof.Certificate = seal.Epochs[0].Certificate
+			return respond(200, round.JSON())
+		}
+		return serving(n, 3)(r)
+	}
+	for name, turns := range map[string][]server{"held": {keeper, serving(n, 3)}, "shown": {serving(n, 3), keeper}} {
+		bubble(t, "the kept seal is "+name, func(t *testing.T) {
+			turn := make(chan server, 1)
+			c := newClientOf(n, newFleet(func(r *http.Request) (*http.Response, error) {
+				present := <-turn
+				turn <- present
+				return present(r)
+			}))
+			turn <- turns[0]
+			chaintest.Must(c.Get(t.Context(), 2))
+			<-turn
+			turn <- turns[1]
+			if _, err := c.Get(t.Context(), 2); errors.Is(err, client.ErrConflict) {
+				t.Error(err)
+			}
+			wantChanging(t, c, 13)
+		})
+	}
+}
+
 // A resume can replace the block that seals another, and the new one may pin other certificates of the same headers.
 // Anybody may have kept the first seal, and every value is the same in both.
 func TestTwoSealsOfOneBlockAreNoConflict(t *testing.T) {

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -19,6 +18,12 @@ import (
 
 // keptBlocks is how many blocks' seals a client remembers.
 const keptBlocks = 64
+
+// A provedSeal is a verified seal, with what it says of its block's headers.
+type provedSeal struct {
+	*beacon.Seal
+	says facts
+}
 
 // A claim is what a round or transcript says of itself, before it is verified.
 // Verification accepts no repeated or misspelt key, so it sees the same fields.
@@ -52,20 +57,21 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 
 // challenge hears the seal of a server that contradicts a held one, if retired keys could have made that.
 // Otherwise a forger could leave its seal with the client, which would then blame every honest server.
-func (c *Client) challenge(ctx context.Context, server string, held *beacon.Seal) {
+// Only other headers are a conflict, since a resume can pin other certificates of the same ones.
+func (c *Client) challenge(ctx context.Context, server string, held *provedSeal) {
 	block := held.FirstEpoch / c.chain.EpochsPerBlock()
 	if _, known := c.retirementOf(block); !known {
 		return
 	}
 	own, err := c.fetchSeal(ctx, server, held.FirstEpoch)
-	if err == nil && !slices.EqualFunc(own.Certificates, held.Certificates, bytes.Equal) {
+	if err == nil && !held.says.include(own.says) {
 		c.stopForTwoVersions(block)
 	}
 }
 
 // sealOf returns the seal of a round's block. Whoever serves a round has its seal,
 // so that server is asked, and one that stalls is left behind like any slow server.
-func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*beacon.Seal, error) {
+func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*provedSeal, error) {
 	if seal := c.heldSeal(round); seal != nil {
 		return seal, nil
 	}
@@ -84,7 +90,7 @@ func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*beac
 }
 
 // heldSeal returns the seal of a round's block, or nil if the client lacks it.
-func (c *Client) heldSeal(round uint64) *beacon.Seal {
+func (c *Client) heldSeal(round uint64) *provedSeal {
 	block := c.chain.EpochOf(round) / c.chain.EpochsPerBlock()
 	if seal := c.seals[block%keptBlocks].Load(); seal != nil && seal.FirstEpoch == block*c.chain.EpochsPerBlock() {
 		return seal
@@ -92,25 +98,25 @@ func (c *Client) heldSeal(round uint64) *beacon.Seal {
 	return nil
 }
 
-func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*beacon.Seal, error) {
+func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*provedSeal, error) {
 	body, err := c.fetch(ctx, server, fmt.Sprintf("/v1/epochs/%d/seal", first), c.chain.MaxSealSize())
 	if err != nil {
 		return nil, err
 	}
-	seal, err := c.chain.VerifySeal(body)
+	proved, err := c.chain.VerifySeal(body)
 	if errors.Is(err, beacon.ErrUnknownCommittee) {
 		if err := c.learn(ctx, server, c.chain, false); err != nil {
 			return nil, err
 		}
-		seal, err = c.chain.VerifySeal(body)
+		proved, err = c.chain.VerifySeal(body)
 		err = unproven(err)
 	}
 	if err != nil {
 		return nil, err
-	} else if seal.FirstEpoch != first {
+	} else if proved.FirstEpoch != first {
 		return nil, fmt.Errorf("%w answer: it is another block's", beacon.ErrInvalid)
 	}
-	return seal, nil
+	return &provedSeal{proved, c.factsOf(first/c.chain.EpochsPerBlock(), body)}, nil
 }
 
 // prepareRound does the part of a round's check that can be done before it is out. All streams then share one check.

@@ -162,6 +162,14 @@ describe("a client", () => {
     await assert.rejects(client.get(1), { code: "conflict" });
   });
 
+  test("is not stopped by a server without keys that has kept the seal which a resume replaced", async () => {
+    const kept = input("seal", "other pinned certificates of the same headers");
+    const keeper = { lineage: handovers, own: { "/v1/epochs/0/seal": kept } };
+    const client = network(keeper, { lineage: handovers }).client(3);
+    await client.get(1).catch((error) => assert.notEqual(error.code, "conflict"));
+    assert.deepEqual(await client.get(13), JSON.parse(documents["/v1/rounds/13"]));
+  });
+
   test("gives no stamp that a retired committee's keys have forged for its own time", async () => {
     const { text: id } = vectors("registry").ids[0];
     // The ID's window begins after the first block, so that block's seal has all that a stamp needs.

@@ -97,6 +97,23 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     }
   });
 
+  test("is not made red by a list that is left in its box from another receipt", async (t) => {
+    const [round, entrants] = [await client.get(1), new draw.List(NAMES.join("\n"))];
+    const receiptOf = (rules) =>
+      draw.run(client.chain, draw.commit(client.chain, { ...rules, round: 1 }, { now: 0 }), round, rules.entrants);
+    const raffle = receiptOf({ method: "winners", count: 1, entrants });
+    const dice = receiptOf({ method: "integers", count: 2, range: { min: 1, max: 6 } });
+    const page = await open(t, browser, url);
+    await drop(page, { "receipt.json": JSON.stringify(raffle), "list.txt": NAMES.join("\n") });
+    await sees(page, "#outcome .winners", raffle.result.winners[0]);
+    await page.fill("#published", dice.plan_hash);
+    await drop(page, { "receipt.json": JSON.stringify(dice) });
+    await sees(page, "#verdict .good", "This draw checks out");
+    assert.doesNotMatch(await page.innerText("#list-name"), /list\.txt/);
+    await drop(page, { "list.txt": NAMES.join("\n") });
+    await sees(page, "#verdict .bad", "fixes no list");
+  });
+
   test("is given in a Firefox that blocks all cookies", async (t) => {
     const [list, strict] = [NAMES.join("\n"), await launchFirefox({ "network.cookie.cookieBehavior": 2 })];
     t.after(() => strict.close());

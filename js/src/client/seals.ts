@@ -36,7 +36,7 @@ export class Seals {
     await this.handovers.surveyed(round); // so that the true lineage is known before a forged seal comes
     const { epochs } = await this.of(round, get);
     const epoch = epochs[this.#epochOf(round) % epochs.length];
-    const pinned = this.#certificateIn(epoch);
+    const pinned = splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
     if (certificate !== pinned) await this.#challenge(round, epochs, get);
     check(certificate === pinned, "its certificate is not the one that the seal pins");
     await this.handovers.surveyed(round); // the server may have drawn that out
@@ -92,18 +92,15 @@ export class Seals {
   /**
    * Hears the seal of a server that contradicts a held one, if retired keys could have made that.
    * Otherwise a forger could leave its seal with the client, which would then blame every honest server.
+   * Only other headers are a conflict, since a resume can pin other certificates of the same ones.
    */
   async #challenge(round: number, held: readonly string[], get: Get): Promise<void> {
     const [first, { lineage }] = [this.#blockOf(round), this.chain];
     if (retirementOf(this.chain, round) === Infinity) return;
     const { epochs } = this.checkBlock(first, this.chain.verifySeal(await this.download(first, get)));
-    if (epochs.every((epoch, i) => this.#certificateIn(epoch) === this.#certificateIn(held[i]))) return;
+    if (epochs.every((epoch, i) => held[i].startsWith(epoch.slice(0, 2 * HEADER_SIZE)))) return;
     stopForTwoVersions(this.chain, first / this.chain.info.genesis.cap);
     lineage.throwIfConflict();
-  }
-
-  #certificateIn(epoch: string): string {
-    return splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
   }
 
   #epochOf(round: number): number {

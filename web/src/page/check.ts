@@ -21,6 +21,8 @@ let verifier: Verifier | undefined;
 let report: Report | undefined;
 /** The files wait for the mirror's lineage, which may show that a receipt's committee had retired. */
 let awaitsLineage = false;
+/** The last list that a receipt has shown to be its own. */
+let listOfReceipt: File | undefined;
 
 const trustedChain = () => beacon.info?.chain ?? beacon.trusted;
 const needsMirror = () => notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page.");
@@ -163,6 +165,12 @@ async function examineFiles(receipt: File): Promise<void> {
   if (awaitsLineage) return;
   verifier = new Verifier();
   report = await verifier.run("examine", receipt, files.list, info ? known() : trusted, remembered(trustedChain()));
+  if (report.kind === "receipt" && report.listMatches) listOfReceipt = files.list;
+  // A draw that binds no list would refuse the one that the last draw has left, which nobody has offered for this one.
+  if (files.list && files.list === listOfReceipt && report.failed?.step === "list" && !report.rules!.entrants) {
+    choose("list");
+    return examine();
+  }
   show();
 }
 
