@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -18,6 +19,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 const pastBlocks, firstForged = 120, 231
@@ -379,6 +381,59 @@ func TestTwoSealsOfOneBlockAreNoConflict(t *testing.T) {
 		r, err := newClientOf(n, newFleet(serving(n, 3), keeper)).Get(t.Context(), 1)
 		if err != nil || spec.Hash(r.Randomness) != n.Open(1).Randomness {
 			t.Errorf("it gives %v and %v", r, err)
+		}
+	})
+}
+
+// withOtherFirstSeal holds the first block with other certificates, as a resume or a retired quorum's keys can make it.
+func withOtherFirstSeal(n *chaintest.Network) server {
+	seal, rest := n.OtherFirstSeal(), serving(n, 3)
+	return func(r *http.Request) (*http.Response, error) {
+		if strings.HasSuffix(r.URL.Path, "/epochs/0/seal") {
+			return respond(200, seal.JSON())
+		} else if strings.HasSuffix(r.URL.Path, "/rounds/1") {
+			round := n.Open(1)
+			round.Proof.Certificate = seal.Epochs[0].Certificate
+			return respond(200, round.JSON())
+		}
+		return rest(r)
+	}
+}
+
+func TestASealInMemoryGivesWayOnlyToAnotherOfTheSameHeaders(t *testing.T) {
+	n := changing()
+	for name, c := range map[string]struct {
+		first server
+		taken bool
+	}{"the same headers": {withOtherFirstSeal(n), true}, "other headers": {serving(otherValues(), 0), false}} {
+		bubble(t, name, func(t *testing.T) {
+			var replaced atomic.Bool
+			reader := newClientOf(n, newFleet(func(r *http.Request) (*http.Response, error) {
+				if replaced.Load() {
+					return serving(n, 3)(r)
+				}
+				return c.first(r)
+			}))
+			chaintest.Must(reader.Get(t.Context(), 1))
+			replaced.Store(true)
+			r, err := reader.Get(t.Context(), 2)
+			if (err == nil) != c.taken || (c.taken && !slices.Equal(r.JSON(), n.Open(2).JSON())) {
+				t.Errorf("once the server's seal is another, the read ends with %v", err)
+			}
+		})
+	}
+}
+
+// The value is right, since the headers fix it. Only the next block could show which seal the members kept.
+func TestRetiredKeysCannotSwapARoundsCertificate(t *testing.T) {
+	if known.Bug(t, "AX1", "has other bytes than the honest server's") {
+		return
+	}
+	n := changing()
+	bubble(t, "a read", func(t *testing.T) {
+		r, err := newClientOf(n, newFleet(withOtherFirstSeal(n), farAndHonest())).Get(t.Context(), 1)
+		if err == nil && !slices.Equal(r.JSON(), n.Open(1).JSON()) {
+			t.Error("the round has other bytes than the honest server's")
 		}
 	})
 }

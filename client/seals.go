@@ -19,6 +19,12 @@ import (
 // keptBlocks is how many blocks' seals a client remembers.
 const keptBlocks = 64
 
+// A blockSeal is a verified seal.
+type blockSeal struct {
+	*beacon.Seal
+	lastHeader string // its hash, which fixes the block's other headers too
+}
+
 // A claim is what a round or transcript says of itself, before it is verified.
 // Verification accepts no repeated or misspelt key, so it sees the same fields.
 type claim struct {
@@ -38,8 +44,18 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 	seal, err := c.sealOf(ctx, server, doc.Round)
 	if err != nil {
 		return err
-	} else if !bytes.Equal(seal.Certificates[c.chain.EpochOf(doc.Round)-seal.FirstEpoch], doc.Proof.Certificate) {
-		return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
+	}
+	pins := func(s *blockSeal) bool {
+		return bytes.Equal(s.Certificates[c.chain.EpochOf(doc.Round)-s.FirstEpoch], doc.Proof.Certificate)
+	}
+	if !pins(seal) {
+		// A resume can give a block a second seal, and the one in memory must not keep all its rounds out.
+		theirs, err := c.fetchSeal(ctx, server, seal.FirstEpoch)
+		if err != nil || theirs.lastHeader != seal.lastHeader || !pins(theirs) {
+			return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
+		}
+		c.seals[c.blockOf(doc.Round)%keptBlocks].CompareAndSwap(seal, theirs)
+		seal = theirs
 	}
 	c.lineage.noteRound(server, doc.Round)
 	if wanted == 0 { // the latest round is asked for again and again, and needs only one check
@@ -50,7 +66,7 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 
 // sealOf returns the seal of a round's block. Whoever serves a round has its seal,
 // so that server is asked, and one that stalls is left behind like any slow server.
-func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*beacon.Seal, error) {
+func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*blockSeal, error) {
 	if seal := c.heldSeal(round); seal != nil {
 		return seal, nil
 	}
@@ -69,7 +85,7 @@ func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*beac
 }
 
 // heldSeal returns the seal of a round's block, or nil if the client lacks it.
-func (c *Client) heldSeal(round uint64) *beacon.Seal {
+func (c *Client) heldSeal(round uint64) *blockSeal {
 	block := c.chain.EpochOf(round) / c.chain.EpochsPerBlock()
 	if seal := c.seals[block%keptBlocks].Load(); seal != nil && seal.FirstEpoch == block*c.chain.EpochsPerBlock() {
 		return seal
@@ -77,7 +93,7 @@ func (c *Client) heldSeal(round uint64) *beacon.Seal {
 	return nil
 }
 
-func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*beacon.Seal, error) {
+func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*blockSeal, error) {
 	body, err := c.fetch(ctx, server, fmt.Sprintf("/v1/epochs/%d/seal", first), c.chain.MaxSealSize())
 	if err != nil {
 		return nil, err
@@ -95,7 +111,7 @@ func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*b
 	} else if seal.FirstEpoch != first {
 		return nil, fmt.Errorf("%w answer: it is another block's", beacon.ErrInvalid)
 	}
-	return seal, nil
+	return &blockSeal{seal, c.factsOf(first/c.chain.EpochsPerBlock(), body)[lastHeader]}, nil
 }
 
 // prepareRound does the part of a round's check that can be done before it is out. All streams then share one check.

@@ -7,8 +7,8 @@ a listed server that showed it stopped the Go or TypeScript client for good, tho
 
 **Cause.** The comparison of [Q6](Q6-retired-keys-forge-their-past.md) took an epoch's pinned certificate to stand for its header. A certificate fits only one header, but a header can have many certificates.
 
-**Fix.** Both clients compare the headers, which fix the values and the draws. That costs nothing. The vectors of seals have one more case.
-
-**What this does not undo.** A client takes a round only with the certificate that the seal in its memory pins. By reading, one that holds the replaced seal refuses that block's rounds from the other servers until it drops that seal.
+**Fix.** Both clients compare the headers, which fix the values and the draws. The vectors of seals have one more case.
 
 **What was run.** The tests were seen to fail without the fix, in both languages. The case was not played on real processes.
+
+A second tester could not change a value with retired keys, but could change a round's certificate ([AX1](AX1-retired-keys-swap-a-certificate.md)), and keep a block's rounds out ([AX2](AX2-seal-in-memory-keeps-rounds-out.md)).

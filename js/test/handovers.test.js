@@ -204,6 +204,23 @@ describe("a client", () => {
     assert.deepEqual(await client.get(13), JSON.parse(documents["/v1/rounds/13"]));
   });
 
+  test("lets a seal in memory give way only to another of the same headers", async () => {
+    const other = input("seal", "other pinned certificates of the same headers");
+    const round = JSON.parse(documents["/v1/rounds/1"]);
+    const { header, certificate } = round.proof;
+    round.proof.certificate = JSON.parse(other).epochs[0].slice(header.length, header.length + certificate.length);
+    const afterReading = async (own) => {
+      const server = { lineage: handovers, own };
+      const client = network(server).client(3);
+      await client.get(1);
+      server.own = {};
+      return client.get(1);
+    };
+    const replaced = { "/v1/epochs/0/seal": other, "/v1/rounds/1": JSON.stringify(round) };
+    assert.deepEqual(await afterReading(replaced), JSON.parse(documents["/v1/rounds/1"]));
+    await assert.rejects(afterReading(rewritten), /not the one that the seal pins/);
+  });
+
   test("compares a retired committee's block once, and is not stopped by a server without keys", async () => {
     const seal = JSON.parse(documents["/v1/epochs/0/seal"]);
     const altered = JSON.stringify({ ...JSON.parse(rewritten["/v1/epochs/0/seal"]), evidence: seal.evidence });

@@ -34,10 +34,23 @@ export class Seals {
     if (!Number.isInteger(round) || round < 1 || round > this.chain.lastRound) throw malformed("it is not a round");
     check(round === (wanted ?? round), `it is round ${round}, not ${wanted}`);
     await this.handovers.surveyed(round); // so that the true lineage is known before a forged seal comes
-    const { epochs } = await this.of(round, get);
-    const epoch = epochs[this.#epochOf(round) % epochs.length];
-    const pinned = splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
-    check(certificate === pinned, "its certificate is not the one that the seal pins");
+    const pins = ({ epochs }: Seal) => {
+      const epoch = epochs[this.#epochOf(round) % epochs.length];
+      return certificate === splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
+    };
+    const seal = await this.of(round, get);
+    if (!pins(seal)) {
+      // A resume can give a block a second seal, and the one in memory must not keep all its rounds out.
+      const first = this.#blockOf(round);
+      const theirs = await this.download(first, get)
+        .then((body) => this.#verify(first, body, get))
+        .catch(() => seal);
+      check(
+        lastHeader(theirs) === lastHeader(seal) && pins(theirs),
+        "its certificate is not the one that the seal pins",
+      );
+      if (this.#held.has(first)) this.#held.set(first, theirs);
+    }
     await this.handovers.surveyed(round); // the server may have drawn that out
   }
 
@@ -96,16 +109,25 @@ export class Seals {
     return this.#epochOf(round) - (this.#epochOf(round) % this.chain.info.genesis.cap);
   }
 
+  async #verify(first: number, body: Uint8Array, get: Get): Promise<Seal> {
+    return this.checkBlock(first, await this.handovers.following(get, () => this.chain.verifySeal(body)));
+  }
+
   async #fetch(first: number, get: Get): Promise<Seal> {
     const body = await this.download(first, get);
     if (this.#held.has(first)) return this.#held.get(first)!; // many reads or streams may have asked for it at once
-    const seal = await this.handovers.following(get, () => this.chain.verifySeal(body));
-    this.#held.set(first, this.checkBlock(first, seal));
+    const seal = await this.#verify(first, body, get);
+    this.#held.set(first, seal);
     // The two newest stay, so that reads of the past cannot take away what the streams need.
     const needed = [...this.#held.keys()].sort((a, b) => b - a).slice(0, 2);
     if (this.#held.size > KEPT_BLOCKS) this.#held.delete([...this.#held.keys()].find((key) => !needed.includes(key))!);
     return seal;
   }
+}
+
+/** It fixes the block's other headers too. */
+function lastHeader({ epochs }: Seal): string {
+  return epochs[epochs.length - 1].slice(0, 2 * HEADER_SIZE);
 }
 
 function claimOf(body: Uint8Array): { round: number; certificate: unknown } {
