@@ -34,11 +34,17 @@ export class Seals {
     if (!Number.isInteger(round) || round < 1 || round > this.chain.lastRound) throw malformed("it is not a round");
     check(round === (wanted ?? round), `it is round ${round}, not ${wanted}`);
     await this.handovers.surveyed(round); // so that the true lineage is known before a forged seal comes
-    const { epochs } = await this.of(round, get);
-    const epoch = epochs[this.#epochOf(round) % epochs.length];
-    const pinned = splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
-    if (certificate !== pinned) await this.#challenge(round, epochs, get);
-    check(certificate === pinned, "its certificate is not the one that the seal pins");
+    const pins = ({ epochs }: Seal) => {
+      const epoch = epochs[this.#epochOf(round) % epochs.length];
+      return certificate === splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
+    };
+    const seal = await this.of(round, get);
+    if (!pins(seal)) {
+      const theirs = await this.#challenge(round, seal, get);
+      check(pins(theirs), "its certificate is not the one that the seal pins");
+      const first = this.#blockOf(round);
+      if (this.#held.has(first)) this.#held.set(first, theirs);
+    }
     await this.handovers.surveyed(round); // the server may have drawn that out
   }
 
@@ -90,17 +96,22 @@ export class Seals {
   }
 
   /**
-   * Hears the seal of a server that contradicts a held one, if retired keys could have made that.
-   * Otherwise a forger could leave its seal with the client, which would then blame every honest server.
-   * Only other headers are a conflict, since a resume can pin other certificates of the same ones.
+   * The seal of a server that contradicts a held one, if that is proved and has the same headers, or else the held one.
+   * A resume can give a block such a second seal, and the one in memory must not keep all its rounds out.
+   * Other headers are a conflict if retired keys could have made them. Otherwise a forger could leave its seal with the
+   * client, which would then blame every honest server.
    */
-  async #challenge(round: number, held: readonly string[], get: Get): Promise<void> {
-    const [first, { lineage }] = [this.#blockOf(round), this.chain];
-    if (retirementOf(this.chain, round) === Infinity) return;
-    const { epochs } = this.checkBlock(first, this.chain.verifySeal(await this.download(first, get)));
-    if (epochs.every((epoch, i) => held[i].startsWith(epoch.slice(0, 2 * HEADER_SIZE)))) return;
-    stopForTwoVersions(this.chain, first / this.chain.info.genesis.cap);
-    lineage.throwIfConflict();
+  async #challenge(round: number, held: Seal, get: Get): Promise<Seal> {
+    const first = this.#blockOf(round);
+    const theirs = await this.download(first, get)
+      .then((body) => this.#verify(first, body, get))
+      .catch(() => held);
+    if (lastHeader(theirs) === lastHeader(held)) return theirs;
+    if (retirementOf(this.chain, round) !== Infinity) {
+      stopForTwoVersions(this.chain, first / this.chain.info.genesis.cap);
+      this.chain.lineage.throwIfConflict();
+    }
+    return held;
   }
 
   #epochOf(round: number): number {
@@ -111,11 +122,15 @@ export class Seals {
     return this.#epochOf(round) - (this.#epochOf(round) % this.chain.info.genesis.cap);
   }
 
+  async #verify(first: number, body: Uint8Array, get: Get): Promise<Seal> {
+    return this.checkBlock(first, await this.handovers.following(get, () => this.chain.verifySeal(body)));
+  }
+
   async #fetch(first: number, get: Get): Promise<Seal> {
     const body = await this.download(first, get);
     if (this.#held.has(first)) return this.#held.get(first)!; // many reads or streams may have asked for it at once
-    const seal = await this.handovers.following(get, () => this.chain.verifySeal(body));
-    this.#held.set(first, this.checkBlock(first, seal));
+    const seal = await this.#verify(first, body, get);
+    this.#held.set(first, seal);
     // The two newest stay, so that reads of the past cannot take away what the streams need.
     const needed = [...this.#held.keys()].sort((a, b) => b - a).slice(0, 2);
     if (this.#held.size > KEPT_BLOCKS) this.#held.delete([...this.#held.keys()].find((key) => !needed.includes(key))!);
@@ -135,6 +150,11 @@ export function stopForTwoVersions({ lineage }: Chain, block: number): void {
   const size = lineage.params.roundsPerBlock;
   const rounds = `rounds ${block * size + 1} to ${(block + 1) * size}`;
   lineage.stop(`a retired committee's keys have certified two versions of ${rounds}`);
+}
+
+/** It fixes the block's other headers too. */
+function lastHeader({ epochs }: Seal): string {
+  return epochs[epochs.length - 1].slice(0, 2 * HEADER_SIZE);
 }
 
 function claimOf(body: Uint8Array): { round: number; certificate: unknown } {
