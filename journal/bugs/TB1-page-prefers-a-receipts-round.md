@@ -9,4 +9,6 @@ The page said that the draw checks out, and printed the true value beside the fa
 
 **Fix.** A receipt is refused unless its round has the number and the value of the one that the ID gives. That costs nothing.
 
-**Run.** The test fails in Chromium on the page without the fix, and passes with it. The tester's script was not run again.
+**Run.** The test fails in Chromium on the page without the fix, and passes with it.
+
+A second tester ran the first one's script again on a real devnet. Both browsers refused the forged receipt, and both controls were green.

@@ -6,6 +6,8 @@
 
 **Cause.** The library and the page both skipped the file whenever the plan had no list.
 
-**Fix.** A list that is given is always checked, and a plan that binds none refuses it. A reader who has left another draw's list in the page's box now gets a refusal that says so. [TB5](TB5-go-verify-ignores-a-list.md) is the same mistake in Go.
+**Fix.** A list that is given is always checked, and a plan that binds none refuses it. [TB5](TB5-go-verify-ignores-a-list.md) is the same mistake in Go.
 
 **Run.** Each test fails without the fix, and passes with it.
+
+A second tester ran the first one's script again on a real devnet, and the command, TypeScript and the page all refused the bets. But a list that was left in the page's box made a sound draw red ([AW2](AW2-leftover-list-makes-red.md)).

@@ -9,3 +9,5 @@
 **Fix.** It removes the file only if that still holds its own plan. That costs nothing.
 
 **Run.** The test fails without the fix, and passes with it.
+
+A second tester ran the first one's script again on a real devnet, and the registered plan stayed.

@@ -10,3 +10,5 @@
 The cost is that a reader who presses the button now waits for the mirror. Typing the ID still gives the offline verdict.
 
 **Run.** The test fails without the fix, and passes with it.
+
+A second tester read the ways from the button to a verdict, and found none that leaves a loaded receipt green without the mirror's round, if a mirror is chosen.

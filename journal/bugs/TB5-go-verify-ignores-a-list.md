@@ -9,3 +9,5 @@
 **Fix.** They always call it, and refuse a list that the plan does not bind. So a caller that has no list must return nil from it. The error is `ErrUnboundList`, which takes the place of the command's own check.
 
 **Run.** The test fails without the fix, and passes with it.
+
+A second tester read every caller, and saw `draw verify` refuse unbound bets on a real devnet.

@@ -10,3 +10,5 @@
 That costs a request, and no plan is made while the mirror fails it. A slow clock still makes the page try only once a minute to register, and word its wait wrongly.
 
 **Run.** The test fails without the fix, and passes with it.
+
+A second tester read what a stale, lying or failing mirror can do to that time, and found no way to make it earlier than the clock's, or later than a proved round's.

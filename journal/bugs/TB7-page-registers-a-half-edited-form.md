@@ -9,3 +9,5 @@
 **Fix.** Any edit ends the wait, as another list already did, and the page says to press Register again. That costs one more press.
 
 **Run.** The test fails without the fix, and passes with it.
+
+A second tester read the form's other waits, and found no field that is read after one.

@@ -9,3 +9,5 @@
 **Fix.** It notes that one too. That costs nothing.
 
 **Run.** Each test fails without the fix, and passes with it.
+
+A second tester read whether a transcript's round can now leave as the latest without its comparison, and found no way.
