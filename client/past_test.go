@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -384,6 +385,39 @@ func TestSealsAreComparedOverTLS(t *testing.T) {
 	apitest.Eventually(t, "the conflict", func() bool { return errors.Is(errorOf(c.Get(t.Context(), 1)), client.ErrConflict) })
 }
 
+// The keeper has no key. It has only kept the seal that a resume replaced, with a round that fits it.
+func TestASecondSealOfTheSameHeadersStopsNoClientThatHoldsTheFirst(t *testing.T) {
+	n := changing()
+	keeper := func(r *http.Request) (*http.Response, error) {
+		seal, round := n.OtherFirstSeal(), n.Open(2)
+		if strings.HasSuffix(r.URL.Path, "/epochs/0/seal") {
+			return respond(200, seal.JSON())
+		} else if strings.HasSuffix(r.URL.Path, "/rounds/2") {
+			round.Proof.Certificate = seal.Epochs[0].Certificate
+			return respond(200, round.JSON())
+		}
+		return serving(n, 3)(r)
+	}
+	for name, turns := range map[string][]server{"held": {keeper, serving(n, 3)}, "shown": {serving(n, 3), keeper}} {
+		bubble(t, "the kept seal is "+name, func(t *testing.T) {
+			turn := make(chan server, 1)
+			c := newClientOf(n, newFleet(func(r *http.Request) (*http.Response, error) {
+				present := <-turn
+				turn <- present
+				return present(r)
+			}))
+			turn <- turns[0]
+			chaintest.Must(c.Get(t.Context(), 2))
+			<-turn
+			turn <- turns[1]
+			if _, err := c.Get(t.Context(), 2); err != nil {
+				t.Error(err)
+			}
+			wantChanging(t, c, 13)
+		})
+	}
+}
+
 // A resume can replace the block that seals another, and the new one may pin other certificates of the same headers.
 // Anybody may have kept the first seal, and every value is the same in both.
 func TestTwoSealsOfOneBlockAreNoConflict(t *testing.T) {
@@ -422,5 +456,58 @@ func TestAForgedSealThatIsKeptEndsInAConflict(t *testing.T) {
 		_, _ = c.Get(t.Context(), 1) // this may end before the client knows who has retired
 		time.Sleep(time.Minute)
 		wantConflict(t, errorOf(c.Get(t.Context(), 1)))
+	})
+}
+
+// withOtherFirstSeal holds the first block with other certificates, as a resume or a retired quorum's keys can make it.
+func withOtherFirstSeal(n *chaintest.Network) server {
+	seal, rest := n.OtherFirstSeal(), serving(n, 3)
+	return func(r *http.Request) (*http.Response, error) {
+		if strings.HasSuffix(r.URL.Path, "/epochs/0/seal") {
+			return respond(200, seal.JSON())
+		} else if strings.HasSuffix(r.URL.Path, "/rounds/1") {
+			round := n.Open(1)
+			round.Proof.Certificate = seal.Epochs[0].Certificate
+			return respond(200, round.JSON())
+		}
+		return rest(r)
+	}
+}
+
+func TestASealInMemoryGivesWayOnlyToAnotherOfTheSameHeaders(t *testing.T) {
+	n := changing()
+	for name, c := range map[string]struct {
+		first server
+		taken bool
+	}{"the same headers": {withOtherFirstSeal(n), true}, "other headers": {serving(otherValues(), 0), false}} {
+		bubble(t, name, func(t *testing.T) {
+			var replaced atomic.Bool
+			reader := newClientOf(n, newFleet(func(r *http.Request) (*http.Response, error) {
+				if replaced.Load() {
+					return serving(n, 3)(r)
+				}
+				return c.first(r)
+			}))
+			chaintest.Must(reader.Get(t.Context(), 1))
+			replaced.Store(true)
+			r, err := reader.Get(t.Context(), 2)
+			if (err == nil) != c.taken || (c.taken && !slices.Equal(r.JSON(), n.Open(2).JSON())) {
+				t.Errorf("once the server's seal is another, the read ends with %v", err)
+			}
+		})
+	}
+}
+
+// The value is right, since the headers fix it. Only the next block could show which seal the members kept.
+func TestRetiredKeysCannotSwapARoundsCertificate(t *testing.T) {
+	if known.Bug(t, "AX1", "has other bytes than the honest server's") {
+		return
+	}
+	n := changing()
+	bubble(t, "a read", func(t *testing.T) {
+		r, err := newClientOf(n, newFleet(withOtherFirstSeal(n), farAndHonest())).Get(t.Context(), 1)
+		if err == nil && !slices.Equal(r.JSON(), n.Open(1).JSON()) {
+			t.Error("the round has other bytes than the honest server's")
+		}
 	})
 }

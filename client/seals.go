@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -19,6 +18,12 @@ import (
 
 // keptBlocks is how many blocks' seals a client remembers.
 const keptBlocks = 64
+
+// A blockSeal is a verified seal.
+type blockSeal struct {
+	*beacon.Seal
+	lastHeader string // its hash, which fixes the block's other headers too
+}
 
 // A claim is what a round or transcript says of itself, before it is verified.
 // Verification accepts no repeated or misspelt key, so it sees the same fields.
@@ -39,9 +44,17 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 	seal, err := c.sealOf(ctx, server, doc.Round)
 	if err != nil {
 		return err
-	} else if !bytes.Equal(seal.Certificates[c.chain.EpochOf(doc.Round)-seal.FirstEpoch], doc.Proof.Certificate) {
-		c.challenge(ctx, server, seal)
-		return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
+	}
+	pins := func(s *blockSeal) bool {
+		return bytes.Equal(s.Certificates[c.chain.EpochOf(doc.Round)-s.FirstEpoch], doc.Proof.Certificate)
+	}
+	if !pins(seal) {
+		theirs := c.challenge(ctx, server, seal)
+		if theirs == nil || !pins(theirs) {
+			return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
+		}
+		c.seals[c.blockOf(doc.Round)%keptBlocks].CompareAndSwap(seal, theirs)
+		seal = theirs
 	}
 	c.lineage.noteRound(server, doc.Round)
 	if wanted == 0 { // the latest round is asked for again and again, and needs only one check
@@ -50,22 +63,27 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 	return nil
 }
 
-// challenge hears the seal of a server that contradicts a held one, if retired keys could have made that.
-// Otherwise a forger could leave its seal with the client, which would then blame every honest server.
-func (c *Client) challenge(ctx context.Context, server string, held *beacon.Seal) {
-	block := held.FirstEpoch / c.chain.EpochsPerBlock()
-	if _, known := c.retirementOf(block); !known {
-		return
+// challenge returns the seal of a server that contradicts a held one, or nil unless that is proved and has the same
+// headers. A resume can give a block such a second seal, and the one in memory must not keep all its rounds out.
+// Other headers are a conflict if retired keys could have made them. Otherwise a forger could leave its seal with the
+// client, which would then blame every honest server.
+func (c *Client) challenge(ctx context.Context, server string, held *blockSeal) *blockSeal {
+	theirs, err := c.fetchSeal(ctx, server, held.FirstEpoch)
+	if err != nil {
+		return nil
+	} else if theirs.lastHeader == held.lastHeader {
+		return theirs
 	}
-	own, err := c.fetchSeal(ctx, server, held.FirstEpoch)
-	if err == nil && !slices.EqualFunc(own.Certificates, held.Certificates, bytes.Equal) {
+	block := held.FirstEpoch / c.chain.EpochsPerBlock()
+	if _, known := c.retirementOf(block); known {
 		c.stopForTwoVersions(block)
 	}
+	return nil
 }
 
 // sealOf returns the seal of a round's block. Whoever serves a round has its seal,
 // so that server is asked, and one that stalls is left behind like any slow server.
-func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*beacon.Seal, error) {
+func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*blockSeal, error) {
 	if seal := c.heldSeal(round); seal != nil {
 		return seal, nil
 	}
@@ -84,7 +102,7 @@ func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*beac
 }
 
 // heldSeal returns the seal of a round's block, or nil if the client lacks it.
-func (c *Client) heldSeal(round uint64) *beacon.Seal {
+func (c *Client) heldSeal(round uint64) *blockSeal {
 	block := c.chain.EpochOf(round) / c.chain.EpochsPerBlock()
 	if seal := c.seals[block%keptBlocks].Load(); seal != nil && seal.FirstEpoch == block*c.chain.EpochsPerBlock() {
 		return seal
@@ -92,7 +110,7 @@ func (c *Client) heldSeal(round uint64) *beacon.Seal {
 	return nil
 }
 
-func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*beacon.Seal, error) {
+func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*blockSeal, error) {
 	body, err := c.fetch(ctx, server, fmt.Sprintf("/v1/epochs/%d/seal", first), c.chain.MaxSealSize())
 	if err != nil {
 		return nil, err
@@ -110,7 +128,7 @@ func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*b
 	} else if seal.FirstEpoch != first {
 		return nil, fmt.Errorf("%w answer: it is another block's", beacon.ErrInvalid)
 	}
-	return seal, nil
+	return &blockSeal{seal, c.factsOf(first/c.chain.EpochsPerBlock(), body)[lastHeader]}, nil
 }
 
 // prepareRound does the part of a round's check that can be done before it is out. All streams then share one check.

@@ -162,6 +162,14 @@ describe("a client", () => {
     await assert.rejects(client.get(1), { code: "conflict" });
   });
 
+  test("is not stopped by a server without keys that has kept the seal which a resume replaced", async () => {
+    const kept = input("seal", "other pinned certificates of the same headers");
+    const keeper = { lineage: handovers, own: { "/v1/epochs/0/seal": kept } };
+    const client = network(keeper, { lineage: handovers }).client(3);
+    assert.deepEqual(await client.get(1), JSON.parse(documents["/v1/rounds/1"]));
+    assert.deepEqual(await client.get(13), JSON.parse(documents["/v1/rounds/13"]));
+  });
+
   test("gives no stamp that a retired committee's keys have forged for its own time", async () => {
     const { text: id } = vectors("registry").ids[0];
     // The ID's window begins after the first block, so that block's seal has all that a stamp needs.
@@ -208,6 +216,23 @@ describe("a client", () => {
     const client = network({ lineage: handovers }, { lineage: handovers, own }).client(3);
     assert.equal((await client.get(1)).randomness, JSON.parse(documents["/v1/rounds/1"]).randomness);
     assert.deepEqual(await client.get(13), JSON.parse(documents["/v1/rounds/13"]));
+  });
+
+  test("lets a seal in memory give way only to another of the same headers", async () => {
+    const other = input("seal", "other pinned certificates of the same headers");
+    const round = JSON.parse(documents["/v1/rounds/1"]);
+    const { header, certificate } = round.proof;
+    round.proof.certificate = JSON.parse(other).epochs[0].slice(header.length, header.length + certificate.length);
+    const afterReading = async (own) => {
+      const server = { lineage: handovers, own };
+      const client = network(server).client(3);
+      await client.get(1);
+      server.own = {};
+      return client.get(1);
+    };
+    const replaced = { "/v1/epochs/0/seal": other, "/v1/rounds/1": JSON.stringify(round) };
+    assert.deepEqual(await afterReading(replaced), JSON.parse(documents["/v1/rounds/1"]));
+    await assert.rejects(afterReading(rewritten), { code: "conflict" });
   });
 
   test("compares a retired committee's block once, and is not stopped by a server without keys", async () => {
