@@ -73,6 +73,16 @@ func Inspect(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	return s.lockAndLoad()
 }
 
+// CheckChain fails if the store in dir holds another chain. It changes nothing, and the store may be in use or absent.
+func CheckChain(dir string, chain *spec.Chain) error {
+	s := newStore(osDisk{}, dir, chain, slog.New(slog.DiscardHandler), historyGeometry)
+	s.readOnly = true
+	if err := s.loadStateFiles(); err != nil {
+		return fmt.Errorf("the store in %s: %w", dir, err)
+	}
+	return nil
+}
+
 func openLocked(dir string, chain *spec.Chain, log *slog.Logger, g geometry) (*Store, error) {
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err

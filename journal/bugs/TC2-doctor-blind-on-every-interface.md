@@ -11,4 +11,6 @@
 **Cost.** `doctor` also fails while the member's public port is too full to answer it.
 
 **What was run.** The test was seen to fail without the fix. In the tester's script both members now renew, and both doctors fail in the halt.
-The tester also saw `doctor` pass a data folder of another chain. That is unchanged: the member refuses such a folder in plain words, and changes nothing in it.
+The tester also saw `doctor` pass a data folder of another chain. That is [AX4](AX4-doctor-passes-another-chain.md).
+
+A second tester read it with the other forms of an address, and found no fault.

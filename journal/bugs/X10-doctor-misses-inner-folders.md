@@ -11,3 +11,5 @@
 **Cost.** It takes a look at every file of the history. A check as root of another user's folders now fails.
 
 **What was run.** The tests were seen to fail without the fix. It was not played on real processes.
+
+A second tester found that the documents run `doctor` only as the service's user, and that it passed another chain's folder ([AX4](AX4-doctor-passes-another-chain.md)).

@@ -14,6 +14,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/host"
 	"tallyglass.example/tallyglass/internal/sys/version"
@@ -76,7 +77,11 @@ func (f *findings) clock(offsets []time.Duration, slack time.Duration) {
 
 // disk checks a data folder, or the place where it will be made. chain may be nil.
 func (f *findings) disk(dir string, chain *spec.Chain) {
-	if err := version.CheckDir(dir); err != nil {
+	err := version.CheckDir(dir)
+	if err == nil && chain != nil {
+		err = store.CheckChain(filepath.Join(dir, "store"), chain)
+	}
+	if err != nil {
 		f.add("disk", Fail, "%v", err)
 		return
 	}

@@ -1,9 +1,16 @@
 package doctor
 
 import (
+	"errors"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
 // The checks of files and peers are tested through the command, in cmd/tallyglass.
@@ -26,6 +33,20 @@ func TestAClockIsJudgedByTheMedianOfOthers(t *testing.T) {
 		var f findings
 		if f.clock(c.ahead, c.slack); f[0].Grade != c.grade || !strings.Contains(f[0].Text, c.words) {
 			t.Errorf("%v, give or take %v: %+v", c.ahead, c.slack, f)
+		}
+	}
+}
+
+func TestADataFolderOfAnotherChainFailsTheCheck(t *testing.T) {
+	own, other, dir := chaintest.New(1, 4, spec.Params{}), chaintest.New(2, 4, spec.Params{}), t.TempDir()
+	path := filepath.Join(dir, "store")
+	s := chaintest.Must(store.Open(path, own.AtGenesis(), apitest.Quiet))
+	chaintest.Must(0, errors.Join(s.PutSeals(own.Seal(1)), s.Close()))
+	defer chaintest.Must(store.Open(path, own.AtGenesis(), apitest.Quiet)).Close() // as by a running server
+	for chain, fails := range map[*spec.Chain]bool{own.Chain: false, other.Chain: true} {
+		var f findings
+		if f.disk(dir, chain); (f[0].Grade == Fail) != fails || strings.Contains(f[0].Text, "use another folder") != fails {
+			t.Errorf("its being another chain's is %v, and the finding is %+v", fails, f)
 		}
 	}
 }
