@@ -23,7 +23,7 @@ func resumeCommand() *cobra.Command {
 		last    struct{ round, sealed uint64 }
 	)
 	cmd := &cobra.Command{
-		Use:   "resume --keys DIR --height H",
+		Use:   "resume --keys DIR --height H --last-round R --last-sealed S",
 		Short: "Let a member vote again after too many have lost their signing records",
 		Long: `Let a member that has lost its signing record vote again, at the height at which
 agreement has stopped. Do this only when "tallyglass status" says so, and on no more
@@ -34,8 +34,12 @@ The member may have voted at that height before, so it could help to give a roun
 values. This command explains that risk, checks what it can, and asks you to confirm.
 Run it as the member's user, while the member is running. No restart is needed.
 
+No server can show that the chain never got further, so ask the readers and the
+organisers of draws, and give their numbers as --last-round and --last-sealed.
+
 The exit status is 1 if a check says that the member must not resume.`,
 		Example: `  tallyglass resume --keys /var/lib/tallyglass/keys --height 5210 \
+      --last-round "$LAST_ROUND" --last-sealed "$LAST_SEALED" \
       --url http://127.0.0.1:7401 --url https://mirror.example.org`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
@@ -65,9 +69,9 @@ The exit status is 1 if a check says that the member must not resume.`,
 	flags.StringArrayVar(&urls, "url", []string{"http://127.0.0.1:7401"},
 		"the `URL` of this member's API; give it again for mirrors and other members to check with")
 	flags.Uint64Var(&last.round, "last-round", 0,
-		"the newest `ROUND` in the readers' own records, if every server has restarted since the height began")
+		"the newest `ROUND` in the readers' own records")
 	flags.Uint64Var(&last.sealed, "last-sealed", 0,
-		"with --last-round, the last `ROUND` that any seal or stamp in the readers' records covers")
+		"the last `ROUND` that any seal or stamp in the readers' records covers")
 	flags.BoolVar(&yes, "yes", false, "do not ask for confirmation")
 	// Ignoring claims keeps colluders from ending the chain by lying, a gain that has no figure. It is off because true
 	// claims prevent a needless resume, which brings a fork nearer. Turn it on only when other operators have confirmed
@@ -121,11 +125,9 @@ Checked: %[1]s has no record and waits at height %[2]d. No server that was asked
 	} else {
 		fmt.Fprintf(out, "Checked: no member says that it holds that height, and %d must still resume.\n", found.Needed)
 	}
-	if request.LastRound != nil && request.LastSealed != nil {
-		fmt.Fprintf(out, "NOT CHECKED: that no round after %d was published, and none after %d sealed. If you have those\n"+
-			"numbers from a server that has restarted, stop: on an old folder it would say the same.\n",
-			*request.LastRound, *request.LastSealed)
-	}
+	fmt.Fprintf(out, "NOT CHECKED: that no round after %d was published, and none after %d sealed. If you have those\n"+
+		"numbers from a server, stop: on an old folder, or after being cut off, it would say the same.\n",
+		*request.LastRound, *request.LastSealed)
 	if found.Mirrors == 0 {
 		fmt.Fprintln(out, "NOT CHECKED: any mirror. If members have lost data too, stop and name one with --url.")
 	}

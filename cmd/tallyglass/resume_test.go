@@ -13,7 +13,6 @@ import (
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
-	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -27,15 +26,6 @@ func TestEveryRecordIsLost(t *testing.T) {
 		"--rounds-per-epoch", "2", "--epochs-per-block", "4")
 	devnetCommand.await("round 2 ")
 	net := chaintest.Must(devnet.ReadManifest(dir))
-	// A chain's first heights begin before its mirror does, and a resume at one of those needs the readers' word.
-	until(ctx, t, "a height that began after the mirror", func() bool {
-		r, err := status.Parse([]byte(fetchFrom(ctx, net.Mirrors[0].URL+"/v1/status")))
-		if err != nil {
-			return false
-		}
-		answer := apitest.Get(fmt.Sprintf("%s/v1/epochs/%d/shares", net.Mirrors[0].URL, 4*(r.Agreement.Height-1)))
-		return strings.Contains(string(answer.Body), "is not certified yet")
-	})
 	for _, p := range net.Members {
 		chaintest.Must(os.FindProcess(p.PID)).Kill()
 		devnetCommand.await("has stopped")
@@ -78,7 +68,9 @@ func TestEveryRecordIsLost(t *testing.T) {
 	}
 
 	resume := func(p *devnet.Process, height uint64, answer string) (string, int) {
+		last := fmt.Sprint(8 * (height - 2)) // no folder here is old, so no reader can hold more
 		return run(answer+"\n", "resume", "--keys", flag(p, "--keys"), "--height", fmt.Sprint(height),
+			"--last-round", last, "--last-sealed", last,
 			"--url", p.URL, "--url", net.Mirrors[0].URL)
 	}
 	wantExit := func(p *devnet.Process, answer string, want int) {

@@ -54,8 +54,7 @@ func TestPlannedChanges(t *testing.T) {
 	b.awaitCommittee(bea, 4, "ann bea cy eve")
 
 	until(b.ctx, t, "ann to erase her old keys", func() bool { return len(chaintest.Must(ceremony.SeedFolders(ann.keys()))) == 1 })
-	ann.awaitLeaveToDestroyBackups()
-	ann.follow("The yearly renewal", 3)
+	ann.destroyOldBackups()
 	if left := chaintest.Must(filepath.Glob(ann.path("backup-*"))); len(left) != 1 {
 		t.Errorf("these backups are left: %v", left)
 	}
@@ -99,8 +98,7 @@ func TestEmergencyChanges(t *testing.T) {
 	b.awaitCommittee(dan, 4, "ann bea cy dan")
 
 	cy.backUp()
-	cy.awaitLeaveToDestroyBackups()
-	cy.follow("The yearly renewal", 3)
+	cy.destroyOldBackups()
 
 	// The remedies for other disasters must still work, now that no key of the genesis is left.
 	cy.stop()
@@ -119,7 +117,7 @@ func TestEmergencyChanges(t *testing.T) {
 			return r.Agreement.Resume != nil && len(r.Agreement.Resume.Candidates) == 4
 		})
 	}
-	// Every server has restarted, perhaps after the last sealed round was due. No folder here is old, so that round is the last.
+	// No folder here is old, so no reader can hold more than the members have sealed.
 	for _, s := range b.sites[:3] {
 		s.wants("has a new record", fmt.Sprint("tallyglass resume --yes --keys keys --url http://", s.http,
 			" --height ", stopped.Agreement.Height, " --last-round ", stopped.SealedRound, " --last-sealed ", stopped.SealedRound))
@@ -130,8 +128,12 @@ func TestEmergencyChanges(t *testing.T) {
 // Two of four machines are lost, so no renewal can be agreed without the keys in their backups.
 func TestABackupOutlivesARenewalThatIsNotInForce(t *testing.T) {
 	t.Parallel()
-	b := holdCeremony(t, quickChain)
+	// The backup can open only sealed rounds, and on a busy machine quickChain often has none left.
+	b := holdCeremony(t, "--period 1s --timeout 400ms --rounds-per-epoch 8 --epochs-per-block 8")
 	bea, cy, dan := b.sites[1], b.sites[2], b.sites[3]
+	for _, s := range b.sites[:2] {
+		b.awaitView(s, "rounds that are sealed well ahead", func(r status.Report) bool { return r.SealedAheadMS > 30_000 })
+	}
 	cy.loseServer()
 	dan.loseServer()
 	halted := b.awaitView(bea, "a halt", func(r status.Report) bool { return r.Halt != nil })
@@ -388,11 +390,17 @@ func (s *site) loseServer() {
 
 func (s *site) backUp() { s.follow("Backups", 0) }
 
-func (s *site) awaitLeaveToDestroyBackups() {
+// destroyOldBackups repeats the yearly renewal's last step only while its own doctor withholds leave,
+// as a busy machine can make it do at any moment. Once leave is given, the step must succeed.
+func (s *site) destroyOldBackups() {
 	s.Helper()
 	until(s.ctx, s.T, "the old keys to be needed no more", func() bool {
-		out, _ := s.shell("server", "tallyglass doctor")
-		return strings.Contains(out, "no round needs earlier keys")
+		out, err := s.try("The yearly renewal", 3)
+		allowed := strings.Contains(out, "they are in force, and no round needs earlier keys")
+		if allowed != (err == nil) {
+			s.Fatalf("%s, in the last step of the yearly renewal: %v\n%s", s.name, err, out)
+		}
+		return allowed
 	})
 }
 

@@ -32,3 +32,5 @@ A second tester read it as colluders would, and found no fork, but a way to slow
 For newcomers, three of the tests in `agree` were seen to fail without the fix. Seven real members, two of them down, had an addition forced in. Before the fix, agreement stood still for a minute, until the newcomer was started.
 With it, six more blocks were agreed while the motion waited, and it was carried once the newcomer ran.
 `TestHandovers` passed with seeds 1 to 180, and `replace-all` once.
+
+Another tester read the calls to newcomers, and found no way to stop a height with them.

@@ -12,3 +12,5 @@ So every backup must now be readable, and at least one must hold the file.
 **Cost.** An operator with a damaged backup, or one of another form, must compare and destroy it by hand.
 
 **Runs.** Both tests fail without their fixes. With real programs, the step now stops and keeps the old backup. With a sound file it succeeds, and the member comes back from the new backup.
+
+A second tester read the step for another way to destroy the only sound copy of seated keys, and found none.

@@ -15,3 +15,5 @@ That is still round 8 if they are quiet in time. Members that are not quiet with
 
 **What was run.** It passed once each at 7, 9 and 31 members. The failure of the old form at 31 is the tester's run, and was not repeated. It has not been run at 120.
 The choice of a later round has only its unit test, which fails without it. With that change the scenario passed once more at 7 members.
+
+A second tester compared the scenario with its old form, and found no limit eased.

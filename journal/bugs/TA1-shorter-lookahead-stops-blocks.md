@@ -12,3 +12,5 @@ they choose each height's proposers and bound what a restarted server may deny, 
 **Cost.** A large cut takes several motions. Members do not enforce the bound, so `--force` still makes it at once, after a warning that says how long blocks will stop.
 
 **What was run.** The test was seen to fail without the fix. In the tester's script the whole cut was refused. After the step that the refusal named, a draw took 4.1 blocks. The control was not run again.
+
+A second tester read it, and found no fault.

@@ -12,3 +12,5 @@ The guide says how to collect them. The other way was to answer 503 beyond the f
 **Cost.** Every command line with `--retired` needs two more flags. Nothing can prove that a later round was never made, so numbers that are too low still let an old folder pass.
 
 **What was run.** The first test was seen to fail with the check switched off. In the tester's script, with the two flags added, both short mirrors refused to start, and the control served the round and the winner.
+
+A second tester read it for another denial of what exists, given true numbers, and found none.

@@ -15,3 +15,5 @@ waits before it erases old ones, it holds all of the past, and it has no alarm. 
 
 **What was run.** The first test was seen to fail without the fix, and the second shows that a new machine gets leave in the end. The tester's script, with a backup of the new keys added so that
 only the new check could refuse, kept both backups, and the sealed rounds were opened with them. Its control was not run again.
+
+A second tester found no way by reading to get leave while earlier keys are needed, but saw the first test fail on a busy machine ([AX5](AX5-runbook-tests-fail-by-chance.md)).

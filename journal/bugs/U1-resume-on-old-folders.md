@@ -15,4 +15,4 @@ That takes 42 resumes at 120 members, which is the limit that the command states
 **What was run.** The test fails on the old code. On real processes the story gave two values once before the fix, and the first resume was refused once after it.
 In the control, every record was lost, the beacon halted, and all members restarted while the mirror ran on. The resumes needed no flag, and the chain went on.
 
-A second tester used folders that were younger than the lookahead, and got a sealed block replaced, though no round. The fix of that, [X3](X3-resume-within-the-lookahead.md), has made this check stricter.
+A second tester used folders that were younger than the lookahead, and got a sealed block replaced, though no round. The fix of that, [X3](X3-resume-within-the-lookahead.md), made this check stricter, and since [AX3](AX3-resume-trusts-a-cut-off-mirror.md) every resume needs the readers' numbers.

@@ -1,6 +1,6 @@
 # X3: Resumes on folders that are younger than the lookahead replace a sealed block
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestFoldersYoungerThanTheLookaheadAllowNoResume`, `TestOneServerThatHasRunSinceTheHeightBeganAllowsAResume`
+**State:** fixed. **Found by:** a tester. **Test:** `TestFoldersYoungerThanTheLookaheadAllowNoResume`
 
 **How it shows.** Four members and their mirror were put back on data folders that were a few seconds old, with only their keys beside those. Three resumes succeeded with no flag, and the mirror then served
 another seal for a height whose seal it had served before. A draw that was stamped in such a block would lose its registration. No round got two values, since none of those blocks' rounds was out.
@@ -17,4 +17,5 @@ The operator must then give `--last-sealed` as well as `--last-round`: the last 
 As in U1, an operator who gives false numbers, or names a mirror that lies or was cut off with the members, can still be misled.
 
 **What was run.** The first test failed on the old code. In the tester's script all three resumes are now refused, and the mirror serves no other seal. They are in its control too.
-`TestEveryRecordIsLost`, whose mirror runs on, needs no flag.
+
+A second tester misled the command with a mirror that had been cut off. Since [AX3](AX3-resume-trusts-a-cut-off-mirror.md) no server is a witness, and every resume needs both numbers, that of `TestEveryRecordIsLost` too.

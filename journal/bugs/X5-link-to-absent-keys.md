@@ -14,3 +14,5 @@ A review found the same with a mount point that exists and is empty. So a member
 **Cost.** A member does not start until such a link is mended or removed. A replaced member with a folder that is truly empty ends with status 2 and that folder's name, in place of status 0.
 
 **What was run.** Both tests were seen to fail without their fixes. On real processes the member exited with status 0 before the fix, with status 2 and the link's name after it, and not at all while the link was sound, once each. With an empty mount point it exited with status 2, once.
+
+A second tester read it for another way to status 0 with keys out of reach, and found none.

@@ -15,3 +15,5 @@ It also kept the new round from the readers while its neighbours could not be re
 **Cost.** While a sector cannot be read, each round that is added to it costs one more sync and read.
 
 **What was run.** Both tests were seen to fail without their fixes, for a member and a mirror. The case was not played on real processes.
+
+A second tester read it for a stale or foreign record that the redo files could bring back, and found none.

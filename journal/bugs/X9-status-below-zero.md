@@ -11,3 +11,5 @@
 **Cost.** Both fail for a few seconds after a member starts, until it has heard a quorum.
 
 **What was run.** The test was seen to fail without the fix. It was not played on real processes.
+
+A second tester read every test and command that runs `status` for a new false alarm, and found none but the cost above.

@@ -29,6 +29,7 @@ type driver struct {
 
 type status struct {
 	State     string
+	Sealed    uint64 `json:"sealed_round"`
 	Members   []struct{ Name, State string }
 	Agreement struct {
 		Height uint64
@@ -115,7 +116,8 @@ func (d *driver) awaitMargin(ctx context.Context, margin int) error {
 // resumeAsAsked runs "tallyglass resume" on as many members as status asks for, once it does.
 func (d *driver) resumeAsAsked(ctx context.Context) error {
 	return d.await(ctx, "status to ask for resumes, and for those to succeed", func() bool {
-		agreement := d.status(ctx).Agreement
+		view := d.status(ctx)
+		agreement, last := view.Agreement, fmt.Sprint(view.Sealed) // no folder is old, so no reader can hold more
 		asked := agreement.Resume
 		d.unwell = fmt.Sprintf("status says %+v", agreement)
 		if asked.Needed == 0 || asked.Needed > len(asked.Candidates) {
@@ -127,6 +129,7 @@ func (d *driver) resumeAsAsked(ctx context.Context) error {
 		for _, s := range d.servers {
 			if slices.Contains(asked.Candidates[:asked.Needed], s.name()) {
 				args := []string{"resume", "--yes", "--keys", s.keys(), "--height", fmt.Sprint(agreement.Height)}
+				args = append(args, "--last-round", last, "--last-sealed", last)
 				args = slices.Concat(args, []string{"--url", s.URL}, d.mirrorFlags("--url"))
 				operators.Go(func() error { return d.command(ctx, args...) })
 			}

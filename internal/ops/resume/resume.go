@@ -41,7 +41,7 @@ type Request struct {
 	// IgnoreClaims skips the checks that rest on what other members say of themselves.
 	// Otherwise colluders could prevent every resume, and so end the chain.
 	IgnoreClaims bool
-	// LastRound is the newest round that any reader ever got, as the operator has found out, or nil.
+	// LastRound is the newest round that any reader ever got, as the operator has found out. Nil is refused.
 	LastRound *uint64
 	// LastSealed is likewise the last round that any reader's seal or stamp covers. It may be a lookahead later.
 	LastSealed *uint64
@@ -115,13 +115,12 @@ func (r Request) Check(ctx context.Context) (found Findings, err error) {
 			found.Mirrors++
 		}
 	}
-	return found, r.checkPublished(ctx, found.Seat.Committee.Chain())
+	return found, r.checkPublished(found.Seat.Committee.Chain())
 }
 
-// checkPublished catches servers that have all gone back to old folders, and so look just like a beacon that
-// has halted. Only a server that has run since before the height began can tell, and only such a one denies
-// the height's block. If there is none, the operator must find out what the readers hold.
-func (r Request) checkPublished(ctx context.Context, chain *spec.Chain) error {
+// checkPublished catches members that have all gone back to old folders, and so look just like a beacon that has
+// halted. No server can tell, since one that has run all along may have been cut off. Only the readers can.
+func (r Request) checkPublished(chain *spec.Chain) error {
 	sealed := chain.RoundsThrough(r.Height - 2) // the block before the height is sealed only by the height's own
 	if r.LastRound != nil && *r.LastRound > sealed {
 		return refuse("round %d was published, so height %d is certified, and its rounds would be made a second "+
@@ -131,18 +130,12 @@ func (r Request) checkPublished(ctx context.Context, chain *spec.Chain) error {
 		return refuse("round %d was sealed, so height %d is certified, and its block would be replaced, with its draws; "+
 			"find a server that holds that block, and run tallyglass restore", *r.LastSealed, r.Height)
 	}
-	if r.LastRound != nil && r.LastSealed != nil {
-		return nil
+	if r.LastRound == nil || r.LastSealed == nil {
+		return refuse("no server can show that height %d was never certified, since it may be on an old folder, or have "+
+			"been cut off; ask the readers for the newest round that any of them ever got, and for the last round that "+
+			"any of their seals or stamps covers, and give those as --last-round and --last-sealed", r.Height)
 	}
-	for _, server := range r.Servers {
-		_, err := server.Shares(ctx, chain, chain.FirstEpoch(r.Height))
-		if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.NotYet {
-			return nil
-		}
-	}
-	return refuse("none of these servers has run since before height %d began, so all may have started on old folders; "+
-		"add with --url one that has, or ask the readers for the newest round that any of them ever got, and for the "+
-		"last round that any of their seals or stamps covers, and give those as --last-round and --last-sealed", r.Height)
+	return nil
 }
 
 func (r Request) checkRecord(seat *ceremony.Seat) error {

@@ -64,6 +64,7 @@ func view(of, relays int, height uint64) status.Report {
 func newScene(t *testing.T, height uint64) *scene {
 	s := &scene{ownView: view(0, 0, height), mirrorView: view(1, 1, height)}
 	s.Keys, s.Height = t.TempDir(), height
+	s.LastRound, s.LastSealed = new(uint64), new(uint64)                        // which forbid no height
 	seed := chaintest.Must(io.ReadAll(io.LimitReader(chaintest.Random(1), 32))) // member 0's
 	check(t, os.WriteFile(ceremony.SeedPath(s.Keys), fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%x", seed), 0o600))
 	s.serveViews()
@@ -167,7 +168,7 @@ func TestStatusAdvisesNoResumeAtTheFirstHeight(t *testing.T) {
 // the round that is due at their start, and name a latest one, though they may have served later seals and stamps.
 func TestFoldersYoungerThanTheLookaheadAllowNoResume(t *testing.T) {
 	s := newScene(t, 4)
-	s.Servers = nil
+	s.Servers, s.LastRound, s.LastSealed = nil, nil, nil
 	for i := range 2 {
 		server := apitest.Start(t, func(c *api.Config) {
 			c.Status = func() []byte { return s.served.Load()[i] }
@@ -195,9 +196,10 @@ func TestFoldersYoungerThanTheLookaheadAllowNoResume(t *testing.T) {
 	check(t, err)
 }
 
-func TestOneServerThatHasRunSinceTheHeightBeganAllowsAResume(t *testing.T) {
+// A mirror that was cut off while the members went on holds just what it would if they had all been down.
+func TestAServerThatHasRunSinceTheHeightBeganDoesNotSpeakForTheReaders(t *testing.T) {
 	s := newScene(t, 4)
-	s.Servers = nil
+	s.Servers, s.LastRound, s.LastSealed = nil, nil, nil
 	begins := schedule.Of(net.Chain).Start(4)
 	for i, started := range []time.Time{begins.Add(time.Second), begins.Add(-time.Second)} {
 		server := apitest.Start(t, func(c *api.Config) {
@@ -207,18 +209,18 @@ func TestOneServerThatHasRunSinceTheHeightBeganAllowsAResume(t *testing.T) {
 		server.Seal(2)
 		s.Servers = append(s.Servers, chaintest.Must(upstream.New(server.URL)))
 	}
+	if _, err := s.Check(t.Context()); !errors.Is(err, resume.ErrRefused) {
+		t.Errorf("with no word of the readers: %v", err)
+	}
+	s.LastRound, s.LastSealed = new(net.RoundsThrough(2)), new(net.RoundsThrough(2))
 	_, err := s.Check(t.Context())
 	check(t, err)
-	s.Servers = s.Servers[:1]
-	if _, err := s.Check(t.Context()); !errors.Is(err, resume.ErrRefused) {
-		t.Errorf("without that server: %v", err)
-	}
 }
 
 // Servers that were all put back on old folders open what those had sealed, and then look as if they had halted.
 func TestOldFoldersBesideOldMirrorsAllowNoResume(t *testing.T) {
 	s := newScene(t, 4)
-	s.Servers = nil
+	s.Servers, s.LastRound, s.LastSealed = nil, nil, nil
 	for i := range 2 {
 		server := apitest.Start(t, func(c *api.Config) {
 			c.Status = func() []byte { return s.served.Load()[i] }
