@@ -129,7 +129,7 @@ func TestEmergencyChanges(t *testing.T) {
 func TestABackupOutlivesARenewalThatIsNotInForce(t *testing.T) {
 	t.Parallel()
 	// The backup can open only sealed rounds, and on a busy machine quickChain often has none left.
-	b := holdCeremony(t, "--period 1s --timeout 400ms --rounds-per-epoch 8 --epochs-per-block 8")
+	b := holdCeremony(t, "--period 1s --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 8 --lookahead 80s")
 	bea, cy, dan := b.sites[1], b.sites[2], b.sites[3]
 	for _, s := range b.sites[:2] {
 		b.awaitView(s, "rounds that are sealed well ahead", func(r status.Report) bool { return r.SealedAheadMS > 30_000 })
