@@ -4,12 +4,14 @@
 package signstate
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"slices"
 
+	"github.com/gofrs/flock"
 	"golang.org/x/crypto/cryptobyte"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
@@ -248,13 +250,23 @@ func Resume(path string, height uint64) error {
 	if height == 0 {
 		return errors.New("heights count from 1")
 	}
+	defer Lock(path)()
 	switch _, err := Load(path); {
 	case err == nil:
 		return fmt.Errorf("%s: %w", path, fs.ErrExist)
 	case !Lost(err):
 		return err
 	}
-	return Record{Noted: height, Abstain: height - 1, Resumed: height, Forgot: height}.Save(path)
+	r := Record{Noted: height, Abstain: height - 1, Resumed: height, Forgot: height}
+	return durable.ReplaceShared(path, bytes.NewReader(r.Bytes()), 0o600) // the member may be using the usual temporary file
+}
+
+// Lock keeps [Resume] and a member without a record from writing at the same time. A lock that
+// cannot be had stops nobody, since the worst that follows is a resume which must be made again.
+func Lock(path string) (unlock func()) {
+	lock := flock.New(path + ".lock")
+	_ = lock.Lock()
+	return func() { _ = lock.Close() }
 }
 
 // Lost reports whether an error from [Load] means that there is no record to go by.
