@@ -258,7 +258,7 @@ func Resume(path string, height uint64) error {
 		return err
 	}
 	r := Record{Noted: height, Abstain: height - 1, Resumed: height, Forgot: height}
-	return durable.ReplaceShared(path, bytes.NewReader(r.Bytes()), 0o600) // the member may be using the usual temporary file
+	return durable.ReplaceShared(path, bytes.NewReader(r.Bytes()), 0o600) // the usual temporary file is the member's
 }
 
 // Lock keeps [Resume] and a member without a record from writing at the same time. A lock that
