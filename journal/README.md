@@ -268,6 +268,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AQ1](bugs/AQ1-paused-mirror-takes-a-fork.md) | A mirror that had been paused took a forged history, beside a prompt honest upstream | fixed in part | a tester |
 | [AS1](bugs/AS1-proved-round-denied.md) | A mirror denied rounds that its upstream had just proved | fixed | a tester |
 | [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
+| [AW1](bugs/AW1-challenge-gives-a-false-conflict.md) | A server without keys could stop a client with a false conflict | fixed | a tester |
+| [AX1](bugs/AX1-retired-keys-swap-a-certificate.md) | A retired quorum's keys can give a round other bytes, though not another value | open | a tester |
 | [AC2](bugs/AC2-slow-clock-old-latest.md) | After a pause, a Go client with a slow clock gave an old round as the latest | fixed | a tester |
 | [AE2](bugs/AE2-nginx-does-not-start.md) | The shipped nginx did not start on Debian | fixed | a tester |
 | [AG2](bugs/AG2-comparison-dropped.md) | A first wait dropped a slow mirror from the comparison of lineages | fixed | a tester |
@@ -276,25 +278,31 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AQ2](bugs/AQ2-forgery-beside-the-keys.md) | A fooled member served forged rounds again once its operator had done as it said | fixed | a tester |
 | [AS2](bugs/AS2-clock-set-right.md) | A clock that was slow at the start let a server take rounds back after it had been set right | fixed | a tester |
 | [AT2](bugs/AT2-stale-on-one-word.md) | TypeScript called a healthy beacon stale on the word of one mirror | fixed | a tester |
+| [AW2](bugs/AW2-leftover-list-makes-red.md) | The last draw's list made a sound lotto red | fixed | a tester |
+| [AX2](bugs/AX2-seal-in-memory-keeps-rounds-out.md) | A seal in a client's memory kept out every round of its block | fixed | a tester |
 | [AC3](bugs/AC3-first-reads-in-a-halt.md) | A Go client's first reads in a halt took 4 s, and a test had been eased to allow it | fixed | a tester |
 | [AE3](bugs/AE3-ipv4-at-an-ipv6-port.md) | On a port for both kinds of address, nginx took all IPv4 readers for one network | fixed | a tester |
 | [AP3](bugs/AP3-older-pages-committee.md) | With no mirror, a committee that an older page had remembered guarded nothing | fixed | a tester |
 | [AQ3](bugs/AQ3-forged-removal-erases-keys.md) | A forged removal made a member erase its keys | fixed in part | a tester |
 | [AS3](bugs/AS3-before-round-1.md) | An emptied member whose clock stood before the genesis denied every round | fixed | a tester |
 | [AT3](bugs/AT3-wait-sits-out-a-silent-mirror.md) | One silent mirror made a TypeScript wait over 4 s late | fixed | a tester |
+| [AX3](bugs/AX3-resume-trusts-a-cut-off-mirror.md) | A resume on the word of a mirror that had been cut off gave a round two values | fixed | a tester |
 | [AC4](bugs/AC4-watch-outruns-its-stream.md) | A watch could dial for a range that its streams were bringing, and a test failed by chance | fixed | a tester |
 | [AE4](bugs/AE4-short-connections-stall-nginx.md) | Short connections from one address stalled nginx, on a machine without TCP timestamps | fixed | a tester |
 | [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
+| [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address use up nginx's ports to a mirror | open | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
 | [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |
+| [AX5](bugs/AX5-runbook-tests-fail-by-chance.md) | Tests of the runbook's last step could fail on a busy machine | fixed | a tester |
 | [AP6](bugs/AP6-dry-run-shows-an-id.md) | A dry run showed an ID with no word that it would not be the draw's | fixed | a tester |
 | [AT6](bugs/AT6-421-keeps-the-program-alive.md) | One mirror kept a program in Node from exiting | fixed | a tester |
+| [AX6](bugs/AX6-resume-races-its-member.md) | A resume could end its member, and be lost, if another operator resumed at the same moment | fixed | a tester |
 | [AT7](bugs/AT7-mark-hides-a-race.md) | The mark of an open bug could hide a data race | fixed | a review |
 | [B1](bugs/B1-pause-spends-the-wait.md) | A pause of the Go client let retired keys fool it | fixed | a tester |
 | [BK1](bugs/BK1-cues-pass-leftovers.md) | The cues carried the second copy's head past what a crash had left | fixed | a tester |
