@@ -36,4 +36,8 @@ The first two tests fail on the code before intents, and the third on the code b
 The model of leases holds for two turns and four marks, and catches seven weakened rules. `TestCopies` passes 30 schedules, and finds both of its planted flaws by seed 4.
 Just before the deadline for locks was added, `TestSchedules` passed 100 schedules, `TestOldDisks` 48, `TestIntents` 40, `TestHandovers` 30 and `TestBrokenLinks` 20. With it, each passed its usual ones.
 Two older flaws were masked. `old-record` now takes out the new checks too, and the schedule for `no-lock` keeps its partition 20 s longer. Nine scenarios about restarts, wipes and colluders passed at 7 members.
-Nothing was run at 120 members, and no second person has yet tried to break the leases.
+Nothing was run on 120 processes.
+
+A second tester found no way to two ballots and no halt. Real members were killed in the midst of votes, alone and all together: with f down, with copies of a record put back, and with an upgrade from formats 4 and 5.
+With every sync delayed by 100 ms and f of 7 down, a height whose first turn decides took 5.6 s from the intent to the certificate, where it took 3.8 s before.
+But eleven faults that were planted in the leases passed this package's tests, for which `order/marks_test.go` was written.

@@ -18,3 +18,4 @@ Colluders can have a member carry one intent a hop to all others while a height 
 
 **What was run.** The first test failed before the fix. The tester's script has six processes, f of them down, and one link through a relay that stops.
 It gave no block in 3 of 3 runs before the fix. After it there were 5 blocks in 40 s, with rounds 5 s late on a short lookahead, as they were before the fix for M3. Its control gave 6 blocks, on time.
+A second tester read the errands for replays, forgeries and floods, and found none. No test showed that a testimony counts only for its own mark, which `TestAnAnswerToAnEarlierIntentFreesNoLock` now does.

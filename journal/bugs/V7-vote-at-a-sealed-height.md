@@ -12,3 +12,4 @@ At the handover's own height it must go on voting, since colluders can show a ha
 **Cost.** Such a quorum halts until it is given the blocks.
 
 **What was run.** The first test failed without the fix, in both of its cases. The simulation's runs are listed under [M6](M6-second-ballot.md).
+A second tester killed real members around renewals, and emptied their data folders, and the rule halted nothing.

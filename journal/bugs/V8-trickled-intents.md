@@ -12,3 +12,4 @@ That also bounds the writes for renewed intents, of which a colluder can send an
 **Cost.** A member whose write takes over a quarter of a hop can answer later than the schedule allows for. Such a disk was outside it before.
 
 **What was run.** The test failed without the fix, with six writes where it allows two.
+A second tester delayed every sync of real members by up to 400 ms, with f down, and heights were still decided.

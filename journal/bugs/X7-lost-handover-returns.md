@@ -21,3 +21,4 @@ By reading, a server on an empty folder that hears it first takes it too, as in 
 
 **What was run.** The tests were seen to fail without their fixes, but for the third, which guards against refusing too much. On real processes, the beacon halted with and without the restart, once each. With the fix it went on in both, and nobody else took the handover.
 A member's return just after the resumes was played once each way. Before the fix all four members ended again and again, and with it none did. They waited at that height.
+A second tester read the rule for vouching, and killed real members around renewals with their data folders emptied, and found no new halt.
