@@ -40,4 +40,4 @@ Nothing was run on 120 processes.
 
 A second tester found no way to two ballots and no halt. Real members were killed in the midst of votes, alone and all together: with f down, with copies of a record put back, and with an upgrade from formats 4 and 5.
 With every sync delayed by 100 ms and f of 7 down, a height whose first turn decides took 5.6 s from the intent to the certificate, where it took 3.8 s before.
-But eleven faults that were planted in the leases passed this package's tests, for which `order/marks_test.go` was written.
+But ten faults that were planted in the leases passed this package's tests, for which `order/marks_test.go` was written.
