@@ -23,3 +23,5 @@ By reading, a server on an empty folder that hears it first takes it too, as in 
 A member's return just after the resumes was played once each way. Before the fix all four members ended again and again, and with it none did. They waited at that height.
 
 A second tester read it for a height that the new rules could stop while its block is held, and found none.
+
+A second tester read the rule for vouching, and killed real members around renewals with their data folders emptied, and found no new halt.
