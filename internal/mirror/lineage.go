@@ -113,6 +113,11 @@ type hearing struct {
 	failure error
 }
 
+// isFresh is false for a hearing that seems to lie ahead. The clock was fast then, so nobody knows how old it is.
+func (h *hearing) isFresh(due uint64, period time.Duration) bool {
+	return h.beganIn > 0 && h.beganIn <= due && due <= h.beganIn+uint64(hearingLasts/period)
+}
+
 // settleLineage hears every upstream's lineage before anything is stored, if the mirror's blocks have run out.
 // That can be so at its start, and also after it has been paused or cut off. A failure is final.
 func (m *mirror) settleLineage(ctx context.Context) error {
@@ -120,8 +125,7 @@ func (m *mirror) settleLineage(ctx context.Context) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	due := m.Chain.RoundAt(m.Now())
-	isFresh := h.beganIn > 0 && due <= h.beganIn+uint64(hearingLasts/m.Chain.Period())
-	if h.failure == nil && !isFresh && due > m.Chain.RoundsThrough(m.store.Head().Certified) {
+	if h.failure == nil && !h.isFresh(due, m.Chain.Period()) && due > m.Chain.RoundsThrough(m.store.Head().Certified) {
 		h.beganIn, h.failure = due, m.fetcher.SettleLineage(ctx, nil, m.absentees.add)
 	}
 	return h.failure

@@ -175,6 +175,7 @@ test("a list is refused if the plan binds none", () => {
   const { receipt, plan_hash } = named("receipts", "dice");
   const [{ plan, round }, trust] = [JSON.parse(receipt), { chain, plan: plan_hash }];
   draw.verifyReceipt(receipt, trust);
+  draw.verifyReceipt(receipt, trust, null); // as plain JavaScript may say that there is none
   for (const bets of ["FRIEND 1 2\n", "", new draw.List("FRIEND 1 2\n")]) {
     assert.throws(() => draw.verifyReceipt(receipt, trust, bets), { code: "invalid" });
     assert.throws(() => draw.run(chain, plan, round, bets), { code: "invalid" });

@@ -191,7 +191,7 @@ export function checkList({ entrants: planned }: Pick<Plan, "entrants">, entrant
 }
 
 function listOf(plan: Plan, entrants?: Entrants): List | undefined {
-  if (entrants !== undefined) return checkList(plan, entrants); // which refuses it if the plan binds none
+  if (entrants != null) return checkList(plan, entrants); // which refuses it if the plan binds none
   if (drawsNumbers(plan)) return undefined; // the numbers do not depend on the bets
   throw new TypeError(`the method ${plan.method} needs the list of entrants`);
 }
