@@ -226,6 +226,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [W8](bugs/W8-hostile-file-memory.md) | A hostile file of 20 MB took a checker gigabytes | fixed | a tester |
 | [W9](bugs/W9-empty-key-or-plan.md) | A killed `draw commit` left an empty file that stopped every later run | fixed | a tester |
 | [W10](bugs/W10-zero-id.md) | With the ID of all zeros, an unregistered receipt was called proved | fixed | a tester |
+| [RL1](bugs/RL1-hearing-by-a-fast-clock.md) | A hearing of lineages that was held by a fast clock counted as fresh for too long | fixed | a review |
+| [RL3](bugs/RL3-null-for-no-list.md) | TypeScript refused a sound receipt if the caller gave null for its list | fixed | a review |
 | [R6](bugs/R6-not-yet-in-go.md) | The Go client said "not yet" on the word of the mirrors that held its streams | fixed | the promise check |
 | [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round took 15 s or more | fixed | the promise check |
