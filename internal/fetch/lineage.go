@@ -30,6 +30,7 @@ func (f *Fetcher) SettleLineage(
 	if err != nil {
 		return err
 	}
+	known := heard.Newest().Number // a running member's chain may grow meanwhile
 	var tip uint64
 	if f.Store.HasTip() {
 		tip = f.Store.Head().Certified
@@ -72,7 +73,6 @@ func (f *Fetcher) SettleLineage(
 	}
 	asking.Wait()
 	var unheard []string
-	known := f.Chain.Newest().Number
 	for i, name := range names {
 		// A source that contradicts what the store held before is only refused, like any other liar.
 		conflict, ok := errors.AsType[*spec.ConflictError](failures[i])

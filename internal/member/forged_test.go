@@ -20,7 +20,6 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // twoHistories returns a chain of seven members, and the fork that its first committee's keys could make.
@@ -138,9 +137,6 @@ func TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied(t *testing.T) {
 // The member's blocks run out while it runs. Only thieves answer it at first, and then only honest members.
 func TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "AQ1", "it keeps the fork") {
-		return
-	}
 	truth, fork := twoHistories()
 	honest, thief, e := showLineage(t, truth), showLineage(t, fork), newEmptied(t, truth)
 	answerWith := func(address string) {

@@ -56,7 +56,7 @@ func (s *Services) lastRoundsWanted() store.Span {
 	head, due := s.store.Head().Round, s.Chain.RoundAt(s.Now())
 	for _, set := range s.roster.Sets() {
 		dealt := s.roundsOf(set)
-		if dealt.Empty() || head < dealt.First || due < dealt.End || due-dealt.End < unlinkAfter || s.mayErase(set) {
+		if dealt.Empty() || head < dealt.First || due < dealt.End || due-dealt.End < unlinkAfter || s.isSpent(set) {
 			continue
 		}
 		if holes := store.Intersect(s.store.Missing(store.Openings), []store.Span{dealt}); len(holes) > 0 {

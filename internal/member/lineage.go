@@ -8,21 +8,38 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 var errNoLineage = errors.New("the call brought no lineage")
 
+const (
+	lookAtClockEvery = 500 * time.Millisecond
+	// compareAgainAfter spares the peers of a member that takes block after block while it catches up.
+	compareAgainAfter = 10 * time.Second
+	// hearingLasts keeps a colluder's false handovers from making a member call everybody all through a halt.
+	hearingLasts = 30 * time.Second
+)
+
+// hasRunOut reports whether a round is due that the blocks through a height do not hold.
+func (s *Services) hasRunOut(certified uint64) bool {
+	return s.Chain.RoundAt(s.Now()) > s.Chain.RoundsThrough(certified)
+}
+
 // settleLineage hears everybody's lineage before the member takes anything from anybody,
 // if its blocks have run out. A thief may then hold the keys of the newest committee that it knows.
 func (s *Services) settleLineage(ctx context.Context) error {
-	if s.Chain.RoundAt(s.Now()) <= s.Chain.RoundsThrough(s.store.Head().Certified) {
+	if !s.hasRunOut(s.store.Head().Certified) {
 		return nil
 	}
 	known := s.Chain.Newest().Number
@@ -30,12 +47,118 @@ func (s *Services) settleLineage(ctx context.Context) error {
 	for _, name := range s.contacts() {
 		readers[name] = s.lineageOf(name, known)
 	}
-	return s.fetcher.SettleLineage(ctx, readers, func(unheard []string, _ uint64) error {
+	err := s.fetcher.SettleLineage(ctx, readers, func(unheard []string, _ uint64) error {
 		if len(unheard) <= spec.Faults(len(readers)) {
 			return nil
 		}
-		return s.setMark(unconfirmed)
+		return s.doubt(unconfirmed)
 	})
+	if s.Chain.Newest().Number > known && s.hasMark(unconfirmed) {
+		err = errors.Join(err, s.doubt(keepKeys))
+	}
+	return err
+}
+
+// settleAgain returns what settles the lineage of a running member, unless that has just been done. A failure is final.
+func (s *Services) settleAgain(ctx context.Context) func() error {
+	var mu sync.Mutex
+	var lastsUntil time.Time // by the wall clock, since the monotonic one stands still while a machine sleeps
+	var failure error
+	return func() error {
+		mu.Lock()
+		defer mu.Unlock()
+		if now := s.Now().Round(0); failure == nil && now.After(lastsUntil) && s.hasRunOut(s.store.Head().Certified) {
+			lastsUntil, failure = now.Add(hearingLasts), s.settleLineage(ctx)
+		}
+		return failure
+	}
+}
+
+// guardLineage defends a running member whose blocks run out, as when it is paused or cut off. Call it before Run.
+func (s *Services) guardLineage(ctx context.Context, g *errgroup.Group) {
+	s.changes.Settle = s.settleAgain(ctx)
+	head, known := s.store.Head(), s.Chain.Newest()
+	g.Go(func() error { return s.watchBlocks(ctx, head, known) })
+	g.Go(func() error {
+		for {
+			if err := s.confirmLineage(ctx); err != nil {
+				return err
+			}
+			select {
+			case <-ctx.Done():
+				return nil
+			case <-s.doubts.raised:
+			}
+			if !delay.Sleep(ctx, time.Until(s.doubts.compared.Add(compareAgainAfter))) {
+				return nil
+			}
+		}
+	})
+}
+
+// watchBlocks doubts the lineage when the blocks run out, and whenever a block or a handover is taken after that.
+// It goes by the blocks held before, since a thief may give a member that wakes enough to look up to date.
+func (s *Services) watchBlocks(ctx context.Context, head store.Head, known *spec.Committee) error {
+	look := time.NewTicker(lookAtClockEvery)
+	defer look.Stop()
+	for hadRunOut := s.hasRunOut(head.Certified); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-head.Changed:
+		case <-look.C:
+		}
+		next, newest := s.store.Head(), s.Chain.Newest()
+		hasRunOut := s.hasRunOut(head.Certified)
+		var err error
+		switch {
+		case newest != known && (hasRunOut || s.hasMark(unconfirmed)):
+			err = s.doubt(unconfirmed, keepKeys)
+		case hasRunOut && (!hadRunOut || next.Certified != head.Certified):
+			err = s.doubt(unconfirmed)
+		}
+		if err != nil {
+			return err
+		}
+		head, known, hadRunOut = next, newest, hasRunOut
+	}
+}
+
+// doubts keeps a comparison from confirming what was taken only after it began.
+type doubts struct {
+	mu       sync.Mutex    // held to set or remove the marks of a doubt
+	count    atomic.Uint64 // raised so far
+	raised   chan struct{} // signals a new one
+	compared time.Time     // when the last comparison ended; for the goroutine that compares
+}
+
+// doubt sets marks, which stay until a comparison that begins later has confirmed the lineage.
+func (s *Services) doubt(marks ...mark) (err error) {
+	s.doubts.mu.Lock()
+	defer s.doubts.mu.Unlock()
+	s.doubts.count.Add(1)
+	for _, m := range marks {
+		if !s.hasMark(m) {
+			err = errors.Join(err, s.setMark(m))
+		}
+	}
+	select {
+	case s.doubts.raised <- struct{}{}:
+	default:
+	}
+	return err
+}
+
+// dropDoubts removes their marks, unless more than count have been raised.
+func (s *Services) dropDoubts(count uint64) {
+	s.doubts.mu.Lock()
+	defer s.doubts.mu.Unlock()
+	if s.doubts.count.Load() != count {
+		return
+	}
+	for _, path := range append(s.pathsOf(keepKeys), s.pathsOf(unconfirmed)...) {
+		_ = os.Remove(path) // if it stays, the next start only asks again
+	}
 }
 
 // A mark is an empty file that says how far the stored lineage can be trusted.
@@ -43,6 +166,7 @@ type mark string
 
 const (
 	unconfirmed  mark = "unconfirmed"  // it may rest on the word of colluders alone
+	keepKeys     mark = "keep-keys"    // so may a handover, which must therefore erase no keys
 	contradicted mark = "contradicted" // it has proved to be false
 )
 
@@ -76,13 +200,15 @@ func (s *Services) contradiction() error {
 		spec.ErrConflict, s.Dir, s.pending("blocks"))
 }
 
-// confirmLineage goes on calling, if too many were silent when the lineage was settled. It
+// confirmLineage calls everybody, and goes on calling, if the lineage is in doubt. It
 // fails once more of them contradict it than can collude, and returns nil once that can no longer happen.
 // No call waits for another, or a colluder that never finished its answer would keep the member fooled.
 func (s *Services) confirmLineage(ctx context.Context) error {
-	if !s.hasMark(unconfirmed) {
+	raised := s.doubts.count.Load()
+	if !s.hasMark(unconfirmed) && !s.hasMark(keepKeys) {
 		return nil
 	}
+	defer func() { s.doubts.compared = time.Now() }()
 	var calls sync.WaitGroup
 	defer calls.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -105,9 +231,7 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 			return errors.Join(s.contradiction(), s.setMark(contradicted))
 		}
 		if contradicting+unheard <= faults {
-			for _, path := range s.pathsOf(unconfirmed) {
-				_ = os.Remove(path) // if it stays, the next start only asks again
-			}
+			s.dropDoubts(raised)
 			break
 		}
 	}
@@ -117,7 +241,7 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 // compareLineage calls a member until it has shown a lineage, or ctx ends. It returns how the last try went.
 func (s *Services) compareLineage(ctx context.Context, name string) error {
 	keep := func(l *spec.Lineage) error { return s.store.PutHandovers(l.Handovers...) }
-	backoff := delay.Backoff{Min: time.Second, Max: time.Minute}
+	backoff := delay.Backoff{Min: time.Second, Max: 5 * time.Second}
 	for {
 		err := s.lineageOf(name, 0)(ctx, s.Chain, keep)
 		if err == nil || errors.Is(err, spec.ErrConflict) || !delay.Sleep(ctx, backoff.Next()) {

@@ -8,7 +8,10 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -23,6 +26,8 @@ type lineages struct {
 	byName map[string]*chaintest.Network
 	hung   string // the one whose calls never end
 }
+
+func (l *lineages) Send(wire.Message, ...int) {}
 
 func (l *lineages) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
 	if name == l.hung {
@@ -139,12 +144,9 @@ func TestAColluderThatNeverFinishesItsAnswerKeepsNoMemberFooled(t *testing.T) {
 
 // The fork removes the member, and goes on for long enough. No honest peer has been heard yet.
 func TestAForgedRemovalErasesNoKeys(t *testing.T) {
-	if known.Bug(t, "AQ3", "it would erase its keys") {
-		return
-	}
 	fork := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
 	fork.Change(2, spec.Changes{Motion: fork.Move([]string{"member-006"}, nil)})
-	s, _ := fooledBy(t, fork)
+	s, peers := fooledBy(t, fork)
 	for _, height := range []uint64{1, 2, 36} {
 		apitest.PutSeal(fork, s.store, height)
 		for round := fork.RoundsThrough(height-1) + 1; round <= fork.RoundsThrough(height); round++ {
@@ -154,4 +156,111 @@ func TestAForgedRemovalErasesNoKeys(t *testing.T) {
 	if s.mayErase(s.roster.Sets()[0]) {
 		t.Error("it would erase its keys")
 	}
+
+	for _, name := range s.contacts() { // so the removal was true after all
+		peers.byName[name] = fork
+	}
+	if err := s.confirmLineage(t.Context()); err != nil || !s.mayErase(s.roster.Sets()[0]) {
+		t.Errorf("it keeps its keys though all agree (error: %v)", err)
+	}
+}
+
+// openAmong opens an empty member of seven, an hour into its chain.
+func openAmong(t *testing.T, n *chaintest.Network, peers *lineages) *Services {
+	s := chaintest.Must(OpenServices(Config{
+		Chain: n.AtGenesis(), Keys: chaintest.New(1, 7, n.Params).Keys[6], Dir: t.TempDir(),
+		Record: filepath.Join(t.TempDir(), "record"), Log: slog.New(slog.DiscardHandler),
+		Now: func() time.Time { return n.Due(1).Add(time.Hour) },
+	}, peers))
+	t.Cleanup(func() { s.Close() })
+	return s
+}
+
+// allShow returns seven peers that show a network's lineage.
+func allShow(n *chaintest.Network) *lineages {
+	peers := &lineages{byName: map[string]*chaintest.Network{}}
+	for i := range 7 {
+		peers.byName[fmt.Sprintf("member-%03d", i)] = n
+	}
+	return peers
+}
+
+// The member has nothing to doubt until a thief gives it a handover, or only blocks of a committee that has retired.
+func TestWhatARunningMemberTakesOnceItsBlocksHaveRunOutIsCompared(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	for _, handsOver := range []bool{true, false} {
+		fork := chaintest.New(1, 7, truth.Params)
+		take := func(s *Services) { apitest.PutSeal(fork, s.store, 40) }
+		if handsOver {
+			h := fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+			take = func(s *Services) { chaintest.Must(0, s.store.PutHandovers(h)) }
+		}
+		synctest.Test(t, func(t *testing.T) {
+			s := openAmong(t, truth, allShow(truth))
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			defer stop()
+			g, ctx := errgroup.WithContext(ctx)
+			s.guardLineage(ctx, g)
+			take(s)
+			if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || s.hasMark(keepKeys) != handsOver {
+				t.Errorf("with a handover: %v; it ended with %v, and keeps its keys: %v", handsOver, err, s.hasMark(keepKeys))
+			}
+		})
+	}
+}
+
+// The thief is the first to reach a running member whose blocks have run out. All its peers would answer at once.
+func TestARunningMemberHearsItsPeersBeforeItTakesAHandover(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	forged := fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	synctest.Test(t, func(t *testing.T) {
+		s := openAmong(t, truth, allShow(truth))
+		s.changes.Contacts = func() []string { return nil } // so that its own call does not come first
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		g, ctx := errgroup.WithContext(ctx)
+		s.guardLineage(ctx, g)
+		g.Go(func() error { return s.changes.Run(ctx) })
+		s.changes.Deliver(ctx, 1, &wire.Lineage{Handovers: [][]byte{forged.Bytes()}}, 100)
+		if err := g.Wait(); err != nil || s.Chain.Newest().ID() != truth.Newest().ID() {
+			t.Errorf("it does not hold the true lineage (error: %v)", err)
+		}
+	})
+}
+
+// Of seven members two may collude, but the list names only three. The member holds the true lineage.
+func TestOneThiefCannotEndAMemberWithAShortListOfPeers(t *testing.T) {
+	if known.Bug(t, "AQ4", "one thief ended it") {
+		return
+	}
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	peers := allShow(truth)
+	peers.byName["member-001"] = fork
+	s := openAmong(t, truth, peers)
+	s.Contacts = func() []string { return []string{"member-001", "member-002", "member-003"} }
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(truth.Handovers(1)...), s.doubt(unconfirmed)))
+	if err := s.confirmLineage(t.Context()); err != nil {
+		t.Errorf("one thief ended it: %v", err)
+	}
+}
+
+// A colluder kept a certified handover to itself, and a resume put a block without one in its place. All peers are prompt.
+func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
+	if known.Bug(t, "AQ5", "it took the replaced handover") {
+		return
+	}
+	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	hidden := chaintest.New(1, 7, truth.Params)
+	hidden.Change(2, spec.Changes{Renewals: hidden.Renew(2, 0)})
+	synctest.Test(t, func(t *testing.T) {
+		peers := allShow(truth)
+		peers.byName["member-001"] = hidden
+		s := openAmong(t, truth, peers)
+		if err := s.settleLineage(t.Context()); s.Chain.Newest().Number > 0 {
+			t.Errorf("it took the replaced handover (error: %v)", err)
+		}
+	})
 }

@@ -120,7 +120,7 @@ func (m *member) run(ctx context.Context) error {
 		if err := m.settleLineage(ctx); err != nil {
 			return err
 		}
-		g.Go(func() error { return m.confirmLineage(ctx) })
+		m.guardLineage(ctx, g)
 		return m.Services.Run(ctx)
 	})
 	g.Go(func() error { offpeak.BoundGarbage(ctx, m.Chain.Params, m.Now); return nil })

@@ -76,12 +76,14 @@ type Services struct {
 
 	agreement atomic.Pointer[agreement] // nil unless the member has a seat at the next height
 	counts    order.Counts              // of all agreements
+	doubts    doubts                    // about the lineage
 
 	// For the goroutine that follows the committees.
 	keyFolder    keyFolder
 	linkedSeats  []*roster.Seat
 	linkedNewest *spec.Committee
-	leaverCalls  uint64 // made so far
+	leaverCalls  uint64    // made so far
+	toldOfKept   time.Time // when the log last said that spent keys are kept
 }
 
 // OpenServices takes hold of a member's files. It ignores what cfg says of
@@ -97,6 +99,7 @@ func OpenServices(cfg Config, transport Transport) (*Services, error) {
 	}
 	cfg.Seed = cmp.Or(cfg.Seed, mathrand.Uint64())
 	s := &Services{Config: cfg, transport: transport, roster: roster.New()}
+	s.doubts.raised = make(chan struct{}, 1)
 	s.lock = flock.New(filepath.Dir(cfg.Record), flock.SetFlag(os.O_RDONLY)) // a file for the lock could be damaged
 	if err := s.loadKeys(); err != nil {
 		return nil, err

@@ -60,6 +60,8 @@ type Config struct {
 	Contacts func() []string
 	// Isolated reports whether the member may have no honest peer in the newest committee that it knows.
 	Isolated func() bool
+	// Settle, if set, is called before a handover is stored. It may block, and its error ends the service.
+	Settle func() error
 	// WouldHalt reports whether this member holds a motion back, since it would leave no quorum in reach.
 	WouldHalt func(*spec.Motion) bool
 	// Own returns the requests that the operator has given this member, by the names of their files.
@@ -406,6 +408,11 @@ func (s *Service) learn(m *wire.Lineage) (learned bool, err error) {
 	}
 	if len(handovers) == 0 || handovers[0].Header.Committee != newest.ID() {
 		return false, nil
+	}
+	if s.Settle != nil {
+		if err := s.Settle(); err != nil {
+			return false, err
+		}
 	}
 	if err := s.Store.PutHandovers(handovers...); err != nil && !isRefusal(err) {
 		return false, fmt.Errorf("storing a handover: %w", err)
