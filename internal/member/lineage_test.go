@@ -13,8 +13,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
@@ -166,7 +168,7 @@ func TestAForgedRemovalErasesNoKeys(t *testing.T) {
 }
 
 // openAmong opens an empty member of seven, an hour into its chain.
-func openAmong(t *testing.T, n *chaintest.Network, peers *lineages) *Services {
+func openAmong(t *testing.T, n *chaintest.Network, peers Transport) *Services {
 	s := chaintest.Must(OpenServices(Config{
 		Chain: n.AtGenesis(), Keys: chaintest.New(1, 7, n.Params).Keys[6], Dir: t.TempDir(),
 		Record: filepath.Join(t.TempDir(), "record"), Log: slog.New(slog.DiscardHandler),
@@ -225,6 +227,51 @@ func TestARunningMemberHearsItsPeersBeforeItTakesAHandover(t *testing.T) {
 		s.changes.Deliver(ctx, 1, &wire.Lineage{Handovers: [][]byte{forged.Bytes()}}, 100)
 		if err := g.Wait(); err != nil || s.Chain.Newest().ID() != truth.Newest().ID() {
 			t.Errorf("it does not hold the true lineage (error: %v)", err)
+		}
+	})
+}
+
+// A linkedThief gives a member its store over a link at once, while the calls to the others take 200 ms.
+type linkedThief struct {
+	*lineages
+	chain  *spec.Chain
+	store  *store.Store
+	victim *Services
+}
+
+func (l *linkedThief) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	time.Sleep(200 * time.Millisecond)
+	return l.lineages.Call(ctx, name, m)
+}
+
+func (l *linkedThief) Send(m wire.Message, to ...int) {
+	if want, ok := m.(*wire.WantHistory); ok {
+		go l.victim.fetcher.ReceiveAnswer(to[0], chaintest.Must(history.Read(l.chain, l.store, history.Want(*want), history.PeerAnswer)))
+	}
+}
+
+// The thief shows no handover, but goes on with the blocks of a committee that has retired.
+func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
+	if known.Bug(t, "AQ1", "it stored a forged block") {
+		return
+	}
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	synctest.Test(t, func(t *testing.T) {
+		thief := &linkedThief{lineages: allShow(truth), chain: fork.Chain}
+		thief.linked, thief.store = []int{1}, chaintest.Must(store.Open(t.TempDir(), fork.AtGenesis(), apitest.Quiet))
+		defer thief.store.Close()
+		apitest.PutSeal(fork, thief.store, 40)
+		s := openAmong(t, truth, thief)
+		thief.victim = s
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		g, ctx := errgroup.WithContext(ctx)
+		s.guardLineage(ctx, g)
+		g.Go(func() error { return s.fetcher.Follow(ctx) })
+		s.fetcher.ReceiveHeight(1, thief.store.Head().Certified, false)
+		if err := g.Wait(); s.store.Head().Certified >= 40 {
+			t.Errorf("it stored a forged block (error: %v)", err)
 		}
 	})
 }
