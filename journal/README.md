@@ -285,7 +285,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AC3](bugs/AC3-first-reads-in-a-halt.md) | A Go client's first reads in a halt took 4 s, and a test had been eased to allow it | fixed | a tester |
 | [AE3](bugs/AE3-ipv4-at-an-ipv6-port.md) | On a port for both kinds of address, nginx took all IPv4 readers for one network | fixed | a tester |
 | [AP3](bugs/AP3-older-pages-committee.md) | With no mirror, a committee that an older page had remembered guarded nothing | fixed | a tester |
-| [AQ3](bugs/AQ3-forged-removal-erases-keys.md) | A forged removal made a member erase its keys | fixed in part | a tester |
+| [AQ3](bugs/AQ3-forged-removal-erases-keys.md) | A forged removal made a member erase its keys | fixed | a tester |
 | [AS3](bugs/AS3-before-round-1.md) | An emptied member whose clock stood before the genesis denied every round | fixed | a tester |
 | [AT3](bugs/AT3-wait-sits-out-a-silent-mirror.md) | One silent mirror made a TypeScript wait over 4 s late | fixed | a tester |
 | [AX3](bugs/AX3-resume-trusts-a-cut-off-mirror.md) | A resume on the word of a mirror that had been cut off gave a round two values | fixed | a tester |
@@ -293,12 +293,14 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AE4](bugs/AE4-short-connections-stall-nginx.md) | Short connections from one address stalled nginx, on a machine without TCP timestamps | fixed | a tester |
 | [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
+| [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | open | a review |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
 | [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address use up nginx's ports to a mirror | open | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
+| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | open | a review |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
 | [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |
 | [AX5](bugs/AX5-runbook-tests-fail-by-chance.md) | Tests of the runbook's last step could fail on a busy machine | fixed | a tester |
