@@ -42,7 +42,8 @@ type turncoat struct {
 	ctx    context.Context
 	config *member.Config
 	links  atomic.Pointer[wire.Network]
-	done   sync.Map // its deeds
+	node   atomic.Pointer[member.Receiver] // takes what the member is to hear
+	done   sync.Map                        // its deeds
 
 	say  func(m wire.Message, to []int) // in place of sending what its node says
 	hear func(m wire.Message) (pass bool)
@@ -53,6 +54,7 @@ func turning(ctx context.Context, plot harness.Plot, c *member.Config) *turncoat
 	t.say = func(m wire.Message, to []int) { t.net().Send(m, to...) }
 	c.Links = func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
 		t.links.Store(&out)
+		t.node.Store(&in)
 		return t, func(ctx context.Context, from int, m wire.Message, size int) {
 			if t.hear(m) {
 				in(ctx, from, m, size)
@@ -141,6 +143,11 @@ func lying(ctx context.Context, plot harness.Plot, c *member.Config) *turncoat {
 		case *wire.Lineage:
 			if newest := chain.Newest(); newest.Number > 0 {
 				t.act(&wire.Lineage{After: m.After, Handovers: [][]byte{forgedHandover(newest)}}, to...)
+			}
+		case *wire.Intent:
+			// Without witnesses the member would follow no vote, and so have headers to sign wrongly only by luck.
+			for _, peer := range to {
+				go (*t.node.Load())(ctx, peer, &wire.Witnessed{Height: m.Height, Mark: m.Mark}, 0)
 			}
 		case *wire.Checked, *wire.Heartbeat, *wire.WantLineage:
 			t.net().Send(m, to...)
