@@ -262,6 +262,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L14](bugs/L14-voucher-never-made.md) | The attacker of worst-order choked on its own flood, and hid no voucher | fixed | CI |
 | [L15](bugs/L15-handshakes-at-their-limit.md) | A count of connections left no room for the further streams | fixed | a developer |
 | [L16](bugs/L16-beacon-taken-back-too-soon.md) | A test took the beacon back before every mirror had seen its round | fixed | a tester |
+| [L17](bugs/L17-liars-sign-by-luck.md) | The liars of replace-all signed wrongly only by luck | fixed | CI |
 | [AC1](bugs/AC1-feigned-backlog.md) | Mirrors that feigned the end of a halt made a read take 6.5 s | fixed | a tester |
 | [AE1](bugs/AE1-nginx-tests-need-more.md) | The tests of nginx failed on machines with few files or no stream module | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
