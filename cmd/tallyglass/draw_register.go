@@ -31,6 +31,8 @@ func readOrganiser(path string, stderr io.Writer) (*draw.Organiser, error) {
 		if err == nil {
 			fmt.Fprintf(stderr, "Made the key %s. Keep it secret, and keep a copy: no other can register your IDs.\n\n", path)
 		}
+	} else if err == nil {
+		err = durable.Flush(path)
 	}
 	if err != nil {
 		return nil, err
@@ -162,10 +164,14 @@ func (f *commitFlags) register(
 			fmt.Fprintln(stderr, "Do not publish this ID. Without --closes, a later run may give another.")
 		}
 		return nil
-	} else if !again {
-		if err := f.write(plan); err != nil {
-			return err
-		}
+	}
+	if again {
+		err = durable.Flush(f.out)
+	} else {
+		err = f.write(plan)
+	}
+	if err != nil {
+		return err
 	}
 	if left := terms.Closes.Sub(now); left > 0 && !f.given("draw") {
 		fmt.Fprintf(stderr, "\nUnless your entrants have the ID already, publish it within %v.\n", left.Truncate(time.Second))

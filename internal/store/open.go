@@ -87,6 +87,10 @@ func openLocked(dir string, chain *spec.Chain, log *slog.Logger, g geometry) (*S
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
+	// This saves the folder's own name, and the small files that a member or a mirror keeps beside it.
+	if err := durable.Flush(dir); err != nil {
+		return nil, err
+	}
 	return newStore(osDisk{}, dir, chain, log, g).lockAndLoad()
 }
 

@@ -37,6 +37,9 @@ func Open(dir string, chain *spec.Chain, log *slog.Logger) *Store {
 	s := &Store{
 		chain: chain, dir: dir, log: log, unverified: make(chan Proof, 2*chain.Newest().Size()), held: map[string][]byte{},
 	}
+	if err := durable.Flush(dir); err != nil {
+		log.Warn("the folder of evidence could not be synced", "error", err)
+	}
 	entries, _ := os.ReadDir(dir) // there may be none
 	for _, e := range entries {
 		data, _ := os.ReadFile(filepath.Join(dir, e.Name()))

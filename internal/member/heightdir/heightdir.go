@@ -83,7 +83,7 @@ func (d Dir) Heights() (heights []uint64, err error) {
 }
 
 // Repair sets aside every folder that cannot be listed, since nothing could be saved in it either.
-// Its files are then lost. Only the member may call this, and before it uses the folders.
+// Its files are then lost. It syncs the others. Only the member may call this, and before it uses the folders.
 //
 // It returns the newest height that may have had a folder: 0 if none had, and the greatest
 // number there is if that is lost. It lists them only once, since an error may come and go.
@@ -93,7 +93,7 @@ func (d Dir) Repair() (newest uint64, err error) {
 		return math.MaxUint64, durable.SetAside(string(d))
 	}
 	for _, height := range heights {
-		newest, err = height, errors.Join(err, setAsideIfUnreadable(d.folder(height)))
+		newest, err = height, errors.Join(err, setAsideIfUnreadable(d.folder(height)), durable.Flush(d.folder(height)))
 	}
 	return newest, err
 }

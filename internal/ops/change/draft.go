@@ -156,7 +156,7 @@ func Save(path string, data []byte) error {
 	if old, _ := ceremony.ReadFile(path); !bytes.Equal(old, data) {
 		return exists(path)
 	}
-	return nil
+	return durable.Flush(path)
 }
 
 func exists(path string) error {

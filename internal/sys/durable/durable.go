@@ -10,6 +10,7 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 )
 
 // Replace puts data at path, over whatever is there. When it returns nil, the
@@ -76,6 +77,32 @@ func MkdirAll(path string) error {
 		return err
 	}
 	return syncDir(parent)
+}
+
+// Flush syncs a file or a folder, and every folder above it. Call it before acting on what another process
+// wrote: that one may have been killed before its sync, and a power cut would then bring the older file back.
+// It passes over what is missing, damaged or closed to this user, and over file systems that have no sync.
+func Flush(path string) error {
+	path, err := filepath.Abs(path)
+	for below := ""; err == nil && path != below; below, path = path, filepath.Dir(path) {
+		err = flushOne(path)
+		if errors.Is(err, fs.ErrPermission) || errors.Is(err, syscall.EINVAL) || errors.Is(err, errors.ErrUnsupported) {
+			err = nil
+		}
+	}
+	return err
+}
+
+func flushOne(path string) error {
+	info, err := os.Stat(path)
+	if err != nil || (!info.IsDir() && !info.Mode().IsRegular()) { // opening a pipe would wait for a writer
+		return UnlessDamage(err)
+	}
+	f, err := os.Open(path)
+	if err != nil {
+		return UnlessDamage(err)
+	}
+	return errors.Join(f.Sync(), f.Close())
 }
 
 // Erase removes a file that holds a secret, having first written over it. A disk or a file system
