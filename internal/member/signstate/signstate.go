@@ -4,14 +4,10 @@
 package signstate
 
 import (
-	"bytes"
 	"errors"
-	"fmt"
-	"io/fs"
 	"os"
 	"slices"
 
-	"github.com/gofrs/flock"
 	"golang.org/x/crypto/cryptobyte"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
@@ -242,32 +238,6 @@ func (r *Record) readIntents(in *cryptobyte.String) bool {
 
 // Create writes the record of a key that has signed nothing. It never overwrites.
 func Create(path string) error { return durable.Create(path, Record{}.Bytes(), 0o600) }
-
-// Resume writes a record that lets its member vote from a height on, although it
-// may have voted there before. It fails with [fs.ErrExist] if there is a whole record.
-// A running member picks the new record up by itself.
-func Resume(path string, height uint64) error {
-	if height == 0 {
-		return errors.New("heights count from 1")
-	}
-	defer Lock(path)()
-	switch _, err := Load(path); {
-	case err == nil:
-		return fmt.Errorf("%s: %w", path, fs.ErrExist)
-	case !Lost(err):
-		return err
-	}
-	r := Record{Noted: height, Abstain: height - 1, Resumed: height, Forgot: height}
-	return durable.ReplaceShared(path, bytes.NewReader(r.Bytes()), 0o600) // the usual temporary file is the member's
-}
-
-// Lock keeps [Resume] and a member without a record from writing at the same time. A lock that
-// cannot be had stops nobody, since the worst that follows is a resume which must be made again.
-func Lock(path string) (unlock func()) {
-	lock := flock.New(path + ".lock")
-	_ = lock.Lock()
-	return func() { _ = lock.Close() }
-}
 
 // Lost reports whether an error from [Load] means that there is no record to go by.
 func Lost(err error) bool { return errors.Is(err, durable.ErrLost) }
