@@ -44,6 +44,7 @@ type Conn struct {
 	in       *input      // nil while there is nothing in it
 	peer     netip.Addr  // at the other end, by which connections are shared
 	from     netip.Addr  // of the request's reader, by which work is shared; see [readerOf]
+	fromMu   sync.Mutex  // held to change from, and to read it without having the connection
 	place    place
 	further  place   // among the endpoint's furthers, if its last request was one
 	handle   Handler // nil until the first bytes have come
@@ -82,6 +83,7 @@ func (e *Endpoint) newConn(accepted net.Conn, secure *tls.Config) *Conn {
 	if tcp, ok := accepted.RemoteAddr().(*net.TCPAddr); ok {
 		c.peer = tcp.AddrPort().Addr()
 	}
+	c.from = c.peer
 	return c
 }
 
@@ -288,7 +290,10 @@ func (c *Conn) readRequest() *Problem {
 	} else if length := header.ContentLength(); length > 0 || length == -1 { // -1 is chunked
 		return errBody
 	}
-	c.Path, c.Query, c.from = path, query, readerOf(c)
+	c.Path, c.Query = path, query
+	c.fromMu.Lock()
+	c.from = readerOf(c)
+	c.fromMu.Unlock()
 	c.closing = header.ConnectionClose() || !header.IsHTTP11()
 	return nil
 }

@@ -25,6 +25,7 @@ func (c *Conn) backlogged(bytes int) {
 }
 
 // trimUnsent closes connections until the sum is within the limit, always one from the network that holds the most.
+// Behind a proxy that is the network of a connection's last reader, for whom its bytes wait.
 func (e *Endpoint) trimUnsent() {
 	e.trimming.Lock()
 	defer e.trimming.Unlock()
@@ -44,7 +45,9 @@ func (e *Endpoint) trimUnsent() {
 	slices.SortFunc(holders, func(a, b holder) int { return cmp.Compare(a.bytes, b.bytes) })
 	networks := map[netip.Prefix]int{}
 	for i, h := range holders {
-		network := prefixesOf(h.conn.peer)[0]
+		h.conn.fromMu.Lock()
+		network := h.conn.Network()
+		h.conn.fromMu.Unlock()
 		networks[network] += h.bytes
 		holders[i].rank = networks[network]
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"net/netip"
 	"strings"
 	"syscall"
 	"testing"
@@ -58,6 +59,33 @@ func TestTheNetworkThatLeavesTheMostUntakenLosesItsConnections(t *testing.T) {
 	}
 	s.eventually("the sum is bounded", func() bool { return level(s.metrics.connections) < 50 && s.unsent() < 2*limit })
 	slow.want(body)
+}
+
+// Each of the stranger's connections holds less than the reader's one, and all come from the proxy's address.
+func TestBehindAProxyTheReadersNetworkThatLeavesTheMostUntakenLoses(t *testing.T) {
+	large, small := strings.Repeat("a", 120<<10), strings.Repeat("a", 40<<10)
+	s := startServer(t, "plain", func(s *testServer) {
+		s.Proxies = []netip.Prefix{netip.MustParsePrefix("127.0.0.1/32")}
+		s.limits.UnsentBytes = 1 << 20
+		s.hook = func(c *Conn) { c.Path = []byte(map[string]string{"/large": large, "/small": small}[string(c.Path)]) }
+	})
+	s.dial().ask("/small").want(small) // so the listener has its settings
+	ask := func(path, reader string) *testClient {
+		raw := chaintest.Must((&net.Dialer{Control: smallReceiveBuffer}).Dial("tcp", s.address))
+		t.Cleanup(func() { raw.Close() })
+		raw.SetDeadline(time.Now().Add(time.Minute))
+		io.WriteString(raw, "GET "+path+" HTTP/1.1\r\nHost: x\r\nX-Forwarded-For: "+reader+"\r\n\r\n")
+		c := &testClient{raw, t, bufio.NewReaderSize(raw, 16)}
+		c.in.Peek(1)
+		return c
+	}
+	slow := ask("/large", "192.0.2.1")
+	for range 100 {
+		ask("/small", "203.0.113.1")
+	}
+	s.eventually("the sum is bounded", func() bool { return level(s.metrics.connections) < 50 })
+	slow.want(large)
+	slow.ask("/small").want(small)
 }
 
 func TestALastAnswerIsKeptOnlyWhileItsConnectionCounts(t *testing.T) {
