@@ -362,6 +362,7 @@ paths:
                   unseen_committees: {type: array, items: {type: integer}, description: "The committees with unopened rounds in which the member has no seat. `margin` leaves them out, so the true one may be lower."}
                   lost: {type: string, description: "The records that every member which answers has denied, in words. A slow or absent one may still hold them."}
                   operator_key_replaced: {type: boolean, description: "The member's seat has got another operator key and has kept its node keys, as after a theft of both."}
+                  keeps_old_keys: {type: boolean, description: "The member has not erased its retired node keys, since too few peers have confirmed their handover."}
                   members: {type: array, items: {type: object}}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}

@@ -5,8 +5,11 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
+	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
@@ -49,6 +52,38 @@ func TestKeysAreErasedOnlyWhenNoRoundCanNeedThem(t *testing.T) {
 		}
 	}
 }
+
+// Member 0 renews at height 2, and has taken that handover while its lineage was in doubt.
+func TestTheStatusShowsOldKeysForAsLongAsTheyAreKept(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 1, EpochsPerBlock: 1, LookaheadMS: 4000})
+	handover := net.Change(2, spec.Changes{Renewals: net.Renew(2, 0)})
+	s := chaintest.Must(OpenServices(Config{
+		Chain: net.AtGenesis(), Keys: net.Keys[0], Record: filepath.Join(t.TempDir(), "record"), Dir: t.TempDir(),
+		Log: slog.New(slog.DiscardHandler),
+	}, unlinked{}))
+	defer s.Close()
+	s.roster.Add(keys.Set{Private: net.KeysOf(net.Newest())[0]})
+	want := func(when string, shown bool) {
+		chaintest.Must(0, s.eraseOldKeys())
+		table := chaintest.Must(status.Parse(s.monitor.JSON())).Table()
+		if strings.Contains(table, "old node keys are not erased") != shown {
+			t.Errorf("%s, the status is:\n%s", when, table)
+		}
+	}
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(handover), s.setMark(keepKeys)))
+	want("while rounds need the keys", false)
+	chaintest.Must(0, s.store.PutOpenings(1, make([]spec.Opening, 2+EraseAfter)...))
+	want("while they are kept", true)
+	s.dropDoubts(0)
+	want("once the handover is confirmed", false)
+}
+
+// unlinked is a transport that reaches nobody, for a member that is asked only for its status.
+type unlinked struct{ Transport }
+
+func (unlinked) Peers() []int           { return nil }
+func (unlinked) LinkedAt(int) time.Time { return time.Time{} }
+func (unlinked) Refused(int) error      { return nil }
 
 // Member 0 renews at height 2. Its new keys may be in what it cannot read, so it must not end as one that has left.
 func TestAMemberThatCannotReadAllItsKeysDoesNotStopForGood(t *testing.T) {

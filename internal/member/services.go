@@ -77,6 +77,7 @@ type Services struct {
 	agreement atomic.Pointer[agreement] // nil unless the member has a seat at the next height
 	counts    order.Counts              // of all agreements
 	doubts    doubts                    // about the lineage
+	keepsKeys atomic.Bool               // the last look found spent keys that those doubts keep from being erased
 
 	// For the goroutine that follows the committees.
 	keyFolder    keyFolder
@@ -192,7 +193,7 @@ func (s *Services) build() error {
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
 		LinkedAt: s.transport.LinkedAt, Refused: s.transport.Refused,
 		Evidence: s.evidence.Against, Requests: s.changes.Pending, Now: s.Now, Log: s.Log,
-		Renewing: s.changes.Renewing, HeldUp: s.fetcher.HoldsUp,
+		Renewing: s.changes.Renewing, HeldUp: s.fetcher.HoldsUp, KeepsKeys: s.keepsKeys.Load,
 		Lost: func() string { return fetch.Describe(s.fetcher.Lost()) },
 	})
 	return nil

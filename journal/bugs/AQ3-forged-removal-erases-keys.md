@@ -13,7 +13,7 @@ A thief that gives one more forged handover with each call could have put that o
 That still left the keys to be erased if the honest peers were silent for a few seconds. So a member that takes a handover while its lineage is in doubt now writes the mark `keep-keys`,
 and erases nothing until all but f of its list of peers agree (`member.Services.mayErase`). A member whose blocks never ran out has no such doubt.
 
-**Cost.** A true leaver whose blocks had run out keeps its retired keys while more than f of its list are dead. It logs an error once a minute, and the runbook gives its operator two ways out. `status` does not show this.
+**Cost.** A true leaver whose blocks had run out keeps its retired keys while more than f of its list are dead. It logs an error once a minute, and the runbook gives its operator two ways out. `status` shows it too ([LD5](LD5-status-hides-kept-keys.md)).
 One set of kept keys forges nothing, and can be erased later, whereas erased keys are gone.
 
 **Run.** With the first fix, the tester's member kept its keys in both runs beside the silent colluder. Each test fails without its fix. The second fix was not played on real processes.

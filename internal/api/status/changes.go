@@ -64,6 +64,9 @@ func (r Report) writeChanges(w io.Writer) {
 	} else if r.OperatorKeyReplaced {
 		writeSeat(w, OperatorKeyAdvice)
 	}
+	if r.KeepsOldKeys {
+		fmt.Fprint(w, "kept keys\told node keys are not erased, since too few peers have confirmed the handover; see the log\n")
+	}
 	for _, request := range r.Requests {
 		if request.Refused == "" {
 			fmt.Fprintf(w, "pending\t%s\n", request.What)

@@ -101,6 +101,8 @@ type Report struct {
 	Standing *Standing `json:"standing,omitempty"`
 	// OperatorKeyReplaced is set if ViewOf's seat has got another operator key, and has kept its node keys.
 	OperatorKeyReplaced bool `json:"operator_key_replaced,omitempty"`
+	// KeepsOldKeys is set while ViewOf holds keys that it would have erased, if it did not doubt their handover.
+	KeepsOldKeys bool `json:"keeps_old_keys,omitempty"`
 }
 
 // NoSeat is the ViewOf of a member that has no view, since it has yet to get a seat or has lost it. Its report

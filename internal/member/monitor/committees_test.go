@@ -29,7 +29,8 @@ func TestAThiefOfBothKindsOfKeyRaisesTheAlarm(t *testing.T) {
 			Head: func() store.Head { return store.Head{} }, Condition: func() wire.Condition { return wire.Condition{} },
 			LinkedAt: func(int) time.Time { return time.Time{} }, Refused: func(int) error { return nil },
 			Evidence: func(string) []string { return nil }, Requests: func() []status.Request { return nil },
-			Lost: func() string { return "" },
+			Lost:      func() string { return "" },
+			KeepsKeys: func() bool { return false },
 		}).Report()
 		if (r.Alarm() != nil) != want || strings.Contains(r.Table(), "thief") != want {
 			t.Errorf("%s, member %d has the alarm %v:\n%s", when, member, r.Alarm(), r.Table())

@@ -42,6 +42,7 @@ type Config struct {
 	Renewing  func() bool      // reports whether a valid renewal of this member waits for a block
 	Lost      func() string    // names the records that no member seems to have
 	HeldUp    func() bool      // reports whether this member's first vote waits for a mirror
+	KeepsKeys func() bool      // reports whether spent keys are kept, since their handover is in doubt
 	Now       func() time.Time // the wall clock; intervals are by the monotonic one
 	Log       *slog.Logger
 }
@@ -190,7 +191,7 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 		Time:  status.Timestamp(now), Started: status.Timestamp(mon.started),
 		State: mon.state(overdue), Round: mon.round, LagMS: max(0, mon.lag, overdue).Milliseconds(),
 		SealedRound: sealed, SealedAheadMS: c.Due(sealed).Sub(now).Milliseconds(),
-		Requests: mon.Requests(), Lost: mon.Lost(),
+		Requests: mon.Requests(), Lost: mon.Lost(), KeepsOldKeys: mon.KeepsKeys(),
 	}
 	mon.self.describeSelf(mon.Condition(), mon.height.Load())
 	seats := mon.seats(mon.round)

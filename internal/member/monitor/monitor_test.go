@@ -189,8 +189,9 @@ func playOn(t *testing.T, c *spec.Chain, scene func(*stage)) {
 				Chain: c, Roster: roster.New(keys.Set{Private: network().Keys[i]}), Net: seat{s, i}, Head: s.head, Log: log,
 				Condition: seat{s, i}.condition, LinkedAt: seat{s, i}.linkedAt, Evidence: func(string) []string { return nil },
 				Requests: func() []status.Request { return nil }, Lost: func() string { return "" },
-				HeldUp: func() bool { return s.actor(i).heldUp },
-				Now:    func() time.Time { return time.Now().Add(s.actor(i).skew) },
+				KeepsKeys: func() bool { return false },
+				HeldUp:    func() bool { return s.actor(i).heldUp },
+				Now:       func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {
 					return map[bool]error{true: errors.New("it speaks wire version 9")}[member < 7 && s.actor(member).otherVersion]
 				},
