@@ -65,7 +65,7 @@ func (r Report) writeChanges(w io.Writer) {
 		writeSeat(w, OperatorKeyAdvice)
 	}
 	if r.KeepsOldKeys {
-		fmt.Fprint(w, "kept keys\told node keys are not erased, since too few peers have confirmed the handover; see the log\n")
+		fmt.Fprint(w, "kept keys\told node keys are not erased until enough peers confirm the handover; see the log\n")
 	}
 	for _, request := range r.Requests {
 		if request.Refused == "" {

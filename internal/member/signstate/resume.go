@@ -17,7 +17,8 @@ import (
 
 // An operator's resume and a running member both write the record's file. Each holds a lock from its look at the
 // file until its write. A resume may be stopped while it holds that, so the member can take the lock away. That is
-// safe because a resume can only rename a draft which it made before it asked for the lock, and the member removes those.
+// safe because a resume can only rename a draft which it made before it asked for the lock, and the member
+// removes all drafts.
 
 const (
 	lockSuffix  = ".lock"
