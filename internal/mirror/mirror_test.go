@@ -110,17 +110,28 @@ func TestOnlyTheOpeningTravelsAtTheDueTime(t *testing.T) {
 	node := apitest.Start(t)
 	node.Open(4)
 	node.Seal(3)
-	var carried atomic.Int64
 	upper := start(t, config(t.TempDir(), node.Now, node.URL))
-	lower := start(t, config(t.TempDir(), node.Now, proxy(t, upper.url, func(r *http.Request, body []byte) []byte {
+	// A mirror that has just got the whole past may still have requests for it under way. A restart ends those.
+	dir := t.TempDir()
+	lower := start(t, config(dir, node.Now, upper.url))
+	lower.matches(1)
+	lower.awaitStatus("/v1/epochs/7/shares", 200)
+	lower.awaitStatus("/v1/rounds/5", 404)
+	lower.complete()
+	lower.stop()
+
+	var carried atomic.Int64
+	var compared atomic.Bool
+	lower = start(t, config(dir, node.Now, proxy(t, upper.url, func(r *http.Request, body []byte) []byte {
 		if !strings.HasSuffix(r.URL.Path, "/v1/rounds/latest") {
 			carried.Add(int64(len(body)))
 		}
+		if strings.HasSuffix(r.URL.Path, "/v1/lineage") {
+			compared.Store(true)
+		}
 		return body
 	})))
-	lower.matches(1)
-	lower.complete()
-	lower.awaitStatus("/v1/epochs/7/shares", 200)
+	apitest.Eventually(t, "the mirror has compared lineages, as at every start", compared.Load)
 	lower.awaitStatus("/v1/rounds/5", 404)
 
 	carried.Store(0)
