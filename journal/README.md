@@ -390,6 +390,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LD4](bugs/LD4-unsent-bytes-behind-a-proxy.md) | Behind a proxy, a stranger's untaken answers had honest readers closed | fixed | a review |
 | [LD5](bugs/LD5-status-hides-kept-keys.md) | The status did not show retired keys that were kept | fixed | a review |
 | [LD6](bugs/LD6-test-counts-late-requests.md) | A test of what travels at the due time counted requests for the past | fixed | a run of the tests |
+| [LD7](bugs/LD7-stub-has-a-race.md) | A test's stand-in for the transport had a data race | fixed | a run of the tests |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

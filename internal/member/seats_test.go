@@ -4,6 +4,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,11 +20,11 @@ type stubTransport struct {
 	Transport
 	linked   []int
 	sizes    []mesh.Sizes
-	refunded int
+	refunded atomic.Int64 // answers are checked side by side
 }
 
 func (t *stubTransport) Peers() []int        { return slices.Clone(t.linked) }
-func (t *stubTransport) Refund(_, bytes int) { t.refunded += bytes }
+func (t *stubTransport) Refund(_, bytes int) { t.refunded.Add(int64(bytes)) }
 
 func (t *stubTransport) SetPeers(_ map[int]mesh.Peer, sizes mesh.Sizes) error {
 	t.sizes = append(t.sizes, sizes)
@@ -88,7 +89,7 @@ func TestOnlyPeersOfTheNewestCommitteeCountForTheFetcher(t *testing.T) {
 			t.Errorf("peer %d: being superseded is %v", peer, !want)
 		}
 	}
-	if s.history.Verified(1, 100); transport.refunded != 100 {
+	if s.history.Verified(1, 100); transport.refunded.Load() != 100 {
 		t.Error("a true answer was not paid back")
 	}
 	if leaver, _, _ := shrinking(t, 4); leaver.history.Superseded(1) {
