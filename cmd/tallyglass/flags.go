@@ -15,6 +15,7 @@ var (
 
 // checkFlags refuses a command line that pflag has read otherwise than it was
 // meant. pflag keeps only the last value of a repeated flag, and reads 0100 as 64.
+// An empty value, as from an unset variable, would pass for a flag that was left out, and so turn its check off.
 func checkFlags(cmd *cobra.Command, commandLine []string) error {
 	if cmd.DisableFlagParsing { // the shell is completing a line that is not finished
 		return nil
@@ -28,6 +29,9 @@ func checkFlags(cmd *cobra.Command, commandLine []string) error {
 			return fmt.Errorf("--%s is given more than once, and takes one value; leave out all but one", f.Name)
 		}
 		seen[f.Name] = true
+		if value == "" {
+			return fmt.Errorf("--%s is empty, as from a variable that is not set; give it a value, or leave it out", f.Name)
+		}
 		if integerType.MatchString(f.Value.Type()) && octalNumber.MatchString(value) {
 			return fmt.Errorf("--%s: write the number without zeros in front, not as %s", f.Name, value)
 		}

@@ -59,7 +59,8 @@ func configurable(cmd *cobra.Command, section string, paths ...string) {
 func applyEnvironment(flags *pflag.FlagSet, prefix string) error {
 	for _, entry := range os.Environ() {
 		variable, value, _ := strings.Cut(entry, "=")
-		if name, ok := strings.CutPrefix(variable, prefix); ok {
+		// An empty variable counts as unset, or it would turn off what the file has turned on.
+		if name, ok := strings.CutPrefix(variable, prefix); ok && value != "" {
 			if err := fill(flags, strings.ReplaceAll(strings.ToLower(name), "_", "-"), value); err != nil {
 				return fmt.Errorf("$%s: %w", variable, err)
 			}
