@@ -77,7 +77,8 @@ func inFile(path string, err error) error {
 
 var errNoList = errors.New("name the list of entrants with --entrants")
 
-var errNoEntrants = errors.New("this plan binds no list; leave out --entrants and --bets")
+var errNoEntrants = errors.New("this plan binds no list, so that file is no part of the draw; " +
+	"leave out --entrants and --bets")
 
 // readPlan returns a plan, and the list that it binds, if any.
 func readPlan(path, entrants string) (*draw.Plan, *draw.List, error) {

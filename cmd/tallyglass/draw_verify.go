@@ -88,7 +88,7 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	case errors.Is(err, draw.ErrNeedList):
 		return nil, nil, errNoList
 	case errors.Is(err, draw.ErrUnboundList):
-		return nil, nil, errNoEntrants
+		return nil, nil, invalid{errNoEntrants}
 	case refused(err):
 		return nil, nil, invalid{fmt.Errorf("%s: %w", path, err)}
 	case err != nil && !isUnproven:
