@@ -24,14 +24,16 @@ func addKeyFlag(flags *pflag.FlagSet, path *string) {
 }
 
 func readOrganiser(path string, stderr io.Writer) (*draw.Organiser, error) {
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		data = draw.NewOrganiser().File()
-		err = durable.CreateWhole(path, data, 0o600)
+	if _, err := os.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		err = durable.CreateWhole(path, draw.NewOrganiser().File(), 0o600)
 		if err == nil {
 			fmt.Fprintf(stderr, "Made the key %s. Keep it secret, and keep a copy: no other can register your IDs.\n\n", path)
+		} else if !errors.Is(err, fs.ErrExist) { // another run may have made it meanwhile, and that one will do
+			return nil, err
 		}
-	} else if err == nil {
+	}
+	data, err := os.ReadFile(path)
+	if err == nil {
 		err = durable.Flush(path)
 	}
 	if err != nil {

@@ -6,7 +6,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"os"
 	"path/filepath"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -35,5 +37,23 @@ func TestAKeyOrAPlanGetsItsNameOnlyWhenItIsWhole(t *testing.T) {
 			t.Errorf("%s had its name before its bytes", name)
 		}
 		rest = rest[end:]
+	}
+}
+
+func TestFirstRunsInParallelShareOneKey(t *testing.T) {
+	for range 10 {
+		path := filepath.Join(t.TempDir(), "organiser.key")
+		var runs sync.WaitGroup
+		for range 8 {
+			runs.Go(func() {
+				o, err := readOrganiser(path, io.Discard)
+				if err != nil {
+					t.Error(err)
+				} else if !bytes.Equal(o.File(), chaintest.Must(os.ReadFile(path))) {
+					t.Error("a run goes on with a key that is not in the file")
+				}
+			})
+		}
+		runs.Wait()
 	}
 }
