@@ -1,6 +1,7 @@
 package main
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,7 +34,8 @@ a margin. The view also lists the changes that wait, and the age of each seat's 
 The exit status is 1 if the beacon has halted, or if agreement on new blocks is
 overdue or has stopped, even though sealed rounds still come. It is also 1 if the
 margin is below zero once round 1 is due, and for a member whose keys were replaced,
-or whose seat was given to another operator key.`,
+or whose seat was given to another operator key, and for a mirror that reaches
+no member.`,
 		Example: "  tallyglass status --url http://127.0.0.1:7401\n" +
 			"  tallyglass status --ignore-past --min-margin 20 && systemctl restart tallyglass-member",
 		Args: cobra.NoArgs,
@@ -49,7 +51,10 @@ or whose seat was given to another operator key.`,
 				time.Sleep(status.MaxRelays * status.RelayFor)
 				report, err = server.Status(cmd.Context())
 			}
-			if err != nil {
+			if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.Detail == status.NoView {
+				return invalid{errors.New("this mirror reaches no member, so either they are all down or it is cut off; " +
+					"ask a member")}
+			} else if err != nil {
 				return fmt.Errorf("%w; check that --url is a member's or a mirror's API", err)
 			}
 			if asJSON {

@@ -4,11 +4,11 @@ import (
 	"net/http"
 
 	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/api/status"
 )
 
 var (
-	errNoStatus = httpd.Later(http.StatusServiceUnavailable,
-		"this server has no member's view of the beacon now; ask a member")
+	errNoStatus   = httpd.Later(http.StatusServiceUnavailable, status.NoView)
 	errNoEvidence = httpd.Refuse(http.StatusNotFound,
 		"this server holds no such proof; ask the member whose /v1/status names it")
 )
