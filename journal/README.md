@@ -155,6 +155,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CM3](bugs/CM3-unbound-list-called-misuse.md) | A list that the plan did not bind was called misuse | fixed | a tester |
 | [CM4](bugs/CM4-first-runs-race-for-the-key.md) | First runs of draw commit raced to make the key | fixed | a tester |
 | [CM5](bugs/CM5-status-blames-the-address.md) | With every member down, status blamed the address of a mirror | fixed | a tester |
+| [CM6](bugs/CM6-killed-renewal-leaves-keys.md) | Keys that a killed renewal had left stopped the lines of the runbook | fixed | a tester |
 | [D1](bugs/D1-wipe-of-last-copy.md) | status allowed wiping the only holder of some history | fixed | a tester |
 | [D2](bugs/D2-empty-backup.md) | The backup of the keys in the guide could be empty, and succeed | fixed | a tester |
 | [D3](bugs/D3-restore-misses-a-mirror.md) | restore said that nothing was missing, without having heard a slower mirror | fixed | a tester |

@@ -200,6 +200,32 @@ func TestTheYearlyRenewalDestroysNoBackupThatItCouldNotCompare(t *testing.T) {
 	}
 }
 
+// Keys that a killed renewal left half made have no draft, so they can never get a seat.
+func TestTheGuidesPassOverKeysThatAKilledRenewalLeft(t *testing.T) {
+	t.Parallel()
+	const seated = "echo the-seed > keys/secret.key; "
+	for _, c := range []struct {
+		heading string
+		block   int
+		keys    string
+		done    bool
+	}{
+		{"The yearly renewal", 3, seated, true},
+		{"Leaving", 1, "", true},
+		{"Leaving", 1, seated, false},
+		{"Backups", 0, seated, true},
+		{"Backups", 0, "", false},
+	} {
+		cmd := exec.Command("sh", "-c", "mkdir -p keys/.new-1; echo unused > keys/.new-1/secret.key; "+c.keys+
+			"tar -cf old.tar keys; systemctl() { :; }\n"+contentDoctor+
+			strings.ReplaceAll(documentedBlocks(t, c.heading)[c.block], "/var/lib/tallyglass", "."))
+		cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old.tar")
+		if said, failure := cmd.CombinedOutput(); (failure == nil) != c.done {
+			t.Errorf("after %q, the lines of %q end with %v:\n%s", c.keys, c.heading, failure, said)
+		}
+	}
+}
+
 // The lines are run as an operator pastes them, in a shell that goes on after a failure.
 func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 	t.Parallel()
