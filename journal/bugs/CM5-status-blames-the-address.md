@@ -8,6 +8,6 @@
 
 **Fix.** The command says that the members are all down or the mirror is cut off, and exits with 1.
 
-**Cost.** A mirror that is only cut off also gives 1, since it cannot tell the difference.
+**Cost.** A mirror that is only cut off also gives 1, since it cannot tell the difference. So does the mirror of a retired chain, where `testdata/retired.txt` had expected 2.
 
 **What was run.** The test asks the real API of a server that has no view. It fails without the fix, and passes with it.
