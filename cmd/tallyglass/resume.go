@@ -36,6 +36,7 @@ Run it as the member's user, while the member is running. No restart is needed.
 
 No server can show that the chain never got further, so ask the readers and the
 organisers of draws, and give their numbers as --last-round and --last-sealed.
+Ask for their lineages too, and give the longest as --lineage.
 
 The exit status is 1 if a check says that the member must not resume.`,
 		Example: `  tallyglass resume --keys /var/lib/tallyglass/keys --height 5210 \
@@ -56,6 +57,9 @@ The exit status is 1 if a check says that the member must not resume.`,
 			if cmd.Flags().Changed("last-sealed") {
 				request.LastSealed = &last.sealed
 			}
+			if cmd.Flags().Changed("lineage") {
+				request.ReadersLineage = func(chain *spec.Chain) error { return extendByFlag(cmd, chain) }
+			}
 			err = runResume(cmd, request, yes)
 			if errors.Is(err, resume.ErrRefused) {
 				return invalid{err}
@@ -72,6 +76,7 @@ The exit status is 1 if a check says that the member must not resume.`,
 		"the newest `ROUND` in the readers' own records")
 	flags.Uint64Var(&last.sealed, "last-sealed", 0,
 		"the last `ROUND` that any seal or stamp in the readers' records covers")
+	flags.String("lineage", "", "a `FILE` with the longest lineage that any reader holds")
 	flags.BoolVar(&yes, "yes", false, "do not ask for confirmation")
 	// Ignoring claims keeps colluders from ending the chain by lying, a gain that has no figure. It is off because true
 	// claims prevent a needless resume, which brings a fork nearer. Turn it on only when other operators have confirmed
@@ -128,6 +133,9 @@ Checked: %[1]s has no record and waits at height %[2]d. No server that was asked
 	fmt.Fprintf(out, "NOT CHECKED: that no round after %d was published, and none after %d sealed. If you have those\n"+
 		"numbers from a server, stop: on an old folder, or after being cut off, it would say the same.\n",
 		*request.LastRound, *request.LastSealed)
+	fmt.Fprintf(out, "NOT CHECKED: that no reader holds more than %d handovers. One that does would get no round of\n"+
+		"the later committee's time until it starts anew. Ask the readers, and give such a lineage as --lineage.\n",
+		committee.Number)
 	if found.Mirrors == 0 {
 		fmt.Fprintln(out, "NOT CHECKED: any mirror. If members have lost data too, stop and name one with --url.")
 	}

@@ -175,7 +175,7 @@ func (r Report) Advice() (steps []string) {
 	}
 	return append(steps, fmt.Sprintf("Each of those %d runs, beside its running member: "+
 		"tallyglass resume --keys DIR --height %d --url ITS_API --url A_MIRROR "+
-		"--last-round FROM_READERS --last-sealed FROM_READERS", a.Resume.Needed, a.Height))
+		"--last-round FROM_READERS --last-sealed FROM_READERS [--lineage FROM_READERS]", a.Resume.Needed, a.Height))
 }
 
 // ForkWarning says that so many more resumes would be enough for a fork, or is empty if they would not.

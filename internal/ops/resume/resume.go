@@ -45,6 +45,8 @@ type Request struct {
 	LastRound *uint64
 	// LastSealed is likewise the last round that any reader's seal or stamp covers. It may be a lookahead later.
 	LastSealed *uint64
+	// ReadersLineage extends a chain by the handovers that a reader has shown. It is nil if none has.
+	ReadersLineage func(*spec.Chain) error
 }
 
 // Findings are what a request's checks showed.
@@ -115,7 +117,26 @@ func (r Request) Check(ctx context.Context) (found Findings, err error) {
 			found.Mirrors++
 		}
 	}
+	if err := r.checkReadersLineage(found.Seat.Committee.Chain()); err != nil {
+		return found, err
+	}
 	return found, r.checkPublished(found.Seat.Committee.Chain())
+}
+
+// checkReadersLineage catches a handover that only readers still hold. They get it a lookahead before they need its
+// seal, so their numbers do not show it. It must fit on the servers' lineage, which retired keys cannot make it do.
+func (r Request) checkReadersLineage(chain *spec.Chain) error {
+	if r.ReadersLineage == nil {
+		return nil
+	}
+	failure := r.ReadersLineage(chain)
+	if err := r.checkLineage("a reader", chain); err != nil { // the handovers before a false one count
+		return err
+	}
+	if failure != nil {
+		return fmt.Errorf("%w; that lineage proves nothing, so give another reader's, or none", failure)
+	}
+	return nil
 }
 
 // checkPublished catches members that have all gone back to old folders, and so look just like a beacon that has

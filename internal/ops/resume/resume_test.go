@@ -14,6 +14,8 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
@@ -26,6 +28,7 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 var net = apitest.Network()
@@ -272,5 +275,63 @@ func TestAHandoverForbidsAResumeAtItsHeightOrBelow(t *testing.T) {
 				t.Errorf("when %s holds a handover of height %d, a resume at height 4 gives %v", holder, height, err)
 			}
 		}
+	}
+}
+
+// renewedAt returns the lineage of a history in which a renewal was agreed at a height.
+func renewedAt(height uint64, withChanges bool) []byte {
+	changed := chaintest.New(1, 4, net.Params)
+	changed.Change(height, spec.Changes{Renewals: changed.Renew(height, 1)})
+	return changed.LineageJSON(1, withChanges)
+}
+
+func shownByAReader(lineage []byte) func(*spec.Chain) error {
+	return func(chain *spec.Chain) error {
+		_, err := chain.VerifyLineage(lineage)
+		return err
+	}
+}
+
+func TestAReadersHandoverForbidsAResumeAtItsHeightOrBelow(t *testing.T) {
+	for _, height := range []uint64{3, 4, 6} {
+		s := newScene(t, 4)
+		s.IgnoreClaims, s.ReadersLineage = true, shownByAReader(renewedAt(height, height == 6))
+		_, err := s.Do(t.Context())
+		if refused := errors.Is(err, resume.ErrRefused); refused != (height >= 4) || (!refused && err != nil) {
+			t.Errorf("when a reader holds a handover of height %d, a resume at height 4 gives %v", height, err)
+		}
+	}
+}
+
+// The first committee retired at height 3, and a thief of its keys shows a handover of height 6.
+func TestRetiredKeysCannotProveAHeightCertified(t *testing.T) {
+	s := newScene(t, 4)
+	pending := chaintest.Must(store.Open(filepath.Join(s.Keys, "pending", "blocks"), net.AtGenesis(), apitest.Quiet))
+	check(t, errors.Join(pending.PutHandovers(chaintest.Must(spec.ParseLineage(renewedAt(3, true))).Handovers...), pending.Close()))
+	s.ReadersLineage = shownByAReader(renewedAt(6, true))
+	if _, err := s.Do(t.Context()); errors.Is(err, resume.ErrRefused) || !errors.Is(err, spec.ErrConflict) {
+		t.Fatalf("the forged lineage gives %v", err)
+	}
+	s.ReadersLineage = nil
+	_, err := s.Do(t.Context())
+	check(t, err)
+}
+
+// Nobody asks this reader for its lineage, or it is a program that cannot show it.
+func TestAReaderOfAReplacedHandoverGetsLaterRounds(t *testing.T) {
+	if known.Bug(t, "CM9", "not of the committee that held its epoch") {
+		return
+	}
+	chain := chaintest.Must(beacon.ParseInfo(net.Info()))
+	check(t, chain.VerifyLineage(renewedAt(4, false)))
+	s := newScene(t, 4)
+	s.LastRound, s.LastSealed = new(net.RoundsThrough(2)), new(net.RoundsThrough(2))
+	if _, err := s.Do(t.Context()); errors.Is(err, resume.ErrRefused) {
+		return
+	}
+	round := net.RoundsThrough(4) + 1
+	s.mirror.Open(round) // the chain has gone on without the handover
+	if _, err := chaintest.Must(client.New(chain, []string{s.mirror.URL})).Get(t.Context(), round); err != nil {
+		t.Fatalf("after the resume, the reader gets %v", err)
 	}
 }
