@@ -94,10 +94,13 @@ func (c *Client) compareAhead(round uint64, staying bool) {
 	c.compareUncovered(round, c.momentIn(time.Duration(c.lineage.margin*float64(c.notice()))), staying)
 }
 
-// compareBefore calls compareAhead shortly before a round is due, unless stop is called sooner.
+// compareBefore begins what comparisons a round needs shortly before it is due, unless stop is called sooner.
 func (c *Client) compareBefore(round uint64) (stop func() bool) {
 	lead := between(c.notice()/10, c.notice()/6) // which is within every client's margin
-	return time.AfterFunc(c.Due(round).Sub(c.now())-lead, func() { c.compareAhead(round, false) }).Stop
+	return time.AfterFunc(c.Due(round).Sub(c.now())-lead, func() {
+		c.compareAhead(round, false)
+		c.compareBlock(c.blockOf(round), c.notice()/2)
+	}).Stop
 }
 
 // compareUncovered sees to it that every server is being asked which does not cover a round at some time. It

@@ -56,7 +56,7 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		verify: func(body []byte) (*beacon.Stamp, error) {
 			stamp, err := verify(body)
 			if err == nil && stamp.Final {
-				c.compareBlock(c.blockOf(stamp.Through)) // while the lineages are being compared
+				c.compareBlock(c.blockOf(stamp.Through), 0) // while the lineages are being compared
 			}
 			if err != nil || stamp.Final {
 				return stamp, unproven(err)

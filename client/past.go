@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
-	"encoding/json"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -14,6 +14,9 @@ import (
 // A retired quorum's keys can certify another block of their own time, and no lineage contradicts that. So an answer
 // that rests on such a block leaves only once every server has had its chance to show the block's seal.
 // Two proved versions of one block stop the client, as two lineages do.
+//
+// That holds as soon as a successor is known, since only a clock could say that the handover is still to come. A crowd
+// that follows the chain must not dial every server for that, so each stream shows its own server's seals beforehand.
 
 // mostComparing is for how many seals a server is waited for at a time. Further requests wait for a turn.
 const mostComparing = mostInBurst
@@ -28,17 +31,27 @@ type past struct {
 
 // A pastBlock is the comparison of one block.
 type pastBlock struct {
-	heard chan struct{} // is closed once every prompt server's seal has been checked
+	chances map[string]*chance // by server; the lock of the past guards them
 
 	mu     sync.Mutex
 	proved facts
+	split  bool // whether some proved facts contradict others
+	seals  []*blockSeal
+	kept   *blockSeal // the one that the next block names, if the client has had to find that out
+}
+
+// A chance is one server's part in a comparison.
+type chance struct {
+	shown   bool          // it has given a proved seal, and is not asked again
+	endedAt time.Time     // when answers last ceased to wait for it
+	asking  chan struct{} // is closed at that point of the request that is under way, if there is one
 }
 
 // facts are what a seal, round or stamp says of a block: the hashes of its headers, by epoch or as lastHeader.
 type facts map[uint64]string
 
 // lastHeader is the key of the hash of a block's last header. The header that seals the block is no such fact,
-// and nor are the certificates that it pins. Honest servers may hold different ones after members have lost records.
+// and nor are the certificates that it pins. A resume can leave different ones behind, so see [Client.keptSeal].
 const lastHeader = noRound
 
 // A sealLine is one server's requests for seals.
@@ -50,7 +63,7 @@ type sealLine struct {
 
 type sealTurn struct {
 	send func() // fetches the seal and checks it
-	over func() // ends the wait for this server
+	over func() // ends the wait for this server, and needs the lock of the past
 }
 
 func newPast() *past {
@@ -66,39 +79,29 @@ func (p *past) noteGrowth() {
 
 func (c *Client) blockOf(round uint64) uint64 { return (round - 1) / c.chain.RoundsPerBlock() }
 
+func (c *Client) firstRoundOf(block uint64) uint64 { return block*c.chain.RoundsPerBlock() + 1 }
+
 // retirementOf returns the first round after the committee that seals a block, which is that of the next block.
 func (c *Client) retirementOf(block uint64) (round uint64, known bool) {
-	return c.chain.HandoverAfter((block+1)*c.chain.RoundsPerBlock() + 1)
+	return c.chain.HandoverAfter(c.firstRoundOf(block + 1))
 }
 
-// mayHaveRetired reports whether that round has come, by the clock or because the client has seen it.
-// It also may have if the clock is plainly slow: a round has come early by it, or the handover is known too soon.
-func (c *Client) mayHaveRetired(block uint64) bool {
-	round, known := c.retirementOf(block)
-	if !known {
-		return false
-	}
-	now, newest := c.now(), c.feed.newest().Number
-	longestNotice := c.chain.Lookahead() + 3*time.Duration(c.chain.RoundsPerBlock())*c.chain.Period()
-	return round <= max(c.RoundAt(now), newest) || newest > c.RoundAt(now)+1 || c.Due(round).Sub(now) > longestNotice
-}
-
-// verdictOnRead says whether a round that has been read may be returned. It comes after [Client.verdictOn],
-// since only the lineage shows who has retired.
+// verdictOnRead says whether a round that has been read may be returned, and gives it the certificate that the chain
+// has kept. It comes after [Client.verdictOn], since only the lineage shows who has retired.
 func (c *Client) verdictOnRead(ctx context.Context, r *beacon.Round) error {
 	encoded := r.Bytes() // which ends with the header and its certificate
 	header, _ := spec.ParseHeader(encoded[len(encoded)-len(r.Certificate())-spec.HeaderSize:])
-	return c.verdictOnBlock(ctx, c.blockOf(r.Number), facts{c.chain.EpochOf(r.Number): header.Hash().String()})
+	b, err := c.verdictOnBlock(ctx, c.blockOf(r.Number), facts{header.Epoch: header.Hash().String()})
+	if err != nil || b == nil {
+		return err
+	}
+	return c.settleCertificate(ctx, b, r)
 }
 
-// verdictOnLive is the whole verdict on a round from the feed. A handover is known a lookahead before it happens. Until
-// then the keys are not retired keys, and a crowd that follows the chain need not dial every server for each block.
+// verdictOnLive is the whole verdict on a round from the feed.
 func (c *Client) verdictOnLive(ctx context.Context, r *beacon.Round) error {
 	if err := c.verdict(ctx); err != nil {
 		return err
-	}
-	if !c.mayHaveRetired(c.blockOf(r.Number)) {
-		return nil
 	}
 	return c.verdictOnRead(ctx, r)
 }
@@ -106,38 +109,62 @@ func (c *Client) verdictOnLive(ctx context.Context, r *beacon.Round) error {
 // verdictOnStamp is verdictOnRead for a stamp, which begins with its block's last header.
 func (c *Client) verdictOnStamp(ctx context.Context, s *beacon.Stamp) error {
 	last, _ := spec.ParseHeader(s.Bytes()) // it has been verified
-	return c.verdictOnBlock(ctx, c.blockOf(s.Through), facts{lastHeader: last.Hash().String()})
+	_, err := c.verdictOnBlock(ctx, c.blockOf(s.Through), facts{lastHeader: last.Hash().String()})
+	return err
 }
 
-func (c *Client) verdictOnBlock(ctx context.Context, block uint64, answer facts) error {
-	if b := c.compareBlock(block); b != nil {
+// verdictOnBlock holds an answer to its block's comparison, and returns that, or nil if the block needs none.
+func (c *Client) verdictOnBlock(ctx context.Context, block uint64, answer facts) (*pastBlock, error) {
+	b, pending := c.compareBlock(block, 0)
+	if b != nil {
 		b.mu.Lock()
 		c.prove(b, block, answer)
+		if held := c.heldSeal(c.firstRoundOf(block)); held != nil {
+			c.takeSeal(b, block, held)
+		}
 		b.mu.Unlock()
+	}
+	for _, over := range pending {
 		select {
-		case <-b.heard:
+		case <-over:
 		case <-c.lineage.stopped:
 		case <-ctx.Done():
-			return ctx.Err()
+			return nil, ctx.Err()
 		}
 	}
-	return c.lineage.conflict()
+	return b, c.lineage.conflict()
 }
 
 // compareBlockAhead begins a block's comparison as soon as the lineage calls for it, unless stop is called sooner.
 // A silent server then holds up a read, its lineage and its seal at the same time, and not one after another.
 func (c *Client) compareBlockAhead(block uint64) (stop func()) {
-	return c.whenSucceeded(block, func() { c.compareBlock(block) })
+	return c.whenSucceeded(block, func() { c.compareBlock(block, 0) })
+}
+
+// compareBlocksNear begins or renews the comparisons that a round and those soon after it will need, so that a server
+// without a stream does not hold them up.
+func (c *Client) compareBlocksNear(round uint64) {
+	for block := c.blockOf(round); block <= c.blockOf(round+c.lead()); block++ {
+		c.compareBlock(block, c.notice()/2)
+	}
+}
+
+// lead is how many rounds early a waiting client compares a block. It differs, so that a crowd spreads out.
+func (c *Client) lead() uint64 {
+	return uint64(c.lineage.margin * float64(c.notice()) / float64(c.chain.Period()))
 }
 
 // compareBlocksFrom begins the comparisons that a watch's next batch of rounds will need, so that a silent server does
-// not hold up each block. It leaves out those that [Client.verdictOnLive] does.
+// not hold up each block. Before a handover it leaves them to the streams. A wrong clock can thus cost only time.
 func (c *Client) compareBlocksFrom(round uint64) {
 	if c.checkNumber(round) != nil {
 		return
 	}
-	for block := c.blockOf(round); block <= c.blockOf(round+batch) && c.mayHaveRetired(block); block++ {
-		c.compareBlock(block)
+	present := max(c.RoundAt(c.now()), c.feed.newest().Number)
+	for block := c.blockOf(round); block <= c.blockOf(round+batch); block++ {
+		if retirement, known := c.retirementOf(block); known && retirement <= present {
+			c.compareBlock(block, 0)
+		}
 	}
 }
 
@@ -163,41 +190,66 @@ func (c *Client) whenSucceeded(block uint64, then func()) (stop func()) {
 	return func() { close(stopped) }
 }
 
-// compareBlock returns a block's comparison, which it begins if need be. That is nil if the block needs none.
-func (c *Client) compareBlock(block uint64) *pastBlock {
+// compareBlock returns a block's comparison, or nil if it needs none, and what an answer must wait for.
+// A server that has failed is asked again after the notice, as it is for its lineage, or earlier by some margin.
+func (c *Client) compareBlock(block uint64, margin time.Duration) (b *pastBlock, pending []<-chan struct{}) {
 	if _, known := c.retirementOf(block); !known || len(c.servers) == 1 || c.lineage.conflict() != nil {
-		return nil
+		return nil, nil
 	}
-	p := c.past
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if b := p.blocks[block]; b != nil {
-		return b
-	}
-	b := &pastBlock{heard: make(chan struct{}), proved: facts{}}
-	p.blocks[block] = b
-	var asking sync.WaitGroup
+	c.past.mu.Lock()
+	defer c.past.mu.Unlock()
+	b = c.pastBlock(block)
 	for _, server := range c.servers {
-		if p.lines[server] == nil {
-			p.lines[server] = &sealLine{}
+		its := b.chances[server]
+		if its.shown || age(its.endedAt, time.Now()) < c.notice()-margin {
+			continue
+		} else if its.asking == nil {
+			c.askForSeal(server, b, block)
 		}
-		asking.Add(1)
-		line := p.lines[server]
-		line.waiting = append(line.waiting, sealTurn{over: asking.Done, send: func() {
-			c.hearSeal(server, line, b, block, sync.OnceFunc(asking.Done))
-		}})
-		line.advance()
+		pending = append(pending, its.asking)
 	}
-	go func() {
-		asking.Wait()
-		close(b.heard)
-		time.AfterFunc(c.notice(), func() { // so that a server which failed is asked again, as it is for its lineage
-			p.mu.Lock()
-			defer p.mu.Unlock()
-			delete(p.blocks, block)
-		})
-	}()
-	return b
+	return b, pending
+}
+
+// pastBlock returns what is known of a block. The caller holds the lock of the past.
+func (c *Client) pastBlock(block uint64) *pastBlock {
+	if c.past.blocks[block] == nil {
+		b := &pastBlock{chances: map[string]*chance{}, proved: facts{}}
+		for _, server := range c.servers {
+			b.chances[server] = &chance{}
+		}
+		c.past.blocks[block] = b
+		c.forgetLater(block)
+	}
+	return c.past.blocks[block]
+}
+
+// forgetLater drops a comparison after the notice, unless the streams are near its block.
+func (c *Client) forgetLater(block uint64) {
+	time.AfterFunc(c.notice(), func() {
+		if next := c.feed.nextRound(); next > 0 && c.blockOf(next) <= block+1 && block <= c.blockOf(next+batch)+1 {
+			c.forgetLater(block)
+			return
+		}
+		c.past.mu.Lock()
+		defer c.past.mu.Unlock()
+		delete(c.past.blocks, block)
+	})
+}
+
+// askForSeal puts a request in a server's line. The caller holds the lock of the past.
+func (c *Client) askForSeal(server string, b *pastBlock, block uint64) {
+	if c.past.lines[server] == nil {
+		c.past.lines[server] = &sealLine{}
+	}
+	line, its := c.past.lines[server], b.chances[server]
+	its.asking = make(chan struct{})
+	over := sync.OnceFunc(func() {
+		close(its.asking)
+		its.asking, its.endedAt = nil, time.Now()
+	})
+	line.waiting = append(line.waiting, sealTurn{over: over, send: func() { c.hearSeal(server, line, b, block, over) }})
+	line.advance()
 }
 
 // advance needs the lock of the past.
@@ -229,60 +281,98 @@ func (c *Client) hearSeal(server string, line *sealLine, b *pastBlock, block uin
 		}
 		line.advance()
 	}
-	defer over()
-	defer c.clock.afterFunc(pageWait, func() { leaving.Do(func() { leave(false); over() }) }).stop()
-	body, err := c.fetch(purpose{apart: true}.attach(context.Background()), server,
-		fmt.Sprintf("/v1/epochs/%d/seal", block*c.chain.EpochsPerBlock()), c.chain.MaxSealSize())
-	leaving.Do(func() { leave(true) })
-	if err != nil {
-		return // a server that lacks the seal has nothing to show
+	end := func() {
+		c.past.mu.Lock()
+		defer c.past.mu.Unlock()
+		over()
 	}
-	says := c.factsOf(block, body)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if b.proved.include(says) { // so honest servers cost one check between them
+	defer end()
+	defer c.clock.afterFunc(pageWait, func() { leaving.Do(func() { leave(false); end() }) }).stop()
+	body, err := c.downloadSeal(purpose{apart: true}.attach(context.Background()), server, block*c.chain.EpochsPerBlock())
+	leaving.Do(func() { leave(true) })
+	if err == nil { // a server that lacks the seal has nothing to show
+		c.takeShown(server, b, block, c.provedSeal(b, block, body))
+	}
+}
+
+// showSeals has a stream's server show the seals of its next rounds, while the connection is free. It does so before
+// any successor is known, since a crowd hears of one all at once, and in the middle of a block that must be compared.
+// A new stream only gives rounds, since the client may be waiting for it.
+func (s *stream) showSeals(count int) {
+	if len(s.servers) == 1 {
 		return
 	}
-	if seal, err := c.chain.VerifySeal(body); err == nil && seal.FirstEpoch == block*c.chain.EpochsPerBlock() {
-		c.prove(b, block, says)
+	for block := s.blockOf(s.next); block <= s.blockOf(s.next+uint64(count)+s.lead()); block++ {
+		held := s.heldSeal(s.firstRoundOf(block))
+		if _, known := s.retirementOf(block); !known && held == nil {
+			continue // it may not be sealed yet
+		}
+		s.past.mu.Lock()
+		b := s.pastBlock(block)
+		shown := b.chances[s.server].shown
+		s.past.mu.Unlock()
+		if shown {
+			continue
+		} else if held != nil && held.server == s.server {
+			s.takeShown(s.server, b, block, held)
+		} else if !s.fresh {
+			body, _ := s.downloadSeal(s.ctx, s.server, block*s.chain.EpochsPerBlock()) // if that fails, it shows none
+			s.takeShown(s.server, b, block, s.provedSeal(b, block, body))
+		}
 	}
 }
 
-// factsOf reads a seal before it is verified. Verification accepts no repeated or misspelt key, so it sees the same.
-func (c *Client) factsOf(block uint64, body []byte) facts {
-	var doc struct{ Epochs []spec.Hex }
-	if json.Unmarshal(body, &doc) != nil {
+// takeShown takes the proved seal that a server has given, if any.
+func (c *Client) takeShown(server string, b *pastBlock, block uint64, seal *blockSeal) {
+	if seal == nil {
+		return
+	}
+	b.mu.Lock()
+	c.takeSeal(b, block, seal)
+	b.mu.Unlock()
+	c.past.mu.Lock()
+	defer c.past.mu.Unlock()
+	b.chances[server].shown = true
+}
+
+// provedSeal returns nil for a false seal. It takes a true one at once, so honest servers cost one check between them.
+func (c *Client) provedSeal(b *pastBlock, block uint64, body []byte) *blockSeal {
+	text := readSeal(body)
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for _, seal := range append([]*blockSeal{c.heldSeal(c.firstRoundOf(block))}, b.seals...) {
+		if seal != nil && seal.digest == text.digest {
+			return seal
+		}
+	}
+	verified, err := c.chain.VerifySeal(body)
+	if err != nil || verified.FirstEpoch != block*c.chain.EpochsPerBlock() {
 		return nil
 	}
-	says := facts{}
-	for i, epoch := range doc.Epochs {
-		if len(epoch) < spec.HeaderSize {
-			return nil
-		}
-		header, _ := spec.ParseHeader(epoch)
-		says[block*c.chain.EpochsPerBlock()+uint64(i)] = header.Hash().String()
-		says[lastHeader] = header.Hash().String()
-	}
-	return says
+	seal := &blockSeal{Seal: verified, sealText: text}
+	c.takeSeal(b, block, seal)
+	return seal
 }
 
-func (f facts) include(others facts) bool {
-	for key, fact := range others {
-		if f[key] != fact {
-			return false
-		}
+// takeSeal takes a verified seal. The caller holds the block's lock.
+func (c *Client) takeSeal(b *pastBlock, block uint64, seal *blockSeal) {
+	if !slices.ContainsFunc(b.seals, func(known *blockSeal) bool { return known.digest == seal.digest }) {
+		b.seals = append(b.seals, seal)
+		c.prove(b, block, seal.says)
 	}
-	return true
 }
 
-// prove takes verified facts, and stops the client if they contradict others. The caller holds the block's lock.
+// prove takes verified facts. If any contradict others, it stops the client once retired keys could have made them.
+// The caller holds the block's lock.
 func (c *Client) prove(b *pastBlock, block uint64, says facts) {
 	for key, fact := range says {
 		if known, ok := b.proved[key]; ok && known != fact {
-			c.stopForTwoVersions(block)
-			return
+			b.split = true
 		}
 		b.proved[key] = fact
+	}
+	if _, known := c.retirementOf(block); known && b.split {
+		c.stopForTwoVersions(block)
 	}
 }
 

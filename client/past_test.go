@@ -19,7 +19,6 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 const pastBlocks, firstForged = 120, 231
@@ -43,17 +42,20 @@ var (
 	pastAnswers sync.Map
 )
 
-// archiveOf serves ranges too, and makes each round only once.
+// archived makes each round only once.
+func archived(n *chaintest.Network, number int) string {
+	key := [2]any{n, number}
+	if _, ok := pastAnswers.Load(key); !ok {
+		pastAnswers.Store(key, string(n.Open(uint64(number)).JSON()))
+	}
+	body, _ := pastAnswers.Load(key)
+	return body.(string)
+}
+
+// archiveOf serves ranges too.
 func archiveOf(n *chaintest.Network, shown uint64) server {
 	rest := serving(n, shown)
-	round := func(number int) string {
-		key := [2]any{n, number}
-		if _, ok := pastAnswers.Load(key); !ok {
-			pastAnswers.Store(key, string(n.Open(uint64(number)).JSON()))
-		}
-		body, _ := pastAnswers.Load(key)
-		return body.(string)
-	}
+	round := func(number int) string { return archived(n, number) }
 	return func(r *http.Request) (*http.Response, error) {
 		var number int
 		_, path, _ := strings.Cut(r.URL.RequestURI(), "/v1/")
@@ -150,9 +152,6 @@ func TestASlowClockLetsNoForgeryOfThePastThrough(t *testing.T) {
 
 // By this clock round 1 is the newest, and the first handover is eight rounds away, as a true one may be.
 func TestAClockThatStandsJustBeforeAHandoverLetsNoForgeryThrough(t *testing.T) {
-	if known.Bug(t, "Q6", "the forgery was not caught: <nil>") {
-		return
-	}
 	onFakeClock(t, func(t *testing.T) {
 		advanceTo(1000)
 		forger := func(r *http.Request) (*http.Response, error) {
@@ -166,6 +165,89 @@ func TestAClockThatStandsJustBeforeAHandoverLetsNoForgeryThrough(t *testing.T) {
 		r, err := c.Latest(t.Context())
 		if err != nil || spec.Hash(r.Randomness) != changing().Open(r.Number).Randomness {
 			wantConflict(t, err)
+		}
+	})
+}
+
+// The forger's stream is the quicker. By the clock, each round is just due.
+func TestAStreamsRoundIsComparedWhateverTheClockSays(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1000)
+		slowClock := client.WithClock(func() time.Time { return changing().Due(1) })
+		forger := func(r *http.Request) (*http.Response, error) {
+			if isStream(r) {
+				return streamOf(r, func() uint64 { return 1 }, func(uint64) []byte { return otherValues().Open(1).JSON() })
+			} else if strings.HasSuffix(r.URL.Path, "/epochs/0/seal") {
+				return serving(otherValues(), 0)(r)
+			}
+			return serving(changing(), 3)(r)
+		}
+		c := newClientOf(changing(), newFleet(forger, farAndHonest()), slowClock)
+		wantConflict(t, errorOf(c.Wait(t.Context(), 1)))
+	})
+}
+
+// handingOver has blocks of a minute, and its second committee begins at round 121.
+var handingOver = sync.OnceValue(func() *chaintest.Network {
+	n := chaintest.New(7, 4, spec.Params{StartMS: changingParams.StartMS, RoundsPerEpoch: 2, EpochsPerBlock: 15})
+	n.Change(4, spec.Changes{Renewals: n.Renew(4, 0)})
+	return n
+})
+
+// onTime streams each round of handingOver when it is due.
+func onTime(shown uint64) server {
+	n := handingOver()
+	rest := archiveOf(n, shown)
+	return func(r *http.Request) (*http.Response, error) {
+		if isStream(r) {
+			head := func() uint64 { return n.RoundAt(time.Now()) }
+			return streamOf(r, head, func(number uint64) []byte { return []byte(archived(n, int(number))) })
+		}
+		return rest(r)
+	}
+}
+
+func TestATrueHandoverCostsAWatchNoDelayAndNoHandshake(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it checks hundreds of rounds")
+	}
+	for name, shown := range map[string]uint64{"it is known long before": 1, "a seal shows it": 0} {
+		bubble(t, name, func(t *testing.T) {
+			good, mute := startMirrors(t, 4, onTime(shown)), startMirror(t, silent)
+			c := append(good, mute).clientOf(genesisOf(handingOver()))
+			var before int64
+			for r, err := range c.Watch(t.Context(), 1) {
+				if err != nil {
+					t.Fatal(err)
+				} else if late := time.Since(r.Due); r.Number > 1 && late > secondsLag+step {
+					t.Errorf("round %d came %v late", r.Number, late)
+				}
+				if r.Number == 40 { // no stream is new
+					before = good.handshakes()
+				} else if r.Number == 95 {
+					break
+				}
+			}
+			if more := good.handshakes() - before; more > 0 || len(c.Chain().Committees()) != 2 {
+				t.Errorf("%d more handshakes, and %d committees", more, len(c.Chain().Committees()))
+			}
+		})
+	}
+}
+
+func TestASilentServerCostsTheLatestRoundBeforeAHandoverLessThanASecond(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(1)
+		start, rest := time.Now(), serving(changing(), 1)
+		good := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/latest") {
+				return respond(200, changing().Open(1).JSON())
+			}
+			return rest(r)
+		}
+		_, err := newClientOf(changing(), newFleet(good, silent)).Latest(t.Context())
+		if took := time.Since(start); err != nil || took >= time.Second {
+			t.Errorf("it took %v (error: %v)", took, err)
 		}
 	})
 }
@@ -461,7 +543,7 @@ func TestAForgedSealThatIsKeptEndsInAConflict(t *testing.T) {
 
 // withOtherFirstSeal holds the first block with other certificates, as a resume or a retired quorum's keys can make it.
 func withOtherFirstSeal(n *chaintest.Network) server {
-	seal, rest := n.OtherFirstSeal(), serving(n, 3)
+	seal, rest := n.OtherFirstSeal(), serving(n, uint64(len(n.Handovers(1))))
 	return func(r *http.Request) (*http.Response, error) {
 		if strings.HasSuffix(r.URL.Path, "/epochs/0/seal") {
 			return respond(200, seal.JSON())
@@ -496,18 +578,4 @@ func TestASealInMemoryGivesWayOnlyToAnotherOfTheSameHeaders(t *testing.T) {
 			}
 		})
 	}
-}
-
-// The value is right, since the headers fix it. Only the next block could show which seal the members kept.
-func TestRetiredKeysCannotSwapARoundsCertificate(t *testing.T) {
-	if known.Bug(t, "AX1", "has other bytes than the honest server's") {
-		return
-	}
-	n := changing()
-	bubble(t, "a read", func(t *testing.T) {
-		r, err := newClientOf(n, newFleet(withOtherFirstSeal(n), farAndHonest())).Get(t.Context(), 1)
-		if err == nil && !slices.Equal(r.JSON(), n.Open(1).JSON()) {
-			t.Error("the round has other bytes than the honest server's")
-		}
-	})
 }

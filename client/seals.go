@@ -3,9 +3,11 @@ package client
 import (
 	"bytes"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -22,8 +24,48 @@ const keptBlocks = 64
 // A blockSeal is a verified seal.
 type blockSeal struct {
 	*beacon.Seal
-	lastHeader string // its hash, which fixes the block's other headers too
+	sealText
+	server string // that gave it, if it is to be held
 }
+
+// A sealText is what a seal says before it is verified.
+// Verification accepts no repeated or misspelt key, so it sees the same.
+type sealText struct {
+	digest [sha256.Size]byte // of all but the evidence, which differs between servers
+	says   facts
+	// These are the running hashes of certificates in the block's first header, and in the header that seals it.
+	before, after spec.Hash
+}
+
+// readSeal returns the zero value for what is no seal.
+func readSeal(body []byte) sealText {
+	var doc struct {
+		Epochs []spec.Hex
+		Pin    spec.Hex
+	}
+	if json.Unmarshal(body, &doc) != nil {
+		return sealText{}
+	}
+	parts := append(doc.Epochs, doc.Pin)
+	text := sealText{digest: sha256.Sum256(slices.Concat(parts...)), says: facts{}}
+	for i, part := range parts {
+		header, err := spec.ParseHeader(part)
+		if err != nil {
+			return sealText{}
+		} else if i == 0 {
+			text.before = header.Certificates
+		}
+		text.after = header.Certificates
+		if i < len(doc.Epochs) {
+			hash := header.Hash().String()
+			text.says[header.Epoch], text.says[lastHeader] = hash, hash
+		}
+	}
+	return text
+}
+
+// certificateOf returns what the seal pins for one of its epochs.
+func (s *blockSeal) certificateOf(epoch uint64) []byte { return s.Certificates[epoch-s.FirstEpoch] }
 
 // A claim is what a round or transcript says of itself, before it is verified.
 // Verification accepts no repeated or misspelt key, so it sees the same fields.
@@ -46,7 +88,7 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 		return err
 	}
 	pins := func(s *blockSeal) bool {
-		return bytes.Equal(s.Certificates[c.chain.EpochOf(doc.Round)-s.FirstEpoch], doc.Proof.Certificate)
+		return bytes.Equal(s.certificateOf(c.chain.EpochOf(doc.Round)), doc.Proof.Certificate)
 	}
 	if !pins(seal) {
 		theirs := c.challenge(ctx, server, seal)
@@ -71,7 +113,7 @@ func (c *Client) challenge(ctx context.Context, server string, held *blockSeal) 
 	theirs, err := c.fetchSeal(ctx, server, held.FirstEpoch)
 	if err != nil {
 		return nil
-	} else if theirs.lastHeader == held.lastHeader {
+	} else if theirs.says[lastHeader] == held.says[lastHeader] { // which fixes the other headers too
 		return theirs
 	}
 	block := held.FirstEpoch / c.chain.EpochsPerBlock()
@@ -110,11 +152,22 @@ func (c *Client) heldSeal(round uint64) *blockSeal {
 	return nil
 }
 
+func (c *Client) downloadSeal(ctx context.Context, server string, first uint64) ([]byte, error) {
+	return c.fetch(ctx, server, sealPath(first), c.chain.MaxSealSize())
+}
+
+func sealPath(first uint64) string { return fmt.Sprintf("/v1/epochs/%d/seal", first) }
+
 func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*blockSeal, error) {
-	body, err := c.fetch(ctx, server, fmt.Sprintf("/v1/epochs/%d/seal", first), c.chain.MaxSealSize())
+	body, err := c.downloadSeal(ctx, server, first)
 	if err != nil {
 		return nil, err
 	}
+	return c.checkSeal(ctx, server, first, body)
+}
+
+// checkSeal verifies the seal of the block that begins with an epoch. Its server must give what lineage that needs.
+func (c *Client) checkSeal(ctx context.Context, server string, first uint64, body []byte) (*blockSeal, error) {
 	seal, err := c.chain.VerifySeal(body)
 	if errors.Is(err, beacon.ErrUnknownCommittee) {
 		if err := c.learn(ctx, server, c.chain, false); err != nil {
@@ -128,7 +181,7 @@ func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*b
 	} else if seal.FirstEpoch != first {
 		return nil, fmt.Errorf("%w answer: it is another block's", beacon.ErrInvalid)
 	}
-	return &blockSeal{seal, c.factsOf(first/c.chain.EpochsPerBlock(), body)[lastHeader]}, nil
+	return &blockSeal{seal, readSeal(body), server}, nil
 }
 
 // prepareRound does the part of a round's check that can be done before it is out. All streams then share one check.

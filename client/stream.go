@@ -113,6 +113,7 @@ func (s *stream) serve(ask follow.Action) error {
 		if err != nil {
 			return err
 		}
+		s.showSeals(count)
 		path := fmt.Sprintf("/v1/stream?from=%d&count=%d&role=%s", s.next, count, ask.Role)
 		if err := s.listen(path, count); err != nil {
 			return err

@@ -26,6 +26,9 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	c.feed.noteWait(round)
 	c.compareIfDue(!read)
 	defer c.compareBefore(round)()
+	if !read && c.Due(round).Sub(c.now()) < c.notice() {
+		defer c.whenSucceeded(c.blockOf(round), func() { c.compareBlocksNear(round) })()
+	}
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
 	var readFailure failures
 	for ; ctx.Err() == nil && c.lineage.conflict() == nil; read = true {

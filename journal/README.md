@@ -272,7 +272,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AS1](bugs/AS1-proved-round-denied.md) | A mirror denied rounds that its upstream had just proved | fixed | a tester |
 | [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
 | [AW1](bugs/AW1-challenge-gives-a-false-conflict.md) | A server without keys could stop a client with a false conflict | fixed | a tester |
-| [AX1](bugs/AX1-retired-keys-swap-a-certificate.md) | A retired quorum's keys can give a round other bytes, though not another value | open | a tester |
+| [AX1](bugs/AX1-retired-keys-swap-a-certificate.md) | A retired quorum's keys could give a round other bytes, though not another value | fixed | a tester |
 | [AC2](bugs/AC2-slow-clock-old-latest.md) | After a pause, a Go client with a slow clock gave an old round as the latest | fixed | a tester |
 | [AE2](bugs/AE2-nginx-does-not-start.md) | The shipped nginx did not start on Debian | fixed | a tester |
 | [AG2](bugs/AG2-comparison-dropped.md) | A first wait dropped a slow mirror from the comparison of lineages | fixed | a tester |

@@ -1,6 +1,6 @@
 # Q6: Retired keys can forge a round of their own time, beside prompt honest mirrors
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestRetiredKeysForgeNoRoundOfTheirOwnTime`, `TestRetiredKeysForgeNoStampOfTheirOwnTime`, `TestBadServersCostAReadOfARetiredBlockLessThanASecond`, `TestABurstOfOldReadsIsComparedInTime`, `TestAWatchCatchesUpAcrossAHandoverBesideASilentServer`, `TestAServerThatGaveNoSealIsAskedAgain`, `TestASlowClockLetsNoForgeryOfThePastThrough`, `js/test/handovers.test.js`, and, expected to fail, `TestASlowHonestMirrorPreventsAForgeryOfThePast`, `TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks`, `TestAClockThatStandsJustBeforeAHandoverLetsNoForgeryThrough`
+**State:** fixed in part. **Found by:** a review. **Test:** `TestRetiredKeysForgeNoRoundOfTheirOwnTime`, `TestRetiredKeysForgeNoStampOfTheirOwnTime`, `TestBadServersCostAReadOfARetiredBlockLessThanASecond`, `TestABurstOfOldReadsIsComparedInTime`, `TestAWatchCatchesUpAcrossAHandoverBesideASilentServer`, `TestAServerThatGaveNoSealIsAskedAgain`, `TestASlowClockLetsNoForgeryOfThePastThrough`, `TestAClockThatStandsJustBeforeAHandoverLetsNoForgeryThrough`, `TestAStreamsRoundIsComparedWhateverTheClockSays`, `TestATrueHandoverCostsAWatchNoDelayAndNoHandshake`, `TestASilentServerCostsTheLatestRoundBeforeAHandoverLessThanASecond`, `js/test/streams.test.js`, `js/test/handovers.test.js`, and, expected to fail, `TestASlowHonestMirrorPreventsAForgeryOfThePast`, `TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks`
 
 **How it showed.** One mirror of three held a retired quorum's keys, and served the true lineage with another first block. `get` printed a forged value for round 1 in 7 runs of 30, and
 the TypeScript client gave it in 3 of 12. The honest mirrors answered in 20 ms.
@@ -15,13 +15,15 @@ and each new client, command and page would do so again. Headers that skip back 
 and so agreement, the store, the vectors and every verifier. That is the cure for a new chain. It was not built.
 
 **Fix** (`client/past.go`, `js/src/client/past.ts`). If the committee that seals a block has a known successor, an answer from that block leaves only once every server has been asked for its seal, and has answered or had 0.75 s (0.8 s in TypeScript).
-The answer itself and each verified seal must agree on the pinned certificates and the last header, or the client stops as it does for two lineages. So a forger gains nothing by showing the true seal when it is asked again.
-A seal that does not verify is ignored, so a server without keys stops nobody. A comparison is remembered for up to a minute. No format has changed.
+The answer itself and each verified seal must agree on the block's headers, or the client stops as it does for two lineages. So a forger gains nothing by showing the true seal when it is asked again.
+A seal that does not verify is ignored, so a server without keys stops nobody. A server that has shown no seal is asked again within a minute. No format has changed.
 
 - A server's time counts from its turn, and it has 48 turns at once (64 in Node, 4 in a browser). Otherwise a burst would make an honest server look silent. One that answers nothing in that time loses its whole queue.
 - The Go client begins as soon as the lineage calls for it, so a silent server's two waits overlap. A watch compares 64 rounds ahead.
-- A round from a stream, or the latest round, is compared only once the handover has passed. So a crowd that follows the chain through a handover sends nothing more.
-  A clock that is plainly slow excuses nothing: one by which a round has come early, or by which a known handover is more than a lookahead and three blocks away.
+- A round from a stream, and the latest round, are compared in the same way, as soon as a successor is known. At first they were spared until the handover had passed by the clock.
+  But a client whose slow clock stands just before a handover sees what a sound client sees, and so it took a forgery. Now the clock only picks what is fetched ahead.
+- So that a crowd need not dial every mirror, each stream fetches its own mirror's seals between two requests, and that is the mirror's part in the comparison. It does so for every block,
+  since a crowd learns of a handover all at once, in the middle of a block that must then be compared. A mirror that has no stream is asked a fifth to a third of a block ahead, so its silence delays no round.
 
 **Cost.** Each old block costs a request and a seal from every mirror, and in Go a connection to each that is apart from those of reads. One silent mirror delays the first read of each block by 0.75 s.
 These times are from single runs with eight mirrors on loopback, without TLS, which shared two cores with the client. The chain had 4 members and blocks of two rounds, and each read was of another block.
@@ -38,6 +40,13 @@ These times are from single runs with eight mirrors on loopback, without TLS, wh
 
 No read failed. A first version of the watch compared one block after another, and took 24 s and 31 s beside the silent mirror.
 
+The rule without a clock has these costs, which are calculated.
+
+- A waiting client always fetches each block's seal from every mirror, where it fetched it from one. That is one more request for each block on each stream's connection, and no more checks of signatures.
+- While a handover is known and still to come, a mirror that gives a client no stream gets a handshake from it for each block, or two if it shows no seal. The crowd spreads those over about 8 s.
+  A mirror gets one too if its stream is new or behind, or began a long request before the news came. Then the round may wait for it, for up to 0.75 s.
+- In that time a client that only calls `Latest`, or that starts, makes one more handshake with each mirror for each block. Beside a silent mirror its first answer from the block takes 0.75 s.
+
 **What is left.**
 
 - If every honest mirror fails, lacks the seal or is too slow, the forgery still leaves. G3 shows why no client can do better. A burst that fills the client's own link makes them all slow.
@@ -47,11 +56,11 @@ No read failed. A first version of the watch compared one block after another, a
   More turns at once only move the line, since every read is a request of its own and a server limits those of one address.
 - The page has one server, and an offline check has none. Neither can compare. An honest mirror holds only linked blocks, and a false one that serves the page could change its code as well.
   So what remains is a saved copy of the page that is pointed at a forger, and a receipt that is checked without its ID being looked up ([TB1](TB1-page-prefers-a-receipts-round.md)).
-- A client whose slow clock stands within that last lookahead before the handover does not compare streamed rounds, until it has seen one that is early by that clock. It sees what a sound client sees before a true handover.
-  To compare there too would have every waiting client dial every mirror at the start of each of those blocks.
 
 **Run.** With the fix, `get` stopped with a conflict in 30 runs of 30, and the TypeScript client in 12 of 12. The tests of forged rounds and stamps fail without it, in both languages.
 
 A second tester looked for answers that escape the comparison, and found that those keys could pass for the committee in office, in a seal ([QA1](QA1-backdated-pin.md)) and in a stamp ([QA3](QA3-backdated-stamp.md)).
 
-Another tester tried a slow clock that stands just before the handover. The Go client's `Latest` then gives the forged round beside a prompt honest mirror, as the last test shows.
+Another tester tried a slow clock that stands just before the handover, and `Latest` gave the forged round beside a prompt honest mirror. That was played again with two small servers, each a process, and a chain from the test kit.
+`get` printed the forged latest round 15 times in 24 before the clock was taken out of the rule, and stopped with a conflict 24 times in 24 afterwards. The TypeScript client gave it 5 times in 12, and then never.
+The tests of that clock fail without the fix, and the test of a true handover fails if the streams show no seals, or a silent mirror is not asked ahead. No crowd of real processes was led through a handover.

@@ -194,6 +194,45 @@ describe("a client", () => {
     await assert.rejects(net.client(3).latest(), { code: "conflict" });
   });
 
+  test("gives no such round when its clock stands just before the handover", async () => {
+    const liar = { lineage: handovers, own: { ...rewritten, "/v1/rounds/latest": rewritten["/v1/rounds/1"] } };
+    liar.own["/v1/stream"] = `retry: 1000\n\ndata: ${rewritten["/v1/rounds/1"].trim()}\n\n`;
+    for (const call of [(c) => c.latest(), (c) => c.watch().next()]) {
+      const net = network(liar, { lineage: handovers, beforeSeal: () => sleep(20) });
+      net.clock.now = +knowing(0).due(1);
+      await assert.rejects(call(net.client(3)), { code: "conflict" });
+    }
+  });
+
+  /** What a server gives that holds the first block with other certificates. */
+  function swapped() {
+    const other = input("seal", "other pinned certificates of the same headers");
+    const round = JSON.parse(documents["/v1/rounds/1"]);
+    const { header, certificate } = round.proof;
+    round.proof.certificate = JSON.parse(other).epochs[0].slice(header.length, header.length + certificate.length);
+    return { "/v1/epochs/0/seal": other, "/v1/rounds/1": JSON.stringify(round) };
+  }
+
+  test("gives a round with the certificate that the next block names, though retired keys have swapped it", async () => {
+    const own = swapped();
+    own["/v1/rounds/latest"] = own["/v1/rounds/1"];
+    own["/v1/stream"] = `retry: 1000\n\ndata: ${own["/v1/rounds/1"]}\n\n`;
+    for (const call of [(c) => c.get(1), (c) => c.latest(), async (c) => (await c.watch().next()).value]) {
+      const net = network({ lineage: handovers, own }, { lineage: handovers, beforeSeal: () => sleep(20) });
+      net.clock.now = +knowing(0).due(1);
+      assert.equal(JSON.stringify(await call(net.client(3))), documents["/v1/rounds/1"].trim());
+    }
+  });
+
+  test("gives no round until the next block says which of two seals was kept", async () => {
+    const lacking = { "/v1/epochs/2/seal": "{}" };
+    const honest = { lineage: handovers, own: lacking };
+    const client = network({ lineage: handovers, own: { ...swapped(), ...lacking } }, honest).client(3);
+    await assert.rejects(client.get(1), { code: "unavailable" });
+    honest.own = {};
+    assert.deepEqual(await client.get(1), JSON.parse(documents["/v1/rounds/1"]));
+  });
+
   test("takes a stamp from a refusal", async () => {
     const { epochs, pin, evidence } = JSON.parse(documents["/v1/epochs/0/seal"]);
     const stamp = epochs.at(-1).slice(0, 2 * 296) + pin + (evidence.length / 2).toString(16) + evidence;
@@ -219,10 +258,6 @@ describe("a client", () => {
   });
 
   test("lets a seal in memory give way only to another of the same headers", async () => {
-    const other = input("seal", "other pinned certificates of the same headers");
-    const round = JSON.parse(documents["/v1/rounds/1"]);
-    const { header, certificate } = round.proof;
-    round.proof.certificate = JSON.parse(other).epochs[0].slice(header.length, header.length + certificate.length);
     const afterReading = async (own) => {
       const server = { lineage: handovers, own };
       const client = network(server).client(3);
@@ -230,8 +265,7 @@ describe("a client", () => {
       server.own = {};
       return client.get(1);
     };
-    const replaced = { "/v1/epochs/0/seal": other, "/v1/rounds/1": JSON.stringify(round) };
-    assert.deepEqual(await afterReading(replaced), JSON.parse(documents["/v1/rounds/1"]));
+    assert.deepEqual(await afterReading(swapped()), JSON.parse(documents["/v1/rounds/1"]));
     await assert.rejects(afterReading(rewritten), { code: "conflict" });
   });
 

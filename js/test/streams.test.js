@@ -40,7 +40,8 @@ beforeEach(() => {
 
 const pause = (time) => new Promise((resolve) => setTimeout(resolve, time));
 const since = (round) => Date.now() >= chain.due(round);
-const textOf = (round, more) => JSON.stringify({ round, proof: { certificate }, ...more });
+const proofOf = (epoch) => ({ epoch, header: sealOf(epoch).slice(0, seal.pin.length), certificate });
+const textOf = (round, more) => JSON.stringify({ round, proof: proofOf(Math.floor((round - 1) / BLOCK)), ...more });
 
 /** Lets simulated time pass until a promise has its value. */
 async function run(promise) {
@@ -66,7 +67,8 @@ function network({ servers = 4, lag = () => 20, silent = () => false, slow = 0, 
     const [kind, name] = pathname.split("/").slice(4);
     if (!hosts.includes(hostname)) hosts.push(hostname);
     const server = hosts.indexOf(hostname);
-    requests.push({ hostname, server, kind, name, signal, at: Date.now(), role: searchParams.get("role") });
+    const beside = open().some((stream) => stream.server === server);
+    requests.push({ hostname, server, kind, name, signal, beside, at: Date.now(), role: searchParams.get("role") });
     const extra = ["second", "further"].includes(searchParams.get("role")) ? 150 : 0;
     const has = (round) => Date.now() >= +chain.due(round) + lag(server, round) + extra;
     const speak = async () => {
@@ -127,9 +129,24 @@ test("a watcher has a first and a second stream, checks each round once, and fet
   assert.ok(of("stream").length <= 10 && of("rounds").length === 0, `${requests.length} requests`);
   assert.equal(verify.callCount(), 62);
   const seals = of("epochs");
-  assert.equal(new Set(seals.map(({ name }) => name)).size, seals.length);
-  assert.ok(seals.length >= 3 && seals.slice(1).every(({ name, at }) => at < chain.due(name * BLOCK + 1) - 1000));
+  assert.equal(new Set(seals.map(({ server, name }) => `${server} ${name}`)).size, seals.length);
+  const later = seals.filter(({ name }) => name > 0);
+  assert.ok(later.length >= 2 && later.every(({ name, at }) => at < chain.due(name * BLOCK + 1) - 1000));
   assert.deepEqual([open(), failures], [[], []]);
+});
+
+test("a handover that is to come delays no round, though a server is silent", async (t) => {
+  const { client, of } = network({ servers: 4, silent: (server) => server === 3 });
+  const { committees } = chain.lineage;
+  t.after(() => committees.splice(1));
+  const each = (round) => round === 40 && committees.push({ ...committees[0], number: 1, since: 1e6 });
+  const lags = await run(follow(client, 100, { each }));
+  atMost(lags.slice(2), 250);
+  for (const server of [0, 1, 2]) {
+    // A stream's request that began before the news may end too late to show the block before.
+    const asked = of("epochs").filter((request) => request.server === server && request.name >= 3);
+    assert.ok(asked.length > 0 && !asked.some(({ beside }) => beside), "a seal needed a second connection");
+  }
 });
 
 test("watchers with one list pick different servers, unless one is pinned", async () => {

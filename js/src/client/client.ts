@@ -67,7 +67,8 @@ const LEAD = 20_000;
  * It follows the chain when the members or their keys change. No answer leaves until every server has given a round of
  * late, or been asked for those handovers within the last block (a minute at most). If two certified ones conflict,
  * every call fails with the code conflict from then on. So it does if two servers prove different versions of a block
- * that a retired committee has sealed. Every server is asked for that seal, before the first answer from the block.
+ * whose sealing committee has a known successor. Every server is asked for that seal, before the first answer from the
+ * block. If two seals differ only in their certificates, the next block decides, and without that no round is given.
  */
 export class Client {
   readonly chain: Chain;
@@ -97,7 +98,8 @@ export class Client {
     this.#seals = new Seals(chain, this.#handovers);
     this.#past = new Past(chain, this.#servers, this.#seals);
     this.#registry = new Registry(chain, this.#servers, this.#handovers, this.#past);
-    this.#streams = new Streams(chain, this.#servers, this.#handovers, this.#seals, (body) => this.#verifyRound(body));
+    const verify = (body: Uint8Array) => this.#verifyRound(body);
+    this.#streams = new Streams(chain, this.#servers, this.#handovers, this.#seals, this.#past, verify);
   }
 
   /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
@@ -131,9 +133,7 @@ export class Client {
    * Either takes a word from every server, so use wait and do not poll.
    */
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
-    const read = await this.#read(round, this.#roundQuery(round), signal);
-    await this.#past.confirmRound(read, signal);
-    return read;
+    return this.#past.confirmRound(await this.#read(round, this.#roundQuery(round), signal), signal);
   }
 
   /**
@@ -178,7 +178,7 @@ export class Client {
     const isStale = () => this.#newest!.round < acceptable();
     // An answer that was good enough when it came may have ended the read early, so all servers are heard first.
     if (isStale() && (believed || this.#newest!.round >= wanted)) await ask(query(acceptable));
-    const newest = await this.#confirmLive(this.#newest!, signal);
+    const newest = await this.#past.confirmRound(this.#newest!, signal);
     if (newest.round < acceptable()) throw stale(newest);
     return newest;
   }
@@ -201,16 +201,8 @@ export class Client {
     }
 
     const stopSurvey = this.#handovers.surveyBefore(round, +this.due(round) - this.#now());
-    return this.#confirmLive(await this.#obtain(round, query, early, signal, current).finally(stopSurvey), signal);
-  }
-
-  /**
-   * A handover is known a lookahead before it happens. Until then the keys are not retired keys, and a crowd that follows
-   * the chain need not dial every server for each block.
-   */
-  async #confirmLive(round: Round, signal?: AbortSignal): Promise<Round> {
-    if (this.#past.mayHaveRetired(round.round, this.#present())) await this.#past.confirmRound(round, signal);
-    return round;
+    if (current || early() > 0 || this.#streams.covers(round)) this.#past.compareNear(round);
+    return this.#obtain(round, query, early, signal, current).finally(stopSurvey);
   }
 
   async #obtain(round: number, query: Query<Round>, early: () => number, signal?: AbortSignal, current = false) {
@@ -220,16 +212,15 @@ export class Client {
       let listen = true;
       if (!this.#streams.covers(round) && early() <= 0 && !current) {
         try {
-          const read = await this.#readOrHear(round, query, signal);
-          await this.#past.confirmRound(read, signal);
-          return read;
+          return await this.#past.confirmRound(await this.#readOrHear(round, query, signal), signal);
         } catch (error) {
           if (!isServers(error)) throw error;
           listen = isLack(error) && round > (this.#newest?.round ?? 0);
         }
       }
       const streamed = listen && (await this.#hear(round, signal));
-      if (streamed) return streamed;
+      const confirmed = streamed && (await this.#past.confirmRound(streamed, signal).catch(falseIfServers));
+      if (confirmed) return confirmed;
       await sleep(Math.min(Math.max(0, early()), LEAD) + between(SETTLING, 3 * SETTLING), signal);
     }
   }
@@ -303,9 +294,8 @@ export class Client {
         return transcript;
       },
     };
-    const transcript = await this.#read(round, query, signal);
-    await this.#past.confirmRound(transcript, signal);
-    return transcript;
+    const { dealers, ...plain } = await this.#read(round, query, signal);
+    return Object.freeze({ ...(await this.#past.confirmRound(plain, signal)), dealers });
   }
 
   /** The encrypted shares of a verified round's epoch, after repeating the members' check of every one of them. */

@@ -8,7 +8,7 @@ import type { Seal } from "../beacon/seal.js";
 import { fromHex, fromUTF8 } from "../bytes.js";
 import { check, hasCode, malformed } from "../errors.js";
 import type { Handovers } from "./handovers.js";
-import type { Get } from "./servers.js";
+import type { Get, Query } from "./servers.js";
 
 /** How many blocks' seals are remembered. */
 const KEPT_BLOCKS = 64;
@@ -19,6 +19,7 @@ const EXCUSED = ["not-yet", "overdue", "unavailable", "unknown"] as const;
 export class Seals {
   /** Each block's, by its first epoch. */
   readonly #held = new Map<number, Seal>();
+  readonly #sources = new WeakMap<Seal, Get>();
 
   constructor(
     readonly chain: Chain,
@@ -50,7 +51,8 @@ export class Seals {
 
   /** The seal of a round's block. Whoever serves a round has its seal too, and the handovers that both need. */
   async of(round: number, get: Get): Promise<Seal> {
-    return this.#held.get(this.#blockOf(round)) ?? this.#fetch(this.#blockOf(round), get);
+    const first = this.#blockOf(round);
+    return this.#held.get(first) ?? this.#hold(first, await this.download(first, get), get);
   }
 
   /**
@@ -82,10 +84,28 @@ export class Seals {
     return this.#held.get(this.#blockOf(round));
   }
 
+  /** Whether a held seal was fetched in this way, and so is that server's word. */
+  cameBy(seal: Seal, get: Get): boolean {
+    return this.#sources.get(seal) === get;
+  }
+
   /** What a server gives as the seal of the block that begins with an epoch. */
   download(first: number, get: Get): Promise<Uint8Array> {
+    const { path, limit } = this.#request(first);
+    return get(path, limit);
+  }
+
+  /** Asks any server for the seal of a round's block, which is then held. */
+  query(round: number): Query<Seal> {
+    const first = this.#blockOf(round);
+    let seal: Seal;
+    const screen = async (body: Uint8Array, get: Get) => void (seal = await this.#hold(first, body, get));
+    return { what: `the seal of round ${round}`, ...this.#request(first), screen, verify: () => seal };
+  }
+
+  #request(first: number): { path: string; limit: number } {
     const { rounds_per_epoch, cap } = this.chain.info.genesis;
-    return get(`/v1/epochs/${first}/seal`, (cap + 1) * (2048 + 256 * rounds_per_epoch));
+    return { path: `/v1/epochs/${first}/seal`, limit: (cap + 1) * (2048 + 256 * rounds_per_epoch) };
   }
 
   /** Refuses a verified seal unless its block begins with an epoch. */
@@ -126,11 +146,11 @@ export class Seals {
     return this.checkBlock(first, await this.handovers.following(get, () => this.chain.verifySeal(body)));
   }
 
-  async #fetch(first: number, get: Get): Promise<Seal> {
-    const body = await this.download(first, get);
+  async #hold(first: number, body: Uint8Array, get: Get): Promise<Seal> {
     if (this.#held.has(first)) return this.#held.get(first)!; // many reads or streams may have asked for it at once
     const seal = await this.#verify(first, body, get);
     this.#held.set(first, seal);
+    this.#sources.set(seal, get);
     // The two newest stay, so that reads of the past cannot take away what the streams need.
     const needed = [...this.#held.keys()].sort((a, b) => b - a).slice(0, 2);
     if (this.#held.size > KEPT_BLOCKS) this.#held.delete([...this.#held.keys()].find((key) => !needed.includes(key))!);

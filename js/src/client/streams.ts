@@ -8,6 +8,7 @@ import type { Stream } from "./driver.js";
 import type { Event } from "./follow.js";
 import type { Handovers } from "./handovers.js";
 import { HEARTBEAT, MAX_ROUND, orAbort, sleep } from "./http.js";
+import type { Past } from "./past.js";
 import type { Seals } from "./seals.js";
 import { type Get, isServers, type Servers } from "./servers.js";
 
@@ -45,6 +46,7 @@ export class Streams {
     readonly servers: Servers,
     readonly handovers: Handovers,
     readonly seals: Seals,
+    readonly past: Past,
     /** Verifies a round that has passed the seals' screen. */
     readonly verify: (body: Uint8Array) => Round,
   ) {
@@ -131,6 +133,9 @@ export class Streams {
         // A seal that was fetched in the middle of a request would need a second connection, and would make its round
         // late. So a request ends where the seals do. If even the first is lacking, the request ends with one event.
         const events = Math.max(1, Math.min(count, await this.seals.ahead(from, get)));
+        await this.past.showSeals(mirror, get, from, events, !this.#working.has(stream));
+        // The seals may just have shown that there is a successor.
+        if (this.#waiters.size > 0) this.past.compareNear(this.#next);
         const path = `/v1/stream?from=${from}&count=${events}&role=${role}`;
         this.seals.prepare(from);
         const answer = await this.servers.openStream(mirror, path, events, closed.signal);
