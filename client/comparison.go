@@ -15,6 +15,7 @@ import (
 //   - It was asked for its lineage within the notice that a handover gives. A server holds a handover before it serves
 //     the first round of the old committee's last block. So if it shows none, the committee has a block still to serve.
 //   - It has given a round at most one epoch before the answer's. That round's header names the next epoch's committee.
+//     This counts only while the client follows the server without a break. In one, that committee may have retired.
 //
 // By the second, a client that follows a server's stream need not ask it more than once a day.
 
@@ -36,7 +37,8 @@ const (
 type witness struct {
 	askedAt moment        // when the newest comparison began that answers no longer wait for
 	asking  chan struct{} // is closed at that point of the comparison that is under way, if there is one
-	gave    uint64        // the newest round that it has given with the certificate that the client expected
+	gave    uint64        // the newest round that it has streamed or called its latest
+	heardAt moment        // until when it has been followed since a comparison, without a break of [mostNotice]
 	agreed  uint64        // the newest handover that it has shown in a comparison, or else [lineage.given]
 }
 
@@ -47,15 +49,20 @@ func (c *Client) notice() time.Duration {
 // covers reports whether a server need not be asked, before an answer about a round leaves at some time.
 func (c *Client) covers(w *witness, round uint64, at moment) bool {
 	lasts := c.notice()
-	if w.gave > 0 && c.chain.EpochOf(max(1, round)) <= c.chain.EpochOf(w.gave)+1 {
+	if w.gave > 0 && c.chain.EpochOf(max(1, round)) <= c.chain.EpochOf(w.gave)+1 && w.heardAt.within(mostNotice, at) {
 		lasts = compareEvery
 	}
-	return w.askedAt != moment{} && max(age(w.askedAt.machine, at.machine), age(w.askedAt.caller, at.caller)) < lasts
+	return w.askedAt.within(lasts, at)
 }
 
 // A moment is a time by the machine's clocks and by the one from [WithClock]. The caller's may be set
 // back or stand still, so it can make a comparison older, but never younger.
 type moment struct{ machine, caller time.Time }
+
+// within reports whether a moment is set, and is less than some time before another.
+func (m moment) within(d time.Duration, later moment) bool {
+	return m != moment{} && max(age(m.machine, later.machine), age(m.caller, later.caller)) < d
+}
 
 // momentIn returns the moment that is some time from now.
 func (c *Client) momentIn(d time.Duration) moment { return moment{time.Now().Add(d), c.now().Add(d)} }
@@ -72,12 +79,17 @@ func (l *lineage) witness(server string) *witness {
 	return l.witnesses[server]
 }
 
-// noteRound takes a round that has passed screening. That is check enough, since a liar excuses only itself.
-func (l *lineage) noteRound(server string, round uint64) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	w := l.witness(server)
+// noteFollowed takes a round that a server has streamed or called its latest, or 0 if its stream lacks the client's
+// next. Other reads will not do, since they may be of the past. Screening is check enough: a liar excuses only itself.
+func (c *Client) noteFollowed(server string, round uint64) {
+	now := c.momentIn(0)
+	c.lineage.mu.Lock()
+	defer c.lineage.mu.Unlock()
+	w := c.lineage.witness(server)
 	w.gave = max(w.gave, round)
+	if w.heardAt.within(mostNotice, now) || w.askedAt.within(mostNotice, now) {
+		w.heardAt = now
+	}
 }
 
 // compareIfDue is [Client.compareAhead] for the newest round.

@@ -238,7 +238,7 @@ func TestASlowHandshakeDoesNotCancelTheComparison(t *testing.T) {
 	})
 }
 
-// The first server is not asked again, since it has given the very round.
+// The first server is asked too, though it has given the very round, since the client has been idle.
 func TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		f := newFleet(serving(retired(), 0), serving(retired(), 0), dead)
@@ -248,7 +248,7 @@ func TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds(t *testing.T) {
 			time.Sleep(90 * time.Second)
 			before := f.lineages.Load()
 			c.Get(t.Context(), 25)
-			if time.Sleep(time.Second); f.lineages.Load()-before != 2 {
+			if time.Sleep(time.Second); f.lineages.Load()-before != 3 {
 				t.Errorf("it asked for %d lineages", f.lineages.Load()-before)
 			}
 		}
@@ -295,6 +295,38 @@ func TestAServersRoundCoversOnlyTheNextEpoch(t *testing.T) {
 		changed.Store(true)
 		time.Sleep(time.Hour)
 		wantConflict(t, errorOf(c.Get(t.Context(), 9)))
+	})
+}
+
+// While the client is idle, the committee whose rounds it has had retires, and its keys rewrite an earlier block.
+func TestAServersRoundsCoverNothingAfterABreak(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		const missed = 4 // rounds, whose seals the client does not hold
+		n := chaintest.New(5, 4, longPastParams)
+		n.Change(30, spec.Changes{Renewals: n.Renew(30, 0)})
+		var changed atomic.Bool
+		phase := func(after server) server {
+			before := serving(n, 0)
+			return func(r *http.Request) (*http.Response, error) {
+				if changed.Load() {
+					return after(r)
+				} else if isStream(r) {
+					head := func() uint64 { return n.RoundAt(time.Now()) }
+					return streamOf(r, head, func(number uint64) []byte { return n.Open(number).JSON() })
+				}
+				return before(r)
+			}
+		}
+		forger := serving(chaintest.New(5, 4, longPastParams).DealOtherwise(), 0)
+		c := newClientOf(n, newFleet(phase(forger), phase(slow(100*time.Millisecond, serving(n, 1)))))
+		advanceTo(missed)
+		chaintest.Must(c.Wait(t.Context(), missed+1))
+		chaintest.Must(c.Wait(t.Context(), missed+2))
+		time.Sleep(time.Hour)
+		changed.Store(true)
+		if r, err := c.Get(t.Context(), 1); err != nil || !slices.Equal(r.JSON(), n.Open(1).JSON()) {
+			wantConflict(t, err)
+		}
 	})
 }
 

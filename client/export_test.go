@@ -72,6 +72,6 @@ func LatestFromServers(ctx context.Context, c *Client) (*beacon.Round, error) {
 // NoteRoundFromEveryServer leaves a client as it is when all its servers' streams have given a round.
 func NoteRoundFromEveryServer(c *Client, round uint64) {
 	for _, server := range c.servers {
-		c.lineage.noteRound(server, round)
+		c.noteFollowed(server, round)
 	}
 }

@@ -98,9 +98,9 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 		c.seals[c.blockOf(doc.Round)%keptBlocks].CompareAndSwap(seal, theirs)
 		seal = theirs
 	}
-	c.lineage.noteRound(server, doc.Round)
 	if wanted == 0 { // the latest round is asked for again and again, and needs only one check
 		seal.Prepare(doc.Round)
+		c.noteFollowed(server, doc.Round)
 	}
 	return nil
 }

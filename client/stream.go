@@ -200,7 +200,10 @@ func (s *stream) listen(path string, count int) error {
 				return err
 			}
 			event = follow.Event{Kind: follow.Round, Round: s.next}
+			s.noteFollowed(s.server, s.next)
 			s.next++
+		} else if s.next <= s.feed.newest().Number+1 {
+			s.noteFollowed(s.server, 0)
 		}
 		s.feed.hear(s, event)
 		if !isRound && !event.Early && s.feed.restsOn(s, s.next) {
@@ -215,7 +218,6 @@ func (s *stream) listen(path string, count int) error {
 func (s *stream) takeIn(ctx context.Context, round uint64, text []byte) error {
 	digest := sha256.Sum256(bytes.TrimSpace(text))
 	if s.feed.hasHeard(round, digest) {
-		s.lineage.noteRound(s.server, round)
 		return nil
 	}
 	if err := s.screenRound(ctx, s.server, round, text); err != nil {

@@ -15,7 +15,7 @@ And a comparison was trusted for a day, so a handover in that day went unseen: 5
 - It was asked for its lineage within the last block. A block's seal is vouched for by the committee of the next, so a mirror that serves a block's first round
   already holds the handover at that block's end. If a mirror that is on time shows none, the newest committee has a whole block still to serve, and its keys are not retired keys yet.
   The notice is usually a whole lookahead, but colluders can delay blocks, and only one block is certain. The client counts it as at least 8 s, and at most a minute.
-- It has given a round of the answer's epoch, or of the one before. That round's header names the committee of the next epoch. This needs no clock, so it also holds through a halt.
+- It has given a round of the answer's epoch, or of the one before. That round's header names the committee of the next epoch. This needs no clock, so it also holds through a halt. Since [PA1](PA1-old-rounds-cover-a-server.md), it counts only while the client follows that mirror.
 
 A comparison waits 0.75 s for each new page of the lineage, and then for the checks of all pages that have come. A client in steady use renews it in the background,
 a fifth to a third of the notice early, so a silent mirror delays none of its rounds. The separate timer for mirrors that had failed ([B2](B2-lineage-asked-after-an-hour.md)) is gone.

@@ -149,6 +149,15 @@ test("a handover that is to come delays no round, though a server is silent", as
   }
 });
 
+// The committee may have retired meanwhile, and its keys could then forge any round that the streams had covered.
+test("a watcher that has been idle for an hour asks every server for the handovers before it answers", async () => {
+  const { client, of } = await watch(5, { servers: 2 });
+  const before = of("lineage").length;
+  mock.timers.tick(3_600_000);
+  await run(client.get(1));
+  assert.equal(of("lineage").length, before + 2);
+});
+
 test("watchers with one list pick different servers, unless one is pinned", async () => {
   const firstHosts = async (options) => {
     const { client, of } = network({ servers: 30, ...options });

@@ -5,6 +5,7 @@
 // - It was asked for its lineage within the notice that a handover gives. A server holds a handover before it serves
 //   the first round of the old committee's last block. So if it shows none, the committee has a block still to serve.
 // - It has given a round at most one epoch before the answer's. That round's header names the next epoch's committee.
+//   This counts only while the client follows the server without a break. In one, that committee may have retired.
 import type { Chain } from "../beacon/chain.js";
 import { readAnswer, readHandover } from "../beacon/handover.js";
 import type { Lineage } from "../beacon/lineage.js";
@@ -36,6 +37,10 @@ interface Moment {
   steady: number;
 }
 
+/** How long before another a moment was. */
+const age = (then: Moment | undefined, now: Moment) =>
+  then ? Math.max(now.wall - then.wall, now.steady - then.steady) : Infinity;
+
 /** What the client knows of one server's lineage. */
 interface Witness {
   /** When the newest request for it began that answers no longer wait for. */
@@ -44,6 +49,8 @@ interface Witness {
   survey?: Promise<void>;
   /** The newest round that its stream has given, or 0. */
   gave: number;
+  /** Until when its streams have been followed since a survey, without a break of MOST_NOTICE. */
+  heardAt?: Moment;
   /** The newest handover that it has shown in a survey, or else that the client had from its caller. */
   agreed: number;
 }
@@ -81,6 +88,17 @@ export class Handovers {
   noteRound(mirror: number, round: number): void {
     this.#witnesses[mirror].gave = Math.max(this.#witnesses[mirror].gave, round);
     this.#newest = Math.max(this.#newest, round);
+    this.#noteHeard(this.#witnesses[mirror]);
+  }
+
+  /** Hears that a server's stream lacks a round. That says nothing of the present if the round is a distant one. */
+  noteHeartbeat(mirror: number, round: number): void {
+    if (round <= this.#newest + 1) this.#noteHeard(this.#witnesses[mirror]);
+  }
+
+  #noteHeard(witness: Witness): void {
+    const now = this.#now();
+    if (Math.min(age(witness.heardAt, now), age(witness.askedAt, now)) < MOST_NOTICE) witness.heardAt = now;
   }
 
   /**
@@ -130,11 +148,11 @@ export class Handovers {
     return { wall: this.servers.now(), steady: performance.now() };
   }
 
-  #covers({ askedAt, gave }: Witness, round: number, now: Moment, margin: number): boolean {
-    if (!askedAt) return false;
+  #covers({ askedAt, gave, heardAt }: Witness, round: number, now: Moment, margin: number): boolean {
     const { params } = this.lineage;
-    const lasts = gave > 0 && params.epochOf(round) <= params.epochOf(gave) + 1 ? DAY : this.#notice;
-    return Math.max(now.wall - askedAt.wall, now.steady - askedAt.steady) + margin < lasts;
+    const isFollowed = gave > 0 && age(heardAt, now) + margin < MOST_NOTICE;
+    const lasts = isFollowed && params.epochOf(round) <= params.epochOf(gave) + 1 ? DAY : this.#notice;
+    return age(askedAt, now) + margin < lasts;
   }
 
   /** Sees to it that every server is being asked which does not cover a round, and returns what to wait for, if any. */

@@ -144,6 +144,7 @@ export class Streams {
           this.#working.add(stream);
           if (data === HEARTBEAT) {
             const early = this.#dueIn(from) > 0;
+            this.handovers.noteHeartbeat(mirror, from);
             tell({ kind: "heartbeat", mirror, early });
             // If that read fails, the stream's word stands.
             if (!early && this.#restsOn(stream, from)) this.#checkLateness(stream, from, get).catch(() => {});
