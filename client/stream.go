@@ -113,6 +113,7 @@ func (s *stream) serve(ask follow.Action) error {
 		if err != nil {
 			return err
 		}
+		s.showSeals(count)
 		path := fmt.Sprintf("/v1/stream?from=%d&count=%d&role=%s", s.next, count, ask.Role)
 		if err := s.listen(path, count); err != nil {
 			return err
@@ -199,7 +200,10 @@ func (s *stream) listen(path string, count int) error {
 				return err
 			}
 			event = follow.Event{Kind: follow.Round, Round: s.next}
+			s.noteFollowed(s.server, s.next)
 			s.next++
+		} else if s.next <= s.feed.newest().Number+1 {
+			s.noteFollowed(s.server, 0)
 		}
 		s.feed.hear(s, event)
 		if !isRound && !event.Early && s.feed.restsOn(s, s.next) {
@@ -214,7 +218,6 @@ func (s *stream) listen(path string, count int) error {
 func (s *stream) takeIn(ctx context.Context, round uint64, text []byte) error {
 	digest := sha256.Sum256(bytes.TrimSpace(text))
 	if s.feed.hasHeard(round, digest) {
-		s.lineage.noteRound(s.server, round)
 		return nil
 	}
 	if err := s.screenRound(ctx, s.server, round, text); err != nil {
