@@ -268,7 +268,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
-| [AQ1](bugs/AQ1-paused-mirror-takes-a-fork.md) | A mirror that had been paused took a forged history, beside a prompt honest upstream | fixed in part | a tester |
+| [AQ1](bugs/AQ1-paused-mirror-takes-a-fork.md) | A mirror that had been paused took a forged history, beside a prompt honest upstream | fixed | a tester |
 | [AS1](bugs/AS1-proved-round-denied.md) | A mirror denied rounds that its upstream had just proved | fixed | a tester |
 | [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
 | [AW1](bugs/AW1-challenge-gives-a-false-conflict.md) | A server without keys could stop a client with a false conflict | fixed | a tester |
@@ -302,6 +302,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
 | [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | open | a review |
+| [FO1](bugs/FO1-member-hearing-by-a-fast-clock.md) | A member's hearing that was held by a fast clock counted as fresh for too long | fixed | a review |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
 | [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |
 | [AX5](bugs/AX5-runbook-tests-fail-by-chance.md) | Tests of the runbook's last step could fail on a busy machine | fixed | a tester |

@@ -44,7 +44,7 @@ type Config struct {
 	// Failed is told of each answer of a server that is refused as a lie, and of each
 	// server that does not give its newest state.
 	Failed func(*upstream.Server, error)
-	// Settle, if set, is called when a server's answer has come, before any certificate in it is
+	// Settle, if set, is called when a source's answer has come, before any certificate in it is
 	// checked. So it can have [Fetcher.SettleLineage] come first. If it fails, the answer is dropped.
 	Settle func() error
 }
@@ -258,6 +258,9 @@ func (f *Fetcher) report(s *source, err error) {
 
 // save checks an answer and stores it. Nothing urgent waits for the past.
 func (f *Fetcher) save(ctx context.Context, r *request, a *history.Answer) error {
+	if err := f.Settle(); err != nil {
+		return err
+	}
 	var put func() error
 	check := func(int) (err error) {
 		if err := ctx.Err(); err != nil {

@@ -35,7 +35,7 @@ func (f *Fetcher) SettleLineage(
 	if f.Store.HasTip() {
 		tip = f.Store.Head().Certified
 	}
-	ctx, stop := context.WithCancel(ctx)
+	hearing, stop := context.WithCancel(ctx)
 	defer stop()
 	patience := time.AfterFunc(lineageWait, stop)
 	defer patience.Stop()
@@ -69,9 +69,12 @@ func (f *Fetcher) SettleLineage(
 	var asking sync.WaitGroup
 	for i, name := range names {
 		keep := func(l *spec.Lineage) error { return extend(name, l) }
-		asking.Go(func() { failures[i] = readers[name](ctx, heard, keep) })
+		asking.Go(func() { failures[i] = readers[name](hearing, heard, keep) })
 	}
 	asking.Wait()
+	if err := ctx.Err(); err != nil {
+		return err // the sources have not had their time
+	}
 	var unheard []string
 	for i, name := range names {
 		// A source that contradicts what the store held before is only refused, like any other liar.

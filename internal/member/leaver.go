@@ -88,6 +88,9 @@ func (s *Services) copyByCall(ctx context.Context, name string) error {
 	if len(records) == 0 || opened.First > s.Chain.LastRound()-uint64(len(records)) {
 		return nil
 	}
+	if err := s.settle(); err != nil {
+		return err
+	}
 	height := history.Seals.At(s.Chain, opened.First+uint64(len(records))-1)
 	seal, putSeal := s.callForSeal(ctx, name, height)
 	if seal == nil {

@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -27,7 +28,8 @@ const (
 	lookAtClockEvery = 500 * time.Millisecond
 	// compareAgainAfter spares the peers of a member that takes block after block while it catches up.
 	compareAgainAfter = 10 * time.Second
-	// hearingLasts keeps a colluder's false handovers from making a member call everybody all through a halt.
+	// hearingLasts keeps a member from calling everybody for each height of its recovery from a halt,
+	// and for each false handover that a colluder sends. No committee retires and loses its keys so soon.
 	hearingLasts = 30 * time.Second
 )
 
@@ -61,14 +63,17 @@ func (s *Services) settleLineage(ctx context.Context) error {
 
 // settleAgain returns what settles the lineage of a running member, unless that has just been done. A failure is final.
 func (s *Services) settleAgain(ctx context.Context) func() error {
-	var mu sync.Mutex
-	var lastsUntil time.Time // by the wall clock, since the monotonic one stands still while a machine sleeps
+	turn := make(chan struct{}, 1) // a semaphore, which is held for seconds
+	var began time.Time            // by the wall clock, since the monotonic one stands still while a machine sleeps
 	var failure error
 	return func() error {
-		mu.Lock()
-		defer mu.Unlock()
-		if now := s.Now().Round(0); failure == nil && now.After(lastsUntil) && s.hasRunOut(s.store.Head().Certified) {
-			lastsUntil, failure = now.Add(hearingLasts), s.settleLineage(ctx)
+		turn <- struct{}{}
+		defer func() { <-turn }()
+		now := s.Now().Round(0)
+		// A hearing that seems to lie ahead was held by a fast clock, so nobody knows how old it is.
+		isFresh := !now.Before(began) && now.Sub(began) <= hearingLasts
+		if failure == nil && !isFresh && s.hasRunOut(s.store.Head().Certified) {
+			began, failure = now, s.settleLineage(ctx)
 		}
 		return failure
 	}
@@ -76,7 +81,7 @@ func (s *Services) settleAgain(ctx context.Context) func() error {
 
 // guardLineage defends a running member whose blocks run out, as when it is paused or cut off. Call it before Run.
 func (s *Services) guardLineage(ctx context.Context, g *errgroup.Group) {
-	s.changes.Settle = s.settleAgain(ctx)
+	s.settle = s.settleAgain(ctx)
 	head, known := s.store.Head(), s.Chain.Newest()
 	g.Go(func() error { return s.watchBlocks(ctx, head, known) })
 	g.Go(func() error {
@@ -222,6 +227,8 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 	for range names {
 		err := <-outcomes
 		switch {
+		case errors.As(err, new(history.StoreError)):
+			return err
 		case errors.Is(err, spec.ErrConflict):
 			unheard, contradicting = unheard-1, contradicting+1
 		case err == nil:
@@ -240,11 +247,19 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 
 // compareLineage calls a member until it has shown a lineage, or ctx ends. It returns how the last try went.
 func (s *Services) compareLineage(ctx context.Context, name string) error {
-	keep := func(l *spec.Lineage) error { return s.store.PutHandovers(l.Handovers...) }
+	keep := func(l *spec.Lineage) error {
+		if slices.ContainsFunc(l.Handovers, func(h *spec.Handover) bool { return !s.Chain.Knows(h) }) {
+			if err := s.settle(); err != nil {
+				return history.Stored(err) // which is no word of this peer's
+			}
+		}
+		return s.store.PutHandovers(l.Handovers...)
+	}
 	backoff := delay.Backoff{Min: time.Second, Max: 5 * time.Second}
 	for {
 		err := s.lineageOf(name, 0)(ctx, s.Chain, keep)
-		if err == nil || errors.Is(err, spec.ErrConflict) || !delay.Sleep(ctx, backoff.Next()) {
+		isFinal := err == nil || errors.Is(err, spec.ErrConflict) || errors.As(err, new(history.StoreError))
+		if isFinal || !delay.Sleep(ctx, backoff.Next()) {
 			return err
 		}
 	}

@@ -15,6 +15,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -252,9 +253,6 @@ func (l *linkedThief) Send(m wire.Message, to ...int) {
 
 // The thief shows no handover, but goes on with the blocks of a committee that has retired.
 func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
-	if known.Bug(t, "AQ1", "it stored a forged block") {
-		return
-	}
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	fork := chaintest.New(1, 7, truth.Params)
 	synctest.Test(t, func(t *testing.T) {
@@ -272,6 +270,75 @@ func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
 		s.fetcher.ReceiveHeight(1, thief.store.Head().Certified, false)
 		if err := g.Wait(); s.store.Head().Certified >= 40 {
 			t.Errorf("it stored a forged block (error: %v)", err)
+		}
+	})
+}
+
+// quickThief lets member-001 answer a call at once, and the others after 200 ms.
+type quickThief struct{ *lineages }
+
+func (q quickThief) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	if name != "member-001" {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return q.lineages.Call(ctx, name, m)
+}
+
+// The member doubts its lineage since its blocks have run out, and the thief is the first to answer the comparison.
+func TestAComparisonTakesNoHandoverBeforeAHearing(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	synctest.Test(t, func(t *testing.T) {
+		peers := allShow(truth)
+		peers.byName["member-001"] = fork
+		s := openAmong(t, truth, quickThief{peers})
+		chaintest.Must(0, s.doubt(unconfirmed))
+		g, ctx := errgroup.WithContext(t.Context())
+		s.guardLineage(ctx, g)
+		if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || s.Chain.Newest().Number > 0 || s.hasMark(contradicted) {
+			t.Errorf("it took committee %d, and ended with %v", s.Chain.Newest().Number, err)
+		}
+	})
+}
+
+// guarded runs a member's defence of its lineage until the test ends.
+func guarded(t *testing.T, s *Services) {
+	g, ctx := errgroup.WithContext(t.Context())
+	s.guardLineage(ctx, g)
+	t.Cleanup(func() { g.Wait() })
+}
+
+// The server has the genesis's keys, and goes on with that committee's blocks. It answers before any peer.
+func TestARunningMemberHearsItsPeersBeforeItTakesAServersBlock(t *testing.T) {
+	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), EpochsPerBlock: 1, RoundsPerEpoch: 2}
+	truth, fork := chaintest.Changing(1, p), chaintest.New(1, 7, p)
+	address, stop := apitest.Live(fork, fork.RoundsThrough(7))
+	defer stop()
+	s := openAmong(t, truth, allShow(truth))
+	guarded(t, s)
+	err := s.fetcher.CopyNewest(t.Context(), chaintest.Must(upstream.New(address)))
+	if s.store.Head().Certified > 0 {
+		t.Errorf("it stored the forged block of height %d (error: %v)", s.store.Head().Certified, err)
+	}
+}
+
+// One peer hangs, so each hearing takes its whole second. The first is held while the clock is a year fast.
+func TestAMembersHearingLastsThirtySecondsAndNoneBeforeItBegan(t *testing.T) {
+	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	synctest.Test(t, func(t *testing.T) {
+		peers := allShow(n)
+		peers.hung = "member-001"
+		s := openAmong(t, n, peers)
+		settle, right := s.settleAgain(t.Context()), s.Now()
+		for _, step := range []struct{ clock, wait time.Duration }{
+			{365 * 24 * time.Hour, time.Second}, {0, time.Second}, {time.Second, 0}, {30 * time.Second, 0}, {31 * time.Second, time.Second},
+		} {
+			s.Now = func() time.Time { return right.Add(step.clock) }
+			began := time.Now()
+			if err := settle(); err != nil || time.Since(began) != step.wait {
+				t.Errorf("at %v it waited for %v (error: %v)", step.clock, time.Since(began), err)
+			}
 		}
 	})
 }

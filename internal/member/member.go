@@ -137,7 +137,10 @@ func (m *member) run(ctx context.Context) error {
 	if private != nil {
 		g.Go(func() error { return api.ServeMetrics(ctx, private, registry) })
 	}
-	return g.Wait()
+	if err := g.Wait(); !errors.Is(err, context.Canceled) { // which a hearing of lineages gives if it is cut short
+		return err
+	}
+	return nil
 }
 
 // connect builds the mesh, which links needs before the services run.

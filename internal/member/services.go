@@ -77,6 +77,8 @@ type Services struct {
 	agreement atomic.Pointer[agreement] // nil unless the member has a seat at the next height
 	counts    order.Counts              // of all agreements
 	doubts    doubts                    // about the lineage
+	// settle is called before a block, a seal or a handover is taken, however it has come. See [Services.settleAgain].
+	settle func() error
 
 	// For the goroutine that follows the committees.
 	keyFolder    keyFolder
@@ -100,6 +102,7 @@ func OpenServices(cfg Config, transport Transport) (*Services, error) {
 	cfg.Seed = cmp.Or(cfg.Seed, mathrand.Uint64())
 	s := &Services{Config: cfg, transport: transport, roster: roster.New()}
 	s.doubts.raised = make(chan struct{}, 1)
+	s.settle = func() error { return nil }
 	s.lock = flock.New(filepath.Dir(cfg.Record), flock.SetFlag(os.O_RDONLY)) // a file for the lock could be damaged
 	if err := s.loadKeys(); err != nil {
 		return nil, err
@@ -174,6 +177,7 @@ func (s *Services) build() error {
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
 		WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
+		Settle: func() error { return s.settle() },
 	})
 	if err := s.updateAgreement(head); err != nil {
 		return err
@@ -187,6 +191,7 @@ func (s *Services) build() error {
 	s.fetcher = fetch.New(fetch.Config{
 		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
 		Seed: s.Seed + 1, Log: s.Log, Now: s.Now, Failed: fetch.WarnOf(s.Log),
+		Settle: func() error { return history.Stored(s.settle()) }, // which ends the member, and blames no source
 	})
 	s.monitor = monitor.New(monitor.Config{
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,

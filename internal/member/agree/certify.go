@@ -27,7 +27,7 @@ type certifying struct {
 func (m *Machine) signaturesSize() int { return m.Committee.EpochsPerBlock * curve.G1Size }
 
 func (h *height) certify() error {
-	if h.contradictsHandover() {
+	if h.isOverruled() {
 		return nil
 	}
 	if h.certifying == nil && h.decided {
@@ -55,15 +55,19 @@ func (h *height) certify() error {
 			return nil
 		}
 	}
+	// Thieves of a retired quorum's keys can hold a whole agreement with a member that has slept.
+	if err := h.Settle(); err != nil || h.isOverruled() {
+		return err
+	}
 	return h.finish(c)
 }
 
-// contradictsHandover reports whether the lineage shows another block at this height than the value's,
-// as when a member returns with its handover just after a resume. The store would refuse the value's block.
-func (h *height) contradictsHandover() bool {
+// isOverruled reports whether the lineage leaves no room for the value's block. It may show another at this height, as
+// when a member returns with its handover just after a resume. Or the committee hands over at a later height. Its keys
+// may then have been stolen since, so this block must be fetched, and proved by the one after it.
+func (h *height) isOverruled() bool {
 	next := h.Committee.Chain().Committee(h.Committee.Number + 1)
-	return next != nil && next.Since == h.Committee.FirstEpoch(h.number+1) &&
-		next.Handover().Header.Hash() != h.value.Header()
+	return next != nil && next.Handover().Header.Hash() != h.value.Header()
 }
 
 // signHeaders signs only a block that it has just read from the disk, so that a

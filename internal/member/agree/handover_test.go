@@ -2,6 +2,7 @@ package agree
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -101,6 +102,24 @@ func TestNoOtherBlockIsCertifiedOnceAHandoverOfItsHeightIsKnown(t *testing.T) {
 	for _, m := range c.members {
 		if m.Head().Certified != 0 {
 			t.Errorf("member %d has stored a block that its lineage contradicts", m.id)
+		}
+	}
+}
+
+// The members are given a whole agreement by keys that have retired, and learn of that only when they hear their peers.
+func TestNoAgreedBlockIsStoredIfTheHearingShowsThatItsCommitteeHasRetired(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{EpochsPerBlock: 1})
+	c := newCluster(t, net, 1)
+	hear := sync.OnceValue(func() error { net.Change(3, spec.Changes{Renewals: net.Renew(3, 3)}); return nil })
+	for _, m := range c.members {
+		m.machine.Settle = hear
+	}
+	if c.run(time.Minute); len(c.decisions) != 1 {
+		t.Fatal("no block was decided")
+	}
+	for _, m := range c.members {
+		if m.Head().Certified != 0 {
+			t.Errorf("member %d has stored a block of a retired committee", m.id)
 		}
 	}
 }
