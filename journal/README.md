@@ -301,7 +301,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address use up nginx's ports to a mirror | open | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
-| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | open | a review |
+| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed | a review |
 | [FO1](bugs/FO1-member-hearing-by-a-fast-clock.md) | A member's hearing that was held by a fast clock counted as fresh for too long | fixed | a review |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
 | [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |

@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -19,14 +20,21 @@ const lineageWait = time.Second
 // A LineageReader passes one source's handovers to keep, which checks them and extends c.
 type LineageReader func(ctx context.Context, c *spec.Chain, keep func(*spec.Lineage) error) error
 
+// A Witness is a source that has a say on the lineage.
+type Witness struct {
+	Lineage LineageReader
+	// NewestSeals returns an answer that ends with the source's newest seal, unchecked, or nil.
+	NewestSeals func(context.Context) *history.Answer
+}
+
 // SettleLineage hears the lineages of all servers, and of some peers by name, before it stores any. It is for a store
 // whose blocks have run out. Its newest committee may have retired long ago, and a thief of those keys could otherwise
 // give it a false history for good, just by answering first. It fails if two sources prove different
 // histories. Before it stores one, it tells note, if that is set, who has had no say on what follows which committee.
 func (f *Fetcher) SettleLineage(
-	ctx context.Context, peers map[string]LineageReader, note func(unheard []string, committee uint64) error,
+	ctx context.Context, peers map[string]Witness, note func(unheard []string, committee uint64) error,
 ) error {
-	heard, err := copyOf(f.Chain)
+	heard, err := copyOf(f.Chain, f.Chain.Newest())
 	if err != nil {
 		return err
 	}
@@ -59,32 +67,41 @@ func (f *Fetcher) SettleLineage(
 		}
 		return nil
 	}
-	readers := map[string]LineageReader{}
-	maps.Copy(readers, peers)
+	witnesses := map[string]Witness{}
+	maps.Copy(witnesses, peers)
 	for _, s := range f.Servers {
-		readers[s.URL] = s.Lineage
+		witnesses[s.URL] = Witness{s.Lineage, func(ctx context.Context) *history.Answer { return newestSeal(ctx, s, heard) }}
 	}
-	names := slices.Sorted(maps.Keys(readers))
+	names := slices.Sorted(maps.Keys(witnesses))
 	failures := make([]error, len(names))
 	var asking sync.WaitGroup
 	for i, name := range names {
 		keep := func(l *spec.Lineage) error { return extend(name, l) }
-		asking.Go(func() { failures[i] = readers[name](hearing, heard, keep) })
+		asking.Go(func() { failures[i] = witnesses[name].Lineage(hearing, heard, keep) })
 	}
 	asking.Wait()
-	if err := ctx.Err(); err != nil {
-		return err // the sources have not had their time
-	}
 	var unheard []string
 	for i, name := range names {
 		// A source that contradicts what the store held before is only refused, like any other liar.
 		conflict, ok := errors.AsType[*spec.ConflictError](failures[i])
 		if ok && conflict.Committee >= known {
-			return fmt.Errorf("%s and %s prove different histories: %w; nothing was stored, so ask the members' operators "+
-				"which is true, and leave out the sources that have the other", name, firstToShow[conflict.Committee], conflict)
+			return differentHistories(name, firstToShow[conflict.Committee], conflict)
 		}
 		if failures[i] != nil && !errors.Is(failures[i], spec.ErrConflict) {
 			unheard = append(unheard, name)
+		}
+		if failures[i] != nil {
+			delete(witnesses, name)
+		}
+	}
+	seals := askForSeals(ctx, witnesses)
+	if err := ctx.Err(); err != nil {
+		return err // the sources have not had their time
+	}
+	if heard.Newest().Number > known {
+		heard, err = seals.weigh(heard, firstToShow[heard.Newest().Number-1], peers)
+		if err != nil {
+			return err
 		}
 	}
 	if note != nil {
@@ -92,13 +109,18 @@ func (f *Fetcher) SettleLineage(
 			return err
 		}
 	}
-	return f.Store.PutHandovers(heard.Handovers(known + 1)...)
+	if err := f.Store.PutHandovers(heard.Handovers(known + 1)...); err != nil {
+		return err
+	}
+	// The chain now refuses any handover that this seal contradicts, so nothing is gained by showing one only later.
+	firstProved(f.Chain, seals.fitting(f.Chain))
+	return nil
 }
 
-// copyOf returns a chain that can be extended without changing c.
-func copyOf(c *spec.Chain) (*spec.Chain, error) {
+// copyOf returns a chain that can be extended without changing c, and that ends with one of its committees.
+func copyOf(c *spec.Chain, last *spec.Committee) (*spec.Chain, error) {
 	chain := c.AtGenesis()
-	for _, h := range c.Handovers(1) {
+	for _, h := range c.Handovers(1)[:last.Number] {
 		if err := chain.Recall(h); err != nil {
 			return nil, err
 		}

@@ -30,7 +30,7 @@ func twoHistories() (truth, fork *chaintest.Network) {
 	return truth, fork
 }
 
-// showLineage returns an address that answers every call with a network's handovers.
+// showLineage returns an address that answers calls for a network's handovers.
 func showLineage(t *testing.T, n *chaintest.Network) string {
 	listener := apitest.Listen()
 	m := chaintest.Must(mesh.New(mesh.Config{
@@ -38,7 +38,11 @@ func showLineage(t *testing.T, n *chaintest.Network) string {
 		Deliver: func(context.Context, int, mesh.Lane, []byte) error { return nil },
 		Linked:  func(context.Context, int) {},
 		Answer: func(data []byte) []byte {
-			answer := &wire.Lineage{After: chaintest.Must(wire.Parse(data)).(*wire.WantLineage).After}
+			want, ok := chaintest.Must(wire.Parse(data)).(*wire.WantLineage)
+			if !ok {
+				return nil
+			}
+			answer := &wire.Lineage{After: want.After}
 			for _, h := range n.Handovers(answer.After + 1) {
 				answer.Handovers = append(answer.Handovers, h.Bytes())
 			}

@@ -45,12 +45,16 @@ func (s *Services) settleLineage(ctx context.Context) error {
 		return nil
 	}
 	known := s.Chain.Newest().Number
-	readers := map[string]fetch.LineageReader{}
+	peers := map[string]fetch.Witness{}
 	for _, name := range s.contacts() {
-		readers[name] = s.lineageOf(name, known)
+		newestSeals := func(ctx context.Context) *history.Answer {
+			answer, _ := s.callForHistory(ctx, name, history.Seals, store.Span{First: 1, End: history.Endless})
+			return answer
+		}
+		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals}
 	}
-	err := s.fetcher.SettleLineage(ctx, readers, func(unheard []string, _ uint64) error {
-		if len(unheard) <= spec.Faults(len(readers)) {
+	err := s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
+		if len(unheard) <= spec.Faults(len(peers)) {
 			return nil
 		}
 		return s.doubt(unconfirmed)

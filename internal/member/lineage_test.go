@@ -27,7 +27,8 @@ import (
 type lineages struct {
 	stubTransport
 	byName map[string]*chaintest.Network
-	hung   string // the one whose calls never end
+	hung   string                        // the one whose calls never end
+	sealed map[*chaintest.Network]uint64 // the height of each chain's newest seal, if it has one
 }
 
 func (l *lineages) Send(wire.Message, ...int) {}
@@ -40,6 +41,13 @@ func (l *lineages) Call(ctx context.Context, name string, m wire.Message) (wire.
 	net := l.byName[name]
 	if net == nil {
 		return nil, errors.New("it is down")
+	}
+	if want, ok := m.(*wire.WantHistory); ok {
+		answer := &wire.History{Want: history.Want(*want), First: l.sealed[net]}
+		if answer.First > 0 {
+			answer.Records = net.Seal(answer.First).Bytes()
+		}
+		return answer, nil
 	}
 	answer := &wire.Lineage{After: m.(*wire.WantLineage).After}
 	if rest := net.Handovers(answer.After + 1); len(rest) > 0 {
@@ -361,20 +369,48 @@ func TestOneThiefCannotEndAMemberWithAShortListOfPeers(t *testing.T) {
 	}
 }
 
-// A colluder kept a certified handover to itself, and a resume put a block without one in its place. All peers are prompt.
-func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
-	if known.Bug(t, "AQ5", "it took the replaced handover") {
-		return
-	}
-	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
-	hidden := chaintest.New(1, 7, truth.Params)
+// replacedHandover returns seven prompt peers. Of those, member-001 has kept a certified handover of
+// height 2 to itself. A resume has put a block without one in its place, and the others have gone on from that.
+func replacedHandover() (truth, hidden *chaintest.Network, peers *lineages) {
+	truth = chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	hidden = chaintest.New(1, 7, truth.Params)
 	hidden.Change(2, spec.Changes{Renewals: hidden.Renew(2, 0)})
-	synctest.Test(t, func(t *testing.T) {
-		peers := allShow(truth)
-		peers.byName["member-001"] = hidden
-		s := openAmong(t, truth, peers)
-		if err := s.settleLineage(t.Context()); s.Chain.Newest().Number > 0 {
-			t.Errorf("it took the replaced handover (error: %v)", err)
+	peers = allShow(truth)
+	peers.byName["member-001"], peers.sealed = hidden, map[*chaintest.Network]uint64{truth: 9, hidden: 1}
+	return truth, hidden, peers
+}
+
+// The colluder shows its handover in the hearing, or only after it.
+func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
+	for _, inTheHearing := range []bool{true, false} {
+		truth, hidden, peers := replacedHandover()
+		if !inTheHearing {
+			peers.byName["member-001"] = truth
 		}
-	})
+		synctest.Test(t, func(t *testing.T) {
+			s := openAmong(t, truth, peers)
+			if err := s.settleLineage(t.Context()); err != nil {
+				t.Errorf("one colluder ended it: %v", err)
+			}
+			if err := s.store.PutHandovers(hidden.Handovers(1)...); s.Chain.Newest().Number > 0 {
+				t.Errorf("it took the replaced handover (error: %v)", err)
+			}
+		})
+	}
+}
+
+// Two deny the handover, and they could be thieves. Their word counts for nothing once its committee has certified a block.
+func TestNoMoreThanCanColludeCannotOutvoteAHandover(t *testing.T) {
+	for _, sealed := range []uint64{1, 2} {
+		without, with, peers := replacedHandover()
+		peers.byName, peers.sealed[with] = allShow(with).byName, sealed
+		peers.byName["member-002"], peers.byName["member-003"] = without, without
+		synctest.Test(t, func(t *testing.T) {
+			s := openAmong(t, with, peers)
+			err, tookOffice := s.settleLineage(t.Context()), sealed == 2
+			if (s.Chain.Newest().Number == 1) != tookOffice || errors.Is(err, spec.ErrConflict) == tookOffice {
+				t.Errorf("with seal %d, it knows committee %d (error: %v)", sealed, s.Chain.Newest().Number, err)
+			}
+		})
+	}
 }

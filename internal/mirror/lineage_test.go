@@ -167,6 +167,25 @@ func TestAnEmptyMirrorChoosesNeitherOfTwoLineages(t *testing.T) {
 	}
 }
 
+// One upstream has kept a certified handover to itself, and a resume has put a block without one in its place.
+func TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts(t *testing.T) {
+	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
+	truth, hidden := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
+	hidden.Change(3, spec.Changes{Renewals: hidden.Renew(3, 0)})
+	member, stopMember := apitest.Live(truth, truth.RoundsThrough(7))
+	defer stopMember()
+	colluder, stopColluder := apitest.Live(hidden, hidden.RoundsThrough(2))
+	defer stopColluder()
+	c := config(t.TempDir(), nil, colluder, member)
+	c.Hash = truth.Hash()
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	defer cancel()
+	err := mirror.Run(ctx, c)
+	if said := fmt.Sprint(err); !errors.Is(err, spec.ErrConflict) || !strings.Contains(said, colluder) || !strings.Contains(said, member) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 // The honest upstream gives no lineage until the mirror has taken the thieves' history.
 func TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt(t *testing.T) {
 	for _, handOver := range []bool{false, true} {

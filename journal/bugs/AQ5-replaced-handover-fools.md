@@ -1,11 +1,30 @@
 # AQ5: A handover that a resume replaced fools an empty member
 
-**State:** open. **Found by:** a review. **Test:** `TestAHandoverThatAResumeReplacedFoolsNoEmptyMember`
+**State:** fixed. **Found by:** a review. **Test:** `TestAHandoverThatAResumeReplacedFoolsNoEmptyMember`, `TestNoMoreThanCanColludeCannotOutvoteAHandover`, `TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts`
 
 **How it showed.** In a test, six prompt peers showed no handover, and one showed a certified one. The empty member took it. The test plays no `resume`, but gives the answers that would follow one.
-By reading, a mirror does the same, and a server does not start if the honest sources show a different handover ([J9](J9-empty-mirror-first-lineage.md)).
+A mirror did the same.
+
+By reading, the stricter `resume` does not rule this out. Colluders keep their own signatures back, so that they alone hold the certificate, and the honest signers then lose their records.
+No honest server has the handover ([F4](F4-resume-ignores-the-lineage.md)), and no reader has a seal that names its block ([AX3](AX3-resume-trusts-a-cut-off-mirror.md)), so every check passes.
 
 **Cause.** A resume can have a second block certified at one height ([X7](X7-lost-handover-returns.md)), and the first certificate stays valid. A source that shows no handover counts as one that is behind.
 
-**Why it is open.** No code was tried. A peer's later block would contradict the handover, but a thief of retired keys shows just such a block against a true handover.
-Telling the two apart needs a certified record of each resume, which is a change of format.
+**Fix** (`internal/fetch/replaced.go`). A hearing of lineages now also asks each source that has answered for its newest seal.
+A later seal without the handover contradicts it, but a thief of retired keys can show just such a seal against a true one. What tells them apart is the next committee:
+the old one retires only once that has certified a block, and that of a replaced handover never has.
+
+- If a seal shows that the new committee has taken office, the handover is taken, as before.
+- Otherwise, if a valid seal contradicts it and more than f of a member's peers show such seals, one of them is honest. The member leaves the handover out, and goes on.
+- If fewer do, or the server is a mirror or `restore`, whose sources may all lie but one, nothing shows which is true. It stores nothing, and ends with an error that names both sources.
+- The newest valid seal is also checked on the server's own chain, which then refuses any handover that it contradicts. So a colluder gains nothing by waiting until the hearing is over.
+
+**Cost.** No format has changed. A hearing takes one more call to each peer, and two more requests to each server. A source that answers for its lineage and then hangs adds a second.
+Whoever holds a replaced handover keeps an empty mirror that lists it from starting, until the operator leaves it out, as a thief does in [J9](J9-empty-mirror-first-lineage.md).
+The same goes for a member if the true chain has since had a handover of its own. The load of these calls was not measured at 120 members.
+
+**What it does not reach.** An honest source must show, within its second, the seal of the block that replaced the handover's, or a later one. That seal exists one height after the resume.
+A server whose blocks have not run out holds no hearing, so one that was away for just that height can still be given the handover first. It then takes no part, as in [X7](X7-lost-handover-returns.md).
+And if the hidden committee has certified a block too, the chain has forked over several heights, which is [M1](M1-old-disk-fork.md).
+
+**Run.** The three tests fail without the fix. No resume was played on real processes for it.
