@@ -238,15 +238,26 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 		case err == nil:
 			unheard--
 		}
-		if contradicting > faults {
+		if errors.Is(err, spec.ErrConflict) && contradicting > s.bearable(len(names), err) {
 			return errors.Join(s.contradiction(), s.setMark(contradicted))
 		}
-		if contradicting+unheard <= faults {
+		if contradicting+unheard <= faults || unheard == 0 {
 			s.dropDoubts(raised)
 			break
 		}
 	}
 	return nil
+}
+
+// bearable returns how many of the listed peers may contradict a member. That is the f of the committee at which the
+// histories part, since both sides vouch for that one. But if the list is too short, and has f colluders, its other
+// peers must still be able to end a member that is fooled.
+func (s *Services) bearable(listed int, contradiction error) int {
+	faults := 0
+	if conflict, ok := errors.AsType[*spec.ConflictError](contradiction); ok {
+		faults = s.Chain.Committee(conflict.Committee).Faults()
+	}
+	return max(spec.Faults(listed), min(faults, listed-faults-1))
 }
 
 // compareLineage calls a member until it has shown a lineage, or ctx ends. It returns how the last try went.

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -351,7 +352,35 @@ func TestAMembersHearingLastsThirtySecondsAndNoneBeforeItBegan(t *testing.T) {
 	})
 }
 
-// Of seven members two may collude, but the list names only three. The member holds the true lineage.
+// confirmAmong has a member of seven, of which two may collude, confirm a lineage with a short list of peers.
+func confirmAmong(t *testing.T, held, other *chaintest.Network, agreeing, contradicting int) (*Services, error) {
+	peers := &lineages{byName: map[string]*chaintest.Network{}}
+	var names []string
+	for i, n := range append(slices.Repeat([]*chaintest.Network{held}, agreeing), slices.Repeat([]*chaintest.Network{other}, contradicting)...) {
+		names = append(names, fmt.Sprintf("member-%03d", i))
+		peers.byName[names[i]] = n
+	}
+	s := openAmong(t, held, peers)
+	s.Contacts = func() []string { return names }
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(held.Handovers(1)...), s.doubt(unconfirmed)))
+	return s, s.confirmLineage(t.Context())
+}
+
+func TestAShortListOfPeersDoesNotLowerHowManyMayCollude(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	if s, err := confirmAmong(t, truth, fork, 3, 2); err != nil || s.hasMark(unconfirmed) {
+		t.Errorf("beside two thieves it still doubts, or has ended with %v", err)
+	}
+	for honest := 1; honest <= 3; honest++ {
+		if _, err := confirmAmong(t, fork, truth, 2, honest); !errors.Is(err, spec.ErrConflict) {
+			t.Errorf("fooled by two thieves, beside %d honest peers, it gave %v", honest, err)
+		}
+	}
+}
+
+// The member holds the true lineage. It sees just what one would that two thieves had fooled, and that one must end.
 func TestOneThiefCannotEndAMemberWithAShortListOfPeers(t *testing.T) {
 	if known.Bug(t, "AQ4", "one thief ended it") {
 		return
@@ -359,12 +388,7 @@ func TestOneThiefCannotEndAMemberWithAShortListOfPeers(t *testing.T) {
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	fork := chaintest.New(1, 7, truth.Params)
 	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
-	peers := allShow(truth)
-	peers.byName["member-001"] = fork
-	s := openAmong(t, truth, peers)
-	s.Contacts = func() []string { return []string{"member-001", "member-002", "member-003"} }
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(truth.Handovers(1)...), s.doubt(unconfirmed)))
-	if err := s.confirmLineage(t.Context()); err != nil {
+	if _, err := confirmAmong(t, truth, fork, 2, 1); err != nil {
 		t.Errorf("one thief ended it: %v", err)
 	}
 }
