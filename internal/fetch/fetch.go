@@ -47,6 +47,9 @@ type Config struct {
 	// Settle, if set, is called when a source's answer has come, before any certificate in it is
 	// checked. So it can have [Fetcher.SettleLineage] come first. If it fails, the answer is dropped.
 	Settle func() error
+	// HearAnew, if set, is called after Settle, before a block, seal or handover is checked that would
+	// move the store on. So it can have [Fetcher.HearLineages] come first, whatever the clock says.
+	HearAnew func(handover bool) error
 }
 
 // A Member is the member that a fetcher works for, and its way to its peers. No method may block.
@@ -105,6 +108,9 @@ func New(c Config) *Fetcher {
 	c.Cores = max(1, c.Cores)
 	if c.Settle == nil {
 		c.Settle = func() error { return nil }
+	}
+	if c.HearAnew == nil {
+		c.HearAnew = func(bool) error { return nil }
 	}
 	f := &Fetcher{Config: c, wake: make(chan struct{}, 1), cores: make(chan struct{}, c.Cores)}
 	f.checker.Chain, f.checker.Store, f.checker.Now = c.Chain, c.Store, c.Now
@@ -260,6 +266,11 @@ func (f *Fetcher) report(s *source, err error) {
 func (f *Fetcher) save(ctx context.Context, r *request, a *history.Answer) error {
 	if err := f.Settle(); err != nil {
 		return err
+	}
+	if part := r.want.Part; part == history.Blocks || (part == history.Seals && r.want.End > f.Store.Head().Sealed+1) {
+		if err := f.HearAnew(false); err != nil {
+			return err
+		}
 	}
 	var put func() error
 	check := func(int) (err error) {

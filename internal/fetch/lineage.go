@@ -34,6 +34,18 @@ type Witness struct {
 func (f *Fetcher) SettleLineage(
 	ctx context.Context, peers map[string]Witness, note func(unheard []string, committee uint64) error,
 ) error {
+	return f.hear(ctx, peers, note, true)
+}
+
+// HearLineages is [Fetcher.SettleLineage] with the servers alone, for
+// a caller that will settle it before any later handover. That mostly saves asking for seals.
+func (f *Fetcher) HearLineages(ctx context.Context, note func(unheard []string, committee uint64) error) error {
+	return f.hear(ctx, nil, note, false)
+}
+
+func (f *Fetcher) hear(
+	ctx context.Context, peers map[string]Witness, note func([]string, uint64) error, handoverMayFollow bool,
+) error {
 	heard, err := copyOf(f.Chain, f.Chain.Newest())
 	if err != nil {
 		return err
@@ -94,7 +106,10 @@ func (f *Fetcher) SettleLineage(
 			delete(witnesses, name)
 		}
 	}
-	seals := askForSeals(ctx, witnesses)
+	var seals sealsShown
+	if handoverMayFollow || heard.Newest().Number > known {
+		seals = askForSeals(ctx, witnesses)
+	}
 	if err := ctx.Err(); err != nil {
 		return err // the sources have not had their time
 	}

@@ -262,6 +262,19 @@ func (l *linkedThief) Send(m wire.Message, to ...int) {
 
 // The thief shows no handover, but goes on with the blocks of a committee that has retired.
 func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
+	offerForgedBlock(t, time.Hour)
+}
+
+// By its clock, which stood still with its machine, the member's blocks have not run out.
+func TestAMemberThatWakesWithItsClockUnmovedHearsItsPeers(t *testing.T) {
+	if known.Bug(t, "FO2", "it stored a forged block") {
+		return
+	}
+	offerForgedBlock(t, -time.Second)
+}
+
+// offerForgedBlock has a thief reach an empty member first, whose clock stands so long after the first round.
+func offerForgedBlock(t *testing.T, clock time.Duration) {
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	fork := chaintest.New(1, 7, truth.Params)
 	synctest.Test(t, func(t *testing.T) {
@@ -270,7 +283,7 @@ func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
 		defer thief.store.Close()
 		apitest.PutSeal(fork, thief.store, 40)
 		s := openAmong(t, truth, thief)
-		thief.victim = s
+		thief.victim, s.Now = s, func() time.Time { return truth.Due(1).Add(clock) }
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		g, ctx := errgroup.WithContext(ctx)

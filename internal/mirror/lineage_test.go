@@ -258,23 +258,29 @@ type sleeper struct {
 }
 
 func startAsleep(t *testing.T, c mirror.Config, truth *chaintest.Network) *sleeper {
+	return startAsleepAt(t, c, truth, func(awake bool) time.Time {
+		if awake {
+			return time.Now()
+		}
+		return truth.Due(0).Add(-time.Second)
+	})
+}
+
+func startAsleepAt(t *testing.T, c mirror.Config, truth *chaintest.Network, clock func(awake bool) time.Time) *sleeper {
 	s := &sleeper{running: running{t: t, url: "http://" + c.Listener.Addr().String()}, ended: make(chan error, 1)}
 	var follows atomic.Bool
 	for i, u := range c.Upstreams {
-		c.Upstreams[i] = chaintest.Must(upstream.New(proxy(t, u.URL, func(_ *http.Request, body []byte) []byte {
-			follows.Store(true)
+		c.Upstreams[i] = chaintest.Must(upstream.New(proxy(t, u.URL, func(r *http.Request, body []byte) []byte {
+			if !strings.HasSuffix(r.URL.Path, "/lineage") { // so any hearing of its start is over
+				follows.Store(true)
+			}
 			if s.awake.Load() && !s.muted[i].Load() {
 				return body
 			}
 			return nil
 		})))
 	}
-	c.Chain, c.Now = truth.AtGenesis(), func() time.Time {
-		if s.awake.Load() {
-			return time.Now()
-		}
-		return truth.Due(0).Add(-time.Second)
-	}
+	c.Chain, c.Now = truth.AtGenesis(), func() time.Time { return clock(s.awake.Load()) }
 	apitest.Background(t, func(ctx context.Context) error {
 		ctx, stop := context.WithTimeout(ctx, time.Minute)
 		defer stop()
@@ -308,5 +314,29 @@ func TestAMirrorThatWakesBetweenTwoLineagesEnds(t *testing.T) {
 		if err := <-m.ended; !errors.Is(err, spec.ErrConflict) {
 			t.Errorf("it ended with %v", err)
 		}
+	}
+}
+
+// The mirror's machine is frozen while its blocks are current, or just after a hearing, and wakes with its clock where
+// it was. The thief goes on with the blocks of a committee that has retired meanwhile. If the mirror has checked one of
+// the thief's rounds before it hears of that, it ends.
+func TestAMirrorThatWakesWithItsClockUnmovedHearsEveryLineage(t *testing.T) {
+	for name, round := range map[string]uint64{"with its blocks current": 0, "in a halt": 1} {
+		t.Run(name, func(t *testing.T) {
+			c, truth := startBesideThieves(t, false, 100*time.Millisecond)
+			began, last := time.Now(), truth.RoundsThrough(7)
+			m := startAsleepAt(t, c, truth, func(bool) time.Time { return truth.Due(round).Add(time.Since(began)) })
+			m.awake.Store(true)
+			apitest.Eventually(t, "it serves the round or ends", func() bool {
+				got := apitest.Get(fmt.Sprint(m.url, "/v1/rounds/", last))
+				if got.Status == 200 && !bytes.Equal(got.Body, truth.Open(last).JSON()) {
+					t.Error("the mirror serves the thieves' round")
+				}
+				return got.Status == 200 || len(m.ended) > 0
+			})
+			if len(m.ended) > 0 && !errors.Is(<-m.ended, spec.ErrConflict) {
+				t.Error("it ended, but not for the conflict")
+			}
+		})
 	}
 }

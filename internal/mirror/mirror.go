@@ -78,6 +78,8 @@ type mirror struct {
 	absentees *absentees
 	hearing   hearing
 
+	forBlocks, forHandovers newHearings
+
 	nextCheck  nextCheck
 	checks     singleflight.Group // honest upstreams send the same bytes
 	openingsMu sync.Mutex         // held to append
@@ -157,16 +159,23 @@ func (m *mirror) run(stop context.Context) error {
 	m.choice = newChoice(ordered, m.metrics.chosen)
 	following, stopFollowing := context.WithCancel(context.WithoutCancel(stop))
 	group, ctx := errgroup.WithContext(following)
+	orEnd := func(hearing error) error {
+		if hearing != nil { // which ends the mirror, and is not the fault of the answer that waits
+			group.Go(func() error { return hearing })
+			<-ctx.Done()
+		}
+		return ctx.Err()
+	}
 	m.fetcher = fetch.New(fetch.Config{
 		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log, Now: m.Now,
 		Cores:  runtime.GOMAXPROCS(0) / 2, // so that half are left for readers
 		Failed: func(s *upstream.Server, err error) { m.noteFailure(sources[s], "invalid", err, true) },
-		Settle: func() error {
-			if err := m.settleLineage(ctx); err != nil { // which ends the mirror, and is not the fault of this answer
-				group.Go(func() error { return err })
-				<-ctx.Done()
+		Settle: func() error { return orEnd(m.settleLineage(ctx)) },
+		HearAnew: func(handover bool) error {
+			if handover {
+				return orEnd(m.forHandovers.run(func() error { return m.fetcher.SettleLineage(ctx, nil, m.absentees.add) }))
 			}
-			return ctx.Err()
+			return orEnd(m.forBlocks.run(func() error { return m.fetcher.HearLineages(ctx, m.absentees.add) }))
 		},
 	})
 	serving, stopServing := context.WithCancel(ctx)

@@ -24,7 +24,7 @@ Whoever holds a replaced handover keeps an empty mirror that lists it from start
 The same goes for a member if the true chain has since had a handover of its own. The load of these calls was not measured at 120 members.
 
 **What it does not reach.** An honest source must show, within its second, the seal of the block that replaced the handover's, or a later one. That seal exists one height after the resume.
-A server whose blocks have not run out holds no hearing, so one that was away for just that height can still be given the handover first. It then takes no part, as in [X7](X7-lost-handover-returns.md).
+A member whose blocks have not run out holds no hearing, so one that was away for just that height can still be given the handover first. It then takes no part, as in [X7](X7-lost-handover-returns.md).
 And if the hidden committee has certified a block too, the chain has forked over several heights, which is [M1](M1-old-disk-fork.md).
 
 **Run.** The three tests fail without the fix. No resume was played on real processes for it.

@@ -10,4 +10,4 @@ A hearing that was held while its clock was a year fast would have counted as fr
 **Fix.** A hearing that seems to lie ahead is not fresh. That costs one more hearing after a clock is set back.
 
 **Run.** The test checks that rule alone, and fails without the bound. One attempt to show the forgery with a whole mirror did not: that mirror served the true round even without the fix.
-The review also thinks that a machine which wakes with its clock still at the time of its pause holds no hearing. That has not been tried.
+The review also thinks that a machine which wakes with its clock still at the time of its pause holds no hearing. That is [FO2](FO2-frozen-clock-holds-no-hearing.md).
