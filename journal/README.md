@@ -145,7 +145,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [K10](bugs/K10-flipped-bit-ends-member.md) | One flipped bit in an old key file ended a running member | fixed | a tester |
 | [K11](bugs/K11-months-read-as-minutes.md) | A mirror that was to keep shares for "6m" kept them for six minutes | fixed | a tester |
 | [C1](bugs/C1-moved-keys-folder.md) | Taking a seat back on the same server erased the new keys | fixed | a tester |
-| [C2](bugs/C2-motion-without-a-quorum.md) | One member could carry a motion that submit had refused, and end the chain | fixed in part | a tester |
+| [C2](bugs/C2-motion-without-a-quorum.md) | One member could carry a motion that submit had refused, and end the chain | fixed | a tester |
 | [C3](bugs/C3-term-from-a-server.md) | One lying upstream put the renewal after a theft off by a term | fixed | a tester |
 | [C4](bugs/C4-alarm-ends.md) | The alarm for a stolen seat ended by itself | fixed | a tester |
 | [C5](bugs/C5-leaver-keeps-keys.md) | A leaver that was down for a short while never erased its keys | fixed | a tester |

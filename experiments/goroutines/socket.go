@@ -77,4 +77,4 @@ func (s *blocking) announce() {
 func (s *blocking) shutdown() { s.Close() }
 
 func (*blocking) unsent() int    { return 0 }
-func (*blocking) discardUnsent() {}
+func (*blocking) resetOnClose() {}

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -70,6 +71,23 @@ func TestAnOperatorTakesItsSeatBackFromAThief(t *testing.T) {
 		t.Errorf("the thief has links, and round %d", r.Round)
 	}
 	b.wantRounds(1, first, owner)
+}
+
+// With one of four down, the five would need their newcomer for a quorum. Only it knows the others' addresses.
+func TestAnAdditionWaitsForANewcomerThatNobodyCanCall(t *testing.T) {
+	t.Parallel()
+	b, all := newBeacon(t, func(m *machine) { m.knows = []string{"b", "d", "f", "h"} })
+	all[3].stop()
+	live, newcomer := all[:3], b.newMachine("a")
+	b.wantRounds(1, 1, live...)
+	all[0].move(spec.Motion{}, newcomer)
+	b.until("the motion waited", func() bool {
+		return slices.ContainsFunc(all[1].status().Requests, func(r status.Request) bool { return strings.Contains(r.What, "waits") })
+	})
+	b.wantNewBlocks(live...)
+	newcomer.start()
+	newcomer.awaitCommittee(1)
+	b.wantNewBlocks(append(live, newcomer)...)
 }
 
 // Every seat but the sleeper's changes hands, so that it wakes to find no key that it knows.

@@ -56,6 +56,10 @@ var routes = indexRoutes([]route{
 	{&wire.WantLineage{}, toChanges, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.CatchUp)},
 	{&wire.Lineage{}, toChanges, mesh.Bulk, mesh.CatchUp, nil},
 	{&wire.Request{}, toChanges, mesh.Bulk, mesh.History, nil},
+	// These three belong in calls, and are ignored on a link.
+	{&wire.WantChallenge{}, toChanges, mesh.Bulk, mesh.Unpaced, nil},
+	{&wire.Challenge{}, toChanges, mesh.Bulk, mesh.Unpaced, nil},
+	{&wire.Presence{}, toChanges, mesh.Bulk, mesh.Unpaced, nil},
 
 	{&wire.WantDealings{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, answeredIn(mesh.ThisHeight)},
 	{&wire.Offer{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},

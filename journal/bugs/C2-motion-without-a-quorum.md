@@ -1,6 +1,6 @@
 # C2: One member could carry a motion that submit had refused, and end the chain
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAMotionWaitsWhileItWouldLeaveNoQuorum`, `TestNoHonestMemberVouchesForAMotionThatWouldLeaveNoQuorum`, `TestThoseWhomAMotionRemovesCannotKeepItOutByPlayingDead`, `TestAMotionThatBecomesUnsafeDuringAHeightDoesNotStopIt`, `TestAMotionThatRemovesNobodyNeverWaits`, `TestAMotionWaitsForANewcomerThatItsQuorumNeeds`, `TestNoHonestMemberVouchesForANeededNewcomerThatItHasNotHeard`, `TestANewcomerThatStopsDuringAHeightDoesNotStopIt`, `TestANewcomerThatNoQuorumNeedsIsNotWaitedFor`, `TestANewcomerCountsOnlyWhileItAnswersCalls`, and, expected to fail, `TestANewcomerWithoutAnAddressDoesNotCountUnlessItRuns`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAMotionWaitsWhileItWouldLeaveNoQuorum`, `TestNoHonestMemberVouchesForAMotionThatWouldLeaveNoQuorum`, `TestThoseWhomAMotionRemovesCannotKeepItOutByPlayingDead`, `TestAMotionThatBecomesUnsafeDuringAHeightDoesNotStopIt`, `TestAMotionThatRemovesNobodyNeverWaits`, `TestAMotionWaitsForANewcomerThatItsQuorumNeeds`, `TestNoHonestMemberVouchesForANeededNewcomerThatItHasNotHeard`, `TestANewcomerThatStopsDuringAHeightDoesNotStopIt`, `TestANewcomerThatNoQuorumNeedsIsNotWaitedFor`, `TestANewcomerCountsOnlyWhileItAnswersCalls`, `TestANewcomerWithoutAnAddressDoesNotCountUnlessItRuns`, `TestAnAdditionWaitsForANewcomerThatNobodyCanCall`, `TestAStrangerCannotMakeANewcomerCount`, `TestOnlyANewcomerOfAWaitingMotionIsChallenged`, `TestANewcomerCallsEverybodyOnlyOnceAMotionWaitsForItAndThenNotOften`
 
 **How it showed.** Five of seven operators signed a removal, and two machines were then lost with their keys. `submit` refused the motion. The member that
 was to go forced it in, and the new committee never had a quorum, so not even a renewal could be agreed.
@@ -13,18 +13,22 @@ Otherwise one that became unsafe during a height could be in every honest block.
 let a waiting motion keep others out ([O2](O2-waiting-motion-blocks-all.md)).
 
 **Newcomers.** The first fix took every newcomer to work, since one has no link before it has a seat. So an addition could be forced in while f were down and a newcomer that the new quorum needed was not running, and the beacon halted.
-Each member now calls the newcomers of a waiting motion every few seconds, and counts one only for 14 s after an answer. All that is said above of a removal now holds for an addition too.
+The second fix had each member call the newcomers of a waiting motion every few seconds, and count one only for 14 s after an answer. All that is said above of a removal now holds for an addition too.
 A member that has seen the motion only in a maker's block has called nobody, and counts none. This too only keeps vouches back, so it cannot give two values.
 
-**What is still open.** A member that has no address for a newcomer cannot call it, and takes it on trust. The runbook has every operator list the address, and with f down one honest member that has done so keeps the motion out, unless colluders vouch in its place.
-A first form of the fix counted no such newcomer. But the newcomer's own addresses are enough for its links, and the scenario `replace-all` replaces every seat without telling any member of the genesis an address, so it could not have gone on.
-To close this, a newcomer would have to sign that it runs, in a new message that members pass on. That was not built.
+**Newcomers without an address.** That second fix took a newcomer on trust if the member had no address for it, since the newcomer's own addresses are enough for its links. And it counted whatever answered at an address,
+such as the old machine of a seat that is taken back. Now there is one rule: a member counts a newcomer for 14 s from a challenge of its own that the newcomer has signed, with the link key that the motion names.
+
+- Either end may call. A member without a seat asks one member a second for a challenge. It gets one only if a motion waits for it, and then calls every member, at most once in 4 s.
+- A challenge is a hash of the time and of a secret of the process. So a member keeps nothing for a caller until a signature is right, no clocks are compared, and an old signature gains nothing.
+- The signature covers the name that the newcomer called. So a colluder cannot pass for a newcomer that only it can reach. For the same reason members do not pass such signatures on, though that would save calls.
 
 Two other ways were weighed. Signatures by the next committee's node keys need a new form of block. Counting no newcomer at all would let f members veto any large addition.
-A call shows that a member of this chain runs at the newcomer's address, and not that it has the right keys. And no design helps against members that answer, and stop or are lost just after the block: the next committee then has more than its f faults.
+Whoever holds the address that a member has for a newcomer can pass that member's calls on to the real one, which must still run. And no design helps against members that answer, and stop or are lost just after the block: the next committee then has more than its f faults.
 
 **Cost.** A motion that changes the seats waits while too few of the next committee are up, even with `--force`. So colluders that stay can keep out one which needs them for its quorum.
-A newcomer that the quorum needs must answer at the address that members have for it. No format has changed.
+A newcomer that the quorum needs must run with its keys, and reach or be reached by a quorum. Strangers that flood the members' ports can keep its calls out, and so put the motion off, unless the members have its address.
+Wire version 13 has three more messages. A member without a seat makes one more call a second, and while its motion waits, two calls to each member every 4 s. With 39 newcomers that is 20 handshakes a second at a member (calculated).
 
 **What was run.** The tests were seen to fail with the fix taken out. On real processes, the tester's story `refused-motion` passed once, as did the control. `TestHandovers` passed with seeds 1 to 200. It was not played at 120 members.
 A second tester read it as colluders would, and found no fork, but a way to slow every height ([AO4](AO4-removal-puts-heights-off.md)).

@@ -139,13 +139,13 @@ func (h *height) receiveRoll(maker int, r *wire.Roll) {
 // WouldHalt reports whether a motion leaves fewer than a quorum of the next committee in reach. That committee could
 // never undo it, so it waits until more members are up. A newcomer has no link, and counts if it seems to run.
 // Those whom the motion removes are not counted, and so gain nothing by playing dead.
-func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int, runs func(newcomer string) bool) bool {
+func WouldHalt(c *spec.Committee, m *spec.Motion, self int, linked []int, runs func(*spec.Member) bool) bool {
 	if !changesSeats(m) {
 		return false // the quorum that vouches for it stays, and is enough
 	}
 	working := 0
-	for _, newcomer := range m.Add {
-		if runs(newcomer.Name) {
+	for _, newcomer := range m.Newcomers() {
+		if runs(newcomer) {
 			working++
 		}
 	}

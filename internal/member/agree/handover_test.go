@@ -222,7 +222,7 @@ func TestAMotionWaitsForANewcomerThatItsQuorumNeeds(t *testing.T) {
 // Member 0 alone says that the newcomer runs, and stands for a maker that cheats.
 func TestNoHonestMemberVouchesForANeededNewcomerThatItHasNotHeard(t *testing.T) {
 	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
-	c.members[0].machine.SeemsToRun = func(string) bool { return true }
+	c.members[0].machine.SeemsToRun = func(*spec.Member) bool { return true }
 	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
 		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
 	}

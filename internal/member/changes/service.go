@@ -7,6 +7,7 @@ package changes
 
 import (
 	"context"
+	cryptorand "crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -17,8 +18,10 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
 	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -58,6 +61,8 @@ type Config struct {
 	Call func(ctx context.Context, name string, m wire.Message) (wire.Message, error)
 	// Contacts returns the names that can be called.
 	Contacts func() []string
+	// Keys returns the node keys that the member holds.
+	Keys func() []keys.Set
 	// Isolated reports whether the member may have no honest peer in the newest committee that it knows.
 	Isolated func() bool
 	// Settle, if set, is called before a handover is stored. It may block, and its error ends the service.
@@ -79,11 +84,17 @@ type Service struct {
 	messages *inbox.Inbox
 	claimed  chan struct{} // signals a new entry in claims
 
+	// Challenges to newcomers are made from these two.
+	secret [32]byte
+	began  time.Time
+	// callsToAll is for a newcomer. It bounds what a liar gains by a challenge for which no motion waits.
+	callsToAll *rate.Limiter
+
 	mu     sync.Mutex
 	claims map[int]uint64 // by peer: the newest committee that it says it knows, if that was news
 	own    map[string]*ownRequest
 
-	answered map[string]time.Time // by name: when each newcomer last answered a call
+	heard map[linkKey]time.Time // when each newcomer was given the newest challenge that it has signed
 }
 
 // An ownRequest never changes once it is listed.
@@ -101,8 +112,10 @@ type ownRequest struct {
 func New(cfg Config) *Service {
 	s := &Service{
 		Config: cfg, messages: inbox.New(account.Rest), claims: map[int]uint64{},
-		claimed: make(chan struct{}, 1), answered: map[string]time.Time{},
+		claimed: make(chan struct{}, 1), heard: map[linkKey]time.Time{},
+		began: time.Now(), callsToAll: rate.NewLimiter(rate.Every(callAgainAfter), 1),
 	}
+	cryptorand.Read(s.secret[:]) // it never fails
 	s.follow()
 	return s
 }
@@ -182,6 +195,7 @@ func (s *Service) Run(ctx context.Context) error {
 			s.follow()
 			s.makeCalls(ctx, g, random, s.reviewOwn())
 			s.callNewcomers(ctx, g)
+			s.callAsNewcomer(ctx, g, random)
 		}
 		return nil
 	})
@@ -373,6 +387,14 @@ func (s *Service) Answer(message wire.Message) wire.Message {
 	case *wire.Request:
 		if taken := s.take(m); !taken.Empty() {
 			s.Net.Send(&wire.Request{Changes: taken.Bytes()}, s.Net.Peers()...)
+		}
+	case *wire.WantChallenge:
+		return s.answerNewcomer(m.Key)
+	case *wire.Challenge:
+		return s.sign(m, "")
+	case *wire.Presence:
+		if name := s.ownName(); name != "" {
+			s.hear(m, name)
 		}
 	}
 	return nil

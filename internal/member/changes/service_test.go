@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -31,7 +32,8 @@ func newWorld(chain *spec.Chain) *world {
 	w.Service = New(Config{
 		Chain: chain, Store: w, Net: w, Now: time.Now, Log: slog.New(slog.DiscardHandler),
 		WouldHalt: func(m *spec.Motion) bool { return len(m.Remove) == 1 },
-		Isolated:  func() bool { return false }, Own: func() (map[string]spec.Changes, map[string]error) { return nil, nil },
+		Keys:      func() []keys.Set { return nil }, Contacts: func() []string { return nil },
+		Isolated: func() bool { return false }, Own: func() (map[string]spec.Changes, map[string]error) { return nil, nil },
 	})
 	return w
 }

@@ -16,8 +16,8 @@ import (
 )
 
 // A call is one message and its answer, between two ends that need not know each other's keys.
-// It is how a member without links learns of new committees, and hands in its new keys. Both
-// of those prove themselves, so nothing that is said in a call is trusted.
+// It is how a member without links learns of new committees, and hands in its new keys. A newcomer
+// also shows by calls that it runs. All of those prove themselves, so nothing that is said in a call is trusted.
 
 // CallTimeout bounds a whole call.
 const CallTimeout = 10 * time.Second
