@@ -298,7 +298,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
 | [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
-| [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address use up nginx's ports to a mirror | open | a tester |
+| [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
 | [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | open | a review |

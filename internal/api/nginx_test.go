@@ -19,7 +19,6 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func TestThroughNginx(t *testing.T) {
@@ -249,20 +248,23 @@ func TestHalfRequestsFromOneAddressDoNotFillNginx(t *testing.T) {
 }
 
 func TestShortConnectionsFromOneAddressDoNotUseUpNginxsPorts(t *testing.T) {
-	churnAtFewPorts(t, "/v1/info")
+	churnAtFewPorts(t, "GET /v1/info", 200, 700)
 }
 
 func TestShortStreamsFromOneAddressDoNotUseUpNginxsPorts(t *testing.T) {
-	if known.Bug(t, "AE5", `a newcomer from another network: got 503`) {
-		return
-	}
-	churnAtFewPorts(t, "/v1/stream?from=2")
+	churnAtFewPorts(t, "GET /v1/stream?from=2", 200, 700)
 }
 
-// churnAtFewPorts has one address ask for a path and hang up, 700 times, and then wants a newcomer to be served.
+// The mirror ends the connection after these, but nginx has the whole answer, and was quicker one time in ten.
+func TestLastAnswersToOneAddressDoNotUseUpNginxsPorts(t *testing.T) {
+	t.Run("head", func(t *testing.T) { churnAtFewPorts(t, "HEAD /v1/stream", 200, 4000) })
+	t.Run("refusal", func(t *testing.T) { churnAtFewPorts(t, "DELETE /v1/info", 405, 4000) })
+}
+
+// churnAtFewPorts has one address make a request and hang up, many times, and then wants a newcomer to be served.
 // It plays the test again in a network namespace with only 200 ports. That has no TCP timestamps, without
 // which Linux keeps a port for a minute after its connection has closed.
-func churnAtFewPorts(t *testing.T, path string) {
+func churnAtFewPorts(t *testing.T, asked string, status, times int) {
 	const inside = "TALLYGLASS_TEST_HAS_FEW_PORTS"
 	const setUp = `(ip link set lo up && cd /proc/sys/net/ipv4 && echo 0 >tcp_timestamps && echo 40000 40199 >ip_local_port_range)`
 	if os.Getenv(inside) == "" {
@@ -282,11 +284,11 @@ func churnAtFewPorts(t *testing.T, path string) {
 	s := start(t)
 	s.Open(1)
 	url := apitest.Nginx(t, s.URL)
-	for range 700 {
-		conn := sendToNginx(t, url, "GET "+path+" HTTP/1.1\r\nHost: a\r\n\r\n")
+	for range times {
+		conn := sendToNginx(t, url, asked+" HTTP/1.1\r\nHost: a\r\n\r\n")
 		response, err := http.ReadResponse(bufio.NewReader(conn), nil)
 		conn.(*net.TCPConn).SetLinger(0) // so that the stranger's own port is free at once
-		if conn.Close(); err != nil || response.StatusCode != http.StatusOK {
+		if conn.Close(); err != nil || response.StatusCode != status {
 			break
 		}
 	}

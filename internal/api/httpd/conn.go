@@ -58,6 +58,7 @@ type Conn struct {
 	broken  bool // a write has failed
 	yielded bool // it is in the poller's line for its next turn
 
+	proxied  bool // its last request said that it came through a proxy, trusted or not
 	visiting bool // it has no place
 
 	readBy, writeBy time.Time    // the connection's deadlines
@@ -208,6 +209,7 @@ func (c *Conn) answer() {
 	switch {
 	case wrong != nil:
 		c.closing = true
+		c.socket.HoldUntilClose()
 		c.refuse(wrong)
 		linger(c.stream)
 	case !c.withinRate():
@@ -289,6 +291,7 @@ func (c *Conn) readRequest() *Problem {
 		return errBody
 	}
 	c.Path, c.Query, c.from = path, query, readerOf(c)
+	c.proxied = len(header.Peek("X-Forwarded-For")) > 0
 	c.closing = header.ConnectionClose() || !header.IsHTTP11()
 	return nil
 }

@@ -220,6 +220,7 @@ func (c *Conn) start() {
 
 func (e *Endpoint) release(c *Conn) {
 	c.drain()
+	c.freeProxysPort()
 	e.closeSocket(c)
 	if c.waiter.timer != nil {
 		c.waiter.timer.Stop()

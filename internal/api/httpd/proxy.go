@@ -27,3 +27,12 @@ func readerOf(c *Conn) netip.Addr {
 	}
 	return c.peer
 }
+
+// freeProxysPort has a connection reset if a proxy has closed it first, as nginx does when a reader leaves a stream.
+// After an orderly close, the proxy's kernel would keep the port for a minute, and one reader could use up all
+// that it has for this server. Nothing is lost, since every byte has been acknowledged.
+func (c *Conn) freeProxysPort() {
+	if c.proxied && c.gone() && c.socket.Unsent() == 0 {
+		c.socket.ResetOnClose()
+	}
+}

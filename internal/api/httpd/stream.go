@@ -34,6 +34,8 @@ func (c *Conn) BeginStream(finite bool, first Piece, headers string) bool {
 	c.closing = c.closing || !finite
 	if !c.closing {
 		headers += "Transfer-Encoding: chunked\r\n"
+	} else if c.head {
+		c.socket.HoldUntilClose()
 	}
 	c.Reply(http.StatusOK, first[c.Framing(false)], headers)
 	return !c.head && !c.broken

@@ -65,7 +65,7 @@ func (c *Conn) drain() {
 	for c.socket.Unsent() > socket.FewUnsent {
 		_ = c.socket.CloseWrite() // it fails only if the connection has ended already
 		if time.Now().After(c.writeBy) || !c.Pause(100*time.Millisecond) {
-			c.socket.DiscardUnsent()
+			c.socket.ResetOnClose()
 			return
 		}
 	}

@@ -64,7 +64,8 @@ type direct interface {
 	announce()
 	shutdown()
 	unsent() int
-	discardUnsent()
+	resetOnClose()
+	holdUntilClose()
 }
 
 // ErrIdle is temporary, so a TLS connection survives it.
@@ -161,10 +162,18 @@ func (c *Conn) Unsent() int {
 	return c.direct.unsent()
 }
 
-// DiscardUnsent makes Close reset the connection, and so free that memory.
-func (c *Conn) DiscardUnsent() {
+// ResetOnClose makes Close reset the connection. That frees the memory of what is unsent, and the ports of both ends.
+func (c *Conn) ResetOnClose() {
 	if c.direct != nil {
-		c.direct.discardUnsent()
+		c.direct.resetOnClose()
+	}
+}
+
+// HoldUntilClose keeps a short last answer back, for 200 ms at most, so that it leaves in one packet with the end of
+// the connection. The peer then cannot be the first to close, which would cost it a port for a minute.
+func (c *Conn) HoldUntilClose() {
+	if c.direct != nil {
+		c.direct.holdUntilClose()
 	}
 }
 

@@ -144,8 +144,12 @@ func (p *polled) unsent() int {
 	return int(memory[unix.SK_MEMINFO_WMEM_QUEUED])
 }
 
-func (p *polled) discardUnsent() {
+func (p *polled) resetOnClose() {
 	_ = unix.SetsockoptLinger(p.fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}) // the socket is open
+}
+
+func (p *polled) holdUntilClose() {
+	_ = unix.SetsockoptInt(p.fd, unix.IPPROTO_TCP, unix.TCP_CORK, 1) // the socket is open
 }
 
 // transfer receives or sends. These calls skip the file layer that read and write go through.
