@@ -38,3 +38,9 @@ With it, six more blocks were agreed while the motion waited, and it was carried
 `TestHandovers` passed with seeds 1 to 180, and `replace-all` once.
 
 Another tester read the calls to newcomers, and found no way to stop a height with them.
+
+For the challenges, `TestAnAdditionWaitsForANewcomerThatNobodyCanCall` and three tests in `changes` were seen to fail with the old trust put back. Those in `changes` also failed without the name in the signature,
+without the secret or the time in the nonce, and without the bounds on calls and on keys. `TestHandovers` passed with seeds 1 to 30. At 7 members, `replace-all`, `handover-power`, `handover-wipe` and `handover-amnesia` passed once each.
+
+`handover-split` failed once, and then passed once on idle cores. In the first run a flood for [AE5](AE5-short-streams-slow-nginx.md) shared its two cores, heights came up to 17 s later than usual, five plans were late, and the third newcomer, which was later removed, did not erase its keys in time.
+That run's disks were not kept. By reading, the newcomer got its seat only after two leavers had stopped. With the spare machines, over a third of its list of peers was then silent, so it could not confirm the handover, and kept its keys.
