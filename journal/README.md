@@ -145,7 +145,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [K10](bugs/K10-flipped-bit-ends-member.md) | One flipped bit in an old key file ended a running member | fixed | a tester |
 | [K11](bugs/K11-months-read-as-minutes.md) | A mirror that was to keep shares for "6m" kept them for six minutes | fixed | a tester |
 | [C1](bugs/C1-moved-keys-folder.md) | Taking a seat back on the same server erased the new keys | fixed | a tester |
-| [C2](bugs/C2-motion-without-a-quorum.md) | One member could carry a motion that submit had refused, and end the chain | fixed in part | a tester |
+| [C2](bugs/C2-motion-without-a-quorum.md) | One member could carry a motion that submit had refused, and end the chain | fixed | a tester |
 | [C3](bugs/C3-term-from-a-server.md) | One lying upstream put the renewal after a theft off by a term | fixed | a tester |
 | [C4](bugs/C4-alarm-ends.md) | The alarm for a stolen seat ended by itself | fixed | a tester |
 | [C5](bugs/C5-leaver-keeps-keys.md) | A leaver that was down for a short while never erased its keys | fixed | a tester |
@@ -276,11 +276,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
-| [AQ1](bugs/AQ1-paused-mirror-takes-a-fork.md) | A mirror that had been paused took a forged history, beside a prompt honest upstream | fixed in part | a tester |
+| [AQ1](bugs/AQ1-paused-mirror-takes-a-fork.md) | A mirror that had been paused took a forged history, beside a prompt honest upstream | fixed | a tester |
 | [AS1](bugs/AS1-proved-round-denied.md) | A mirror denied rounds that its upstream had just proved | fixed | a tester |
 | [AT1](bugs/AT1-pause-spends-the-grace.md) | A busy caller let retired keys fool the TypeScript client | fixed | a tester |
 | [AW1](bugs/AW1-challenge-gives-a-false-conflict.md) | A server without keys could stop a client with a false conflict | fixed | a tester |
-| [AX1](bugs/AX1-retired-keys-swap-a-certificate.md) | A retired quorum's keys can give a round other bytes, though not another value | open | a tester |
+| [AX1](bugs/AX1-retired-keys-swap-a-certificate.md) | A retired quorum's keys could give a round other bytes, though not another value | fixed | a tester |
 | [AC2](bugs/AC2-slow-clock-old-latest.md) | After a pause, a Go client with a slow clock gave an old round as the latest | fixed | a tester |
 | [AE2](bugs/AE2-nginx-does-not-start.md) | The shipped nginx did not start on Debian | fixed | a tester |
 | [AG2](bugs/AG2-comparison-dropped.md) | A first wait dropped a slow mirror from the comparison of lineages | fixed | a tester |
@@ -302,14 +302,16 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AE4](bugs/AE4-short-connections-stall-nginx.md) | Short connections from one address stalled nginx, on a machine without TCP timestamps | fixed | a tester |
 | [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
-| [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | open | a review |
+| [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | fixed in part | a review |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
 | [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
-| [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address use up nginx's ports to a mirror | open | a tester |
+| [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
-| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | open | a review |
+| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed | a review |
+| [FO1](bugs/FO1-member-hearing-by-a-fast-clock.md) | A member's hearing that was held by a fast clock counted as fresh for too long | fixed | a review |
+| [FO2](bugs/FO2-frozen-clock-holds-no-hearing.md) | A server that woke with its clock unmoved held no hearing | fixed in part | a review |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
 | [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |
 | [AX5](bugs/AX5-runbook-tests-fail-by-chance.md) | Tests of the runbook's last step could fail on a busy machine | fixed | a tester |
@@ -367,6 +369,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
 | [QA5](bugs/QA5-look-ups-fail-old-shares.md) | In a halt, refused look-ups of a draw made reads of old shares fail | fixed | a review |
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
+| [PA1](bugs/PA1-old-rounds-cover-a-server.md) | A client that had been idle for hours missed a handover, and gave a forged round of the past | fixed | a developer |
 | [Q7](bugs/Q7-race-detector-crashes.md) | The client's tests now and then crashed the race detector | fixed | a developer |
 | [U1](bugs/U1-resume-on-old-folders.md) | Resumes on old folders, beside old mirrors, gave a round two values | fixed | a review |
 | [U2](bugs/U2-operator-key-replaced.md) | A thief could take a seat with no alarm | fixed | a review |

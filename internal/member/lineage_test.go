@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -15,6 +16,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -26,7 +28,8 @@ import (
 type lineages struct {
 	stubTransport
 	byName map[string]*chaintest.Network
-	hung   string // the one whose calls never end
+	hung   string                        // the one whose calls never end
+	sealed map[*chaintest.Network]uint64 // the height of each chain's newest seal, if it has one
 }
 
 func (l *lineages) Send(wire.Message, ...int) {}
@@ -39,6 +42,13 @@ func (l *lineages) Call(ctx context.Context, name string, m wire.Message) (wire.
 	net := l.byName[name]
 	if net == nil {
 		return nil, errors.New("it is down")
+	}
+	if want, ok := m.(*wire.WantHistory); ok {
+		answer := &wire.History{Want: history.Want(*want), First: l.sealed[net]}
+		if answer.First > 0 {
+			answer.Records = net.Seal(answer.First).Bytes()
+		}
+		return answer, nil
 	}
 	answer := &wire.Lineage{After: m.(*wire.WantLineage).After}
 	if rest := net.Handovers(answer.After + 1); len(rest) > 0 {
@@ -252,9 +262,19 @@ func (l *linkedThief) Send(m wire.Message, to ...int) {
 
 // The thief shows no handover, but goes on with the blocks of a committee that has retired.
 func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
-	if known.Bug(t, "AQ1", "it stored a forged block") {
+	offerForgedBlock(t, time.Hour)
+}
+
+// By its clock, which stood still with its machine, the member's blocks have not run out.
+func TestAMemberThatWakesWithItsClockUnmovedHearsItsPeers(t *testing.T) {
+	if known.Bug(t, "FO2", "it stored a forged block") {
 		return
 	}
+	offerForgedBlock(t, -time.Second)
+}
+
+// offerForgedBlock has a thief reach an empty member first, whose clock stands so long after the first round.
+func offerForgedBlock(t *testing.T, clock time.Duration) {
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	fork := chaintest.New(1, 7, truth.Params)
 	synctest.Test(t, func(t *testing.T) {
@@ -263,7 +283,7 @@ func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
 		defer thief.store.Close()
 		apitest.PutSeal(fork, thief.store, 40)
 		s := openAmong(t, truth, thief)
-		thief.victim = s
+		thief.victim, s.Now = s, func() time.Time { return truth.Due(1).Add(clock) }
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		g, ctx := errgroup.WithContext(ctx)
@@ -276,7 +296,104 @@ func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
 	})
 }
 
-// Of seven members two may collude, but the list names only three. The member holds the true lineage.
+// quickThief lets member-001 answer a call at once, and the others after 200 ms.
+type quickThief struct{ *lineages }
+
+func (q quickThief) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	if name != "member-001" {
+		time.Sleep(200 * time.Millisecond)
+	}
+	return q.lineages.Call(ctx, name, m)
+}
+
+// The member doubts its lineage since its blocks have run out, and the thief is the first to answer the comparison.
+func TestAComparisonTakesNoHandoverBeforeAHearing(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	synctest.Test(t, func(t *testing.T) {
+		peers := allShow(truth)
+		peers.byName["member-001"] = fork
+		s := openAmong(t, truth, quickThief{peers})
+		chaintest.Must(0, s.doubt(unconfirmed))
+		g, ctx := errgroup.WithContext(t.Context())
+		s.guardLineage(ctx, g)
+		if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || s.Chain.Newest().Number > 0 || s.hasMark(contradicted) {
+			t.Errorf("it took committee %d, and ended with %v", s.Chain.Newest().Number, err)
+		}
+	})
+}
+
+// guarded runs a member's defence of its lineage until the test ends.
+func guarded(t *testing.T, s *Services) {
+	g, ctx := errgroup.WithContext(t.Context())
+	s.guardLineage(ctx, g)
+	t.Cleanup(func() { g.Wait() })
+}
+
+// The server has the genesis's keys, and goes on with that committee's blocks. It answers before any peer.
+func TestARunningMemberHearsItsPeersBeforeItTakesAServersBlock(t *testing.T) {
+	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), EpochsPerBlock: 1, RoundsPerEpoch: 2}
+	truth, fork := chaintest.Changing(1, p), chaintest.New(1, 7, p)
+	address, stop := apitest.Live(fork, fork.RoundsThrough(7))
+	defer stop()
+	s := openAmong(t, truth, allShow(truth))
+	guarded(t, s)
+	err := s.fetcher.CopyNewest(t.Context(), chaintest.Must(upstream.New(address)))
+	if s.store.Head().Certified > 0 {
+		t.Errorf("it stored the forged block of height %d (error: %v)", s.store.Head().Certified, err)
+	}
+}
+
+// One peer hangs, so each hearing takes its whole second. The first is held while the clock is a year fast.
+func TestAMembersHearingLastsThirtySecondsAndNoneBeforeItBegan(t *testing.T) {
+	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	synctest.Test(t, func(t *testing.T) {
+		peers := allShow(n)
+		peers.hung = "member-001"
+		s := openAmong(t, n, peers)
+		settle, right := s.settleAgain(t.Context()), s.Now()
+		for _, step := range []struct{ clock, wait time.Duration }{
+			{365 * 24 * time.Hour, time.Second}, {0, time.Second}, {time.Second, 0}, {30 * time.Second, 0}, {31 * time.Second, time.Second},
+		} {
+			s.Now = func() time.Time { return right.Add(step.clock) }
+			began := time.Now()
+			if err := settle(); err != nil || time.Since(began) != step.wait {
+				t.Errorf("at %v it waited for %v (error: %v)", step.clock, time.Since(began), err)
+			}
+		}
+	})
+}
+
+// confirmAmong has a member of seven, of which two may collude, confirm a lineage with a short list of peers.
+func confirmAmong(t *testing.T, held, other *chaintest.Network, agreeing, contradicting int) (*Services, error) {
+	peers := &lineages{byName: map[string]*chaintest.Network{}}
+	var names []string
+	for i, n := range append(slices.Repeat([]*chaintest.Network{held}, agreeing), slices.Repeat([]*chaintest.Network{other}, contradicting)...) {
+		names = append(names, fmt.Sprintf("member-%03d", i))
+		peers.byName[names[i]] = n
+	}
+	s := openAmong(t, held, peers)
+	s.Contacts = func() []string { return names }
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(held.Handovers(1)...), s.doubt(unconfirmed)))
+	return s, s.confirmLineage(t.Context())
+}
+
+func TestAShortListOfPeersDoesNotLowerHowManyMayCollude(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	if s, err := confirmAmong(t, truth, fork, 3, 2); err != nil || s.hasMark(unconfirmed) {
+		t.Errorf("beside two thieves it still doubts, or has ended with %v", err)
+	}
+	for honest := 1; honest <= 3; honest++ {
+		if _, err := confirmAmong(t, fork, truth, 2, honest); !errors.Is(err, spec.ErrConflict) {
+			t.Errorf("fooled by two thieves, beside %d honest peers, it gave %v", honest, err)
+		}
+	}
+}
+
+// The member holds the true lineage. It sees just what one would that two thieves had fooled, and that one must end.
 func TestOneThiefCannotEndAMemberWithAShortListOfPeers(t *testing.T) {
 	if known.Bug(t, "AQ4", "one thief ended it") {
 		return
@@ -284,30 +401,53 @@ func TestOneThiefCannotEndAMemberWithAShortListOfPeers(t *testing.T) {
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	fork := chaintest.New(1, 7, truth.Params)
 	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
-	peers := allShow(truth)
-	peers.byName["member-001"] = fork
-	s := openAmong(t, truth, peers)
-	s.Contacts = func() []string { return []string{"member-001", "member-002", "member-003"} }
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(truth.Handovers(1)...), s.doubt(unconfirmed)))
-	if err := s.confirmLineage(t.Context()); err != nil {
+	if _, err := confirmAmong(t, truth, fork, 2, 1); err != nil {
 		t.Errorf("one thief ended it: %v", err)
 	}
 }
 
-// A colluder kept a certified handover to itself, and a resume put a block without one in its place. All peers are prompt.
-func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
-	if known.Bug(t, "AQ5", "it took the replaced handover") {
-		return
-	}
-	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
-	hidden := chaintest.New(1, 7, truth.Params)
+// replacedHandover returns seven prompt peers. Of those, member-001 has kept a certified handover of
+// height 2 to itself. A resume has put a block without one in its place, and the others have gone on from that.
+func replacedHandover() (truth, hidden *chaintest.Network, peers *lineages) {
+	truth = chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	hidden = chaintest.New(1, 7, truth.Params)
 	hidden.Change(2, spec.Changes{Renewals: hidden.Renew(2, 0)})
-	synctest.Test(t, func(t *testing.T) {
-		peers := allShow(truth)
-		peers.byName["member-001"] = hidden
-		s := openAmong(t, truth, peers)
-		if err := s.settleLineage(t.Context()); s.Chain.Newest().Number > 0 {
-			t.Errorf("it took the replaced handover (error: %v)", err)
+	peers = allShow(truth)
+	peers.byName["member-001"], peers.sealed = hidden, map[*chaintest.Network]uint64{truth: 9, hidden: 1}
+	return truth, hidden, peers
+}
+
+// The colluder shows its handover in the hearing, or only after it.
+func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
+	for _, inTheHearing := range []bool{true, false} {
+		truth, hidden, peers := replacedHandover()
+		if !inTheHearing {
+			peers.byName["member-001"] = truth
 		}
-	})
+		synctest.Test(t, func(t *testing.T) {
+			s := openAmong(t, truth, peers)
+			if err := s.settleLineage(t.Context()); err != nil {
+				t.Errorf("one colluder ended it: %v", err)
+			}
+			if err := s.store.PutHandovers(hidden.Handovers(1)...); s.Chain.Newest().Number > 0 {
+				t.Errorf("it took the replaced handover (error: %v)", err)
+			}
+		})
+	}
+}
+
+// Two deny the handover, and they could be thieves. Their word counts for nothing once its committee has certified a block.
+func TestNoMoreThanCanColludeCannotOutvoteAHandover(t *testing.T) {
+	for _, sealed := range []uint64{1, 2} {
+		without, with, peers := replacedHandover()
+		peers.byName, peers.sealed[with] = allShow(with).byName, sealed
+		peers.byName["member-002"], peers.byName["member-003"] = without, without
+		synctest.Test(t, func(t *testing.T) {
+			s := openAmong(t, with, peers)
+			err, tookOffice := s.settleLineage(t.Context()), sealed == 2
+			if (s.Chain.Newest().Number == 1) != tookOffice || errors.Is(err, spec.ErrConflict) == tookOffice {
+				t.Errorf("with seal %d, it knows committee %d (error: %v)", sealed, s.Chain.Newest().Number, err)
+			}
+		})
+	}
 }
