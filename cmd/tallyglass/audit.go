@@ -41,13 +41,17 @@ from the data folder of a stopped member or mirror. It changes nothing.
 From --depth transcripts on, it checks the claims that register draws, though
 not their signatures, which nobody keeps.
 
+Without --from and --to, it checks all that a server would take from a folder:
+the blocks whose rounds are still to come, and every copy of every record.
+
 Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be made.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			f.pinned = cmd.Flags().Changed("chain")
 			err := f.run(cmd)
 			if errors.Is(err, store.ErrDamaged) {
-				return invalid{fmt.Errorf("%w; start its member or mirror, which repairs it", err)}
+				return invalid{fmt.Errorf("%w; if the folder is your own, start its member or mirror, which repairs it; "+
+					"if not, run restore and then audit it again", err)}
 			} else if errors.Is(err, audit.ErrNotKept) {
 				return fmt.Errorf("%w; try a later --from or a lesser --depth", err)
 			}
@@ -68,6 +72,8 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	ctx := cmd.Context()
 	a := audit.Audit{First: f.from, Last: f.to, Depth: audit.Depth(slices.Index(depths, f.depth))}
+	run, whole := audit.Audit.Run, f.dir != "" && f.from == 1 && f.to == 0
+	var scope string
 	switch {
 	case a.Depth < 0:
 		return fmt.Errorf("--depth is proofs, transcripts or shares, not %q", f.depth)
@@ -83,10 +89,19 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	default:
 		var s *store.Store
 		a.Chain, s, err = f.folder()
-		if err == nil {
-			defer s.Close()
+		if err != nil {
+			return err
 		}
+		defer s.Close()
 		a.Source = audit.Folder{Store: s}
+		scope = "unchecked   the rest of the folder; leave out --from and --to before you let a server use it\n"
+		if whole {
+			var tips [][]spec.Epoch
+			tips, err = s.Survey(ctx)
+			err = verdict(err)
+			run = func(a audit.Audit, ctx context.Context) error { return a.RunWhole(ctx, s.Head().Sealed, tips) }
+			scope = fmt.Sprintf("folder      all of it, through block %d\n", s.Head().Certified)
+		}
 	}
 	if err != nil {
 		return err
@@ -107,11 +122,11 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 			every.Do(func() { slog.Info("verified", "through", round, "of", a.Last, "left", left.Round(time.Second)) })
 		}
 	}
-	if err := a.Run(ctx); err != nil {
+	if err := run(a, ctx); err != nil {
 		return verdict(err)
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "valid       rounds %d to %d\nchain       %v\ndepth       %s\n",
-		a.First, a.Last, a.Chain.Hash(), f.depth)
+	_, err = fmt.Fprintf(cmd.OutOrStdout(), "valid       rounds %d to %d\nchain       %v\ndepth       %s\n%s",
+		a.First, a.Last, a.Chain.Hash(), f.depth, scope)
 	return err
 }
 
@@ -149,5 +164,5 @@ func (f *auditFlags) folder() (*spec.Chain, *store.Store, error) {
 		return nil, nil, err
 	}
 	s, err := store.Inspect(filepath.Join(f.dir, "store"), chain, slog.New(slog.DiscardHandler))
-	return chain, s, err
+	return chain, s, verdict(err)
 }

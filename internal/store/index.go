@@ -154,7 +154,7 @@ func (t *table) load() error {
 // recoverWrites finishes the writes that the last process may have left half done.
 func (t *table) recoverWrites(x index) error {
 	if t.store.readOnly {
-		return nil
+		return t.recoverInMemory()
 	}
 	paths := withSpare(t.dir)
 	for _, first := range x.openZones {

@@ -31,6 +31,9 @@ func LoadLineage(dir string, chain *spec.Chain) error {
 // extend takes a value whose checksum was right, and returns how many handovers it holds.
 func extend(chain *spec.Chain, value []byte, take func(*spec.Handover) error) (count int, err error) {
 	for ; len(value) > 0; count++ {
+		if len(value) < 4 || uint64(binary.BigEndian.Uint32(value)) > uint64(len(value)-4) {
+			return count, fmt.Errorf("the stored lineage: %w handover: it is cut short", spec.ErrMalformed)
+		}
 		end := 4 + binary.BigEndian.Uint32(value)
 		h, err := spec.ParseHandover(value[4:end])
 		if err == nil && !chain.Knows(h) {
@@ -133,13 +136,16 @@ func (s *Store) saveLineage(handovers []*spec.Handover) error {
 	if len(handovers) == s.savedHandovers {
 		return s.fail(s.lineageFile.repair())
 	}
-	var value []byte
+	s.savedHandovers = len(handovers)
+	return s.fail(s.lineageFile.saveGrown(lineageValue(handovers), uint64(len(handovers))))
+}
+
+func lineageValue(handovers []*spec.Handover) (value []byte) {
 	for _, h := range handovers {
 		encoded := h.Bytes()
 		value = append(binary.BigEndian.AppendUint32(value, uint32(len(encoded))), encoded...)
 	}
-	s.savedHandovers = len(handovers)
-	return s.fail(s.lineageFile.saveGrown(value, uint64(len(handovers))))
+	return value
 }
 
 // committeeOf returns the committee of the header with which a record begins. If the

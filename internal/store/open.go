@@ -62,10 +62,14 @@ func (s *Store) start() {
 	s.background.Go(s.syncOpenings)
 }
 
-// Inspect opens a store for reading alone, and changes nothing.
+// Inspect opens a store for reading alone, and changes nothing. It shows the records
+// that [Open] would restore from the redo file and the tip's, as if that had been done.
 func Inspect(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, fmt.Errorf("there is no store in %s", dir)
+	}
+	if err := checkPlain(dir); err != nil {
+		return nil, err
 	}
 	s := newStore(osDisk{}, dir, chain, log, historyGeometry)
 	s.readOnly = true

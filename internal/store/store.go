@@ -13,6 +13,7 @@
 //
 // The store verifies no signature: callers store only what they verified. The exception is the lineage,
 // with which the store extends the chain that it was given. But it does hold a block's contents to its headers.
+// A folder that somebody else wrote needs [Store.Survey] and an audit.
 // All methods are safe for concurrent use.
 package store
 

@@ -29,6 +29,7 @@ type table struct {
 	redoFile   stateFile  // the last write to shared sectors; only openings have those
 	newestFile *stateFile // on a member, the redo file of writes that move the head
 	unsynced   file       // the table's own file, if the last write to shared sectors is durable only in a redo file
+	recovered  []run      // in an inspected store, what a start would write; it is set before any reader comes
 }
 
 // contents is what a table holds at one moment. It never changes once published.
@@ -83,6 +84,11 @@ func (t *table) read(span Span, uncached bool) (r run, err error) {
 	}
 	if r.data == nil {
 		r = t.newRun(span)
+	}
+	for _, other := range t.recovered {
+		if !other.intersect(span).Empty() {
+			r.fillFrom(other)
+		}
 	}
 	return r, nil
 }

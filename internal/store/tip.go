@@ -99,7 +99,9 @@ func (s *Store) applyTip(value []byte) error {
 	if err != nil {
 		return nil // [Store.PutHandovers] tries again
 	}
-	if len(seal) > 0 && !s.readOnly {
+	if len(seal) > 0 && s.readOnly {
+		s.tables[Seals].holdInMemory(s.tables[Seals].runOf(t.height-1, seal))
+	} else if len(seal) > 0 {
 		err := s.tables[Seals].put(spansOf(Span{t.height - 1, t.height}), func(uint64) []byte { return seal })
 		if err != nil {
 			return err
@@ -134,10 +136,13 @@ func (s *Store) Tip() ([]spec.Epoch, error) {
 	if certified == 0 {
 		return nil, nil
 	}
-	var block []spec.Epoch
+	return s.blockOf(t), nil
+}
+
+func (s *Store) blockOf(t *tip) (block []spec.Epoch) {
 	for data := range slices.Chunk(slices.Clone(t.epochs), len(t.epochs)/s.chain.EpochsPerBlock) {
 		e, _ := s.chain.ParseEpoch(data) // the length is right
 		block = append(block, e)
 	}
-	return block, nil
+	return block
 }

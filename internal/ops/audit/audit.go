@@ -100,7 +100,7 @@ func (a Audit) checkClaims(ctx context.Context, height uint64, before *spec.Seal
 			records, err = a.Source.Claims(ctx, height, uint64(len(seals)-i))
 		}
 		if err == nil {
-			err = a.checkRecord(height, records[0], before, seal)
+			err = a.checkRecord(height, records[0], before, seal.Epochs)
 		}
 		if err != nil {
 			return fmt.Errorf("the claims of height %d: %w", height, err)
@@ -110,8 +110,8 @@ func (a Audit) checkClaims(ctx context.Context, height uint64, before *spec.Seal
 	return nil
 }
 
-func (a Audit) checkRecord(height uint64, r *registry.Record, before, seal *spec.Seal) error {
-	for _, e := range seal.Epochs {
+func (a Audit) checkRecord(height uint64, r *registry.Record, before *spec.Seal, block []spec.Epoch) error {
+	for _, e := range block {
 		if err := r.Check(e.Header); err != nil {
 			return err
 		}
