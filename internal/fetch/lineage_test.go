@@ -64,3 +64,14 @@ func TestAChainThatHaltedAtItsHandoverIsRestored(t *testing.T) {
 		t.Errorf("it lacks %q (error: %v)", f.Lacking(), err)
 	}
 }
+
+// The good mirror's newest block is taken only after a wait, and the other has denied everything long before that.
+func TestAMirrorThatIsBehindDoesNotEndARestoreAtAHandover(t *testing.T) {
+	t.Parallel()
+	n := chaintest.New(1, 4, anHourAgo)
+	n.Change(6, spec.Changes{Renewals: n.Renew(6, 0)})
+	f, err := restoreFrom(t, n, serving(t, n, 0, atOnce), serving(t, n, 5, atOnce))
+	if round := f.Store.Head().Round; err != nil || round != n.RoundsThrough(5) || len(f.Unheard()) > 0 {
+		t.Errorf("it reaches round %d, lacks %q, and has not heard %v (error: %v)", round, f.Lacking(), f.Unheard(), err)
+	}
+}

@@ -102,7 +102,7 @@ func (r *restore) await(ctx context.Context, onlyRecent bool) error {
 		if head := r.Store.Head(); head.Changed != changed || r.scrubbing.Load() {
 			movedAt, changed = time.Now(), head.Changed
 		}
-		if r.onFirstTry() && time.Since(began) < outageWait {
+		if r.awaitsNewest() && time.Since(began) < outageWait {
 			continue
 		}
 		reached, refused, reasons := r.standing()
@@ -140,10 +140,16 @@ func (r *restore) noteUnheard() {
 	}
 }
 
-// onFirstTry reports whether some server is still on its first try. It may be the only one that has the newest state.
-func (r *restore) onFirstTry() bool {
+// awaitsNewest reports whether some server is still on its first try, or has shown a state that the store will not
+// take yet, as after a halt at a handover. It may be the only one that has the newest state.
+func (r *restore) awaitsNewest() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	for _, err := range r.newest {
+		if errors.Is(err, history.ErrUnlinked) {
+			return true
+		}
+	}
 	return len(r.newest) < len(r.Servers)
 }
 
