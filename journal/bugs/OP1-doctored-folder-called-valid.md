@@ -25,4 +25,4 @@ A server verifies `genesis.json` and the evidence whenever it loads them. The ma
 has a file that cannot be read, or has a hole among the seals to come. No format has changed, and a server writes as before.
 
 **What was run.** Without the fix, all 19 doctored folders of the first test were called valid. With it, the tester's two cases end with status 1 on real processes, and the undoctored folder of the second is valid.
-A member and a mirror were each killed 37 times with `kill -9`, on a chain with renewals, and their folders were valid every time (at `--depth transcripts`).
+A member and a mirror were each killed 36 times with `kill -9`, on a chain with renewals, and their folders were valid every time (at `--depth transcripts`).
