@@ -167,22 +167,25 @@ func TestAllLoseTheirDataBetweenAHandoverAndItsSeal(t *testing.T) {
 	all[3].stop()
 	live, newcomer := all[:3], b.newMachine("a")
 	b.wantRounds(1, 1, live...)
-	b.mu.Lock()
-	for _, m := range live {
-		m.knows = []string{"b", "d", "f", "h"} // or they would call the newcomer, and wait until it runs
-	}
-	b.mu.Unlock()
+	newcomer.knows = []string{} // so it answers challenges, but never learns of its seat
+	newcomer.start()
 	live[0].move(spec.Motion{}, newcomer)
-	var first uint64
+	var next *spec.Committee
 	for _, m := range live {
-		first = firstRound(m.awaitCommittee(1))
+		next = m.awaitCommittee(1)
 	}
+	first := firstRound(next)
+	for _, m := range live {
+		if sealed := m.status().SealedRound; sealed == 0 || sealed >= first-1 {
+			t.Fatalf("%s has sealed through round %d, where the handover's block ends with %d", m.name, sealed, first-1)
+		}
+	}
+	live = append(slices.Clone(live), newcomer)
 	for _, m := range live {
 		m.stop()
 		m.data, m.knows = t.TempDir(), nil
 	}
 	b.until("the new committee's rounds were overdue", func() bool { return b.chain.RoundAt(time.Now()) > first+16 })
-	live = append(slices.Clone(live), newcomer)
 	for _, m := range live {
 		m.start()
 	}

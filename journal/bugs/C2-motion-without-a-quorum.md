@@ -44,3 +44,6 @@ without the secret or the time in the nonce, and without the bounds on calls and
 
 `handover-split` failed once, and then passed once on idle cores. In the first run a flood for [AE5](AE5-short-streams-slow-nginx.md) shared its two cores, heights came up to 17 s later than usual, five plans were late, and the third newcomer, which was later removed, did not erase its keys in time.
 That run's disks were not kept. By reading, the newcomer got its seat only after two leavers had stopped. With the spare machines, over a third of its list of peers was then silent, so it could not confirm the handover, and kept its keys.
+
+`TestAllLoseTheirDataBetweenAHandoverAndItsSeal` had relied on this bug, since it added a newcomer that did not run. Its newcomer now answers challenges but learns of no seat,
+and the test checks that the handover's block is not sealed when the data is lost. No limit has changed.
