@@ -393,6 +393,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LD5](bugs/LD5-status-hides-kept-keys.md) | The status did not show retired keys that were kept | fixed | a review |
 | [LD6](bugs/LD6-test-counts-late-requests.md) | A test of what travels at the due time counted requests for the past | fixed | a run of the tests |
 | [LD7](bugs/LD7-stub-has-a-race.md) | A test's stand-in for the transport had a data race | fixed | a run of the tests |
+| [KK1](bugs/KK1-stale-list-keeps-keys.md) | A list of peers with many leavers kept retired keys from being erased | fixed | CI |
+| [KK2](bugs/KK2-crash-before-the-mark.md) | One crash made a fooled member erase its keys | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

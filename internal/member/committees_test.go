@@ -70,7 +70,7 @@ func TestTheStatusShowsOldKeysForAsLongAsTheyAreKept(t *testing.T) {
 			t.Errorf("%s, the status is:\n%s", when, table)
 		}
 	}
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(handover), s.setMark(keepKeys)))
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(handover), s.setMark(unconfirmed)))
 	want("while rounds need the keys", false)
 	chaintest.Must(0, s.store.PutOpenings(1, make([]spec.Opening, 2+EraseAfter)...))
 	want("while they are kept", true)

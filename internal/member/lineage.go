@@ -53,16 +53,12 @@ func (s *Services) settleLineage(ctx context.Context) error {
 		}
 		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals}
 	}
-	err := s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
+	return s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
 		if len(unheard) <= spec.Faults(len(peers)) {
 			return nil
 		}
-		return s.doubt(unconfirmed)
+		return s.doubt()
 	})
-	if s.Chain.Newest().Number > known && s.hasMark(unconfirmed) {
-		err = errors.Join(err, s.doubt(keepKeys))
-	}
-	return err
 }
 
 // settleAgain returns what settles the lineage of a running member, unless that has just been done. A failure is final.
@@ -119,15 +115,12 @@ func (s *Services) watchBlocks(ctx context.Context, head store.Head, known *spec
 		}
 		next, newest := s.store.Head(), s.Chain.Newest()
 		hasRunOut := s.hasRunOut(head.Certified)
-		var err error
-		switch {
-		case newest != known && (hasRunOut || s.hasMark(unconfirmed)):
-			err = s.doubt(unconfirmed, keepKeys)
-		case hasRunOut && (!hadRunOut || next.Certified != head.Certified):
-			err = s.doubt(unconfirmed)
-		}
-		if err != nil {
-			return err
+		doubtsHandover := newest != known && (hasRunOut || s.hasMark(unconfirmed))
+		doubtsBlocks := hasRunOut && (!hadRunOut || next.Certified != head.Certified)
+		if doubtsHandover || doubtsBlocks {
+			if err := s.doubt(); err != nil {
+				return err
+			}
 		}
 		head, known, hadRunOut = next, newest, hasRunOut
 	}
@@ -135,21 +128,19 @@ func (s *Services) watchBlocks(ctx context.Context, head store.Head, known *spec
 
 // doubts keeps a comparison from confirming what was taken only after it began.
 type doubts struct {
-	mu       sync.Mutex    // held to set or remove the marks of a doubt
+	mu       sync.Mutex    // held to set or remove the mark of a doubt
 	count    atomic.Uint64 // raised so far
 	raised   chan struct{} // signals a new one
 	compared time.Time     // when the last comparison ended; for the goroutine that compares
 }
 
-// doubt sets marks, which stay until a comparison that begins later has confirmed the lineage.
-func (s *Services) doubt(marks ...mark) (err error) {
+// doubt sets a mark, which stays until a comparison that begins later has confirmed the lineage.
+func (s *Services) doubt() (err error) {
 	s.doubts.mu.Lock()
 	defer s.doubts.mu.Unlock()
 	s.doubts.count.Add(1)
-	for _, m := range marks {
-		if !s.hasMark(m) {
-			err = errors.Join(err, s.setMark(m))
-		}
+	if !s.hasMark(unconfirmed) {
+		err = s.setMark(unconfirmed)
 	}
 	select {
 	case s.doubts.raised <- struct{}{}:
@@ -158,14 +149,14 @@ func (s *Services) doubt(marks ...mark) (err error) {
 	return err
 }
 
-// dropDoubts removes their marks, unless more than count have been raised.
+// dropDoubts removes their mark, unless more than count have been raised.
 func (s *Services) dropDoubts(count uint64) {
 	s.doubts.mu.Lock()
 	defer s.doubts.mu.Unlock()
 	if s.doubts.count.Load() != count {
 		return
 	}
-	for _, path := range append(s.pathsOf(keepKeys), s.pathsOf(unconfirmed)...) {
+	for _, path := range s.pathsOf(unconfirmed) {
 		_ = os.Remove(path) // if it stays, the next start only asks again
 	}
 }
@@ -175,7 +166,6 @@ type mark string
 
 const (
 	unconfirmed  mark = "unconfirmed"  // it may rest on the word of colluders alone
-	keepKeys     mark = "keep-keys"    // so may a handover, which must therefore erase no keys
 	contradicted mark = "contradicted" // it has proved to be false
 )
 
@@ -214,7 +204,7 @@ func (s *Services) contradiction() error {
 // No call waits for another, or a colluder that never finished its answer would keep the member fooled.
 func (s *Services) confirmLineage(ctx context.Context) error {
 	raised := s.doubts.count.Load()
-	if !s.hasMark(unconfirmed) && !s.hasMark(keepKeys) {
+	if !s.hasMark(unconfirmed) {
 		return nil
 	}
 	defer func() { s.doubts.compared = time.Now() }()
@@ -223,20 +213,32 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	names := s.contacts()
-	outcomes := make(chan error, len(names))
+	outcomes, laterOutcomes := make(chan error, len(names)), make(chan error, len(names))
 	for _, name := range names {
-		calls.Go(func() { outcomes <- s.compareLineage(ctx, name) })
+		calls.Go(func() {
+			err := s.compareLineage(ctx, name)
+			outcomes <- err
+			if err == nil {
+				laterOutcomes <- s.compareAtEachDoubt(ctx, name, raised)
+			}
+		})
 	}
 	faults, unheard, contradicting := spec.Faults(len(names)), len(names), 0
-	for range names {
-		err := <-outcomes
+	for awaited := len(names); awaited > 0; {
+		var err error
+		select {
+		case err = <-outcomes:
+			awaited--
+			if err == nil || errors.Is(err, spec.ErrConflict) {
+				unheard--
+			}
+		case err = <-laterOutcomes:
+		}
 		switch {
 		case errors.As(err, new(history.StoreError)):
 			return err
 		case errors.Is(err, spec.ErrConflict):
-			unheard, contradicting = unheard-1, contradicting+1
-		case err == nil:
-			unheard--
+			contradicting++
 		}
 		if errors.Is(err, spec.ErrConflict) && contradicting > s.bearable(len(names), err) {
 			return errors.Join(s.contradiction(), s.setMark(contradicted))
@@ -278,6 +280,17 @@ func (s *Services) compareLineage(ctx context.Context, name string) error {
 			return err
 		}
 	}
+}
+
+// compareAtEachDoubt asks a member that has agreed again after each new doubt, until it disagrees or ctx ends.
+// A comparison never ends if the list names too many who have gone, and must not miss what is taken meanwhile.
+func (s *Services) compareAtEachDoubt(ctx context.Context, name string, compared uint64) (err error) {
+	for err == nil && delay.Sleep(ctx, compareAgainAfter) {
+		if raised := s.doubts.count.Load(); raised != compared {
+			compared, err = raised, s.compareLineage(ctx, name)
+		}
+	}
+	return err
 }
 
 // lineageOf reads a member's handovers after a committee, by calls. It asks for the newest known one again, which shows

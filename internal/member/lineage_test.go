@@ -214,8 +214,8 @@ func TestWhatARunningMemberTakesOnceItsBlocksHaveRunOutIsCompared(t *testing.T) 
 			g, ctx := errgroup.WithContext(ctx)
 			s.guardLineage(ctx, g)
 			take(s)
-			if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || s.hasMark(keepKeys) != handsOver {
-				t.Errorf("with a handover: %v; it ended with %v, and keeps its keys: %v", handsOver, err, s.hasMark(keepKeys))
+			if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || !s.hasMark(unconfirmed) {
+				t.Errorf("with a handover: %v; it ended with %v, and keeps its keys: %v", handsOver, err, s.hasMark(unconfirmed))
 			}
 		})
 	}
@@ -315,7 +315,7 @@ func TestAComparisonTakesNoHandoverBeforeAHearing(t *testing.T) {
 		peers := allShow(truth)
 		peers.byName["member-001"] = fork
 		s := openAmong(t, truth, quickThief{peers})
-		chaintest.Must(0, s.doubt(unconfirmed))
+		chaintest.Must(0, s.doubt())
 		g, ctx := errgroup.WithContext(t.Context())
 		s.guardLineage(ctx, g)
 		if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || s.Chain.Newest().Number > 0 || s.hasMark(contradicted) {
@@ -375,7 +375,7 @@ func confirmAmong(t *testing.T, held, other *chaintest.Network, agreeing, contra
 	}
 	s := openAmong(t, held, peers)
 	s.Contacts = func() []string { return names }
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(held.Handovers(1)...), s.doubt(unconfirmed)))
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(held.Handovers(1)...), s.doubt()))
 	return s, s.confirmLineage(t.Context())
 }
 

@@ -81,6 +81,8 @@ type Services struct {
 	// settle is called before a block, a seal or a handover is taken, however it has come. See [Services.settleAgain].
 	settle func() error
 
+	seeksWitnesses atomic.Bool // calls for the witnesses of a handover are under way
+
 	// For the goroutine that follows the committees.
 	keyFolder    keyFolder
 	linkedSeats  []*roster.Seat

@@ -12,6 +12,7 @@ A thief that gives one more forged handover with each call could have put that o
 
 That still left the keys to be erased if the honest peers were silent for a few seconds. So a member that takes a handover while its lineage is in doubt now writes the mark `keep-keys`,
 and erases nothing until all but f of its list of peers agree (`member.Services.mayErase`). A member whose blocks never ran out has no such doubt.
+That mark caused [KK1](KK1-stale-list-keeps-keys.md) and [KK2](KK2-crash-before-the-mark.md), whose fix has replaced it.
 
 **Cost.** A true leaver whose blocks had run out keeps its retired keys while more than f of its list are dead. It logs an error once a minute, and the runbook gives its operator two ways out. `status` shows it too ([LD5](LD5-status-hides-kept-keys.md)).
 One set of kept keys forges nothing, and can be erased later, whereas erased keys are gone.

@@ -1,0 +1,136 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// removing returns a chain of seven that removes a member at height 2.
+func removing(name string) *chaintest.Network {
+	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
+	n.Change(2, spec.Changes{Motion: n.Move([]string{name}, nil)})
+	return n
+}
+
+// spendKeys gives a member the rounds that its removal at height 2 has it wait for.
+func spendKeys(s *Services, n *chaintest.Network) {
+	for _, height := range []uint64{1, 2, 36} {
+		apitest.PutSeal(n, s.store, height)
+		for round := n.RoundsThrough(height-1) + 1; round <= n.RoundsThrough(height); round++ {
+			chaintest.Must(0, s.store.PutOpenings(round, n.Open(round).Proof.Opening))
+		}
+	}
+}
+
+// listOf returns a list of peers with so many names.
+func listOf(size int) func() []string {
+	var names []string
+	for i := range size {
+		names = append(names, fmt.Sprintf("member-%03d", i))
+	}
+	return func() []string { return names }
+}
+
+// The member's disk holds all that a crash just after its removal was stored would leave. Its
+// own answer is among those that show the removal. The rest of its list give the other answer.
+func TestDoubtedKeysAreErasedOnlyOnceEnoughPeersShowTheirRemoval(t *testing.T) {
+	held, another := removing("member-006"), removing("member-005")
+	behind := chaintest.New(1, 7, held.Params)
+	for name, c := range map[string]struct {
+		listed, showing int
+		others          *chaintest.Network
+		erase           bool
+	}{
+		"half of the list has gone":           {14, 6, nil, true},
+		"three others show it":                {7, 4, nil, true},
+		"two colluders and itself":            {7, 3, nil, false},
+		"the others are behind":               {7, 3, behind, false},
+		"the others show another handover":    {7, 3, another, false},
+		"a third of a longer list and itself": {19, 7, nil, false},
+		"all of a short list":                 {3, 3, nil, false},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			peers := &lineages{byName: map[string]*chaintest.Network{}}
+			s := openAmong(t, held, peers)
+			s.Contacts = listOf(c.listed)
+			for i, name := range s.contacts() {
+				peers.byName[name] = map[bool]*chaintest.Network{true: held, false: c.others}[i < c.showing]
+			}
+			chaintest.Must(0, errors.Join(s.setMark(unconfirmed), s.store.PutHandovers(held.Handovers(1)...)))
+			spendKeys(s, held)
+			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+			defer stop()
+			var g errgroup.Group
+			s.callForWitnesses(ctx, &g)
+			if err := g.Wait(); err != nil || s.mayErase(s.roster.Sets()[0]) != c.erase {
+				t.Errorf("%s: erasing is %v (error: %v)", name, !c.erase, err)
+			}
+		})
+	}
+}
+
+// The witnesses have left by the time that the member loses its data. What they showed covers no other handover.
+func TestTheWordOfWitnessesOutlastsTheDataFolder(t *testing.T) {
+	held, another := removing("member-006"), chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
+	another.Change(3, spec.Changes{Motion: another.Move([]string{"member-006"}, nil)})
+	synctest.Test(t, func(t *testing.T) {
+		before := openAmong(t, held, allShow(held))
+		chaintest.Must(0, errors.Join(before.setMark(unconfirmed), before.store.PutHandovers(held.Handovers(1)...)))
+		var g errgroup.Group
+		before.callForWitnesses(t.Context(), &g)
+		chaintest.Must(0, g.Wait())
+		for n, awaits := range map[*chaintest.Network]bool{held: false, another: true} {
+			s := openAmong(t, n, &lineages{})
+			s.keyFolder.dir = before.keyFolder.dir
+			chaintest.Must(0, errors.Join(s.setMark(unconfirmed), s.store.PutHandovers(n.Handovers(1)...)))
+			if s.awaitsWitnesses(s.roster.Sets()[0]) != awaits {
+				t.Errorf("with the handover that was shown: %v; it waits: %v", n == held, !awaits)
+			}
+		}
+	})
+}
+
+// Half of the list has gone, so the comparison never ends. The thief comes after the others have agreed.
+func TestPeersThatHaveGoneKeepNoLaterHandoverFromBeingCompared(t *testing.T) {
+	truth, fork := removing("member-005"), removing("member-006")
+	synctest.Test(t, func(t *testing.T) {
+		peers := allShow(truth)
+		s := openAmong(t, truth, &outgrown{allShow(chaintest.New(1, 7, truth.Params)), peers, time.Now().Add(time.Minute)})
+		s.Contacts = listOf(14)
+		chaintest.Must(0, s.doubt())
+		ctx, stop := context.WithTimeout(t.Context(), 2*time.Minute)
+		defer stop()
+		g, ctx := errgroup.WithContext(ctx)
+		s.guardLineage(ctx, g)
+		time.Sleep(time.Minute)
+		chaintest.Must(0, s.store.PutHandovers(fork.Handovers(1)...))
+		if err := g.Wait(); !errors.Is(err, spec.ErrConflict) {
+			t.Errorf("it stays fooled (error: %v)", err)
+		}
+	})
+}
+
+// outgrown peers show other lineages from some moment on.
+type outgrown struct {
+	*lineages
+	later *lineages
+	from  time.Time
+}
+
+func (o *outgrown) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	if time.Now().Before(o.from) {
+		return o.lineages.Call(ctx, name, m)
+	}
+	return o.later.Call(ctx, name, m)
+}

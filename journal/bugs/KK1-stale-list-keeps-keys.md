@@ -1,0 +1,26 @@
+# KK1: A list of peers with many leavers kept retired keys from being erased
+
+**State:** fixed. **Found by:** CI. **Test:** `TestDoubtedKeysAreErasedOnlyOnceEnoughPeersShowTheirRemoval`, `TestTheWordOfWitnessesOutlastsTheDataFolder`, `TestPeersThatHaveGoneKeepNoLaterHandoverFromBeingCompared`, and the scenarios `handover-amnesia` and `handover-wipe`
+
+**How it showed.** After the fix of [AQ3](AQ3-forged-removal-erases-keys.md), both scenarios failed at 7 members and seed 1, since an erasure did not come in time (P63).
+In the first, a leaver had come back on an empty disk. Its list had 14 names, of which three had left and three were newcomers that had never run. In the second, three of a list of seven had left.
+
+**Cause.** The keys waited for all but f of the list to agree, and a list may name any number who are not members.
+For the same reason the comparison of the lineage never ended. It asked each peer until that had answered once, so whatever the member took later was never compared with those that were alive.
+
+**Fix** (`member.Services.hearWitnesses`). While its lineage is in doubt, a member asks everybody for the very handover that retired its keys, and erases them only once f + 2 have shown it. A peer that is behind shows nothing.
+That is f + 1 besides the member, which its own list names too. f is that of the largest committee in the lineage, which a forgery cannot lower, or that of the list if it is larger, since the true committee may have grown.
+The member asks as soon as it knows the handover, while the leavers still run. It notes the new committee's ID in the file `witnessed` beside its keys, so that the loss of its data does not make it ask again.
+If all but f of the list agree, the doubt ends, and the keys are erased as before.
+
+A comparison that is still open now asks those who have agreed again after each new doubt (`member.Services.compareAtEachDoubt`).
+
+**What was tried first.** 2f + 1 witnesses, who were asked only once the keys were spent, would also have borne other fooled members. `handover-wipe` failed with that rule,
+since a first member's list of seven had only four who still ran, and one of those was about to leave.
+
+**Cost.** One more call to each peer, and one more file. A member still keeps its keys if no more than f others of its list are alive when it first asks, until its operator brings the list up to date.
+It then sees just what a member would that f colluders had fooled. With a third of the list dead, the mark `unconfirmed` stays, and each dead name is called about every 5 s. Otherwise the mark only makes later erasures wait for witnesses.
+
+**What is left.** A second fooled member serves the forged handover, and so counts as one of the f. Beside f colluders it can have keys erased, unless f + 1 honest peers are heard first.
+
+**What was run.** With the fix, `handover-wipe` passed at 7 members and seed 1. Its victims depend on timing, and were newcomers in that run.
