@@ -387,6 +387,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Z1](bugs/Z1-slow-refusals.md) | Mirrors that refused slowly hid a good one after a halt | fixed | a tester |
 | [Z2](bugs/Z2-stranger-takes-further-streams.md) | A stranger who filled a good mirror delayed its clients after a halt | fixed | a tester |
 | [Z3](bugs/Z3-crowded-mirrors.md) | On too few mirrors, one's death fails some reads | open | a review |
+| [LO1](bugs/LO1-retired-links-close-over-lost-rounds.md) | A retired committee's links closed while its rounds were still lost | fixed | a tester |
 | [LD1](bugs/LD1-start-trusts-an-unsynced-file.md) | A start acted on files that a power cut could still take back | fixed | a review |
 | [LD2](bugs/LD2-stopped-resume.md) | A stopped resume stalled its member, or wrote over a record that the member had rebuilt | fixed | a review |
 | [LD3](bugs/LD3-upstreams-of-mixed-versions.md) | A mirror with upstreams of mixed versions was thought never to serve the latest round | not a bug | a review |

@@ -189,6 +189,37 @@ func TestAllLoseTheirDataBetweenAHandoverAndItsSeal(t *testing.T) {
 	b.wantRounds(1, first+32, live...)
 }
 
+// Half of the seats change hands, so the old committee has no quorum without its leavers. All lose their data,
+// and the leavers come back only when the others are past the round at which that committee's links would close.
+func TestAllLoseTheirDataAfterAHandoverAndOpenItsRoundsAgain(t *testing.T) {
+	t.Parallel()
+	b, old := newBeacon(t)
+	a, c := b.newMachine("a"), b.newMachine("c")
+	a.start()
+	c.start()
+	b.wantRounds(1, 1, old...)
+	old[2].move(spec.Motion{Remove: []string{"b"}}, a)
+	first := firstRound(old[2].awaitCommittee(1))
+	old[2].move(spec.Motion{Remove: []string{"d"}}, c)
+	second := firstRound(old[2].awaitCommittee(2))
+	all := append(old, a, c)
+	b.wantRounds(second, second, all...)
+	for _, m := range all {
+		m.stop()
+		m.data = t.TempDir()
+	}
+	leavers, rest := all[:2], all[2:]
+	for _, m := range rest {
+		m.start()
+	}
+	unlinked := second + 3*member.EraseAfter/2 + 8
+	b.wantRounds(unlinked, unlinked, rest...)
+	for _, m := range leavers {
+		m.start()
+	}
+	b.wantRounds(first-8, second, rest...)
+}
+
 // The stolen keys were made for a renewal that never came into force, so the victim's server still holds them.
 func TestAColluderCannotLureAMemberIntoItsOwnSeat(t *testing.T) {
 	t.Parallel()

@@ -81,8 +81,12 @@ type Services struct {
 	// settle is called before a block, a seal or a handover is taken, however it has come. See [Services.settleAgain].
 	settle func() error
 
+	// handsOnUntil is the round until which a leaver keeps its keys, and the links of handsOnIn. See [handOnFor].
+	handsOnUntil atomic.Uint64
+
 	// For the goroutine that follows the committees.
 	keyFolder    keyFolder
+	handsOnIn    []*roster.Seat
 	linkedSeats  []*roster.Seat
 	linkedNewest *spec.Committee
 	leaverCalls  uint64    // made so far
