@@ -394,6 +394,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LD5](bugs/LD5-status-hides-kept-keys.md) | The status did not show retired keys that were kept | fixed | a review |
 | [LD6](bugs/LD6-test-counts-late-requests.md) | A test of what travels at the due time counted requests for the past | fixed | a run of the tests |
 | [LD7](bugs/LD7-stub-has-a-race.md) | A test's stand-in for the transport had a data race | fixed | a run of the tests |
+| [SE2](bugs/SE2-own-answer-outnumbers.md) | With a short list of peers, a fooled member's own answer kept it on the forgery | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

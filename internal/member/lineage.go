@@ -238,7 +238,7 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 		case err == nil:
 			unheard--
 		}
-		if errors.Is(err, spec.ErrConflict) && contradicting > s.bearable(len(names), err) {
+		if errors.Is(err, spec.ErrConflict) && contradicting > s.bearable(names, err) {
 			return errors.Join(s.contradiction(), s.setMark(contradicted))
 		}
 		if contradicting+unheard <= faults || unheard == 0 {
@@ -252,12 +252,28 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 // bearable returns how many of the listed peers may contradict a member. That is the f of the committee at which the
 // histories part, since both sides vouch for that one. But if the list is too short, and has f colluders, its other
 // peers must still be able to end a member that is fooled.
-func (s *Services) bearable(listed int, contradiction error) int {
+func (s *Services) bearable(listed []string, contradiction error) int {
 	faults := 0
 	if conflict, ok := errors.AsType[*spec.ConflictError](contradiction); ok {
 		faults = s.Chain.Committee(conflict.Committee).Faults()
 	}
-	return max(spec.Faults(listed), min(faults, listed-faults-1))
+	return max(spec.Faults(len(listed)), min(faults, s.countOthers(listed)-faults-1))
+}
+
+// countOthers leaves out the member itself. Operators share one list, so a member mostly calls itself too, and always
+// agrees. A forged committee could give it any name, so if neither its keys nor the genesis do, it counts as listed.
+func (s *Services) countOthers(listed []string) int {
+	genesis := s.Chain.Committee(0)
+	for _, set := range s.roster.Sets() {
+		name := set.Name
+		if member, seated := set.SeatIn(genesis); seated {
+			name = genesis.Members[member].Name
+		}
+		if name != "" && !slices.Contains(listed, name) {
+			return len(listed)
+		}
+	}
+	return len(listed) - 1
 }
 
 // compareLineage calls a member until it has shown a lineage, or ctx ends. It returns how the last try went.

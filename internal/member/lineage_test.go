@@ -393,6 +393,21 @@ func TestAShortListOfPeersDoesNotLowerHowManyMayCollude(t *testing.T) {
 	}
 }
 
+// The list names the member itself, which is member-006, the two thieves that have fooled it, and two honest peers.
+func TestAMembersOwnAnswerDoesNotHelpThievesToOutnumberAShortList(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	peers := allShow(fork)
+	peers.byName["member-002"], peers.byName["member-003"] = truth, truth
+	s := openAmong(t, fork, peers)
+	s.Contacts = func() []string { return []string{"member-000", "member-001", "member-002", "member-003", "member-006"} }
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(fork.Handovers(1)...), s.doubt(unconfirmed)))
+	if err := s.confirmLineage(t.Context()); !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("it goes on with the forgery (error: %v), and still doubts it: %v", err, s.hasMark(unconfirmed))
+	}
+}
+
 // The member holds the true lineage. It sees just what one would that two thieves had fooled, and that one must end.
 func TestOneThiefCannotEndAMemberWithAShortListOfPeers(t *testing.T) {
 	if known.Bug(t, "AQ4", "one thief ended it") {

@@ -7,7 +7,7 @@
 **Cause.** `member.Services.confirmLineage` took f from the length of the list. Since the fix of [AQ1](AQ1-paused-mirror-takes-a-fork.md), it runs whenever the blocks have run out, and not only after a start.
 
 **Fix** (`member.Services.bearable`). f is now that of the committee at which the two histories part. The newest committee could not give it, since a forged one can be as large as the thief likes.
-So a list of more than 2f peers, which is 79 of 120, bears f thieves, as a whole one does. A shorter list bears one fewer than the honest peers that it must hold, and never fewer than before.
+So a list of more than 2f peers beside [the member itself](SE2-own-answer-outnumbers.md), which is 79 of 120, bears f thieves, as a whole one does. A shorter list bears one fewer than the honest peers that it must hold, and never fewer than before.
 
 **Cost.** A fooled member with such a list needs up to f + 1 honest answers before it ends, as with a whole list, where fewer did before.
 
