@@ -301,7 +301,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
-| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed | a review |
+| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed in part | a review |
 | [FO1](bugs/FO1-member-hearing-by-a-fast-clock.md) | A member's hearing that was held by a fast clock counted as fresh for too long | fixed | a review |
 | [FO2](bugs/FO2-frozen-clock-holds-no-hearing.md) | A server that woke with its clock unmoved held no hearing | fixed in part | a review |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
@@ -394,6 +394,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LD5](bugs/LD5-status-hides-kept-keys.md) | The status did not show retired keys that were kept | fixed | a review |
 | [LD6](bugs/LD6-test-counts-late-requests.md) | A test of what travels at the due time counted requests for the past | fixed | a run of the tests |
 | [LD7](bugs/LD7-stub-has-a-race.md) | A test's stand-in for the transport had a data race | fixed | a run of the tests |
+| [SE1](bugs/SE1-absent-upstream-ends-a-mirror.md) | One upstream that was down can end a mirror that is up to date | open | a tester |
 | [SE2](bugs/SE2-own-answer-outnumbers.md) | With a short list of peers, a fooled member's own answer kept it on the forgery | fixed | a tester |
 
 ## The results of version 1

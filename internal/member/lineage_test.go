@@ -451,6 +451,22 @@ func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
 	}
 }
 
+// The member has been away since before the handover's height, but not for so long that its blocks have run out.
+func TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand(t *testing.T) {
+	if known.Bug(t, "AQ5", "it took the replaced handover") {
+		return
+	}
+	truth, _, peers := replacedHandover()
+	synctest.Test(t, func(t *testing.T) {
+		s := openAmong(t, truth, peers)
+		s.Now = func() time.Time { return truth.Due(0) }
+		guarded(t, s)
+		if err := s.compareLineage(t.Context(), "member-001"); s.Chain.Newest().Number > 0 {
+			t.Errorf("it took the replaced handover (error: %v)", err)
+		}
+	})
+}
+
 // Two deny the handover, and they could be thieves. Their word counts for nothing once its committee has certified a block.
 func TestNoMoreThanCanColludeCannotOutvoteAHandover(t *testing.T) {
 	for _, sealed := range []uint64{1, 2} {

@@ -340,3 +340,31 @@ func TestAMirrorThatWakesWithItsClockUnmovedHearsEveryLineage(t *testing.T) {
 		})
 	}
 }
+
+// The mirror's blocks never run out, and its honest upstream is always prompt. The other one is down
+// while some blocks come, and then shows a handover that a resume has replaced. It has no stolen keys.
+func TestAnUpstreamThatWasDownCannotEndAMirrorThatIsUpToDate(t *testing.T) {
+	if known.Bug(t, "SE1", "it ended with .* while it was silent") {
+		return
+	}
+	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
+	truth, hidden := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
+	hidden.Change(3, spec.Changes{Renewals: hidden.Renew(3, 0)})
+	member, stopMember := apitest.Live(truth, truth.RoundsThrough(7))
+	t.Cleanup(stopMember)
+	colluder, stopColluder := apitest.Live(hidden, hidden.RoundsThrough(2))
+	t.Cleanup(stopColluder)
+	c, log := config(t.TempDir(), nil, colluder, member), make(lines, 1000)
+	c.Hash, c.Log = truth.Hash(), slog.New(slog.NewTextHandler(log, nil))
+	m := startAsleepAt(t, c, truth, func(bool) time.Time { return truth.Due(0) })
+	m.muted[0].Store(true)
+	m.awake.Store(true)
+	m.awaitStatus(fmt.Sprint("/v1/rounds/", truth.RoundsThrough(7)), 200)
+	m.muted[0].Store(false)
+	apitest.Eventually(t, "it logs the conflict or ends", func() bool {
+		return len(m.ended) > 0 || (len(log) > 0 && strings.Contains(<-log, "another lineage"))
+	})
+	if len(m.ended) > 0 {
+		t.Errorf("it ended with %v", <-m.ended)
+	}
+}

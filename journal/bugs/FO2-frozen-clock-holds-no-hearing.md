@@ -11,7 +11,7 @@ A member stored a thief's block likewise. The review had suspected the 30 s for 
 If it has checked a thief's round before then, it ends with the conflict, and has stored nothing. Seals that fill a hole still go by the clock, or a refill would wait for a hearing with each batch.
 
 **Cost.** No format has changed. Each block costs about two requests to every upstream. Beside a silent upstream, a seal and a block each wait for one or two seconds.
-That delays stamps, and the rounds of a backlog, but no round that is sealed ahead. An upstream that gives no lineage from some block on, until its committee's keys are stolen, can end the mirror once, as in [J9](J9-empty-mirror-first-lineage.md).
+That delays stamps, and the rounds of a backlog, but no round that is sealed ahead. An upstream that gives no lineage from some block on, until its committee's keys are stolen, can end the mirror, which is [SE1](SE1-absent-upstream-ends-a-mirror.md).
 
 **What is left.** The rule was not built for members. Nothing tells a member that it was frozen, so it would have to call every peer for every block, since thieves can take over its links.
 That is 14,280 handshakes a block at 120 members (calculated), and beside a silent peer a second for each height of the recovery from a halt. A hearing that ends with all but f answers might avoid that second, and has not been tried.

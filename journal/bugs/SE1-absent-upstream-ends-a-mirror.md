@@ -1,0 +1,15 @@
+# SE1: One upstream that was down can end a mirror that is up to date
+
+**State:** open. **Found by:** a tester. **Test:** `TestAnUpstreamThatWasDownCannotEndAMirrorThatIsUpToDate`
+
+**How it showed.** A real mirror was on time, with blocks in hand and a prompt honest upstream. Its other upstream was down for a block, and then showed a certified handover whose block the true chain had replaced
+([AQ5](AQ5-replaced-handover-fools.md)). The mirror ended within a second, and again at its next start, in two runs of two. The program from before the fix of [FO2](FO2-frozen-clock-holds-no-hearing.md) went on both times.
+No resume was played: copies of five members certified that handover.
+
+By reading, a thief of retired keys can do the same, if it gives no lineage from before their committee's handover until it has them. So can an honest member that returns with a lost block's handover ([X7](X7-lost-handover-returns.md)).
+Every mirror that lists that upstream ends at once, until its operator leaves the upstream out.
+
+**Cause.** An upstream that misses a hearing keeps its say, and ends the mirror if it then contradicts it (`mirror.absentees`). Since FO2 a hearing comes before every block, and not only when the blocks have run out.
+
+**Why it is open.** The mirror sees just what one would that woke with its clock unmoved, and took a thief's blocks while its honest upstream was slow. That one must end.
+With no absentee noted in those hearings, the test passes, but such a mirror would serve forged rounds for good, which is worse than ending. Only a later step of the clock tells the two apart. A rule that waits for that step has not been tried.
