@@ -38,7 +38,7 @@ type witness struct {
 	askedAt moment        // when the newest comparison began that answers no longer wait for
 	asking  chan struct{} // is closed at that point of the comparison that is under way, if there is one
 	gave    uint64        // the newest round that it has streamed or called its latest
-	heardAt moment        // until when it has been followed since a comparison, without a break of [mostNotice]
+	heardAt moment        // until when it has been followed since a comparison, with no break as long as the notice
 	agreed  uint64        // the newest handover that it has shown in a comparison, or else [lineage.given]
 }
 
@@ -49,7 +49,7 @@ func (c *Client) notice() time.Duration {
 // covers reports whether a server need not be asked, before an answer about a round leaves at some time.
 func (c *Client) covers(w *witness, round uint64, at moment) bool {
 	lasts := c.notice()
-	if w.gave > 0 && c.chain.EpochOf(max(1, round)) <= c.chain.EpochOf(w.gave)+1 && w.heardAt.within(mostNotice, at) {
+	if w.gave > 0 && c.chain.EpochOf(max(1, round)) <= c.chain.EpochOf(w.gave)+1 && w.heardAt.within(lasts, at) {
 		lasts = compareEvery
 	}
 	return w.askedAt.within(lasts, at)
@@ -87,7 +87,7 @@ func (c *Client) noteFollowed(server string, round uint64) {
 	defer c.lineage.mu.Unlock()
 	w := c.lineage.witness(server)
 	w.gave = max(w.gave, round)
-	if w.heardAt.within(mostNotice, now) || w.askedAt.within(mostNotice, now) {
+	if w.heardAt.within(c.notice(), now) || w.askedAt.within(c.notice(), now) {
 		w.heardAt = now
 	}
 }

@@ -299,11 +299,17 @@ func TestAServersRoundCoversOnlyTheNextEpoch(t *testing.T) {
 }
 
 // While the client is idle, the committee whose rounds it has had retires, and its keys rewrite an earlier block.
+// Blocks are short here, so that takes well under a minute.
 func TestAServersRoundsCoverNothingAfterABreak(t *testing.T) {
-	onFakeClock(t, func(t *testing.T) {
+	forgeAfterABreak(t, time.Hour, 30)
+	forgeAfterABreak(t, 40*time.Second, 8)
+}
+
+func forgeAfterABreak(t *testing.T, idle time.Duration, handover uint64) {
+	bubble(t, idle.String(), func(t *testing.T) {
 		const missed = 4 // rounds, whose seals the client does not hold
 		n := chaintest.New(5, 4, longPastParams)
-		n.Change(30, spec.Changes{Renewals: n.Renew(30, 0)})
+		n.Change(handover, spec.Changes{Renewals: n.Renew(handover, 0)})
 		var changed atomic.Bool
 		phase := func(after server) server {
 			before := serving(n, 0)
@@ -322,7 +328,7 @@ func TestAServersRoundsCoverNothingAfterABreak(t *testing.T) {
 		advanceTo(missed)
 		chaintest.Must(c.Wait(t.Context(), missed+1))
 		chaintest.Must(c.Wait(t.Context(), missed+2))
-		time.Sleep(time.Hour)
+		time.Sleep(idle)
 		changed.Store(true)
 		if r, err := c.Get(t.Context(), 1); err != nil || !slices.Equal(r.JSON(), n.Open(1).JSON()) {
 			wantConflict(t, err)
@@ -482,8 +488,10 @@ func TestAStreamsOpeningPassesForNoComparisonThatItHasNotMade(t *testing.T) {
 			}
 			c := newClientOf(changing(), newFleet(slow(step, forger), behind))
 			chaintest.Must(c.Get(t.Context(), 2))
-			client.NoteRoundFromEveryServer(c, 2)
-			time.Sleep(time.Until(wakes))
+			for time.Now().Before(wakes) { // after a break, it would compare before it opened a stream
+				client.NoteRoundFromEveryServer(c, 2)
+				time.Sleep(min(period, time.Until(wakes)))
+			}
 			wantConflict(t, errorOf(c.Wait(t.Context(), 25)))
 		})
 	}

@@ -27,7 +27,7 @@ mock.method(chain, "prepareRound", () => {});
 // The vectors' blocks have one round each. Those of a real chain have thirty.
 const BLOCK = 30;
 mock.method(chain.lineage.params, "epochOf", (round) => Math.floor((round - 1) / BLOCK));
-Object.defineProperty(chain.lineage.params, "roundsPerBlock", { value: BLOCK });
+Object.defineProperty(chain.lineage.params, "roundsPerBlock", { value: BLOCK, configurable: true });
 
 let random;
 Math.random = () => (random = (random * 48271) % 2147483647) / 2147483647;
@@ -154,6 +154,18 @@ test("a watcher that has been idle for an hour asks every server for the handove
   const { client, of } = await watch(5, { servers: 2 });
   const before = of("lineage").length;
   mock.timers.tick(3_600_000);
+  await run(client.get(1));
+  assert.equal(of("lineage").length, before + 2);
+});
+
+test("a watcher asks every server again after a break of one block, though that is less than a minute", async () => {
+  const setBlock = (value) => Object.defineProperty(chain.lineage.params, "roundsPerBlock", { value });
+  setBlock(BLOCK / 3); // for long enough that the client takes its notice from it
+  const { client, of } = network({ servers: 2 });
+  setBlock(BLOCK);
+  await run(follow(client, 5));
+  const before = of("lineage").length;
+  mock.timers.tick(40_000);
   await run(client.get(1));
   assert.equal(of("lineage").length, before + 2);
 });

@@ -49,7 +49,7 @@ interface Witness {
   survey?: Promise<void>;
   /** The newest round that its stream has given, or 0. */
   gave: number;
-  /** Until when its streams have been followed since a survey, without a break of MOST_NOTICE. */
+  /** Until when its streams have been followed since a survey, with no break as long as the notice. */
   heardAt?: Moment;
   /** The newest handover that it has shown in a survey, or else that the client had from its caller. */
   agreed: number;
@@ -98,7 +98,7 @@ export class Handovers {
 
   #noteHeard(witness: Witness): void {
     const now = this.#now();
-    if (Math.min(age(witness.heardAt, now), age(witness.askedAt, now)) < MOST_NOTICE) witness.heardAt = now;
+    if (Math.min(age(witness.heardAt, now), age(witness.askedAt, now)) < this.#notice) witness.heardAt = now;
   }
 
   /**
@@ -150,7 +150,7 @@ export class Handovers {
 
   #covers({ askedAt, gave, heardAt }: Witness, round: number, now: Moment, margin: number): boolean {
     const { params } = this.lineage;
-    const isFollowed = gave > 0 && age(heardAt, now) + margin < MOST_NOTICE;
+    const isFollowed = gave > 0 && age(heardAt, now) + margin < this.#notice;
     const lasts = isFollowed && params.epochOf(round) <= params.epochOf(gave) + 1 ? DAY : this.#notice;
     return age(askedAt, now) + margin < lasts;
   }
