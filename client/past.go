@@ -322,6 +322,18 @@ func (s *stream) showSeals(count int) {
 	}
 }
 
+// takeOwn counts a seal as shown if the stream's own server gave it. Two streams often fetch one at the same time, and
+// only one copy is held. To ask the other server again would cost its stream a round trip.
+func (s *stream) takeOwn(block uint64, seal *blockSeal) {
+	if len(s.servers) == 1 || seal.server != s.server {
+		return
+	}
+	s.past.mu.Lock()
+	b := s.pastBlock(block)
+	s.past.mu.Unlock()
+	s.takeShown(s.server, b, block, seal)
+}
+
 // takeShown takes the proved seal that a server has given, if any.
 func (c *Client) takeShown(server string, b *pastBlock, block uint64, seal *blockSeal) {
 	if seal == nil {

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -209,6 +210,25 @@ func TestHostileMirrorsWinNothingByAHalt(t *testing.T) {
 		c.Wait(t.Context(), 6)
 		if late := time.Since(resumes); late > promised {
 			t.Errorf("round 6 came %v after the halt was over", late)
+		}
+	})
+}
+
+// On a slow link, both streams ask for a seal before either has it.
+func TestAStreamAsksItsServerForEachSealOnce(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var asked sync.Map
+		counting := func(r *http.Request) (*http.Response, error) {
+			if _, again := asked.LoadOrStore(r.URL.String(), true); again && strings.HasSuffix(r.URL.Path, "/seal") {
+				t.Errorf("it asked for %s again", r.URL)
+			}
+			return slow(400*time.Millisecond, honest)(r)
+		}
+		c := newFleet(counting, counting).clientOf(reader())
+		for n := uint64(1); n < 30; n++ {
+			if _, err := c.Wait(t.Context(), n); err != nil {
+				t.Fatal(err)
+			}
 		}
 	})
 }

@@ -361,6 +361,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
 | [PA1](bugs/PA1-old-rounds-cover-a-server.md) | A client that had been idle for hours missed a handover, and gave a forged round of the past | fixed | a developer |
 | [PB1](bugs/PB1-short-break-covers-a-server.md) | Where blocks are short, a client that had been idle for under a minute gave a forged round of the past | fixed | a tester |
+| [PB2](bugs/PB2-stream-fetches-a-seal-twice.md) | A stream fetched a seal twice, and so made a round late on a slow link | fixed | a run of the tests |
 | [Q7](bugs/Q7-race-detector-crashes.md) | The client's tests now and then crashed the race detector | fixed | a developer |
 | [U1](bugs/U1-resume-on-old-folders.md) | Resumes on old folders, beside old mirrors, gave a round two values | fixed | a review |
 | [U2](bugs/U2-operator-key-replaced.md) | A thief could take a seat with no alarm | fixed | a review |
