@@ -137,6 +137,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [K2](bugs/K2-refused-block-stops-height.md) | With a motion pending, links that failed and came back stopped agreement for good | fixed | a tester |
 | [K3](bugs/K3-read-error-in-heights.md) | One failed listing of the heights folder ended a running member | fixed | a tester |
 | [K4](bugs/K4-members-take-turns.md) | Rounds were published in a halt, by members that were never up together | fixed in part | a tester |
+| [TM1](bugs/TM1-paused-members-take-turns.md) | Paused members that took turns published rounds deep in a halt | fixed | a tester |
 | [K5](bugs/K5-newcomer-takes-latest-back.md) | A newcomer on a disk one round old took `latest` back | fixed | a tester |
 | [K6](bugs/K6-lost-cue.md) | The chain halted if all data folders were lost while agreement was behind | fixed | a tester |
 | [K7](bugs/K7-old-disk-denies-seal.md) | A member on an old disk denied a seal that it had served | fixed | a tester |

@@ -8,8 +8,9 @@ No value was wrong, early or open to bias, since the rounds were sealed and due,
 **Cause.** A member keeps the shares of overdue rounds after their sender has gone, and adds those of later arrivals.
 
 **Fix.** Once a round is overdue by a period and a second, a member opens rounds from shares only while it is linked to a quorum. With at most f faulty and the rest connected, it always is.
+Since [TM1](TM1-paused-members-take-turns.md), it must also have heard from that quorum lately.
 
-**What is left.** An exchange before that time still opens the round, as the second test shows. By reasoning, so does an exchange before the link to a member that has gone silent is given up.
+**What is left.** An exchange before that time still opens the round, as the second test shows. By reasoning, so does a later exchange, if a member that is paused or cut off has spoken within the few seconds that TM1 allows.
 Asking for the links at every round, or for a fresh answer from a quorum before a share leaves, would only narrow it. The first would put timely rounds at the mercy of one link, and the second would make every round two trips later.
 
 **Why no design can close it.** Take any design, and a run in which all members are up and connected, no two of them work at the same instant, and a round is published. Members work for microseconds and trips take milliseconds, so a design

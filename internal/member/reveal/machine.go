@@ -87,6 +87,8 @@ type Machine struct {
 	caughtUpSince       time.Time // until then
 	caughtUpAt          uint64    // and what next was at that time
 
+	presence presence
+
 	unsent wire.RevealedShares
 	opened []spec.Opening
 	source int // who just gave openings, or -1
@@ -109,6 +111,7 @@ func NewMachine(committee *spec.Committee, self int, newest uint64, net wire.Net
 		shares: map[uint64]*roundShares{}, noNewerRound: map[int]bool{}, offers: map[int]*wire.Openings{},
 		latest: make([]uint64, committee.Size()), liarUntil: make([]uint64, committee.Size()),
 		peers: make([]peerState, committee.Size()), active: true, activeUntil: newest + 1, announced: newest,
+		presence: presence{heardAt: make([]time.Time, committee.Size())},
 	}
 }
 
@@ -206,6 +209,7 @@ func (m *Machine) round(number uint64) (e Epoch, j int) {
 
 // Receive takes a peer's message. Call Advance after one or more.
 func (m *Machine) Receive(from int, message wire.Message) {
+	m.presence.hear(from)
 	switch message := message.(type) {
 	case *wire.RevealedShares:
 		m.receiveShares(from, message)
@@ -323,6 +327,7 @@ func (m *Machine) Advance(now time.Time) (opened []spec.Opening, wake time.Time)
 	if len(m.opened) > 0 {
 		m.openedAt = now
 	}
+	m.presence.advance(now)
 	more := m.openReady(now)
 	switch {
 	case m.upToDate(now):
@@ -359,7 +364,7 @@ func (m *Machine) openReady(now time.Time) (more bool) {
 	}
 	for {
 		m.release(now)
-		if m.halted(now) && len(m.net.Peers())+1 < m.committee.Quorum() {
+		if m.halted(now) && m.presence.count(m.net.Peers(), now)+1 < m.committee.Quorum() {
 			return false // its shares may add up to a quorum of members that were never up together
 		}
 		if secrets := m.interpolateBacklog(); secrets != nil {
@@ -419,6 +424,8 @@ func (m *Machine) ask(now time.Time) time.Time {
 	tooSoon := within(now, m.askedAllAt, askAllAfter) || within(now, m.openedAt, askAllAfter)
 	if tooSoon || within(now, overdue, askInterval) {
 		peers = peers[:few]
+	} else if m.lacksOnlyPresence(now) {
+		m.askedAllAt = now // all are asked, so that their answers come together
 	} else {
 		// Questions that cannot help would slow a slow round more. In a halt, a
 		// member that has sent its share is also asked whether it knows better.
@@ -435,6 +442,12 @@ func (m *Machine) ask(now time.Time) time.Time {
 	m.net.Send(want, peers...)
 	m.askedAt = now
 	return now.Add(askInterval)
+}
+
+// lacksOnlyPresence reports whether a halt would end, if the members that are linked showed that they are running.
+func (m *Machine) lacksOnlyPresence(now time.Time) bool {
+	peers, q := m.net.Peers(), m.committee.Quorum()
+	return m.halted(now) && len(m.sharesOf(m.next).shares) >= q && len(peers)+1 >= q && m.presence.count(peers, now)+1 < q
 }
 
 // halted reports whether the oldest unopened round is later than a slow one could be.

@@ -74,6 +74,52 @@ func TestMembersThatTakeTurnsDoNotEndAHalt(t *testing.T) {
 	s.wantRounds(0, 13)
 }
 
+func TestPausedMembersThatTakeTurnsDoNotEndAHalt(t *testing.T) {
+	s := seven(t)
+	s.justAfter(1)
+	s.members[5].stop()
+	s.members[6].stop()
+	running, paused := s.members[3], s.members[4]
+	paused.pause()
+	for round := uint64(7); round < 22; round += 5 {
+		s.justAfter(round)
+		running.pause()
+		s.runUntil(s.now.Add(3 * time.Second))
+		paused.resume()
+		running, paused = paused, running
+	}
+	s.justAfter(22)
+	for id := range 5 {
+		s.wantRounds(id, 1)
+	}
+	paused.resume()
+	s.justAfter(23)
+	for id := range 5 {
+		s.wantRounds(id, 23)
+	}
+}
+
+// In a large committee, members that hold each other's shares seldom speak in a halt.
+func TestAMemberWhoseSharesAddUpInAHaltAsksEverybodyForASignOfLife(t *testing.T) {
+	s := newSim(t, worlds()[2], 1)
+	s.justAfter(0)
+	m, asked := s.members[0].machine, map[int]bool{}
+	s.members[0].pause()
+	s.drop = func(from, to int, message wire.Message) bool {
+		if _, ok := message.(*wire.WantRounds); ok && from == 0 {
+			asked[to] = true
+		}
+		return true
+	}
+	for from := 1; from < s.Size(); from++ {
+		m.Receive(from, &wire.RevealedShares{First: 1, Points: appendShare(nil, s.share(1, from))})
+		m.Receive(from, &wire.Openings{First: 1})
+	}
+	if opened, _ := m.Advance(s.Due(5)); len(opened) > 0 || len(asked) != s.Size()-1 {
+		t.Errorf("it opened %d rounds, and asked %d members", len(opened), len(asked))
+	}
+}
+
 func TestMembersThatTakeTurnsOpenNoRoundAsAHaltBegins(t *testing.T) {
 	if known.Bug(t, "K4", `member 0 holds 2 rounds, want 1`) {
 		return

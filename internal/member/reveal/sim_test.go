@@ -132,6 +132,8 @@ type member struct {
 	*sim
 	id         int
 	machine    *Machine // nil while down
+	paused     bool
+	unread     []func() // what has come while it was paused
 	colludes   bool
 	hasReaders bool
 	heardOf    map[int]uint64 // by member: the newest round of which an opener got its share
@@ -184,8 +186,20 @@ func (m *member) start() {
 
 func (m *member) stop() { m.machine = nil }
 
+// pause keeps a member's links up, and what is sent to it waits for resume.
+func (m *member) pause() { m.paused = true }
+
+func (m *member) resume() {
+	m.paused = false
+	for _, read := range m.unread {
+		read()
+	}
+	m.unread = nil
+	m.step()
+}
+
 func (m *member) step() {
-	if m.machine == nil {
+	if m.machine == nil || m.paused {
 		return
 	}
 	for e, ok := m.machine.Wants(); ok && m.FirstRound(e+1)-1 <= m.sealed; e, ok = m.machine.Wants() {
@@ -260,6 +274,10 @@ func (m *member) transit(to int) time.Duration {
 
 func (m *member) receive(from int, message wire.Message) {
 	if m.machine == nil {
+		return
+	}
+	if m.paused {
+		m.unread = append(m.unread, func() { m.receive(from, message) })
 		return
 	}
 	if want, ok := message.(*wire.WantRounds); ok {
