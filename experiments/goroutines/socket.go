@@ -76,5 +76,6 @@ func (s *blocking) announce() {
 
 func (s *blocking) shutdown() { s.Close() }
 
-func (*blocking) unsent() int    { return 0 }
-func (*blocking) resetOnClose() {}
+func (*blocking) unsent() int     { return 0 }
+func (*blocking) resetOnClose()   {}
+func (*blocking) holdUntilClose() {}
