@@ -402,7 +402,7 @@ func TestAMembersOwnAnswerDoesNotHelpThievesToOutnumberAShortList(t *testing.T) 
 	peers.byName["member-002"], peers.byName["member-003"] = truth, truth
 	s := openAmong(t, fork, peers)
 	s.Contacts = func() []string { return []string{"member-000", "member-001", "member-002", "member-003", "member-006"} }
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(fork.Handovers(1)...), s.doubt(unconfirmed)))
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(fork.Handovers(1)...), s.doubt()))
 	if err := s.confirmLineage(t.Context()); !errors.Is(err, spec.ErrConflict) {
 		t.Errorf("it goes on with the forgery (error: %v), and still doubts it: %v", err, s.hasMark(unconfirmed))
 	}

@@ -12,3 +12,5 @@ A waiting Go client's `Get` of a published round took 6.6 s, where it had taken 
 **The cost.** Such a read still takes just over 4 s, and may dial mirrors that are dead. The effect on R12's crowd was not measured.
 
 **Run.** The test fails without the fix. On real processes, three clients of three showed the bug, and none while the liars did not lag. With the fix, all three took 4.1 s.
+
+Beside five mirrors of another tester's that feigned a backlog, no read took over 2.6 s. They probably never reached the fix's own branch.

@@ -15,3 +15,5 @@ Before that fix it asked a server, so a wrong clock did no harm while the server
 `Latest` may then give the streams' newest round until they move on, or it is stale by that clock. Its documentation says so.
 
 **Run.** The test fails without the fix. On real processes, two clients of three showed the bug, and none with a right clock or the older code. With the fix, all three gave round 22.
+
+For another tester, with clocks up to 29 s slow and pauses of 8 to 30 s, `Latest` gave the mirror's newest round each time.

@@ -12,3 +12,5 @@ With the old test's workload, up to three calls of `Latest` in a row took 4 s. T
 **The cost.** A client whose first read comes in a halt dials its mirrors at once, and not after 4 s. So does one that only asks for the transcript of an overdue round.
 
 **Run.** The test fails without the fix, and passed 25 runs of 25 with it.
+
+For another tester, three real clients' first calls of `Latest` in a halt took at most 2.5 s.

@@ -9,3 +9,5 @@
 **The fix.** The watch allows for the streams' count to be one behind. It costs nothing, and the test is unchanged.
 
 **Run.** The test passed 150 runs of 150 with the fix.
+
+In another tester's one run, a watch came through the end of a halt with no gap and no new connection.

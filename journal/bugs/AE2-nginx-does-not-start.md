@@ -11,3 +11,5 @@
 **Cost.** An operator who had the old folder starts with an empty cache.
 
 **Runs.** The unchanged file now starts, in a namespace with an empty `/var/cache`.
+
+Another tester started the unchanged file with an empty `/var/cache`.

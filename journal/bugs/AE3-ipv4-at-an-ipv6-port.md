@@ -9,3 +9,5 @@
 **Fix.** Both count it by its IPv4 /24, as a mirror does. That costs nothing.
 
 **Runs.** The test fails without the fix. The first case, played again, had the other network served.
+
+For another tester, 1,500 half requests from one /24 shut out only that /24.

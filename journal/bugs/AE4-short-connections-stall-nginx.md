@@ -12,3 +12,5 @@ Once half of the 28,000 ports between two addresses are taken, it searches them 
 A Unix socket would need no ports, but its file would keep nginx from starting again after a crash.
 
 **Runs.** The test fails without the fix. The first case, played again, made 113,000 connections in 50 s, and every newcomer was served at once. [AE5](AE5-short-streams-slow-nginx.md) is the same fault on the way to the mirror.
+
+For another tester, without TCP timestamps, 70,000 short connections in 14 s delayed no newcomer by over 2 ms.

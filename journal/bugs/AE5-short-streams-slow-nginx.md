@@ -23,3 +23,5 @@ A mirror that is full turns connections away as before.
 **What was run.** The first test fails without the reset. The second failed without the single packet in 3 runs of 3, though its case for HEAD, which needs a race, did so in only one.
 The flood was played for 30 s on loopback with `tcp_tw_reuse=0`, once each way, on two shared cores. Before the fix, 16,405 streams left as many ports taken, and another network's slowest read took 3.7 s.
 With it, 50,660 streams left none, and the slowest read took 0.3 s. Nine other kinds of request, 1,500 times each, left no closed port taken. It was not played between two machines.
+
+A second tester's readers half-closed and read late, and lost no byte in twelve cases on Linux. With `X-Forwarded-For`, three saw a reset after the whole answer.

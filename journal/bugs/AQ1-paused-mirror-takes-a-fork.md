@@ -27,3 +27,5 @@ That costs the recovery from a long halt one call to every peer twice a minute, 
 
 **Run.** With the fix, the tester's three paused mirrors served the true rounds. Both tests of the mirror fail without it. The member's three tests fail with `guardLineage` cut back to one confirmation at the start.
 Each of the last four tests fails without its own wait. The member's case was not played on real processes.
+
+A second tester woke a real member beside a thief. It stored nothing in four runs of four, and ended with the conflict. Without the thief it went on. Beside a silent peer, members were on time 15 s after a halt of 80 s.

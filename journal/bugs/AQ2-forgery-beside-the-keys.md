@@ -10,3 +10,5 @@ Its message and the runbook said to empty the data folder. It then started, serv
 **Fix.** Those files are now beside both copies, and either one counts. The message and the runbook name both folders. That costs one more write.
 
 **Run.** With the fix, the tester's member refused to start until both folders were emptied, and then rejoined. The test fails without the fix.
+
+A second tester's fooled member refused to start until both its folders were emptied, and then served true rounds.

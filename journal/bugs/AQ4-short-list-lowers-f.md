@@ -17,3 +17,5 @@ It must end in the second, or serve forged rounds for good, and so it ends in th
 A thief can also choose an earlier, smaller committee whose keys it has, and then the length of the list gives f, as before.
 
 **Run.** The first test fails without the fix. Nothing was played on real processes.
+
+A second tester found that the fix counted the member itself ([SE2](SE2-own-answer-outnumbers.md)).

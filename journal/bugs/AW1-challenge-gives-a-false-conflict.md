@@ -11,3 +11,5 @@ Anybody may have kept such a seal from before a resume. In this run it was made 
 **Fix.** That comparison goes by the headers too. It is now one step with that of [AX2](AX2-seal-in-memory-keeps-rounds-out.md): a proved seal of the same headers takes the held one's place, and one of other headers is a conflict. That costs nothing more.
 
 **Run.** Both tests fail without the fix, and pass with it. With it, every one of the same reads on a devnet succeeded.
+
+Another tester's real server showed a second seal, before and after a renewal. All 40 runs of `get`, 120 reads in Go and 96 in TypeScript succeeded.

@@ -10,3 +10,5 @@
 A leftover file that matched no receipt is still refused too, since the page cannot tell it from bets that were written after the draw.
 
 **Run.** The test fails without the fix, and passes with it.
+
+For another tester, in Chromium, dice after a raffle were green, and late bets, a list given anew and a changed result were red.

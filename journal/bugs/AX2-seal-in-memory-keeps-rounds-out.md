@@ -13,3 +13,5 @@ So the value cannot change, and a server without keys still cannot swap a certif
 **Cost.** A false certificate costs one more request and check. If a block does have two seals, one client may give a round's bytes in both forms ([AX1](AX1-retired-keys-swap-a-certificate.md)).
 
 **What was run.** Both tests were seen to fail without the fix. With it, all 12 reads succeeded.
+
+Another tester's real server showed a second seal, before and after a renewal. All 40 runs of `get`, 120 reads in Go and 96 in TypeScript succeeded.

@@ -9,3 +9,5 @@
 **Fix.** They make the store's own check, which takes no lock and writes nothing.
 
 **What was run.** The test was seen to fail without the fix. On real processes both doctors now fail on another chain's folder, and pass their own.
+
+For another tester, both doctors failed on another chain's folder, and passed on their own.

@@ -47,3 +47,5 @@ That run's disks were not kept. By reading, the newcomer got its seat only after
 
 `TestAllLoseTheirDataBetweenAHandoverAndItsSeal` had relied on this bug, since it added a newcomer that did not run. Its newcomer now answers challenges but learns of no seat,
 and the test checks that the handover's block is not sealed when the data is lost. No limit has changed.
+
+A tester read the challenges, and found no replay. The link key signs a hash with a tag of its own, which can be neither a proof of possession nor a message of TLS.

@@ -9,3 +9,5 @@
 **Fix** (`member.Services.settleAgain`). A hearing that seems to lie ahead is not fresh. That costs one more hearing after a clock is set back.
 
 **Run.** The test checks that rule alone, and fails without it.
+
+A tester read the fix, and found no gap.

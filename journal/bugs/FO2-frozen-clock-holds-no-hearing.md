@@ -18,3 +18,5 @@ That is 14,280 handshakes a block at 120 members (calculated), and beside a sile
 Once its clock is set right, such a member's blocks have run out. It then compares its lineage, and ends if more than f contradict it.
 
 **Run.** Without the fix, the mirror whose blocks were current served the forged round. The one in a halt ended with the conflict, so the test shows no forgery for that case. No virtual machine was frozen.
+
+A second tester woke three real mirrors with their clocks unmoved. They stored nothing, and ended. Beside a silent upstream, a mirror was at most one round late across a true handover. The fix caused [SE1](SE1-absent-upstream-ends-a-mirror.md), and was kept, since a forged round is worse than a mirror that ends.

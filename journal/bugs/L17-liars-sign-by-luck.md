@@ -10,3 +10,5 @@ So a liar learned of a decision, and had headers to sign wrongly, only if a repa
 **Fix.** A liar answers its own intent in the others' names, as the other traitors already did. No limit, timing or demand of the scenario has changed.
 
 **Run.** The first liar signed wrongly in two runs of four before the fix, in two of three at `4b12f14`, and in six of six with the fix. Those counts are of each run's first minute.
+
+Another tester checked that no limit, timing, workload, seed or demanded deed had changed, and that `replace-all` fails if wrong signatures are never dropped. It passed for that tester on idle cores, having first failed on two that another network kept full.

@@ -11,3 +11,5 @@ A hearing that was held while its clock was a year fast would have counted as fr
 
 **Run.** The test checks that rule alone, and fails without the bound. One attempt to show the forgery with a whole mirror did not: that mirror served the true round even without the fix.
 The review also thinks that a machine which wakes with its clock still at the time of its pause holds no hearing. That is [FO2](FO2-frozen-clock-holds-no-hearing.md).
+
+A second tester's two real mirrors, whose clocks had been a day fast, refused the fork, and two without the fix stored it. A clock that stands still is [FO2](FO2-frozen-clock-holds-no-hearing.md).

@@ -7,3 +7,5 @@
 **Cause.** Only `undefined` stood for no list, so `null` was a list that the plan did not bind.
 
 **Fix.** Both stand for no list, as they did before. That costs nothing. The test fails without it.
+
+A second tester found that `null` acts just like `undefined` on all 21 receipts of the vectors.
