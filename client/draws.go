@@ -6,7 +6,9 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -19,6 +21,9 @@ const (
 	maxLookUp = 2*int64(registry.MaxStampSize) + 64<<10
 	// looksPerBlock is how often a client that waits for a stamp asks for it.
 	looksPerBlock = 4
+	// mostLookUps is how many look-ups a server is sent at once. It searches for old draws one at a time, and refuses
+	// those that would wait long. A client that crowded itself out of the good server would be left with a liar's word.
+	mostLookUps = 8
 )
 
 // errPending makes a query go on to the other servers. It is no fault, and no caller sees it.
@@ -81,6 +86,41 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		return nil, fmt.Errorf("cannot get the draw %v: %w", id, err)
 	}
 	return pending, nil
+}
+
+func isLookUp(path string) bool { return strings.HasPrefix(path, "/v1/draws/") }
+
+// A lookUpLine holds the look-ups at one server. No place is shared between servers, since a silent one could take all.
+type lookUpLine struct {
+	places  chan struct{}
+	answers atomic.Uint64
+}
+
+// fetchInLine makes a look-up once its server has a place for it. It waits for as long as that server answers others.
+func (c *Client) fetchInLine(ctx context.Context, server, path string, limit int64) ([]byte, error) {
+	held, _ := c.lookUpLines.LoadOrStore(server, &lookUpLine{places: make(chan struct{}, mostLookUps)})
+	line := held.(*lookUpLine)
+	for {
+		before := line.answers.Load()
+		expired, stop := c.clock.after(timeout)
+		select {
+		case line.places <- struct{}{}:
+			stop()
+			body, err := c.request(ctx, http.MethodGet, server, path, limit)
+			if err == nil {
+				line.answers.Add(1)
+			}
+			<-line.places
+			return body, err
+		case <-ctx.Done():
+			stop()
+			return nil, unavailable(ctx.Err())
+		case <-expired:
+			if line.answers.Load() == before {
+				return nil, unavailable(context.DeadlineExceeded)
+			}
+		}
+	}
 }
 
 // Register sends a signed claim, from package draw, until the chain has a final stamp for its ID.

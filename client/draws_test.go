@@ -88,6 +88,63 @@ func TestALookUpHearsEveryServerThoughTheBudgetsAreForStreams(t *testing.T) {
 	})
 }
 
+// searching serves one look-up at a time, for a tenth of a second each, and lets 16 more wait.
+func searching(answer server) server {
+	places, worker := make(chan struct{}, 17), make(chan struct{}, 1)
+	return func(r *http.Request) (*http.Response, error) {
+		if !strings.Contains(r.URL.Path, "/draws/") {
+			return answer(r)
+		}
+		select {
+		case places <- struct{}{}:
+		default:
+			return respond(503, nil)
+		}
+		worker <- struct{}{}
+		time.Sleep(100 * time.Millisecond)
+		<-worker
+		<-places
+		return answer(r)
+	}
+}
+
+func TestABurstOfLookUpsDoesNotCrowdItselfOutOfTheGoodServer(t *testing.T) {
+	_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+	for name, bad := range map[string]server{"hiding": stamping("lotto", 1), "silent": silent} {
+		bubble(t, name, func(t *testing.T) {
+			c := registrarClient(newFleet(bad, searching(stamping("lotto", 5))))
+			var burst sync.WaitGroup
+			var missed atomic.Int64
+			for range 80 { // which takes the good server longer than a request's timeout
+				burst.Go(func() {
+					if stamp, err := c.Stamp(t.Context(), id); err != nil || !stamp.Final {
+						missed.Add(1)
+					}
+				})
+			}
+			burst.Wait()
+			if missed.Load() > 0 {
+				t.Errorf("%d look-ups did not find the draw", missed.Load())
+			}
+		})
+	}
+}
+
+func TestASilentServerDoesNotHoldUpABurstOfPendingLookUpsInTurns(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+		c, start := registrarClient(newFleet(silent, stamping("lotto", 1))), time.Now()
+		var burst sync.WaitGroup
+		for range 80 {
+			burst.Go(func() { c.Stamp(t.Context(), id) })
+		}
+		burst.Wait()
+		if took := time.Since(start); took > 30*time.Second {
+			t.Errorf("it took %v", took)
+		}
+	})
+}
+
 func TestAPendingDrawGetsTheStampThatReachesFurthest(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		_, id := claimOn(registrar(), "lotto", registrar().Due(1))

@@ -29,6 +29,9 @@ const (
 
 // fetch returns the body of a 200.
 func (c *Client) fetch(ctx context.Context, server, path string, limit int64) ([]byte, error) {
+	if isLookUp(path) {
+		return c.fetchInLine(ctx, server, path, limit)
+	}
 	return c.request(ctx, http.MethodGet, server, path, limit)
 }
 
@@ -87,14 +90,14 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 		Stamp   string       // of a draw whose status the server cannot know
 		Chain   *beacon.Hash // the one that it serves, if that is not ours
 	}
-	isLookUp, limit := strings.HasPrefix(path, "/v1/draws/"), int64(maxRound)
-	if isLookUp {
+	limit := int64(maxRound)
+	if isLookUp(path) {
 		limit = maxLookUp
 	}
 	body, _ := io.ReadAll(io.LimitReader(response.Body, limit))
 	_ = json.Unmarshal(body, &problem) // the status says enough without it
 	switch {
-	case isLookUp && problem.Stamp != "": // which is all that a look-up reads
+	case isLookUp(path) && problem.Stamp != "": // which is all that a look-up reads
 		return io.NopCloser(bytes.NewReader(body)), nil
 	case response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != "":
 		return nil, ErrNotYet

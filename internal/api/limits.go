@@ -16,6 +16,7 @@ import (
 type Limits struct {
 	httpd.Limits
 	Workers      int // large documents rendered at once, and as many transcripts
+	Searches     int // look-ups of old draws that may wait for their one worker
 	CachedRounds int // old rounds kept rendered; it sizes the cache of recent ones too
 }
 
@@ -27,7 +28,7 @@ func MirrorLimits() Limits {
 			ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 10 * time.Minute,
 			IdleWhenFull: 3 * time.Second, // over a period, so that a client which reads every round is safe
 		},
-		Workers: max(1, runtime.GOMAXPROCS(0)/4), CachedRounds: 8192,
+		Workers: max(1, runtime.GOMAXPROCS(0)/4), Searches: 1024, CachedRounds: 8192,
 	}
 }
 
@@ -38,7 +39,7 @@ func MemberLimits() Limits {
 			Connections: 256, PerAddress: 128, Rate: 1000, LargeBytes: 16 << 20, IdleBytes: 64 << 10,
 			ReadTimeout: 5 * time.Second, WriteTimeout: 10 * time.Second, IdleTimeout: 2 * time.Minute,
 		},
-		Workers: 1, CachedRounds: 32,
+		Workers: 1, Searches: 16, CachedRounds: 32,
 	}
 }
 
@@ -47,7 +48,7 @@ var reservedLimits = Limits{
 		Connections: 256, LargeBytes: 16 << 20,
 		ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 10 * time.Minute,
 	},
-	Workers: 1,
+	Workers: 1, Searches: 16,
 }
 
 // spareFiles are left for the store, peers and upstreams, and for [httpd.ExtraFiles].
@@ -76,7 +77,7 @@ func newQueues(l Limits) *queues {
 		costRecord:     httpd.NewQueue(8*l.Workers, 4096),
 		costTranscript: httpd.NewQueue(l.Workers, 1024),
 		costDraw:       httpd.NewQueue(1, 1024),
-		costSearch:     httpd.NewSlowQueue(16, registry.Window), // its work is counted in blocks
+		costSearch:     httpd.NewSlowQueue(l.Searches, registry.Window), // its work is counted in blocks
 		costBulk:       httpd.NewQueue(l.Workers, 1024),
 	}
 }

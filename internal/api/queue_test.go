@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"io"
 	"log/slog"
 	"net"
@@ -93,7 +94,10 @@ type HeldSearches struct {
 	Release chan<- struct{}
 }
 
-func HoldSearches(t *testing.T) *HeldSearches {
+// HoldSearches gives the queue 16 places, so that a few dozen strangers can fill it.
+func HoldSearches(t *testing.T) *HeldSearches { return holdSearches(t, 16) }
+
+func holdSearches(t *testing.T, places int) *HeldSearches {
 	network := chaintest.New(1, 4, spec.Params{StartMS: 1_000_000_000_000, RoundsPerEpoch: 1, EpochsPerBlock: 1})
 	claim := chaintest.Claim(network.Hash(), "ann", "old", network.Due(0), "")
 	id := claim.ID(network.Hash())
@@ -107,7 +111,7 @@ func HoldSearches(t *testing.T) *HeldSearches {
 	chaintest.Must(0, s.Store.PutSeals(network.Seal(height)))
 	chaintest.Must(0, s.Store.PutOpenings(height, network.Open(height).Proof.Opening))
 	chaintest.Must(0, s.Store.PutSeals(network.Seal(height+registry.Window)))
-	s.Retired = true
+	s.Retired, s.Limits.Searches = true, places
 	l, queues := chaintest.Must(net.Listen("tcp", "127.0.0.1:0")), newQueues(s.Limits)
 	var holdUp sync.Once
 	arrived := make(chan struct{}, 1000)
@@ -177,5 +181,41 @@ func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
 	close(release)
 	if got := []int{<-answers, <-answers, <-answers}; !slices.Contains(got, http.StatusOK) {
 		t.Errorf("the readers got %v", got)
+	}
+}
+
+// A dozen programs each look up eight old draws, while the worker waits for the end of a peak.
+func TestAMirrorLetsTheSearchesOfManyProgramsWait(t *testing.T) {
+	held := holdSearches(t, MirrorLimits().Searches)
+	statuses := make(chan int, 96)
+	for i := range byte(cap(statuses)) {
+		id := held.ID
+		id[len(id)-1] ^= i
+		go func() {
+			response, err := http.Get(held.URL + "/v1/draws/" + id.String())
+			if err != nil {
+				statuses <- 0
+				return
+			}
+			defer response.Body.Close()
+			if body, _ := io.ReadAll(response.Body); bytes.Contains(body, []byte("busy")) {
+				statuses <- 0
+				return
+			}
+			statuses <- response.StatusCode
+		}()
+	}
+	for range cap(statuses) {
+		<-held.Arrived
+	}
+	close(held.Release)
+	refused := 0
+	for range cap(statuses) {
+		if <-statuses == 0 {
+			refused++
+		}
+	}
+	if refused > 0 {
+		t.Errorf("%d look-ups got no place", refused)
 	}
 }

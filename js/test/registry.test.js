@@ -190,6 +190,24 @@ describe("a client", () => {
     }
   });
 
+  test("does not crowd itself out of the good server with a burst of look-ups", async () => {
+    // It serves one look-up at a time, for a tenth of a second each, and lets 16 more wait.
+    let [held, free] = [0, 0];
+    const searching = async () => {
+      if (held > 16) return [503];
+      [held, free] = [held + 1, Math.max(free, Date.now()) + 100];
+      await new Promise((resolve) => setTimeout(resolve, free - Date.now()));
+      held--;
+      return [200, receipt.stamp];
+    };
+    for (const servers of [[searching], [having(older.stamp), searching]]) {
+      const client = clientOf(...servers);
+      const { value, error } = await elapse(Promise.all(Array.from({ length: 60 }, () => client.stamp(id))));
+      assert.ifError(error);
+      assert.equal(value.filter(({ final }) => !final).length, 0);
+    }
+  });
+
   test("gives up only on a stamp that shows another plan, or none in the whole window", async () => {
     const rival = organiser.sign({ ...receipt.plan, entrants: { ...receipt.plan.entrants, root: "11".repeat(32) } });
     assert.equal((await elapse(clientOf(having(receipt.stamp)).register(rival))).error.code, "taken");

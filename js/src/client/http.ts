@@ -20,6 +20,8 @@ const SLOWEST = 64;
 /** How Node reports a connection that the server closed, as it may any idle one. Browsers try again by themselves. */
 const CLOSED = ["ECONNRESET", "EPIPE", "UND_ERR_SOCKET"];
 
+export const isLookUp = (url: string) => url.includes("/v1/draws/");
+
 const unavailable = (why: string) => new TallyglassError("unavailable", why);
 
 /** A server took too long, where other failures show at least that it answers. */
@@ -51,9 +53,8 @@ async function open(send: typeof fetch, { url, signal, once, method }: Request, 
     return send(url, init);
   });
   if (response.status === (method === "POST" ? 202 : 200)) return response;
-  const isLookUp = url.includes("/v1/draws/");
-  const body = await readAtMost(response, isLookUp ? limit : MAX_ROUND);
-  if (isLookUp && typeof problemIn(body).stamp === "string") return new Response(body as BodyInit);
+  const body = await readAtMost(response, isLookUp(url) ? limit : MAX_ROUND);
+  if (isLookUp(url) && typeof problemIn(body).stamp === "string") return new Response(body as BodyInit);
   if (response.status === 404 && response.headers.has("Retry-After")) {
     throw new TallyglassError("not-yet", "not published yet");
   }

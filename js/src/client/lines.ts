@@ -11,12 +11,18 @@ const FEWEST = 2;
  * two. A further request would wait inside the browser, while its time ran out.
  */
 export const most = () => ("document" in globalThis || "importScripts" in globalThis ? 4 : 64);
+/**
+ * A server searches for old draws one at a time, and refuses those that would wait long. A client that crowded itself
+ * out of the good server would be left with a liar's word. So a line stands still while this many look-ups are under way.
+ */
+const MOST_LOOK_UPS = 8;
 
 /** How a request ended. It is `dropped` if its read had no more use for it, and `silent` if its time ran out. */
 export type Outcome = "answered" | "dropped" | "silent";
 
 /** A read that waits for a place at a server. */
 export interface Turn {
+  isLookUp: boolean;
   /** Sends the request. `leave` must be called once, when that has ended. */
   start(mirror: number, leave: (outcome: Outcome) => void): void;
   /** Hears that the server has let another request run out of time. Returns whether the turn is over. */
@@ -25,6 +31,8 @@ export interface Turn {
 
 interface Line {
   running: number;
+  /** How many of the running requests are look-ups of draws. */
+  lookUps: number;
   places: number;
   waiting: Turn[];
 }
@@ -38,7 +46,7 @@ export class Lines {
 
   constructor(order: readonly number[]) {
     this.#order = [...order];
-    this.#lines = this.#order.map(() => ({ running: 0, places: FEWEST, waiting: [] }));
+    this.#lines = this.#order.map(() => ({ running: 0, lookUps: 0, places: FEWEST, waiting: [] }));
   }
 
   get order(): readonly number[] {
@@ -85,20 +93,22 @@ export class Lines {
 
   #advance(mirror: number): void {
     const line = this.#lines[mirror];
-    while (line.running < line.places && this.isAwaited(mirror)) {
+    while (line.running < line.places && line.lookUps < MOST_LOOK_UPS && this.isAwaited(mirror)) {
       // The pick is random, so that servers which share a burst do not all work on the same reads. Nor can a liar then
       // know which reads a good server has been sent, and keep it at two places by answering only those.
       const [turn] = line.waiting.length > 0 ? line.waiting.splice(below(line.waiting.length), 1) : this.#unsent;
       this.#unsent.delete(turn);
       line.running++;
-      turn.start(mirror, (outcome) => this.#leave(mirror, outcome));
+      if (turn.isLookUp) line.lookUps++;
+      turn.start(mirror, (outcome) => this.#leave(mirror, turn, outcome));
     }
     if (line.running === 0) line.places = FEWEST;
   }
 
-  #leave(mirror: number, outcome: Outcome): void {
+  #leave(mirror: number, { isLookUp }: Turn, outcome: Outcome): void {
     const line = this.#lines[mirror];
     line.running--;
+    if (isLookUp) line.lookUps--;
     if (outcome === "answered") return this.#widen(mirror);
     line.places = FEWEST;
     // Reads that need every server's word would otherwise wait for a silent one two at a time, without end.

@@ -1,7 +1,7 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
 import { type ErrorCode, isLack, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { afterListening, download, openStream, orAbort, type Request, Silence, tooSlow } from "./http.js";
+import { afterListening, download, isLookUp, openStream, orAbort, type Request, Silence, tooSlow } from "./http.js";
 import { Lines, type Outcome, type Turn } from "./lines.js";
 
 export interface ClientOptions {
@@ -259,6 +259,7 @@ export class Servers {
         timers.push(setTimeout(hedge, start < this.#patientUntil ? patience : HEDGE, 1));
       };
       turn = {
+        isLookUp: isLookUp(query.path),
         start: (mirror, leave) => {
           if (tried.length === 0) beginAt(mirror);
           if (early) beginEarlyWait();
