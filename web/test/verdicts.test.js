@@ -34,11 +34,11 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     const [organiser, entrants] = [draw.Organiser.generate(), new draw.List(list, "text")];
     const plan = organiser.plan(client.chain, { method: "winners", count: 1, entrants, closes: lastMinute() });
     const stamp = await client.register(organiser.sign(plan));
-    const { result } = draw.run(client.chain, plan, await client.wait(stamp.round), entrants, { stamp });
+    const receipt = draw.run(client.chain, plan, await client.wait(stamp.round), entrants, { stamp });
     const pack = (text) => deflateSync(text).toString("base64url");
     const address = `${url}/d/${stamp.id}`;
     const linkWith = (file) => `${address}#plan=${pack(JSON.stringify(plan))}&file=${pack(file)}&end`;
-    return { plan, winner: result.winners[0], address, linkWith };
+    return { plan, receipt, winner: receipt.result.winners[0], address, linkWith };
   }
 
   test("is not green for a hash that only the page's address gave", async (t) => {
@@ -79,6 +79,30 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     assert.match(await page.locator("#verdict :is(.good, .bad)").getAttribute("class"), /good/);
     await drop(page, { "receipt.json": '{"plan_hash": "' });
     await sees(page, "#verdict .bad", "This link or file is damaged");
+  });
+
+  test("is not green beside a file that has not been checked", async (t) => {
+    const list = NAMES.join("\n");
+    const { plan, receipt, address } = await hold(list);
+    const good = JSON.stringify(receipt);
+    const bad = JSON.stringify({ ...receipt, result: { winners: ["Mallory"] } });
+    const proofs = JSON.stringify(draw.hideList(plan, list));
+    const [warn, red] = ["#verdict .warn", "#verdict .bad"];
+    for (const [at, files, where, text] of [
+      [address, { "receipt.json": bad, "plan.json": JSON.stringify(plan), "names.txt": list }, warn, "None of these"],
+      [url, { "receipt.json": good, "list.txt": `${list}\nMallory`, "proofs.json": proofs }, warn, "None of these"],
+      [address, { "hidden-gems-receipt.json": bad, "names.txt": list }, red, "is false"],
+      [address, { "list.json": proofs, "list.txt": `${list}\nMallory` }, warn, "only one can be checked"],
+      [address, { "receipt.json": bad, "receipt.txt": good }, warn, "only one can be checked"],
+    ]) {
+      const page = await open(t, browser, at);
+      if (at === url) await page.fill("#published", draw.drawId(plan));
+      await drop(page, files);
+      await sees(page, where, text);
+      await drop(page, { "hidden-gems-list.txt": list, "hidden-gems-receipt.json": good });
+      await sees(page, "#verdict .good", "This draw checks out");
+      assert.ok(await page.isVisible("#receipt-name"), "the reader cannot see which receipt was checked");
+    }
   });
 
   test("is not green for bets that the plan does not bind", async (t) => {

@@ -15,6 +15,8 @@ import { Verifier } from "./verifier.js";
 import { describe, hasBets, moment, sentence } from "./words.js";
 
 const files: { receipt?: File; list?: File } = {};
+/** The last drop had more files than boxes for them. No verdict is given, since it would seem to speak for them all. */
+let surplus: File[] | undefined;
 /** The draw that is being looked up, if one is. */
 let open: Address | undefined;
 let verifier: Verifier | undefined;
@@ -26,6 +28,12 @@ let listOfReceipt: File | undefined;
 
 const trustedChain = () => beacon.info?.chain ?? beacon.trusted;
 const needsMirror = () => notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page.");
+
+function tooMany(rivals: File[]): Child {
+  const names = rivals.flatMap((file, i) => [i > 0 && ", ", name(file.name)]);
+  const rule = "This page checks one receipt or plan at a time, with one list or file of proofs. ";
+  return notice("warn", "None of these files has been checked", rule, "Drop them again with only one of: ", ...names);
+}
 
 function say(status: Child, ...body: Child[]): void {
   // A verdict that has not changed is left alone, or it would be read aloud again at every answer.
@@ -180,6 +188,7 @@ async function examine(): Promise<void> {
   awaitsLineage = false;
   countDownTo();
   fill(byId("wait-trouble"));
+  if (surplus) return say(tooMany(surplus));
   if (!open && !files.receipt) return say(files.list && notice("warn", "Now add the receipt, or look up the ID"));
   if (!open && !trustedChain()) {
     const trust = Object.assign(el("a", "give the hash that you trust"), { href: "#trust" });
@@ -201,6 +210,7 @@ function choose(slot: keyof typeof files, file?: File): void {
   const label = byId(`${slot}-name`);
   label.dataset.empty ??= label.textContent;
   files[slot] = file;
+  surplus = undefined;
   label.textContent = file?.name ?? label.dataset.empty;
   byId(slot).parentElement!.classList.toggle("filled", !!file);
 }
@@ -260,6 +270,23 @@ function followAddress(): void {
   openDraw(next);
 }
 
+/** A file's name begins with the draw's, which may hold any word, so the last word that tells is the one that counts. */
+function slotOf({ name }: File): keyof typeof files {
+  const word = name
+    .toLowerCase()
+    .match(/receipt|plan|proofs|hidden/g)
+    ?.pop();
+  return /\.json$/i.test(name) && word !== "proofs" && word !== "hidden" ? "receipt" : "list";
+}
+
+function takeDropped(dropped: File[]): void {
+  const groups = ["receipt", "list"].map((slot) => dropped.filter((file) => slotOf(file) === slot));
+  const rivals = groups.find((group) => group.length > 1);
+  if (rivals) clearFiles();
+  else for (const file of dropped) choose(slotOf(file), file);
+  surplus = rivals;
+}
+
 function acceptDrops(): void {
   const highlight = (on: boolean) => document.body.classList.toggle("dragging", on);
   addEventListener("dragover", (event) => {
@@ -280,10 +307,7 @@ function acceptDrops(): void {
       box.dispatchEvent(new Event("change"));
       return;
     }
-    for (const file of dropped) {
-      const isReceipt = /\.json$/i.test(file.name) && !/proofs|hidden/i.test(file.name);
-      choose(isReceipt ? "receipt" : "list", file);
-    }
+    takeDropped(dropped);
     examine();
     byId("check").scrollIntoView();
   });

@@ -5,7 +5,7 @@ import * as draw from "../../../js/src/draw/index.js";
 import { resultOf } from "../../../js/src/draw/methods.js";
 import { claimBytes, drawsNumbers } from "../../../js/src/draw/plan.js";
 import { proofOf } from "../../../js/src/draw/receipt.js";
-import { check } from "../../../js/src/errors.js";
+import { check, unknown } from "../../../js/src/errors.js";
 import { type Chain, Client, type Round, type Stamp, type Waiting } from "../../../js/src/index.js";
 import { parse, unparse } from "../../../js/src/json.js";
 import { drawUnnamed, entryAt, keepResult, kindOf, readDocument, repeat, type Report, type Step } from "./draws.js";
@@ -30,12 +30,19 @@ async function readGiven(report: Report, chain: Chain, fragment: string, files: 
   const given: Given = { link, list: link.file };
   const documents: Partial<Report>[] = link.plan ? [readDocument("plan", link.plan, chain)] : [];
   report.link = { private: link.private, hasFile: !!link.file };
+  const taken = new Set<"list" | "receipt">();
+  const take = (role: "list" | "receipt", bytes: Uint8Array) => {
+    // Only one would be checked, and the verdict would seem to speak for both.
+    if (taken.has(role)) throw unknown(`both files are ${role}s, and only one can be checked at a time`);
+    taken.add(role);
+    given[role] = bytes;
+  };
   for (const file of [files.receipt, files.list].filter((file) => file !== undefined)) {
     const bytes = new Uint8Array(await file.arrayBuffer());
     const meantAsReceipt = file === files.receipt && /\.json$/i.test(file.name);
     const kind = kindOf(bytes) ?? (meantAsReceipt ? "receipt" : undefined); // which is then a damaged one
-    if (kind === undefined || kind === "proofs") given.list = bytes;
-    if (kind === "receipt") given.receipt = bytes;
+    if (kind === undefined || kind === "proofs") take("list", bytes);
+    if (kind === "receipt") take("receipt", bytes);
     if (kind) documents.push(readDocument(kind, bytes, chain));
   }
   const { plan, entrant, extra }: Partial<Report> = Object.assign({}, ...documents);
