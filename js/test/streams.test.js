@@ -226,10 +226,36 @@ test("the only mirror's stream cannot hide a round", async () => {
 
 test("a wait for a distant round is on time though the clock is an hour slow", async () => {
   mock.timers.tick(10_000);
-  const { client, of } = network({ skew: -3_600_000 });
+  const { client } = network({ skew: -3_600_000 });
   await run(client.wait(40));
   atMost([Date.now() - chain.due(40)], 30);
-  assert.ok(of("stream")[0].at >= chain.due(40) - 21_000);
+});
+
+test("a wait with a slow clock is on time after a halt, in which the newest round looks current", async () => {
+  mock.timers.tick(+chain.due(60) - Date.now());
+  const end = +chain.due(62);
+  const lag = (_, round) => (round <= 30 ? 20 : Math.max(20, end - chain.due(round)));
+  const { client } = network({ skew: chain.due(30) - chain.due(60), lag });
+  await run(client.wait(65));
+  atMost([Date.now() - chain.due(65)], 200);
+});
+
+test("a wait with a slow clock is on time though a mirror gives an old round as the latest", async () => {
+  mock.timers.tick(+chain.due(60) - Date.now());
+  const { client } = network({
+    skew: chain.due(30) - chain.due(60),
+    lag: (server) => (server ? 20 : 30 * chain.period),
+  });
+  await run(client.wait(65));
+  atMost([Date.now() - chain.due(65)], 200);
+});
+
+test("a wait for a distant round takes the streams back from a caller who wanted a near one", async () => {
+  mock.timers.tick(10_000);
+  const { client } = network();
+  const near = pause(3000).then(() => client.wait(9).then(() => Date.now() - chain.due(9)));
+  const far = client.wait(70).then(() => Date.now() - chain.due(70));
+  atMost(await run(Promise.all([near, far])), 30);
 });
 
 test("a wait for a distant round is on time though the clock is set back meanwhile", async () => {

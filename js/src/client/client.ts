@@ -52,7 +52,7 @@ const PIPELINE = 2;
 const SETTLING = 250;
 /** How overdue a round may be before the one before it is stale. */
 const TOLERANCE = 3000;
-/** How long before a round is due the streams are opened for it. */
+/** How long before a round is due the client prepares for it. */
 const LEAD = 20_000;
 
 /**
@@ -193,16 +193,36 @@ export class Client {
     const query = this.#roundQuery(round);
     this.#hasWaited = true;
     const early = () => (this.#streams.covers(round) ? 0 : +this.due(round) - this.#now());
-    // Before it trusts its clock with a long sleep, the client learns from the latest round whether that is slow.
-    // The naps are short, because timers stand still while a laptop sleeps.
-    for (let learned = false; early() > LEAD;) {
-      learned ||= await this.latest({ signal }).then(() => true, falseIfServers);
-      await sleep(Math.min(early() - LEAD, LEAD), signal);
-    }
+    if (early() > LEAD) await this.#approach(round, signal);
 
     const stopSurvey = this.#handovers.surveyBefore(round, +this.due(round) - this.#now());
     if (current || early() > 0 || this.#streams.covers(round)) this.#past.compareNear(round);
     return this.#obtain(round, query, early, signal, current).finally(stopSurvey);
+  }
+
+  /**
+   * Returns once a round is near, or has come. Nothing can show that it is really far off, since in a halt or on a
+   * liar's word an old round looks current to a slow clock. So the streams listen for it all the while.
+   */
+  async #approach(round: number, signal?: AbortSignal): Promise<void> {
+    const ended = new AbortController();
+    const far = () => +this.due(round) - this.#now() - LEAD;
+    // The latest round corrects a slow clock, so that the checks which precede a round are made in time. It is also all
+    // that a hidden page can go by. A failure here loses nothing, and a conflict ends the next request too.
+    const learn = () => this.latest({ signal: ended.signal }).catch(() => {});
+    const listen = async () => {
+      while (!(await this.#streams.wait(round, round, ended.signal))) await sleep(3 * SETTLING, ended.signal);
+    };
+    // The naps are short, because timers stand still while a laptop sleeps.
+    const nap = async () => {
+      for (let first = true; far() > 0; first = false) {
+        if (first || !this.#streams.covers(round)) await learn();
+        await sleep(Math.min(far(), LEAD), ended.signal);
+      }
+    };
+    signal?.throwIfAborted();
+    this.#handovers.survey();
+    await orAbort(Promise.race([listen(), nap()]), signal).finally(() => ended.abort());
   }
 
   async #obtain(round: number, query: Query<Round>, early: () => number, signal?: AbortSignal, current = false) {
