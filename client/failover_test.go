@@ -493,6 +493,27 @@ func TestAServerCannotTeachAClientToWait(t *testing.T) {
 	})
 }
 
+func TestServersThatGiveTheGenesisSlowlyCostTheFirstReadUnderASecond(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(2)
+		bad := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/v1/info") {
+				return slow(700*time.Millisecond, honest)(r)
+			}
+			return silent(r)
+		}
+		f := newFleet(bad, bad, bad, bad, bad, bad, bad, honest)
+		c, err := client.Dial(t.Context(), beacon.Hash(network().Hash()), f.urls(), f.option(), client.InOrder(f.urls()))
+		if err != nil {
+			t.Fatal(err)
+		}
+		start := time.Now()
+		if _, err := c.Get(t.Context(), 1); err != nil || time.Since(start) >= time.Second {
+			t.Errorf("got %v after %v", err, time.Since(start))
+		}
+	})
+}
+
 func TestAWrongClockDelaysNothing(t *testing.T) {
 	for _, skew := range []time.Duration{0, -700 * time.Millisecond, -15 * time.Second, -time.Hour, 2200 * time.Millisecond, time.Hour} {
 		bubble(t, fmt.Sprint("off by ", skew), func(t *testing.T) {

@@ -54,6 +54,8 @@ const kinds = {
   dead: () => Promise.reject(new TypeError("fetch failed")),
   silent: (_, signal) => new Promise((_, reject) => signal.addEventListener("abort", () => reject(signal.reason))),
   endless: () => new Response(new ReadableStream({ pull: (stream) => stream.enqueue(new Uint8Array(4096)) })),
+  teasing: (path, signal) =>
+    path === "/v1/info" ? new Promise((resolve) => setTimeout(resolve, 700, honest(path))) : kinds.silent(path, signal),
   mended: (path) => (Date.now() > +chain.due(30) ? honest(path) : kinds.dead()),
 };
 
@@ -112,6 +114,16 @@ test("nine silent servers cost connect less than two seconds", async () => {
   const { urls, options } = network(...Array(9).fill("silent"), "honest");
   const { value, took } = await elapse(Client.connect(chain.hash, urls, options));
   assert.ok(value && took < 2000, `took ${took} ms`);
+});
+
+test("servers that give the genesis slowly, and then hang, cost the first read less than a second", async () => {
+  const { urls, options } = network(...Array(9).fill("teasing"), "honest");
+  // The honest server is too slow to win the genesis, so it is not in front for the read.
+  const fetch = (address, init) =>
+    /honest.*info$/.test(address) ? kinds.silent(address, init.signal) : options.fetch(address, init);
+  const { value: client } = await elapse(Client.connect(chain.hash, urls, { fetch }));
+  const { value, took } = await elapse(client.get(3));
+  assert.ok(value && took < 1000, `took ${took} ms`);
 });
 
 test("a round that the client has seen is never not-yet", async (t) => {
@@ -256,13 +268,15 @@ test("wait outlasts an outage, without hammering", async () => {
   assert.ok(requests.length < 300, `${requests.length} requests`);
 });
 
-test("wait sends nothing but checks of its clock until 20 s before the round, and reports no failure before it is due", async () => {
+test("wait only checks its clock and listens while a round is far off, and reports no failure before it is due", async () => {
   mock.timers.reset();
   mock.timers.enable({ apis: ["setTimeout", "Date"], now: chain.due(1) - 60_000 });
   const { client, requests, failures } = network("honest");
   const waiting = client.wait(1);
   await elapse(new Promise((resolve) => setTimeout(resolve, 39_000)));
-  assert.ok(requests.length <= 2 && requests.every(({ path }) => path === "/v1/rounds/latest"));
+  const reads = requests.filter(({ path }) => path !== "/v1/stream");
+  assert.ok(reads.length <= 2 && reads.every(({ path }) => path === "/v1/rounds/latest"));
+  assert.ok(requests.length - reads.length <= 39_000 / chain.period, "it asked for a stream more than once a period");
   assert.equal((await elapse(waiting)).value.round, 1);
   assert.deepEqual(failures, []);
 });

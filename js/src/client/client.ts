@@ -109,7 +109,7 @@ export class Client {
     // The hash binds every byte, so no other server could do better once it matches. The keys are checked afterwards.
     const verify = (body: Uint8Array) => Chain.verify(body, trusted, (steps, chain) => ({ steps, chain }));
     const query = { what: "the genesis", path: "/v1/info", limit: MAX_DOCUMENT, verify, hurried: true };
-    const { steps, chain } = await servers.ask(query, options.signal);
+    const { steps, chain } = await servers.ask({ ...query, isGenesis: true }, options.signal);
     const client = new Client(chain, servers, options);
     client.#handovers.survey();
     await inSlices(steps, options.signal);

@@ -55,6 +55,8 @@ export interface Query<T> {
   onDenial?(): void;
   /** The client has no round yet, or may be gone after this query, so it may soon ask all servers at once. */
   hurried?: boolean;
+  /** The genesis teaches no patience, or liars that gave it slowly would slow the first read. */
+  isGenesis?: boolean;
 }
 
 // Times are in milliseconds.
@@ -200,7 +202,7 @@ export class Servers {
           this.#lines.noteWinner(mirror, [...failures.keys(), ...running.keys()]);
           const outrun = [...running].filter(([, other]) => other.since < since).map(([other]) => other);
           for (const other of [...failures.keys(), ...outrun]) this.driver.step({ kind: "readFailed", mirror: other });
-          this.#learn(since, running.values());
+          if (!query.isGenesis) this.#learn(since, running.values());
           return "answered";
         } catch (error) {
           if (ended.signal.aborted) return "dropped";
