@@ -183,7 +183,7 @@ test("a watcher compares every server's lineage before its first round, and soon
   await run(follow(client, 95, { each: (round) => pause(500).then(() => each(round)) }));
   const atFirst = of("lineage").filter(({ at }) => at <= of("stream")[0].at);
   assert.equal(new Set(atFirst.map(({ server }) => server)).size, 6);
-  assert.equal(of("lineage").length, 2 * 6); // once at the start, and once for its stream
+  assert.equal(of("lineage").length, 2 * 6 - 1); // once at the start, and once for each stream but the first
   assert.deepEqual([verify.callCount(), of("rounds"), open(), failures], [95, [], [], []]);
 });
 
@@ -248,6 +248,16 @@ test("a wait with a slow clock is on time though a mirror gives an old round as 
   });
   await run(client.wait(65));
   atMost([Date.now() - chain.due(65)], 200);
+});
+
+test("a new client has its first round within 5 s, though seven servers of eight are silent", async () => {
+  for (let good = 0; good < 8; good++) {
+    const round = chain.roundAt(Date.now()) + 2;
+    mock.timers.tick(+chain.due(round) - 50 - Date.now());
+    const { client } = network({ servers: 8, silent: (server) => server !== good });
+    await run(client.wait(round));
+    atMost([Date.now() - chain.due(round)], 5000);
+  }
 });
 
 test("a wait for a distant round takes the streams back from a caller who wanted a near one", async () => {

@@ -39,6 +39,8 @@ export class Streams {
   readonly #waiters = new Set<Waiter>();
   /** The streams that have given a round or a heartbeat. */
   readonly #working = new Set<Stream>();
+  /** The comparison of lineages that was under way when the streams were opened. */
+  #surveyed?: Promise<void>;
   #idle?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -64,14 +66,20 @@ export class Streams {
    * serve this caller, because they are far behind its round or the page is hidden. The caller must then read the round.
    */
   async wait(round: number, from: number, signal?: AbortSignal): Promise<Round | undefined> {
-    await orAbort(this.handovers.surveyed(), signal);
+    signal?.throwIfAborted();
+    // The streams are dialled meanwhile, or the time that silent servers cost here would be added to their search.
+    const surveyed = this.handovers.surveyed();
     let waiter!: Waiter;
     const served = new Promise<Round | undefined>((resolve, reject) => (waiter = { round, from, resolve, reject }));
     this.#waiters.add(waiter);
     if (this.#recent.has(round)) waiter.resolve(this.#recent.get(round));
     else if (this.servers.hidden() || (this.#next > 0 && from >= this.#next + NEAR)) waiter.resolve();
-    else if (this.#next === 0 || round < this.#next) this.#want(from);
-    return orAbort(served, signal).finally(() => {
+    else if (this.#next === 0 || round < this.#next) {
+      this.#surveyed = surveyed;
+      this.#want(from);
+    }
+    const both = Promise.all([served, surveyed]).then(([given]) => given);
+    return orAbort(both, signal).finally(() => {
       this.#waiters.delete(waiter);
       clearTimeout(this.#idle);
       if (this.#next > 0) this.#idle = setTimeout(() => this.closeIfIdle(), LINGER);
@@ -125,6 +133,8 @@ export class Streams {
     };
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
     await this.handovers.compareBy(mirror, get);
+    await this.#surveyed; // so that the true lineage is known before a forged seal comes
+    closed.signal.throwIfAborted();
     await this.seals.ahead(this.#next, get);
     tell({ kind: "connected", mirror });
     for (;;) {
