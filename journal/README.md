@@ -226,6 +226,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [W8](bugs/W8-hostile-file-memory.md) | A hostile file of 20 MB took a checker gigabytes | fixed | a tester |
 | [W9](bugs/W9-empty-key-or-plan.md) | A killed `draw commit` left an empty file that stopped every later run | fixed | a tester |
 | [W10](bugs/W10-zero-id.md) | With the ID of all zeros, an unregistered receipt was called proved | fixed | a tester |
+| [RD1](bugs/RD1-look-ups-crowd-themselves-out.md) | A burst of look-ups of old draws failed at a good and idle mirror | fixed | a tester |
+| [RD2](bugs/RD2-green-beside-an-unchecked-file.md) | The page was green beside a changed receipt or list | fixed | a tester |
+| [RD3](bugs/RD3-slow-clock-sleeps-through.md) | With a slow clock, a TypeScript wait slept through its round | fixed | a tester |
+| [RD4](bugs/RD4-survey-before-the-search.md) | Beside silent mirrors, a new TypeScript client had its first round after 5.5 s | fixed | a tester |
+| [RD5](bugs/RD5-genesis-teaches-patience.md) | Mirrors that gave the genesis slowly cost a new client's read 2.5 s | fixed | a tester |
 | [RL1](bugs/RL1-hearing-by-a-fast-clock.md) | A hearing of lineages that was held by a fast clock counted as fresh for too long | fixed | a review |
 | [RL3](bugs/RL3-null-for-no-list.md) | TypeScript refused a sound receipt if the caller gave null for its list | fixed | a review |
 | [R6](bugs/R6-not-yet-in-go.md) | The Go client said "not yet" on the word of the mirrors that held its streams | fixed | the promise check |
