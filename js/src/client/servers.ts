@@ -1,7 +1,7 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
 import { type ErrorCode, isLack, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
-import { afterListening, download, openStream, orAbort, type Request, Silence, tooSlow } from "./http.js";
+import { afterListening, download, isLookUp, openStream, orAbort, type Request, Silence, tooSlow } from "./http.js";
 import { Lines, type Outcome, type Turn } from "./lines.js";
 
 export interface ClientOptions {
@@ -55,6 +55,8 @@ export interface Query<T> {
   onDenial?(): void;
   /** The client has no round yet, or may be gone after this query, so it may soon ask all servers at once. */
   hurried?: boolean;
+  /** The genesis teaches no patience, or liars that gave it slowly would slow the first read. */
+  isGenesis?: boolean;
 }
 
 // Times are in milliseconds.
@@ -200,7 +202,7 @@ export class Servers {
           this.#lines.noteWinner(mirror, [...failures.keys(), ...running.keys()]);
           const outrun = [...running].filter(([, other]) => other.since < since).map(([other]) => other);
           for (const other of [...failures.keys(), ...outrun]) this.driver.step({ kind: "readFailed", mirror: other });
-          this.#learn(since, running.values());
+          if (!query.isGenesis) this.#learn(since, running.values());
           return "answered";
         } catch (error) {
           if (ended.signal.aborted) return "dropped";
@@ -259,6 +261,7 @@ export class Servers {
         timers.push(setTimeout(hedge, start < this.#patientUntil ? patience : HEDGE, 1));
       };
       turn = {
+        isLookUp: isLookUp(query.path),
         start: (mirror, leave) => {
           if (tried.length === 0) beginAt(mirror);
           if (early) beginEarlyWait();
