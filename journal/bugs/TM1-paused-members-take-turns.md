@@ -19,4 +19,4 @@ if a member needs over 2 s to open the shares that it holds. A member that has b
 
 **What was run.** The first test fails if links are counted, and also if old messages count after a pause. The second fails without the question to all. The tester's script, which had broken twice, was sound once.
 The package's 2,000 schedules passed, and in `lab/sim` so did 30 seeds of `TestSchedules`, 12 of `TestHandovers`, and 10 each of `TestOldDisks` and `TestIntents`.
-SCENARIOS
+The scenarios `halt`, `backlog`, `bare-quorum` and `pause` passed once each at 7 members. Nothing was run at 120.
