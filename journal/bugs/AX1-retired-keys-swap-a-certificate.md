@@ -20,3 +20,5 @@ so after a resume its rounds may still come with either seal's certificates ([AX
 
 **What was run.** The tests fail without the fix, in both languages. Two small servers, each a process, then played a chain from the test kit: a forger, and an honest one that took 20 ms.
 `tallyglass get` printed the other certificate 14 times in 24 before the fix, and the true one 24 times in 24 with it. The TypeScript client gave the other 6 times in 12, and then the true one 12 times in 12.
+
+A review of the fix found no way round it. It did not play a swapped certificate.

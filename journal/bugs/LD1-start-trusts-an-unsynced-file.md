@@ -19,3 +19,5 @@ and the commands that find an organiser's key, a plan or a draft from an earlier
 
 **What was run.** All five cases of the test fail without the fix, and pass with it. It needs root and loop devices, and is skipped without them.
 The calls for a resumed record and in the commands have no test with a power cut.
+
+A second review found no order of events that loses a record which was relied on.

@@ -14,3 +14,5 @@ A member that has waited 2 s removes the lock's file and all drafts, and takes a
 If the lock's file is too damaged to open, both still write without it.
 
 **What was run.** All four cases of the test fail without the fix, and pass with it. It was not played on real processes.
+
+A tester held a real resume for 15 s at its rename. Held before it, the resume was cancelled, and held after it, its record was taken up. The chain went on each time.

@@ -11,3 +11,5 @@
 **Cost.** One lock for each request, which nobody else wants outside a trim. It was not measured. Places for connections and handshakes are still shared by the proxy's address, since no reader is known by then.
 
 **What was run.** The test fails without the fix, and passes with it. It was not played through nginx.
+
+A second review found no fault. It was not played through nginx.

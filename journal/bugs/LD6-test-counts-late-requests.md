@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **What was run.** It passed 600 of 600 runs under the same load. It fails if the mirror is made to fetch an epoch's shares with each opening.
+
+A tester checked that the new test is as strict on the 48 bytes. It now measures a mirror that has restarted.

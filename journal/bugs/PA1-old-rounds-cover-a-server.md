@@ -15,3 +15,5 @@ In Go a mirror's latest round counts too. A round that is read by its number no 
 In a halt, a mirror that gives no stream is asked as often as at other times. If the period is over half a minute, mirrors that stream may be asked as well.
 
 **What was run.** Both tests fail without the fix. `TestAServerThatGaveNoLineageIsAskedAgainWithin90Seconds` had expected that an idle client spares the mirror whose round it has read, and now expects it to ask. The case was not played on real processes.
+
+For a second tester it held on real processes after a break of 70 s, in six runs of six, but not after 50 s on short blocks ([PB1](PB1-short-break-covers-a-server.md)).

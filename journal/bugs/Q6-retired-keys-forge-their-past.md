@@ -64,3 +64,5 @@ A second tester looked for answers that escape the comparison, and found that th
 Another tester tried a slow clock that stands just before the handover, and `Latest` gave the forged round beside a prompt honest mirror. That was played again with two small servers, each a process, and a chain from the test kit.
 `get` printed the forged latest round 15 times in 24 before the clock was taken out of the rule, and stopped with a conflict 24 times in 24 afterwards. The TypeScript client gave it 5 times in 12, and then never.
 The tests of that clock fail without the fix, and the test of a true handover fails if the streams show no seals, or a silent mirror is not asked ahead. No crowd of real processes was led through a handover.
+
+After the fix for slow clocks, a tester ran real members, a real mirror and a thief's second chain. Under a slow clock, 66 calls of `Wait`, `Latest` and `Get` gave no forgery, in either client. Real watchers passed two handovers and a halt of 40 s beside mirrors that were silent or stalled on seals, and none stopped.
