@@ -23,4 +23,5 @@ It then sees just what a member would that f colluders had fooled. With a third 
 
 **What is left.** A second fooled member serves the forged handover, and so counts as one of the f. Beside f colluders it can have keys erased, unless f + 1 honest peers are heard first.
 
-**What was run.** With the fix, `handover-wipe` passed at 7 members and seed 1. Its victims depend on timing, and were newcomers in that run.
+**What was run.** With the fix, both scenarios passed once each at 7 members and seed 1. Their victims depend on timing, and were not those of the failed runs.
+With the first rule, a run of `handover-amnesia` that shared two full cores with another cluster missed a vote, before any keys were due to be erased.
