@@ -88,7 +88,7 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 		a.Chain, a.Source = remote.Chain, remote
 	default:
 		var s *store.Store
-		a.Chain, s, err = f.folder()
+		a.Chain, s, err = f.folder(whole)
 		if err != nil {
 			return err
 		}
@@ -150,7 +150,13 @@ func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {
 	return audit.Remote{Chain: chain, Servers: servers}, nil
 }
 
-func (f *auditFlags) folder() (*spec.Chain, *store.Store, error) {
+func (f *auditFlags) folder(whole bool) (*spec.Chain, *store.Store, error) {
+	if whole { // a server also reads the files beside the store
+		// The slash lets the folder itself be named by a link. One that is absent is reported below.
+		if err := store.CheckPlain(f.dir + "/"); err != nil && !errors.Is(err, os.ErrNotExist) {
+			return nil, nil, err
+		}
+	}
 	if err := version.CheckDir(f.dir); err != nil {
 		return nil, nil, err
 	}

@@ -170,6 +170,13 @@ func TestAFolderIsNotValidIfAServerCouldFindAForgeryInIt(t *testing.T) {
 			f.state("lineage", ".1", 1, append(binary.BigEndian.AppendUint32(nil, uint32(len(h.Bytes()))), h.Bytes()...))
 		},
 		"claims to come": func(f givenFolder) { f.blank(store.Claims, 6) },
+		"a link beside the store": func(f givenFolder) {
+			f.must(os.Symlink(filepath.Join(f.t.TempDir(), "later"), filepath.Join(f.dir, "unheard.json")))
+		},
+		"a link among the evidence": func(f givenFolder) {
+			f.must(os.Mkdir(filepath.Join(f.dir, "evidence"), 0o700))
+			f.must(os.Symlink("/dev/zero", filepath.Join(f.dir, "evidence", "proof.json")))
+		},
 		"a link": func(f givenFolder) {
 			f.must(os.Symlink(filepath.Join(f.t.TempDir(), "later"), f.path("openings.spare")))
 		},

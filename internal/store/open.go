@@ -68,7 +68,7 @@ func Inspect(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, fmt.Errorf("there is no store in %s", dir)
 	}
-	if err := checkPlain(dir); err != nil {
+	if err := CheckPlain(dir); err != nil {
 		return nil, err
 	}
 	s := newStore(osDisk{}, dir, chain, log, historyGeometry)

@@ -45,9 +45,12 @@ func (s *Store) Survey(ctx context.Context) (tips [][]spec.Epoch, err error) {
 	return tips, s.surveySealFiles()
 }
 
-// checkPlain refuses links, whose targets could change after an audit, and pipes, on which it would hang.
-func checkPlain(dir string) error {
+// CheckPlain refuses links, whose targets could change after an audit, and pipes, on which it or a server would hang.
+func CheckPlain(dir string) error {
 	return filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.IsDir() && entry.Name() == "lost+found" { // it is root's, and no server looks there
+			return fs.SkipDir
+		}
 		if err == nil && !entry.IsDir() && !entry.Type().IsRegular() {
 			return fmt.Errorf("%s is neither a plain file nor a folder, so %w", path, errUncheckable)
 		}
