@@ -114,8 +114,8 @@ func (s *Store) Scrub(ctx context.Context) error {
 func (t *table) scrubFrom(number uint64) (next uint64, finished bool, err error) {
 	c := t.contents.Load()
 	next = max(number, c.floor)
-	for next < c.end && t.isBlank(t.fileOf(next)) {
-		next = t.fileOf(next).End
+	if next < c.end && t.isBlank(t.fileOf(next)) {
+		next = t.endOfGap(next)
 	}
 	if next < c.end {
 		zone := t.zoneOf(next)
@@ -128,6 +128,22 @@ func (t *table) scrubFrom(number uint64) (next uint64, finished bool, err error)
 		return 0, true, nil
 	}
 	return next, false, nil
+}
+
+// endOfGap returns the first number after one in a blank file that is held, or begins a file that is not blank.
+// It does not try each name in turn, since somebody else's folder can have a gap of any length.
+func (t *table) endOfGap(number uint64) uint64 {
+	end := everything.End
+	if held := t.contents.Load().held.from(number); len(held) > 0 {
+		end = max(number, held[0].First)
+	}
+	files, _ := t.listFiles() // without a list, what is held is still checked
+	for _, slots := range files {
+		if number < slots.First && slots.First < end && !t.isBlank(slots) {
+			return slots.First
+		}
+	}
+	return end
 }
 
 // isBlank reports whether a file holds nothing, and is not meant to.

@@ -58,6 +58,28 @@ func TestTheScrubFindsDamageThatNobodyReads(t *testing.T) {
 	})
 }
 
+// Somebody else's folder can have a record, or the end in its index, any distance beyond the head.
+func TestTheScrubCrossesAGapOfAnyLengthInOneStep(t *testing.T) {
+	const far = 1 << 60
+	shares := openOn(t, history(t, 10)).tables[Shares]
+	record := make([]byte, shares.eraOf(far).size)
+	must(t, shares.put(spansOf(Span{far, far + 1}), func(uint64) []byte { return record }))
+	shares.publish(nil, spansOf(Span{far, far + 1})) // so only its file shows it
+	stepped := make(chan uint64, 1)
+	go func() {
+		next, _, _ := shares.scrubFrom(far / 2)
+		stepped <- next
+	}()
+	select {
+	case <-stepped:
+	case <-time.After(20 * time.Second):
+		t.Fatal("the scrub is still in the gap")
+	}
+	if !shares.contents.Load().held.covers(Span{far, far + 1}) {
+		t.Error("the scrub passed over the record after the gap")
+	}
+}
+
 func TestTheScrubReadsTheDiskAndNotTheCache(t *testing.T) {
 	d := history(t, 1)
 	s := openOn(t, d)
