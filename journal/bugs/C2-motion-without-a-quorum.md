@@ -47,3 +47,4 @@ That run's disks were not kept. By reading, the newcomer got its seat only after
 
 `TestAllLoseTheirDataBetweenAHandoverAndItsSeal` had relied on this bug, since it added a newcomer that did not run. Its newcomer now answers challenges but learns of no seat,
 and the test checks that the handover's block is not sealed when the data is lost. No limit has changed.
+A second tester found it as strict as before, and it still passed with a wait of 8 s before that check, so the newcomer does not seal the block early.

@@ -12,3 +12,5 @@ By reading, an empty `--pin`, `--restore-from`, `--organiser`, `--weight-column`
 **Cost.** A script that passes an empty flag, even `--title ""`, must leave it out. A setting in the file can be cleared only in the file.
 
 **What was run.** All three tests fail without the fix, and pass with it.
+
+A second tester gave `draw verify` empty flags and searched the laboratory, the tests, `deploy` and the guides for any, and the fix held, but `operate.txt` no longer tried an empty address or folder past that check, so it now sets those in a file.

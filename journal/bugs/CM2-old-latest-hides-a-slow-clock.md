@@ -14,3 +14,5 @@
 **What it leaves.** If every mirror that answers is as far behind as the clock, the command sees just what it would have seen at that earlier time, so no program can tell. [Security](../../docs/SECURITY.md#limits-that-a-user-should-know) says so.
 
 **What was run.** The test fails without the fix, and passes with it. No forged round was played.
+
+A second tester named a mirror that was behind and a silent one, with a right clock only, and the plan still got its full time, after a wait of under 6 s.

@@ -9,3 +9,5 @@
 **Fix.** `draw verify` exits with 1, as for any other list that is not the plan's. That costs nothing.
 
 **What was run.** The test had expected 2. It now expects 1, fails without the fix, and passes with it.
+
+A second tester gave both `--bets` and `--entrants` for a real receipt that binds no list, and each ended with 1.

@@ -10,3 +10,5 @@
 On a file system with no hard links, a run can still find the key half written, and then fails ([W9](W9-empty-key-or-plan.md)).
 
 **What was run.** The test fails without the fix, and passes with it.
+
+A second tester started 12 real first runs at once, and all 12 plans had the one key that was made.

@@ -11,3 +11,5 @@
 **Cost.** A mirror that is only cut off also gives 1, since it cannot tell the difference. So does the mirror of a retired chain, where `testdata/retired.txt` had expected 2.
 
 **What was run.** The test asks the real API of a server that has no view. It fails without the fix, and passes with it.
+
+A second tester asked a real mirror whose members were all killed, and one that was cut off, and both gave 1.

@@ -9,3 +9,5 @@
 **Fix.** All three pass over such folders. The draft is written only after the move, so those keys can never get a seat. That costs nothing.
 
 **What was run.** The test runs the lines as they are written, beside such a folder. It fails without the fix, and passes with it. No real `renew` was killed.
+
+A second tester killed a real `renew` once it had written its keys, and the search in these lines passed over them, and the next renewal came into force.

@@ -19,3 +19,5 @@ The command's warning, the advice of `status` and the runbook ask for it. The fl
 A client that followed those blocks would take the thief's rounds, and one that ended with a conflict could be stopped by any such thief. A record of the resume would not tell them apart if the same keys signed it.
 
 **What was run.** The first two tests fail with the check taken out. The tester's script was run once on real processes, with a lineage that was saved before the loss and given to `resume`. Every resume was refused.
+
+A second tester gave `resume` the reader's lineage on real processes, and then an empty, a cut, an altered and an absent file, and it resumed with none of them.

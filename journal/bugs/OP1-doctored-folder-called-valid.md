@@ -26,3 +26,5 @@ has a file that cannot be read, or has a hole among the seals to come. No format
 
 **What was run.** Without the fix, all 19 doctored folders of the first test were called valid. With it, the tester's two cases end with status 1 on real processes, and the undoctored folder of the second is valid.
 A member and a mirror were each killed 36 times with `kill -9`, on a chain with renewals, and their folders were valid every time (at `--depth transcripts`).
+
+A second tester ran mirrors on folders with false contents beyond the head and with odd indexes, and audited one with a file for a later era: no wrong answer came, but [OQ1](OQ1-pipe-beside-the-store.md) and [OQ2](OQ2-scrub-walks-a-gap.md) did.

@@ -14,3 +14,5 @@ So it neither gives up, nor ends with the block and without that mirror's last r
 **Cost.** A server that shows a retired committee's rounds, and never the block that proves them, can hold a restore for its first minute. A slow server could do that before.
 
 **What was run.** The test was seen to fail without the fix. On real processes the tester's script restored an old and an empty folder at the first try, each beside a mirror that was behind. So did a second script, in which the members die two blocks after the handover, and the good mirror takes 3 s to send a block.
+
+A second tester restored an old and an empty folder after a halt at a handover, beside a mirror that was behind and then also a dead one, and the fix held in all four runs.
