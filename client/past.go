@@ -303,23 +303,30 @@ func (s *stream) showSeals(count int) {
 		return
 	}
 	for block := s.blockOf(s.next); block <= s.blockOf(s.next+uint64(count)+s.lead()); block++ {
-		held := s.heldSeal(s.firstRoundOf(block))
-		if _, known := s.retirementOf(block); !known && held == nil {
+		if _, known := s.retirementOf(block); !known && s.heldSeal(s.firstRoundOf(block)) == nil {
 			continue // it may not be sealed yet
 		}
 		s.past.mu.Lock()
 		b := s.pastBlock(block)
 		shown := b.chances[s.server].shown
 		s.past.mu.Unlock()
-		if shown {
-			continue
-		} else if held != nil && held.server == s.server {
-			s.takeShown(s.server, b, block, held)
-		} else if !s.fresh {
+		if !shown && !s.fresh {
 			body, _ := s.downloadSeal(s.ctx, s.server, block*s.chain.EpochsPerBlock()) // if that fails, it shows none
 			s.takeShown(s.server, b, block, s.provedSeal(b, block, body))
 		}
 	}
+}
+
+// takeOwnSeal counts a seal as shown, if the stream's server gave it. That cannot wait for [stream.showSeals]: the next
+// block's seal may bring news of a handover first, and the server would be dialled for what it has just given.
+func (s *stream) takeOwnSeal(block uint64, seal *blockSeal) {
+	if len(s.servers) == 1 || seal.server != s.server {
+		return
+	}
+	s.past.mu.Lock()
+	b := s.pastBlock(block)
+	s.past.mu.Unlock()
+	s.takeShown(s.server, b, block, seal)
 }
 
 // takeShown takes the proved seal that a server has given, if any.

@@ -235,6 +235,33 @@ func TestATrueHandoverCostsAWatchNoDelayAndNoHandshake(t *testing.T) {
 	}
 }
 
+// The second server tells of the handover while the first one's stream is still fetching the next block's seal.
+func TestAServerIsNotAskedAgainForTheSealThatItsStreamFetched(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var asked atomic.Int64
+		unaware, aware := serving(changing(), 0), serving(changing(), 1)
+		first := func(r *http.Request) (*http.Response, error) {
+			if strings.HasSuffix(r.URL.Path, "/epochs/0/seal") {
+				asked.Add(1)
+			} else if isSeal(r) {
+				return slow(time.Second, unaware)(r)
+			}
+			return unaware(r)
+		}
+		second := func(r *http.Request) (*http.Response, error) {
+			if asked.Load() == 0 {
+				return unaware(r)
+			}
+			return slow(step, aware)(r)
+		}
+		c := newClientOf(changing(), newFleet(first, second))
+		wantChanging(t, c, 1)
+		if got, committees := asked.Load(), len(c.Chain().Committees()); got != 1 || committees != 2 {
+			t.Errorf("%d requests for the seal, and %d committees", got, committees)
+		}
+	})
+}
+
 func TestASilentServerCostsTheLatestRoundBeforeAHandoverLessThanASecond(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		advanceTo(1)

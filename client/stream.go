@@ -144,12 +144,13 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 	perBlock := s.chain.RoundsPerBlock()
 	for blocks := 0; blocks < 2 && count < wanted; blocks++ {
 		round := s.next + uint64(count)
-		_, err := s.sealOf(s.ctx, s.server, round)
+		seal, err := s.sealOf(s.ctx, s.server, round)
 		if errors.Is(err, ErrNotYet) || errors.Is(err, ErrUnavailable) {
 			break
 		} else if err != nil {
 			return 0, err
 		}
+		s.takeOwnSeal(s.blockOf(round), seal)
 		count += int(perBlock - (round-1)%perBlock)
 	}
 	// The heartbeats that come before a distant round need no seal.
