@@ -2,6 +2,7 @@ package client_test
 
 import (
 	"fmt"
+	"net/http"
 	"testing"
 	"time"
 
@@ -53,6 +54,27 @@ func TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks(t *testing.T) {
 		readAtOnce(t, newClientOf(n, newFleet(archiveOf(n, 1), slow(740*time.Millisecond, always(503, nil)))), blocks)
 		if took := time.Since(start); took > promised {
 			t.Errorf("the burst took %v", took)
+		}
+	})
+}
+
+// The third mirror hangs, but for its lineage. It gives that just before a round is due, and before the others do.
+func TestNewsOfAHandoverFromAHangingMirrorDelaysNoRound(t *testing.T) {
+	if known.Bug(t, "FL2", `round 3 came 7\d\dms late`) {
+		return
+	}
+	onFakeClock(t, func(t *testing.T) {
+		n := handingOver()
+		newsAt := genesisOf(n).Due(3).Add(-step)
+		telling := func(r *http.Request) (*http.Response, error) {
+			return slow(time.Until(newsAt), archiveOf(n, 1))(r)
+		}
+		c := newClientOf(n, newFleet(onTime(0), onTime(0), onLineage(telling, silent)))
+		for number := uint64(1); number <= 5; number++ {
+			r := chaintest.Must(c.Wait(t.Context(), number))
+			if late := time.Since(r.Due); late > 250*time.Millisecond {
+				t.Errorf("round %d came %v late", number, late)
+			}
 		}
 	})
 }

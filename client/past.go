@@ -100,6 +100,7 @@ func (c *Client) verdictOnRead(ctx context.Context, r *beacon.Round) error {
 
 // verdictOnLive is the whole verdict on a round from the feed.
 func (c *Client) verdictOnLive(ctx context.Context, r *beacon.Round) error {
+	defer c.compareBlockAhead(c.blockOf(r.Number))()
 	if err := c.verdict(ctx); err != nil {
 		return err
 	}

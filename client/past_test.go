@@ -235,6 +235,35 @@ func TestATrueHandoverCostsAWatchNoDelayAndNoHandshake(t *testing.T) {
 	}
 }
 
+// In the halt, both of the silent server's chances run out: the one for its lineage, and the one for its seal.
+func TestASilentServerCostsTheEndOfAHaltBeforeAHandoverLessThanASecond(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		n, over := changing(), time.Now().Add(30*time.Second)
+		head := func() uint64 {
+			if time.Now().Before(over) {
+				return min(2, n.RoundAt(time.Now()))
+			}
+			return 3
+		}
+		rest := serving(n, 1)
+		good := func(r *http.Request) (*http.Response, error) {
+			if isStream(r) {
+				return streamOf(r, head, func(number uint64) []byte { return n.Open(number).JSON() })
+			} else if isLineage(r) || isSeal(r) {
+				return rest(r)
+			}
+			return respond(404, nil)
+		}
+		c := newClientOf(n, newFleet(good, silent))
+		for number := uint64(1); number <= 3; number++ {
+			chaintest.Must(c.Wait(t.Context(), number))
+		}
+		if late := time.Since(over); late >= time.Second {
+			t.Errorf("the round came %v after the halt", late)
+		}
+	})
+}
+
 // The second server tells of the handover while the first one's stream is still fetching the next block's seal.
 func TestAServerIsNotAskedAgainForTheSealThatItsStreamFetched(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {

@@ -370,6 +370,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [QA5](bugs/QA5-look-ups-fail-old-shares.md) | In a halt, refused look-ups of a draw made reads of old shares fail | fixed | a review |
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
 | [FL1](bugs/FL1-dialled-for-a-seal-just-given.md) | A new Go client dialled a mirror for a seal that the mirror had just given | fixed | CI |
+| [FL2](bugs/FL2-news-of-a-handover-delays-a-round.md) | A hanging mirror can delay a round by most of a second at a handover | fixed in part | a tester |
 | [PA1](bugs/PA1-old-rounds-cover-a-server.md) | A client that had been idle for hours missed a handover, and gave a forged round of the past | fixed | a developer |
 | [Q7](bugs/Q7-race-detector-crashes.md) | The client's tests now and then crashed the race detector | fixed | a developer |
 | [U1](bugs/U1-resume-on-old-folders.md) | Resumes on old folders, beside old mirrors, gave a round two values | fixed | a review |

@@ -1,0 +1,24 @@
+# FL2: A hanging mirror can delay a round by most of a second at a handover
+
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestASilentServerCostsTheEndOfAHaltBeforeAHandoverLessThanASecond`, and, expected to fail, `TestNewsOfAHandoverFromAHangingMirrorDelaysNoRound`
+
+**How it showed.** The fix of [Q6](Q6-retired-keys-forge-their-past.md) brought two delays. Neither needs keys, and neither gives a wrong answer.
+
+1. A mirror gave its lineage just before a round was due, and hung on seals. At both of two handovers it delayed a round by 0.7 to 0.87 s, in Go and in TypeScript (P31, P43). A mirror that only hung on seals did so by chance.
+2. After a halt of 40 s just before a handover, a Go client with a good pinned mirror and three hanging ones was 1.4 s behind a plain one for the first round, and 2.2 s at the next block (P33). Before that fix it was 0.6 s and 1.4 s.
+
+**Cause.** Once a successor is known, the current block must be compared, and a mirror that has shown no seal of it is waited for. If the news comes just before a round, that wait falls on the round.
+After a halt, the client also waited for a silent mirror's lineage first, and asked for its seal only then.
+
+**Fix** (`client/past.go`). For a round from a stream, the Go client now waits for the lineages and the seals at the same time, as it does for a read. On a fake clock, the first round after such a halt came after 0.75 s, where it took 1.5 s.
+
+**Cost.** No request is new, but one for a seal may leave up to 0.75 s sooner.
+
+**What is left.** The first delay is open in both clients. After such a halt, each further overdue block before the handover can still add 0.75 s. The TypeScript client was not changed.
+
+**What was tried.** The wait cannot be skipped for the mirror that brings the news, since that may be the only honest one. So the comparison would have to be over before any news comes.
+A trial had a waiting Go client compare every block ahead, whether or not a successor was known. That cured the open test. But a client then dialled every mirror whose stream was new or behind, at all times, and six tests that count connections failed.
+One client made 47 connections where 6 are allowed, and the end of a halt cost 5 where it must cost none. That is what brings a crowd down ([R12](R12-crowd-collapses.md)), and is worse than one late round at a handover, so the trial was dropped.
+Asking ahead only the mirrors whose streams have failed would cost less. It was not built, and would not stop a mirror that keeps its stream new.
+
+**What was run.** The first test fails without the fix, and passes with it. The tester's run with real processes was not repeated.
