@@ -318,9 +318,10 @@ func (s *stream) showSeals(count int) {
 	}
 }
 
-// takeOwnSeal counts a seal as shown, if the stream's server gave it. That cannot wait for [stream.showSeals]: the next
-// block's seal may bring news of a handover first, and the server would be dialled for what it has just given.
-func (s *stream) takeOwnSeal(block uint64, seal *blockSeal) {
+// takeOwn counts a seal as shown if the stream's own server gave it. Two streams often fetch one at the same time, and
+// only one copy is held. To ask the other server again would cost its stream a round trip.
+// Nor can this wait for [stream.showSeals], since the next block's seal may bring news of a handover first.
+func (s *stream) takeOwn(block uint64, seal *blockSeal) {
 	if len(s.servers) == 1 || seal.server != s.server {
 		return
 	}

@@ -150,7 +150,7 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 		} else if err != nil {
 			return 0, err
 		}
-		s.takeOwnSeal(s.blockOf(round), seal)
+		s.takeOwn(s.blockOf(round), seal)
 		count += int(perBlock - (round-1)%perBlock)
 	}
 	// The heartbeats that come before a distant round need no seal.

@@ -7,7 +7,7 @@
 **Cause.** A stream fetches the seals of up to two blocks, and they counted as its mirror's part in the comparison only once it had both. The second seal can bring news of a handover,
 and the first block must then be compared at once. That comparison raced the stream, and if it won, it opened a connection to ask the same mirror for the first seal again. No answer was wrong or late.
 
-**Fix** (`client/stream.go`, `client/past.go`). Each seal counts as soon as the stream has it. The test's limit is unchanged. Its third connection goes to the other mirror, whose stream is new and has shown no seal yet.
+**Fix** (`client/stream.go`, `client/past.go`). Each seal counts as soon as the stream has it, which also cures [PB2](PB2-stream-fetches-a-seal-twice.md). The test's limit is unchanged. Its third connection goes to the other mirror, whose stream is new and has shown no seal yet.
 
 **Cost.** None.
 
