@@ -137,6 +137,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [K2](bugs/K2-refused-block-stops-height.md) | With a motion pending, links that failed and came back stopped agreement for good | fixed | a tester |
 | [K3](bugs/K3-read-error-in-heights.md) | One failed listing of the heights folder ended a running member | fixed | a tester |
 | [K4](bugs/K4-members-take-turns.md) | Rounds were published in a halt, by members that were never up together | fixed in part | a tester |
+| [TM1](bugs/TM1-paused-members-take-turns.md) | Paused members that took turns published rounds deep in a halt | fixed | a tester |
 | [K5](bugs/K5-newcomer-takes-latest-back.md) | A newcomer on a disk one round old took `latest` back | fixed | a tester |
 | [K6](bugs/K6-lost-cue.md) | The chain halted if all data folders were lost while agreement was behind | fixed | a tester |
 | [K7](bugs/K7-old-disk-denies-seal.md) | A member on an old disk denied a seal that it had served | fixed | a tester |
@@ -171,6 +172,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [O3](bugs/O3-renewal-dropped-silently.md) | The replacement of an operator key was dropped, and every tool reported success | fixed | a tester |
 | [O4](bugs/O4-small-faults-of-the-tools.md) | status passed at a member whose seat was taken, and the yearly renewal could destroy the new backup | fixed | a tester |
 | [O5](bugs/O5-restored-keys-called-replaced.md) | A member restored from a good backup said that its keys were replaced | fixed | a tester |
+| [OP1](bugs/OP1-doctored-folder-called-valid.md) | `audit` called a doctored data folder valid, and its member then served a wrong value | fixed | a tester |
+| [OP2](bugs/OP2-restore-gives-up-at-a-handover.md) | After a halt at a handover, `restore` gave up if one of its mirrors was behind | fixed | a tester |
 | [S1](bugs/S1-one-word.md) | A mirror on an old folder believed its upstreams, and took rounds back | fixed | a tester |
 | [S2](bugs/S2-echo.md) | Two mirrors that followed each other kept a false halt alive | fixed | a tester |
 | [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed in part | a tester |
@@ -309,7 +312,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
-| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed | a review |
+| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed in part | a review |
 | [FO1](bugs/FO1-member-hearing-by-a-fast-clock.md) | A member's hearing that was held by a fast clock counted as fresh for too long | fixed | a review |
 | [FO2](bugs/FO2-frozen-clock-holds-no-hearing.md) | A server that woke with its clock unmoved held no hearing | fixed in part | a review |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
@@ -399,6 +402,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Z1](bugs/Z1-slow-refusals.md) | Mirrors that refused slowly hid a good one after a halt | fixed | a tester |
 | [Z2](bugs/Z2-stranger-takes-further-streams.md) | A stranger who filled a good mirror delayed its clients after a halt | fixed | a tester |
 | [Z3](bugs/Z3-crowded-mirrors.md) | On too few mirrors, one's death fails some reads | open | a review |
+| [LO1](bugs/LO1-retired-links-close-over-lost-rounds.md) | A retired committee's links closed while its rounds were still lost | fixed | a tester |
 | [LD1](bugs/LD1-start-trusts-an-unsynced-file.md) | A start acted on files that a power cut could still take back | fixed | a review |
 | [LD2](bugs/LD2-stopped-resume.md) | A stopped resume stalled its member, or wrote over a record that the member had rebuilt | fixed | a review |
 | [LD3](bugs/LD3-upstreams-of-mixed-versions.md) | A mirror with upstreams of mixed versions was thought never to serve the latest round | not a bug | a review |
@@ -406,6 +410,10 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LD5](bugs/LD5-status-hides-kept-keys.md) | The status did not show retired keys that were kept | fixed | a review |
 | [LD6](bugs/LD6-test-counts-late-requests.md) | A test of what travels at the due time counted requests for the past | fixed | a run of the tests |
 | [LD7](bugs/LD7-stub-has-a-race.md) | A test's stand-in for the transport had a data race | fixed | a run of the tests |
+| [KK1](bugs/KK1-stale-list-keeps-keys.md) | A list of peers with many leavers kept retired keys from being erased | fixed | CI |
+| [KK2](bugs/KK2-crash-before-the-mark.md) | One crash made a fooled member erase its keys | fixed | a tester |
+| [SE1](bugs/SE1-absent-upstream-ends-a-mirror.md) | One upstream that was down can end a mirror that is up to date | open | a tester |
+| [SE2](bugs/SE2-own-answer-outnumbers.md) | With a short list of peers, a fooled member's own answer kept it on the forgery | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

@@ -167,26 +167,60 @@ func TestAllLoseTheirDataBetweenAHandoverAndItsSeal(t *testing.T) {
 	all[3].stop()
 	live, newcomer := all[:3], b.newMachine("a")
 	b.wantRounds(1, 1, live...)
-	b.mu.Lock()
-	for _, m := range live {
-		m.knows = []string{"b", "d", "f", "h"} // or they would call the newcomer, and wait until it runs
-	}
-	b.mu.Unlock()
+	newcomer.knows = []string{} // so it answers challenges, but never learns of its seat
+	newcomer.start()
 	live[0].move(spec.Motion{}, newcomer)
-	var first uint64
+	var next *spec.Committee
 	for _, m := range live {
-		first = firstRound(m.awaitCommittee(1))
+		next = m.awaitCommittee(1)
 	}
+	first := firstRound(next)
+	for _, m := range live {
+		if sealed := m.status().SealedRound; sealed == 0 || sealed >= first-1 {
+			t.Fatalf("%s has sealed through round %d, where the handover's block ends with %d", m.name, sealed, first-1)
+		}
+	}
+	live = append(slices.Clone(live), newcomer)
 	for _, m := range live {
 		m.stop()
 		m.data, m.knows = t.TempDir(), nil
 	}
 	b.until("the new committee's rounds were overdue", func() bool { return b.chain.RoundAt(time.Now()) > first+16 })
-	live = append(slices.Clone(live), newcomer)
 	for _, m := range live {
 		m.start()
 	}
 	b.wantRounds(1, first+32, live...)
+}
+
+// Half of the seats change hands, so the old committee has no quorum without its leavers. All lose their data,
+// and the leavers come back only when the others are past the round at which that committee's links would close.
+func TestAllLoseTheirDataAfterAHandoverAndOpenItsRoundsAgain(t *testing.T) {
+	t.Parallel()
+	b, old := newBeacon(t)
+	a, c := b.newMachine("a"), b.newMachine("c")
+	a.start()
+	c.start()
+	b.wantRounds(1, 1, old...)
+	old[2].move(spec.Motion{Remove: []string{"b"}}, a)
+	first := firstRound(old[2].awaitCommittee(1))
+	old[2].move(spec.Motion{Remove: []string{"d"}}, c)
+	second := firstRound(old[2].awaitCommittee(2))
+	all := append(old, a, c)
+	b.wantRounds(second, second, all...)
+	for _, m := range all {
+		m.stop()
+		m.data = t.TempDir()
+	}
+	leavers, rest := all[:2], all[2:]
+	for _, m := range rest {
+		m.start()
+	}
+	unlinked := second + 3*member.EraseAfter/2 + 8
+	b.wantRounds(unlinked, unlinked, rest...)
+	for _, m := range leavers {
+		m.start()
+	}
+	b.wantRounds(first-8, second, rest...)
 }
 
 // The stolen keys were made for a renewal that never came into force, so the victim's server still holds them.

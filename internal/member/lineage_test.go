@@ -214,8 +214,8 @@ func TestWhatARunningMemberTakesOnceItsBlocksHaveRunOutIsCompared(t *testing.T) 
 			g, ctx := errgroup.WithContext(ctx)
 			s.guardLineage(ctx, g)
 			take(s)
-			if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || s.hasMark(keepKeys) != handsOver {
-				t.Errorf("with a handover: %v; it ended with %v, and keeps its keys: %v", handsOver, err, s.hasMark(keepKeys))
+			if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || !s.hasMark(unconfirmed) {
+				t.Errorf("with a handover: %v; it ended with %v, and keeps its keys: %v", handsOver, err, s.hasMark(unconfirmed))
 			}
 		})
 	}
@@ -315,7 +315,7 @@ func TestAComparisonTakesNoHandoverBeforeAHearing(t *testing.T) {
 		peers := allShow(truth)
 		peers.byName["member-001"] = fork
 		s := openAmong(t, truth, quickThief{peers})
-		chaintest.Must(0, s.doubt(unconfirmed))
+		chaintest.Must(0, s.doubt())
 		g, ctx := errgroup.WithContext(t.Context())
 		s.guardLineage(ctx, g)
 		if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || s.Chain.Newest().Number > 0 || s.hasMark(contradicted) {
@@ -375,7 +375,7 @@ func confirmAmong(t *testing.T, held, other *chaintest.Network, agreeing, contra
 	}
 	s := openAmong(t, held, peers)
 	s.Contacts = func() []string { return names }
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(held.Handovers(1)...), s.doubt(unconfirmed)))
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(held.Handovers(1)...), s.doubt()))
 	return s, s.confirmLineage(t.Context())
 }
 
@@ -390,6 +390,21 @@ func TestAShortListOfPeersDoesNotLowerHowManyMayCollude(t *testing.T) {
 		if _, err := confirmAmong(t, fork, truth, 2, honest); !errors.Is(err, spec.ErrConflict) {
 			t.Errorf("fooled by two thieves, beside %d honest peers, it gave %v", honest, err)
 		}
+	}
+}
+
+// The list names the member itself, which is member-006, the two thieves that have fooled it, and two honest peers.
+func TestAMembersOwnAnswerDoesNotHelpThievesToOutnumberAShortList(t *testing.T) {
+	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 7, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	peers := allShow(fork)
+	peers.byName["member-002"], peers.byName["member-003"] = truth, truth
+	s := openAmong(t, fork, peers)
+	s.Contacts = func() []string { return []string{"member-000", "member-001", "member-002", "member-003", "member-006"} }
+	chaintest.Must(0, errors.Join(s.store.PutHandovers(fork.Handovers(1)...), s.doubt()))
+	if err := s.confirmLineage(t.Context()); !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("it goes on with the forgery (error: %v), and still doubts it: %v", err, s.hasMark(unconfirmed))
 	}
 }
 
@@ -434,6 +449,22 @@ func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
 			}
 		})
 	}
+}
+
+// The member has been away since before the handover's height, but not for so long that its blocks have run out.
+func TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand(t *testing.T) {
+	if known.Bug(t, "AQ5", "it took the replaced handover") {
+		return
+	}
+	truth, _, peers := replacedHandover()
+	synctest.Test(t, func(t *testing.T) {
+		s := openAmong(t, truth, peers)
+		s.Now = func() time.Time { return truth.Due(0) }
+		guarded(t, s)
+		if err := s.compareLineage(t.Context(), "member-001"); s.Chain.Newest().Number > 0 {
+			t.Errorf("it took the replaced handover (error: %v)", err)
+		}
+	})
 }
 
 // Two deny the handover, and they could be thieves. Their word counts for nothing once its committee has certified a block.

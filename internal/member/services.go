@@ -81,8 +81,14 @@ type Services struct {
 	// settle is called before a block, a seal or a handover is taken, however it has come. See [Services.settleAgain].
 	settle func() error
 
+	seeksWitnesses atomic.Bool // calls for the witnesses of a handover are under way
+
+	// handsOnUntil is the round until which a leaver keeps its keys, and the links of handsOnIn. See [handOnFor].
+	handsOnUntil atomic.Uint64
+
 	// For the goroutine that follows the committees.
 	keyFolder    keyFolder
+	handsOnIn    []*roster.Seat
 	linkedSeats  []*roster.Seat
 	linkedNewest *spec.Committee
 	leaverCalls  uint64    // made so far
@@ -178,7 +184,7 @@ func (s *Services) build() error {
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
 		Settle: func() error { return s.settle() },
-		Keys: s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
+		Keys:   s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
 	})
 	if err := s.updateAgreement(head); err != nil {
 		return err
