@@ -100,6 +100,7 @@ func (c *Client) verdictOnRead(ctx context.Context, r *beacon.Round) error {
 
 // verdictOnLive is the whole verdict on a round from the feed.
 func (c *Client) verdictOnLive(ctx context.Context, r *beacon.Round) error {
+	defer c.compareBlockAhead(c.blockOf(r.Number))()
 	if err := c.verdict(ctx); err != nil {
 		return err
 	}
@@ -303,19 +304,14 @@ func (s *stream) showSeals(count int) {
 		return
 	}
 	for block := s.blockOf(s.next); block <= s.blockOf(s.next+uint64(count)+s.lead()); block++ {
-		held := s.heldSeal(s.firstRoundOf(block))
-		if _, known := s.retirementOf(block); !known && held == nil {
+		if _, known := s.retirementOf(block); !known && s.heldSeal(s.firstRoundOf(block)) == nil {
 			continue // it may not be sealed yet
 		}
 		s.past.mu.Lock()
 		b := s.pastBlock(block)
 		shown := b.chances[s.server].shown
 		s.past.mu.Unlock()
-		if shown {
-			continue
-		} else if held != nil && held.server == s.server {
-			s.takeShown(s.server, b, block, held)
-		} else if !s.fresh {
+		if !shown && !s.fresh {
 			body, _ := s.downloadSeal(s.ctx, s.server, block*s.chain.EpochsPerBlock()) // if that fails, it shows none
 			s.takeShown(s.server, b, block, s.provedSeal(b, block, body))
 		}
@@ -324,6 +320,7 @@ func (s *stream) showSeals(count int) {
 
 // takeOwn counts a seal as shown if the stream's own server gave it. Two streams often fetch one at the same time, and
 // only one copy is held. To ask the other server again would cost its stream a round trip.
+// Nor can this wait for [stream.showSeals], since the next block's seal may bring news of a handover first.
 func (s *stream) takeOwn(block uint64, seal *blockSeal) {
 	if len(s.servers) == 1 || seal.server != s.server {
 		return

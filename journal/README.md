@@ -379,6 +379,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
 | [QA5](bugs/QA5-look-ups-fail-old-shares.md) | In a halt, refused look-ups of a draw made reads of old shares fail | fixed | a review |
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
+| [FL1](bugs/FL1-dialled-for-a-seal-just-given.md) | A new Go client dialled a mirror for a seal that the mirror had just given | fixed | CI |
+| [FL2](bugs/FL2-news-of-a-handover-delays-a-round.md) | A hanging mirror can delay a round by most of a second at a handover | fixed in part | a tester |
 | [PA1](bugs/PA1-old-rounds-cover-a-server.md) | A client that had been idle for hours missed a handover, and gave a forged round of the past | fixed | a developer |
 | [PB1](bugs/PB1-short-break-covers-a-server.md) | Where blocks are short, a client that had been idle for under a minute gave a forged round of the past | fixed | a tester |
 | [PB2](bugs/PB2-stream-fetches-a-seal-twice.md) | A stream fetched a seal twice, and so made a round late on a slow link | fixed | a run of the tests |
