@@ -21,3 +21,7 @@ If a round is lost beyond repair, those links stay, as the keys already did. Mea
 **What is left.** A leaver that is restarted within those 64 rounds forgets them, and so counts as one of the faulty.
 
 **What was run.** The tests fail without the fix, and pass with it. The tester's script was played again on real processes. Every round was back within 10 s, and the old keys were erased.
+`TestHandovers` passed with seeds 1 to 50, and so did the scenario `renew-all` at 7 members.
+
+**A halt that was suspected (LO2).** After a motion lengthens the lookahead, a cue can lie in a committee whose links have closed. If all data were lost then, agreement would wait for ever for that opening.
+Such a cue is a lost round like any other, so this fix covers it. That is by reading alone: the case was played once on real processes before the fix and once after it, and neither run halted.
