@@ -412,6 +412,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KK2](bugs/KK2-crash-before-the-mark.md) | One crash made a fooled member erase its keys | fixed | a tester |
 | [SE1](bugs/SE1-absent-upstream-ends-a-mirror.md) | One upstream that was down can end a mirror that is up to date | open | a tester |
 | [SE2](bugs/SE2-own-answer-outnumbers.md) | With a short list of peers, a fooled member's own answer kept it on the forgery | fixed | a tester |
+| [KL1](bugs/KL1-short-list-confirms-a-removal.md) | With a short list of peers, f colluders had true keys erased | fixed | a tester |
+| [KL2](bugs/KL2-one-address-two-witnesses.md) | One address under two names counts as two witnesses | open | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

@@ -54,7 +54,7 @@ func (s *Services) settleLineage(ctx context.Context) error {
 		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals}
 	}
 	return s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
-		if len(unheard) <= spec.Faults(len(peers)) {
+		if s.canDoWithout(len(unheard), len(peers)) {
 			return nil
 		}
 		return s.doubt()
@@ -223,7 +223,7 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 			}
 		})
 	}
-	faults, unheard, contradicting := spec.Faults(len(names)), len(names), 0
+	unheard, contradicting := len(names), 0
 	for awaited := len(names); awaited > 0; {
 		var err error
 		select {
@@ -243,12 +243,18 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 		if errors.Is(err, spec.ErrConflict) && contradicting > s.bearable(names, err) {
 			return errors.Join(s.contradiction(), s.setMark(contradicted))
 		}
-		if contradicting+unheard <= faults || unheard == 0 {
+		if s.canDoWithout(contradicting+unheard, len(names)) || unheard == 0 {
 			s.dropDoubts(raised)
 			break
 		}
 	}
 	return nil
+}
+
+// canDoWithout reports whether a lineage is confirmed without the word of some of the listed peers.
+// Two thirds of a short list could be colluders and the member itself, so the rest must also suffice as witnesses.
+func (s *Services) canDoWithout(lacking, listed int) bool {
+	return lacking == 0 || (lacking <= spec.Faults(listed) && listed-lacking >= witnessesNeeded(s.Chain, listed))
 }
 
 // bearable returns how many of the listed peers may contradict a member. That is the f of the committee at which the

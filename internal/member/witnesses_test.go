@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,6 +15,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // removing returns a chain of seven that removes a member at height 2.
@@ -77,6 +79,50 @@ func TestDoubtedKeysAreErasedOnlyOnceEnoughPeersShowTheirRemoval(t *testing.T) {
 				t.Errorf("%s: erasing is %v (error: %v)", name, !c.erase, err)
 			}
 		})
+	}
+}
+
+// erasesAmong reports whether a member erases its keys, when the listed peers that are not absent show their removal.
+func erasesAmong(t *testing.T, listed []string, absent ...string) (erases bool) {
+	fork := removing("member-006")
+	synctest.Test(t, func(t *testing.T) {
+		peers := &lineages{byName: map[string]*chaintest.Network{}}
+		for _, name := range listed {
+			if !slices.Contains(absent, name) {
+				peers.byName[name] = fork
+			}
+		}
+		s := openAmong(t, fork, peers)
+		s.Contacts = func() []string { return listed }
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		chaintest.Must(0, s.settleLineage(ctx))
+		spendKeys(s, fork)
+		var g errgroup.Group
+		s.callForWitnesses(ctx, &g)
+		chaintest.Must(0, errors.Join(s.confirmLineage(ctx), g.Wait()))
+		erases = s.mayErase(s.roster.Sets()[0])
+	})
+	return erases
+}
+
+// Two colluders and the member itself are three of a list of four, and its one honest peer is out of reach.
+func TestAShortListOfPeersDoesNotLetColludersConfirmARemoval(t *testing.T) {
+	if erasesAmong(t, []string{"member-000", "member-001", "member-002", "member-006"}, "member-002") {
+		t.Error("two colluders had its keys erased")
+	}
+	if !erasesAmong(t, []string{"member-000", "member-001", "member-002", "member-003", "member-006"}, "member-002") {
+		t.Error("it keeps its keys, though three others show their removal")
+	}
+}
+
+// The list still names a leaver, whose address is now the member's own. So the member answers under both names.
+func TestAMemberThatIsListedTwiceIsNoWitnessForItself(t *testing.T) {
+	if known.Bug(t, "KL2", "two colluders had its keys erased") {
+		return
+	}
+	if erasesAmong(t, append(listOf(7)(), "leaver"), "member-002", "member-003", "member-004", "member-005") {
+		t.Error("two colluders had its keys erased")
 	}
 }
 
