@@ -24,3 +24,5 @@ It then sees just what a member would that f colluders had fooled. With a third 
 **What is left.** A second fooled member serves the forged handover, and so counts as one of the f. Beside f colluders it can have keys erased, unless f + 1 honest peers are heard first.
 
 **What was run.** With the fix, `handover-wipe` passed at 7 members and seed 1. Its victims depend on timing, and were newcomers in that run.
+
+A second tester showed a forged removal to real members, and the rule held with lists of seven and of five, but not with a list of four ([KL1](KL1-short-list-confirms-a-removal.md)), or with one address under two names ([KL2](KL2-one-address-two-witnesses.md)).

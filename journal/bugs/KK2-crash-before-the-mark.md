@@ -13,3 +13,5 @@ What lifts the wait is the word of witnesses ([KK1](KK1-stale-list-keeps-keys.md
 **Cost.** A member whose doubt began only after a true handover now asks for witnesses too.
 
 **What was run.** The test holds what such a crash leaves on the disk, and passes.
+
+A second tester killed a real member just after it had stored a forged removal, beside two thieves, and it kept its keys after the restart.

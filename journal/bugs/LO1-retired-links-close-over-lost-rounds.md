@@ -21,3 +21,5 @@ If a round is lost beyond repair, those links stay, as the keys already did. Mea
 **What is left.** A leaver that is restarted within those 64 rounds forgets them, and so counts as one of the faulty.
 
 **What was run.** The tests fail without the fix, and pass with it. The tester's script was played again on real processes. Every round was back within 10 s, and the old keys were erased.
+
+A second tester lost all data folders after a motion, with one member dead and the leaver started 30 s after the rest, and it held: every round came back within 10 s of that start, and the leaver then erased its keys and stopped.

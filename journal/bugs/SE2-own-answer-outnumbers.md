@@ -13,3 +13,5 @@ At 120 members, that left lists of 60 to 79 names open to 39 thieves (calculated
 **Cost.** A list must name 2f + 1 members beside its owner to bear f thieves.
 
 **Run.** The test fails without the fix. On real processes, the same member ended in two runs of two.
+
+A second tester fooled a real member with such a list of five, which kept its doubt and its keys while both honest peers were away, but with a list of four it had no doubt at all ([KL1](KL1-short-list-confirms-a-removal.md)).

@@ -19,4 +19,5 @@ if a member needs over 2 s to open the shares that it holds. A member that has b
 
 **What was run.** The first test fails if links are counted, and also if old messages count after a pause. The second fails without the question to all. The tester's script, which had broken twice, was sound once.
 The package's 2,000 schedules passed, and in `lab/sim` so did 30 seeds of `TestSchedules`, 12 of `TestHandovers`, and 10 each of `TestOldDisks` and `TestIntents`.
-SCENARIOS
+
+A second tester had paused members take turns, which published nothing, and ended halts among three of four members over links of 0.3 s and of 1 s each way, where the first round came within 1.5 s.
