@@ -25,3 +25,5 @@ It then sees just what a member would that f colluders had fooled. With a third 
 
 **What was run.** With the fix, both scenarios passed once each at 7 members and seed 1. Their victims depend on timing, and were not those of the failed runs.
 With the first rule, a run of `handover-amnesia` that shared two full cores with another cluster missed a vote, before any keys were due to be erased.
+
+A second tester showed a forged removal to real members, and the rule held with lists of seven and of five, but not with a list of four ([KL1](KL1-short-list-confirms-a-removal.md)), or with one address under two names ([KL2](KL2-one-address-two-witnesses.md)).

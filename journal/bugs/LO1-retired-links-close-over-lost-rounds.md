@@ -25,3 +25,5 @@ If a round is lost beyond repair, those links stay, as the keys already did. Mea
 
 **A halt that was suspected (LO2).** After a motion lengthens the lookahead, a cue can lie in a committee whose links have closed. If all data were lost then, agreement would wait for ever for that opening.
 Such a cue is a lost round like any other, so this fix covers it. That is by reading alone: the case was played once on real processes before the fix and once after it, and neither run halted.
+
+A second tester lost all data folders after a motion, with one member dead and the leaver started 30 s after the rest, and it held: every round came back within 10 s of that start, and the leaver then erased its keys and stopped.
