@@ -208,6 +208,21 @@ describe("a client", () => {
     }
   });
 
+  test("sends other reads past the look-ups that wait for their server", async () => {
+    const fetch = async (address) => {
+      if (address.includes("/lineage")) return new Response(lineageOf(all.lineage));
+      if (!address.includes("/draws/")) return new Response("{}", { status: 404, headers: { "Retry-After": "1" } });
+      await new Promise((resolve) => setTimeout(resolve, 1500));
+      return Response.json({ stamp: receipt.stamp });
+    };
+    const client = new Client(chainKnowing(0), ["http://s0"], { fetch });
+    const burst = Promise.all(Array.from({ length: 80 }, () => client.stamp(id)));
+    await elapse(new Promise((resolve) => setTimeout(resolve, 3500)));
+    const { error, took } = await elapse(client.get(1));
+    assert.ok(error.is("not-yet") && took < 500, `${error} after ${took} ms`);
+    assert.ifError((await elapse(burst)).error);
+  });
+
   test("gives up only on a stamp that shows another plan, or none in the whole window", async () => {
     const rival = organiser.sign({ ...receipt.plan, entrants: { ...receipt.plan.entrants, root: "11".repeat(32) } });
     assert.equal((await elapse(clientOf(having(receipt.stamp)).register(rival))).error.code, "taken");

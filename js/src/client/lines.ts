@@ -13,7 +13,7 @@ const FEWEST = 2;
 export const most = () => ("document" in globalThis || "importScripts" in globalThis ? 4 : 64);
 /**
  * A server searches for old draws one at a time, and refuses those that would wait long. A client that crowded itself
- * out of the good server would be left with a liar's word. So a line stands still while this many look-ups are under way.
+ * out of the good server would be left with a liar's word. So it is sent only this many look-ups at a time.
  */
 const MOST_LOOK_UPS = 8;
 
@@ -93,16 +93,28 @@ export class Lines {
 
   #advance(mirror: number): void {
     const line = this.#lines[mirror];
-    while (line.running < line.places && line.lookUps < MOST_LOOK_UPS && this.isAwaited(mirror)) {
-      // The pick is random, so that servers which share a burst do not all work on the same reads. Nor can a liar then
-      // know which reads a good server has been sent, and keep it at two places by answering only those.
-      const [turn] = line.waiting.length > 0 ? line.waiting.splice(below(line.waiting.length), 1) : this.#unsent;
-      this.#unsent.delete(turn);
-      line.running++;
-      if (turn.isLookUp) line.lookUps++;
-      turn.start(mirror, (outcome) => this.#leave(mirror, turn, outcome));
-    }
+    for (let turn; line.running < line.places && (turn = this.#takeNext(mirror));) this.#start(mirror, turn);
     if (line.running === 0) line.places = FEWEST;
+  }
+
+  /** Takes the next read that a server may be sent. Look-ups that must wait do not hold up the others. */
+  #takeNext(mirror: number): Turn | undefined {
+    const { waiting, lookUps } = this.#lines[mirror];
+    const mayStart = ({ isLookUp }: Turn) => !isLookUp || lookUps < MOST_LOOK_UPS;
+    const ready = waiting.filter(mayStart);
+    // The pick is random, so that servers which share a burst do not all work on the same reads. Nor can a liar then
+    // know which reads a good server has been sent, and keep it at two places by answering only those.
+    if (ready.length > 0) return waiting.splice(waiting.indexOf(ready[below(ready.length)]), 1)[0];
+    if (mirror === this.#order[0]) for (const turn of this.#unsent) if (mayStart(turn)) return turn;
+    return undefined;
+  }
+
+  #start(mirror: number, turn: Turn): void {
+    const line = this.#lines[mirror];
+    this.#unsent.delete(turn);
+    line.running++;
+    if (turn.isLookUp) line.lookUps++;
+    turn.start(mirror, (outcome) => this.#leave(mirror, turn, outcome));
   }
 
   #leave(mirror: number, { isLookUp }: Turn, outcome: Outcome): void {
