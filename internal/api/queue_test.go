@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // startServer holds two sealed blocks, of which one round is open.
@@ -181,6 +182,35 @@ func TestAnOldDrawIsFoundThoughStrangersFillTheQueueForSearches(t *testing.T) {
 	close(release)
 	if got := []int{<-answers, <-answers, <-answers}; !slices.Contains(got, http.StatusOK) {
 		t.Errorf("the readers got %v", got)
+	}
+}
+
+// A stranger shares the reader's network, and asks both before and after it.
+func TestAnOldDrawIsFoundThoughTheReadersOwnNetworkFloods(t *testing.T) {
+	if known.Bug(t, "RE3", "the reader got 503") {
+		return
+	}
+	var serving sync.WaitGroup
+	t.Cleanup(serving.Wait)
+	held := HoldSearches(t)
+	const before, all = 16, 160
+	answer, ended := make(chan int, 1), make(chan int, all)
+	for i := range byte(all) {
+		id, statuses := held.ID, ended
+		if i == before {
+			statuses = answer
+		} else {
+			id[len(id)-1] ^= 1 + i
+		}
+		serving.Go(func() { statuses <- held.LookUp(0, id) })
+		<-held.Arrived
+	}
+	for range all - 1 - 16 { // those for which there is no place
+		<-ended
+	}
+	close(held.Release)
+	if status := <-answer; status != http.StatusOK {
+		t.Errorf("the reader got %d", status)
 	}
 }
 

@@ -14,3 +14,5 @@ Blocks are shorter than a minute on small chains: by default they last 20 s with
 
 **What was run.** Both tests fail without the fix. In the same run on real processes, ten clients with the fix all stopped with a conflict.
 `TestAStreamsOpeningPassesForNoComparisonThatItHasNotMade` had its client idle for some blocks, and relied on no comparison being due then. It now keeps the mirrors followed meanwhile, and expects the same.
+
+A second tester put the fault of R16 back, which the changed test still catches, and in the run against RD4 no TypeScript client that had followed a thief gave its round after a break.

@@ -12,3 +12,5 @@
 
 **What was run.** The new test fails 10 times in 10 without the fix. With it, the case of 1.6 s passed 239 of 239 runs.
 By our reading, the TypeScript client can also fetch a seal twice in this way. That was not changed, and no delay from it was shown.
+
+A second tester read the change and ran its new test, and found no fault.

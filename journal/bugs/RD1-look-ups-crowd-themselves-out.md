@@ -16,3 +16,5 @@ In a flood, a mirror holds up to 1,024 searches for 2 s each, where it refused t
 
 **Runs.** The three tests fail on the old code. In the tester's script, at a period of 250 ms, every burst found all 100 draws: six in TypeScript, six in Go, and one of commands.
 The two tests of floods fill a queue of 16 places, as before. No flood was sent to one of 1,024.
+
+A second tester flooded the 1,024 places from 200 networks, and the draw was found each time, but other reads waited behind look-ups ([RE1](RE1-reads-wait-behind-look-ups.md)), and a flood from the reader's own network hid the draw ([RE3](RE3-flood-hides-old-draws.md)).

@@ -13,3 +13,5 @@ The last telling word of a file's name now picks its box, so the draw's own name
 **Cost.** A reader who drops a true receipt and its plan together must drop the files again without the plan.
 
 **Runs.** The test fails on the old page. In the tester's script, in Chromium, two of the three wrong greens are now amber and one is red, and the true files of Hidden Gems are green.
+
+A second tester dropped 18 other sets of files and got no green beside a changed file, though a link with a changed list or result is green once a true file is dropped in its place.

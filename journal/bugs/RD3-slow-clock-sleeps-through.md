@@ -15,3 +15,5 @@ A visible page that counts down to a draw holds two streams, where it held one. 
 **What stays.** A hidden page holds no stream. It reads the latest round every 20 s, so with a slow clock it can be that late after a halt, or later if its mirror lies.
 
 **Runs.** The tests of the halt and of the liar fail on the old code. In the tester's script, every wait had its round within 0.1 s.
+
+A second tester mixed distant, near and ended waits and a watch in one client, beside up to seven silent mirrors, and none was later than without the distant ones, but a hidden page is still late ([RE2](RE2-hidden-page-with-a-slow-clock.md)).

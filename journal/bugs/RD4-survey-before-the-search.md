@@ -12,3 +12,5 @@
 The margin is small: a handshake and a seal must fit into the last 0.3 s.
 
 **Runs.** The test fails on the old code. In the tester's script, on loopback, the worst of 30 was 4.67 s.
+
+A second tester set a thief of retired keys against 72 idle clients, whose honest mirror had a round trip of up to 0.6 s, and every one gave the true round.

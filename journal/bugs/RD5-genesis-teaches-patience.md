@@ -11,3 +11,5 @@
 **Cost.** If all mirrors are really slow, a client's first read asks more of them, as that of a client which was given its chain always has. Two slow mirrors can still make later reads more patient for 30 s.
 
 **Runs.** Both tests fail on the old code. In the tester's script, the whole command took at most 1.52 s in 20 runs, and 1.55 s beside mirrors that were wholly silent.
+
+A second tester read the change and ran its Go test, and found no fault.

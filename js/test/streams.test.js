@@ -262,6 +262,19 @@ test("a wait with a slow clock is on time though a mirror gives an old round as 
   atMost([Date.now() - chain.due(65)], 200);
 });
 
+test(
+  "a hidden page with a slow clock is on time after a halt",
+  knownBug("RE2", /the round was \d{4,5} ms late/, async () => {
+    mock.timers.tick(+chain.due(60) - Date.now());
+    const end = +chain.due(62);
+    const lag = (_, round) => (round <= 30 ? 20 : Math.max(20, end - chain.due(round)));
+    const { client } = network({ skew: chain.due(30) - chain.due(60), lag, hidden: () => true });
+    await run(client.wait(63));
+    const late = Date.now() - chain.due(63);
+    assert.ok(late <= 5000, `the round was ${late} ms late`);
+  }),
+);
+
 test("a new client has its first round within 5 s, though seven servers of eight are silent", async () => {
   for (let good = 0; good < 8; good++) {
     const round = chain.roundAt(Date.now()) + 2;
