@@ -11,3 +11,4 @@
 **Cost.** Each pick from a line now reads the whole line. A browser has four places at a server, and look-ups can still hold them all.
 
 **Runs.** The test fails on the old code. In the tester's script, the same reads took at most 0.9 s in three runs.
+The tests of reads beside 200 other calls now let those calls end, after the same assertion. With the fix, the look-ups that one left behind stalled the next test.

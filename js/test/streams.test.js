@@ -408,10 +408,11 @@ async function readsThePastAfter(count, call) {
   const lag = (_, round) => (round > 5 ? Infinity : 20);
   const { client } = network({ servers: 2, lag, silent: (server) => server === 1 });
   await run(client.get(1));
-  for (let i = 0; i < count; i++) call(client).catch(() => {});
+  const calls = Promise.allSettled(Array.from({ length: count }, () => call(client)));
   const start = Date.now();
   await run(client.get(1));
   assert.ok(Date.now() - start <= 2500, `the read took ${Date.now() - start} ms`);
+  await run(calls); // or they would clear their timers during the next test, on its clock
 }
 
 test("two gets of an overdue round do not hold up a read of the past", () =>
