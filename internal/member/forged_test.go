@@ -95,6 +95,15 @@ func (e *emptied) holdsAHandover() bool {
 	return store.LoadLineage(filepath.Join(e.data, "store"), chain) == nil && chain.Newest().Number > 0
 }
 
+// The member's blocks have run out, so its deadline cuts a hearing short.
+func TestAMemberWhoseContextEndsDuringAHearingEndsWithoutAnError(t *testing.T) {
+	t.Parallel()
+	truth, _ := twoHistories()
+	if err := newEmptied(t, truth).run(t.Context(), 0); err != nil {
+		t.Error(err)
+	}
+}
+
 // Two peers are too few to end the member later, so only its first hearing can.
 func TestAMemberDoesNotStartBetweenTwoLineages(t *testing.T) {
 	t.Parallel()

@@ -137,7 +137,7 @@ func (m *member) run(ctx context.Context) error {
 	if private != nil {
 		g.Go(func() error { return api.ServeMetrics(ctx, private, registry) })
 	}
-	if err := g.Wait(); !errors.Is(err, context.Canceled) { // which a hearing of lineages gives if it is cut short
+	if err := g.Wait(); !errors.Is(err, ctx.Err()) { // which a hearing of lineages gives if it is cut short
 		return err
 	}
 	return nil
