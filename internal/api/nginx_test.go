@@ -160,7 +160,7 @@ func lookUpsThatPass(t *testing.T, closes time.Time) (passed int) {
 	return passed
 }
 
-// searchPlaces is how many look-ups of old draws wait at a mirror.
+// searchPlaces is how many look-ups of old draws may wait at a mirror whose searches a test holds.
 const searchPlaces = 16
 
 // One stranger takes every place, and goes on asking after the readers have come.
