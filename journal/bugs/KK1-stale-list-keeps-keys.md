@@ -27,3 +27,5 @@ It then sees just what a member would that f colluders had fooled. With a third 
 With the first rule, a run of `handover-amnesia` that shared two full cores with another cluster missed a vote, before any keys were due to be erased.
 
 A second tester showed a forged removal to real members, and the rule held with lists of seven and of five, but not with a list of four ([KL1](KL1-short-list-confirms-a-removal.md)), or with one address under two names ([KL2](KL2-one-address-two-witnesses.md)).
+
+With the later fixes merged, all 95 scenarios passed at 7 members, and these two passed once more after KL1's fix.

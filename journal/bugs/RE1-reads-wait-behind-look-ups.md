@@ -13,4 +13,4 @@
 **Runs.** The test fails on the old code. In the tester's script, the same reads took at most 0.9 s in three runs.
 The tests of reads beside 200 other calls now let those calls end, after the same assertion. With the fix, the look-ups that one left behind stalled the next test.
 
-A review found the change to the test helper `readsThePastAfter` as strict as before: it only waits for its leftover calls, after the same assertion.
+A review found the change to the tests' function `readsThePastAfter` as strict as before: it only waits for its leftover calls, after the same assertion.
