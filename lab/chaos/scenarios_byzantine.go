@@ -151,25 +151,39 @@ func until(deed string) func(*Run) {
 
 // firstHonestTurn also has each rigged height decided in its first honest turn. No later, since
 // the schedule counts on that, and at some height no sooner, or the attack wasted no turn.
+// An attacker with only one value must win a race to waste a turn, so it gets up to ten more blocks, as in [until].
 func firstHonestTurn(play func(*Run)) func(*Run) {
 	return func(r *Run) {
 		play(r)
-		wasted := false
-		for height, turn := range r.turns {
-			rigging := r.conditions.RiggingAt(height)
-			if rigging == nil {
-				continue
+		for more := 0; !r.checkTurns(); more++ {
+			if more == 10 {
+				r.Fatalf("the attack was too weak to show anything: at no height did it waste all its first turns")
 			}
-			honest := slices.Index(append(slices.Clone(rigging.Proposers), harness.Anybody), harness.Anybody)
-			if turn > honest {
-				r.Fatalf("height %d was decided in turn %d, though turn %d was honest", height, turn, honest)
+			next := r.firstFullHeight()
+			for r.Start(next).Before(time.Now()) {
+				next++
 			}
-			wasted = wasted || turn == honest && turn > 0
-		}
-		if !wasted {
-			r.Fatalf("the attack was too weak to show anything: at no height did it waste all its first turns")
+			r.Wait(time.Until(r.Start(next)))
+			r.ExpectBlock(next, r.Others())
 		}
 	}
+}
+
+// checkTurns fails if a rigged height was decided after its first honest turn.
+// It reports whether the colluders have wasted all their first turns at one.
+func (r *Run) checkTurns() (wasted bool) {
+	for height, turn := range r.turns {
+		rigging := r.conditions.RiggingAt(height)
+		if rigging == nil {
+			continue
+		}
+		honest := slices.Index(append(slices.Clone(rigging.Proposers), harness.Anybody), harness.Anybody)
+		if turn > honest {
+			r.Fatalf("height %d was decided in turn %d, though turn %d was honest", height, turn, honest)
+		}
+		wasted = wasted || turn == honest && turn > 0
+	}
+	return wasted
 }
 
 // noRefusals is for colluders that send no block, so that any block refused is an honest member's.
