@@ -12,11 +12,11 @@ const (
 	readsPerConnection, mostInBurst = 16, 48
 )
 
-// A burst is the state of a host's queue.
+// A burst is the state of a server's queue.
 type burst struct {
 	waiting int  // requests that have no connection yet
 	added   int  // handshakes that were begun for them of late, so that a server which closes connections gets no more
-	prompt  bool // whether the host's last answer was
+	prompt  bool // whether the server's last answer was
 
 	freed chan struct{} // has a place for the news that a connection may be free
 }
@@ -32,10 +32,10 @@ func (b *burst) wakeOne() {
 
 // burstAt needs the lock.
 func (p *pool) burstAt(to *url.URL) *burst {
-	if p.bursts[host(to)] == nil {
-		p.bursts[host(to)] = &burst{freed: make(chan struct{}, 1)}
+	if p.bursts[originOf(to)] == nil {
+		p.bursts[originOf(to)] = &burst{freed: make(chan struct{}, 1)}
 	}
-	return p.bursts[host(to)]
+	return p.bursts[originOf(to)]
 }
 
 func (p *pool) countWaiting(to *url.URL, more int) {
@@ -51,7 +51,7 @@ func (p *pool) countWaiting(to *url.URL, more int) {
 // widenForBurst begins one more handshake, if a burst calls for that. It needs the lock.
 func (p *pool) widenForBurst(to *url.URL) {
 	b := p.burstAt(to)
-	open := len(p.shared[host(to)])
+	open := len(p.shared[originOf(to)])
 	have := max(open, 1+b.added)
 	if !b.prompt || open == 0 || have >= mostInBurst || b.waiting < (have+1)*readsPerConnection {
 		return

@@ -27,6 +27,9 @@ const (
 	maxDocument = 4 << 20 // a genesis or transcript of the largest committee fits twice
 )
 
+// chainsPath follows the server's own URL in every request.
+const chainsPath = "/chains/"
+
 // fetch returns the body of a 200.
 func (c *Client) fetch(ctx context.Context, server, path string, limit int64) ([]byte, error) {
 	if isLookUp(path) {
@@ -65,7 +68,7 @@ func (c *Client) download(ctx context.Context, method, server, path string, limi
 // send returns once an answer has begun. Any status but a success becomes an error, unless it brings a stamp.
 func (c *Client) send(ctx context.Context, method, server, path string) (io.ReadCloser, error) {
 	// The URL names the chain, so that no cache can answer with another's rounds.
-	request, err := http.NewRequestWithContext(ctx, method, server+"/chains/"+c.hash.String()+path, nil)
+	request, err := http.NewRequestWithContext(ctx, method, server+chainsPath+c.hash.String()+path, nil)
 	if err != nil {
 		return nil, unavailable(err)
 	}

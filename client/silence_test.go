@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -127,4 +129,32 @@ func TestACallerInThePastDoesNotHoldUpOneInThePresent(t *testing.T) {
 		watch(t, c, 103, 103, time.Second)
 		past.Wait()
 	})
+}
+
+// One gateway has a path for each mirror. Requests that hang at one of them must not take the connections that reach the rest.
+func TestASilentMirrorHoldsNoReadAtOthersBehindItsHost(t *testing.T) {
+	for _, prefix := range []string{"/mirror", "/chains/mirror"} {
+		bubble(t, "under "+prefix, func(t *testing.T) {
+			advanceTo(1)
+			var paused atomic.Int64
+			gateway := mirrors{startMirror(t, func(r *http.Request) (*http.Response, error) {
+				number, path, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, prefix), "/")
+				if number == fmt.Sprint(paused.Load()) {
+					return silent(r)
+				}
+				r.URL.Path = "/" + path
+				return honest(r)
+			})}
+			var urls []string
+			for number := 1; number <= 3; number++ {
+				urls = append(urls, fmt.Sprint(gateway.urls()[0], prefix, number))
+			}
+			c := chaintest.Must(client.New(reader(), urls, append(gateway.options(), client.InOrder(urls))...))
+			reads(t, c, 1, 0)
+			for range urls {
+				paused.Add(1)
+				reads(t, c, 500, 20*time.Millisecond)
+			}
+		})
+	}
 }
