@@ -28,3 +28,7 @@ Beside a silent peer each hearing takes a second. The heights of a recovery from
 **Run.** Without the fix, the mirror whose blocks were current served the forged round. The one in a halt ended with the conflict, so the test shows no forgery for that case. No virtual machine was frozen.
 
 A second tester woke three real mirrors with their clocks unmoved. They stored nothing, and ended. Beside a silent upstream, a mirror was at most one round late across a true handover. The fix caused [SE1](SE1-absent-upstream-ends-a-mirror.md), and was kept, since a forged round is worse than a mirror that ends.
+
+The members' rule was not played on real processes with a thief, nor measured at 120 members. With it, `halt` and `pause` passed at 7 members, and `backlog` passed twice on free cores, and failed twice on cores that other work filled.
+In one of the passes, the member that returned held two hearings of a second each, and those that had stayed up held none after their start. `handover-wipe` failed three times and `handover-amnesia` once, each with a late block,
+while builds or other clusters filled their cores. In its last run, `handover-wipe` went through four handovers on time before that began. An emptied member there waited about 4 s for three hearings, where it had held only the first.
