@@ -429,6 +429,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [FL3](bugs/FL3-deadline-in-a-hearing.md) | A member whose deadline passed during a hearing ended with an error | fixed | CI |
 | [L18](bugs/L18-worst-order-needs-luck.md) | The scenario worst-order failed when its attacker was unlucky | fixed | CI |
 | [UB1](bugs/UB1-one-host-many-mirrors.md) | One paused mirror failed reads at others behind its host | fixed | a tester |
+| [UB2](bugs/UB2-second-box-ignored.md) | The page vouched for a list that it had not read | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

@@ -81,6 +81,21 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     await sees(page, "#verdict .bad", "This link or file is damaged");
   });
 
+  test("speaks of the second box only if that holds the list which was checked", async (t) => {
+    const list = NAMES.join("\n");
+    const { plan, receipt } = await hold(list);
+    for (const [first, second, text] of [
+      [draw.hideList(plan, list), `${list}\nMallory`, "only one can be checked"],
+      [receipt, JSON.stringify(plan), "is not a list"],
+    ]) {
+      const page = await open(t, browser, url);
+      const file = (name, text) => ({ name, mimeType: "text/plain", buffer: Buffer.from(text) });
+      await page.setInputFiles("#receipt", file("first.json", JSON.stringify(first)));
+      await page.setInputFiles("#list", file("second.txt", second));
+      await sees(page, "#verdict .warn", text);
+    }
+  });
+
   test("is not green beside a file that has not been checked", async (t) => {
     const list = NAMES.join("\n");
     const { plan, receipt, address } = await hold(list);

@@ -167,8 +167,12 @@ export async function examine(
     Object.assign(report, { rules: plan, hash: draw.planHash(plan), id: plan.registration && draw.drawId(plan) });
 
     step = "list";
-    if (kind === "proofs") listFile = file;
-    if (listFile && kind !== "proof") takeList(report, new Uint8Array(await listFile.arrayBuffer()));
+    const second = listFile && kind !== "proof" ? new Uint8Array(await listFile.arrayBuffer()) : undefined;
+    if (second && (kindOf(second) ?? "proofs") !== "proofs") throw unknown("the second file is not a list");
+    // Only one would be checked, and the verdict would seem to speak for both.
+    if (second && kind === "proofs") throw unknown("both files are lists, and only one can be checked at a time");
+    const list = kind === "proofs" ? document : second;
+    if (list) takeList(report, list);
     if (!report.listMatches && !drawsNumbers(plan)) return report;
     step = "result";
     if (report.kind === "receipt") repeat(report, document, chain);
