@@ -22,3 +22,5 @@ so after a resume its rounds may still come with either seal's certificates ([AX
 `tallyglass get` printed the other certificate 14 times in 24 before the fix, and the true one 24 times in 24 with it. The TypeScript client gave the other 6 times in 12, and then the true one 12 times in 12.
 
 A review of the fix found no way round it. It did not play a swapped certificate.
+
+A second tester ran `tallyglass get`, also with `--transcript` and `--wait`, at a forger from the test kit beside an honest server that took 20 ms. All 48 answers had the honest bytes, and the forger alone gave others.

@@ -50,3 +50,5 @@ and the test checks that the handover's block is not sealed when the data is los
 A second tester found it as strict as before, and it still passed with a wait of 8 s before that check, so the newcomer does not seal the block early.
 
 A tester read the challenges, and found no replay. The link key signs a hash with a tag of its own, which can be neither a proof of possession nor a message of TLS.
+
+A second tester forced an addition in at four real members, one of them down, while a process with the newcomer's name and other keys held its address. Five more blocks were agreed while the motion waited, and it was carried once the real newcomer ran at an address that no member had.

@@ -12,3 +12,5 @@ and the first block must then be compared at once. That comparison raced the str
 **Cost.** None.
 
 **What was run.** The first test failed 10 times in 10 without the fix, and passed 20 times in 20 with it. The second then passed 30 times in 30. The TypeScript client was not changed, and was not tried for this.
+
+A second tester had `tallyglass watch` follow two real mirrors through renewals. Of its 16 requests for seals, one repeated an earlier one to the same mirror, and it missed no round.

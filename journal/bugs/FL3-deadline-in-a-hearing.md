@@ -10,3 +10,5 @@ The command only ever cancels, so no operator could have seen this.
 **Fix.** `member.Run` passes over whichever error its context has ended with, as a mirror does. That costs nothing.
 
 **What was run.** The new test fails without the fix, and passed twenty runs with it. The older test is unchanged.
+
+A second tester sent SIGTERM to a real member at eight moments of its first 3 s beside silent peers, and it ended with status 0 each time. A conflict in its hearing still gave status 2. The command cannot set a deadline, so none was played.

@@ -15,3 +15,6 @@ At 120 members, that left lists of up to 58 names open to 39 thieves (calculated
 **What is left.** A list that names no honest peer at all cannot show a forgery. Names are counted, and not machines ([KL2](KL2-one-address-two-witnesses.md)).
 
 **What was run.** The test fails without the fix. On real processes, the same member kept its keys with the fix, in one run.
+
+A second tester broke this fix on real processes, with the same list of four: the doubt ended and the true keys were erased once the one honest peer answered, whether it proved the conflict or was only behind.
+With that peer away the keys were kept, and with two honest peers that proved the conflict the member ended and kept them.

@@ -21,3 +21,5 @@ and the commands that find an organiser's key, a plan or a draft from an earlier
 The calls for a resumed record and in the commands have no test with a power cut.
 
 A second review found no order of events that loses a record which was relied on.
+
+A second tester started a real mirror below a read-only mount, below a folder that it could not list, and through a link, and it served each time. EIO or EROFS injected into the sync of a folder above ended the start, and EINVAL did not. No power was cut.

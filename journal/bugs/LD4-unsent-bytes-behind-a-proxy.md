@@ -13,3 +13,5 @@
 **What was run.** The test fails without the fix, and passes with it. It was not played through nginx.
 
 A second review found no fault. It was not played through nginx.
+
+A second tester left 5,700 streams from six networks untaken at a real mirror, through one trusted address: it closed 1,342 of them and none of 30 slow readers, of whom it closed 29 without `--proxy`. Through nginx the same flood did not reach the limit.

@@ -12,3 +12,6 @@ and did not end on SIGTERM. A link in place of `evidence` passed too. No wrong v
 **Cost.** An honest folder gets exit status 2 if it holds a link, or a folder that cannot be read, beside its store.
 
 **What was run.** The test's two new cases fail without the fix. On real processes the pipe was seen twice, and is now refused. The folders of three members that were killed just after a handover are still valid.
+
+A second tester had three pipes and a link beside the store refused. A folder named `genesis.json.tmp` and an `unheard.json` of 6 GiB still passed the audit,
+and a mirror then ended at its start, in the second case under a limit of 4 GiB on its memory.

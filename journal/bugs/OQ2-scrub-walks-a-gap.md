@@ -12,3 +12,6 @@ A `restore` of it had not ended after 12 s, where that of the undoctored folder 
 **Cost.** A gap takes one listing of the folder. If that fails, this pass does not find records there that the index lacks.
 
 **What was run.** The test fails without the fix. On real processes the same folder now costs a mirror no more CPU than an undoctored one, and the mirror and `restore` both end at once.
+
+A second tester gave the indexes of shares, commitments and claims ends of up to 2^64 - 1, and a mirror served and ended as usual.
+But an index that held a vast span beyond its own end made `audit` spin, or, with one checksummed record at the far end, passed the audit and kept `restore` from ending in 20 s.

@@ -16,3 +16,5 @@ Blocks are shorter than a minute on small chains: by default they last 20 s with
 `TestAStreamsOpeningPassesForNoComparisonThatItHasNotMade` had its client idle for some blocks, and relied on no comparison being due then. It now keeps the mirrors followed meanwhile, and expects the same.
 
 A second tester put the fault of R16 back, which the changed test still catches, and in the run against RD4 no TypeScript client that had followed a thief gave its round after a break.
+
+A further tester had 36 Go clients use two real mirrors and then idle for 0 to 38 s, before one mirror gave way to a real fork by the retired keys. Asked for round 1 just after the handover, all stopped with a conflict.

@@ -14,3 +14,5 @@
 By our reading, the TypeScript client can also fetch a seal twice in this way. That was not changed, and no delay from it was shown.
 
 A second tester read the change and ran its new test, and found no fault.
+
+A further tester had `tallyglass watch` follow two real mirrors through renewals, with each request held for 1.6 s. It missed no round, but some of its requests timed out, and 5 of its 21 for seals were repeats. The gaps between rounds were not measured.

@@ -13,3 +13,5 @@
 **Runs.** Both tests fail on the old code. In the tester's script, the whole command took at most 1.52 s in 20 runs, and 1.55 s beside mirrors that were wholly silent.
 
 A second tester read the change and ran its Go test, and found no fault.
+
+A further tester had seven mirrors of eight give the genesis, the lineage or more, at once or after 0.7 s, and hang on the rest, in six ways. `tallyglass get` never failed in 36 runs, and took at most 1.52 s, against 1.54 s beside silent ones.

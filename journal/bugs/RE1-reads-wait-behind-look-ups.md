@@ -14,3 +14,5 @@
 The tests of reads beside 200 other calls now let those calls end, after the same assertion. With the fix, the look-ups that one left behind stalled the next test.
 
 A review found the change to the tests' function `readsThePastAfter` as strict as before: it only waits for its leftover calls, after the same assertion.
+
+A second tester made 300 look-ups in Node at a real mirror, alone and beside servers that were silent or hung on one kind of request, and with look-ups that took 1.5 s. No read of a round failed or took over 2.5 s.
