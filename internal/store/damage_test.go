@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"flag"
+	"io/fs"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -232,6 +233,29 @@ func TestAFolderThatCannotBeListedCostsNothing(t *testing.T) {
 		return nil
 	}
 	wantKept(t, openOn(t, p.whole), viewOf(p.store))
+}
+
+// The index in somebody else's folder can claim any span, and a start or a scrub would go through it zone by zone.
+func TestAnIndexHoldsNothingThatHasNoFile(t *testing.T) {
+	const far = 1 << 60
+	for name, listing := range map[string]error{"no spare folder": fs.ErrNotExist, "a file in its place": syscall.ENOTDIR} {
+		for _, end := range []uint64{0, far} {
+			d := history(t, 10)
+			shares := openOn(t, d).tables[Shares]
+			x := parseIndex(shares.indexFile.value)
+			x.end, x.held = max(x.end, end), x.held.push(Span{1 << 20, far})
+			d.before = func(op, path string) error {
+				if op == "list" && strings.HasSuffix(path, spareSuffix) {
+					return listing
+				}
+				return nil
+			}
+			held, err := shares.presumeHeld(x)
+			if must(t, err); held.end() > 1<<20 || !held.covers(Span{0, 1}) {
+				t.Errorf("with %s, and an index that ends at %d, it holds %v", name, x.end, held)
+			}
+		}
+	}
 }
 
 // A file's name can be damaged too, and must not move the head.

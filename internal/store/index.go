@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"strings"
+	"syscall"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -87,13 +88,13 @@ func (t *table) openZone(zone Span) error {
 	return t.saveIndex()
 }
 
-// listFiles returns the slots of each of the table's files, in order.
+// listFiles returns the slots of each of the table's files, in order. A folder that is missing, or is a file, has none.
 func (t *table) listFiles() (files []Span, err error) {
 	for _, dir := range withSpare(t.dir) {
 		names, listErr := t.store.disk.List(dir)
 		if durable.UnlessDamage(listErr) != nil {
 			return nil, listErr
-		} else if listErr != nil && !errors.Is(listErr, fs.ErrNotExist) {
+		} else if listErr != nil && !errors.Is(listErr, fs.ErrNotExist) && !errors.Is(listErr, syscall.ENOTDIR) {
 			err = listErr
 		}
 		for _, name := range names {
@@ -175,8 +176,7 @@ func (t *table) presumeHeld(x index) (spans, error) {
 	}
 	held := x.held
 	if err == nil { // a list that cannot be read proves nothing
-		absent := spansOf(Span{0, x.end}).minus(spans(nil).union(files))
-		held = held.minus(absent)
+		held = Intersect(held, Union(nil, files))
 	}
 	// Records beyond its reach show that the index is lost, or older than the files.
 	var unlisted spans
