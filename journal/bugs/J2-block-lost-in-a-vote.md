@@ -7,6 +7,6 @@
 **Why no design can do better.** A quorum of 81 has only 42 members that are sure to be honest, and a block cannot wait for more while 39 may be dead. If those 42 disks lose it, only colluders hold it.
 Its secrets cannot be made again, and nobody can know that it was not certified, so to go on by itself the beacon would have to risk a second block at that height.
 
-The promise (P17) is about data folders, of which all may be lost at once. The test guards that. Nothing was changed here, and the runbook's steps for this case were not played.
+The promise (P17) is about data folders, of which all may be lost at once. The test guards that. Nothing was changed here. The runbook's steps for this case were played later, and had to be corrected ([UC1](UC1-lost-decision-returns.md)).
 
 A second tester checked this verdict by reading, and agrees.

@@ -155,7 +155,9 @@ func (r Report) Advice() (steps []string) {
 		return append(steps, fmt.Sprintf("No member that answers has %s, and agreement may need that. "+
 			"Run \"tallyglass restore\" on one member, from a mirror. Wipe nothing.", r.Lost))
 	} else if a.Resume == nil {
-		return append(steps, "Compare other members' views and logs. Stop, wipe and restore nothing meanwhile.")
+		return append(steps, "Compare other members' views and logs. Stop, wipe and restore nothing meanwhile.",
+			"If many members lost keys/pending during this vote, see \"The block that was being voted on is lost\" in the "+
+				"runbook. All operators must take its steps together, and none may take them alone.")
 	}
 	if a.Height == 1 {
 		return append(steps, "Nobody may resume at height 1, since that could make every round a second time. Run "+

@@ -13,3 +13,11 @@ func TestTheAdviceNamesARestoreIfAgreementHasStoppedAndHistoryIsLost(t *testing.
 		}
 	}
 }
+
+// A lost block looks like any other stop in which enough members vote.
+func TestTheAdviceNamesTheStepsForALostBlock(t *testing.T) {
+	advice := strings.Join(Report{Agreement: Agreement{State: Stopped}}.Advice(), " ")
+	if !strings.Contains(advice, "The block that was being voted on is lost") || !strings.Contains(advice, "together") {
+		t.Errorf("the advice is: %s", advice)
+	}
+}
