@@ -159,6 +159,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CM6](bugs/CM6-killed-renewal-leaves-keys.md) | Keys that a killed renewal had left stopped the lines of the runbook | fixed | a tester |
 | [CM7](bugs/CM7-three-slips-in-the-guides.md) | Three slips in the guides | fixed | a tester |
 | [UC1](bugs/UC1-lost-decision-returns.md) | The runbook's steps for a lost block left the chain halted | fixed in part | a tester |
+| [UC2](bugs/UC2-retired-mirror-denies-handovers.md) | A retired mirror that had lost its lineage said that there had been no handover | fixed | a tester |
 | [CM9](bugs/CM9-resume-replaces-a-readers-handover.md) | A resume replaced a handover that a reader held | fixed in part | a tester |
 | [D1](bugs/D1-wipe-of-last-copy.md) | status allowed wiping the only holder of some history | fixed | a tester |
 | [D2](bugs/D2-empty-backup.md) | The backup of the keys in the guide could be empty, and succeed | fixed | a tester |

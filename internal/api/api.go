@@ -79,6 +79,8 @@ type Config struct {
 	TLS *tls.Config
 	// Retired is the operator's word that the store holds all that there is, whatever the clock says.
 	Retired bool
+	// LineageUnsure takes the handovers out of that word, since the store may have lost some.
+	LineageUnsure bool
 	// Page is served at /.
 	Page Page
 

@@ -48,7 +48,7 @@ func (s *server) knowsLineage() bool {
 	if s.Store.HasTip() {
 		unseen++
 	}
-	return s.CaughtUp() && !s.begunAtStart(unseen)
+	return s.CaughtUp() && !s.begunAtStart(unseen) && !s.LineageUnsure
 }
 
 // mayHaveServedBlock reports whether an earlier run could have served a block that the store lacks.

@@ -211,8 +211,9 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 	c := api.Config{
 		Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
 		CaughtUp: caughtUp, Status: status, Retired: m.retired(), Proxies: m.Proxies,
-		TakesClaims: func() bool { return !m.retired() },
-		OnReader:    func() {}, Evidence: func(string) []byte { return nil }, // only members have a use for these
+		LineageUnsure: m.retired() && !m.store.HasTip(), // a store shows its tip only if it has the whole lineage
+		TakesClaims:   func() bool { return !m.retired() },
+		OnReader:      func() {}, Evidence: func(string) []byte { return nil }, // only members have a use for these
 		Log: m.Log, Registry: m.Registry, Now: m.Now,
 		Page: api.Page{HTML: web.Page, Policy: web.Policy()},
 	}

@@ -44,5 +44,8 @@ func (m *mirror) serveRetired(ctx context.Context) error {
 	if rounds > 0 || seals > 0 {
 		m.Log.Warn("some history is missing; to fetch it, start with --upstream", "rounds", rounds, "seals", seals)
 	}
+	if !m.store.HasTip() {
+		m.Log.Warn("the newest block or a handover is missing; to fetch it, start with --upstream")
+	}
 	return m.serve(ctx, func() bool { return true }, func() []byte { return nil })
 }
