@@ -36,8 +36,8 @@ func TestTheStepsForALostBlockWorkThoughOperatorsTakeThemInTurn(t *testing.T) {
 }
 
 // The one that keeps its files may be a colluder, whose operator says that it has taken the steps.
+// This test runs alone. It is played in another process, which could take the port of another test's stopped member.
 func TestTheStepsForALostBlockWorkThoughOneMemberKeepsItsFiles(t *testing.T) {
-	t.Parallel()
 	if known.Bug(t, "UC1", `has the decision for the lost block again`) {
 		return
 	}
