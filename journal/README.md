@@ -158,6 +158,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CM5](bugs/CM5-status-blames-the-address.md) | With every member down, status blamed the address of a mirror | fixed | a tester |
 | [CM6](bugs/CM6-killed-renewal-leaves-keys.md) | Keys that a killed renewal had left stopped the lines of the runbook | fixed | a tester |
 | [CM7](bugs/CM7-three-slips-in-the-guides.md) | Three slips in the guides | fixed | a tester |
+| [UC1](bugs/UC1-lost-decision-returns.md) | The runbook's steps for a lost block left the chain halted | fixed in part | a tester |
+| [UC2](bugs/UC2-retired-mirror-denies-handovers.md) | A retired mirror that had lost its lineage said that there had been no handover | fixed | a tester |
 | [CM9](bugs/CM9-resume-replaces-a-readers-handover.md) | A resume replaced a handover that a reader held | fixed in part | a tester |
 | [D1](bugs/D1-wipe-of-last-copy.md) | status allowed wiping the only holder of some history | fixed | a tester |
 | [D2](bugs/D2-empty-backup.md) | The backup of the keys in the guide could be empty, and succeed | fixed | a tester |
@@ -176,6 +178,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [OP2](bugs/OP2-restore-gives-up-at-a-handover.md) | After a halt at a handover, `restore` gave up if one of its mirrors was behind | fixed | a tester |
 | [OQ1](bugs/OQ1-pipe-beside-the-store.md) | `audit` vouched for a folder with a pipe or a link beside its store | fixed | a tester |
 | [OQ2](bugs/OQ2-scrub-walks-a-gap.md) | An index in an audited folder made the scrub spin for good | fixed | a tester |
+| [UD2](bugs/UD2-index-claims-a-vast-span.md) | An index that claimed a vast span made `audit` or `restore` spin for good | fixed | a tester |
 | [S1](bugs/S1-one-word.md) | A mirror on an old folder believed its upstreams, and took rounds back | fixed | a tester |
 | [S2](bugs/S2-echo.md) | Two mirrors that followed each other kept a false halt alive | fixed | a tester |
 | [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed in part | a tester |
