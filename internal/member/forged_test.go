@@ -124,13 +124,13 @@ func TestAMemberDoesNotStartBetweenTwoLineages(t *testing.T) {
 func TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied(t *testing.T) {
 	t.Parallel()
 	truth, fork := twoHistories()
-	honest, e := showLineage(t, truth), newEmptied(t, truth)
+	e := newEmptied(t, truth)
 	e.addresses.Store("member-001", showLineage(t, fork))
 	ended := make(chan error, 1)
 	go func() { ended <- e.run(t.Context(), time.Minute) }()
 	apitest.Eventually(t, "it took the fork", e.holdsAHandover)
 	for _, name := range []string{"member-002", "member-003", "member-004"} {
-		e.addresses.Store(name, honest)
+		e.addresses.Store(name, showLineage(t, truth))
 	}
 	if err := <-ended; !errors.Is(err, spec.ErrConflict) {
 		t.Fatalf("it ended with %v", err)

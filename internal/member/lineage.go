@@ -46,15 +46,25 @@ func (s *Services) settleLineage(ctx context.Context) error {
 	}
 	known := s.Chain.Newest().Number
 	peers := map[string]fetch.Witness{}
-	for _, name := range s.contacts() {
+	names := s.contacts()
+	var showedSeals sync.Map // by machine
+	for _, name := range names {
 		newestSeals := func(ctx context.Context) *history.Answer {
 			answer, _ := s.callForHistory(ctx, name, history.Seals, store.Span{First: 1, End: history.Endless})
+			if answer == nil {
+				return nil
+			}
+			if _, again := showedSeals.LoadOrStore(s.machines.of(name), true); again {
+				return nil
+			}
 			return answer
 		}
 		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals}
 	}
 	return s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
-		if s.canDoWithout(len(unheard), len(peers)) {
+		heard := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unheard, name) })
+		unheardServers := len(unheard) - (len(names) - len(heard))
+		if s.canDoWithout(len(names)-s.machines.count(heard)+unheardServers, len(names)) {
 			return nil
 		}
 		return s.doubt()
@@ -213,37 +223,43 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	names := s.contacts()
-	outcomes, laterOutcomes := make(chan error, len(names)), make(chan error, len(names))
+	type outcome struct {
+		name string
+		err  error
+	}
+	outcomes, laterOutcomes := make(chan outcome, len(names)), make(chan outcome, len(names))
 	for _, name := range names {
 		calls.Go(func() {
 			err := s.compareLineage(ctx, name)
-			outcomes <- err
+			outcomes <- outcome{name, err}
 			if err == nil {
-				laterOutcomes <- s.compareAtEachDoubt(ctx, name, raised)
+				laterOutcomes <- outcome{name, s.compareAtEachDoubt(ctx, name, raised)}
 			}
 		})
 	}
-	unheard, contradicting := len(names), 0
+	var agreeing, contradicting []string
 	for awaited := len(names); awaited > 0; {
-		var err error
+		var o outcome
 		select {
-		case err = <-outcomes:
+		case o = <-outcomes:
 			awaited--
-			if err == nil || errors.Is(err, spec.ErrConflict) {
-				unheard--
+			if o.err == nil {
+				agreeing = append(agreeing, o.name)
 			}
-		case err = <-laterOutcomes:
+		case o = <-laterOutcomes:
 		}
 		switch {
-		case errors.As(err, new(history.StoreError)):
-			return err
-		case errors.Is(err, spec.ErrConflict):
-			contradicting++
+		case errors.As(o.err, new(history.StoreError)):
+			return o.err
+		case errors.Is(o.err, spec.ErrConflict):
+			agreeing = slices.DeleteFunc(agreeing, func(name string) bool { return name == o.name })
+			contradicting = append(contradicting, o.name)
+			if s.machines.count(contradicting) > s.bearable(names, o.err) {
+				return errors.Join(s.contradiction(), s.setMark(contradicted))
+			}
 		}
-		if errors.Is(err, spec.ErrConflict) && contradicting > s.bearable(names, err) {
-			return errors.Join(s.contradiction(), s.setMark(contradicted))
-		}
-		if s.canDoWithout(contradicting+unheard, len(names)) || unheard == 0 {
+		allHeard := len(agreeing)+len(contradicting) == len(names)
+		if s.canDoWithout(len(names)-s.machines.count(agreeing), len(names)) || allHeard {
 			s.dropDoubts(raised)
 			break
 		}

@@ -20,6 +20,8 @@ type links struct {
 	dial  func(ctx context.Context, name string) (net.Conn, error)
 	peers atomic.Pointer[map[int]mesh.Peer]
 
+	answered func(name, machine string) // is told of each call that succeeds; see [machines]
+
 	mu sync.Mutex
 	// The last paced message of each kind. A block is sent to one peer after
 	// another, and again later, and all those queues share one copy of its bytes.
@@ -58,10 +60,18 @@ func (l *links) Call(ctx context.Context, name string, message wire.Message) (wi
 	if err != nil {
 		return nil, err
 	}
-	answer, err := l.mesh.Call(ctx, conn, wire.Encode(message))
+	machine := name // unless the connection has an address, which a pipe has not
+	if address, ok := conn.RemoteAddr().(*net.TCPAddr); ok {
+		machine = address.String()
+	}
+	answer, own, err := l.mesh.CallAnybody(ctx, conn, wire.Encode(message))
 	if err != nil {
 		return nil, err
 	}
+	if own {
+		machine = itself
+	}
+	l.answered(name, machine)
 	return wire.Parse(answer)
 }
 

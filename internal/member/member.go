@@ -145,7 +145,7 @@ func (m *member) run(ctx context.Context) error {
 
 // connect builds the mesh, which links needs before the services run.
 func (m *member) connect(listener net.Listener) (err error) {
-	m.dial = m.Dial
+	m.dial, m.answered = m.Dial, m.machines.note
 	m.mesh, err = mesh.New(mesh.Config{
 		Chain: m.Chain, Listener: listener, Dial: m.dialPeer, Log: m.Log, UplinkMbit: m.UplinkMbit,
 		Deliver: func(ctx context.Context, from int, lane mesh.Lane, data []byte) error {

@@ -82,6 +82,7 @@ type Services struct {
 	settle func() error
 
 	seeksWitnesses atomic.Bool // calls for the witnesses of a handover are under way
+	machines       machines    // behind the names that were called
 
 	// handsOnUntil is the round until which a leaver keeps its keys, and the links of handsOnIn. See [handOnFor].
 	handsOnUntil atomic.Uint64

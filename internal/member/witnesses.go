@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -66,18 +65,27 @@ func (s *Services) hearWitnesses(ctx context.Context, retired *spec.Committee) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	names := s.contacts()
-	needed := int64(witnessesNeeded(s.Chain, len(names)))
-	var shown atomic.Int64
+	needed := witnessesNeeded(s.Chain, len(names))
+	var mu sync.Mutex
+	var shownBy []string
+	witnessed := false
 	var calls sync.WaitGroup
 	for _, name := range names {
 		calls.Go(func() {
-			if s.awaitWitness(ctx, name, retired) && shown.Add(1) == needed {
+			if !s.awaitWitness(ctx, name, retired) {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			shownBy = append(shownBy, name)
+			if s.machines.count(shownBy) >= needed {
+				witnessed = true
 				stop()
 			}
 		})
 	}
 	calls.Wait()
-	if shown.Load() < needed {
+	if !witnessed {
 		return
 	}
 	id := s.Chain.Committee(retired.Number + 1).ID()

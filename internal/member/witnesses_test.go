@@ -94,6 +94,8 @@ func erasesAmong(t *testing.T, listed []string, absent ...string) (erases bool) 
 		}
 		s := openAmong(t, fork, peers)
 		s.Contacts = func() []string { return listed }
+		s.machines.note("member-006", itself)
+		s.machines.note("leaver", itself)
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		chaintest.Must(0, s.settleLineage(ctx))
@@ -118,12 +120,52 @@ func TestAShortListOfPeersDoesNotLetColludersConfirmARemoval(t *testing.T) {
 
 // The list still names a leaver, whose address is now the member's own. So the member answers under both names.
 func TestAMemberThatIsListedTwiceIsNoWitnessForItself(t *testing.T) {
-	if known.Bug(t, "KL2", "two colluders had its keys erased") {
-		return
-	}
 	if erasesAmong(t, append(listOf(7)(), "leaver"), "member-002", "member-003", "member-004", "member-005") {
 		t.Error("two colluders had its keys erased")
 	}
+	if erasesAmong(t, []string{"leaver", "member-000", "member-001", "member-002", "member-006"}, "member-002") {
+		t.Error("with a short list, two colluders had its keys erased")
+	}
+	if !erasesAmong(t, append(listOf(7)(), "leaver"), "member-003", "member-004", "member-005") {
+		t.Error("it keeps its keys, though three others show their removal")
+	}
+}
+
+// Beside two colluders, a third machine shows the forgery. It stands at a leaver's address, or has been fooled too.
+// The member sees just what a true leaver would whose list has three others left, and that one must erase its keys.
+func TestAThirdListedMachineDoesNotHelpTwoColludersToEraseKeys(t *testing.T) {
+	if known.Bug(t, "KL2", "they had its keys erased") {
+		return
+	}
+	if erasesAmong(t, append(listOf(7)(), "stranger"), "member-002", "member-003", "member-004", "member-005") {
+		t.Error("they had its keys erased")
+	}
+}
+
+// Two colluders answer under three names. They show a fork, or the seals of a chain that lacks a true handover.
+func TestAColluderThatIsListedTwiceHasOneSay(t *testing.T) {
+	truth, fork := removing("member-005"), removing("member-004")
+	without := chaintest.New(1, 7, truth.Params)
+	open := func(t *testing.T, shown *chaintest.Network) *Services {
+		peers := allShow(truth)
+		peers.byName["member-000"], peers.byName["member-001"], peers.byName["leaver"] = shown, shown, shown
+		peers.sealed = map[*chaintest.Network]uint64{without: 9, truth: 1}
+		s := openAmong(t, truth, peers)
+		s.Contacts = func() []string { return append(listOf(7)(), "leaver") }
+		s.machines.note("member-000", "192.0.2.1:7400")
+		s.machines.note("leaver", "192.0.2.1:7400")
+		return s
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, fork)
+		chaintest.Must(0, errors.Join(s.store.PutHandovers(truth.Handovers(1)...), s.doubt()))
+		if err := s.confirmLineage(t.Context()); err != nil {
+			t.Errorf("they ended it: %v", err)
+		}
+		if err := open(t, without).settleLineage(t.Context()); !errors.Is(err, spec.ErrConflict) {
+			t.Errorf("they outvoted a handover (error: %v)", err)
+		}
+	})
 }
 
 // The witnesses have left by the time that the member loses its data. What they showed covers no other handover.

@@ -22,6 +22,8 @@ since a first member's list of seven had only four who still ran, and one of tho
 It then sees just what a member would that f colluders had fooled. With a third of the list dead, the mark `unconfirmed` stays, and each dead name is called about every 5 s. Otherwise the mark only makes later erasures wait for witnesses.
 
 **What is left.** A second fooled member serves the forged handover, and so counts as one of the f. Beside f colluders it can have keys erased, unless f + 1 honest peers are heard first.
+If all of those have seats, f + 2 members are then off the true chain, which is more than may fail. But a listed leaver or newcomer can be fooled too, so [KL2](KL2-one-address-two-witnesses.md) keeps the case open.
+A member in doubt cannot simply refuse to be a witness. After a restart of all with stale lists, all are in doubt for good, and nobody would erase any keys.
 
 **What was run.** With the fix, both scenarios passed once each at 7 members and seed 1. Their victims depend on timing, and were not those of the failed runs.
 With the first rule, a run of `handover-amnesia` that shared two full cores with another cluster missed a vote, before any keys were due to be erased.

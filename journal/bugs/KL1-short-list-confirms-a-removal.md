@@ -12,6 +12,6 @@ At 120 members, that left lists of up to 58 names open to 39 thieves (calculated
 
 **Cost.** If the list is short, or the committee has shrunk so far that its quorum is less than f + 2 of the largest one, a doubt lasts until more of the list answer. Old keys wait meanwhile, until the operator brings the list up to date.
 
-**What is left.** A list that names no honest peer at all cannot show a forgery. Names are counted, and not machines ([KL2](KL2-one-address-two-witnesses.md)).
+**What is left.** A list that names no honest peer at all cannot show a forgery. Nor can one that names more than f hostile machines ([KL2](KL2-one-address-two-witnesses.md)).
 
 **What was run.** The test fails without the fix. On real processes, the same member kept its keys with the fix, in one run.

@@ -1,12 +1,25 @@
 # KL2: One address under two names counts as two witnesses
 
-**State:** open. **Found by:** a tester. **Test,** expected to fail: `TestAMemberThatIsListedTwiceIsNoWitnessForItself`
+**State:** fixed in part. **Found by:** a tester. **Tests:** `TestAMemberThatIsListedTwiceIsNoWitnessForItself`, `TestAColluderThatIsListedTwiceHasOneSay`, `TestACallShowsWhichNamesLeadToOneMachine`, and, expected to fail, `TestAThirdListedMachineDoesNotHelpTwoColludersToEraseKeys`
 
 **How it showed.** On real processes, a member of seven started on an old folder while its honest peers were out of reach, and two thieves of a retired quorum's keys showed it a fork that replaced its keys.
 Its list had an eighth name with the member's own address, as when it has taken over a leaver's server. It noted the handover as witnessed, erased the keys of its true seat, and ended (P19).
 Without that name it kept them. With the eighth name at a thief's address, it also noted the handover as witnessed.
 
-**Cause.** `member.Services.hearWitnesses` counts names, and the answer to a call does not say who gave it. The f + 2 witnesses of [KK1](KK1-stale-list-keeps-keys.md) allow for the member itself only once.
+**Cause.** `member.Services.hearWitnesses` counted names, and nothing noted who had answered a call. The f + 2 witnesses of [KK1](KK1-stale-list-keeps-keys.md) allow for the member itself only once.
+Three more counts went by names: of those who agree in a hearing or a comparison, of those who contradict the member, and of those whose seals deny a handover ([AQ5](AQ5-replaced-handover-fools.md)).
 
-**What a fix needs.** None has been tried yet. The member could count each address once, or a peers file with a repeated address could be refused. Neither would notice two host names for one machine, or a leaver's address that a colluder has taken over.
-That needs answers that are signed by keys which a forged lineage cannot choose.
+**Fix** (`internal/member/machines.go`). Each call notes the address and port that it reached, so two host names for one address are one machine. A member knows its own listener by the certificate, at any address.
+All four counts go by machines. No list is refused, so a member still starts with one that names a leaver.
+
+**Cost.** A second name for a machine counts like a name that is dead. Members behind one address and port, which could not be told apart anyway, have one say. A call now sends the TLS server name `call`, which older releases also answer.
+
+**What is left, and why no fix is possible.** Keys are still erased if f + 1 other listed machines show a forged removal, and no more than f honest ones contradict it first.
+That takes more than the f colluders: a leaver's address in hostile hands, a second address of a colluder under a leaver's name, or a second server that has been fooled.
+
+Let f be 2, and let A, B and C show the removal, while the rest of the list is silent. In one world they are honest, and the rest have left. The member must erase its keys there (P63), and `handover-wipe` plays that case.
+In the other they show a forgery. Signed answers would not tell the two apart. The thieves have a quorum's keys of the last committee that the member can trust, and choose all keys and names of the later ones.
+A higher count was tried for KK1, and kept true leavers from erasing their keys. Only the operator knows which names have left, so take them off the list.
+
+**What was run.** The first three tests fail without the fix. The third makes real calls over TCP. The tester's case was not played again on real processes.
+One older test gave three honest peers one listener, and now gives each its own (`TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied`).

@@ -1,6 +1,7 @@
 package mesh
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"encoding/binary"
@@ -31,16 +32,25 @@ func CallProtocol(c *spec.Chain) string {
 
 // Call sends a message over a new connection to any member's listener, and returns its answer. It closes raw.
 func (m *Mesh) Call(ctx context.Context, raw net.Conn, message []byte) ([]byte, error) {
+	answer, _, err := m.CallAnybody(ctx, raw, message)
+	return answer, err
+}
+
+// CallAnybody is [Mesh.Call] for a member that may have reached its own listener, and tells whether it has.
+func (m *Mesh) CallAnybody(ctx context.Context, raw net.Conn, message []byte) (answer []byte, own bool, err error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	context.AfterFunc(ctx, func() { raw.Close() })
 	config := baseConfig()
 	config.Certificates, config.NextProtos = []tls.Certificate{m.nameless}, []string{CallProtocol(m.Chain)}
+	config.ServerName = "call" // which no link has, so the other end shows its nameless certificate
 	conn := tls.Client(m.meter(raw), config)
 	if err := writeCall(conn, message); err != nil {
-		return nil, err
+		return nil, false, err
 	}
-	return m.readCall(conn, func(int) bool { return true })
+	answer, err = m.readCall(conn, func(int) bool { return true })
+	shown := conn.ConnectionState().PeerCertificates
+	return answer, len(shown) > 0 && bytes.Equal(shown[0].Raw, m.nameless.Certificate[0]), err
 }
 
 // answerCall charges the strangers' account for a call's bytes before it reads them, and for its work and answer.
