@@ -259,7 +259,10 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 			}
 		}
 		allHeard := len(agreeing)+len(contradicting) == len(names)
-		if s.canDoWithout(len(names)-s.machines.count(agreeing), len(names)) || allHeard {
+		agree := s.machines.count(agreeing)
+		// Once all are heard, those who agree must still suffice as witnesses. A list need not name the member itself.
+		suffice := agree+s.countOthers(names)+1-len(names) >= witnessesNeeded(s.Chain, len(names))
+		if s.canDoWithout(len(names)-agree, len(names)) || (allHeard && suffice) {
 			s.dropDoubts(raised)
 			break
 		}

@@ -222,3 +222,31 @@ func (o *outgrown) Call(ctx context.Context, name string, m wire.Message) (wire.
 	}
 	return o.later.Call(ctx, name, m)
 }
+
+// erasesBeside reports whether a member erases its keys, when two colluders show their
+// removal, and the rest of its list another chain. The list names the member itself.
+func erasesBeside(t *testing.T, rest *chaintest.Network, listed []string, answeringFrom time.Duration) (erases bool) {
+	fork := removing("member-006")
+	synctest.Test(t, func(t *testing.T) {
+		first, later := &lineages{byName: map[string]*chaintest.Network{}}, allShow(rest)
+		for _, name := range []string{"member-000", "member-001", "member-006"} {
+			first.byName[name], later.byName[name] = fork, fork
+		}
+		s := openAmong(t, fork, &outgrown{first, later, time.Now().Add(answeringFrom)})
+		s.Contacts = func() []string { return listed }
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		chaintest.Must(0, s.settleLineage(ctx))
+		spendKeys(s, fork)
+		chaintest.Must(0, s.confirmLineage(ctx))
+		erases = s.mayErase(s.roster.Sets()[0])
+	})
+	return erases
+}
+
+// The one honest peer of a list of four misses the hearing. Its word is then too little to end the member.
+func TestAListThatIsHeardOutDoesNotLetColludersConfirmARemoval(t *testing.T) {
+	if erasesBeside(t, removing("member-005"), append(listOf(3)(), "member-006"), 5*time.Second) {
+		t.Error("two colluders had its keys erased")
+	}
+}
