@@ -22,7 +22,10 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-var errNoLineage = errors.New("the call brought no lineage")
+var (
+	errNoLineage = errors.New("the call brought no lineage")
+	errBehind    = errors.New("the peer lacks a handover")
+)
 
 const (
 	lookAtClockEvery = 500 * time.Millisecond
@@ -48,6 +51,7 @@ func (s *Services) settleLineage(ctx context.Context) error {
 	peers := map[string]fetch.Witness{}
 	names := s.contacts()
 	var showedSeals sync.Map // by machine
+	var progress sync.Map    // by name, what tells whether that peer has shown all that was heard
 	for _, name := range names {
 		newestSeals := func(ctx context.Context) *history.Answer {
 			answer, _ := s.callForHistory(ctx, name, history.Seals, store.Span{First: 1, End: history.Endless})
@@ -59,12 +63,20 @@ func (s *Services) settleLineage(ctx context.Context) error {
 			}
 			return answer
 		}
-		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals}
+		lineage := func(ctx context.Context, heard *spec.Chain, keep func(*spec.Lineage) error) error {
+			shown, err := s.readLineage(ctx, name, known, heard, keep)
+			progress.Store(name, func() bool { return err == nil && shown == heard.Newest().Number })
+			return err
+		}
+		peers[name] = fetch.Witness{Lineage: lineage, NewestSeals: newestSeals}
 	}
 	return s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
-		heard := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(unheard, name) })
-		unheardServers := len(unheard) - (len(names) - len(heard))
-		if s.canDoWithout(len(names)-s.machines.count(heard)+unheardServers, len(names)) {
+		agreeing := slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			showedAll, asked := progress.Load(name)
+			return !asked || !showedAll.(func() bool)()
+		})
+		servers := slices.DeleteFunc(slices.Clone(unheard), func(name string) bool { return slices.Contains(names, name) })
+		if s.canDoWithout(len(names)-s.machines.count(agreeing)+len(servers), len(names)) {
 			return nil
 		}
 		return s.doubt()
@@ -303,7 +315,8 @@ func (s *Services) countOthers(listed []string) int {
 	return len(listed) - 1
 }
 
-// compareLineage calls a member until it has shown a lineage, or ctx ends. It returns how the last try went.
+// compareLineage calls a member until it has shown this one's whole lineage or another, or ctx ends.
+// It returns how the last try went. One that is behind cannot tell a forged handover from a true one.
 func (s *Services) compareLineage(ctx context.Context, name string) error {
 	keep := func(l *spec.Lineage) error {
 		if slices.ContainsFunc(l.Handovers, func(h *spec.Handover) bool { return !s.Chain.Knows(h) }) {
@@ -315,7 +328,10 @@ func (s *Services) compareLineage(ctx context.Context, name string) error {
 	}
 	backoff := delay.Backoff{Min: time.Second, Max: 5 * time.Second}
 	for {
-		err := s.lineageOf(name, 0)(ctx, s.Chain, keep)
+		shown, err := s.readLineage(ctx, name, 0, s.Chain, keep)
+		if err == nil && shown < s.Chain.Newest().Number {
+			err = errBehind
+		}
 		isFinal := err == nil || errors.Is(err, spec.ErrConflict) || errors.As(err, new(history.StoreError))
 		if isFinal || !delay.Sleep(ctx, backoff.Next()) {
 			return err
@@ -334,33 +350,34 @@ func (s *Services) compareAtEachDoubt(ctx context.Context, name string, compared
 	return err
 }
 
-// lineageOf reads a member's handovers after a committee, by calls. It asks for the newest known one again, which shows
-// whether that member agrees with all before. Only if it does not, is it asked for what others have given.
-func (s *Services) lineageOf(name string, committee uint64) fetch.LineageReader {
-	return func(ctx context.Context, heard *spec.Chain, keep func(*spec.Lineage) error) error {
-		agreed, skips := committee, true
-		for {
-			after := agreed
-			if skips {
-				after = max(agreed+1, heard.Newest().Number) - 1
-			}
-			page, err := s.callForHandovers(ctx, name, after)
-			if err != nil {
-				return err
-			}
-			fits := len(page) > 0 && page[0].Header.Committee == heard.Committee(after).ID()
-			if !fits && after == agreed {
-				return nil
-			}
-			if !fits {
-				skips = false
-				continue
-			}
-			if err := keep(&spec.Lineage{Handovers: page}); err != nil {
-				return err
-			}
-			agreed = min(after+uint64(len(page)), heard.Newest().Number) // a liar may repeat handovers
+// readLineage reads a member's handovers after a committee, by calls, and returns the newest committee that it has
+// shown. It asks for the newest known one again, which shows whether that member agrees with all before.
+// Only if it does not, is it asked for what others have given.
+func (s *Services) readLineage(
+	ctx context.Context, name string, committee uint64, heard *spec.Chain, keep func(*spec.Lineage) error,
+) (shown uint64, err error) {
+	agreed, skips := committee, true
+	for {
+		after := agreed
+		if skips {
+			after = max(agreed+1, heard.Newest().Number) - 1
 		}
+		page, err := s.callForHandovers(ctx, name, after)
+		if err != nil {
+			return agreed, err
+		}
+		fits := len(page) > 0 && page[0].Header.Committee == heard.Committee(after).ID()
+		if !fits && after == agreed {
+			return agreed, nil
+		}
+		if !fits {
+			skips = false
+			continue
+		}
+		if err := keep(&spec.Lineage{Handovers: page}); err != nil {
+			return agreed, err
+		}
+		agreed = min(after+uint64(len(page)), heard.Newest().Number) // a liar may repeat handovers
 	}
 }
 

@@ -250,3 +250,13 @@ func TestAListThatIsHeardOutDoesNotLetColludersConfirmARemoval(t *testing.T) {
 		t.Error("two colluders had its keys erased")
 	}
 }
+
+// The honest peers know of no handover yet. They answer in the hearing, or only in the comparison.
+func TestPeersThatAreBehindDoNotConfirmARemoval(t *testing.T) {
+	behind := chaintest.New(1, 7, removing("member-006").Params)
+	for _, answeringFrom := range []time.Duration{0, 5 * time.Second} {
+		if erasesBeside(t, behind, listOf(7)(), answeringFrom) {
+			t.Errorf("with their answers from %v on, two colluders had its keys erased", answeringFrom)
+		}
+	}
+}
