@@ -196,11 +196,25 @@ func (s *Services) pathsOf(m mark) []string {
 	return []string{filepath.Join(s.Dir, string(m)), filepath.Join(s.pending("blocks"), string(m))}
 }
 
+// setMark bears damage in one place, but not in both, since the member would then go on as if nothing were amiss.
 func (s *Services) setMark(m mark) (err error) {
+	var failures []error
 	for _, path := range s.pathsOf(m) {
-		err = errors.Join(err, durable.UnlessDamage(durable.Replace(path, nil, 0o644)))
+		failure := durable.Replace(path, nil, 0o644)
+		failures, err = append(failures, failure), errors.Join(err, durable.UnlessDamage(failure))
+	}
+	if !slices.Contains(failures, nil) {
+		return errors.Join(failures...)
 	}
 	return err
+}
+
+// mayBeInDoubt takes a mark that cannot be looked up for one that is there.
+func (s *Services) mayBeInDoubt() bool {
+	return slices.ContainsFunc(s.pathsOf(unconfirmed), func(path string) bool {
+		_, err := os.Stat(path)
+		return !errors.Is(err, os.ErrNotExist)
+	})
 }
 
 func (s *Services) hasMark(m mark) bool {

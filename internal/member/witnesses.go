@@ -24,7 +24,7 @@ func (s *Services) isKept(set keys.Set) bool { return s.isSpent(set) && s.awaits
 // of it may ever answer to confirm the whole lineage.
 func (s *Services) awaitsWitnesses(set keys.Set) bool {
 	retired := s.lastCommitteeOf(set)
-	if retired == nil || retired == s.Chain.Newest() || !s.hasMark(unconfirmed) {
+	if retired == nil || retired == s.Chain.Newest() || !s.mayBeInDoubt() {
 		return false
 	}
 	noted, _ := os.ReadFile(s.witnessedPath()) // if it is lost, the member only asks again
@@ -107,7 +107,7 @@ func witnessesNeeded(chain *spec.Chain, listed int) int {
 // awaitWitness calls a peer until it shows the handover that this member holds. One that is behind shows nothing.
 func (s *Services) awaitWitness(ctx context.Context, name string, retired *spec.Committee) bool {
 	backoff := delay.Backoff{Min: time.Second, Max: 5 * time.Second}
-	for s.hasMark(unconfirmed) {
+	for s.mayBeInDoubt() {
 		page, _ := s.callForHandovers(ctx, name, retired.Number)
 		if len(page) > 0 && page[0].Header.Committee == retired.ID() && s.Chain.Knows(page[0]) {
 			return true

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -259,4 +261,29 @@ func TestPeersThatAreBehindDoNotConfirmARemoval(t *testing.T) {
 			t.Errorf("with their answers from %v on, two colluders had its keys erased", answeringFrom)
 		}
 	}
+}
+
+// A file stands where the folder of each mark should be, so that no mark can be written or looked up.
+func TestDamageToTheMarksLiftsNoDoubt(t *testing.T) {
+	held := removing("member-006")
+	synctest.Test(t, func(t *testing.T) {
+		s := openAmong(t, held, allShow(held))
+		chaintest.Must(0, errors.Join(s.doubt(), s.store.PutHandovers(held.Handovers(1)...)))
+		spendKeys(s, held)
+		for _, path := range s.pathsOf(unconfirmed) {
+			folder := filepath.Dir(path)
+			chaintest.Must(0, errors.Join(os.Rename(folder, folder+".aside"), os.WriteFile(folder, nil, 0o600)))
+		}
+		if s.mayErase(s.roster.Sets()[0]) {
+			t.Error("it would erase its keys, since it cannot see the marks")
+		}
+		if s.doubt() == nil {
+			t.Error("it goes on, though it could not note a doubt")
+		}
+		var g errgroup.Group
+		s.callForWitnesses(t.Context(), &g)
+		if err := g.Wait(); err != nil || !s.mayErase(s.roster.Sets()[0]) {
+			t.Errorf("it keeps its keys, though all show their removal (error: %v)", err)
+		}
+	})
 }
