@@ -2,12 +2,18 @@ package member
 
 import (
 	"cmp"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
+	"strings"
 
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/reveal"
 	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 // An opening that every store has lost can be computed again only by a quorum of its own committee, over that
@@ -22,13 +28,49 @@ const handOnFor = reveal.Pipeline
 func (s *Services) seatsToLink(head store.Head) []*roster.Seat {
 	lacking := s.seatsLackingRounds(head)
 	if len(lacking) > 0 && s.roster.SeatIn(s.Chain.Newest()) == nil {
-		s.handsOnUntil.Store(max(head.Round, s.Chain.RoundAt(s.Now())) + handOnFor)
-		s.handsOnIn = unionOfSeats(s.handsOnIn, lacking)
+		s.beginToHandOn(head, lacking)
 	}
-	if !s.handsOn(head) {
+	if !s.handsOn(head) && s.handsOnIn != nil {
 		s.handsOnIn = nil
+		_ = os.Remove(s.handOnPath()) // if it stays, the next start only stays longer
 	}
 	return unionOfSeats(s.liveSeats(head), lacking, s.handsOnIn)
+}
+
+// handOnPath holds the numbers of the committees in which a leaver hands rounds on.
+func (s *Services) handOnPath() string { return filepath.Join(s.keyFolder.dir, "handing-on") }
+
+// beginToHandOn counts the rounds of [handOnFor] from now, and notes the seats for the next start.
+func (s *Services) beginToHandOn(head store.Head, seats []*roster.Seat) {
+	s.handsOnUntil.Store(max(head.Round, s.Chain.RoundAt(s.Now())) + handOnFor)
+	seats = unionOfSeats(s.handsOnIn, seats)
+	if slices.Equal(seats, s.handsOnIn) {
+		return
+	}
+	s.handsOnIn = seats
+	var numbers []byte
+	for _, seat := range seats {
+		numbers = fmt.Appendln(numbers, seat.Number)
+	}
+	if err := durable.Replace(s.handOnPath(), numbers, 0o644); err != nil {
+		s.Log.Warn("a leaver cannot note that it has rounds to hand on; do not restart it", "error", err)
+	}
+}
+
+// resumeHandingOn counts those rounds from the start, since nobody could fetch from the leaver while it was down.
+func (s *Services) resumeHandingOn(head store.Head) {
+	noted, _ := os.ReadFile(s.handOnPath()) // most members have none
+	var seats []*roster.Seat
+	for word := range strings.FieldsSeq(string(noted)) {
+		if number, err := strconv.ParseUint(word, 10, 64); err == nil && number <= s.Chain.Newest().Number {
+			if seat := s.roster.SeatIn(s.Chain.Committee(number)); seat != nil {
+				seats = append(seats, seat)
+			}
+		}
+	}
+	if len(seats) > 0 {
+		s.beginToHandOn(head, seats)
+	}
 }
 
 // handsOn reports whether a leaver must still offer the openings that it has lacked.

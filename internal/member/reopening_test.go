@@ -79,3 +79,35 @@ func TestALeaverStaysToHandOnARoundThatItHasOpenedAgain(t *testing.T) {
 	chaintest.Must(0, s.store.PutOpenings(pastTheHole+64, spec.Opening{}))
 	want("64 rounds later", false)
 }
+
+// The leaver is killed just after it has opened the round again, and is down for longer than it meant to stay.
+func TestALeaverThatIsRestartedStillHandsOnItsRound(t *testing.T) {
+	s, net, linked := withAHole(t, func(net *chaintest.Network) spec.Changes {
+		return spec.Changes{Motion: net.Move([]string{"member-000"}, []string{"zoe"})}
+	})
+	chaintest.Must(0, s.store.PutShares(net.Shares(net.EpochOf(2))))
+	linked()
+	chaintest.Must(0, s.store.PutOpenings(2, spec.Opening{}))
+	const back = pastTheHole + 2*handOnFor
+	first, config, transport, private := s, s.Config, new(notedPeers), s.roster.Sets()[0].Private
+	restart := func() {
+		chaintest.Must(0, s.Close())
+		config.Chain, config.Keys, config.Now = net.AtGenesis(), private, func() time.Time { return net.Due(back) }
+		restarted := chaintest.Must(OpenServices(config, transport))
+		first.store, first.lock, s = restarted.store, restarted.lock, restarted // which the clean-up closes
+	}
+	want := func(when string, stays bool) {
+		chaintest.Must(0, s.updateLinks(s.store.Head()))
+		if _, links := transport.peers[1]; links != stays || s.mayErase(s.roster.Sets()[0]) == stays {
+			t.Errorf("%s, keeping the links is %v, and erasing the keys is %v", when, links, s.mayErase(s.roster.Sets()[0]))
+		}
+	}
+	restart()
+	want("at its start", true)
+	chaintest.Must(0, s.store.PutOpenings(pastTheHole+1, make([]spec.Opening, back-pastTheHole+63)...))
+	want("63 rounds later", true)
+	chaintest.Must(0, s.store.PutOpenings(back+64, spec.Opening{}))
+	want("64 rounds later", false)
+	restart()
+	want("at the next start", false)
+}

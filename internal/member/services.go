@@ -179,6 +179,7 @@ func (s *Services) build() error {
 		s.out, s.Deliver = s.Links(s.out, s.Deliver)
 	}
 	head := s.store.Head()
+	s.resumeHandingOn(head)
 	s.evidence = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
 	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir)}

@@ -18,7 +18,7 @@ Both rules go by the member's own store. A colluder cannot make a hole there, no
 **Cost.** A leaver that was away, or has lost its data, erases its keys up to 64 rounds later than before. A member that finds an old opening damaged takes links from that committee's keys until it has fetched the opening.
 If a round is lost beyond repair, those links stay, as the keys already did. Meanwhile a thief of old keys is heard in that committee, and its link takes a part of the seat's account. No format changed.
 
-**What is left.** A leaver that is restarted within those 64 rounds forgets them, and so counts as one of the faulty.
+A leaver that was restarted within those 64 rounds forgot them ([UK4](UK4-restarted-leaver-forgets.md)).
 
 **What was run.** The tests fail without the fix, and pass with it. The tester's script was played again on real processes. Every round was back within 10 s, and the old keys were erased.
 `TestHandovers` passed with seeds 1 to 50, and so did the scenario `renew-all` at 7 members.
