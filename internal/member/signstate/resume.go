@@ -58,33 +58,49 @@ func Resume(path string, height uint64) error {
 
 // Lock is for a member that writes while its file may hold no record. It cancels a [Resume] that keeps it waiting.
 // A lock file that is too damaged to use stops nobody, or it would keep the member from its record for good.
-func Lock(path string) (unlock func()) {
+// If it fails, the member must not rely on the file, since that resume could still replace it.
+func Lock(path string) (unlock func(), err error) {
 	for {
 		lock := flock.New(path + lockSuffix)
 		unlock = func() { _ = lock.Close() }
 		if held, err := lock.TryLock(); held || err != nil {
-			return unlock
+			return unlock, nil
 		}
 		locked := make(chan struct{})
 		go func() { _ = lock.Lock(); close(locked) }()
 		select {
 		case <-locked:
-			return unlock
+			return unlock, nil
 		case <-time.After(lockPatience):
 		}
 		go func() { <-locked; _ = lock.Close() }()
-		cancelResumes(path)
+		if err := cancelResumes(path); err != nil {
+			return nil, fmt.Errorf("a resume is held up, and cannot be cancelled; end it: %w", err)
+		}
 	}
 }
 
-// cancelResumes removes the lock's file first, so that all who hold it or wait for it have made their drafts by then.
-func cancelResumes(path string) {
+// cancelResumes removes the drafts before the lock's file, so that a failure or a crash leaves the holder's lock in
+// force. It removes them again afterwards, since only then have all who wait for that lock made theirs.
+func cancelResumes(path string) error {
+	if err := removeDrafts(path); err != nil {
+		return err
+	}
 	_ = os.Remove(path + lockSuffix) // if it stays, the member waits again
+	return removeDrafts(path)
+}
+
+func removeDrafts(path string) error {
 	dir := filepath.Dir(path)
-	entries, _ := os.ReadDir(dir)
+	entries, err := os.ReadDir(dir)
 	for _, e := range entries {
-		if strings.HasPrefix(e.Name(), filepath.Base(path)+draftSuffix) {
-			_ = os.Remove(filepath.Join(dir, e.Name())) // it may have been renamed just now
+		if !strings.HasPrefix(e.Name(), filepath.Base(path)+draftSuffix) {
+			continue
+		}
+		// It may have been renamed just now.
+		if failure := os.Remove(filepath.Join(dir, e.Name())); !errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, failure)
 		}
 	}
+	return err
 }

@@ -9,6 +9,8 @@ import (
 	"path/filepath"
 	"testing"
 
+	"github.com/gofrs/flock"
+
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -146,5 +148,21 @@ func TestResumeNeverReplacesAWholeRecord(t *testing.T) {
 	}
 	if !r.Covers(signstate.Position{Height: 9, Turn: 4}) || r.Covers(signstate.Position{Height: 10}) {
 		t.Error("an old vote must be excused at the resumed height, and at no later one")
+	}
+}
+
+// A resume is stopped while it holds the lock. A folder that is not empty stands for a draft that cannot be removed.
+func TestAResumeThatCannotBeCancelledKeepsItsLock(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "record")
+	held := flock.New(path + ".lock")
+	if err := errors.Join(held.Lock(), os.MkdirAll(path+".resume-1/x", 0o700)); err != nil {
+		t.Fatal(err)
+	}
+	defer held.Close()
+	for _, start := range []string{"first", "next"} {
+		if unlock, err := signstate.Lock(path); err == nil {
+			unlock()
+			t.Errorf("the %s start got the lock, and the draft is still there", start)
+		}
 	}
 }
