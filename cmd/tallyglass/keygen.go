@@ -56,8 +56,6 @@ For a member that has a seat already, use "tallyglass renew" instead.`,
 
 func (f *keygenFlags) run(cmd *cobra.Command) (err error) {
 	switch {
-	case f.dir == "":
-		return errors.New("name a folder for the keys with --keys")
 	case f.operator == "" && !f.rehearsal:
 		return errors.New(`give --operator the .pub file that "tallyglass keygen operator" makes on an offline machine`)
 	case !f.rehearsal:
