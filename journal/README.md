@@ -431,6 +431,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UK3](bugs/UK3-damage-lifts-a-doubt.md) | A damaged disk lifted the doubt that keeps keys | fixed | a review |
 | [UK4](bugs/UK4-restarted-leaver-forgets.md) | A restarted leaver left before it had handed on a round | fixed | a review |
 | [UK5](bugs/UK5-resume-outlives-its-cancelling.md) | A resume that could not be cancelled lost its lock all the same | fixed | a review |
+| [UK6](bugs/UK6-audit-misses-a-high-file.md) | An audit passed a folder with a forged opening in a file of a huge number | fixed | a review |
 | [FL3](bugs/FL3-deadline-in-a-hearing.md) | A member whose deadline passed during a hearing ended with an error | fixed | CI |
 | [L18](bugs/L18-worst-order-needs-luck.md) | The scenario worst-order failed when its attacker was unlucky | fixed | CI |
 

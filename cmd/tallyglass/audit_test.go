@@ -162,6 +162,10 @@ func TestAFolderIsNotValidIfAServerCouldFindAForgeryInIt(t *testing.T) {
 			f.record(store.Openings, 20000, "", f.opening(1))
 			f.state("openings.index", ".0", 99, index(6))
 		},
+		"an opening in a file that no list shows": func(f givenFolder) { // which a start finds by an old index
+			f.record(store.Openings, 1<<62, "", f.opening(1))
+			f.state("openings.index", ".1.spare", 1, words(6, 1<<40, 0, 1, 1<<62, 1, 6, 0))
+		},
 		"a head in the index":    func(f givenFolder) { f.state("seals.index", ".0", 99, index(50)) },
 		"a head in an old index": func(f givenFolder) { f.state("openings.index", ".1", 1, index(50)) },
 		"a handover in an old lineage": func(f givenFolder) {

@@ -188,9 +188,12 @@ func (l *layout) path(number uint64) string {
 	return filepath.Join(l.dir, fmt.Sprintf("%012d", l.fileOf(number).First))
 }
 
+// numberBits bounds the number in a file's name, so that those of its slots cannot wrap round.
+const numberBits = 62
+
 // parseName returns the slots of the file that has a name, if it is one of ours.
 func (l *layout) parseName(name string) (slots Span, ok bool) {
-	first, err := strconv.ParseUint(name, 10, 62)
+	first, err := strconv.ParseUint(name, 10, numberBits)
 	return l.fileOf(first), err == nil && filepath.Base(l.path(first)) == name
 }
 

@@ -12,6 +12,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 
 	"tallyglass.example/tallyglass/internal/spec"
@@ -42,7 +43,7 @@ func (s *Store) Survey(ctx context.Context) (tips [][]spec.Epoch, err error) {
 			return nil, err
 		}
 	}
-	return tips, s.surveySealFiles()
+	return tips, errors.Join(s.surveySealFiles(), s.surveyOpeningFiles())
 }
 
 // CheckPlain refuses links, whose targets could change after an audit, and pipes, on which it or a server would hang.
@@ -264,6 +265,23 @@ func (s *Store) surveySealFiles() error {
 			path := filepath.Join(dir, name)
 			if size, err := sizeOf(s.disk, path); err != nil || size > 0 { // a crash can leave an empty one
 				return fmt.Errorf("%s belongs to no sealed block, so %w; remove it", path, errUncheckable)
+			}
+		}
+	}
+	return nil
+}
+
+// surveyOpeningFiles refuses files whose numbers are too high to be listed. An index could still lead a server to them.
+func (s *Store) surveyOpeningFiles() error {
+	for _, dir := range withSpare(s.tables[Openings].dir) {
+		names, err := s.disk.List(dir)
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+		for _, name := range names {
+			_, err := strconv.ParseUint(strings.TrimSuffix(name, spareSuffix), 10, numberBits)
+			if errors.Is(err, strconv.ErrRange) {
+				return fmt.Errorf("%s belongs to no round, so %w; remove it", filepath.Join(dir, name), errUncheckable)
 			}
 		}
 	}
