@@ -324,7 +324,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
 | [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed in part | a review |
 | [FO1](bugs/FO1-member-hearing-by-a-fast-clock.md) | A member's hearing that was held by a fast clock counted as fresh for too long | fixed | a review |
-| [FO2](bugs/FO2-frozen-clock-holds-no-hearing.md) | A server that woke with its clock unmoved held no hearing | fixed in part | a review |
+| [FO2](bugs/FO2-frozen-clock-holds-no-hearing.md) | A server that woke with its clock unmoved held no hearing | fixed | a review |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
 | [AT5](bugs/AT5-fresh-round-refused.md) | TypeScript failed to read a round that it had just been given | fixed | a tester |
 | [AX5](bugs/AX5-runbook-tests-fail-by-chance.md) | Tests of the runbook's last step could fail on a busy machine | fixed | a tester |
@@ -428,6 +428,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [KL2](bugs/KL2-one-address-two-witnesses.md) | One address under two names counts as two witnesses | open | a tester |
 | [FL3](bugs/FL3-deadline-in-a-hearing.md) | A member whose deadline passed during a hearing ended with an error | fixed | CI |
 | [L18](bugs/L18-worst-order-needs-luck.md) | The scenario worst-order failed when its attacker was unlucky | fixed | CI |
+| [UH1](bugs/UH1-frozen-clock-keeps-a-committee-in-office.md) | A clock that had stood still kept a retired committee in office | fixed | a review |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

@@ -268,7 +268,7 @@ func (f *Fetcher) save(ctx context.Context, r *request, a *history.Answer) error
 		return err
 	}
 	if part := r.want.Part; part == history.Blocks || (part == history.Seals && r.want.End > f.Store.Head().Sealed+1) {
-		if err := f.HearAnew(false); err != nil {
+		if err := f.hearBeforeAnswer(a); err != nil {
 			return err
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/history"
@@ -37,10 +38,53 @@ func (f *Fetcher) SettleLineage(
 	return f.hear(ctx, peers, note, true)
 }
 
-// HearLineages is [Fetcher.SettleLineage] with the servers alone, for
-// a caller that will settle it before any later handover. That mostly saves asking for seals.
-func (f *Fetcher) HearLineages(ctx context.Context, note func(unheard []string, committee uint64) error) error {
-	return f.hear(ctx, nil, note, false)
+// HearLineages is [Fetcher.SettleLineage] for a caller that will settle
+// it before any later handover. That mostly saves asking for seals.
+func (f *Fetcher) HearLineages(
+	ctx context.Context, peers map[string]Witness, note func(unheard []string, committee uint64) error,
+) error {
+	return f.hear(ctx, peers, note, false)
+}
+
+// NewHearings are held for answers that have already come, so no clock need say whether they are fresh. A machine that
+// was frozen while its committee retired may wake with its clocks where they were, and its blocks then seem current.
+type NewHearings struct {
+	mu      sync.Mutex // held while one is under way
+	begun   atomic.Uint64
+	failure error
+}
+
+// Run returns once a hearing has ended that began after the call. Callers that wait share one. A failure is final.
+func (h *NewHearings) Run(hear func() error) error {
+	before := h.begun.Load()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.failure == nil && h.begun.Load() == before {
+		h.begun.Add(1)
+		h.failure = hear()
+	}
+	return h.failure
+}
+
+// HearBeforeHandovers holds the hearings that must come before some handovers are stored.
+// A member calls everybody, so it does that only for a valid one. Colluders could otherwise keep it calling.
+func (f *Fetcher) HearBeforeHandovers(handovers []*spec.Handover) error {
+	if err := f.Settle(); err != nil {
+		return err
+	}
+	isNew := slices.ContainsFunc(handovers, func(h *spec.Handover) bool { return !f.Chain.Knows(h) })
+	if !isNew || (f.Member != nil && !f.Store.WouldTake(handovers...)) {
+		return nil
+	}
+	return f.HearAnew(true)
+}
+
+// hearBeforeAnswer is the same for a block or seals.
+func (f *Fetcher) hearBeforeAnswer(a *history.Answer) error {
+	if f.Member != nil && !f.checker.ProvesNewHeight(a) {
+		return nil
+	}
+	return f.HearAnew(false)
 }
 
 func (f *Fetcher) hear(

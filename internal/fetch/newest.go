@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,13 +20,8 @@ func (f *Fetcher) CopyLineage(ctx context.Context, s *upstream.Server) error {
 }
 
 func (f *Fetcher) putLineage(l *spec.Lineage) error {
-	if err := f.Settle(); err != nil {
+	if err := f.HearBeforeHandovers(l.Handovers); err != nil {
 		return err
-	}
-	if slices.ContainsFunc(l.Handovers, func(h *spec.Handover) bool { return !f.Chain.Knows(h) }) {
-		if err := f.HearAnew(true); err != nil {
-			return err
-		}
 	}
 	err := f.Store.PutHandovers(l.Handovers...)
 	if history.IsLie(err) || errors.Is(err, spec.ErrUnknownCommittee) {
@@ -56,11 +50,12 @@ func (f *Fetcher) Seal(ctx context.Context, s *upstream.Server, height uint64, w
 
 // CheckSeal checks the seal of a height, and returns what stores it, as [history.Checker.Check] does.
 func (f *Fetcher) CheckSeal(height uint64, seal *spec.Seal) (put func() error, err error) {
-	if err := f.HearAnew(false); err != nil {
+	want := history.Want{Part: history.Seals, First: height, End: height + 1}
+	a := &history.Answer{Want: want, First: height, Records: seal.Bytes()}
+	if err := f.hearBeforeAnswer(a); err != nil {
 		return nil, err
 	}
-	want := history.Want{Part: history.Seals, First: height, End: height + 1}
-	return f.checker.Check(&history.Answer{Want: want, First: height, Records: seal.Bytes()})
+	return f.checker.Check(a)
 }
 
 // CopyNewest stores a server's newest rounds, if those are beyond the store's head, and has

@@ -64,6 +64,28 @@ func (k *Checker) Check(a *Answer) (put func() error, err error) {
 	return k.checkSets(a.Want.Part, a.First, records)
 }
 
+// ProvesNewHeight reports whether a block or seals bear a valid certificate for a height beyond the store's. Unlike
+// [Checker.Check], it does not bind the chain, which would then refuse any handover that the certificate contradicts.
+func (k *Checker) ProvesNewHeight(a *Answer) bool {
+	held := k.Store.Head().Certified
+	isNew := func(h spec.Header) bool { return k.Chain.HeightOf(h.Epoch) > held }
+	isValid := func(h spec.Header, certificate spec.Certificate) bool {
+		committee, err := k.Chain.CommitteeOf(h)
+		return err == nil && committee.CheckCertificate(h, certificate) == nil
+	}
+	if a.Want.Part == Blocks {
+		b, err := ParseBlock(k.Chain, a.Records)
+		return err == nil && isNew(b.Epochs[0].Header) && isValid(b.Epochs[0].Header, b.Epochs[0].Certificate)
+	}
+	records, _ := a.Split(k.Chain) // which gives none if it fails
+	for _, record := range records {
+		if seal, err := k.Chain.ParseSeal(record); err == nil && isNew(seal.NextHeader) {
+			return isValid(seal.NextHeader, seal.NextCertificate)
+		}
+	}
+	return false
+}
+
 // checkBlock needs nothing from the store: the quorum that signed the headers had checked all that they hash.
 func (k *Checker) checkBlock(height uint64, record []byte) (put func() error, err error) {
 	b, err := ParseBlock(k.Chain, record)

@@ -53,8 +53,12 @@ func (k *Checker) trustCertificate(height uint64) error {
 
 // isAboutToTakeOffice reports whether the clock lies between a committee's handover and its first round.
 // A clock that is earlier than any handover can be made is wrong, and shows nothing.
+// Nor does any clock once that committee has certified a block, since it may have stood still with its machine.
 func (k *Checker) isAboutToTakeOffice(next *spec.Committee) bool {
 	c, now := k.Chain, time.Now()
+	if c.HasSeenCertify(next) {
+		return false
+	}
 	if k.Now != nil {
 		now = k.Now()
 	}

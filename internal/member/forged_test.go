@@ -172,3 +172,57 @@ func TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt(t *testing.T) {
 		t.Errorf("it keeps the fork (error: %v)", err)
 	}
 }
+
+// Three members play thieves of a retired quorum's keys, and hold a whole agreement with the fourth. By its clock, no
+// round is due yet. Only a call shows it the true handover of that height, which it refuses once it holds their block.
+func TestAMemberThatWakesWithItsClockUnmovedHearsItsPeersBeforeItTakesAnAgreedBlock(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs whole members")
+	}
+	t.Parallel()
+	p := spec.Params{StartMS: 1_800_000_000_000, EpochsPerBlock: 2, RoundsPerEpoch: 2, LookaheadMS: 60_000}
+	truth, fork := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
+	truth.Change(1, spec.Changes{Renewals: truth.Renew(1, 0)})
+	honest, heard := showLineage(t, truth), false
+	for try := 0; try < 10 && !heard; try++ { // a busy machine may miss the second
+		t.Run("", func(t *testing.T) {
+			victim, began := &emptied{network: fork}, time.Now()
+			now := func() time.Time { return fork.Due(0).Add(time.Since(began) - 30*time.Second) }
+			var signed atomic.Bool
+			noted := func(_ int, out wire.Network) wire.Network { return signing{out, &signed} }
+			ctx, public := start(t, fork, noted, func(cfg *member.Config) {
+				cfg.Chain, cfg.Now = fork.AtGenesis(), now
+				if dial := cfg.Dial; cfg.Keys == fork.Keys[3] {
+					victim.data, cfg.Contacts = cfg.Dir, func() []string { return []string{"honest"} }
+					cfg.Dial = func(ctx context.Context, name string) (net.Conn, error) {
+						if name == "honest" && signed.Load() {
+							return new(net.Dialer).DialContext(ctx, "tcp", honest)
+						}
+						return dial(ctx, name)
+					}
+				}
+			})
+			for m := (&machine{http: public[3]}); ctx.Err() == nil && !heard && m.status().Agreement.Height < 2; {
+				time.Sleep(20 * time.Millisecond)
+				heard = victim.holdsAHandover()
+			}
+			heard = victim.holdsAHandover()
+		})
+	}
+	if !heard {
+		t.Error("it always stored the thieves' block")
+	}
+}
+
+// signing notes that a member has signed a block.
+type signing struct {
+	wire.Network
+	signed *atomic.Bool
+}
+
+func (s signing) Send(m wire.Message, to ...int) {
+	if _, ok := m.(*wire.Signatures); ok {
+		s.signed.Store(true)
+	}
+	s.Network.Send(m, to...)
+}

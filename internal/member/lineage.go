@@ -15,6 +15,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -29,7 +30,7 @@ const (
 	// compareAgainAfter spares the peers of a member that takes block after block while it catches up.
 	compareAgainAfter = 10 * time.Second
 	// hearingLasts keeps a member from calling everybody for each height of its recovery from a halt,
-	// and for each false handover that a colluder sends. No committee retires and loses its keys so soon.
+	// and for each false answer that a colluder sends. No committee retires and loses its keys so soon.
 	hearingLasts = 30 * time.Second
 )
 
@@ -44,7 +45,19 @@ func (s *Services) settleLineage(ctx context.Context) error {
 	if !s.hasRunOut(s.store.Head().Certified) {
 		return nil
 	}
-	known := s.Chain.Newest().Number
+	return s.hear(func(peers map[string]fetch.Witness) error {
+		return s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
+			if s.canDoWithout(len(unheard), len(peers)) {
+				return nil
+			}
+			return s.doubt()
+		})
+	})
+}
+
+// hear holds a hearing of everybody in the list. They are called, since thieves of their keys could take over links.
+func (s *Services) hear(hold func(peers map[string]fetch.Witness) error) error {
+	began, known := time.Now(), s.Chain.Newest().Number
 	peers := map[string]fetch.Witness{}
 	for _, name := range s.contacts() {
 		newestSeals := func(ctx context.Context) *history.Answer {
@@ -53,12 +66,53 @@ func (s *Services) settleLineage(ctx context.Context) error {
 		}
 		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals}
 	}
-	return s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
-		if s.canDoWithout(len(unheard), len(peers)) {
-			return nil
+	if err := hold(peers); err != nil {
+		return err
+	}
+	s.heardAt.Store(&began)
+	return nil
+}
+
+// newHearings returns what hears everybody whatever the clock says, which may have stood still with the machine.
+func (s *Services) newHearings(ctx context.Context) func(handover bool) error {
+	var forBlocks, forHandovers fetch.NewHearings
+	return func(handover bool) error {
+		hearings, hold := &forBlocks, s.fetcher.HearLineages
+		if handover {
+			hearings, hold = &forHandovers, s.fetcher.SettleLineage
 		}
-		return s.doubt()
-	})
+		return hearings.Run(func() error {
+			return s.hear(func(peers map[string]fetch.Witness) error { return hold(ctx, peers, nil) })
+		})
+	}
+}
+
+// settleAgreed comes before a block that the member's own agreement has certified. It spares that block a hearing
+// if more than f peers have signed over links that are older than the last one. Those links were made while
+// their keys were in office, and a thief must make new ones. So an honest member has signed the block.
+func (s *Services) settleAgreed(seat *roster.Seat, signers []int) error {
+	if err := s.settle(); err != nil {
+		return err
+	}
+	overOldLinks := 0
+	for _, member := range signers {
+		if member != seat.Self && s.isLinkedSinceHearing(seat.Peer(member)) {
+			overOldLinks++
+		}
+	}
+	if overOldLinks > seat.Faults() {
+		return nil
+	}
+	return s.hearAnew(false)
+}
+
+func (s *Services) isLinkedSinceHearing(peer int) bool {
+	heardAt := s.heardAt.Load()
+	if heardAt == nil {
+		return false
+	}
+	linkedAt := s.transport.LinkedAt(peer)
+	return !linkedAt.IsZero() && linkedAt.Before(*heardAt)
 }
 
 // settleAgain returns what settles the lineage of a running member, unless that has just been done. A failure is final.
@@ -79,9 +133,9 @@ func (s *Services) settleAgain(ctx context.Context) func() error {
 	}
 }
 
-// guardLineage defends a running member whose blocks run out, as when it is paused or cut off. Call it before Run.
+// guardLineage defends a running member that is paused or cut off while its committee retires. Call it before Run.
 func (s *Services) guardLineage(ctx context.Context, g *errgroup.Group) {
-	s.settle = s.settleAgain(ctx)
+	s.settle, s.hearAnew = s.settleAgain(ctx), s.newHearings(ctx)
 	head, known := s.store.Head(), s.Chain.Newest()
 	g.Go(func() error { return s.watchBlocks(ctx, head, known) })
 	g.Go(func() error {
@@ -288,8 +342,8 @@ func (s *Services) countOthers(listed []string) int {
 func (s *Services) compareLineage(ctx context.Context, name string) error {
 	keep := func(l *spec.Lineage) error {
 		if slices.ContainsFunc(l.Handovers, func(h *spec.Handover) bool { return !s.Chain.Knows(h) }) {
-			if err := s.settle(); err != nil {
-				return history.Stored(err) // which is no word of this peer's
+			if err := s.fetcher.HearBeforeHandovers(l.Handovers); err != nil {
+				return err // a [history.StoreError], which is no word of this peer's
 			}
 		}
 		return s.store.PutHandovers(l.Handovers...)

@@ -267,9 +267,6 @@ func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
 
 // By its clock, which stood still with its machine, the member's blocks have not run out.
 func TestAMemberThatWakesWithItsClockUnmovedHearsItsPeers(t *testing.T) {
-	if known.Bug(t, "FO2", "it stored a forged block") {
-		return
-	}
 	offerForgedBlock(t, -time.Second)
 }
 
@@ -453,15 +450,31 @@ func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
 
 // The member has been away since before the handover's height, but not for so long that its blocks have run out.
 func TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand(t *testing.T) {
-	if known.Bug(t, "AQ5", "it took the replaced handover") {
-		return
-	}
 	truth, _, peers := replacedHandover()
 	synctest.Test(t, func(t *testing.T) {
 		s := openAmong(t, truth, peers)
 		s.Now = func() time.Time { return truth.Due(0) }
 		guarded(t, s)
 		if err := s.compareLineage(t.Context(), "member-001"); s.Chain.Newest().Number > 0 {
+			t.Errorf("it took the replaced handover (error: %v)", err)
+		}
+	})
+}
+
+// The others have certified the new block of height 2, and none after it.
+// Their newest seal names only its first epoch, and the handover is in the last.
+func TestAHandoverThatAResumeReplacedFoolsNoMemberBeforeTheNewBlockIsSealed(t *testing.T) {
+	if known.Bug(t, "AQ5", "it took the replaced handover") {
+		return
+	}
+	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
+	hidden := chaintest.New(1, 7, truth.Params)
+	hidden.Change(2, spec.Changes{Renewals: hidden.Renew(2, 0)})
+	peers := allShow(truth)
+	peers.byName["member-001"], peers.sealed = hidden, map[*chaintest.Network]uint64{truth: 1, hidden: 1}
+	synctest.Test(t, func(t *testing.T) {
+		s := openAmong(t, truth, peers)
+		if err := s.settleLineage(t.Context()); s.Chain.Newest().Number > 0 {
 			t.Errorf("it took the replaced handover (error: %v)", err)
 		}
 	})

@@ -80,6 +80,9 @@ type Services struct {
 	keepsKeys atomic.Bool               // the last look found spent keys that those doubts keep from being erased
 	// settle is called before a block, a seal or a handover is taken, however it has come. See [Services.settleAgain].
 	settle func() error
+	// hearAnew is called after that, unless the member has seen honest peers agree. See [Services.newHearings].
+	hearAnew func(handover bool) error
+	heardAt  atomic.Pointer[time.Time] // when a hearing began that has since ended well; nil before the first
 
 	seeksWitnesses atomic.Bool // calls for the witnesses of a handover are under way
 
@@ -109,7 +112,7 @@ func OpenServices(cfg Config, transport Transport) (*Services, error) {
 	cfg.Seed = cmp.Or(cfg.Seed, mathrand.Uint64())
 	s := &Services{Config: cfg, transport: transport, roster: roster.New()}
 	s.doubts.raised = make(chan struct{}, 1)
-	s.settle = func() error { return nil }
+	s.settle, s.hearAnew = func() error { return nil }, func(bool) error { return nil }
 	s.lock = flock.New(filepath.Dir(cfg.Record), flock.SetFlag(os.O_RDONLY)) // a file for the lock could be damaged
 	if err := s.loadKeys(); err != nil {
 		return nil, err
@@ -183,7 +186,7 @@ func (s *Services) build() error {
 	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
-		Settle: func() error { return s.settle() },
+		Settle: func(handovers []*spec.Handover) error { return s.fetcher.HearBeforeHandovers(handovers) },
 		Keys:   s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
 	})
 	if err := s.updateAgreement(head); err != nil {
@@ -198,7 +201,9 @@ func (s *Services) build() error {
 	s.fetcher = fetch.New(fetch.Config{
 		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
 		Seed: s.Seed + 1, Log: s.Log, Now: s.Now, Failed: fetch.WarnOf(s.Log),
-		Settle: func() error { return history.Stored(s.settle()) }, // which ends the member, and blames no source
+		// A failed hearing ends the member, and blames no source.
+		Settle:   func() error { return history.Stored(s.settle()) },
+		HearAnew: func(handover bool) error { return history.Stored(s.hearAnew(handover)) },
 	})
 	s.monitor = monitor.New(monitor.Config{
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,

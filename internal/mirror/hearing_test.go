@@ -1,7 +1,6 @@
 package mirror
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 )
@@ -12,17 +11,5 @@ func TestAHearingLastsThirtySecondsAndNoneBeforeItBegan(t *testing.T) {
 		if got := h.isFresh(due, 2*time.Second); got != want {
 			t.Errorf("in round %d, a hearing of round 1000 is fresh: %v", due, got)
 		}
-	}
-}
-
-func TestAHearingThatIsUnderWayDoesNotCountForALaterAnswer(t *testing.T) {
-	var h newHearings
-	var held atomic.Int32
-	began, end := make(chan struct{}), make(chan struct{})
-	go h.run(func() error { close(began); <-end; return nil })
-	<-began
-	time.AfterFunc(10*time.Millisecond, func() { close(end) })
-	if err := h.run(func() error { held.Add(1); return nil }); err != nil || held.Load() != 1 {
-		t.Errorf("%d more were held (error: %v)", held.Load(), err)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
@@ -128,26 +127,6 @@ func (m *mirror) settleLineage(ctx context.Context) error {
 	due := m.Chain.RoundAt(m.Now())
 	if h.failure == nil && !h.isFresh(due, m.Chain.Period()) && due > m.Chain.RoundsThrough(m.store.Head().Certified) {
 		h.beganIn, h.failure = due, m.fetcher.SettleLineage(ctx, nil, m.absentees.add)
-	}
-	return h.failure
-}
-
-// newHearings are held for answers that have already come, so no clock need say whether they are fresh. A machine that
-// was frozen while its committee retired may wake with its clocks where they were, and its blocks then seem current.
-type newHearings struct {
-	mu      sync.Mutex // held while one is under way
-	begun   atomic.Uint64
-	failure error
-}
-
-// run returns once a hearing has ended that began after the call. Callers that wait share one. A failure is final.
-func (h *newHearings) run(hear func() error) error {
-	before := h.begun.Load()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if h.failure == nil && h.begun.Load() == before {
-		h.begun.Add(1)
-		h.failure = hear()
 	}
 	return h.failure
 }

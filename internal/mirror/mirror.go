@@ -78,7 +78,7 @@ type mirror struct {
 	absentees *absentees
 	hearing   hearing
 
-	forBlocks, forHandovers newHearings
+	forBlocks, forHandovers fetch.NewHearings
 
 	nextCheck  nextCheck
 	checks     singleflight.Group // honest upstreams send the same bytes
@@ -173,9 +173,9 @@ func (m *mirror) run(stop context.Context) error {
 		Settle: func() error { return orEnd(m.settleLineage(ctx)) },
 		HearAnew: func(handover bool) error {
 			if handover {
-				return orEnd(m.forHandovers.run(func() error { return m.fetcher.SettleLineage(ctx, nil, m.absentees.add) }))
+				return orEnd(m.forHandovers.Run(func() error { return m.fetcher.SettleLineage(ctx, nil, m.absentees.add) }))
 			}
-			return orEnd(m.forBlocks.run(func() error { return m.fetcher.HearLineages(ctx, m.absentees.add) }))
+			return orEnd(m.forBlocks.Run(func() error { return m.fetcher.HearLineages(ctx, nil, m.absentees.add) }))
 		},
 	})
 	serving, stopServing := context.WithCancel(ctx)

@@ -207,6 +207,13 @@ func (e *ConflictError) Error() string {
 
 func (e *ConflictError) Unwrap() error { return ErrConflict }
 
+// HasSeenCertify reports whether the chain has checked a certificate of a committee, or of a later one.
+func (c *Chain) HasSeenCertify(committee *Committee) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.accepted > committee.Since
+}
+
 // checkConflict needs c.mu.
 func (c *Chain) checkConflict(next *Committee) error {
 	known := c.Committee(next.Number)

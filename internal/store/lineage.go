@@ -87,6 +87,12 @@ func (s *Store) PutHandovers(handovers ...*spec.Handover) error {
 	return errors.Join(err, refusal)
 }
 
+// WouldTake reports whether [Store.PutHandovers] would add a committee now. It changes nothing.
+func (s *Store) WouldTake(handovers ...*spec.Handover) bool {
+	committees, _ := s.checkHandovers(handovers)
+	return len(committees) > 0
+}
+
 // checkHandovers returns the committees that are new to the chain, as far as the handovers are valid.
 func (s *Store) checkHandovers(handovers []*spec.Handover) (committees []*spec.Committee, err error) {
 	check := s.chain.CheckHandover

@@ -1,6 +1,6 @@
 # AQ5: A handover that a resume replaced fools an empty member
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestAHandoverThatAResumeReplacedFoolsNoEmptyMember`, `TestNoMoreThanCanColludeCannotOutvoteAHandover`, `TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts`, and, expected to fail, `TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand`
+**State:** fixed in part. **Found by:** a review. **Test:** `TestAHandoverThatAResumeReplacedFoolsNoEmptyMember`, `TestNoMoreThanCanColludeCannotOutvoteAHandover`, `TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts`, `TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand`, and, expected to fail, `TestAHandoverThatAResumeReplacedFoolsNoMemberBeforeTheNewBlockIsSealed`
 
 **How it showed.** In a test, six prompt peers showed no handover, and one showed a certified one. The empty member took it. The test plays no `resume`, but gives the answers that would follow one.
 A mirror did the same.
@@ -18,17 +18,17 @@ the old one retires only once that has certified a block, and that of a replaced
 - Otherwise, if a valid seal contradicts it and more than f of a member's peers show such seals, one of them is honest. The member leaves the handover out, and goes on.
 - If fewer do, or the server is a mirror or `restore`, whose sources may all lie but one, nothing shows which is true. It stores nothing, and ends with an error that names both sources.
 - The newest valid seal is also checked on the server's own chain, which then refuses any handover that it contradicts. So a colluder gains nothing by waiting until the hearing is over.
+- A member holds such a hearing before any valid handover that it is given, whether or not its blocks have run out (`fetch.Fetcher.HearBeforeHandovers`).
 
 **Cost.** No format has changed. A hearing takes one more call to each peer, and two more requests to each server. A source that answers for its lineage and then hangs adds a second.
 Whoever holds a replaced handover keeps an empty mirror that lists it from starting, until the operator leaves it out, as a thief does in [J9](J9-empty-mirror-first-lineage.md).
 The same goes for a member if the true chain has since had a handover of its own. The load of these calls was not measured at 120 members.
 
 **What it does not reach.** An honest source must show, within its second, the seal of the block that replaced the handover's, or a later one. That seal exists one height after the resume.
-A member whose blocks have not run out holds no hearing, so one that has been away since before that height can still be given the handover first. It then takes no part, as in [X7](X7-lost-handover-returns.md).
 And if the hidden committee has certified a block too, the chain has forked over several heights, which is [M1](M1-old-disk-fork.md).
 
-**Run.** The three tests fail without the fix. No resume was played on real processes for it.
+**Run.** The first four tests fail without the fix. No resume was played on real processes for it.
 
 A tester had copies of five real members certify such a handover. An empty member beside five honest peers and its holder left it out in five runs of five.
-A member that was restarted with blocks in hand took it in two runs of two, once with the honest peers 50 ms away. The one that was watched served no more rounds once its blocks had run out, and a restart did not cure it.
+Before members with blocks in hand held a hearing, one that was restarted took it in two runs of two, once with the honest peers 50 ms away. The one that was watched served no more rounds once its blocks had run out, and a restart did not cure it.
 Strangers can also use up what a peer may send in calls, so that too few seals come in time. With uplinks set to 15 Mbit/s, that ended the empty member in two runs of three, with nothing stored.

@@ -12,4 +12,12 @@ Every mirror that lists that upstream ends at once, until its operator leaves th
 **Cause.** An upstream that misses a hearing keeps its say, and ends the mirror if it then contradicts it (`mirror.absentees`). Since FO2 a hearing comes before every block, and not only when the blocks have run out.
 
 **Why it is open.** The mirror sees just what one would that woke with its clock unmoved, and took a thief's blocks while its honest upstream was slow. That one must end.
-With no absentee noted in those hearings, the test passes, but such a mirror would serve forged rounds for good, which is worse than ending. Only a later step of the clock tells the two apart. A rule that waits for that step has not been tried.
+With no absentee noted in those hearings, the test passes, but such a mirror would serve forged rounds for good, which is worse than ending.
+
+**Why no fix is possible.** Take two worlds. In one, the prompt upstream is honest, and the absentee shows a handover that is forged or replaced. In the other, the mirror was frozen, the prompt upstream has the retired keys,
+and the absentee is honest and shows the true handover. The keys make the same signatures in both, and the frozen clock shows the same times, so the mirror receives the same bytes. If it goes on in the first world, it serves forged rounds in the second.
+
+- A rule that ends the mirror only once its clock has stepped is, until that step, the attempt above. So it serves forged rounds that an honest upstream has contradicted, and for good if the clock is never set right.
+- A rule that also asks the absentee for a block of the new committee would shut out a replaced handover, but no forged one. And the second world's absentee may itself have stopped just after the handover.
+
+Neither was built, since each brings back a forged round.

@@ -56,7 +56,8 @@ func (h *height) certify() error {
 		}
 	}
 	// Thieves of a retired quorum's keys can hold a whole agreement with a member that has slept.
-	if err := h.Settle(); err != nil || h.isOverruled() {
+	signers := h.Committee.SigningKeys().Signers(c.epochs[len(c.epochs)-1].Certificate)
+	if err := h.Settle(signers); err != nil || h.isOverruled() {
 		return err
 	}
 	return h.finish(c)

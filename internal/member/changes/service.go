@@ -65,8 +65,8 @@ type Config struct {
 	Keys func() []keys.Set
 	// Isolated reports whether the member may have no honest peer in the newest committee that it knows.
 	Isolated func() bool
-	// Settle, if set, is called before a handover is stored. It may block, and its error ends the service.
-	Settle func() error
+	// Settle, if set, is called before handovers are stored. It may block, and its error ends the service.
+	Settle func([]*spec.Handover) error
 	// WouldHalt reports whether this member holds a motion back, since it would leave no quorum in reach.
 	WouldHalt func(*spec.Motion) bool
 	// Own returns the requests that the operator has given this member, by the names of their files.
@@ -432,7 +432,7 @@ func (s *Service) learn(m *wire.Lineage) (learned bool, err error) {
 		return false, nil
 	}
 	if s.Settle != nil {
-		if err := s.Settle(); err != nil {
+		if err := s.Settle(handovers); err != nil {
 			return false, err
 		}
 	}

@@ -1,0 +1,111 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// counted counts a member's calls, and says when its links came up.
+type counted struct {
+	*lineages
+	calls    atomic.Int32
+	linkedAt map[int]time.Time
+}
+
+func (c *counted) LinkedAt(peer int) time.Time { return c.linkedAt[peer] }
+
+func (c *counted) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	c.calls.Add(1)
+	return c.lineages.Call(ctx, name, m)
+}
+
+// upToDate opens a member of seven whose blocks have not run out.
+func upToDate(t *testing.T, n *chaintest.Network, shown *lineages) (*Services, *counted) {
+	peers := &counted{lineages: shown, linkedAt: map[int]time.Time{}}
+	s := openAmong(t, n, peers)
+	s.Now = func() time.Time { return n.Due(0) }
+	guarded(t, s)
+	return s, peers
+}
+
+// Two may collude. Thieves of the others' keys must make new links, and may close those once they have signed.
+func TestAnAgreedBlockNeedsAHearingUnlessMoreThanCanColludeSignOverOlderLinks(t *testing.T) {
+	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	synctest.Test(t, func(t *testing.T) {
+		s, peers := upToDate(t, n, allShow(n))
+		seat := s.roster.SeatIn(s.Chain.Newest())
+		link := func(members ...int) {
+			for _, member := range members {
+				peers.linkedAt[seat.Peer(member)] = time.Now()
+			}
+		}
+		for _, step := range []struct {
+			what  string
+			do    func()
+			hears bool
+		}{
+			{"a start", func() { link(0, 1, 2, 3, 4, 5) }, true},
+			{"no change", func() {}, false},
+			{"one signer's new link", func() { link(0, 4, 5) }, false},
+			{"a second signer's", func() { link(1) }, true},
+			{"that hearing", func() {}, false},
+			{"two closed links", func() { link(0); delete(peers.linkedAt, seat.Peer(1)) }, true},
+		} {
+			time.Sleep(time.Second)
+			step.do()
+			time.Sleep(time.Second)
+			err := s.settleAgreed(seat, []int{0, 1, 2, 3, seat.Self})
+			if calls := peers.calls.Swap(0); err != nil || (calls > 0) != step.hears {
+				t.Errorf("after %s it made %d calls (error: %v)", step.what, calls, err)
+			}
+		}
+	})
+}
+
+func TestWhatIsFalseOrOldCostsAMemberNoHearing(t *testing.T) {
+	truth, hidden, shown := replacedHandover()
+	synctest.Test(t, func(t *testing.T) {
+		s, peers := upToDate(t, truth, shown)
+		apitest.PutSeal(truth, s.store, 3)
+		unsigned := *truth.Seal(4)
+		unsigned.NextCertificate = truth.Seal(5).NextCertificate
+		_, _ = s.fetcher.CheckSeal(4, &unsigned)
+		chaintest.Must(s.fetcher.CheckSeal(3, truth.Seal(3)))
+		chaintest.Must(0, s.fetcher.HearBeforeHandovers(hidden.Handovers(1)))
+		if calls := peers.calls.Load(); calls > 0 {
+			t.Errorf("it made %d calls", calls)
+		}
+		if chaintest.Must(s.fetcher.CheckSeal(4, truth.Seal(4))); peers.calls.Load() == 0 {
+			t.Error("it made no call for a new seal")
+		}
+	})
+}
+
+// The member's clock stood still from just before the handover of height 3, so by that clock
+// the old committee is still in office. Its peers' seals show that the next has taken over.
+func TestAClockThatStoodStillDoesNotKeepARetiredCommitteeInOffice(t *testing.T) {
+	p := spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2}
+	truth, fork := chaintest.New(1, 7, p), chaintest.New(1, 7, p)
+	truth.Change(3, spec.Changes{Renewals: truth.Renew(3, 0)})
+	synctest.Test(t, func(t *testing.T) {
+		shown := allShow(truth)
+		shown.sealed = map[*chaintest.Network]uint64{truth: 9}
+		s, _ := upToDate(t, truth, shown)
+		config := s.fetcher.Config
+		config.Now = s.Now
+		if err := chaintest.Must(fetch.New(config).CheckSeal(1, fork.Seal(1)))(); !errors.Is(err, history.ErrUnlinked) {
+			t.Errorf("it took a seal on the word of retired keys alone (error: %v)", err)
+		}
+	})
+}
