@@ -88,6 +88,8 @@ type Fetcher struct {
 	waitBegan atomic.Pointer[time.Time] // nil until [Fetcher.Behind] is called
 	copied    atomic.Int32              // counts the servers whose newest state [Fetcher.Follow] has copied
 
+	waitingHandovers atomic.Int32 // counts the answers with a valid new handover that wait for a hearing
+
 	urgentWrites, pastWrites [history.Parts]sync.Mutex
 
 	mu      sync.Mutex // guards what follows

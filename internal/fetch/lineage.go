@@ -26,6 +26,9 @@ type Witness struct {
 	Lineage LineageReader
 	// NewestSeals returns an answer that ends with the source's newest seal, unchecked, or nil.
 	NewestSeals func(context.Context) *history.Answer
+	// LastEpoch returns the last header and certificate of the source's newest block, unchecked, or nil.
+	// That block's height is at least the one given.
+	LastEpoch func(ctx context.Context, height uint64) *spec.Epoch
 }
 
 // SettleLineage hears the lineages of all servers, and of some peers by name, before it stores any. It is for a store
@@ -73,7 +76,13 @@ func (f *Fetcher) HearBeforeHandovers(handovers []*spec.Handover) error {
 		return err
 	}
 	isNew := slices.ContainsFunc(handovers, func(h *spec.Handover) bool { return !f.Chain.Knows(h) })
-	if !isNew || (f.Member != nil && !f.Store.WouldTake(handovers...)) {
+	if !isNew {
+		return nil
+	}
+	if f.Store.WouldTake(handovers...) {
+		f.waitingHandovers.Add(1)
+		defer f.waitingHandovers.Add(-1)
+	} else if f.Member != nil {
 		return nil
 	}
 	return f.HearAnew(true)
@@ -103,12 +112,14 @@ func (f *Fetcher) hear(
 	defer stop()
 	patience := time.AfterFunc(lineageWait, stop)
 	defer patience.Stop()
-	var checking sync.Mutex            // so that many sources cost one check of each handover
-	firstToShow := map[uint64]string{} // by the committee that hands over
+	var checking sync.Mutex             // so that many sources cost one check of each handover
+	firstToShow := map[uint64]string{}  // by the committee that hands over
+	lastShown := map[string]spec.Hash{} // the newest committee that each witness has shown
 	extend := func(name string, l *spec.Lineage) error {
 		checking.Lock()
 		defer checking.Unlock()
 		for _, h := range l.Handovers {
+			lastShown[name] = h.Header.NextCommittee
 			if heard.Knows(h) {
 				continue
 			}
@@ -126,7 +137,11 @@ func (f *Fetcher) hear(
 	witnesses := map[string]Witness{}
 	maps.Copy(witnesses, peers)
 	for _, s := range f.Servers {
-		witnesses[s.URL] = Witness{s.Lineage, func(ctx context.Context) *history.Answer { return newestSeal(ctx, s, heard) }}
+		witnesses[s.URL] = Witness{
+			Lineage:     s.Lineage,
+			NewestSeals: func(ctx context.Context) *history.Answer { return newestSeal(ctx, s, heard) },
+			LastEpoch:   func(ctx context.Context, height uint64) *spec.Epoch { return lastEpoch(ctx, s, heard, height) },
+		}
 	}
 	names := slices.Sorted(maps.Keys(witnesses))
 	failures := make([]error, len(names))
@@ -150,15 +165,27 @@ func (f *Fetcher) hear(
 			delete(witnesses, name)
 		}
 	}
-	var seals sealsShown
+	var shown shownHeaders
 	if handoverMayFollow || heard.Newest().Number > known {
-		seals = askForSeals(ctx, witnesses)
+		shown = askForSeals(ctx, witnesses)
+	}
+	// Only those are asked for more who may hold another block in place of a handover's.
+	if next := heard.Newest(); next.Number > known {
+		without, err := copyOf(heard, next.Previous())
+		if err != nil {
+			return err
+		}
+		shown.askForLastEpochs(ctx, without, witnesses, func(name string, height uint64) bool {
+			return height == heard.HandoverHeight() && lastShown[name] != next.ID()
+		})
+	} else if f.waitingHandovers.Load() > 0 {
+		shown.askForLastEpochs(ctx, heard, witnesses, func(_ string, height uint64) bool { return height > tip })
 	}
 	if err := ctx.Err(); err != nil {
 		return err // the sources have not had their time
 	}
 	if heard.Newest().Number > known {
-		heard, err = seals.weigh(heard, firstToShow[heard.Newest().Number-1], peers)
+		heard, err = shown.weigh(heard, firstToShow[heard.Newest().Number-1], peers)
 		if err != nil {
 			return err
 		}
@@ -171,8 +198,8 @@ func (f *Fetcher) hear(
 	if err := f.Store.PutHandovers(heard.Handovers(known + 1)...); err != nil {
 		return err
 	}
-	// The chain now refuses any handover that this seal contradicts, so nothing is gained by showing one only later.
-	firstProved(f.Chain, seals.fitting(f.Chain))
+	// The chain now refuses any handover that this header contradicts, so nothing is gained by showing one only later.
+	firstProved(f.Chain, shown.fitting(f.Chain))
 	return nil
 }
 

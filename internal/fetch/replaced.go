@@ -17,32 +17,71 @@ import (
 // then, and only the later seals do. Thieves of retired keys can make such seals against a true handover too.
 // But a committee retires only once its successor has certified a block, which that of a replaced handover never has.
 
-// sealsShown holds the witnesses' answers with their newest seals, by name.
-type sealsShown map[string]*history.Answer
-
-// A shownSeal is a witness's newest, unchecked.
-type shownSeal struct {
-	*spec.Seal
-	by string
+// shownHeaders holds what the witnesses have shown of their newest blocks, by name. Nothing in it is checked.
+type shownHeaders struct {
+	seals map[string]*history.Answer
+	// A seal names only the first epoch of the newest block, and a handover is in the last.
+	lastEpochs map[string]*spec.Epoch
 }
 
-func askForSeals(ctx context.Context, witnesses map[string]Witness) sealsShown {
+// A shownHeader is a witness's newest.
+type shownHeader struct {
+	spec.Header
+	certificate spec.Certificate
+	by          string
+}
+
+// askEach returns the answers that come in time.
+func askEach[W, T any](ctx context.Context, asked map[string]W, ask func(context.Context, string, W) *T) map[string]*T {
 	ctx, stop := context.WithTimeout(ctx, lineageWait)
 	defer stop()
 	var mu sync.Mutex
 	var asking sync.WaitGroup
-	shown := sealsShown{}
-	for name, w := range witnesses {
+	answers := map[string]*T{}
+	for name, w := range asked {
 		asking.Go(func() {
-			if a := w.NewestSeals(ctx); a != nil {
+			if a := ask(ctx, name, w); a != nil {
 				mu.Lock()
 				defer mu.Unlock()
-				shown[name] = a
+				answers[name] = a
 			}
 		})
 	}
 	asking.Wait()
-	return shown
+	return answers
+}
+
+func askForSeals(ctx context.Context, witnesses map[string]Witness) shownHeaders {
+	ask := func(ctx context.Context, _ string, w Witness) *history.Answer { return w.NewestSeals(ctx) }
+	return shownHeaders{seals: askEach(ctx, witnesses, ask)}
+}
+
+// askForLastEpochs asks some of the witnesses whose newest block is of a chain's newest committee.
+func (shown *shownHeaders) askForLastEpochs(
+	ctx context.Context, c *spec.Chain, witnesses map[string]Witness, isAsked func(name string, height uint64) bool,
+) {
+	heights := map[string]uint64{}
+	for _, h := range shown.fitting(c) {
+		if height := c.HeightOf(h.Epoch); h.Epoch+1 < c.FirstEpoch(height+1) && isAsked(h.by, height) {
+			heights[h.by] = height
+		}
+	}
+	shown.lastEpochs = askEach(ctx, heights, func(ctx context.Context, name string, height uint64) *spec.Epoch {
+		return witnesses[name].LastEpoch(ctx, height)
+	})
+}
+
+// lastEpoch is [Witness.LastEpoch] for a server, which gives it only with the whole block.
+func lastEpoch(ctx context.Context, s *upstream.Server, c *spec.Chain, height uint64) *spec.Epoch {
+	a, err := s.History(ctx, c, history.Want{Part: history.Blocks, First: height, End: history.Endless})
+	if err != nil {
+		return nil
+	}
+	b, err := history.ParseBlock(c, a.Records)
+	if err != nil {
+		return nil
+	}
+	return &b.Epochs[len(b.Epochs)-1]
 }
 
 // newestSeal is [Witness.NewestSeals] for a server.
@@ -55,35 +94,45 @@ func newestSeal(ctx context.Context, s *upstream.Server, c *spec.Chain) *history
 	return a
 }
 
-// fitting returns the seals that name a chain's newest committee as the one in office, newest first.
-func (shown sealsShown) fitting(c *spec.Chain) (seals []shownSeal) {
-	for _, name := range slices.Sorted(maps.Keys(shown)) {
-		records, _ := shown[name].Split(c) // which gives none if it fails
-		if len(records) == 0 {
-			continue
-		}
-		seal, err := c.ParseSeal(records[len(records)-1])
-		if err == nil && seal.NextHeader.Committee == c.Newest().ID() {
-			seals = append(seals, shownSeal{seal, name})
+// fitting returns the headers that name a chain's newest committee as the one in office, newest first.
+func (shown shownHeaders) fitting(c *spec.Chain) (headers []shownHeader) {
+	for _, name := range slices.Sorted(maps.Keys(shown.seals)) {
+		if h, ok := shown.newestOf(c, name); ok && h.Committee == c.Newest().ID() {
+			headers = append(headers, h)
 		}
 	}
-	slices.SortStableFunc(seals, func(a, b shownSeal) int { return cmp.Compare(b.NextHeader.Epoch, a.NextHeader.Epoch) })
-	return seals
+	slices.SortStableFunc(headers, func(a, b shownHeader) int { return cmp.Compare(b.Epoch, a.Epoch) })
+	return headers
 }
 
-// firstProved checks seals until one is valid, and returns who has shown that one.
-func firstProved(c *spec.Chain, seals []shownSeal) (by string, found bool) {
-	for _, seal := range seals {
-		if c.CheckSeal(seal.Seal) == nil {
-			return seal.by, true
+func (shown shownHeaders) newestOf(c *spec.Chain, name string) (shownHeader, bool) {
+	if e := shown.lastEpochs[name]; e != nil {
+		return shownHeader{e.Header, e.Certificate, name}, true
+	}
+	records, _ := shown.seals[name].Split(c) // which gives none if it fails
+	if len(records) == 0 {
+		return shownHeader{}, false
+	}
+	seal, err := c.ParseSeal(records[len(records)-1])
+	if err != nil {
+		return shownHeader{}, false
+	}
+	return shownHeader{seal.NextHeader, seal.NextCertificate, name}, true
+}
+
+// firstProved checks headers until one is certified, and returns who has shown that one.
+func firstProved(c *spec.Chain, headers []shownHeader) (by string, found bool) {
+	for _, h := range headers {
+		if c.CheckCertificate(h.Header, h.certificate) == nil {
+			return h.by, true
 		}
 	}
 	return "", false
 }
 
 // weigh returns the lineage that was heard, less its newest handover if more peers deny that than can collude.
-// It fails if a seal contradicts that handover, and nothing shows which of the two is true.
-func (shown sealsShown) weigh(heard *spec.Chain, shownBy string, peers map[string]Witness) (*spec.Chain, error) {
+// It fails if a header contradicts that handover, and nothing shows which of the two is true.
+func (shown shownHeaders) weigh(heard *spec.Chain, shownBy string, peers map[string]Witness) (*spec.Chain, error) {
 	if _, tookOffice := firstProved(heard, shown.fitting(heard)); tookOffice {
 		return heard, nil
 	}
@@ -93,13 +142,13 @@ func (shown sealsShown) weigh(heard *spec.Chain, shownBy string, peers map[strin
 		return nil, err
 	}
 	handover := next.Handover().Header
-	allows := func(s shownSeal) bool { return s.NextHeader.Epoch < handover.Epoch || s.NextHeader == handover }
+	allows := func(h shownHeader) bool { return h.Epoch < handover.Epoch || h.Header == handover }
 	denials := slices.DeleteFunc(shown.fitting(without), allows)
 	deniedBy, denied := firstProved(without, denials)
 	if !denied {
 		return heard, nil
 	}
-	ofPeers := slices.DeleteFunc(denials, func(s shownSeal) bool { _, isPeer := peers[s.by]; return !isPeer })
+	ofPeers := slices.DeleteFunc(denials, func(h shownHeader) bool { _, isPeer := peers[h.by]; return !isPeer })
 	if len(ofPeers) > max(spec.Faults(len(peers)), without.Newest().Faults()) {
 		return without, nil
 	}

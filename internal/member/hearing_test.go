@@ -109,3 +109,47 @@ func TestAClockThatStoodStillDoesNotKeepARetiredCommitteeInOffice(t *testing.T) 
 		}
 	})
 }
+
+// answering has running members' own code answer the calls.
+type answering struct {
+	lineages
+	members map[string]*Services
+}
+
+func (a *answering) Call(_ context.Context, name string, m wire.Message) (wire.Message, error) {
+	if answer := a.members[name].Answer(m); answer != nil {
+		return wire.Parse(wire.Encode(answer))
+	}
+	return nil, errors.New("it gave no answer")
+}
+
+// The others have certified the new block of height 2, and none after it. Their newest seal
+// names only its first epoch. The colluder shows its handover in the hearing, or gives it just before.
+func TestAHandoverThatAResumeReplacedFoolsNoMemberBeforeTheNewBlockIsSealed(t *testing.T) {
+	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
+	hidden := chaintest.New(1, 7, truth.Params)
+	replaced := hidden.Change(2, spec.Changes{Renewals: hidden.Renew(2, 0)})
+	for _, inTheHearing := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			honest, colluder := openAmong(t, truth, allShow(truth)), openAmong(t, truth, allShow(truth))
+			apitest.PutSeal(truth, honest.store, 1)
+			apitest.PutSeal(hidden, colluder.store, 1)
+			peers := &answering{members: map[string]*Services{}}
+			for _, name := range honest.contacts() {
+				peers.members[name] = honest
+			}
+			if inTheHearing {
+				peers.members["member-001"] = colluder
+			}
+			s := openAmong(t, truth, peers)
+			s.Now = func() time.Time { return truth.Due(0) }
+			guarded(t, s)
+			if err := s.fetcher.HearBeforeHandovers([]*spec.Handover{replaced}); err != nil {
+				t.Errorf("one colluder ended it: %v", err)
+			}
+			if err := s.store.PutHandovers(replaced); s.Chain.Newest().Number > 0 {
+				t.Errorf("it took the replaced handover (error: %v)", err)
+			}
+		})
+	}
+}

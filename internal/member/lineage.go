@@ -64,7 +64,8 @@ func (s *Services) hear(hold func(peers map[string]fetch.Witness) error) error {
 			answer, _ := s.callForHistory(ctx, name, history.Seals, store.Span{First: 1, End: history.Endless})
 			return answer
 		}
-		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals}
+		lastEpoch := func(ctx context.Context, height uint64) *spec.Epoch { return s.callForLastEpoch(ctx, name, height) }
+		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals, LastEpoch: lastEpoch}
 	}
 	if err := hold(peers); err != nil {
 		return err
@@ -414,4 +415,29 @@ func (s *Services) callForHandovers(ctx context.Context, name string, after uint
 		page = append(page, h)
 	}
 	return page, nil
+}
+
+// answerWithLastEpoch answers a call for a block, which would be too long. It gives
+// the last header of the newest one and its certificate, which show whether that block hands over.
+func (s *Services) answerWithLastEpoch(want history.Want) wire.Message {
+	block, err := s.store.Tip()
+	if err != nil || len(block) == 0 {
+		return nil
+	}
+	last := block[len(block)-1]
+	records := slices.Concat(last.Header.Bytes(), last.Certificate)
+	return &wire.History{Want: want, First: s.Chain.HeightOf(last.Header.Epoch), Records: records}
+}
+
+// callForLastEpoch returns what [Services.answerWithLastEpoch] gives at another member, unchecked, or nil.
+func (s *Services) callForLastEpoch(ctx context.Context, name string, height uint64) *spec.Epoch {
+	_, records := s.callForHistory(ctx, name, history.Blocks, store.Span{First: height, End: history.Endless})
+	if len(records) == 0 {
+		return nil
+	}
+	header, err := spec.ParseHeader(records[0])
+	if err != nil {
+		return nil
+	}
+	return &spec.Epoch{Header: header, Certificate: records[0][spec.HeaderSize:]}
 }

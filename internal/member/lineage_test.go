@@ -461,21 +461,18 @@ func TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand(t *testing.T)
 	})
 }
 
-// The others have certified the new block of height 2, and none after it.
-// Their newest seal names only its first epoch, and the handover is in the last.
-func TestAHandoverThatAResumeReplacedFoolsNoMemberBeforeTheNewBlockIsSealed(t *testing.T) {
-	if known.Bug(t, "AQ5", "it took the replaced handover") {
+// The others will certify a new block of height 2, and have not yet. The member sees
+// just what it would if member-001 were the first to hold a true handover, which it must take.
+func TestAHandoverThatAResumeWillReplaceFoolsNoMember(t *testing.T) {
+	if known.Bug(t, "AQ5", "it took the handover") {
 		return
 	}
-	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
-	hidden := chaintest.New(1, 7, truth.Params)
-	hidden.Change(2, spec.Changes{Renewals: hidden.Renew(2, 0)})
-	peers := allShow(truth)
-	peers.byName["member-001"], peers.sealed = hidden, map[*chaintest.Network]uint64{truth: 1, hidden: 1}
+	truth, _, peers := replacedHandover()
+	peers.sealed[truth] = 0
 	synctest.Test(t, func(t *testing.T) {
 		s := openAmong(t, truth, peers)
 		if err := s.settleLineage(t.Context()); s.Chain.Newest().Number > 0 {
-			t.Errorf("it took the replaced handover (error: %v)", err)
+			t.Errorf("it took the handover (error: %v)", err)
 		}
 	})
 }

@@ -237,10 +237,14 @@ func (s *Services) Run(ctx context.Context) error {
 
 // Answer answers a stranger's call, or returns nil.
 func (s *Services) Answer(m wire.Message) wire.Message {
-	if want, ok := m.(*wire.WantHistory); ok {
-		return s.answerLeaver(history.Want(*want))
+	want, ok := m.(*wire.WantHistory)
+	switch {
+	case !ok:
+		return s.changes.Answer(m)
+	case want.Part == history.Blocks:
+		return s.answerWithLastEpoch(history.Want(*want))
 	}
-	return s.changes.Answer(m)
+	return s.answerLeaver(history.Want(*want))
 }
 
 // Close lets go of the files. Run must have returned.

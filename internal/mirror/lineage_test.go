@@ -186,6 +186,28 @@ func TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts(t *testing.T) {
 	}
 }
 
+// The honest upstream has the block that replaced the handover's, and none after it.
+func TestAnEmptyMirrorTakesNoHandoverThatAnUnsealedBlockContradicts(t *testing.T) {
+	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 2}
+	truth, hidden := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
+	hidden.Change(3, spec.Changes{Renewals: hidden.Renew(3, 0)})
+	member, stopMember := apitest.Live(truth, truth.RoundsThrough(2))
+	defer stopMember()
+	colluder, stopColluder := apitest.Live(hidden, hidden.RoundsThrough(2))
+	defer stopColluder()
+	var err error
+	for tries := 0; tries < 10 && err == nil; tries++ { // a busy machine may miss the second
+		c := config(t.TempDir(), nil, colluder, member)
+		c.Hash = truth.Hash()
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		err = mirror.Run(ctx, c)
+		cancel()
+	}
+	if !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
 // The honest upstream gives no lineage until the mirror has taken the thieves' history.
 func TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt(t *testing.T) {
 	for _, handOver := range []bool{false, true} {

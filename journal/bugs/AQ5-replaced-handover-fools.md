@@ -1,6 +1,6 @@
 # AQ5: A handover that a resume replaced fools an empty member
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestAHandoverThatAResumeReplacedFoolsNoEmptyMember`, `TestNoMoreThanCanColludeCannotOutvoteAHandover`, `TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts`, `TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand`, and, expected to fail, `TestAHandoverThatAResumeReplacedFoolsNoMemberBeforeTheNewBlockIsSealed`
+**State:** fixed in part. **Found by:** a review. **Test:** `TestAHandoverThatAResumeReplacedFoolsNoEmptyMember`, `TestNoMoreThanCanColludeCannotOutvoteAHandover`, `TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts`, `TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand`, `TestAHandoverThatAResumeReplacedFoolsNoMemberBeforeTheNewBlockIsSealed`, `TestAnEmptyMirrorTakesNoHandoverThatAnUnsealedBlockContradicts`, and, expected to fail, `TestAHandoverThatAResumeWillReplaceFoolsNoMember`
 
 **How it showed.** In a test, six prompt peers showed no handover, and one showed a certified one. The empty member took it. The test plays no `resume`, but gives the answers that would follow one.
 A mirror did the same.
@@ -19,15 +19,20 @@ the old one retires only once that has certified a block, and that of a replaced
 - If fewer do, or the server is a mirror or `restore`, whose sources may all lie but one, nothing shows which is true. It stores nothing, and ends with an error that names both sources.
 - The newest valid seal is also checked on the server's own chain, which then refuses any handover that it contradicts. So a colluder gains nothing by waiting until the hearing is over.
 - A member holds such a hearing before any valid handover that it is given, whether or not its blocks have run out (`fetch.Fetcher.HearBeforeHandovers`).
+- The newest seal names only the first epoch of the newest block, and a handover is in the last. So a source that may hold another block at the handover's height is also asked for that block's last header, which then counts like a seal.
+  A member gives it in a call for a block, and a server with the whole block.
 
-**Cost.** No format has changed. A hearing takes one more call to each peer, and two more requests to each server. A source that answers for its lineage and then hangs adds a second.
+**Cost.** A call for a block now has an answer. A source that hangs on that question adds a second at a handover. A hearing takes one more call to each peer, and two more requests to each server. A source that answers for its lineage and then hangs adds a second.
 Whoever holds a replaced handover keeps an empty mirror that lists it from starting, until the operator leaves it out, as a thief does in [J9](J9-empty-mirror-first-lineage.md).
 The same goes for a member if the true chain has since had a handover of its own. The load of these calls was not measured at 120 members.
 
-**What it does not reach.** An honest source must show, within its second, the seal of the block that replaced the handover's, or a later one. That seal exists one height after the resume.
+**What no server can do.** An honest source must show, within its second, the block that replaced the handover's, or a later seal. Before that block is certified, take two worlds.
+In one, the members have lost their records and will resume. In the other, the source that shows the handover is honest, and only the first to hold it. The server receives the same bytes in both, since a resume leaves no certificate.
+It must take the handover in the second world, or the new committee's members would never get their seats, and the members could certify a second block at that height ([F4](F4-resume-ignores-the-lineage.md)).
+So it takes it in the first, which the last test shows. Honest sources that are down or slow look the same, as in [J9](J9-empty-mirror-first-lineage.md).
 And if the hidden committee has certified a block too, the chain has forked over several heights, which is [M1](M1-old-disk-fork.md).
 
-**Run.** The first four tests fail without the fix. No resume was played on real processes for it.
+**Run.** All but the last test fail without the fix. No resume was played on real processes for it.
 
 A tester had copies of five real members certify such a handover. An empty member beside five honest peers and its holder left it out in five runs of five.
 Before members with blocks in hand held a hearing, one that was restarted took it in two runs of two, once with the honest peers 50 ms away. The one that was watched served no more rounds once its blocks had run out, and a restart did not cure it.
