@@ -88,6 +88,8 @@ type Fetcher struct {
 	waitBegan atomic.Pointer[time.Time] // nil until [Fetcher.Behind] is called
 	copied    atomic.Int32              // counts the servers whose newest state [Fetcher.Follow] has copied
 
+	waitingHandovers atomic.Int32 // counts the answers with a valid new handover that wait for a hearing
+
 	urgentWrites, pastWrites [history.Parts]sync.Mutex
 
 	mu      sync.Mutex // guards what follows
@@ -268,7 +270,7 @@ func (f *Fetcher) save(ctx context.Context, r *request, a *history.Answer) error
 		return err
 	}
 	if part := r.want.Part; part == history.Blocks || (part == history.Seals && r.want.End > f.Store.Head().Sealed+1) {
-		if err := f.HearAnew(false); err != nil {
+		if err := f.hearBeforeAnswer(a); err != nil {
 			return err
 		}
 	}

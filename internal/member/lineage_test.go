@@ -267,9 +267,6 @@ func TestARunningMemberHearsItsPeersBeforeItTakesABlock(t *testing.T) {
 
 // By its clock, which stood still with its machine, the member's blocks have not run out.
 func TestAMemberThatWakesWithItsClockUnmovedHearsItsPeers(t *testing.T) {
-	if known.Bug(t, "FO2", "it stored a forged block") {
-		return
-	}
 	offerForgedBlock(t, -time.Second)
 }
 
@@ -453,9 +450,6 @@ func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
 
 // The member has been away since before the handover's height, but not for so long that its blocks have run out.
 func TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand(t *testing.T) {
-	if known.Bug(t, "AQ5", "it took the replaced handover") {
-		return
-	}
 	truth, _, peers := replacedHandover()
 	synctest.Test(t, func(t *testing.T) {
 		s := openAmong(t, truth, peers)
@@ -463,6 +457,22 @@ func TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand(t *testing.T)
 		guarded(t, s)
 		if err := s.compareLineage(t.Context(), "member-001"); s.Chain.Newest().Number > 0 {
 			t.Errorf("it took the replaced handover (error: %v)", err)
+		}
+	})
+}
+
+// The others will certify a new block of height 2, and have not yet. The member sees
+// just what it would if member-001 were the first to hold a true handover, which it must take.
+func TestAHandoverThatAResumeWillReplaceFoolsNoMember(t *testing.T) {
+	if known.Bug(t, "AQ5", "it took the handover") {
+		return
+	}
+	truth, _, peers := replacedHandover()
+	peers.sealed[truth] = 0
+	synctest.Test(t, func(t *testing.T) {
+		s := openAmong(t, truth, peers)
+		if err := s.settleLineage(t.Context()); s.Chain.Newest().Number > 0 {
+			t.Errorf("it took the handover (error: %v)", err)
 		}
 	})
 }
