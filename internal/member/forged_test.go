@@ -151,9 +151,13 @@ func TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied(t *testing.T) {
 func TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt(t *testing.T) {
 	t.Parallel()
 	truth, fork := twoHistories()
-	honest, thief, e := showLineage(t, truth), showLineage(t, fork), newEmptied(t, truth)
-	answerWith := func(address string) {
-		for i := range 7 {
+	var honest, thieves []string
+	for range 7 {
+		honest, thieves = append(honest, showLineage(t, truth)), append(thieves, showLineage(t, fork))
+	}
+	e := newEmptied(t, truth)
+	answerWith := func(addresses []string) {
+		for i, address := range addresses {
 			e.addresses.Store(fmt.Sprintf("member-%03d", i), address)
 		}
 	}
@@ -163,7 +167,7 @@ func TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt(t *testing.T) {
 	ended := make(chan error, 1)
 	go func() { ended <- e.run(ctx, time.Minute) }()
 	apitest.Eventually(t, "it has started", e.dialled.Load)
-	answerWith(thief)
+	answerWith(thieves)
 	apitest.Eventually(t, "it took the fork", e.holdsAHandover)
 	e.early.Store(false) // only now, so that it cannot have seen its blocks run out at its start
 	answerWith(honest)

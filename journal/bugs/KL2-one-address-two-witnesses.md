@@ -22,4 +22,5 @@ In the other they show a forgery. Signed answers would not tell the two apart. T
 A higher count was tried for KK1, and kept true leavers from erasing their keys. Only the operator knows which names have left, so take them off the list.
 
 **What was run.** The first three tests fail without the fix. The third makes real calls over TCP. The tester's case was not played again on real processes.
-One older test gave three honest peers one listener, and now gives each its own (`TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied`).
+Two older tests gave several peers one listener, and now give each its own (`TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied`, `TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt`).
+A first version took all the lab's pipes for one machine, and `handover-wipe` failed on an erasure. Only TCP addresses are compared now, and it passed.
