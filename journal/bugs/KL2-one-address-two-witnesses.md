@@ -23,4 +23,5 @@ A higher count was tried for KK1, and kept true leavers from erasing their keys.
 
 **What was run.** The first three tests fail without the fix. The third makes real calls over TCP. The tester's case was not played again on real processes.
 Two older tests gave several peers one listener, and now give each its own (`TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied`, `TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt`).
-A first version took all the lab's pipes for one machine, and `handover-wipe` failed on an erasure. Only TCP addresses are compared now, and it passed.
+A first version took all the lab's pipes for one machine, and `handover-wipe` failed on an erasure. Only TCP addresses are compared now.
+In the next run all 8 sets of old keys were erased in time, but the scenario failed on late rounds, from the minutes in which it shared two full cores with another cluster.
