@@ -428,12 +428,19 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [SE1](bugs/SE1-absent-upstream-ends-a-mirror.md) | One upstream that was down can end a mirror that is up to date | open | a tester |
 | [SE2](bugs/SE2-own-answer-outnumbers.md) | With a short list of peers, a fooled member's own answer kept it on the forgery | fixed | a tester |
 | [KL1](bugs/KL1-short-list-confirms-a-removal.md) | With a short list of peers, f colluders had true keys erased | fixed | a tester |
-| [KL2](bugs/KL2-one-address-two-witnesses.md) | One address under two names counts as two witnesses | open | a tester |
+| [KL2](bugs/KL2-one-address-two-witnesses.md) | One address under two names counts as two witnesses | fixed in part | a tester |
+| [UK1](bugs/UK1-heard-out-list-confirms.md) | A short list that was heard out confirmed a forged removal | fixed | a review |
+| [UK2](bugs/UK2-peers-behind-confirm.md) | Peers that were behind confirmed a forged removal | fixed | a review |
+| [UK3](bugs/UK3-damage-lifts-a-doubt.md) | A damaged disk lifted the doubt that keeps keys | fixed | a review |
+| [UK4](bugs/UK4-restarted-leaver-forgets.md) | A restarted leaver left before it had handed on a round | fixed | a review |
+| [UK5](bugs/UK5-resume-outlives-its-cancelling.md) | A resume that could not be cancelled lost its lock all the same | fixed | a review |
+| [UK6](bugs/UK6-audit-misses-a-high-file.md) | An audit passed a folder with a forged opening in a file of a huge number | fixed | a review |
 | [FL3](bugs/FL3-deadline-in-a-hearing.md) | A member whose deadline passed during a hearing ended with an error | fixed | CI |
 | [L18](bugs/L18-worst-order-needs-luck.md) | The scenario worst-order failed when its attacker was unlucky | fixed | CI |
 | [UB1](bugs/UB1-one-host-many-mirrors.md) | One paused mirror failed reads at others behind its host | fixed | a tester |
 | [UH1](bugs/UH1-frozen-clock-keeps-a-committee-in-office.md) | A clock that had stood still kept a retired committee in office | fixed | a review |
 | [UB2](bugs/UB2-second-box-ignored.md) | The page vouched for a list that it had not read | fixed | a tester |
+| [UH1](bugs/UH1-frozen-clock-keeps-a-committee-in-office.md) | A clock that had stood still kept a retired committee in office | fixed | a review |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

@@ -23,7 +23,10 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-var errNoLineage = errors.New("the call brought no lineage")
+var (
+	errNoLineage = errors.New("the call brought no lineage")
+	errBehind    = errors.New("the peer lacks a handover")
+)
 
 const (
 	lookAtClockEvery = 500 * time.Millisecond
@@ -45,9 +48,10 @@ func (s *Services) settleLineage(ctx context.Context) error {
 	if !s.hasRunOut(s.store.Head().Certified) {
 		return nil
 	}
-	return s.hear(func(peers map[string]fetch.Witness) error {
+	return s.hear(func(peers map[string]fetch.Witness, agreeing func() int) error {
 		return s.fetcher.SettleLineage(ctx, peers, func(unheard []string, _ uint64) error {
-			if s.canDoWithout(len(unheard), len(peers)) {
+			servers := slices.DeleteFunc(slices.Clone(unheard), func(name string) bool { return peers[name].Lineage != nil })
+			if s.canDoWithout(len(peers)-agreeing()+len(servers), len(peers)) {
 				return nil
 			}
 			return s.doubt()
@@ -56,18 +60,39 @@ func (s *Services) settleLineage(ctx context.Context) error {
 }
 
 // hear holds a hearing of everybody in the list. They are called, since thieves of their keys could take over links.
-func (s *Services) hear(hold func(peers map[string]fetch.Witness) error) error {
+// Once they have answered, agreeing counts the machines that have shown all that was heard.
+func (s *Services) hear(hold func(peers map[string]fetch.Witness, agreeing func() int) error) error {
 	began, known := time.Now(), s.Chain.Newest().Number
 	peers := map[string]fetch.Witness{}
-	for _, name := range s.contacts() {
+	names := s.contacts()
+	var showedSeals sync.Map // by machine
+	var progress sync.Map    // by name, what tells whether that peer has shown all that was heard
+	for _, name := range names {
 		newestSeals := func(ctx context.Context) *history.Answer {
 			answer, _ := s.callForHistory(ctx, name, history.Seals, store.Span{First: 1, End: history.Endless})
+			if answer == nil {
+				return nil
+			}
+			if _, again := showedSeals.LoadOrStore(s.machines.of(name), true); again {
+				return nil
+			}
 			return answer
 		}
+		lineage := func(ctx context.Context, heard *spec.Chain, keep func(*spec.Lineage) error) error {
+			shown, err := s.readLineage(ctx, name, known, heard, keep)
+			progress.Store(name, func() bool { return err == nil && shown == heard.Newest().Number })
+			return err
+		}
 		lastEpoch := func(ctx context.Context, height uint64) *spec.Epoch { return s.callForLastEpoch(ctx, name, height) }
-		peers[name] = fetch.Witness{Lineage: s.lineageOf(name, known), NewestSeals: newestSeals, LastEpoch: lastEpoch}
+		peers[name] = fetch.Witness{Lineage: lineage, NewestSeals: newestSeals, LastEpoch: lastEpoch}
 	}
-	if err := hold(peers); err != nil {
+	agreeing := func() int {
+		return s.machines.count(slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+			showedAll, asked := progress.Load(name)
+			return !asked || !showedAll.(func() bool)()
+		}))
+	}
+	if err := hold(peers, agreeing); err != nil {
 		return err
 	}
 	s.heardAt.Store(&began)
@@ -83,7 +108,7 @@ func (s *Services) newHearings(ctx context.Context) func(handover bool) error {
 			hearings, hold = &forHandovers, s.fetcher.SettleLineage
 		}
 		return hearings.Run(func() error {
-			return s.hear(func(peers map[string]fetch.Witness) error { return hold(ctx, peers, nil) })
+			return s.hear(func(peers map[string]fetch.Witness, _ func() int) error { return hold(ctx, peers, nil) })
 		})
 	}
 }
@@ -229,11 +254,25 @@ func (s *Services) pathsOf(m mark) []string {
 	return []string{filepath.Join(s.Dir, string(m)), filepath.Join(s.pending("blocks"), string(m))}
 }
 
+// setMark bears damage in one place, but not in both, since the member would then go on as if nothing were amiss.
 func (s *Services) setMark(m mark) (err error) {
+	var failures []error
 	for _, path := range s.pathsOf(m) {
-		err = errors.Join(err, durable.UnlessDamage(durable.Replace(path, nil, 0o644)))
+		failure := durable.Replace(path, nil, 0o644)
+		failures, err = append(failures, failure), errors.Join(err, durable.UnlessDamage(failure))
+	}
+	if !slices.Contains(failures, nil) {
+		return errors.Join(failures...)
 	}
 	return err
+}
+
+// mayBeInDoubt takes a mark that cannot be looked up for one that is there.
+func (s *Services) mayBeInDoubt() bool {
+	return slices.ContainsFunc(s.pathsOf(unconfirmed), func(path string) bool {
+		_, err := os.Stat(path)
+		return !errors.Is(err, os.ErrNotExist)
+	})
 }
 
 func (s *Services) hasMark(m mark) bool {
@@ -268,37 +307,46 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	names := s.contacts()
-	outcomes, laterOutcomes := make(chan error, len(names)), make(chan error, len(names))
+	type outcome struct {
+		name string
+		err  error
+	}
+	outcomes, laterOutcomes := make(chan outcome, len(names)), make(chan outcome, len(names))
 	for _, name := range names {
 		calls.Go(func() {
 			err := s.compareLineage(ctx, name)
-			outcomes <- err
+			outcomes <- outcome{name, err}
 			if err == nil {
-				laterOutcomes <- s.compareAtEachDoubt(ctx, name, raised)
+				laterOutcomes <- outcome{name, s.compareAtEachDoubt(ctx, name, raised)}
 			}
 		})
 	}
-	unheard, contradicting := len(names), 0
+	var agreeing, contradicting []string
 	for awaited := len(names); awaited > 0; {
-		var err error
+		var o outcome
 		select {
-		case err = <-outcomes:
+		case o = <-outcomes:
 			awaited--
-			if err == nil || errors.Is(err, spec.ErrConflict) {
-				unheard--
+			if o.err == nil {
+				agreeing = append(agreeing, o.name)
 			}
-		case err = <-laterOutcomes:
+		case o = <-laterOutcomes:
 		}
 		switch {
-		case errors.As(err, new(history.StoreError)):
-			return err
-		case errors.Is(err, spec.ErrConflict):
-			contradicting++
+		case errors.As(o.err, new(history.StoreError)):
+			return o.err
+		case errors.Is(o.err, spec.ErrConflict):
+			agreeing = slices.DeleteFunc(agreeing, func(name string) bool { return name == o.name })
+			contradicting = append(contradicting, o.name)
+			if s.machines.count(contradicting) > s.bearable(names, o.err) {
+				return errors.Join(s.contradiction(), s.setMark(contradicted))
+			}
 		}
-		if errors.Is(err, spec.ErrConflict) && contradicting > s.bearable(names, err) {
-			return errors.Join(s.contradiction(), s.setMark(contradicted))
-		}
-		if s.canDoWithout(contradicting+unheard, len(names)) || unheard == 0 {
+		allHeard := len(agreeing)+len(contradicting) == len(names)
+		agree := s.machines.count(agreeing)
+		// Once all are heard, those who agree must still suffice as witnesses. A list need not name the member itself.
+		suffice := agree+s.countOthers(names)+1-len(names) >= witnessesNeeded(s.Chain, len(names))
+		if s.canDoWithout(len(names)-agree, len(names)) || (allHeard && suffice) {
 			s.dropDoubts(raised)
 			break
 		}
@@ -339,7 +387,8 @@ func (s *Services) countOthers(listed []string) int {
 	return len(listed) - 1
 }
 
-// compareLineage calls a member until it has shown a lineage, or ctx ends. It returns how the last try went.
+// compareLineage calls a member until it has shown this one's whole lineage or another, or ctx ends.
+// It returns how the last try went. One that is behind cannot tell a forged handover from a true one.
 func (s *Services) compareLineage(ctx context.Context, name string) error {
 	keep := func(l *spec.Lineage) error {
 		if slices.ContainsFunc(l.Handovers, func(h *spec.Handover) bool { return !s.Chain.Knows(h) }) {
@@ -351,7 +400,10 @@ func (s *Services) compareLineage(ctx context.Context, name string) error {
 	}
 	backoff := delay.Backoff{Min: time.Second, Max: 5 * time.Second}
 	for {
-		err := s.lineageOf(name, 0)(ctx, s.Chain, keep)
+		shown, err := s.readLineage(ctx, name, 0, s.Chain, keep)
+		if err == nil && shown < s.Chain.Newest().Number {
+			err = errBehind
+		}
 		isFinal := err == nil || errors.Is(err, spec.ErrConflict) || errors.As(err, new(history.StoreError))
 		if isFinal || !delay.Sleep(ctx, backoff.Next()) {
 			return err
@@ -370,33 +422,34 @@ func (s *Services) compareAtEachDoubt(ctx context.Context, name string, compared
 	return err
 }
 
-// lineageOf reads a member's handovers after a committee, by calls. It asks for the newest known one again, which shows
-// whether that member agrees with all before. Only if it does not, is it asked for what others have given.
-func (s *Services) lineageOf(name string, committee uint64) fetch.LineageReader {
-	return func(ctx context.Context, heard *spec.Chain, keep func(*spec.Lineage) error) error {
-		agreed, skips := committee, true
-		for {
-			after := agreed
-			if skips {
-				after = max(agreed+1, heard.Newest().Number) - 1
-			}
-			page, err := s.callForHandovers(ctx, name, after)
-			if err != nil {
-				return err
-			}
-			fits := len(page) > 0 && page[0].Header.Committee == heard.Committee(after).ID()
-			if !fits && after == agreed {
-				return nil
-			}
-			if !fits {
-				skips = false
-				continue
-			}
-			if err := keep(&spec.Lineage{Handovers: page}); err != nil {
-				return err
-			}
-			agreed = min(after+uint64(len(page)), heard.Newest().Number) // a liar may repeat handovers
+// readLineage reads a member's handovers after a committee, by calls, and returns the newest committee that it has
+// shown. It asks for the newest known one again, which shows whether that member agrees with all before.
+// Only if it does not, is it asked for what others have given.
+func (s *Services) readLineage(
+	ctx context.Context, name string, committee uint64, heard *spec.Chain, keep func(*spec.Lineage) error,
+) (shown uint64, err error) {
+	agreed, skips := committee, true
+	for {
+		after := agreed
+		if skips {
+			after = max(agreed+1, heard.Newest().Number) - 1
 		}
+		page, err := s.callForHandovers(ctx, name, after)
+		if err != nil {
+			return agreed, err
+		}
+		fits := len(page) > 0 && page[0].Header.Committee == heard.Committee(after).ID()
+		if !fits && after == agreed {
+			return agreed, nil
+		}
+		if !fits {
+			skips = false
+			continue
+		}
+		if err := keep(&spec.Lineage{Handovers: page}); err != nil {
+			return agreed, err
+		}
+		agreed = min(after+uint64(len(page)), heard.Newest().Number) // a liar may repeat handovers
 	}
 }
 

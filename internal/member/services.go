@@ -85,6 +85,7 @@ type Services struct {
 	heardAt  atomic.Pointer[time.Time] // when a hearing began that has since ended well; nil before the first
 
 	seeksWitnesses atomic.Bool // calls for the witnesses of a handover are under way
+	machines       machines    // behind the names that were called
 
 	// handsOnUntil is the round until which a leaver keeps its keys, and the links of handsOnIn. See [handOnFor].
 	handsOnUntil atomic.Uint64
@@ -181,6 +182,7 @@ func (s *Services) build() error {
 		s.out, s.Deliver = s.Links(s.out, s.Deliver)
 	}
 	head := s.store.Head()
+	s.resumeHandingOn(head)
 	s.evidence = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
 	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir)}

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -25,7 +24,7 @@ func (s *Services) isKept(set keys.Set) bool { return s.isSpent(set) && s.awaits
 // of it may ever answer to confirm the whole lineage.
 func (s *Services) awaitsWitnesses(set keys.Set) bool {
 	retired := s.lastCommitteeOf(set)
-	if retired == nil || retired == s.Chain.Newest() || !s.hasMark(unconfirmed) {
+	if retired == nil || retired == s.Chain.Newest() || !s.mayBeInDoubt() {
 		return false
 	}
 	noted, _ := os.ReadFile(s.witnessedPath()) // if it is lost, the member only asks again
@@ -66,18 +65,27 @@ func (s *Services) hearWitnesses(ctx context.Context, retired *spec.Committee) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	names := s.contacts()
-	needed := int64(witnessesNeeded(s.Chain, len(names)))
-	var shown atomic.Int64
+	needed := witnessesNeeded(s.Chain, len(names))
+	var mu sync.Mutex
+	var shownBy []string
+	witnessed := false
 	var calls sync.WaitGroup
 	for _, name := range names {
 		calls.Go(func() {
-			if s.awaitWitness(ctx, name, retired) && shown.Add(1) == needed {
+			if !s.awaitWitness(ctx, name, retired) {
+				return
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			shownBy = append(shownBy, name)
+			if s.machines.count(shownBy) >= needed {
+				witnessed = true
 				stop()
 			}
 		})
 	}
 	calls.Wait()
-	if shown.Load() < needed {
+	if !witnessed {
 		return
 	}
 	id := s.Chain.Committee(retired.Number + 1).ID()
@@ -99,7 +107,7 @@ func witnessesNeeded(chain *spec.Chain, listed int) int {
 // awaitWitness calls a peer until it shows the handover that this member holds. One that is behind shows nothing.
 func (s *Services) awaitWitness(ctx context.Context, name string, retired *spec.Committee) bool {
 	backoff := delay.Backoff{Min: time.Second, Max: 5 * time.Second}
-	for s.hasMark(unconfirmed) {
+	for s.mayBeInDoubt() {
 		page, _ := s.callForHandovers(ctx, name, retired.Number)
 		if len(page) > 0 && page[0].Header.Committee == retired.ID() && s.Chain.Knows(page[0]) {
 			return true

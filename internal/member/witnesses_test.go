@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"testing/synctest"
@@ -94,6 +96,8 @@ func erasesAmong(t *testing.T, listed []string, absent ...string) (erases bool) 
 		}
 		s := openAmong(t, fork, peers)
 		s.Contacts = func() []string { return listed }
+		s.machines.note("member-006", itself)
+		s.machines.note("leaver", itself)
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		chaintest.Must(0, s.settleLineage(ctx))
@@ -118,12 +122,52 @@ func TestAShortListOfPeersDoesNotLetColludersConfirmARemoval(t *testing.T) {
 
 // The list still names a leaver, whose address is now the member's own. So the member answers under both names.
 func TestAMemberThatIsListedTwiceIsNoWitnessForItself(t *testing.T) {
-	if known.Bug(t, "KL2", "two colluders had its keys erased") {
-		return
-	}
 	if erasesAmong(t, append(listOf(7)(), "leaver"), "member-002", "member-003", "member-004", "member-005") {
 		t.Error("two colluders had its keys erased")
 	}
+	if erasesAmong(t, []string{"leaver", "member-000", "member-001", "member-002", "member-006"}, "member-002") {
+		t.Error("with a short list, two colluders had its keys erased")
+	}
+	if !erasesAmong(t, append(listOf(7)(), "leaver"), "member-003", "member-004", "member-005") {
+		t.Error("it keeps its keys, though three others show their removal")
+	}
+}
+
+// Beside two colluders, a third machine shows the forgery. It stands at a leaver's address, or has been fooled too.
+// The member sees just what a true leaver would whose list has three others left, and that one must erase its keys.
+func TestAThirdListedMachineDoesNotHelpTwoColludersToEraseKeys(t *testing.T) {
+	if known.Bug(t, "KL2", "they had its keys erased") {
+		return
+	}
+	if erasesAmong(t, append(listOf(7)(), "stranger"), "member-002", "member-003", "member-004", "member-005") {
+		t.Error("they had its keys erased")
+	}
+}
+
+// Two colluders answer under three names. They show a fork, or the seals of a chain that lacks a true handover.
+func TestAColluderThatIsListedTwiceHasOneSay(t *testing.T) {
+	truth, fork := removing("member-005"), removing("member-004")
+	without := chaintest.New(1, 7, truth.Params)
+	open := func(t *testing.T, shown *chaintest.Network) *Services {
+		peers := allShow(truth)
+		peers.byName["member-000"], peers.byName["member-001"], peers.byName["leaver"] = shown, shown, shown
+		peers.sealed = map[*chaintest.Network]uint64{without: 9, truth: 1}
+		s := openAmong(t, truth, peers)
+		s.Contacts = func() []string { return append(listOf(7)(), "leaver") }
+		s.machines.note("member-000", "192.0.2.1:7400")
+		s.machines.note("leaver", "192.0.2.1:7400")
+		return s
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, fork)
+		chaintest.Must(0, errors.Join(s.store.PutHandovers(truth.Handovers(1)...), s.doubt()))
+		if err := s.confirmLineage(t.Context()); err != nil {
+			t.Errorf("they ended it: %v", err)
+		}
+		if err := open(t, without).settleLineage(t.Context()); !errors.Is(err, spec.ErrConflict) {
+			t.Errorf("they outvoted a handover (error: %v)", err)
+		}
+	})
 }
 
 // The witnesses have left by the time that the member loses its data. What they showed covers no other handover.
@@ -179,4 +223,67 @@ func (o *outgrown) Call(ctx context.Context, name string, m wire.Message) (wire.
 		return o.lineages.Call(ctx, name, m)
 	}
 	return o.later.Call(ctx, name, m)
+}
+
+// erasesBeside reports whether a member erases its keys, when two colluders show their
+// removal, and the rest of its list another chain. The list names the member itself.
+func erasesBeside(t *testing.T, rest *chaintest.Network, listed []string, answeringFrom time.Duration) (erases bool) {
+	fork := removing("member-006")
+	synctest.Test(t, func(t *testing.T) {
+		first, later := &lineages{byName: map[string]*chaintest.Network{}}, allShow(rest)
+		for _, name := range []string{"member-000", "member-001", "member-006"} {
+			first.byName[name], later.byName[name] = fork, fork
+		}
+		s := openAmong(t, fork, &outgrown{first, later, time.Now().Add(answeringFrom)})
+		s.Contacts = func() []string { return listed }
+		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+		defer stop()
+		chaintest.Must(0, s.settleLineage(ctx))
+		spendKeys(s, fork)
+		chaintest.Must(0, s.confirmLineage(ctx))
+		erases = s.mayErase(s.roster.Sets()[0])
+	})
+	return erases
+}
+
+// The one honest peer of a list of four misses the hearing. Its word is then too little to end the member.
+func TestAListThatIsHeardOutDoesNotLetColludersConfirmARemoval(t *testing.T) {
+	if erasesBeside(t, removing("member-005"), append(listOf(3)(), "member-006"), 5*time.Second) {
+		t.Error("two colluders had its keys erased")
+	}
+}
+
+// The honest peers know of no handover yet. They answer in the hearing, or only in the comparison.
+func TestPeersThatAreBehindDoNotConfirmARemoval(t *testing.T) {
+	behind := chaintest.New(1, 7, removing("member-006").Params)
+	for _, answeringFrom := range []time.Duration{0, 5 * time.Second} {
+		if erasesBeside(t, behind, listOf(7)(), answeringFrom) {
+			t.Errorf("with their answers from %v on, two colluders had its keys erased", answeringFrom)
+		}
+	}
+}
+
+// A file stands where the folder of each mark should be, so that no mark can be written or looked up.
+func TestDamageToTheMarksLiftsNoDoubt(t *testing.T) {
+	held := removing("member-006")
+	synctest.Test(t, func(t *testing.T) {
+		s := openAmong(t, held, allShow(held))
+		chaintest.Must(0, errors.Join(s.doubt(), s.store.PutHandovers(held.Handovers(1)...)))
+		spendKeys(s, held)
+		for _, path := range s.pathsOf(unconfirmed) {
+			folder := filepath.Dir(path)
+			chaintest.Must(0, errors.Join(os.Rename(folder, folder+".aside"), os.WriteFile(folder, nil, 0o600)))
+		}
+		if s.mayErase(s.roster.Sets()[0]) {
+			t.Error("it would erase its keys, since it cannot see the marks")
+		}
+		if s.doubt() == nil {
+			t.Error("it goes on, though it could not note a doubt")
+		}
+		var g errgroup.Group
+		s.callForWitnesses(t.Context(), &g)
+		if err := g.Wait(); err != nil || !s.mayErase(s.roster.Sets()[0]) {
+			t.Errorf("it keeps its keys, though all show their removal (error: %v)", err)
+		}
+	})
 }
