@@ -382,6 +382,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
 | [QA5](bugs/QA5-look-ups-fail-old-shares.md) | In a halt, refused look-ups of a draw made reads of old shares fail | fixed | a review |
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
+| [UF1](bugs/UF1-seal-wasted-before-the-committee.md) | A TypeScript client that lacked its given committee let a forged round of the past through | fixed | a developer |
 | [FL1](bugs/FL1-dialled-for-a-seal-just-given.md) | A new Go client dialled a mirror for a seal that the mirror had just given | fixed | CI |
 | [FL2](bugs/FL2-news-of-a-handover-delays-a-round.md) | A hanging mirror can delay a round by most of a second at a handover | fixed in part | a tester |
 | [PA1](bugs/PA1-old-rounds-cover-a-server.md) | A client that had been idle for hours missed a handover, and gave a forged round of the past | fixed | a developer |

@@ -204,6 +204,16 @@ describe("a client", () => {
     }
   });
 
+  // No seal can be verified until the lineage has come, so one that came sooner would be wasted.
+  test("gives no such round though it lacked the given committee when it began to wait", async () => {
+    const stream = `retry: 1000\n\ndata: ${rewritten["/v1/rounds/1"].trim()}\n\n`;
+    const liar = { lineage: handovers, own: { ...rewritten, "/v1/stream": stream }, before: () => sleep(50) };
+    const net = network(liar, { lineage: handovers, before: () => sleep(50) });
+    net.clock.now = +knowing(0).due(1);
+    const client = net.client(1, { committee: knowing(2).progress.committee });
+    await assert.rejects(client.watch().next(), { code: "conflict" });
+  });
+
   /** What a server gives that holds the first block with other certificates. */
   function swapped() {
     const other = input("seal", "other pinned certificates of the same headers");

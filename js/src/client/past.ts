@@ -135,6 +135,7 @@ export class Past {
 
   /** Holds an answer to its block's comparison, and returns that, unless the block needs none. */
   async #confirm(round: number, answer: Facts, signal?: AbortSignal): Promise<Comparison | undefined> {
+    this.chain.lineage.throwIfLacksRequired();
     const comparison = this.#compare(round);
     if (!comparison) return undefined;
     this.#prove(comparison, answer);
@@ -186,6 +187,8 @@ export class Past {
    */
   #compare(round: number, margin = 0): Comparison | undefined {
     if (this.#lines.length === 1 || retirementOf(this.chain, round) === Infinity) return undefined;
+    // No seal can be verified yet, so an honest server would spend its chance for nothing.
+    if (this.chain.lineage.lacksRequired) return undefined;
     const comparison = this.#comparisonOf(this.#blockOf(round));
     comparison.chances.forEach((chance, mirror) => {
       if (!isDue(chance, margin)) return;
