@@ -34,6 +34,7 @@ var errPending = errors.New("not registered yet")
 // A server can hide a claim by answering from its older blocks. So a stamp that is not final is
 // returned only after every server was asked, and is the one that reaches furthest. If its round
 // Through is already due, then they are all behind or lying, and the draw may have been held.
+// If this client was too busy to ask one of them, Stamp fails with [ErrUnavailable] in place of such a stamp.
 func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, error) {
 	var mu sync.Mutex
 	var furthest *beacon.Stamp
@@ -75,6 +76,8 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		}})
 	if !errors.Is(err, errPending) || ctx.Err() != nil {
 		return final, err
+	} else if errors.Is(err, errQueued) { // the server that was not asked may be the only honest one
+		return nil, fmt.Errorf("cannot get the draw %v: %w", id, errQueued)
 	}
 	if err := c.verdictOn(ctx, noRound); err != nil {
 		return nil, fmt.Errorf("cannot get the draw %v: %w", id, err)
@@ -101,7 +104,7 @@ func (c *Client) fetchInLine(ctx context.Context, server, path string, limit int
 	held, _ := c.lookUpLines.LoadOrStore(server, &lookUpLine{places: make(chan struct{}, mostLookUps)})
 	line := held.(*lookUpLine)
 	for {
-		before := line.answers.Load()
+		before, since := line.answers.Load(), time.Now()
 		expired, stop := c.clock.after(timeout)
 		select {
 		case line.places <- struct{}{}:
@@ -116,9 +119,12 @@ func (c *Client) fetchInLine(ctx context.Context, server, path string, limit int
 			stop()
 			return nil, unavailable(ctx.Err())
 		case <-expired:
-			if line.answers.Load() == before {
-				return nil, unavailable(context.DeadlineExceeded)
+			if line.answers.Load() != before {
+				continue
+			} else if c.pool.hasAnswered(server, since) { // the look-ups in front may be waiting behind other reads
+				return nil, errQueued
 			}
+			return nil, unavailable(context.DeadlineExceeded)
 		}
 	}
 }

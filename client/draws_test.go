@@ -130,6 +130,47 @@ func TestABurstOfLookUpsDoesNotCrowdItselfOutOfTheGoodServer(t *testing.T) {
 	}
 }
 
+func TestADrawIsNotPendingIfItsLookUpNeverReachedAServer(t *testing.T) {
+	repeat(t, 4, lookUpInAFullQueue) // since the look-ups may be lucky, and get a connection
+}
+
+// The good server is far away, and reads of rounds fill the client's queue for it. The other hides the claim.
+// Eight look-ups wait in that queue, and the rest wait for those.
+func lookUpInAFullQueue(t *testing.T) {
+	_, id := claimOn(registrar(), "lotto", registrar().Due(1))
+	stampingOr := func(through uint64, rest server) server {
+		return func(r *http.Request) (*http.Response, error) {
+			if strings.Contains(r.URL.Path, "/draws/") || isLineage(r) {
+				return stamping("lotto", through)(r)
+			}
+			return rest(r)
+		}
+	}
+	onFakeClock(t, func(t *testing.T) {
+		advanceTo(5000)
+		good := slow(time.Second, stampingOr(5, always(http.StatusServiceUnavailable, []byte(`{"overdue":true}`))))
+		liar := stampingOr(1, always(http.StatusInternalServerError, nil))
+		c := mirrors{startMirror(t, good), startMirror(t, liar)}.clientOf(registrar().Reader())
+		var burst sync.WaitGroup
+		var pending atomic.Int64
+		for i := range uint64(3000) {
+			burst.Go(func() { c.Get(t.Context(), 100+i) })
+			for n := 0; i%1000 == 500 && n < 16; n++ {
+				burst.Go(func() {
+					if stamp, err := c.Stamp(t.Context(), id); err == nil && !stamp.Final {
+						pending.Add(1)
+					}
+				})
+			}
+			time.Sleep(step)
+		}
+		burst.Wait()
+		if pending.Load() > 0 {
+			t.Errorf("%d look-ups called the draw pending", pending.Load())
+		}
+	})
+}
+
 func TestASilentServerDoesNotHoldUpABurstOfPendingLookUpsInTurns(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		_, id := claimOn(registrar(), "lotto", registrar().Due(1))

@@ -287,6 +287,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AC1](bugs/AC1-feigned-backlog.md) | Mirrors that feigned the end of a halt made a read take 6.5 s | fixed | a tester |
 | [AE1](bugs/AE1-nginx-tests-need-more.md) | The tests of nginx failed on machines with few files or no stream module | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
+| [UF2](bugs/UF2-look-up-never-sent.md) | A busy Go client called a registered draw pending, without having asked the good mirror | fixed | a review |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
 | [AQ1](bugs/AQ1-paused-mirror-takes-a-fork.md) | A mirror that had been paused took a forged history, beside a prompt honest upstream | fixed | a tester |
