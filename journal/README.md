@@ -218,6 +218,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [TB5](bugs/TB5-go-verify-ignores-a-list.md) | Go's Verify ignored a list that the plan did not bind | fixed | a review |
 | [T6](bugs/T6-one-mirror-voids-a-draw.md) | One hostile mirror made a draw void in TypeScript | fixed | a tester |
 | [TB6](bugs/TB6-page-closes-by-a-slow-clock.md) | The page chose a closing time by the browser's clock alone | fixed | a review |
+| [UF3](bugs/UF3-page-forgets-a-shown-round.md) | The page closed a draw by a slow clock, though it had shown a later round | fixed | a review |
 | [T7](bugs/T7-look-ups-spend-retries.md) | Look-ups spent the retries that reads needed | fixed | a tester |
 | [TB7](bugs/TB7-page-registers-a-half-edited-form.md) | The page registered a form that was edited while it waited for the mirror | fixed | a review |
 | [T8](bugs/T8-reads-queue.md) | Reads queued without bound in TypeScript | fixed | a tester |

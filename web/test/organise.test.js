@@ -513,11 +513,32 @@ function testsIn(brand, start) {
       await sees(await visit(t, link, { script }), "#verdict .good", "This draw checks out");
     });
 
+    const clock = "{ const { now } = Date; Date.now = () => now() - 5 * 3600_000; }";
+    const inWorkers = `globalThis.Blob = class extends Blob { constructor(parts, options) {
+      super(options?.type === "text/javascript" ? [${JSON.stringify(clock)}, ...parts] : parts, options); } };`;
+    const withSlowClock = { script: `(${catchDownloads})(); ${clock} ${inWorkers}` };
+
+    test("chooses no closing time before a round that it has shown, though its mirror then lacks the latest", async (t) => {
+      const mirror = await startLiar(t, url);
+      const { due } = await client.wait(1);
+      const page = await visit(t, mirror.url, withSlowClock);
+      await loadSpreadsheet(page, 20);
+      await page.fill("#title", "Behind");
+      await page.selectOption("#closes", "3600");
+      await sees(page, "#number", /\d/);
+      mirror.tamper = (path, body, head) => {
+        if (!path.endsWith("/rounds/latest")) return body;
+        head.status = 503;
+        return '{"overdue":true}';
+      };
+      await page.click("#register");
+      await sees(page, `${NEWEST} summary`, "Behind");
+      const closes = closingTime((await newest(page)).id);
+      assert.ok(closes >= Date.parse(due) + 3_600_000, `it closes at ${closes.toJSON()}`);
+    });
+
     test("chooses a closing time by the beacon's clock if its own is slow", async (t) => {
-      const clock = "{ const { now } = Date; Date.now = () => now() - 5 * 3600_000; }";
-      const inWorkers = `globalThis.Blob = class extends Blob { constructor(parts, options) {
-        super(options?.type === "text/javascript" ? [${JSON.stringify(clock)}, ...parts] : parts, options); } };`;
-      const page = await visit(t, url, { script: `(${catchDownloads})(); ${clock} ${inWorkers}` });
+      const page = await visit(t, url, withSlowClock);
       await loadSpreadsheet(page, 20);
       for (const [title, delay] of Object.entries({ Later: 3600, Soonest: 0 })) {
         const { due } = await client.latest().catch((stale) => stale.round); // a busy machine may be behind

@@ -3,7 +3,7 @@ import { lookaheadOf } from "../../../js/src/beacon/chain.js";
 import { parseTime } from "../../../js/src/draw/time.js";
 import type { Info } from "../../../js/src/index.js";
 import type { Order } from "../worker/organise.js";
-import { beacon, known, on, timesOf } from "./beacon.js";
+import { beacon, dueAt, known, on, timesOf } from "./beacon.js";
 import { byId, type Child, fill, notice } from "./dom.js";
 import { organiserKey, startKey } from "./key.js";
 import { addDraw } from "./mine.js";
@@ -92,6 +92,8 @@ async function orderFromForm(url: string, info: Info): Promise<Order> {
   );
   const title = input("title").value.trim();
   const [delay, typed] = [1000 * Number(input("closes").value), timeIn("closes-at")];
+  // The mirror may go back on a round that it has given, so the newest that the page has shown counts too.
+  const shown = beacon.rounds[0] ? dueAt(info, beacon.rounds[0].round) : 0;
   const order = {
     choices: { name: nameFrom(title), title, method, count, alternates, seeds },
     private: isPrivate(),
@@ -99,7 +101,7 @@ async function orderFromForm(url: string, info: Info): Promise<Order> {
     after: 1000 * Number(input("when").value),
     keyFile: (await organiserKey()).file,
   };
-  const now = await verifier.run("safeNow", url, known());
+  const now = Math.max(shown, await verifier.run("safeNow", url, known()));
   return { ...order, now, closes: chosenClosing(info, now, delay, typed) };
 }
 

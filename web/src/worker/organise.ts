@@ -80,7 +80,7 @@ export interface Order {
   closes?: number;
   at?: number;
   after: number;
-  /** What safeNow gave. */
+  /** What safeNow gave, or the due time of a later round that the page has shown. */
   now: number;
 }
 
