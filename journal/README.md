@@ -176,6 +176,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [OP2](bugs/OP2-restore-gives-up-at-a-handover.md) | After a halt at a handover, `restore` gave up if one of its mirrors was behind | fixed | a tester |
 | [OQ1](bugs/OQ1-pipe-beside-the-store.md) | `audit` vouched for a folder with a pipe or a link beside its store | fixed | a tester |
 | [OQ2](bugs/OQ2-scrub-walks-a-gap.md) | An index in an audited folder made the scrub spin for good | fixed | a tester |
+| [UF4](bugs/UF4-audit-passes-a-marked-folder.md) | An audit called a folder valid that its member had marked as forged | fixed | a review |
 | [S1](bugs/S1-one-word.md) | A mirror on an old folder believed its upstreams, and took rounds back | fixed | a tester |
 | [S2](bugs/S2-echo.md) | Two mirrors that followed each other kept a false halt alive | fixed | a tester |
 | [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed in part | a tester |

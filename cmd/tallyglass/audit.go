@@ -14,6 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/time/rate"
 
+	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -156,6 +157,10 @@ func (f *auditFlags) folder(whole bool) (*spec.Chain, *store.Store, error) {
 		if err := store.CheckPlain(f.dir + "/"); err != nil && !errors.Is(err, os.ErrNotExist) {
 			return nil, nil, err
 		}
+	}
+	if member.IsMarkedAsForged(f.dir) { // what retired keys have forged would pass every check
+		return nil, nil, fmt.Errorf("%s is marked as forged, by its file \"contradicted\", and no audit can tell "+
+			"whether that is true; let no server use it, and restore into an empty folder", f.dir)
 	}
 	if err := version.CheckDir(f.dir); err != nil {
 		return nil, nil, err

@@ -226,6 +226,18 @@ func TestAFolderThatACrashLeftIsValid(t *testing.T) {
 	})
 }
 
+// A history that retired keys have forged is valid in itself, so the member's mark is all that shows it.
+func TestAFolderThatItsMemberFoundForgedIsNotValid(t *testing.T) {
+	mark := func(f givenFolder) { f.write(filepath.Join(f.dir, "contradicted"), 0, nil) }
+	eachGivenFolder(t, map[string]func(givenFolder){"a mark": mark}, func(f givenFolder) {
+		for _, flag := range []string{"--from=1", "--to=5"} {
+			if out, err := f.audit(flag); err == nil || !strings.Contains(err.Error(), "marked as forged") {
+				f.t.Errorf("with %s it said %q (error: %v)", flag, out, err)
+			}
+		}
+	})
+}
+
 func TestAnAuditOfARangeDoesNotVouchForTheFolder(t *testing.T) {
 	eachGivenFolder(t, map[string]func(givenFolder){"nothing amiss": func(givenFolder) {}}, func(f givenFolder) {
 		for _, flag := range []string{"--from=2", "--to=5"} {

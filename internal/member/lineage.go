@@ -185,6 +185,12 @@ func (s *Services) hasMark(m mark) bool {
 	return slices.ContainsFunc(s.pathsOf(m), func(path string) bool { _, err := os.Stat(path); return err == nil })
 }
 
+// IsMarkedAsForged reports whether a data folder holds the mark of a history that its member's peers have contradicted.
+func IsMarkedAsForged(dir string) bool {
+	_, err := os.Stat(filepath.Join(dir, string(contradicted)))
+	return err == nil
+}
+
 // checkNotContradicted keeps a member from serving a forged history again after a restart.
 func (s *Services) checkNotContradicted() error {
 	if s.hasMark(contradicted) {
