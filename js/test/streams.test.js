@@ -262,18 +262,53 @@ test("a wait with a slow clock is on time though a mirror gives an old round as 
   atMost([Date.now() - chain.due(65)], 200);
 });
 
-test(
-  "a hidden page with a slow clock is on time after a halt",
-  knownBug("RE2", /the round was \d{4,5} ms late/, async () => {
-    mock.timers.tick(+chain.due(60) - Date.now());
-    const end = +chain.due(62);
-    const lag = (_, round) => (round <= 30 ? 20 : Math.max(20, end - chain.due(round)));
-    const { client } = network({ skew: chain.due(30) - chain.due(60), lag, hidden: () => true });
-    await run(client.wait(63));
-    const late = Date.now() - chain.due(63);
-    assert.ok(late <= 5000, `the round was ${late} ms late`);
-  }),
-);
+test("a hidden page with a slow clock is on time after a halt", async () => {
+  mock.timers.tick(+chain.due(60) - Date.now());
+  const end = +chain.due(62);
+  const lag = (_, round) => (round <= 30 ? 20 : Math.max(20, end - chain.due(round)));
+  const { client } = network({ skew: chain.due(30) - chain.due(60), lag, hidden: () => true });
+  await run(client.wait(63));
+  const late = Date.now() - chain.due(63);
+  assert.ok(late <= 5000, `the round was ${late} ms late`);
+});
+
+test("a hidden page is on time however slow its clock is, though one mirror is as far behind and one is silent", async () => {
+  mock.timers.tick(+chain.due(60) - Date.now());
+  for (const slow of [4000, 7000, 15_000, 19_000, 21_000, 23_000, 60_000]) {
+    for (const ahead of [1, 2, 4]) {
+      const round = chain.roundAt(Date.now()) + ahead;
+      const lag = (server) => (server ? 20 : slow);
+      const { client } = network({
+        servers: 3,
+        skew: -slow,
+        lag,
+        silent: (server) => server === 2,
+        hidden: () => true,
+      });
+      await run(client.wait(round));
+      const late = Date.now() - chain.due(round);
+      assert.ok(late <= 5000, `with a clock ${slow} ms slow, the round was ${late} ms late`);
+    }
+  }
+});
+
+test("a hidden page with a right clock has its round within a second, though a server is silent", async () => {
+  for (let early = 4000; early < 8000; early += 250) {
+    const round = chain.roundAt(Date.now()) + 6;
+    mock.timers.tick(+chain.due(round) - early - Date.now());
+    const { client } = network({ servers: 2, silent: (server) => server === 1, hidden: () => true });
+    await run(client.wait(round));
+    atMost([Date.now() - chain.due(round)], 1000);
+  }
+});
+
+test("a hidden page asks a mirror for a distant round only every 3 s, and for the next round only once", async () => {
+  const { client, of } = network({ servers: 1, hidden: () => true });
+  await run(follow(client, 10));
+  assert.equal(of("rounds").length, 10);
+  await run(client.wait(70));
+  atMost([of("rounds").filter(({ name }) => name === "70").length], (60 * chain.period) / 3000 + 2);
+});
 
 test("a new client has its first round within 5 s, though seven servers of eight are silent", async () => {
   for (let good = 0; good < 8; good++) {

@@ -54,6 +54,8 @@ const SETTLING = 250;
 const TOLERANCE = 3000;
 /** How long before a round is due the client prepares for it. */
 const LEAD = 20_000;
+/** How often a hidden page asks for a round that its clock calls early. No stream would show it that the clock is slow. */
+const POLL = 3000;
 
 /**
  * Reads one chain from servers that it does not trust. Every answer is verified before you see it, and
@@ -202,16 +204,21 @@ export class Client {
 
   /**
    * Returns once a round is near, or has come. Nothing can show that it is really far off, since in a halt or on a
-   * liar's word an old round looks current to a slow clock. So the streams listen for it all the while.
+   * liar's word an old round looks current to a slow clock. So the streams listen for it all the while, or a hidden
+   * page asks for it.
    */
   async #approach(round: number, signal?: AbortSignal): Promise<void> {
     const ended = new AbortController();
     const far = () => +this.due(round) - this.#now() - LEAD;
-    // The latest round corrects a slow clock, so that the checks which precede a round are made in time. It is also all
-    // that a hidden page can go by. A failure here loses nothing, and a conflict ends the next request too.
+    // The latest round corrects a slow clock, so that the checks which precede a round are made in time.
+    // A failure here loses nothing, and a conflict ends the next request too.
     const learn = () => this.latest({ signal: ended.signal }).catch(() => {});
     const listen = async () => {
-      while (!(await this.#streams.wait(round, round, ended.signal))) await sleep(3 * SETTLING, ended.signal);
+      while (!(await this.#streams.wait(round, round, ended.signal))) {
+        const [polls, askedAt] = [this.#servers.hidden(), performance.now()];
+        if (polls && (await this.#ask(this.#roundQuery(round), ended.signal).catch(falseIfServers))) return;
+        await sleep(polls ? askedAt + POLL - performance.now() : 3 * SETTLING, ended.signal);
+      }
     };
     // The naps are short, because timers stand still while a laptop sleeps.
     const nap = async () => {
@@ -230,7 +237,9 @@ export class Client {
       signal?.throwIfAborted();
       this.#handovers.survey();
       let listen = true;
-      if (!this.#streams.covers(round) && early() <= 0 && !current) {
+      const nextPoll = performance.now() + POLL;
+      const polls = this.#servers.hidden() && early() > POLL;
+      if (!this.#streams.covers(round) && (early() <= 0 || polls) && !current) {
         try {
           return await this.#past.confirmRound(await this.#readOrHear(round, query, signal), signal);
         } catch (error) {
@@ -241,7 +250,9 @@ export class Client {
       const streamed = listen && (await this.#hear(round, signal));
       const confirmed = streamed && (await this.#past.confirmRound(streamed, signal).catch(falseIfServers));
       if (confirmed) return confirmed;
-      await sleep(Math.min(Math.max(0, early()), LEAD) + between(SETTLING, 3 * SETTLING), signal);
+      // The last poll comes just over POLL before the due time. A later one could wait for a silent server past that.
+      const nap = early() > POLL ? Math.min(early() - POLL - 3 * SETTLING, nextPoll - performance.now()) : early();
+      await sleep(Math.max(0, nap) + between(SETTLING, 3 * SETTLING), signal);
     }
   }
 
