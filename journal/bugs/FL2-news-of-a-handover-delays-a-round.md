@@ -12,13 +12,16 @@ After a halt, the client also waited for a silent mirror's lineage first, and as
 
 **Fix** (`client/past.go`). For a round from a stream, the Go client now waits for the lineages and the seals at the same time, as it does for a read. On a fake clock, the first round after such a halt came after 0.75 s, where it took 1.5 s.
 
-**Cost.** No request is new, but one for a seal may leave up to 0.75 s sooner.
+The TypeScript client had the second delay too, after a halt of about a minute, and in a read of a retired committee's round. It now begins a block's comparison as soon as a mirror has sent one of its rounds.
+On a fake clock, both cases take 0.8 s beside a silent mirror, where they took 1.6 s (`js/test/streams.test.js`).
 
-**What is left.** The first delay is open in both clients. After such a halt, each further overdue block before the handover can still add 0.75 s. The TypeScript client was not changed.
+**Cost.** No request is new, but one for a seal may leave up to 0.8 s sooner.
+
+**What is left.** The first delay is open in both clients. After such a halt, each further overdue block before the handover can still add 0.75 s. The TypeScript client still waits twice in `latest` and `stamp`, or if it hears of the successor only while it waits for the lineages.
 
 **What was tried.** The wait cannot be skipped for the mirror that brings the news, since that may be the only honest one. So the comparison would have to be over before any news comes.
 A trial had a waiting Go client compare every block ahead, whether or not a successor was known. That cured the open test. But a client then dialled every mirror whose stream was new or behind, at all times, and six tests that count connections failed.
 One client made 47 connections where 6 are allowed, and the end of a halt cost 5 where it must cost none. That is what brings a crowd down ([R12](R12-crowd-collapses.md)), and is worse than one late round at a handover, so the trial was dropped.
 Asking ahead only the mirrors whose streams have failed would cost less. It was not built, and would not stop a mirror that keeps its stream new.
 
-**What was run.** The first test fails without the fix, and passes with it. The tester's run with real processes was not repeated.
+**What was run.** The first test and the two in TypeScript fail without the fix, and pass with it. The tester's run with real processes was not repeated.

@@ -149,6 +149,33 @@ test("a handover that is to come delays no round, though a server is silent", as
   }
 });
 
+// In a halt, both of the silent server's chances can run out: the one for its lineage, and the one for its seal.
+test("a silent server costs the end of a halt before a handover less than a second", async (t) => {
+  const { committees } = chain.lineage;
+  t.after(() => committees.splice(1));
+  committees.push({ ...committees[0], number: 1, since: 1e6 });
+  const lates = [];
+  for (const before of [2, 4, 6]) {
+    const from = chain.roundAt(Date.now()) + 1;
+    const end = +chain.due(from + before) + 58_000;
+    const lag = (_, round) => (round < from + before ? 20 : Math.max(20, end - chain.due(round)));
+    const { client } = network({ servers: 2, lag, silent: (server) => server === 1 });
+    await run(follow(client, from + before, { from }));
+    lates.push(Date.now() - end);
+  }
+  atMost(lates, 999);
+});
+
+test("a silent server costs a read of a retired committee's round less than a second", async (t) => {
+  const { committees } = chain.lineage;
+  t.after(() => committees.splice(1));
+  committees.push({ ...committees[0], number: 1, since: 1e6 });
+  const { client } = network({ servers: 2, silent: (server) => server === 1 });
+  const start = Date.now();
+  await run(client.get(1));
+  atMost([Date.now() - start], 999);
+});
+
 // The committee may have retired meanwhile, and its keys could then forge any round that the streams had covered.
 test("a watcher that has been idle for an hour asks every server for the handovers before it answers", async () => {
   const { client, of } = await watch(5, { servers: 2 });

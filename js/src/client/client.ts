@@ -315,7 +315,7 @@ export class Client {
       path: `/v1/rounds/${round}/transcript`,
       limit: MAX_DOCUMENT,
       screen: async (body, get) => {
-        await this.#seals.screen(body, get, round);
+        await this.#screen(body, get, round);
         await this.#learnMembers(round, get);
       },
       verify: (body) => {
@@ -439,12 +439,17 @@ export class Client {
       what: `round ${round}`,
       path: `/v1/rounds/${round}`,
       limit: MAX_ROUND,
-      screen: (body, get) => this.#seals.screen(body, get, round),
+      screen: (body, get) => this.#screen(body, get, round),
       verify: (body) => this.#verifyRound(body),
       // That the streams lack the round too shows nothing, since the one good server may not have a stream yet.
       plausible: ({ code }) =>
         code === "not-yet" && round > (this.#newest?.round ?? 0) && this.#now() < +this.due(round) + SETTLING,
     };
+  }
+
+  #screen(body: Uint8Array, get: Get, round: number): Promise<void> {
+    this.#past.compareAhead(round);
+    return this.#seals.screen(body, get, round);
   }
 
   #isAwaited(round: number): boolean {

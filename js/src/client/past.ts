@@ -97,6 +97,14 @@ export class Past {
   }
 
   /**
+   * Begins the comparison for a round that a server has sent, and that has still to wait for the lineages. A silent
+   * server then holds up its lineage and its seal at the same time, and not one after the other.
+   */
+  compareAhead(round: number): void {
+    this.#compare(round);
+  }
+
+  /**
    * Has a stream's server show the seals of its next rounds, while the connection is free. It does so before any
    * successor is known, since a crowd hears of one all at once, and in the middle of a block that must be compared.
    * A `fresh` stream only gives rounds, since the client may be waiting for it.

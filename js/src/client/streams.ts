@@ -204,6 +204,7 @@ export class Streams {
     const known = this.#recent.get(number);
     if (known && JSON.stringify(known) === data) return known;
     const body = utf8(data);
+    if (number === this.#next && this.#waiters.size > 0) this.past.compareAhead(number);
     await this.seals.screen(body, get, number);
     return this.verify(body);
   }
