@@ -7,4 +7,8 @@ From a new network for each request, about 6,000 in all, they made it fail 5 tim
 
 **Cause.** This is what [W7](W7-old-look-ups.md) and [RD1](RD1-look-ups-crowd-themselves-out.md) left. One worker searches for the network that has asked least, and a search that has waited 2 s is refused. A reader cannot be told from a stranger in its own network.
 
-**What is left to try.** No fix has been tried. A client could ask a busy mirror again, which would make failure rarer.
+**What was tried.** A reader that asks a busy mirror again was played against the real queue, on a fake clock, with 1,024 places and an assumed 5 ms for a search. It was not built into a client.
+With 1,500 look-ups under way from the reader's network, 93 of 100 readers failed with one try, and 74 with three. With 6,000, it was 100 and 99.
+Each new try is only one more request among the strangers', so the cause stays. It would also cost a Go client more handshakes, so it was dropped.
+
+**What is left to try.** An index of IDs would stop a flood of unused IDs, but not one of IDs that the strangers have registered. Only a change of the headers would end the search (W7). A mirror that is not flooded still gives the draw.
