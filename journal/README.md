@@ -179,6 +179,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [OQ1](bugs/OQ1-pipe-beside-the-store.md) | `audit` vouched for a folder with a pipe or a link beside its store | fixed | a tester |
 | [OQ2](bugs/OQ2-scrub-walks-a-gap.md) | An index in an audited folder made the scrub spin for good | fixed | a tester |
 | [UD2](bugs/UD2-index-claims-a-vast-span.md) | An index that claimed a vast span made `audit` or `restore` spin for good | fixed | a tester |
+| [UF4](bugs/UF4-audit-passes-a-marked-folder.md) | An audit called a folder valid that its member had marked as forged | fixed | a review |
 | [S1](bugs/S1-one-word.md) | A mirror on an old folder believed its upstreams, and took rounds back | fixed | a tester |
 | [S2](bugs/S2-echo.md) | Two mirrors that followed each other kept a false halt alive | fixed | a tester |
 | [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed in part | a tester |
@@ -221,6 +222,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [TB5](bugs/TB5-go-verify-ignores-a-list.md) | Go's Verify ignored a list that the plan did not bind | fixed | a review |
 | [T6](bugs/T6-one-mirror-voids-a-draw.md) | One hostile mirror made a draw void in TypeScript | fixed | a tester |
 | [TB6](bugs/TB6-page-closes-by-a-slow-clock.md) | The page chose a closing time by the browser's clock alone | fixed | a review |
+| [UF3](bugs/UF3-page-forgets-a-shown-round.md) | The page closed a draw by a slow clock, though it had shown a later round | fixed | a review |
 | [T7](bugs/T7-look-ups-spend-retries.md) | Look-ups spent the retries that reads needed | fixed | a tester |
 | [TB7](bugs/TB7-page-registers-a-half-edited-form.md) | The page registered a form that was edited while it waited for the mirror | fixed | a review |
 | [T8](bugs/T8-reads-queue.md) | Reads queued without bound in TypeScript | fixed | a tester |
@@ -248,7 +250,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [RD4](bugs/RD4-survey-before-the-search.md) | Beside silent mirrors, a new TypeScript client had its first round after 5.5 s | fixed | a tester |
 | [RD5](bugs/RD5-genesis-teaches-patience.md) | Mirrors that gave the genesis slowly cost a new client's read 2.5 s | fixed | a tester |
 | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) | In TypeScript, a burst of look-ups held up reads of rounds | fixed | a tester |
-| [RE2](bugs/RE2-hidden-page-with-a-slow-clock.md) | With a slow clock, a wait in a hidden page is late | open | a tester |
+| [RE2](bugs/RE2-hidden-page-with-a-slow-clock.md) | With a slow clock, a wait in a hidden page is late | fixed | a tester |
 | [RE3](bugs/RE3-flood-hides-old-draws.md) | A flood of look-ups can keep a reader from an old draw | open | a tester |
 | [RL1](bugs/RL1-hearing-by-a-fast-clock.md) | A hearing of lineages that was held by a fast clock counted as fresh for too long | fixed | a review |
 | [RL3](bugs/RL3-null-for-no-list.md) | TypeScript refused a sound receipt if the caller gave null for its list | fixed | a review |
@@ -290,6 +292,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AC1](bugs/AC1-feigned-backlog.md) | Mirrors that feigned the end of a halt made a read take 6.5 s | fixed | a tester |
 | [AE1](bugs/AE1-nginx-tests-need-more.md) | The tests of nginx failed on machines with few files or no stream module | fixed | a tester |
 | [AG1](bugs/AG1-request-never-sent.md) | A mirror that never got the request counted as asked | fixed | a tester |
+| [UF2](bugs/UF2-look-up-never-sent.md) | A busy Go client called a registered draw pending, without having asked the good mirror | fixed | a review |
 | [AO1](bugs/AO1-chain-made-twice.md) | resume let a chain be made twice | fixed | a tester |
 | [AP1](bugs/AP1-firefox-without-cookies.md) | The page did nothing in a Firefox that blocks all cookies | fixed | a tester |
 | [AQ1](bugs/AQ1-paused-mirror-takes-a-fork.md) | A mirror that had been paused took a forged history, beside a prompt honest upstream | fixed | a tester |
@@ -385,6 +388,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
 | [QA5](bugs/QA5-look-ups-fail-old-shares.md) | In a halt, refused look-ups of a draw made reads of old shares fail | fixed | a review |
 | [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
+| [UF1](bugs/UF1-seal-wasted-before-the-committee.md) | A TypeScript client that lacked its given committee let a forged round of the past through | fixed | a developer |
 | [FL1](bugs/FL1-dialled-for-a-seal-just-given.md) | A new Go client dialled a mirror for a seal that the mirror had just given | fixed | CI |
 | [FL2](bugs/FL2-news-of-a-handover-delays-a-round.md) | A hanging mirror can delay a round by most of a second at a handover | fixed in part | a tester |
 | [PA1](bugs/PA1-old-rounds-cover-a-server.md) | A client that had been idle for hours missed a handover, and gave a forged round of the past | fixed | a developer |
@@ -440,7 +444,6 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UB1](bugs/UB1-one-host-many-mirrors.md) | One paused mirror failed reads at others behind its host | fixed | a tester |
 | [UH1](bugs/UH1-frozen-clock-keeps-a-committee-in-office.md) | A clock that had stood still kept a retired committee in office | fixed | a review |
 | [UB2](bugs/UB2-second-box-ignored.md) | The page vouched for a list that it had not read | fixed | a tester |
-| [UH1](bugs/UH1-frozen-clock-keeps-a-committee-in-office.md) | A clock that had stood still kept a retired committee in office | fixed | a review |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

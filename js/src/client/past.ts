@@ -97,6 +97,14 @@ export class Past {
   }
 
   /**
+   * Begins the comparison for a round that a server has sent, and that has still to wait for the lineages. A silent
+   * server then holds up its lineage and its seal at the same time, and not one after the other.
+   */
+  compareAhead(round: number): void {
+    this.#compare(round);
+  }
+
+  /**
    * Has a stream's server show the seals of its next rounds, while the connection is free. It does so before any
    * successor is known, since a crowd hears of one all at once, and in the middle of a block that must be compared.
    * A `fresh` stream only gives rounds, since the client may be waiting for it.
@@ -135,6 +143,7 @@ export class Past {
 
   /** Holds an answer to its block's comparison, and returns that, unless the block needs none. */
   async #confirm(round: number, answer: Facts, signal?: AbortSignal): Promise<Comparison | undefined> {
+    this.chain.lineage.throwIfLacksRequired();
     const comparison = this.#compare(round);
     if (!comparison) return undefined;
     this.#prove(comparison, answer);
@@ -186,6 +195,8 @@ export class Past {
    */
   #compare(round: number, margin = 0): Comparison | undefined {
     if (this.#lines.length === 1 || retirementOf(this.chain, round) === Infinity) return undefined;
+    // No seal can be verified yet, so an honest server would spend its chance for nothing.
+    if (this.chain.lineage.lacksRequired) return undefined;
     const comparison = this.#comparisonOf(this.#blockOf(round));
     comparison.chances.forEach((chance, mirror) => {
       if (!isDue(chance, margin)) return;
