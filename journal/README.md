@@ -351,6 +351,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [E2](bugs/E2-past-fails-in-a-halt.md) | Reads of the past failed at one dead mirror in a halt | fixed | a tester |
 | [E3](bugs/E3-draw-hidden-in-a-halt.md) | In a halt, a restarted server withheld the stamp of an overdue draw | fixed | a tester |
 | [E4](bugs/E4-read-errors-outlast.md) | Sound records stayed holes long after their disk had recovered | fixed | a tester |
+| [UA2](bugs/UA2-read-errors-at-a-start.md) | Read errors during a start left a store empty after its disk had recovered | fixed | a tester |
 | [E5](bugs/E5-watch-stalls-after-a-halt.md) | A Go watch stalled for 20 s after a halt, beside one dead mirror | fixed | a tester |
 | [E6](bugs/E6-honest-called-lying.md) | A member that had lost its lineage called honest members liars | fixed | a tester |
 | [F1](bugs/F1-renewal-shreds-the-sound-key.md) | The yearly renewal could destroy the only sound copy of new keys | fixed | a tester |

@@ -3,8 +3,10 @@ package store
 import (
 	"errors"
 	"io"
+	"io/fs"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -66,6 +68,12 @@ func (f osFile) Size() (int64, error) {
 		return 0, err
 	}
 	return info.Size(), nil
+}
+
+// isReadError reports whether an error hides bytes that may still be there, which a missing or short file does not.
+func isReadError(err error) bool {
+	return durable.IsDamage(err) &&
+		!errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, io.EOF)
 }
 
 // create makes an empty file with a durable name.

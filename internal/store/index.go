@@ -118,7 +118,11 @@ func (t *table) load() error {
 		return err
 	}
 	check := func(zone Span) error {
+		errorsBefore := t.readErrors.Load()
 		r, err := t.read(zone, false)
+		if t.readErrors.Load() != errorsBefore && !slices.Contains(t.unread, zone.First) {
+			t.unread = append(t.unread, zone.First)
+		}
 		held = held.minus(spans{zone}).union(r.sound())
 		return err
 	}

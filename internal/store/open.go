@@ -36,6 +36,7 @@ func Open(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 
 // OpenMember is [Open] with a second copy of the newest blocks in pendingDir, which
 // should be on another disk. Each copy first gets what only the other has.
+// It fails if read errors leave it with no copy of the tip.
 func OpenMember(dir, pendingDir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	// Neither copy can find its records without the lineage, which either may have lost. Only the copy
 	// beside the keys is taken on trust, since the other folder may have been copied from somebody else.

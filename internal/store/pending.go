@@ -1,8 +1,10 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"path/filepath"
 
@@ -24,7 +26,10 @@ var (
 
 // attachPending gives each copy what only the other has, and joins them.
 func (s *Store) attachPending(pending *Store) error {
-	err := copyBlocks(s, pending)
+	err := checkTipReadable(&s.tipFile, &pending.tipFile)
+	if err == nil {
+		err = copyBlocks(s, pending)
+	}
 	s.pending = pending
 	if err != nil {
 		return err
@@ -39,6 +44,15 @@ func (s *Store) attachPending(pending *Store) error {
 		return err
 	}
 	return copyBlocks(pending, s)
+}
+
+// checkTipReadable fails if a member has no tip, and read errors hide both copies in one of its stores. The errors may
+// pass, and may have hit every member. One that went on would stay at an old height, and could write over its tip.
+func checkTipReadable(first, second *stateFile) error {
+	if err := cmp.Or(first.readErr, second.readErr); err != nil && first.value == nil && second.value == nil {
+		return fmt.Errorf("no copy of the newest block can be read; check the disk, and start again: %w", err)
+	}
+	return nil
 }
 
 // attachNewestFile has new rounds go through a redo file beside the second copy. That

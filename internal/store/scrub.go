@@ -59,8 +59,26 @@ func (s *Store) scrub() {
 // while then soon gives them back, even if no peer has them, or if fetching them has been put off.
 func (t *table) reread() {
 	for open := true; open; {
-		open = t.store.pause(rereadEvery) && t.rereadDamaged()
+		open = t.store.pause(rereadEvery) && t.rereadUnread() && t.rereadDamaged()
 	}
+}
+
+// rereadUnread checks each zone that the start could not read, until it can be read. Such a zone may hold records that
+// no index names, which count as neither held nor damaged. It reports whether the store is still open.
+func (t *table) rereadUnread() (open bool) {
+	zones := t.unread
+	t.unread = nil
+	for _, first := range zones {
+		errorsBefore := t.readErrors.Load()
+		var pause time.Duration
+		if t.checkZoneIfChanged(t.zoneOf(first)) != nil || t.readErrors.Load() != errorsBefore {
+			t.unread, pause = append(t.unread, first), scrubPause
+		}
+		if !t.store.pause(pause) {
+			return false
+		}
+	}
+	return true
 }
 
 // rereadDamaged checks each zone that has damaged records. It keeps to the scrub's pace,

@@ -159,3 +159,32 @@ func TestRecordsComeBackWithinSecondsOfTheirDisk(t *testing.T) {
 		wantWhole(t, s)
 	})
 }
+
+// No index names the newest records, so a start that cannot read them does not know that they exist.
+func TestRecordsThatAStartCouldNotReadComeBackWithTheirDisk(t *testing.T) {
+	for name, indexesToo := range map[string]bool{"with indexes": false, "without indexes": true} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				d := newMemDisk()
+				before := openOn(t, d)
+				must(t, grow(before, 10))
+				d = d.afterKill()
+				var failing atomic.Bool
+				d.before = func(op, path string) error {
+					readable := strings.Contains(path, "/tip.") || (!indexesToo && strings.Contains(path, ".index"))
+					if op == "read" && failing.Load() && !readable {
+						return syscall.EIO
+					}
+					return nil
+				}
+				failing.Store(true)
+				s := startScrub(t, openOn(t, d))
+				time.Sleep(saveEvery + saveEvery/2)
+				failing.Store(false)
+				time.Sleep(15 * time.Second)
+				wantKept(t, s, viewOf(before))
+				wantWhole(t, s)
+			})
+		})
+	}
+}

@@ -2,6 +2,7 @@ package store
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"fmt"
@@ -30,6 +31,7 @@ type stateFile struct {
 	value   []byte     // nil if no copy is sound
 	stale   []int      // the copies that do not hold value
 	foreign *spec.Hash // the chain of a sound copy that is not of ours
+	readErr error      // set if the last load met a read error at every copy
 }
 
 const stateHeaderSize = 80
@@ -46,11 +48,14 @@ func (f *stateFile) checksum(body []byte) []byte {
 // load takes the newest sound copy. It writes nothing.
 func (f *stateFile) load() error {
 	versions := make([]uint64, f.copies)
+	readErrs := make([]error, f.copies)
 	for i := range versions {
 		for _, path := range withSpare(f.copyPath(i)) {
 			version, value, err := f.readCopy(path)
 			if durable.UnlessDamage(err) != nil {
 				return err
+			} else if isReadError(err) {
+				readErrs[i] = err
 			}
 			versions[i] = max(versions[i], version)
 			if version > f.version {
@@ -58,7 +63,10 @@ func (f *stateFile) load() error {
 			}
 		}
 	}
-	f.stale = nil
+	f.stale, f.readErr = nil, nil
+	if !slices.Contains(readErrs, nil) {
+		f.readErr = cmp.Or(readErrs...)
+	}
 	for i, version := range versions {
 		if version != f.version {
 			f.stale = append(f.stale, i)

@@ -21,6 +21,8 @@ type table struct {
 	damagedTotal atomic.Uint64
 	scrubNext    atomic.Uint64 // the number at which the scrub goes on
 	scrubPasses  atomic.Uint64
+	readErrors   atomic.Uint64
+	unread       []uint64 // the first numbers of the zones in which the start met a read error; then only reread uses it
 
 	mu         sync.Mutex // held to write, and to change contents
 	indexFile  stateFile
@@ -99,6 +101,7 @@ func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
 	defer func() { <-t.store.readers }()
 	f, err := t.store.disk.Open(path, os.O_RDONLY)
 	if err != nil {
+		t.countReadError(err)
 		return run{}, durable.UnlessDamage(err)
 	}
 	defer f.Close()
@@ -113,6 +116,7 @@ func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
 	} else if !durable.IsDamage(err) {
 		return r, err
 	}
+	t.countReadError(err)
 	// One bad sector fails a whole read, so read around it.
 	for rest, offset := r.data, t.offset(span.First); len(rest) > 0; {
 		size := min(len(rest), sectorSize-int(offset%sectorSize))
@@ -122,6 +126,12 @@ func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
 		rest, offset = rest[size:], offset+int64(size)
 	}
 	return r, nil
+}
+
+func (t *table) countReadError(err error) {
+	if isReadError(err) {
+		t.readErrors.Add(1)
+	}
 }
 
 // get returns records of one zone, all of them sound.
