@@ -24,8 +24,6 @@ A trial had a waiting Go client compare every block ahead, whether or not a succ
 One client made 47 connections where 6 are allowed, and the end of a halt cost 5 where it must cost none. That is what brings a crowd down ([R12](R12-crowd-collapses.md)), and is worse than one late round at a handover, so the trial was dropped.
 Asking ahead only the mirrors whose streams have failed would cost less. It was not built, and would not stop a mirror that keeps its stream new.
 
-**What was run.** The first test fails without the fix, and passes with it. The tester's run with real processes was not repeated.
+**What was run.** The first test and the two in TypeScript fail without the fix, and pass with it. The tester's run with real processes was not repeated.
 
 A second tester halted four real members for 25 s, 24 rounds before a handover, while three of a Go client's four mirrors began to hang. In that one run the client, with its good mirror pinned, had the first round of each following block as soon as a plain one.
-
-**What was run.** The first test and the two in TypeScript fail without the fix, and pass with it. The tester's run with real processes was not repeated.
