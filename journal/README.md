@@ -444,6 +444,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UB1](bugs/UB1-one-host-many-mirrors.md) | One paused mirror failed reads at others behind its host | fixed | a tester |
 | [UH1](bugs/UH1-frozen-clock-keeps-a-committee-in-office.md) | A clock that had stood still kept a retired committee in office | fixed | a review |
 | [UB2](bugs/UB2-second-box-ignored.md) | The page vouched for a list that it had not read | fixed | a tester |
+| [UB3](bugs/UB3-slow-clock-hides-a-result.md) | With a slow clock, TypeScript called a drawn draw registered | fixed | a tester |
+| [UB4](bugs/UB4-drums-left-out.md) | The page left drums out without a word | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

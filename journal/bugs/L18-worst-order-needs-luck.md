@@ -11,3 +11,5 @@ By reading, their proposer has mostly had only one value since [L14](L14-voucher
 It still fails if no turn is ever wasted. The attacker, the seed and every limit on the product are unchanged.
 
 **The cost.** Such a run takes a block or two longer.
+
+An independent review found the new form as strict as the old.

@@ -15,3 +15,6 @@ A first version went on asking until the due time. With a right clock and a sile
 **What it leaves.** A browser may slow the timers of a hidden page, which no program can prevent.
 
 **What was run.** The test fails without the fix, and passes with it. So does one with clocks that are 4 to 60 s slow, beside a mirror that is as far behind and a silent one. Both run on a fake clock. The tester's run with real processes was not repeated.
+
+A second tester made 264 hidden waits on a real network, with clocks up to 40 s slow, beside a lagging mirror, a silent one or both. None was over 4.9 s late, where the old client was up to 10.7 s late. By reading, just over 5 s is
+possible with a clock that is about 4 s slow and a silent mirror, but 144 tries did not show it.

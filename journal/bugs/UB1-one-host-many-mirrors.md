@@ -12,3 +12,5 @@ With a port for each mirror, none failed, and the slowest took 0.76 s. No answer
 **Cost.** Mirrors behind one host take as many handshakes as mirrors on several. No format changed.
 
 **What was run.** The test fails without the fix, and passes with it. The tester's script was played again on real processes, and no read failed or took over 5 s.
+
+A second tester played the script again behind a real nginx. None of 6,108 calls through one host failed, and the slowest took 0.76 s.

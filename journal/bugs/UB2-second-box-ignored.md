@@ -12,3 +12,5 @@ It was not green, and named no winner. The other way round, a true receipt with 
 **Cost.** A list that is itself a plan, a receipt or a proof of entry, as a whole file, cannot be checked on the page. No format changed.
 
 **What was run.** The test fails without the fix, and passes with it. The tester's script was played again in Chromium, and its controls gave the same verdicts as before.
+
+A second tester tried 24 pairs of files in the two boxes, and no verdict vouched for a list that had not been read. Beside a proof of entry the second file is still ignored, and that verdict says nothing of a list.

@@ -13,3 +13,5 @@ The honest mirror's seal came before that, and was refused. That counted as its 
 **Cost.** Such a client's first comparison begins only when it has the lineage.
 
 **What was run.** The test fails without the fix, and passes with it. It was not played on real processes.
+
+A second tester forked a real network with its first committee's keys, and made 80 calls beside a mirror that served the fork. All ended in a conflict, where the old client gave the forged round in 8.

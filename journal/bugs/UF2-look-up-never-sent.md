@@ -14,3 +14,6 @@ In TypeScript, a look-up leaves a mirror's line only when that mirror has let a 
 A mirror that hangs on look-ups and answers other requests can bring that about, but only for a client with over eight look-ups under way. A silent one cannot.
 
 **What was run.** The test fails without the fix, and also with only its first half. It runs on a fake clock, and the case was not played on real processes.
+
+A second tester played it on real processes, with 300 reads a second, a good mirror a second away and a liar. Of 40 look-ups, the old client called 13 pending. The new one called none pending, and failed 13 as too busy. Beside a mirror
+that hangs only on look-ups, 2 of 80 look-ups of a pending draw failed at four a second, where the old client had no failure.

@@ -12,3 +12,6 @@ The clock was five hours slow, and the page was showing current rounds. Its mirr
 **What it leaves.** If the mirror has been as far behind as the clock for the whole visit, nothing can show that, as in CM2.
 
 **What was run.** The test fails without the fix in Chromium, and passes with it in Chromium and Firefox, on a real network.
+
+A second tester gave the page a clock that was eight minutes slow, and a mirror that then called the latest round overdue or gave an old one. The closing time was right in three cases of three. The fix can use only the rounds that the page
+has shown. If the slow clock is before the genesis, as in the test, the page shows them from round 1 on. A click meanwhile, beside a mirror that lies about the latest round, still chose a time up to 12 minutes in the past.

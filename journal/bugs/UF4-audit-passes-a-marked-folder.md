@@ -15,3 +15,5 @@ If a stranger had only planted it, the member of an operator who took the folder
 **What it leaves.** Whoever hands over a forged folder can remove the mark, as OP1 says. A mirror's `unheard.json` is still ignored. It holds the word of one upstream, and stays in a sound folder after a lying upstream has been left out.
 
 **What was run.** The test fails without the fix, and passes with it. It marks a sound folder, and no forged history was played.
+
+A second tester marked a copy of a real mirror's folder. The audit refused it with status 2, also through a link, with a range and with `--genesis`.

@@ -81,6 +81,17 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     await sees(page, "#verdict .bad", "This link or file is damaged");
   });
 
+  test("names every drum, though the ID alone gives only the first 1,000 numbers", async (t) => {
+    const drums = [1000, 1].map((count) => ({ count, min: 1, max: 5000, distinct: true }));
+    const organiser = draw.Organiser.generate();
+    const plan = organiser.plan(client.chain, { method: "drums", drums, closes: lastMinute() });
+    const { id, round } = await client.register(organiser.sign(plan));
+    await client.wait(round);
+    const page = await open(t, browser, `${url}/d/${id}`);
+    await sees(page, "#verdict .good", "This draw checks out");
+    assert.match(await page.innerText("#outcome"), /Drum 2[^]*None of its numbers is shown/);
+  });
+
   test("speaks of the second box only if that holds the list which was checked", async (t) => {
     const list = NAMES.join("\n");
     const { plan, receipt } = await hold(list);

@@ -3,7 +3,7 @@ import type { Chain } from "../beacon/chain.js";
 import type { Round } from "../beacon/round.js";
 import { fromHex, toHex } from "../bytes.js";
 import type { CallOptions, Client } from "../client/client.js";
-import { check, hasCode, unknown } from "../errors.js";
+import { check, hasCode, unknown, TallyglassError } from "../errors.js";
 import type { Claim } from "../registry/claim.js";
 import { closingTime } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
@@ -73,11 +73,13 @@ export function answerOf(chain: Chain, stamp: Stamp, value?: Round): Answer {
 export async function find(client: Client, id: string, options: CallOptions = {}): Promise<Answer> {
   const stamp = await client.stamp(id, options);
   const answer = answerOf(client.chain, stamp);
-  if (answer.status !== "registered" || answer.round > client.roundAt()) return answer;
+  if (answer.status !== "registered") return answer;
   try {
     return answerOf(client.chain, stamp, await client.get(answer.round, options));
   } catch (error) {
     if (hasCode(error, "not-yet") || hasCode(error, "overdue")) return answer;
+    // A slow clock must not hide a result, so the round is always asked for. But before its time no server owes it.
+    if (answer.round > client.roundAt() && error instanceof TallyglassError && error.code !== "conflict") return answer;
     throw error;
   }
 }

@@ -70,6 +70,8 @@ describe("against a devnet", { timeout: 240_000 }, () => {
     go("run", ...from, "plan.json");
     const answer = await draw.find(client, id);
     assert.deepEqual([answer.status, answer.outcome], ["drawn", {}]);
+    const slow = new Client(client.chain, urls, { now: () => Date.now() - 3_600_000 });
+    assert.equal((await draw.find(slow, id)).status, "drawn", "a slow clock hides the result");
     const trust = { chain: net.chain, draw: id, plan: answer.plan };
     assert.deepEqual(draw.verifyReceipt(readFileSync(inDir("receipt.json")), trust, file), receipt);
     const proof = draw.verifyEntry(go("prove", "--name=Zoë, 499", "plan.json"), trust);

@@ -52,8 +52,9 @@ export function partsOf({ rules, result, extra = 0 }: Report): Part[] {
     ...part("Sample", "ol.ranked", result.sample, count + extra),
     ...part("Order", "ol.ranked", result.order, entrants?.count ?? 0),
     ...part("Numbers, in the order drawn", "ol.numbers", result.integers, count),
-    ...(result.drums ?? []).flatMap((numbers, i) =>
-      part(`Drum ${i + 1}, in the order drawn`, "ol.numbers", numbers, rules.drums![i].count),
+    // A draw by the ID alone stops after so many numbers, and may not reach the last drums.
+    ...(rules.drums ?? []).flatMap((drum, i) =>
+      part(`Drum ${i + 1}, in the order drawn`, "ol.numbers", result.drums?.[i] ?? [], drum.count),
     ),
   ];
 }
@@ -62,6 +63,7 @@ export function result(report: Report): Child[] {
   const matches = report.result?.bracket;
   if (matches && matches.length <= MOST_DRAWN) return [el("h3", "Bracket"), scrolling("Bracket", bracket(matches))];
   const lists = partsOf(report).flatMap(({ title, style, items, total }) => {
+    if (items.length === 0 && total > 0) return [el("h3", title), el("p.small", "None of its numbers is shown here.")];
     const cut = items.length < total && `These are the first ${number(items.length)} of ${number(total)}.`;
     const list = el(style, ...items.map(listItem));
     return [el("h3", title), items.length > 8 ? scrolling(title, list) : list, cut && el("p.small", cut)];
