@@ -447,6 +447,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UB2](bugs/UB2-second-box-ignored.md) | The page vouched for a list that it had not read | fixed | a tester |
 | [UB3](bugs/UB3-slow-clock-hides-a-result.md) | With a slow clock, TypeScript called a drawn draw registered | fixed | a tester |
 | [UB4](bugs/UB4-drums-left-out.md) | The page left drums out without a word | fixed | a tester |
+| [UJ1](bugs/UJ1-member-counts-itself-twice.md) | A member that was listed under another name counted itself twice | fixed | a tester |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

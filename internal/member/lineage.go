@@ -351,7 +351,11 @@ func (s *Services) confirmLineage(ctx context.Context) error {
 		allHeard := len(agreeing)+len(contradicting) == len(names)
 		agree := s.machines.count(agreeing)
 		// Once all are heard, those who agree must still suffice as witnesses. A list need not name the member itself.
-		suffice := agree+s.countOthers(names)+1-len(names) >= witnessesNeeded(s.Chain, len(names))
+		witnesses := agree
+		if s.countOthers(names) == len(names) && !s.machines.includeItself(agreeing) {
+			witnesses++
+		}
+		suffice := witnesses >= witnessesNeeded(s.Chain, len(names))
 		if s.canDoWithout(len(names)-agree, len(names)) || (allHeard && suffice) {
 			s.dropDoubts(raised)
 			break

@@ -1,6 +1,9 @@
 package member
 
-import "sync"
+import (
+	"slices"
+	"sync"
+)
 
 // itself stands for this member among the addresses of [machines], at whichever address it has called itself.
 const itself = "this member"
@@ -29,4 +32,9 @@ func (m *machines) count(names []string) int {
 		distinct[m.of(name)] = true
 	}
 	return len(distinct)
+}
+
+// includeItself reports whether one of some names leads to this member.
+func (m *machines) includeItself(names []string) bool {
+	return slices.ContainsFunc(names, func(name string) bool { return m.of(name) == itself })
 }

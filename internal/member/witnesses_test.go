@@ -231,10 +231,11 @@ func erasesBeside(t *testing.T, rest *chaintest.Network, listed []string, answer
 	fork := removing("member-006")
 	synctest.Test(t, func(t *testing.T) {
 		first, later := &lineages{byName: map[string]*chaintest.Network{}}, allShow(rest)
-		for _, name := range []string{"member-000", "member-001", "member-006"} {
+		for _, name := range []string{"member-000", "member-001", "member-006", "leaver"} {
 			first.byName[name], later.byName[name] = fork, fork
 		}
 		s := openAmong(t, fork, &outgrown{first, later, time.Now().Add(answeringFrom)})
+		s.machines.note("leaver", itself)
 		s.Contacts = func() []string { return listed }
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
@@ -249,6 +250,13 @@ func erasesBeside(t *testing.T, rest *chaintest.Network, listed []string, answer
 // The one honest peer of a list of four misses the hearing. Its word is then too little to end the member.
 func TestAListThatIsHeardOutDoesNotLetColludersConfirmARemoval(t *testing.T) {
 	if erasesBeside(t, removing("member-005"), append(listOf(3)(), "member-006"), 5*time.Second) {
+		t.Error("two colluders had its keys erased")
+	}
+}
+
+// The member has taken over a leaver's server, and its list has that name in place of its own.
+func TestAMemberThatIsListedUnderAnotherNameCountsItselfOnce(t *testing.T) {
+	if erasesBeside(t, removing("member-005"), append(listOf(3)(), "leaver"), 5*time.Second) {
 		t.Error("two colluders had its keys erased")
 	}
 }

@@ -32,3 +32,6 @@ A second tester woke three real mirrors with their clocks unmoved. They stored n
 The members' rule was not played on real processes with a thief, nor measured at 120 members. With it, `halt` and `pause` passed at 7 members, and `backlog` passed twice on free cores, and failed twice on cores that other work filled.
 In one of the passes, the member that returned held two hearings of a second each, and those that had stayed up held none after their start. `handover-wipe` failed three times and `handover-amnesia` once, each with a late block,
 while builds or other clusters filled their cores. In its last run, `handover-wipe` went through four handovers on time before that began. An emptied member there waited about 4 s for three hearings, where it had held only the first.
+
+A reviewer woke a paused real member, with blocks in hand, beside three thieves of old keys. It kept the true handover in two runs of two, and without the fix it followed the fork in one of two. Four members with the fix and three without
+it went through two handovers together.

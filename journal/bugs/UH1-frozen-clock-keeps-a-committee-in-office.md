@@ -14,3 +14,5 @@ The old committee's blocks are then proved by the later ones.
 **Cost.** No format has changed. A server that lags at a handover fetches the successor's block before the old committee's last ones. If no source gives it that block, it waits for 5 s.
 
 **Run.** The test fails without the fix. It was not played on real processes.
+
+A reviewer saw the test fail with the fix taken out, and found no way round the fix by reading, but did not play it on real processes.
