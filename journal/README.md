@@ -434,8 +434,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [SE2](bugs/SE2-own-answer-outnumbers.md) | With a short list of peers, a fooled member's own answer kept it on the forgery | fixed | a tester |
 | [KL1](bugs/KL1-short-list-confirms-a-removal.md) | With a short list of peers, f colluders had true keys erased | fixed | a tester |
 | [KL2](bugs/KL2-one-address-two-witnesses.md) | One address under two names counts as two witnesses | fixed in part | a tester |
-| [UK1](bugs/UK1-heard-out-list-confirms.md) | A short list that was heard out confirmed a forged removal | fixed | a review |
-| [UK2](bugs/UK2-peers-behind-confirm.md) | Peers that were behind confirmed a forged removal | fixed | a review |
+| [UK1](bugs/UK1-heard-out-list-confirms.md) | A short list that was heard out confirmed a forged removal | fixed | a review, and a tester |
+| [UK2](bugs/UK2-peers-behind-confirm.md) | Peers that were behind confirmed a forged removal | fixed | a review, and a tester |
 | [UK3](bugs/UK3-damage-lifts-a-doubt.md) | A damaged disk lifted the doubt that keeps keys | fixed | a review |
 | [UK4](bugs/UK4-restarted-leaver-forgets.md) | A restarted leaver left before it had handed on a round | fixed | a review |
 | [UK5](bugs/UK5-resume-outlives-its-cancelling.md) | A resume that could not be cancelled lost its lock all the same | fixed | a review |

@@ -35,3 +35,5 @@ while builds or other clusters filled their cores. In its last run, `handover-wi
 
 A reviewer woke a paused real member, with blocks in hand, beside three thieves of old keys. It kept the true handover in two runs of two, and without the fix it followed the fork in one of two. Four members with the fix and three without
 it went through two handovers together.
+
+On cores with room, and with the other fixes merged, `handover-wipe`, `handover-amnesia`, `renew-all`, `backlog` and `halt` each passed at the first try.

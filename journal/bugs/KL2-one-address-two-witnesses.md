@@ -21,7 +21,10 @@ Let f be 2, and let A, B and C show the removal, while the rest of the list is s
 In the other they show a forgery. Signed answers would not tell the two apart. The thieves have a quorum's keys of the last committee that the member can trust, and choose all keys and names of the later ones.
 A higher count was tried for KK1, and kept true leavers from erasing their keys. Only the operator knows which names have left, so take them off the list.
 
-**What was run.** The first three tests fail without the fix. The third makes real calls over TCP. The tester's case was not played again on real processes.
+**What was run.** The first three tests fail without the fix. The third makes real calls over TCP.
 Two older tests gave several peers one listener, and now give each its own (`TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied`, `TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt`).
 A first version took all the lab's pipes for one machine, and `handover-wipe` failed on an erasure. Only TCP addresses are compared now.
 In the next run all 8 sets of old keys were erased in time, but the scenario failed on late rounds, from the minutes in which it shared two full cores with another cluster.
+
+A second tester played the first case again on real processes. A second name at the member's own address, or at a thief's, erased nothing, where the old program erased the keys in the first of those cases. A third machine still had them
+erased. That tester found the two changed tests as strict as before. On cores with room, `handover-wipe`, `handover-amnesia` and `renew-all` then passed.

@@ -22,3 +22,5 @@ That changes the rules of agreement, and there was no time left to take it throu
 
 **What was run.** The first test fails if stopping, deleting and starting are one step, as they were. The tester's script, with four members and a mirror on real processes, still stays halted in the old order.
 With the new steps, again taken 3 s apart, it finds no old decision at the check, and agreement goes on 2 s after the last resume. With one member that keeps its files it stays halted.
+
+A reviewer read the change, and ran the two tests of the steps eight times or more, mostly with their processes paused at random. None failed.

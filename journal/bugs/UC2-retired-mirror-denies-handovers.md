@@ -14,3 +14,5 @@ The newest seal would not do as proof, since the handover may be in the block af
 **Cost.** A retired mirror that has lost only its newest block names no total either, so `get --lineage` fails there until it is mended. It still serves every round, and an audit of it still passes.
 
 **What was run.** The test fails without the fix. In the tester's script, on real processes, both damaged folders now give a warning and no total, and `get --lineage` exits with 2. The sound folder still gives its total.
+
+A second tester gave a real retired mirror six kinds of damage, and it warned and named no total. It still gave its total with one copy of the lineage lost.

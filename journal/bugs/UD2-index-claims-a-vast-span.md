@@ -13,3 +13,5 @@ A plain file named `shares.spare` had the same effect below the end. It made the
 **Cost.** None for an index that a server has written, since that holds nothing beyond its end.
 
 **What was run.** The test fails without the fix. On real processes each of the three folders made a command hang before the fix. Now `audit`, a mirror and `restore` all end within about a second on each.
+
+A second tester tried six doctored folders, three of them new, and no command hung.

@@ -11,3 +11,5 @@
 **Cost.** A member whose two folders both refuse a new file ends at its next doubt.
 
 **What was run.** The test fails without the fix. It puts files in place of the folders. No real I/O error was played.
+
+A reviewer read the fix and found no hole, but did not play it on real processes.

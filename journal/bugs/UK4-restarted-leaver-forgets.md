@@ -12,3 +12,5 @@ Counting them from every start would need no file, but would hold up every leave
 **Cost.** One more file. Each restart within those rounds delays the erasure by up to 64 rounds. If the file cannot be written or read, the leaver acts as before.
 
 **What was run.** The test fails without the fix. The case was not played on real processes.
+
+A reviewer read the fix and found no hole, but did not play it on real processes.

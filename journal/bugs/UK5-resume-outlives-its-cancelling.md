@@ -14,3 +14,5 @@ By reading, the resume could then go on, and put its draft in place of a record 
 **What is left.** A second resume would have to make its draft between the two removals, and then be stopped, with the member killed at that moment too.
 
 **What was run.** The test fails without the fix. Nothing was played on real processes.
+
+A reviewer read the fix and found no hole, but did not play it on real processes.

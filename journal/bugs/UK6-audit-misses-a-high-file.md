@@ -11,3 +11,5 @@
 **Cost.** None, since no server writes one.
 
 **What was run.** The test's new case fails without the fix.
+
+A second tester saw the real `audit` refuse such a folder.
