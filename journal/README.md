@@ -447,6 +447,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UB2](bugs/UB2-second-box-ignored.md) | The page vouched for a list that it had not read | fixed | a tester |
 | [UB3](bugs/UB3-slow-clock-hides-a-result.md) | With a slow clock, TypeScript called a drawn draw registered | fixed | a tester |
 | [UB4](bugs/UB4-drums-left-out.md) | The page left drums out without a word | fixed | a tester |
+| [UG1](bugs/UG1-replaced-plain-block-denies-a-handover.md) | The holder of a replaced plain block ends servers at a true handover | fixed in part | a review |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

@@ -198,8 +198,7 @@ func (f *Fetcher) hear(
 	if err := f.Store.PutHandovers(heard.Handovers(known + 1)...); err != nil {
 		return err
 	}
-	// The chain now refuses any handover that this header contradicts, so nothing is gained by showing one only later.
-	firstProved(f.Chain, shown.fitting(f.Chain))
+	shown.bind(f.Chain, peers)
 	return nil
 }
 

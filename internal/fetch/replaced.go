@@ -130,8 +130,27 @@ func firstProved(c *spec.Chain, headers []shownHeader) (by string, found bool) {
 	return "", false
 }
 
+func (shown shownHeaders) sealsAlone() shownHeaders { return shownHeaders{seals: shown.seals} }
+
+// beyondColluders returns the headers that peers have shown, less as many of the first as can collude.
+func beyondColluders(c *spec.Chain, headers []shownHeader, peers map[string]Witness) []shownHeader {
+	headers = slices.DeleteFunc(headers, func(h shownHeader) bool { _, isPeer := peers[h.by]; return !isPeer })
+	return headers[min(len(headers), max(spec.Faults(len(peers)), c.Newest().Faults())):]
+}
+
+// bind makes a chain refuse any handover that the newest valid header contradicts, so nothing is gained by showing one
+// only later. At a member, a last header counts only as far as more peers have come than can collude.
+func (shown shownHeaders) bind(c *spec.Chain, peers map[string]Witness) {
+	if len(peers) > 0 {
+		firstProved(c, beyondColluders(c, shown.fitting(c), peers))
+		shown = shown.sealsAlone()
+	}
+	firstProved(c, shown.fitting(c))
+}
+
 // weigh returns the lineage that was heard, less its newest handover if more peers deny that than can collude.
 // It fails if a header contradicts that handover, and nothing shows which of the two is true.
+// At a member, only a seal's header can make it fail.
 func (shown shownHeaders) weigh(heard *spec.Chain, shownBy string, peers map[string]Witness) (*spec.Chain, error) {
 	if _, tookOffice := firstProved(heard, shown.fitting(heard)); tookOffice {
 		return heard, nil
@@ -148,9 +167,16 @@ func (shown shownHeaders) weigh(heard *spec.Chain, shownBy string, peers map[str
 	if !denied {
 		return heard, nil
 	}
-	ofPeers := slices.DeleteFunc(denials, func(h shownHeader) bool { _, isPeer := peers[h.by]; return !isPeer })
-	if len(ofPeers) > max(spec.Faults(len(peers)), without.Newest().Faults()) {
+	if len(beyondColluders(without, denials, peers)) > 0 {
 		return without, nil
+	}
+	if len(peers) > 0 {
+		// One colluder may hold a replaced block that was plain. Its last header alone must not end a member.
+		denials = slices.DeleteFunc(shown.sealsAlone().fitting(without), allows)
+		deniedBy, denied = firstProved(without, denials)
+		if !denied {
+			return heard, nil
+		}
 	}
 	return nil, differentHistories(shownBy, deniedBy, without.Extend(next.Handover()))
 }

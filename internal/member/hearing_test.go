@@ -153,3 +153,33 @@ func TestAHandoverThatAResumeReplacedFoolsNoMemberBeforeTheNewBlockIsSealed(t *t
 		})
 	}
 }
+
+// The block of height 2 that a resume replaced was plain, and two colluders hold it. The
+// new one hands over. The others show that handover in the hearing, or one gives it just before.
+func TestAPlainBlockThatAResumeReplacedKeepsNoMemberFromATrueHandover(t *testing.T) {
+	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
+	hidden := chaintest.New(1, 7, truth.Params)
+	handover := truth.Change(2, spec.Changes{Renewals: truth.Renew(2, 0)})
+	for _, inTheHearing := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			honest, colluder := openAmong(t, truth, allShow(truth)), openAmong(t, truth, allShow(truth))
+			if inTheHearing {
+				apitest.PutSeal(truth, honest.store, 1)
+			}
+			apitest.PutSeal(hidden, colluder.store, 1)
+			peers := &answering{members: map[string]*Services{}}
+			for _, name := range honest.contacts() {
+				peers.members[name] = honest
+			}
+			peers.members["member-001"], peers.members["member-002"] = colluder, colluder
+			s := openAmong(t, truth, peers)
+			s.Now = func() time.Time { return truth.Due(0) }
+			guarded(t, s)
+			if err := s.fetcher.HearBeforeHandovers([]*spec.Handover{handover}); err != nil {
+				t.Errorf("the colluders ended it: %v", err)
+			} else if err := s.store.PutHandovers(handover); s.Chain.Newest().Number == 0 {
+				t.Errorf("it refused the true handover: %v", err)
+			}
+		})
+	}
+}
