@@ -23,3 +23,6 @@ Those records are then fetched from other servers, or found by the next start.
 
 **What was run.** The first two tests fail without the fix, and the third guards the fix itself. The tester's script ran once with every file unreadable, twice with readable indexes, and once with only the claims unreadable.
 In the first three, every member ended, and was started again. Each time, all servers were whole within 3 s of their disks.
+
+A second tester's cluster recovered unaided from read errors on every file but the tips, and on the second copy's tips beside old data folders. Errors on the lineage still halted it, which was [UL1](UL1-unreadable-lineage-at-start.md). By
+reading, an old tip in the data folder passes the check beside a newer one that cannot be read, and could replace it. One try did not show that.

@@ -11,3 +11,5 @@
 **Cost.** A look-up of a draw that is still to come makes one more request to each server, and waits for a silent one. No format changed.
 
 **What was run.** The test plays the tester's case on real processes. It fails without the fix, and passes with it.
+
+A reviewer read the fix and found no hole, but did not run it.

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **What was run.** The test plays the tester's case on real processes, in Chromium. It fails without the fix, and passes with it.
+
+A reviewer read the fix and found no hole, but did not run it.

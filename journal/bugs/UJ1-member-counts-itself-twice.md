@@ -11,4 +11,4 @@ Once the honest peer had answered, it dropped its doubt, and it erased its true 
 
 **Cost.** None.
 
-**What was run.** The test fails without the fix, and passes with it. The tester played the case again on real processes with the fix, and the keys were kept. Nobody else has attacked this fix.
+**What was run.** The test fails without the fix, and passes with it. The tester played the case again on real processes with the fix, and the keys were kept.
