@@ -114,7 +114,8 @@ func (shown shownHeaders) newestOf(c *spec.Chain, name string) (shownHeader, boo
 		return shownHeader{}, false
 	}
 	seal, err := c.ParseSeal(records[len(records)-1])
-	if err != nil {
+	// A colluder could otherwise pass off the last header of an unsealed block as a seal's.
+	if err != nil || seal.NextHeader.Epoch != c.FirstEpoch(c.HeightOf(seal.NextHeader.Epoch)) {
 		return shownHeader{}, false
 	}
 	return shownHeader{seal.NextHeader, seal.NextCertificate, name}, true
@@ -142,7 +143,9 @@ func beyondColluders(c *spec.Chain, headers []shownHeader, peers map[string]Witn
 // only later. At a member, a last header counts only as far as more peers have come than can collude.
 func (shown shownHeaders) bind(c *spec.Chain, peers map[string]Witness) {
 	if len(peers) > 0 {
-		firstProved(c, beyondColluders(c, shown.fitting(c), peers))
+		// A peer that has taken a handover since it showed its lineage must not be counted against that handover.
+		handsOver := func(h shownHeader) bool { return h.NextCommittee != h.Committee }
+		firstProved(c, beyondColluders(c, slices.DeleteFunc(shown.fitting(c), handsOver), peers))
 		shown = shown.sealsAlone()
 	}
 	firstProved(c, shown.fitting(c))

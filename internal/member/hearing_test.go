@@ -183,3 +183,92 @@ func TestAPlainBlockThatAResumeReplacedKeepsNoMemberFromATrueHandover(t *testing
 		})
 	}
 }
+
+// altering lets a test change the answers of some peers.
+type altering struct {
+	*answering
+	alter func(name string, answer *wire.History)
+}
+
+func (a altering) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	answer, err := a.answering.Call(ctx, name, m)
+	if h, ok := answer.(*wire.History); ok {
+		a.alter(name, h)
+	}
+	return answer, err
+}
+
+// As above, but the one colluder puts the last header of the replaced block in its newest seal, in place of the first.
+func TestALastHeaderInASealKeepsNoMemberFromATrueHandover(t *testing.T) {
+	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
+	hidden := chaintest.New(1, 7, truth.Params)
+	handover := truth.Change(2, spec.Changes{Renewals: truth.Renew(2, 0)})
+	forged, last := *hidden.Seal(1), hidden.Seal(2).Epochs[1]
+	forged.NextHeader, forged.NextCertificate = last.Header, last.Certificate
+	for _, inTheHearing := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			honest, colluder := openAmong(t, truth, allShow(truth)), openAmong(t, truth, allShow(truth))
+			if inTheHearing {
+				apitest.PutSeal(truth, honest.store, 1)
+			}
+			apitest.PutSeal(hidden, colluder.store, 1)
+			peers := &answering{members: map[string]*Services{}}
+			for _, name := range honest.contacts() {
+				peers.members[name] = honest
+			}
+			peers.members["member-001"] = colluder
+			s := openAmong(t, truth, altering{peers, func(name string, answer *wire.History) {
+				if name == "member-001" && answer.Want.Part == history.Seals {
+					answer.Records = forged.Bytes()
+				}
+			}})
+			s.Now = func() time.Time { return truth.Due(0) }
+			guarded(t, s)
+			if err := s.fetcher.HearBeforeHandovers([]*spec.Handover{handover}); err != nil {
+				t.Errorf("the colluder ended it: %v", err)
+			} else if err := s.store.PutHandovers(handover); s.Chain.Newest().Number == 0 {
+				t.Errorf("it refused the true handover: %v", err)
+			}
+		})
+	}
+}
+
+// One honest peer takes the true handover just after it has shown its lineage. Two colluders hold the replaced block.
+func TestAPeerThatTakesAHandoverDuringAHearingIsNotCountedAgainstIt(t *testing.T) {
+	truth := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 2, RoundsPerEpoch: 2})
+	hidden := chaintest.New(1, 7, truth.Params)
+	handover := truth.Change(2, spec.Changes{Renewals: truth.Renew(2, 0)})
+	synctest.Test(t, func(t *testing.T) {
+		honest, colluder := openAmong(t, truth, allShow(truth)), openAmong(t, truth, allShow(truth))
+		ahead := openAmong(t, truth, allShow(truth))
+		apitest.PutSeal(truth, ahead.store, 1)
+		apitest.PutSeal(hidden, colluder.store, 1)
+		peers := &answering{members: map[string]*Services{}}
+		for _, name := range honest.contacts() {
+			peers.members[name] = honest
+		}
+		peers.members["member-001"], peers.members["member-002"] = colluder, colluder
+		s := openAmong(t, truth, overtaken{peers, ahead})
+		s.Now = func() time.Time { return truth.Due(0) }
+		guarded(t, s)
+		if err := s.fetcher.HearBeforeHandovers([]*spec.Handover{handover}); err != nil {
+			t.Errorf("the colluders ended it: %v", err)
+		} else if err := s.store.PutHandovers(handover); s.Chain.Newest().Number == 0 {
+			t.Errorf("it refused the true handover: %v", err)
+		}
+	})
+}
+
+// overtaken has member-000 show its seals and blocks from a store that is ahead of its lineage.
+type overtaken struct {
+	*answering
+	ahead *Services
+}
+
+func (o overtaken) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	want, ok := m.(*wire.WantHistory)
+	if ok && name == "member-000" && (want.Part == history.Seals || want.Part == history.Blocks) {
+		return wire.Parse(wire.Encode(o.ahead.Answer(m)))
+	}
+	return o.answering.Call(ctx, name, m)
+}

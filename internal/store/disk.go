@@ -3,7 +3,6 @@ package store
 import (
 	"errors"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -70,11 +69,9 @@ func (f osFile) Size() (int64, error) {
 	return info.Size(), nil
 }
 
-// isReadError reports whether an error hides bytes that may still be there, which a missing or short file does not.
-func isReadError(err error) bool {
-	return durable.IsDamage(err) &&
-		!errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) && !errors.Is(err, io.EOF)
-}
+// isReadError reports whether the disk failed to give bytes, which it may give later.
+// A file that is missing, short or of the wrong kind will stay so.
+func isReadError(err error) bool { return errors.Is(err, syscall.EIO) }
 
 // create makes an empty file with a durable name.
 func create(d disk, path string) (file, error) {

@@ -5,8 +5,8 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
-	"sync"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
