@@ -450,6 +450,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UJ1](bugs/UJ1-member-counts-itself-twice.md) | A member that was listed under another name counted itself twice | fixed | a tester |
 | [UG1](bugs/UG1-replaced-plain-block-denies-a-handover.md) | The holder of a replaced plain block ends servers at a true handover | fixed in part | a review |
 | [UL1](bugs/UL1-unreadable-lineage-at-start.md) | Read errors on the lineage at a start of all halted the beacon | fixed | a tester |
+| [UM1](bugs/UM1-last-header-in-a-seal.md) | A colluder passed off a last header as a seal's | fixed | a review |
+| [UM2](bugs/UM2-handover-counted-against-itself.md) | A peer that had taken a handover was counted against it | fixed | a review |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

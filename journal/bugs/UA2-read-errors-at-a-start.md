@@ -26,3 +26,5 @@ In the first three, every member ended, and was started again. Each time, all se
 
 A second tester's cluster recovered unaided from read errors on every file but the tips, and on the second copy's tips beside old data folders. Errors on the lineage still halted it, which was [UL1](UL1-unreadable-lineage-at-start.md). By
 reading, an old tip in the data folder passes the check beside a newer one that cannot be read, and could replace it. One try did not show that.
+
+The first version took any lasting fault of a file for a read error, such as a loop of links. `TestOfAllItsFilesOnlyAnUnreadableSeedStopsAMember` failed on that. Only I/O errors count now.

@@ -18,3 +18,6 @@ Their sources may all lie but one, so they cannot count them. They receive the s
 Taking the handover would give a false lineage there, which is worse than ending.
 
 **Run.** Both cases of the member's test fail without the fix. With the half of the fix that keeps a member from ending, the reviewer's real members did not exit, in two runs of two. The other half was not run on real processes.
+
+A second reviewer played the case once on four real members with the whole fix, and none exited. That reviewer found two ways round it, [UM1](UM1-last-header-in-a-seal.md) and [UM2](UM2-handover-counted-against-itself.md). By reading, if a
+block has only one epoch, its last header is also a seal's, so its holder can still end a member.

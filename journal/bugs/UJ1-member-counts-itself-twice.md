@@ -12,3 +12,5 @@ Once the honest peer had answered, it dropped its doubt, and it erased its true 
 **Cost.** None.
 
 **What was run.** The test fails without the fix, and passes with it. The tester played the case again on real processes with the fix, and the keys were kept.
+
+A reviewer read the fix and found no way round it.

@@ -11,3 +11,5 @@
 **Cost.** If those errors last, the member needs its operator, as in UA2.
 
 **What was run.** The test fails without the fix, and passes with it. The tester's script was played again once. Every member ended and was started again, and all were whole 12 s after their disks.
+
+A reviewer read the fix, but did not play it. By reading, an older lineage that is readable in one folder passes the check beside a newer one that cannot be read in the other, and the tip then stays hidden until a restart.
