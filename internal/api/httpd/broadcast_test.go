@@ -5,10 +5,12 @@ import (
 	"io"
 	"net/netip"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // The seconds are written to although the gate is held open, and one that does not read holds up no other.
@@ -61,6 +63,40 @@ func TestFurtherWaitersBeginOnlyWhenTheSecondsAreServed(t *testing.T) {
 	s.broadcast(1, []byte("one"))
 	if <-served != Second {
 		t.Error("a further waiter was served while a second still was")
+	}
+}
+
+// The sleep stands for a server that is kept from its core while it writes to one of its seconds.
+func TestOneSlowWriteMakesNoOtherSecondLate(t *testing.T) {
+	if known.Bug(t, "UP1", `a second was served after`) {
+		return
+	}
+	served := make(chan time.Time, 2)
+	var once sync.Once
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.broadcaster.SecondsWithin = time.Millisecond
+		s.newHandler = func(c *Conn) Handler {
+			return func() *Problem {
+				c.WaitAs(Second, 1, 0, time.Hour, func(bool) *Problem {
+					served <- time.Now()
+					stalls := false
+					if once.Do(func() { stalls = true }); stalls {
+						time.Sleep(350 * time.Millisecond)
+					}
+					return nil
+				})
+				return nil
+			}
+		}
+	})
+	s.dial().ask("/second")
+	s.dial().ask("/second")
+	s.awaitWaiters(2)
+	began := time.Now()
+	s.broadcast(1, []byte("one"))
+	<-served
+	if took := (<-served).Sub(began); took > 300*time.Millisecond {
+		t.Errorf("a second was served after %v", took)
 	}
 }
 
