@@ -84,7 +84,7 @@ func TestAPowerCutWhileFilesAreJoined(t *testing.T) {
 		disk *vfs.MemFS
 	}
 	var seen atomic.Uint64
-	fs, cuts := vfs.NewCrashableMem(), make(chan cut, 1000)
+	fs, cuts := newCrashable(), make(chan cut, 1000)
 	s := openLean(t, errorfs.Wrap(fs, errorfs.InjectorFunc(func(op errorfs.Op) error {
 		if n := seen.Load(); n > 0 && op.Kind.ReadOrWrite() == errorfs.OpIsWrite && op.Kind != errorfs.OpFileWrite {
 			cuts <- cut{n, fs.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * (len(cuts) % 2), RNG: rand.New(rand.NewPCG(n, 0))})}

@@ -17,13 +17,13 @@ const fullHistory = 26
 
 // history returns a closed store whose tables each have five files and a log.
 func history(t testing.TB, member bool) *vfs.MemFS {
-	fs := vfs.NewCrashableMem()
+	fs := newCrashable()
 	for through := uint64(6); through <= fullHistory; through += 4 {
 		s := openOn(t, fs)
 		must(t, grow(s, member, through, nil))
 		must(t, s.Close())
 	}
-	return fs
+	return fs.MemFS
 }
 
 func clone(fs *vfs.MemFS) *vfs.MemFS {

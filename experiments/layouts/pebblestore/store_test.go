@@ -221,7 +221,7 @@ func TestAPowerCutLosesNothingThatCouldBeSeen(t *testing.T) {
 			cuts []cut
 			s    *Store
 		)
-		fs, random := vfs.NewCrashableMem(), rand.New(rand.NewPCG(1, 1))
+		fs, random := newCrashable(), rand.New(rand.NewPCG(1, 1))
 		crash := func() {
 			mu.Lock()
 			defer mu.Unlock()
@@ -255,7 +255,7 @@ func TestAFullOrFailingDiskShowsNothingUnsynced(t *testing.T) {
 	for _, failing := range []errorfs.OpKind{errorfs.OpFileWrite, errorfs.OpFileSyncData} {
 		for allowed := range 10 {
 			t.Run(fmt.Sprint(failing, "/", allowed), func(t *testing.T) {
-				fs, ended := vfs.NewCrashableMem(), make(chan struct{})
+				fs, ended := newCrashable(), make(chan struct{})
 				end := sync.OnceFunc(func() { close(ended) })
 				var mu sync.Mutex
 				left := 1 << 30
@@ -321,7 +321,7 @@ func TestPruning(t *testing.T) {
 
 // A member signs a header once the shares are stored, so they must outlast it.
 func TestSharesAheadOfTheTipAreKept(t *testing.T) {
-	fs := vfs.NewCrashableMem()
+	fs := newCrashable()
 	s := openOn(t, fs)
 	defer s.Close()
 	for epoch := uint64(0); epoch <= 2; epoch += 2 {
