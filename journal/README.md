@@ -455,6 +455,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UP1](bugs/UP1-second-stream-late.md) | On full cores, a second stream was late | open | the promise check |
 | [R11](bugs/R11-restart-on-full-cores.md) | A round was late when 39 members restarted on full cores | not a bug | a tester |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
+| [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |
 
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.

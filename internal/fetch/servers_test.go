@@ -171,7 +171,15 @@ func TestALiarThatIsAskedFirstChangesNothing(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			var honest atomic.Bool
+			refused := make(chan struct{})
 			c := newCopier(t, apitest.Proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
+				// The tip holds the true newest seal, so a copier that had it first would never ask for the false one.
+				if lie.part == history.Seals && lie.number == 4 && apitest.Asks(r, history.Blocks) {
+					select {
+					case <-refused:
+					case <-r.Context().Done():
+					}
+				}
 				if apitest.AsksFor(r, lie.part, lie.number) && len(body) > 0 {
 					return lie.change(body)
 				}
@@ -184,6 +192,7 @@ func TestALiarThatIsAskedFirstChangesNothing(t *testing.T) {
 			}))
 			apitest.Background(t, c.Follow)
 			apitest.Eventually(t, "the lie is refused", func() bool { return c.lies.Load() > 0 })
+			close(refused)
 			honest.Store(true)
 			apitest.Eventually(t, "nothing is missing", func() bool {
 				return c.Lacking() == "" && c.Store.Head().Round == 14

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **What was run.** The new test hangs on Pebble's own disk, and passes with the fix.
+
+An independent review found the tests as strict as before. Pebble's `Link` takes its lock twice too, but these tests never call it.

@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
-// crashable is a disk in memory that can be copied while it is in use. Two methods of Pebble's own
+// crashable is a disk in memory that can be copied while it is in use. Some methods of Pebble's own
 // take a read lock twice, and a copy that asks for the write lock between the two waits for ever.
 type crashable struct {
 	*vfs.MemFS
