@@ -1,6 +1,7 @@
 package tallyglass_test
 
 import (
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -48,11 +49,11 @@ func list(t *testing.T, args ...string) []string {
 
 func TestImportsPointOneWay(t *testing.T) {
 	row := rows(t)
-	// The laboratory and the experiments are each one entry.
+	// The laboratory is one entry.
 	entry := func(pkg string) string {
 		pkg = strings.TrimPrefix(pkg, "./")
-		if top, _, _ := strings.Cut(pkg, "/"); top == "lab" || top == "experiments" {
-			return top
+		if strings.HasPrefix(pkg, "lab/") {
+			return "lab"
 		}
 		return pkg
 	}
@@ -73,18 +74,39 @@ func TestImportsPointOneWay(t *testing.T) {
 }
 
 func TestTheProductLinksNoTestCode(t *testing.T) {
-	stray := regexp.MustCompile(`^\./(lab/|experiments/|internal/testkit/)|cockroachdb/pebble/v2`)
+	stray := regexp.MustCompile(`^\./(lab/|internal/testkit/)|cockroachdb/pebble/v2`)
 	deps := list(t, "-deps", "./cmd/tallyglass")
 	if i := slices.IndexFunc(deps, stray.MatchString); i >= 0 {
 		t.Errorf("the product links %s", deps[i])
 	}
 }
 
-// A mirror judges agreement by the members' schedule, and needs nothing else of theirs.
 func TestAMirrorImportsNoneOfAMember(t *testing.T) {
 	for _, pkg := range list(t, "-deps", "./internal/mirror") {
-		if strings.HasPrefix(pkg, "./internal/member") && pkg != "./internal/member/schedule" {
+		if strings.HasPrefix(pkg, "./internal/member") {
 			t.Errorf("a mirror imports %s", pkg)
 		}
+	}
+}
+
+// Packages cannot import each other in a circle, but folders can, through the packages inside them.
+func TestNoFoldersImportEachOther(t *testing.T) {
+	folder := regexp.MustCompile(`^\./(internal/)?\w+`).FindString
+	uses := map[string][]string{}
+	for _, line := range list(t, "-deps", "-f", `{{.ImportPath}} {{join .Imports " "}}`, "./cmd/tallyglass") {
+		pkg, imports, _ := strings.Cut(line, " ")
+		for imported := range strings.FieldsSeq(imports) {
+			if from, to := folder(pkg), folder(imported); from != "" && to != "" && from != to {
+				uses[from] = append(uses[from], to)
+			}
+		}
+	}
+	// Take away the folders that use none of those left, until only circles remain.
+	isLeft := func(name string) bool { return uses[name] != nil }
+	for range len(uses) {
+		maps.DeleteFunc(uses, func(_ string, used []string) bool { return !slices.ContainsFunc(used, isLeft) })
+	}
+	if len(uses) > 0 {
+		t.Errorf("there is a circle among %v", slices.Sorted(maps.Keys(uses)))
 	}
 }

@@ -4,7 +4,7 @@ One stranger at one address could keep every newcomer out of a mirror by replayi
 A mirror now has networks take turns before it signs anything, gives idle places to newcomers, and bounds what the kernel holds in both directions.
 The price is that a full mirror closes a TLS connection with no explanation, that a handshake is lost after 2 to 3 s of waiting, and that a mirror of two cores signs on only one.
 
-`lab/floods.sh` plays each attack against a real mirror with default settings. A *network* below is an IPv4 /24 or an IPv6 /32.
+`lab/scripts/floods.sh` plays each attack against a real mirror with default settings. A *network* below is an IPv4 /24 or an IPv6 /32.
 
 ## Handshakes
 Handshakes were served in order of arrival, however old. With 12,000 hellos ahead of it, a newcomer's was signed just as its deadline passed.

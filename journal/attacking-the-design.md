@@ -36,4 +36,4 @@ paper and against a prototype, and once more while its tests were written. These
   proof for ρ stops is reusing the R of an opened round, and we know no harm in that. The proof stays: it
   costs little, and the argument for secrecy uses it.
 - Simulated with every turn at its slowest, 39 adjacent colluders leave 110 s of the buffer. With CometBFT's own
-  rotation and the same settings, blocks come up to 30 minutes late (`go test -v ./internal/member/schedule`).
+  rotation and the same settings, blocks come up to 30 minutes late (`go test -v ./internal/schedule`).

@@ -35,7 +35,7 @@ watched member has already decided. Of 41 strikes, 8 found that member with a va
 ## Can they fail?
 | planted in the product | scenario | result |
 | --- | --- | --- |
-| a poll settles for 2f answers | `amnesia-fork` | two values for one round, at 7 and at 9 members. `lab/weakened-poll.sh` repeats this in CI |
+| a poll settles for 2f answers | `amnesia-fork` | two values for one round, at 7 and at 9 members. `lab/scripts/weakened-poll.sh` repeats this in CI |
 | members vouch on a roll that lacks their token | `false-rolls` | caught |
 | members do not check a block's shares | `bad-proposals` | caught |
 | a maker writes only one roll | `unsigned-tokens` | caught: the height never ends |

@@ -1,6 +1,6 @@
 # Checking registered draws from the outside
 
-When stamps gave way to registration in blocks, [the outside checker](../lab/blackbox/README.md) was left with nothing to say about draws.
+When stamps gave way to registration in blocks, [the outside checker](../lab/check/blackbox/README.md) was left with nothing to say about draws.
 It now has organisers and seven promises for them, with claims and stamps written again from the documents. That took about 650 lines, and found
 two flaws in the servers, neither of which could change a result. [The results](../docs/results/promises.md) have the runs.
 

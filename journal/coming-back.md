@@ -70,7 +70,7 @@ a service whose clock is 1 s early; a member that is behind saying "no more", in
 on damage, in the wiring and in `reveal`; a skip to 8 rounds before; no widening; no hurry for damage.
 
 ## Measured
-`lab/return.sh` ran twice on a synthetic chain of 5 million rounds, with four members on a machine that other work kept
+`lab/scripts/return.sh` ran twice on a synthetic chain of 5 million rounds, with four members on a machine that other work kept
 saturated. One member was down, so the beacon stood still until the member with the empty store took part.
 
 | from the start of its process | first run | second run |

@@ -12,12 +12,12 @@ the sides of each comparison were run in turn.
 Both have the same HTTP code and the same broadcast, and differ only in who waits for a socket.
 
 - **Goroutines** (`experiments/goroutines`). Each connection has one, which sleeps in Go's own poller between requests.
-- **Event loops** (`internal/api/httpd/socket`). A worker takes up to 32 ready sockets from an epoll set, and answers each in turn. A handler
+- **Event loops** (`internal/httpd/socket`). A worker takes up to 32 ready sockets from an epoll set, and answers each in turn. A handler
   that must wait keeps the goroutine, and a new one takes over the rest. So handlers and `crypto/tls` are still written as blocking code.
 
 gnet and nbio would have meant writing every handler as callbacks, and neither drives `crypto/tls` itself. We did not measure them.
 
-`lab/reads.sh uneven` gives one mirror a quarter of the full load for 12 s: 75,000 reads a second, twice as dense after each due time, and 10,000
+`lab/scripts/reads.sh uneven` gives one mirror a quarter of the full load for 12 s: 75,000 reads a second, twice as dense after each due time, and 10,000
 waiters. The generator shares the mirror's 8 cores. The plain rows are three runs each (two for the last), and the TLS rows one. Reads were
 still answered during a broadcast when these were made.
 
@@ -31,7 +31,7 @@ still answered during a broadcast when these were made.
 
 **Choice.** Event loops, for the CPU and the memory. With cores to spare they deliver no sooner, since the kernel's writes are most of that time.
 
-`lab/reads.sh cpu` has wrk ask for `latest` as fast as it can, on 256 connections. CPU a read, in µs:
+`lab/scripts/reads.sh cpu` has wrk ask for `latest` as fast as it can, on 256 connections. CPU a read, in µs:
 
 | | nginx | the mirror | nginx, TLS | the mirror, TLS |
 | --- | --- | --- | --- | --- |
@@ -64,7 +64,7 @@ We sent 8,000 full handshakes a second at a mirror, for 5 s, while others read a
 it was 210 to 250, because Go lets a goroutine hand its core straight to the one that it wakes. Each handshake now yields first, which gives 11 ms on 4 cores
 and 38 to 85 on 2. Deliveries kept a p99 under 60 ms throughout.
 
-On 4 cores (`lab/reads.sh reconnect`), the slowest delivery took 0.7 s when 6,000 clients reconnected just before a round, and 1.1 s when 10,000 did. The generator
+On 4 cores (`lab/scripts/reads.sh reconnect`), the slowest delivery took 0.7 s when 6,000 clients reconnected just before a round, and 1.1 s when 10,000 did. The generator
 had only 4 cores for its half of the same work, and version 1 took 1.2 s under it, so these are upper bounds and show no gain. They suggest 20 cores for 40,000 in a second.
 
 ## What attacks and crowds found

@@ -5,7 +5,7 @@ The goroutine for each connection that this entry describes has [since given way
 **Problem.** A mirror must answer a read for at most 1.5 times nginx's CPU, and hand a new round to 40,000
 waiters on 8 cores within 100 ms.
 
-**Options.** CPU a read in µs, for a body of 1,486 bytes on 4 cores. All measured with `lab/reads.sh cpu` on an
+**Options.** CPU a read in µs, for a body of 1,486 bytes on 4 cores. All measured with `lab/scripts/reads.sh cpu` on an
 idle 32-core EPYC virtual machine; medians of three.
 
 | server | µs | against nginx in the same run |
@@ -23,7 +23,7 @@ into the writes. The rest was waking each goroutine, building the same headers a
 request, all while other waiters had nothing yet.
 
 **Choice.** Keep fasthttp's request parser, which is the part that is easy to get wrong. Write the answers
-ourselves (`internal/api/httpd`). Then one *broadcaster* can write the same bytes to every waiting socket, without blocking,
+ourselves (`internal/httpd`). Then one *broadcaster* can write the same bytes to every waiting socket, without blocking,
 and wake the goroutines afterwards. p99 fell to 135 and 127 ms. A waiter also lost its write buffer: the peak with
 10,000 of them fell from 245 to 166 MiB. The other engines stay in `experiments/engines`.
 
@@ -41,7 +41,7 @@ needs an event loop of our own, with TLS on top. We stopped.
 
 ## Moving the server into a package of its own
 
-Connections, limits and the broadcast moved to `internal/api/httpd`, and the routes became one table. That had to cost
+Connections, limits and the broadcast moved to `internal/httpd`, and the routes became one table. That had to cost
 nothing. Measured on a busy machine, with a new process for each of 20 runs in random order, a read took a median
 13.5 µs of CPU before the move and 13.6 after, and single runs ranged from 11.5 to 16.9. Without its system calls
 (`BenchmarkRead`) it took 455 ns before and 444 after.

@@ -5,7 +5,7 @@ These mends have been replaced by [two streams](following.md) and [a pool of con
 **Problem.** After [the rule against stampedes](spare-connection.md#the-stampede), 2,000 clients that shared two cores with their mirrors still fell
 behind when every connection was cut, and stayed behind. The cause had gone, and the load in health was under half of the cores. So the clients' own reactions had to be what kept the cores full.
 
-**How we looked.** We ran `lab/failover.sh reconnect` with everything on one core, and watched the kernel's count of opened connections, a profile, and what the goroutines waited for.
+**How we looked.** We ran `lab/scripts/failover.sh reconnect` with everything on one core, and watched the kernel's count of opened connections, a profile, and what the goroutines waited for.
 2,000 clients opened about 1,500 connections a second for as long as the run lasted, and almost no read was answered.
 
 ## Five causes

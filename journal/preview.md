@@ -28,7 +28,7 @@ a period after a round is due, so that the votes fall between rounds. They used 
 On members' own machines the gain is smaller: the block's journey and check no longer race the first turn's timeout.
 
 ## What it gave
-`lab/speed.sh load`, on 32 quiet cores, alternately. Both changes were measured together. Times are in ms.
+`lab/scripts/speed.sh load`, on 32 quiet cores, alternately. Both changes were measured together. Times are in ms.
 
 | | before (`ec14d2a`) | after |
 | --- | --- | --- |

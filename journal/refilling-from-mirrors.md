@@ -59,7 +59,7 @@ on one core for each of its tasks.
 ## Measured
 `tallylab longchain` made a chain of 5 million rounds with valid proofs in under 3 minutes on 8 cores. It has 4 members, and 30
 rounds a seal as at 120 members. Its newest 200,000 rounds have shares, and its old epochs reuse 251 dealer sets. Real members
-went on from it. `lab/old-mirror.sh` gave these figures over loopback, with 8 of Go's processors, on a 32-core machine that other
+went on from it. `lab/scripts/old-mirror.sh` gave these figures over loopback, with 8 of Go's processors, on a 32-core machine that other
 work kept at a load of 35 to 180. So they are rough, and probably on the slow side.
 
 | | measured | for five years (calculated) |

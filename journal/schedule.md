@@ -45,7 +45,7 @@ Blocks are clamped at 8 MB. With B = 1 at 120 members, or periods far under 2 s,
 or never keeps up. `genesis` and `node` then warn that the 5-second promise is not covered.
 
 ## Checks, and a wrong guess
-`internal/member/schedule` tries faulty sets against the derived figures, and shows that less runs dry, as does the
+`internal/schedule` tries faulty sets against the derived figures, and shows that less runs dry, as does the
 one-step order. Another test holds CometBFT's own choice of proposer to ours.
 
 The first idea was a step of f + 1. At 120 members that gives the same three members every first turn, and at

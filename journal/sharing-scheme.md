@@ -18,7 +18,7 @@ each node checks 14,400 proofs a round. We timed that before building anything, 
 member then checks every dealer, and [mixed blocks](raw-or-mixed.md) later became the default. B = 1 stays as a setting. Threshold BLS has by far the smallest history, but one
 long-lived key fixes every future value, and we wanted each value to come from new secrets.
 
-**The textbook, measured.** `go run ./experiments/textbook`, on one core of a shared machine, two runs. It is
+**The textbook, measured.** `go run -C experiments ./textbook`, on one core of a shared machine, two runs. It is
 cryptography only, on edwards25519.
 
 | n | one dealer refuses | f dealers refuse | dealings a round |

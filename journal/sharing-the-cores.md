@@ -39,7 +39,7 @@ A long poll that is not a plain `GET` of a round, such as a `HEAD`, has a gorout
 made the streams of a mirror on two cores late, with a p50 of 147 and a p99 of 236 over TLS. Now only a network's first 64 connections wake at once, as a mirror
 behind this one needs, and the others wake after the broadcast. That gave 22 and 67, where no attack gave 20 and 54. These are single runs on a busy machine, of
 
-    lab/floods.sh BIN 0-1 2-3 -streams -waiters 2500 -attack awaiters -conns 12000 -path '/v1/rounds/#?wait=60s'
+    lab/scripts/floods.sh BIN 0-1 2-3 -streams -waiters 2500 -attack awaiters -conns 12000 -path '/v1/rounds/#?wait=60s'
 
 ## What else we tried
 Five mirrors of four threads each had 300,000 reads a second and 40,000 streams. Each variant ran twice, and the host was quiet only the second time, which is shown.

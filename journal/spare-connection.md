@@ -11,7 +11,7 @@ next mirror at once. The slowest waited 2 to 4 s, even without TLS. The target i
 - *A spare.* The client waits at one mirror, the *primary*. It keeps an idle connection to a second, the *spare*, which it picks at
   random and checks every half minute. It asks there when a round is 50 ms later than usual.
 
-**Measured** with `lab/failover.sh drop`, which runs real Go clients against four mirrors over TLS, and makes the busiest one's packets
+**Measured** with `lab/scripts/failover.sh drop`, which runs real Go clients against four mirrors over TLS, and makes the busiest one's packets
 vanish. Clients and mirrors shared two cores of a busy machine. Times are in ms, for each run.
 
 | | a spare | two requests |

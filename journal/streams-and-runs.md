@@ -4,7 +4,7 @@ One stranger who sent requests without waiting for the answers made a mirror's r
 A connection now gets one answer at each turn, so such readers gain nothing, and a stream has a count, a heartbeat and a role.
 The price is that a flood of requests can keep every core busy between broadcasts, as any flood of reads can, and a round then starts 10 to 25 ms later.
 
-The first mend was a budget, which proved worse than the flaw. [Turns](#turns-replace-the-budget) replaced it. All figures are from `lab/floods.sh` and its forerunner, over TLS on loopback, on virtual machines of 8 cores. The mirror has 2,500 waiters for each of its cores. Times are in ms from the due time,
+The first mend was a budget, which proved worse than the flaw. [Turns](#turns-replace-the-budget) replaced it. All figures are from `lab/scripts/floods.sh` and its forerunner, over TLS on loopback, on virtual machines of 8 cores. The mirror has 2,500 waiters for each of its cores. Times are in ms from the due time,
 and the waiters verify nothing. A run has five rounds unless it says otherwise, so its p99 is that of its worst round. **The machines were noisy:** with no attack, one build's p99 ranged from 39 to 174.
 
 ## Readers who never pause: the budget, which is gone

@@ -23,7 +23,7 @@ A stretch that is too short for a whole block tests nothing. So each result give
 ## Faults at 120 members
 
 A scenario can kill only the members on its own machine, and 120 members on one machine miss limits for want of cores. A program on each host that took orders would have been one more thing to trust and keep.
-`lab/strike.sh` needs no channel: each host plays one timetable by the clock, and finds the steps of a height on its own members' disks. The price is that hosts can strike a second or two apart, and that the time for coming back is fixed beforehand.
+`lab/scripts/strike.sh` needs no channel: each host plays one timetable by the clock, and finds the steps of a height on its own members' disks. The price is that hosts can strike a second or two apart, and that the time for coming back is fixed beforehand.
 
 ## Failures
 

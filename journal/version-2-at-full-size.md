@@ -52,7 +52,7 @@ One thing remains unexplained. In an earlier `worst-order`, ordinary heights und
 block's 60 s. We have not seen that since.
 
 ## What the outside checker found
-`lab/blackbox` was written from the documents alone, by somebody who had not written the product. It never saw a wrong value or a lost round. It did find three flaws.
+`lab/check/blackbox` was written from the documents alone, by somebody who had not written the product. It never saw a wrong value or a lost round. It did find three flaws.
 
 - A mirror that started from an old backup gave an old round as the latest, for a few milliseconds.
 - When every member had lost its data and one had been restored, empty members opened old rounds together, and served them as the latest for about 0.1 s.

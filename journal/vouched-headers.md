@@ -59,7 +59,7 @@ Together these made the lookahead 572 s, where the paper design had 250 s and th
   A profile showed the real cause: slow votes set off repairs, which made the votes slower.
 - We first sized small committees' blocks at three times the first wave. A calculation of how delays pile up, with a third of the members wasting all that they can, showed the buffer
   running dry once in 32 blocks at 4 members. A small committee meets its worst order all the time, so its block now outlasts its worst height.
-  `internal/member/schedule` repeats the calculation as a test:
+  `internal/schedule` repeats the calculation as a test:
 
 | members | a block lasts | lookahead | the worst height | chance of running dry, a block |
 | --- | --- | --- | --- | --- |

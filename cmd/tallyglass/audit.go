@@ -15,11 +15,11 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallyglass.example/tallyglass/internal/member"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/version"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 type auditFlags struct {

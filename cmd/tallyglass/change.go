@@ -8,10 +8,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // This file has the steps of a change that need the running beacon. Those that need no network are in sign.go.
@@ -106,7 +107,7 @@ a lost one, give --name, and a mirror's --url.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) (err error) {
 			if cmd.Flags().Changed("operator") {
-				plan.Operator, err = ceremony.LoadOperatorPublic(operator)
+				plan.Operator, err = keyfolder.LoadOperatorPublic(operator)
 				if err != nil {
 					return err
 				}
@@ -121,7 +122,7 @@ a lost one, give --name, and a mirror's --url.`,
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "%sBack up %s, and keep it secret.\n"+
 				"Take %s to the offline machine, for \"tallyglass sign\", and compare the fingerprint there.\n",
-				change.Describe(b.Committee, draft.Changes), ceremony.SeedPath(folder), out)
+				change.Describe(b.Committee, draft.Changes), keyfolder.SeedPath(folder), out)
 			return nil
 		},
 	}

@@ -12,8 +12,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/schedule"
 )
 
 func devnetCommand() *cobra.Command {

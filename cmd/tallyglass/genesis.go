@@ -7,8 +7,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -66,9 +67,9 @@ func assemble(settings ceremony.Settings, start string, paths []string) (*spec.C
 	return ceremony.Assemble(params, cards)
 }
 
-func loadCards(paths []string) (cards []ceremony.Card, err error) {
+func loadCards(paths []string) (cards []keyfolder.Card, err error) {
 	for _, path := range paths {
-		card, err := ceremony.LoadCard(path)
+		card, err := keyfolder.LoadCard(path)
 		if err != nil {
 			return nil, err
 		}

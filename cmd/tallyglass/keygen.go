@@ -6,11 +6,12 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 )
 
 type keygenFlags struct {
-	ceremony.Holder
+	keyfolder.Holder
 	dir, operator, join string
 	rehearsal           bool
 }
@@ -59,7 +60,7 @@ func (f *keygenFlags) run(cmd *cobra.Command) (err error) {
 	case f.operator == "" && !f.rehearsal:
 		return errors.New(`give --operator the .pub file that "tallyglass keygen operator" makes on an offline machine`)
 	case !f.rehearsal:
-		f.Operator, err = ceremony.LoadOperatorPublic(f.operator)
+		f.Operator, err = keyfolder.LoadOperatorPublic(f.operator)
 		if err != nil {
 			return err
 		}
@@ -78,11 +79,11 @@ func (f *keygenFlags) run(cmd *cobra.Command) (err error) {
 	out := cmd.OutOrStdout()
 	fmt.Fprintf(out, "member       %s\nfingerprint  %s\n", f.Name, card.Member.ID(card.Chain))
 	if f.rehearsal {
-		fmt.Fprintf(out, "Send %s to the other operators.\n", ceremony.CardPath(f.dir))
+		fmt.Fprintf(out, "Send %s to the other operators.\n", keyfolder.CardPath(f.dir))
 		return nil
 	}
 	fmt.Fprintf(out, "Back up %s, and keep it secret.\nTake %s to the offline machine, for \"tallyglass sign\".\n",
-		ceremony.SeedPath(f.dir), ceremony.CardPath(f.dir))
+		keyfolder.SeedPath(f.dir), keyfolder.CardPath(f.dir))
 	return nil
 }
 
@@ -97,12 +98,12 @@ holds it holds the seat, and it should never be on the server.`,
 		Args:    oneFile("file for the key"),
 		PreRun:  offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			public, err := ceremony.CreateOperatorPair(args[0])
+			public, err := keyfolder.CreateOperatorPair(args[0])
 			if err != nil {
 				return err
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "operator key  %x\nKeep %s offline, with a backup in another place. "+
-				"Take only %s to the server.\n", []byte(public), args[0], ceremony.PublicPath(args[0]))
+				"Take only %s to the server.\n", []byte(public), args[0], keyfolder.PublicPath(args[0]))
 			return nil
 		},
 	}

@@ -12,11 +12,12 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -95,7 +96,7 @@ func (b *realBeacon) decideWithoutCertifying() (height uint64) {
 		peers := chaintest.Must(ceremony.OpenDirectory(s.path("etc/peers.json"), log))
 		cfg := member.Config{
 			Chain:  chaintest.Must(ceremony.LoadMembersGenesis(s.path("etc/genesis.json"), s.keys())),
-			Record: ceremony.RecordPath(s.keys()), Dir: s.path("server/data"),
+			Record: keyfolder.RecordPath(s.keys()), Dir: s.path("server/data"),
 			Listen: s.address, HTTP: s.http, Dial: peers.Dial, Contacts: peers.Names, Log: log,
 			Links: func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
 				return uncertified{out, &decided[i]}, in

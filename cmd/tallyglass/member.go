@@ -8,6 +8,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 )
@@ -120,7 +121,7 @@ func (f *memberFlags) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	f.Record, f.Dial, f.Contacts = ceremony.RecordPath(f.keys), directory.Dial, directory.Names
+	f.Record, f.Dial, f.Contacts = keyfolder.RecordPath(f.keys), directory.Dial, directory.Names
 	err = member.Run(cmd.Context(), f.Config)
 	if err == nil {
 		f.Log.Info("member stopped")

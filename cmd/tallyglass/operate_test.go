@@ -16,9 +16,10 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -185,8 +186,8 @@ func (o *operator) checkLogs() {
 func (o *operator) checkNoSecretWasShown() {
 	shown := strings.ToLower(o.shown.String())
 	for _, p := range o.Members {
-		file := strings.TrimSpace(string(chaintest.Must(os.ReadFile(ceremony.SeedPath(flag(p, "--keys"))))))
-		k := chaintest.Must(ceremony.LoadKeys(flag(p, "--keys")))
+		file := strings.TrimSpace(string(chaintest.Must(os.ReadFile(keyfolder.SeedPath(flag(p, "--keys"))))))
+		k := chaintest.Must(keyfolder.LoadKeys(flag(p, "--keys")))
 		for _, secret := range [][]byte{chaintest.Must(hex.DecodeString(file[len(file)-64:])), k.Link.Seed(), k.Dealing.Seed(), k.Consensus.Seed()} {
 			part := secret[:12]
 			for _, form := range []string{string(part), hex.EncodeToString(part), base64.StdEncoding.EncodeToString(part), strings.Trim(fmt.Sprint(part), "[]")} {

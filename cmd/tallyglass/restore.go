@@ -12,11 +12,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/fetch"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/version"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 type restoreFlags struct {

@@ -10,9 +10,9 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -29,7 +29,7 @@ func TestEveryRecordIsLost(t *testing.T) {
 	for _, p := range net.Members {
 		chaintest.Must(os.FindProcess(p.PID)).Kill()
 		devnetCommand.await("has stopped")
-		os.Remove(ceremony.RecordPath(flag(p, "--keys")))
+		os.Remove(keyfolder.RecordPath(flag(p, "--keys")))
 	}
 	view := func(p *devnet.Process, what string, holds func(status.Report) bool) (r status.Report) {
 		t.Helper()

@@ -12,8 +12,8 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -53,7 +53,7 @@ func TestPlannedChanges(t *testing.T) {
 	b.carry(bea, eve, cy, ann)
 	b.awaitCommittee(bea, 4, "ann bea cy eve")
 
-	until(b.ctx, t, "ann to erase her old keys", func() bool { return len(chaintest.Must(ceremony.SeedFolders(ann.keys()))) == 1 })
+	until(b.ctx, t, "ann to erase her old keys", func() bool { return len(chaintest.Must(keyfolder.SeedFolders(ann.keys()))) == 1 })
 	ann.destroyOldBackups()
 	if left := chaintest.Must(filepath.Glob(ann.path("backup-*"))); len(left) != 1 {
 		t.Errorf("these backups are left: %v", left)
@@ -342,7 +342,7 @@ func (b *realBeacon) newSite(name string) *site {
 	}
 	b.sites = append(b.sites, s)
 	b.Cleanup(func() {
-		if found := slices.Concat(ceremony.OperatorKeysIn(s.path("server")), ceremony.OperatorKeysIn(s.keys())); len(found) > 0 {
+		if found := slices.Concat(keyfolder.OperatorKeysIn(s.path("server")), keyfolder.OperatorKeysIn(s.keys())); len(found) > 0 {
 			b.Errorf("an operator key got to a server: %v", found)
 		}
 	})

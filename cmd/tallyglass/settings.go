@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 )
 
 // formerMemberName still works for "member": as a command, a section and a part of a variable's name.
@@ -70,7 +70,7 @@ func applyEnvironment(flags *pflag.FlagSet, prefix string) error {
 }
 
 func applyFile(flags *pflag.FlagSet, path, section string) error {
-	data, err := ceremony.ReadFile(path)
+	data, err := keyfolder.ReadFile(path)
 	if err != nil {
 		return err
 	}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -48,7 +48,7 @@ A renewal that replaces the operator key needs both the old --key and the new on
 func (f *signFlags) run(cmd *cobra.Command, path string) error {
 	var keys change.Keyring
 	for _, file := range f.keys {
-		key, err := ceremony.LoadOperatorKey(file)
+		key, err := keyfolder.LoadOperatorKey(file)
 		if err != nil {
 			return err
 		}

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 func statusCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/lab/rig"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 )
 
 // The scripts show that bad flags are refused. These tests show that good ones reach the servers.

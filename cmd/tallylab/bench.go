@@ -6,8 +6,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
-	"tallyglass.example/tallyglass/lab/bench"
-	"tallyglass.example/tallyglass/lab/rig"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
+	"tallyglass.example/tallyglass/lab/load/bench"
 )
 
 func benchCommand() *cobra.Command {

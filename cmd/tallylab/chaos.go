@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/lab/chaos"
-	"tallyglass.example/tallyglass/lab/rig"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 )
 
 type chaosFlags struct {

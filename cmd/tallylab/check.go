@@ -4,7 +4,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/lab/check"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 func checkCommand() *cobra.Command {
@@ -17,7 +17,7 @@ func checkCommand() *cobra.Command {
 Some promises hold only at some times, and are judged only where the history
 claims that they were owed. If another tool made the faults, give those claims in
 a file, such as [{"duty": "halted", "from": TIME, "to": TIME}]. Package
-lab/history lists the duties.`,
+lab/check/history lists the duties.`,
 		Args: cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			h, err := history.Load(args[0])

@@ -11,7 +11,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
-	"tallyglass.example/tallyglass/lab/clients"
+	"tallyglass.example/tallyglass/lab/load/clients"
 )
 
 func clientsCommand() *cobra.Command {

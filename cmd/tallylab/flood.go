@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/lab/chaos/organisers"
 	"tallyglass.example/tallyglass/lab/load"
-	"tallyglass.example/tallyglass/lab/organisers"
 )
 
 func floodCommand() *cobra.Command {

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/lab/stub"
+	"tallyglass.example/tallyglass/lab/fake/stub"
 )
 
 func floorCommand() *cobra.Command {

@@ -9,8 +9,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallyglass.example/tallyglass/internal/registry"
-	"tallyglass.example/tallyglass/lab/longchain"
-	"tallyglass.example/tallyglass/lab/rig"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
+	"tallyglass.example/tallyglass/lab/fake/longchain"
 )
 
 func longChainCommand() *cobra.Command {

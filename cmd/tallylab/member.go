@@ -6,8 +6,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/lab/byzantine"
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/byzantine"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 func memberCommand() *cobra.Command {

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
-	"tallyglass.example/tallyglass/lab/origin"
+	"tallyglass.example/tallyglass/lab/fake/origin"
 )
 
 func originCommand() *cobra.Command {

@@ -11,11 +11,11 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
-	"tallyglass.example/tallyglass/lab/history"
-	"tallyglass.example/tallyglass/lab/organisers"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/lab/chaos/organisers"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 func recordCommand() *cobra.Command {

@@ -1,8 +1,8 @@
 // Engines serves one file as a round, with the API's headers and none of its
-// logic, on each HTTP engine that was considered. lab/reads.sh measures them
+// logic, on each HTTP engine that was considered. lab/scripts/reads.sh measures them
 // beside nginx and a real mirror; journal/http-engine.md has the outcome.
 //
-//	go run ./experiments/engines net/http 127.0.0.1:8080 round.json
+//	go run -C experiments ./engines net/http 127.0.0.1:8080 round.json
 package main
 
 import (

@@ -7,7 +7,7 @@
 set -euo pipefail
 output=$(realpath -m "${1:?say where to put the program}")
 cd "$(dirname "$0")/../.."
-socket=internal/api/httpd/socket overlay=$(mktemp)
+socket=internal/httpd/socket overlay=$(mktemp)
 trap 'rm "$overlay"' EXIT
 cat >"$overlay" <<END
 {"Replace": {"$socket/poller_linux.go": "", "$socket/socket_linux.go": "experiments/goroutines/socket.go"}}

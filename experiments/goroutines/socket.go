@@ -1,6 +1,6 @@
 //go:build goroutines
 
-// This file takes the place of the event loops in internal/api/httpd/socket: see build.sh.
+// This file takes the place of the event loops in internal/httpd/socket: see build.sh.
 // Each connection has a goroutine, which waits in Go's own poller. All else is the
 // product's, including the broadcast. It does not notice a client that hangs up while it waits.
 

@@ -4,10 +4,10 @@
 // measures it: bytes kept and written, the time to open, and random reads with
 // and without the operating system's cache.
 //
-//	go run ./experiments/layouts -dir D -layout flat -rounds 78900000 -commitments 1000000 -shares 150000
-//	go run ./experiments/layouts -dir D -layout flat -read
-//	go run ./experiments/layouts -dir D -layout flat -append 3000
-//	go run ./experiments/layouts -dir D -layout flat -repair
+//	go run -C experiments ./layouts -dir D -layout flat -rounds 78900000 -commitments 1000000 -shares 150000
+//	go run -C experiments ./layouts -dir D -layout flat -read
+//	go run -C experiments ./layouts -dir D -layout flat -append 3000
+//	go run -C experiments ./layouts -dir D -layout flat -repair
 //
 // "flat" is the product's store. "tables" (a Pebble database for each kind of record)
 // and "single" (one for all) lost; journal/storage-layout.md says why. The records are

@@ -3,7 +3,7 @@
 //
 // Usage:
 //
-//	go run ./experiments/longpolls late-rounds-and-death crowd-starts
+//	go run -C experiments ./longpolls late-rounds-and-death crowd-starts
 package main
 
 import (

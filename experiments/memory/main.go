@@ -5,8 +5,8 @@
 // the process's memory by the chain's clock. Build it as the product was built,
 // since without cgo Pebble's buffers count towards the collector's target.
 //
-//	CGO_ENABLED=0 go run ./experiments/memory -dir D -hours 24
-//	CGO_ENABLED=0 go run ./experiments/memory -dir D -hours 24 -mirror
+//	CGO_ENABLED=0 go run -C experiments ./memory -dir D -hours 24
+//	CGO_ENABLED=0 go run -C experiments ./memory -dir D -hours 24 -mirror
 package main
 
 import (

@@ -7,7 +7,7 @@
 // network, signatures and agreement on the dealings are left out, and would
 // only add to the cost.
 //
-//	go run ./experiments/textbook
+//	go run -C experiments ./textbook
 package main
 
 import (

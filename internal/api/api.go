@@ -22,8 +22,8 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
-	"tallyglass.example/tallyglass/internal/registry/pool"
+	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )

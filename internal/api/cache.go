@@ -5,7 +5,7 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 

@@ -5,8 +5,8 @@ import (
 	"net/http"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 

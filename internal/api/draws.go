@@ -8,10 +8,10 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/offpeak"
+	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/registry"
-	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 

@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/store"
 )
 

@@ -7,8 +7,8 @@ import (
 	"math"
 	"slices"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/httpd"
 )
 
 // FewOpenings are sent without queueing behind large reads: that is how the

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )

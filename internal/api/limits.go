@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )

@@ -1,7 +1,7 @@
 package api
 
 import (
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 

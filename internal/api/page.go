@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"regexp"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 )
 
 // A Page is what a browser gets at /, and at /d/ID, where it shows that draw.

@@ -4,7 +4,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 

@@ -12,9 +12,9 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/registry"
-	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"

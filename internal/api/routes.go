@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"strings"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 )
 
 // A route is one kind of request. To add one, add a row to [routes] and describe

@@ -3,8 +3,8 @@ package api
 import (
 	"net/http"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
-	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/status"
 )
 
 var (

@@ -5,7 +5,7 @@ import (
 	"math"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 )
 
 const (

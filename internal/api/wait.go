@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/httpd"
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/store"
 )
 

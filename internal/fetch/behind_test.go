@@ -6,10 +6,10 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // idleMember is a member that has no peers.

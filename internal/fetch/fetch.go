@@ -19,11 +19,11 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/background"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 const (

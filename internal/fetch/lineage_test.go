@@ -11,11 +11,11 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/fetch"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 var anHourAgo = spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}

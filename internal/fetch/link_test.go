@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // A link is the bottleneck that all answers share. At a rate of zero it has no limit.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )

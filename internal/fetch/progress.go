@@ -11,8 +11,8 @@ import (
 	"golang.org/x/time/rate"
 
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // WarnOf returns a [Config.Failed] that logs at most a line a minute for each server.

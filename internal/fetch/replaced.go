@@ -9,8 +9,8 @@ import (
 	"sync"
 
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // Colluders can hide a certified handover until a resume has put another block in its place. No lineage contradicts it

@@ -14,11 +14,11 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 var (

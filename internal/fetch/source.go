@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // limits are all that the rules know of the difference between a peer and a server.

@@ -18,12 +18,13 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -57,11 +58,11 @@ func newBeacon(t *testing.T, adjust ...func(*machine)) (b *beacon, machines []*m
 		t.Skip("it runs whole members for hundreds of rounds")
 	}
 	b = &beacon{t: t, operators: map[string]ed25519.PrivateKey{}, addresses: map[string]string{}}
-	var cards []ceremony.Card
+	var cards []keyfolder.Card
 	for _, name := range []string{"b", "d", "f", "h"} {
 		m := b.newMachine(name)
-		machines, cards = append(machines, m), append(cards, chaintest.Must(ceremony.LoadCard(ceremony.CardPath(m.keys))))
-		b.operators[name] = chaintest.Must(ceremony.LoadOperatorKey(ceremony.OperatorPath(m.keys)))
+		machines, cards = append(machines, m), append(cards, chaintest.Must(keyfolder.LoadCard(keyfolder.CardPath(m.keys))))
+		b.operators[name] = chaintest.Must(keyfolder.LoadOperatorKey(keyfolder.OperatorPath(m.keys)))
 	}
 	p := spec.Params{
 		StartMS: time.Now().UnixMilli() + 1000, PeriodMS: 80, RoundsPerEpoch: 2, EpochsPerBlock: 4, LookaheadMS: 2400, TimeoutMS: 300,
@@ -93,7 +94,7 @@ func lastingAddress() string {
 func (b *beacon) newMachine(name string) *machine {
 	m := &machine{beacon: b, name: name, keys: b.t.TempDir(), data: b.t.TempDir(), listen: lastingAddress(), http: lastingAddress()}
 	m.metrics = lastingAddress()
-	chaintest.Must(ceremony.Keygen(m.keys, name, m.listen))
+	chaintest.Must(keyfolder.Keygen(m.keys, name, m.listen))
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.addresses[name] = m.listen
@@ -125,7 +126,7 @@ func (m *machine) start() {
 	m.ended, m.stop = ended, func() { cancel(); <-ended }
 	m.t.Cleanup(m.stop)
 	cfg := member.Config{
-		Chain: m.chain.AtGenesis(), Record: ceremony.RecordPath(m.keys), Dir: m.data, Listen: m.listen,
+		Chain: m.chain.AtGenesis(), Record: keyfolder.RecordPath(m.keys), Dir: m.data, Listen: m.listen,
 		HTTP: "127.0.0.1:0", Reserved: m.http, Dial: m.dial, Contacts: m.contacts,
 		Metrics: m.metrics, Log: slog.New(slog.NewTextHandler(io.MultiWriter(m.t.Output(), &m.log), nil)).With("machine", m.name),
 	}
@@ -213,15 +214,15 @@ func (b *beacon) wantNewBlocks(machines ...*machine) {
 }
 
 func (m *machine) handIn(file string, request []byte) {
-	chaintest.Must(0, os.MkdirAll(ceremony.RequestsPath(m.keys), 0o700))
-	chaintest.Must(0, os.WriteFile(filepath.Join(ceremony.RequestsPath(m.keys), file+".json"), request, 0o600))
+	chaintest.Must(0, os.MkdirAll(keyfolder.RequestsPath(m.keys), 0o700))
+	chaintest.Must(0, os.WriteFile(filepath.Join(keyfolder.RequestsPath(m.keys), file+".json"), request, 0o600))
 }
 
 // renew makes new keys beside the machine's others, and hands in their renewal. It returns their folder.
 func (m *machine) renew(level uint8) string {
-	folder := filepath.Join(ceremony.RenewedPath(m.keys), fmt.Sprint(level))
-	chaintest.Must(ceremony.Keygen(folder, m.name, m.listen))
-	m.handInRenewal(chaintest.Must(ceremony.LoadKeys(folder)), level)
+	folder := filepath.Join(keyfolder.RenewedPath(m.keys), fmt.Sprint(level))
+	chaintest.Must(keyfolder.Keygen(folder, m.name, m.listen))
+	m.handInRenewal(chaintest.Must(keyfolder.LoadKeys(folder)), level)
 	return folder
 }
 
@@ -237,8 +238,8 @@ func (m *machine) move(motion spec.Motion, newcomers ...*machine) {
 	c := m.chain.Newest()
 	motion.Chain, motion.Number, motion.LastRound = m.chain.Hash(), c.Motions+1, c.LastRound()
 	for _, n := range newcomers {
-		m.operators[n.name] = chaintest.Must(ceremony.LoadOperatorKey(ceremony.OperatorPath(n.keys)))
-		k := chaintest.Must(ceremony.LoadKeys(n.keys))
+		m.operators[n.name] = chaintest.Must(keyfolder.LoadOperatorKey(keyfolder.OperatorPath(n.keys)))
+		k := chaintest.Must(keyfolder.LoadKeys(n.keys))
 		motion.Add = append(motion.Add, k.Seat(m.chain.Hash(), n.name, spec.KeyVersion{}, m.operators[n.name], rand.Reader))
 	}
 	for _, operator := range m.operators {
@@ -248,7 +249,7 @@ func (m *machine) move(motion spec.Motion, newcomers ...*machine) {
 }
 
 func hasKeys(folder string) bool {
-	_, err := os.Stat(ceremony.SeedPath(folder))
+	_, err := os.Stat(keyfolder.SeedPath(folder))
 	return err == nil
 }
 

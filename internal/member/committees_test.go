@@ -9,14 +9,14 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -95,22 +95,22 @@ func TestAMemberThatCannotReadAllItsKeysDoesNotStopForGood(t *testing.T) {
 	}{
 		"no new keys": {func(string) error { return nil }, true},
 		"a folder":    {func(renewed string) error { return os.Symlink(renewed, renewed) }, false},
-		"a file":      {func(renewed string) error { return os.MkdirAll(ceremony.SeedPath(renewed+"/1"), 0o700) }, false},
+		"a file":      {func(renewed string) error { return os.MkdirAll(keyfolder.SeedPath(renewed+"/1"), 0o700) }, false},
 
 		"a mount point":        {func(renewed string) error { return os.Mkdir(renewed, 0o700) }, false},
 		"an inner mount point": {func(renewed string) error { return os.MkdirAll(renewed+"/1", 0o700) }, false},
 		"a link to one":        {func(renewed string) error { return os.Symlink(t.TempDir(), renewed) }, false},
 		"keys that were erased": {func(renewed string) error {
-			return errors.Join(os.MkdirAll(renewed+"/1", 0o700), os.WriteFile(ceremony.RecordPath(renewed+"/1"), nil, 0o600))
+			return errors.Join(os.MkdirAll(renewed+"/1", 0o700), os.WriteFile(keyfolder.RecordPath(renewed+"/1"), nil, 0o600))
 		}, true},
 	} {
 		dir := t.TempDir()
 		s := chaintest.Must(OpenServices(Config{
-			Chain: net.AtGenesis(), Keys: net.Keys[0], Record: ceremony.RecordPath(dir), Dir: t.TempDir(),
+			Chain: net.AtGenesis(), Keys: net.Keys[0], Record: keyfolder.RecordPath(dir), Dir: t.TempDir(),
 			Log: slog.New(slog.DiscardHandler),
 		}, newLinks()))
 		defer s.Close()
-		chaintest.Must(0, errors.Join(c.spoil(ceremony.RenewedPath(dir)),
+		chaintest.Must(0, errors.Join(c.spoil(keyfolder.RenewedPath(dir)),
 			s.store.PutHandovers(handover), s.store.PutOpenings(1, make([]spec.Opening, 2+EraseAfter)...)))
 		for range 2 { // only the first look complains
 			_ = s.takeUpNewKeys()

@@ -14,24 +14,25 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
 // onRealKeys returns the settings of one of four members, whose keys are in a folder of their own.
 func onRealKeys(t *testing.T) (cfg Config, dir string) {
-	var cards []ceremony.Card
+	var cards []keyfolder.Card
 	for _, name := range []string{"b", "d", "f", "h"} {
 		dir = filepath.Join(t.TempDir(), "keys")
-		cards = append(cards, chaintest.Must(ceremony.Keygen(dir, name, name+".example:7400")))
+		cards = append(cards, chaintest.Must(keyfolder.Keygen(dir, name, name+".example:7400")))
 	}
 	p := chaintest.Must(schedule.Derive(spec.Params{StartMS: 4e12, PeriodMS: 2000}, 4)).Params
 	chain, _, err := ceremony.Assemble(p, cards)
 	return Config{
-		Chain: chaintest.Must(chain, err), Record: ceremony.RecordPath(dir), Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
+		Chain: chaintest.Must(chain, err), Record: keyfolder.RecordPath(dir), Dir: t.TempDir(), Log: slog.New(slog.DiscardHandler),
 	}, dir
 }
 
@@ -41,13 +42,13 @@ func withItsFolderMadeAnew(t *testing.T) (s *Services, dir string) {
 	s = chaintest.Must(OpenServices(cfg, new(stubTransport)))
 	t.Cleanup(func() { s.Close() })
 	chaintest.Must(0, os.Rename(dir, dir+".old"))
-	chaintest.Must(ceremony.Keygen(dir, "h", "h.example:7400"))
+	chaintest.Must(keyfolder.Keygen(dir, "h", "h.example:7400"))
 	return s, dir
 }
 
 func TestAMemberErasesOnlyAFileThatHoldsTheKeysThatItMeans(t *testing.T) {
 	s, dir := withItsFolderMadeAnew(t)
-	old, path := s.roster.Sets()[0], ceremony.SeedPath(dir)
+	old, path := s.roster.Sets()[0], keyfolder.SeedPath(dir)
 	other := chaintest.Must(os.ReadFile(path))
 	for name, content := range map[string][]byte{"other keys": other, "keys that are half written": other[:40]} {
 		chaintest.Must(0, os.WriteFile(path, content, 0o600))
@@ -60,17 +61,17 @@ func TestAMemberErasesOnlyAFileThatHoldsTheKeysThatItMeans(t *testing.T) {
 	if s.keyFolder.erase(old) == nil {
 		t.Error("it claims to have erased keys that were moved away")
 	}
-	chaintest.Must(0, os.Rename(ceremony.SeedPath(dir+".old"), path))
-	if err := s.keyFolder.erase(old); err != nil || !ceremony.HoldsNoKeys(dir) {
+	chaintest.Must(0, os.Rename(keyfolder.SeedPath(dir+".old"), path))
+	if err := s.keyFolder.erase(old); err != nil || !keyfolder.HoldsNoKeys(dir) {
 		t.Errorf("its own keys were not erased: %v", err)
 	}
 }
 
 func TestAMemberNeverWritesTheSigningRecordOfOtherKeys(t *testing.T) {
 	s, dir := withItsFolderMadeAnew(t)
-	before := chaintest.Must(os.ReadFile(ceremony.RecordPath(dir)))
+	before := chaintest.Must(os.ReadFile(keyfolder.RecordPath(dir)))
 	err := s.agreement.Load().order.Note(1)
-	if after := chaintest.Must(os.ReadFile(ceremony.RecordPath(dir))); err == nil || !bytes.Equal(before, after) {
+	if after := chaintest.Must(os.ReadFile(keyfolder.RecordPath(dir))); err == nil || !bytes.Equal(before, after) {
 		t.Errorf("noting a height gave the error %v, and changed the record from %x to %x", err, before, after)
 	}
 }
@@ -90,13 +91,13 @@ func TestAMemberWhoseFolderHoldsOtherKeysEnds(t *testing.T) {
 // Its memory may hold the only sound copy of the keys, and a restart would take the file for other keys.
 func TestAMemberOutlivesDamageToAKeyFileWithoutAChecksum(t *testing.T) {
 	cfg, dir := onRealKeys(t)
-	line := bytes.TrimSpace(chaintest.Must(os.ReadFile(ceremony.SeedPath(dir))))
+	line := bytes.TrimSpace(chaintest.Must(os.ReadFile(keyfolder.SeedPath(dir))))
 	write := func(digits []byte) {
-		chaintest.Must(0, os.WriteFile(ceremony.SeedPath(dir), append([]byte("TALLYGLASS-SECRET-SEED-1-"), digits...), 0o600))
+		chaintest.Must(0, os.WriteFile(keyfolder.SeedPath(dir), append([]byte("TALLYGLASS-SECRET-SEED-1-"), digits...), 0o600))
 	}
 	digits := line[len(line)-64:]
 	write(digits)
-	chaintest.Must(0, os.Remove(ceremony.CardPath(dir))) // renewed and restored keys have none
+	chaintest.Must(0, os.Remove(keyfolder.CardPath(dir))) // renewed and restored keys have none
 	s := chaintest.Must(OpenServices(cfg, new(stubTransport)))
 	defer s.Close()
 	digits[bytes.IndexAny(digits, "0123456789")] ^= 1
@@ -133,7 +134,7 @@ func TestAFolderOfKeysThatCannotBeReadIsNotTakenForAnEmptyOne(t *testing.T) {
 			s.Close()
 			t.Errorf("a member starts though it cannot read %s", unreadable)
 		}
-		if _, err := ceremony.FindSeat(dir, cfg.Chain.Newest()); err == nil {
+		if _, err := keyfolder.FindSeat(dir, cfg.Chain.Newest()); err == nil {
 			t.Errorf("the tools find a seat though they cannot read %s", unreadable)
 		}
 	}
@@ -161,7 +162,7 @@ func TestAMemberReportsDamageToItsKeyFileOnce(t *testing.T) {
 		s := chaintest.Must(OpenServices(cfg, new(stubTransport)))
 		defer s.Close()
 		s.agreement.Load().started = true // so that only the watch on the folder runs
-		file := chaintest.Must(os.ReadFile(ceremony.SeedPath(dir)))
+		file := chaintest.Must(os.ReadFile(keyfolder.SeedPath(dir)))
 		for want := range 2 {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			err := s.followCommittees(ctx, new(errgroup.Group))
@@ -170,7 +171,7 @@ func TestAMemberReportsDamageToItsKeyFileOnce(t *testing.T) {
 				t.Errorf("it ended with %v, and reported damage %d times and not %d", err, got, want)
 			}
 			file[len(file)-10] ^= 1
-			chaintest.Must(0, os.WriteFile(ceremony.SeedPath(dir), file, 0o600))
+			chaintest.Must(0, os.WriteFile(keyfolder.SeedPath(dir), file, 0o600))
 		}
 	})
 }

@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -50,8 +50,8 @@ func TestAnOperatorTakesItsSeatBackFromAThief(t *testing.T) {
 	b.mu.Lock()
 	b.addresses[thief.name] = thief.listen
 	b.mu.Unlock()
-	stolen := chaintest.Must(os.ReadFile(ceremony.SeedPath(thief.keys)))
-	owner.handInRenewal(chaintest.Must(ceremony.LoadKeys(owner.keys)), 1)
+	stolen := chaintest.Must(os.ReadFile(keyfolder.SeedPath(thief.keys)))
+	owner.handInRenewal(chaintest.Must(keyfolder.LoadKeys(owner.keys)), 1)
 	owner.start()
 	first := firstRound(owner.awaitCommittee(1))
 	b.wantRounds(first, first, all[0], owner)
@@ -61,7 +61,7 @@ func TestAnOperatorTakesItsSeatBackFromAThief(t *testing.T) {
 
 	// The thief tries again, knowing of no handover. It is told the lineage, and gets no link.
 	b.wantRounds(first+2*member.EraseAfter, first+2*member.EraseAfter, all[0], all[1])
-	chaintest.Must(0, os.WriteFile(ceremony.SeedPath(thief.keys), stolen, 0o600))
+	chaintest.Must(0, os.WriteFile(keyfolder.SeedPath(thief.keys), stolen, 0o600))
 	chaintest.Must(0, os.RemoveAll(filepath.Join(thief.keys, "pending")))
 	thief.data = t.TempDir()
 	thief.start()
@@ -148,7 +148,7 @@ func TestHandoversInSuccessiveBlocks(t *testing.T) {
 	wiped.stop()
 	wiped.data = t.TempDir()
 	chaintest.Must(0, os.RemoveAll(filepath.Join(wiped.keys, "pending")))
-	chaintest.Must(0, os.Remove(ceremony.RecordPath(folders[1])))
+	chaintest.Must(0, os.Remove(keyfolder.RecordPath(folders[1])))
 	wiped.start()
 	b.until("the wiped member voted", func() bool {
 		r := wiped.status()
@@ -229,9 +229,9 @@ func TestAColluderCannotLureAMemberIntoItsOwnSeat(t *testing.T) {
 	b, all := newBeacon(t)
 	honest, victim, colluder := all[:3], all[1], all[3]
 	b.wantRounds(1, 1, all...)
-	stolen := ceremony.NewSeed()
-	chaintest.Must(ceremony.AddKeys(victim.keys, "0-planned", victim.name, stolen))
-	lure := keys.Derive(ceremony.NewSeed())
+	stolen := keyfolder.NewSeed()
+	chaintest.Must(keyfolder.AddKeys(victim.keys, "0-planned", victim.name, stolen))
+	lure := keys.Derive(keyfolder.NewSeed())
 	lure.Link = keys.Derive(stolen).Link
 	colluder.handInRenewal(lure, 1)
 	victim.awaitCommittee(1)
@@ -247,7 +247,7 @@ func TestALeaverThatWasDownErasesItsKeysAndStops(t *testing.T) {
 	t.Parallel()
 	b, all := newBeacon(t)
 	leaver, newcomer := all[3], b.newMachine("a")
-	unused := chaintest.Must(ceremony.AddKeys(leaver.keys, "planned", leaver.name, ceremony.NewSeed()))
+	unused := chaintest.Must(keyfolder.AddKeys(leaver.keys, "planned", leaver.name, keyfolder.NewSeed()))
 	b.wantRounds(1, 1, all...)
 	leaver.stop()
 	newcomer.start()

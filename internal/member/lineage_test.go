@@ -16,12 +16,12 @@ import (
 
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // lineages answers each member's calls from a chain of its own, with one handover a page.

@@ -13,9 +13,9 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 func TestAMemberWithNoPeersRestoresFromAMirrorAsItRuns(t *testing.T) {

@@ -15,11 +15,11 @@ import (
 	"github.com/gofrs/flock"
 	"golang.org/x/sync/errgroup"
 
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/changes"
 	"tallyglass.example/tallyglass/internal/member/evidence"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/monitor"
 	"tallyglass.example/tallyglass/internal/member/order"
@@ -29,11 +29,11 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/reveal"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
-	"tallyglass.example/tallyglass/internal/registry/pool"
+	"tallyglass.example/tallyglass/internal/pool"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/version"
 )
@@ -185,7 +185,7 @@ func (s *Services) build() error {
 	s.resumeHandingOn(head)
 	s.evidence = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
-	requests := &requestFolder{dir: ceremony.RequestsPath(s.keyFolder.dir)}
+	requests := &requestFolder{dir: keyfolder.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
 		Settle: func(handovers []*spec.Handover) error { return s.fetcher.HearBeforeHandovers(handovers) },

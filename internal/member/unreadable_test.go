@@ -7,7 +7,7 @@ import (
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/member/heightdir"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -21,7 +21,7 @@ func TestOfAllItsFilesOnlyAnUnreadableSeedStopsAMember(t *testing.T) {
 	var files []string
 	for _, dir := range []string{victim.keys, victim.data} {
 		filepath.WalkDir(dir, func(path string, e fs.DirEntry, _ error) error {
-			if e.Type().IsRegular() && path != ceremony.SeedPath(victim.keys) {
+			if e.Type().IsRegular() && path != keyfolder.SeedPath(victim.keys) {
 				files = append(files, path)
 			}
 			return nil
@@ -30,7 +30,7 @@ func TestOfAllItsFilesOnlyAnUnreadableSeedStopsAMember(t *testing.T) {
 	for _, path := range files {
 		makeUnopenable(path)
 	}
-	chaintest.MakeUnreadable(ceremony.RecordPath(victim.keys))
+	chaintest.MakeUnreadable(keyfolder.RecordPath(victim.keys))
 	chaintest.MakeUnreadable(string(heightdir.Beside(victim.keys)))
 	victim.start()
 	b.until("it voted again", func() bool {

@@ -20,15 +20,15 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -120,7 +120,7 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 
 	all[2].stop() // so that the height stands still
 	loser.stop()
-	chaintest.Must(0, os.Remove(ceremony.RecordPath(loser.keys)))
+	chaintest.Must(0, os.Remove(keyfolder.RecordPath(loser.keys)))
 	loser.start()
 	watcher.sees(loser, "had no record", func(m status.Member) bool { return m.Says != nil && !m.Says.HasRecord && !m.Says.Resumed })
 	if metric(loser.metrics, "voting") != 0 {
@@ -128,7 +128,7 @@ func TestStatusAndMetricsFollowAMemberThroughLossAndResumption(t *testing.T) {
 	}
 	b.until("the resume was seen", func() bool {
 		if says := loser.status().Members[1].Says; !says.HasRecord {
-			_ = signstate.Resume(ceremony.RecordPath(loser.keys), says.Certified+1) // again, if it was still fetching a block
+			_ = signstate.Resume(keyfolder.RecordPath(loser.keys), says.Certified+1) // again, if it was still fetching a block
 		}
 		says := watcher.status().Members[1].Says
 		return says != nil && says.Resumed
@@ -234,8 +234,8 @@ func TestAMemberOfAnotherChainIsCalledIncompatible(t *testing.T) {
 	genesis := b.chain.Genesis
 	genesis.StartMS++
 	stray.adjust = func(cfg *member.Config) {
-		cfg.Chain, cfg.Keys = chaintest.Must(spec.NewChain(genesis)), chaintest.Must(ceremony.LoadKeys(stray.keys))
-		cfg.Record, cfg.Dir = ceremony.RecordPath(t.TempDir()), t.TempDir()
+		cfg.Chain, cfg.Keys = chaintest.Must(spec.NewChain(genesis)), chaintest.Must(keyfolder.LoadKeys(stray.keys))
+		cfg.Record, cfg.Dir = keyfolder.RecordPath(t.TempDir()), t.TempDir()
 	}
 	stray.start()
 	all[0].sees(stray, "was incompatible", func(m status.Member) bool { return m.State == status.Incompatible })
@@ -246,7 +246,7 @@ func TestKeysThatWaitForTheirSeatGetTheirRecordBack(t *testing.T) {
 	b, all := newBeacon(t)
 	m := all[0]
 	m.stop()
-	record := ceremony.RecordPath(chaintest.Must(ceremony.AddKeys(m.keys, "planned", m.name, ceremony.NewSeed())))
+	record := keyfolder.RecordPath(chaintest.Must(keyfolder.AddKeys(m.keys, "planned", m.name, keyfolder.NewSeed())))
 	chaintest.Must(0, os.Remove(record))
 	m.start()
 	b.until("the record was rebuilt", func() bool { _, err := signstate.Load(record); return err == nil })
@@ -366,15 +366,15 @@ func TestBadFilesInTheKeysFolderAreReportedOnceAndNeverUsed(t *testing.T) {
 	add := func(name string, seed []byte) string {
 		folder := filepath.Join(t.TempDir(), name)
 		chaintest.Must(0, os.Mkdir(folder, 0o700))
-		chaintest.Must(0, os.WriteFile(ceremony.SeedPath(folder), seed, 0o600))
-		chaintest.Must(0, os.MkdirAll(ceremony.RenewedPath(m.keys), 0o700))
-		chaintest.Must(0, os.Rename(folder, filepath.Join(ceremony.RenewedPath(m.keys), name)))
-		return filepath.Join(ceremony.RenewedPath(m.keys), name)
+		chaintest.Must(0, os.WriteFile(keyfolder.SeedPath(folder), seed, 0o600))
+		chaintest.Must(0, os.MkdirAll(keyfolder.RenewedPath(m.keys), 0o700))
+		chaintest.Must(0, os.Rename(folder, filepath.Join(keyfolder.RenewedPath(m.keys), name)))
+		return filepath.Join(keyfolder.RenewedPath(m.keys), name)
 	}
 	damaged := add("damaged", []byte("rot"))
-	add("copy", chaintest.Must(os.ReadFile(ceremony.SeedPath(m.keys))))
+	add("copy", chaintest.Must(os.ReadFile(keyfolder.SeedPath(m.keys))))
 	m.handIn("nonsense", []byte("{}"))
-	chaintest.Must(0, os.WriteFile(filepath.Join(ceremony.RequestsPath(m.keys), "notes.txt"), nil, 0o600))
+	chaintest.Must(0, os.WriteFile(filepath.Join(keyfolder.RequestsPath(m.keys), "notes.txt"), nil, 0o600))
 	complaints := []string{"is damaged", "the same keys as another folder", "a request cannot be read"}
 	for _, words := range complaints {
 		b.until("it logged: "+words, func() bool { return m.log.count(words) > 0 })
@@ -393,9 +393,9 @@ func TestBadFilesInTheKeysFolderAreReportedOnceAndNeverUsed(t *testing.T) {
 	m.stop()
 	chaintest.Must(0, os.RemoveAll(damaged))
 	cfg := alone(t, &chaintest.Network{Chain: b.chain.AtGenesis(), Keys: []*keys.Private{nil}}, nil)
-	cfg.Record = ceremony.RecordPath(m.keys)
+	cfg.Record = keyfolder.RecordPath(m.keys)
 	wantRefusal(t, cfg, "the same keys as another folder")
-	cfg.Record = ceremony.RecordPath(t.TempDir())
+	cfg.Record = keyfolder.RecordPath(t.TempDir())
 	wantRefusal(t, cfg, "holds no keys")
 }
 

@@ -12,12 +12,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // These tests run the mirror's own loops, checks and store on a fake clock. Only the 40 upstreams are models.

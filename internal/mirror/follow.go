@@ -12,11 +12,11 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 const (

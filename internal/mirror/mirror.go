@@ -35,14 +35,14 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/fetch"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/offpeak"
-	"tallyglass.example/tallyglass/internal/registry/pool"
+	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/version"
+	"tallyglass.example/tallyglass/internal/upstream"
 	"tallyglass.example/tallyglass/web"
 )
 

@@ -7,10 +7,10 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // nextCheck is the part of the next round's check that needs only its seal.

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"testing"
 
-	"tallyglass.example/tallyglass/internal/registry/pool"
+	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
+	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 const (

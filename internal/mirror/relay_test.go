@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )

@@ -12,6 +12,6 @@ But a server that is cut off while the members go on sees just what it would if 
 
 **Cost.** Operators must always ask the readers first, so a loss of records is more likely to end in a halt. Numbers that are too low still let such a resume pass, and no program can check them.
 
-**What was run.** The test was seen to fail without the fix. The story gave two values twice in two runs, and none with the mirror left in reach. With the fix, all three resumes are now refused. The scenario `all-records-lost` and the plan `lose-records` of `lab/blackbox` passed once each, with the numbers given.
+**What was run.** The test was seen to fail without the fix. The story gave two values twice in two runs, and none with the mirror left in reach. With the fix, all three resumes are now refused. The scenario `all-records-lost` and the plan `lose-records` of `lab/check/blackbox` passed once each, with the numbers given.
 
 Another tester put all members on old folders beside a mirror that had been paused. `resume` refused without the numbers and with the true ones, even with `--ignore-claims`.

@@ -7,7 +7,7 @@ never took them up, and erased them when its old keys were due to go. If it was 
 
 **Cause.** The member knew a set of keys only by the path of its folder.
 
-**Fix.** `ceremony.EraseKeys` reads the file first, and erases it only if it holds the keys that are meant. Before each write of a signing record, and once a second,
+**Fix.** `keyfolder.EraseKeys` reads the file first, and erases it only if it holds the keys that are meant. Before each write of a signing record, and once a second,
 the member checks that none of its folders holds other keys. If one does, it ends with an error, and its next start uses them. The runbook now says to stop the member first.
 
 **Cost.** One small read and one Ed25519 key derivation for each set of keys, once a second and at each write of a record. An old key file that has been moved or damaged is no longer erased;

@@ -16,4 +16,4 @@ for as long as it lacks a block that could have been certified before it started
 **Runs.** The first two tests fail on the old code. The story `old-folder` and its control pass.
 
 A second tester read both clients' handling of an answer without `total`, and found that TypeScript could miss a conflict ([AS5](AS5-conflict-without-a-total.md)). Reading the look-up of a draw showed no way to take a result back.
-`lab/blackbox` demands the total of a server that is on time and holds a block which began after its last start, and allows no shorter lineage with a total even after a lost disk.
+`lab/check/blackbox` demands the total of a server that is on time and holds a block which began after its last start, and allows no shorter lineage with a total even after a lost disk.

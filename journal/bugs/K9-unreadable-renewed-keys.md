@@ -5,7 +5,7 @@
 **How it showed.** The tester suspected it, and the test then showed it. With `keys/renewed` unreadable, a member started on its first keys alone, and the tools went by those.
 By reading, a member whose first keys were erased was told that it held no keys, and might have left for good.
 
-**Cause.** `ceremony.SeedFolders` dropped every error.
+**Cause.** `keyfolder.SeedFolders` dropped every error.
 
 **Fix.** Only a path that does not exist counts as absent. On any other error a member refuses to start and names the path, as it does for a key file that it cannot read.
 A running member logs it and goes on, and the tools fail with it.

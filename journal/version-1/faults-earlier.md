@@ -275,7 +275,7 @@ These are all the passes over the small scenarios. Every failure was one of time
 
 ## Byzantine members
 
-f members run `lab/byzantine` with real keys and links. From round 4 they attack, and also withhold all honest help,
+f members run `lab/chaos/byzantine` with real keys and links. From round 4 they attack, and also withhold all honest help,
 so exactly a quorum is left (`false-history` still helps, since it takes an honest member down). Every figure is
 measured, with default parameters. Lag is from a round's due time until a reader has it from an honest member or the
 mirror, without verifying it. [The journal](../attacking-the-members.md) has the reasoning.

@@ -30,7 +30,7 @@ process took to verify that round once.
 A reader leaves a server that has been silent for 250 to 500 ms, much as the Go client does. The read still counts from when it
 should have been sent, and the silent server's answer is checked if it comes.
 
-Mirrors alone are measured by `lab/reads.sh`, behind `tallylab origin`: a synthetic chain of 120 members whose proofs
+Mirrors alone are measured by `lab/scripts/reads.sh`, behind `tallylab origin`: a synthetic chain of 120 members whose proofs
 are valid, and which publishes each round exactly when due. It has no transcripts, so those runs ask for none.
 
 ## Ten minutes on 23 machines
@@ -77,7 +77,7 @@ cores. With a share of the threads each, they spend about 32. [The journal](../f
 
 ## CPU a read
 
-`lab/reads.sh cpu`, idle: wrk with 256 connections asks 4 cores for `latest`, a body of 1,486 bytes. nginx returns the
+`lab/scripts/reads.sh cpu`, idle: wrk with 256 connections asks 4 cores for `latest`, a body of 1,486 bytes. nginx returns the
 same body from memory. [The journal](../http-engine.md) has the choice of engine.
 
 ![CPU a read](reads/cpu.svg)
@@ -94,7 +94,7 @@ Connections were kept alive. Handshakes, and waiters over TLS, were not measured
 
 ## Waiters
 
-`lab/reads.sh waiters`, idle: four mirrors on 2 cores each, 7 rounds. The time runs from the due time, so it also holds
+`lab/scripts/reads.sh waiters`, idle: four mirrors on 2 cores each, 7 rounds. The time runs from the due time, so it also holds
 the origin's fsync, the mirror's check and fsync, and the client's verification.
 
 ![Lag at waiters](reads/waiters.svg)
@@ -110,11 +110,11 @@ the origin's fsync, the mirror's check and fsync, and the client's verification.
 Each core has 5,000 sockets to write to. On the idle machine a whole read costs nginx 15 µs, and 5,000 of those are
 75 ms. So the target leaves little room there. By calculation, 11 cores would meet it.
 
-**Memory.** `lab/reads.sh memory`: one mirror with 15,000 waiters and 50,000 reads a second. MiB every 5 s:
+**Memory.** `lab/scripts/reads.sh memory`: one mirror with 15,000 waiters and 50,000 reads a second. MiB every 5 s:
 66, 277, 375, 395, 407, 407, 413, 418, 418, 418, 418, 420, 420. In the ten-minute run, with 10,000 waiters each, no
 mirror passed 294 MiB.
 
-**Killing mirrors.** `lab/reads.sh kill`, idle: two of six are killed under 300,000 reads a second and 40,000 waiters.
+**Killing mirrors.** `lab/scripts/reads.sh kill`, idle: two of six are killed under 300,000 reads a second and 40,000 waiters.
 All 280,000 deliveries came: p99 152 ms, the worst 3.3 s. But 71,575 of 4.2 million reads failed. The load had moved both
 dead mirrors' readers to one survivor, which its 2 cores could not carry. It now spreads them; that was not measured again.
 
@@ -151,6 +151,6 @@ not fit. A round's lookup never touches them. They affect a start only through t
 well inside the targets. In three more runs, while Pebble was busy merging 100,000 misplaced tiny files, cold p99 was
 6.7 to 8.3 ms and the first start took 30 s. [The journal](../storage-layout.md) has that, and the other layouts.
 
-**Sync.** `lab/reads.sh sync`: an empty mirror fetches, verifies and stores 60,000 rounds' proofs, start-up included.
+**Sync.** `lab/scripts/reads.sh sync`: an empty mirror fetches, verifies and stores 60,000 rounds' proofs, start-up included.
 It took 4,900 rounds a second on one core, 11,000 on four and 11,700 on eight, which were shared; 4,600 or more for each
 second of CPU. By calculation, five years of proofs take 4.7 core-hours.

@@ -3,7 +3,7 @@
 *This page describes version 1, at commits from `2a264f1` to `64769f4`; [the results](../../docs/RESULTS.md) describe later versions.*
 
 120 members and a period of 2 s, at commit `d9099da`, unless it says otherwise. Every answer was verified, and none was wrong.
-"One machine" is 32 virtual EPYC cores with nothing else on them. `lab/speed.sh` repeats those runs.
+"One machine" is 32 virtual EPYC cores with nothing else on them. `lab/scripts/speed.sh` repeats those runs.
 
 | measure | target | result | |
 | --- | --- | --- | --- |

@@ -9,7 +9,7 @@ import (
 	"strings"
 
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/rig"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 )
 
 // A Weakness is a flaw put into the beacon, to show that the attacker works.

@@ -11,8 +11,8 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/multisig"
 	"tallyglass.example/tallyglass/internal/member/agree"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 

@@ -6,7 +6,7 @@ import (
 	"sync"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -18,7 +18,7 @@ func putColluderFirst(order schedule.Order) {
 }
 
 // riggedOrder is putColluderFirst for the honest members' program.
-var riggedOrder = patch{"internal/member/schedule/schedule.go", "\treturn order\n", `
+var riggedOrder = patch{"internal/schedule/schedule.go", "\treturn order\n", `
 	i := slices.IndexFunc(order, func(m int) bool { return m < spec.Faults(len(order)) })
 	order[0], order[i] = order[i], order[0]
 	return order

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -47,7 +48,7 @@ func (p part) run(ctx context.Context) error {
 	}
 	pooled := map[int]*keys.Private{}
 	for member, folder := range p.Keys {
-		if pooled[member], err = ceremony.LoadKeys(folder); err != nil {
+		if pooled[member], err = keyfolder.LoadKeys(folder); err != nil {
 			return err
 		}
 	}

@@ -13,8 +13,8 @@ import (
 	"tallyglass.example/tallyglass/internal/member/agree"
 	"tallyglass.example/tallyglass/internal/member/order"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 

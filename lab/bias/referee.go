@@ -13,11 +13,11 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -44,7 +44,7 @@ func newReferee(net *devnet.Net) (*referee, error) {
 		return nil, fmt.Errorf("dropping a dealer needs its own shares, so give --form %s", spec.FormRaw)
 	}
 	for _, p := range net.Members {
-		k, err := ceremony.LoadKeys(p.Keys)
+		k, err := keyfolder.LoadKeys(p.Keys)
 		if err != nil {
 			return nil, err
 		}
@@ -57,7 +57,7 @@ func newReferee(net *devnet.Net) (*referee, error) {
 func (r *referee) run(ctx context.Context, net *devnet.Net, self int, rigged bool) error {
 	p := net.Members[self]
 	return member.Run(ctx, member.Config{
-		Chain: r.Chain, Keys: r.keys[self], Record: ceremony.RecordPath(p.Keys), Dir: p.Dir, Dial: devnet.DialerByName(r.Chain, net.Addresses()),
+		Chain: r.Chain, Keys: r.keys[self], Record: keyfolder.RecordPath(p.Keys), Dir: p.Dir, Dial: devnet.DialerByName(r.Chain, net.Addresses()),
 		Listen: argument(p, "--listen"), HTTP: argument(p, "--http"), Log: slog.New(slog.DiscardHandler),
 		UplinkMbit: uplinkMbit,
 		Order: func(_ uint64, seed []byte) schedule.Order {

@@ -19,14 +19,14 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
-	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/durable"
-	"tallyglass.example/tallyglass/lab/harness"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // In a scenario that is Changing, the script also plays the operators. A member's number in a
@@ -71,8 +71,8 @@ func (r *Run) prepareChanges() {
 
 // noteMachine takes the operator key off the machine, unless the seat has one already.
 func (r *Run) noteMachine(i int, seat string) {
-	path := ceremony.OperatorPath(r.Net.Members[i].Keys)
-	operator, err := ceremony.LoadOperatorKey(path)
+	path := keyfolder.OperatorPath(r.Net.Members[i].Keys)
+	operator, err := keyfolder.LoadOperatorKey(path)
 	r.must(errors.Join(err, os.Remove(path)))
 	if r.changes.operators[seat] == nil {
 		r.changes.operators[seat] = operator
@@ -82,7 +82,7 @@ func (r *Run) noteMachine(i int, seat string) {
 }
 
 func (r *Run) keysIn(f folder) *keys.Private {
-	private, err := ceremony.LoadKeys(r.pathOf(f))
+	private, err := keyfolder.LoadKeys(r.pathOf(f))
 	r.must(err)
 	return private
 }
@@ -106,7 +106,7 @@ func (r *Run) Newcomers(count int) (m Members) {
 func (r *Run) newMachine(name, seat string) int {
 	p, err := r.Net.Spare(name)
 	r.must(err)
-	_, err = ceremony.Keygen(p.Keys, seat, p.PeerAddress())
+	_, err = keyfolder.Keygen(p.Keys, seat, p.PeerAddress())
 	r.must(err)
 	i := len(r.states)
 	r.Net.Members, r.states = append(r.Net.Members, p), append(r.states, state{absent: true})
@@ -214,9 +214,9 @@ type request struct {
 func (r *Run) newKeys(i int) folder { return r.newKeysAt(i, r.seatOf(i).Version.Level+1) }
 
 func (r *Run) newKeysAt(i int, level uint8) folder {
-	f := folder{i, filepath.Join(ceremony.RenewedPath(""), fmt.Sprint(level))}
-	_, err := ceremony.Keygen(r.pathOf(f), r.changes.seats[i], r.Net.Members[i].PeerAddress())
-	r.must(errors.Join(err, os.Remove(ceremony.OperatorPath(r.pathOf(f)))))
+	f := folder{i, filepath.Join(keyfolder.RenewedPath(""), fmt.Sprint(level))}
+	_, err := keyfolder.Keygen(r.pathOf(f), r.changes.seats[i], r.Net.Members[i].PeerAddress())
+	r.must(errors.Join(err, os.Remove(keyfolder.OperatorPath(r.pathOf(f)))))
 	r.noteKeys(f)
 	return f
 }
@@ -294,7 +294,7 @@ func (r *Run) Move(settings spec.Motion, remove, add Members) request {
 
 func (r *Run) handIn(i int, q request) request {
 	r.noteSealed()
-	dir := ceremony.RequestsPath(r.Net.Members[i].Keys)
+	dir := keyfolder.RequestsPath(r.Net.Members[i].Keys)
 	r.must(durable.MkdirAll(dir))
 	r.must(durable.Replace(filepath.Join(dir, q.name+".json"), q.file, 0o600))
 	return q
@@ -339,7 +339,7 @@ func (r *Run) erased(f folder) bool {
 	if r.far(f.machine) {
 		return r.stoppedAfar(f.machine)
 	}
-	_, err := os.Stat(ceremony.SeedPath(r.pathOf(f)))
+	_, err := os.Stat(keyfolder.SeedPath(r.pathOf(f)))
 	return errors.Is(err, fs.ErrNotExist)
 }
 
@@ -360,7 +360,7 @@ func (r *Run) watchOldKeys() {
 // hasLeft reports whether a member has stopped for good, as a leaver may once it holds no keys.
 func (r *Run) hasLeft(i int) bool {
 	s, p := &r.states[i], r.Net.Members[i]
-	if !s.leaving || s.down || !dead(p) || !ceremony.HoldsNoKeys(p.Keys) {
+	if !s.leaving || s.down || !dead(p) || !keyfolder.HoldsNoKeys(p.Keys) {
 		return false
 	}
 	s.absent = true

@@ -25,15 +25,15 @@ import (
 	"sync"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
+	"tallyglass.example/tallyglass/lab/chaos/organisers"
+	"tallyglass.example/tallyglass/lab/chaos/volume"
 	"tallyglass.example/tallyglass/lab/check"
-	"tallyglass.example/tallyglass/lab/harness"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 	"tallyglass.example/tallyglass/lab/load"
-	"tallyglass.example/tallyglass/lab/organisers"
-	"tallyglass.example/tallyglass/lab/volume"
 )
 
 // A Scenario is one attack, for a cluster of any size.

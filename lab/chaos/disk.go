@@ -8,8 +8,8 @@ import (
 	"runtime"
 	"slices"
 
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
-	"tallyglass.example/tallyglass/lab/volume"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/lab/chaos/volume"
 )
 
 // A Part is what of a member's disk a fault touches. Its value is for the log.
@@ -32,8 +32,8 @@ func (r *Run) touch(verb string, m Members, part Part, f func(path string) error
 			r.must(f(filepath.Join(r.Net.Members[i].Keys, "pending")))
 		}
 		if part == WithRecord {
-			r.must(f(ceremony.RecordPath(r.Net.Members[i].Keys)))
-			renewed, _ := filepath.Glob(ceremony.RecordPath(filepath.Join(ceremony.RenewedPath(r.Net.Members[i].Keys), "*")))
+			r.must(f(keyfolder.RecordPath(r.Net.Members[i].Keys)))
+			renewed, _ := filepath.Glob(keyfolder.RecordPath(filepath.Join(keyfolder.RenewedPath(r.Net.Members[i].Keys), "*")))
 			for _, record := range renewed {
 				r.must(f(record))
 			}

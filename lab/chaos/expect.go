@@ -10,7 +10,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/lab/check"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // The times allowed for coming back.

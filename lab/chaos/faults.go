@@ -6,7 +6,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/sys/delay"
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 // Wait lets time pass, and fails the run if a process dies that should not.

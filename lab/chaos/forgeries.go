@@ -10,7 +10,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/byzantine"
+	"tallyglass.example/tallyglass/lab/chaos/byzantine"
 )
 
 // supplyForgeries gives the colluders all that their operators can sign, to take a seat

@@ -8,10 +8,10 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/heightdir"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 // A split deals the victims out as the first makers and the first proposers of a height.
@@ -70,7 +70,7 @@ func (r *Run) holds(i int, height uint64, prefix string) bool {
 
 // votesCast returns 1 if a member's last vote was a prevote at the height, 2 if a precommit, and else 0.
 func (r *Run) votesCast(i int, height uint64) int {
-	held, _ := signstate.Load(ceremony.RecordPath(r.Net.Members[i].Keys)) // without one, it has cast none
+	held, _ := signstate.Load(keyfolder.RecordPath(r.Net.Members[i].Keys)) // without one, it has cast none
 	if held.Last.Height != height || held.Last.Step == 0 {
 		return 0
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tallyglass.example/tallyglass/internal/sys/delay"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 	"tallyglass.example/tallyglass/lab/load"
 )
 

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"time"
 
-	"tallyglass.example/tallyglass/lab/harness"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // Members is a group of members, by number.

@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 // A scenario that spoils links must call [Run.Wire] in its Setup. One that only

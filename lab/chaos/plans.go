@@ -7,9 +7,9 @@ import (
 	"sync"
 	"time"
 
+	"tallyglass.example/tallyglass/lab/chaos/organisers"
 	"tallyglass.example/tallyglass/lab/check"
-	"tallyglass.example/tallyglass/lab/history"
-	"tallyglass.example/tallyglass/lab/organisers"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // Organisers register plans throughout every scenario. Whatever the faults, an ID may have only one plan, and in the

@@ -8,8 +8,8 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member"
 	memberchanges "tallyglass.example/tallyglass/internal/member/changes"
-	"tallyglass.example/tallyglass/lab/byzantine"
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/byzantine"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 // Each is named after its attacker in package byzantine, which has f members.

@@ -11,10 +11,10 @@ import (
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/byzantine"
-	"tallyglass.example/tallyglass/lab/harness"
-	"tallyglass.example/tallyglass/lab/history"
-	"tallyglass.example/tallyglass/lab/organisers"
+	"tallyglass.example/tallyglass/lab/chaos/byzantine"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
+	"tallyglass.example/tallyglass/lab/chaos/organisers"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 var drawScenarios = []Scenario{

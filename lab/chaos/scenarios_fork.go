@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/signstate"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 var forkScenarios = []Scenario{
@@ -82,7 +82,7 @@ func tryToFork(r *Run, lost Part) {
 // forgeRecords lets colluders vote at any height. They run the honest program, which would not do so on an old disk.
 func (r *Run) forgeRecords(colluders Members) {
 	for _, i := range colluders {
-		if err := (signstate.Record{Resumed: 1 << 62}).Save(ceremony.RecordPath(r.Net.Members[i].Keys)); err != nil {
+		if err := (signstate.Record{Resumed: 1 << 62}).Save(keyfolder.RecordPath(r.Net.Members[i].Keys)); err != nil {
 			r.Fatalf("%v", err)
 		}
 	}
@@ -93,7 +93,7 @@ func (r *Run) forgeRecords(colluders Members) {
 func (r *Run) expectNoSecondVote(m Members, voted uint64) {
 	for _, i := range m {
 		p := r.Net.Members[i]
-		held, err := signstate.Load(ceremony.RecordPath(p.Keys))
+		held, err := signstate.Load(keyfolder.RecordPath(p.Keys))
 		willing := !signstate.Lost(err) && max(held.Abstain, held.Last.Height) < voted
 		says := r.metrics(i, votesSigned, voting) // without a record, it could vote from memory
 		if willing || says[voting] > 0 || says[votesSigned] > 0 {

@@ -3,8 +3,8 @@ package chaos
 import (
 	"time"
 
-	"tallyglass.example/tallyglass/lab/byzantine"
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/byzantine"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 var linkScenarios = []Scenario{

@@ -3,7 +3,7 @@ package chaos
 import (
 	"time"
 
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 // An ailment is a fault and its cure, which leaves a member's record whole.

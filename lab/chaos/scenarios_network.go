@@ -3,7 +3,7 @@ package chaos
 import (
 	"time"
 
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 // regions is the widest network that the beacon is meant for, and a lossy one.

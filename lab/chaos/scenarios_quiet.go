@@ -8,14 +8,14 @@ import (
 	"sync"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/reveal"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/sys/delay"
-	"tallyglass.example/tallyglass/lab/byzantine"
+	"tallyglass.example/tallyglass/lab/chaos/byzantine"
 	"tallyglass.example/tallyglass/lab/check"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // A member without readers is quiet: it gets no shares, and takes each round from that round's openers.

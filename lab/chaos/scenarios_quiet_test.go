@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/member/reveal"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )

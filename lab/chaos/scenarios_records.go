@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
@@ -166,7 +166,7 @@ func allRecordsLost(r *Run) {
 	r.Kill(r.All())
 	r.Logf("delete every signing record")
 	for _, p := range r.Net.Members {
-		r.must(os.Remove(ceremony.RecordPath(p.Keys)))
+		r.must(os.Remove(keyfolder.RecordPath(p.Keys)))
 	}
 	r.Restart(r.All())
 	restarted, quorum := time.Now(), r.Net.Chain.Quorum()

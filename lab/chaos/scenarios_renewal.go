@@ -9,10 +9,10 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/reveal"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
-	"tallyglass.example/tallyglass/lab/byzantine"
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/byzantine"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 func renewalScenarios() []Scenario {
@@ -110,7 +110,7 @@ func censorRenewals(r *Run) {
 	r.Wait(1500 * time.Millisecond)
 	r.Kill(Members{lost})
 	r.Wipe(Members{lost}, WithRecord)
-	r.must(os.Remove(ceremony.SeedPath(r.Net.Members[lost].Keys)))
+	r.must(os.Remove(keyfolder.SeedPath(r.Net.Members[lost].Keys)))
 	r.changes.lost = append(r.changes.lost, folder{machine: lost})
 	honest := []request{r.handIn(planned, r.renewal(plannedKeys)), r.handIn(lost, r.renewal(lostKeys))}
 	r.states[lost].mayDie = true // it has no block to show until it has a seat
@@ -170,7 +170,7 @@ func takeSeatsBack(r *Run) {
 	stolen := map[int][]byte{}
 	var requests []request
 	for k, i := range thieves {
-		seed, err := os.ReadFile(ceremony.SeedPath(r.Net.Members[i].Keys))
+		seed, err := os.ReadFile(keyfolder.SeedPath(r.Net.Members[i].Keys))
 		r.must(err)
 		stolen[i] = seed
 		requests = append(requests, r.handIn(owners[k], r.renewal(folder{machine: owners[k]})))
@@ -213,7 +213,7 @@ func takeSeatsBack(r *Run) {
 	r.Wipe(thieves, DataOnly)
 	for i, seed := range stolen {
 		keys := r.Net.Members[i].Keys
-		r.must(errors.Join(os.WriteFile(ceremony.SeedPath(keys), seed, 0o600), os.RemoveAll(filepath.Join(keys, "requests"))))
+		r.must(errors.Join(os.WriteFile(keyfolder.SeedPath(keys), seed, 0o600), os.RemoveAll(filepath.Join(keys, "requests"))))
 	}
 	r.Restart(thieves)
 	r.ExpectLastCommittee()

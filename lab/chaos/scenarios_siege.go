@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/byzantine"
-	"tallyglass.example/tallyglass/lab/harness"
+	"tallyglass.example/tallyglass/lab/chaos/byzantine"
+	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
 // What the besieged member must keep to.

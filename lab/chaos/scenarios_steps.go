@@ -6,9 +6,9 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/agree"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // Each of these scenarios has one kind of fault strike at every step of a handover. Its

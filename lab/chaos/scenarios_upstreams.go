@@ -11,7 +11,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/check"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // In these scenarios the first mirror has 40 upstreams, however few the members are, since each is a gate

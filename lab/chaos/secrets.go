@@ -17,8 +17,8 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 )
 
 // A secret is something with which a member's part in an old round could be played again.
@@ -63,7 +63,7 @@ func (r *Run) secretsOf(m Members) (secrets []secret) {
 }
 
 func (r *Run) seedIn(f folder) keys.Seed {
-	text, err := os.ReadFile(ceremony.SeedPath(r.pathOf(f)))
+	text, err := os.ReadFile(keyfolder.SeedPath(r.pathOf(f)))
 	r.must(err)
 	text = bytes.TrimSpace(text)
 	seed, err := hex.DecodeString(string(text[len(text)-2*len(keys.Seed{}):]))

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // A read is a recorded request, with the verified rounds that its answer held.

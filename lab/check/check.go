@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // A Promise is something that a history can break.

@@ -12,7 +12,7 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 const rounds = 24

@@ -4,7 +4,7 @@ import (
 	"net/http"
 	"time"
 
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 func (j *judge) judgeClaim(c history.Claim) {

@@ -11,10 +11,10 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // Handing is how long a plan may take to get from its organiser to a member. A block that begins sooner need not hold it.

@@ -8,7 +8,7 @@ import (
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // A block of this chain has four rounds. Block h begins at 8h − 22 s, and its first round is due at 8h − 6 s.

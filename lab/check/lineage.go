@@ -7,7 +7,7 @@ import (
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 // judgeLineage extends the chain by every handover that was served, so that rounds can be

@@ -6,7 +6,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/lab/history"
+	"tallyglass.example/tallyglass/lab/check/history"
 )
 
 func TestRoundsAreJudgedByTheLineageThatWasServed(t *testing.T) {

@@ -11,8 +11,8 @@ import (
 	"sync"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // A document is something that has one form.

@@ -16,7 +16,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/lab/eventloop"
+	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 type server struct {

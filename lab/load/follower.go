@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/lab/eventloop"
+	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 // A follower is one of the crowd that makes the requests that version 2's clients made. It asks its primary

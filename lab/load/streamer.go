@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/follow"
-	"tallyglass.example/tallyglass/lab/eventloop"
+	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 // A streamer is one of the crowd that acts as the shipped clients do. It runs their own rules, a

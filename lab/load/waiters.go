@@ -6,7 +6,7 @@ import (
 	"net/http"
 	"time"
 
-	"tallyglass.example/tallyglass/lab/eventloop"
+	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 // silence is how long after a round's due time a waiter gives up on a server that says nothing.

@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/lab/eventloop"
+	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 // A worker is one event loop with its share of the reads, or of the crowd. It keeps a tally

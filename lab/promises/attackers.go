@@ -19,7 +19,7 @@ import (
 
 // There are three kinds of attacker: mirrors that turn traitor, an upstream that lies, and strangers who fill a port.
 
-// betray has mirrors do a deed of lab/crowd/testdata/traitor.go, or with no deed be honest again.
+// betray has mirrors do a deed of lab/load/crowd/testdata/traitor.go, or with no deed be honest again.
 func (d *driver) betray(which []int, deed string) {
 	d.fault(which, deed)
 	if deed != "" && deed != "delay" && deed != "feign" {

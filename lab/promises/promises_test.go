@@ -73,14 +73,14 @@ func TestTheReportHasTheRowsOfTheList(t *testing.T) {
 // Only a whole run builds the hostile mirror, so a change to the mirror's writing could break it unseen.
 func TestTheHookForHostileMirrorsStillApplies(t *testing.T) {
 	// A pass is cached until something that the test itself has read changes.
-	for _, folder := range []string{"../../internal/api/httpd", "../crowd", "../crowd/testdata"} {
+	for _, folder := range []string{"../../internal/httpd", "../load/crowd", "../load/crowd/testdata"} {
 		os.ReadDir(folder)
 	}
-	overlay, err := exec.Command("../crowd/traitor.sh", "../..", t.TempDir()).CombinedOutput()
+	overlay, err := exec.Command("../load/crowd/traitor.sh", "../..", t.TempDir()).CombinedOutput()
 	if err != nil {
 		t.Fatalf("%v: %s", err, overlay)
 	}
-	vet := exec.Command("go", "vet", "-overlay", strings.TrimSpace(string(overlay)), "./internal/api/httpd")
+	vet := exec.Command("go", "vet", "-overlay", strings.TrimSpace(string(overlay)), "./internal/httpd")
 	vet.Dir = must(filepath.EvalSymlinks(must(filepath.Abs("../.."))))
 	if said, err := vet.CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, said)

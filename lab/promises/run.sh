@@ -40,7 +40,7 @@ echo "checking $commit in $out"
 build() { CGO_ENABLED=0 timeout 600 go build -C "$out/tree" -trimpath -buildvcs=false -o "$out/bin/$1" "${@:2}"; }
 build tallyglass ./cmd/tallyglass
 build promises ./lab/promises
-overlay=$("$root/lab/crowd/traitor.sh" "$out/tree" "$out/traitor")
+overlay=$("$root/lab/load/crowd/traitor.sh" "$out/tree" "$out/traitor")
 build traitor -overlay "$overlay" ./cmd/tallyglass
 (cd "$out/tree/js" && timeout 300 npm ci --prefer-offline --no-audit --no-fund && timeout 300 npm run build) \
 	>"$out/npm.log" 2>&1 || fail "could not build the TypeScript client; see $out/npm.log"

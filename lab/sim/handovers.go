@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )

@@ -18,11 +18,11 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 )
@@ -72,7 +72,7 @@ type keySet struct {
 	voted, forgot uint64
 }
 
-func (k *keySet) record() string { return ceremony.RecordPath(k.folder) }
+func (k *keySet) record() string { return keyfolder.RecordPath(k.folder) }
 
 // keysIn returns the keys with which a machine has or had a seat in a committee, or nil.
 func (m *machine) keysIn(c *spec.Committee) *keySet {
@@ -90,7 +90,7 @@ func (s *simulation) recordAt(m *machine, height uint64) string {
 }
 
 func (m *machine) hasKeys(k *keySet) bool {
-	_, err := os.Stat(m.path(ceremony.SeedPath(k.folder)))
+	_, err := os.Stat(m.path(keyfolder.SeedPath(k.folder)))
 	return err == nil
 }
 
@@ -117,7 +117,7 @@ func (s *simulation) addMachine(seat string, seed keys.Seed, t *tactics) *machin
 // blankDisk has the true seed of the first keys, since a member erases no other file.
 func (m *machine) blankDisk() image {
 	seed := fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%x\n", m.seed[:])
-	return image{ceremony.RecordPath(keysFolder): signstate.Record{}.Bytes(), ceremony.SeedPath(keysFolder): seed}
+	return image{keyfolder.RecordPath(keysFolder): signstate.Record{}.Bytes(), keyfolder.SeedPath(keysFolder): seed}
 }
 
 func (s *simulation) addTwin(m *machine) {
@@ -308,7 +308,7 @@ func (s *simulation) crash(m *machine, edit func(disk image)) {
 	s.stop(m)
 	for _, k := range m.keys {
 		if k.erased {
-			delete(disk, ceremony.SeedPath(k.folder))
+			delete(disk, keyfolder.SeedPath(k.folder))
 		}
 	}
 	if s.chance(0.5) {

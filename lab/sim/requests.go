@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -154,9 +154,9 @@ func (s *simulation) planRenewal(m *machine) {
 }
 
 func (s *simulation) addKeys(m *machine, level uint8) *keySet {
-	k := &keySet{level: level, folder: filepath.Join(ceremony.RenewedPath(keysFolder), fmt.Sprint(len(m.keys)))}
-	chaintest.Must(ceremony.Keygen(m.path(k.folder), m.seat, "localhost:1"))
-	k.Private = chaintest.Must(ceremony.LoadKeys(m.path(k.folder)))
+	k := &keySet{level: level, folder: filepath.Join(keyfolder.RenewedPath(keysFolder), fmt.Sprint(len(m.keys)))}
+	chaintest.Must(keyfolder.Keygen(m.path(k.folder), m.seat, "localhost:1"))
+	k.Private = chaintest.Must(keyfolder.LoadKeys(m.path(k.folder)))
 	m.keys = append(slices.Clone(m.keys), k)
 	if colludes(m) {
 		forgeRecord(m, k)
@@ -270,7 +270,7 @@ func (s *simulation) handIn(m *machine, file []byte, r request) {
 }
 
 func (s *simulation) putRequest(m *machine, file []byte) {
-	folder := m.path(ceremony.RequestsPath(keysFolder))
+	folder := m.path(keyfolder.RequestsPath(keysFolder))
 	must(os.MkdirAll(folder, 0o700))
 	files := chaintest.Must(os.ReadDir(folder))
 	must(os.WriteFile(filepath.Join(folder, fmt.Sprint(len(files), ".json")), file, 0o600))

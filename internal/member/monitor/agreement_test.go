@@ -8,9 +8,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/status"
 )
 
 // A change is logged once it has lasted this long, so a restart is not.

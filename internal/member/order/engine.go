@@ -25,8 +25,8 @@ import (
 	"github.com/cometbft/cometbft/types"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/schedule"
 )
 
 // An engine is CometBFT's consensus state machine, run for one height. It

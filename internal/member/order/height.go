@@ -8,8 +8,8 @@ import (
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 

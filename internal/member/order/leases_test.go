@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/schedule"
 )
 
 // In these tests the faulty members fall silent, so every honest vote is needed.

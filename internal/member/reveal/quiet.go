@@ -7,7 +7,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/schedule"
 )
 
 // This file decides who gets a share, and never when one may leave.

@@ -8,9 +8,9 @@ import (
 	"context"
 	"fmt"
 
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // A Depth is how much of each epoch is checked. Each includes those before it.

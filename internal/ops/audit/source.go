@@ -8,11 +8,11 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // ErrNotKept reports an epoch whose rounds a mirror has, without all that lies behind them.

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // RunWhole is [Audit.Run] for all the rounds of a folder. It goes on with the blocks whose rounds are

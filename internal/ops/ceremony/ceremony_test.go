@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -19,11 +20,11 @@ import (
 
 var params = spec.Params{StartMS: 1e12, PeriodMS: 2000}
 
-func operators(t *testing.T) (dirs []string, cards []Card) {
+func operators(t *testing.T) (dirs []string, cards []keyfolder.Card) {
 	for i, name := range []string{"dan", "bea", "cy", "ann"} {
 		dir := filepath.Join(t.TempDir(), "keys")
-		chaintest.Must(Keygen(dir, name, fmt.Sprintf("%s.example:%d", name, 7100+i)))
-		dirs, cards = append(dirs, dir), append(cards, chaintest.Must(LoadCard(CardPath(dir))))
+		chaintest.Must(keyfolder.Keygen(dir, name, fmt.Sprintf("%s.example:%d", name, 7100+i)))
+		dirs, cards = append(dirs, dir), append(cards, chaintest.Must(keyfolder.LoadCard(keyfolder.CardPath(dir))))
 	}
 	return dirs, cards
 }
@@ -47,7 +48,7 @@ func TestEveryOperatorGetsTheSameChain(t *testing.T) {
 	}
 	chain := chaintest.Must(LoadGenesis(GenesisPath(out)))
 	peers := chaintest.Must(LoadPeers(PeersPath(out), chain))
-	if member, ok := chaintest.Must(LoadKeys(dirs[0])).Find(chain); !ok || member != 3 || peers[member] != "dan.example:7100" {
+	if member, ok := chaintest.Must(keyfolder.LoadKeys(dirs[0])).Find(chain); !ok || member != 3 || peers[member] != "dan.example:7100" {
 		t.Errorf("dan is member %d (%v) among %v", member, ok, peers)
 	}
 	later := params
@@ -58,39 +59,39 @@ func TestEveryOperatorGetsTheSameChain(t *testing.T) {
 
 func TestKeygenNeverOverwrites(t *testing.T) {
 	dirs, _ := operators(t)
-	for _, path := range []string{SeedPath(dirs[0]), RecordPath(dirs[0])} {
+	for _, path := range []string{keyfolder.SeedPath(dirs[0]), keyfolder.RecordPath(dirs[0])} {
 		if mode := chaintest.Must(os.Stat(path)).Mode().Perm(); mode != 0o600 {
 			t.Errorf("%s has mode %o", path, mode)
 		}
 	}
-	chaintest.Must(signstate.Load(RecordPath(dirs[0])))
-	seed := chaintest.Must(os.ReadFile(SeedPath(dirs[0])))
-	os.Remove(RecordPath(dirs[0]))
-	_, err := Keygen(dirs[0], "dan", "dan.example:1")
+	chaintest.Must(signstate.Load(keyfolder.RecordPath(dirs[0])))
+	seed := chaintest.Must(os.ReadFile(keyfolder.SeedPath(dirs[0])))
+	os.Remove(keyfolder.RecordPath(dirs[0]))
+	_, err := keyfolder.Keygen(dirs[0], "dan", "dan.example:1")
 	wantError(t, err, "never overwritten")
-	if _, err := os.Stat(RecordPath(dirs[0])); err == nil {
+	if _, err := os.Stat(keyfolder.RecordPath(dirs[0])); err == nil {
 		t.Error("an old key got a fresh record, and could sign twice")
 	}
-	if !bytes.Equal(seed, chaintest.Must(os.ReadFile(SeedPath(dirs[0])))) {
+	if !bytes.Equal(seed, chaintest.Must(os.ReadFile(keyfolder.SeedPath(dirs[0])))) {
 		t.Error("the seed has changed")
 	}
 }
 
 func TestBadCardsAreRefused(t *testing.T) {
 	dirs, cards := operators(t)
-	_, err := LoadCard(SeedPath(dirs[0]))
+	_, err := keyfolder.LoadCard(keyfolder.SeedPath(dirs[0]))
 	wantError(t, err, "is a secret key")
 
-	for _, file := range []string{`{"adress": ""}`, string(indented(cards[0])) + "{}"} {
-		os.WriteFile(CardPath(dirs[0]), []byte(file), 0o644)
-		_, err = LoadCard(CardPath(dirs[0]))
+	for _, file := range []string{`{"adress": ""}`, string(keyfolder.Indented(cards[0])) + "{}"} {
+		os.WriteFile(keyfolder.CardPath(dirs[0]), []byte(file), 0o644)
+		_, err = keyfolder.LoadCard(keyfolder.CardPath(dirs[0]))
 		wantError(t, err, "is not a public.json")
 	}
 
 	stolen := cards[0]
 	stolen.Member.Name = "eve"
-	os.WriteFile(CardPath(dirs[0]), indented(stolen), 0o644)
-	if _, err := LoadCard(CardPath(dirs[0])); !errors.Is(err, spec.ErrInvalid) {
+	os.WriteFile(keyfolder.CardPath(dirs[0]), keyfolder.Indented(stolen), 0o644)
+	if _, err := keyfolder.LoadCard(keyfolder.CardPath(dirs[0])); !errors.Is(err, spec.ErrInvalid) {
 		t.Errorf("a card with another's keys: %v", err)
 	}
 	_, _, err = Assemble(params, slices.Concat(cards, cards[:1]))
@@ -107,7 +108,7 @@ func TestAnAddressIsAHostAndAPort(t *testing.T) {
 		":7400": false, "host:0": false, "host:65536": false, "https://host:443": false,
 		" host:7400": false, "host/path:7400": false, "\x1bc:7400": false,
 	} {
-		if err := checkAddress(address); (err == nil) != good {
+		if err := keyfolder.CheckAddress(address); (err == nil) != good {
 			t.Errorf("%q: %v", address, err)
 		}
 	}
@@ -132,13 +133,13 @@ func TestBadFilesSayWhatIsWrong(t *testing.T) {
 		_, err := LoadPeers(path, chain)
 		wantError(t, err, words)
 	}
-	os.Truncate(path, maxFile+1)
+	os.Truncate(path, keyfolder.MaxFile+1)
 	_, err := LoadGenesis(path)
 	wantError(t, err, "too large")
-	os.Truncate(SeedPath(dirs[0]), 40)
-	_, err = LoadKeys(dirs[0])
+	os.Truncate(keyfolder.SeedPath(dirs[0]), 40)
+	_, err = keyfolder.LoadKeys(dirs[0])
 	wantError(t, err, "is damaged")
-	_, err = LoadKeys(t.TempDir())
+	_, err = keyfolder.LoadKeys(t.TempDir())
 	wantError(t, err, "holds no keys")
 }
 
@@ -160,8 +161,8 @@ func TestAMemberSkipsTheProofsOnlyOfAGenesisThatItHasVerified(t *testing.T) {
 
 func TestNoDamagedKeyFileIsTakenForAnotherKey(t *testing.T) {
 	dir, seed := t.TempDir(), keys.Seed{} // each of its digits is one bit away from a space
-	folder := chaintest.Must(AddKeys(dir, "later", "ann", seed))
-	sound := chaintest.Must(os.ReadFile(SeedPath(folder)))
+	folder := chaintest.Must(keyfolder.AddKeys(dir, "later", "ann", seed))
+	sound := chaintest.Must(os.ReadFile(keyfolder.SeedPath(folder)))
 	for at := range sound {
 		versions := [][]byte{sound[:at]}
 		for bit := range 8 {
@@ -170,8 +171,8 @@ func TestNoDamagedKeyFileIsTakenForAnotherKey(t *testing.T) {
 			versions = append(versions, flipped)
 		}
 		for _, damaged := range versions {
-			chaintest.Must(0, os.WriteFile(SeedPath(folder), damaged, 0o600))
-			if k, err := LoadKeys(folder); err == nil && (k.Name != "ann" || !k.Link.Equal(keys.Derive(seed).Link)) {
+			chaintest.Must(0, os.WriteFile(keyfolder.SeedPath(folder), damaged, 0o600))
+			if k, err := keyfolder.LoadKeys(folder); err == nil && (k.Name != "ann" || !k.Link.Equal(keys.Derive(seed).Link)) {
 				t.Fatalf("%q was taken for other keys, or for those of another seat", damaged)
 			}
 		}
@@ -180,16 +181,16 @@ func TestNoDamagedKeyFileIsTakenForAnotherKey(t *testing.T) {
 
 func TestAKeyFileWithoutAChecksumIsReadAndComparedWithItsCard(t *testing.T) {
 	dir := t.TempDir()
-	card := chaintest.Must(Keygen(dir, "ann", "ann.example:7400"))
-	file := bytes.TrimSpace(chaintest.Must(os.ReadFile(SeedPath(dir))))
+	card := chaintest.Must(keyfolder.Keygen(dir, "ann", "ann.example:7400"))
+	file := bytes.TrimSpace(chaintest.Must(os.ReadFile(keyfolder.SeedPath(dir))))
 	load := func(digits []byte) error {
-		chaintest.Must(0, os.WriteFile(SeedPath(dir), fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%s\n", digits), 0o600))
-		_, err := LoadKeys(dir)
+		chaintest.Must(0, os.WriteFile(keyfolder.SeedPath(dir), fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%s\n", digits), 0o600))
+		_, err := keyfolder.LoadKeys(dir)
 		return err
 	}
 	wantError(t, load(bytes.Repeat([]byte("7"), 64)), "is damaged")
 	card.Member.LinkKey[0] ^= 1
-	chaintest.Must(0, os.WriteFile(CardPath(dir), card.JSON(), 0o644))
+	chaintest.Must(0, os.WriteFile(keyfolder.CardPath(dir), card.JSON(), 0o644))
 	if err := load(file[len(file)-64:]); err != nil {
 		t.Errorf("beside a damaged card, a sound key gives: %v", err)
 	}

@@ -5,25 +5,11 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"net"
-	"regexp"
 	"slices"
-	"strconv"
 
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/spec"
 )
-
-// hostPattern fits names and IP addresses, and nothing that could garble a terminal.
-var hostPattern = regexp.MustCompile(`^[\w.:%-]+$`)
-
-// checkAddress fails unless address is a host and port that can be dialled.
-func checkAddress(address string) error {
-	host, port, _ := net.SplitHostPort(address)
-	if number, err := strconv.ParseUint(port, 10, 16); !hostPattern.MatchString(host) || err != nil || number == 0 {
-		return fmt.Errorf("the address %q must be HOST:PORT, such as beacon.example.org:7100", address)
-	}
-	return nil
-}
 
 // PeersFile returns the peers file for addresses given by member number.
 func PeersFile(chain *spec.Chain, addresses []string) []byte {
@@ -31,13 +17,13 @@ func PeersFile(chain *spec.Chain, addresses []string) []byte {
 	for i, m := range chain.Members {
 		byName[m.Name] = addresses[i]
 	}
-	return indented(byName)
+	return keyfolder.Indented(byName)
 }
 
 // ReadPeers reads a peers file, a JSON object from members' names to their host:port. It may lack
 // some members and name others, since members join and leave, and one end of a link is enough to dial it.
 func ReadPeers(path string) (map[string]string, error) {
-	data, err := ReadFile(path)
+	data, err := keyfolder.ReadFile(path)
 	if err != nil {
 		return nil, err
 	}
@@ -46,7 +32,7 @@ func ReadPeers(path string) (map[string]string, error) {
 		return nil, fmt.Errorf(`%s is not a peers file, which is like {"name": "host:port", ...}`, path)
 	}
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
-		if err := errors.Join(spec.CheckName(name), checkAddress(byName[name])); err != nil {
+		if err := errors.Join(spec.CheckName(name), keyfolder.CheckAddress(byName[name])); err != nil {
 			return nil, fmt.Errorf("%s: %q: %w", path, name, err)
 		}
 	}

@@ -11,14 +11,14 @@ import (
 	"strings"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/keys"
-	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/host"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // A Beacon is a running chain as one server shows it, and an operator's key folder.
@@ -44,7 +44,7 @@ func Ask(ctx context.Context, server *upstream.Server, chain *spec.Chain, keysDi
 		return nil, fmt.Errorf("%s has no seat, and so no view of the beacon; give --url a mirror", server.URL)
 	}
 	if keysDir != "" {
-		if err := ceremony.LoadLineage(keysDir, chain); err != nil {
+		if err := keyfolder.LoadLineage(keysDir, chain); err != nil {
 			return nil, err
 		}
 	}
@@ -92,12 +92,12 @@ func (b *Beacon) DraftRenewal(plan RenewalPlan, path string) (d *Draft, folder s
 	if plan.Operator == nil {
 		plan.Operator = ed25519.PublicKey(seat.OperatorKey)
 	}
-	chain, seed := b.Committee.Chain(), ceremony.NewSeed()
+	chain, seed := b.Committee.Chain(), keyfolder.NewSeed()
 	m := keys.Derive(seed).Member(chain.Hash(), seat.Name, version, plan.Operator, rand.Reader)
 	d = &Draft{spec.Changes{Renewals: []spec.Renewal{{Chain: chain.Hash(), Member: m}}}, chain}
 	// The keys come first, so that there is never a draft for keys that do not exist.
 	name := fmt.Sprintf("%v-%.8s", version, m.ID(chain.Hash()).String())
-	folder, err = ceremony.AddKeys(b.Keys, name, seat.Name, seed)
+	folder, err = keyfolder.AddKeys(b.Keys, name, seat.Name, seed)
 	if err != nil {
 		return nil, "", err
 	}
@@ -116,7 +116,7 @@ func (b *Beacon) checkOwner() error {
 }
 
 func (b *Beacon) seatToRenew(name string) (*spec.Member, error) {
-	held, _ := ceremony.FindSeat(b.Keys, b.Committee.Chain().Committees()...) // lost keys are a reason to renew
+	held, _ := keyfolder.FindSeat(b.Keys, b.Committee.Chain().Committees()...) // lost keys are a reason to renew
 	switch {
 	case held == nil && name == "":
 		return nil, fmt.Errorf("%s holds no member's keys; if they are lost, say whose seat it is with --name", b.Keys)
@@ -153,10 +153,10 @@ func (b *Beacon) nextVersion(seat *spec.Member, plan RenewalPlan) (spec.KeyVersi
 
 // Submitted returns a seat as each of its renewals in the key folder would have it.
 func (b *Beacon) Submitted(name string) (seats []spec.Member) {
-	dir := ceremony.RequestsPath(b.Keys)
+	dir := keyfolder.RequestsPath(b.Keys)
 	entries, _ := os.ReadDir(dir) // most members have none
 	for _, e := range entries {
-		request, _ := ceremony.LoadRequest(filepath.Join(dir, e.Name())) // the member reports a bad file
+		request, _ := keyfolder.LoadRequest(filepath.Join(dir, e.Name())) // the member reports a bad file
 		if len(request.Renewals) > 0 && request.Renewals[0].Member.Name == name {
 			seats = append(seats, request.Renewals[0].Member)
 		}
@@ -166,7 +166,7 @@ func (b *Beacon) Submitted(name string) (seats []spec.Member) {
 
 // A MotionPlan is what a motion is to do.
 type MotionPlan struct {
-	Add, TakeBack      []ceremony.Card
+	Add, TakeBack      []keyfolder.Card
 	Remove             []string
 	Lookahead, Timeout time.Duration // zero leaves them as they are
 	Valid              time.Duration // from now
@@ -207,18 +207,18 @@ func (b *Beacon) Submit(request spec.Changes) (path string, err error) {
 			return "", r.Err
 		}
 	}
-	if ceremony.HoldsNoKeys(b.Keys) {
+	if keyfolder.HoldsNoKeys(b.Keys) {
 		return "", fmt.Errorf("%s holds no keys, so no member would look there; name the member's key folder", b.Keys)
 	}
 	if err := b.checkOwner(); err != nil {
 		return "", err
 	}
-	dir := ceremony.RequestsPath(b.Keys)
+	dir := keyfolder.RequestsPath(b.Keys)
 	if err := durable.MkdirAll(dir); err != nil {
 		return "", err
 	}
 	path = filepath.Join(dir, b.fileName(request))
-	if old, _ := ceremony.LoadRequest(path); old.Motion != nil && request.Motion != nil {
+	if old, _ := keyfolder.LoadRequest(path); old.Motion != nil && request.Motion != nil {
 		_ = request.Motion.Merge(old.Motion) // so that no signature is lost; a damaged file is just replaced
 	}
 	if request.Motion != nil {

@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -49,7 +49,7 @@ func TestApprovalsThatDoNotCountNeverMakeAMotionTooLong(t *testing.T) {
 		t.Errorf("collecting it: %v", err)
 	}
 	b := change.Beacon{Committee: c, Keys: t.TempDir(), Force: true}
-	chaintest.Must(ceremony.Keygen(b.Keys, "ann", "ann.example:7400"))
+	chaintest.Must(keyfolder.Keygen(b.Keys, "ann", "ann.example:7400"))
 	for _, m := range c.Members {
 		b.View.Members = append(b.View.Members, status.Member{Name: m.Name, State: status.OK})
 	}
@@ -57,7 +57,7 @@ func TestApprovalsThatDoNotCountNeverMakeAMotionTooLong(t *testing.T) {
 	if err != nil {
 		t.Fatalf("submitting it: %v", err)
 	}
-	if saved := chaintest.Must(ceremony.LoadRequest(path)); len(saved.Motion.Approvals) != len(motion.Approvals) {
+	if saved := chaintest.Must(keyfolder.LoadRequest(path)); len(saved.Motion.Approvals) != len(motion.Approvals) {
 		t.Errorf("the member is given %d approvals, of which %d count", len(saved.Motion.Approvals), len(motion.Approvals))
 	}
 }

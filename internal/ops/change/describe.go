@@ -9,8 +9,8 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -45,7 +45,7 @@ func Describe(c *spec.Committee, request spec.Changes) string {
 	return describeRenewal(c, &request.Renewals[0].Member)
 }
 
-func describeCard(card ceremony.Card) string {
+func describeCard(card keyfolder.Card) string {
 	d := describe("The card of %s: the server with these keys may act for that name.", card.Member.Name)
 	if card.Chain == (spec.Hash{}) {
 		d.row("chain", "a new one, whose ceremony is still to come")

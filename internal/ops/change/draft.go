@@ -12,7 +12,7 @@ import (
 	"fmt"
 	"io/fs"
 
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -106,13 +106,13 @@ func Collect(paths []string) (*Draft, error) {
 }
 
 func load(path string) (*Draft, error) {
-	data, err := ceremony.ReadPublicFile(path)
+	data, err := keyfolder.ReadPublicFile(path)
 	if err != nil {
 		return nil, err
 	}
 	d, err := parseDraft(data)
 	if errors.Is(err, errNoDraft) {
-		signed, err := ceremony.LoadRequest(path)
+		signed, err := keyfolder.LoadRequest(path)
 		return &Draft{Changes: signed}, err
 	} else if err != nil {
 		return nil, fmt.Errorf("%s: %w", path, err)
@@ -153,7 +153,7 @@ func Save(path string, data []byte) error {
 	if !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	if old, _ := ceremony.ReadFile(path); !bytes.Equal(old, data) {
+	if old, _ := keyfolder.ReadFile(path); !bytes.Equal(old, data) {
 		return exists(path)
 	}
 	return durable.Flush(path)

@@ -7,10 +7,10 @@ import (
 	"strings"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 )
 
 // A Result is the outcome of one check of a request.
@@ -80,9 +80,9 @@ func (b *Beacon) forced(r Result) Result {
 
 // reviewKeys catches a renewal that would give the seat to keys that no server runs.
 func (b *Beacon) reviewKeys(renewed *spec.Member) Result {
-	folders, unreadable := ceremony.SeedFolders(b.Keys)
+	folders, unreadable := keyfolder.SeedFolders(b.Keys)
 	for _, folder := range folders {
-		private, err := ceremony.LoadKeys(folder)
+		private, err := keyfolder.LoadKeys(folder)
 		if err == nil && private.Owns(renewed) {
 			return Result{Check: "keys", Text: "the new node keys are in " + folder}
 		}

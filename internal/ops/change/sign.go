@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"slices"
 
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -33,11 +33,11 @@ func (r Keyring) find(public spec.Hex) ed25519.PrivateKey {
 // Sign checks and signs the card or the draft in a file. It uses neither the network nor the clock.
 // extend may bring a draft's chain up to date.
 func Sign(path string, keys Keyring, extend func(*spec.Chain) error) (Signed, error) {
-	data, err := ceremony.ReadPublicFile(path)
+	data, err := keyfolder.ReadPublicFile(path)
 	if err != nil {
 		return Signed{}, err
 	}
-	if card, ok := ceremony.ParseCard(data); ok {
+	if card, ok := keyfolder.ParseCard(data); ok {
 		return keys.signCard(card)
 	}
 	d, err := parseDraft(data)
@@ -55,7 +55,7 @@ func Sign(path string, keys Keyring, extend func(*spec.Chain) error) (Signed, er
 	return keys.signRenewal(d.Chain.Newest(), d.Changes)
 }
 
-func (r Keyring) signCard(card ceremony.Card) (Signed, error) {
+func (r Keyring) signCard(card keyfolder.Card) (Signed, error) {
 	key := r.find(card.Member.OperatorKey)
 	if key == nil {
 		return Signed{}, refuse("the card was made for another operator key")

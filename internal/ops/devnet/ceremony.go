@@ -9,8 +9,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -40,15 +41,15 @@ func Warmup(s schedule.Schedule, cores float64) time.Duration {
 
 // holdCeremony does what the operators would: keygen for each, then genesis.
 func (n *Net) holdCeremony(c Config) (*spec.Chain, error) {
-	cards := make([]ceremony.Card, len(n.Members))
+	cards := make([]keyfolder.Card, len(n.Members))
 	var operators errgroup.Group
 	operators.SetLimit(runtime.GOMAXPROCS(0))
 	for i, p := range n.Members {
 		operators.Go(func() (err error) {
 			// A start that was interrupted may have left keys.
-			cards[i], err = ceremony.LoadCard(ceremony.CardPath(p.Keys))
+			cards[i], err = keyfolder.LoadCard(keyfolder.CardPath(p.Keys))
 			if errors.Is(err, fs.ErrNotExist) {
-				cards[i], err = ceremony.Keygen(p.Keys, p.Name, p.address(peerPort))
+				cards[i], err = keyfolder.Keygen(p.Keys, p.Name, p.address(peerPort))
 			}
 			cards[i].Address = p.address(peerPort)
 			return err

@@ -19,7 +19,7 @@ import (
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 )
 
 // A Process is a member or a mirror. Running Argv starts it, as often as one likes.
@@ -68,7 +68,7 @@ func (n *Net) StartAll() error {
 // hasLeft reports whether a member has erased the last of its keys.
 func (p *Process) hasLeft() bool {
 	_, err := os.Stat(filepath.Join(p.Keys, "pending"))
-	return p.Keys != "" && err == nil && ceremony.HoldsNoKeys(p.Keys)
+	return p.Keys != "" && err == nil && keyfolder.HoldsNoKeys(p.Keys)
 }
 
 // Start runs p.Argv. Calls for one process must not overlap.

@@ -13,12 +13,12 @@ import (
 	"strings"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
-	"tallyglass.example/tallyglass/internal/member/schedule"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 var rehearsals = map[string]func(*rehearsal){
@@ -82,7 +82,7 @@ func (r *rehearsal) prepare() {
 	r.do(func() error { return os.MkdirAll(filepath.Join(r.Dir, r.files), 0o755) })
 	chain := r.Chain.AtGenesis()
 	for _, p := range slices.Concat(r.Members, r.Newcomers) {
-		r.do(func() error { return ceremony.LoadLineage(p.Keys, chain) })
+		r.do(func() error { return keyfolder.LoadLineage(p.Keys, chain) })
 	}
 	r.committee = chain.Newest()
 	seated := r.seated()
@@ -104,7 +104,7 @@ func (r *rehearsal) renew() { r.renewSubject(r.subject.URL) }
 func (r *rehearsal) renewSubject(url string, flags ...string) {
 	draft, signed := r.file("renewal.json"), r.file("renewal.signed.json")
 	r.runAt(r.subject, url, "renew", append(flags, "--out", draft)...)
-	r.run("sign", "--yes", "--key", ceremony.OperatorPath(r.keysOf(r.subject)), "--out", signed, draft)
+	r.run("sign", "--yes", "--key", keyfolder.OperatorPath(r.keysOf(r.subject)), "--out", signed, draft)
 	r.runAt(r.subject, url, "submit", signed)
 }
 
@@ -112,12 +112,12 @@ func (r *rehearsal) stolenKey() {
 	thief := r.process(fmt.Sprint("thief-", filepath.Base(r.files)), true)
 	r.say("A thief copies the node keys of %s, and runs a member with them.", r.subject.Name)
 	r.do(func() error {
-		seat, err := ceremony.FindSeat(r.subject.Keys, r.committee)
+		seat, err := keyfolder.FindSeat(r.subject.Keys, r.committee)
 		if err != nil || seat == nil {
 			return errors.Join(errors.New("there are no keys to steal"), err)
 		}
-		seed, err := os.ReadFile(ceremony.SeedPath(seat.Folder))
-		return errors.Join(err, os.Mkdir(thief.Keys, 0o700), os.WriteFile(ceremony.SeedPath(thief.Keys), seed, 0o600))
+		seed, err := os.ReadFile(keyfolder.SeedPath(seat.Folder))
+		return errors.Join(err, os.Mkdir(thief.Keys, 0o700), os.WriteFile(keyfolder.SeedPath(thief.Keys), seed, 0o600))
 	})
 	r.givePorts(thief)
 	r.setMemberCommand(thief)
@@ -179,10 +179,10 @@ func (r *rehearsal) makeCard(p *Process) (signed string) {
 	signed = r.file(p.Name + ".json")
 	r.run("keygen", "operator", key)
 	r.run("keygen", "--keys", keys, "--name", p.Name, "--address", p.address(peerPort),
-		"--operator", ceremony.PublicPath(key), "--join", "genesis.json")
-	r.run("sign", "--yes", "--key", key, "--out", signed, ceremony.CardPath(keys))
+		"--operator", keyfolder.PublicPath(key), "--join", "genesis.json")
+	r.run("sign", "--yes", "--key", key, "--out", signed, keyfolder.CardPath(keys))
 	// The devnet keeps every operator key in the same place.
-	r.do(func() error { return os.Rename(filepath.Join(r.Dir, key), ceremony.OperatorPath(p.Keys)) })
+	r.do(func() error { return os.Rename(filepath.Join(r.Dir, key), keyfolder.OperatorPath(p.Keys)) })
 	return signed
 }
 
@@ -193,7 +193,7 @@ func (r *rehearsal) carry(signers []*Process, flags ...string) {
 	collect := []string{"collect", "--out", complete, draft}
 	for i, p := range signers {
 		signed := r.file("motion." + p.Name + ".json")
-		sign := []string{"sign", "--yes", "--key", ceremony.OperatorPath(r.keysOf(p)), "--out", signed, draft}
+		sign := []string{"sign", "--yes", "--key", keyfolder.OperatorPath(r.keysOf(p)), "--out", signed, draft}
 		if i == 0 {
 			r.run(sign...)
 		} else {

@@ -11,8 +11,8 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // Watch prints the progress of start-up, then verified rounds and the deaths of

@@ -8,12 +8,12 @@ import (
 	"strings"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/monitor"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 )
 
 // Change turns the review of a renewal or a motion into findings.
@@ -33,12 +33,12 @@ func Change(results []change.Result) []Finding {
 }
 
 // keys returns the newest seat that the member's keys have on chain, which may be nil.
-func (f *findings) keys(files Files, chain *spec.Chain) *ceremony.Seat {
+func (f *findings) keys(files Files, chain *spec.Chain) *keyfolder.Seat {
 	var committees []*spec.Committee
 	if chain != nil {
 		committees = chain.Committees()
 	}
-	seat, err := ceremony.FindSeat(files.Keys, committees...)
+	seat, err := keyfolder.FindSeat(files.Keys, committees...)
 	switch {
 	case err != nil:
 		f.add("keys", Fail, "%v", err)
@@ -59,13 +59,13 @@ func (f *findings) keys(files Files, chain *spec.Chain) *ceremony.Seat {
 
 // awaitsSeat reports whether a key folder is a newcomer's, or holds the keys of a renewal.
 func awaitsSeat(dir string, chain *spec.Chain) bool {
-	data, _ := ceremony.ReadFile(ceremony.CardPath(dir)) // a machine that replaces a lost one has no card
-	card, _ := ceremony.ParseCard(data)
-	_, err := os.Stat(ceremony.RenewedPath(dir))
+	data, _ := keyfolder.ReadFile(keyfolder.CardPath(dir)) // a machine that replaces a lost one has no card
+	card, _ := keyfolder.ParseCard(data)
+	_, err := os.Stat(keyfolder.RenewedPath(dir))
 	return card.Chain == chain.Hash() || err == nil
 }
 
-func (f *findings) seat(seat *ceremony.Seat) {
+func (f *findings) seat(seat *keyfolder.Seat) {
 	c := seat.Committee
 	since := c.Due(c.FirstRound(c.KeysSince(seat.Number)))
 	switch standing := monitor.StandingOf(c, seat.Name()); {
@@ -87,7 +87,7 @@ func (f *findings) seat(seat *ceremony.Seat) {
 
 // earlierKeys says so if the seat's earlier keys, and so their backups, may be destroyed. The runbook's commands
 // need these words. A machine that replaces a lost one holds a single key from the start, so its files prove nothing.
-func (f *findings) earlierKeys(seat *ceremony.Seat, report status.Report) {
+func (f *findings) earlierKeys(seat *keyfolder.Seat, report status.Report) {
 	c := seat.Committee
 	first := c.FirstRound(c.KeysSince(seat.Number))
 	over := c == c.Chain().Newest() && report.Round >= first-1+member.EraseAfter
@@ -100,10 +100,10 @@ func (f *findings) earlierKeys(seat *ceremony.Seat, report status.Report) {
 }
 
 // secrets checks where the secrets lie. seat may be nil.
-func (f *findings) secrets(files Files, seat *ceremony.Seat) {
-	folders, _ := ceremony.SeedFolders(files.Keys) // FindSeat has reported any failure
+func (f *findings) secrets(files Files, seat *keyfolder.Seat) {
+	folders, _ := keyfolder.SeedFolders(files.Keys) // FindSeat has reported any failure
 	for _, folder := range folders {
-		secret := ceremony.SeedPath(folder)
+		secret := keyfolder.SeedPath(folder)
 		if info, err := os.Stat(secret); err == nil && info.Mode()&0o077 != 0 && runtime.GOOS != "windows" {
 			f.add("keys", Fail, "other users have access to the secret; chmod 600 %s", secret)
 		}
@@ -111,7 +111,7 @@ func (f *findings) secrets(files Files, seat *ceremony.Seat) {
 			f.add("keys", OK, "%s holds other keys: old ones that are not erased yet, or new ones with no seat yet", folder)
 		}
 	}
-	for _, path := range ceremony.OperatorKeysIn(files.Keys) {
+	for _, path := range keyfolder.OperatorKeysIn(files.Keys) {
 		f.add("keys", Warn, "%s is an operator key, so a thief here could keep the seat; move it offline", path)
 	}
 	data, _ := filepath.Abs(files.Dir)

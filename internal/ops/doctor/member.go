@@ -12,13 +12,14 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/api/status"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
-	"tallyglass.example/tallyglass/internal/member/schedule"
 	"tallyglass.example/tallyglass/internal/member/signstate"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // Files are the paths that a member is given, and the address of its API.
@@ -54,7 +55,7 @@ func (f *findings) genesis(files Files) *spec.Chain {
 		f.add("genesis", Fail, "%v", err)
 		return nil
 	}
-	if err := ceremony.LoadLineage(files.Keys, chain); err != nil {
+	if err := keyfolder.LoadLineage(files.Keys, chain); err != nil {
 		f.add("lineage", Warn, "%v", err)
 	}
 	newest := chain.Newest()
@@ -67,7 +68,7 @@ func (f *findings) genesis(files Files) *spec.Chain {
 }
 
 func (f *findings) record(dir string) {
-	r, err := signstate.Load(ceremony.RecordPath(dir))
+	r, err := signstate.Load(keyfolder.RecordPath(dir))
 	_, unwritable := timeWrite(dir)
 	switch {
 	case unwritable != nil:
@@ -120,7 +121,7 @@ type probe struct {
 }
 
 // peers reports whether the member itself answers.
-func (f *findings) peers(ctx context.Context, path string, seat *ceremony.Seat) bool {
+func (f *findings) peers(ctx context.Context, path string, seat *keyfolder.Seat) bool {
 	committee, self := seat.Committee, seat.Number
 	directory, err := ceremony.OpenDirectory(path, slog.New(slog.DiscardHandler))
 	if err != nil {
@@ -160,7 +161,7 @@ func (f *findings) peers(ctx context.Context, path string, seat *ceremony.Seat) 
 	return probes[self].err == nil
 }
 
-func probeAll(ctx context.Context, seat *ceremony.Seat, directory *ceremony.Directory) ([]probe, error) {
+func probeAll(ctx context.Context, seat *keyfolder.Seat, directory *ceremony.Directory) ([]probe, error) {
 	chain, members := seat.Committee.Chain(), seat.Committee.Members
 	dial := func(ctx context.Context, member int) (net.Conn, error) {
 		return directory.Dial(ctx, members[member].Name)

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/mirror"
+	"tallyglass.example/tallyglass/internal/status"
 )
 
 // Mirror runs the checks of a mirror.

@@ -10,14 +10,14 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/signstate"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/sys/host"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 const (
@@ -51,10 +51,10 @@ type Request struct {
 
 // Findings are what a request's checks showed.
 type Findings struct {
-	Seat    *ceremony.Seat // in the committee that decides the height
-	Needed  int            // resumes, this one included; 0 if claims were ignored
-	Absent  []string       // members that may hold the height unseen
-	Mirrors int            // among the servers
+	Seat    *keyfolder.Seat // in the committee that decides the height
+	Needed  int             // resumes, this one included; 0 if claims were ignored
+	Absent  []string        // members that may hold the height unseen
+	Mirrors int             // among the servers
 	// ForkWarning is set if this resume, with those that have been made and are still needed, is enough for a fork.
 	ForkWarning string
 }
@@ -66,7 +66,7 @@ func (r Request) Do(ctx context.Context) (Findings, error) {
 	if err != nil {
 		return found, err
 	}
-	return found, signstate.Resume(ceremony.RecordPath(found.Seat.Folder), r.Height)
+	return found, signstate.Resume(keyfolder.RecordPath(found.Seat.Folder), r.Height)
 }
 
 // AwaitPickup returns once the member goes by its new record, and has had time to tell
@@ -159,8 +159,8 @@ func (r Request) checkPublished(chain *spec.Chain) error {
 	return nil
 }
 
-func (r Request) checkRecord(seat *ceremony.Seat) error {
-	held, err := signstate.Load(ceremony.RecordPath(seat.Folder))
+func (r Request) checkRecord(seat *keyfolder.Seat) error {
+	held, err := signstate.Load(keyfolder.RecordPath(seat.Folder))
 	switch {
 	case err == nil && held.Resumed == r.Height:
 		return refuse("this member has resumed at height %d already", r.Height)
@@ -197,13 +197,13 @@ func (r Request) askOwnMember(ctx context.Context) (Findings, error) {
 	if err != nil {
 		return Findings{}, fmt.Errorf("asking %s: %w", own.URL, err)
 	}
-	if err := ceremony.LoadLineage(r.Keys, chain); err != nil {
+	if err := keyfolder.LoadLineage(r.Keys, chain); err != nil {
 		return Findings{}, err
 	}
 	if err := r.checkLineage("this member", chain); err != nil {
 		return Findings{}, err
 	}
-	seat, err := ceremony.FindSeat(r.Keys, chain.CommitteeOfHeight(r.Height))
+	seat, err := keyfolder.FindSeat(r.Keys, chain.CommitteeOfHeight(r.Height))
 	if err != nil {
 		return Findings{}, err
 	}

@@ -17,18 +17,18 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/api/status"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
-	"tallyglass.example/tallyglass/internal/member/schedule"
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/signstate"
-	"tallyglass.example/tallyglass/internal/mirror/upstream"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/resume"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 var net = apitest.Network()
@@ -69,7 +69,7 @@ func newScene(t *testing.T, height uint64) *scene {
 	s.Keys, s.Height = t.TempDir(), height
 	s.LastRound, s.LastSealed = new(uint64), new(uint64)                        // which forbid no height
 	seed := chaintest.Must(io.ReadAll(io.LimitReader(chaintest.Random(1), 32))) // member 0's
-	check(t, os.WriteFile(ceremony.SeedPath(s.Keys), fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%x", seed), 0o600))
+	check(t, os.WriteFile(keyfolder.SeedPath(s.Keys), fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%x", seed), 0o600))
 	s.serveViews()
 	s.member = apitest.Start(t, func(c *api.Config) { c.Status = func() []byte { return s.served.Load()[0] } })
 	s.mirror = apitest.Start(t, func(c *api.Config) { c.Status = func() []byte { return s.served.Load()[1] } })
@@ -89,7 +89,7 @@ func check(t *testing.T, err error) {
 
 func TestAResumeWritesOneRecord(t *testing.T) {
 	s := newScene(t, 4)
-	path := ceremony.RecordPath(s.Keys)
+	path := keyfolder.RecordPath(s.Keys)
 	check(t, os.WriteFile(path, []byte("damaged"), 0o600))
 	s.ownView.Members[3].Says = nil
 	found, err := s.Do(t.Context())
@@ -110,7 +110,7 @@ func TestWhatPreventsAResume(t *testing.T) {
 		want    string
 		isClaim bool // so that it can be ignored
 	}{
-		"a sound record":   {func(s *scene) { signstate.Create(ceremony.RecordPath(s.Keys)) }, "sound signing record", false},
+		"a sound record":   {func(s *scene) { signstate.Create(keyfolder.RecordPath(s.Keys)) }, "sound signing record", false},
 		"a record in use":  {func(s *scene) { s.ownView.Members[0].Says.HasRecord = true }, "in memory", false},
 		"a height too low": {func(s *scene) { s.Height = 3 }, "waits at height 4", false},
 		"one too high":     {func(s *scene) { s.Height = 40 }, "waits at height 4", false},
@@ -129,7 +129,7 @@ func TestWhatPreventsAResume(t *testing.T) {
 			s := newScene(t, 4)
 			c.spoil(s)
 			_, err := s.Do(t.Context())
-			r, _ := signstate.Load(ceremony.RecordPath(s.Keys))
+			r, _ := signstate.Load(keyfolder.RecordPath(s.Keys))
 			if err == nil || !strings.Contains(err.Error(), c.want) || r.Resumed != 0 {
 				t.Fatalf("want %q, and got %v with the record %+v", c.want, err, r)
 			}

@@ -15,8 +15,8 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/registry"
-	"tallyglass.example/tallyglass/internal/registry/pool"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"

@@ -9,11 +9,11 @@ import { fileURLToPath } from "node:url";
 import { answerOfLineage } from "../lineage.js";
 import { streamOf } from "../stream.js";
 
-/** Runs lab/documents with some flags. */
+/** Runs lab/fake/documents with some flags. */
 export function makeDocuments(flags) {
   const cwd = fileURLToPath(new URL("../../..", import.meta.url));
   const args = Object.entries(flags).map(([name, value]) => `-${name}=${value}`);
-  return JSON.parse(execFileSync("go", ["run", "./lab/documents", ...args], { cwd, maxBuffer: 1 << 30 }));
+  return JSON.parse(execFileSync("go", ["run", "./lab/fake/documents", ...args], { cwd, maxBuffer: 1 << 30 }));
 }
 
 /** Serves documents by a clock that is so far ahead of the real one that round `from` is due in `lead` ms. */
@@ -42,7 +42,7 @@ export async function serve(documents, { from, lead }) {
 
 /**
  * A mirror of 120 members, for the benchmarks. ROUNDS says how many to watch, and HANDOVERS how many blocks end with
- * a handover. The watch crosses the last of those. DOCUMENTS names a saved output of lab/documents.
+ * a handover. The watch crosses the last of those. DOCUMENTS names a saved output of lab/fake/documents.
  */
 export async function startMirror(extra = {}) {
   const { ROUNDS = 125, HANDOVERS: handovers = 0, DOCUMENTS } = process.env;

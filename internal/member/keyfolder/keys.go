@@ -1,0 +1,185 @@
+// Package keyfolder makes, reads and erases what a member keeps in its key folder:
+// its node keys, its public card, and the requests that its operator has signed.
+package keyfolder
+
+import (
+	"bytes"
+	"crypto/ed25519"
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"tallyglass.example/tallyglass/internal/member/keys"
+	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
+)
+
+// A seed's file begins with its kind, so that people and secret scanners can tell what they are looking at.
+const (
+	secretPrefix = "TALLYGLASS-SECRET-"
+	nodeSeed     = secretPrefix + "SEED-"
+	operatorSeed = secretPrefix + "OPERATOR-"
+)
+
+// SeedPath returns where a key folder holds the seed of the member's node keys.
+func SeedPath(dir string) string { return filepath.Join(dir, "secret.key") }
+
+// OperatorPath returns where a rehearsal keeps the operator key, which otherwise stays offline.
+func OperatorPath(dir string) string { return filepath.Join(dir, "operator.key") }
+
+// RecordPath returns where a key folder holds the signing record.
+func RecordPath(dir string) string { return filepath.Join(dir, "signing.record") }
+
+// CardPath returns where a key folder holds the member's public card.
+func CardPath(dir string) string { return filepath.Join(dir, "public.json") }
+
+// A Holder is who a set of node keys is made for.
+type Holder struct {
+	Chain         spec.Hash // the running chain to join; zero for a ceremony
+	Name, Address string
+	// Operator is the public half of the operator key. If it is nil, as in a rehearsal,
+	// a key is made beside the node keys, and the card is signed at once.
+	Operator ed25519.PublicKey
+}
+
+// Keygen is [Holder.Keygen] for the rehearsal of a ceremony.
+func Keygen(dir, name, address string) (Card, error) {
+	return Holder{Name: name, Address: address}.Keygen(dir)
+}
+
+// Keygen makes a member's node keys, signing record and card in dir. It overwrites nothing. Above
+// all it never writes a fresh record beside an old key, which would let that key sign twice.
+func (h Holder) Keygen(dir string) (card Card, err error) {
+	if err := errors.Join(spec.CheckName(h.Name), CheckAddress(h.Address)); err != nil {
+		return Card{}, err
+	}
+	for _, path := range []string{SeedPath(dir), OperatorPath(dir), RecordPath(dir), CardPath(dir), RenewedPath(dir)} {
+		if _, err := os.Lstat(path); err == nil {
+			return Card{}, fmt.Errorf("%s exists, and keys are never overwritten; choose another folder", path)
+		}
+	}
+	seed := NewSeed()
+	if err := saveNodeKeys(dir, seed, ""); err != nil {
+		return Card{}, err
+	}
+	card = Card{Chain: h.Chain, Address: h.Address}
+	if h.Operator != nil {
+		card.Member = keys.Derive(seed).Member(h.Chain, h.Name, spec.KeyVersion{}, h.Operator, rand.Reader)
+	} else {
+		operator, err := CreateOperatorKey(OperatorPath(dir))
+		if err != nil {
+			return Card{}, err
+		}
+		card.Member = keys.Derive(seed).Seat(h.Chain, h.Name, spec.KeyVersion{}, operator, rand.Reader)
+	}
+	// The card comes last: whoever has published one has the rest on disk.
+	return card, durable.Create(CardPath(dir), card.JSON(), 0o644)
+}
+
+// NewSeed returns a seed that nobody has used.
+func NewSeed() (seed keys.Seed) {
+	rand.Read(seed[:])
+	return seed
+}
+
+func saveNodeKeys(dir string, seed keys.Seed, seat string) error {
+	if err := durable.MkdirAll(dir); err != nil {
+		return err
+	}
+	if err := saveSeed(SeedPath(dir), nodeSeed, seed, seat); err != nil {
+		return err
+	}
+	return signstate.Create(RecordPath(dir))
+}
+
+// AddKeys saves a seed from [NewSeed] as a seat's later keys, in the key folder dir, and returns their
+// folder. They appear in one step, since a member that is running takes them up at once.
+func AddKeys(dir, name, seat string, seed keys.Seed) (folder string, err error) {
+	if err := durable.MkdirAll(RenewedPath(dir)); err != nil {
+		return "", err
+	}
+	temp := filepath.Join(dir, ".new-"+name)
+	defer os.RemoveAll(temp) // in case a step fails
+	if err := saveNodeKeys(temp, seed, seat); err != nil {
+		return "", err
+	}
+	folder = filepath.Join(RenewedPath(dir), name)
+	return folder, durable.Rename(temp, folder)
+}
+
+// saveSeed puts the seat's name, if any, in the seed's own file, so that no backup can part them.
+func saveSeed(path, kind string, seed keys.Seed, seat string) error {
+	return durable.Create(path, []byte(seedLine(kind, seed, seat)+"\n"), 0o600)
+}
+
+// seedLine has the kind, the format's number, a checksum, the seed and the name. Any
+// 64 digits are a seed, so without the checksum a damaged key would pass for another key.
+func seedLine(kind string, seed keys.Seed, seat string) string {
+	content := strings.TrimSpace(fmt.Sprintf("%x %s", seed[:], seat))
+	sum := sha256.Sum256([]byte(kind + content))
+	return fmt.Sprintf("%s2-%x-%s", kind, sum[:8], content)
+}
+
+// A seedFile is what a seed's file holds.
+type seedFile struct {
+	seed    keys.Seed
+	seat    string
+	checked bool // by its checksum, or by the card beside it
+}
+
+// loadSeed also reads format 1, which has no checksum.
+func loadSeed(path, kind string) (seedFile, error) {
+	data, err := ReadFile(path)
+	if err != nil {
+		return seedFile{}, err
+	}
+	line := strings.TrimSpace(string(data))
+	head, seat, named := strings.Cut(line, " ")
+	digits := head[strings.LastIndex(head, "-")+1:]
+	decoded, err := hex.DecodeString(digits)
+	if err == nil && len(decoded) == len(keys.Seed{}) && (!named || spec.CheckName(seat) == nil) {
+		seed := keys.Seed(decoded)
+		if line == seedLine(kind, seed, seat) {
+			return seedFile{seed, seat, true}, nil
+		}
+		if head == kind+"1-"+digits {
+			data, _ := ReadFile(CardPath(filepath.Dir(path))) // renewed and restored keys have no card
+			card, hasCard := ParseCard(data)
+			checked := hasCard && kind == nodeSeed
+			if checked && contradicts(card, seed) {
+				return seedFile{}, fmt.Errorf("%s is damaged, or the card beside it is for other keys; "+
+					"restore it from its backup, or move that card away", path)
+			}
+			return seedFile{seed, seat, checked}, nil
+		}
+	}
+	return seedFile{}, fmt.Errorf("%s is damaged; restore it from its backup", path)
+}
+
+// contradicts reports whether a card is for other node keys than a seed's. For
+// a file without a checksum, nothing else shows damage.
+func contradicts(card Card, seed keys.Seed) bool {
+	// Two keys are compared, so that damage to the card is not taken for damage to the seed.
+	private := keys.Derive(seed)
+	return !private.Owns(&card.Member) && !bytes.HasSuffix(private.Consensus, card.Member.ConsensusKey)
+}
+
+// LoadKeys reads the node keys that [Keygen] left in dir.
+func LoadKeys(dir string) (*keys.Private, error) {
+	file, err := loadSeed(SeedPath(dir), nodeSeed)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%s holds no keys; name the folder that \"tallyglass keygen\" made", dir)
+	} else if err != nil {
+		return nil, err
+	}
+	private := keys.Derive(file.seed)
+	private.Name = file.seat
+	return private, nil
+}

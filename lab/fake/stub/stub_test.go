@@ -1,0 +1,118 @@
+package stub
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"io"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/apitest"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
+	"tallyglass.example/tallyglass/lab/load"
+)
+
+// These tests try the stub and the load on each other.
+
+const period = 500 * time.Millisecond
+
+var prepared = sync.OnceValues(func() (*spec.Chain, *Answers) { return Prepare(4, period, time.Minute) })
+
+func serve(t *testing.T, a *Answers, secure bool) (url string) {
+	l, scheme, config := apitest.Listen(), "http://", (*tls.Config)(nil)
+	if secure {
+		pem := chaintest.Must(rig.Certificate())
+		pair := chaintest.Must(tls.X509KeyPair(pem, pem))
+		scheme, config = "https://", &tls.Config{Certificates: []tls.Certificate{pair}}
+	}
+	apitest.Background(t, func(ctx context.Context) error { return a.Serve(ctx, l, config, 1) })
+	return scheme + l.Addr().String()
+}
+
+// fourRounds returns a load of ten waiters, which connect a few rounds before its window.
+func fourRounds(urls ...string) load.Config {
+	chain, _ := prepared()
+	start := chain.Due(chain.RoundAt(time.Now()) + 4).Add(period / 2)
+	return load.Config{URLs: urls, Waiters: 10, Start: start, Duration: 4 * period}
+}
+
+func TestEverybodyReconnectsAndResumes(t *testing.T) {
+	t.Parallel()
+	chain, answers := prepared()
+	for _, spares := range []bool{false, true} {
+		c := fourRounds(serve(t, answers, true))
+		c.Rate, c.Connections, c.Spares, c.Reconnect = 200, 1, spares, c.WorstMoment(chain)
+		r := chaintest.Must(load.Run(t.Context(), chain, c))
+		if r.Wrong+r.Missed+r.Failed+r.Refused+r.Stale+r.Moved > 0 || r.Deliveries != 40 || r.Resumed != 11 {
+			t.Errorf("with spares %v: %+v", spares, r)
+		}
+	}
+}
+
+func TestShippedWaitersGetEachRoundFromBothServers(t *testing.T) {
+	t.Parallel()
+	chain, answers := prepared()
+	c := fourRounds(serve(t, answers, false), serve(t, answers, false))
+	c.Shipped = true
+	r := chaintest.Must(load.Run(t.Context(), chain, c))
+	if r.Wrong+r.Missed > 0 || r.Deliveries != 40 || r.Copies < 10 || r.FromSecond == 40 {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestWaitersWithSparesLeaveASilentServer(t *testing.T) {
+	t.Parallel()
+	chain, answers := prepared()
+	silent := *answers
+	silent.Rounds = answers.Rounds[:chain.RoundAt(fourRounds().Start)+2]
+	c := fourRounds(serve(t, &silent, false), serve(t, answers, false))
+	c.Spares = true
+	r := chaintest.Must(load.Run(t.Context(), chain, c))
+	if r.Wrong+r.Missed > 0 || r.Hedged < 5 || r.Moved < 5 || r.Lag.Max < 50 || r.Lag.Max > 3000 {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestWaitersWithSparesCheckSealsAndRounds(t *testing.T) {
+	t.Parallel()
+	chain, answers := prepared()
+	liar := *answers
+	liar.Rounds, liar.Seals = answers.Rounds[1:], answers.Seals[1:]
+	c := fourRounds(serve(t, &liar, false))
+	c.Spares, c.Waiters = true, 1
+	r := chaintest.Must(load.Run(t.Context(), chain, c))
+	if said := strings.Join(r.Examples, "\n"); !strings.Contains(said, "another block") || !strings.Contains(said, "answered with") {
+		t.Error(said)
+	}
+}
+
+func TestSavedResultsAddUp(t *testing.T) {
+	t.Parallel()
+	chain, answers := prepared()
+	c := fourRounds(serve(t, answers, false))
+	c.Rate = 100
+	results, saved := make([]*load.Result, 3), make([]bytes.Buffer, 3)
+	var machines sync.WaitGroup
+	for i := range results {
+		c := c
+		c.Start = c.Start.Add(time.Duration(i/2) * period) // the last is late
+		machines.Go(func() {
+			results[i] = chaintest.Must(load.Run(t.Context(), chain, c))
+			_ = results[i].Save(&saved[i]) // Merge would fail
+		})
+	}
+	machines.Wait()
+	read := func(i int) io.Reader { return bytes.NewReader(saved[i].Bytes()) }
+	sum, a, b := chaintest.Must(load.Merge(read(0), read(1))), results[0], results[1]
+	if sum.Deliveries != 80 || sum.Missed+sum.Wrong > 0 || sum.Answered != a.Answered+b.Answered || sum.Lag.Max != max(a.Lag.Max, b.Lag.Max) {
+		t.Errorf("%+v", sum)
+	}
+	if _, err := load.Merge(read(0), read(2)); err == nil {
+		t.Error("loads of two windows were merged")
+	}
+}
