@@ -4,7 +4,7 @@ import { execFile } from "node:child_process";
 import { once } from "node:events";
 import { createServer } from "node:http";
 import { test } from "node:test";
-import { promisify } from "node:util";
+import { inspect, promisify } from "node:util";
 import { Client } from "tallyglass";
 
 // The client runs in a process of its own, since the fetch of Node 20 throws where nothing can catch it.
@@ -28,4 +28,22 @@ test("a request that gets a 421 is not repeated, since nothing could close the s
   t.after(() => server.close().closeAllConnections());
   await assert.rejects(Client.connect("00".repeat(32), [`http://127.0.0.1:${server.address().port}`]), /status 421/);
   assert.equal(requests, 1);
+});
+
+test("a URL's password is sent to its server, and no error shows it", async (t) => {
+  const [given, said] = [[], []];
+  const server = createServer(({ headers }, answer) => {
+    given.push(headers.authorization);
+    answer.writeHead(503).end();
+  });
+  await once(server.listen(0, "127.0.0.1"), "listening");
+  t.after(() => server.close().closeAllConnections());
+  const host = `127.0.0.1:${server.address().port}`;
+  const onFailure = ({ url, error }) => said.push(`${url}: ${error}`);
+  for (const url of [`http://ann:hunter2%40é@${host}`, `htp://ann:hunter2@${host}`, `http://ann:hunter2@${host}x`]) {
+    await Client.connect("00".repeat(32), [url], { onFailure }).catch((error) => said.push(inspect(error)));
+  }
+  assert.deepEqual(given, [`Basic ${Buffer.from("ann:hunter2@é").toString("base64")}`]);
+  assert.equal(said.filter((text) => text.includes(`ann:xxxxx@${host}`)).length, 4);
+  assert.doesNotMatch(said.join(), /hunter2/);
 });

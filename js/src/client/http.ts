@@ -6,6 +6,7 @@ import { nextTask } from "../steps.js";
 export interface Request {
   url: string;
   signal: AbortSignal;
+  authorization?: string;
   /** No other request is likely to follow, so the server need not keep the connection. */
   once?: boolean;
   method?: "GET" | "POST";
@@ -38,7 +39,8 @@ function asRefusal(error: unknown): never {
  * The head of a 200, or of a 202 to a POST. Any other status is thrown as the refusal that it means. But a server that
  * cannot know a draw's status still gives its stamp, which is all that a look-up reads.
  */
-async function open(send: typeof fetch, { url, signal, once, method }: Request, limit = MAX_ROUND): Promise<Response> {
+async function open(send: typeof fetch, request: Request, limit = MAX_ROUND): Promise<Response> {
+  const { url, signal, authorization, once, method } = request;
   // Node frees a connection one task after its answer ends. A request that came sooner would open another.
   await nextTask();
   signal.throwIfAborted();
@@ -48,6 +50,7 @@ async function open(send: typeof fetch, { url, signal, once, method }: Request, 
   // in place of "manual", Node 20 forgets the signal at its next garbage collection, and a hung stream is never closed.
   const init: RequestInit = { method, signal, cache: "no-store", credentials: "omit", redirect: "manual" };
   if (once) init.headers = { Connection: "close" }; // browsers ignore this
+  if (authorization) init.headers = { ...init.headers, Authorization: authorization };
   const response = await send(url, init).catch((error) => {
     if (!CLOSED.includes(error?.cause?.code)) throw error;
     return send(url, init);

@@ -93,11 +93,13 @@ const TELLING: ErrorCode[] = [
 
 /** Untrusted servers, of which the first to give a verified answer wins. They are known by their place in `urls`. */
 export class Servers {
+  /** Without passwords, since errors name them. */
   readonly urls: readonly string[];
   readonly driver: Driver;
   readonly now: () => number;
   readonly hidden: () => boolean;
-  readonly #hash: string;
+  /** By server, where its requests go. */
+  readonly #bases: Pick<Request, "url" | "authorization">[];
   readonly #options: ClientOptions;
   /** How long a read waits before it asks a second server, in place of HEDGE, and until when that holds. */
   #patience?: number;
@@ -108,14 +110,16 @@ export class Servers {
   #spentAt = 0;
 
   constructor(hash: string, urls: readonly string[], options: ClientOptions) {
-    this.urls = listOf(urls, options.pinned);
+    const listed = listOf(urls, options.pinned);
+    this.urls = listed.map(redacted);
+    // The URL names the chain, so that no cache can answer with another's rounds.
+    this.#bases = listed.map((url) => withoutCredentials(`${url}/chains/${hash}`));
     const seed = Math.floor(Math.random() * 2 ** 32);
     this.driver = new Driver({ mirrors: this.urls.length, period: 0, seed, pinned: options.pinned !== undefined });
     this.#lines = new Lines(this.driver.queue); // so that a first stream can use the connection of a first read
     this.#credit = this.#mostCredit = PRICE * (this.urls.length + 20);
     this.now = options.now ?? Date.now;
     this.hidden = options.hidden ?? (() => globalThis.document?.hidden === true);
-    this.#hash = hash;
     this.#options = options;
   }
 
@@ -129,17 +133,17 @@ export class Servers {
     return this.#options.fetch ?? transport.fetch ?? fetch;
   }
 
-  /** The URL names the chain, so that no cache can answer with another's rounds. */
-  #address(mirror: number, path: string): string {
-    return `${this.urls[mirror]}/chains/${this.#hash}${path}`;
+  #request(mirror: number, path: string, signal: AbortSignal): Request {
+    const { url, authorization } = this.#bases[mirror];
+    return { url: url + path, authorization, signal };
   }
 
   getter(mirror: number, signal: AbortSignal, how: Pick<Request, "once" | "method"> = {}): Get {
-    return (path, limit) => download(this.#send, { url: this.#address(mirror, path), signal, ...how }, limit);
+    return (path, limit) => download(this.#send, { ...this.#request(mirror, path, signal), ...how }, limit);
   }
 
   openStream(mirror: number, path: string, count: number, signal: AbortSignal): Promise<AsyncIterable<string>> {
-    return openStream(this.#send, { url: this.#address(mirror, path), signal }, count);
+    return openStream(this.#send, this.#request(mirror, path, signal), count);
   }
 
   /** All servers, in the order in which a read would ask them. */
@@ -314,12 +318,27 @@ export const isServers = (error: unknown): error is TallyglassError =>
 function listOf(urls: readonly string[], pinned?: string): string[] {
   if (!Array.isArray(urls) || urls.length === 0) throw new TypeError("a client needs an array of servers' URLs");
   for (const url of urls) {
-    if (!/^https?:\/\/[^\s/?#][^\s?#]*$/i.test(url)) {
-      throw new TypeError(`${JSON.stringify(url)} is not a server's URL, such as https://mirror.example`);
+    if (!/^https?:\/\/[^\s/?#][^\s?#]*$/i.test(url) || !URL.canParse(url)) {
+      throw new TypeError(
+        `${JSON.stringify(redacted(String(url)))} is not a server's URL, such as https://mirror.example`,
+      );
     }
   }
   if (pinned !== undefined && !urls.includes(pinned)) throw new TypeError("the pinned URL must be one of the servers'");
   return [...new Set([pinned ?? urls[0], ...urls].map((url) => url.replace(/\/+$/, "")))];
+}
+
+/** Makes a URL fit for a log, even one that cannot be parsed. */
+const redacted = (url: string) => url.replace(/(\/\/[^/:]*:)[^/]*@/, "$1xxxxx@");
+
+/** fetch refuses a URL that holds a name or a password, so those go in a header. */
+function withoutCredentials(text: string): Pick<Request, "url" | "authorization"> {
+  const url = new URL(text);
+  if (!url.username && !url.password) return { url: text };
+  const byte = (_: string, digits: string) => String.fromCharCode(parseInt(digits, 16));
+  const credentials = `${url.username}:${url.password}`.replace(/%([0-9a-f]{2})/gi, byte);
+  url.username = url.password = "";
+  return { url: url.href, authorization: `Basic ${btoa(credentials)}` };
 }
 
 /** Keeps servers' denials that cannot be true from being taken for the answer. */
