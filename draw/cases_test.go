@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"tallyglass.example/tallyglass/beacon"
+	uniform "tallyglass.example/tallyglass/internal/chance"
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -154,7 +155,7 @@ func (v *vectors) addStreams() {
 	for kept := true; kept; {
 		dropping = curve.Hash("next", dropping[:])
 		block := curve.Hash("stream", dropping[:], make([]byte, 8))
-		_, kept = reduce(binary.BigEndian.Uint64(block[:]), awkward)
+		_, kept = uniform.Reduce(binary.BigEndian.Uint64(block[:]), awkward)
 	}
 	for _, s := range []streamVector{
 		{Bounds: []uint64{1, 2, 3, 6, 256, 1000, 1 << 32, 1<<32 + 1, maxNumber, 7}},

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"tallyglass.example/tallyglass/beacon"
+	uniform "tallyglass.example/tallyglass/internal/chance"
 )
 
 // Uniformity is shown by counting, not by sampling: reduce is even over all
@@ -19,7 +20,7 @@ func TestReduceIsEven(t *testing.T) {
 	for bound := 1; bound < 256; bound++ {
 		counts := make([]int, bound)
 		for word := range 256 {
-			if value, ok := reduce(uint8(word), uint8(bound)); ok {
+			if value, ok := uniform.Reduce(uint8(word), uint8(bound)); ok {
 				counts[value]++
 			}
 		}
@@ -31,8 +32,8 @@ func TestReduceIsEven(t *testing.T) {
 	all := new(big.Int).Lsh(big.NewInt(1), 64)
 	for _, bound := range []uint64{1, 3, 1 << 20, 10_000_000, 1<<52 + 1, maxNumber} {
 		over := new(big.Int).Mod(all, new(big.Int).SetUint64(bound)).Uint64()
-		_, last := reduce(-over-1, bound)
-		_, next := reduce(-over, bound)
+		_, last := uniform.Reduce(-over-1, bound)
+		_, next := uniform.Reduce(-over, bound)
 		if !last || next && over != 0 {
 			t.Errorf("bound %d: the words are cut in the wrong place", bound)
 		}
