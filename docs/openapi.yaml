@@ -248,6 +248,10 @@ paths:
           in: query
           description: Adds who joined, left and renewed, and the keys that transcripts and shares need.
           schema: {type: string, enum: ["true"]}
+        - name: heights
+          in: query
+          description: Up to 256 heights, with commas between them. Adds `pins`, by which a reader compares those blocks' seals.
+          schema: {type: string, pattern: "^[1-9][0-9]*(,[1-9][0-9]*)*$"}
       responses:
         "200":
           description: The handovers in order. Their certificates may differ between servers.
@@ -261,6 +265,10 @@ paths:
                 properties:
                   handovers: {type: array, items: {$ref: "#/components/schemas/Hex"}}
                   total: {type: integer, minimum: 0}
+                  pins:
+                    description: For each height, its seal's `pin` and `evidence` in one string, which is empty if the server lacks the seal.
+                    type: array
+                    items: {type: string, pattern: "^([0-9a-f]{2})*$"}
         <<: *common
   /v1/draws:
     post:

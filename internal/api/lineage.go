@@ -1,6 +1,8 @@
 package api
 
 import (
+	"fmt"
+
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -24,11 +26,18 @@ func (s *server) getLineage(req *request) error {
 	if !whole {
 		kind += " without a total"
 	}
+	heights, queue := req.query.heights, req.queue()
+	if heights != nil {
+		kind += fmt.Sprint(heights)
+	}
+	if len(heights) == 1 && from+1 >= total {
+		queue = req.queues[costRecord] // so that a crowd that is late does not wait behind downloads of the past
+	}
 	shared := httpd.SharedBody{
 		Kind: kind, Number: total<<32 | from, // so that a new handover is never hidden by an older copy
-		Keep: !short,
+		Keep: !short && heights == nil,
 		// Every follower needs the newest handover to go on, and asks from the one before.
-		Urgent: short || from+1 >= total,
+		Urgent: heights == nil && (short || from+1 >= total),
 		Render: func() (*httpd.Document, error) {
 			page := &spec.Lineage{Total: total}
 			if short {
@@ -39,8 +48,21 @@ func (s *server) getLineage(req *request) error {
 			if !whole {
 				page.Total = spec.UnknownTotal
 			}
+			page.Pins = s.pins(heights)
 			return httpd.NewDocument(page.JSON(), typeJSON), nil
 		},
 	}
-	return req.conn.SendShared(req.queue(), shared, req.caching(false))
+	return req.conn.SendShared(queue, shared, req.caching(false))
+}
+
+// pins leaves a pin empty if its seal is lacking or cannot be read. The server then only confirms nothing.
+func (s *server) pins(heights []uint64) (pins []spec.Hex) {
+	for _, height := range heights {
+		var pin spec.Hex
+		if seal, err := s.Store.Seal(height); err == nil {
+			pin = append(seal.NextHeader.Bytes(), seal.NextCertificate...)
+		}
+		pins = append(pins, pin)
+	}
+	return pins
 }

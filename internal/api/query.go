@@ -10,6 +10,7 @@ import (
 	"github.com/valyala/fasthttp"
 
 	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A query is a request's parameters. given says which were there.
@@ -22,6 +23,7 @@ type query struct {
 	held        bool
 	role        httpd.Role
 	claim       []byte
+	heights     []uint64
 }
 
 type parameters uint16
@@ -35,12 +37,13 @@ const (
 	claimParameter
 	roleParameter
 	heldParameter
+	heightsParameter
 	uncheckedParameters // the handler deals with any query itself
 )
 
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
-	"claim": claimParameter, "role": roleParameter, "held": heldParameter,
+	"claim": claimParameter, "role": roleParameter, "held": heldParameter, "heights": heightsParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -69,6 +72,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.held, err = true, wantTrue("held", value)
 		case claimParameter:
 			q.claim, err = parseHex("claim", value)
+		case heightsParameter:
+			q.heights, err = parseHeights(value)
 		case roleParameter:
 			q.role, err = parseRole(value)
 		}
@@ -103,6 +108,19 @@ func parseNumber(what string, text []byte, least, most uint64) (uint64, error) {
 		return 0, badRequest("%s must be a whole number from %d to %d", what, least, most)
 	}
 	return n, nil
+}
+
+func parseHeights(text []byte) (heights []uint64, err error) {
+	for field := range bytes.SplitSeq(text, []byte(",")) {
+		height, err := parseNumber("a height", field, 1, maxNumber)
+		if err != nil {
+			return nil, err
+		} else if len(heights) == spec.MostPins {
+			return nil, badRequest("heights may list at most %d numbers", spec.MostPins)
+		}
+		heights = append(heights, height)
+	}
+	return heights, nil
 }
 
 func parseHex(what string, text []byte) ([]byte, error) {

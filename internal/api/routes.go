@@ -47,7 +47,10 @@ const (
 	immutable              // it may keep final ones for good, if the URL names the chain
 )
 
-const rangeParameters = fromParameter | countParameter | waitParameter
+const (
+	rangeParameters   = fromParameter | countParameter | waitParameter
+	lineageParameters = fromParameter | changesParameter | heightsParameter
+)
 
 // routes are tried in order, so the busiest come first.
 var routes = []route{
@@ -58,7 +61,7 @@ var routes = []route{
 	newRoute("/v1/epochs/{epoch}/seal", waitParameter, costRecord, immutable, (*server).getSeal),
 	newRoute("/v1/epochs/{epoch}/shares", waitParameter, costBulk, immutable, (*server).getShares),
 	newRoute("/v1/history/{part}/{first}/{end}", waitParameter|roleParameter, costBulk, revalidate, (*server).getHistory),
-	newRoute("/v1/lineage", fromParameter|changesParameter, costBulk, revalidate, (*server).getLineage),
+	newRoute("/v1/lineage", lineageParameters, costBulk, revalidate, (*server).getLineage),
 	newRoute(drawsPath+"/{id}", 0, costDraw, revalidate, offPeak((*server).getDraw)),
 	newRoute(drawsPath, claimParameter, costDraw, noStore, offPeak((*server).postClaim)),
 	newRoute("/v1/info", 0, costNone, immutable, (*server).getInfo),

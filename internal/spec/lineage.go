@@ -11,7 +11,13 @@ type Lineage struct {
 	// Total is how many handovers the server says that it has. If that is more
 	// than the reader knows of, it asks again.
 	Total uint64
+	// Pins answer the heights that were asked for, in their order. Each is the header and
+	// the certificate with which that height's seal ends, unchecked, or is empty.
+	Pins []Hex
 }
+
+// MostPins is how many heights one request may ask for.
+const MostPins = 256
 
 // UnknownTotal is the total of a server that may lack handovers which it has served before. Its answer names none.
 const UnknownTotal = math.MaxUint64
@@ -26,11 +32,12 @@ const (
 type lineageJSON struct {
 	Handovers []Hex   `json:"handovers"`
 	Total     *uint64 `json:"total,omitempty"`
+	Pins      []Hex   `json:"pins,omitempty"`
 }
 
 // JSON returns the lineage in the form of an answer, however long it is.
 func (l *Lineage) JSON() []byte {
-	doc := lineageJSON{Handovers: []Hex{}}
+	doc := lineageJSON{Handovers: []Hex{}, Pins: l.Pins}
 	if l.Total != UnknownTotal {
 		doc.Total = &l.Total
 	}
@@ -68,7 +75,7 @@ func ParseLineage(data []byte) (*Lineage, error) {
 	if doc.Handovers == nil {
 		return nil, malformed("lineage", "the handovers are missing")
 	}
-	l := &Lineage{Total: UnknownTotal}
+	l := &Lineage{Total: UnknownTotal, Pins: doc.Pins}
 	if doc.Total != nil {
 		l.Total = *doc.Total
 	}
