@@ -88,7 +88,8 @@ func TestEveryDocument(t *testing.T) {
 		{"/v1/rounds?from=6&count=3", "no-cache", list, slices.Concat(round(6).Bytes(), round(7).Bytes())},
 		{"/v1/epochs/3/shares", forever, network.SharesJSON(shares), slices.Concat(shares.Commitments, shares.Encrypted)},
 		{"/v1/history/commitments/3/4", "no-cache", recordsFrom(3, shares.Commitments), recordsFrom(3, shares.Commitments)},
-		{"/v1/epochs/3/seal", forever, seal.JSON(), seal.Bytes()},
+		{"/v1/epochs/1/seal", forever, network.Seal(1).JSON(), network.Seal(1).Bytes()},
+		{"/v1/epochs/3/seal", "no-cache", seal.JSON(), seal.Bytes()},
 		{"/v1/history/seals/2/9", "no-cache", recordsFrom(2, seal.Bytes()), recordsFrom(2, seal.Bytes())},
 		{"/v1/history/openings/6/8", "no-cache", recordsFrom(6, openings), recordsFrom(6, openings)},
 	} {
@@ -117,6 +118,26 @@ func TestEveryDocument(t *testing.T) {
 			}
 			expect(t, what, get(url, "Accept", accept, "If-None-Match", `"0", W/`+a.Header.Get("ETag")), 304, []byte{})
 			expect(t, what, get(url, "Accept", accept, "If-None-Match", get(s.URL+"/v1/rounds/1").Header.Get("ETag")), 200, want)
+		}
+	}
+}
+
+// A block has four rounds here, and the second block's epochs are 2 and 3.
+func TestNoCacheKeepsWhatAResumeCanStillChange(t *testing.T) {
+	s := start(t)
+	s.Seal(3)
+	for _, c := range []struct {
+		opened       uint64
+		shares, seal string
+	}{{4, "no-cache", "no-cache"}, {5, forever, "no-cache"}, {8, forever, "no-cache"}, {9, forever, forever}} {
+		s.Open(c.opened)
+		for _, epoch := range []string{"2", "3"} {
+			for part, want := range map[string]string{"/shares": c.shares, "/seal": c.seal} {
+				a := get(s.URL + named + "/v1/epochs/" + epoch + part)
+				if got := a.Header.Get("Cache-Control"); a.Status != 200 || got != want {
+					t.Errorf("after round %d, epoch %s%s: got %d %q, want %q", c.opened, epoch, part, a.Status, got, want)
+				}
+			}
 		}
 	}
 }
