@@ -115,6 +115,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [What the status may claim](what-status-claims.md) (version 3)
 - [An I/O error is damage](damage-in-small-files.md) (version 3)
 - [Running it for years](running-it.md)
+- [Who may end a server](who-may-end-a-server.md)
+- [When an answer is final for caches](final-for-caches.md)
 
 ## Reading it
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)

@@ -53,6 +53,7 @@ start that host's part there with --host.`,
 			if err := devnet.CheckRehearsals(c, rehearsals); err != nil {
 				return fmt.Errorf("--rehearse: %w", err)
 			}
+			defer stopOnHangUp(cmd)()
 			return runDevnet(cmd, c, rehearsals)
 		},
 	}

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"errors"
+	"os"
 
 	"github.com/spf13/cobra"
 
@@ -17,6 +18,7 @@ type memberFlags struct {
 	member.Config
 	genesis, peers, keys    string
 	restoreFrom, organisers []string
+	leftStatus              uint8
 	logging
 }
 
@@ -71,6 +73,10 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	// Metrics feed the alerts and the dashboard, a gain that has no figure. They are off because anybody who reaches the
 	// address can spend CPU on profiles. Turn them on in production, at a private address. See journal/running-it.md.
 	flags.StringVar(&f.Metrics, "metrics", "", "the `ADDRESS` of /metrics and /debug/pprof/; keep it private")
+	// A status of its own lets a supervisor start a member again after every other end, such as a stray SIGTERM. That
+	// gain has no figure. It is off because a supervisor that restarts on failure would then restart a leaver for ever.
+	// Turn it on where the supervisor knows the status, as the shipped unit does. See journal/who-may-end-a-server.md.
+	flags.Uint8Var(&f.leftStatus, "left-status", 0, "the exit `STATUS` of a member that has left the beacon")
 	for _, name := range []string{"genesis", "peers", "keys", "dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
@@ -113,6 +119,7 @@ func (f *memberFlags) run(cmd *cobra.Command) (err error) {
 	if err := f.check(cmd); err != nil {
 		return err
 	}
+	outlastSignals(f.Log)
 	f.Chain, err = ceremony.LoadMembersGenesis(f.genesis, f.keys)
 	if err != nil {
 		return err
@@ -122,9 +129,12 @@ func (f *memberFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	f.Record, f.Dial, f.Contacts = keyfolder.RecordPath(f.keys), directory.Dial, directory.Names
-	err = member.Run(cmd.Context(), f.Config)
-	if err == nil {
-		f.Log.Info("member stopped")
+	if err := member.Run(cmd.Context(), f.Config); err != nil {
+		return err
 	}
-	return err
+	f.Log.Info("member stopped")
+	if cmd.Context().Err() == nil { // it has ended by itself, which only a leaver does
+		os.Exit(int(f.leftStatus))
+	}
+	return nil
 }

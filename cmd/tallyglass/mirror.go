@@ -157,6 +157,7 @@ func (f *mirrorFlags) run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	outlastSignals(c.Log)
 	c.Listener, err = net.Listen("tcp", f.http)
 	if err != nil {
 		return fmt.Errorf("%w; choose another --http", err)
