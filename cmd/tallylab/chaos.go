@@ -7,10 +7,10 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"slices"
 	"strings"
 	"sync"
 	"text/tabwriter"
+	"time"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
@@ -28,17 +28,18 @@ type chaosFlags struct {
 func chaosCommand() *cobra.Command {
 	var c chaosFlags
 	cmd := &cobra.Command{
-		Use:   "chaos [SCENARIO... | all]",
+		Use:   "chaos [SCENARIO | all]...",
 		Short: "Attack a cluster of real processes, and judge each promise",
 		Long: `Run scenarios, each on a new cluster under read load, and judge what clients got.
-Scenarios joined by + follow one another on one cluster.
+Scenarios joined by + follow one another on one cluster. A name that ends in
+:at-make, :few-readers or :members=N has that flag for itself. With --parallel, the longest start first.
 Without arguments, list the scenarios. With --dir, each run's logs and history are kept.`,
 		Example: "  tallylab chaos all --parallel 8\n  tallylab chaos halt --members 120 --seed 7 --dir halt",
 		RunE: func(cmd *cobra.Command, names []string) error {
 			if len(names) == 0 {
 				return listScenarios(cmd.OutOrStdout())
 			}
-			scenarios, err := findScenarios(names)
+			queue, err := readQueue(names)
 			if err != nil {
 				return err
 			}
@@ -50,7 +51,7 @@ Without arguments, list the scenarios. With --dir, each run's logs and history a
 				return err
 			}
 			defer remove()
-			return c.playAll(cmd.Context(), scenarios, cmd.OutOrStdout(), cmd.ErrOrStderr())
+			return c.playAll(cmd.Context(), queue, cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
 	f := cmd.Flags()
@@ -77,35 +78,20 @@ func listScenarios(w io.Writer) error {
 	return table.Flush()
 }
 
-func findScenarios(names []string) (found []chaos.Scenario, err error) {
-	all := chaos.Scenarios()
-	if slices.Contains(names, "all") {
-		return all, nil
-	}
-	for _, sequence := range names {
-		var parts []chaos.Scenario
-		for name := range strings.SplitSeq(sequence, "+") {
-			i := slices.IndexFunc(all, func(s chaos.Scenario) bool { return s.Name == name || s.Alias == name && name != "" })
-			if i < 0 {
-				return nil, fmt.Errorf("there is no scenario %q; \"tallylab chaos\" lists them", name)
-			}
-			parts = append(parts, all[i])
-		}
-		found = append(found, chaos.Sequence(parts...))
-	}
-	return found, nil
-}
-
-func (c chaosFlags) playAll(ctx context.Context, scenarios []chaos.Scenario, out, progress io.Writer) error {
+func (c chaosFlags) playAll(ctx context.Context, queue []entry, out, progress io.Writer) error {
 	var mu sync.Mutex
 	tally := map[string]int{}
 	runs, ctx := errgroup.WithContext(ctx)
-	c.OtherDevnets = max(1, min(c.parallel, len(scenarios)*c.seeds)) - 1
+	c.OtherDevnets = max(1, min(c.parallel, len(queue)*c.seeds)) - 1
 	runs.SetLimit(c.OtherDevnets + 1)
-	for k := range len(scenarios) * c.seeds {
-		s, config, story := scenarios[k%len(scenarios)], c.Config, new(bytes.Buffer)
-		config.Seed += uint64(k / len(scenarios))
-		config.Dir = filepath.Join(c.Dir, fmt.Sprintf("%s-%d", s.Name, config.Seed))
+	if c.OtherDevnets > 0 {
+		longestFirst(queue)
+	}
+	for k := range len(queue) * c.seeds {
+		s, config, story := queue[k%len(queue)], c.Config, new(bytes.Buffer)
+		s.adjust(&config)
+		config.Seed += uint64(k / len(queue))
+		config.Dir = filepath.Join(c.Dir, fmt.Sprintf("%s-%d", strings.ReplaceAll(s.Name, ":", "-"), config.Seed))
 		config.Progress = progress
 		if c.OtherDevnets > 0 {
 			config.Progress = story // told only if the run fails
@@ -114,10 +100,12 @@ func (c chaosFlags) playAll(ctx context.Context, scenarios []chaos.Scenario, out
 			if ctx.Err() != nil {
 				return ctx.Err()
 			}
-			result, err := chaos.Play(ctx, s, config)
+			began := time.Now()
+			result, err := chaos.Play(ctx, s.Scenario, config)
 			if err != nil {
 				return fmt.Errorf("%s: %w", s.Name, err)
 			}
+			result.Seconds = int(time.Since(began).Seconds())
 			mu.Lock()
 			defer mu.Unlock()
 			tally[result.Outcome()]++
@@ -127,7 +115,7 @@ func (c chaosFlags) playAll(ctx context.Context, scenarios []chaos.Scenario, out
 			if c.asJSON {
 				return printJSON(out, result)
 			}
-			result.Print(out, len(scenarios)*c.seeds == 1)
+			result.Print(out, len(queue)*c.seeds == 1)
 			return nil
 		})
 	}

@@ -21,6 +21,8 @@ type Result struct {
 	// Saturated is the share of the run in which the machine had no core to spare.
 	// It excuses nothing, but tells a starved cluster from a slow one.
 	Saturated float64 `json:"machine_saturated"`
+	// Seconds is how long the run took, with its start and its judging.
+	Seconds int `json:"seconds"`
 	check.Report
 }
 
@@ -40,7 +42,7 @@ func (r *Result) Outcome() string {
 
 // Print writes a line, and each promise's verdict if asked to or if the run failed.
 func (r *Result) Print(w io.Writer, verdicts bool) {
-	fmt.Fprintf(w, "%-4s  %-16s  n=%d seed=%d", r.Outcome(), r.Scenario, r.Members, r.Seed)
+	fmt.Fprintf(w, "%-4s  %-16s  n=%d seed=%d %ds", r.Outcome(), r.Scenario, r.Members, r.Seed, r.Seconds)
 	if r.Network != "" {
 		fmt.Fprint(w, " ", r.Network)
 	}
