@@ -13,8 +13,8 @@ shift
 [ $# -gt 0 ] || set -- linux/amd64 linux/arm64 darwin/arm64
 
 # Everything that could differ between builders is pinned, the compiler first.
-export GOTOOLCHAIN=go$(sed -n 's/^go //p' go.mod)
-export CGO_ENABLED=0 GOFLAGS=-mod=readonly GOWORK=off GOEXPERIMENT= GOAMD64=v1 GOARM64=v8.0 GOFIPS140=off
+GOTOOLCHAIN=go$(sed -n 's/^go //p' go.mod)
+export GOTOOLCHAIN CGO_ENABLED=0 GOFLAGS=-mod=readonly GOWORK=off GOEXPERIMENT='' GOAMD64=v1 GOARM64=v8.0 GOFIPS140=off
 
 mkdir -p dist
 files=()

@@ -107,7 +107,7 @@ test("an error says what each server did", async () => {
   assert.deepEqual(failures.sort(), ["invalid", "invalid", "unavailable", "unavailable"]);
   assert.ok(error.code === "invalid" && error.is("unavailable") && !error.is("not-yet"));
   assert.match(error.message, /it is round 1, not 3.*status 503.*catching up.*no answer in time/);
-  assert.doesNotMatch(error.message, /\x1b/);
+  assert.ok(!error.message.includes("\x1b"));
 });
 
 test("nine silent servers cost connect less than two seconds", async () => {

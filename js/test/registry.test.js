@@ -236,7 +236,9 @@ describe("a client", () => {
       try {
         chain.verifyStamp(draw.drawId(lateAt(`${i}`)), bytes(missed.stamp));
         late = organiser.sign(lateAt(`${i}`));
-      } catch {}
+      } catch {
+        // The stamp does not cover this ID.
+      }
     }
     assert.equal((await elapse(clientOf(having(missed.stamp)).register(late))).error.code, "void");
     const signal = AbortSignal.abort(new Error("enough"));

@@ -50,7 +50,7 @@ set +e
 [ "$(id -u)" = 0 ] || as_root=--map-root-user
 # With its own namespaces, the run reaches nothing outside, and all its processes end with it.
 timeout --foreground -s KILL "${LIMIT:-1410}" \
-	unshare ${as_root:-} --net --mount --pid --fork --kill-child --mount-proc \
+	unshare ${as_root:+"$as_root"} --net --mount --pid --fork --kill-child --mount-proc \
 	"$out/bin/promises" play "$out" "$1" </dev/null 2>&1 | tee "$out/play.txt"
 played=${PIPESTATUS[0]}
 [ -n "${KEEP:-}" ] || rm -rf "$out/net/data" "$out/old" "$out/restored" "$out/tree/js/node_modules"

@@ -28,6 +28,7 @@ one() {
 	} >"$1.txt" 2>&1
 }
 export -f one
+# shellcheck disable=SC2016 # the inner shell expands it
 printf '%s\n' "${tests[@]}" | xargs -P "${2:-$(nproc)}" -n 1 bash -c 'one "$1"' -
 
 printf '%s.txt\n' "${tests[@]}" | sort -V | xargs cat >output

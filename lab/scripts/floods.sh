@@ -10,7 +10,7 @@ shift 3
 trap 'exec 2>/dev/null; kill -KILL $(jobs -p) || true; rm -rf "$dir"' EXIT
 ip link set lo up
 echo 20000 >/proc/sys/net/core/somaxconn
-[ -x "$bin/floods" ] && cp "$bin/floods" "$dir" || go build -o "$dir/floods" ./lab/load/floods
+if [ -x "$bin/floods" ]; then cp "$bin/floods" "$dir"; else go build -o "$dir/floods" ./lab/load/floods; fi
 key=(rsa:2048) tls=(--tls-cert "$dir/cert" --tls-key "$dir/key")
 case ${KEY:-} in ec) key=(ec -pkeyopt ec_paramgen_curve:P-256) ;; none) tls=() ;; esac
 openssl req -x509 -newkey "${key[@]}" -nodes -subj /CN=mirror -out "$dir/cert" -keyout "$dir/key" 2>/dev/null

@@ -5,7 +5,10 @@
 # The flags are those of "tallylab load". BIN holds tallyglass and tallylab. KEY=ec gives a P-256 certificate, in place of RSA.
 set -euo pipefail
 [ -n "${ISOLATED:-}" ] || ISOLATED=1 exec unshare --map-root-user --net "$0" "$@"
-bin=$1 cores=(${2/,/ }) others=$3 crowd=$4 surge=$5 length=${SURGE:-60} dir=$(mktemp -d)
+bin=$1 others=$3 length=${SURGE:-60} dir=$(mktemp -d)
+IFS=, read -ra cores <<<"$2"
+read -ra crowd <<<"$4"
+read -ra surge <<<"$5"
 shift 5
 trap 'exec 2>/dev/null; kill -KILL $(jobs -p) || true; rm -rf "$dir"' EXIT
 ip link set lo up
@@ -32,8 +35,8 @@ answers() { curl -s http://127.0.0.1:808{0,1}/metrics | awk '/^tallyglass_http_a
 
 # A load's crowd connects in the seconds before its window, so the first 16 s are left to that of the surge.
 start=$(($(date +%s) + 32)) loads=()
-load crowd $((start - 16)) $((length + 36)) $crowd & loads+=($!)
-load surge $start "$length" $surge & loads+=($!)
+load crowd $((start - 16)) $((length + 36)) "${crowd[@]}" & loads+=($!)
+load surge $start "$length" "${surge[@]}" & loads+=($!)
 wait_until $start
 before=$(answers)
 wait_until $((start + length))

@@ -70,7 +70,7 @@ measure_cpu() {
 	serve "$cores" nginx -e stderr -c "$work/nginx.conf" && hammer nginx "http://$at$path"
 	mirror "$cores" 1 && hammer mirror "http://$at$path"
 	for engine in ${ENGINES-bare fasthttp net/http}; do
-		serve "$cores" ./engines $engine "$at" round.json && hammer $engine "http://$at$path"
+		serve "$cores" ./engines "$engine" "$at" round.json && hammer "$engine" "http://$at$path"
 	done
 	echo 'request = function() return wrk.format(nil, "/v1/rounds/" .. math.random('"${HISTORY:-20000}"')) end' >old.lua
 	mirror "$cores" 1 && hammer "mirror, any old round" "http://$at$path" -s old.lua

@@ -16,5 +16,5 @@ const page = await browser.newPage();
 const mirror = await startMirror({ "/": "<!doctype html>" });
 await page.goto(mirror.url);
 await page.addScriptTag({ content: script.text });
-console.log(await page.evaluate((mirror) => run(mirror), mirror));
+console.log(await page.evaluate((mirror) => window.run(mirror), mirror));
 await browser.close();

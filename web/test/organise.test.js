@@ -103,8 +103,8 @@ function testsIn(brand, start) {
     /** Puts the file whose name ends so on the disk, once the page has saved it. */
     async function download(page, ending) {
       for (let tries = 0; tries < 100; tries++) {
-        const name = (await page.evaluate(() => Object.keys(saved))).findLast((name) => name.endsWith(ending));
-        if (name) return onDisk(name, await page.evaluate((name) => saved[name].text(), name));
+        const name = (await page.evaluate(() => Object.keys(window.saved))).findLast((name) => name.endsWith(ending));
+        if (name) return onDisk(name, await page.evaluate((name) => window.saved[name].text(), name));
         await page.waitForTimeout(100);
       }
       assert.fail(`the page saved no file that ends in ${ending}`);
@@ -238,7 +238,7 @@ function testsIn(brand, start) {
       const due = +client.due((await client.stamp(id)).round);
       await entrant.evaluate((due) => {
         window.realNow = Date.now;
-        Date.now = () => Math.min(realNow(), due - 1500); // the countdown waits for the test, as the round does
+        Date.now = () => Math.min(window.realNow(), due - 1500); // the countdown waits for the test, as the round does
       }, due);
       await sees(entrant, "#wait", /The draw is in\s*00:00:\d\d/);
       await tabTo(entrant, "#entrant");
@@ -246,7 +246,7 @@ function testsIn(brand, start) {
       await sees(entrant, ".hits", "Bruno Silva is on the list, with 2 of the 79 tickets");
       await assertNothingIsGreen(entrant);
       await look(entrant, "countdown-phone");
-      await entrant.evaluate(() => void (Date.now = realNow));
+      await entrant.evaluate(() => void (Date.now = window.realNow));
       release();
       await tabTo(page, `${NEWEST} a.button`);
       await keyboard.press("Enter");
@@ -298,7 +298,7 @@ function testsIn(brand, start) {
       const { link } = await register(page, "Members’ prize", { seconds: 25 });
       await sees(page, NEWEST, "publish the file members-prize-proofs.json too");
       const proofs = await download(page, "-proofs.json");
-      const text = await page.evaluate(() => saved["members-prize-proofs.json"].text());
+      const text = await page.evaluate(() => window.saved["members-prize-proofs.json"].text());
       assert.doesNotMatch(text + part(link, "plan"), /Okafor|secret/);
       await look(page, "organise-phone");
       await page.click(`${NEWEST} a.button`);

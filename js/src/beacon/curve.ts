@@ -160,7 +160,9 @@ export function edKey(bytes: Uint8Array, what: string): EdKey {
   try {
     const key = ed25519.Point.fromBytes(bytes);
     if (equal(key.toBytes(), bytes) && !key.is0() && key.isTorsionFree()) return key;
-  } catch {}
+  } catch {
+    // It is no point at all.
+  }
   throw invalid(`${what} is not an Ed25519 key`);
 }
 

@@ -95,7 +95,7 @@ clients)
 esac
 
 while read -r at who whom action; do
-	[ "$who" = "$role" ] && [[ $role = members || $whom = "$own" ]] || continue
+	[[ $who = "$role" && ($role = members || $whom = "$own") ]] || continue
 	sleep_until "$zero" "$at"
 	for ((n = ${whom%-*}; n <= ${whom#*-}; n++)); do "${role}_$action" "$n"; done
 	echo "$EPOCHREALTIME $at $who $whom $action"

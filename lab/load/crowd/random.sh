@@ -36,7 +36,7 @@ for ((wave = 40; wave < seconds - 70; wave += 30 + 2 * n)); do
 		elif ((kind < 13)); then # one to four rounds are 0.5 to 1.7 s late
 			((${free[late]:-0} <= at)) || continue
 			pick 4 && free[late]=$((at + 2 * n + 4))
-			for ((due = at; due < ${free[late]} - 2; due += 2)); do
+			for ((due = at; due < free[late] - 2; due += 2)); do
 				pick 13
 				printf '%s\n' "$((due - 1)).9 members 0-39 hang" "$((due + (n + 5) / 10)).$(((n + 5) % 10)) members 0-39 wake"
 			done

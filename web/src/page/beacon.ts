@@ -67,7 +67,9 @@ export function recall(key: string): string {
 export function remember(key: string, value: string): void {
   try {
     localStorage.setItem(`tallyglass.${key}`, value);
-  } catch {}
+  } catch {
+    // The page works without storage.
+  }
 }
 
 function lineages(): Earlier["lineages"] {

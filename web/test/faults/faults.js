@@ -82,7 +82,7 @@ const inBrowser = (browser) => async (version, task) => {
   const page = await context.newPage();
   await page.goto(`${net.nodes[0].url}/healthz`); // any other origin than the mirrors'
   await page.evaluate(`${version.script}; undefined`);
-  return page.evaluate((task) => read(task), task).finally(() => context.close());
+  return page.evaluate((task) => window.read(task), task).finally(() => context.close());
 };
 
 async function check({ rounds, reads }) {
