@@ -100,6 +100,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Attacking the code that keeps and recovers history](attacking-the-store.md) (version 2)
 - [Checking the tests that changed with the code](checking-the-changed-tests.md) (version 2)
 - [Testing the wiring by dropping its pieces](testing-the-wiring.md) (version 3)
+- [Making CI quick](quick-ci.md)
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
 - [What a peer may cost: one upload budget, and a charge for raw bytes](link-budgets.md) (version 2)
 - [Attacking the accounts and the fetcher](attacking-the-accounts.md) (version 3)
