@@ -158,7 +158,9 @@ func (f *auditFlags) folder(whole bool) (*spec.Chain, *store.Store, error) {
 			return nil, nil, err
 		}
 	}
-	if member.IsMarkedAsForged(f.dir) { // what retired keys have forged would pass every check
+	if forged, err := member.IsMarkedAsForged(f.dir); err != nil {
+		return nil, nil, err
+	} else if forged { // what retired keys have forged would pass every check
 		return nil, nil, fmt.Errorf("%s is marked as forged, by its file \"contradicted\", and no audit can tell "+
 			"whether that is true; let no server use it, and restore into an empty folder", f.dir)
 	}

@@ -195,7 +195,7 @@ func (s *Services) watchBlocks(ctx context.Context, head store.Head, known *spec
 		}
 		next, newest := s.store.Head(), s.Chain.Newest()
 		hasRunOut := s.hasRunOut(head.Certified)
-		doubtsHandover := newest != known && (hasRunOut || s.hasMark(unconfirmed))
+		doubtsHandover := newest != known && (hasRunOut || s.mayBeInDoubt())
 		doubtsBlocks := hasRunOut && (!hadRunOut || next.Certified != head.Certified)
 		if doubtsHandover || doubtsBlocks {
 			if err := s.doubt(); err != nil {
@@ -280,15 +280,18 @@ func (s *Services) hasMark(m mark) bool {
 }
 
 // IsMarkedAsForged reports whether a data folder holds the mark of a history that its member's peers have contradicted.
-func IsMarkedAsForged(dir string) bool {
-	_, err := os.Stat(filepath.Join(dir, string(contradicted)))
-	return err == nil
+func IsMarkedAsForged(dir string) (bool, error) {
+	return durable.Exists(filepath.Join(dir, string(contradicted)))
 }
 
 // checkNotContradicted keeps a member from serving a forged history again after a restart.
 func (s *Services) checkNotContradicted() error {
-	if s.hasMark(contradicted) {
-		return s.contradiction()
+	for _, path := range s.pathsOf(contradicted) {
+		if marked, err := durable.Exists(path); err != nil {
+			return err
+		} else if marked {
+			return s.contradiction()
+		}
 	}
 	return nil
 }
@@ -304,7 +307,7 @@ func (s *Services) contradiction() error {
 // No call waits for another, or a colluder that never finished its answer would keep the member fooled.
 func (s *Services) confirmLineage(ctx context.Context) error {
 	raised := s.doubts.count.Load()
-	if !s.hasMark(unconfirmed) {
+	if !s.mayBeInDoubt() {
 		return nil
 	}
 	defer func() { s.doubts.compared = time.Now() }()

@@ -20,6 +20,7 @@ import (
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -69,16 +70,18 @@ type Config struct {
 type Receiver func(ctx context.Context, from int, m wire.Message, size int)
 
 // Run runs a member until ctx ends or it has left the beacon, and then returns nil.
-// After an error the
+// It waits for a file that cannot be read. After any other error the
 // process should exit: starting again is the recovery.
 func Run(ctx context.Context, cfg Config) error {
-	links := newLinks()
-	services, err := OpenServices(cfg, links)
-	if err != nil {
-		return err
-	}
-	m := &member{services, links}
-	return errors.Join(m.run(ctx), services.Close())
+	return durable.Await(ctx, cfg.Log, func() error {
+		links := newLinks()
+		services, err := OpenServices(cfg, links)
+		if err != nil {
+			return err
+		}
+		m := &member{services, links}
+		return errors.Join(m.run(ctx), services.Close())
+	})
 }
 
 // A member is its services, with the sockets that peers and readers reach them by.

@@ -58,8 +58,8 @@ func (s *Services) beginToHandOn(head store.Head, seats []*roster.Seat) {
 }
 
 // resumeHandingOn counts those rounds from the start, since nobody could fetch from the leaver while it was down.
-func (s *Services) resumeHandingOn(head store.Head) {
-	noted, _ := os.ReadFile(s.handOnPath()) // most members have none
+func (s *Services) resumeHandingOn(head store.Head) error {
+	noted, err := durable.Read(s.handOnPath()) // most members have none
 	var seats []*roster.Seat
 	for word := range strings.FieldsSeq(string(noted)) {
 		if number, err := strconv.ParseUint(word, 10, 64); err == nil && number <= s.Chain.Newest().Number {
@@ -71,6 +71,7 @@ func (s *Services) resumeHandingOn(head store.Head) {
 	if len(seats) > 0 {
 		s.beginToHandOn(head, seats)
 	}
+	return err
 }
 
 // handsOn reports whether a leaver must still offer the openings that it has lacked.

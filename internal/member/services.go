@@ -35,6 +35,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/version"
 )
 
@@ -145,6 +146,8 @@ func (s *Services) loadKeys() error {
 	for _, set := range s.roster.Sets() {
 		if _, err := signstate.Load(set.Record); errors.Is(err, signstate.ErrVersion) {
 			return fmt.Errorf("%s: %w", set.Record, err)
+		} else if durable.IsUnreadable(err) {
+			return err
 		}
 	}
 	return nil
@@ -154,7 +157,7 @@ func (s *Services) openFiles() error {
 	// Two members on one record would each trust their own copy of it, and sign twice.
 	held, err := s.lock.TryLock()
 	if err != nil {
-		return fmt.Errorf("locking the signing record: %w", err)
+		return fmt.Errorf("locking the signing record: %w", cmp.Or(durable.Judge(s.lock.Path(), err), err))
 	}
 	if !held {
 		return fmt.Errorf("a member is already running on the keys in %s; stop it first", filepath.Dir(s.Record))
@@ -176,14 +179,16 @@ func (s *Services) pending(name string) string {
 	return filepath.Join(filepath.Dir(s.Record), "pending", name)
 }
 
-func (s *Services) build() error {
+func (s *Services) build() (err error) {
 	s.out, s.Deliver = monitoredNetwork{s.transport, s}, s.route
 	if s.Links != nil {
 		s.out, s.Deliver = s.Links(s.out, s.Deliver)
 	}
 	head := s.store.Head()
-	s.resumeHandingOn(head)
-	s.evidence = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
+	s.evidence, err = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
+	if err := errors.Join(err, s.resumeHandingOn(head)); err != nil {
+		return err
+	}
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
 	requests := &requestFolder{dir: keyfolder.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{

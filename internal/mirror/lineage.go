@@ -5,8 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
 	"path/filepath"
 	"sync"
 	"time"
@@ -39,11 +37,11 @@ type absence struct {
 // loadAbsentees fails if one of the upstreams has contradicted the folder.
 func (c Config) loadAbsentees() (*absentees, error) {
 	a := &absentees{path: filepath.Join(c.Dir, "unheard.json")}
-	data, err := os.ReadFile(a.path)
-	if err == nil {
-		err = json.Unmarshal(data, &a.byURL)
+	data, err := durable.Read(a.path)
+	if err != nil {
+		return nil, err
 	}
-	damaged := err != nil && !errors.Is(err, fs.ErrNotExist)
+	damaged := data != nil && json.Unmarshal(data, &a.byURL) != nil
 	if damaged || a.byURL == nil {
 		a.byURL = map[string]absence{}
 	}

@@ -21,7 +21,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"runtime"
 	"sync"
@@ -99,35 +98,19 @@ func Run(ctx context.Context, c Config) (err error) {
 	if c.Now == nil {
 		c.Now = time.Now
 	}
-	if c.retired() {
-		if err := c.checkRetiredDir(); err != nil {
-			return err
-		}
-	}
-	if err := version.ClaimDir(c.Dir); err != nil {
-		return err
-	}
-	c.Chain, err = c.findChain(ctx)
-	if ctx.Err() != nil {
+	m := &mirror{Config: c, metrics: newMetrics(c.Registry), cutOffLog: rate.Sometimes{Interval: remindEvery}}
+	err = durable.Await(ctx, c.Log, func() error { return m.open(ctx) })
+	if m.store == nil && ctx.Err() != nil {
 		return nil
 	} else if err != nil {
 		return err
 	}
-	metrics := newMetrics(c.Registry)
+	c = m.Config
 	for _, server := range c.Upstreams { // from zero, so that the first failure shows as a rise
-		metrics.failures.WithLabelValues(server.URL, "invalid")
-		metrics.failures.WithLabelValues(server.URL, "unavailable")
+		m.metrics.failures.WithLabelValues(server.URL, "invalid")
+		m.metrics.failures.WithLabelValues(server.URL, "unavailable")
 	}
 	c.Log.Info("mirror started", "chain", c.Hash, "version", version.String())
-	m := &mirror{Config: c, metrics: metrics, cutOffLog: rate.Sometimes{Interval: remindEvery}}
-	m.absentees, err = c.loadAbsentees()
-	if err != nil {
-		return err
-	}
-	m.store, err = store.Open(filepath.Join(c.Dir, "store"), c.Chain, c.Log)
-	if err != nil {
-		return err
-	}
 	m.pool = pool.New(c.Chain, m.store, c.Organisers)
 	if c.Registry != nil {
 		c.Registry.MustRegister(m.store)
@@ -140,6 +123,29 @@ func Run(ctx context.Context, c Config) (err error) {
 	if closing := m.store.Close(); ctx.Err() != nil {
 		return closing
 	}
+	return err
+}
+
+// open reads the mirror's folder.
+func (m *mirror) open(ctx context.Context) error {
+	if m.retired() {
+		if err := m.checkRetiredDir(); err != nil {
+			return err
+		}
+	}
+	if err := version.ClaimDir(m.Dir); err != nil {
+		return err
+	}
+	chain, err := m.findChain(ctx)
+	if err != nil {
+		return err
+	}
+	m.absentees, err = m.loadAbsentees()
+	if err != nil {
+		return err
+	}
+	m.Chain = chain
+	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)
 	return err
 }
 
@@ -230,12 +236,14 @@ func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
 		return nil, fmt.Errorf("the genesis is of chain %v, not %v", c.Chain.Hash(), c.Hash)
 	}
 	path := filepath.Join(c.Dir, "genesis.json")
-	if data, err := os.ReadFile(path); err == nil {
-		if held, err := spec.ParseInfo(data); err == nil && held.Hash() == c.Hash {
-			return held, nil
-		} else if err == nil {
-			return nil, fmt.Errorf("%s holds chain %v; use another folder for chain %v", c.Dir, held.Hash(), c.Hash)
-		}
+	data, err := durable.Read(path)
+	if err != nil {
+		return nil, err
+	}
+	if held, err := spec.ParseInfo(data); err == nil && held.Hash() == c.Hash {
+		return held, nil
+	} else if err == nil {
+		return nil, fmt.Errorf("%s holds chain %v; use another folder for chain %v", c.Dir, held.Hash(), c.Hash)
 	}
 	chain := c.Chain
 	if chain == nil && c.retired() {

@@ -12,6 +12,7 @@ import (
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -99,7 +100,7 @@ func (p patient) heal(t testing.TB, d *memDisk, s *Store) view {
 	t.Helper()
 	wanted := unharmed(p.store, p.whole, d)
 	if s == nil {
-		s = openOn(t, d)
+		s = openOrGiveUp(t, d)
 	}
 	left := readAll(t, s)
 	if left.lostFrom(wanted) != "" { // with both copies of an index stale, only the scrub can tell
@@ -115,6 +116,18 @@ func (p patient) heal(t testing.TB, d *memDisk, s *Store) view {
 	wantWhole(t, s)
 	wantWhole(t, openOn(t, d.afterPowerCut(nil)))
 	return left
+}
+
+// openOrGiveUp does what an operator does if no copy of the tip can be read. Nothing else may hold up a start.
+func openOrGiveUp(t testing.TB, d *memDisk) *Store {
+	s := newStore(d, "/data", chain, quiet, small)
+	err := s.load()
+	if unread, ok := errors.AsType[*durable.UnreadableError](err); ok && s.tipFile.value == nil && strings.Contains(unread.Path, "/tip.") {
+		must(t, d.Remove(unread.Path))
+		return openOrGiveUp(t, d)
+	}
+	must(t, err)
+	return s
 }
 
 func TestOneInjuryToAnyFileCostsOnlyTheRecordsHit(t *testing.T) {

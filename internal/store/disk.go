@@ -5,7 +5,6 @@ import (
 	"io"
 	"os"
 	"path/filepath"
-	"syscall"
 
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
@@ -68,10 +67,6 @@ func (f osFile) Size() (int64, error) {
 	}
 	return info.Size(), nil
 }
-
-// isReadError reports whether the disk failed to give bytes, which it may give later.
-// A file that is missing, short or of the wrong kind will stay so.
-func isReadError(err error) bool { return errors.Is(err, syscall.EIO) }
 
 // create makes an empty file with a durable name.
 func create(d disk, path string) (file, error) {

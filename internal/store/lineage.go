@@ -21,7 +21,7 @@ func newLineageFile(d disk, dir string, chain *spec.Chain) stateFile {
 // before it wrote the handover, so that is not done again, and dir must be the caller's own.
 func LoadLineage(dir string, chain *spec.Chain) error {
 	f := newLineageFile(osDisk{}, dir, chain)
-	if err := f.load(); err != nil {
+	if err := f.loadKnown(); err != nil {
 		return err
 	}
 	_, err := extend(chain, f.value, chain.Recall)

@@ -5,9 +5,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
-	"strings"
 	"sync"
-	"syscall"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/spec"
@@ -123,33 +121,6 @@ func TestALostLineageHidesWhatRestsOnItUntilItIsBack(t *testing.T) {
 		}
 	}
 	wantAllOfChanging(t, s)
-}
-
-// If every member started with its tip hidden, none would have the lineage to give the others.
-func TestAMemberStartsUnlessReadErrorsHideEveryCopyOfItsLineage(t *testing.T) {
-	whole := newMemDisk()
-	must(t, follow(startOn(t, whole)))
-	for _, readable := range []string{"/data/lineage.0", "/data/lineage.1", "none"} {
-		d := whole.afterKill()
-		d.before = func(op, path string) error {
-			if op == "read" && strings.Contains(path, "/lineage.") && path != readable {
-				return syscall.EIO
-			}
-			return nil
-		}
-		c, g := changing().AtGenesis(), geometry{zoneBytes: 8 * sectorSize, zonesPerFile: 2}
-		s, pending := newStore(d, "/data", c, quiet, g), newStore(d, "/pending", c, quiet, g)
-		must(t, errors.Join(s.load(), pending.load()))
-		if err := s.attachPending(pending); readable != "none" {
-			must(t, err)
-		} else if !errors.Is(err, syscall.EIO) {
-			t.Errorf("every read of the lineage fails, and the start gave %v", err)
-		}
-		d.before = nil
-		if s = startOn(t, d); !s.HasTip() || s.chain.Newest().Number != changing().Newest().Number {
-			t.Error("once the disk has recovered, the tip or the lineage is missing")
-		}
-	}
 }
 
 func TestOnlyValidHandoversAreStored(t *testing.T) {

@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -20,8 +21,8 @@ import (
 const maxReaders = 128
 
 // Open opens the store in dir, or makes an empty one. It refuses one that another
-// process has open, or that holds another chain. Damage does not make it fail.
-// It extends the chain by the stored lineage.
+// process has open, or that holds another chain. Damage does not make it fail, but an
+// unreadable tip or lineage does, with a [durable.UnreadableError]. It extends the chain by the stored lineage.
 func Open(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	if err := LoadLineage(dir, chain); err != nil {
 		return nil, err
@@ -36,7 +37,7 @@ func Open(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 
 // OpenMember is [Open] with a second copy of the newest blocks in pendingDir, which
 // should be on another disk. Each copy first gets what only the other has.
-// It fails if read errors leave it with no copy of the tip.
+// Either may be on an old disk, so neither stands in for what cannot be read of the other.
 func OpenMember(dir, pendingDir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	// Neither copy can find its records without the lineage, which either may have lost. Only the copy
 	// beside the keys is taken on trust, since the other folder may have been copied from somebody else.
@@ -89,6 +90,9 @@ func CheckChain(dir string, chain *spec.Chain) error {
 }
 
 func openLocked(dir string, chain *spec.Chain, log *slog.Logger, g geometry) (*Store, error) {
+	if _, err := durable.Exists(dir); err != nil {
+		return nil, err
+	}
 	if err := durable.MkdirAll(dir); err != nil {
 		return nil, err
 	}
@@ -127,7 +131,7 @@ func (s *Store) lockAndLoad() (*Store, error) {
 	// The lock is on the folder, since a file for it could be damaged.
 	lock := flock.New(s.dir, flock.SetFlag(os.O_RDONLY))
 	if held, err := lock.TryLock(); err != nil {
-		return nil, err
+		return nil, cmp.Or(durable.Judge(s.dir, err), err)
 	} else if !held {
 		return nil, fmt.Errorf("the store in %s is %w; stop the process that has it, or use another folder",
 			s.dir, ErrInUse)
@@ -183,10 +187,16 @@ func (s *Store) loadStateFiles() error {
 			return err
 		}
 	}
-	for _, f := range files {
+	if err := cmp.Or(s.tipFile.loadKnown(), s.lineageFile.loadKnown()); err != nil {
+		return err
+	}
+	for _, f := range files[2:] { // which tell of history, and so are not worth a wait
 		if err := f.load(); err != nil {
 			return err
 		}
+	}
+	for _, f := range files {
+		s.reportUnread(f)
 	}
 	// A stray file of another chain among our own is only damage.
 	ours := slices.ContainsFunc(files, func(f *stateFile) bool { return f.value != nil })
@@ -196,6 +206,12 @@ func (s *Store) loadStateFiles() error {
 		}
 	}
 	return nil
+}
+
+func (s *Store) reportUnread(f *stateFile) {
+	if f.unread != nil {
+		s.log.Warn("a copy of a file cannot be read, and is left as it is", "error", f.unread)
+	}
 }
 
 // Close closes the store. No other call may be running, or follow.

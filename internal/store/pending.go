@@ -1,10 +1,8 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math"
 	"path/filepath"
 
@@ -26,10 +24,7 @@ var (
 
 // attachPending gives each copy what only the other has, and joins them.
 func (s *Store) attachPending(pending *Store) error {
-	err := checkTipReadable(s, pending)
-	if err == nil {
-		err = copyBlocks(s, pending)
-	}
+	err := copyBlocks(s, pending)
 	s.pending = pending
 	if err != nil {
 		return err
@@ -44,29 +39,6 @@ func (s *Store) attachPending(pending *Store) error {
 		return err
 	}
 	return copyBlocks(pending, s)
-}
-
-// checkTipReadable fails if read errors leave a member without its tip, or without the lineage that its tip rests on.
-// The errors may pass, and may have hit every member. One that went on would stay at an old height,
-// and could write over its tip.
-func checkTipReadable(first, second *Store) error {
-	hidesTip := func(s *Store) bool { return s.tipFile.value != nil && !s.HasTip() }
-	err := errorThatHides(&first.tipFile, &second.tipFile)
-	if err == nil && (hidesTip(first) || hidesTip(second)) {
-		err = errorThatHides(&first.lineageFile, &second.lineageFile)
-	}
-	if err != nil {
-		return fmt.Errorf("no copy of the newest block can be read; check the disk, and start again: %w", err)
-	}
-	return nil
-}
-
-// errorThatHides returns a read error, if neither store has a sound copy of a file, and one could read no copy at all.
-func errorThatHides(first, second *stateFile) error {
-	if first.value != nil || second.value != nil {
-		return nil
-	}
-	return cmp.Or(first.readErr, second.readErr)
 }
 
 // attachNewestFile has new rounds go through a redo file beside the second copy. That

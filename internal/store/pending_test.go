@@ -3,8 +3,6 @@ package store
 import (
 	"errors"
 	"math/rand/v2"
-	"slices"
-	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -134,36 +132,6 @@ func TestLosingTheDataFolderLosesNoCue(t *testing.T) {
 	}
 	if kept := s.pending.Held(Openings); spans(kept).count() > spec.LookaheadLimit*blockRounds {
 		t.Errorf("the second copy keeps the openings %v", kept)
-	}
-}
-
-// A member that started without its tip would stay at an old height, and could write an older tip over it.
-func TestAMemberStartsUnlessReadErrorsHideEveryCopyOfItsTip(t *testing.T) {
-	whole := newMemDisk()
-	must(t, grow(openMemberOn(t, whole), 3))
-	copies := []string{"/data/tip.0", "/data/tip.1", "/pending/tip.0", "/pending/tip.1"}
-	for _, failingOp := range []string{"open", "read"} {
-		for _, readable := range append(copies, "none") {
-			d := whole.afterKill()
-			d.before = func(op, path string) error {
-				if op == failingOp && slices.Contains(copies, path) && path != readable {
-					return syscall.EIO
-				}
-				return nil
-			}
-			s := openOn(t, d)
-			err := s.attachPending(openAt(t, d, "/pending"))
-			if readable != "none" {
-				must(t, err)
-				wantWhole(t, s)
-			} else if !errors.Is(err, syscall.EIO) {
-				t.Errorf("every %s of the tip fails, and the start gave %v", failingOp, err)
-			}
-			d.before = nil
-			if height := readAll(t, openMemberOn(t, d)).tip; height != 4 {
-				t.Errorf("once the disk has recovered, the tip is at height %d", height)
-			}
-		}
 	}
 }
 

@@ -198,6 +198,7 @@ func (s *Store) checkStateFiles() {
 			return
 		}
 		bad, err := f.check()
+		s.reportUnread(f)
 		if s.fail(err) == nil && bad > 0 {
 			s.log.Warn("a damaged copy of a file was written again; check the disk", "file", f.path)
 		}

@@ -218,9 +218,13 @@ func TestOldCopiesThatComeBackHideNoHandoverAndNoTip(t *testing.T) {
 		for _, name := range []string{"lineage.0", "lineage.1", "tip.0", "tip.1"} {
 			d.files["/data/"+name].unopenable = damaged
 		}
-		if s = open(); damaged {
+		if damaged {
 			put(s, 5)
 		}
+		for _, copy := range []string{"lineage.0", "tip.0"} { // with the other, a start would wait
+			d.files["/data/"+copy].unopenable = false
+		}
+		s = open()
 	}
 	if handovers, tip := s.chain.Newest().Number, s.Head().Certified; handovers != 3 || tip != 5 {
 		t.Errorf("it had 3 handovers and the tip at height 5, and now has %d and %d", handovers, tip)

@@ -5,7 +5,9 @@ import (
 	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
+	"errors"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -31,7 +33,9 @@ type stateFile struct {
 	value   []byte     // nil if no copy is sound
 	stale   []int      // the copies that do not hold value
 	foreign *spec.Hash // the chain of a sound copy that is not of ours
-	readErr error      // set if the last load met a read error at every copy
+	spared  []bool     // by copy: it is written to its spare
+	unread  error      // of a place that the last load could not read
+	known   bool       // that load read a copy which holds the last confirmed write, or met no read error
 }
 
 const stateHeaderSize = 80
@@ -46,33 +50,63 @@ func (f *stateFile) checksum(body []byte) []byte {
 }
 
 // load takes the newest sound copy. It writes nothing.
+//
+// A write is confirmed only once every copy has it. So one sound copy tells what was last confirmed, and an absent
+// one that nothing was. The others may then be unreadable, as a power cut leaves the one that it interrupts.
+// They are left as they are, and their copy moves to its spare for good.
 func (f *stateFile) load() error {
-	versions := make([]uint64, f.copies)
-	readErrs := make([]error, f.copies)
+	versions, spared := make([]uint64, f.copies), make([]bool, f.copies)
+	var unread error
+	vouched := false
 	for i := range versions {
-		for _, path := range withSpare(f.copyPath(i)) {
-			version, value, err := f.readCopy(path)
-			if durable.UnlessDamage(err) != nil {
-				return err
-			} else if isReadError(err) {
-				readErrs[i] = err
-			}
-			versions[i] = max(versions[i], version)
-			if version > f.version {
-				f.version, f.value = version, value
+		first, spare := f.readPlace(f.copyPath(i)), f.readPlace(f.copyPath(i)+spareSuffix)
+		for _, p := range []place{first, spare} {
+			if p.err != nil && !durable.IsUnreadable(p.err) {
+				return p.err
+			} else if p.version > f.version {
+				f.version, f.value = p.version, p.value
 			}
 		}
+		unread = cmp.Or(unread, first.err, spare.err)
+		current := first
+		if spared[i] = first.err != nil || (spare.err == nil && !spare.absent); spared[i] {
+			current = spare
+		}
+		versions[i] = current.version
+		vouched = vouched || (current.version > 0 && spare.err == nil) || (first.absent && spare.absent)
 	}
-	f.stale, f.readErr = nil, nil
-	if !slices.Contains(readErrs, nil) {
-		f.readErr = cmp.Or(readErrs...)
-	}
+	f.stale, f.spared, f.unread, f.known = nil, spared, unread, vouched || unread == nil
 	for i, version := range versions {
 		if version != f.version {
 			f.stale = append(f.stale, i)
 		}
 	}
 	return nil
+}
+
+// loadKnown is load for a value that may exist nowhere else. It fails if read errors leave that unknown.
+func (f *stateFile) loadKnown() error {
+	if err := f.load(); err != nil || f.known {
+		return err
+	}
+	return f.unread
+}
+
+// A place is what was read at one path. Its version is 0 unless it is sound.
+type place struct {
+	version uint64
+	value   []byte
+	absent  bool
+	err     error
+}
+
+func (f *stateFile) readPlace(path string) place {
+	version, value, err := f.readCopy(path)
+	if errors.Is(err, io.EOF) {
+		return place{} // it was read to its end, and is cut short
+	}
+	verdict := durable.Judge(path, err)
+	return place{version, value, err != nil && verdict == nil, verdict}
 }
 
 // everyValue returns the sound value of each place, whatever its version. It is for a file of one copy,
@@ -155,7 +189,11 @@ func (f *stateFile) repair() error {
 	data = append(data, f.value...)
 	copy(data, f.checksum(data[32:]))
 	for _, i := range f.stale {
-		if err := writeParts(f.disk, withSpare(f.copyPath(i)), part{0, data[:cap(data)]}); err != nil {
+		places := withSpare(f.copyPath(i))
+		if f.spared != nil && f.spared[i] {
+			slices.Reverse(places)
+		}
+		if err := writeParts(f.disk, places, part{0, data[:cap(data)]}); err != nil {
 			return err
 		}
 	}

@@ -101,7 +101,7 @@ func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
 	defer func() { <-t.store.readers }()
 	f, err := t.store.disk.Open(path, os.O_RDONLY)
 	if err != nil {
-		t.countReadError(err)
+		t.countReadError(path, err)
 		return run{}, durable.UnlessDamage(err)
 	}
 	defer f.Close()
@@ -116,7 +116,7 @@ func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
 	} else if !durable.IsDamage(err) {
 		return r, err
 	}
-	t.countReadError(err)
+	t.countReadError(path, err)
 	// One bad sector fails a whole read, so read around it.
 	for rest, offset := r.data, t.offset(span.First); len(rest) > 0; {
 		size := min(len(rest), sectorSize-int(offset%sectorSize))
@@ -128,8 +128,8 @@ func (t *table) readPlace(path string, span Span, uncached bool) (run, error) {
 	return r, nil
 }
 
-func (t *table) countReadError(err error) {
-	if isReadError(err) {
+func (t *table) countReadError(path string, err error) {
+	if durable.IsUnreadable(durable.Judge(path, err)) {
 		t.readErrors.Add(1)
 	}
 }

@@ -65,7 +65,8 @@ func (r *Run) votesDue(height uint64) time.Time {
 func (r *Run) heights(i int) heightdir.Dir { return heightdir.Beside(r.Net.Members[i].Keys) }
 
 func (r *Run) holds(i int, height uint64, prefix string) bool {
-	return len(r.heights(i).All(height, prefix)) > 0
+	files, _ := r.heights(i).All(height, prefix) // its disk may have been made to fail
+	return len(files) > 0
 }
 
 // votesCast returns 1 if a member's last vote was a prevote at the height, 2 if a precommit, and else 0.

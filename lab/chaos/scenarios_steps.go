@@ -88,7 +88,8 @@ func atEachStep(name, summary string, strike blow, place func(*Run)) Scenario {
 func (r *Run) swapped() int { return max(1, r.F/4) }
 
 func (r *Run) holdsChanges(i int, height uint64) bool {
-	return slices.ContainsFunc(r.heights(i).All(height, "block-"), func(data []byte) bool {
+	blocks, _ := r.heights(i).All(height, "block-") // its disk may have been made to fail
+	return slices.ContainsFunc(blocks, func(data []byte) bool {
 		b, err := agree.ParseBlock(r.committee(), height, data)
 		return err == nil && len(b.Changes) > 0
 	})

@@ -31,7 +31,9 @@ func (h *height) certify() error {
 		return nil
 	}
 	if h.certifying == nil && h.decided {
-		h.signHeaders()
+		if err := h.signHeaders(); err != nil {
+			return err
+		}
 	}
 	c := h.certifying
 	if c == nil {
@@ -73,16 +75,20 @@ func (h *height) isOverruled() bool {
 
 // signHeaders signs only a block that it has just read from the disk, so that a
 // certificate proves that q − f honest disks hold what opens its rounds.
-func (h *height) signHeaders() {
+func (h *height) signHeaders() error {
 	header := h.value.Header()
 	if h.saved[header] == nil {
-		return
+		return nil
 	}
-	block, err := ParseBlock(h.Committee, h.number, h.Heights.Get(h.number, blockName(header)))
+	saved, err := h.Heights.Get(h.number, blockName(header))
+	if err != nil {
+		return err
+	}
+	block, err := ParseBlock(h.Committee, h.number, saved)
 	if err != nil {
 		delete(h.saved, header) // it is damaged, and will be fetched
 		h.fetch = nil
-		return
+		return nil
 	}
 	c := &certifying{block: block, epochs: slices.Clone(h.saved[header]), own: &wire.Signatures{Height: h.number}}
 	for _, e := range c.epochs {
@@ -91,6 +97,7 @@ func (h *height) signHeaders() {
 		c.collectors = append(c.collectors, h.signers.NewCollector(spec.CertificateTag, e.Header.Bytes()))
 	}
 	h.certifying, h.signatures[h.Self] = c, c.own.Signatures
+	return nil
 }
 
 // handOver stores the handover, if the block names a new committee. It must come before the tip,

@@ -307,7 +307,7 @@ func TestAMemberFetchesTheDecidedBlockPastLiars(t *testing.T) {
 		m.opened = 1000
 	}
 	c.run(5 * time.Second)
-	if _, signed := c.signed[[2]uint64{2, 3}]; !signed || len(lacking.heights.All(2, "block-")) > 1 {
+	if _, signed := c.signed[[2]uint64{2, 3}]; !signed || len(chaintest.Must(lacking.heights.All(2, "block-"))) > 1 {
 		t.Error("it did not find the block, or kept a wrong one")
 	}
 }

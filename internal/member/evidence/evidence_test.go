@@ -95,7 +95,7 @@ func settle(l *Watcher) {
 
 func TestTheFirstProofOfEachKindIsKept(t *testing.T) {
 	dir, log := t.TempDir(), slog.New(slog.DiscardHandler)
-	l := Open(dir, net.Chain, log).Watch(net.Committee(0))
+	l := chaintest.Must(Open(dir, net.Chain, log)).Watch(net.Committee(0))
 	told := vote(1, 0, signstate.Prevote, 1)
 	l.Observe(1, &told)
 	// Member 3 tries to frame it, and to push its ballot out of memory.
@@ -119,7 +119,7 @@ func TestTheFirstProofOfEachKindIsKept(t *testing.T) {
 	l.Observe(1, new(vote(1, 0, signstate.Prevote, 3)))
 	settle(l)
 
-	l = Open(dir, net.Chain, log).Watch(net.Committee(0))
+	l = chaintest.Must(Open(dir, net.Chain, log)).Watch(net.Committee(0))
 	if !slices.Equal(l.Against(accused), fileNames(accused)) || !bytes.Equal(l.File(fileName(accused, TwoBallots)), first) {
 		t.Errorf("after a restart there are %v, or the first was replaced", l.Against(accused))
 	}

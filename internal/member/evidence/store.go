@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"log/slog"
-	"os"
 	"path/filepath"
 	"slices"
 	"sync"
@@ -33,22 +32,28 @@ type Store struct {
 }
 
 // Open returns the store in dir, with the proofs there that still verify.
-func Open(dir string, chain *spec.Chain, log *slog.Logger) *Store {
+func Open(dir string, chain *spec.Chain, log *slog.Logger) (*Store, error) {
 	s := &Store{
 		chain: chain, dir: dir, log: log, unverified: make(chan Proof, 2*chain.Newest().Size()), held: map[string][]byte{},
 	}
 	if err := durable.Flush(dir); err != nil {
 		log.Warn("the folder of evidence could not be synced", "error", err)
 	}
-	entries, _ := os.ReadDir(dir) // there may be none
+	entries, err := durable.List(dir)
 	for _, e := range entries {
-		data, _ := os.ReadFile(filepath.Join(dir, e.Name()))
+		if e.IsDir() || filepath.Ext(e.Name()) != ".json" {
+			continue
+		}
+		data, err := durable.Read(filepath.Join(dir, e.Name()))
+		if err != nil {
+			return nil, err
+		}
 		var p Proof
 		if _, err := Verify(chain, data); err == nil && json.Unmarshal(data, &p) == nil {
 			s.held[fileName(p.Member, p.Kind)] = data
 		}
 	}
-	return s
+	return s, err
 }
 
 // A Watcher looks for proofs in the work of one committee, whose numbers it takes.

@@ -4,13 +4,12 @@
 //
 // Durability: a file is on the disk when Put returns. Any file may still be lost
 // or damaged. It then reads as absent, which costs time and never safety.
+// One that cannot be read gives an error, since it may hold the last copy of a decided block.
 package heightdir
 
 import (
 	"errors"
 	"fmt"
-	"io/fs"
-	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -47,32 +46,37 @@ func (d Dir) Put(height uint64, name string, data []byte) error {
 	return nil
 }
 
-// Get returns what Put saved, or nil.
-func (d Dir) Get(height uint64, name string) []byte {
-	data, _ := durable.Load(filepath.Join(d.folder(height), name))
-	return data
+// Get returns what Put saved, or nil if that is lost.
+func (d Dir) Get(height uint64, name string) ([]byte, error) {
+	data, err := durable.Load(filepath.Join(d.folder(height), name))
+	if errors.Is(err, durable.ErrLost) {
+		return nil, nil
+	}
+	return data, err
 }
 
-// All returns a height's sound files whose names have a prefix.
-func (d Dir) All(height uint64, prefix string) (files [][]byte) {
-	entries, _ := os.ReadDir(d.folder(height)) // a folder that cannot be read holds nothing
+// LogName is the engine's log, which the engine writes in a format of its own.
+const LogName = "log"
+
+// All returns what Put saved at a height under names with a prefix, and is not lost.
+func (d Dir) All(height uint64, prefix string) (files [][]byte, err error) {
+	entries, err := durable.List(d.folder(height))
 	for _, e := range entries {
-		if !strings.HasPrefix(e.Name(), prefix) {
+		if name := e.Name(); !strings.HasPrefix(name, prefix) || name == LogName || filepath.Ext(name) != "" {
 			continue
 		}
-		if data := d.Get(height, e.Name()); data != nil {
+		if data, err := d.Get(height, e.Name()); err != nil {
+			return nil, err
+		} else if data != nil {
 			files = append(files, data)
 		}
 	}
-	return files
+	return files, err
 }
 
 // Heights lists the heights that have a folder, in increasing order.
 func (d Dir) Heights() (heights []uint64, err error) {
-	entries, err := os.ReadDir(string(d))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	}
+	entries, err := durable.List(string(d))
 	for _, e := range entries {
 		if height, notNumber := strconv.ParseUint(e.Name(), 10, 64); notNumber == nil {
 			heights = append(heights, height)
@@ -82,37 +86,27 @@ func (d Dir) Heights() (heights []uint64, err error) {
 	return heights, err
 }
 
-// Repair sets aside every folder that cannot be listed, since nothing could be saved in it either.
-// Its files are then lost. It syncs the others. Only the member may call this, and before it uses the folders.
-//
-// It returns the newest height that may have had a folder: 0 if none had, and the greatest
-// number there is if that is lost. It lists them only once, since an error may come and go.
-func (d Dir) Repair() (newest uint64, err error) {
+// Open reads and syncs every height's folder, so that a member waits for an unreadable one before it
+// starts, and not in the middle of a height. It returns the newest height that has a folder, or 0.
+func (d Dir) Open() (newest uint64, err error) {
 	heights, err := d.Heights()
-	if durable.IsDamage(err) {
-		return math.MaxUint64, durable.SetAside(string(d))
-	}
 	for _, height := range heights {
-		newest, err = height, errors.Join(err, setAsideIfUnreadable(d.folder(height)), durable.Flush(d.folder(height)))
+		_, unread := d.All(height, "")
+		newest, err = height, errors.Join(err, unread, durable.Flush(d.folder(height)))
 	}
 	return newest, err
-}
-
-func setAsideIfUnreadable(folder string) error {
-	if _, err := os.ReadDir(folder); durable.IsDamage(err) && !errors.Is(err, fs.ErrNotExist) {
-		return durable.SetAside(folder)
-	}
-	return nil
 }
 
 // Prune removes the heights below the given one. Later ones stay, since a member
 // whose store was lost may be behind a height that it has worked on.
 func (d Dir) Prune(below uint64) error {
 	heights, err := d.Heights()
-	err = durable.UnlessDamage(err) // what cannot be listed now is removed at a later height
+	if durable.IsUnreadable(err) {
+		return nil // they are removed at a later height
+	}
 	for _, height := range heights {
 		if height < below {
-			// What is too damaged to remove is never read again, and so does no harm.
+			// What is too damaged to remove is of a certified height, and so no loss.
 			err = errors.Join(err, durable.UnlessDamage(os.RemoveAll(d.folder(height))))
 		}
 	}

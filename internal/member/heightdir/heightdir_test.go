@@ -1,20 +1,19 @@
 package heightdir_test
 
 import (
-	"context"
 	"os"
 	"path/filepath"
 	"slices"
-	"sync"
 	"testing"
-	"time"
 
 	"tallyglass.example/tallyglass/internal/member/heightdir"
+	"tallyglass.example/tallyglass/internal/sys/durable"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
 func TestADamagedFileReadsAsAbsent(t *testing.T) {
 	d := heightdir.Beside(t.TempDir())
-	if err := d.Put(3, "block", []byte("data")); err != nil || string(d.Get(3, "block")) != "data" {
+	if err := d.Put(3, "block", []byte("data")); err != nil || string(chaintest.Must(d.Get(3, "block"))) != "data" {
 		t.Fatalf("the file did not come back: %v", err)
 	}
 	path, _ := d.Path(3, "block")
@@ -24,7 +23,7 @@ func TestADamagedFileReadsAsAbsent(t *testing.T) {
 		flipped[at] ^= 1
 		for _, damaged := range [][]byte{flipped, whole[:at]} {
 			os.WriteFile(path, damaged, 0o600)
-			if d.Get(3, "block") != nil || d.All(3, "b") != nil {
+			if chaintest.Must(d.Get(3, "block")) != nil || chaintest.Must(d.All(3, "b")) != nil {
 				t.Errorf("damage at byte %d was not noticed", at)
 			}
 		}
@@ -54,22 +53,18 @@ func TestAFolderThatCannotBeListedDoesNotFailAPrune(t *testing.T) {
 	}
 }
 
-// The folder is a link, which points in turn to a sound folder and to itself.
-func TestAnErrorThatComesAndGoesDoesNotFailARepair(t *testing.T) {
-	path, sound := filepath.Join(t.TempDir(), "heights"), t.TempDir()
-	ctx, stop := context.WithCancel(t.Context())
-	var flipping sync.WaitGroup
-	defer flipping.Wait()
-	defer stop()
-	flipping.Go(func() {
-		for i := 0; ctx.Err() == nil; i++ {
-			os.Symlink([]string{sound, path}[i%2], path+".next")
-			os.Rename(path+".next", path)
+func TestWhatCannotBeReadIsNeitherAbsentNorMoved(t *testing.T) {
+	d := heightdir.Beside(t.TempDir())
+	chaintest.Must(0, d.Put(3, "block", []byte("data")))
+	file := chaintest.Must(d.Path(3, "block"))
+	for _, path := range []string{file, filepath.Dir(file), string(d)} {
+		heal := chaintest.MakeUnreadable(path)
+		_, atStart := d.Open()
+		if _, later := d.All(3, "b"); !durable.IsUnreadable(atStart) || (path != string(d) && !durable.IsUnreadable(later)) {
+			t.Errorf("%s gives %v at a start, and later %v", path, atStart, later)
 		}
-	})
-	for end := time.Now().Add(time.Second); time.Now().Before(end); os.Remove(path + ".unreadable") {
-		if _, err := heightdir.Dir(path).Repair(); err != nil {
-			t.Fatal(err)
+		if heal(); chaintest.Must(d.Open()) != 3 || string(chaintest.Must(d.Get(3, "block"))) != "data" {
+			t.Errorf("%s did not come back", path)
 		}
 	}
 }

@@ -27,6 +27,8 @@ func SeedFolders(dir string) (folders []string, err error) {
 	note := func(path string, failure error) {
 		if errors.Is(failure, fs.ErrNotExist) {
 			failure = errors.Join(brokenLink(path), brokenLink(filepath.Dir(path)))
+		} else if !errors.Is(failure, syscall.ENOTDIR) {
+			failure = durable.Judge(path, failure)
 		}
 		if failure != nil && !errors.Is(failure, syscall.ENOTDIR) {
 			err = errors.Join(err, fmt.Errorf("looking for node keys: %w", failure))

@@ -4,6 +4,7 @@ package keyfolder
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/ed25519"
 	"crypto/rand"
 	"crypto/sha256"
@@ -138,7 +139,7 @@ type seedFile struct {
 func loadSeed(path, kind string) (seedFile, error) {
 	data, err := ReadFile(path)
 	if err != nil {
-		return seedFile{}, err
+		return seedFile{}, cmp.Or(durable.Judge(path, err), err)
 	}
 	line := strings.TrimSpace(string(data))
 	head, seat, named := strings.Cut(line, " ")
@@ -150,7 +151,10 @@ func loadSeed(path, kind string) (seedFile, error) {
 			return seedFile{seed, seat, true}, nil
 		}
 		if head == kind+"1-"+digits {
-			data, _ := ReadFile(CardPath(filepath.Dir(path))) // renewed and restored keys have no card
+			data, err := durable.Read(CardPath(filepath.Dir(path))) // renewed and restored keys have no card
+			if durable.IsUnreadable(err) {
+				return seedFile{}, err
+			}
 			card, hasCard := ParseCard(data)
 			checked := hasCard && kind == nodeSeed
 			if checked && contradicts(card, seed) {
@@ -174,7 +178,7 @@ func contradicts(card Card, seed keys.Seed) bool {
 // LoadKeys reads the node keys that [Keygen] left in dir.
 func LoadKeys(dir string) (*keys.Private, error) {
 	file, err := loadSeed(SeedPath(dir), nodeSeed)
-	if errors.Is(err, fs.ErrNotExist) {
+	if errors.Is(err, fs.ErrNotExist) && !durable.IsUnreadable(err) {
 		return nil, fmt.Errorf("%s holds no keys; name the folder that \"tallyglass keygen\" made", dir)
 	} else if err != nil {
 		return nil, err

@@ -20,6 +20,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -98,13 +99,24 @@ func (c *cluster) start(ids ...int) {
 
 func (m *member) committee() *spec.Committee { return cmp.Or(m.later, m.Chain.Committee(0)) }
 
-func (m *member) start() {
-	ctx, cancel := context.WithCancel(context.Background())
-	s := chaintest.Must(New(Config{
+func (m *member) newService() (*Service, error) {
+	return New(Config{
 		Committee: m.committee(), Self: m.id, Key: m.Keys[m.id].Consensus, Record: m.record, Heights: heightdir.Dir(m.dir),
 		Later: m.waiting, Net: m, Log: slog.New(slog.DiscardHandler), Counts: new(Counts),
 		Behind: func(uint64) bool { return false }, MayWrite: func() error { m.beforeWrite(); return nil },
-	}))
+	})
+}
+
+func (m *member) wantNoStart() {
+	m.t.Helper()
+	if _, err := m.newService(); !durable.IsUnreadable(err) {
+		m.t.Fatalf("with a file that cannot be read, the start gave %v", err)
+	}
+}
+
+func (m *member) start() {
+	ctx, cancel := context.WithCancel(context.Background())
+	s := chaintest.Must(m.newService())
 	ended := make(chan error, 1)
 	m.locked(func() {
 		m.service, m.ctx, m.starts = s, ctx, m.starts+1

@@ -7,6 +7,7 @@ import (
 
 	cstypes "github.com/cometbft/cometbft/consensus/types"
 
+	"tallyglass.example/tallyglass/internal/member/heightdir"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/schedule"
@@ -65,19 +66,20 @@ type slot struct {
 
 const anyQuorum, unanimousQuorum = -1, -2
 
-func (s *Service) enter(number uint64) *height {
+func (s *Service) enter(number uint64) (*height, error) {
 	h := &height{
 		Service: s, number: number, repaired: make([]delay.Pacer, s.Committee.Size()),
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{}, forgers: map[int]bool{},
 		intents: intents{witnesses: map[int]bool{}}, errands: errands{awaited: map[witnessing]bool{}},
 	}
 	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}}
-	for _, value := range s.Heights.All(number, valuePrefix) {
+	saved, err := s.Heights.All(number, valuePrefix)
+	for _, value := range saved {
 		if s.app.CheckValue(number, value) == nil {
 			h.keep(value)
 		}
 	}
-	return h
+	return h, err
 }
 
 func (h *height) ballot(step signstate.Step, block wire.BlockID) wire.Ballot {
@@ -171,7 +173,7 @@ func (h *height) startIfReady() error {
 	h.lockPolka = held.polka(h.number)
 	h.began, h.progress.Last = time.Now(), time.Now()
 	h.Net.Send(&wire.Value{Height: h.number, Value: h.value}, h.order.Proposer(0))
-	log, err := h.Heights.Path(h.number, "log")
+	log, err := h.Heights.Path(h.number, heightdir.LogName)
 	if err != nil {
 		return err
 	}

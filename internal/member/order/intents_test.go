@@ -228,14 +228,11 @@ func (c *cluster) votingFromMemory(lose func(record string)) *member {
 
 func TestAMemberThatVotedFromMemoryDoesNotVoteAgainAfterARestart(t *testing.T) {
 	scenario(t, 6, func(c *cluster) {
-		heal := func() {}
 		m := c.votingFromMemory(func(record string) {
-			chaintest.Must(0, signstate.Record{Last: signstate.Position{Height: 1}, Noted: 1}.Save(record))
-			heal = chaintest.MakeUnreadable(record) // if this came back, it would go on with the height
+			chaintest.Must(0, os.WriteFile(record, signstate.Record{Last: signstate.Position{Height: 1}, Noted: 1}.Bytes()[1:], 0o600))
 		})
 		m.crash()
 		m.wipe()
-		heal()
 		m.start()
 		time.Sleep(time.Minute)
 		c.wantVoting(false, 0)

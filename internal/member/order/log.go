@@ -26,8 +26,8 @@ type writeAheadLog struct {
 
 // useLog gives a new engine the log at path, as far as that is sound and can be read.
 func useLog(state *consensus.State, path string) error {
-	data, err := os.ReadFile(path)
-	if durable.UnlessDamage(err) != nil {
+	data, err := durable.ReadDispensable(path) // a member can finish a height from its record alone
+	if err != nil {
 		return err
 	}
 	l := &writeAheadLog{replay: soundPrefix(data)}

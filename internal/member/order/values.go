@@ -2,7 +2,6 @@ package order
 
 import (
 	"fmt"
-	"os"
 	"path/filepath"
 	"sync"
 
@@ -83,15 +82,13 @@ func (h *height) accepts(value []byte) bool {
 // record stale, even after every member has restarted.
 func (s *Service) commitPath() string { return filepath.Join(string(s.Heights), "commit") }
 
-func (s *Service) loadCommit() {
-	data, _ := os.ReadFile(s.commitPath()) // it may be lost, like the rest of the folder
+func (s *Service) loadCommit() error {
+	data, err := durable.Read(s.commitPath()) // it may be lost, like the rest of the folder
 	m, _ := wire.Parse(data)
 	if q, ok := m.(*wire.Quorum); ok && decides(q) && s.committee.validQuorum(q) {
 		s.commit = q
-		for _, v := range q.Votes {
-			s.noteVote(v)
-		}
 	}
+	return err
 }
 
 // putCommit makes a verified decision durable.

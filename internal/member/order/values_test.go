@@ -23,7 +23,7 @@ func TestNoSenderPaysForTheWriteOfAValueOrADecision(t *testing.T) {
 			Config:    Config{Committee: committee, Heights: heightdir.Dir(t.TempDir())},
 			committee: NewCommittee(committee), messages: inbox.New(account.Agreement), app: new(member),
 		}
-		chaintest.Must(0, write(s.enter(1)))
+		chaintest.Must(0, write(chaintest.Must(s.enter(1))))
 		if reflect.ValueOf(s.messages).Elem().FieldByName("excused").IsZero() {
 			t.Errorf("the sender of %s pays for its write", name)
 		}

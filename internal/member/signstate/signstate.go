@@ -5,7 +5,6 @@ package signstate
 
 import (
 	"errors"
-	"os"
 	"slices"
 
 	"golang.org/x/crypto/cryptobyte"
@@ -242,20 +241,19 @@ func Create(path string) error { return durable.Create(path, Record{}.Bytes(), 0
 // Lost reports whether an error from [Load] means that there is no record to go by.
 func Lost(err error) bool { return errors.Is(err, durable.ErrLost) }
 
-// Load reads a record. One that is missing, unreadable or damaged is [Lost].
+// Load reads a record. One that is missing or damaged is [Lost]. One that could not be read is not.
 func Load(path string) (Record, error) {
-	data, err := durable.Load(path)
-	if Lost(err) && hasOldChecksum(path) {
-		return Record{}, ErrVersion
-	} else if err != nil {
+	file, err := durable.Read(path)
+	if err != nil {
 		return Record{}, err
+	} else if hasOldChecksum(file) {
+		return Record{}, ErrVersion
 	}
-	return decode(data)
+	return Parse(file)
 }
 
 // hasOldChecksum reports whether a file is a whole record of a release up to version 2, which summed it otherwise.
-func hasOldChecksum(path string) bool {
-	file, _ := os.ReadFile(path) // one that cannot be read is lost
+func hasOldChecksum(file []byte) bool {
 	end := len(file) - 32
 	return end > 0 && curve.Hash("record", file[:end]) == [32]byte(file[end:])
 }

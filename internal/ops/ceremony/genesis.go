@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -80,14 +79,15 @@ func Publish(dir string, chain *spec.Chain, addresses []string) error {
 // in the keys folder, so that later starts need not check every member's proofs again.
 func LoadMembersGenesis(path, keysDir string) (*spec.Chain, error) {
 	note := filepath.Join(keysDir, "genesis.verified")
-	if verified, _ := os.ReadFile(note); len(verified) == len(spec.Hash{}) {
+	verified, unread := durable.ReadDispensable(note)
+	if len(verified) == len(spec.Hash{}) {
 		data, _ := keyfolder.ReadFile(path) // LoadGenesis explains any failure
 		if chain, err := spec.ReloadInfo(spec.Hash(verified), data); err == nil {
 			return chain, nil
 		}
 	}
 	chain, err := LoadGenesis(path)
-	if err == nil {
+	if err == nil && unread == nil {
 		hash := chain.Hash()
 		// Without it the next start is only slower. It is synced, since a power cut is when that matters most.
 		_ = durable.Replace(note, hash[:], 0o600)

@@ -3,23 +3,17 @@ package durable
 import (
 	"crypto/sha256"
 	"errors"
-	"fmt"
 	"io/fs"
-	"os"
 	"slices"
 	"syscall"
 )
 
-// ErrLost reports a file that is missing, cannot be read from the disk, or fails its checksum.
-// Callers treat all three alike, since the way back is the same: fetch it, rebuild it or do without.
-//
-// A lost file may be readable again later, as when a cable was loose. So if its
-// old contents could then mislead, write over it before acting without it.
+// ErrLost reports a file that is surely absent, or that was read whole and fails its checksum. Reading it again
+// would not help, so callers fetch it, rebuild it or do without. A file that could not be read is never lost.
 var ErrLost = errors.New("the file is missing or damaged")
 
-// IsDamage reports whether an error from reading means that the bytes are gone. Every error does, except those
-// that tell of the machine: a wrong owner, say, or no descriptor left. Replacing a file would not cure
-// those, and would throw away one that is sound.
+// IsDamage reports whether an error is the fault of the disk. Every error is, except those that tell of the machine:
+// a wrong owner, say, or no descriptor left. It does not say that the bytes are gone, so for a read use [Judge].
 func IsDamage(err error) bool {
 	ofTheMachine := []error{
 		fs.ErrPermission, syscall.EMFILE, syscall.ENFILE, syscall.ENOMEM, syscall.ENOSPC, syscall.EDQUOT, syscall.EROFS,
@@ -38,12 +32,9 @@ func UnlessDamage(err error) error {
 // Save is [Replace] for a private file that [Load] will check.
 func Save(path string, data []byte) error { return Replace(path, AddChecksum(data), 0o600) }
 
-// Load returns what [Save] was given. It fails with [ErrLost], or else with an error that is not damage.
+// Load returns what [Save] was given. It fails with [ErrLost], or as [Read] does.
 func Load(path string) ([]byte, error) {
-	file, err := os.ReadFile(path)
-	if IsDamage(err) {
-		return nil, fmt.Errorf("%w: %w", ErrLost, err)
-	}
+	file, err := Read(path)
 	if err != nil {
 		return nil, err
 	}
@@ -63,19 +54,4 @@ func StripChecksum(file []byte) ([]byte, error) {
 		return nil, ErrLost
 	}
 	return file[:end], nil
-}
-
-// SetAside renames a file or a folder that is too damaged to open, so that a new one can take its place.
-// It is not removed, since that needs the same reads that have failed.
-func SetAside(path string) error {
-	aside := path + ".unreadable"
-	for n := 2; exists(aside); n++ {
-		aside = fmt.Sprintf("%s.unreadable-%d", path, n)
-	}
-	return Rename(path, aside)
-}
-
-func exists(path string) bool {
-	_, err := os.Lstat(path)
-	return err == nil
 }

@@ -1,5 +1,6 @@
-// Package durable writes small files and folders so that they survive a power cut, and has
-// the one rule for reading them: an I/O error is damage, just as a wrong checksum is.
+// Package durable writes small files and folders so that they survive a power cut, and has the one rule for
+// reading them: a file that could not be read is unknown, and is never replaced or taken for absent.
+// A server reads what it keeps through [Read], [Load], [List] or [Exists], and hands their errors up to [Await].
 package durable
 
 import (

@@ -4,6 +4,8 @@ import (
 	"os"
 	"strings"
 	"testing"
+
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
@@ -19,13 +21,13 @@ func TestAnotherFormatIsRefusedAndLeftAlone(t *testing.T) {
 	}
 }
 
-// A link to itself stands in for a bad sector: reading fails, and replacing works.
-func TestAnUnreadableStampIsReplaced(t *testing.T) {
+// It may be of a newer format. A link to itself stands in for a bad sector: reading fails, and replacing would work.
+func TestAnUnreadableStampIsLeftAlone(t *testing.T) {
 	dir := t.TempDir()
 	os.Symlink(stampPath(dir), stampPath(dir))
 	err := ClaimDir(dir)
-	if data, _ := os.ReadFile(stampPath(dir)); err != nil || string(data) != stamp(Disk) {
-		t.Errorf("the stamp became %q: %v", data, err)
+	if _, replaced := os.Readlink(stampPath(dir)); !durable.IsUnreadable(err) || replaced != nil {
+		t.Errorf("it gave %v, and the link: %v", err, replaced)
 	}
 }
 

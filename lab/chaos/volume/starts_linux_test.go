@@ -49,7 +49,7 @@ func TestWhatAStartHasReadOutlastsAPowerCut(t *testing.T) {
 			}, struct{ member.Transport }{})).Close()
 		}},
 		{"the work on a height", "7/block", []byte("new"), func(_ *testing.T, dir string) {
-			chaintest.Must(heightdir.Dir(dir).Repair())
+			chaintest.Must(heightdir.Dir(dir).Open())
 		}},
 		{"a mark beside the store", "unconfirmed", []byte("new"), func(t *testing.T, dir string) {
 			chaintest.Must(0, os.Symlink(t.TempDir(), filepath.Join(dir, "store")))
