@@ -114,7 +114,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [What the margin counts](margin.md) (partly replaced)
 - [A status that is safe to act on](trusting-status.md) (version 2)
 - [What the status may claim](what-status-claims.md) (version 3)
-- [An I/O error is damage](damage-in-small-files.md) (version 3)
+- [An I/O error is damage](damage-in-small-files.md) (replaced)
+- [A file that cannot be read is unknown](unreadable-files.md)
 - [Running it for years](running-it.md)
 - [Who may end a server](who-may-end-a-server.md)
 - [When an answer is final for caches](final-for-caches.md)

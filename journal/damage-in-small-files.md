@@ -1,5 +1,7 @@
 # An I/O error is damage
 
+[A later entry](unreadable-files.md) replaces this rule, which lost data.
+
 The store took a failed read for damage and fetched the record again, but the same error on `signing.record` stopped a member from starting.
 Now one rule, in `internal/sys/durable`, says which errors are damage, and the small files share one checksummed format that applies it.
 That costs a member without a record one synced write for each height, and it changes the record's format.

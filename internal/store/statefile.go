@@ -69,7 +69,8 @@ func (f *stateFile) load() error {
 		}
 		unread = cmp.Or(unread, first.err, spare.err)
 		current := first
-		if spared[i] = first.err != nil || (spare.err == nil && !spare.absent); spared[i] {
+		spared[i] = first.err != nil || (spare.err == nil && !spare.absent)
+		if spared[i] {
 			current = spare
 		}
 		versions[i] = current.version

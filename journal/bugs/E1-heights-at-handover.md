@@ -13,3 +13,5 @@
 **Runs.** Both tests fail without the fix. The tester's script is sound.
 
 A second tester read the change and ran the script again, and found no fault.
+
+**Later.** A member now [waits for a folder that it cannot list](../unreadable-files.md), so nothing is set aside. `TestWhatCannotBeReadIsNeitherAbsentNorMoved` has taken the place of the test.

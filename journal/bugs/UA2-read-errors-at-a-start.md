@@ -1,6 +1,6 @@
 # UA2: Read errors during a start left a store empty after its disk had recovered
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAMemberStartsUnlessReadErrorsHideEveryCopyOfItsTip`, `TestRecordsThatAStartCouldNotReadComeBackWithTheirDisk`, `TestOneUnreadableCopyOfATipStopsNoStart`
+**State:** fixed. **Found by:** a tester. **Test:** `TestNoReadErrorCostsTheTipOrTheLineageEvenBesideAnOldFolder`, `TestRecordsThatAStartCouldNotReadComeBackWithTheirDisk`, `TestOneUnreadableCopyOfATipStopsNoStart`
 
 **How it showed.** Four members and a mirror restarted, and for 3 s every read of their stores failed. All started at height 1. Minutes later none served round 1, and no round came.
 One more restart cured it. In a milder case, the claims of 31 heights were called lost for 2.5 minutes.
@@ -28,3 +28,5 @@ A second tester's cluster recovered unaided from read errors on every file but t
 reading, an old tip in the data folder passes the check beside a newer one that cannot be read, and could replace it. One try did not show that.
 
 The first version took any lasting fault of a file for a read error, such as a loop of links. `TestOfAllItsFilesOnlyAnUnreadableSeedStopsAMember` failed on that. Only I/O errors count now.
+
+**Later.** This fix accepted any readable copy, however old, and so could still lose data. [One rule for every file](../unreadable-files.md) has replaced it.

@@ -11,8 +11,6 @@ import (
 	"time"
 
 	"golang.org/x/time/rate"
-
-	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // An UnreadableError reports a file or a folder that the disk did not give. It may be sound, and newer than any other
@@ -120,7 +118,9 @@ func Await(ctx context.Context, log *slog.Logger, run func() error) error {
 			log.Error("waiting for a file that cannot be read", "file", unreadable.Path, "error", err)
 			told = unreadable.Path
 		}
-		if !delay.Sleep(ctx, readAgainEvery) {
+		select {
+		case <-time.After(readAgainEvery):
+		case <-ctx.Done():
 			return nil
 		}
 	}
