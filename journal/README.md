@@ -80,6 +80,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Two streams through `fetch`](typescript-streams.md): the TypeScript client (version 3)
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
+- [Dice and shuffles from a round](game-results.md)
+- [Matches with hidden cards](hidden-cards.md)
 - [What a draw binds, and how it chooses](draw-design.md)
 - [Rigged draws that looked fair](rigged-draws.md) (version 2)
 - [Real lists, real games and private lists](real-lists.md)

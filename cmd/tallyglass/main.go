@@ -89,6 +89,8 @@ func rootCommand() *cobra.Command {
 		watchCommand(),
 		verifyCommand(),
 		drawCommand(),
+		gameCommand(),
+		matchCommand(),
 
 		// Mirrors.
 		mirrorCommand(),

@@ -103,7 +103,7 @@ func (c *Chain) CheckClaim(claim *Claim) error {
 		return invalid("claim", "there is no such round")
 	}
 	signed := claim.hash(c.hash)
-	if !ed25519.Verify(claim.Organiser[:], signed[:], claim.Signature[:]) || !primeOrder(claim.Organiser[:]) {
+	if !ed25519.Verify(claim.Organiser[:], signed[:], claim.Signature[:]) || !PrimeOrder(claim.Organiser[:]) {
 		return invalid("claim", "the organiser has not signed it for this chain")
 	}
 	return nil

@@ -154,7 +154,7 @@ func (m *Member) verifySigningKeys(chain Hash) error {
 		{"link", m.LinkKey, m.LinkProof}, {"dealing", m.DealingKey, m.DealingProof},
 		{"consensus", m.ConsensusKey, m.ConsensusProof}, {"operator", m.OperatorKey, m.OperatorProof},
 	} {
-		if !primeOrder(k.key) {
+		if !PrimeOrder(k.key) {
 			return m.refuse(notPrimeOrder)
 		}
 		if !ed25519.Verify(ed25519.PublicKey(k.key), message, k.proof) {
@@ -220,9 +220,9 @@ func parseKeys(members []Member) (encryption []pvss.Key, certificate []curve.G2,
 
 func (m *Member) refuse(why any) error { return invalid("member "+m.Name, why) }
 
-// primeOrder refuses the Ed25519 keys that verifiers disagree about, or that
+// PrimeOrder refuses the Ed25519 keys that verifiers disagree about, or that
 // anybody can sign for.
-func primeOrder(key []byte) bool {
+func PrimeOrder(key []byte) bool {
 	if len(key) != ed25519.PublicKeySize {
 		return false
 	}

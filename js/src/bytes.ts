@@ -28,10 +28,13 @@ export const u32 = (n: number) => Uint8Array.of(n >>> 24, n >>> 16, n >>> 8, n);
 
 /** Eight bytes; a negative number is written as its two's complement. */
 export function u64(n: number): Uint8Array {
-  const bytes = new Uint8Array(8);
-  view(bytes).setBigInt64(0, BigInt(n));
-  return bytes;
+  word.setBigInt64(0, BigInt(n));
+  return wordBytes.slice();
 }
+
+// A view of each new array would move it off the heap, which is slow.
+const wordBytes = new Uint8Array(8);
+const word = view(wordBytes);
 
 /** A u64 above 2^53 − 1 comes out inexact, but still above every valid number. */
 export const readU64 = (bytes: Uint8Array) => Number(view(bytes).getBigUint64(0));
@@ -48,8 +51,15 @@ export function chunks(bytes: Uint8Array, size: number): Uint8Array[] {
 
 export const domain = (tag: string) => utf8(`tallyglass/v1/${tag}\0`);
 
+type State = ReturnType<typeof sha256.create>;
+
+// Making a state and encoding a tag cost several times as much as hashing a short input, so each is done once.
+const scratch = sha256.create();
+const tagged = new Map<string, State>();
+
 export function hash(tag: string, ...parts: Uint8Array[]): Uint8Array {
-  const state = sha256.create().update(domain(tag));
+  if (!tagged.has(tag)) tagged.set(tag, sha256.create().update(domain(tag)));
+  const state = tagged.get(tag)!._cloneInto(scratch);
   for (const part of parts) state.update(part);
   return state.digest();
 }

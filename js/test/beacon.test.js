@@ -41,10 +41,8 @@ for (const [file, verify] of Object.entries(verifiers)) {
 
 test("no file of vectors goes untested", () => {
   const files = readdirSync(new URL("../../docs/vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
-  assert.deepEqual(
-    files.sort(),
-    [...Object.keys(verifiers), "draws", "receipt-lineage", "registry", "steps"].map((name) => `${name}.json`).sort(),
-  );
+  const elsewhere = ["draws", "games", "receipt-lineage", "registry", "steps"];
+  assert.deepEqual(files.sort(), [...Object.keys(verifiers), ...elsewhere].map((name) => `${name}.json`).sort());
 });
 
 test("a verified document is written back as servers write it", () => {

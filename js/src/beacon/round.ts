@@ -91,6 +91,17 @@ export function checkRound(lineage: Lineage, { round, due, randomness, proof }: 
   check(equal(root, header.root), "the round is not in its header");
   lineage.accept(header, certificate);
   check(pairs(pointG1(opening, "the opening"), loopOfV(proof.v)), "the opening is not of what was sealed");
+  verified.set(proof, { chain: params.chain, round, randomness });
+}
+
+/** By its proof, which is frozen, and which copies of a round share. */
+const verified = new WeakMap<Proof, { chain: Uint8Array; round: number; randomness: string }>();
+
+/** The hash of the chain that verified a round. A type cannot tell a verified round from parsed JSON, so this does. */
+export function chainOf(round: Round): Uint8Array {
+  const known = verified.get(round?.proof);
+  if (known && known.round === round.round && known.randomness === round.randomness) return known.chain;
+  throw new TypeError("this needs a round that a Client or Chain.verifyRound has returned");
 }
 
 /** Turns the binary form into the usual one, which is still to be checked. */

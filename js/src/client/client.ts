@@ -1,6 +1,7 @@
 import { Chain, type Committee } from "../beacon/chain.js";
 import { trustedHash } from "../beacon/genesis.js";
 import type { Round } from "../beacon/round.js";
+import type { Seal } from "../beacon/seal.js";
 import type { Shares } from "../beacon/shares.js";
 import type { Transcript } from "../beacon/transcript.js";
 import { fromHex } from "../bytes.js";
@@ -327,6 +328,16 @@ export class Client {
     };
     const { dealers, ...plain } = await this.#read(round, query, signal);
     return Object.freeze({ ...(await this.#past.confirmRound(plain, signal)), dealers });
+  }
+
+  /** The seal of a round's block, which exists about a lookahead before the round. Until then it fails with not-yet. */
+  async seal(round: number, { signal }: CallOptions = {}): Promise<Seal> {
+    const { plausible } = this.#roundQuery(round);
+    this.#handovers.survey(Infinity);
+    await orAbort(this.#handovers.surveyed(round), signal); // the true lineage must be known before a forged seal comes
+    const seal = await this.#ask({ ...this.#seals.query(round), plausible }, signal);
+    await orAbort(this.#handovers.surveyed(round), signal);
+    return this.#past.confirmSeal(round, seal, signal);
   }
 
   /** The encrypted shares of a verified round's epoch, after repeating the members' check of every one of them. */

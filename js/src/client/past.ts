@@ -141,6 +141,12 @@ export class Past {
     return stamp;
   }
 
+  /** The same for the seal of a round's block. */
+  async confirmSeal(round: number, seal: Seal, signal?: AbortSignal): Promise<Seal> {
+    await this.#confirm(round, this.#factsOf(this.#blockOf(round), seal.epochs), signal);
+    return seal;
+  }
+
   /** Holds an answer to its block's comparison, and returns that, unless the block needs none. */
   async #confirm(round: number, answer: Facts, signal?: AbortSignal): Promise<Comparison | undefined> {
     this.chain.lineage.throwIfLacksRequired();
