@@ -115,6 +115,7 @@ func (f *gameFlags) command(name, arguments, short string) *cobra.Command {
 	f.addMatchFlags(cmd)
 	cmd.MarkFlagsMutuallyExclusive("round", "accepted", "commitment")
 	cmd.MarkFlagsMutuallyExclusive("round", "secret")
+	cmd.MarkFlagsMutuallyExclusive("round", "accepted", "key")
 	return cmd
 }
 
@@ -152,20 +153,23 @@ func (f *gameFlags) play(cmd *cobra.Command, cards []string, method func(game.So
 		if f.json {
 			json.NewEncoder(out).Encode(r) // Flush reports a failure
 		} else {
-			out.WriteString(r.line())
+			out.Write(r.line())
 		}
 	}
 	return out.Flush()
 }
 
-func (r gameResult) line() string {
-	fields := r.Cards
-	if fields == nil {
-		for _, number := range r.Result {
-			fields = append(fields, strconv.Itoa(number))
+func (r gameResult) line() (line []byte) {
+	for i, number := range r.Result {
+		if r.Cards != nil {
+			line = append(line, r.Cards[i]...)
+		} else {
+			line = strconv.AppendInt(line, int64(number), 10)
 		}
+		line = append(line, '\t')
 	}
-	return strings.Join(fields, "\t") + "\n"
+	line[len(line)-1] = '\n' // no result is empty
+	return line
 }
 
 // source also returns what all its results have in common.
