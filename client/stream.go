@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bufio"
 	"bytes"
 	"context"
 	"crypto/sha256"
@@ -160,8 +159,6 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 	return min(max(count, 1), wanted), nil
 }
 
-var errCutShort = errors.New("its stream ended early")
-
 // listen makes one request, and passes on its events.
 func (s *stream) listen(path string, count int) error {
 	body, err := s.send(s.ctx, http.MethodGet, s.server, path)
@@ -170,25 +167,17 @@ func (s *stream) listen(path string, count int) error {
 	}
 	defer body.Close()
 	answer := io.LimitReader(body, int64(count+1)*maxRound)
-	lines := bufio.NewScanner(answer)
-	lines.Buffer(nil, maxRound)
+	events := newEventReader(answer, s.noteLine)
 	for count > 0 {
 		if count == 1 {
 			s.unaware.Store(false)
 		}
 		s.prepareRound(s.next)
-		if !lines.Scan() {
-			return unavailable(errCutShort)
+		data, err := events.next()
+		if err != nil {
+			return err
 		}
-		if !s.spoke { // a head alone would prove nothing, since some proxies pass it on and hold the rest back
-			s.spoke = true
-			dueIn := follow.Millis(max(0, s.Due(s.next).Sub(s.now())).Milliseconds())
-			s.feed.hear(s, follow.Event{Kind: follow.Spoke, DueIn: dueIn})
-		}
-		data, isRound := bytes.CutPrefix(lines.Bytes(), []byte("data:"))
-		if !isRound && string(data) != ":" {
-			continue
-		}
+		isRound := data != nil
 		count, s.idle, s.fresh = count-1, !isRound, false
 		ctx := purpose{}.attach(s.ctx) // should the seal be missing after all, it cannot come on this connection
 		if count == 0 {
@@ -212,6 +201,14 @@ func (s *stream) listen(path string, count int) error {
 		}
 	}
 	return nil
+}
+
+func (s *stream) noteLine() {
+	if !s.spoke {
+		s.spoke = true
+		dueIn := follow.Millis(max(0, s.Due(s.next).Sub(s.now())).Milliseconds())
+		s.feed.hear(s, follow.Event{Kind: follow.Spoke, DueIn: dueIn})
+	}
 }
 
 // takeIn verifies a round from the stream's server, and leaves it in the feed.

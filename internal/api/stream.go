@@ -35,9 +35,11 @@ func (s *server) getStream(req *request) error {
 	if err != nil {
 		return err
 	}
-	const headers = "Content-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n"
+	// A proxy that compresses would hold each round back until its buffer was full.
+	const headers = "Content-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" +
+		"Cache-Control: no-store, no-transform\r\n"
 	count := req.query.count
-	if req.conn.BeginStream(count > 0, greeting, headers+req.caching(false)) {
+	if req.conn.BeginStream(count > 0, greeting, headers) {
 		(&stream{s, req, next, cmp.Or(count, math.MaxUint64)}).advance()
 	}
 	return nil

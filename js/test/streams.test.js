@@ -715,6 +715,18 @@ test("a watcher behind a proxy that buffers is on time after a few seconds", asy
   atMost((await run(follow(new Client(chain, urls, { fetch }), 12))).slice(5), 30);
 });
 
+test("a watcher behind a proxy that compresses, and so passes only the head on at once, is on time too", async () => {
+  const { fetch: send, urls } = network({ servers: 2 });
+  const fetch = async (address, init) => {
+    const answer = await send(address, init);
+    async function* whole() {
+      yield await answer.text();
+    }
+    return responseOf(whole(), init.signal);
+  };
+  atMost((await run(follow(new Client(chain, urls, { fetch }), 12))).slice(5), 30);
+});
+
 test("a streamed round is held to its seal, and a conflict ends the wait", async (t) => {
   const resigned = (_, from) => ["retry: 1000\n\n", event(from, { proof: { certificate: "00" } })].values();
   const { client, failures } = network({ hostile: resigned });

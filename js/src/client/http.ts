@@ -98,44 +98,73 @@ export async function download(send: typeof fetch, request: Request, limit: numb
 export const HEARTBEAT = "";
 
 /**
- * Returns once the head of a stream has come, with the data of its events, of which there must be `count`. The last
- * is given only when the answer has ended, so the connection is free by then. Only the signal limits the time.
+ * Returns once the first line of a stream has come, with the data of its events, of which there must be `count`. A head
+ * alone proves nothing, since some proxies pass it on and hold the rest back. The last event is given only when the answer
+ * has ended, so the connection is free by then. Only the signal limits the time.
  */
 export async function openStream(send: typeof fetch, request: Request, count: number): Promise<AsyncIterable<string>> {
   const ended = childOf(request.signal);
   const response = await orAbort(open(send, { ...request, signal: ended.signal }), ended.signal).catch(asRefusal);
-  const [reader, decoder] = [response.body?.getReader(), new TextDecoder()];
-  const read = async () => reader && (await orAbort(reader.read(), ended.signal).catch(asRefusal)).value;
-  let text = "";
-
-  /** The lines before the next empty one. */
-  async function paragraph(): Promise<string> {
-    for (;;) {
-      const end = text.indexOf("\n\n");
-      if ((end < 0 ? text.length : end) > MAX_ROUND) throw malformed(`an event is longer than ${MAX_ROUND} bytes`);
-      if (end >= 0) {
-        const lines = text.slice(0, end);
-        text = text.slice(end + 2);
-        return lines;
-      }
-      const piece = await read();
-      if (!piece) throw unavailable("its stream ended early");
-      text += decoder.decode(piece, { stream: true });
-    }
-  }
-
+  const reader = response.body?.getReader();
+  const events = new EventReader(
+    async () => reader && (await orAbort(reader.read(), ended.signal).catch(asRefusal)).value,
+  );
+  await events.begin();
   return (async function* () {
-    await paragraph(); // the line that every stream opens with
     for (let left = count; left > 0; left--) {
-      const lines = await paragraph();
-      const data = lines === ":" ? HEARTBEAT : /^data: (.+)$/m.exec(lines)?.[1];
-      if (data === undefined) throw malformed("an event is neither a round nor a heartbeat");
-      if (left === 1 && (text || (await read()))) throw malformed("its stream has more events than were asked for");
+      const data = await events.next();
+      if (data === undefined) throw unavailable("its stream ended early");
+      if (left === 1 && (await events.next()) !== undefined) {
+        throw malformed("its stream has more events than were asked for");
+      }
       yield data;
     }
     ended.abort();
   })();
 }
+
+/** Reads server-sent events as the HTML standard defines them, since a gateway may rewrite a stream. */
+export class EventReader {
+  readonly #decoder = new TextDecoder();
+  #text = "";
+  #afterCR = false;
+
+  constructor(readonly read: () => Promise<Uint8Array | undefined>) {}
+
+  /** Returns once a line has come, or the stream has ended. */
+  async begin(): Promise<void> {
+    while (!this.#text.includes("\n") && (await this.#fill()));
+  }
+
+  /** The data of the next event, HEARTBEAT for an empty comment, or nothing at the end of the stream. */
+  async next(): Promise<string | undefined> {
+    const data: string[] = [];
+    for (let [size, heartbeat] = [0, false]; ;) {
+      await this.begin();
+      const end = this.#text.indexOf("\n");
+      if (end < 0) return undefined;
+      const line = this.#text.slice(0, end);
+      [this.#text, size] = [this.#text.slice(end + 1), size + end + 1];
+      if (size > MAX_ROUND) throw tooLong();
+      if (line === "" && (data.length > 0 || heartbeat)) return data.join("\n");
+      if (/^: ?$/.test(line)) heartbeat = true;
+      if (/^data(:|$)/.test(line)) data.push(line.replace(/^data:? ?/, ""));
+    }
+  }
+
+  /** A line ends at CR, LF or both. This does not wait to see what follows a CR, since that may be a period away. */
+  async #fill(): Promise<boolean> {
+    if (this.#text.length > MAX_ROUND) throw tooLong();
+    const piece = await this.read();
+    if (!piece) return false;
+    const text = this.#decoder.decode(piece, { stream: true });
+    this.#text += text.slice(this.#afterCR && text[0] === "\n" ? 1 : 0).replace(/\r\n?/g, "\n");
+    if (text) this.#afterCR = text.endsWith("\r");
+    return true;
+  }
+}
+
+const tooLong = () => malformed(`an event is longer than ${MAX_ROUND} bytes`);
 
 async function readAtMost(response: Response, limit: number, onPiece?: (bytes: number) => void): Promise<Uint8Array> {
   const reader = response.body?.getReader();
