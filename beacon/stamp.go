@@ -30,7 +30,7 @@ func (c *Chain) EarliestRound(id DrawID) uint64 { return registry.ID(id).Earlies
 // Lookahead returns how long before its rounds are due a block is made. A plan is registered in
 // a block, so that is also about how long a draw comes after its plan was sent.
 // A motion can change it, which the chain learns only from a lineage with its changes. With package
-// client, call Committees first.
+// client, call the client's Lookahead.
 func (c *Chain) Lookahead() time.Duration {
 	newest := c.spec.Newest()
 	for !newest.Detailed() {

@@ -30,7 +30,7 @@ func ExampleClient_Register() {
 
 	organiser := draw.NewOrganiser() // in earnest, keep its File, and use draw.ParseOrganiser
 	game := draw.Rules{Method: draw.Drums, Drums: []draw.Drum{{Count: 6, Range: draw.Range{Min: 1, Max: 49, Distinct: true}}}}
-	orExit(c.Committees(ctx)) // which tells the chain of any motion that has changed its lookahead
+	orExit(c.Lookahead(ctx)) // which tells the chain of any motion that has changed its lookahead
 	plan := orExit(organiser.Plan(c.Chain(), draw.Terms{Rules: game, Closes: draw.Soonest(c.Chain(), time.Now())}, nil))
 	fmt.Println("Publish this before it closes:", plan.ID())
 

@@ -209,11 +209,31 @@ func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
 		verify: func([]byte) ([]beacon.Committee, error) {
 			committees := c.chain.Committees()
 			if committees[len(committees)-1].Members == nil {
-				return nil, unavailable(errors.New("it lacks the newest changes"))
+				return nil, errLacksChanges
 			}
 			return committees, nil
 		}})
 }
+
+// Lookahead returns [beacon.Chain.Lookahead], once the chain has the changes of all the committees that the client
+// knows. Any server that holds those will do, so unlike [Client.Committees] it works while all are restarting.
+func (c *Client) Lookahead(ctx context.Context) (time.Duration, error) {
+	known := c.chain.Committees()
+	if known[len(known)-1].Members != nil {
+		return c.chain.Lookahead(), nil
+	}
+	return ask(ctx, c, query[time.Duration]{
+		what: "the changes of members", path: fmt.Sprint("/v1/lineage?from=", len(known)), limit: spec.MaxLineageSize,
+		screen: func(ctx context.Context, server string, _ []byte) error { return c.learn(ctx, server, c.chain, true) },
+		verify: func([]byte) (time.Duration, error) {
+			if c.chain.Committees()[len(known)-1].Members == nil {
+				return 0, errLacksChanges
+			}
+			return c.chain.Lookahead(), nil
+		}})
+}
+
+var errLacksChanges = unavailable(errors.New("it lacks the newest changes"))
 
 // errNoTotal is the failure of a server that is catching up, and so may lack the newest handovers.
 var errNoTotal = unavailable(errors.New("it does not know whether its lineage is complete"))

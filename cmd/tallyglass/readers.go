@@ -65,10 +65,8 @@ func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.C
 // which only the lineage with its changes shows.
 func soonest(ctx context.Context, c *client.Client, now time.Time) (time.Time, error) {
 	began := time.Now()
-	if known := c.Chain().Committees(); known[len(known)-1].Members == nil {
-		if _, err := c.Committees(ctx); err != nil {
-			return now, fmt.Errorf("%w; they are needed to choose a closing time", err)
-		}
+	if _, err := c.Lookahead(ctx); err != nil {
+		return now, fmt.Errorf("%w; they are needed to choose a closing time", err)
 	}
 	return draw.Soonest(c.Chain(), now.Add(time.Since(began))), nil
 }

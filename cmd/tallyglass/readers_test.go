@@ -4,6 +4,7 @@ import (
 	"errors"
 	"net/http"
 	"net/http/httptest"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -41,13 +42,22 @@ func TestAWaitForOneRoundAsksEveryMirrorForItsLineage(t *testing.T) {
 	apitest.Eventually(t, "every mirror is asked", func() bool { return int(asked.Load()) == len(urls) })
 }
 
-func TestTheSoonestClosingTimeFollowsAChangedLookahead(t *testing.T) {
+func TestTheSoonestClosingTimeFollowsAChangedLookahead(t *testing.T) { findSoonest(t, 1) }
+
+// A mirror that has just restarted names no total until the next block, and in a rolling restart none does.
+func TestTheSoonestClosingTimeIsFoundWhileEveryMirrorRestarts(t *testing.T) {
+	findSoonest(t, spec.UnknownTotal)
+}
+
+func findSoonest(t *testing.T, total uint64) {
 	network := chaintest.New(5, 4, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 2})
 	motion := network.Move(nil, nil)
 	motion.LookaheadMS = 800_000
 	network.Change(2, spec.Changes{Motion: network.Approve(motion)})
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		w.Write(network.LineageJSON(1, r.FormValue("changes") != ""))
+		page := network.LineagePage(chaintest.Must(strconv.ParseUint(r.FormValue("from"), 10, 64)), r.FormValue("changes") != "")
+		page.Total = total
+		w.Write(page.JSON())
 	}))
 	defer server.Close()
 	chain := chaintest.Must(beacon.ParseInfo(network.Info()))

@@ -403,6 +403,13 @@ describe("a client", () => {
     assert.equal((await network(behind, { lineage: handovers }).client(0).committees()).length, 4);
   });
 
+  test("learns the lookahead while every server is restarting, and so names no total", async () => {
+    const answer = (query) => answerOfLineage(handovers, query, 1).replace(/,"total":\d+/, "");
+    const client = await network({ answer }, { answer }).connect();
+    assert.equal(await client.lookahead(), client.chain.info.genesis.lookahead_ms);
+    assert.ok(client.chain.committees.every(({ members }) => members));
+  });
+
   // The first server's lineage never reaches the given committee, so the client keeps none of it.
   test("waits for a server that goes on teaching, though a lineage that it has refused was longer", async () => {
     const net = network({ lineage: handovers.slice(0, 2) }, { lineage: handovers, before: taking(600) });

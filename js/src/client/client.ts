@@ -1,4 +1,4 @@
-import { Chain, type Committee } from "../beacon/chain.js";
+import { Chain, type Committee, lookaheadOf } from "../beacon/chain.js";
 import { trustedHash } from "../beacon/genesis.js";
 import type { Round } from "../beacon/round.js";
 import type { Seal } from "../beacon/seal.js";
@@ -372,6 +372,19 @@ export class Client {
       verify: () => this.chain.committees.filter(({ members }) => members),
     };
     return this.#ask(query, signal);
+  }
+
+  /**
+   * How many milliseconds before its rounds a block is made. A motion can change that, so call this before you make a
+   * plan. It fetches the known committees' changes from any server, and so works while all of them are restarting.
+   */
+  async lookahead({ signal }: CallOptions = {}): Promise<number> {
+    const { committees, rosters } = this.chain.lineage;
+    const screen = (_: Uint8Array, get: Get) => this.#learnMembers(this.chain.lastRound, get);
+    const query = { what: "the changes of members", path: `/v1/lineage?from=${committees.length}`, screen };
+    if (rosters.length < committees.length)
+      await this.#ask({ ...query, limit: MAX_DOCUMENT, verify: () => {} }, signal);
+    return lookaheadOf(this.chain.info, this.chain.committees);
   }
 
   /**

@@ -24,7 +24,7 @@ export interface Schedule {
 /**
  * Blocks are made one lookahead before their rounds, so a draw that closes then can go into the block that is being
  * made now. The clock is the organiser's own, since a mirror that chose the time would choose the ID.
- * A motion can change the lookahead, which a client's chain learns from `committees`.
+ * A motion can change the lookahead, which a client's chain learns from `lookahead`.
  */
 export function soonestClosing(chain: Chain, now = Date.now()): Date {
   const withinLookahead = Math.floor((now + lookaheadOf(chain.info, chain.committees)) / MINUTE);

@@ -119,7 +119,7 @@ function committeeTeller(client: Client): () => void {
     if (named === committees.length || asking || Date.now() - askedAt < ASK_FOR_CHANGES_EVERY) return;
     asking = true;
     client
-      .committees()
+      .lookahead()
       .catch(() => (askedAt = Date.now()))
       .finally(() => {
         asking = false;
