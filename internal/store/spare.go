@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"errors"
 	"io/fs"
 	"os"
@@ -28,21 +29,21 @@ func (l *layout) places(number uint64) (places []string) {
 	return places
 }
 
-// openToWrite opens the first of a file's places that is not damaged.
+// openToWrite opens the first of a file's places that is not damaged. If none opens, its server waits.
 func openToWrite(d disk, places []string) (f file, err error) {
 	for _, path := range places {
 		f, err = d.Open(path, os.O_RDWR)
 		if errors.Is(err, fs.ErrNotExist) {
 			f, err = create(d, path)
 			if err == nil || opens(d, filepath.Dir(path)) {
-				break // once the folder is there, a failure may be that of a sync, which must stop the store
+				return f, err // once the folder is there, a failure may be that of a sync, which must stop the store
 			}
 		}
 		if !durable.IsDamage(err) {
-			break
+			return f, err
 		}
 	}
-	return f, err
+	return nil, cmp.Or(durable.Judge(places[0], err), err)
 }
 
 func opens(d disk, path string) bool {

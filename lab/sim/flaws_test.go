@@ -21,6 +21,7 @@ var flawsFlag = flag.Bool("flaws", false, "build the product with each flaw in t
 // into the product, and names the failures that must follow. Without -flaws, this only
 // checks that they still fit the code. Those named handover-* are sought in the schedules
 // of TestHandovers, old-* in those of TestOldDisks, intent-* in those of TestIntents,
+// unreadable-* in those of TestReadErrors,
 // link-* in those of TestBrokenLinks, copy-* in those of TestCopies, and shunned-* with a slow dealer.
 func TestFlawsAreFound(t *testing.T) {
 	for _, path := range chaintest.Must(filepath.Glob("testdata/*.txtar")) {
@@ -34,6 +35,7 @@ func TestFlawsAreFound(t *testing.T) {
 			prefix, _, _ := strings.Cut(filepath.Base(path), "-")
 			family := map[string]uint64{
 				"handover": Changing, "old": OldDisks, "intent": Intents, "shunned": SlowDealing, "link": BrokenLinks, "copy": Copies,
+				"unreadable": ReadErrors,
 			}[prefix]
 			if *flawsFlag {
 				search(t, build(t, overlay), family, strings.Fields(kinds))

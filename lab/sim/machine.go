@@ -60,6 +60,8 @@ type machine struct {
 	deafTo   []deafness
 	drift    time.Duration
 	skew     atomic.Int64
+
+	unreadable []string // the files that fail at its next start
 }
 
 // A keySet is one generation of a machine's node keys.
@@ -254,9 +256,7 @@ func (s *simulation) start(m *machine) {
 	if m.hasKeys(m.keys[0]) {
 		cfg.Keys = m.keys[0].Private
 	}
-	var err error
-	s.unlocked(func() { p.services, err = member.OpenServices(cfg, transport{s, p}) })
-	if err != nil {
+	if err := s.open(p, cfg); err != nil {
 		s.fail(exit, "%v did not start: %v", m, err)
 		panic(ended{})
 	}

@@ -63,6 +63,7 @@ const (
 	slowReturn  = "slow-return"
 	badAdvice   = "bad-advice" // status asks for more resumes than are needed, and each is a risk
 	exit        = "exit"
+	unreadable  = "unreadable" // a file that could not be read is replaced, or taken for absent
 
 	forgottenVote = "forgotten-vote" // a member votes at a height where it voted under a record that it has lost
 	blocked       = "blocked"        // an honest request does not come into force
@@ -209,6 +210,8 @@ func (s *simulation) runScript() {
 		s.midVoteCopyFaults()
 	case brokenLinks:
 		s.brokenLinksFaults()
+	case readErrors:
+		s.readErrorFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

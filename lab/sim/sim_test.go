@@ -57,6 +57,9 @@ func TestBrokenLinks(t *testing.T) { runSchedules(t, BrokenLinks, "1-4") }
 // TestCopies gives them schedules in which a member goes back to copies from the midst of its vote.
 func TestCopies(t *testing.T) { runSchedules(t, Copies, "1-6") }
 
+// TestReadErrors gives them schedules in which members start while some of their files cannot be read.
+func TestReadErrors(t *testing.T) { runSchedules(t, ReadErrors, "1-8") }
+
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 
 // Its dealings are in no block but those that it makes itself, so it must go by its token on a roll.

@@ -19,6 +19,7 @@ import (
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -55,7 +56,9 @@ func (f *findings) genesis(files Files) *spec.Chain {
 		f.add("genesis", Fail, "%v", err)
 		return nil
 	}
-	if err := keyfolder.LoadLineage(files.Keys, chain); err != nil {
+	if err := keyfolder.LoadLineage(files.Keys, chain); durable.IsUnreadable(err) {
+		f.add("lineage", Fail, "%v", err) // the member would wait for it
+	} else if err != nil {
 		f.add("lineage", Warn, "%v", err)
 	}
 	newest := chain.Newest()
