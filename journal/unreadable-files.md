@@ -45,4 +45,9 @@ A disk that silently drops a write of one twin, and fails reads of the other, is
 
 - `TestNoFileThatCannotBeReadIsReplacedOrTakenForAbsent` walks a real member's folders, and fails each file, folder and set of copies, beside its own data and beside an old folder.
 - `TestNoReadErrorCostsTheTipOrTheLineageEvenBesideAnOldFolder` does so on the store's simulated disk, with either folder old, and compares the bytes.
+- The mirror has the same walk, with no upstream to help it.
+- `TestReadErrors` in `lab/sim` fails the same files on many members as they start. Two planted flaws show that it can fail. At first it only looked for a halt, and
+  missed the flaw in the tip in 40 schedules, since a later restart cured it. It now compares what a member holds before and after each start.
+  Its errors pass as soon as the start has ended, so errors in mid-run are left to the unit tests and to `tallylab chaos`.
+- The three runs of the table now go on by themselves, as do their controls.
 - Tests that expected a member to start without an unreadable record, tip or `FORMAT` held the old rule in place, and were replaced.

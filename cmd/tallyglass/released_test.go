@@ -35,6 +35,9 @@ type release struct {
 
 // What users stored must open in every later release. So if this fails, mend the product, and never the archive.
 func TestWhatAReleaseStoredOpensWholeAndGoesOn(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs whole members")
+	}
 	t.Parallel()
 	archives := chaintest.Must(filepath.Glob("testdata/released/*.tar.gz"))
 	if len(archives) == 0 {
