@@ -201,10 +201,10 @@ func (h *HiddenList) fillInNames(numbered, stated Result) error {
 				return fmt.Errorf("entry %d was drawn, and is not shown to be %.100q; "+
 					"either the receipt or the hidden list has been changed", position+1, name)
 			}
-			if earlier, seen := positions[skeleton(name)]; seen && earlier != position {
+			if earlier, seen := positions[Skeleton(name)]; seen && earlier != position {
 				return fmt.Errorf("%q is on the list more than once", name)
 			}
-			drawn[i], positions[skeleton(name)] = name, position
+			drawn[i], positions[Skeleton(name)] = name, position
 		}
 	}
 	return nil

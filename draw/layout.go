@@ -2,8 +2,6 @@ package draw
 
 import (
 	"bufio"
-	"bytes"
-	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -69,57 +67,6 @@ func (l Layout) chosenTitles() []string {
 func (l Layout) equal(other Layout) bool {
 	return l.Format == other.Format && l.Encoding == other.Encoding && l.Separator == other.Separator &&
 		slices.Equal(l.NameColumns, other.NameColumns) && l.WeightColumn == other.WeightColumn
-}
-
-// GuessLayout finds a file's encoding and, in a table, its separator. It is for
-// an organiser, who should then read [List.Description].
-func GuessLayout(r io.Reader, format Format) (Layout, error) {
-	layout := Layout{Format: format}
-	lines := bufio.NewScanner(r)
-	lines.Buffer(nil, 2*maxLine)
-	var hasUTF8, hasOther, hasHeader bool
-	for first := true; !(hasUTF8 && hasHeader) && lines.Scan(); first = false {
-		line := lines.Bytes()
-		if first {
-			line, hasUTF8 = bytes.CutPrefix(line, []byte(byteOrderMark))
-		}
-		if !hasHeader && len(trim(line)) > 0 {
-			hasHeader = true
-			if format == CSV {
-				layout.Separator = guessSeparator(line)
-			}
-		}
-		if !utf8.Valid(line) {
-			hasOther = true
-		} else if utf8.RuneCount(line) < len(line) {
-			hasUTF8 = true
-		}
-	}
-	// Beside a line of real UTF-8, one that is not is damage, and ReadList names it.
-	if hasOther && !hasUTF8 {
-		layout.Encoding = Windows1252
-	}
-	if errors.Is(lines.Err(), bufio.ErrTooLong) { // ReadList names that line too
-		return layout, nil
-	}
-	return layout, lines.Err()
-}
-
-// guessSeparator takes the commonest outside quotes. A comma loses a tie, since it may be part of a title.
-func guessSeparator(header []byte) string {
-	var counts [256]int
-	quoted := false
-	for _, c := range header {
-		quoted = quoted != (c == '"')
-		if !quoted {
-			counts[c]++
-		}
-	}
-	best := slices.MaxFunc([]byte("\t;,|"), func(a, b byte) int { return cmp.Compare(counts[a], counts[b]) })
-	if best == ',' || counts[best] == 0 {
-		return ""
-	}
-	return string(best)
 }
 
 const byteOrderMark = "\ufeff"

@@ -88,6 +88,9 @@ func ReadList(r io.Reader, layout Layout) (*List, error) {
 	return b.List, nil
 }
 
+// Summary returns what a plan holds of the list.
+func (l *List) Summary() Summary { return l.summary }
+
 // Len returns the number of entrants.
 func (l *List) Len() int { return int(l.summary.Count) }
 
@@ -131,7 +134,7 @@ func (l *List) findRepeat() error {
 		slot := hash & mask
 		for ; table[slot] != 0; slot = (slot + 1) & mask {
 			other := int(uint32(table[slot])) - 1
-			if table[slot]>>32 == hash>>32 && skeleton(l.Name(other)) == skeleton(l.Name(position)) {
+			if table[slot]>>32 == hash>>32 && Skeleton(l.Name(other)) == Skeleton(l.Name(position)) {
 				return &LineError{l.line(position), repeated(l.Name(position), l.Name(other), l.line(other))}
 			}
 		}

@@ -37,7 +37,7 @@ func (c *Claim) Outcome(randomness beacon.Hash, most int) (o Outcome) {
 		}
 	case c.Weight != c.Count:
 	case r.Method == Winners:
-		o.Positions = below.pickInOrder(take(r.Count+r.Alternates), c.Count)
+		o.Positions = below.pickInOrder(take(min(r.Count+r.Alternates, c.Count)), c.Count)
 	case r.Replacement:
 		for range take(r.Count) {
 			o.Positions = append(o.Positions, below(c.Count))

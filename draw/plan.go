@@ -291,6 +291,11 @@ func (p *Plan) checkFields() error {
 
 func (p *Plan) checkEntrants() error {
 	n, weight := p.Entrants.Count, p.Entrants.Weight
+	// An ID may be announced before any ticket is sold, so its raffle draws as many as there are.
+	most := n
+	if p.Registration != nil && p.Method == Winners {
+		most = MaxEntrants
+	}
 	switch {
 	case n < 1 || n > MaxEntrants || weight < n || weight > maxNumber:
 		return errors.New("the count or weight of its entrants is impossible")
@@ -298,9 +303,9 @@ func (p *Plan) checkEntrants() error {
 		return errWeighted
 	case p.Replacement && p.Count > maxRepeating:
 		return errTooLong
-	case !p.Replacement && p.Count > n:
+	case !p.Replacement && p.Count > most:
 		return fmt.Errorf("%w: %d cannot be drawn from %d entrants", errTooFew, p.Count, n)
-	case p.Method == Winners && p.Alternates > n-p.Count:
+	case p.Method == Winners && p.Alternates > most-p.Count:
 		return fmt.Errorf("%w: %d winners and %d alternates cannot be drawn from %d entrants",
 			errTooFew, p.Count, p.Alternates, n)
 	case p.Method == Bracket && (n < 2 || p.Seeds > n-2):

@@ -56,7 +56,7 @@ var theRegistry = sync.OnceValue(func() *registryFixture {
 	f.unused = f.plan("unused", sixOf49, 0, nil)
 	f.overtaken = f.plan("overtaken", raffle, 0, textList(raffleNames))
 	f.senseless = *f.overtaken.claim()
-	f.senseless.Count, f.senseless.Weight = 2, 2
+	f.senseless.Count, f.senseless.Weight = 2, 1
 
 	net.Register(first, append(f.strangers(2), f.sign(f.raffle.claim()), f.sign(f.waiting.claim()))...)
 	net.Register(first+2, append(f.strangers(5), f.sign(f.lotto.claim()), f.sign(&f.senseless))...)
@@ -168,6 +168,8 @@ func (f *registryFixture) addPlans() {
 	table := must(ReadList(strings.NewReader("first;last;lots\nAnn;Lee;3\nBo;Wu;1\n"),
 		Layout{CSV, Windows1252, ";", []string{"first", "last"}, "lots"}))
 	winners := string(add("winners", Rules{Title: "Frühling", Method: Winners, Count: 2, Alternates: 3}, five).JSON())
+	add("too few entrants for the alternates", Rules{Method: Winners, Count: 4, Alternates: 2}, five)
+	add("too few entrants for the winners", Rules{Method: Winners, Count: 7, Alternates: 2}, five)
 	add("winners by weight, from a table", Rules{Method: Winners, Count: 1}, table)
 	add("a sample with extensions", Rules{Method: Sample, Count: 3, Extensions: []uint64{1, 2}}, five)
 	add("a sample with replacement", Rules{Method: Sample, Count: 7, Replacement: true, Extensions: []uint64{300}}, five)
@@ -228,7 +230,8 @@ func (f *registryFixture) addSenselessClaims() {
 	add("numbers that run past the end", 0, 0, append([]byte{6, 11}, bytes.Repeat([]byte{1, 0, 0, 0}, 11)...)...)
 	add("a flag of 2", 0, 0, 5, 1, 2, 12, 2)
 	add("no winners", 5, 5, 1, 0, 1)
-	add("more winners than entrants", 5, 5, 1, 4, 2)
+	add("more winners and alternates than any list has", 5, 5, 1, 0x80, 0xc2, 0xd7, 0x2f, 1)
+	add("a sample of more than there are", 5, 5, 2, 6, 0, 0)
 	add("alternates that wrap round", 5, 5, append([]byte{1, 1}, append(bytes.Repeat([]byte{0xff}, 9), 1)...)...)
 	add("winners with no list", 0, 0, 1, 1, 0)
 	add("less weight than entrants", 5, 4, 1, 1, 0)

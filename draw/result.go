@@ -42,8 +42,9 @@ func (m *Match) UnmarshalJSON(data []byte) error {
 func (p *Plan) result(below chooser, l *List, extra uint64) (r Result) {
 	switch p.Method {
 	case Winners:
-		drawn := below.pickWeighted(p.Count+p.Alternates, l, false)
-		r.Winners, r.Alternates = l.names(drawn[:p.Count]), l.names(drawn[p.Count:])
+		drawn := below.pickWeighted(min(p.Count+p.Alternates, p.Entrants.Count), l, false)
+		winners := min(p.Count, p.Entrants.Count)
+		r.Winners, r.Alternates = l.names(drawn[:winners]), l.names(drawn[winners:])
 	case Sample:
 		if p.Replacement || p.Entrants.Weight > p.Entrants.Count {
 			r.Sample = l.names(below.pickWeighted(p.Count+extra, l, p.Replacement))

@@ -70,15 +70,28 @@ var printableRunes = sync.OnceValue(func() []uint64 {
 	return set
 })
 
+// isJoiner finds the joiners and selectors, which are part of the spelling of many words and of emoji.
+// None may follow ASCII or a space, and a skeleton has none.
+func isJoiner(r rune) bool {
+	return r == 0x200C || r == 0x200D || (0x180B <= r && r <= 0x180F) || (0xFE00 <= r && r <= 0xFE0F) ||
+		(0xE0100 <= r && r <= 0xE01EF)
+}
+
+// CheckText fails unless text is printable, as every name and title must be. Its error reads on from "the name".
+func CheckText(text string) error { return printable([]byte(text)) }
+
 // printable refuses text that hides something from its reader, that could
 // garble a terminal, or that was decoded wrongly.
 func printable(text []byte) error {
 	if len(text) > maxName {
 		return fmt.Errorf("is longer than %d bytes", maxName)
 	}
+	mayJoin := false
 	for _, r := range string(text) {
 		switch {
 		case ' ' <= r && r <= '~', printableRunes()[r/64]>>(r%64)&1 == 1:
+			mayJoin = r > 0xA0 && r != 0x3000
+		case mayJoin && isJoiner(r):
 		case r == utf8.RuneError:
 			return errors.New("is not in UTF-8")
 		case unicode.Is(assigned, r):
@@ -90,12 +103,15 @@ func printable(text []byte) error {
 	return nil
 }
 
-// skeleton returns what printable text looks like. Two names with the same
+// Skeleton returns what printable text looks like. Two names with the same
 // skeleton are one name.
-func skeleton(text string) string { return string(skeletonIn(nil, text)) }
+func Skeleton(text string) string { return string(skeletonIn(nil, text)) }
 
-// skeletonIn is skeleton for loops that cannot afford to allocate. It overwrites buffer.
+// skeletonIn is Skeleton for loops that cannot afford to allocate. It overwrites buffer.
 func skeletonIn(buffer []byte, text string) []byte {
+	if strings.ContainsFunc(text, isJoiner) {
+		text = strings.Join(strings.FieldsFunc(text, isJoiner), "")
+	}
 	decomposed := decompose(buffer[:0], text)
 	look := decomposed[:0] // it never gets ahead of what has been read
 	for len(decomposed) > 0 {
@@ -133,7 +149,7 @@ func decompose(buffer []byte, text string) []byte {
 
 // columnTitle returns the form in which a column's title is compared.
 func columnTitle(text string) string {
-	lower := []byte(skeleton(text))
+	lower := []byte(Skeleton(text))
 	for i, b := range lower {
 		if 'A' <= b && b <= 'Z' {
 			lower[i] += 'a' - 'A'

@@ -24,7 +24,7 @@ func (v *vectors) addCharacters() {
 			first = r + 1
 			continue
 		}
-		skeletons = appendString(skeletons, skeleton("x\u0301"+string(r)+"\u0323"))
+		skeletons = appendString(skeletons, Skeleton("x\u0301"+string(r)+"\u0323"))
 		if !isPrintable(r + 1) {
 			ranges = append(ranges, fmt.Sprintf("%x-%x", first, r))
 		}
@@ -45,6 +45,11 @@ func (v *vectors) addDeceptiveNames() {
 	} {
 		v.addList(c.what+" in a name", Text, "Ann\nB"+c.character+"o\n", 2)
 	}
+	v.addList("a joiner after a space", Text, "Ann\n\u0639\u00a0\u200c\u0631\n", 2)
+	v.addList("two names that differ in a joiner", Text, "\u0644\u06cc\u200c\u0631\n\u0644\u06cc\u0631\n", 2)
+	v.addList("joiners and selectors where a script needs them", Text,
+		"\u0644\u06cc\u200c\u0631\nDi \u2764\ufe0f\u200d\U0001f525\n\u845b\U000e0100\n", 0,
+		entrant{"\u0644\u06cc\u200c\u0631", 1}, entrant{"Di \u2764\ufe0f\u200d\U0001f525", 1}, entrant{"\u845b\U000e0100", 1})
 	v.addList("a name of spaces", Text, "Ann\n\u00a0 \u3000\n", 2)
 	accents := strings.Repeat("\u0301", 40)
 	for _, pair := range [][3]string{
@@ -96,10 +101,10 @@ func TestNoInvisibleCharacterIsPrintable(t *testing.T) {
 		if unicode.In(r, unicode.C, unicode.Z, unicode.Other_Default_Ignorable_Code_Point, unicode.Variation_Selector) {
 			t.Errorf("%U is printable", r)
 		}
-		if look := skeleton(string(r)); look == "" || printable([]byte(look)) != nil {
+		if look := Skeleton(string(r)); look == "" || printable([]byte(look)) != nil {
 			t.Errorf("%U looks like %+q", r, look)
 		}
-		if skeleton(string(r)) != skeleton(norm.NFKC.String(string(r))) {
+		if Skeleton(string(r)) != Skeleton(norm.NFKC.String(string(r))) {
 			t.Errorf("%U and its normal form have different skeletons", r)
 		}
 	}
@@ -115,7 +120,7 @@ func TestEquivalentTextsHaveOneSkeleton(t *testing.T) {
 			runes[i] = alphabet[random.IntN(len(alphabet))]
 		}
 		for _, form := range []norm.Form{norm.NFC, norm.NFD, norm.NFKC, norm.NFKD} {
-			if text := string(runes); skeleton(text) != skeleton(form.String(text)) {
+			if text := string(runes); Skeleton(text) != Skeleton(form.String(text)) {
 				t.Fatalf("%+q and %+q differ", text, form.String(text))
 			}
 		}

@@ -151,9 +151,6 @@ func TestVectorsAreCurrent(t *testing.T) {
 
 func TestListVectors(t *testing.T) {
 	for _, v := range loadVectors(t).Lists {
-		if guessed := must(GuessLayout(v.open(), v.Format)); v.Guessed != nil && !guessed.equal(*v.Guessed) {
-			t.Errorf("%s: guessed %+v", v.Name, guessed)
-		}
 		l, err := v.read(v.Layout)
 		if v.ErrorLine != 0 {
 			if at, ok := errors.AsType[*LineError](err); !ok || at.Line != v.ErrorLine {

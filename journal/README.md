@@ -85,6 +85,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [What a draw binds, and how it chooses](draw-design.md)
 - [Rigged draws that looked fair](rigged-draws.md) (version 2)
 - [Real lists, real games and private lists](real-lists.md)
+- [Importing a list is a step of its own](importing-lists.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
 - [A whole draw on the page](draws-on-the-page.md) (version 2, partly replaced)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"os"
-	"runtime/debug"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -27,6 +26,7 @@ func drawCommand() *cobra.Command {
   2. "run" waits for the draw's round, draws, and writes a receipt.
   3. "verify" lets anybody repeat the draw from the receipt and the ID, offline.
 
+"import" shows how a workbook or table is read, and prints its plain list.
 "id" prints the ID before there is a list, for tickets. "find" looks an ID up, and
 shows the result even if no receipt is published.
 
@@ -37,42 +37,10 @@ Or "hide" makes one file for all, with which "check" and "verify" need no list.`
 			return errors.New(`name a step: commit, run or verify; see "tallyglass draw --help"`)
 		},
 	}
+	cmd.AddCommand(drawImportCommand())
 	cmd.AddCommand(drawIDCommand(), drawCommitCommand(), drawRunCommand(), drawVerifyCommand(), drawFindCommand())
 	cmd.AddCommand(drawProveCommand(), drawHideCommand(), drawCheckCommand(), drawStreamCommand(), drawKeyCommand())
 	return cmd
-}
-
-// addListFlags has the list named by either of the two words for it.
-func addListFlags(cmd *cobra.Command, path *string) {
-	cmd.Flags().StringVar(path, "entrants", "", "the `FILE` of entrants")
-	cmd.Flags().StringVar(path, "bets", "", "or, for a draw of numbers, the `FILE` with a ticket and its bet on each line")
-	cmd.MarkFlagsMutuallyExclusive("entrants", "bets")
-}
-
-func readEntrants(path string, layout draw.Layout) (*draw.List, error) {
-	if path == "" {
-		return nil, nil // package draw says so if the plan cannot do without it
-	}
-	f, err := os.Open(path)
-	if err != nil {
-		return nil, err
-	}
-	defer f.Close()
-	return readList(f, path, layout)
-}
-
-func readList(f io.Reader, path string, layout draw.Layout) (*draw.List, error) {
-	list, err := draw.ReadList(f, layout)
-	debug.FreeOSMemory() // so that a huge result does not come on top of what reading needed
-	return list, inFile(path, err)
-}
-
-// inFile names the file that a line number belongs to.
-func inFile(path string, err error) error {
-	if errors.As(err, new(*draw.LineError)) {
-		return fmt.Errorf("%s, %w", path, err)
-	}
-	return err
 }
 
 var errNoList = errors.New("name the list of entrants with --entrants")
@@ -81,7 +49,8 @@ var errNoEntrants = errors.New("this plan binds no list, so that file is no part
 	"leave out --entrants and --bets")
 
 // readPlan returns a plan, and the list that it binds, if any.
-func readPlan(path, entrants string) (*draw.Plan, *draw.List, error) {
+func readPlan(path string, from *listFlags, stderr io.Writer) (*draw.Plan, *draw.List, error) {
+	entrants := from.path
 	data, err := readDocument(path)
 	if err != nil {
 		return nil, nil, err
@@ -95,9 +64,11 @@ func readPlan(path, entrants string) (*draw.Plan, *draw.List, error) {
 	case plan.Entrants == nil:
 		return plan, nil, nil
 	}
-	list, err := readEntrants(entrants, plan.Entrants.Layout)
+	list, reading, err := from.bound(plan, plan.Entrants.Layout)
 	if err != nil {
 		return nil, nil, err
+	} else if reading != nil {
+		describeReading(stderr, reading)
 	}
 	if err := plan.CheckList(list); errors.Is(err, draw.ErrNeedList) {
 		return nil, nil, errNoList
@@ -171,6 +142,9 @@ func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {
 		fmt.Fprintf(w, "entrants  %d, with equal chances\n", count)
 	default:
 		fmt.Fprintf(w, "entrants  %d, with %d tickets in all\n", count, weight)
+	}
+	if r.Method == draw.Winners && r.Count+r.Alternates > count {
+		fmt.Fprintln(w, "note      there are fewer entrants than places, so all are drawn, and the last places stay empty")
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,6 +28,7 @@ type commitFlags struct {
 	servers
 	given        func(flag string) bool
 	list         listFlags
+	plain        []byte // the plain list, if the organiser's file is not one
 	rules        draw.Rules
 	drums        []string
 	span         draw.Range
@@ -55,15 +57,12 @@ If the command is interrupted, run it again: it goes on with the same plan.
 With --unregistered, the draw can come within seconds, and the plan's hash is printed.
 Publish it before the round where you cannot change it, and publish no other.
 
-A text FILE has a name on each line. A .csv FILE starts with a header that has a
-"name" column, and perhaps a "weight" column: each entrant's number of tickets.
-Choose other columns with --name-column and --weight-column. The separator and the
-encoding are guessed and shown, and the plan records them for whoever checks it.
-No name may hold an invisible character, or look the same as another.
+FILE is an .xlsx workbook, a CSV file, or a name on each line. It is imported first,
+as by "draw import". Unless it is a plain list already, the plan binds the plain list
+that it gives, which is written beside the plan. The later steps take either file.
 
-On a terminal, commit shows how it read the list, and asks before it registers it.
-With no terminal it asks nothing, but refuses a list that it may have misread, such
-as one that ends in a "Total". Look at that with --dry-run, and accept it with --yes.`,
+On a terminal, commit asks about every row in doubt, and shows the list before it
+registers it. With none, it refuses a list in doubt, and names the flags that answer.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.commit(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
@@ -76,7 +75,7 @@ as one that ends in a "Total". Look at that with --dry-run, and accept it with -
 	// Taking the list as it was read lets a script use one that only looks misread, a gain that has no figure. It is off
 	// because a misreading is final once the plan is registered. Turn it on after --dry-run has shown the reading. See
 	// journal/bugs/W3-list-sent-unseen.md.
-	flags.BoolVar(&f.yes, "yes", false, "take the list as it was read, and ask nothing")
+	flags.BoolVar(&f.yes, "yes", false, "ask nothing, and keep even the rows that look like sums or titles")
 	// An unregistered draw takes seconds, where a registered one takes about two minutes and then ten. It is off because
 	// nothing then proves that the plan came before its round. Turn it on if every checker gets the plan's hash
 	// beforehand. See journal/registering-in-blocks.md.
@@ -172,14 +171,28 @@ func (f *commitFlags) commitUnregistered(
 	if err := f.write(plan); err != nil {
 		return err
 	}
-	describeNewPlan(stderr, plan, list)
+	f.describeNewPlan(stderr, plan, list)
 	fmt.Fprintf(stderr, "\nWrote %s. Publish this hash within %v, where you cannot change it, and publish no other:\n",
 		f.out, c.Due(round).Sub(now).Truncate(time.Second))
 	_, err = fmt.Fprintln(stdout, plan.Hash())
 	return err
 }
 
+// plainPath is where the plain list goes.
+func (f *commitFlags) plainPath(plan *draw.Plan) string {
+	if plan.Entrants.Format == draw.Text {
+		return strings.TrimSuffix(f.out, ".json") + ".list.txt"
+	}
+	return strings.TrimSuffix(f.out, ".json") + ".list.csv"
+}
+
+// write saves the plain list first, so that no plan is without it.
 func (f *commitFlags) write(plan *draw.Plan) error {
+	if _, err := os.Lstat(f.out); err != nil && f.plain != nil {
+		if err := saveList(f.plainPath(plan), f.plain); err != nil {
+			return err
+		}
+	}
 	err := durable.CreateWhole(f.out, plan.JSON(), 0o644)
 	if errors.Is(err, fs.ErrExist) {
 		return fmt.Errorf("%s exists, and may be another plan that you have published; choose another --out", f.out)
@@ -187,12 +200,14 @@ func (f *commitFlags) write(plan *draw.Plan) error {
 	return err
 }
 
-func describeNewPlan(w io.Writer, plan *draw.Plan, list *draw.List) {
+func (f *commitFlags) describeNewPlan(w io.Writer, plan *draw.Plan, list *draw.List) {
 	describePlan(w, plan)
-	if list != nil {
-		describeEnds(w, list)
+	if f.plain != nil {
+		fmt.Fprintf(w, "binds     the plain list %s; keep it, and publish it unless it is private\n", f.plainPath(plan))
+	} else if list != nil {
+		fmt.Fprintf(w, "binds     %s as it is, since it is a plain list already\n", f.list.path)
+		describeList(w, plan, list)
 	}
-	describeList(w, plan, list)
 }
 
 // oneOf returns the only one of these flags that was given.
@@ -233,14 +248,16 @@ func (f *commitFlags) chooseMethod() error {
 	} else if f.given("min") || f.given("max") || f.given("distinct") {
 		return errors.New("--min, --max and --distinct go only with --integers")
 	}
-	layout := slices.IndexFunc(layoutFlags, f.given)
+	layout := slices.IndexFunc(answerFlags, f.given)
 	switch numbers := drawsNumbers(f.rules.Method); {
 	case numbers && f.given("entrants"):
 		return errors.New("a draw of numbers has no entrants; leave out --entrants, or bind the tickets with --bets")
 	case !numbers && f.given("bets"):
 		return errors.New("--bets goes only with --drum or --integers; name a list of entrants with --entrants")
+	case numbers && slices.ContainsFunc(tableFlags, f.given):
+		return fmt.Errorf("a bet is a whole row, so --%s do not go with a draw of numbers", strings.Join(tableFlags, ", --"))
 	case numbers && layout >= 0 && !f.given("bets"):
-		return fmt.Errorf("--%s goes only with --entrants", layoutFlags[layout])
+		return fmt.Errorf("--%s goes only with --entrants", answerFlags[layout])
 	}
 	return nil
 }

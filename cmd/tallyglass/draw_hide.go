@@ -9,7 +9,8 @@ import (
 )
 
 func drawHideCommand() *cobra.Command {
-	var entrants, receipt string
+	var from listFlags
+	var receipt string
 	cmd := &cobra.Command{
 		Use:   "hide --entrants FILE plan.json",
 		Short: "Print one file of proofs for a private list, with a hash in place of each name",
@@ -22,14 +23,16 @@ send each entrant a proof from "prove".`,
 		Args:   oneFile("plan"),
 		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			plan, list, err := readPlan(args[0], entrants)
+			plan, list, err := readPlan(args[0], &from, cmd.ErrOrStderr())
 			if err != nil {
 				return err
 			}
 			hide, note := plan.Hide, "Whoever guesses a name can look it up in this file; --only-drawn prevents that."
 			if cmd.Flags().Changed("only-drawn") {
 				trust := draw.Trust{Chain: plan.Chain, Plan: plan.Hash()}
-				r, err := readReceipt(receipt, trust, func(draw.Layout) (*draw.List, error) { return list, nil })
+				r, err := readReceipt(receipt, trust, func(*draw.Plan, draw.Layout) (*draw.List, error) {
+					return list, nil
+				})
 				if err != nil {
 					return verdict(fmt.Errorf("--only-drawn %s: %w", receipt, err))
 				}
@@ -44,7 +47,8 @@ send each entrant a proof from "prove".`,
 			return err
 		},
 	}
-	cmd.Flags().StringVar(&entrants, "entrants", "", "the `FILE` of entrants that the plan was made from")
+	from.addQuietFlags(cmd)
+	cmd.Flags().Lookup("bets").Hidden = true
 	cmd.Flags().StringVar(&receipt, "only-drawn", "", "let nobody be looked up but those drawn in this `RECEIPT`")
 	return cmd
 }

@@ -1,182 +1,212 @@
 package main
 
 import (
-	"bufio"
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"io"
 	"os"
-	"path/filepath"
+	"runtime/debug"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/draw/importer"
 )
 
-// listFlags say how "draw commit" reads the entrants. The other steps go by the plan.
+// listFlags name an organiser's file, and answer the questions about it.
 type listFlags struct {
-	path, format, encoding, separator, weightColumn string
-	nameColumns                                     []string
+	path, format, header string
+	answers              importer.Answers
 }
 
 var (
-	tableFlags  = []string{"separator", "name-column", "weight-column"}
-	layoutFlags = append([]string{"format", "encoding"}, tableFlags...)
-
-	// These give what a draw.Layout holds for each value of a flag.
-	encodings  = map[string]string{"utf-8": "", draw.Windows1252: draw.Windows1252}
-	separators = map[string]string{",": "", ";": ";", "|": "|", "tab": "\t"}
+	tableFlags  = []string{"separator", "header", "name-column", "weight-column", "seed-column", "decimal-mark", "repeats"}
+	answerFlags = append([]string{"format", "encoding", "sheet", "keep-row", "drop-row", "doubtful-rows"}, tableFlags...)
 )
 
 func (f *listFlags) addFlags(cmd *cobra.Command) {
-	addListFlags(cmd, &f.path)
-	flags := cmd.Flags()
-	flags.StringVar(&f.format, "format", "", "  read it as `text` or csv (default: csv if its name ends in .csv or .tsv)")
-	flags.StringVar(&f.encoding, "encoding", "", "  in `utf-8` or windows-1252 (default: guessed)")
-	flags.StringVar(&f.separator, "separator", "", "  with this `SIGN` between columns: , ; | or tab (default: guessed)")
-	flags.StringArrayVar(&f.nameColumns, "name-column", nil,
-		"  take names from the column with this `TITLE`; repeat it to join first and last names (default \"name\")")
-	flags.StringVar(&f.weightColumn, "weight-column", "",
-		"  and tickets from the one with this `TITLE` (default \"weight\", if there is one)")
+	flags, a := cmd.Flags(), &f.answers
+	flags.StringVar(&f.path, "entrants", "", "the `FILE` of entrants")
+	flags.StringVar(&f.path, "bets", "", "or, for a draw of numbers, the `FILE` with a ticket and its bet on each line")
+	cmd.MarkFlagsMutuallyExclusive("entrants", "bets")
+	flags.StringVar(&f.format, "format", "", "  read it as `text`, with a name on each whole line, or as csv")
+	flags.StringVar(&a.Encoding, "encoding", "", "  in this `ENCODING`, such as windows-1252 (default: utf-8)")
+	flags.StringVar(&a.Separator, "separator", "", "  with this `SIGN` between columns: , ; | or tab")
+	flags.StringVar(&a.Sheet, "sheet", "", "  from the workbook's sheet with this `NAME`")
+	flags.StringVar(&f.header, "header", "", "  with the columns' titles in this `ROW`, or none")
+	flags.StringArrayVar(&a.Names, "name-column", nil,
+		"  take names from this `COLUMN`, by title or number; repeat it to join first and last names")
+	flags.StringVar(&a.Tickets, "weight-column", "", "  and tickets from this `COLUMN`, or none")
+	flags.StringVar(&a.Seed, "seed-column", "", "  and a bracket's seeds from this `COLUMN`, or none")
+	flags.StringVar(&a.Decimal, "decimal-mark", "", "  in whose numbers this `SIGN` begins the fraction: . or ,")
+	flags.StringVar(&a.Repeats, "repeats", "",
+		"  `add` the tickets of a name on several rows, count it once, or hold apart names that differ in case")
+	flags.IntSliceVar(&a.Keep, "keep-row", nil, "  keep these `ROWS`, which are in doubt")
+	flags.IntSliceVar(&a.Drop, "drop-row", nil, "  leave out these `ROWS`")
+	flags.StringVar(&a.Rest, "doubtful-rows", "", "  and `keep` or drop every other row that is in doubt")
 }
 
-// read returns the list, and any signs that it was misread.
-func (f *listFlags) read(given func(flag string) bool) (*draw.List, []doubt, error) {
-	if f.path == "" {
-		return nil, nil, errNoList
+// addQuietFlags is for the steps after "commit", which seldom need an answer, since they try them all.
+func (f *listFlags) addQuietFlags(cmd *cobra.Command) {
+	f.addFlags(cmd)
+	for _, name := range answerFlags {
+		cmd.Flags().Lookup(name).Hidden = true
 	}
-	file, err := os.Open(f.path)
+}
+
+func (f *listFlags) answered() (importer.Answers, error) {
+	a := f.answers
+	if a.Separator == "tab" {
+		a.Separator = "\t"
+	}
+	if f.format == string(draw.Text) {
+		a.Separator = importer.None
+	} else if f.format != "" && f.format != string(draw.CSV) {
+		return a, fmt.Errorf("--format is text or csv, not %q", f.format)
+	}
+	if row, err := strconv.Atoi(f.header); err == nil || f.header == importer.None {
+		a.Header = &row
+	} else if f.header != "" {
+		return a, fmt.Errorf("--header takes the number of a row, or none, not %q", f.header)
+	}
+	return a, nil
+}
+
+// flagsFor spells an option's answer as the command line has it.
+func flagsFor(a importer.Answers) string {
+	var words []string
+	add := func(flag, value string) {
+		if strings.ContainsAny(value, " ;|'\"$&()<>*?#`\\") {
+			value = "'" + strings.ReplaceAll(value, "'", `'\''`) + "'"
+		}
+		if value != "" {
+			words = append(words, "--"+flag, value)
+		}
+	}
+	if a.Separator == importer.None {
+		return "--format text"
+	} else if a.Header != nil && *a.Header == 0 {
+		return "--header none"
+	} else if a.Header != nil {
+		add("header", strconv.Itoa(*a.Header))
+	}
+	for flag, value := range map[string]string{
+		"encoding": a.Encoding, "separator": a.Separator, "sheet": a.Sheet, "weight-column": a.Tickets,
+		"seed-column": a.Seed, "decimal-mark": a.Decimal, "repeats": a.Repeats,
+	} {
+		add(flag, value)
+	}
+	for _, column := range a.Names {
+		add("name-column", column)
+	}
+	for _, row := range a.Keep {
+		add("keep-row", strconv.Itoa(row))
+	}
+	for _, row := range a.Drop {
+		add("drop-row", strconv.Itoa(row))
+	}
+	return strings.Join(words, " ")
+}
+
+func (f *listFlags) open() (*os.File, error) {
+	if f.path == "-" {
+		return os.Stdin, nil
+	}
+	return os.Open(f.path)
+}
+
+// source reads a file as far as it takes to see that it is too large to import.
+func (f *listFlags) source(file io.Reader) (source importer.Source, err error) {
+	source.Name = f.path
+	if f.format == string(draw.CSV) {
+		source.Name += ".csv"
+	}
+	source.Data, err = io.ReadAll(io.LimitReader(file, importer.MaxBytes+1))
+	return source, err
+}
+
+// bound reads the list of a plan, which may be nil if it is unreadable. The file is the plain list, or one that
+// gives it when it is imported, and then the reading is returned too. The caller must still check the list.
+func (f *listFlags) bound(plan *draw.Plan, layout draw.Layout) (*draw.List, *importer.Result, error) {
+	if f.path == "" {
+		return nil, nil, nil // package draw says so if the plan cannot do without it
+	}
+	file, err := f.open()
 	if err != nil {
 		return nil, nil, err
 	}
 	defer file.Close()
-	var in io.ReadSeeker = file
-	if _, err := file.Seek(0, io.SeekCurrent); err != nil { // it is read twice, which a pipe does not allow
-		data, err := io.ReadAll(file)
-		if err != nil {
-			return nil, nil, err
-		}
-		in = bytes.NewReader(data)
-	}
-	layout, err := f.layout(in, given)
+	answers, err := f.answered()
 	if err != nil {
 		return nil, nil, err
-	}
-	if _, err := in.Seek(0, io.SeekStart); err != nil {
-		return nil, nil, err
-	}
-	switch list, err := readList(in, f.path, layout); {
-	case given("bets") && err == nil && !strings.ContainsAny(list.Name(0), "0123456789"):
-		return nil, nil, fmt.Errorf("%s starts with a header; remove it, since every line counts as a bet", f.path)
-	case given("bets"):
+	} else if plan == nil || !importer.MayBeImported(plan) {
+		list, err := readList(file, f.path, layout)
 		return list, nil, err
-	case errors.Is(err, draw.ErrHeader):
-		return nil, nil, fmt.Errorf("%w; give --format csv, or remove that line", err)
-	case errors.Is(err, draw.ErrColumns):
-		return nil, nil, fmt.Errorf("%w; choose among them with --name-column and --weight-column, "+
-			"or add a header if that line is an entrant", err)
-	case err != nil:
-		return nil, nil, err
-	default:
-		return list, doubtsAbout(list, layout, given), nil
 	}
-}
-
-// acceptList reads the list, and returns it once the organiser has had the chance to see a misreading. With nobody
-// to ask, it refuses a list that is in doubt. It comes before the plan, whose times would pass during the question.
-func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (*draw.List, error) {
-	list, doubts, err := f.list.read(f.given)
-	switch {
-	case err != nil:
-		return nil, err
-	case f.yes || f.dryRun:
-		describeDoubts(stderr, doubts)
-		return list, nil
-	case len(doubts) == 0 && f.unregistered: // nothing is final until the organiser publishes the hash
-		return list, nil
-	case isTerminal(os.Stdin) && isTerminal(stderr):
-		return list, askAbout(ctx, list, doubts, stderr)
-	case len(doubts) > 0:
-		describeDoubts(stderr, doubts[1:])
-		return nil, fmt.Errorf("%s: %s; to take the list as it is, give --yes", f.list.path, doubts[0].text)
-	}
-	return list, nil
-}
-
-func describeDoubts(w io.Writer, doubts []doubt) {
-	for _, d := range doubts {
-		fmt.Fprintf(w, "Warning: %s.\n", d.text)
-	}
-}
-
-// askAbout shows how a list was read, and fails unless the organiser says that this is right.
-func askAbout(ctx context.Context, list *draw.List, doubts []doubt, stderr io.Writer) error {
-	fmt.Fprintf(stderr, "list      %d entries, with %d tickets in all\nread as   %s\n",
-		list.Len(), ticketsIn(list), list.Description())
-	if others := list.OtherColumns(); len(others) > 0 {
-		fmt.Fprintf(stderr, "unused    the columns %q\n", others)
-	}
-	describeEnds(stderr, list)
-	describeDoubts(stderr, doubts)
-	fmt.Fprintln(stderr, "\nOnce a plan is registered or published, its list cannot be mended.")
-	agreed := make(chan bool, 1)
-	go func() {
-		lines, answer := bufio.NewScanner(os.Stdin), ""
-		for answer != "yes" && answer != "no" { // a line that was pasted with the command is no answer
-			fmt.Fprint(stderr, "Was the list read rightly? Type yes or no: ")
-			if !lines.Scan() {
-				break
-			}
-			answer = strings.ToLower(strings.TrimSpace(lines.Text()))
-		}
-		agreed <- answer == "yes"
-	}()
-	var yes bool
-	select {
-	case yes = <-agreed:
-	case <-ctx.Done():
-	}
-	fmt.Fprintln(stderr)
-	if !yes {
-		return errors.New("nothing was written or sent")
-	}
-	return nil
-}
-
-// describeEnds shows the first and last entrants, by which an organiser can see that a list was misread.
-func describeEnds(w io.Writer, list *draw.List) {
-	fmt.Fprintf(w, "first     %q\nlast      %q\n", list.Name(0), list.Name(list.Len()-1))
-}
-
-// layout guesses whatever the flags leave open.
-func (f *listFlags) layout(in io.Reader, given func(flag string) bool) (draw.Layout, error) {
-	format, extension := draw.Text, strings.ToLower(filepath.Ext(f.path))
-	if given("format") {
-		format = draw.Format(f.format)
-	} else if (!given("bets") && (extension == ".csv" || extension == ".tsv")) || slices.ContainsFunc(tableFlags, given) {
-		format = draw.CSV
-	}
-	layout, err := draw.GuessLayout(in, format)
+	source, err := f.source(file)
 	if err != nil {
-		return layout, err
+		return nil, nil, err
 	}
-	layout.NameColumns, layout.WeightColumn = f.nameColumns, f.weightColumn
-	if given("weight-column") && f.weightColumn == "" {
-		return layout, errors.New("--weight-column takes the title of a column")
+	list, err := readList(io.MultiReader(bytes.NewReader(source.Data), file), f.path, layout)
+	if err == nil && plan.CheckList(list) == nil {
+		return list, nil, nil
+	} else if reading, imported := importer.Match(source, answers, plan); reading != nil {
+		return imported, reading, nil
+	} else if err != nil && !drawsNumbers(plan.Method) {
+		err = invalid{fmt.Errorf(`%s does not give the plan's list; use the plain list that "draw commit" wrote, `+
+			"or the file that it was given, with the same flags for its rows and columns", f.path)}
 	}
-	if encoding, known := encodings[strings.ToLower(f.encoding)]; known {
-		layout.Encoding = encoding
-	} else if given("encoding") {
-		return layout, fmt.Errorf("--encoding is utf-8 or windows-1252, not %q", f.encoding)
+	return list, nil, err
+}
+
+func readList(f io.Reader, path string, layout draw.Layout) (*draw.List, error) {
+	list, err := draw.ReadList(f, layout)
+	debug.FreeOSMemory() // so that a huge result does not come on top of what reading needed
+	return list, inFile(path, err)
+}
+
+// inFile names the file that a line number belongs to.
+func inFile(path string, err error) error {
+	if errors.As(err, new(*draw.LineError)) {
+		return fmt.Errorf("%s, %w", path, err)
 	}
-	if separator, known := separators[f.separator]; known {
-		layout.Separator = separator
-	} else if given("separator") {
-		return layout, fmt.Errorf(`--separator is ",", ";", "|" or "tab", not %q`, f.separator)
+	return err
+}
+
+// asItIs returns the layout in which a file would be a plain list already. It holds no cell of the file.
+func asItIs(a importer.Answers) draw.Layout {
+	layout := draw.Layout{Format: draw.CSV}
+	if a.Separator == importer.None {
+		layout.Format = draw.Text
+	} else if a.Separator != "," {
+		layout.Separator = a.Separator
 	}
-	return layout, nil
+	if strings.EqualFold(a.Encoding, draw.Windows1252) {
+		layout.Encoding = draw.Windows1252
+	}
+	return layout
+}
+
+// listOf returns what a plan is to bind. That is the file itself if it is a plain list already, and else
+// the plain list, whose bytes are returned too.
+func listOf(source importer.Source, r *importer.Result) (list *draw.List, plain []byte, err error) {
+	list, err = draw.ReadList(bytes.NewReader(source.Data), asItIs(r.Reading))
+	if errors.Is(err, draw.ErrHeader) && r.Layout.Format == draw.CSV && len(r.LeftOut) == 0 {
+		return nil, nil, fmt.Errorf("%w; give --format csv, or remove that line", inFile(source.Name, err))
+	}
+	at := -1
+	differs := func(e importer.Entry) bool {
+		at++
+		return list.Name(at) != e.Name || list.Weight(at) != e.Weight
+	}
+	if err == nil && list.Len() == len(r.Entrants) && !slices.ContainsFunc(r.Entrants, differs) {
+		return list, nil, nil
+	}
+	plain = r.File()
+	list, err = draw.ReadList(bytes.NewReader(plain), r.Layout)
+	return list, plain, err
 }

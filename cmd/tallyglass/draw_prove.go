@@ -8,10 +8,12 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/draw/importer"
 )
 
 func drawProveCommand() *cobra.Command {
-	var entrants, name string
+	var from listFlags
+	var name string
 	cmd := &cobra.Command{
 		Use:    "prove --entrants FILE --name NAME plan.json",
 		Short:  "Print the proof that one entrant or bet is on the list, which names no other",
@@ -21,11 +23,14 @@ func drawProveCommand() *cobra.Command {
 			if name == "" {
 				return errors.New("name the entrant with --name, exactly as on the list")
 			}
-			plan, list, err := readPlan(args[0], entrants)
+			plan, list, err := readPlan(args[0], &from, cmd.ErrOrStderr())
 			if err != nil {
 				return err
 			}
 			proof, err := plan.Prove(list, name)
+			if errors.Is(err, draw.ErrNotListed) { // the import may have tidied it
+				proof, err = plan.Prove(list, importer.Tidy(name))
+			}
 			if err != nil {
 				return err
 			}
@@ -33,7 +38,7 @@ func drawProveCommand() *cobra.Command {
 			return err
 		},
 	}
-	addListFlags(cmd, &entrants)
+	from.addQuietFlags(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "the entrant's `NAME`, or the whole line of a bet")
 	return cmd
 }

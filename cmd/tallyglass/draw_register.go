@@ -159,7 +159,7 @@ func (f *commitFlags) register(
 	if again {
 		fmt.Fprintf(stderr, "%s holds this plan already. For a new draw, choose another --out.\n\n", f.out)
 	}
-	describeNewPlan(stderr, plan, list)
+	f.describeNewPlan(stderr, plan, list)
 	if f.dryRun {
 		fmt.Fprintln(stderr, "\nThis was a dry run, so no plan was written or sent.")
 		if !again && !f.given("closes") {

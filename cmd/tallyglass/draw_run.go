@@ -22,8 +22,9 @@ import (
 
 type runFlags struct {
 	servers
-	entrants, out string
-	extend        uint64
+	list   listFlags
+	out    string
+	extend uint64
 }
 
 func drawRunCommand() *cobra.Command {
@@ -40,7 +41,7 @@ A registered plan's stamp is fetched from the mirrors, and goes into the receipt
 		},
 	}
 	f.addFlags(cmd)
-	addListFlags(cmd, &f.entrants)
+	f.list.addQuietFlags(cmd)
 	cmd.Flags().StringVar(&f.out, "out", "receipt.json", "the receipt's `FILE`")
 	cmd.Flags().Uint64Var(&f.extend, "extend", 0, "make a sample `N` longer; N must be one of the plan's --extensions")
 	return cmd
@@ -48,7 +49,7 @@ A registered plan's stamp is fetched from the mirrors, and goes into the receipt
 
 func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Writer) error {
 	// All that can be refused is refused before the wait.
-	plan, list, err := readPlan(path, f.entrants)
+	plan, list, err := readPlan(path, &f.list, stderr)
 	if err != nil {
 		return err
 	}
@@ -79,6 +80,7 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 		return verdict(fmt.Errorf("%s: %w", path, err))
 	}
 	describePlan(stderr, plan)
+	describeSeeds(stderr, int(plan.Seeds), list.Name)
 	if stamp != nil {
 		describeRound(stderr, c.Chain(), number)
 	}

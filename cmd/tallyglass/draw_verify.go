@@ -1,6 +1,8 @@
 package main
 
 import (
+	"bytes"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -10,9 +12,14 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/draw/importer"
 )
 
-type drawVerifyFlags struct{ chain, entrants, hidden, plan, draw string }
+type drawVerifyFlags struct {
+	chain, hidden, plan, draw string
+	list                      listFlags
+	reading                   *importer.Result // if the file that was given had to be imported
+}
 
 func drawVerifyCommand() *cobra.Command {
 	var f drawVerifyFlags
@@ -36,7 +43,7 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made; and
 			if err != nil {
 				return err
 			}
-			describeReceipt(cmd.OutOrStdout(), r, list, f.draw != "")
+			f.describeReceipt(cmd.OutOrStdout(), r, list)
 			return printResult(cmd.OutOrStdout(), r.Result)
 		},
 	}
@@ -46,7 +53,7 @@ Exit status 0 means valid; 1, invalid; 2, that the check could not be made; and
 
 func (f *drawVerifyFlags) addFlags(cmd *cobra.Command) {
 	cmd.Flags().StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
-	addListFlags(cmd, &f.entrants)
+	f.list.addQuietFlags(cmd)
 	cmd.Flags().StringVar(&f.hidden, "hidden", "", "or the `FILE` that \"draw hide\" made from them")
 	cmd.MarkFlagsMutuallyExclusive("entrants", "bets", "hidden")
 	cmd.Flags().StringVar(&f.draw, "draw", "", "the draw's `ID`, as you had it before its closing time")
@@ -76,8 +83,8 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	if f.hidden != "" {
 		r, err = readWithHiddenList(path, trust, f.hidden)
 	} else {
-		r, err = readReceipt(path, trust, func(layout draw.Layout) (_ *draw.List, err error) {
-			list, err = readEntrants(f.entrants, layout)
+		r, err = readReceipt(path, trust, func(plan *draw.Plan, layout draw.Layout) (_ *draw.List, err error) {
+			list, f.reading, err = f.list.bound(plan, layout)
 			return list, err
 		})
 	}
@@ -103,7 +110,8 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 	return r, list, nil
 }
 
-func describeReceipt(w io.Writer, r *draw.Receipt, list *draw.List, byDraw bool) {
+func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *draw.List) {
+	byDraw := f.draw != ""
 	if byDraw {
 		fmt.Fprintln(w, "valid     this is the result of the draw whose ID you gave")
 	} else {
@@ -119,7 +127,13 @@ func describeReceipt(w io.Writer, r *draw.Receipt, list *draw.List, byDraw bool)
 	if len(r.Plan.Extensions) > 0 {
 		fmt.Fprintln(w, "note      which of the plan's sizes to stop at could be chosen after the round")
 	}
-	describeList(w, r.Plan, list)
+	if f.reading != nil {
+		describeReading(w, f.reading)
+		fmt.Fprintln(w, "note      read so, your file gives the plan's list, which binds nothing that is left out")
+	} else {
+		describeList(w, r.Plan, list)
+	}
+	describeSeeds(w, int(r.Plan.Seeds), list.Name)
 	switch {
 	case r.Plan.Entrants == nil:
 	case drawsNumbers(r.Plan.Method) && list == nil:
@@ -152,20 +166,43 @@ func readWithHiddenList(path string, trust draw.Trust, hiddenPath string) (*draw
 	return draw.VerifyHidden(receipt, trust, hidden)
 }
 
-// readReceipt streams a regular file, and reads a pipe or standard input whole.
-func readReceipt(path string, trust draw.Trust, entrants func(draw.Layout) (*draw.List, error)) (*draw.Receipt, error) {
+// readReceipt streams a regular file, and reads a pipe or standard input whole. entrants is given the plan that
+// the receipt states, which is not checked yet.
+func readReceipt(
+	path string, trust draw.Trust, entrants func(*draw.Plan, draw.Layout) (*draw.List, error),
+) (*draw.Receipt, error) {
+	listFor := func(receipt io.Reader) func(draw.Layout) (*draw.List, error) {
+		plan := planIn(receipt)
+		return func(layout draw.Layout) (*draw.List, error) { return entrants(plan, layout) }
+	}
 	info, err := os.Stat(path)
 	if err != nil || !info.Mode().IsRegular() {
 		data, err := readDocument(path)
 		if err != nil {
 			return nil, err
 		}
-		return draw.Verify(data, trust, entrants)
+		return draw.Verify(data, trust, listFor(bytes.NewReader(data)))
 	}
 	f, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
 	defer f.Close()
-	return draw.VerifyFile(f, info.Size(), trust, entrants)
+	return draw.VerifyFile(f, info.Size(), trust, listFor(io.NewSectionReader(f, 0, 512<<20)))
+}
+
+// planIn reads a receipt only as far as its plan, and returns nil if it has none.
+func planIn(receipt io.Reader) *draw.Plan {
+	fields := json.NewDecoder(receipt)
+	_, err := fields.Token()
+	for err == nil && fields.More() {
+		var value json.RawMessage
+		key, _ := fields.Token() // a failure comes again
+		err = fields.Decode(&value)
+		if key == "plan" {
+			plan, _ := draw.ParsePlan(value)
+			return plan
+		}
+	}
+	return nil
 }

@@ -55,7 +55,7 @@ export function outcomeOf(rules: Rules, planHash: string, randomness: string, mo
   }
   const { count: n, weight } = entrants!;
   if (weight > n) return {};
-  const total = count > 0 ? count + alternates : n - seeds;
+  const total = method === "winners" ? Math.min(count + alternates, n) : count || n - seeds;
   const shown = Math.min(total, most);
   let positions: number[];
   if (method === "winners") positions = withOneTicketEach(stream, shown, n);
@@ -92,8 +92,8 @@ export function applyMethod(plan: Rules, stream: Stream, list: Entries | undefin
     case "bracket":
       return { bracket: bracket(stream, list, seeds) };
   }
-  const drawn = named(byWeight(stream, list, count + alternates));
-  return { winners: drawn.slice(0, count), ...(alternates > 0 && { alternates: drawn.slice(count) }) };
+  const drawn = named(byWeight(stream, list, Math.min(count + alternates, list.count)));
+  return { winners: drawn.slice(0, count), ...(drawn.length > count && { alternates: drawn.slice(count) }) };
 }
 
 /** Walks a Fenwick tree in place of the list. No sum passes 2^53 − 1, so doubles hold them exactly. */

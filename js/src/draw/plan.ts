@@ -180,7 +180,10 @@ export function checkRules(rules: Rules, { registered }: { registered: boolean }
     const [most, source] = rules.replacement ? [1_000_000, "with replacement"] : [n, `from ${n} entrants`];
     check(n >= 1 && n <= MAX_ENTRANTS && n <= weight && weight <= MAX, "no list has the plan's count and weight");
     check(method === "winners" || method === "sample" || weight === n, `the method ${method} takes no weights`);
-    check(drawsNumbers(rules) || count + alternates <= most, `${count + alternates} cannot be drawn ${source}`);
+    // An ID may be announced before any ticket is sold, so its raffle draws as many as there are.
+    const mayBeUndersold = registered && method === "winners" && count + alternates <= MAX_ENTRANTS;
+    const fits = drawsNumbers(rules) || mayBeUndersold || count + alternates <= most;
+    check(fits, `${count + alternates} cannot be drawn ${source}`);
     check(method !== "bracket" || seeds + 2 <= n, "a bracket needs at least two entrants who are not seeded");
     check(extensions.length <= 16, "a sample has at most 16 extensions");
     for (const [i, extra] of extensions.entries()) {

@@ -1,0 +1,277 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"tallyglass.example/tallyglass/draw"
+)
+
+// A known title settles a question, and any other leaves it open.
+var (
+	nameTitle = regexp.MustCompile(`^((full|user|customer|team|player)?names?|(entrant|participant|player|team)s?|` +
+		`nom|nombre|nome|naam|teilnehmer|имя|氏名|名前|姓名)$`)
+	partTitle    = regexp.MustCompile(`^((first|given|middle|last|family|sur|fore|vor|nach)name|prénom|apellidos?)$`)
+	ticketsTitle = regexp.MustCompile(`^(weight|tickets|entries|chances|quantity)$`)
+	seedTitle    = regexp.MustCompile(`^seed(s|ing)?$`)
+	otherTitle   = regexp.MustCompile(`^(email(address)?|id|ticket)$`)
+	counterTitle = regexp.MustCompile(`^(id|#|no|nr|row|)$`)
+	justName     = regexp.MustCompile(`^name$`)
+	justWeight   = regexp.MustCompile(`^weight$`)
+	longNumber   = regexp.MustCompile(`^(0\d{3}|\d{9})`)
+)
+
+func isTitle(cell string) bool {
+	return slices.ContainsFunc([]*regexp.Regexp{nameTitle, partTitle, ticketsTitle, seedTitle, otherTitle},
+		func(known *regexp.Regexp) bool { return known.MatchString(titleOf(cell)) })
+}
+
+const (
+	nearTop    = 20   // how far down the titles may be
+	sampled    = 1000 // how many rows show what a column holds
+	maxColumns = 1000
+)
+
+// columns says what each column of a table is for.
+type columns struct {
+	header        row // its number is 0 if there is none
+	titles        []string
+	body          []row
+	samples       [][]string
+	names         []int
+	tickets, seed int   // or −1
+	amounts       []int // the columns in which a row of sums would show
+}
+
+func (r row) hasData() bool {
+	return slices.ContainsFunc(r.cells, isAddress) || slices.ContainsFunc(r.cells, isNumber)
+}
+
+func isTitleGiven(column string) bool { return column != "" && column != None && !isDigits(column) }
+
+func (r *reading) headerOf(rows []row, isTable bool) (row, error) {
+	if r.Header != nil {
+		if i := slices.IndexFunc(rows, func(w row) bool { return w.number == *r.Header }); i >= 0 {
+			return rows[i], nil
+		} else if *r.Header != 0 {
+			return row{}, fmt.Errorf("row %d is empty, so it is not the header", *r.Header)
+		}
+		return row{}, nil
+	}
+	top := first(nearTop, rows)
+	widest := slices.Max(each(top, row.filled))
+	given := filter(append([]string{r.Tickets, r.Seed}, r.Names...), isTitleGiven)
+	named := each(given, titleOf)
+	isKnown := func(cell string) bool { return isTitle(cell) || (cell != "" && slices.Contains(named, titleOf(cell))) }
+	score := func(w row) int {
+		known := count(w.cells, isKnown)
+		if known == 0 || (known == 1 && w.hasData()) || w.filled() < min(2, top[len(top)-1].filled()) {
+			return 0
+		}
+		return known*maxColumns + w.filled()
+	}
+	if best := slices.MaxFunc(top, func(a, b row) int { return score(a) - score(b) }); score(best) > 0 {
+		return best, nil
+	} else if !isTable && widest == 1 {
+		return row{}, nil
+	}
+	w := top[slices.IndexFunc(top, func(w row) bool { return 2*w.filled() > widest })]
+	r.ask("header", fmt.Sprintf("%v: it may hold the columns' titles, or an entrant", w), []int{w.number},
+		Option{"it holds titles", Answers{Header: &w.number}}, Option{"it is an entrant", Answers{Header: new(0)}})
+	if w.hasData() && !slices.ContainsFunc(w.cells, isKnown) {
+		return row{}, nil
+	}
+	return w, nil
+}
+
+func (r *reading) columnsOf(rows []row, isTable bool) (*columns, error) {
+	header, err := r.headerOf(rows, isTable)
+	if err != nil {
+		return nil, err
+	}
+	c := &columns{header: header, body: slices.DeleteFunc(rows, func(w row) bool { return w.number == header.number })}
+	sample := filter(first(sampled, c.body), func(w row) bool { return w.number > header.number })
+	width := slices.Max(append(each(sample, func(w row) int { return len(w.cells) }), len(header.cells)))
+	if width > maxColumns {
+		return nil, errors.New("the table has more than 1,000 columns")
+	}
+	for i := range width {
+		c.titles = append(c.titles, cmp.Or(header.cell(i), fmt.Sprint("column ", i+1)))
+		c.samples = append(c.samples, filter(each(sample, func(w row) string { return w.cell(i) }), isFilled))
+	}
+	var places []int
+	for _, text := range append([]string{cmp.Or(r.Tickets, None), cmp.Or(r.Seed, None)}, r.Names...) {
+		place, err := c.place(text)
+		if err != nil {
+			return nil, err
+		}
+		places = append(places, place)
+	}
+	c.tickets, c.seed, c.names = places[0], places[1], places[2:]
+	if len(c.names) == 0 {
+		c.names = r.chooseNames(c)
+	}
+	r.chooseSeed(c)
+	r.chooseTickets(c)
+	used := append(filter([]int{c.tickets, c.seed}, func(i int) bool { return i >= 0 }), c.names...)
+	if c.tickets >= 0 && !r.weighs() {
+		return nil, errors.New("only a draw of winners or a sample can have weights")
+	} else if slices.Contains(used, -1) || len(setOf(used)) < len(used) {
+		return nil, errors.New("a name needs a column, and no column can be used twice")
+	}
+	r.Reading.Header, r.Reading.Names = &header.number, each(c.names, answerFor)
+	r.Reading.Tickets, r.Reading.Seed = answerFor(c.tickets), answerFor(c.seed)
+	return c, nil
+}
+
+func answerFor(column int) string {
+	if column < 0 {
+		return None
+	}
+	return strconv.Itoa(column + 1)
+}
+
+func (c *columns) place(text string) (int, error) {
+	if text == None {
+		return -1, nil
+	} else if found := c.where(func(i int) bool { return answerFor(i) == text }); found != nil {
+		return found[0], nil
+	}
+	found := c.where(func(i int) bool { return titleOf(c.titles[i]) == titleOf(text) })
+	if len(found) != 1 {
+		return 0, fmt.Errorf("%d columns have the title %q; choose among %.40q, or by number",
+			len(found), text, first(20, c.titles))
+	}
+	return found[0], nil
+}
+
+func (c *columns) where(holds func(column int) bool) []int { return filter(upTo(len(c.titles)), holds) }
+
+func (c *columns) titled(known *regexp.Regexp) []int {
+	return c.where(func(i int) bool { return known.MatchString(titleOf(c.titles[i])) })
+}
+
+func (c *columns) isFree(i int) bool {
+	return !slices.Contains(c.names, i) && i != c.tickets && i != c.seed
+}
+func (c *columns) isNumeric(i int) bool { return 2*count(c.samples[i], isNumber) > len(c.samples[i]) }
+
+func (c *columns) label(i int) string {
+	return fmt.Sprintf("%.40q, such as %.40q", c.titles[i], row{cells: c.samples[i]}.cell(0))
+}
+
+func (r *reading) chooseNames(c *columns) []int {
+	used := c.where(func(i int) bool { return len(c.samples[i]) > 0 && c.isFree(i) })
+	words := filter(used, func(i int) bool { return !c.isNumeric(i) })
+	named, parts := c.titled(justName), c.titled(partTitle)
+	if named == nil {
+		named = c.titled(nameTitle)
+	}
+	switch {
+	case len(named) == 1 && len(parts) == 0:
+		return named
+	case len(named) == 0 && len(parts) >= 2:
+		return parts
+	case len(used) <= 1:
+		return append(used, 0)[:1]
+	case len(words) == 1 && !slices.ContainsFunc(c.titled(otherTitle), func(i int) bool { return i != words[0] }):
+		return words
+	}
+	joined := slices.Sorted(slices.Values(slices.Concat(named, parts)))
+	if len(joined) < 2 {
+		joined = first(2, words)
+	}
+	choices := each(used, func(i int) []int { return []int{i} })
+	if len(joined) >= 2 {
+		choices = slices.Insert(choices, 0, joined)
+	}
+	r.ask("names", "which columns make up an entrant's name?", nil, each(choices, func(choice []int) Option {
+		return Option{strings.Join(each(choice, c.label), ", with "), Answers{Names: each(choice, answerFor)}}
+	})...)
+	return choices[0]
+}
+
+// askColumn offers some columns, and then none.
+func (r *reading) askColumn(c *columns, kind, text string, among []int, answer func(column string) Answers) {
+	options := each(among, func(i int) Option { return Option{c.label(i), answer(answerFor(i))} })
+	r.ask(kind, text, nil, append(options, Option{"no column does", answer(None)})...)
+}
+
+func (r *reading) chooseSeed(c *columns) {
+	known, free := filter(c.titled(seedTitle), c.isFree), filter(c.where(c.isNumeric), c.isFree)
+	answer := func(column string) Answers { return Answers{Seed: column} }
+	switch method, seeds := r.game.Method, r.game.Seeds; {
+	case r.Seed != "" || (method != "" && method != draw.Bracket):
+	case len(known) == 1 && (method == "" || seeds > 0):
+		c.seed = known[0]
+	case len(known) > 0 && seeds == 0:
+		r.askColumn(c, "seed", "a column holds seeds, but the draw has none; give it a number of seeds", nil, answer)
+	case seeds > 0 && len(free) > 0:
+		r.askColumn(c, "seed", "does a column hold the seeds? If none does, the first rows are seeded", free, answer)
+	}
+}
+
+// isCode finds numbers that count the rows, or are as long as a telephone's. They are hardly tickets.
+func (c *columns) isCode(column int) bool {
+	cells := c.samples[column]
+	counts := count(upTo(len(cells)), func(k int) bool {
+		return numberIn(cells[k], "") == numberIn(cells[0], "")+float64(k)
+	})
+	isCounter := column < len(c.header.cells) && counterTitle.MatchString(titleOf(c.header.cells[column]))
+	return (isCounter && counts >= 3 && counts == len(cells)) || count(cells, longNumber.MatchString) == len(cells)
+}
+
+func (r *reading) weighs() bool {
+	return r.game.Method == "" || r.game.Method == draw.Winners || r.game.Method == draw.Sample
+}
+
+func (r *reading) chooseTickets(c *columns) {
+	c.amounts = c.where(func(i int) bool {
+		return c.isFree(i) && (ticketsTitle.MatchString(titleOf(c.titles[i])) || (c.isNumeric(i) && !c.isCode(i)))
+	})
+	open := filter(c.amounts, func(i int) bool {
+		return slices.ContainsFunc(c.samples[i], func(cell string) bool { return cell != "1" })
+	})
+	switch known := filter(c.titled(justWeight), c.isFree); {
+	case r.Tickets != "" || !r.weighs():
+	case len(known) == 1:
+		c.tickets = known[0]
+	case len(open) > 0:
+		r.askColumn(c, "tickets", "does a column hold each entrant's number of tickets?", open,
+			func(column string) Answers { return Answers{Tickets: column} })
+	}
+	if c.tickets >= 0 {
+		c.amounts = []int{c.tickets}
+	}
+}
+
+func (c *columns) nameOf(w row) string {
+	if len(c.names) == 1 {
+		return w.cell(c.names[0])
+	}
+	return strings.Join(filter(each(c.names, w.cell), isFilled), " ")
+}
+
+func (c *columns) describe() string {
+	from := func(places ...int) string {
+		return strings.Join(each(places, func(i int) string { return strconv.Quote(row{cells: c.titles}.cell(i)) }), " + ")
+	}
+	text := "names from " + from(c.names...)
+	if c.seed >= 0 {
+		text += ", seeds from " + from(c.seed)
+	}
+	if c.tickets >= 0 {
+		text += " and tickets from " + from(c.tickets)
+	} else {
+		text += " and one ticket a row"
+	}
+	if unused := c.where(c.isFree); unused != nil {
+		text += "; the list leaves out " + from(unused...)
+	}
+	return text
+}

@@ -1,0 +1,241 @@
+package importer
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"math"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode"
+
+	"tallyglass.example/tallyglass/draw"
+)
+
+const (
+	maxTickets = 1<<53 - 1
+	anEntrant  = "it is an entrant"
+)
+
+var (
+	byeText = regexp.MustCompile(`(?i)^[(-]? ?bye ?\d* ?[)-]?$`)
+	// Arithmetic cannot tell "Total, 3" after 1 and 2 from an entrant. This only adds to what it finds.
+	totalText = regexp.MustCompile(`\b([Ss]ub|SUB)?([Tt]otals?|TOTALS?)\b`)
+)
+
+// These two spare most names the patterns, which would take most of an import's time.
+func isBye(name string) bool {
+	return strings.ContainsAny(name[:min(4, len(name))], "yY") && byeText.MatchString(name)
+}
+
+func saysTotal(name string) bool {
+	return (strings.Contains(name, "otal") || strings.Contains(name, "OTAL")) && totalText.MatchString(name)
+}
+
+// A candidate is a row that counts, unless it repeats another.
+type candidate struct {
+	row
+	name   string
+	weight float64
+}
+
+func (r *reading) entrantsIn(c *columns) ([]Entry, error) {
+	if c.header.number > 0 {
+		r.leave(c.header, "header", "it holds the columns' titles")
+	}
+	r.askDecimal(c)
+	candidates := r.withoutSecondAddresses(r.withoutRepeats(r.candidatesIn(c)), c)
+	if total(each(candidates, func(e candidate) float64 { return e.weight })) > maxTickets {
+		return nil, fmt.Errorf("the tickets add up to more than %d", uint64(maxTickets))
+	}
+	err := r.putSeedsFirst(candidates, c)
+	return each(candidates, func(e candidate) Entry { return Entry{e.number, e.name, uint64(e.weight)} }), err
+}
+
+func (r *reading) askDecimal(c *columns) {
+	i := slices.IndexFunc(c.body, func(w row) bool { return isAmbiguous(w.cell(c.tickets), r.Reading.Separator) })
+	if i < 0 || r.Decimal != "" {
+		return
+	}
+	number, cell := c.body[i].number, c.body[i].cell(c.tickets)
+	r.ask("decimal", fmt.Sprintf("row %d: %q may have a decimal mark, or a mark of thousands", number, cell),
+		[]int{number}, each([]string{".", ","}, func(decimal string) Option {
+			return Option{fmt.Sprint("it is ", numberIn(cell, decimal)), Answers{Decimal: decimal}}
+		})...)
+}
+
+func (r *reading) sumRows(rows []row, columns []int) map[int]bool {
+	sums, apart := map[int]bool{}, func(i int) bool { return rows[i].number > rows[i-1].number+1 }
+	for _, column := range columns {
+		for i := range findSums(each(rows, func(w row) float64 { return numberIn(w.cell(column), r.Decimal) }), apart) {
+			sums[rows[i].number] = true
+		}
+	}
+	return sums
+}
+
+// candidatesIn gives each row one verdict: it counts, it is left out, or it is asked about.
+func (r *reading) candidatesIn(c *columns) []candidate {
+	below := c.body[count(c.body, func(w row) bool { return w.number < c.header.number }):]
+	sums := r.sumRows(below, c.amounts)
+	odd := c.oddRows(slices.DeleteFunc(slices.Clone(below), func(w row) bool { return isBye(c.nameOf(w)) }))
+	candidates := make([]candidate, 0, len(c.body))
+	for _, w := range c.body {
+		e := candidate{w, c.nameOf(w), 1}
+		if c.tickets >= 0 {
+			e.weight = numberIn(w.cell(c.tickets), r.Decimal)
+		}
+		if r.drops(w) || !r.counts(c, e, sums[w.number], odd[w.number]) {
+			continue
+		} else if math.IsNaN(e.weight) {
+			e.weight = 1
+		}
+		candidates = append(candidates, e)
+	}
+	return candidates
+}
+
+func nameFault(name string) error {
+	if name == "" {
+		return errors.New("is empty")
+	} else if strings.EqualFold(name, "name") {
+		return errors.New("is a column's title")
+	}
+	return draw.CheckText(name)
+}
+
+func (c *columns) repeatsHeader(e candidate) bool {
+	return strings.EqualFold(e.name, c.nameOf(c.header)) &&
+		titleOf(strings.Join(e.cells, "\n")) == titleOf(strings.Join(c.header.cells, "\n"))
+}
+
+func (r *reading) counts(c *columns, e candidate, isSum, isOdd bool) bool {
+	w, hasHeader := e.row, c.header.number > 0
+	switch isAbove, fault := w.number < c.header.number, nameFault(e.name); {
+	case isAbove && w.filled() == 1 && c.header.filled() > 1 && !r.keep[w.number]:
+		return r.leave(w, "title", "it is a title above the header")
+	case hasHeader && c.repeatsHeader(e):
+		return r.leave(w, "header", "it repeats the header")
+	case r.game.Method == draw.Bracket && isBye(e.name) && !r.keep[w.number]:
+		return r.leave(w, "bye", "the draw gives the byes")
+	case e.weight == 0:
+		return r.leave(w, "zero", "it has no tickets")
+	case fault != nil:
+		return r.admits(w, "name", "the name "+fault.Error(), "")
+	case c.tickets >= 0 && w.cell(c.tickets) == "":
+		return r.admits(w, "weight", "its number of tickets is missing", "it has one ticket")
+	case e.weight != math.Floor(e.weight) || e.weight > maxTickets:
+		return r.admits(w, "weight", fmt.Sprintf("%.40q is no whole number of tickets", w.cell(c.tickets)), "")
+	case isAbove:
+		return r.admits(w, "title", "it stands above the header", anEntrant)
+	case slices.ContainsFunc(c.names, func(i int) bool { return isError(w.cell(i)) }):
+		return r.admits(w, "error", "a spreadsheet's error stands for the name", anEntrant)
+	case isSum || saysTotal(e.name):
+		return r.admits(w, "sum", "it may be a sum of other rows", anEntrant)
+	case hasHeader && len(w.cells) > len(c.header.cells) && r.Reading.Sheet == "":
+		return r.admits(w, "cells", "it has more cells than the header, as if a name were cut in two", anEntrant)
+	case isBye(e.name) || strings.TrimLeft(e.name, "-=_*.–—`") == "":
+		return r.admits(w, "odd", "it may only fill a place", anEntrant)
+	}
+	return !isOdd || r.admits(w, "odd", "it is unlike the other rows, and may be a title or a footer", anEntrant)
+}
+
+// A repeat is the place of a candidate whose name came before, and that of the first which had it.
+type repeat struct{ at, first int }
+
+func repeatsIn(candidates []candidate, ignoreCase bool) (repeats []repeat) {
+	firsts := make(map[string]int, len(candidates))
+	for at, e := range candidates {
+		keys := keysOf(e.name, ignoreCase)
+		earlier, found := firsts[keys[0]]
+		if !found && keys[1] != keys[0] {
+			earlier, found = firsts[keys[1]]
+		}
+		if found {
+			repeats = append(repeats, repeat{at, earlier})
+		} else {
+			firsts[keys[0]], firsts[keys[1]] = at, at
+		}
+	}
+	return repeats
+}
+
+func (r *reading) withoutRepeats(candidates []candidate) []candidate {
+	var rows []int
+	var texts []string
+	for _, p := range repeatsIn(candidates, r.Repeats != "apart") {
+		e, earlier := candidates[p.at], &candidates[p.first]
+		rows = append(rows, e.number)
+		switch r.Repeats {
+		case "add":
+			earlier.weight += e.weight
+			r.leave(e.row, "repeat", fmt.Sprint("its tickets are added to row ", earlier.number))
+		case "once":
+			r.leave(e.row, "repeat", fmt.Sprint("it repeats row ", earlier.number))
+		default:
+			texts = append(texts, fmt.Sprintf("row %d, %.80q, repeats row %d", e.number, e.name, earlier.number))
+		}
+	}
+	if texts != nil {
+		var options []Option
+		if r.weighs() {
+			options = append(options, Option{"the tickets of a name's rows add up", Answers{Repeats: "add"}})
+		}
+		options = append(options, Option{"only the first row of each name counts", Answers{Repeats: "once"}})
+		if repeatsIn(candidates, false) == nil {
+			options = append(options, Option{"they are different entrants", Answers{Repeats: "apart"}})
+		}
+		r.ask("repeats", strings.Join(texts, "; "), rows, options...)
+	}
+	isRepeat := setOf(rows)
+	return slices.DeleteFunc(candidates, func(e candidate) bool { return isRepeat[e.number] })
+}
+
+// withoutSecondAddresses takes one address in two cases for one person, whatever the names beside it.
+func (r *reading) withoutSecondAddresses(candidates []candidate, c *columns) []candidate {
+	if len(candidates) == 0 {
+		return candidates
+	}
+	column := slices.IndexFunc(upTo(len(candidates[0].cells)), func(i int) bool {
+		return isAddress(candidates[0].cells[i]) && !slices.Contains(c.names, i)
+	})
+	hasCapital := func(e candidate) bool { return strings.ContainsFunc(e.cell(column), unicode.IsUpper) }
+	if !slices.ContainsFunc(candidates, hasCapital) {
+		return candidates
+	}
+	firsts := map[string]row{}
+	return filter(candidates, func(e candidate) bool {
+		earlier, found := firsts[lower(e.cell(column))]
+		if !found {
+			firsts[lower(e.cell(column))] = e.row
+		}
+		return !found || earlier.cell(column) == e.cell(column) ||
+			r.admits(e.row, "address", fmt.Sprintf("it has the address of row %d, in another case", earlier.number), anEntrant)
+	})
+}
+
+// putSeedsFirst is needed since a bracket seeds the first on its list.
+func (r *reading) putSeedsFirst(candidates []candidate, c *columns) error {
+	if c.seed < 0 {
+		return nil
+	}
+	rank := func(e candidate) float64 {
+		if seed := numberIn(e.cell(c.seed), ""); seed > 0 {
+			return seed
+		}
+		return math.MaxFloat64
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(rank(a), rank(b)) })
+	for i, e := range candidates {
+		switch {
+		case len(r.Doubts) > 0 || uint64(i) >= r.game.Seeds:
+			return nil
+		case rank(e) == math.MaxFloat64:
+			return fmt.Errorf("the draw has %d seeds, but only %d rows have a seed's number", r.game.Seeds, i)
+		case i+1 < len(candidates) && rank(candidates[i+1]) == rank(e):
+			return fmt.Errorf("rows %d and %d have the same seed", e.number, candidates[i+1].number)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,190 @@
+package importer
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"regexp"
+	"slices"
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+var (
+	encodings  = strings.Fields("windows-1252 windows-1250 windows-1251 macintosh shift_jis gb18030 big5 euc-kr")
+	separators = []string{"\t", ";", ",", "|"}
+
+	lineEnds  = strings.NewReplacer("\r\n", "\n", "\r", "\n")
+	markup    = regexp.MustCompile(`(?i)^(\{\\rtf|%PDF|<\?xml|<!doctype|<html)`)
+	quoted    = regexp.MustCompile(`"[^"]*"`)
+	declaring = regexp.MustCompile(`(?i)^"?sep=([\t;,|])"?[\t;,|]*\n`)
+)
+
+func decode(data []byte, label string) (string, error) {
+	encoding, err := htmlindex.Get(label)
+	if err != nil {
+		return "", fmt.Errorf("there is no encoding %.40q", label)
+	}
+	text, _, err := transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), data)
+	return lineEnds.Replace(strings.ToValidUTF8(string(text), "\ufffd")), err
+}
+
+// firstLines returns no more than so many.
+func firstLines(most int, text string) []string {
+	return first(most, strings.SplitN(text, "\n", most+1))
+}
+
+// readText gives no rows if the organiser has yet to name the encoding.
+func (r *reading) readText(data []byte, isTable bool) ([]row, error) {
+	text, err := decode(data, cmp.Or(r.Encoding, "utf-8"))
+	if err != nil {
+		return nil, err
+	} else if strings.Contains(text, "\x00") || markup.MatchString(text) {
+		return nil, errors.New(`this is no plain text and no .xlsx workbook; ` +
+			`save it as "CSV UTF-8", or as .xlsx with no password`)
+	}
+	isUTF16 := bytes.HasPrefix(data, []byte("\xff\xfe")) || bytes.HasPrefix(data, []byte("\xfe\xff"))
+	if r.Encoding == "" && !isUTF16 && !utf8.Valid(data) {
+		r.askEncoding(data, text)
+		return nil, nil
+	}
+	text = strings.TrimPrefix(text, "\ufeff")
+	separator := r.Separator
+	if declared := declaring.FindStringSubmatch(text); declared != nil {
+		r.leave(row{1, []string{strings.TrimSpace(declared[0])}}, "title", "it names the separator")
+		text, separator = text[len(declared[0])-1:], cmp.Or(separator, declared[1])
+	}
+	if separator == "" {
+		separator = r.separatorOf(text, isTable)
+	}
+	r.Reading.Separator = separator
+	cells := strings.Count(text, "\n")
+	switch {
+	case separator != None && !slices.Contains(separators, separator):
+		return nil, errors.New("a separator is a comma, a semicolon, a bar or a tab")
+	case cells > maxCells, separator != None && cells+strings.Count(text, separator) > maxCells:
+		return nil, errTooManyCells
+	case separator != None:
+		return records(unpadded(text, separator), separator, cells+1)
+	}
+	lines, rows := strings.Split(text, "\n"), make([]row, 0, cells+1)
+	for i := range lines {
+		rows = appendRow(rows, i+1, lines[i:i+1])
+	}
+	return rows, nil
+}
+
+func (r *reading) askEncoding(data []byte, text string) {
+	before, _, _ := strings.Cut(text, "\ufffd")
+	number := strings.Count(before, "\n") + 1
+	options := each(encodings, func(encoding string) Option {
+		start, _ := decode(first(1<<20, data), encoding) // the label is known
+		shown := row{cells: firstLines(number, start)}.cell(number - 1)
+		return Option{fmt.Sprintf("%s: %.40q", encoding, shown), Answers{Encoding: encoding}}
+	})
+	const why = `row %d is not in UTF-8, so name the file's encoding, or save it as "CSV UTF-8"`
+	r.ask("encoding", fmt.Sprintf(why, number), []int{number}, options...)
+}
+
+// appendRow tidies the cells in place, and skips an empty row.
+func appendRow(rows []row, number int, cells []string) []row {
+	for i, cell := range cells {
+		cells[i] = Tidy(cell)
+	}
+	for len(cells) > 0 && cells[len(cells)-1] == "" {
+		cells = cells[:len(cells)-1]
+	}
+	if len(cells) == 0 {
+		return rows
+	}
+	return append(rows, row{number, cells})
+}
+
+// separatorOf returns the sign that most of the first lines have outside quotes. In a file that is no table
+// by its name, it asks.
+func (r *reading) separatorOf(text string, isTable bool) string {
+	start := firstLines(100, text)
+	lines := strings.Split(quoted.ReplaceAllString(strings.Join(start, "\n"), ""), "\n")
+	lines = filter(lines, func(line string) bool { return Tidy(line) != "" })
+	linesWith := func(sign string) int {
+		return count(lines, func(line string) bool { return strings.Contains(strings.TrimSpace(line), sign) })
+	}
+	best := slices.MaxFunc(separators, func(a, b string) int { return linesWith(a) - linesWith(b) })
+	if linesWith(best) == 0 && isTable {
+		return ","
+	} else if linesWith(best) == 0 {
+		return None
+	}
+	cut := each(start, func(line string) []string {
+		return each(strings.Split(strings.ReplaceAll(line, `"`, ""), best), Tidy)
+	})
+	isHeader := func(cells []string) bool { return len(cells) > 1 && slices.ContainsFunc(cells, isTitle) }
+	if isTable || best == "\t" || slices.ContainsFunc(first(nearTop, cut), isHeader) {
+		return best
+	}
+	at := slices.IndexFunc(cut, func(cells []string) bool { return len(cells) > 1 && isDigits(cells[len(cells)-1]) })
+	if at < 0 && 2*linesWith(best) <= len(lines) {
+		return None
+	} else if at < 0 {
+		at = slices.IndexFunc(cut, func(cells []string) bool { return len(cells) > 1 })
+	}
+	r.ask("separator", fmt.Sprintf("%v: it may be one name, or a row of a table", row{at + 1, start[at : at+1]}),
+		[]int{at + 1}, Option{"each whole line is a name", Answers{Separator: None}},
+		Option{fmt.Sprintf("%q stands between columns", best), Answers{Separator: best}})
+	return None
+}
+
+// unpadded takes away spaces beside quotes, which people type and the standard does not allow.
+func unpadded(text, sign string) string {
+	if strings.Contains(text, sign+` "`) {
+		text = regexp.MustCompile(`([`+sign+`]) +("[^"])`).ReplaceAllString(text, "$1$2")
+	}
+	if strings.Contains(text, `" `) {
+		text = regexp.MustCompile(`([^"]") +([`+sign+`\n]|$)`).ReplaceAllString(text, "$1$2")
+	}
+	return text
+}
+
+func records(text, separator string, most int) ([]row, error) {
+	rows, in := make([]row, 0, most), bufio.NewReader(nil)
+	open := func(at int, isLazy bool) *csv.Reader {
+		in.Reset(strings.NewReader(text[at:]))
+		reader := csv.NewReader(in)
+		reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes = rune(separator[0]), -1, isLazy
+		return reader
+	}
+	reader, base := open(0, false), 0
+	for number, at := 1, 0; ; number++ {
+		for ; strings.HasPrefix(text[at:], "\n"); at++ { // the library skips empty lines
+			number++
+		}
+		cells, err := reader.Read()
+		end := base + int(reader.InputOffset())
+		// A quote inside a cell is a letter. Reading all of a file so would let a quote that is not closed swallow rows.
+		if errors.Is(err, csv.ErrBareQuote) {
+			reader = open(at, true)
+			cells, err = reader.Read()
+			end = at + int(reader.InputOffset())
+			if slices.ContainsFunc(cells, func(cell string) bool {
+				return strings.Contains(cell, "\n") && !strings.Contains(text[at:end], strings.ReplaceAll(cell, `"`, `""`)+`"`)
+			}) {
+				err = csv.ErrQuote
+			}
+			reader, base = open(end, false), end
+		}
+		if err == io.EOF {
+			return rows, nil
+		} else if err != nil {
+			return nil, fmt.Errorf("row %d: a quote is not closed, or text follows it", number)
+		}
+		rows, at = appendRow(rows, number, cells), end
+	}
+}

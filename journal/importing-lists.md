@@ -1,0 +1,1 @@
+# Importing a list is a step of its own

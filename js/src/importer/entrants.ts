@@ -1,0 +1,180 @@
+// From the rows of a table to its entrants.
+import { MAX, unprintable } from "../draw/text.js";
+import { check } from "../errors.js";
+import { quote } from "../json.js";
+import { isAmbiguous, isError, keysOf, numberIn, titleOf } from "./cells.js";
+import { type Columns, filled } from "./columns.js";
+import { oddRows } from "./edges.js";
+import type { Entry, Option, Reading, Row } from "./reading.js";
+import { findSums } from "./sums.js";
+
+const KEEP = "it is an entrant";
+const BYE = /^[(-]? ?bye ?\d* ?[)-]?$/i;
+/** Arithmetic cannot tell "Total, 3" after 1 and 2 from an entrant. This only adds to what it finds. */
+const TOTAL = /\b([Ss]ub|SUB)?([Tt]otals?|TOTALS?)\b/;
+
+type Candidate = Entry & { readonly source: Row };
+
+function askDecimal({ body, tickets }: Columns, r: Reading): void {
+  const { decimal } = r.answers;
+  check(!decimal || decimal === "." || decimal === ",", "the decimal mark is a point or a comma");
+  const row =
+    !decimal && tickets >= 0 && body.find((row) => isAmbiguous(row.cells[tickets] ?? "", r.settled.separator));
+  if (!row) return;
+  const cell = row.cells[tickets];
+  const options = [".", ","].map((decimal) => ({ label: `it is ${numberIn(cell, decimal)}`, answer: { decimal } }));
+  r.ask(
+    "decimal",
+    `row ${row.number}: ${quote(cell)} may have a decimal mark, or a mark of thousands`,
+    [row.number],
+    options,
+  );
+}
+
+function sumRows(rows: Row[], columns: number[], decimal?: string): Set<Row> {
+  const apart = (i: number) => rows[i].number > rows[i - 1].number + 1;
+  const sumsIn = (column: number) =>
+    findSums(
+      rows.map((row) => numberIn(row.cells[column] ?? "", decimal)),
+      apart,
+    );
+  return new Set(columns.flatMap((column) => [...sumsIn(column)].map((i) => rows[i])));
+}
+
+/** Gives each row one verdict: it counts, it is left out, or it is asked about. */
+function candidatesIn(columns: Columns, r: Reading): Candidate[] {
+  const { header, body, names, tickets } = columns;
+  const nameOf = ({ cells }: Row) =>
+    names.length === 1
+      ? (cells[names[0]] ?? "")
+      : names
+          .map((i) => cells[i])
+          .filter(Boolean)
+          .join(" ");
+  const below = body.filter((row) => row.number > (header?.number ?? 0));
+  const sums = sumRows(below, columns.amounts, r.answers.decimal);
+  const odd = oddRows(
+    below.filter((row) => !BYE.test(nameOf(row))),
+    nameOf,
+    !!header,
+  );
+  const headerText = header && titleOf(header.cells.join("\n"));
+
+  const counts = (row: Row, name: string, weight: number): boolean => {
+    if (r.drops(row)) return false;
+    const isAbove = !!header && row.number < header.number;
+    if (isAbove && filled(row) === 1 && filled(header) > 1 && !r.isKept(row))
+      return r.leave(row, "title", "it is a title above the header");
+    if (header && name.length === nameOf(header).length && titleOf(row.cells.join("\n")) === headerText)
+      return r.leave(row, "header", "it repeats the header");
+    if (BYE.test(name) && r.game.method === "bracket" && !r.isKept(row))
+      return r.leave(row, "bye", "the draw gives the byes");
+    if (weight === 0) return r.leave(row, "zero", "it has no tickets");
+    const fault = name === "" ? "is empty" : /^name$/i.test(name) ? "is a column's title" : unprintable(name);
+    if (fault) return r.admits(row, "name", `the name ${fault}`);
+    if (Number.isNaN(weight) && !row.cells[tickets])
+      return r.admits(row, "weight", "its number of tickets is missing", "it has one ticket");
+    if (!Number.isSafeInteger(weight))
+      return r.admits(row, "weight", `${quote(row.cells[tickets])} is no whole number of tickets`);
+    if (isAbove) return r.admits(row, "title", "it stands above the header", KEEP);
+    if (names.some((i) => isError(row.cells[i] ?? "")))
+      return r.admits(row, "error", "a spreadsheet's error stands for the name", KEEP);
+    if (sums.has(row) || TOTAL.test(name)) return r.admits(row, "sum", "it may be a sum of other rows", KEEP);
+    if (header && row.cells.length > header.cells.length && r.settled.sheet === undefined)
+      return r.admits(row, "cells", "it has more cells than the header, as if a name were cut in two", KEEP);
+    if (BYE.test(name) || /^[-=_*.–—`]+$/.test(name)) return r.admits(row, "odd", "it may only fill a place", KEEP);
+    return !odd.has(row) || r.admits(row, "odd", "it is unlike the other rows, and may be a title or a footer", KEEP);
+  };
+  const candidates: Candidate[] = [];
+  for (const source of body) {
+    const name = nameOf(source);
+    const weight = tickets < 0 ? 1 : numberIn(source.cells[tickets] ?? "", r.answers.decimal);
+    if (counts(source, name, weight)) candidates.push({ row: source.number, name, weight: weight || 1, source });
+  }
+  return candidates;
+}
+
+/** Pairs each candidate whose name came before with the first that had it. */
+function repeatsIn(candidates: Candidate[], ignoreCase: boolean): Map<Candidate, Candidate> {
+  const [firsts, repeats] = [new Map<string, Candidate>(), new Map<Candidate, Candidate>()];
+  for (const candidate of candidates) {
+    const keys = keysOf(candidate.name, ignoreCase);
+    const first = firsts.get(keys[0]) ?? (keys.length > 1 ? firsts.get(keys[1]) : undefined);
+    if (first) repeats.set(candidate, first);
+    else for (const key of keys) firsts.set(key, candidate);
+  }
+  return repeats;
+}
+
+function withoutRepeats(candidates: Candidate[], r: Reading): Candidate[] {
+  const answer = r.answers.repeats;
+  check(!answer || ["add", "once", "apart"].includes(answer), "repeats are add, once or apart");
+  const repeats = repeatsIn(candidates, answer !== "apart");
+  if (repeats.size === 0) return candidates;
+  if (answer === "add" || answer === "once") {
+    for (const [repeat, first] of repeats) {
+      if (answer === "add") first.weight += repeat.weight;
+      r.leave(
+        repeat.source,
+        "repeat",
+        answer === "add" ? `its tickets are added to row ${first.row}` : `it repeats row ${first.row}`,
+      );
+    }
+  } else {
+    const options: Option[] = [{ label: "only the first row of each name counts", answer: { repeats: "once" } }];
+    if (["winners", "sample"].includes(r.game.method ?? "winners"))
+      options.unshift({ label: "the tickets of a name's rows add up", answer: { repeats: "add" } });
+    if (repeatsIn(candidates, false).size === 0)
+      options.push({ label: "they are different entrants", answer: { repeats: "apart" } });
+    const pairs = [...repeats].map(
+      ([repeat, first]) => `row ${repeat.row}, ${quote(repeat.name)}, repeats row ${first.row}`,
+    );
+    r.ask(
+      "repeats",
+      pairs.join("; "),
+      [...repeats.keys()].map((repeat) => repeat.row),
+      options,
+    );
+  }
+  return candidates.filter((candidate) => !repeats.has(candidate));
+}
+
+/** One address in two cases is one person, whatever the names beside it. */
+function withoutSecondAddresses(candidates: Candidate[], { names }: Columns, r: Reading): Candidate[] {
+  const column = candidates[0]?.source.cells.findIndex((cell, i) => cell.includes("@") && !names.includes(i)) ?? -1;
+  const addressOf = ({ source }: Candidate) => source.cells[column] ?? "";
+  if (column < 0 || !candidates.some((candidate) => /\p{Lu}/u.test(addressOf(candidate)))) return candidates;
+  const firsts = new Map<string, Candidate>();
+  return candidates.filter((candidate) => {
+    const key = addressOf(candidate).toLowerCase();
+    const first = firsts.get(key);
+    if (!first) firsts.set(key, candidate);
+    if (!first || addressOf(first) === addressOf(candidate)) return true;
+    return r.admits(candidate.source, "address", `it has the address of row ${first.row}, in another case`, KEEP);
+  });
+}
+
+/** A bracket seeds the first on its list, so the seeds go to the top. */
+function seedsFirst(candidates: Candidate[], { seed }: Columns, r: Reading): Candidate[] {
+  if (seed < 0) return candidates;
+  const rank = ({ source }: Candidate) => numberIn(source.cells[seed] ?? "") || Number.MAX_VALUE;
+  candidates.sort((a, b) => rank(a) - rank(b));
+  if (r.doubts.length > 0) return candidates;
+  candidates.slice(0, r.game.seeds ?? 0).forEach((candidate, i) => {
+    const next = candidates[i + 1];
+    check(
+      rank(candidate) < Number.MAX_VALUE,
+      `the draw has ${r.game.seeds} seeds, but only ${i} rows have a seed's number`,
+    );
+    check(!next || rank(next) > rank(candidate), `rows ${candidate.row} and ${next?.row} have the same seed`);
+  });
+  return candidates;
+}
+
+export function entrantsIn(columns: Columns, r: Reading): Entry[] {
+  if (columns.header) r.leave(columns.header, "header", "it holds the columns' titles");
+  askDecimal(columns, r);
+  const unique = withoutSecondAddresses(withoutRepeats(candidatesIn(columns, r), r), columns, r);
+  check(unique.reduce((sum, { weight }) => sum + weight, 0) <= MAX, `the tickets add up to more than ${MAX}`);
+  return seedsFirst(unique, columns, r).map(({ row, name, weight }) => ({ row, name, weight }));
+}

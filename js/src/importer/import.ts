@@ -1,0 +1,106 @@
+// One import, from a file to its plain list.
+import { utf8 } from "../bytes.js";
+import type { Layout } from "../draw/layout.js";
+import { check } from "../errors.js";
+import { betsIn } from "./bets.js";
+import { type Columns, columnsOf } from "./columns.js";
+import { entrantsIn } from "./entrants.js";
+import {
+  type Answers,
+  type Doubt,
+  type Entry,
+  type Game,
+  type LeftOut,
+  NONE,
+  Reading,
+  type Row,
+  type Source,
+} from "./reading.js";
+import { MAX_BYTES, readText, textIn } from "./table.js";
+import { isWorkbook, readSheet } from "./workbook.js";
+
+export interface Imported {
+  /** Every open question. While there is one there is no `file`, and the rest is only supposed. */
+  readonly doubts: readonly Doubt[];
+  /** The plain list. `new List(file, layout)` is what a plan binds. */
+  readonly file?: Uint8Array;
+  readonly layout: Layout;
+  readonly entrants: readonly Readonly<Entry>[];
+  readonly leftOut: readonly LeftOut[];
+  /** Each column's title, or its number in words. */
+  readonly columns: readonly string[];
+  /** How the file was read, as answers and in words. */
+  readonly reading: Answers;
+  readonly description: string;
+  /** The names that are seeded, with the best first. */
+  readonly seeds: readonly string[];
+}
+
+/** It spells out a default, which tells a checker that the organiser's own file may be another. */
+export const PLAIN: Layout = Object.freeze({ format: "csv", weight_column: "weight" });
+
+/** A space keeps a spreadsheet from running a name as a formula. A list's reader trims it. */
+function field(name: string): string {
+  return /^[=+@-]|[",;]/.test(name) ? `"${name.replace(/^[=+@-]/, " $&").replaceAll('"', '""')}"` : name;
+}
+
+function fileOf(entries: Entry[], isBets: boolean): Uint8Array {
+  const lines = entries.map(({ name, weight }) => (isBets ? `${name}\n` : `${field(name)},${weight}\n`));
+  return utf8((isBets ? "" : "\ufeffname,weight\n") + lines.join("")); // the mark is for Excel
+}
+
+function describe({ titles, names, tickets, seed }: Columns): string {
+  const from = (places: number[]) => places.map((i) => `"${titles[i]}"`).join(" + ");
+  const unused = [...titles.keys()].filter((i) => !names.includes(i) && i !== tickets && i !== seed);
+  return (
+    `names from ${from(names)}${seed >= 0 ? `, seeds from ${from([seed])}` : ""}` +
+    ` and ${tickets >= 0 ? `tickets from ${from([tickets])}` : "one ticket a row"}` +
+    (unused.length > 0 ? `; the list leaves out ${from(unused)}` : "")
+  );
+}
+
+async function rowsIn(source: Source, r: Reading): Promise<{ rows?: Row[]; isTable: boolean }> {
+  const size = typeof source === "string" ? source.length : source.bytes.length;
+  check(size <= MAX_BYTES, "the file is larger than 128 MiB");
+  if (typeof source !== "string" && isWorkbook(source.bytes))
+    return { rows: await readSheet(source.bytes, r), isTable: true };
+  const { separator = NONE, names = [], tickets = NONE } = r.answers;
+  const isNamed = typeof source !== "string" && /\.[ct]sv$/i.test(source.name);
+  const isTable =
+    r.answers.separator !== NONE && (isNamed || separator !== NONE || names.length > 0 || tickets !== NONE);
+  const text = typeof source === "string" ? source : textIn(source.bytes, r);
+  return { rows: text === undefined ? undefined : readText(text, isTable, r), isTable };
+}
+
+export const isOfBets = ({ method }: Game) => method === "integers" || method === "drums";
+
+/**
+ * Turns a workbook, a table or pasted names into a plain list. Call it again with more answers until it has no doubts.
+ * It throws if no answer can help.
+ */
+export async function importList(source: Source, answers: Answers = {}, game: Game = {}): Promise<Imported> {
+  const isBets = isOfBets(game);
+  const r = new Reading(isBets ? { ...answers, separator: NONE } : answers, game);
+  const { rows, isTable } = await rowsIn(source, r);
+  check(!rows || rows.length > 0, "the list has no entrants");
+  const missing = [...(answers.keep ?? []), ...(answers.drop ?? [])];
+  if (rows && missing.length > 0) {
+    const numbers = new Set(rows.map((row) => row.number));
+    for (const number of missing) check(numbers.has(number), `row ${number} is empty, or past the end`);
+  }
+  const columns = rows && !isBets ? columnsOf(rows, isTable, r) : undefined;
+  const entrants = columns ? entrantsIn(columns, r) : betsIn(rows ?? [], r);
+  const isSettled = r.doubts.length === 0;
+  check(!isSettled || entrants.length > 0, "the list has no entrants");
+  return {
+    doubts: r.doubts,
+    file: isSettled ? fileOf(entrants, isBets) : undefined,
+    layout: isBets ? { format: "text" } : PLAIN,
+    entrants,
+    leftOut: r.leftOut.sort((a, b) => a.row - b.row),
+    columns: columns?.titles ?? [],
+    reading: r.settled,
+    description: columns ? describe(columns) : isBets ? "a bet on each row" : "",
+    seeds: entrants.slice(0, game.seeds ?? 0).map(({ name }) => name),
+  };
+}

@@ -1,0 +1,88 @@
+// From an .xlsx file to the rows of one sheet.
+import { strFromU8, unzipSync, zipSync } from "fflate";
+import readWorkbook from "read-excel-file/universal";
+import { utf8 } from "../bytes.js";
+import { check, invalid, TallyglassError } from "../errors.js";
+import { quote } from "../json.js";
+import type { Reading, Row } from "./reading.js";
+import { MAX_CELLS, rowsOf, TOO_MANY_CELLS } from "./table.js";
+
+const [MAX_PACKED, MAX_UNPACKED] = [32 << 20, 256 << 20];
+
+export const isWorkbook = (bytes: Uint8Array) => bytes.subarray(0, 4).join() === "80,75,3,4";
+
+/**
+ * The library would take an error for an empty cell and a number for a date, and would fill in every cell up to the
+ * furthest. So this marks errors as text, takes the styles away, and measures the sheet first.
+ */
+function plainSheet(xml: string): string {
+  let [height, width] = [0, 0];
+  for (const [, letters, row] of xml.matchAll(/<(?:\w+:)?c [^>]*?\br="([A-Z]+)(\d+)"[^>/]*>/g)) {
+    height = Math.max(height, Number(row));
+    width = Math.max(
+      width,
+      [...letters].reduce((sum, letter) => 26 * sum + letter.charCodeAt(0) - 64, 0),
+    );
+  }
+  check(height * width <= MAX_CELLS && !/<(\w+:)?row [^>]*?\br="\d{8}/.test(xml), TOO_MANY_CELLS);
+  return xml.replace(/ s="\d+"(?=[^<>]*>)/g, "").replace(/ t="e"(?=[^<>]*>)/g, ' t="str"');
+}
+
+/** The library does not say which rows are hidden. */
+function hiddenRows(xml: Map<string, string>, sheet: string): number[] {
+  const tags = (part: string, name: string) => xml.get(part)?.match(new RegExp(`<(\\w+:)?${name} [^>]*>`, "g")) ?? [];
+  const value = (tag = "", name: string) => new RegExp(`[ :]${name}="([^"]*)"`).exec(tag)?.[1] ?? "";
+  const letters = (text: string) => text.replace(/&\w+;|[&<>"']/g, "");
+  const id = value(
+    tags("xl/workbook.xml", "sheet").find((tag) => letters(value(tag, "name")) === letters(sheet)),
+    "id",
+  );
+  const target = value(
+    tags("xl/_rels/workbook.xml.rels", "Relationship").find((tag) => value(tag, "Id") === id),
+    "Target",
+  );
+  const rows = tags(`xl/${target.replace(/^\/xl\//, "")}`, 'row(?=[^>]* hidden="[1t])');
+  return rows.map((tag) => Number(value(tag, "r")));
+}
+
+async function sheetsIn(bytes: Uint8Array, xml: Map<string, string>): Promise<{ sheet: string; data: unknown[][] }[]> {
+  check(bytes.length <= MAX_PACKED, "the workbook is larger than 32 MiB; save the list as CSV");
+  let size = 0;
+  const measure = ({ originalSize }: { originalSize: number }) => ((size += originalSize), false);
+  unzipSync(bytes, { filter: measure });
+  check(size <= MAX_UNPACKED, "the workbook is larger than 256 MiB once it is unpacked; save the list as CSV");
+  const parts: Record<string, Uint8Array> = unzipSync(bytes, { filter: ({ name }) => /\.(xml|rels)$/.test(name) });
+  for (const [name, part] of Object.entries(parts)) {
+    const text = strFromU8(part);
+    xml.set(name, text);
+    if (text.includes("sheetData>")) parts[name] = utf8(plainSheet(text));
+  }
+  return readWorkbook(zipSync(parts, { level: 0 }).buffer as ArrayBuffer, { parseNumber: (text) => text });
+}
+
+/** Returns nothing if the organiser has yet to choose the sheet. */
+export async function readSheet(bytes: Uint8Array, r: Reading): Promise<Row[] | undefined> {
+  const xml = new Map<string, string>();
+  const all = await sheetsIn(bytes, xml).catch((error) => {
+    throw error instanceof TallyglassError
+      ? error
+      : invalid('this is no sound .xlsx workbook; save it as one, or as "CSV UTF-8"');
+  });
+  const textOf = (cell: unknown) => String(typeof cell === "boolean" ? +cell : (cell ?? ""));
+  const sheets = all
+    .map(({ sheet, data }) => ({ sheet, rows: rowsOf(data.map((row) => row.map(textOf))) }))
+    .filter(({ sheet, rows }) => rows.length > 0 && sheet === (r.answers.sheet ?? sheet));
+  check(sheets.length > 0 || !r.answers.sheet, `no sheet with any text is named ${quote(r.answers.sheet ?? "")}`);
+  if (sheets.length === 0) return [];
+  if (sheets.length > 1) {
+    const options = sheets.map(({ sheet, rows }) => ({
+      label: `${quote(sheet)}, with ${rows.length} rows`,
+      answer: { sheet },
+    }));
+    r.ask("sheet", "the workbook has several sheets, and only one is read", [], options);
+    return undefined;
+  }
+  r.settled.sheet = sheets[0].sheet;
+  r.hidden = new Set(hiddenRows(xml, sheets[0].sheet));
+  return sheets[0].rows;
+}

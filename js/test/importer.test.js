@@ -1,0 +1,41 @@
+import assert from "node:assert/strict";
+import { readFileSync } from "node:fs";
+import test from "node:test";
+import { List } from "../dist/draw/index.js";
+import { importList, matchImport, MAX_BYTES, withAnswer } from "../dist/importer/index.js";
+
+const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/imports.json", import.meta.url)));
+
+function rulesOf({ file, layout }, game) {
+  const { count, weight, root } = new List(file, layout);
+  return { ...game, entrants: { ...layout, count, weight, root } };
+}
+
+for (const { name, text, base64, answers, game, error, doubts = [], left_out = [], plain, root } of vectors) {
+  test(`importing ${name}`, async () => {
+    const source = { name, bytes: base64 ? Buffer.from(base64, "base64") : Buffer.from(text) };
+    if (error) return assert.rejects(importList(source, answers, game), ({ message }) => message.includes(error));
+    const got = await importList(source, answers, game);
+    const asked = got.doubts.map(({ kind, rows, options }) => [kind, rows, options.map(({ answer }) => answer)]);
+    const left = got.leftOut.map(({ kind, row }) => [kind, row]);
+    assert.deepEqual([asked, left, got.file && Buffer.from(got.file).toString()], [doubts, left_out, plain]);
+    if (!plain) return;
+    const rules = rulesOf(got, game);
+    assert.equal(rules.entrants.root, root);
+    assert.ok(await matchImport(source, rules), "without its answers, it is not found to give its plan's list");
+  });
+}
+
+test("pasted text is settled by its options, and matches only as long as it is unchanged", async () => {
+  const pasted = "Ann\t2\nBo\t3\nYhteensä\t5\n";
+  const answers = [{ header: 0 }, { tickets: "2" }, { keep: [3] }, { drop: [3] }].reduce(withAnswer, {});
+  const imported = await importList(pasted, answers);
+  assert.equal(Buffer.from(imported.file).toString(), "\ufeffname,weight\nAnn,2\nBo,3\n");
+  assert.ok(await matchImport(pasted, rulesOf(imported)));
+  assert.equal(await matchImport(pasted.replace("Bo", "Cy"), rulesOf(imported)), undefined);
+});
+
+test("a file past a limit is refused", async () => {
+  await assert.rejects(importList({ name: "a.csv", bytes: new Uint8Array(MAX_BYTES + 1) }), /128 MiB/);
+  await assert.rejects(importList(",".repeat(10_000_001), { separator: "," }), /10,000,000 cells/);
+});
