@@ -1,1 +1,65 @@
 # Importing a list is a step of its own
+
+[The manual's page](../docs/LISTS.md) says what it does.
+
+## The problem
+
+Misread lists had been mended three times, each time with more words to look for: "Total", "Summe", "итого". A trial by users then drew "Total raised", `合計`,
+"North Total", a title and `#N/A`, all with no warning. Of 135 ordinary variants of three lists, 55 were refused, one error at a time.
+
+The root was that one reader had two jobs. A checker needs a rule that is strict and fixed for good. An organiser needs a lenient one that can improve.
+Every leniency had to go into the plan's layout, and so did the chosen titles, which is how a private draw published its first entrant's name.
+
+## The design
+
+The importer turns any file into rows, gives each row one verdict (counts, left out, in doubt), and writes a plain list. The strict reader is unchanged but for joiners.
+Known titles still exist, but they only *settle* a question. An unknown word gives a question, where it used to give a wrong draw.
+
+**How does the organiser's own file check out later?**
+
+| option | for | against |
+| --- | --- | --- |
+| Only the plain list does. | Simplest. | Every guide passes the same file to `commit` and `run`. |
+| The plan records the answers. | No search. | A new field, which every released checker refuses, and the importer becomes a rule for ever. |
+| **The tools try the answers until the root matches.** | No change of format. The root is the only judge. | A budget: 3,000 imports or 30 MB, and at least 12. Past it, the flags or the plain list are needed. |
+
+A search must not soften an old plan, whose changed file has always been refused. So it runs only for the layout that the importer writes, which spells out `weight_column`.
+A bet is never searched away, or a winning bet could be added to a file unnoticed. A file that is plain already is bound as before, other columns included.
+**The cost:** for any other file those columns are no longer bound, and a checker is told so. Carrying them into the plain list would have kept that, and published people's addresses.
+
+**Formulas.** The strict reader trims each field, so a space before `=` keeps a spreadsheet from running a name, and changes no hash. An apostrophe would have changed the name.
+
+**Joiners.** Stripping U+200C misspells a Persian name. So the format allows joiners after a character beyond ASCII, and skeletons ignore them. `Ann` with a joiner is still refused.
+
+**An undersold raffle.** The ID fixes the numbers, so only the rule could give way. A claim with more places than entrants was senseless, and is now a draw. No released tool could make one.
+
+## Sums by arithmetic
+
+A row is a *link* if it equals the sum of the rows since the top, a gap or an earlier link. One pass over prefix sums finds all links, and a second runs upwards.
+Links are common by chance: 1, 2, 3, 1, 2, 3 is a perfect chain of subtotals, and the lottery guide's own list has two unanchored sums. So a link must also be striking:
+at least 4, unlike every ordinary row, and at the end, or the largest, or of a long group, or part of a chain that fills the list. Last rows that are the sum times a price count too.
+
+Measured by `go test -v ./draw/importer -run Sums`, on 2,000 generated lists for each cell. Each cell has three percentages: **honest lists doubted**, totals missed, and lists with a subtotal missed.
+
+| tickets | 3 rows | 5 | 10 | 30 | 100 |
+| --- | --- | --- | --- | --- | --- |
+| mostly 1 | 0.8, 29.7, 99.6 | 6.0, 0.0, 38.6 | 3.5, 0.0, 4.5 | 2.2, 0.0, 0.1 | 0.6, 0.0, 0.0 |
+| 1 to 3 | 0.0, 3.9, 100.0 | 0.0, 0.0, 6.8 | 0.0, 0.0, 0.2 | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+| 1 to 10 | 7.0, 0.2, 30.1 | 5.6, 0.0, 0.0 | 2.4, 0.0, 0.0 | 0.2, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+| bundles | 2.5, 2.9, 44.1 | 8.8, 0.0, 0.6 | 4.8, 0.0, 0.0 | 0.2, 0.0, 0.0 | 0.0, 0.0, 0.0 |
+| invoices | 0.0, 0.0, 0.0 | 0.1, 0.0, 0.0 | 7.2, 0.0, 0.0 | 0.5, 0.0, 0.0 | 0.1, 0.0, 0.0 |
+
+What is missed has sums of 2 or 3, or groups of one. That is why the word "total" stays as a second net, which only adds. A false alarm costs one flag.
+
+- **Wrong guess:** that any larger-than-all link is striking. It doubted 4.2% of honest lists of 30 with mostly one ticket. Asking 10 or more of a lone link in mid-list gave 2.2%, and missed no more.
+- **Wrong guess:** that taking subtotals out and looking again finds nested ones. It found none of seven, since the grand total hid them all. A link may now also be half or a third of its span.
+- **Wrong guess:** that small subtotals are confirmed by any total after them. That doubted four real entrants in 1, 2, 3, 1, 2, 3, … The total must be that of the subtotals.
+
+## Libraries
+
+Go has `encoding/csv` and excelize. TypeScript has Papa Parse (20 KB minified) and read-excel-file (65 KB, with fflate). The last takes an error cell for an empty one,
+so a row could vanish unseen. It also fills in every cell up to the furthest, and does not tell hidden rows. So each sheet is measured and marked before it is read.
+Go's `LazyQuotes` lets an open quote swallow the rest of a file, so only a record with a bare quote is read with it.
+
+Both were given 389 variants of sample files and 1,500 random changes of the vectors. That found the swallowing quote. In the last run they agreed on all 1,889.
+One difference is known: after a closing quote, Go refuses a no-break space, and TypeScript skips it.

@@ -15,3 +15,5 @@ Both ask if a title looks like an entrant's address or number. The cases in `cmd
 That script now passes all its 47 tests, through the real command and page.
 
 A second tester read the page's and the command's readings side by side, and found no difference.
+
+**Since then.** Other words and shapes still got through, so [importing became a step of its own](../importing-lists.md). `TestEachFileGivesItsRightResult` has the cases now.

@@ -15,3 +15,5 @@ No program can know a heading that looks just like the names below it. For that,
 **What was run.** The last two tests fail on 023d439. The tester's script passes all its 47 tests: each of its 21 lists is refused or asked about, by both tools.
 
 A second tester gave the command 24 lists: 11 honest ones of odd shapes needed `--yes` or another flag, and a last line "Total entries: 3" below only three names passed with no question.
+
+**Since then.** Other words and shapes still got through, so [importing became a step of its own](../importing-lists.md). `TestEachFileGivesItsRightResult` has the cases now.

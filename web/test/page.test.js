@@ -43,22 +43,16 @@ describe("the page", { timeout: 600_000 }, () => {
     writeFileSync(path("flat.txt"), "Ann,1\nBo,9\n");
     writeFileSync(path("players.txt"), PEOPLE.join("\n"));
     writeFileSync(path("many.txt"), [MARKUP, ...Array.from({ length: 200_000 }, (_, i) => `invoice ${i}`)].join("\n"));
-    writeFileSync(path("excel.csv"), "Kunde;Lose\r\nZoë;2\r\nAnn;1\r\n", "latin1");
+    writeFileSync(path("excel.csv"), "Name;Weight\r\nZoë;2\r\nAnn;1\r\n", "latin1");
     const draws = {
       raffle: ["--entrants=tickets.csv", "--winners=3", "--alternates=2", "--title=Spring raffle"],
       cup: ["--entrants=players.txt", "--bracket", "--seeds=2", "--title=Club cup"],
-      audit: ["--entrants=many.txt", "--sample=1500", "--extensions=500,1500", `--title=${MARKUP}`],
+      audit: ["--entrants=many.txt", "--yes", "--sample=1500", "--extensions=500,1500", `--title=${MARKUP}`],
       seats: ["--entrants=seats.csv", "--winners=1", "--yes"],
       flat: ["--entrants=flat.txt", "--format=text", "--winners=1"],
       lotto: ["--integers=6", "--max=49", "--distinct"],
       drums: ["--drum=5 of 69", "--drum=1 of 26"],
-      excel: [
-        "--entrants=excel.csv",
-        "--name-column=Kunde",
-        "--weight-column=Lose",
-        "--sample=3",
-        "--with-replacement",
-      ],
+      excel: ["--entrants=excel.csv", "--encoding=windows-1252", "--sample=3", "--with-replacement"],
     };
     const go = (verb, ...args) => net.tallyglass("draw", verb, `--chain=${net.chain}`, `--url=${url}`, ...args).trim();
     for (const [name, flags] of Object.entries(draws)) {
@@ -290,7 +284,7 @@ describe("the page", { timeout: 600_000 }, () => {
     const drums = JSON.parse(read("drums.json")).result.drums.map((numbers) => numbers.join(""));
     assert.deepEqual(await page.locator(".numbers").allTextContents(), drums);
     await give(page, "excel.json", "excel.csv");
-    await sees(page, ".steps", 'Windows-1252, with semicolons between its columns, names from "Kunde"');
+    await sees(page, ".steps", 'Windows-1252, with semicolons between its columns, names from "Name"');
     await sees(page, ".facts", "by weight, with replacement");
     await inspect(page, "spreadsheet-phone");
   });
