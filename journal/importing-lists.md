@@ -36,7 +36,7 @@ A bet is never searched away, or a winning bet could be added to a file unnotice
 ## Sums by arithmetic
 
 A row is a *link* if it equals the sum of the rows since the top, a gap or an earlier link. One pass over prefix sums finds all links, and a second runs upwards.
-Links are common by chance: 1, 2, 3, 1, 2, 3 is a perfect chain of subtotals, and the lottery guide's own list has two unanchored sums. So a link must also be striking:
+Links are common by chance: 1, 2, 3, 1, 2, 3 is a perfect chain of subtotals. So a link must also be striking:
 at least 4, unlike every ordinary row, and at the end, or the largest, or of a long group, or part of a chain that fills the list. Last rows that are the sum times a price count too.
 
 Measured by `go test -v ./draw/importer -run Sums`, on 2,000 generated lists for each cell. Each cell has three percentages: **honest lists doubted**, totals missed, and lists with a subtotal missed.
