@@ -106,6 +106,16 @@ func TestOnlyAPostOfOneSignedClaimReachesThePool(t *testing.T) {
 	})
 }
 
+func TestThePageIsFoundDespiteASlash(t *testing.T) {
+	s := start(t, func(c *api.Config) { c.Page.HTML = "the page" })
+	for path, want := range map[string]string{"/d/ID/": "/d/ID", "/d/ID/?utm_source=x": "/d/ID", "/d/": "/"} {
+		from := chaintest.Must(url.Parse(s.URL + path))
+		if to := chaintest.Must(from.Parse(get(s.URL + path).Header.Get("Location"))); to.String() != s.URL+want {
+			t.Errorf("%s leads to %v, not to %s", path, to, want)
+		}
+	}
+}
+
 func TestThePageOfADrawDropsItsQuery(t *testing.T) {
 	s := start(t, func(c *api.Config) { c.Page.HTML = "the page" })
 	expect(t, "the page", get(s.URL+"/d/typo%20here"), 200, []byte("the page"))

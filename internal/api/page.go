@@ -1,6 +1,7 @@
 package api
 
 import (
+	"bytes"
 	"net/http"
 	"regexp"
 
@@ -14,18 +15,31 @@ type Page struct {
 }
 
 // typedID lets a mistyped ID through, so that the page can explain it, but nothing that is unsafe in a header.
-var typedID = regexp.MustCompile(`^[\w%+.,-]*$`)
+var typedID = regexp.MustCompile(`^([\w%+.,-]+/?)?$`)
 
 func (s *server) getPage(req *request) error {
 	if s.Page.HTML == "" || req.namesChain || !typedID.Match(req.name) {
 		return errNoRoute
-	} else if len(req.conn.Query) > 0 {
-		// Shared links pick up parameters. They must work, yet not walk past a cache.
-		req.conn.Reply(http.StatusFound, nil, "Location: ./"+string(req.name)+"\r\nContent-Length: 0\r\n", httpd.CacheAsk)
+	} else if to := tidyAddress(req); to != "" {
+		req.conn.Reply(http.StatusFound, nil, "Location: "+to+"\r\nContent-Length: 0\r\n", httpd.CacheAsk)
 		return nil
 	}
 	req.conn.Charge(len(s.page.Body))
 	safety := "X-Content-Type-Options: nosniff\r\nContent-Security-Policy: " + s.Page.Policy + "\r\n"
 	req.conn.Send(s.page, req.caching(false)+safety)
 	return nil
+}
+
+// tidyAddress returns where the page is, if that is not quite where it was asked for. The page finds
+// its mirror by its own address. The result is relative, since a proxy may have put a prefix in front.
+func tidyAddress(req *request) string {
+	id, hasSlash := bytes.CutSuffix(req.name, []byte("/"))
+	switch {
+	case hasSlash, len(id) == 0 && req.route.path != "/":
+		return "../" + string(id)
+	case len(req.conn.Query) > 0:
+		// Shared links pick up parameters. They must work, yet not walk past a cache.
+		return "./" + string(id)
+	}
+	return ""
 }

@@ -79,6 +79,46 @@ export const drop = (page, files) =>
     document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
   }, files);
 
+export async function removeFiles(page) {
+  const buttons = page.locator("#files button");
+  while ((await buttons.count()) > 0) await buttons.first().click();
+}
+
+/** A time as the form takes it, in the zone of the tests' browsers. */
+export const inTokyo = (time) => new Date(+time + 9 * 3_600_000).toISOString().slice(0, 19).replace(/:00$/, "");
+
+/** The first whole minute that is at least some seconds away. */
+export const minuteAfter = (seconds) => new Date(60_000 * Math.ceil((Date.now() + 1000 * seconds) / 60_000));
+
+/** A script that makes the clock of a page and its workers slow. */
+export function slowClock(seconds) {
+  const clock = `{ const { now } = Date; Date.now = () => now() - ${1000 * seconds}; }`;
+  return `${clock} globalThis.Blob = class extends Blob { constructor(parts, options) {
+    super(options?.type === "text/javascript" ? [${JSON.stringify(clock)}, ...parts] : parts, options); } };`;
+}
+
+/**
+ * Lets tests use a browser one at a time. A test gives up its turn while it waits for something, so that all those which
+ * need a closing time to pass wait for it together.
+ */
+export function takingTurns() {
+  let [last, end] = [Promise.resolve(), undefined];
+  async function take() {
+    const before = last;
+    let release;
+    last = new Promise((resolve) => (release = resolve));
+    await before;
+    end = release;
+  }
+  return {
+    inTurn: (body) => (t) =>
+      take()
+        .then(() => body(t))
+        .finally(() => end()),
+    meanwhile: (wait) => (end(), wait.finally(take)),
+  };
+}
+
 export async function tabTo(page, selector, key = "Tab") {
   await page.bringToFront();
   for (let presses = 0; !(await page.evaluate((s) => document.activeElement.matches(s), selector)); presses++) {

@@ -3,8 +3,9 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { after, before, describe, test } from "node:test";
 import { inflateSync } from "node:zlib";
-import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
-import { inspect, launch, open, sees, startLiar } from "./browser.js";
+import { Organiser } from "../../js/dist/draw/index.js";
+import { startDevnet } from "../../js/test/live/devnet.js";
+import { inspect, inTokyo, launch, minuteAfter, open, sees, startLiar } from "./browser.js";
 
 const NAMES = ["Amara", "Bruno", "Chen", "Dalia"];
 const NEWEST = "#my-draws > .mine:first-of-type";
@@ -29,7 +30,7 @@ describe("an organiser's draws", { timeout: 300_000 }, () => {
   before(async () => {
     const quick = "--period 1s --rounds-per-epoch 1 --epochs-per-block 2 --lookahead 6s --timeout 1s".split(" ");
     [net, browser] = await Promise.all([startDevnet("--members=4", ...quick), launch()]);
-    closes = new Date(+lastMinute() + 9 * 3_600_000).toISOString().slice(0, 16); // in Tokyo
+    closes = inTokyo(minuteAfter(3600));
   });
   after(() => Promise.all([browser?.close(), net?.stop()]));
 
@@ -127,6 +128,40 @@ describe("an organiser's draws", { timeout: 300_000 }, () => {
       saved.push((await file).suggestedFilename());
     }
     assert.deepEqual(saved, ["hospice-link.txt", "hospice-link-without-names.txt"]);
+  });
+
+  test("no draw is made by Enter, for a blank title, or twice without a word", async (t) => {
+    const page = await visit(t);
+    await load(page, NAMES);
+    await press(page, "   ");
+    await sees(page, "#planning .bad", "needs a title");
+    await page.fill("#title", "Gala");
+    await page.press("#title", "Enter");
+    assert.equal(await page.innerText("#planning"), "");
+    await page.selectOption("#closes", "3600");
+    await page.click("#register");
+    await sees(page, NEWEST, /Gala.*1 winner from 4 entrants.*The draw is not before/);
+    // With another key the same form gives another ID, as it does a minute later.
+    await page.setInputFiles("#load-key", {
+      name: "key",
+      mimeType: "text/plain",
+      buffer: Buffer.from(Organiser.generate().keyFile()),
+    });
+    await page.locator("#key-status", { hasText: "is used until" }).waitFor({ state: "attached" });
+    await page.click("#register");
+    await sees(page, "#planning .warn", "You have made this draw already");
+    assert.equal((await links(page)).length, 1);
+    await page.click("#register-again");
+    await sees(page, ".mine + .mine", "Gala");
+  });
+
+  test("draws are shown while the mirror gives no answer", async (t) => {
+    const page = await visit(t);
+    const link = await submit(page, "Gala");
+    await page.route("**/v1/**", (route) => route.fulfill({ status: 503 }));
+    await page.reload();
+    await sees(page, ".mine", "Not known to be registered");
+    assert.deepEqual(await links(page), [link]);
   });
 
   test("a key that cannot be read is not overwritten", async (t) => {

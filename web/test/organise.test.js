@@ -11,7 +11,21 @@ import { hash } from "../../js/dist/bytes.js";
 import { Client, closingTime } from "../../js/dist/index.js";
 import * as draw from "../../js/dist/draw/index.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
-import { assertNothingIsGreen, drop, inspect, launch, launchFirefox, open, sees, startLiar, tabTo } from "./browser.js";
+import {
+  assertNothingIsGreen,
+  drop,
+  inspect,
+  inTokyo,
+  launch,
+  launchFirefox,
+  minuteAfter,
+  open,
+  removeFiles,
+  sees,
+  startLiar,
+  tabTo,
+  takingTurns,
+} from "./browser.js";
 
 const PHONE = { viewport: { width: 360, height: 740 } };
 const FIRST = ["Amara", "Bruno", "Chen", "Dalia", "Elin", "Farid", "Grace", "Jürgen", "Iker", "Zoë", "Søren", "Renée"];
@@ -43,9 +57,6 @@ function catchDownloads() {
     window.saved[this.download] = blobs.get(this.href);
   };
 }
-
-/** A time as the form takes it, in the zone of the tests' browsers. */
-const inTokyo = (time) => new Date(+time + 9 * 3_600_000).toISOString().slice(0, 19).replace(/:00$/, "");
 
 /** Registers a claim whose method is unknown, which none of our tools would make. It returns the ID. */
 async function registerSenseless(client) {
@@ -82,7 +93,7 @@ describe("registered draws", { concurrency: 2 }, () => {
 });
 
 function testsIn(brand, start) {
-  describe(`in ${brand}`, { timeout: 600_000, concurrency: 1 }, () => {
+  describe(`in ${brand}`, { timeout: 600_000, concurrency: true }, () => {
     let browser, url;
     before(async () => {
       browser = await start();
@@ -91,6 +102,9 @@ function testsIn(brand, start) {
     });
     after(() => browser?.close());
 
+    const { inTurn, meanwhile } = takingTurns();
+    const check = (name, body) => test(name, inTurn(body));
+    const pass = (time) => meanwhile(client.wait(client.roundAt(time)));
     const visit = (t, address, options) => open(t, browser, address, { script: catchDownloads, ...options });
     const look = (page, name) => inspect(page, `${brand}-${name}`);
     const drawn = (page) => page.locator("#outcome .ranked li").allTextContents();
@@ -135,22 +149,19 @@ function testsIn(brand, start) {
       id: await page.inputValue(`${NEWEST} [id^=id-]`),
     });
 
-    /** Makes a draw whose round is some seconds away, or else the earliest, and does not wait until it is registered. */
-    async function submit(page, title, { seconds, closes = lastMinute() } = {}) {
+    /** Makes a draw that is held right after it closes, and does not wait until it is registered. */
+    async function submit(page, title, closes = minuteAfter(15)) {
       await page.fill("#title", title);
       await page.selectOption("#closes", "");
       await page.fill("#closes-at", inTokyo(closes));
-      await page.selectOption("#when", seconds ? "" : "0");
-      if (seconds) await page.fill("#at", inTokyo(Date.now() + 1000 * seconds));
       await page.click("#register");
       await sees(page, `${NEWEST} summary`, title);
       return newest(page);
     }
 
-    async function register(page, title, options) {
-      const made = await submit(page, title, options);
-      await sees(page, `${NEWEST} [role=status]`, /^Registered/);
-      return made;
+    async function untilRegistered(page, { id }) {
+      await pass(closingTime(id));
+      await sees(page, `.mine:has([id="id-${id}"]) [role=status]`, /^Registered/);
     }
 
     async function lookUp(page, text, box = "#published") {
@@ -164,12 +175,12 @@ function testsIn(brand, start) {
     }
 
     /** Prints on A4 and on Letter, which is shorter, and returns the text. */
-    async function printed(page, name) {
+    async function printed(page, name, pages = /^Pages: +1$/m) {
       const path = fileURLToPath(new URL(`../screenshots/${brand}-${name}.pdf`, import.meta.url));
       const cm = brand === "firefox" ? "in" : "cm"; // Playwright gives Firefox inches, which it takes for centimetres
       for (const [format, [width, height]] of Object.entries({ Letter: [21.59, 27.94], A4: [21, 29.7] })) {
         await page.pdf({ path, width: width + cm, height: height + cm });
-        assert.match(execFileSync("pdfinfo", [path], { encoding: "utf8" }), /^Pages: +1$/m, `${name} on ${format}`);
+        assert.match(execFileSync("pdfinfo", [path], { encoding: "utf8" }), pages, `${name} on ${format}`);
       }
       return execFileSync("pdftotext", ["-layout", path, "-"], { encoding: "utf8" })
         .normalize("NFKC")
@@ -191,9 +202,8 @@ function testsIn(brand, start) {
         assert.ok(!heard.includes(secret) && !heard.includes(Buffer.from(secret).toString("hex")), secret);
     }
 
-    test("takes a newcomer from a spreadsheet to a printed record, by keyboard alone", async (t) => {
+    check("takes a newcomer from a spreadsheet to a printed record, by keyboard alone", async (t) => {
       const mirror = await startLiar(t, url);
-      const started = Date.now();
       const page = await visit(t, mirror.url);
       const { keyboard } = page;
       await tabTo(page, "#entrants");
@@ -211,14 +221,15 @@ function testsIn(brand, start) {
       await sees(page, "#privacy-note", "left out: “E-Mail”");
       await tabTo(page, "#read-rightly", "Shift+Tab");
       await keyboard.press("Space");
-      const release = holdRounds(mirror, Date.now() + 30_000);
+      const closes = minuteAfter(20);
+      const release = holdRounds(mirror, +closes + 7000);
       for (const [field, text] of Object.entries({ "#title": "Spring raffle", "#count": "3", "#alternates": "2" })) {
         await tabTo(page, field);
         await keyboard.type(text);
       }
       for (const [choice, field, time] of [
-        ["#closes", "#closes-at", lastMinute()],
-        ["#when", "#at", Date.now() + 30_000],
+        ["#closes", "#closes-at", closes],
+        ["#when", "#at", +closes + 9000],
       ]) {
         await tabTo(page, choice);
         await keyboard.press("End");
@@ -232,8 +243,7 @@ function testsIn(brand, start) {
       assert.doesNotMatch(part(link, "file").toString(), /secret/);
       await look(page, "organise");
       const entrant = await visit(t, link, PHONE);
-      await sees(page, `${NEWEST} [role=status]`, /^Registered/);
-      t.diagnostic(`registered after ${Date.now() - started} ms; the link has ${link.length} characters`);
+      await untilRegistered(page, { id });
 
       const due = +client.due((await client.stamp(id)).round);
       await entrant.evaluate((due) => {
@@ -246,12 +256,14 @@ function testsIn(brand, start) {
       await sees(entrant, ".hits", "Bruno Silva is on the list, with 2 of the 79 tickets");
       await assertNothingIsGreen(entrant);
       await look(entrant, "countdown-phone");
+      await entrant.keyboard.type("ilv");
       await entrant.evaluate(() => void (Date.now = window.realNow));
       release();
       await tabTo(page, `${NEWEST} a.button`);
       await keyboard.press("Enter");
       await sees(entrant, "#verdict .good", "This draw checks out");
       await sees(entrant, ".hits", /Bruno Silva was/);
+      assert.equal(await entrant.inputValue("#entrant"), "bruno silv", "the result wiped what was being typed");
       await sees(page, "#verdict .good", "This draw checks out");
       await look(entrant, "result-phone");
       await look(page, "result");
@@ -288,14 +300,15 @@ function testsIn(brand, start) {
       assertOnlyClaimsLeft(mirror, [seed, "Okafor", "example.org", "Spring raffle"]);
     });
 
-    test("keeps a list private, with one file of proofs", async (t) => {
+    check("keeps a list private, with one file of proofs", async (t) => {
       const mirror = await startLiar(t, url);
       const page = await visit(t, mirror.url, PHONE);
       await loadSpreadsheet(page, 500);
       await retype(page, "#count", "2");
       await page.selectOption("#privacy", "private");
-      const release = holdRounds(mirror, Date.now() + 25_000);
-      const { link } = await register(page, "Members’ prize", { seconds: 25 });
+      const { link, id } = await submit(page, "Members’ prize");
+      const release = holdRounds(mirror, +closingTime(id) + 7000);
+      await untilRegistered(page, { id });
       await sees(page, NEWEST, "publish the file members-prize-proofs.json too");
       const proofs = await download(page, "-proofs.json");
       const text = await page.evaluate(() => window.saved["members-prize-proofs.json"].text());
@@ -326,18 +339,18 @@ function testsIn(brand, start) {
       await look(page, "private-organiser-phone");
 
       const named = await page.inputValue("#named-link");
-      const check = async (address, file) => {
+      const openWith = async (address, file) => {
         await entrant.goto(address);
         await sees(entrant, "#verdict .warn", "Now add the file of proofs");
         await entrant.setInputFiles("#list", file);
       };
-      await check(named, proofs);
+      await openWith(named, proofs);
       await sees(entrant, "#verdict .good", "This draw checks out");
       assert.deepEqual(await drawn(entrant), winners);
       await entrant.setInputFiles("#list", onDisk("heavier.json", text.replace('"weight":1,', '"weight":2,')));
       await sees(entrant, "#verdict .bad", "a weight or the order differs");
       const friend = [0, 1, 2].map(nameOf).find((name) => !winners.includes(name));
-      await check(withPart(named, "result", JSON.stringify({ winners: [friend, winners[1]] })), proofs);
+      await openWith(withPart(named, "result", JSON.stringify({ winners: [friend, winners[1]] })), proofs);
       await sees(entrant, "#verdict .bad", "Either the result or the file of proofs is false");
       assert.deepEqual(await drawn(entrant), []);
 
@@ -351,24 +364,25 @@ function testsIn(brand, start) {
       assertOnlyClaimsLeft(mirror, ["Okafor", "example.org", ...winners]);
     });
 
-    test("draws a large sample and a bracket, and prints each on one page", async (t) => {
+    check("draws a large sample and a bracket, and prints all of each", async (t) => {
       const page = await visit(t, url);
       await loadSpreadsheet(page, 3000);
       await page.selectOption("#method", "sample");
-      await retype(page, "#count", "200");
+      await retype(page, "#count", "1200");
       const sample = await submit(page, "Audit of the accounts of 2026, ".repeat(6).trim());
       const list = await download(page, "-list.csv");
       await page.setInputFiles("#entrants", onDisk("players.txt", FIRST.join("\n")));
       await sees(page, "#reading", "12 entrants");
       await page.selectOption("#method", "bracket");
       await retype(page, "#seeds", "2");
-      const bracket = await register(page, "Club cup");
+      const bracket = await submit(page, "Club cup");
+      for (const made of [sample, bracket]) await untilRegistered(page, made);
 
       await page.goto(bracket.link);
       await sees(page, ".bracket", "Final");
       await look(page, "bracket");
-      assert.match(await printed(page, "bracket"), /checks out.*Amara has a bye/);
-      const slots = () => page.locator(".bracket > :first-child p").allTextContents();
+      assert.match(await printed(page, "bracket"), /checks out.*Amara has a bye.*Semi-finals.*Final/);
+      const slots = () => page.locator("#outcome .bracket > :first-child p").allTextContents();
       const named = await slots();
       await page.goto(`${url}/d/${bracket.id}`);
       await sees(page, "#verdict .warn", "These places on the list were drawn");
@@ -383,71 +397,21 @@ function testsIn(brand, start) {
       await sees(page, "#verdict .warn", "Now add the list");
       await page.setInputFiles("#list", list);
       await sees(page, "#outcome", "Sample");
-      assert.equal((await drawn(page)).length, 200);
-      assert.match(await printed(page, "sample"), /checks out.*\d+ more do not fit/);
+      assert.equal((await drawn(page)).length, 1000);
+      await page.evaluate(() => void (window.print = () => document.body.classList.add("printed")));
+      await page.click("#print");
+      await page.locator(".printed").waitFor();
+      assert.match(await printed(page, "sample", /^Pages: +\d+$/m), /checks out.* 1200\. \p{L}/u);
     });
 
-    test("shows a lotto from the ID on a ticket, before and after, and behind a path prefix", async (t) => {
-      const organiser = draw.Organiser.generate();
-      const drums = [
-        { count: 6, min: 1, max: 49, distinct: true },
-        { count: 1, min: 0, max: 9, distinct: false },
-      ];
-      const bets = Array.from({ length: 30 }, (_, i) => `ticket ${i}: 1 2 3 4 5 ${6 + i} + 7`).join("\n");
-      const terms = { title: "Lotto", method: "drums", drums, closes: lastMinute() };
-      const id = draw.drawId(organiser.plan(client.chain, terms));
-      const mirror = await startLiar(t, url, "/beacon/d");
-      const page = await visit(t, `${mirror.url}/`, PHONE);
-      await look(page, "home-phone");
-      await lookUp(page, id.slice(0, 20) + (id[20] === "7" ? "8" : "7") + id.slice(21));
-      await sees(page, "#published-trouble", "typing error");
-      await lookUp(page, id);
-      await sees(page, "#verdict .plain", /Not registered yet.*cannot be before/);
-      await sees(page, "#draw-closes", inTokyo(+terms.closes).slice(-4));
-      await look(page, "pending-phone");
-
-      const plan = organiser.plan(client.chain, { ...terms, bets: new draw.List(bets, "text") });
-      const stamp = await client.register(organiser.sign(plan));
-      const { result } = draw.run(client.chain, plan, await client.wait(stamp.round), undefined, { stamp });
-      const numbers = () => page.locator(".numbers").allTextContents();
-      await sees(page, "#verdict .good", "This draw checks out");
-      await page.reload();
-      await sees(page, "#draw-rules", "6 different numbers from 1 to 49, and then 1 number from 0 to 9, with 30 bets");
-      await sees(page, "#verdict .good", "This draw checks out");
-      assert.equal(page.url(), `${mirror.url}/d/${id}`);
-      assert.deepEqual(
-        await numbers(),
-        result.drums.map((drum) => drum.join("")),
-      );
-      await look(page, "lotto-phone");
-
-      const proofIn = (plan, list, bet) => onDisk("proof.json", JSON.stringify(draw.proveEntry(plan, list, bet)));
-      await page.setInputFiles("#list", proofIn(plan, bets, bets.split("\n")[3]));
-      await sees(page, ".steps", "ticket 3: 1 2 3 4 5 9 + 7 is entry 4 of the list");
-      // A bet that was made afterwards has a good proof too, to a plan with the same ID.
-      const winning = `ticket 31: ${result.drums[0].join(" ")}`;
-      const afterwards = organiser.plan(client.chain, { ...terms, bets: new draw.List(winning, "text") });
-      await page.setInputFiles("#list", proofIn(afterwards, winning, winning));
-      await sees(page, "#verdict .bad", "other entrants than the one that was registered");
-      assert.doesNotMatch(await page.innerText("#check"), /ticket 31/);
-      await page.click("#id-alone");
-      await sees(page, "#verdict .good", "This draw checks out");
-
-      await page.click("nav [href='#organise']");
-      await sees(page, "#organise-title", "Run a draw");
-      assert.equal(page.url(), `${mirror.url}/#organise`);
-      await page.goto(`${mirror.url}/d/${id.slice(0, -1)}`);
-      await sees(page, "#published-trouble", "is not a draw ID");
-      await page.goto(`${mirror.url}/d/${await registerSenseless(client)}`);
-      await sees(page, "#verdict .bad", /This draw is void.*senseless/);
-      await look(page, "void-phone");
-    });
-
-    test("gives a cheating organiser one result for one ID or link", async (t) => {
-      const [page, closes] = [await visit(t, url), lastMinute()];
+    check("gives a cheating organiser one result for one ID or link", async (t) => {
+      const stalling = Object.assign(await startLiar(t, net.mirrors[1].url), { swallow: 202 });
+      const [page, elsewhere] = [await visit(t, url), await visit(t, stalling.url)];
       await loadSpreadsheet(page, 20);
-      const spare = await submit(page, "Car, again", { closes });
-      const announced = await register(page, "Car.", { closes });
+      await loadSpreadsheet(elsewhere, 19);
+      const closes = minuteAfter(30);
+      const spare = await submit(page, "Car, again", closes);
+      const announced = await submit(page, "Car.", closes);
       await page.click("#own-key summary");
       await page.click("#save-key");
 
@@ -455,15 +419,14 @@ function testsIn(brand, start) {
       await loadSpreadsheet(page, 19);
       await page.click("#register");
       await sees(page, "#planning .bad", "from another list");
-      const elsewhere = await visit(t, net.mirrors[1].url);
-      await loadSpreadsheet(elsewhere, 19);
       await elsewhere.click("#own-key summary");
       await elsewhere.setInputFiles("#load-key", onDisk("wrong.key", "{}"));
       await sees(elsewhere, "#key-status .bad", "not an organiser’s key");
       await elsewhere.setInputFiles("#load-key", await download(page, ".key"));
       await sees(elsewhere, "#key-status", "is used until you close this page");
-      const rival = await submit(elsewhere, "Car.", { closes });
+      const rival = await submit(elsewhere, "Car.", closes);
       assert.equal(rival.id, announced.id);
+      await untilRegistered(page, announced);
       await sees(elsewhere, `${NEWEST} .bad`, "This plan does not count");
       await look(elsewhere, "second-plan");
 
@@ -513,85 +476,7 @@ function testsIn(brand, start) {
       await sees(await visit(t, link, { script }), "#verdict .good", "This draw checks out");
     });
 
-    const clock = "{ const { now } = Date; Date.now = () => now() - 5 * 3600_000; }";
-    const inWorkers = `globalThis.Blob = class extends Blob { constructor(parts, options) {
-      super(options?.type === "text/javascript" ? [${JSON.stringify(clock)}, ...parts] : parts, options); } };`;
-    const withSlowClock = { script: `(${catchDownloads})(); ${clock} ${inWorkers}` };
-
-    test("chooses no closing time before a round that it has shown, though its mirror then lacks the latest", async (t) => {
-      const mirror = await startLiar(t, url);
-      const { due } = await client.wait(1);
-      const page = await visit(t, mirror.url, withSlowClock);
-      await loadSpreadsheet(page, 20);
-      await page.fill("#title", "Behind");
-      await page.selectOption("#closes", "3600");
-      await sees(page, "#number", /\d/);
-      mirror.tamper = (path, body, head) => {
-        if (!path.endsWith("/rounds/latest")) return body;
-        head.status = 503;
-        return '{"overdue":true}';
-      };
-      await page.click("#register");
-      await sees(page, `${NEWEST} summary`, "Behind");
-      const closes = closingTime((await newest(page)).id);
-      assert.ok(closes >= Date.parse(due) + 3_600_000, `it closes at ${closes.toJSON()}`);
-    });
-
-    test("chooses a closing time by the beacon's clock if its own is slow", async (t) => {
-      const page = await visit(t, url, withSlowClock);
-      await loadSpreadsheet(page, 20);
-      for (const [title, delay] of Object.entries({ Later: 3600, Soonest: 0 })) {
-        const { due } = await client.latest().catch((stale) => stale.round); // a busy machine may be behind
-        await page.fill("#title", title);
-        await page.selectOption("#closes", String(delay));
-        await page.click("#register");
-        await sees(page, `${NEWEST} summary`, title);
-        const closes = closingTime((await newest(page)).id);
-        assert.ok(closes >= Date.parse(due) + 1000 * delay, `it closes at ${closes.toJSON()}`);
-      }
-      await submit(page, "Closed");
-      await page.fill("#closes-at", inTokyo(lastMinute() - 3_600_000));
-      await page.click("#register");
-      await sees(page, "#planning .bad", "too long ago");
-    });
-
-    test("registers no form that was changed while it waited for the mirror", async (t) => {
-      const mirror = await startLiar(t, url);
-      mirror.tamper = () => undefined;
-      const page = await visit(t, mirror.url);
-      await loadSpreadsheet(page, 20);
-      await page.fill("#title", "Confirmed");
-      await page.click("#register");
-      await sees(page, "#planning", "Waiting for the mirror");
-      await page.fill("#title", "Half edi");
-      mirror.tamper = (_, body) => body;
-      await sees(page, "#chain", net.chain);
-      await sees(page, "#planning", "Press Register again");
-      await submit(page, "Edited");
-      assert.equal(await page.locator("#my-draws > *").count(), 1);
-    });
-
-    test("closes as soon as possible unless told otherwise, and says what a later time or a lack of storage needs", async (t) => {
-      const page = await visit(t, url, { script: `(${catchDownloads})(); indexedDB.open = undefined;` });
-      await loadSpreadsheet(page, 20);
-      await page.fill("#title", "Soon");
-      const earliest = draw.soonestClosing(client.chain);
-      await page.click("#register");
-      await sees(page, NEWEST, /Soon.*This browser cannot keep the draw/);
-      const closes = closingTime((await newest(page)).id);
-      assert.ok(closes >= earliest && closes <= draw.soonestClosing(client.chain), closes.toJSON());
-      await page.selectOption("#closes", "3600");
-      await page.click("#register");
-      await sees(page, "#my-draws > :nth-child(2)", "Soon");
-      assert.ok(closingTime((await newest(page)).id) > Date.now() + 3_000_000);
-      await sees(page, `${NEWEST} .warn`, /Waiting for its closing time.*open between.*or the draw is void/);
-      await page.selectOption("#closes", "");
-      await page.fill("#closes-at", inTokyo(lastMinute() - 3_600_000));
-      await page.click("#register");
-      await sees(page, "#planning .bad", "too long ago");
-    });
-
-    test("loses nothing if it is closed, and believes no mirror that accepts or refuses", async (t) => {
+    check("loses nothing if it is closed, and believes no mirror that accepts or refuses", async (t) => {
       const liar = await startLiar(t, url);
       const claims = () => liar.heard.filter(({ method }) => method === "POST").map(({ url }) => url);
       const page = await visit(t, liar.url);
@@ -599,6 +484,8 @@ function testsIn(brand, start) {
       await page.selectOption("#privacy", "private"); // twenty proofs fit in a link
       liar.swallow = 410;
       const first = await submit(page, "Bicycle");
+      const [second, third] = [await submit(page, "Scooter"), await submit(page, "Skates")];
+      await client.wait(client.roundAt(closingTime(third.id)) - 5); // it keeps its turn, or the plans would be late
       await sees(page, `${NEWEST} [role=status]`, /Sending it.*status 410.*keeps trying/);
       liar.swallow = 202;
       await sees(page, `${NEWEST} [role=status]`, /Waiting for the members to put it in a block.*in no block up to/);
@@ -612,8 +499,7 @@ function testsIn(brand, start) {
       await sees(page, `${NEWEST} [role=status]`, /keeps trying/);
       assert.doesNotMatch(await page.innerText(`${NEWEST} [role=status]`), /^Registered/);
       liar.tamper = (_, body) => body;
-      assert.equal(new Set(claims()).size, 1, "every try sends the same claim");
-      const [second, third] = [await submit(page, "Scooter"), await submit(page, "Skates")];
+      assert.equal(new Set(claims()).size, 3, "every try sends the same claim");
       const context = page.context();
       await page.close();
 
@@ -638,7 +524,105 @@ function testsIn(brand, start) {
       assert.equal(claims().length, sent, "a draw that is registered is left alone");
     });
 
-    test("shows a visitor nothing that a lying mirror says", async (t) => {
+    check("shows a lotto from the ID on a ticket, before and after, and behind a path prefix", async (t) => {
+      const organiser = draw.Organiser.generate();
+      const drums = [
+        { count: 6, min: 1, max: 49, distinct: true },
+        { count: 1, min: 0, max: 9, distinct: false },
+      ];
+      const bets = Array.from({ length: 30 }, (_, i) => `ticket ${i}: 1 2 3 4 5 ${6 + i} + 7`).join("\n");
+      const terms = { title: "Lotto", method: "drums", drums, closes: lastMinute() };
+      const id = draw.drawId(organiser.plan(client.chain, terms));
+      const mirror = await startLiar(t, url, "/beacon/d");
+      const page = await visit(t, `${mirror.url}/`, PHONE);
+      await look(page, "home-phone");
+      await lookUp(page, id.slice(0, 20) + (id[20] === "7" ? "8" : "7") + id.slice(21));
+      await sees(page, "#published-trouble", "typing error");
+      await lookUp(page, id);
+      await sees(page, "#verdict .plain", /Not registered yet.*cannot be before/);
+      await sees(page, "#draw-closes", inTokyo(+terms.closes).slice(-4));
+      await look(page, "pending-phone");
+
+      const plan = organiser.plan(client.chain, { ...terms, bets: new draw.List(bets, "text") });
+      const stamp = await client.register(organiser.sign(plan));
+      const { result } = draw.run(client.chain, plan, await client.wait(stamp.round), undefined, { stamp });
+      const numbers = () => page.locator(".numbers").allTextContents();
+      await sees(page, "#verdict .good", "This draw checks out");
+      await page.reload();
+      await sees(page, "#draw-rules", "6 different numbers from 1 to 49, and then 1 number from 0 to 9, with 30 bets");
+      await sees(page, "#verdict .good", "This draw checks out");
+      assert.equal(page.url(), `${mirror.url}/d/${id}`);
+      assert.deepEqual(
+        await numbers(),
+        result.drums.map((drum) => drum.join("")),
+      );
+      await look(page, "lotto-phone");
+
+      const proofIn = (plan, list, bet) => onDisk("proof.json", JSON.stringify(draw.proveEntry(plan, list, bet)));
+      await page.setInputFiles("#list", proofIn(plan, bets, bets.split("\n")[3]));
+      await sees(page, ".steps", "ticket 3: 1 2 3 4 5 9 + 7 is entry 4 of the list");
+      // A bet that was made afterwards has a good proof too, to a plan with the same ID.
+      const winning = `ticket 31: ${result.drums[0].join(" ")}`;
+      const afterwards = organiser.plan(client.chain, { ...terms, bets: new draw.List(winning, "text") });
+      await removeFiles(page);
+      await page.setInputFiles("#list", proofIn(afterwards, winning, winning));
+      await sees(page, "#verdict .bad", "other entrants than the one that was registered");
+      assert.doesNotMatch(await page.innerText("#check"), /ticket 31/);
+      await page.click("#id-alone");
+      await sees(page, "#verdict .good", "This draw checks out");
+
+      await page.click("nav [href='#organise']");
+      await sees(page, "#organise-title", "Run a draw");
+      assert.equal(page.url(), `${mirror.url}/#organise`);
+      await page.goto(`${mirror.url}/d/${id.slice(0, -1)}`);
+      await sees(page, "#published-trouble", "is not a draw ID");
+      await page.goto(`${mirror.url}/d/${await registerSenseless(client)}`);
+      await sees(page, "#verdict .bad", /This draw is void.*senseless/);
+      await look(page, "void-phone");
+    });
+
+    check("registers no form that was changed while it waited for the mirror", async (t) => {
+      const mirror = await startLiar(t, url);
+      mirror.tamper = () => undefined;
+      const page = await visit(t, mirror.url);
+      await loadSpreadsheet(page, 20);
+      await page.fill("#title", "Confirmed");
+      await page.click("#register");
+      await sees(page, "#planning", "Waiting for the mirror");
+      await page.fill("#title", "Half edi");
+      mirror.tamper = (_, body) => body;
+      await sees(page, "#chain", net.chain);
+      await sees(page, "#planning", "Press Register again");
+      await submit(page, "Edited");
+      assert.equal(await page.locator("#my-draws > *").count(), 1);
+    });
+
+    check(
+      "closes as soon as possible unless told otherwise, and says what a later time or a lack of storage needs",
+      async (t) => {
+        const page = await visit(t, url, { script: `(${catchDownloads})(); indexedDB.open = undefined;` });
+        await loadSpreadsheet(page, 20);
+        await page.fill("#title", "Soon");
+        const earliest = draw.soonestClosing(client.chain);
+        await page.click("#register");
+        await sees(page, NEWEST, /Soon.*This browser cannot keep the draw/);
+        const closes = closingTime((await newest(page)).id);
+        assert.ok(closes >= earliest && closes <= draw.soonestClosing(client.chain), closes.toJSON());
+        await page.selectOption("#closes", "3600");
+        await page.click("#register");
+        await sees(page, "#my-draws > :nth-child(2)", "Soon");
+        assert.ok(closingTime((await newest(page)).id) > Date.now() + 3_000_000);
+        await sees(page, `${NEWEST} .warn`, /Waiting for its closing time.*open between.*or the draw is void/);
+        await page.selectOption("#closes", "");
+        for (const past of [lastMinute(), lastMinute() - 3_600_000]) {
+          await page.fill("#closes-at", inTokyo(past));
+          await page.click("#register");
+          await sees(page, "#planning .bad", "closing time has passed");
+        }
+      },
+    );
+
+    check("shows a visitor nothing that a lying mirror says", async (t) => {
       const organiser = draw.Organiser.generate();
       const dice = { method: "integers", count: 9, range: { min: 1, max: 6 }, closes: lastMinute() };
       const [plan, other] = ["ours", "other"].map((name) => organiser.plan(client.chain, { ...dice, name }));

@@ -4,7 +4,7 @@ import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { startDevnet } from "../../js/test/live/devnet.js";
-import { assertNothingIsGreen, drop, inspect, launch, open, sees, startLiar, tabTo } from "./browser.js";
+import { assertNothingIsGreen, drop, inspect, launch, open, removeFiles, sees, startLiar, tabTo } from "./browser.js";
 
 const saved = new URL("../index.html", import.meta.url);
 const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/draws.json", import.meta.url)));
@@ -24,6 +24,7 @@ describe("the page", { timeout: 600_000 }, () => {
   const served = (rest) => fetch(`${url}/v1/rounds/${rest}`).then((response) => response.json());
 
   async function give(page, receipt, list) {
+    await removeFiles(page);
     await page.setInputFiles("#receipt", receipt.name ? receipt : path(receipt));
     if (list) await page.setInputFiles("#list", list.name ? list : path(list));
   }
@@ -132,6 +133,8 @@ describe("the page", { timeout: 600_000 }, () => {
       ["1,000,000", /does not exist yet.*due in 23 days/],
       ["0", "no such round"],
       ["soon", "a whole number"],
+      ["2", "Round 2 is verified"],
+      ["1,5", "a whole number"],
       ["9".repeat(30), "no such round"],
     ]) {
       await find(page, "#round", typed);
@@ -253,7 +256,7 @@ describe("the page", { timeout: 600_000 }, () => {
       await drop(page, dropped);
       await sees(page, ".bracket", "Final");
       const expected = JSON.parse(dropped["cup.json"]).result.bracket.flat();
-      const slots = await page.locator(".bracket > :first-child p").allTextContents();
+      const slots = await page.locator("#outcome .bracket > :first-child p").allTextContents();
       assert.deepEqual(
         slots,
         expected.map((name) => name ?? "bye"),

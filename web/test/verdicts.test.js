@@ -9,7 +9,17 @@ import { deflateSync } from "node:zlib";
 import * as draw from "../../js/dist/draw/index.js";
 import { Client } from "../../js/dist/index.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
-import { assertNothingIsGreen, drop, launch, launchFirefox, open, sees } from "./browser.js";
+import {
+  assertNothingIsGreen,
+  drop,
+  inspect,
+  launch,
+  launchFirefox,
+  open,
+  removeFiles,
+  sees,
+  startLiar,
+} from "./browser.js";
 
 const NAMES = ["Amara", "Bruno", "Chen", "Dalia"];
 const SAVED_COPY = new URL("../index.html", import.meta.url).href;
@@ -19,7 +29,7 @@ let browser;
 before(async () => (browser = await launch()));
 after(() => browser?.close());
 
-describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
+describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
   let net, client, url;
   before(async () => {
     const quick = "--period 1s --rounds-per-epoch 1 --epochs-per-block 2 --lookahead 6s --timeout 1s".split(" ");
@@ -30,15 +40,15 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
   after(() => net?.stop());
 
   /** Holds a draw of one winner. `linkWith` gives its link, with a list or a file of proofs. */
-  async function hold(list) {
-    const [organiser, entrants] = [draw.Organiser.generate(), new draw.List(list, "text")];
-    const plan = organiser.plan(client.chain, { method: "winners", count: 1, entrants, closes: lastMinute() });
+  async function hold(list, format = "text", rules = { method: "winners", count: 1 }) {
+    const [organiser, entrants] = [draw.Organiser.generate(), new draw.List(list, format)];
+    const plan = organiser.plan(client.chain, { ...rules, entrants, closes: lastMinute() });
     const stamp = await client.register(organiser.sign(plan));
     const receipt = draw.run(client.chain, plan, await client.wait(stamp.round), entrants, { stamp });
     const pack = (text) => deflateSync(text).toString("base64url");
     const address = `${url}/d/${stamp.id}`;
     const linkWith = (file) => `${address}#plan=${pack(JSON.stringify(plan))}&file=${pack(file)}&end`;
-    return { plan, receipt, winner: receipt.result.winners[0], address, linkWith };
+    return { plan, receipt, winner: receipt.result.winners?.[0], address, linkWith };
   }
 
   test("is not green for a hash that only the page's address gave", async (t) => {
@@ -92,42 +102,144 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     assert.match(await page.innerText("#outcome"), /Drum 2[^]*None of its numbers is shown/);
   });
 
-  test("speaks of the second box only if that holds the list which was checked", async (t) => {
+  const file = (name, text) => ({ name, mimeType: "text/plain", buffer: Buffer.from(text) });
+  const given = (page) => page.locator("#files code").allTextContents();
+
+  test("covers every file, in whatever box and order they come", async (t) => {
     const list = NAMES.join("\n");
-    const { plan, receipt } = await hold(list);
-    for (const [first, second, text] of [
-      [draw.hideList(plan, list), `${list}\nMallory`, "only one can be checked"],
-      [receipt, JSON.stringify(plan), "is not a list"],
-    ]) {
-      const page = await open(t, browser, url);
-      const file = (name, text) => ({ name, mimeType: "text/plain", buffer: Buffer.from(text) });
-      await page.setInputFiles("#receipt", file("first.json", JSON.stringify(first)));
-      await page.setInputFiles("#list", file("second.txt", second));
-      await sees(page, "#verdict .warn", text);
+    const { plan, receipt, address } = await hold(list);
+    const [proofs, proof] = [draw.hideList(plan, list), draw.proveEntry(plan, list, "Chen")];
+    const texts = (files) =>
+      Object.entries(files).map(([name, it]) => [name, it.plan || it.chain ? JSON.stringify(it) : it]);
+    const honest = texts({
+      "receipt.json": receipt,
+      "plan.json": plan,
+      "list.txt": list,
+      "a.json": proofs,
+      "b.json": proof,
+    });
+    const salted = proofs.entries.map((entry) => ({ ...entry, salt: "00".repeat(32) }));
+    const forged = texts({
+      "receipt.json": { ...receipt, result: { winners: ["Mallory"] } },
+      "hidden-gems-list.txt": { ...receipt, result: { winners: ["Mallory"] } },
+      "plan.json": { ...plan, title: "Another" },
+      "list.txt": `${list}\nMallory`,
+      "proofs.json": { plan, entries: salted },
+      "proof.json": { ...proof, name: "Mallory" },
+      "cut.json": JSON.stringify(receipt).slice(0, 500),
+    });
+    for (const at of [address, url]) {
+      const page = await open(t, browser, at, { viewport: { width: 360, height: 740 } });
+      if (at === url) await page.fill("#published", draw.drawId(plan));
+      for (const [i, [name, text]] of forged.entries()) {
+        await removeFiles(page);
+        const isFirst = i % 2 === 0;
+        if (isFirst) await page.setInputFiles("#list", file(name, text));
+        if (isFirst) await sees(page, "#files", /checked|refused/);
+        await page.setInputFiles(
+          "#list",
+          honest.map((named) => file(...named)),
+        );
+        if (!isFirst) await sees(page, "#verdict .good", "This draw checks out");
+        if (!isFirst) await drop(page, { [name]: text });
+        await sees(page, "#verdict .bad", /./);
+        assert.equal((await given(page)).length, honest.length + 1, name);
+        if (i === 0) await inspect(page, `files-${at === url ? "home" : "linked"}-phone`);
+        await page
+          .locator("#files button")
+          .nth(isFirst ? 0 : -1)
+          .click();
+        await sees(page, "#verdict .good", "This draw checks out");
+        assert.deepEqual(
+          await given(page),
+          honest.map(([name]) => name),
+        );
+      }
     }
   });
 
-  test("is not green beside a file that has not been checked", async (t) => {
-    const list = NAMES.join("\n");
-    const { plan, receipt, address } = await hold(list);
-    const good = JSON.stringify(receipt);
-    const bad = JSON.stringify({ ...receipt, result: { winners: ["Mallory"] } });
-    const proofs = JSON.stringify(draw.hideList(plan, list));
-    const [warn, red] = ["#verdict .warn", "#verdict .bad"];
-    for (const [at, files, where, text] of [
-      [address, { "receipt.json": bad, "plan.json": JSON.stringify(plan), "names.txt": list }, warn, "None of these"],
-      [url, { "receipt.json": good, "list.txt": `${list}\nMallory`, "proofs.json": proofs }, warn, "None of these"],
-      [address, { "hidden-gems-receipt.json": bad, "names.txt": list }, red, "is false"],
-      [address, { "list.json": proofs, "list.txt": `${list}\nMallory` }, warn, "only one can be checked"],
-      [address, { "receipt.json": bad, "receipt.txt": good }, warn, "only one can be checked"],
+  test("keeps a forged receipt when the list follows it into the same box", async (t) => {
+    const { receipt, address } = await hold(NAMES.join("\n"));
+    const page = await open(t, browser, address);
+    await page.setInputFiles("#list", file("r.json", JSON.stringify({ ...receipt, result: { winners: ["Mallory"] } })));
+    await sees(page, "#files", "Receipt, not checked");
+    await page.setInputFiles("#list", file("list.txt", NAMES.join("\n")));
+    await sees(page, "#verdict .bad", /is false.*That is in r\.json/);
+  });
+
+  test("tells the holder of a proof of entry how they fared, if the ID can", async (t) => {
+    const weighted = "name,weight\nAmara,1\nBruno,2";
+    const [even, uneven] = await Promise.all([hold(NAMES.join("\n")), hold(weighted, "csv")]);
+    const loser = NAMES.find((name) => name !== even.winner);
+    const page = await open(t, browser, even.address);
+    for (const [name, fate] of [
+      [even.winner, "was drawn as winner 1"],
+      [loser, "was in the draw, with 1 of the 4 tickets, and was not drawn"],
     ]) {
-      const page = await open(t, browser, at);
-      if (at === url) await page.fill("#published", draw.drawId(plan));
-      await drop(page, files);
-      await sees(page, where, text);
-      await drop(page, { "hidden-gems-list.txt": list, "hidden-gems-receipt.json": good });
-      await sees(page, "#verdict .good", "This draw checks out");
-      assert.ok(await page.isVisible("#receipt-name"), "the reader cannot see which receipt was checked");
+      await drop(page, { "proof.json": JSON.stringify(draw.proveEntry(even.plan, NAMES.join("\n"), name)) });
+      await sees(page, "#verdict", `${name} ${fate}`);
+    }
+    assert.doesNotMatch(await page.innerText("#list-name"), /proof of entry/);
+    await inspect(page, "fate");
+    await page.goto(uneven.address);
+    await drop(page, { "proof.json": JSON.stringify(draw.proveEntry(uneven.plan, weighted, uneven.winner)) });
+    await sees(page, "#verdict .warn", /was in the draw.*everybody’s tickets/);
+    await drop(page, { "list.csv": weighted });
+    await sees(page, ".hits", `${uneven.winner} was drawn as winner 1`);
+  });
+
+  test("finds a name however it is typed, with every place that it has", async (t) => {
+    const names = ["José García", "Siobhán O'Brien", "Søren Groß", "Anne-Marie D’Arcy"];
+    const rules = { method: "sample", count: 40, replacement: true };
+    const { receipt, linkWith } = await hold(names.join("\n"), "text", rules);
+    const page = await open(t, browser, linkWith(names.join("\n")));
+    await sees(page, "#verdict .good", "This draw checks out");
+    for (const [i, typed] of ["garcia,  JOSE", "Siobhan O’Brien", "soren gross", "anne marie d'arcy"].entries()) {
+      await enter(page, "#entrant", typed);
+      await sees(page, ".hits", names[i]);
+      const places = receipt.result.sample.flatMap((name, at) => (name === names[i] ? [`${at + 1}`] : []));
+      const shown = (await page.innerText(".hits")).split(" as ")[1]?.match(/\d+/g) ?? [];
+      assert.deepEqual(shown, places);
+    }
+  });
+
+  test("stays green after a jump and a reload, or its own ID with dashes, and shows no old error", async (t) => {
+    const { plan, address, linkWith } = await hold(NAMES.join("\n"));
+    const link = linkWith(NAMES.join("\n"));
+    const page = await open(t, browser, link.replace(address, `${address}/`));
+    await page.click("nav [href='#trust']");
+    await page.waitForURL(link);
+    await page.reload();
+    await enter(page, "#other-id", "typo");
+    await sees(page, "#other-id-trouble", "not a draw ID");
+    await enter(page, "#other-id", draw.drawId(plan).replaceAll("-", "–"));
+    await sees(page, "#other-id-trouble", /^That is the ID of this draw$/);
+    await sees(page, "#verdict .good", "This draw checks out");
+    await enter(page, "#trusted", "0".repeat(64));
+    await sees(page, "#verdict .warn", "does not have the hash that you trust");
+  });
+
+  test("gives the date of a draw that is far off", async (t) => {
+    const dice = { method: "integers", count: 1, range: { min: 1, max: 6 }, closes: new Date("2099-03-01T03:00Z") };
+    const plan = draw.Organiser.generate().plan(client.chain, { ...dice, wait: 86_400 });
+    const page = await open(t, browser, `${url}/d/${draw.drawId(plan)}`);
+    await sees(page, "#verdict", "cannot be before 1 March 2099");
+    await drop(page, { "plan.json": JSON.stringify(plan) });
+    await sees(page, "#verdict", "cannot be before 2 March 2099");
+    await sees(page, "#draw-due", "2 March 2099");
+  });
+
+  test("calls a maintenance page no lie, and forgets it", async (t) => {
+    const [{ address }, proxy] = [await hold(NAMES.join("\n")), await startLiar(t, url)];
+    for (const spared of [/^$/, /info/]) {
+      proxy.tamper = (path, body) => (spared.test(path) ? body : "<html>Back soon</html>");
+      const page = await open(t, browser, address.replace(url, proxy.url));
+      await sees(page, "#verdict .warn", "maintenance page");
+      await sees(page, "#warnings .warn", "not giving new rounds");
+      assert.equal(await page.locator(".bad").count(), 0);
+      proxy.tamper = (_, body) => body;
+      await sees(page, "#verdict", "Now add the list");
+      await page.locator("#warnings .notice").waitFor({ state: "detached" });
     }
   });
 
@@ -159,7 +271,8 @@ describe("a verdict", { timeout: 300_000, concurrency: true }, () => {
     await page.fill("#published", dice.plan_hash);
     await drop(page, { "receipt.json": JSON.stringify(dice) });
     await sees(page, "#verdict .good", "This draw checks out");
-    assert.doesNotMatch(await page.innerText("#list-name"), /list\.txt/);
+    assert.deepEqual(await given(page), ["receipt.json"]);
+    await sees(page, "#files", "Put away, as the files of the draw before: receipt.json, list.txt");
     await drop(page, { "list.txt": NAMES.join("\n") });
     await sees(page, "#verdict .bad", "fixes no list");
   });
@@ -217,6 +330,7 @@ describe("a retired committee's keys", { timeout: 300_000 }, () => {
 
   async function verdictOn(page, history) {
     await page.fill("#published", made.id);
+    await removeFiles(page);
     await drop(page, { "receipt.json": receipts[history] });
     return page.locator("#verdict .notice:not(.busy)").getAttribute("class");
   }

@@ -49,7 +49,7 @@ export const parseId = (text: string): string => idText(idBytes(text));
 export const closingTime = (id: string): Date => new Date(closingOf(idBytes(id)));
 
 /** The first round that no member can know at the closing time, even with a fast clock. */
-export function earliestAfter({ genesis }: Params, closing: number): number {
+export function earliestAfter({ genesis }: Pick<Params, "genesis">, closing: number): number {
   const safe = closing + 2 * genesis.period_ms + 5000;
   return Math.max(1, Math.ceil((safe - genesis.genesis_unix_ms) / genesis.period_ms));
 }

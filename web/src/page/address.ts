@@ -10,6 +10,15 @@ export interface Address {
 
 const DRAW_PATH = /\/d\/([^/]+)$/;
 
+/** Word processors and chats turn hyphens into dashes, and break lines. */
+const readId = (text: string) =>
+  parseId(
+    text
+      .trim()
+      .replace(/[\p{Pd}\u2212]/gu, "-")
+      .replace(/[\s\p{Cf}]/gu, " "),
+  );
+
 /** The mirror that served this page, which may be behind a prefix of any length. */
 export const ownMirror = () => new URL(DRAW_PATH.test(location.pathname) ? ".." : ".", location.href).href;
 
@@ -17,11 +26,11 @@ export const isAtDraw = () => DRAW_PATH.test(location.pathname);
 
 /** Reads an ID or a link, or throws an error that says what is wrong with it. */
 export function readAddress(text: string): Address {
-  if (!text.includes("/")) return { id: parseId(text.trim()), fragment: "" };
+  if (!text.includes("/")) return { id: readId(text), fragment: "" };
   const { pathname, hash } = new URL(text.trim(), "https://mirror.invalid");
-  const last = DRAW_PATH.exec(pathname)?.[1];
+  const last = DRAW_PATH.exec(pathname.replace(/\/$/, ""))?.[1];
   if (!last) throw new Error("this link is not a draw’s, which has /d/ and then the ID");
-  return { id: parseId(last.replaceAll("%20", " ")), fragment: hash.startsWith("#plan=") ? hash : "" };
+  return { id: readId(new URLSearchParams(`id=${last}`).get("id")!), fragment: hash.startsWith("#plan=") ? hash : "" };
 }
 
 export const linkTo = (mirror: string, { id, fragment }: Address) => `${mirror}/d/${id}${fragment}`;

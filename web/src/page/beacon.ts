@@ -1,7 +1,7 @@
 // What the page knows of the beacon. The sections draw themselves from this.
 import { lookaheadOf } from "../../../js/src/beacon/chain.js";
 import type { Committee, Info, Progress, Round } from "../../../js/src/index.js";
-import { WINDOW } from "../../../js/src/registry/id.js";
+import { closingTime, earliestAfter, WINDOW } from "../../../js/src/registry/id.js";
 import type { BeaconNews, Earlier, Failure, Known, Remembered } from "../worker/rounds.js";
 import { Verifier } from "./verifier.js";
 
@@ -50,6 +50,13 @@ export function timesOf(info: Info, closes: number) {
   const opens = closes - lookaheadOf(info, beacon.committees);
   return { block, opens, lastChance: opens + (WINDOW - 6) * block };
 }
+
+/** The soonest that an ID can be drawn, if its plan waits so many rounds. */
+export const earliestDraw = (info: Info, id: string, wait = 0) =>
+  dueAt(info, earliestAfter(info, +closingTime(id)) + wait);
+
+/** The clock, unless the beacon has shown that it is slow. */
+export const now = () => Math.max(Date.now(), beacon.info && beacon.rounds[0] ? Date.parse(beacon.rounds[0].due) : 0);
 
 /** The committee of the newest round shown. A later one may be known already. */
 export const sitting = () =>
@@ -122,7 +129,7 @@ function hear(news: BeaconNews): void {
     if (beacon.rounds[0] === news.round) beacon.trouble = undefined;
   } else {
     beacon.trouble = news.failure;
-    if (news.failure.code === "invalid" || news.failure.code === "malformed") beacon.lie = news.failure;
+    if (news.failure.code === "invalid") beacon.lie = news.failure;
   }
   announce("news");
 }

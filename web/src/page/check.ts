@@ -1,39 +1,33 @@
 // The ID that a reader looks up, or the files that they give, on their way to a verdict.
 import { closingTime } from "../../../js/src/registry/id.js";
-import type { Report } from "../worker/draws.js";
+import type { Report } from "../worker/report.js";
 import type { Failure, News } from "../worker/rounds.js";
 import { type Address, isAtDraw, linkTo, ownMirror, readAddress } from "./address.js";
-import { beacon, fromDisk, isComparing, known, on, remembered } from "./beacon.js";
+import { beacon, earliestDraw, fromDisk, isComparing, known, on, remembered } from "./beacon.js";
 import { countDownTo } from "./countdown.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
-import { button, copyable, fileNames, onChosen, save } from "./files.js";
+import { button, copyable, fileNames, save } from "./files.js";
+import { fate, finder } from "./finder.js";
 import { openChannel } from "./kept.js";
 import { clearRecord, writeRecord } from "./record.js";
-import { finder, result } from "./result.js";
+import { result } from "./result.js";
+import { clearFiles, failedFile, files, finish, makeWay, showFiles, startTray } from "./tray.js";
 import { details, type Knowledge, verdict } from "./verdict.js";
 import { Verifier } from "./verifier.js";
 import { describe, hasBets, moment, sentence } from "./words.js";
 
-const files: { receipt?: File; list?: File } = {};
-/** The last drop had more files than boxes for them. No verdict is given, since it would seem to speak for them all. */
-let surplus: File[] | undefined;
 /** The draw that is being looked up, if one is. */
 let open: Address | undefined;
 let verifier: Verifier | undefined;
 let report: Report | undefined;
-/** The files wait for the mirror's lineage, which may show that a receipt's committee had retired. */
-let awaitsLineage = false;
-/** The last list that a receipt has shown to be its own. */
-let listOfReceipt: File | undefined;
+/** An ID waits for the mirror's genesis, and files for its lineage, which may show that a receipt's committee had retired. */
+let awaitsMirror = false;
+
+const BOXES = ["published", "other-id"];
+const KEEPS_TRYING = " This page keeps trying. You can also look the ID up at another mirror.";
 
 const trustedChain = () => beacon.info?.chain ?? beacon.trusted;
 const needsMirror = () => notice("warn", "Looking up an ID needs a mirror", "Choose one at the foot of this page.");
-
-function tooMany(rivals: File[]): Child {
-  const names = rivals.flatMap((file, i) => [i > 0 && ", ", name(file.name)]);
-  const rule = "This page checks one receipt or plan at a time, with one list or file of proofs. ";
-  return notice("warn", "None of these files has been checked", rule, "Drop them again with only one of: ", ...names);
-}
 
 function say(status: Child, ...body: Child[]): void {
   // A verdict that has not changed is left alone, or it would be read aloud again at every answer.
@@ -42,8 +36,8 @@ function say(status: Child, ...body: Child[]): void {
   clearRecord();
 }
 
-function actions({ plan, id, link, result, hidden, listMatches, format }: Report): Child[] {
-  const print = result && button("print", "Print the record", () => window.print());
+function actions({ plan, id, link, result, hidden, listMatches, format }: Report, onPrint: () => void): Child[] {
+  const print = result && button("print", "Print the record", onPrint);
   if (!link) return [print && el("div.actions", print)];
   const { receipt, file, named } = link;
   const names = fileNames(id!, plan, format);
@@ -68,31 +62,43 @@ function actions({ plan, id, link, result, hidden, listMatches, format }: Report
 
 /** Puts the boxes for files before a part of the page. If they are there already, they keep the focus. */
 function placeInputs(before: string): void {
-  if (byId("inputs").nextElementSibling !== byId(before)) byId(before).before(byId("inputs"));
+  if (byId("given").nextElementSibling !== byId(before)) byId(before).before(byId("given"));
 }
 
 /** What the reader of an ID sees in place of the general instructions. */
-function introduce({ id }: Address, { plan, rules, link, answer }: Partial<Report> = {}): void {
+function introduce(
+  { id }: Address,
+  { plan, rules, link, answer, due, listMatches, entrants }: Partial<Report> = {},
+): void {
   fill(byId("draw-title"), name(plan?.title || "A draw"));
   byId("draw-rules").textContent = rules ? sentence(describe(rules)) : "";
   byId("draw-id").textContent = id;
   byId("draw-closes").textContent = moment(+closingTime(id));
+  const soonest = beacon.info && `Not before ${moment(earliestDraw(beacon.info, id, plan?.registration?.wait))}`;
+  byId("draw-due").textContent = answer?.status === "void" ? "Never" : due ? moment(due) : (soonest ?? "After closing");
   const isRegistered = answer?.status === "registered" || answer?.status === "drawn";
   const wantsList = isRegistered && rules?.entrants && (!link!.hasFile || link!.private);
-  byId("list").parentElement!.hidden = !wantsList && !files.list;
+  byId("list").parentElement!.hidden = !wantsList && files.length === 0;
   placeInputs(rules && hasBets(rules) ? "other" : "outcome"); // a lotto's numbers need no file, so they come first
-  if (!wantsList || files.list) return;
   const names = fileNames(id, plan);
-  const named = plan && !hasBets(plan) && `${link!.private ? names.proofs : names.list}, from the organiser`;
-  const hint =
-    named || `${hasBets(rules) ? "The bets" : "The entrants"}, or your own proof of entry, from the organiser`;
-  byId("list-name").textContent = link!.hasFile ? "Only for the organiser: the link holds the proofs" : hint;
+  const named = rules && plan && !hasBets(rules) && `${link!.private ? names.proofs : names.list}, from the organiser`;
+  const proof = entrants?.length ? "" : ", or your own proof of entry";
+  const wanted = named || `${rules && hasBets(rules) ? "The bets" : "The entrants"}${proof}, from the organiser`;
+  const forOrganiser = link?.hasFile && link.private && "Only for the organiser: the link holds the proofs";
+  hintAtList(forOrganiser || (wantsList && !listMatches ? wanted : "Any file that you add is checked too"));
+}
+
+function hintAtList(text?: string): void {
+  const label = byId("list-name");
+  label.dataset.usual ??= label.textContent;
+  label.textContent = text ?? label.dataset.usual;
 }
 
 function refuseList(message: string): void {
   verifier?.stop();
   report = {
     ...report!,
+    files: report!.files.map((file) => (file.kind === "proofs" ? { ...file, state: "failed" } : file)),
     listMatches: undefined,
     result: undefined,
     failed: { step: "list", code: "invalid", message },
@@ -118,36 +124,52 @@ function show(): void {
   const published = open ?? readPublished(byId<HTMLInputElement>("published").value);
   // A mirror that served this page is trusted with its code already. One that a saved copy merely asks is not.
   const chainSource = beacon.trusted ? "reader" : fromDisk ? "mirror" : "site";
-  const { headline, steps, tone } = verdict(report, { published, chainSource });
+  const soonest = open && beacon.info && earliestDraw(beacon.info, open.id, report.plan?.registration?.wait);
+  const { headline, steps, tone } = verdict(report, {
+    published,
+    chainSource,
+    soonest,
+    culprit: failedFile(report)?.name,
+  });
+  showFiles(report);
   const [refused, fair] = [tone === "bad" || !!report.failed, tone === "good"];
+  if (!refused) finish(report);
   const drawn = refused ? [] : result(report);
+  const placed = refused ? [] : (report.entrants ?? []).filter(({ places }) => places && report!.listMatches);
+  const fates = placed.map((entrant) => el("p", el("strong", name(entrant.name)), ...fate(report!, entrant)));
   const claim = report.id
     ? "This result counts only if this is the draw that was announced."
     : "What the receipt claims. It may have been rigged.";
   const warning = !fair && !open && drawn.length > 0 && el("p.claim", claim);
+  const focused = document.activeElement?.id;
   const search =
     !refused &&
     report.listMatches &&
     finder(report, (text) => verifier!.run("search", text, report!.unnamed), refuseList);
-  const main = (drawn.length > 0 || search) && el("div.drawn", warning, ...drawn, search);
+  const main =
+    (drawn.length > 0 || search) &&
+    el("div.drawn", warning, fates.length > 0 && el("div.hits", ...fates), ...drawn, search);
   const body = el(report.result?.bracket ? "div.report" : "div.report.pair", main, steps);
   body.classList.toggle("fair", fair);
-  const facts = details(report, trustedChain());
-  const focused = document.activeElement?.id;
+  const facts = details(report, trustedChain(), files);
+  const write = (whole: Report) => writeRecord(whole, fair, [headline, steps, facts]);
+  async function print() {
+    write({ ...report!, result: await verifier!.run("wholeResult") });
+    window.print();
+  }
   // A bad link or file must not hide the result that the chain has.
   const alone = open && report.failed && button("id-alone", "Look up the ID alone", lookUpAlone);
-  say(headline, body, ...(refused ? [alone && el("div.actions", alone)] : actions(report)), facts);
+  say(headline, body, ...(refused ? [alone && el("div.actions", alone)] : actions(report, print)), facts);
   if (focused) byId(focused)?.focus({ preventScroll: true }); // the result may come while somebody types their name
-  if (drawn.length > 0) writeRecord(report, fair, [headline, steps, facts]);
+  if (drawn.length > 0) write(report);
 }
 
 function showTrouble({ code, message }: Failure): void {
-  const advice = " This page keeps trying. You can also look the ID up at another mirror.";
-  if (code === "invalid" || code === "malformed") {
-    const lie = notice("bad", "This mirror sent a false answer for this draw", sentence(message), advice);
+  if (code === "invalid") {
+    const lie = notice("bad", "This mirror sent a false answer for this draw", sentence(message), KEEPS_TRYING);
     if (!byId("wait-trouble").hasChildNodes()) fill(byId("wait-trouble"), lie);
   } else if (!report && code !== "not-yet" && code !== "overdue")
-    say(notice("warn", "This mirror has not answered yet", sentence(message), advice));
+    say(notice("warn", "This mirror has not answered yet", sentence(message), KEEPS_TRYING));
 }
 
 function hear(news: News): void {
@@ -157,39 +179,43 @@ function hear(news: News): void {
   show();
 }
 
+function withoutChain({ code, message }: Failure): Child {
+  if (code !== "wrong-chain")
+    return notice("warn", "This mirror has not answered yet", sentence(message), KEEPS_TRYING);
+  const advice =
+    "Its chain does not have the hash that you trust. Check that hash, at the foot of this page, or use another mirror.";
+  return notice("warn", "This mirror cannot look the draw up", advice);
+}
+
 async function examineId({ id, fragment }: Address): Promise<void> {
   const { url, info } = beacon;
   if (!url) return say(needsMirror());
-  if (!info) return;
+  awaitsMirror = !info;
+  if (!info) return beacon.trouble && void say(withoutChain(beacon.trouble));
   verifier = new Verifier(hear);
   report = await verifier.run("followDraw", url, known(), id, fragment, files);
   fill(byId("wait-trouble"));
   show();
 }
 
-async function examineFiles(receipt: File): Promise<void> {
+async function examineFiles(): Promise<void> {
   const { info, trusted } = beacon;
-  awaitsLineage = isComparing();
-  if (awaitsLineage) return;
+  awaitsMirror = isComparing();
+  if (awaitsMirror) return;
   verifier = new Verifier();
-  report = await verifier.run("examine", receipt, files.list, info ? known() : trusted, remembered(trustedChain()));
-  if (report.kind === "receipt" && report.listMatches) listOfReceipt = files.list;
-  // A draw that binds no list would refuse the one that the last draw has left, which nobody has offered for this one.
-  if (files.list && files.list === listOfReceipt && report.failed?.step === "list" && !report.rules!.entrants) {
-    choose("list");
-    return examine();
-  }
+  report = await verifier.run("examine", files, info ? known() : trusted, remembered(trustedChain()));
+  if (makeWay(report)) return examine();
   show();
 }
 
 async function examine(): Promise<void> {
   verifier?.stop();
   report = undefined;
-  awaitsLineage = false;
+  awaitsMirror = false;
   countDownTo();
   fill(byId("wait-trouble"));
-  if (surplus) return say(tooMany(surplus));
-  if (!open && !files.receipt) return say(files.list && notice("warn", "Now add the receipt, or look up the ID"));
+  showFiles();
+  if (!open && files.length === 0) return say(null);
   if (!open && !trustedChain()) {
     const trust = Object.assign(el("a", "give the hash that you trust"), { href: "#trust" });
     return say(
@@ -198,27 +224,20 @@ async function examine(): Promise<void> {
   }
   if (beacon.conflict)
     return say(notice("bad", "No draw on this beacon can be checked", sentence(beacon.conflict.message)));
-  say(notice("busy", "Checking…"));
+  if (!open || beacon.info || !beacon.trouble) say(notice("busy", "Checking…"));
   try {
-    await (open ? examineId(open) : examineFiles(files.receipt!));
+    await (open ? examineId(open) : examineFiles());
   } catch (error) {
     say(notice("warn", "The check could not be made", sentence((error as Error).message)));
   }
-}
-
-function choose(slot: keyof typeof files, file?: File): void {
-  const label = byId(`${slot}-name`);
-  label.dataset.empty ??= label.textContent;
-  files[slot] = file;
-  surplus = undefined;
-  label.textContent = file?.name ?? label.dataset.empty;
-  byId(slot).parentElement!.classList.toggle("filled", !!file);
 }
 
 function openDraw(address?: Address): void {
   open = address;
   document.body.classList.toggle("linked", !!open);
   byId("list").parentElement!.hidden = false;
+  hintAtList();
+  for (const box of BOXES) fill(byId(`${box}-trouble`));
   examine();
   if (!open) return placeInputs("wait");
   introduce(open);
@@ -231,11 +250,6 @@ function goTo(address: Address): void {
   openDraw(address);
 }
 
-function clearFiles(): void {
-  choose("receipt");
-  choose("list");
-}
-
 function lookUpAlone(): void {
   clearFiles();
   goTo({ id: open!.id, fragment: "" });
@@ -244,17 +258,19 @@ function lookUpAlone(): void {
 /** Takes what was typed into a box. A receipt that is loaded stays, and is held to what the mirror gives for the ID. */
 function lookUp(typed: string, trouble: HTMLElement): void {
   const { id, hash, unclear } = readPublished(typed);
-  const needsFiles = hash && !files.receipt;
+  const needsFiles = hash && (!!open || files.length === 0);
   const why = needsFiles ? "That is a hash. A draw that has no ID is checked from its receipt." : unclear;
   fill(trouble, why && notice("warn", "That cannot be looked up", needsFiles ? why : sentence(why)));
   if (!id) return;
   // The receipt has been compared with what was typed, and that verdict is all that can be had.
   if (!open && report?.kind === "receipt" && !beacon.url) return void fill(trouble, needsMirror());
-  if (open) clearFiles();
-  goTo(readAddress(typed));
+  const next = readAddress(typed);
+  if (id === open?.id && !next.fragment) return void fill(trouble, notice("plain", "That is the ID of this draw"));
+  if (open && id !== open.id) clearFiles();
+  goTo(next);
 }
 
-/** Follows the address bar. A jump to a section of the page loses a link's documents from it, but not from the page. */
+/** Follows the address bar, but for a jump to a section of the page. */
 function followAddress(): void {
   let next: Address | undefined;
   try {
@@ -263,6 +279,7 @@ function followAddress(): void {
     // The box is left alone. What it holds counts as published, and so must come from the reader and not from a link.
     lookUp(location.href, byId("published-trouble"));
     byId("check").scrollIntoView();
+    if (!open) return;
   }
   const isJump = location.hash !== "" && !next?.fragment;
   if (next?.id === open?.id && (isJump || next?.fragment === open?.fragment)) return;
@@ -270,58 +287,18 @@ function followAddress(): void {
   openDraw(next);
 }
 
-/** A file's name begins with the draw's, which may hold any word, so the last word that tells is the one that counts. */
-function slotOf({ name }: File): keyof typeof files {
-  const word = name
-    .toLowerCase()
-    .match(/receipt|plan|proofs|hidden/g)
-    ?.pop();
-  return /\.json$/i.test(name) && word !== "proofs" && word !== "hidden" ? "receipt" : "list";
-}
-
-function takeDropped(dropped: File[]): void {
-  const groups = ["receipt", "list"].map((slot) => dropped.filter((file) => slotOf(file) === slot));
-  const rivals = groups.find((group) => group.length > 1);
-  if (rivals) clearFiles();
-  else for (const file of dropped) choose(slotOf(file), file);
-  surplus = rivals;
-}
-
-function acceptDrops(): void {
-  const highlight = (on: boolean) => document.body.classList.toggle("dragging", on);
-  addEventListener("dragover", (event) => {
-    if (!event.dataTransfer?.types.includes("Files")) return;
-    event.preventDefault();
-    highlight(true);
-  });
-  addEventListener("dragleave", () => highlight(false));
-  addEventListener("drop", (event) => {
-    const dropped = [...(event.dataTransfer?.files ?? [])];
-    if (dropped.length === 0) return;
-    event.preventDefault();
-    highlight(false);
-    const target = event.target as Element;
-    const box = target.closest?.("[type=file]") ?? (target.closest?.("#organise") && byId("entrants"));
-    if (box instanceof HTMLInputElement && !box.matches(":disabled") && dropped.length === 1) {
-      box.files = event.dataTransfer!.files;
-      box.dispatchEvent(new Event("change"));
-      return;
-    }
-    takeDropped(dropped);
-    examine();
-    byId("check").scrollIntoView();
-  });
+/** A jump has taken a link's documents out of the address bar, and a reload would lose them. */
+function restoreAddress(): void {
+  if (open?.fragment) history.replaceState(null, "", linkTo(beacon.url, open));
 }
 
 export function startCheck(): void {
-  for (const slot of ["receipt", "list"] as const) {
-    onChosen(byId(slot), (file) => {
-      choose(slot, file);
-      examine();
-    });
-  }
-  byId("published").oninput = show;
-  for (const box of ["published", "other-id"].map((id) => byId<HTMLInputElement>(id))) {
+  startTray(examine);
+  for (const box of BOXES.map((id) => byId<HTMLInputElement>(id))) {
+    box.oninput = () => {
+      fill(byId(`${box.id}-trouble`));
+      if (!open) show();
+    };
     box.form!.onsubmit = (event) => {
       event.preventDefault();
       lookUp(box.value, byId(`${box.id}-trouble`));
@@ -338,12 +315,12 @@ export function startCheck(): void {
   }
   // A tab that has a whole link open sends its claim too, which must end when the organiser forgets that plan.
   openChannel().onmessage = ({ data }) => data === open?.id && lookUpAlone();
-  acceptDrops();
   if (!fromDisk) {
     addEventListener("popstate", followAddress);
+    addEventListener("hashchange", restoreAddress);
     followAddress();
   }
   on("chain", examine);
-  on("news", () => awaitsLineage && !isComparing() && examine());
+  on("news", () => awaitsMirror && !isComparing() && examine());
   on("handover", examine); // it may show that the receipt's committee had retired
 }

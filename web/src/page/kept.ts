@@ -1,11 +1,16 @@
 // The draws that were made in this browser. A file can be far too large for localStorage, so they are in IndexedDB.
 import type { Ending, Planned } from "../worker/organise.js";
 
+/** `late` means that the stamp came so soon after the plan was made that its closing time must have passed by then. */
+export type Ended = Ending & { late?: boolean };
+
 export interface Kept extends Planned {
   /** When it was made. */
   made: number;
+  /** The form and the list that it was made from. Older pages kept none. */
+  choices?: string;
   /** What a stamp has proved. Until it is set, every visit goes on registering the draw. */
-  ending?: Ending;
+  ending?: Ended;
 }
 
 const STORE = "draws";
@@ -68,7 +73,7 @@ export async function keep(draw: Kept): Promise<"kept" | "taken" | "refused"> {
 }
 
 /** It does not bring back a draw that another tab has forgotten meanwhile. */
-export const keepEnding = (draw: Kept, ending: Ending) =>
+export const keepEnding = (draw: Kept, ending: Ended) =>
   change(draw, (store, earlier) => earlier && store.put({ ...earlier, ending })).catch(() => {});
 
 export const forget = (draw: Kept) => change(draw, (store) => store.delete(draw.id)).catch(() => {});

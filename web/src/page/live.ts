@@ -104,7 +104,7 @@ function link({ round }: Round): HTMLElement {
 
 function showRounds(): void {
   // The rounds hold still for a reader who is about to follow a link.
-  const inUse = document.querySelector(".live a:focus-visible");
+  const inUse = document.querySelector(".live a:is(:focus-visible, :active)");
   const [newest, ...earlier] = beacon.rounds;
   if (newest && (paused || inUse)) return;
   drawBits(newest?.randomness ?? "0".repeat(64));

@@ -78,15 +78,15 @@ async function find(choose: (info: Info) => number): Promise<void> {
 }
 
 function findTyped(): void {
-  const digits = byId<HTMLInputElement>("round").value.replace(/[\s,#]/g, "");
-  if (/^\d+$/.test(digits)) return void find(() => Number(digits));
+  const typed = byId<HTMLInputElement>("round").value.trim();
+  if (/^#?\s*(\d+|\d{1,3}([,\s]\d{3})+)$/.test(typed)) return void find(() => Number(typed.replace(/\D/g, "")));
   verifier?.stop();
   chosen = undefined;
   show(notice("warn", "A round’s number is a whole number, such as 42"));
 }
 
-function followLink(): void {
-  const linked = /^#round=(\d+)$/.exec(location.hash)?.[1];
+function followLink(address: string): void {
+  const linked = /#round=(\d+)$/.exec(address)?.[1];
   if (!linked || !beacon.info) return;
   const input = byId<HTMLInputElement>("round");
   input.value = linked;
@@ -107,12 +107,12 @@ export function startLookup(): void {
   };
   const local = new Date(Date.now() - 60_000 * new Date().getTimezoneOffset());
   byId<HTMLInputElement>("time").value = local.toISOString().slice(0, 19);
-  addEventListener("hashchange", followLink);
+  addEventListener("hashchange", ({ newURL }) => followLink(newURL));
   on("chain", () => {
     verifier?.stop();
     chosen = undefined;
     show(null);
-    followLink();
+    followLink(location.href);
   });
   on("handover", () => chosen && find(chosen)); // it may show that the round's committee had retired
 }

@@ -1,14 +1,14 @@
 // An organiser's own draws: each one's link, and how far its registration has come. None of this is green, since
 // it may be only what the browser remembers. The draw's own page has the proof.
 import { closingTime } from "../../../js/src/registry/id.js";
-import type { Ending, Planned, Wait } from "../worker/organise.js";
+import type { Planned, Wait } from "../worker/organise.js";
 import { linkTo } from "./address.js";
-import { beacon, known, on, timesOf } from "./beacon.js";
+import { beacon, earliestDraw, known, now, on, recall, timesOf } from "./beacon.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, save } from "./files.js";
-import { forget, keep, keepEnding, type Kept, keptDraws, openChannel } from "./kept.js";
+import { type Ended, forget, keep, keepEnding, type Kept, keptDraws, openChannel } from "./kept.js";
 import { Verifier } from "./verifier.js";
-import { roughly, moment, number, sentence } from "./words.js";
+import { describe, roughly, moment, number, sentence } from "./words.js";
 
 /** After this many blocks, a wait is no longer the usual one. */
 const USUAL_BLOCKS = 5;
@@ -32,7 +32,16 @@ const cannotRead = () =>
     "None of them is changed. Try reloading the page.",
   );
 
-function ended({ status, due }: Ending): HTMLElement {
+function ended({ status, due, late }: Ended): HTMLElement {
+  if (late) {
+    const why = "The chain shows that this computer’s clock and this mirror were both behind. ";
+    return notice(
+      "bad",
+      "This draw had closed before it was made",
+      why,
+      "Set the clock, and make a new one at another mirror.",
+    );
+  }
   if (status === "registered") {
     return notice("plain", "Registered", `The draw is on ${moment(due!)}. You need not keep this page open.`);
   }
@@ -45,12 +54,12 @@ function ended({ status, due }: Ending): HTMLElement {
 
 function waiting(id: string, started: number, { height, accepted = 0, failure }: Partial<Wait>): HTMLElement {
   const { block, opens, lastChance } = timesOf(beacon.info!, +closingTime(id));
-  if (Date.now() < opens) {
+  if (now() < opens) {
     const when = `between ${moment(opens)} and ${moment(lastChance)}`;
     const rule = `Somebody must have this page or the draw’s whole link open ${when}, or the draw is void.`;
     return notice("warn", "Waiting for its closing time", `A plan can be registered only near that time. ${rule}`);
   }
-  const slow = Date.now() - Math.max(started, opens) > USUAL_BLOCKS * block + 10_000;
+  const slow = Math.min(Date.now() - started, now() - opens) > USUAL_BLOCKS * block + 10_000;
   return notice(
     slow ? "warn" : "busy",
     accepted > 0 ? "Waiting for the members to put it in a block…" : "Sending it to the members…",
@@ -63,11 +72,15 @@ function waiting(id: string, started: number, { height, accepted = 0, failure }:
   );
 }
 
-function howToPublish({ id, private: isPrivate, inLink, rewritten }: Kept, fileName: string): string {
-  const closes = closingTime(id);
+function howToPublish({ id, plan, ending, private: isPrivate, inLink, rewritten }: Kept, fileName: string): string {
+  const [closes, { info }] = [closingTime(id), beacon];
   const what = isPrivate ? "file of proofs" : "list";
   return [
+    sentence(describe(JSON.parse(plan))),
     `The closing time is ${moment(+closes)}.`,
+    info && !ending
+      ? `The draw is not before ${moment(earliestDraw(info, id, JSON.parse(plan).registration.wait))}.`
+      : "",
     isPrivate ? "The list is private." : "The list is public, so visitors see every name.",
     "Entrants can trust the draw only if they had its link or its ID before then.",
     inLink
@@ -132,9 +145,11 @@ async function register(draw: Kept, say: (status: Child) => void): Promise<void>
   waitingCards.add(sayWaiting);
   sayWaiting();
   try {
-    const ending = await verifier
+    const proved = await verifier
       .run("register", beacon.url, known(), draw.signed)
       .finally(() => waitingCards.delete(sayWaiting));
+    // A clock that is slow still measures how long ago the plan was made.
+    const ending = { ...proved, late: (proved.after ?? 0) - (Date.now() - draw.made) > +closingTime(draw.id) };
     await keepEnding(draw, ending);
     say(ended(ending));
   } catch (error) {
@@ -153,7 +168,8 @@ function show(draw: Kept): HTMLDetailsElement {
   byId("my-draws").prepend(shown);
   byId("mine").hidden = false;
   if (draw.ending) say(ended(draw.ending));
-  else register(draw, say);
+  else if (beacon.info) register(draw, say);
+  else say(notice("warn", "Not known to be registered", "This page goes on with it once its mirror answers."));
   return shown;
 }
 
@@ -165,7 +181,8 @@ async function showAll(): Promise<void> {
   fill(byId("my-draws"), !read && cannotRead());
   byId("mine").hidden = !!read;
   const draws = [...new Map([...kept, ...unkept]).values()];
-  const ours = draws.filter(({ plan }) => JSON.parse(plan).chain === beacon.info?.chain);
+  const chain = beacon.info?.chain ?? (beacon.trusted || recall("verified"));
+  const ours = draws.filter(({ plan }) => JSON.parse(plan).chain === chain);
   ours.sort((a, b) => a.made - b.made).forEach(show);
 }
 
@@ -183,8 +200,8 @@ async function tryToKeep(draw: Kept): Promise<boolean> {
 }
 
 /** Keeps a new draw, and only then begins to register it, so that the chain never has a plan that its maker has lost. */
-export async function addDraw(planned: Planned): Promise<void> {
-  const draw = { ...planned, made: Date.now() };
+export async function addDraw(planned: Planned, choices: string): Promise<void> {
+  const draw = { ...planned, choices, made: Date.now() };
   if (!(await tryToKeep(draw))) {
     const advice = "For a new draw, choose another title or closing time";
     throw new Error(`you have made a draw with this title, closing time and rules, from another list. ${advice}`);
@@ -201,6 +218,15 @@ export async function addDraw(planned: Planned): Promise<void> {
   link.focus({ preventScroll: true });
   link.setSelectionRange(0, 0);
   shown.scrollIntoView({ block: "nearest" });
+}
+
+/** Whether a draw that still counts was made from just these choices, under another ID. */
+export function hasTwin({ id, plan }: Planned, choices: string): boolean {
+  const counts = ({ ending }: Kept) => !ending || (ending.status === "registered" && !ending.late);
+  const alike = [...kept.values(), ...unkept.values()].filter(
+    (draw) => draw.choices === choices && JSON.parse(draw.plan).chain === JSON.parse(plan).chain && counts(draw),
+  );
+  return alike.length > 0 && alike.every((draw) => draw.id !== id);
 }
 
 export function startMine(): void {

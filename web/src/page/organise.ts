@@ -1,14 +1,15 @@
 // An organiser's choices, on their way to a plan.
 import { lookaheadOf } from "../../../js/src/beacon/chain.js";
 import { parseTime } from "../../../js/src/draw/time.js";
-import type { Info } from "../../../js/src/index.js";
 import type { Order } from "../worker/organise.js";
-import { beacon, dueAt, known, on, timesOf } from "./beacon.js";
-import { byId, type Child, fill, notice } from "./dom.js";
+import { beacon, dueAt, known, on } from "./beacon.js";
+import { byId, type Child, el, fill, notice } from "./dom.js";
+import { button } from "./files.js";
 import { organiserKey, startKey } from "./key.js";
-import { addDraw } from "./mine.js";
+import { addDraw, hasTwin } from "./mine.js";
 import { isInDoubt, loaded, startReading } from "./reading.js";
-import { roughly, sentence } from "./words.js";
+import { Verifier } from "./verifier.js";
+import { duration, roughly, sentence } from "./words.js";
 
 const input = (id: string) => byId<HTMLInputElement>(id);
 const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
@@ -71,75 +72,117 @@ const nameFrom = (title: string) =>
 /** The time in a field, if that is on offer. */
 const timeIn = (id: string) => (input(id).disabled ? undefined : +parseTime(`${input(id).value} ${zone}`));
 
-/** The closing time that a delay or a field gives. With neither it is undefined, which means the soonest. */
-function chosenClosing(info: Info, now: number, delay: number, typed?: number): number | undefined {
-  const closes = delay > 0 ? 60_000 * Math.ceil((now + delay) / 60_000) : typed;
-  if (closes !== undefined && timesOf(info, closes).lastChance < now) {
-    throw new Error("that closing time is too long ago; choose a later one");
-  }
-  return closes;
-}
-
 /** The whole form is read before anything is awaited, since it can be edited meanwhile. */
-async function orderFromForm(url: string, info: Info): Promise<Order> {
-  const [{ list }, { verifier }] = [loaded!.reading, loaded!];
-  const method = input("method").value;
+function readForm() {
+  const { list } = loaded!.reading;
+  const [method, title] = [input("method").value, input("title").value.trim()];
+  if (!/[^\s\p{Cf}]/u.test(title)) throw new Error("it needs a title");
   if (method === "bracket" && isPrivate()) throw new Error(NO_PRIVATE_BRACKET);
   if (method === "bracket" && list!.weight > list!.count)
     throw new Error("a bracket has no tickets; choose “One each”");
   const [count, alternates, seeds] = ["count", "alternates", "seeds"].map((id) =>
     input(id).disabled ? 0 : Number(input(id).value),
   );
-  const title = input("title").value.trim();
-  const [delay, typed] = [1000 * Number(input("closes").value), timeIn("closes-at")];
-  // The mirror may go back on a round that it has given, so the newest that the page has shown counts too.
-  const shown = beacon.rounds[0] ? dueAt(info, beacon.rounds[0].round) : 0;
-  const order = {
+  return {
     choices: { name: nameFrom(title), title, method, count, alternates, seeds },
-    private: isPrivate(),
+    list: list!.root,
+    delay: 1000 * Number(input("closes").value),
+    closes: timeIn("closes-at"),
     at: timeIn("at"),
     after: 1000 * Number(input("when").value),
-    keyFile: (await organiserKey()).file,
   };
-  const now = Math.max(shown, await verifier.run("safeNow", url, known()));
-  return { ...order, now, closes: chosenClosing(info, now, delay, typed) };
 }
 
-/** A plan is being made, or will be as soon as the chain has been verified. */
-let [busy, waiting] = [false, false];
+/** Ends the wait for the mirror or for the time, if there is one, so that no plan comes of it. */
+let giveUp: (() => void) | undefined;
+let awaitsChain = false;
+/** A plan is being made, which cannot be given up. */
+let busy = false;
 
-async function submit(): Promise<void> {
+function askTheTime(url: string, keyFile: string): Promise<number> {
+  const verifier = new Verifier((news) => {
+    if (!("clockIsOffBy" in news)) return;
+    const off = news.clockIsOffBy;
+    const behind =
+      off > 0 ? `Your clock is slow by at least ${duration(off)}.` : "This mirror shows no round that fits your clock.";
+    const wait =
+      " So that the draw cannot close in the past, this page has the members confirm the time, which takes two blocks.";
+    say(
+      notice(
+        "busy",
+        "Checking the time with the beacon…",
+        behind,
+        wait,
+        " If it takes much longer, use another mirror.",
+      ),
+    );
+  });
+  giveUp = () => verifier.stop();
+  const shown = beacon.rounds[0] ? dueAt(beacon.info!, beacon.rounds[0].round) : 0;
+  return verifier.run("provenNow", url, known(), keyFile, shown).finally(() => {
+    giveUp = undefined;
+    verifier.stop();
+  });
+}
+
+function askAboutTwin(): void {
+  const why =
+    "It is under “Your draws”, below. Two draws for the same prizes would let you choose between their results.";
+  const again = button("register-again", "Make a second draw all the same", () => busy || giveUp || submit(true));
+  say(el("div", notice("warn", "You have made this draw already", why), el("div.actions", again)));
+}
+
+async function makeDraw(url: string, twinIsMeant: boolean): Promise<void> {
+  const [form, { verifier }, secret] = [readForm(), loaded!, isPrivate()];
+  let wanted = true;
+  giveUp = () => (wanted = false);
+  const keyFile = (await organiserKey()).file;
+  if (!wanted) return;
+  const now = await askTheTime(url, keyFile);
+  const closes = form.delay > 0 ? 60_000 * Math.ceil((now + form.delay) / 60_000) : form.closes;
+  const order: Order = { ...form, private: secret, keyFile, now, closes };
+  // Another reading would end the worker that holds the list.
+  byId<HTMLFieldSetElement>("source").disabled = busy = true;
+  try {
+    const [planned, choices] = [await verifier.run("planDraw", known(), order), JSON.stringify(form)];
+    if (!twinIsMeant && hasTwin(planned, choices)) return askAboutTwin();
+    await addDraw(planned, choices);
+    say();
+  } finally {
+    byId<HTMLFieldSetElement>("source").disabled = busy = false;
+  }
+}
+
+function submit(twinIsMeant = false): void {
   const { url, info } = beacon;
-  waiting = false;
+  [awaitsChain, giveUp] = [false, undefined];
   if (!loaded) return void say(notice("warn", "First load a list that can be read"));
   if (isInDoubt()) {
     byId("read-rightly").focus();
     return void say(notice("warn", "First answer the question about your list", "It cannot be mended afterwards."));
   }
   if (!url) return void say(notice("warn", "Registering needs a mirror", "Choose one at the foot of this page."));
-  waiting = !info;
-  if (!info) return void say(notice("busy", "Waiting for the mirror…"));
-  const { verifier } = loaded;
-  say(notice("busy", "Making the plan…"));
-  // Another reading would end the worker that holds the list.
-  byId<HTMLFieldSetElement>("source").disabled = busy = true;
-  try {
-    await addDraw(await verifier.run("planDraw", known(), await orderFromForm(url, info)));
-    say();
-  } catch (error) {
-    say(notice("bad", "This plan cannot be made", sentence((error as Error).message)));
-  } finally {
-    byId<HTMLFieldSetElement>("source").disabled = busy = false;
+  if (!info) {
+    [awaitsChain, giveUp] = [true, () => (awaitsChain = false)];
+    return void say(notice("busy", "Waiting for the mirror…"));
   }
+  say(notice("busy", "Making the plan…"));
+  makeDraw(url, twinIsMeant).catch(({ message }) => say(notice("bad", "This plan cannot be made", sentence(message))));
+}
+
+/** Register was pressed for the form as it was then. */
+function onEdit(): void {
+  if (busy) return;
+  say(giveUp && notice("warn", "You have changed the form", "Press Register again when it is ready."));
+  giveUp?.();
+  giveUp = undefined;
 }
 
 export function startOrganise(): void {
   startKey();
-  startReading(() => {
-    waiting = false; // Register was pressed for another reading
+  startReading(onEdit, () => {
     fitForm();
     if (!loaded) return;
-    say();
     byId("rules").hidden = false;
     organiserKey();
   });
@@ -147,16 +190,17 @@ export function startOrganise(): void {
   input("at").value = input("closes-at").value = `${tomorrow.toISOString().slice(0, 10)}T18:00`;
   for (const label of document.querySelectorAll(".zone")) label.textContent = zone;
   byId("rules").onchange = fitForm;
-  byId("rules").oninput = () => {
-    if (!waiting) return;
-    waiting = false;
-    say(notice("warn", "You have changed the form", "Press Register again when it is ready."));
+  byId("rules").oninput = onEdit;
+  // A draw cannot be taken back, so only the button makes one.
+  byId("rules").onkeydown = (event) => {
+    if (event.key === "Enter" && (event.target as Element).matches("input:not([type=file]), select"))
+      event.preventDefault();
   };
   byId("rules").onsubmit = (event) => {
     event.preventDefault();
-    if (!busy) submit();
+    if (!busy && !giveUp) submit();
   };
-  on("chain", () => waiting && submit());
+  on("chain", () => (awaitsChain ? submit() : giveUp && onEdit()));
   on("chain", fitForm);
   on("committees", fitForm);
 }

@@ -14,7 +14,7 @@ let file: File;
 /** What the organiser has said of its layout. The rest is guessed. */
 let chosen: Partial<Layout> = {};
 let verifier: Verifier | undefined;
-let announce: () => void;
+let [announce, onChange] = [() => {}, () => {}];
 
 const select = (id: string) => byId<HTMLSelectElement>(id);
 
@@ -77,6 +77,7 @@ function ends({ list }: Reading): Child[] {
 
 /** `keepControls` spares the control that the organiser is using, and so its focus. */
 async function read(choices: Partial<Layout>, { keepControls = false } = {}): Promise<void> {
+  onChange();
   verifier?.stop();
   verifier = new Verifier();
   [chosen, loaded] = [choices, undefined];
@@ -100,8 +101,8 @@ function chosenNames(): Partial<Layout> {
   return { name_columns: [...ticked].map(({ value }) => value) };
 }
 
-export function startReading(onRead: () => void): void {
-  announce = onRead;
+export function startReading(onStart: () => void, onRead: () => void): void {
+  [onChange, announce] = [onStart, onRead];
   onChosen(byId("entrants"), (next) => {
     file = next;
     byId("entrants-name").textContent = file.name;

@@ -1,14 +1,16 @@
-// A verified result, and the search for one entrant in it.
+// A verified result.
 import type { Match } from "../../../js/src/draw/index.js";
-import type { Hit, Hits, Report } from "../worker/draws.js";
-import { type Child, el, fill, name, scrolling } from "./dom.js";
-import { counted, hasBets, number } from "./words.js";
+import type { Report } from "../worker/report.js";
+import { type Child, el, name, scrolling } from "./dom.js";
+import { number } from "./words.js";
 
 /** A bracket with more first-round matches than this is shown as a list. */
 const MOST_DRAWN = 32;
 const STAGES = ["Final", "Semi-finals", "Quarter-finals"];
 
-function bracket(matches: readonly Match[]): HTMLElement {
+export function bracketOf({ result }: Report): HTMLElement | undefined {
+  const matches = result?.bracket;
+  if (!matches || matches.length > MOST_DRAWN) return undefined;
   const columns: HTMLElement[] = [];
   let slots: Child[] = matches.flat().map((entrant) => (entrant === null ? el("i", "bye") : name(entrant)));
   for (let first = 1; slots.length > 1;) {
@@ -60,8 +62,8 @@ export function partsOf({ rules, result, extra = 0 }: Report): Part[] {
 }
 
 export function result(report: Report): Child[] {
-  const matches = report.result?.bracket;
-  if (matches && matches.length <= MOST_DRAWN) return [el("h3", "Bracket"), scrolling("Bracket", bracket(matches))];
+  const bracket = bracketOf(report);
+  if (bracket) return [el("h3", "Bracket"), scrolling("Bracket", bracket)];
   const lists = partsOf(report).flatMap(({ title, style, items, total }) => {
     if (items.length === 0 && total > 0) return [el("h3", title), el("p.small", "None of its numbers is shown here.")];
     const cut = items.length < total && `These are the first ${number(items.length)} of ${number(total)}.`;
@@ -70,66 +72,4 @@ export function result(report: Report): Child[] {
   });
   const why = "The list is private, so these are places on it. Look yourself up to learn yours.";
   return report.unnamed && report.hidden ? [...lists, el("p.small", why)] : lists;
-}
-
-function fate({ rules, result }: Report, { weight, part, place, rival }: Hit): Child[] {
-  if (part === "bracket") return rival ? [" plays ", name(rival), ` in match ${place}.`] : [" has a bye."];
-  const { method, entrants } = rules!;
-  const tickets =
-    method === "winners" || entrants!.weight > entrants!.count
-      ? `, with ${number(weight)} of the ${counted(entrants!.weight, "ticket")}`
-      : "";
-  if (!result || hasBets(rules!)) return [` is on the list${tickets}.`];
-  if (!part) return [` was in the draw${tickets}, and was not drawn.`];
-  const rank = { winners: "winner", alternates: "alternate" }[part as string] ?? "number";
-  return [` was drawn as ${rank} ${number(place!)}${tickets}.`];
-}
-
-/** No hash fixes a salt, so whoever passes a file of proofs on can hide any entrant in it, and a winner too. */
-function notFound({ hidden }: Report, text: string): HTMLElement {
-  if (!hidden) return el("p", "No name on the list contains “", name(text), "”.");
-  return el(
-    "p",
-    "This file does not find “",
-    name(text),
-    "”. Capitals, accents and spaces must be as the organiser wrote them. A file of proofs cannot show that somebody " +
-      "is absent or has lost, so if you entered, ask the organiser for your proof of entry.",
-  );
-}
-
-/** What was last asked, so that the answer follows the draw when its result comes. */
-let asked = { hash: "", text: "" };
-
-/** `onFault` hears of a name that a file of proofs has twice. */
-export function finder(
-  report: Report,
-  search: (text: string) => Promise<Hits>,
-  onFault: (why: string) => void,
-): HTMLElement {
-  const question = `${report.result ? "Were" : "Are"} you in it? ${report.hidden ? "Give your exact name" : "Find a name"}`;
-  const label = Object.assign(el("label", question), { htmlFor: "entrant" });
-  const input = Object.assign(document.createElement("input"), { id: "entrant", required: true, autocomplete: "off" });
-  const answer = Object.assign(el("div.hits"), { role: "status" });
-  const form = el("form.field", label, input, el("button", "Search"));
-  async function find(text: string) {
-    asked = { hash: report.hash!, text };
-    try {
-      const { hits, others } = await search(text);
-      const entry = (hit: Hit) => hit.entry && ` (${hit.entry.toLowerCase()})`;
-      fill(
-        answer,
-        hits.length === 0 && notFound(report, text),
-        ...hits.map((hit) => el("p", el("strong", name(hit.name)), entry(hit), ...fate(report, hit))),
-        others > 0 && el("p.small", `And ${number(others)} more. Type more of the name.`),
-      );
-    } catch (error) {
-      onFault((error as Error).message);
-    }
-  }
-  form.onsubmit = (event) => {
-    event.preventDefault();
-    find(input.value.trim());
-  };
-  if (asked.hash === report.hash) find((input.value = asked.text));
-  return el("div", form, answer);
 }

@@ -1,7 +1,10 @@
 // A report in plain words: what is proved, what is false, and what only the reader can settle.
 import { closingTime } from "../../../js/src/registry/id.js";
-import type { Report } from "../worker/draws.js";
+import type { Report } from "../worker/report.js";
+import { now } from "./beacon.js";
 import { type Child, el, facts, groups, name, notice, type Tone } from "./dom.js";
+import { fate } from "./finder.js";
+import { fileList } from "./tray.js";
 import { counted, describe, hasBets, moment, number, sentence } from "./words.js";
 
 type Step = [Tone, ...text: Child[]];
@@ -13,6 +16,10 @@ export interface Knowledge {
   published: { id?: string; hash?: string; unclear?: string };
   /** Who named the chain: the reader, the site that served this page, or a mirror that a saved page asked. */
   chainSource: "reader" | "site" | "mirror";
+  /** The soonest that an ID which was looked up can be drawn. */
+  soonest?: number;
+  /** The name of the file that was refused, if it was one. */
+  culprit?: string;
 }
 
 const OTHER_CHAIN = "Anybody can start a beacon of their own and rig it. Ask the organiser why it is not this one.";
@@ -29,19 +36,25 @@ function isPublished({ kind, id, hash }: Report, { published }: Knowledge): bool
   return published.id === id && (kind === "receipt" || kind === "id" || undefined);
 }
 
-function failureTitle({ kind, failed, hidden }: Report): string {
+function failureTitle({ kind, failed, hidden, files }: Report): string {
   const { step, code } = failed!;
+  const refused = files.find(({ state }) => state === "failed");
+  if (kind !== "id" && step === "document" && refused?.plan) return "These files cannot all be right";
   if (step === "list") return "This is not the list of a valid draw with this plan";
   // No hash fixes a salt, so a true result fails too beside a file of proofs that has been changed.
   if (step === "result" && hidden) return "Either the result or the file of proofs is false";
   if (step === "result") return `The result in this ${kind === "id" ? "link or file" : "receipt"} is false`;
   if (kind === "id") return code === "malformed" ? "This link or file is damaged" : "This link or file is not valid";
-  return code === "malformed" ? "This file is damaged, or is not a receipt" : `This ${kind} is not valid`;
+  return code === "malformed"
+    ? "This file is damaged, or is not a receipt"
+    : `This ${refused?.kind === "proofs" ? "file of proofs" : (refused?.kind ?? kind)} is not valid`;
 }
 
 function refusal(report: Report, known: Knowledge): Headline | undefined {
   const { failed } = report;
-  const why = failed && sentence(failed.message);
+  const blame =
+    known.culprit && el("span", " That is in ", name(known.culprit), ". To check the rest without it, remove it.");
+  const why = failed && el("span", sentence(failed.message), blame);
   if (failed?.code === "wrong-chain") return ["bad", "This draw uses a different beacon", OTHER_CHAIN, " ", why];
   if (failed?.code === "unknown") return ["warn", "This file cannot be checked", why];
   if (failed) return ["bad", failureTitle(report), why];
@@ -73,23 +86,52 @@ function missing(report: Report, known: Knowledge): string | undefined {
   );
 }
 
+/** How long after its closing time a plan may reach the chain with nothing said, in milliseconds. */
+const GRACE = 60_000;
+
+const isLate = ({ id, registeredAfter = 0 }: Report) => !!id && registeredAfter > +closingTime(id) + GRACE;
+
+/** What keeps even a true result from being green. */
+function doubt(report: Report): Headline | undefined {
+  if (report.files.some(({ state }) => state !== "passed")) {
+    return ["warn", "Not every file has been checked", "Add the draw’s plan, or remove those that are not checked."];
+  }
+  if (!report.link?.prompt || !isLate(report)) return undefined;
+  return [
+    "warn",
+    "This draw may have closed before its link was made",
+    `Its plan should have reached the chain by its closing time, ${closes(report)}, and did not until after ` +
+      `${moment(report.registeredAfter!)}. The result counts only if you had this ID before the closing time.`,
+  ];
+}
+
 /** Green is kept for a result that has passed every check, so that no picture of anything less can pass for one. */
 function checksOut(report: Report): Headline {
   const condition = report.id
     ? `This ID can have no other result. It is your draw if you had the ID before its closing time, ${closes(report)}.`
     : `That holds if the hash that you gave, and no other, was published before ${moment(report.due!)}.`;
   const sizes = report.rules!.extensions && " Which of the plan’s sizes to stop at could be chosen after the round.";
-  return ["good", "This draw checks out", condition, " One that first appeared later proves nothing.", sizes];
+  return (
+    doubt(report) ?? [
+      "good",
+      "This draw checks out",
+      condition,
+      " One that first appeared later proves nothing.",
+      sizes,
+    ]
+  );
 }
 
 function ofFiles(report: Report, known: Knowledge): Headline {
-  const { kind, entrant, result, listMatches, id, due } = report;
+  const { kind, entrants: [entrant] = [], result, listMatches, id, due } = report;
+  if (kind === "list") return ["warn", "Now add the receipt, or look up the ID"];
   const open = missing(report, known);
   const tone = open ? "warn" : "plain";
-  if (entrant) {
+  if (kind === "proof") {
     const list = ` is on ${open ? "this" : "the published"} plan’s list, with ${counted(entrant.weight, "ticket")}`;
     const limit = "This does not show who else is on it, who won, or that the draw was fair. ";
-    return [tone, el("span", name(entrant.name), list), limit, open];
+    const next = id ? "To learn how the draw went, give its ID above, and press Look up." : open;
+    return [tone, el("span", name(entrant.name), list), limit, next];
   }
   if (kind === "plan") {
     const title = listMatches ? "This plan was made from this list" : "This is a plan, with no result yet";
@@ -101,9 +143,10 @@ function ofFiles(report: Report, known: Knowledge): Headline {
 }
 
 /** An answer of "none yet" cannot be proved for the present, but only up to a time. */
-function notYet(asOf: Date): Headline {
-  if (+asOf > Date.now()) {
-    const proved = `This mirror shows no plan for this ID so far. Its draw cannot be before ${moment(+asOf)}.`;
+function notYet(asOf: Date, soonest = 0): Headline {
+  const notBefore = Math.max(+asOf, soonest);
+  if (notBefore > now()) {
+    const proved = `This mirror shows no plan for this ID so far. Its draw cannot be before ${moment(notBefore)}.`;
     return ["plain", "Not registered yet, as far as this mirror shows", proved, " This page keeps looking."];
   }
   return [
@@ -122,7 +165,7 @@ function ofId(report: Report, known: Knowledge): Headline {
   const addList = ` No server holds the ${file}. The organiser publishes it, as a file or inside a link. Add it here to see`;
   switch (answer!.status) {
     case "pending":
-      return [...notYet(answer!.asOf), open && ` ${open}`];
+      return [...notYet(answer!.asOf, known.soonest), open && ` ${open}`];
     case "void":
       return ["bad", "This draw is void", sentence(answer!.why), " It can never have a result. ", open];
     case "registered":
@@ -133,6 +176,27 @@ function ofId(report: Report, known: Knowledge): Headline {
         needsList && `${addList} who is in it.`,
         open && ` ${open}`,
       ];
+  }
+  const [entrant] = report.entrants ?? [];
+  if (needsList && entrant?.places) {
+    const fates = report.entrants!.flatMap((entrant) => [name(entrant.name), ...fate(report, entrant), " "]);
+    const rest = ` That holds if you had the ID before its closing time, ${closes(report)}. Only the ${file} shows the other entries.`;
+    const doubted =
+      open ?? (report.link?.prompt && isLate(report) && "Its plan reached the chain only after that time.");
+    return [
+      doubted ? "warn" : "plain",
+      el("span", ...fates),
+      "Your proof of entry shows this.",
+      rest,
+      doubted && ` ${doubted}`,
+    ];
+  }
+  if (needsList && entrant) {
+    const why = result
+      ? "It is not among the places that are shown here, and the rest of the result depends on the list."
+      : "Who was drawn depends on everybody’s tickets, which your proof does not hold.";
+    const title = el("span", name(entrant.name), ` was in the draw. Now add the ${file}`);
+    return ["warn", title, why, `${addList} how you fared.`, open && ` ${open}`];
   }
   if (needsList) {
     const proved = result ? "These places on the list were drawn." : "The result is fixed, but depends on the list.";
@@ -162,15 +226,17 @@ function listNotes({ readAs, otherColumns = [], looksLikeTable, hidden, format, 
 }
 
 function listSteps(report: Report): Step[] {
-  const { rules, failed, listMatches, hidden, entrant, kind } = report;
+  const { rules, failed, listMatches, hidden, entrants = [], kind } = report;
   if (failed?.step === "list" && !rules!.entrants)
-    return [["bad", "The plan fixes no file of bets. To check the numbers alone, start again without one."]];
+    return [["bad", "The plan fixes no file of bets. To check the numbers alone, remove the list."]];
   if (failed?.step === "list" && failed.code !== "unknown")
     return [["bad", "The list differs from the one that the plan fixed."]];
   if (!rules!.entrants) return report.id ? [["plain", "The plan fixes no file of bets."]] : [];
-  const entry: Step[] = entrant
-    ? [["good", name(entrant.name), ` is entry ${number(entrant.position + 1)} of the list that the plan fixed.`]]
-    : [];
+  const entry = (failed ? [] : entrants).map((entrant): Step => [
+    "good",
+    name(entrant.name),
+    ` is entry ${number(entrant.position + 1)} of the list that the plan fixed.`,
+  ]);
   if (listMatches) {
     const what = hidden ? "The proofs are of exactly the list" : "The list is exactly the one";
     return [...entry, ["good", `${what} that the plan fixed.`], ...listNotes(report)];
@@ -206,6 +272,11 @@ function steps(report: Report, known: Knowledge): Step[] {
   if (id && (kind === "id" || kind === "receipt")) {
     all.push(["good", "The plan was registered before anybody could know the value, and no other counts for its ID."]);
     all.push(["good", "Its round is after the closing time."]);
+    if (isLate(report))
+      all.push([
+        "plain",
+        `The plan reached the chain only after ${moment(report.registeredAfter!)}, when the draw had closed.`,
+      ]);
   }
   if (randomness) all.push(VALUE_STEPS[known.chainSource]);
   all.push(...listSteps(report));
@@ -222,11 +293,11 @@ export function verdict(report: Report, known: Knowledge) {
   );
   const when = report.id ? "" : "when a plan was published, or ";
   const limit = `No file can show ${when}that the list is complete and has nobody on it twice under two spellings.`;
-  const doubt =
+  const unsure =
     report.kind === "id"
       ? "The organiser may have chosen this site, and you need not take its word."
       : "You need not take this page’s word.";
-  const trust = Object.assign(el("a", doubt), { href: "#trust" });
+  const trust = Object.assign(el("a", unsure), { href: "#trust" });
   return {
     tone: headline[0],
     headline: notice(...headline),
@@ -241,7 +312,7 @@ export function verdict(report: Report, known: Knowledge) {
   };
 }
 
-export function details(report: Report, chain: string): Child {
+export function details(report: Report, chain: string, files: File[]): Child {
   const { plan, rules, hash, id, round, due, randomness, extra } = report;
   if (!hash) return null;
   const hex = (text: string) => el("span.hash", ...groups(text));
@@ -251,6 +322,7 @@ export function details(report: Report, chain: string): Child {
     id !== undefined && ["Draw ID", el("code", id)],
     id !== undefined && ["Closing time", closes(report)],
     round !== undefined && ["Round", `${number(round)}, due on ${moment(due!)}`],
+    files.length > 0 && ["Files given", el("span", ...fileList(files))],
     ["Plan’s hash", hex(hash)],
     randomness !== undefined && ["Round’s value", hex(randomness)],
     ["Chain’s hash", hex(chain)],

@@ -1,21 +1,25 @@
 // All verification happens here, off the page's thread. A worker does one job, and is ended to cancel it.
-import { examine, search } from "./draws.js";
+import { provenNow } from "./clock.js";
 import { followDraw, proofsAgain } from "./linked.js";
-import { planDraw, readKey, readList, register, safeNow } from "./organise.js";
+import { examine } from "./offline.js";
+import { planDraw, readKey, readList, register } from "./organise.js";
+import { wholeResult } from "./report.js";
 import { follow, lookUp, page } from "./rounds.js";
+import { search } from "./search.js";
 
 const jobs = {
   follow,
   lookUp,
   examine,
   search,
+  wholeResult,
   followDraw,
   proofsAgain,
   readKey,
   readList,
   planDraw,
   register,
-  safeNow,
+  provenNow,
 };
 export type Jobs = typeof jobs;
 

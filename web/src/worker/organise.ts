@@ -2,13 +2,14 @@
 import { fromHex, utf8 } from "../../../js/src/bytes.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { columnTitle } from "../../../js/src/draw/text.js";
-import { check, hasCode, isLack } from "../../../js/src/errors.js";
-import { type Chain, Client, StaleError, type Waiting } from "../../../js/src/index.js";
+import { check, hasCode } from "../../../js/src/errors.js";
+import { type Chain, Client, type Waiting } from "../../../js/src/index.js";
 import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
 import { earliestAfter } from "../../../js/src/registry/id.js";
+import { registeredAfter } from "./clock.js";
 import { type Doubt, doubtsAbout } from "./doubts.js";
 import { json, writeLink, writeShortLink } from "./link.js";
-import { type Failure, failureOf, type Known, restore, tell } from "./rounds.js";
+import { type Failure, failureOf, type Known, mirrorsFailure, restore, tell } from "./rounds.js";
 
 /** Checks a key file, or makes one. */
 export function readKey(file?: string): { key: string; file: string } {
@@ -80,7 +81,7 @@ export interface Order {
   closes?: number;
   at?: number;
   after: number;
-  /** What safeNow gave, or the due time of a later round that the page has shown. */
+  /** What provenNow gave. */
   now: number;
 }
 
@@ -97,19 +98,12 @@ export interface Planned {
   rewritten: boolean;
 }
 
-/** The clock, unless the beacon proves that it is later than that. A slow one would close a draw in the past. */
-export async function safeNow(url: string, known: Known): Promise<number> {
-  const client = new Client(restore(known), [url], { committee: known.committee });
-  const latest = await client.latest().catch((error) => {
-    if (error instanceof StaleError) return error.round;
-    if (isLack(error)) return undefined;
-    throw new Error(`this computer’s clock cannot be checked against the beacon: ${failureOf(error).message}`);
-  });
-  return Math.max(Date.now(), latest ? Date.parse(latest.due) : 0);
-}
-
 function scheduleOf(chain: Chain, order: Order): draw.Schedule {
   const closes = order.closes === undefined ? draw.soonestClosing(chain, order.now) : new Date(order.closes);
+  check(
+    +closes > order.now,
+    "that closing time has passed, or is about to, so no entrant could have the ID in time; choose a later one",
+  );
   const at = order.at ?? +closes + order.after;
   check(at >= +closes, "the draw cannot be before its closing time");
   return { closes, wait: Math.max(0, chain.roundAt(at - 1) + 1 - earliestAfter(chain.lineage.params, +closes)) };
@@ -122,7 +116,8 @@ export async function planDraw(known: Known, order: Order): Promise<Planned> {
   const plan = organiser.plan(chain, { ...order.choices, entrants, ...scheduleOf(chain, order) } as draw.Draw);
   const signed = organiser.sign(plan);
   const file = order.private ? json(draw.hideList(plan, entrants)) : listFile;
-  const link = { plan: json(plan), signature: fromHex(signed).subarray(CLAIM_SIZE), private: order.private };
+  const prompt = Date.parse(plan.registration!.closes) <= +draw.soonestClosing(chain, order.now);
+  const link = { plan: json(plan), signature: fromHex(signed).subarray(CLAIM_SIZE), private: order.private, prompt };
   const whole = await writeShortLink({ ...link, file });
   return {
     id: draw.drawId(plan),
@@ -139,16 +134,16 @@ export async function planDraw(known: Known, order: Order): Promise<Planned> {
 /** A registration that is under way. No block up to `height` has a claim for the ID. */
 export type Wait = { height?: number; accepted: number; failure?: Failure };
 
-/** What a stamp has proved of a plan. `taken` means that another plan has its ID. */
-export type Ending = { status: "registered" | "void" | "taken"; due?: number };
+/** What a stamp has proved of a plan. `taken` means that another plan has its ID. It was not registered before `after`. */
+export type Ending = { status: "registered" | "void" | "taken"; due?: number; after?: number };
 
 export async function register(url: string, known: Known, signed: string): Promise<Ending> {
   const client = new Client(restore(known), [url], { committee: known.committee });
   const onWait = ({ stamp, accepted, failure }: Waiting) =>
-    tell({ wait: { height: stamp?.height, accepted, failure: failure && failureOf(failure.error) } });
+    tell({ wait: { height: stamp?.height, accepted, failure: failure && mirrorsFailure(failure.error) } });
   try {
-    const { round } = await client.register(signed, { onWait });
-    return { status: "registered", due: +client.due(round!) };
+    const stamp = await client.register(signed, { onWait });
+    return { status: "registered", due: +client.due(stamp.round!), after: registeredAfter(client.chain, stamp) };
   } catch (error) {
     if (hasCode(error, "void")) return { status: "void" };
     if (hasCode(error, "taken")) return { status: "taken" };

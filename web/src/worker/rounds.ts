@@ -2,7 +2,7 @@ import { download, sleep } from "../../../js/src/client/http.js";
 import { hasCode } from "../../../js/src/errors.js";
 import { Chain, Client, StaleError, TallyglassError } from "../../../js/src/index.js";
 import type { ClientOptions, Committee, ErrorCode, Info, Progress, Round, Transcript } from "../../../js/src/index.js";
-import type { Report } from "./draws.js";
+import type { Report } from "./report.js";
 import type { Wait } from "./organise.js";
 
 export interface Failure {
@@ -16,7 +16,7 @@ export type BeaconNews =
   { info: Info } | { progress: Progress; committees: Committee[] } | { round: Round } | { failure: Failure };
 
 /** What any job tells the page before it ends. */
-export type News = BeaconNews | { report: Report } | { wait: Wait };
+export type News = BeaconNews | { report: Report } | { wait: Wait } | { clockIsOffBy: number };
 
 export const tell = (news: News) => postMessage(news);
 
@@ -26,6 +26,22 @@ export function failureOf(error: unknown): Failure {
   return { code, message, status };
 }
 
+/**
+ * What went wrong at a mirror. Only an answer that is well formed and false is a lie: any proxy on the way can put a page
+ * of its own in the answer's place.
+ */
+export function mirrorsFailure(error: unknown): Failure {
+  const failure = failureOf(error);
+  // A stamp for another ID does not even fit, but it came inside a well-formed answer.
+  if (/^(a|the) stamp (has|is cut)/.test(failure.message) && failure.code === "malformed")
+    return { ...failure, code: "invalid" };
+  if (failure.code === "malformed") {
+    return { code: "unavailable", message: "what came is not the beacon’s answer, and may be a maintenance page" };
+  }
+  const isBrowsersText = failure.code === "unavailable" && failure.status === undefined;
+  return isBrowsersText ? { ...failure, message: "no whole answer came" } : failure;
+}
+
 export const page = { hidden: false };
 
 /**
@@ -33,7 +49,7 @@ export const page = { hidden: false };
  * so a hidden one must hold no stream.
  */
 export const waiting: ClientOptions = {
-  onFailure: ({ error }) => tell({ failure: failureOf(error) }),
+  onFailure: ({ error }) => tell({ failure: mirrorsFailure(error) }),
   hidden: () => page.hidden,
 };
 
@@ -69,7 +85,7 @@ async function fetchChain(url: string, trusted: string, verifiedBefore: string):
       const hash = trusted || (claimed ?? "00".repeat(32));
       return hash === verifiedBefore ? Chain.restore(body, hash) : Chain.verify(body, hash);
     } catch (error) {
-      tell({ failure: failureOf(error) });
+      tell({ failure: mirrorsFailure(error) });
     }
     await sleep(pause);
   }
@@ -136,7 +152,7 @@ export async function follow(url: string, trusted: string, earlier: Earlier): Pr
     ...waiting,
     committee: earlier.lineages[chain.hash]?.newest,
   });
-  await watch(client).catch((error) => tell({ failure: failureOf(error) })); // only a conflict ends it
+  await watch(client).catch((error) => tell({ failure: mirrorsFailure(error) })); // only a conflict ends it
 }
 
 async function watch(client: Client): Promise<never> {
@@ -175,6 +191,6 @@ export async function lookUp(url: string, known: Known, number: number): Promise
     round = await client.get(number);
     return { round: await client.transcript(number), members: client.chain.committeeOf(number).members };
   } catch (error) {
-    return round ? { round, withoutDealers: failureOf(error) } : { failure: failureOf(error) };
+    return round ? { round, withoutDealers: mirrorsFailure(error) } : { failure: mirrorsFailure(error) };
   }
 }

@@ -1,0 +1,60 @@
+// What an examination tells the page, and what the worker keeps of it.
+import type * as draw from "../../../js/src/draw/index.js";
+import type { Standing } from "./given.js";
+import type { Failure } from "./rounds.js";
+import type { Hit } from "./search.js";
+
+export type Step = "document" | "list" | "result";
+
+/** How far some files, or the look-up of an ID, got. Each field is there only once it has been verified. */
+export interface Report {
+  /** An ID, or else the file that can prove the most. */
+  kind: "id" | "receipt" | "proof" | "plan" | "list";
+  /** One for each of the reader's files, in their order. */
+  files: Standing[];
+  id?: string;
+  /** What the chain holds for an ID that was looked up. */
+  answer?: draw.Answer;
+  /** An ID alone gives the rules and the hash, but not the plan with its title. */
+  plan?: draw.Plan;
+  rules?: draw.Rules;
+  hash?: string;
+  round?: number;
+  due?: number;
+  /** The plan was not on the chain before this time. */
+  registeredAfter?: number;
+  randomness?: string;
+  extra?: number;
+  listMatches?: true;
+  /** The list is a file of proofs. */
+  hidden?: true;
+  /** The result has entry numbers in place of names. */
+  unnamed?: true;
+  format?: string;
+  readAs?: string;
+  otherColumns?: readonly string[];
+  looksLikeTable?: boolean;
+  /** The start of each part of the result. It follows from the plan, which may have been made after the round. */
+  result?: draw.Result;
+  /** Those whose proofs of entry were given. */
+  entrants?: (Hit & { position: number })[];
+  /** For an ID: the file that was checked, the receipt that it gave, and a link that also names those drawn. */
+  link?: { private: boolean; prompt?: boolean; hasFile: boolean; file?: Blob; receipt?: Blob; named?: string };
+  failed?: Failure & { step: Step };
+}
+
+const MOST_SHOWN = 1000;
+
+/** What this worker's examination has verified. `partial` means that the result is only the start of the draw. */
+export const verified: { list?: draw.List; proofs?: draw.HiddenList; result?: draw.Result; partial?: boolean } = {};
+
+export const entryAt = (position: number) => `Entry ${(position + 1).toLocaleString("en")}`;
+
+/** The worker keeps all of a result, for searches and for paper, and the page gets its start. */
+export function keepResult(report: Report, result: draw.Result): void {
+  const { drums, ...parts } = (verified.result = result);
+  const start = Object.fromEntries(Object.entries(parts).map(([part, all]) => [part, all.slice(0, MOST_SHOWN)]));
+  report.result = { ...start, ...(drums && { drums: drums.map((numbers) => numbers.slice(0, MOST_SHOWN)) }) };
+}
+
+export const wholeResult = () => verified.result;

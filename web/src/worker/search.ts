@@ -1,0 +1,87 @@
+// Finding entrants on a verified list, and in its result.
+import * as draw from "../../../js/src/draw/index.js";
+import { entryAt, type Report, verified } from "./report.js";
+
+/** One place in a result. A sample with replacement can give an entrant several. */
+export interface Place {
+  part: keyof draw.Result;
+  place: number;
+  rival?: string | null;
+}
+
+export interface Hit extends draw.Entrant {
+  /** What a file of proofs calls them. */
+  entry?: string;
+  /** Where the result has them. It is left out while that is not known. */
+  places?: Place[];
+}
+
+export type Hits = { hits: Hit[]; others: number };
+
+const MOST_HITS = 5;
+
+/** `listedAs` is what the result calls the entrant. */
+function placesOf(listedAs: string): Place[] | undefined {
+  const { result, partial } = verified;
+  if (!result) return undefined;
+  const places: Place[] = [];
+  for (const part of ["winners", "alternates", "sample", "order"] as const) {
+    result[part]?.forEach((name, i) => name === listedAs && places.push({ part, place: i + 1 }));
+  }
+  result.bracket?.forEach((match, i) => {
+    if (match.includes(listedAs))
+      places.push({ part: "bracket", place: i + 1, rival: match.find((n) => n !== listedAs) });
+  });
+  return partial && places.length === 0 ? undefined : places;
+}
+
+/** Says how each holder of a proof of entry fared. */
+export function placeEntrants({ entrants = [], unnamed }: Report): void {
+  for (const entrant of entrants) entrant.places = placesOf(unnamed ? entryAt(entrant.position) : entrant.name);
+}
+
+const APOSTROPHES = /['’‘ʼ´`]/g;
+
+/** A hash gives no near matches. Only the ways to write an accent or an apostrophe are tried, since they look the same. */
+function searchProofs(proofs: draw.HiddenList, text: string, unnamed: boolean): Hits {
+  const typed = [text, text.replace(APOSTROPHES, "'"), text.replace(APOSTROPHES, "’")];
+  for (const name of new Set(typed.flatMap((name) => [name, name.normalize("NFC"), name.normalize("NFD")]))) {
+    const position = draw.findHidden(proofs, name);
+    if (typeof position !== "number") continue;
+    const [entry, { weight }] = [entryAt(position), proofs.entries[position]];
+    return { hits: [{ name, weight, entry, places: placesOf(unnamed ? entry : name) }], others: 0 };
+  }
+  return { hits: [], others: 0 };
+}
+
+/** Letters that Unicode does not take apart, as a keyboard without them gives them. */
+const PLAIN_LETTERS: Record<string, string> = { æ: "ae", œ: "oe", ø: "o", ł: "l", đ: "d", ð: "d", þ: "th", ħ: "h" };
+
+/** A name without what people type differently: capitals, accents, apostrophes, hyphens and spaces. */
+const fold = (name: string) =>
+  name
+    .replace(APOSTROPHES, "")
+    .normalize("NFKD")
+    .toLowerCase()
+    .toUpperCase() // which also turns ß into SS, and ı and ς into their usual forms
+    .replace(/[\p{M}\p{P}\p{Z}\p{Cf}]/gu, "")
+    .replace(/[ÆŒØŁĐÐÞĦ]/g, (letter) => PLAIN_LETTERS[letter.toLowerCase()].toUpperCase());
+
+/** The entrants who have each word of a text in their names. The closest come first, and then those who were drawn. */
+export function search(text: string, unnamed = false): Hits {
+  const { list, proofs, result } = verified;
+  if (!list) return searchProofs(proofs!, text, unnamed);
+  const [whole, words] = [fold(text), text.split(/[\s,]+/).map(fold)];
+  const drawn = new Set([result?.winners ?? [], result?.alternates ?? [], result?.sample ?? []].flat());
+  const byRank: draw.Entrant[][] = [[], [], [], []];
+  let count = 0;
+  for (const entrant of list) {
+    const folded = fold(entrant.name);
+    if (whole ? !words.every((word) => folded.includes(word)) : !entrant.name.includes(text)) continue;
+    const rank = byRank[[entrant.name === text, folded === whole, drawn.has(entrant.name), true].indexOf(true)];
+    if (rank.length < MOST_HITS) rank.push(entrant);
+    count++;
+  }
+  const found = byRank.flat().slice(0, MOST_HITS);
+  return { hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name) })), others: count - found.length };
+}
