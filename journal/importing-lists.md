@@ -49,7 +49,8 @@ Measured by `go test -v ./draw/importer -run Sums`, on 2,000 generated lists for
 | bundles | 2.5, 2.9, 44.1 | 8.8, 0.0, 0.6 | 4.8, 0.0, 0.0 | 0.2, 0.0, 0.0 | 0.0, 0.0, 0.0 |
 | invoices | 0.0, 0.0, 0.0 | 0.1, 0.0, 0.0 | 7.2, 0.0, 0.0 | 0.5, 0.0, 0.0 | 0.1, 0.0, 0.0 |
 
-What is missed has sums of 2 or 3, or groups of one. That is why the word "total" stays as a second net, which only adds. A false alarm costs one flag.
+What is missed has sums of 2 or 3, or groups of one. That is why the word "total" stays as a second net, which only adds. So do a few words such as "raffle", for a title
+that is shaped like a name. Asking about the first line of every text file would have found them all, and stopped every script that follows the README. A false alarm costs one flag.
 
 - **Wrong guess:** that any larger-than-all link is striking. It doubted 4.2% of honest lists of 30 with mostly one ticket. Asking 10 or more of a lone link in mid-list gave 2.2%, and missed no more.
 - **Wrong guess:** that taking subtotals out and looking again finds nested ones. It found none of seven, since the grand total hid them all. A link may now also be half or a third of its span.
@@ -61,5 +62,20 @@ Go has `encoding/csv` and excelize. TypeScript has Papa Parse (20 KB minified) a
 so a row could vanish unseen. It also fills in every cell up to the furthest, and does not tell hidden rows. So each sheet is measured and marked before it is read.
 Go's `LazyQuotes` lets an open quote swallow the rest of a file, so only a record with a bare quote is read with it.
 
-Both were given 389 variants of sample files and 1,500 random changes of the vectors. That found the swallowing quote. In the last run they agreed on all 1,889.
-One difference is known: after a closing quote, Go refuses a no-break space, and TypeScript skips it.
+Both were given 389 sample files and variants of them, and 1,500 random changes of the vectors. That found the swallowing quote. Two later runs differed on 0 and 1 of the 1,889.
+The known differences are all in broken quoting, such as a no-break space after a closing quote, and one side refuses the file.
+Of 118 variants of three lists, 77 gave the same list, 9 changed a name or a column on purpose, and 32 were refused with a message. One of those, `1E+00`, is now read.
+
+## Time
+
+Whole commands on three cores of a busy machine, with the worse of two runs. Two names in five are not ASCII. Both languages gave the same bytes.
+
+| file | Go | TypeScript, in Node 20 |
+| --- | --- | --- |
+| a million rows of name, address and tickets, 41 MB | 3.1 s | 7.3 s |
+| a workbook of 200,000 such rows | 3.4 s | 4.2 s |
+| a million bets | 3.0 s | 7.5 s |
+| refusing a workbook that unpacks to 300 MiB | 0.04 s | 0.2 s |
+
+**`commit` of a million plain rows rose from 0.8 s to 3.4 s,** since it now looks at every row, where it looked at 1,000. Nearly half of the first version's import went on
+comparing names without case. One key in place of two for Latin names, with the standard library's lower case, took the import from 3.8 s to 2.8 s. TypeScript's profile is flat, and led by its collector.

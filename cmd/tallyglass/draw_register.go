@@ -177,6 +177,8 @@ func (f *commitFlags) register(
 	}
 	if left := terms.Closes.Sub(now); left > 0 && !f.given("draw") {
 		fmt.Fprintf(stderr, "\nUnless your entrants have the ID already, publish it within %v.\n", left.Truncate(time.Second))
+	} else if !f.given("draw") {
+		fmt.Fprintln(stderr, "\nWarning: the closing time has passed, so this is fair only to those who had the ID then.")
 	}
 	if err := f.send(ctx, c, organiser, plan, stderr); err != nil {
 		return err

@@ -165,7 +165,7 @@ func addHeaders(add adder) {
 	add("first and last names.csv", "First name,Last name,Town\nAnn,Lee,Oslo\n", "Ann Lee 1 | header 1")
 	add("a name and a surname.csv", "Name,Surname\nAnn,Lee\nBo,Wu\n", "? names")
 	add("a known title above names.txt", "Customer name\n"+seven, allSeven+" | header 1")
-	for _, title := range []string{"Club draw 2031", "Osallistujat", "Who has entered:", "Summer tombola", "Summer Fair\n"} {
+	for _, title := range []string{"Club draw 2031", "Osallistujat", "Who has entered:", "Summer fete", "Winter Raffle", "Summer Fair\n"} {
 		add("the title "+strings.TrimSpace(title)+".txt", title+"\n"+seven, "? odd 1")
 	}
 	add("two lines of titles.txt", "Club draw 2031\nDrawn on 1 May\nAnn\nBo\nCy\n", "? odd 1, odd 2")
@@ -228,6 +228,7 @@ func addSums(add adder) {
 	add("a total, left out.csv", total, annAndBo+" | header 1, dropped 4", Answers{Drop: []int{4}})
 	add("a total, kept.csv", total, annAndBo+", Σύνολο 4 | header 1", Answers{Keep: []int{4}})
 	add("a total with no name.csv", "name,weight\nAnn,1\nBo,3\n,4\n", "? name 4")
+	add("a price among the totals.csv", "name,weight\nAnn,2\nBo,1\nCy,3\nSold,6\nPrice,2.50\nRaised,15\n", "? sum 5, weight 6, sum 7")
 	add("a stale total.csv", "name,weight\nAnn,1\nSubtotal,2\nBo,3\n", "? sum 3")
 	add("a total of another column.csv", "name;paid\nAnn;2,50\nBo;5,00\nCy;2,50\nKokku;10,00\n", "? sum 5", Answers{Tickets: None})
 }
@@ -236,7 +237,7 @@ func addNames(add adder) {
 	add("any script.txt", "مهر\u200cآرا\nDi ❤\ufe0f\nक्\u200dष\n山田\u3000花子\n", "مهر\u200cآرا 1, Di ❤\ufe0f 1, क्\u200dष 1, 山田\u3000花子 1")
 	add("what cannot be seen.txt", "\u200eAnn\u00a0 Lee\u200b\nBo\u200c\n", "Ann Lee 1, Bo 1")
 	add("a control character.txt", "Ann\nB\x07o\nCy\n", "? name 2")
-	add("error cells.csv", "name\nAnn\n#N/A\n#WERT!\n#NOM?\n#1 fan\nBo\n", "? error 3, error 4, error 5")
+	add("error cells.csv", "name\nAnn\n#N/A\n#WERT!\n#NOM?\n#1 fan\nNULL\nBo\n", "? error 3, error 4, error 5, error 7")
 	add("formulas.txt", "Ann\n=1+1\n@bo\n+4\n-x\na;b\nCy\n", "Ann 1, =1+1 1, @bo 1, +4 1, -x 1, a;b 1, Cy 1")
 	tickets, inCases := "name\nAnn\nBo\nBo\nBo\n", "Élan\nBo\nélan\nÉLAN\n"
 	add("a row for each ticket.csv", tickets, "? repeats 4 5")

@@ -48,7 +48,7 @@ func isASCII(text string) bool {
 }
 
 func lower(text string) string {
-	if isASCII(text) {
+	if !strings.ContainsAny(text, "Σİ") { // only these two depend on their neighbours, or become two
 		return strings.ToLower(text)
 	}
 	return cases.Lower(language.Und).String(text)
@@ -67,6 +67,8 @@ func keysOf(name string, ignoreCase bool) (keys [2]string) {
 		keys[0] = strings.ToLower(name)
 	case isPlain:
 		keys[0] = name
+	case ignoreCase && !strings.ContainsFunc(name, func(r rune) bool { return r >= 0x250 }): // Latin needs only one
+		keys[0] = lower(draw.Skeleton(name))
 	case ignoreCase:
 		keys = [2]string{lower(draw.Skeleton(name)), draw.Skeleton(lower(name))}
 	default:
@@ -77,7 +79,7 @@ func keysOf(name string, ignoreCase bool) (keys [2]string) {
 
 var (
 	// errorText is what a spreadsheet writes in place of a value, in whatever language.
-	errorText = regexp.MustCompile(`^(#(N/?[ABDV]|Н/Д|##+|[\p{Lu}¡¿/0-9_]+[!?])|Err:\d+)$`)
+	errorText = regexp.MustCompile(`^(#(N/?[ABDV]|Н/Д|##+|[\p{Lu}¡¿/0-9_]+[!?])|Err:\d{1,5}|N/A|NULL|null|NaN|undefined)$`)
 	numbers   = map[string]*regexp.Regexp{
 		".": regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[, '’]\d\d\d?)*[, '’]\d{3})(?:\.(\d+))?$`),
 		",": regexp.MustCompile(`^(\d+|[1-9]\d{0,2}(?:[. '’]\d{3})+)(?:,(\d+))?$`),
@@ -89,7 +91,7 @@ var (
 )
 
 func isError(cell string) bool {
-	return (strings.HasPrefix(cell, "#") || strings.HasPrefix(cell, "Err:")) && errorText.MatchString(cell)
+	return (len(cell) <= len("undefined") || cell[0] == '#') && errorText.MatchString(cell)
 }
 
 func isDigits(text string) bool {

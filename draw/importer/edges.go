@@ -14,6 +14,8 @@ var (
 	numberWord = regexp.MustCompile(`(^|[ (])\d`)
 	year       = regexp.MustCompile(`\d{4}`)
 	phrase     = regexp.MustCompile(`^\p{Lu}.* \p{Ll}{4}`)
+	// A title may be shaped just like a name. These words only add to what the shapes find.
+	occasion = regexp.MustCompile(`(?i)\b(raffle|draw|lottery|tombola|giveaway|list|entrants|participants)\b`)
 )
 
 // Each is something odd about a row, with the number of rows without it that it takes to show that.
@@ -30,6 +32,7 @@ var oddities = []struct {
 	{2, func(_ string, w row) bool { return w.filled() == 1 }},
 	{3, func(_ string, w row) bool { return slices.ContainsFunc(w.cells, isNumber) }},
 	{2, func(name string, _ row) bool { return phrase.MatchString(name) }},
+	{2, func(name string, _ row) bool { return occasion.MatchString(name) }},
 	{5, func(name string, _ row) bool { return !strings.ContainsAny(name, "0123456789") }},
 	{5, func(name string, _ row) bool { return !strings.Contains(name, " ") }},
 }

@@ -65,10 +65,17 @@ func (r *reading) askDecimal(c *columns) {
 		})...)
 }
 
-func (r *reading) sumRows(rows []row, columns []int) map[int]bool {
+func (r *reading) sumRows(rows []row, c *columns) map[int]bool {
 	sums, apart := map[int]bool{}, func(i int) bool { return rows[i].number > rows[i-1].number+1 }
-	for _, column := range columns {
-		for i := range findSums(each(rows, func(w row) float64 { return numberIn(w.cell(column), r.Decimal) }), apart) {
+	for _, column := range c.amounts {
+		amounts := each(rows, func(w row) float64 {
+			amount := numberIn(w.cell(column), r.Decimal)
+			if column == c.tickets && amount != math.Floor(amount) { // that row is in doubt anyway
+				return math.NaN()
+			}
+			return amount
+		})
+		for i := range findSums(amounts, apart) {
 			sums[rows[i].number] = true
 		}
 	}
@@ -78,7 +85,7 @@ func (r *reading) sumRows(rows []row, columns []int) map[int]bool {
 // candidatesIn gives each row one verdict: it counts, it is left out, or it is asked about.
 func (r *reading) candidatesIn(c *columns) []candidate {
 	below := c.body[count(c.body, func(w row) bool { return w.number < c.header.number }):]
-	sums := r.sumRows(below, c.amounts)
+	sums := r.sumRows(below, c)
 	odd := c.oddRows(slices.DeleteFunc(slices.Clone(below), func(w row) bool { return isBye(c.nameOf(w)) }))
 	candidates := make([]candidate, 0, len(c.body))
 	for _, w := range c.body {

@@ -25,11 +25,13 @@ export const titleOf = (cell: string) =>
 /** Names that share a key are taken for one. Each order of the two steps finds pairs that the other misses. */
 export function keysOf(name: string, ignoreCase: boolean): string[] {
   if (isASCII(name)) return [ignoreCase ? name.toLowerCase() : name];
+  if (ignoreCase && /^[ -\u024f]*$/.test(name)) return [skeleton(name).toLowerCase()]; // Latin needs only one
   return ignoreCase ? [skeleton(name).toLowerCase(), skeleton(name.toLowerCase())] : [skeleton(name)];
 }
 
 /** Whether a spreadsheet wrote this in place of a value, in whatever language. */
-export const isError = (cell: string) => /^(#(N\/?[ABDV]|Н\/Д|##+|[\p{Lu}¡¿/0-9_]+[!?])|Err:\d+)$/u.test(cell);
+export const isError = (cell: string) =>
+  /^(#(N\/?[ABDV]|Н\/Д|##+|[\p{Lu}¡¿/0-9_]+[!?])|Err:\d{1,5}|N\/A|NULL|null|NaN|undefined)$/u.test(cell);
 
 const OTHER_DIGITS = /[٠-٩۰-۹०-९０-９]/g;
 const ZEROS = [0xff10, 0x966, 0x6f0, 0x660];

@@ -14,6 +14,8 @@ const ODDITIES: [number, (name: string, row: Row) => boolean][] = [
   [2, (_, row) => filled(row) === 1],
   [3, (_, row) => row.cells.some(isNumber)],
   [2, (name) => /^\p{Lu}.* \p{Ll}{4}/u.test(name)],
+  // A title may be shaped just like a name. These words only add to what the shapes find.
+  [2, (name) => /\b(raffle|draw|lottery|tombola|giveaway|list|entrants|participants)\b/i.test(name)],
   [5, (name) => !/\d/.test(name)],
   [5, (name) => !name.includes(" ")],
 ];

@@ -31,14 +31,14 @@ function askDecimal({ body, tickets }: Columns, r: Reading): void {
   );
 }
 
-function sumRows(rows: Row[], columns: number[], decimal?: string): Set<Row> {
+function sumRows(rows: Row[], { amounts, tickets }: Columns, decimal?: string): Set<Row> {
   const apart = (i: number) => rows[i].number > rows[i - 1].number + 1;
-  const sumsIn = (column: number) =>
-    findSums(
-      rows.map((row) => numberIn(row.cells[column] ?? "", decimal)),
-      apart,
-    );
-  return new Set(columns.flatMap((column) => [...sumsIn(column)].map((i) => rows[i])));
+  const amountsIn = (column: number) =>
+    rows.map((row) => {
+      const amount = numberIn(row.cells[column] ?? "", decimal);
+      return column === tickets && amount % 1 > 0 ? NaN : amount; // that row is in doubt anyway
+    });
+  return new Set(amounts.flatMap((column) => [...findSums(amountsIn(column), apart)].map((i) => rows[i])));
 }
 
 /** Gives each row one verdict: it counts, it is left out, or it is asked about. */
@@ -52,7 +52,7 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
           .filter(Boolean)
           .join(" ");
   const below = body.filter((row) => row.number > (header?.number ?? 0));
-  const sums = sumRows(below, columns.amounts, r.answers.decimal);
+  const sums = sumRows(below, columns, r.answers.decimal);
   const odd = oddRows(
     below.filter((row) => !BYE.test(nameOf(row))),
     nameOf,
