@@ -11,14 +11,15 @@ import (
 
 // A Block is a certified block with all that belongs to it. Its parts travel together, because
 // colluders may be the first to hold its certificates. Members that took only the headers from them would
-// leave agreement's height without the shares, the claims, or the seal that the block decides.
+// leave agreement's height without the shares, the claims, the notice, or the seal that the block decides.
 //
-// Its record is each epoch with its commitments and encrypted shares, then Before, and then the claims.
+// Its record is each epoch with its commitments and encrypted shares, then Before, the claims and the notice.
 type Block struct {
 	Epochs []spec.Epoch
 	Shares []*spec.EncryptedShares
 	Before *spec.Seal // nil at height 1
 	Claims *registry.Record
+	Notice []byte // the changes that the next block must carry out, if any
 }
 
 // epochsSize is the length of a block's epochs with their commitments and shares.
@@ -35,7 +36,7 @@ func claimsOffset(c *spec.Chain, height uint64) int {
 	return size
 }
 
-// MaxBlock bounds the record of a block, given the largest committee that there has been.
+// MaxBlock bounds the record of a block without a notice, given the largest committee that there has been.
 func MaxBlock(largest *spec.Committee) int {
 	seal := largest.EpochsPerBlock*largest.EpochSize() + spec.HeaderSize + largest.CertificateSize()
 	return epochsSize(largest) + seal + registry.MaxRecordSize
@@ -49,7 +50,8 @@ func (p Part) MaxRecord(c *spec.Chain) int {
 	case Seals:
 		return c.MaxSealSize()
 	case Blocks:
-		return 2*c.MaxSealSize() + c.EpochsPerBlock*c.SetSize(spec.MaxMembers) + registry.MaxRecordSize
+		sets := c.EpochsPerBlock * c.SetSize(spec.MaxMembers)
+		return 2*c.MaxSealSize() + sets + registry.MaxRecordSize + spec.MaxChangesSize
 	}
 	return c.SetSize(spec.MaxMembers)
 }
@@ -62,6 +64,13 @@ func readBlock(c *spec.Chain, s *store.Store, height uint64) ([]byte, error) {
 	claims, err := s.Claims(height)
 	if err != nil {
 		return nil, err
+	}
+	notice, err := s.Notice(height)
+	if err != nil {
+		return nil, err
+	}
+	if claims.CheckNotice(notice) != nil { // a release without notices has stored this tip
+		return nil, fmt.Errorf("the notice of the block at height %d: %w", height, store.ErrMissing)
 	}
 	var parts [][]byte
 	for _, e := range epochs {
@@ -78,7 +87,7 @@ func readBlock(c *spec.Chain, s *store.Store, height uint64) ([]byte, error) {
 		}
 		parts = append(parts, before.Bytes())
 	}
-	return slices.Concat(append(parts, claims.Bytes())...), nil
+	return slices.Concat(append(parts, claims.Bytes(), notice)...), nil
 }
 
 // ParseBlock checks only a record's length, and goes on referring to it. It
@@ -105,7 +114,7 @@ func ParseBlock(c *spec.Chain, record []byte) (*Block, error) {
 		shares := &spec.EncryptedShares{Epoch: e.Header.Epoch, Commitments: set[:cut:cut], Encrypted: set[cut:]}
 		b.Epochs, b.Shares = append(b.Epochs, e), append(b.Shares, shares)
 	}
-	b.Claims, err = registry.ParseRecord(record[size:])
+	b.Claims, b.Notice, err = registry.ParseRecordWithNotice(record[size:])
 	if err == nil && height > 1 {
 		b.Before, err = parseSeal(c, record[len(sets):size])
 	}

@@ -101,7 +101,7 @@ func (k *Checker) checkBlock(height uint64, record []byte) (put func() error, er
 	if err := k.Chain.CheckBlock(b.Epochs); err != nil {
 		return nil, err
 	}
-	err = b.Claims.Check(first)
+	err = errors.Join(b.Claims.Check(first), b.Claims.CheckNotice(b.Notice))
 	for i, e := range b.Epochs {
 		err = errors.Join(err, checkSet(e.Header, b.Shares[i]))
 	}
@@ -124,7 +124,7 @@ func (k *Checker) checkBlock(height uint64, record []byte) (put func() error, er
 		if err := errors.Join(k.Store.PutShares(b.Shares...), k.Store.PutClaims(height, b.Claims)); err != nil {
 			return Stored(err)
 		}
-		return Stored(k.Store.PutTip(b.Epochs, seals...))
+		return Stored(k.Store.PutTipWithNotice(b.Epochs, b.Notice, seals...))
 	}, err
 }
 
@@ -218,8 +218,10 @@ func (k *Checker) joinSeals(from uint64, seals []*spec.Seal) (linked bool, err e
 	if len(seals) == 0 {
 		return true, nil
 	}
-	if err := k.join(from, seals[0].Epochs[0].Header); err != nil {
-		return false, err
+	if first := seals[0].Epochs[0].Header; !k.replacesTip(from, first) {
+		if err := k.join(from, first); err != nil {
+			return false, err
+		}
 	}
 	height := from + uint64(len(seals))
 	pin := seals[len(seals)-1].NextHeader
@@ -232,6 +234,16 @@ func (k *Checker) joinSeals(from uint64, seals []*spec.Seal) (linked bool, err e
 		return false, fmt.Errorf("%w seal: it does not lead to the block that is held at height %d", spec.ErrInvalid, height)
 	}
 	return true, nil
+}
+
+// replacesTip reports whether a sealed block takes the place of one that the store knows only as certified.
+// A resume may have replaced that one. Both must follow the same block, or two blocks of one height would be sealed.
+func (k *Checker) replacesTip(height uint64, first spec.Header) bool {
+	if _, err := k.Store.Seal(height); !Lacking(err) {
+		return false
+	}
+	before, err := k.Store.Seal(height - 1)
+	return err == nil && before.NamesRivalOf(first)
 }
 
 // join fails if the store holds the seal before a height, and that names another first header.

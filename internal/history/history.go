@@ -59,7 +59,7 @@ func (p Part) At(c *spec.Chain, round uint64) uint64 {
 	return c.HeightOf(c.EpochOf(round))
 }
 
-// Size returns the length of a record, counting as many claims as a block can hold.
+// Size returns the length of a record, counting as many claims as a block can hold, and no notice.
 // It is sure only if the chain has the lineage up to that record.
 func (p Part) Size(c *spec.Chain, number uint64) int {
 	switch p {

@@ -7,13 +7,13 @@ import (
 )
 
 const (
-	// MaxClaims is the most that a block holds. It gives each of 120 seats at least one place.
+	// MaxClaims is the most that a block holds. It gives each of 120 seats at least one place, beside a notice.
 	MaxClaims = 1 << maxDepth
 	// MaxOffer is the most that one seat may offer the maker of a block.
 	MaxOffer = 32
 )
 
-// CheckBlock is all that a member checks of a block's claims before it vouches for the block.
+// CheckBlock is all that a member checks of a block's draws before it vouches for the block.
 // It needs no memory of earlier blocks: a second claim for an ID is allowed, and counts for nothing.
 func CheckBlock(c *spec.Chain, height uint64, claims []Signed) error {
 	if err := NewRecord(spec.Hash{}, claims).CheckIDs(c, height); err != nil {
@@ -37,17 +37,18 @@ func (r *Record) CheckIDs(c *spec.Chain, height uint64) error {
 		if i > 0 && r.Claims[i-1].ID(c.Hash()).Compare(id) >= 0 {
 			return invalid("block", "the IDs of its claims do not rise")
 		}
-		if !id.Timely(c.Params, height) {
+		// If a whole window takes less than a minute, no closing time may be timely.
+		if !id.Timely(c.Params, height) && !r.Claims[i].IsNotice() {
 			return invalid("claim", "this block is outside its window")
 		}
 	}
 	return nil
 }
 
-// Select is the maker's choice of a block's claims, which passes [CheckBlock] whatever was offered.
+// Select is the maker's choice of up to most claims, which passes [CheckBlock] whatever was offered.
 // It takes one from each seat in turn, so that a seat's flood fills only that seat's places. A seat
 // is heard no more after a bad claim, so that each liar costs the maker at most one wasted check.
-func Select(c *spec.Chain, height uint64, offers [][]Signed) []Signed {
+func Select(c *spec.Chain, height uint64, offers [][]Signed, most int) []Signed {
 	var chosen []Signed
 	taken, left := map[ID]bool{}, make([][]Signed, len(offers))
 	for seat, offer := range offers {
@@ -59,7 +60,7 @@ func Select(c *spec.Chain, height uint64, offers [][]Signed) []Signed {
 			for len(offer) > 0 && taken[offer[0].ID(c.Hash())] {
 				offer = offer[1:]
 			}
-			if len(offer) == 0 || len(chosen) == MaxClaims || CheckBlock(c, height, offer[:1]) != nil {
+			if len(offer) == 0 || len(chosen) == most || CheckBlock(c, height, offer[:1]) != nil {
 				left[seat] = nil
 				continue
 			}
@@ -67,6 +68,10 @@ func Select(c *spec.Chain, height uint64, offers [][]Signed) []Signed {
 			chosen, left[seat] = append(chosen, offer[0]), offer[1:]
 		}
 	}
-	slices.SortFunc(chosen, func(a, b Signed) int { return a.ID(c.Hash()).Compare(b.ID(c.Hash())) })
-	return chosen
+	return sortByID(c, chosen)
+}
+
+func sortByID(c *spec.Chain, claims []Signed) []Signed {
+	slices.SortFunc(claims, func(a, b Signed) int { return a.ID(c.Hash()).Compare(b.ID(c.Hash())) })
+	return claims
 }

@@ -223,7 +223,7 @@ func TestAnIDCanBeTypedButNotMistyped(t *testing.T) {
 
 func TestMembersVouchOnlyForGoodClaims(t *testing.T) {
 	net := newNetwork()
-	good := registry.Select(net.Chain, 5, [][]registry.Signed{others(net, 5, 3)})
+	good := registry.Select(net.Chain, 5, [][]registry.Signed{others(net, 5, 3)}, registry.MaxClaims)
 	forged, many := slices.Clone(good), others(net, 5, registry.MaxClaims+1)
 	forged[2].Count++
 	slices.SortFunc(many, func(a, b registry.Signed) int { return a.ID(net.Hash()).Compare(b.ID(net.Hash())) })
@@ -263,7 +263,7 @@ func TestEverySeatGetsAPlaceWhateverTheOthersOffer(t *testing.T) {
 	for seat := 100; seat < 119; seat++ {
 		offers[seat] = []registry.Signed{claim(net, fmt.Sprint(seat), 5, "")}
 	}
-	chosen := registry.Select(net.Chain, 5, offers)
+	chosen := registry.Select(net.Chain, 5, offers, registry.MaxClaims)
 	if err := registry.CheckBlock(net.Chain, 5, chosen); err != nil || len(chosen) != registry.MaxClaims {
 		t.Fatal(len(chosen), err)
 	}
@@ -272,7 +272,7 @@ func TestEverySeatGetsAPlaceWhateverTheOthersOffer(t *testing.T) {
 			t.Errorf("seat %d has a place: %v", seat, heard)
 		}
 	}
-	if got := len(registry.Select(net.Chain, 5, offers[5:6])); got != registry.MaxOffer {
+	if got := len(registry.Select(net.Chain, 5, offers[5:6], registry.MaxClaims)); got != registry.MaxOffer {
 		t.Errorf("one seat gets %d places", got)
 	}
 }

@@ -334,7 +334,7 @@ func (c *Committee) apply(height uint64, ch Changes) (*Committee, error) {
 			keys[i] = newKeySet(m, c.FirstEpoch(height+1))
 		}
 	}
-	next := c.successor(height, keys, hashChanges(ch.Bytes()))
+	next := c.successor(height, keys, HashChanges(ch.Bytes()))
 	next.Params, next.Members, next.changes, next.Motions = p, members, ch, c.Motions
 	if ch.Motion != nil {
 		next.Motions++

@@ -32,7 +32,7 @@ const MaxHandoverSize = HeaderSize + MaxCertificateSize + MaxMembers*(4+curve.G2
 // NewHandover returns the handover to a committee from [Committee.Next], given the certified header that names it.
 func (c *Committee) NewHandover(last Header, cert Certificate) *Handover {
 	h := &Handover{Header: last, Certificate: cert, Changes: c.changes.Bytes()}
-	h.ChangesHash = hashChanges(h.Changes)
+	h.ChangesHash = HashChanges(h.Changes)
 	for member, k := range c.previous.keys {
 		if !slices.Contains(c.keys, k) {
 			h.Removed = append(h.Removed, member)
@@ -113,7 +113,7 @@ func (c *Committee) successorBy(h *Handover) (*Committee, error) {
 	if next.id != h.Header.NextCommittee {
 		return nil, invalid("handover", "it does not hash to the committee that its header names")
 	}
-	if h.Changes != nil && hashChanges(h.Changes) != h.ChangesHash {
+	if h.Changes != nil && HashChanges(h.Changes) != h.ChangesHash {
 		return nil, invalid("handover", "its changes are not the ones that it hashes")
 	}
 	if h.Changes != nil && c.Detailed() {

@@ -208,7 +208,7 @@ func (d *decoder) motion() *Motion {
 // MaxChangesSize bounds the encoded changes of a block. It has room to replace a third of the largest committee.
 const MaxChangesSize = 512 << 10
 
-// Changes are the requests that one block holds.
+// Changes are the requests that one block carries out. The block before holds them as its notice.
 type Changes struct {
 	Motion   *Motion
 	Renewals []Renewal // in increasing order of name
@@ -249,7 +249,8 @@ func ParseChanges(data []byte) (ch Changes, err error) {
 	return ch, nil
 }
 
-func hashChanges(encoded []byte) Hash { return curve.Hash("changes", encoded) }
+// HashChanges returns what a notice and a handover hold for encoded changes.
+func HashChanges(encoded []byte) Hash { return curve.Hash("changes", encoded) }
 
 // seats returns the members that the changes bring in or renew.
 func (ch Changes) seats() (members []Member) {

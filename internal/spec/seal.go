@@ -17,6 +17,12 @@ type Seal struct {
 	NextCertificate Certificate
 }
 
+// NamesRivalOf reports whether a header begins another block after the sealed one than the seal names.
+// A resume can bring that about. It changes no value of the sealed block, and only one of the two is sealed in turn.
+func (s *Seal) NamesRivalOf(first Header) bool {
+	return first != s.NextHeader && first.Previous == s.Epochs[len(s.Epochs)-1].Header.Hash()
+}
+
 // SealSizeAt is the length of the encoded seal at a height. It is sure only if the
 // chain has the lineage up to that height.
 func (c *Chain) SealSizeAt(height uint64) int {

@@ -88,7 +88,9 @@ func (t *table) dropForeign(r run) error {
 // toWrite returns which of some records are to be written, given what the disk holds in r. The caller holds t.mu.
 func (t *table) toWrite(r run, numbers spans, record func(number uint64) []byte) (wanted spans, err error) {
 	held := t.contents.Load().held
-	if !slices.Contains(blockContents, t.kind) {
+	if t.kind == Seals {
+		return t.displaceSeals(numbers.minus(held), record)
+	} else if !slices.Contains(blockContents, t.kind) {
 		return numbers.minus(held), nil
 	}
 	for _, s := range numbers {

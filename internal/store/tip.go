@@ -1,9 +1,13 @@
 package store
 
 import (
+	"bytes"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"slices"
+
+	"golang.org/x/crypto/cryptobyte"
 
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -12,15 +16,26 @@ import (
 // epochs, and then the seal of the block before, if that came with them. So one
 // write turns the old tip into a seal and adds the new one. If either could
 // outlast a power cut without the other, one block might be lost on every member.
+//
+// If the block holds a notice, the file begins with noticeMark, the notice's length in four bytes, and the notice.
 type tip struct {
 	height uint64 // or 0
 	epochs []byte
+	notice []byte
 }
 
-// PutTip stores the newest certified block, and any seals. It may skip heights.
+// noticeMark is too long to be the start of a chain's hash, with which a header begins.
+const noticeMark = "a tip with a notice"
+
+// PutTip is [Store.PutTipWithNotice] for a block that holds no notice.
+func (s *Store) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
+	return s.PutTipWithNotice(block, nil, seals...)
+}
+
+// PutTipWithNotice stores the newest certified block with its notice, and any seals. It may skip heights.
 // A tip that is older than the head is ignored. Its shares, its claims and its handover must be
 // stored first: colluders could otherwise move everybody past a block, and keep those to themselves.
-func (s *Store) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
+func (s *Store) PutTipWithNotice(block []spec.Epoch, notice []byte, seals ...*spec.Seal) error {
 	if len(block) == 0 {
 		return s.PutSeals(seals...)
 	}
@@ -33,6 +48,9 @@ func (s *Store) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
 		return err
 	}
 	var value []byte
+	if len(notice) > 0 {
+		value = append(binary.BigEndian.AppendUint32([]byte(noticeMark), uint32(len(notice))), notice...)
+	}
 	for _, e := range block {
 		value = append(value, e.Bytes()...)
 	}
@@ -57,6 +75,14 @@ func (s *Store) PutTip(block []spec.Epoch, seals ...*spec.Seal) error {
 // parseTip splits the value of a tip's file. Of one that this store wrote, it fails only if the
 // lineage is lost. The tip must then stay hidden, or the next height would go to a retired committee.
 func (s *Store) parseTip(value []byte) (t *tip, seal []byte, err error) {
+	var notice []byte
+	if rest, marked := bytes.CutPrefix(value, []byte(noticeMark)); marked {
+		in, length := cryptobyte.String(rest), uint32(0)
+		if !in.ReadUint32(&length) || !in.ReadBytes(&notice, int(length)) {
+			return nil, nil, errors.New("its notice is cut short")
+		}
+		value = in
+	}
 	committee, err := s.committeeOf(value)
 	if err != nil {
 		return nil, nil, err
@@ -70,7 +96,7 @@ func (s *Store) parseTip(value []byte) (t *tip, seal []byte, err error) {
 	if last.NextCommittee != s.chain.CommitteeOfHeight(height+1).ID() {
 		return nil, nil, fmt.Errorf("its handover is %w", ErrMissing)
 	}
-	return &tip{height, value[:size]}, value[size:], nil
+	return &tip{height, value[:size], notice}, value[size:], nil
 }
 
 // saveTip stores the value of a tip's file, in the second copy first.
@@ -137,6 +163,27 @@ func (s *Store) Tip() ([]spec.Epoch, error) {
 		return nil, nil
 	}
 	return s.blockOf(t), nil
+}
+
+// Notice returns the encoded changes that the block at a height holds for the next one, or nil if it holds none.
+// Only the tip keeps them, since after that the handover does. The caller must not change them.
+func (s *Store) Notice(height uint64) ([]byte, error) {
+	t := s.tip.Load()
+	if t.height == height && height == s.Head().Certified {
+		return t.notice, nil
+	}
+	claims, err := s.Claims(height)
+	if err != nil || !claims.HasNotice() {
+		return nil, err
+	}
+	notice := t.notice // a seal may have come before the next block
+	if next := s.chain.CommitteeOfHeight(height + 2); next.Since == s.chain.FirstEpoch(height+2) {
+		notice = next.Handover().Changes
+	}
+	if claims.CheckNotice(notice) != nil {
+		return nil, fmt.Errorf("the notice of the block at height %d: %w", height, ErrMissing)
+	}
+	return notice, nil
 }
 
 func (s *Store) blockOf(t *tip) (block []spec.Epoch) {

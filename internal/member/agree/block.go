@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -14,6 +15,9 @@ import (
 // A Block is what one height decides: which certificates of the block before are pinned, the
 // dealer sets of its own epochs, the draws that it registers, and any changes to the committee. But for
 // the last two its size is fixed, so a maker cannot make a thin one. No clock bears on its validity.
+//
+// Changes are in two blocks running. The first has a claim for them, and so holds them as its notice. The
+// second has none, and hands over. Its certificate seals the first, so no resume can undo that handover.
 //
 // Its headers hash the claims, but not their signatures, so two blocks can have the same headers. That
 // does no harm. Signatures matter only to those who vouch, and each of them checks its own copy.
@@ -43,6 +47,16 @@ func (b *Block) Bytes() []byte {
 	}
 	return slices.Concat(append(parts, []byte{byte(len(b.Claims))}, registry.JoinSigned(b.Claims), b.Changes)...)
 }
+
+// notice returns the changes that the next block must carry out, if there are any.
+func (b *Block) notice() []byte {
+	if slices.ContainsFunc(b.Claims, isNotice) {
+		return b.Changes
+	}
+	return nil
+}
+
+func isNotice(claim registry.Signed) bool { return claim.IsNotice() }
 
 var errLength = errors.New("the block has the wrong length")
 
@@ -101,12 +115,37 @@ func (t tip) leadsTo(c *spec.Committee) bool {
 }
 
 // successor checks the changes in the block after t, and returns the committee that follows that block.
+// It does not ask whether t gave notice of them. A block of a release without notices may still be decided.
 func (t tip) successor(c *spec.Committee, b *Block) (*spec.Committee, error) {
 	changes, err := spec.ParseChanges(b.Changes)
 	if err != nil {
 		return nil, err
 	}
-	return c.Next(t.height(c)+1, changes)
+	record := t.record(b)
+	if !record.HasNotice() {
+		return c.Next(t.height(c)+1, changes)
+	}
+	if err := record.CheckNotice(b.Changes); err != nil {
+		return nil, err
+	}
+	_, err = c.Next(t.height(c)+2, changes)
+	return c, err
+}
+
+// checkClaims also sees that a block carries out the notice that is due, or else gives notice of any changes.
+func (t tip) checkClaims(c *spec.Committee, due []byte, b *Block) error {
+	if len(due) > 0 && !bytes.Equal(b.Changes, due) {
+		return errors.New("the block does not carry out the notice of the one before")
+	}
+	height, draws := t.height(c)+1, slices.DeleteFunc(slices.Clone(b.Claims), isNotice)
+	claims := draws
+	if len(due) == 0 && len(b.Changes) > 0 {
+		claims = registry.WithNotice(c.Chain(), height, draws, b.Changes)
+	}
+	if !slices.Equal(b.Claims, claims) {
+		return errors.New("the block must have one claim for new changes, and none otherwise")
+	}
+	return registry.CheckBlock(c.Chain(), height, draws)
 }
 
 // verifiers returns one for each epoch of the block after t.
@@ -118,8 +157,8 @@ func (t tip) verifiers(c *spec.Committee) (verifiers []*dealing.Verifier) {
 }
 
 // check is the whole rule for the block after t: every certificate, every claim, every change, every
-// commitment and every share. It returns the block's uncertified epochs.
-func (t tip) check(c *spec.Committee, verifiers []*dealing.Verifier, data []byte) ([]spec.Epoch, error) {
+// commitment and every share. due is t's notice. It returns the block's uncertified epochs.
+func (t tip) check(c *spec.Committee, due []byte, verifiers []*dealing.Verifier, data []byte) ([]spec.Epoch, error) {
 	b, err := ParseBlock(c, t.height(c)+1, data)
 	if err != nil {
 		return nil, err
@@ -129,7 +168,7 @@ func (t tip) check(c *spec.Committee, verifiers []*dealing.Verifier, data []byte
 			return nil, err
 		}
 	}
-	err = background.Each(1, func(int) error { return registry.CheckBlock(c.Chain(), t.height(c)+1, b.Claims) })
+	err = background.Each(1, func(int) error { return t.checkClaims(c, due, b) })
 	if err != nil {
 		return nil, err
 	}

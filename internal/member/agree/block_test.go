@@ -46,7 +46,7 @@ func TestWhatABlockMustHold(t *testing.T) {
 			b.Certificates, b.Sets = append(b.Certificates, e.Certificate), append(b.Sets, set)
 		}
 		c.change(&b)
-		if _, err := before.check(net.Chain.Committee(0), verifiers, b.Bytes()); (err == nil) != c.valid {
+		if _, err := before.check(net.Chain.Committee(0), nil, verifiers, b.Bytes()); (err == nil) != c.valid {
 			t.Errorf("%s: check says %v", name, err)
 		}
 	}

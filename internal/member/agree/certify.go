@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"time"
@@ -129,9 +130,10 @@ func (h *height) finish(c *certifying) error {
 	if err := h.handOver(c); err != nil {
 		return fmt.Errorf("handing over at height %d: %w", h.number, err)
 	}
-	if err := h.History.PutTip(c.epochs, h.tip.seals(c.block.Certificates, c.epochs[0])...); err != nil {
+	seals := h.tip.seals(c.block.Certificates, c.epochs[0])
+	if err := h.History.PutTipWithNotice(c.epochs, c.block.notice(), seals...); err != nil {
 		return fmt.Errorf("sealing at height %d: %w", h.number, err)
 	}
-	h.enter(c.epochs)
+	h.enter(c.epochs, bytes.Clone(c.block.notice()))
 	return nil
 }

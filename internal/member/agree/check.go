@@ -19,7 +19,7 @@ import (
 type checker struct {
 	verifiers  []*dealing.Verifier
 	verdicts   map[int]*spec.Header  // by maker: its block's last header, or nil if that was invalid
-	motions    map[int]*spec.Motion  // by maker: the motion in its valid block, if there is one
+	motions    map[int]*spec.Motion  // by maker: the motion in its valid block's notice, if there is one
 	rolls      map[int]*rate.Limiter // by maker
 	busy       bool
 	token      wire.Token // zero until the height is noted
@@ -54,7 +54,7 @@ func (h *height) checkCandidates() {
 	delete(h.candidates, maker)
 	c.busy = true
 	h.run(func() func() error {
-		epochs, err := h.tip.check(h.Committee, c.verifiers, block)
+		epochs, err := h.tip.check(h.Committee, h.due, c.verifiers, block)
 		return func() error {
 			c.busy = false
 			if err != nil {
@@ -77,7 +77,7 @@ func (h *height) accept(maker int, block []byte, epochs []spec.Epoch) error {
 		c.foundValid, c.firstValid = true, schedule.WaveOf(slices.Index(h.order, maker))
 	}
 	parsed, _ := ParseBlock(h.Committee, h.number, block) // the block is valid
-	changes, _ := spec.ParseChanges(parsed.Changes)
+	changes, _ := spec.ParseChanges(parsed.notice())      // a motion that is due can wait no more
 	c.verdicts[maker], c.motions[maker] = new(last(epochs)), changes.Motion
 	h.sendToken(maker)
 	return nil

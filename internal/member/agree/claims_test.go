@@ -138,7 +138,7 @@ func TestAVoucherIsForOnlyOneOfTwoBlocksThatDifferInAClaim(t *testing.T) {
 	for _, list := range []string{"these bets", "those bets"} {
 		claim := chaintest.Claim(four().Hash(), "lotto", "one ID", four().Due(0).Add(-time.Minute), list)
 		twin := &Block{Sets: []dealing.Set{set}, Claims: []registry.Signed{claim}}
-		epochs := chaintest.Must(tip(nil).check(committee, tip(nil).verifiers(committee), twin.Bytes()))
+		epochs := chaintest.Must(tip(nil).check(committee, nil, tip(nil).verifiers(committee), twin.Bytes()))
 		headers = append(headers, last(epochs).Hash())
 	}
 	if headers[0] == headers[1] {
@@ -217,7 +217,7 @@ func BenchmarkClaimsAt120Members(b *testing.B) {
 		block := (&Block{Sets: []dealing.Set{set}, Claims: claimsFor(net, 1, "any", count)}).Bytes()
 		b.Run(fmt.Sprint("check/claims=", count), func(b *testing.B) {
 			for b.Loop() {
-				chaintest.Must(tip(nil).check(committee, tip(nil).verifiers(committee), block))
+				chaintest.Must(tip(nil).check(committee, nil, tip(nil).verifiers(committee), block))
 			}
 			b.ReportMetric(float64(len(block)), "B/block")
 		})
@@ -231,7 +231,7 @@ func BenchmarkClaimsAt120Members(b *testing.B) {
 	}
 	b.Run("select", func(b *testing.B) {
 		for b.Loop() {
-			registry.Select(net.Chain, 1, offers)
+			registry.Select(net.Chain, 1, offers, registry.MaxClaims)
 		}
 	})
 }

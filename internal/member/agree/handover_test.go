@@ -32,7 +32,7 @@ func TestEveryChangeInABlockIsChecked(t *testing.T) {
 			_, set := net.Epoch(uint64(2 + i))
 			b.Certificates, b.Sets = append(b.Certificates, e.Certificate), append(b.Sets, set)
 		}
-		epochs, err := before.check(genesis, before.verifiers(genesis), b.Bytes())
+		epochs, err := before.check(genesis, nil, before.verifiers(genesis), b.Bytes())
 		if (err == nil) != c.valid {
 			t.Errorf("%s: check says %v", name, err)
 		}
@@ -49,7 +49,7 @@ func TestTheFirstBlockOfALargerCommitteeIsValid(t *testing.T) {
 	want, set := net.Epoch(3)
 	b := Block{Certificates: []spec.Certificate{before[0].Certificate}}
 	b.Sets = append(b.Sets, set)
-	epochs, err := before.check(c, before.verifiers(c), b.Bytes())
+	epochs, err := before.check(c, nil, before.verifiers(c), b.Bytes())
 	if err != nil || last(epochs) != want.Header || c.CertificateSize() == c.Previous().CertificateSize() {
 		t.Errorf("check says %v", err)
 	}

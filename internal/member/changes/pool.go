@@ -1,6 +1,7 @@
 package changes
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -10,7 +11,7 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
-// A pool holds the requests that the next block could hold: one renewal for each seat, and every motion,
+// A pool holds the requests that the next handover could carry out: one renewal for each seat, and every motion,
 // since one that must wait may not keep out the one that would mend matters. Motions are few, because each
 // needs a quorum of the operators. The pool is safe for concurrent use, and reading never waits for a check.
 type pool struct {
@@ -34,7 +35,7 @@ func (p *pool) replace(requests []spec.Changes) {
 	p.requests = requests
 }
 
-// moveTo drops what a block at a height could not hold.
+// moveTo drops what a block at a height could not carry out.
 func (p *pool) moveTo(c *spec.Committee, height uint64) {
 	p.checking.Lock()
 	defer p.checking.Unlock()
@@ -90,6 +91,15 @@ func areRivals(a, b spec.Changes) bool {
 
 func outranks(r, held spec.Changes) bool {
 	return r.Motion == nil && held.Motion == nil && r.Renewals[0].Member.Version.Above(held.Renewals[0].Member.Version)
+}
+
+// isAmong reports whether some changes hold a request.
+func isAmong(r, all spec.Changes) bool {
+	if r.Motion != nil {
+		return all.Motion != nil && all.Motion.ID() == r.Motion.ID()
+	}
+	same := func(other spec.Renewal) bool { return bytes.Equal(other.Signature, r.Renewals[0].Signature) }
+	return slices.ContainsFunc(all.Renewals, same)
 }
 
 // parseRequest takes only one request at a time.

@@ -49,6 +49,7 @@ var errUnreadable = errors.New("it cannot be read; see the member's log")
 // A Store is the part of [store.Store] that this package uses.
 type Store interface {
 	Head() store.Head
+	Notice(height uint64) ([]byte, error)
 	PutHandovers(...*spec.Handover) error
 }
 
@@ -153,10 +154,14 @@ func (s *Service) Requests() (motions []*spec.Motion, renewals []spec.Renewal) {
 
 // Pending lists the requests that wait for a block, and the operator's own that no block can hold now.
 func (s *Service) Pending() (pending []status.Request) {
+	notice, _ := s.Store.Notice(s.Store.Head().Certified) // without one, every request only waits
+	due, _ := spec.ParseChanges(notice)
 	for _, r := range s.pool.all() {
 		if !settled(s.Chain.Newest(), r) {
 			what := describe(r)
-			if r.Motion != nil && s.WouldHalt(r.Motion) {
+			if isAmong(r, due) {
+				what += ", which the next block carries out"
+			} else if r.Motion != nil && s.WouldHalt(r.Motion) {
 				what += ", which waits until more of the members that it keeps or adds are up"
 			}
 			pending = append(pending, status.Request{What: what})
@@ -202,14 +207,20 @@ func (s *Service) Run(ctx context.Context) error {
 	return g.Wait()
 }
 
-// follow brings the pool up to the height that is being decided.
+// follow brings the pool up to the height of the next handover.
 func (s *Service) follow() {
 	height := s.nextHeight()
 	s.pool.moveTo(s.Chain.CommitteeOfHeight(height), height)
 }
 
+// nextHeight returns the first height that could carry out a request. It follows a block that gives notice.
 func (s *Service) nextHeight() uint64 {
-	return max(s.Store.Head().Certified+1, s.Chain.HeightOf(s.Chain.Newest().Since))
+	certified := s.Store.Head().Certified
+	height := certified + 2
+	if notice, _ := s.Store.Notice(certified); len(notice) > 0 {
+		height--
+	}
+	return max(height, s.Chain.HeightOf(s.Chain.Newest().Since)+1)
 }
 
 // reviewOwn checks the operator's requests once at each height, and gives
@@ -263,7 +274,7 @@ func (s *Service) review(r *ownRequest, c *spec.Committee, request spec.Changes)
 	// A member without links has no blocks, so only its clock can tell it the term.
 	if s.Isolated() {
 		dealt := c.RoundAt(s.Now()) + uint64(c.LookaheadMS/c.PeriodMS)
-		byClock := c.HeightOf(c.EpochOf(dealt + 1))
+		byClock := c.HeightOf(c.EpochOf(dealt+1)) + 1
 		r.refusal, r.height = check(c, max(r.height, byClock), request), 0 // so that it is looked at again
 	}
 }

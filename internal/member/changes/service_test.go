@@ -24,6 +24,7 @@ type world struct {
 	*Service
 	mu        sync.Mutex
 	certified uint64
+	notice    []byte
 	sent      []wire.Message
 }
 
@@ -38,8 +39,9 @@ func newWorld(chain *spec.Chain) *world {
 	return w
 }
 
-func (w *world) Head() store.Head { return store.Head{Certified: w.certified} }
-func (w *world) Peers() []int     { return []int{1} }
+func (w *world) Head() store.Head              { return store.Head{Certified: w.certified} }
+func (w *world) Notice(uint64) ([]byte, error) { return w.notice, nil }
+func (w *world) Peers() []int                  { return []int{1} }
 
 func (w *world) Send(m wire.Message, _ ...int) {
 	w.mu.Lock()

@@ -54,14 +54,14 @@ func Ask(ctx context.Context, server *upstream.Server, chain *spec.Chain, keysDi
 	return &Beacon{Committee: chain.Newest(), View: view, Keys: keysDir}, nil
 }
 
-// height returns that of the next block, by this machine's clock. The height in a status is
-// somebody's word, and a false one would put a renewal off for a term, or for years.
-// Members that are behind the clock reach this height as soon as they have cleared their backlog.
+// height returns that of the next possible handover, by this machine's clock: the next block gives notice, and the
+// one after it hands over. The height in a status is somebody's word, and a false one would put a renewal off for a
+// term, or for years. Members that are behind the clock reach this height once they have cleared their backlog.
 func (b *Beacon) height() uint64 {
 	c := b.Committee
 	dealt := c.RoundAt(time.Now().Add(schedule.OfCommittee(c).Lookahead()))
 	begun := c.HeightOf(c.EpochOf(dealt + 1))
-	return max(begun+1, c.HeightOf(c.Since))
+	return max(begun+1, c.HeightOf(c.Since)) + 1
 }
 
 // A RenewalPlan is an operator's wish for new keys. All of it may be left out.

@@ -8,6 +8,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/member/keys"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -102,8 +103,14 @@ func (n *Network) Approve(m *spec.Motion) *spec.Motion {
 	return m
 }
 
-// Change decides the blocks up to a height, of which the last holds changes and must be new.
-// It extends the network's chain, and returns the handover.
+// Announce has the block at a height, which must be new, hold changes as its notice. It returns their encoding.
+func (n *Network) Announce(height uint64, changes spec.Changes) []byte {
+	n.Register(height, registry.WithNotice(n.Chain, height, nil, changes.Bytes())...)
+	return changes.Bytes()
+}
+
+// Change decides the blocks up to a height, of which the last carries out changes and must be new. It extends the
+// network's chain, and returns the handover. Without [Network.Announce], that is one of a release without notices.
 func (n *Network) Change(height uint64, changes spec.Changes) *spec.Handover {
 	return n.ChangeUnchecked(height, changes, changes)
 }
