@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/signal"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -30,8 +31,12 @@ agreement has stopped. Do this only when "tallyglass status" says so, and on no 
 members than it asks for. A few lost records need nothing: those members return by
 themselves.
 
-The member may have voted at that height before, so it could help to give a round two
-values. This command explains that risk, checks what it can, and asks you to confirm.
+With --give-up, the member abandons a block that was being voted on and that nobody can
+find. A quorum of the operators must do that, whether or not they have lost their records.
+
+The member may have voted at that height before. That is safe if it never took part at a
+greater height, and nobody is resumed at the height before or after. Otherwise it could help
+to give a round two values. This command checks what it can, and asks you to confirm.
 Run it as the member's user, while the member is running. No restart is needed.
 
 No server can show that the chain never got further, so ask the readers and the
@@ -77,6 +82,7 @@ The exit status is 1 if a check says that the member must not resume.`,
 	flags.Uint64Var(&last.sealed, "last-sealed", 0,
 		"the last `ROUND` that any seal or stamp in the readers' records covers")
 	flags.String("lineage", "", "a `FILE` with the longest lineage that any reader holds")
+	flags.BoolVar(&request.GiveUp, "give-up", false, "abandon the height's block, which no member or mirror holds")
 	flags.BoolVar(&yes, "yes", false, "do not ask for confirmation")
 	// Ignoring claims keeps colluders from ending the chain by lying, a gain that has no figure. It is off because true
 	// claims prevent a needless resume, which brings a fork nearer. Turn it on only when other operators have confirmed
@@ -108,6 +114,11 @@ func runResume(cmd *cobra.Command, request resume.Request, yes bool) error {
 	if err := request.AwaitPickup(cmd.Context()); err != nil {
 		return err
 	}
+	if request.GiveUp {
+		fmt.Fprintf(out, "%s has given up the block at height %d. Agreement goes on once %d members have.\n",
+			found.Seat.Name(), request.Height, found.Seat.Committee.Quorum())
+		return nil
+	}
 	fmt.Fprintf(out, "%s has a new record, and votes from height %d on.\n", found.Seat.Name(), request.Height)
 	if found.Needed > 1 {
 		fmt.Fprintf(out, "Unless others have resumed meanwhile, %d more must. See tallyglass status.\n", found.Needed-1)
@@ -117,25 +128,32 @@ func runResume(cmd *cobra.Command, request resume.Request, yes bool) error {
 
 func explainResume(out io.Writer, request resume.Request, found resume.Findings) {
 	committee := found.Seat.Committee
-	fmt.Fprintf(out, `%[1]s may have voted at height %[2]d or later before it lost its record, and may now vote otherwise.
-If a block was decided there and nobody who was asked has seen it, a second one could be
-decided, and a round could get two values. That takes %[3]d members that collude, have resumed or
-have come back with an old disk. So beside %[5]d colluding, %[6]d such records are safe, counting this one.
+	fmt.Fprintf(out, `%[1]s may have voted at height %[2]d, and may now vote otherwise. So a block that was agreed there
+could be replaced. That changes no value and no handover, if both of these hold:
+  - %[1]s never took part in height %[3]d. The cue that starts it was due at %[4]s,
+    and nobody took part much sooner. So agreement should have stopped before then.
+  - No member is resumed at height %[5]d or %[3]d, before or after this.
+Otherwise a round could get two values. That takes %[6]d members that collude, have resumed or
+have come back with an old disk. So beside %[7]d colluding, %[8]d such records are safe, counting this one.
 
-Checked: %[1]s has no record and waits at height %[2]d. No server that was asked (%[4]d) holds it.
-`, found.Seat.Name(), request.Height, committee.Quorum()-committee.Faults(), len(request.Servers),
-		committee.Faults(), spec.OldDisks(committee.Size()))
-	if request.IgnoreClaims {
+Checked: %[1]s waits at height %[2]d. No server that was asked (%[9]d) holds it.
+`, found.Seat.Name(), request.Height, request.Height+1, found.NextCue.UTC().Format(time.DateTime+" UTC"),
+		request.Height-1, committee.Quorum()-committee.Faults(), committee.Faults(), spec.OldDisks(committee.Size()),
+		len(request.Servers))
+	switch {
+	case request.IgnoreClaims:
 		fmt.Fprintln(out, "NOT CHECKED: whether other members hold that height, and whether this resume is needed.")
-	} else {
+	case request.GiveUp:
+		fmt.Fprintln(out, "Checked: no member says that it holds that height, and agreement has stopped.")
+	default:
 		fmt.Fprintf(out, "Checked: no member says that it holds that height, and %d must still resume.\n", found.Needed)
 	}
 	fmt.Fprintf(out, "NOT CHECKED: that no round after %d was published, and none after %d sealed. If you have those\n"+
 		"numbers from a server, stop: on an old folder, or after being cut off, it would say the same.\n",
 		*request.LastRound, *request.LastSealed)
-	fmt.Fprintf(out, "NOT CHECKED: that no reader holds more than %d handovers. One that does would get no round of\n"+
-		"the later committee's time until it starts anew. Ask the readers, and give such a lineage as --lineage.\n",
-		committee.Number)
+	fmt.Fprintf(out, "NOT CHECKED: that no reader holds a handover of a later height, which would prove this one\n"+
+		"sealed. Ask the readers, and give a lineage of more than %d handovers as --lineage.\n",
+		committee.Chain().Newest().Number)
 	if found.Mirrors == 0 {
 		fmt.Fprintln(out, "NOT CHECKED: any mirror. If members have lost data too, stop and name one with --url.")
 	}

@@ -164,7 +164,7 @@ func (shown shownHeaders) weigh(heard *spec.Chain, shownBy string, peers map[str
 		return nil, err
 	}
 	handover := next.Handover().Header
-	allows := func(h shownHeader) bool { return h.Epoch < handover.Epoch || h.Header == handover }
+	allows := func(h shownHeader) bool { return h.Epoch < handover.Epoch || h.NextCommittee == handover.NextCommittee }
 	denials := slices.DeleteFunc(shown.fitting(without), allows)
 	deniedBy, denied := firstProved(without, denials)
 	if !denied {

@@ -18,11 +18,13 @@ const (
 	newestRound  = 9
 )
 
-var small = sync.OnceValue(func() *chaintest.Network {
+var small = sync.OnceValue(smallNetwork)
+
+func smallNetwork() *chaintest.Network {
 	net := chaintest.New(1, 7, spec.Params{StartMS: 1_800_000_000_000, RoundsPerEpoch: 2, EpochsPerBlock: 2})
 	net.Register(3, chaintest.Claim(net.Hash(), "ann", "raffle", net.Due(0), ""))
 	return net
-})
+}
 
 func emptyStore(t testing.TB, c *spec.Chain) *Checker {
 	s := chaintest.Must(store.Open(t.TempDir(), c, slog.New(slog.DiscardHandler)))
@@ -150,14 +152,18 @@ func TestPartsOfTwoHistoriesAreNotJoined(t *testing.T) {
 	fork.NextHeader.Shares[0] ^= 1
 	fork.NextCertificate = net.Certify(fork.NextHeader, net.QuorumFrom(0))
 	forked := &Answer{Want{Seals, 2, 3}, 2, fork.Bytes()}
+	other := smallNetwork()
+	other.Block(1)
+	sealedToo := &Answer{Want{Seals, 2, 3}, 2, other.DealOtherwise().Seal(2).Bytes()}
 	both := &Answer{Want{Seals, 2, 4}, 2, append(fork.Bytes(), net.Seal(3).Bytes()...)}
 	for name, answers := range map[string][2]*Answer{
-		"forwards":                 {forked, full.read(Seals, 3, 4)},
-		"backwards":                {full.read(Seals, 3, 4), forked},
-		"within an answer":         {full.read(Seals, 1, 2), both},
-		"the block after the seal": {forked, full.read(Blocks, 3, 4)},
-		"the seal in a block":      {forked, full.read(Blocks, 4, 5)},
-		"a seal before a block":    {full.read(Blocks, 4, 5), forked},
+		"forwards":                  {sealedToo, full.read(Seals, 3, 4)},
+		"backwards":                 {full.read(Seals, 3, 4), forked},
+		"a second seal of a height": {full.read(Seals, 1, 3), sealedToo},
+		"within an answer":          {full.read(Seals, 1, 2), both},
+		"the block after the seal":  {forked, full.read(Blocks, 3, 4)},
+		"the seal in a block":       {sealedToo, full.read(Blocks, 4, 5)},
+		"a seal before a block":     {full.read(Blocks, 4, 5), forked},
 	} {
 		k := emptyStore(t, net.Chain)
 		if err := k.take(answers[0]); err != nil {

@@ -140,6 +140,9 @@ func (t *BlockTimer) left(now time.Time, certified, round uint64) time.Duration 
 	return max(s.Due(sealed).Sub(now), time.Duration(min(sealed-round, s.Reserve()))*s.Pace())
 }
 
+const lostBlockAdvice = `see "The block that was being voted on is lost" in the runbook. ` +
+	"The operators must decide on its steps together, and none may take them alone."
+
 // Advice says what operators should do about stopped agreement, step by step.
 func (r Report) Advice() (steps []string) {
 	a := r.Agreement
@@ -153,11 +156,11 @@ func (r Report) Advice() (steps []string) {
 	}
 	if a.Resume == nil && r.Lost != "" {
 		return append(steps, fmt.Sprintf("No member that answers has %s, and agreement may need that. "+
-			"Run \"tallyglass restore\" on one member, from a mirror. Wipe nothing.", r.Lost))
+			"Run \"tallyglass restore\" on one member, from a mirror. Wipe nothing.", r.Lost),
+			fmt.Sprintf("If no server has the block at height %d, %s", a.Height, lostBlockAdvice))
 	} else if a.Resume == nil {
 		return append(steps, "Compare other members' views and logs. Stop, wipe and restore nothing meanwhile.",
-			"If many members lost keys/pending during this vote, see \"The block that was being voted on is lost\" in the "+
-				"runbook. All operators must take its steps together, and none may take them alone.")
+			"If many members lost keys/pending during this vote, "+lostBlockAdvice)
 	}
 	if a.Height == 1 {
 		return append(steps, "Nobody may resume at height 1, since that could make every round a second time. Run "+

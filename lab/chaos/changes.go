@@ -381,10 +381,10 @@ func (r *Run) nextBlock() uint64 {
 // heightLimit is what [Run.ExpectBlock] allows one height.
 func (r *Run) heightLimit() time.Duration { return r.WorstHeight() * 13 / 10 }
 
-// ExpectInForce waits until the requests are in the lineage, which may take so many blocks after the next.
+// ExpectInForce waits until the requests are in the lineage. Their notice may take so many blocks after the next.
 // The first maker of any block may be faulty and leave them out, so scripts allow for a few.
 func (r *Run) ExpectInForce(requests []request, more uint64) {
-	began, last := time.Now(), r.nextBlock()+more
+	began, last := time.Now(), r.nextBlock()+more+1
 	r.await("the change", later(began, r.Start(last)).Add(r.heightLimit()), func() bool {
 		r.Wait(200 * time.Millisecond)
 		r.learn()

@@ -45,7 +45,8 @@ func renewAll(r *Run) {
 	r.Kill(sleepers.Part(0, 2))
 	r.Pause(sleepers.Part(1, 2))
 	renew := func(requests []request) {
-		r.ExpectInForce(requests, uint64((len(requests)+r.F-1)/r.F))
+		handovers := uint64((len(requests) + r.F - 1) / r.F)
+		r.ExpectInForce(requests, 2*handovers-1) // each but the last is carried out before the next notice
 	}
 	var requests []request
 	for _, i := range sleepers {
@@ -97,7 +98,7 @@ func (r *Run) inForceAfter(height uint64, requests []request) (count int) {
 }
 
 // censorRenewals has one honest member renew as planned, and one after losing its keys, so that it has no link.
-// The colluders make two blocks, and keep older renewals of their own waiting, enough to fill a block.
+// The colluders make the blocks of two changes, and keep older renewals of their own waiting, enough to fill a block.
 func censorRenewals(r *Run) {
 	r.Wait(time.Until(r.Due(byzantine.Onset)))
 	// The lowest numbers are the targets of the floods.
@@ -105,7 +106,7 @@ func censorRenewals(r *Run) {
 	plannedKeys, lostKeys := r.newKeys(planned), r.newKeys(lost)
 	r.supplyForgeries(plannedKeys)
 	height := r.clearOfHeights()
-	r.rigMakers(height, r.Victims, r.Victims, maker, maker)
+	r.rigMakers(height, r.Victims, r.Victims, r.Victims, r.Victims, maker, maker, maker, maker)
 	own := r.Renew(r.Victims)
 	r.Wait(1500 * time.Millisecond)
 	r.Kill(Members{lost})
@@ -116,8 +117,8 @@ func censorRenewals(r *Run) {
 	r.states[lost].mayDie = true // it has no block to show until it has a seat
 	r.Restart(Members{lost})
 	for h := height; r.inForceAfter(h, honest) < len(honest); h++ {
-		if h == height+3 {
-			r.Fatalf("the honest renewals are not in force after two blocks of an honest maker")
+		if h == height+7 {
+			r.Fatalf("the honest renewals are not in force after two changes by an honest maker")
 		}
 		for k, i := range r.Victims {
 			if own[k].inForce(r.committee()) && r.seatOf(i).Version.Level < 3 {
@@ -126,10 +127,10 @@ func censorRenewals(r *Run) {
 		}
 	}
 	r.states[lost].mayDie = false
-	if r.inForceAfter(height+1, honest) > 0 {
+	if r.inForceAfter(height+4, honest) > 0 {
 		r.Fatalf("the attacker did not act: its blocks held an honest renewal")
 	}
-	r.Notef("the colluders made 2 blocks, and the honest renewals were in force after %d", r.HeightOf(r.committee().Since)-height)
+	r.Notef("the colluders made 4 blocks, and the honest renewals were in force after %d", r.HeightOf(r.committee().Since)-height)
 	r.expectDeeds(r.Victims, "Request", byzantine.Called)
 	r.ExpectInForce(own, 6)
 	r.expectBack(Members{planned, lost})

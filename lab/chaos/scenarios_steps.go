@@ -25,35 +25,39 @@ func stepScenarios() []Scenario {
 // A blow is a fault and its repair. sealed is what [Run.Sealed] gave a little before.
 type blow func(r *Run, victims Members, sealed uint64)
 
-// A step waits for a moment in the height that holds a change, and reports whether it was in time.
+// A step waits for a moment in one of the two heights that hold a change, and reports whether it was in time.
 type step struct {
-	name string
-	wait func(r *Run, watched int, height uint64) bool
+	name  string
+	after uint64 // 0 for the height of the notice, and 1 for that of the handover
+	wait  func(r *Run, watched int, height uint64) bool
 }
 
 var steps = []step{
-	{"the requests are pending", func(r *Run, watched int, height uint64) bool {
+	{"the requests are pending", 0, func(r *Run, watched int, height uint64) bool {
 		r.Wait(r.Between(time.Second, 2*time.Second)) // members look for them once a second
 		return !r.holds(watched, height, "block-")
 	}},
-	{"the block is vouched for", func(r *Run, watched int, height uint64) bool {
+	{"the notice is certified, and not carried out", 0, awaitCertified},
+	{"the block is vouched for", 1, func(r *Run, watched int, height uint64) bool {
 		open := r.awaitMoment(watched, height, func() bool { return r.holds(watched, height, "value-") })
 		return open && r.holdsChanges(watched, height)
 	}},
-	{"the block is decided", func(r *Run, watched int, height uint64) bool {
+	{"the block is decided", 1, func(r *Run, watched int, height uint64) bool {
 		r.awaitMoment(watched, height, func() bool { return false })
 		return r.holdsChanges(watched, height) // the files go when it is certified
 	}},
-	{"the block is certified, and not sealed", func(r *Run, watched int, height uint64) bool {
-		r.awaitMoment(watched, height, func() bool { return r.holds(watched, height, "value-") })
-		changes := r.holdsChanges(watched, height)
-		for deadline := time.Now().Add(r.heightLimit()); r.holds(watched, height, "block-"); r.Wait(time.Millisecond) {
-			if time.Now().After(deadline) {
-				r.Fatalf("height %d did not come in time", height)
-			}
+	{"the block is certified, and not sealed", 1, awaitCertified},
+}
+
+func awaitCertified(r *Run, watched int, height uint64) bool {
+	r.awaitMoment(watched, height, func() bool { return r.holds(watched, height, "value-") })
+	changes := r.holdsChanges(watched, height)
+	for deadline := time.Now().Add(r.heightLimit()); r.holds(watched, height, "block-"); r.Wait(time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("height %d did not come in time", height)
 		}
-		return changes
-	}},
+	}
+	return changes
 }
 
 // misses is how many moments may be missed in a run, as they can be on a busy machine.
@@ -110,6 +114,10 @@ func (r *Run) strikeAt(s step, strike blow) (hit bool) {
 	sealed := r.Sealed()
 	requests := append(r.Renew(renewing), r.Move(spec.Motion{}, leaving, joining))
 	victims := slices.Concat(renewing, joining)
+	if s.after > 0 {
+		r.ExpectBlock(height, Members{watched})
+		height += s.after
+	}
 	if hit = s.wait(r, watched, height); hit {
 		r.Logf("height %d, at member %d: %s", height, watched, s.name)
 		strike(r, victims, sealed)

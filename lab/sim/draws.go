@@ -111,7 +111,9 @@ func (s *simulation) inspectClaims(p *process, certified uint64) {
 		}
 		s.blocks[height] = true
 		for _, claim := range record.Claims {
-			s.checkClaim(height, claim)
+			if !claim.IsNotice() {
+				s.checkClaim(height, claim)
+			}
 		}
 	}
 }

@@ -16,13 +16,14 @@ const (
 	unlinkAfter = 192
 )
 
-// keptBlockFaults lets only the colluders certify a block that holds a request. They show
+// keptBlockFaults lets only the colluders certify a block that carries out a request. They show
 // the others its handover and then leave, so the old committee must certify the block again.
 func (s *simulation) keptBlockFaults() {
 	s.runFor(s.upTo(s.span()))
 	s.awaitMoment()
 	known := s.lineage.Newest()
 	for range 4 { // a colluder's block may leave the request out
+		s.awaitNotice()
 		s.hideCertificates()
 		if s.lineage.Newest() != known || s.awaitHandover() {
 			break
@@ -41,6 +42,19 @@ func (s *simulation) keptBlockFaults() {
 	if s.chance(0.5) {
 		s.strikeAndRestart(oneOf(s.random, harms...), s.crowd())
 	}
+}
+
+// awaitNotice runs until every honest member's tip holds a notice, or for two blocks.
+func (s *simulation) awaitNotice() bool {
+	lacksOne := func(m *machine) bool {
+		if m.process == nil {
+			return false
+		}
+		history := m.process.services.Store()
+		notice, _ := history.Notice(history.Head().Certified)
+		return len(notice) == 0
+	}
+	return s.runUntil(2*s.span()+2*time.Second, func() bool { return !slices.ContainsFunc(s.honest, lacksOne) })
 }
 
 func (s *simulation) hideCertificates() {
@@ -130,7 +144,7 @@ func (s *simulation) allOldKeysFaults() {
 		forged.Approve(s.OperatorOf(*m))
 	}
 	s.putRequest(ghosts[0], forged.JSON())
-	if s.runUntil(s.span(), func() bool { return ghosts[0].process.chain.Newest().Number > 0 }) {
+	if s.runUntil(2*s.span(), func() bool { return ghosts[0].process.chain.Newest().Number > 0 }) {
 		s.note("forged lineage")
 	}
 	for _, m := range ghosts {

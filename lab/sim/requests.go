@@ -289,7 +289,7 @@ func (s *simulation) handInAgain() {
 // awaitHandover runs until the first member holds a new handover.
 func (s *simulation) awaitHandover() bool {
 	known := s.lineage.Newest()
-	return s.runUntil(2*s.span()+2*time.Second, func() bool { return s.lineage.Newest() != known })
+	return s.runUntil(3*s.span()+2*time.Second, func() bool { return s.lineage.Newest() != known })
 }
 
 // awaitRequests demands that every honest request comes into force, and that the last committee is well.
@@ -298,7 +298,7 @@ func (s *simulation) awaitRequests() {
 		return
 	}
 	waiting := func() []request { return where(s.waiting(), func(r request) bool { return isHonest(r.holder) }) }
-	last := s.certified + uint64(len(s.waiting())) + passedOver
+	last := s.certified + 2*uint64(len(s.waiting())) + passedOver
 	s.await(func() bool {
 		s.handInAgain()
 		return len(waiting()) == 0 || s.certified >= last

@@ -71,7 +71,11 @@ func (h *height) certify() error {
 // may then have been stolen since, so this block must be fetched, and proved by the one after it.
 func (h *height) isOverruled() bool {
 	next := h.Committee.Chain().Committee(h.Committee.Number + 1)
-	return next != nil && next.Handover().Header.Hash() != h.value.Header()
+	if next == nil || next.Handover().Header.Hash() == h.value.Header() {
+		return false
+	}
+	header, _ := spec.ParseHeader(h.value) // the value has passed CheckValue
+	return !h.redoesHandover() || header.NextCommittee != next.ID()
 }
 
 // signHeaders signs only a block that it has just read from the disk, so that a

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -27,12 +28,12 @@ func TestEveryChangeInABlockIsChecked(t *testing.T) {
 		"a byte more":            {append(spec.Changes{Renewals: renewal}.Bytes(), 0), false},
 		"an empty list":          {make([]byte, 4), false},
 	} {
-		b := Block{Changes: c.changes}
-		for i, e := range before {
-			_, set := net.Epoch(uint64(2 + i))
-			b.Certificates, b.Sets = append(b.Certificates, e.Certificate), append(b.Sets, set)
-		}
+		b := secondBlock(net, c.changes, registry.WithNotice(net.Chain, 2, nil, c.changes)...)
 		epochs, err := before.check(genesis, nil, before.verifiers(genesis), b.Bytes())
+		if (err == nil) != c.valid || (err == nil && last(epochs).NextCommittee != genesis.ID()) {
+			t.Errorf("%s, as a notice: check says %v, or the block hands over", name, err)
+		}
+		epochs, err = before.check(genesis, c.changes, before.verifiers(genesis), secondBlock(net, c.changes).Bytes())
 		if (err == nil) != c.valid {
 			t.Errorf("%s: check says %v", name, err)
 		}
@@ -40,6 +41,15 @@ func TestEveryChangeInABlockIsChecked(t *testing.T) {
 			t.Errorf("%s: the last header, and only that, must name the next committee", name)
 		}
 	}
+}
+
+func secondBlock(net *chaintest.Network, changes []byte, claims ...registry.Signed) *Block {
+	b := &Block{Claims: claims, Changes: changes}
+	for i, e := range net.Block(1) {
+		_, set := net.Epoch(net.FirstEpoch(2) + uint64(i))
+		b.Certificates, b.Sets = append(b.Certificates, e.Certificate), append(b.Sets, set)
+	}
+	return b
 }
 
 // The block after a handover pins the certificates of a committee of another size.
@@ -62,7 +72,7 @@ func TestACommitteeStopsAtItsHandover(t *testing.T) {
 	c.last = 5
 	c.members[0].renewals = slices.Concat(net.Renew(1, 2), net.Renew(1, 3))
 	c.run(time.Minute)
-	if len(c.decisions) != 1 || net.Newest().Number != 1 {
+	if len(c.decisions) != 2 || net.Newest().Number != 1 {
 		t.Fatalf("%d heights were decided, and the newest committee is number %d", len(c.decisions), net.Newest().Number)
 	}
 	if renewed := net.Newest().Changes().Renewals; len(renewed) != 1 || renewed[0].Member.Name != net.Members[2].Name {
@@ -70,7 +80,7 @@ func TestACommitteeStopsAtItsHandover(t *testing.T) {
 	}
 	for _, m := range c.members {
 		m.restart()
-		if m.advance(); m.Head().Certified != 1 || m.height != 1 {
+		if m.advance(); m.Head().Certified != 2 || m.height != 2 {
 			t.Errorf("member %d holds height %d, and has entered %d", m.id, m.Head().Certified, m.height)
 		}
 	}
@@ -135,11 +145,16 @@ func withTwoOfSevenDown(t *testing.T, remove, add []string) *cluster {
 	return c
 }
 
+// announced reports whether any member has stored a block with changes.
+func (c *cluster) announced() bool {
+	return c.Newest().Number > 0 || slices.ContainsFunc(c.members, func(m *member) bool { return m.notice != nil })
+}
+
 // Four of the six members that the motion leaves would work, and five are needed.
 func TestAMotionWaitsWhileItWouldLeaveNoQuorum(t *testing.T) {
 	c := withTwoOfSevenDown(t, []string{"member-006"}, nil)
-	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
-		t.Fatalf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	if c.run(time.Minute); len(c.decisions) != 1 || c.announced() {
+		t.Fatalf("%d blocks were decided, and the motion is in one: %v", len(c.decisions), c.announced())
 	}
 	c.members[4].down, c.last = false, 3
 	c.fetchNewest()
@@ -159,8 +174,8 @@ func (reachesAll) Peers() []int { return []int{1, 2, 3, 4, 5, 6} }
 func TestNoHonestMemberVouchesForAMotionThatWouldLeaveNoQuorum(t *testing.T) {
 	c := withTwoOfSevenDown(t, []string{"member-000"}, nil)
 	c.members[0].machine.Net = reachesAll{c.members[0]}
-	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
-		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	if c.run(time.Minute); len(c.decisions) != 1 || c.announced() {
+		t.Errorf("%d blocks were decided, and the motion is in one: %v", len(c.decisions), c.announced())
 	}
 }
 
@@ -169,6 +184,7 @@ func TestThoseWhomAMotionRemovesCannotKeepItOutByPlayingDead(t *testing.T) {
 	for _, m := range c.members { // an older motion that must wait does not keep it out either
 		m.motions = slices.Insert(m.motions, 0, c.Move([]string{"member-006"}, nil))
 	}
+	c.last = 2
 	if c.run(time.Minute); c.Newest().Size() != 5 {
 		t.Error("the motion was not carried")
 	}
@@ -181,8 +197,8 @@ func TestAMotionThatBecomesUnsafeDuringAHeightDoesNotStopIt(t *testing.T) {
 	watch(c, func(int, int, *wire.Vouch) wire.Message { return nil })
 	c.run(time.Minute)
 	c.members[4].down, c.members[5].down, c.tamper = true, true, nil
-	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
-		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	if c.run(time.Minute); len(c.decisions) != 1 || c.announced() {
+		t.Errorf("%d blocks were decided, and the motion is in one: %v", len(c.decisions), c.announced())
 	}
 }
 
@@ -209,7 +225,7 @@ func TestColludersCannotUseARemovalToPutEveryHeightOff(t *testing.T) {
 			m.machine.Net = linkedToAll{m}
 		}
 	}
-	if c.finish(c.WaveStart(3, true)); c.Newest().Number != 0 {
+	if c.finish(c.WaveStart(3, true)); c.announced() {
 		t.Error("the motion was carried")
 	}
 }
@@ -220,6 +236,9 @@ func TestAMotionThatRemovesNobodyNeverWaits(t *testing.T) {
 	motion := c.Approve(&spec.Motion{Chain: c.Hash(), Number: 1, LastRound: c.LastRound(), TimeoutMS: 900})
 	c.members[0].motions = []*spec.Motion{motion}
 	c.unlinked = func(a, b int) bool { return a*b == 2 }
+	c.last = 2
+	c.run(time.Minute)
+	c.fetchNewest() // those two get too few signatures
 	if c.run(time.Minute); c.Newest().Number != 1 {
 		t.Error("the motion was not carried")
 	}
@@ -228,11 +247,12 @@ func TestAMotionThatRemovesNobodyNeverWaits(t *testing.T) {
 // Five of the eight members would work, and six are needed.
 func TestAMotionWaitsForANewcomerThatItsQuorumNeeds(t *testing.T) {
 	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
-	if c.run(time.Minute); c.Newest().Number != 0 {
+	if c.run(time.Minute); c.announced() {
 		t.Error("the motion was carried though its newcomer has never run")
 	}
 	c = withTwoOfSevenDown(t, nil, []string{"zoe"})
 	c.newcomers = []string{"zoe"}
+	c.last = 2
 	if c.run(time.Minute); c.Newest().Number != 1 {
 		t.Error("with its newcomer running, the motion was not carried")
 	}
@@ -242,8 +262,8 @@ func TestAMotionWaitsForANewcomerThatItsQuorumNeeds(t *testing.T) {
 func TestNoHonestMemberVouchesForANeededNewcomerThatItHasNotHeard(t *testing.T) {
 	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
 	c.members[0].machine.SeemsToRun = func(*spec.Member) bool { return true }
-	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
-		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	if c.run(time.Minute); len(c.decisions) != 1 || c.announced() {
+		t.Errorf("%d blocks were decided, and the motion is in one: %v", len(c.decisions), c.announced())
 	}
 }
 
@@ -254,14 +274,15 @@ func TestANewcomerThatStopsDuringAHeightDoesNotStopIt(t *testing.T) {
 	watch(c, func(int, int, *wire.Vouch) wire.Message { return nil })
 	c.run(time.Minute)
 	c.newcomers, c.tamper = nil, nil
-	if c.run(time.Minute); len(c.decisions) != 1 || c.Newest().Number != 0 {
-		t.Errorf("%d blocks were decided, and the newest committee is number %d", len(c.decisions), c.Newest().Number)
+	if c.run(time.Minute); len(c.decisions) != 1 || c.announced() {
+		t.Errorf("%d blocks were decided, and the motion is in one: %v", len(c.decisions), c.announced())
 	}
 }
 
 func TestANewcomerThatNoQuorumNeedsIsNotWaitedFor(t *testing.T) {
 	c := withTwoOfSevenDown(t, nil, []string{"zoe"})
 	c.members[4].down = false
+	c.last = 2
 	if c.run(time.Minute); c.Newest().Number != 1 {
 		t.Error("the motion was not carried")
 	}

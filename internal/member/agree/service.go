@@ -40,9 +40,23 @@ func (s *Service) DeliverSmall(ctx context.Context, from int, m wire.Message, si
 // Close drops the messages that wait, and all later ones. Run must not be running.
 func (s *Service) Close() { s.messages.Close() }
 
-// CheckValue is [CheckValue] for this service's committee. It may be called from any goroutine.
+// CheckValue is [CheckValue] for this service's committee. Where a block was given up, it also fails until
+// the value's block has been fetched. It may be called from any goroutine.
 func (s *Service) CheckValue(height uint64, value []byte) error {
-	return CheckValue(s.machine.Committee, s.machine.signers, height, value)
+	m := s.machine
+	if err := CheckValue(m.Committee, m.signers, height, value); err != nil || !m.lacksBlock(height, value) {
+		return err
+	}
+	select {
+	case s.events <- func() error { return m.Want(height, value) }:
+	default: // the value will be shown again
+	}
+	return errNoBlock
+}
+
+// GaveUp queues a call of [Machine.GaveUp].
+func (s *Service) GaveUp(ctx context.Context, height uint64) {
+	s.post(ctx, func() error { s.machine.GaveUp(height); return nil })
 }
 
 // Holding queues a call of [Machine.Holding].

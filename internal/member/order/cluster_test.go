@@ -178,6 +178,7 @@ func (m *member) CheckValue(height uint64, value []byte) error {
 }
 
 func (m *member) Holding(context.Context, uint64, []byte) {}
+func (m *member) GaveUp(context.Context, uint64)          {}
 
 func (m *member) Decided(_ context.Context, height uint64, block []byte) {
 	m.locked(func() {

@@ -2,6 +2,7 @@ package order
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -22,6 +23,9 @@ type height struct {
 	values values
 	value  []byte // the first valid one
 	voter  *voter
+
+	givenUp          bool
+	lookedForRequest delay.Pacer
 
 	intents intents
 	errands errands
@@ -79,7 +83,9 @@ func (s *Service) enter(number uint64) (*height, error) {
 			h.keep(value)
 		}
 	}
-	return h, err
+	givenUp, unread := s.Heights.IsGivenUp(number)
+	h.givenUp = givenUp
+	return h, errors.Join(err, unread)
 }
 
 func (h *height) ballot(step signstate.Step, block wire.BlockID) wire.Ballot {

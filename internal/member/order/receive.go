@@ -1,6 +1,7 @@
 package order
 
 import (
+	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -54,7 +55,7 @@ func (h *height) learnFirst(value []byte) error {
 // receiveVote leaves the signature to the engine if the link shows who sent the
 // vote. A wrong one then takes only its own sender's place.
 func (h *height) receiveVote(from int, v wire.Vote) {
-	if !h.fresh(v) || h.forgers[from] {
+	if !h.fresh(v) || h.forgers[from] || h.ignores(v) {
 		return
 	}
 	if h.running() {
@@ -109,7 +110,7 @@ func (h *height) receiveQuorum(from int, q *wire.Quorum) error {
 		return err
 	}
 	switch {
-	case len(q.Votes) < h.Committee.Quorum():
+	case len(q.Votes) < h.Committee.Quorum() || (!decides(q) && slices.ContainsFunc(q.Votes, h.ignores)):
 		for _, v := range q.Votes {
 			h.receiveVote(from, v)
 		}

@@ -27,6 +27,14 @@ const (
 	lockPatience = 2 * time.Second
 )
 
+// ResumedAt returns the record of a member that may vote from a height on, whatever it has signed there.
+func ResumedAt(height uint64) Record {
+	return Record{Noted: height, Abstain: height - 1, Resumed: height, Forgot: height}
+}
+
+// HasPassed reports whether the record shows that its member has been at a greater height.
+func (r Record) HasPassed(height uint64) bool { return r.Noted > height || r.Abstain >= height }
+
 // Resume writes a record that lets its member vote from a height on, although it
 // may have voted there before. It fails with [fs.ErrExist] if there is a whole record.
 // A running member picks the new record up by itself.
@@ -34,10 +42,9 @@ func Resume(path string, height uint64) error {
 	if height == 0 {
 		return errors.New("heights count from 1")
 	}
-	r := Record{Noted: height, Abstain: height - 1, Resumed: height, Forgot: height}
 	draft := path + draftSuffix + rand.Text()
 	defer os.Remove(draft) // unless it is renamed
-	if err := durable.Create(draft, r.Bytes(), 0o600); err != nil {
+	if err := durable.Create(draft, ResumedAt(height).Bytes(), 0o600); err != nil {
 		return err
 	}
 	lock := flock.New(path + lockSuffix)

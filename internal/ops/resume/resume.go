@@ -1,5 +1,5 @@
-// Package resume checks whether a member that has lost its signing record may
-// vote again by its operator's choice. No check can prove that this is safe. They
+// Package resume checks whether a member that has lost its signing record, or the block that it
+// voted for, may vote again by its operator's choice. No check can prove that this is safe. They
 // catch the mistakes that can be seen: above all, a height that has passed.
 package resume
 
@@ -14,6 +14,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/heightdir"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/sys/host"
@@ -36,6 +37,8 @@ func refuse(format string, args ...any) error {
 type Request struct {
 	Keys   string // the member's folder of keys
 	Height uint64
+	// GiveUp abandons the block that was being voted on at that height. The member's record may be sound.
+	GiveUp bool
 	// Servers begin with the running member's own API.
 	Servers []*upstream.Server
 	// IgnoreClaims skips the checks that rest on what other members say of themselves.
@@ -51,20 +54,25 @@ type Request struct {
 
 // Findings are what a request's checks showed.
 type Findings struct {
-	Seat    *keyfolder.Seat // in the committee that decides the height
-	Needed  int             // resumes, this one included; 0 if claims were ignored
-	Absent  []string        // members that may hold the height unseen
-	Mirrors int             // among the servers
+	Seat   *keyfolder.Seat // in the committee that decides the height
+	Needed int             // resumes, this one included; 0 if claims were ignored, or a block is given up
+	// NextCue is when the next height could begin. A resume is safe only if the member never took part there.
+	NextCue time.Time
+	Absent  []string // members that may hold the height unseen
+	Mirrors int      // among the servers
 	// ForkWarning is set if this resume, with those that have been made and are still needed, is enough for a fork.
 	ForkWarning string
 }
 
-// Do checks a request, and then writes the member's record. Findings from before are
+// Do checks a request, and then writes the member's record, or asks it to give up. Findings from before are
 // not enough, since the height may have been certified while the operator read them.
 func (r Request) Do(ctx context.Context) (Findings, error) {
 	found, err := r.Check(ctx)
 	if err != nil {
 		return found, err
+	}
+	if r.GiveUp {
+		return found, heightdir.Beside(r.Keys).AskToGiveUp(r.Height)
 	}
 	return found, signstate.Resume(keyfolder.RecordPath(found.Seat.Folder), r.Height)
 }
@@ -74,15 +82,22 @@ func (r Request) Do(ctx context.Context) (Findings, error) {
 func (r Request) AwaitPickup(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, pickupTimeout)
 	defer cancel()
+	heights := heightdir.Beside(r.Keys)
 	for poll := time.Tick(200 * time.Millisecond); ctx.Err() == nil; <-poll {
+		if waits, err := heights.IsAskedToGiveUp(r.Height); r.GiveUp && (waits || err != nil) {
+			continue
+		}
 		view, err := r.Servers[0].Status(ctx)
-		hasRecord := func(m status.Member) bool { return m.Name == view.ViewOf && m.Says != nil && m.Says.HasRecord }
+		hasRecord := func(m status.Member) bool {
+			return m.Name == view.ViewOf && m.Says != nil && m.Says.HasRecord &&
+				(!r.GiveUp || m.Says.Resumed || m.Says.Certified >= r.Height)
+		}
 		if err == nil && slices.ContainsFunc(view.Members, hasRecord) {
 			time.Sleep(newsDelay)
 			return nil
 		}
 	}
-	return fmt.Errorf("the record is written, but the member has not picked it up in %v; "+
+	return fmt.Errorf("the resume is written, but the member has not picked it up in %v; "+
 		"read its log, and see that it runs with --keys %s", pickupTimeout, r.Keys)
 }
 
@@ -162,11 +177,14 @@ func (r Request) checkPublished(chain *spec.Chain) error {
 func (r Request) checkRecord(seat *keyfolder.Seat) error {
 	held, err := signstate.Load(keyfolder.RecordPath(seat.Folder))
 	switch {
-	case err == nil && held.Resumed == r.Height:
+	case err == nil && r.GiveUp && held.HasPassed(r.Height):
+		return refuse("this member's signing record shows that it has been past height %d, so that is certified; "+
+			"restore its data from a mirror", r.Height)
+	case err == nil && !r.GiveUp && held.Resumed == r.Height:
 		return refuse("this member has resumed at height %d already", r.Height)
-	case err == nil:
+	case err == nil && !r.GiveUp:
 		return refuse("this member has a sound signing record, so it needs no resume; leave the record as it is")
-	case !signstate.Lost(err):
+	case err != nil && !signstate.Lost(err):
 		return err
 	case host.OwnedByAnother(r.Keys):
 		return fmt.Errorf("%s belongs to another user, who could not read the new record; run this as that user", r.Keys)
@@ -223,7 +241,7 @@ func (r Request) askOwnMember(ctx context.Context) (Findings, error) {
 		return Findings{}, fmt.Errorf("%w answer: %s says nothing of itself", spec.ErrMalformed, own.URL)
 	}
 	// A record that cannot be read may still be in use. A resumed one in its place would forget its votes.
-	if says.HasRecord {
+	if says.HasRecord && !r.GiveUp {
 		return Findings{}, refuse("this member still has its signing record in memory, and writes it again with its " +
 			"next vote; leave it running, and check its disk")
 	}
@@ -232,10 +250,13 @@ func (r Request) askOwnMember(ctx context.Context) (Findings, error) {
 			says.Certified+1, r.Height)
 	}
 	found := Findings{Seat: seat, Absent: view.Absent()}
-	if resume := view.Agreement.Resume; resume != nil && !r.IgnoreClaims {
+	found.NextCue = schedule.OfCommittee(chain.CommitteeOfHeight(r.Height + 1)).Start(r.Height + 1)
+	if resume := view.Agreement.Resume; resume != nil && !r.IgnoreClaims && !r.GiveUp {
 		found.Needed = resume.Needed
 	}
-	found.ForkWarning = view.ForkWarning(max(1, found.Needed))
+	if !r.GiveUp { // which takes a whole quorum
+		found.ForkWarning = view.ForkWarning(max(1, found.Needed))
+	}
 	return found, r.checkClaims(view)
 }
 
@@ -255,12 +276,16 @@ func (r Request) checkHoldings(ctx context.Context, server *upstream.Server, cha
 	return r.checkLineage(server.URL, chain)
 }
 
-// checkLineage catches a handover that has outlived its block. A second block at that height would give later rounds
-// a second value, or leave every member with a lineage that its blocks contradict.
+// checkLineage catches a handover that has outlived its block. Members that know it make no new block
+// at its height unless they give the old one up. Below that height every block is sealed.
 func (r Request) checkLineage(holder string, chain *spec.Chain) error {
-	if height := chain.HandoverHeight(); height >= r.Height {
-		return refuse("%s holds a handover which proves that height %d is certified; find a server that holds that "+
-			"block, and run tallyglass restore", holder, height)
+	const proof = "%s holds a handover which proves that height %d is certified; find a server that holds that " +
+		"block, and run tallyglass restore"
+	switch height := chain.HandoverHeight(); {
+	case height > r.Height:
+		return refuse(proof, holder, height)
+	case height == r.Height && !r.GiveUp:
+		return refuse(proof+"; if none does, see --give-up", holder, height)
 	}
 	return nil
 }
@@ -278,7 +303,9 @@ func (r Request) checkClaims(view status.Report) error {
 	switch a := view.Agreement; {
 	case a.Height != r.Height:
 		return refuse("%s sees the members wait at height %d, and not at %d", view.ViewOf, a.Height, r.Height)
-	case a.Resume == nil:
+	case r.GiveUp && !a.Alarming():
+		return refuse("as %s sees it, agreement has not stopped; see tallyglass status", view.ViewOf)
+	case !r.GiveUp && a.Resume == nil:
 		return refuse("as %s sees it, no more members need to resume, or that would not help; see tallyglass status",
 			view.ViewOf)
 	}

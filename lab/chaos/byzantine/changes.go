@@ -20,9 +20,11 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/agree"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/chaos/harness"
@@ -201,8 +203,12 @@ func usurpers(ctx context.Context, plot harness.Plot, c *member.Config) {
 			return
 		}
 		forgedAt.Store(m.Height)
-		forgery := all[count.Add(1)%uint64(len(all))]
-		t.act(&wire.Candidate{Height: m.Height, Block: slices.Concat(m.Block, forgery)}, to...)
+		block := must(agree.ParseBlock(c.Chain.CommitteeOfHeight(m.Height), m.Height, m.Block))
+		block.Changes = all[count.Add(1)%uint64(len(all))]
+		// The notice is bound as the rules ask, so that only the forgery can be why the block is refused.
+		draws := slices.DeleteFunc(block.Claims, func(claim registry.Signed) bool { return claim.IsNotice() })
+		block.Claims = registry.WithNotice(c.Chain, m.Height, draws, block.Changes)
+		t.act(&wire.Candidate{Height: m.Height, Block: block.Bytes()}, to...)
 	}
 	t.hear = func(message wire.Message) bool {
 		if m, ok := message.(*wire.Checked); ok && m.Height == forgedAt.Load() && m.Token != (wire.Token{}) {

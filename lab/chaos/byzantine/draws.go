@@ -63,7 +63,9 @@ func (r *rigger) study(c *wire.Candidate) {
 	defer r.mu.Unlock()
 	for _, claim := range block.Claims {
 		id := claim.ID(r.config.Chain.Hash())
-		if !slices.Equal(claim.Organiser[:], organisers.CheatKey[32:]) {
+		if claim.IsNotice() {
+			continue
+		} else if !slices.Equal(claim.Organiser[:], organisers.CheatKey[32:]) {
 			r.honest = &claim
 		} else if r.heights[id] == 0 {
 			r.heights[id], r.cheats = c.Height, append(r.cheats, claim)
