@@ -18,6 +18,11 @@ type ledger struct {
 	ballots    firsts[seat, wire.Ballot]
 	signatures firsts[seat, string]
 
+	// replaced is the height, if any, whose block the script replaces by safe resumes. Only one may be sealed.
+	replaced         uint64
+	releasedUnsealed uint64 // the last round of which a share had left while a block there was not sealed
+	values           firsts[uint64, spec.Opening]
+
 	// Honest members only.
 	signers, resumed memberSets // by height
 	released         memberSets // by round
@@ -62,7 +67,7 @@ func newLedger() ledger {
 		headers: firsts[uint64, spec.Hash]{}, rounds: firsts[uint64, string]{}, seeds: firsts[uint64, string]{},
 		ballots: firsts[seat, wire.Ballot]{}, signatures: firsts[seat, string]{},
 		signers: memberSets{}, resumed: memberSets{}, released: memberSets{}, votedAt: map[int]time.Time{},
-		restored: map[int]bool{}, copiedAt: memberSets{},
+		values: firsts[uint64, spec.Opening]{}, restored: map[int]bool{}, copiedAt: memberSets{},
 	}
 }
 
@@ -241,7 +246,9 @@ func (s *simulation) inspectStore(p *process) {
 		s.certified = max(s.certified, head.Certified)
 	}
 	for number := p.inspected.Round + 1; number <= head.Round; number++ {
-		if round, err := history.Round(number); err == nil {
+		if round, err := history.Round(number); err == nil && s.HeightOf(s.EpochOf(number))+1 == s.replaced {
+			s.checkValue(p, round)
+		} else if err == nil {
 			s.checkRound(p, round)
 		}
 	}
@@ -252,7 +259,7 @@ func (s *simulation) checkHeaders(p *process, epochs []spec.Epoch) {
 	for _, e := range epochs {
 		height := s.HeightOf(e.Header.Epoch)
 		switch {
-		case s.over || s.headers.agree(e.Header.Epoch, e.Header.Hash()):
+		case s.over || height == s.replaced || s.headers.agree(e.Header.Epoch, e.Header.Hash()):
 		case s.atRisk(height):
 			s.note("fork that the guide warns of", "at height", height)
 			s.over = true
@@ -290,6 +297,7 @@ func (s *simulation) checkStores() {
 				s.fail(lostRound, "%v lacks round %d: %v", p, number, err)
 				return
 			}
+			s.checkValue(p, round)
 			s.checkRound(p, round)
 		}
 	}

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"net/netip"
 	"slices"
@@ -101,8 +102,15 @@ func (s *simulation) hand(m *machine, claim registry.Signed) (err error) {
 
 // inspectClaims looks at the blocks that a member has gained. Every block passes through some member's tip.
 func (s *simulation) inspectClaims(p *process, certified uint64) {
-	for height := p.inspected.Certified + 1; height <= certified; height++ {
-		if s.blocks[height] {
+	if certified == s.replaced && len(s.signers[certified+1]) == 0 {
+		s.releasedUnsealed = slices.Max(append(slices.Collect(maps.Keys(s.released)), 0))
+	}
+	first := p.inspected.Certified + 1
+	if first == s.replaced+1 && s.replaced > 0 {
+		first-- // that block counts only once it is sealed
+	}
+	for height := first; height <= certified; height++ {
+		if s.blocks[height] || (height == s.replaced && height == certified) {
 			continue
 		}
 		record, err := p.services.Store().Claims(height)
@@ -131,7 +139,10 @@ func (s *simulation) checkClaim(height uint64, claim registry.Claim) {
 		s.note("claim registered", id, "at height", height)
 		d.first, d.height = claim, height
 		for round := range s.released {
-			d.public = max(d.public, round)
+			// The claims of a replaced height are seen only once it is sealed, when its own shares may have left.
+			if height != s.replaced || round <= s.releasedUnsealed {
+				d.public = max(d.public, round)
+			}
 		}
 	}
 }

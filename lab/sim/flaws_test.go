@@ -22,7 +22,8 @@ var flawsFlag = flag.Bool("flaws", false, "build the product with each flaw in t
 // checks that they still fit the code. Those named handover-* are sought in the schedules
 // of TestHandovers, old-* in those of TestOldDisks, intent-* in those of TestIntents,
 // unreadable-* in those of TestReadErrors,
-// link-* in those of TestBrokenLinks, copy-* in those of TestCopies, and shunned-* with a slow dealer.
+// link-* in those of TestBrokenLinks, copy-* in those of TestCopies, resume-* in those of TestResumes,
+// and shunned-* with a slow dealer.
 func TestFlawsAreFound(t *testing.T) {
 	for _, path := range chaintest.Must(filepath.Glob("testdata/*.txtar")) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".txtar"), func(t *testing.T) {
@@ -36,6 +37,7 @@ func TestFlawsAreFound(t *testing.T) {
 			family := map[string]uint64{
 				"handover": Changing, "old": OldDisks, "intent": Intents, "shunned": SlowDealing, "link": BrokenLinks, "copy": Copies,
 				"unreadable": ReadErrors,
+				"resume":     Resumes,
 			}[prefix]
 			if *flawsFlag {
 				search(t, build(t, overlay), family, strings.Fields(kinds))

@@ -12,6 +12,7 @@
 //	draws.go      how organisers register draws, how colluders attack that, and what must hold of it
 //	olddisks.go   the scripts that attack with old signing records, and with silence towards lost ones
 //	intents.go    the scripts in which a member must find out whether it has voted
+//	resumes.go    the scripts in which operators replace a block, and change no value or handover
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
@@ -212,6 +213,12 @@ func (s *simulation) runScript() {
 		s.brokenLinksFaults()
 	case readErrors:
 		s.readErrorFaults()
+	case hiddenBlock:
+		s.hiddenBlockFaults()
+	case shownProof:
+		s.shownProofFaults()
+	case lostBlock:
+		s.lostBlockFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

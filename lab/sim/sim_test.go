@@ -60,6 +60,9 @@ func TestCopies(t *testing.T) { runSchedules(t, Copies, "1-6") }
 // TestReadErrors gives them schedules in which members start while some of their files cannot be read.
 func TestReadErrors(t *testing.T) { runSchedules(t, ReadErrors, "1-8") }
 
+// TestResumes gives them schedules in which operators replace a plain block, a notice or a handover.
+func TestResumes(t *testing.T) { runSchedules(t, Resumes, "1-6") }
+
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 
 // Its dealings are in no block but those that it makes itself, so it must go by its token on a roll.
