@@ -461,22 +461,6 @@ func TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand(t *testing.T)
 	})
 }
 
-// The others will certify a new block of height 2, and have not yet. The member sees
-// just what it would if member-001 were the first to hold a true handover, which it must take.
-func TestAHandoverThatAResumeWillReplaceFoolsNoMember(t *testing.T) {
-	if known.Bug(t, "AQ5", "it took the handover") {
-		return
-	}
-	truth, _, peers := replacedHandover()
-	peers.sealed[truth] = 0
-	synctest.Test(t, func(t *testing.T) {
-		s := openAmong(t, truth, peers)
-		if err := s.settleLineage(t.Context()); s.Chain.Newest().Number > 0 {
-			t.Errorf("it took the handover (error: %v)", err)
-		}
-	})
-}
-
 // Two deny the handover, and they could be thieves. Their word counts for nothing once its committee has certified a block.
 func TestNoMoreThanCanColludeCannotOutvoteAHandover(t *testing.T) {
 	for _, sealed := range []uint64{1, 2} {

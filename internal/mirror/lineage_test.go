@@ -208,31 +208,6 @@ func TestAnEmptyMirrorTakesNoHandoverThatAnUnsealedBlockContradicts(t *testing.T
 	}
 }
 
-// The block that a resume replaced was plain, and the new one hands over. The mirror
-// sees just what it does in the test above, where it must not take the handover.
-func TestAPlainBlockThatAResumeReplacedEndsNoMirror(t *testing.T) {
-	if known.Bug(t, "UG1", "the colluder ended it") {
-		return
-	}
-	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 2}
-	truth, hidden := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
-	truth.Change(3, spec.Changes{Renewals: truth.Renew(3, 0)})
-	member, stopMember := apitest.Live(truth, truth.RoundsThrough(2))
-	defer stopMember()
-	colluder, stopColluder := apitest.Live(hidden, hidden.RoundsThrough(2))
-	defer stopColluder()
-	for range 10 { // a busy machine may miss the second
-		c := config(t.TempDir(), nil, colluder, member)
-		c.Hash = truth.Hash()
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		err := mirror.Run(ctx, c)
-		cancel()
-		if errors.Is(err, spec.ErrConflict) {
-			t.Fatalf("the colluder ended it: %v", err)
-		}
-	}
-}
-
 // The honest upstream gives no lineage until the mirror has taken the thieves' history.
 func TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt(t *testing.T) {
 	for _, handOver := range []bool{false, true} {

@@ -25,7 +25,11 @@ func (m *Machine) lacksBlock(height uint64, v Value) bool {
 
 // GaveUp tells that the ordering has given up the block of a height, and begins that height again.
 func (m *Machine) GaveUp(height uint64) {
-	if h := m.height; h != nil && h.number == height {
+	switch h := m.height; {
+	case h == nil || h.number != height:
+	case h.value == nil:
+		h.givenUp = true // its own block stays, since others check only one from each maker
+	default:
 		m.enter(h.tip, h.due)
 	}
 }

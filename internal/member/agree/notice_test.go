@@ -143,7 +143,7 @@ func TestAfterGivingUpAMemberFetchesTheBlockOfAValueBeforeItTakesIt(t *testing.T
 		t.Fatal("it would take a value without its block")
 	}
 	last.advance()
-	last.machine.Want(1, value)
+	chaintest.Must(0, last.machine.Want(1, value))
 	c.tamper, c.decisions = nil, map[uint64]Value{}
 	for _, m := range c.members[:3] {
 		m.machine.height.certifying, m.machine.height.decided = nil, false

@@ -7,6 +7,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -26,7 +27,7 @@ func (c *cluster) agreeWithAll(colluder int) {
 
 // tryToFork has members 0 to 3 of six decide a height with the colluder 5, while 4 is down. Then 0 goes down, and 4 comes
 // up. Of the other three, so many go back to their first records, and the rest have none. It reports a second decision.
-func tryToFork(t *testing.T, oldDisks int) {
+func tryToFork(t *testing.T, oldDisks int) (forked bool) {
 	scenario(t, 6, func(c *cluster) { // f = 1 and q = 5
 		c.agreeWithAll(5)
 		c.start(0, 1, 2, 3)
@@ -45,24 +46,26 @@ func tryToFork(t *testing.T, oldDisks int) {
 		time.Sleep(10 * time.Second)
 		c.enter(1)
 		time.Sleep(10 * time.Minute)
-		if second := c.has(1); second != "" && second != first {
-			t.Errorf("height 1 was decided as %q, and again as %q", first, second)
-		}
+		second := c.has(1)
+		forked = second != "" && second != first
 	})
+	return forked
 }
 
 func TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork(t *testing.T) {
-	tryToFork(t, 1)
-	tryToFork(t, 2)
+	for oldDisks := 1; oldDisks <= spec.OldDisks(6); oldDisks++ {
+		if tryToFork(t, oldDisks) {
+			t.Errorf("with %d old disks, height 1 was decided twice", oldDisks)
+		}
+	}
 }
 
-// No design can pass this and also go on after a restart of all, with f members dead: the same members
-// are up, and hold the same records. journal/bugs/M1-old-disk-fork.md has the argument.
-func TestOneOldDiskMoreCannotFork(t *testing.T) {
-	if known.Bug(t, "M1", `height 1 was decided as .*, and again as`) {
-		return
+// This is the bound that docs/SECURITY.md states. No design can do better and also go on after a restart of all, with
+// f members dead: the same members are up, and hold the same records. It also shows that the attack above is a real one.
+func TestAForkTakesExactlyOneOldDiskMore(t *testing.T) {
+	if colluders, oldDisks := 1, spec.OldDisks(6)+1; colluders+oldDisks != 2*spec.Quorum(6)-6 || !tryToFork(t, oldDisks) {
+		t.Errorf("%d old disks beside a colluder are not the stated bound", oldDisks)
 	}
-	tryToFork(t, 3)
 }
 
 // The others know that it has begun to vote, but not what it has signed. The height cannot end without it.

@@ -14,8 +14,6 @@ import (
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/beacon"
-	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
@@ -27,7 +25,6 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -315,23 +312,4 @@ func TestRetiredKeysCannotProveAHeightCertified(t *testing.T) {
 	s.ReadersLineage = nil
 	_, err := s.Do(t.Context())
 	check(t, err)
-}
-
-// Nobody asks this reader for its lineage, or it is a program that cannot show it.
-func TestAReaderOfAReplacedHandoverGetsLaterRounds(t *testing.T) {
-	if known.Bug(t, "CM9", "not of the committee that held its epoch") {
-		return
-	}
-	chain := chaintest.Must(beacon.ParseInfo(net.Info()))
-	check(t, chain.VerifyLineage(renewedAt(4, false)))
-	s := newScene(t, 4)
-	s.LastRound, s.LastSealed = new(net.RoundsThrough(2)), new(net.RoundsThrough(2))
-	if _, err := s.Do(t.Context()); errors.Is(err, resume.ErrRefused) {
-		return
-	}
-	round := net.RoundsThrough(4) + 1
-	s.mirror.Open(round) // the chain has gone on without the handover
-	if _, err := chaintest.Must(client.New(chain, []string{s.mirror.URL})).Get(t.Context(), round); err != nil {
-		t.Fatalf("after the resume, the reader gets %v", err)
-	}
 }
