@@ -22,6 +22,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [The record holds the lock](signing-record.md) (partly replaced)
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
 - [How a member goes from one committee to the next](handovers.md) (version 2)
+- [A handover that no resume can undo](final-handovers.md): notices, safe resumes, and giving a block up
 - [Handovers under faults, on real processes](handovers-under-faults.md) (version 2)
 - [Attacking the changes of members and keys](attacking-handovers.md): what colluders could do with a handover of their own
 - [How an operator changes keys and members](operator-commands.md) (version 2)
@@ -165,9 +166,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CM5](bugs/CM5-status-blames-the-address.md) | With every member down, status blamed the address of a mirror | fixed | a tester |
 | [CM6](bugs/CM6-killed-renewal-leaves-keys.md) | Keys that a killed renewal had left stopped the lines of the runbook | fixed | a tester |
 | [CM7](bugs/CM7-three-slips-in-the-guides.md) | Three slips in the guides | fixed | a tester |
-| [UC1](bugs/UC1-lost-decision-returns.md) | The runbook's steps for a lost block left the chain halted | fixed in part | a tester |
+| [UC1](bugs/UC1-lost-decision-returns.md) | The runbook's steps for a lost block left the chain halted | fixed | a tester |
 | [UC2](bugs/UC2-retired-mirror-denies-handovers.md) | A retired mirror that had lost its lineage said that there had been no handover | fixed | a tester |
-| [CM9](bugs/CM9-resume-replaces-a-readers-handover.md) | A resume replaced a handover that a reader held | fixed in part | a tester |
+| [CM9](bugs/CM9-resume-replaces-a-readers-handover.md) | A resume replaced a handover that a reader held | fixed | a tester |
 | [D1](bugs/D1-wipe-of-last-copy.md) | status allowed wiping the only holder of some history | fixed | a tester |
 | [D2](bugs/D2-empty-backup.md) | The backup of the keys in the guide could be empty, and succeed | fixed | a tester |
 | [D3](bugs/D3-restore-misses-a-mirror.md) | restore said that nothing was missing, without having heard a slower mirror | fixed | a tester |
@@ -335,7 +336,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |
 | [AP5](bugs/AP5-list-named-json.md) | An honest list whose file's name ended in `.json` turned its draw red | fixed | a tester |
-| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed in part | a review |
+| [AQ5](bugs/AQ5-replaced-handover-fools.md) | A handover that a resume replaced fools an empty member | fixed | a review |
 | [FO1](bugs/FO1-member-hearing-by-a-fast-clock.md) | A member's hearing that was held by a fast clock counted as fresh for too long | fixed | a review |
 | [FO2](bugs/FO2-frozen-clock-holds-no-hearing.md) | A server that woke with its clock unmoved held no hearing | fixed | a review |
 | [AS5](bugs/AS5-conflict-without-a-total.md) | TypeScript missed a conflict with a server that named no total | fixed | a review |
@@ -366,7 +367,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [F2](bugs/F2-read-error-drops-a-request.md) | One failed read dropped a request for good | fixed | a tester |
 | [FA2](bugs/FA2-look-ups-refused.md) | nginx refused most of a network's ordinary look-ups of draws | fixed | a tester |
 | [FA3](bugs/FA3-look-ups-fail-the-past.md) | In a halt, refused look-ups of a draw made reads of the past fail | fixed | a tester |
-| [F4](bugs/F4-resume-ignores-the-lineage.md) | A resume was allowed at a height that a handover proved certified | fixed in part | a tester |
+| [F4](bugs/F4-resume-ignores-the-lineage.md) | A resume was allowed at a height that a handover proved certified | fixed | a tester |
 | [H1](bugs/H1-second-comparison-ends-the-first.md) | A dead mirror's second comparison let an answer go before the first had ended | fixed | a tester |
 | [H3](bugs/H3-page-names-the-wrong-period.md) | The page named the wrong period for a registration after a motion | fixed | a tester |
 | [H4](bugs/H4-look-up-outlives-a-conflict.md) | A round that had been looked up stayed green after a conflict | fixed | a tester |
@@ -455,7 +456,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UB3](bugs/UB3-slow-clock-hides-a-result.md) | With a slow clock, TypeScript called a drawn draw registered | fixed | a tester |
 | [UB4](bugs/UB4-drums-left-out.md) | The page left drums out without a word | fixed | a tester |
 | [UJ1](bugs/UJ1-member-counts-itself-twice.md) | A member that was listed under another name counted itself twice | fixed | a tester |
-| [UG1](bugs/UG1-replaced-plain-block-denies-a-handover.md) | The holder of a replaced plain block ends servers at a true handover | fixed in part | a review |
+| [UG1](bugs/UG1-replaced-plain-block-denies-a-handover.md) | The holder of a replaced plain block ends servers at a true handover | fixed | a review |
 | [UL1](bugs/UL1-unreadable-lineage-at-start.md) | Read errors on the lineage at a start of all halted the beacon | fixed | a tester |
 | [UM1](bugs/UM1-last-header-in-a-seal.md) | A colluder passed off a last header as a seal's | fixed | a review |
 | [UM2](bugs/UM2-handover-counted-against-itself.md) | A peer that had taken a handover was counted against it | fixed | a review |

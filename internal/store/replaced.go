@@ -4,7 +4,7 @@ import "tallyglass.example/tallyglass/internal/spec"
 
 // A resume may replace a block that is certified and not sealed. A store that holds the old one as its tip learns
 // of that from the seal of the new one. But the seal before still names the old block, and may pin other certificates
-// than those that all servers now give. So that seal becomes a hole, and is fetched again. Its rounds keep their values.
+// than those that all servers now give. So that seal becomes a hole, and is fetched again. No value changes.
 
 // outdates reports whether the record of a seal shows that the one before it names a block that was replaced.
 func (s *Store) outdates(record, before []byte) bool {

@@ -1,6 +1,8 @@
 # AQ5: A handover that a resume replaced fools an empty member
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestAHandoverThatAResumeReplacedFoolsNoEmptyMember`, `TestNoMoreThanCanColludeCannotOutvoteAHandover`, `TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts`, `TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand`, `TestAHandoverThatAResumeReplacedFoolsNoMemberBeforeTheNewBlockIsSealed`, `TestAnEmptyMirrorTakesNoHandoverThatAnUnsealedBlockContradicts`, and, expected to fail, `TestAHandoverThatAResumeWillReplaceFoolsNoMember`
+**State:** fixed. **Found by:** a review. **Test:** `TestAResumeUndoesNoHandover`
+
+**Closed.** With [notices](../final-handovers.md), the block that replaces a handover's names the same committee, so there is nothing to be fooled by. The test plays a real resume, and then starts an empty member that holds only the replaced handover. What follows is the story until then.
 
 **How it showed.** In a test, six prompt peers showed no handover, and one showed a certified one. The empty member took it. The test plays no `resume`, but gives the answers that would follow one.
 A mirror did the same.

@@ -1,6 +1,8 @@
 # CM9: A resume replaced a handover that a reader held
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAReadersHandoverForbidsAResumeAtItsHeightOrBelow`, `TestRetiredKeysCannotProveAHeightCertified`, `TestAReaderOfAReplacedHandoverGetsLaterRounds`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAResumeUndoesNoHandover`, `TestAReadersHandoverForbidsAResumeAtItsHeightOrBelow`, `TestRetiredKeysCannotProveAHeightCertified`
+
+**Closed.** With [notices](../final-handovers.md), the new block hands over to the same committee, so a reader needs no change and nobody need ask it. The test plays a real resume. What follows is the story until then.
 
 **How it showed.** A client read a renewal's handover. Within the lookahead, every server that held its block was lost. Three resumes with the readers' true numbers then succeeded below that height, and the renewal was undone.
 The running client got no round of the lost committee's time, and named no conflict. No round got two values.

@@ -1,6 +1,8 @@
 # F4: A resume was allowed at a height that a handover proved certified
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAHandoverForbidsAResumeAtItsHeightOrBelow`, `TestNobodyIsToldToResumeAtAHeightThatAHandoverProves`, `TestARestoreNamesTheBlockOfAHandoverThatNoServerGives`, `TestTheChainGoesOnPastAHandoverWhoseBlockIsLost`, `TestNoBlockIsVouchedForAtAHeightThatAHandoverProves`
+**State:** fixed. **Found by:** a tester. **Test:** `TestTheChainGoesOnPastAHandoverWhoseBlockIsLost`, `TestAHandoverForbidsAResumeAtItsHeightOrBelow`, `TestOnlyMembersThatGaveABlockUpMakeAnotherUnderItsHandover`
+
+**Closed.** With [notices](../final-handovers.md), operators can run `resume --give-up`, and the new block names the same committee. The argument below still holds: members cannot tell whether the next block was certified. So that is now the operators' word, as in every resume. What follows is the story until then.
 
 **How it showed.** Every machine was lost, and restored from a mirror that had been cut off. A newcomer told the members of a handover at height 8. `status` still asked for resumes at height 5,
 and a public round got a second value. In another case the block that held a handover was lost, and the members were resumed at its height. They certified a block without the handover, and then ended at every start.

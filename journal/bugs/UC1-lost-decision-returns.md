@@ -1,6 +1,8 @@
 # UC1: The runbook's steps for a lost block left the chain halted
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestTheStepsForALostBlockWorkThoughOperatorsTakeThemInTurn`, `TestTheAdviceNamesTheStepsForALostBlock`, `TestTheStepsForALostBlockWorkThoughOneMemberKeepsItsFiles`
+**State:** fixed. **Found by:** a tester. **Test:** `TestTheStepsForALostBlockWorkThoughOperatorsTakeThemInTurn`, `TestTheStepsForALostBlockWorkThoughOneMemberKeepsItsFiles`, `TestTheAdviceNamesTheStepsForALostBlock`
+
+**Closed.** [`resume --give-up`](../final-handovers.md) has a member ignore every value of that height whose block it lacks. So operators take the step in any order, and one member that keeps the decision changes nothing. What follows is the story until then.
 
 **How it showed.** All members died in a vote, and lost `keys/pending/heights`. The runbook had every operator stop its member, delete its votes and start it again. They did so 3 s apart.
 Every resume then succeeded, but agreement never went on, and `status` advised only to compare logs. The operators had taken the risk of the resumes for nothing. No wrong value was served.

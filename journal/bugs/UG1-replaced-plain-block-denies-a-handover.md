@@ -1,6 +1,8 @@
 # UG1: The holder of a replaced plain block ends servers at a true handover
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestAPlainBlockThatAResumeReplacedKeepsNoMemberFromATrueHandover` and, expected to fail, `TestAPlainBlockThatAResumeReplacedEndsNoMirror`
+**State:** fixed. **Found by:** a review. **Test:** `TestAPlainBlockThatAResumeReplacedEndsNoMirror`
+
+**Closed.** With [notices](../final-handovers.md), a plain block can be replaced only by one that does not hand over either. The test replaces one with a notice by a real resume, and has an empty mirror list the old block's holder. What follows is the story until then.
 
 **How it showed.** One of four real members alone kept a certified plain block. The other three agreed on that height again, with a handover.
 Two of them exited with "prove different histories", in three runs of three. In one run, a member exited 13 times in 30 s, and agreement stopped until the holder was taken away (P16, P24). No wrong value was seen.

@@ -45,7 +45,7 @@
 // and may go to any other, backwards too, since it can lose its lineage. Each committee has its own colluders. Once
 // one has retired and some members have left it for good, other members' retired keys may leak and answer polls
 // there. Votes in that committee no longer count then, and it can fork only if a quorum is left to sign a certificate.
-// See handovers.go.
+// See handovers.go. notices.go is a model of its own, for what resumes can do to blocks and handovers.
 //
 // # Liveness
 //

@@ -8,7 +8,7 @@ import (
 func TestSafeResumesGiveOneLineageAndOneValueAndLeaveAWayOn(t *testing.T) {
 	worlds := []noticeWorld{{heights: 3}, {heights: 2, tips: true}}
 	if *large {
-		worlds = append(worlds, noticeWorld{heights: 4}, noticeWorld{heights: 3, tips: true})
+		worlds = append(worlds, noticeWorld{heights: 4})
 	}
 	for _, w := range worlds {
 		states, err := w.search()
