@@ -215,3 +215,32 @@ func TestTheChainGoesOnPastAHandoverWhoseBlockIsLost(t *testing.T) {
 	h.awaitRoundAfter(h.height, h.three...)
 	h.awaitCommittee(ann, 1, "ann bea cy")
 }
+
+// All four lose their data while the tip holds a notice, and nobody has the request any more. Only a mirror has the tip.
+func TestANoticeComesBackFromAMirror(t *testing.T) {
+	t.Parallel()
+	h := hideABlock(t, givesNotice, renewAnn)
+	stopDan, address := h.serveAlone(), freeAddress()
+	mirror := start(h.ctx, t, "tallyglass", "mirror", "--chain", h.hidden.Hash().String(), "--dir", t.TempDir(),
+		"--http", address, "--upstream", "http://"+h.dan.http)
+	defer mirror.Wait()
+	defer mirror.Process.Kill()
+	for _, s := range h.sites {
+		if s == h.dan {
+			stopDan()
+		}
+		chaintest.Must(0, os.RemoveAll(s.path("server/data")))
+		chaintest.Must(0, os.RemoveAll(s.path("server/keys/pending")))
+		until(h.ctx, t, "a restore", func() bool {
+			_, err := s.shell("server", "tallyglass restore --config /etc/tallyglass/tallyglass.toml --from http://"+address)
+			return err == nil
+		})
+	}
+	h.startThree()
+	h.resume(h.three, h.height+1)
+	h.awaitCommittee(h.three[0], 1, "ann bea cy")
+	chaintest.Must(0, store.LoadLineage(h.three[0].path("server/data/store"), h.hidden))
+	if h.hidden.HandoverHeight() != h.height+1 {
+		t.Errorf("the notice of height %d was carried out at height %d", h.height, h.hidden.HandoverHeight())
+	}
+}

@@ -69,9 +69,6 @@ func readBlock(c *spec.Chain, s *store.Store, height uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if claims.CheckNotice(notice) != nil { // a release without notices has stored this tip
-		return nil, fmt.Errorf("the notice of the block at height %d: %w", height, store.ErrMissing)
-	}
 	var parts [][]byte
 	for _, e := range epochs {
 		shares, err := s.Shares(e.Header.Epoch)

@@ -20,6 +20,9 @@ func TestABlockComesWithItsNoticeOrNotAtAll(t *testing.T) {
 		chaintest.Must(0, from.Store.PutShares(net.Shares(epoch)))
 	}
 	chaintest.Must(0, from.Store.PutClaims(3, net.Record(3)))
+	if chaintest.Must(0, from.Store.PutTip(net.Block(3), net.Seal(2))); from.Store.HasTip() {
+		t.Error("the store shows a tip without its notice")
+	}
 	chaintest.Must(0, from.Store.PutTipWithNotice(net.Block(3), notice, net.Seal(2)))
 	a, to := from.read(Blocks, 3, 4), emptyStore(t, net.AtGenesis())
 	bare, flipped := a.Records[:len(a.Records)-len(notice)], slices.Clone(a.Records)

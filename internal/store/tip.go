@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/crypto/cryptobyte"
 
+	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -133,12 +134,24 @@ func (s *Store) applyTip(value []byte) error {
 			return err
 		}
 	}
-	if t.height > s.tip.Load().height {
+	if t.height > s.tip.Load().height && !s.contradictsNotice(t) {
 		s.tip.Store(t)
 		s.checkContents(spansOf(Span{t.height, t.height + 1}))
 		s.publishHead()
 	}
 	return nil
+}
+
+// contradictsNotice reports whether the tip's claims bind another notice than its file holds. A release without
+// notices may have stored it, or somebody else's folder may be false. The tip is then fetched again.
+func (s *Store) contradictsNotice(t *tip) bool {
+	record, err := s.get(Claims, t.height)
+	if err != nil {
+		return false // damaged claims need not hold up the next height
+	}
+	first, _ := spec.ParseHeader(t.epochs) // parseTip has done so
+	claims, err := registry.ParseRecord(record)
+	return err == nil && claims.CheckNotice(t.notice) != nil && claims.Check(first) == nil
 }
 
 func (s *Store) loadTip() error {

@@ -217,3 +217,26 @@ func TestAFileThatCannotBeReadIsHeldBackUntilItCan(t *testing.T) {
 		t.Errorf("once it can be read, it lists %v", w.Pending())
 	}
 }
+
+// Height 4 ends a term. Its notice is for the next term, and that of height 3 for this one.
+func TestARequestIsKeptForTheHeightThatWouldCarryItOut(t *testing.T) {
+	net := chaintest.New(1, 7, spec.Params{BlocksPerTerm: 4})
+	this, next := net.Renew(4, 1), net.Renew(5, 2)
+	w := newWorld(net.AtGenesis())
+	for _, c := range []struct {
+		certified uint64
+		notice    []spec.Renewal
+		want      string
+	}{
+		{2, nil, "renewal of member-001 to version 0.1"},
+		{3, this, "renewal of member-001 to version 0.1, which the next block carries out"},
+		{3, nil, "renewal of member-002 to version 1.0"},
+	} {
+		w.certified, w.notice = c.certified, spec.Changes{Renewals: c.notice}.Bytes()
+		w.Answer(request(this...))
+		w.Answer(request(next...))
+		if pending := w.Pending(); len(pending) != 1 || pending[0].What != c.want {
+			t.Errorf("after height %d, the status lists %+v", c.certified, pending)
+		}
+	}
+}

@@ -38,6 +38,7 @@ type cluster struct {
 	trip    time.Duration // added to every message
 	decided map[uint64][]byte
 	signed  map[slot]wire.Ballot
+	lost    string // a value that is no longer valid, since its block was given up
 	open    uint64 // the highest height at which values are made
 }
 
@@ -171,7 +172,11 @@ func (m *member) crash() {
 func (m *member) wipe() { os.RemoveAll(m.dir) }
 
 func (m *member) CheckValue(height uint64, value []byte) error {
-	if !bytes.HasPrefix(value, fmt.Appendf(nil, "height %d ", height)) {
+	lost := false
+	if m.cluster != nil {
+		m.locked(func() { lost = string(value) == m.lost })
+	}
+	if lost || !bytes.HasPrefix(value, fmt.Appendf(nil, "height %d ", height)) {
 		return errors.New("invalid")
 	}
 	return nil

@@ -313,3 +313,36 @@ func TestRetiredKeysCannotProveAHeightCertified(t *testing.T) {
 	_, err := s.Do(t.Context())
 	check(t, err)
 }
+
+func TestWhatPreventsGivingABlockUp(t *testing.T) {
+	record := func(r signstate.Record) func(*scene) {
+		return func(s *scene) { check(t, r.Save(keyfolder.RecordPath(s.Keys))) }
+	}
+	for name, c := range map[string]struct {
+		spoil func(*scene)
+		want  string // in the refusal, if there is one
+	}{
+		"a lost record":           {func(*scene) {}, ""},
+		"a sound record":          {record(signstate.Record{Noted: 4}), ""},
+		"an earlier resume there": {record(signstate.ResumedAt(4)), ""},
+		"that block's handover":   {func(s *scene) { s.ReadersLineage = shownByAReader(renewedAt(4, false)) }, ""},
+		"a later handover":        {func(s *scene) { s.ReadersLineage = shownByAReader(renewedAt(5, false)) }, "height 5 is"},
+		"a later note":            {record(signstate.Record{Noted: 5}), "past height 4"},
+		"later work":              {func(s *scene) { heightdir.Beside(s.Keys).Put(5, "block", nil) }, "worked on height 5"},
+		"a mirror's seal":         {func(s *scene) { s.mirror.Store.PutSeals(net.Seal(3)) }, "height 4 is certified"},
+		"a reader's round":        {func(s *scene) { *s.LastRound = net.RoundsThrough(2) + 1 }, "was published"},
+		"agreement that goes on":  {func(s *scene) { s.ownView.Agreement.State = status.Running }, "has not stopped"},
+	} {
+		s := newScene(t, 4)
+		s.GiveUp, s.ownView.Agreement.Resume, s.ownView.Members[0].Says.HasRecord = true, nil, true
+		c.spoil(s)
+		found, err := s.Do(t.Context())
+		asked := chaintest.Must(heightdir.Beside(s.Keys).IsAskedToGiveUp(4))
+		if asked != (c.want == "") || asked != (err == nil) || !strings.Contains(fmt.Sprint(err), c.want) {
+			t.Errorf("with %s: asked is %v, and the error %v", name, asked, err)
+		}
+		if cue := schedule.Of(net.Chain).Start(5); asked && !found.NextCue.Equal(cue) {
+			t.Errorf("the next cue is given as %v, and is %v", found.NextCue, cue)
+		}
+	}
+}
