@@ -218,13 +218,21 @@ func (k *Checker) joinSeals(from uint64, seals []*spec.Seal) (linked bool, err e
 	if len(seals) == 0 {
 		return true, nil
 	}
-	if first := seals[0].Epochs[0].Header; !k.replacesTip(from, first) {
-		if err := k.join(from, first); err != nil {
-			return false, err
-		}
+	first := seals[0].Epochs[0].Header
+	replaces := k.replacesTip(from, first)
+	if err := k.join(from, first); err != nil && !replaces {
+		return false, err
 	}
-	height := from + uint64(len(seals))
-	pin := seals[len(seals)-1].NextHeader
+	linked, err = k.linksToNext(from+uint64(len(seals)), seals[len(seals)-1].NextHeader)
+	// The store may have held the other block's seal, and lost it. Stolen keys must not replace that block.
+	if err == nil && replaces && !linked && from <= k.Store.Head().Sealed {
+		return false, fmt.Errorf("the seal of height %d names another block: %w", from, ErrUnlinked)
+	}
+	return linked, err
+}
+
+// linksToNext compares what a seal names with the block that the store holds at the next height.
+func (k *Checker) linksToNext(height uint64, pin spec.Header) (linked bool, err error) {
 	next, err := certified(k.Chain, k.Store, height)
 	if err != nil {
 		held, err := k.Store.Seal(height - 1)

@@ -2,6 +2,7 @@ package history
 
 import (
 	"bytes"
+	"errors"
 	"log/slog"
 	"slices"
 	"testing"
@@ -88,5 +89,16 @@ func TestASealReplacesATipThatAResumeHasReplaced(t *testing.T) {
 				t.Error("it does not give the new block")
 			}
 		})
+	}
+}
+
+// The store has served a round of the third block, and has lost its seal and all later ones.
+func TestABlockThatWasSealedIsReplacedOnlyByOneThatALaterBlockProves(t *testing.T) {
+	net, k := small(), emptyStore(t, small().Chain)
+	round := net.RoundsThrough(2) + 1
+	chaintest.Must(0, k.Store.PutSeals(net.Seal(2)))
+	chaintest.Must(0, k.Store.PutOpenings(round, net.Open(round).Proof.Opening))
+	if err := k.take(&Answer{Want{Seals, 3, 4}, 3, replacedThird().Seal(3).Bytes()}); !errors.Is(err, ErrUnlinked) {
+		t.Errorf("another block's seal gave %v", err)
 	}
 }
