@@ -1,17 +1,20 @@
 package member_test
 
 import (
+	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -45,7 +48,18 @@ func isHistory(path string) bool {
 // The files are found by looking, so that a new kind of file is held to the rule too.
 func TestNoFileThatCannotBeReadIsReplacedOrTakenForAbsent(t *testing.T) {
 	t.Parallel()
-	b, all := newBeacon(t)
+	var holdOpen atomic.Bool // so that a height keeps its files
+	b, all := newBeacon(t, func(m *machine) {
+		m.adjust = func(cfg *member.Config) {
+			cfg.Links = func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
+				return out, func(ctx context.Context, from int, message wire.Message, size int) {
+					if _, certifies := message.(*wire.Signatures); !certifies || !holdOpen.Load() {
+						in(ctx, from, message, size)
+					}
+				}
+			}
+		}
+	})
 	m, saved := all[0], t.TempDir()
 	b.wantRounds(1, 1, all...)
 	m.stop()
@@ -53,15 +67,15 @@ func TestNoFileThatCannotBeReadIsReplacedOrTakenForAbsent(t *testing.T) {
 	m.start()
 	m.renew(1)
 	b.wantRounds(firstRound(m.awaitCommittee(1))+1, firstRound(b.chain.Newest())+1, m)
-	for _, other := range all[2:] { // so that a height stays open, with its files
-		other.stop()
-	}
+	holdOpen.Store(true)
+	b.until("a height stayed open", func() bool { return m.status().Agreement.Alarming() })
 	b.until("it had a height's files", func() bool {
 		found, _ := filepath.Glob(string(heightdir.Beside(m.keys)) + "/*/seed")
 		return len(found) > 0
 	})
-	m.stop()
-	all[1].stop()
+	for _, each := range all {
+		each.stop()
+	}
 	copyFolder(saved+"/keys", m.keys)
 	copyFolder(saved+"/data", m.data)
 	for _, rare := range []string{"data/evidence/d.two-ballots.json", "keys/handing-on"} {
