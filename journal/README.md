@@ -91,6 +91,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [The page](page.md)
 - [A whole draw on the page](draws-on-the-page.md) (version 2, partly replaced)
 - [Draw IDs on the page](ids-on-the-page.md) (version 3)
+- [Files, lists and the time on the page](files-and-time-on-the-page.md)
 
 ## Attacking it
 - [The devnet: ports, children and the genesis time](devnet.md)

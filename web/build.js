@@ -21,9 +21,8 @@ const policy =
   `default-src 'none'; script-src ${pinned(script)} 'wasm-unsafe-eval'; style-src ${pinned(style)}; ` +
   `worker-src blob:; img-src data:; base-uri 'none'; form-action 'none'; connect-src http: https:`;
 
-const licences = ["curves", "hashes"].map(
-  (name) => `@noble/${name}: ${readFileSync(`../js/node_modules/@noble/${name}/LICENSE`, "utf8")}`,
-);
+const libraries = ["@noble/curves", "@noble/hashes", "fflate", "papaparse", "read-excel-file", "saxen", "worker-f"];
+const licences = libraries.map((name) => `${name}: ${readFileSync(`../js/node_modules/${name}/LICENSE`, "utf8")}`);
 licences.push(readFileSync("../js/LICENSE-mcl", "utf8"));
 const parts = {
   "{{policy}}": policy,

@@ -1,6 +1,6 @@
 # TB6: The page chose a closing time by the browser's clock alone
 
-**State:** fixed. **Found by:** a review. **Test:** `web/test/organise.test.js`
+**State:** fixed. **Found by:** a review. **Test:** `web/test/clock.test.js`
 
 **How it showed.** A tester read it in the code, and a test confirmed it. With a slow clock, the page made a draw that had closed before any entrant could have its ID. A clock that is over four hours slow would make it void.
 

@@ -1,6 +1,6 @@
 # UF3: The page closed a draw by a slow clock, though it had shown a later round
 
-**State:** fixed. **Found by:** a review. **Test:** `web/test/organise.test.js`
+**State:** fixed. **Found by:** a review. **Test:** `web/test/clock.test.js`
 
 **How it showed.** A reviewer asked whether the page shares the mistake of [CM2](CM2-old-latest-hides-a-slow-clock.md). It has only one mirror, so there is no other that it could have asked. But a test found a like case.
 The clock was five hours slow, and the page had shown a round of the last minutes. Its mirror then said that the latest round was overdue. A draw that was to close in an hour had closed four hours before.
@@ -15,3 +15,6 @@ The clock was five hours slow, and the page had shown a round of the last minute
 
 A second tester gave the page a clock that was eight minutes slow, and a mirror that then called the latest round overdue or gave an old one. The closing time was right in three cases of three. The fix can use only the rounds that the page
 has shown. If the slow clock is before the genesis, as in the test, the page shows them from round 1 on. A click meanwhile, beside a mirror that lies about the latest round, still chose a time up to 12 minutes in the past.
+
+**Second fix.** If the clock and the beacon disagree, the page now has the members confirm the time with a new claim. [The journal](../files-and-time-on-the-page.md#2-the-closing-time) has the options, and what is left.
+With a clock one hour slow on a chain five minutes old, none of six draws closed in the past, beside a lying mirror or an honest one.

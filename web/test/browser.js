@@ -19,15 +19,22 @@ function installed(program, variable) {
 export const launch = () => chromium.launch({ executablePath: installed("chromium", "CHROMIUM") });
 
 /** An ordinary Firefox, over WebDriver BiDi. Playwright is pinned, since later ones send commands that this lacks. */
-export const launchFirefox = (firefoxUserPrefs) =>
-  firefox.launch({ channel: "moz-firefox", executablePath: installed("firefox-esr", "FIREFOX"), firefoxUserPrefs });
+export const launchFirefox = (prefs) =>
+  firefox.launch({
+    channel: "moz-firefox",
+    executablePath: installed("firefox-esr", "FIREFOX"),
+    firefoxUserPrefs: { "ui.prefersReducedMotion": 1, ...prefs },
+  });
 
 /** The hash of "body {}", which Playwright tries to add to a page in Firefox for each picture. */
 const SCREENSHOT_STYLE = "sha256-YjaKGiklmzC6wjXA513HAMmzus8VE61XCOT+SmwNZWA=";
 
-/** Opens a page. The test fails if it throws, breaks its policy, or asks any other server for anything. */
+/**
+ * Opens a page, without the moving bar, which takes much of a core to paint in software.
+ * The test fails if it throws, breaks its policy, or asks any other server for anything. */
 export async function open(t, browser, url, { allowed = url, script, ...options } = {}) {
-  const context = await browser.newContext({ locale: "en-GB", timezoneId: "Asia/Tokyo", ...options });
+  const motion = browser.browserType().name() === "chromium" && { reducedMotion: "reduce" };
+  const context = await browser.newContext({ locale: "en-GB", timezoneId: "Asia/Tokyo", ...motion, ...options });
   const page = await context.newPage();
   if (script) await page.addInitScript(script);
   const faults = [];
@@ -78,6 +85,28 @@ export const drop = (page, files) =>
     for (const [name, text] of Object.entries(files)) dataTransfer.items.add(new File([text], name));
     document.body.dispatchEvent(new DragEvent("drop", { dataTransfer, bubbles: true }));
   }, files);
+
+/** Firefox reports no downloads to its driver, so each is caught on its way out of the page. */
+export function catchDownloads() {
+  const blobs = new Map();
+  const { createObjectURL } = URL;
+  URL.createObjectURL = (blob) => {
+    const address = createObjectURL(blob);
+    blobs.set(address, blob);
+    return address;
+  };
+  window.saved = {};
+  HTMLAnchorElement.prototype.click = function () {
+    window.saved[this.download] = blobs.get(this.href);
+  };
+}
+
+/** Gives one of the answers that an import offers, and waits until the list has been read again. */
+export async function answer(page, label) {
+  await page.locator("#reading .busy").waitFor({ state: "detached" });
+  await page.locator(".questions button", { hasText: label }).click();
+  await page.locator("#reading .busy").waitFor({ state: "detached" });
+}
 
 export async function removeFiles(page) {
   const buttons = page.locator("#files button");

@@ -5,7 +5,7 @@ import { after, before, describe, test } from "node:test";
 import { inflateSync } from "node:zlib";
 import { Organiser } from "../../js/dist/draw/index.js";
 import { startDevnet } from "../../js/test/live/devnet.js";
-import { inspect, inTokyo, launch, minuteAfter, open, sees, startLiar } from "./browser.js";
+import { inTokyo, launch, minuteAfter, open, sees, startLiar } from "./browser.js";
 
 const NAMES = ["Amara", "Bruno", "Chen", "Dalia"];
 const NEWEST = "#my-draws > .mine:first-of-type";
@@ -189,20 +189,5 @@ describe("an organiser's draws", { timeout: 300_000 }, () => {
       (await links(page)).map((link) => /Amara/.test(fileIn(link))),
       [false, false],
     );
-  });
-
-  test("a list that may be misread is shown to its end, and needs an answer for each reading", async (t) => {
-    const page = await visit(t);
-    const rows = ["name,weight", ..."ABCDEFGH".split("").map((name) => `${name},1`), "Total,8"];
-    await load(page, rows, "list.csv");
-    await sees(page, "#first-rows", "Total8");
-    await page.check("#read-rightly");
-    await load(page, rows, "again.csv");
-    await press(page, "Raffle");
-    assert.deepEqual(await links(page), []);
-    await inspect(page, "doubt");
-    await page.check("#read-rightly");
-    await press(page, "Raffle");
-    await sees(page, NEWEST, "Raffle");
   });
 });

@@ -1,25 +1,141 @@
-// The page's reader of lists, on the cases that "tallyglass draw commit" is held to. It needs no browser.
+// Lists as people have them, on their way to a plan. The rules of an import have vectors of their own, so this is about
+// what the organiser sees, answers and gets.
 import assert from "node:assert/strict";
-import { readFileSync } from "node:fs";
-import { test } from "node:test";
-import { fileURLToPath } from "node:url";
-import { buildSync } from "esbuild";
+import { after, before, describe, test } from "node:test";
+import { inflateSync } from "node:zlib";
+import { strToU8, zipSync } from "../../js/node_modules/fflate/esm/index.mjs";
+import { startDevnet } from "../../js/test/live/devnet.js";
+import { answer, catchDownloads, inspect, launch, launchFirefox, open, sees, startLiar } from "./browser.js";
 
-const entry = fileURLToPath(new URL("../src/worker/organise.ts", import.meta.url));
-const [bundle] = buildSync({ entryPoints: [entry], bundle: true, write: false, format: "esm" }).outputFiles;
-const { readList } = await import(`data:text/javascript;base64,${Buffer.from(bundle.contents).toString("base64")}`);
+const PHONE = { viewport: { width: 360, height: 740 } };
+const part = (link, name) => inflateSync(Buffer.from(new RegExp(`[#&]${name}=([\\w-]+)`).exec(link)[1], "base64url"));
 
-function outcomeOf({ list }) {
-  if (!list) return "refused";
-  if (list.doubts.length > 0) return `asks: ${list.doubts.map(({ kind }) => kind).join(" ")}`;
-  const shown = [...list.first, ...list.last];
-  return `${list.count} entrants, ${list.weight} tickets, from ${shown[0].name} to ${shown.at(-1).name}`;
+function workbook(rows) {
+  const cell = (value, at) =>
+    typeof value === "number"
+      ? `<c r="${at}"><v>${value}</v></c>`
+      : `<c r="${at}" t="inlineStr"><is><t>${value}</t></is></c>`;
+  const row = (cells, i) =>
+    `<row r="${i + 1}">${cells.map((value, k) => cell(value, "ABC"[k] + (i + 1))).join("")}</row>`;
+  const schema = "http://schemas.openxmlformats.org/officeDocument/2006/relationships";
+  const parts = {
+    "xl/workbook.xml": `<workbook xmlns:r="${schema}"><sheets><sheet name="A" sheetId="1" r:id="a"/></sheets></workbook>`,
+    "xl/_rels/workbook.xml.rels": `<Relationships><Relationship Id="a" Type="${schema}/worksheet" Target="worksheets/sheet1.xml"/></Relationships>`,
+    "xl/worksheets/sheet1.xml": `<worksheet><sheetData>${rows.map(row).join("")}</sheetData></worksheet>`,
+  };
+  return zipSync(Object.fromEntries(Object.entries(parts).map(([name, xml]) => [name, strToU8(xml)])));
 }
 
-test("a list is read rightly, or refused, or asked about, just as the command does it", async () => {
-  const cases = JSON.parse(readFileSync(new URL("../../cmd/tallyglass/testdata/lists.json", import.meta.url)));
-  for (const { name, text, bytes, chosen = {}, outcome } of cases) {
-    const file = new File([text ?? Buffer.from(bytes, "latin1")], name);
-    assert.equal(outcomeOf(await readList(file, chosen)), outcome, `${name}, with ${JSON.stringify(chosen)}`);
-  }
+let net;
+before(async () => {
+  const quick = "--period 1s --rounds-per-epoch 1 --epochs-per-block 2 --lookahead 6s --timeout 1s".split(" ");
+  net = await startDevnet("--members=4", ...quick);
 });
+after(() => net?.stop());
+
+describe("an organiser's list", { concurrency: 2 }, () => {
+  testsIn("chromium", launch);
+  testsIn("firefox", launchFirefox);
+});
+
+function testsIn(brand, start) {
+  describe(`in ${brand}`, { timeout: 300_000, concurrency: 1 }, () => {
+    let browser;
+    before(async () => (browser = await start()));
+    after(() => browser?.close());
+
+    async function visit(t, options) {
+      const mirror = Object.assign(await startLiar(t, net.mirrors[0].url), { swallow: 202 });
+      return open(t, browser, mirror.url, { script: catchDownloads, ...options });
+    }
+
+    async function load(page, name, content) {
+      await page.setInputFiles("#entrants", { name, mimeType: "text/plain", buffer: Buffer.from(content) });
+      await sees(page, "#entrants-name", name);
+      await sees(page, "#reading .notice:not(.busy)", /./);
+    }
+
+    /** Registers the draw, and gives the text of each file that the page has saved. */
+    async function register(page, title) {
+      await page.fill("#title", title);
+      await page.click("#register");
+      await sees(page, ".mine summary", title);
+      const texts = () =>
+        Promise.all(Object.entries(window.saved).map(async ([name, file]) => [name, await file.text()]));
+      return Object.fromEntries(await page.evaluate(texts));
+    }
+
+    test("shows every doubt at once, and registers nothing until each has its answer", async (t) => {
+      const page = await visit(t, PHONE);
+      const rows = "Fair;\n;\nName;Weight\nAda;3\nBen;5\nCy;0\nDi;4\nEve;9\n#REF!;1\nben;2\nSold;24\n";
+      await load(page, "fair.csv", rows);
+      await sees(page, ".questions", /3 questions.*#REF!.*Sold.*"ben"/);
+      await sees(page, ".left-out", /Row 1, “Fair”.*Row 3.*Row 6, “Cy \| 0”/);
+      await inspect(page, `${brand}-questions-phone`);
+      await answer(page, /Leave out all 2/);
+      await page.fill("#title", "Fair");
+      await page.click("#register");
+      await sees(page, "#planning", "First answer the questions");
+      await answer(page, /Only the first row/);
+      await page.locator(".answers button").last().click();
+      await answer(page, /add up/);
+      await sees(page, "#reading", /^4 entrants, who hold 23 tickets/);
+      await sees(page, ".left-out", /6 rows.*#REF!.*ben.*Sold/);
+      await inspect(page, `${brand}-answered-phone`);
+      assert.equal((await register(page, "Fair"))["fair-list.csv"], "name,weight\nAda,3\nBen,7\nDi,4\nEve,9\n");
+
+      await load(page, "again.csv", rows);
+      await sees(page, ".questions", "3 questions");
+    });
+
+    test("asks about a first row, and a private draw publishes no cell", async (t) => {
+      const page = await visit(t);
+      await load(page, "guests.csv", "Odile,Paris\nPedro,Porto\nQuinn,Leeds\n");
+      await answer(page, /It is an entrant/);
+      await answer(page, /^"column 1", such as "Odile"$/);
+      await sees(page, "#reading", /^3 entrants/);
+      await page.selectOption("#privacy", "private");
+      const { "ward-list-keep-private.csv": list, ...published } = await register(page, "Ward");
+      assert.equal(list, "name,weight\nOdile,1\nPedro,1\nQuinn,1\n");
+      const link = await page.inputValue(".mine [id^=link-]");
+      const all = JSON.stringify(published) + part(link, "plan") + part(link, "file");
+      assert.doesNotMatch(all, /Odile|Pedro|Quinn|Paris|Porto|Leeds/);
+
+      await page.reload();
+      await page.click(".mine [id^=list-]");
+      assert.equal(await page.evaluate(() => window.saved["ward-list-keep-private.csv"].text()), list);
+    });
+
+    test("takes a workbook, and pasted names that stay text", async (t) => {
+      const page = await visit(t);
+      await load(
+        page,
+        "book.xlsx",
+        workbook([
+          ["Name", "Tickets"],
+          ["Zoë", 2],
+          ["李雷", 7],
+        ]),
+      );
+      await answer(page, /"Tickets"/);
+      await sees(page, "#first-rows", "Zoë2李雷7");
+      assert.equal((await register(page, "Book"))["book-list.csv"], "name,weight\nZoë,2\n李雷,7\n");
+
+      await page.fill("#pasted", "Ada\n=A1\n@ben\n");
+      await sees(page, "#reading", /^3 entrants/);
+      assert.equal((await register(page, "Paste"))["paste-list.csv"], 'name,weight\nAda,1\n" =A1",1\n" @ben",1\n');
+      await load(page, "broken.xlsx", workbook([["Name"]]).subarray(0, 99));
+      await sees(page, "#reading .bad", "no sound .xlsx workbook");
+    });
+
+    test("lets a column of weights be switched off", async (t) => {
+      const page = await visit(t);
+      await load(page, "judo.csv", "Name,Weight\nAda,61\nBen,90\nCy,74\n");
+      await sees(page, "#reading", "225 tickets");
+      await page.selectOption("#weight-column", "none");
+      await sees(page, "#reading", /^3 entrantsIt was read/);
+      await page.selectOption("#method", "bracket");
+      assert.equal((await register(page, "Judo"))["judo-list.csv"], "name,weight\nAda,1\nBen,1\nCy,1\n");
+    });
+  });
+}

@@ -12,7 +12,9 @@ import { Client, closingTime } from "../../js/dist/index.js";
 import * as draw from "../../js/dist/draw/index.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
 import {
+  answer,
   assertNothingIsGreen,
+  catchDownloads,
   drop,
   inspect,
   inTokyo,
@@ -42,21 +44,6 @@ function spreadsheet(count) {
 const part = (link, name) => inflateSync(Buffer.from(new RegExp(`[#&]${name}=([\\w-]+)`).exec(link)[1], "base64url"));
 const withPart = (link, name, text) =>
   link.replace(new RegExp(`(?<=[#&]${name}=)[\\w-]+`), deflateSync(text).toString("base64url"));
-
-/** Firefox reports no downloads to its driver, so each is caught on its way out of the page. */
-function catchDownloads() {
-  const blobs = new Map();
-  const { createObjectURL } = URL;
-  URL.createObjectURL = (blob) => {
-    const address = createObjectURL(blob);
-    blobs.set(address, blob);
-    return address;
-  };
-  window.saved = {};
-  HTMLAnchorElement.prototype.click = function () {
-    window.saved[this.download] = blobs.get(this.href);
-  };
-}
 
 /** Registers a claim whose method is unknown, which none of our tools would make. It returns the ID. */
 async function registerSenseless(client) {
@@ -126,12 +113,9 @@ function testsIn(brand, start) {
 
     async function loadSpreadsheet(page, count) {
       await page.setInputFiles("#entrants", onDisk("Teilnehmer.csv", spreadsheet(count)));
-      await sees(page, "#reading .bad", "tick the columns"); // until then, the boxes may be those of the last file
-      await page.check("[value=Vorname][type=checkbox]");
-      await page.check("[value=Nachname][type=checkbox]");
-      await page.selectOption("#weight-column", "Lose");
-      await sees(page, "#reading", `"Vorname" + "Nachname" and tickets from "Lose"`);
-      await page.check("#read-rightly"); // the ø and the ñ could be other letters
+      await answer(page, /windows-1252/i);
+      await answer(page, /"Lose"/);
+      await sees(page, "#reading .plain", `"Vorname" + "Nachname" and tickets from "Lose"`);
     }
 
     /** In Firefox, fill adds to a number instead of replacing it. */
@@ -208,19 +192,13 @@ function testsIn(brand, start) {
       const { keyboard } = page;
       await tabTo(page, "#entrants");
       await page.setInputFiles("#entrants", onDisk("Teilnehmer.csv", spreadsheet(40))); // the chooser is the system's
-      await sees(page, "#reading .bad", "tick the columns");
-      await tabTo(page, "[value=Vorname]");
-      await keyboard.press("Space");
-      await sees(page, "#reading .bad", /"Amara" is repeated.*tick one more column/);
-      await tabTo(page, "[value=Nachname]");
-      await keyboard.press("Space");
-      await tabTo(page, "#weight-column");
-      await keyboard.press("End");
-      await sees(page, "#reading", /40 entrants, who hold 79 tickets.*Windows-1252, with semicolons/);
+      for (const question of ["not in UTF-8", "number of tickets"]) {
+        await sees(page, ".questions", question);
+        await tabTo(page, ".questions button");
+        await keyboard.press("Space");
+      }
+      await sees(page, "#reading", /^40 entrants, who hold 79 tickets.*leaves out "E-Mail"/);
       await sees(page, "#first-rows", "Amara Okafor1Bruno Silva2");
-      await sees(page, "#privacy-note", "left out: “E-Mail”");
-      await tabTo(page, "#read-rightly", "Shift+Tab");
-      await keyboard.press("Space");
       const closes = minuteAfter(20);
       const release = holdRounds(mirror, +closes + 7000);
       for (const [field, text] of Object.entries({ "#title": "Spring raffle", "#count": "3", "#alternates": "2" })) {
@@ -237,7 +215,7 @@ function testsIn(brand, start) {
       }
       await tabTo(page, "#register");
       await keyboard.press("Enter");
-      await sees(page, NEWEST, /it is inside the link.*spring-raffle-list.csv, which lacks your other columns/);
+      await sees(page, NEWEST, /it is inside the link.*the plain list spring-raffle-list.csv/);
       const { link, id } = await newest(page);
       assert.ok(link.startsWith(`${mirror.url}/d/${id}#plan=`));
       assert.doesNotMatch(part(link, "file").toString(), /secret/);
@@ -290,6 +268,11 @@ function testsIn(brand, start) {
       assert.equal(await late.innerText("#verdict"), await entrant.innerText("#verdict"));
       assert.deepEqual(await drawn(late), names);
       await late.reload();
+      await late.setInputFiles("#list", onDisk("Teilnehmer.csv", spreadsheet(40)));
+      await sees(late, "#verdict .good", "This draw checks out");
+      await sees(late, ".left-out", "Vorname | Nachname");
+      await look(late, "spreadsheet");
+      await late.reload();
       await drop(late, {
         "list.csv": readFileSync(files[0].split("=")[1], "utf8"),
         "receipt.json": readFileSync(files[1], "utf8"),
@@ -337,6 +320,11 @@ function testsIn(brand, start) {
       await sees(entrant, ".hits", "was drawn as winner 2");
       await look(entrant, "private");
       await look(page, "private-organiser-phone");
+
+      await find(page, winners[0]);
+      await page.locator(".hits button").first().click();
+      await entrant.setInputFiles("#list", await download(page, "-proof-of-entry.json"));
+      await sees(entrant, ".hits", `${winners[0]} was drawn as winner 1`);
 
       const named = await page.inputValue("#named-link");
       const openWith = async (address, file) => {

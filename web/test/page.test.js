@@ -77,7 +77,7 @@ describe("the page", { timeout: 600_000 }, () => {
   });
 
   test("shows live rounds with a countdown, and can be paused", async (t) => {
-    const page = await open(t, browser, url);
+    const page = await open(t, browser, url, { reducedMotion: "no-preference" });
     await sees(page, "#state", "Verified in your browser");
     await sees(page, "#countdown", /Next round in \d\.\d s/);
     await sees(page, "#recent li:nth-child(2)", /./);

@@ -11,6 +11,7 @@ import { Client } from "../../js/dist/index.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
 import {
   assertNothingIsGreen,
+  catchDownloads,
   drop,
   inspect,
   launch,
@@ -217,6 +218,24 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
     await sees(page, "#verdict .good", "This draw checks out");
     await enter(page, "#trusted", "0".repeat(64));
     await sees(page, "#verdict .warn", "does not have the hash that you trust");
+  });
+
+  test("takes the spreadsheet that a list was imported from, and saves a list as text", async (t) => {
+    const list = '\ufeffname,weight\n"=1+1",2\n@bo,1\n"Cy,-D",1\n';
+    const { address, linkWith } = await hold(list, { format: "csv", weight_column: "weight" });
+    const page = await open(t, browser, linkWith(list), { script: catchDownloads });
+    await page.click("#save-list");
+    while (await page.evaluate(() => Object.keys(window.saved).length === 0));
+    const saved = await page.evaluate(() => Object.values(window.saved)[0].text());
+    assert.equal(saved, 'name,weight\n" =1+1",2\n @bo,1\n"Cy,-D",1\n');
+    await page.goto(address);
+    const sheet = "Name;Town;Tickets\r\n=1+1;Ely;2\r\n@bo;Ayr;1\r\nCy,-D;Rye;1\r\nDi;Ware;0\r\n";
+    await drop(page, { "saved.csv": saved, "sheet.csv": sheet });
+    await sees(page, "#verdict .good", /This draw checks out.*left out 1 row of your file/);
+    await sees(page, ".left-out", "Di | Ware | 0");
+    await drop(page, { "edited.csv": sheet.replace("Ayr;1", "Ayr;2") });
+    await sees(page, "#verdict :is(.bad, .warn)", "That is in edited.csv");
+    await assertNothingIsGreen(page);
   });
 
   test("gives the date of a draw that is far off", async (t) => {

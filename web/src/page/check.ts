@@ -10,6 +10,7 @@ import { button, copyable, fileNames, save } from "./files.js";
 import { fate, finder } from "./finder.js";
 import { openChannel } from "./kept.js";
 import { clearRecord, writeRecord } from "./record.js";
+import { rowsLeftOut } from "./questions.js";
 import { result } from "./result.js";
 import { clearFiles, failedFile, files, finish, makeWay, showFiles, startTray } from "./tray.js";
 import { details, type Knowledge, verdict } from "./verdict.js";
@@ -39,21 +40,22 @@ function say(status: Child, ...body: Child[]): void {
 function actions({ plan, id, link, result, hidden, listMatches, format }: Report, onPrint: () => void): Child[] {
   const print = result && button("print", "Print the record", onPrint);
   if (!link) return [print && el("div.actions", print)];
-  const { receipt, file, named } = link;
+  const { receipt, named } = link;
   const names = fileNames(id!, plan, format);
   const isOrganiser = link.private && listMatches && !hidden;
-  const proofs = async () => save(hidden ? file! : await verifier!.run("proofsAgain", plan!), names.proofs);
+  const proofs = async () => save(await verifier!.run("proofsToSave", plan!), names.proofs);
+  const list = async () => save(await verifier!.run("listToSave"), names.list);
   const buttons = [
     print,
     receipt && button("save-receipt", "Save the receipt", () => save(receipt, names.receipt)),
     (hidden || isOrganiser) && button("save-proofs", "Save the file of proofs", proofs),
-    file && !hidden && !isOrganiser && button("save-list", "Save the list", () => save(file, names.list)),
+    listMatches && !hidden && !isOrganiser && button("save-list", "Save the list", list),
   ];
   const naming = isOrganiser &&
     receipt && [
       el(
         "p.small",
-        `Visitors see only entry numbers. To name those who were drawn, publish ${named ? "this link or " : ""}the receipt.`,
+        `Visitors see only entry numbers. To name all who were drawn, with any alternates, publish ${named ? "this link or " : ""}the receipt.`,
       ),
       named && copyable("named-link", "The link with their names", linkTo(beacon.url, { id: id!, fragment: named })),
     ];
@@ -94,6 +96,13 @@ function hintAtList(text?: string): void {
   label.textContent = text ?? label.dataset.usual;
 }
 
+/** Whoever holds a private draw's list can give each entrant a proof of entry. */
+function proofMaker({ id, plan, link, hidden }: Report) {
+  if (!plan || !link?.private || hidden) return undefined;
+  return async (entrant: string) =>
+    save(await verifier!.run("proofOfEntry", plan, entrant), fileNames(id!, plan).entry);
+}
+
 function refuseList(message: string): void {
   verifier?.stop();
   report = {
@@ -121,7 +130,7 @@ function show(): void {
   if (!report) return;
   if (open) introduce(open, report);
   countDownTo(report.answer?.status === "registered" && !report.failed ? report.due : undefined);
-  const published = open ?? readPublished(byId<HTMLInputElement>("published").value);
+  const published = open ?? readPublished(byId<HTMLTextAreaElement>("published").value);
   // A mirror that served this page is trusted with its code already. One that a saved copy merely asks is not.
   const chainSource = beacon.trusted ? "reader" : fromDisk ? "mirror" : "site";
   const soonest = open && beacon.info && earliestDraw(beacon.info, open.id, report.plan?.registration?.wait);
@@ -145,21 +154,22 @@ function show(): void {
   const search =
     !refused &&
     report.listMatches &&
-    finder(report, (text) => verifier!.run("search", text, report!.unnamed), refuseList);
+    finder(report, (text) => verifier!.run("search", text, report!.unnamed), refuseList, proofMaker(report));
   const main =
     (drawn.length > 0 || search) &&
     el("div.drawn", warning, fates.length > 0 && el("div.hits", ...fates), ...drawn, search);
   const body = el(report.result?.bracket ? "div.report" : "div.report.pair", main, steps);
   body.classList.toggle("fair", fair);
   const facts = details(report, trustedChain(), files);
-  const write = (whole: Report) => writeRecord(whole, fair, [headline, steps, facts]);
+  const write = (whole: Report) => writeRecord(whole, fair, [headline, steps, leftOut, facts]);
   async function print() {
     write({ ...report!, result: await verifier!.run("wholeResult") });
     window.print();
   }
   // A bad link or file must not hide the result that the chain has.
   const alone = open && report.failed && button("id-alone", "Look up the ID alone", lookUpAlone);
-  say(headline, body, ...(refused ? [alone && el("div.actions", alone)] : actions(report, print)), facts);
+  const leftOut = rowsLeftOut(refused ? [] : (report.imported ?? []).flatMap(({ leftOut }) => leftOut));
+  say(headline, body, leftOut, ...(refused ? [alone && el("div.actions", alone)] : actions(report, print)), facts);
   if (focused) byId(focused)?.focus({ preventScroll: true }); // the result may come while somebody types their name
   if (drawn.length > 0) write(report);
 }
@@ -294,10 +304,15 @@ function restoreAddress(): void {
 
 export function startCheck(): void {
   startTray(examine);
-  for (const box of BOXES.map((id) => byId<HTMLInputElement>(id))) {
+  for (const box of BOXES.map((id) => byId<HTMLTextAreaElement>(id))) {
     box.oninput = () => {
       fill(byId(`${box.id}-trouble`));
       if (!open) show();
+    };
+    box.onkeydown = (event) => {
+      if (event.key !== "Enter") return;
+      event.preventDefault();
+      box.form!.requestSubmit();
     };
     box.form!.onsubmit = (event) => {
       event.preventDefault();

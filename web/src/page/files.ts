@@ -29,6 +29,8 @@ export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.form
     link: `${name}-link.txt`,
     // An organiser who chose Public by mistake has both files, and must not publish the wrong one.
     linkWithoutNames: `${name}-link-without-names.txt`,
+    privateList: `${name}-list-keep-private.csv`,
+    entry: `${name}-proof-of-entry.json`,
     plan: `${name}-plan.json`,
     proofs: `${name}-proofs.json`,
     receipt: `${name}-receipt.json`,
@@ -36,8 +38,9 @@ export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.form
 }
 
 /** A labelled text with a button that copies it. */
-export function copyable(id: string, label: string, value: string): HTMLElement {
-  const input = Object.assign(document.createElement("input"), { id, value, readOnly: true, className: "mono" });
+export function copyable(id: string, label: string, value: string, { isId = false } = {}): HTMLElement {
+  const box = isId ? Object.assign(el("textarea.mono.whole-id"), { rows: 1 }) : el("input.mono");
+  const input = Object.assign(box as HTMLInputElement, { id, value, readOnly: true });
   const copy = el("button", "Copy");
   const form = el("form.field.copyable", Object.assign(el("label", label), { htmlFor: id }), input, copy);
   form.onsubmit = async (event) => {

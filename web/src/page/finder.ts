@@ -51,6 +51,7 @@ export function finder(
   report: Report,
   search: (text: string) => Promise<Hits>,
   onFault: (why: string) => void,
+  saveProof?: (name: string) => void,
 ): HTMLElement {
   const question = `${report.result ? "Were" : "Are"} you in it? ${report.hidden ? "Give your exact name" : "Find a name"}`;
   const label = Object.assign(el("label", question), { htmlFor: "entrant" });
@@ -62,10 +63,13 @@ export function finder(
     try {
       const { hits, others } = await search(text);
       const entry = (hit: Hit) => hit.entry && ` (${hit.entry.toLowerCase()})`;
+      const proof = (hit: Hit) =>
+        saveProof &&
+        Object.assign(el("button.link", "Save their proof of entry"), { onclick: () => saveProof(hit.name) });
       fill(
         answer,
         hits.length === 0 && notFound(report, text),
-        ...hits.map((hit) => el("p", el("strong", name(hit.name)), entry(hit), ...fate(report, hit))),
+        ...hits.map((hit) => el("p", el("strong", name(hit.name)), entry(hit), ...fate(report, hit), proof(hit))),
         others > 0 && el("p.small", `And ${number(others)} more. Type more of the name.`),
       );
     } catch (error) {

@@ -70,7 +70,8 @@ let paused = false;
 
 function tick(): void {
   const { tone, label, warning } = condition();
-  Object.assign(byId("state"), { className: `pill ${tone}`, textContent: label });
+  byId("state").className = `pill ${tone}`;
+  if (byId("state").textContent !== label) byId("state").textContent = label;
   if (shownWarning !== String(warning)) fill(byId("warnings"), warning && notice(...warning));
   shownWarning = String(warning);
 
@@ -119,7 +120,7 @@ function showRounds(): void {
 export function startLive(): void {
   on("news", showRounds);
   on("news", tick);
-  setInterval(tick, 100);
+  setInterval(tick, matchMedia("(prefers-reduced-motion)").matches ? 1000 : 100);
   byId("pause").onclick = () => {
     paused = !paused;
     byId("pause").textContent = paused ? "Resume" : "Pause";

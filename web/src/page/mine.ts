@@ -72,7 +72,7 @@ function waiting(id: string, started: number, { height, accepted = 0, failure }:
   );
 }
 
-function howToPublish({ id, plan, ending, private: isPrivate, inLink, rewritten }: Kept, fileName: string): string {
+function howToPublish({ id, plan, ending, private: isPrivate, inLink, list }: Kept, fileName: string): string {
   const [closes, { info }] = [closingTime(id), beacon];
   const what = isPrivate ? "file of proofs" : "list";
   return [
@@ -86,7 +86,9 @@ function howToPublish({ id, plan, ending, private: isPrivate, inLink, rewritten 
     inLink
       ? `No server holds your ${what}: it is inside the link.`
       : `Your ${what} is too long for a link, and no server holds it, so publish the file ${fileName} too.`,
-    rewritten ? `The draw is of ${fileName}, which lacks your other columns. Keep that file with your records.` : "",
+    isPrivate
+      ? list && `Keep ${fileNames(id, JSON.parse(plan)).privateList} to yourself: you need it to name the winners.`
+      : `The draw is of the plain list ${fileName}. Keep that file with your records.`,
   ].join(" ");
 }
 
@@ -118,11 +120,15 @@ function card(draw: Kept, status: HTMLElement): HTMLDetailsElement {
     status,
     el("p.publish", howToPublish(draw, fileName)),
     copyable(`link-${id}`, "The link to publish", link),
-    copyable(`id-${id}`, "The draw ID, for tickets and printed rules", id),
+    copyable(`id-${id}`, "The draw ID, for tickets and printed rules", id, { isId: true }),
     el(
       "div.actions",
       Object.assign(el("a.button", "Open the draw"), { href: link }),
       button(`file-${id}`, draw.private ? "Save the file of proofs" : "Save the list", () => save(draw.file, fileName)),
+      draw.list &&
+        button(`list-${id}`, "Save the private list", () =>
+          save(draw.list!, fileNames(id, JSON.parse(plan)).privateList),
+        ),
       button(`plan-${id}`, "Save the plan", () => save(new Blob([plan]), fileNames(id, JSON.parse(plan)).plan)),
       button(`forget-${id}`, "Forget this draw", remove),
     ),
@@ -209,7 +215,8 @@ export async function addDraw(planned: Planned, choices: string): Promise<void> 
   // No browser promises to keep anything. The link holds the plan and its signature, and the file if that is short.
   const names = fileNames(draw.id, JSON.parse(draw.plan));
   save(new Blob([`${linkTo(beacon.url, draw)}\n`]), draw.private ? names.linkWithoutNames : names.link);
-  if (unkept.has(draw.id) || !draw.inLink || draw.rewritten) save(draw.file, fileNameOf(draw));
+  if (draw.list) save(draw.list, names.privateList);
+  if (!draw.list || !draw.inLink) save(draw.file, fileNameOf(draw));
   tabs.postMessage("");
   await showAll();
   const shown = byId(`link-${draw.id}`).closest("details")!;

@@ -7,7 +7,7 @@ import { byId, type Child, el, fill, notice } from "./dom.js";
 import { button } from "./files.js";
 import { organiserKey, startKey } from "./key.js";
 import { addDraw, hasTwin } from "./mine.js";
-import { isInDoubt, loaded, startReading } from "./reading.js";
+import { isReading, loaded, read, startReading } from "./reading.js";
 import { Verifier } from "./verifier.js";
 import { duration, roughly, sentence } from "./words.js";
 
@@ -26,16 +26,15 @@ const isPrivate = () => input("privacy").value === "private";
 const NO_PRIVATE_BRACKET = "a bracket names everybody, so its list must be public";
 
 function whoSeesWhat(): string {
-  const others = (loaded?.reading.list?.otherColumns ?? []).map((title) => `“${title}”`).join(", ");
   if (isPrivate() && input("method").value === "bracket") return sentence(NO_PRIVATE_BRACKET);
   if (isPrivate()) {
     return (
       "You publish a file of proofs, with a hash in place of each name. Entrants can find themselves in it, and anybody " +
-      "can check the winners. It shows each entry’s tickets, and whoever guesses a name can look it up. Keep your list " +
-      "unchanged: you need it to name the winners."
+      "can check the winners. It shows each entry’s tickets, and whoever guesses a name can look it up. Keep the plain " +
+      "list that is saved with the draw: you need it to name the winners."
     );
   }
-  return `Anybody with the link can see the names and their tickets.${others && ` These columns are left out: ${others}.`}`;
+  return "Anybody with the link can see the names and their tickets, and nothing else of your file.";
 }
 
 function whatClosingMeans(): string {
@@ -74,12 +73,11 @@ const timeIn = (id: string) => (input(id).disabled ? undefined : +parseTime(`${i
 
 /** The whole form is read before anything is awaited, since it can be edited meanwhile. */
 function readForm() {
-  const { list } = loaded!.reading;
+  const { list, count: entrants, weight } = loaded!.reading;
   const [method, title] = [input("method").value, input("title").value.trim()];
   if (!/[^\s\p{Cf}]/u.test(title)) throw new Error("it needs a title");
   if (method === "bracket" && isPrivate()) throw new Error(NO_PRIVATE_BRACKET);
-  if (method === "bracket" && list!.weight > list!.count)
-    throw new Error("a bracket has no tickets; choose “One each”");
+  if (method === "bracket" && weight > entrants) throw new Error("a bracket has no tickets; choose “One each”");
   const [count, alternates, seeds] = ["count", "alternates", "seeds"].map((id) =>
     input(id).disabled ? 0 : Number(input(id).value),
   );
@@ -95,9 +93,15 @@ function readForm() {
 
 /** Ends the wait for the mirror or for the time, if there is one, so that no plan comes of it. */
 let giveUp: (() => void) | undefined;
-let awaitsChain = false;
+/** Register is to go on once the list has been read and the chain is known. */
+let isDeferred = false;
 /** A plan is being made, which cannot be given up. */
 let busy = false;
+
+/** Another import would end the worker that holds the list. */
+function setBusy(now: boolean): void {
+  input("source").disabled = input("method").disabled = input("seeds").readOnly = busy = now;
+}
 
 function askTheTime(url: string, keyFile: string): Promise<number> {
   const verifier = new Verifier((news) => {
@@ -141,30 +145,29 @@ async function makeDraw(url: string, twinIsMeant: boolean): Promise<void> {
   const now = await askTheTime(url, keyFile);
   const closes = form.delay > 0 ? 60_000 * Math.ceil((now + form.delay) / 60_000) : form.closes;
   const order: Order = { ...form, private: secret, keyFile, now, closes };
-  // Another reading would end the worker that holds the list.
-  byId<HTMLFieldSetElement>("source").disabled = busy = true;
+  setBusy(true);
   try {
     const [planned, choices] = [await verifier.run("planDraw", known(), order), JSON.stringify(form)];
     if (!twinIsMeant && hasTwin(planned, choices)) return askAboutTwin();
     await addDraw(planned, choices);
     say();
   } finally {
-    byId<HTMLFieldSetElement>("source").disabled = busy = false;
+    setBusy(false);
   }
 }
 
 function submit(twinIsMeant = false): void {
   const { url, info } = beacon;
-  [awaitsChain, giveUp] = [false, undefined];
-  if (!loaded) return void say(notice("warn", "First load a list that can be read"));
-  if (isInDoubt()) {
-    byId("read-rightly").focus();
-    return void say(notice("warn", "First answer the question about your list", "It cannot be mended afterwards."));
-  }
+  [isDeferred, giveUp] = [false, undefined];
   if (!url) return void say(notice("warn", "Registering needs a mirror", "Choose one at the foot of this page."));
-  if (!info) {
-    [awaitsChain, giveUp] = [true, () => (awaitsChain = false)];
-    return void say(notice("busy", "Waiting for the mirror…"));
+  if (isReading || (loaded?.reading.list && !info)) {
+    [isDeferred, giveUp] = [true, () => (isDeferred = false)];
+    return void say(notice("busy", isReading ? "Reading the list…" : "Waiting for the mirror…"));
+  }
+  if (!loaded) return void say(notice("warn", "First load a list that can be read"));
+  if (!loaded.reading.list) {
+    byId("asked").focus();
+    return void say(notice("warn", "First answer the questions about your list", "It cannot be mended afterwards."));
   }
   say(notice("busy", "Making the plan…"));
   makeDraw(url, twinIsMeant).catch(({ message }) => say(notice("bad", "This plan cannot be made", sentence(message))));
@@ -178,18 +181,30 @@ function onEdit(): void {
   giveUp = undefined;
 }
 
+/** What an import needs to know of the draw. */
+const game = () => ({
+  method: input("method").value,
+  seeds: input("seeds").disabled ? 0 : Number(input("seeds").value),
+});
+
+function onRead(): void {
+  if (isDeferred) submit();
+  if (!loaded) return;
+  byId("rules").hidden = false;
+  organiserKey();
+}
+
 export function startOrganise(): void {
   startKey();
-  startReading(onEdit, () => {
-    fitForm();
-    if (!loaded) return;
-    byId("rules").hidden = false;
-    organiserKey();
-  });
+  startReading({ game, onStart: onEdit, onRead });
   const tomorrow = new Date(Date.now() + 86_400_000 - 60_000 * new Date().getTimezoneOffset());
   input("at").value = input("closes-at").value = `${tomorrow.toISOString().slice(0, 10)}T18:00`;
   for (const label of document.querySelectorAll(".zone")) label.textContent = zone;
-  byId("rules").onchange = fitForm;
+  fitForm();
+  byId("rules").onchange = ({ target }) => {
+    fitForm();
+    if (target === input("method") || target === input("seeds")) read();
+  };
   byId("rules").oninput = onEdit;
   // A draw cannot be taken back, so only the button makes one.
   byId("rules").onkeydown = (event) => {
@@ -200,7 +215,7 @@ export function startOrganise(): void {
     event.preventDefault();
     if (!busy && !giveUp) submit();
   };
-  on("chain", () => (awaitsChain ? submit() : giveUp && onEdit()));
+  on("chain", () => (isDeferred ? submit() : giveUp && onEdit()));
   on("chain", fitForm);
   on("committees", fitForm);
 }

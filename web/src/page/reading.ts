@@ -1,123 +1,171 @@
-// An organiser's list: how it was read, and the choice of another way.
-import type { Entrant, Layout } from "../../../js/src/draw/index.js";
-import type { Doubt } from "../worker/doubts.js";
-import type { Reading } from "../worker/organise.js";
+// An organiser's list: how it was imported, and their say in that.
+import type { Answers, Entry, Game } from "../../../js/src/importer/index.js";
+import { withAnswer } from "../../../js/src/importer/reading.js";
+import type { Reading } from "../worker/importing.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
-import { onChosen } from "./files.js";
+import { button, onChosen, save } from "./files.js";
+import { answersGiven, questions, rowsLeftOut, type Said } from "./questions.js";
 import { Verifier } from "./verifier.js";
 import { counted, number, sentence } from "./words.js";
 
-/** The list that is on show, with the worker that holds it. It is unset during a reading, and after an error. */
-export let loaded: { file: File; reading: Reading; verifier: Verifier } | undefined;
+/** The import that is on show, with the worker that holds its list. It is unset during an import, and after an error. */
+export let loaded: { reading: Reading; verifier: Verifier } | undefined;
+export let isReading = false;
 
-let file: File;
-/** What the organiser has said of its layout. The rest is guessed. */
-let chosen: Partial<Layout> = {};
+/** A file, or the names that were pasted. */
+let source: File | string = "";
+let said: Said[] = [];
 let verifier: Verifier | undefined;
-let [announce, onChange] = [() => {}, () => {}];
+let form: { game: () => Game; onStart: () => void; onRead: () => void };
 
 const select = (id: string) => byId<HTMLSelectElement>(id);
 
-function showColumns({ layout, titles }: Reading): void {
-  const named = titles.filter((title) => title !== "");
-  const ticked = layout.name_columns ?? named.filter((title) => /^name$/i.test(title));
+/** These decide what the rows and the columns are, so no other answer outlasts a change of them. */
+const SYNTAX = ["encoding", "separator", "sheet"];
+const isOfSyntax = ({ answer }: Said) => SYNTAX.some((key) => key in answer);
+
+function give(next: Said): void {
+  const [key] = Object.keys(next.answer);
+  const isReplaced = (old: Said) => key !== "keep" && key !== "drop" && key in old.answer;
+  said = [...said.filter((old) => !isReplaced(old) && (!isOfSyntax(next) || isOfSyntax(old))), next];
+  read();
+}
+
+function undo(old: Said): void {
+  said = said.filter((other) => other !== old && (!isOfSyntax(old) || isOfSyntax(other)));
+  read();
+}
+
+function showControls({ columns, reading }: Pick<Reading, "columns" | "reading">): void {
+  const places = columns.map((title, i) => [title, String(i + 1)]);
   const box = (value: string) =>
-    Object.assign(el("input"), { type: "checkbox", value, checked: ticked.includes(value) });
-  fill(byId("name-columns"), ...named.map((title) => el("label.choice", box(title), name(title))));
-  // A column of this title counts whenever no other is chosen.
-  const byDefault = named.find((title) => /^weight$/i.test(title));
-  const options = named.map((title) => new Option(`As many as in “${title}”`, title));
-  fill(select("weight-column"), !byDefault && new Option("One each", ""), ...options);
-  select("weight-column").value = layout.weight_column ?? byDefault ?? "";
-  for (const field of ["format", "encoding", "separator"] as const) select(field).value = layout[field] ?? "";
-  byId("columns").hidden = named.length === 0;
-  select("separator").disabled = layout.format !== "csv";
-}
-
-function summary({ layout, titles, list, error }: Reading): Child[] {
-  if (!list) {
-    const twice = /is repeated|looks the same/.test(error!);
-    const hint = twice && " If these are two people, tick one more column that tells them apart.";
-    const table = layout.format === "text" && !twice && " If it is a table, read the file another way, below.";
-    return [notice("bad", "This list cannot be used as it is read now", sentence(error!), hint, table)];
+    Object.assign(el("input"), {
+      type: "checkbox",
+      id: `column-${value}`,
+      value,
+      checked: reading.names!.includes(value),
+    });
+  fill(byId("name-columns"), ...places.map(([title, value]) => el("label.choice", box(value), name(title))));
+  for (const [id, none, some, value] of [
+    ["weight-column", "One each", "As many as in", reading.tickets],
+    ["seed-column", "The first rows", "By the numbers in", reading.seed],
+  ]) {
+    fill(
+      select(id!),
+      new Option(none, "none"),
+      ...places.map(([title, value]) => new Option(`${some} “${title}”`, value)),
+    );
+    select(id!).value = value ?? "none";
   }
-  const tickets = list.weight > list.count ? `, who hold ${counted(list.weight, "ticket")}` : "";
-  const header = layout.format === "csv" && " The first row gave the titles, and is not in the draw.";
-  const mend =
-    titles.length === 1 && ` If “${titles[0]}” is an entrant, read the file another way: as a name on each line.`;
-  const tone = list.doubts.length > 0 ? "warn" : "plain";
-  return [
-    notice(tone, counted(list.count, "entrant") + tickets, `It was read as ${list.description}.`, header, mend),
-    list.doubts.length > 0 && question(list.doubts),
-  ];
+  byId("columns").hidden = columns.length < 2;
+  byId("seed-column").parentElement!.hidden = !form.game().seeds;
+  select("header-row").value = String(reading.header ?? 0);
+  select("separator").value = reading.separator ?? "none";
+  select("separator").parentElement!.hidden = reading.separator === undefined;
 }
 
-/** Every reading makes this anew, so an answer never counts for another file or layout. */
-function question(doubts: Doubt[]): HTMLElement {
-  const box = Object.assign(el("input"), { type: "checkbox", id: "read-rightly" });
-  return el(
-    "div",
-    ...doubts.map(({ text }) => notice("warn", "Is this as you meant it?", text)),
-    el("label.choice", box, "I have checked, and the list is right as it is read"),
-  );
+function summary({ count, weight, description, doubts, seeds, list }: Reading): Child {
+  if (!description) return null;
+  const tickets = weight > count ? `, who hold ${counted(weight, "ticket")}` : "";
+  const seeded = seeds.length > 0 && el("span", " Seeded, in order: ", name(seeds.join(", ")), ".");
+  const title = `${list ? "" : "So far, "}${counted(count, "entrant")}${tickets}`;
+  return notice(doubts.length > 0 ? "warn" : "plain", title, name(`It was read with ${description}.`), seeded);
 }
 
-/** Whether the organiser has still to answer a question about the list. */
-export const isInDoubt = () => byId<HTMLInputElement>("read-rightly")?.checked === false;
-
-function ends({ list }: Reading): Child[] {
-  if (!list) return [];
-  const row = (entrant: Entrant) => el("tr", el("td", name(entrant.name)), el("td", number(entrant.weight)));
-  const more = list.count - list.first.length - list.last.length;
+function ends({ count, first, last, list }: Reading): Child[] {
+  if (count === 0) return [];
+  const row = (entrant: Entry) => el("tr", el("td", name(entrant.name)), el("td", number(entrant.weight)));
+  const more = count - first.length - last.length;
   const gap =
     more > 0 && el("tr", Object.assign(el("td.small", `And ${number(more)} more, and then:`), { colSpan: 2 }));
   const head = el("thead", el("tr", el("th", "Name"), el("th", "Tickets")));
-  return [el("table", head, el("tbody", ...list.first.map(row), gap, ...list.last.map(row)))];
+  return [
+    el("table", head, el("tbody", ...first.map(row), gap, ...last.map(row))),
+    list &&
+      el(
+        "div.actions",
+        button("save-plain", "Save the plain list", () => save(list.file, "plain-list.csv")),
+      ),
+  ];
 }
 
-/** `keepControls` spares the control that the organiser is using, and so its focus. */
-async function read(choices: Partial<Layout>, { keepControls = false } = {}): Promise<void> {
-  onChange();
+function show(status: Child, reading?: Reading): void {
+  const active = document.activeElement;
+  const wasAnswering = byId("asked").contains(active);
+  fill(byId("reading"), status);
+  fill(
+    byId("asked"),
+    reading && questions(reading.doubts, give),
+    answersGiven(said, undo),
+    reading && rowsLeftOut(reading.leftOut),
+  );
+  fill(byId("first-rows"), ...(reading ? ends(reading) : []));
+  if (reading) {
+    showControls(reading);
+    byId("layout").hidden = !reading.description;
+  }
+  // The focus goes to no answer, since a key that is held down would give it.
+  if (wasAnswering) byId("asked").focus({ preventScroll: true });
+  else if (active?.id) byId(active.id)?.focus({ preventScroll: true });
+}
+
+/** Imports the list again. That is needed whenever an answer or the kind of draw changes. */
+export async function read(): Promise<void> {
+  form.onStart();
   verifier?.stop();
+  [loaded, isReading] = [undefined, source !== ""];
+  if (!isReading) return show(null);
   verifier = new Verifier();
-  [chosen, loaded] = [choices, undefined];
   fill(byId("reading"), notice("busy", "Reading…"));
+  for (const old of byId("asked").querySelectorAll("button")) old.onclick = null; // they are of the reading before
   try {
-    const reading = await verifier.run("readList", file, chosen);
-    if (!keepControls) showColumns(reading);
-    fill(byId("reading"), ...summary(reading));
-    fill(byId("first-rows"), ...ends(reading));
-    byId("layout").hidden = false;
-    if (reading.list) loaded = { file, reading, verifier };
+    const answers = said.reduce((all: Answers, { answer }) => withAnswer(all, answer), {});
+    loaded = { reading: await verifier.run("readList", source, answers, form.game()), verifier };
+    show(summary(loaded.reading), loaded.reading);
   } catch (error) {
-    fill(byId("first-rows"));
-    fill(byId("reading"), notice("warn", "Choose the file again", sentence((error as Error).message)));
+    if (byId("layout").hidden) showControls({ columns: [], reading: { separator: "" } }); // another way may read it
+    byId("layout").hidden = false;
+    const advice = said.length > 0 && " If an answer of yours is the cause, undo it.";
+    show(notice("bad", "This list cannot be used as it is", sentence((error as Error).message), advice));
   }
-  announce();
+  isReading = false;
+  form.onRead();
 }
 
-function chosenNames(): Partial<Layout> {
-  const ticked = byId("name-columns").querySelectorAll<HTMLInputElement>(":checked");
-  return { name_columns: [...ticked].map(({ value }) => value) };
+/** No answer ever counts for another list. */
+function take(next: File | string): void {
+  [source, said] = [next, []];
+  const label = byId("entrants-name");
+  label.dataset.usual ??= label.textContent;
+  label.textContent = next instanceof File ? next.name : label.dataset.usual;
+  label.parentElement!.classList.toggle("filled", next instanceof File);
+  if (next instanceof File) byId<HTMLTextAreaElement>("pasted").value = "";
+  byId("layout").hidden = true;
+  read();
 }
 
-export function startReading(onStart: () => void, onRead: () => void): void {
-  [onChange, announce] = [onStart, onRead];
-  onChosen(byId("entrants"), (next) => {
-    file = next;
-    byId("entrants-name").textContent = file.name;
-    byId("entrants").parentElement!.classList.add("filled");
-    byId("layout").hidden = true; // its choices are those of the file before
-    read({});
-  });
-  select("format").onchange = () => read({ format: select("format").value });
-  for (const field of ["encoding", "separator"]) {
-    select(field).onchange = () => {
-      const { name_columns: _names, weight_column: _weight, ...syntax } = chosen; // the titles may be others now
-      read({ ...syntax, [field]: select(field).value });
-    };
+function chooseNames(): void {
+  const ticked = [...byId("name-columns").querySelectorAll<HTMLInputElement>(":checked")];
+  const label = ticked.map((box) => box.parentElement!.textContent).join(", with ") || "not chosen";
+  give({ about: "the name", label, answer: { names: ticked.map(({ value }) => value) } });
+}
+
+export function startReading(listener: typeof form): void {
+  form = listener;
+  onChosen(byId("entrants"), take);
+  byId("pasted").oninput = () => take(byId<HTMLTextAreaElement>("pasted").value);
+  byId("name-columns").onchange = chooseNames;
+  for (const [id, key] of Object.entries({
+    "weight-column": "tickets",
+    "seed-column": "seed",
+    separator: "separator",
+  })) {
+    const control = select(id);
+    control.onchange = () =>
+      give({ about: `the ${key}`, label: control.selectedOptions[0].text, answer: { [key]: control.value } });
   }
-  const choose = (columns: Partial<Layout>) => read({ ...chosen, ...columns }, { keepControls: true });
-  byId("name-columns").onchange = () => choose(chosenNames());
-  select("weight-column").onchange = () => choose({ weight_column: select("weight-column").value });
+  byId("header-row").onchange = () => {
+    const header = Math.max(0, Math.floor(Number(select("header-row").value)));
+    give({ about: "the titles", label: header > 0 ? `row ${header}` : "none", answer: { header } });
+  };
 }

@@ -110,6 +110,9 @@ function checksOut(report: Report): Headline {
   const condition = report.id
     ? `This ID can have no other result. It is your draw if you had the ID before its closing time, ${closes(report)}.`
     : `That holds if the hash that you gave, and no other, was published before ${moment(report.due!)}.`;
+  const leftOut = (report.imported ?? []).flatMap(({ leftOut }) => leftOut).filter(({ kind }) => kind !== "header");
+  const rows =
+    leftOut.length > 0 && el("b", ` The draw left out ${counted(leftOut.length, "row")} of your file, as shown below.`);
   const sizes = report.rules!.extensions && " Which of the plan’s sizes to stop at could be chosen after the round.";
   return (
     doubt(report) ?? [
@@ -118,6 +121,7 @@ function checksOut(report: Report): Headline {
       condition,
       " One that first appeared later proves nothing.",
       sizes,
+      rows,
     ]
   );
 }
@@ -212,11 +216,18 @@ const VALUE_STEPS: Record<Knowledge["chainSource"], Step> = {
 };
 
 /** Where a list may not mean what its reader takes it to. */
-function listNotes({ readAs, otherColumns = [], looksLikeTable, hidden, format, rules }: Report): Step[] {
+function listNotes({ readAs, imported, otherColumns = [], looksLikeTable, hidden, format, rules }: Report): Step[] {
   if (hidden) {
     return [
       ["plain", "The list is private, so nothing here shows that the other entries are real people, each there once."],
     ];
+  }
+  if (imported) {
+    return imported.map(({ description, leftOut }) => [
+      "plain",
+      name(`Your file gives that list when it is read with ${description}.`),
+      ` The plan fixes nothing else in it${leftOut.length > 0 ? ", and the rows that are named below were not in the draw" : ""}.`,
+    ]);
   }
   const titles = otherColumns.map((title) => `“${title}”`).join(", ");
   const others = titles && ` Only tickets change anybody’s chances. These do not: ${titles}.`;
@@ -230,7 +241,12 @@ function listSteps(report: Report): Step[] {
   if (failed?.step === "list" && !rules!.entrants)
     return [["bad", "The plan fixes no file of bets. To check the numbers alone, remove the list."]];
   if (failed?.step === "list" && failed.code !== "unknown")
-    return [["bad", "The list differs from the one that the plan fixed."]];
+    return [
+      [
+        "bad",
+        "The list differs from the one that the plan fixed. If it is the organiser’s spreadsheet, try the plain list that was saved with the draw.",
+      ],
+    ];
   if (!rules!.entrants) return report.id ? [["plain", "The plan fixes no file of bets."]] : [];
   const entry = (failed ? [] : entrants).map((entrant): Step => [
     "good",

@@ -5,7 +5,7 @@ import * as draw from "../../../js/src/draw/index.js";
 import { hasCode } from "../../../js/src/errors.js";
 import { Client, type Round, StaleError, type Stamp } from "../../../js/src/index.js";
 import { MINUTE } from "../../../js/src/registry/id.js";
-import { type Known, restore, tell } from "./rounds.js";
+import { type Known, mirrorsFailure, restore, tell } from "./rounds.js";
 
 /** How far the clock may be from the beacon's newest round, in milliseconds, for the two to agree. */
 const TOLERANCE = 30_000;
@@ -76,5 +76,8 @@ export async function provenNow(url: string, known: Known, keyFile: string, show
     return Math.max(Date.now(), proved);
   tell({ clockIsOffBy: proved - Date.now() });
   slowBy = Math.max(0, proved - Date.now()); // or the client would take the claim's time for far off, and dawdle
-  return Math.max(proved, await provedByMembers(client, organiser, newestBlock));
+  const confirmed = await provedByMembers(client, organiser, newestBlock).catch((error) => {
+    throw new Error(`the time cannot be checked at this mirror: ${mirrorsFailure(error).message}`);
+  });
+  return Math.max(proved, confirmed);
 }

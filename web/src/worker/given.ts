@@ -2,6 +2,7 @@
 // none takes another's place, so a verdict speaks for them all.
 import * as draw from "../../../js/src/draw/index.js";
 import { check, unknown } from "../../../js/src/errors.js";
+import { matchImport } from "../../../js/src/importer/index.js";
 import { keepResult, type Report, verified } from "./report.js";
 
 export type Kind = "receipt" | "plan" | "proof" | "proofs" | "list";
@@ -16,6 +17,8 @@ export interface Standing {
 
 export interface Piece {
   bytes: Uint8Array;
+  /** Only the reader's files have one. */
+  name?: string;
   standing: Standing;
   /** What a document says, once it has been checked as far as it can be alone. */
   says?: Partial<Report>;
@@ -55,7 +58,11 @@ export async function readFiles(report: Report, files: File[]): Promise<Piece[]>
       throw unknown("it was changed or moved after you chose it; remove it, and add it again");
     });
     const bytes = new Uint8Array(buffer);
-    pieces.push({ bytes, standing: Object.assign(report.files[i], { kind: kindOf(bytes, file.name) }) });
+    pieces.push({
+      bytes,
+      name: file.name,
+      standing: Object.assign(report.files[i], { kind: kindOf(bytes, file.name) }),
+    });
   }
   return pieces;
 }
@@ -114,15 +121,33 @@ export function readDocuments(pieces: Piece[], chain: Chain, alone?: (piece: Pie
   return { ...together, entrants: [...new Map(entrants.map((entrant) => [entrant.position, entrant])).values()] };
 }
 
-/** Checks every list against the report's plan, or else against the claim of its ID. Only receipts stay open after it. */
-export function takeLists(report: Report, pieces: Piece[]): void {
+/** Checks a list against the report's plan, or else against the claim of its ID. */
+function readList({ plan, answer, rules }: Report, bytes: Uint8Array): draw.List {
+  check(rules!.entrants, "the plan fixes no list, so this file could have been written after the draw");
+  return plan ? draw.checkList(plan, bytes) : draw.findList(answer!.stamp.claim!, bytes);
+}
+
+/** Takes a list, or else the organiser's own file, whose piece from then on is the plain list that it gives. */
+async function takeList(report: Report, piece: Piece): Promise<void> {
+  const { name, bytes, standing } = piece;
+  try {
+    verified.list = readList(report, bytes);
+  } catch (refusal) {
+    standing.state = "failed";
+    const found = name !== undefined && (await matchImport({ name, bytes }, report.rules!));
+    if (!found) throw refusal;
+    verified.list = readList(report, (piece.bytes = found.file!));
+    // A claim does not say whether its list was imported, until the list has shown its layout.
+    if (JSON.stringify(verified.list.layout) !== JSON.stringify(found.layout)) throw refusal;
+    report.imported = [...(report.imported ?? []), { description: found.description, leftOut: found.leftOut }];
+  }
+  pass([piece]);
+}
+
+/** Only receipts stay open after this. */
+export async function takeLists(report: Report, pieces: Piece[]): Promise<void> {
   pass(ofKind(pieces, "plan", "proof"));
-  each(ofKind(pieces, "list"), (piece) => {
-    check(report.rules!.entrants, "the plan fixes no list, so this file could have been written after the draw");
-    const { plan, answer } = report;
-    verified.list = plan ? draw.checkList(plan, piece.bytes) : draw.findList(answer!.stamp.claim!, piece.bytes);
-    pass([piece]);
-  });
+  for (const piece of ofKind(pieces, "list")) await takeList(report, piece);
   // No hash fixes a salt, so two files of proofs can differ, and one can differ from the list.
   const { list, proofs } = verified;
   each(ofKind(pieces, "proofs"), (piece) => {

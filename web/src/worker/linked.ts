@@ -120,6 +120,18 @@ async function finish(report: Report, given: Given, chain: Chain, round: Round):
   else drawWithoutList(report, answer.outcome);
 }
 
+/**
+ * A table with a space before each field that a spreadsheet would run as a formula. A list's reader trims the space, so it
+ * is the same list. Every sign that matters here is one byte in either encoding.
+ */
+function asText(file: Uint8Array, { format, separator = "," }: draw.Layout): Uint8Array {
+  if (format !== "csv") return file;
+  const text = Array.from(file, (byte) => String.fromCharCode(byte)).join("");
+  const fields = new RegExp(`^\\xef\\xbb\\xbf| *"(?:[^"]|"")*"|[^${separator}\\r\\n]+`, "g");
+  const safe = text.replace(fields, (field) => field.replace(/^( *"|)([=+@-])/, "$1 $2"));
+  return Uint8Array.from(safe, (character) => character.charCodeAt(0));
+}
+
 /** Follows a draw to its end, for as long as that takes. It tells the page of each answer and failure meanwhile. */
 export async function followDraw(url: string, known: Known, id: string, fragment: string, files: File[]) {
   const chain = restore(known);
@@ -137,9 +149,8 @@ export async function followDraw(url: string, known: Known, id: string, fragment
     each(documentsIn(given.pieces), ({ standing }) =>
       check(standing.plan === answer.plan, "its plan has other entrants than the one that was registered for this ID"),
     );
-    takeLists(report, given.pieces);
-    const file = ofKind(given.pieces, report.hidden ? "proofs" : "list").at(-1);
-    report.link!.file = file && new Blob([file.bytes as BlobPart]);
+    await takeLists(report, given.pieces);
+    verified.file = ofKind(given.pieces, report.hidden ? "proofs" : "list").at(-1)?.bytes;
 
     step = "result";
     // The round is asked for at once, since this computer's clock may be slow.
@@ -153,5 +164,11 @@ export async function followDraw(url: string, known: Known, id: string, fragment
   return report;
 }
 
-/** For an organiser who has the list, and has lost its file of proofs. */
-export const proofsAgain = (plan: draw.Plan) => new Blob([json(draw.hideList(plan, verified.list!)) as BlobPart]);
+export const listToSave = () => new Blob([asText(verified.file!, verified.list!.layout) as BlobPart]);
+
+/** An organiser who has the list may have lost its file of proofs. */
+export const proofsToSave = (plan: draw.Plan) =>
+  new Blob([(verified.list ? json(draw.hideList(plan, verified.list)) : verified.file) as BlobPart]);
+
+export const proofOfEntry = (plan: draw.Plan, name: string) =>
+  new Blob([json(draw.proveEntry(plan, verified.list!, name)) as BlobPart]);

@@ -1,8 +1,9 @@
 // All verification happens here, off the page's thread. A worker does one job, and is ended to cancel it.
 import { provenNow } from "./clock.js";
-import { followDraw, proofsAgain } from "./linked.js";
+import { readList } from "./importing.js";
+import { followDraw, listToSave, proofOfEntry, proofsToSave } from "./linked.js";
 import { examine } from "./offline.js";
-import { planDraw, readKey, readList, register } from "./organise.js";
+import { planDraw, readKey, register } from "./organise.js";
 import { wholeResult } from "./report.js";
 import { follow, lookUp, page } from "./rounds.js";
 import { search } from "./search.js";
@@ -14,7 +15,9 @@ const jobs = {
   search,
   wholeResult,
   followDraw,
-  proofsAgain,
+  listToSave,
+  proofOfEntry,
+  proofsToSave,
   readKey,
   readList,
   planDraw,

@@ -52,7 +52,7 @@ export async function examine(files: File[], trusted: Known | string, { newest, 
     Object.assign(report, { rules: plan, hash: draw.planHash(plan), id: plan.registration && draw.drawId(plan) });
 
     step = "list";
-    takeLists(report, pieces);
+    await takeLists(report, pieces);
     if (!report.listMatches && !drawsNumbers(plan)) return report;
     step = "result";
     repeat(report, pieces, chain);

@@ -1,75 +1,19 @@
 // The organiser's side. The one thing of theirs that is sent from here is a claim, which holds no name and no title.
-import { fromHex, utf8 } from "../../../js/src/bytes.js";
+import { fromHex } from "../../../js/src/bytes.js";
 import * as draw from "../../../js/src/draw/index.js";
-import { columnTitle } from "../../../js/src/draw/text.js";
 import { check, hasCode } from "../../../js/src/errors.js";
 import { type Chain, Client, type Waiting } from "../../../js/src/index.js";
 import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
 import { earliestAfter } from "../../../js/src/registry/id.js";
 import { registeredAfter } from "./clock.js";
-import { type Doubt, doubtsAbout } from "./doubts.js";
+import { plain } from "./importing.js";
 import { json, writeLink, writeShortLink } from "./link.js";
-import { type Failure, failureOf, type Known, mirrorsFailure, restore, tell } from "./rounds.js";
+import { type Failure, type Known, mirrorsFailure, restore, tell } from "./rounds.js";
 
 /** Checks a key file, or makes one. */
 export function readKey(file?: string): { key: string; file: string } {
   const organiser = file === undefined ? draw.Organiser.generate() : draw.Organiser.load(file);
   return { key: organiser.key, file: organiser.keyFile() };
-}
-
-/** How a file was read. The layout and the titles are there even after an error, so that others can be chosen. */
-export interface Reading {
-  layout: draw.Layout;
-  titles: string[];
-  list?: Pick<draw.List, "description" | "count" | "weight" | "root" | "otherColumns"> & {
-    /** The two ends, which is where a misreading shows. No entrant is in both. */
-    first: draw.Entrant[];
-    last: draw.Entrant[];
-    doubts: Doubt[];
-  };
-  error?: string;
-}
-
-const [FIRST_SHOWN, LAST_SHOWN] = [5, 2];
-
-// What the last reading gave.
-let bytes: Uint8Array;
-let list: draw.List;
-
-/** Reads a list just as "tallyglass draw commit" does. `chosen` stands for its flags. */
-export async function readList(file: File, chosen: Partial<draw.Layout>): Promise<Reading> {
-  bytes = new Uint8Array(await file.arrayBuffer());
-  const format = (chosen.format as draw.Format) ?? (/\.[ct]sv$/i.test(file.name) ? "csv" : "text");
-  const reading: Reading = { layout: { ...draw.guessLayout(bytes, format), ...chosen }, titles: [] };
-  try {
-    const isWorkbook = /\.(xlsx?|ods|numbers)$/i.test(file.name);
-    check(!isWorkbook, "this is a workbook; in your spreadsheet program, choose Save As, and then “CSV UTF-8”");
-    if (format === "csv") reading.titles = draw.readTitles(bytes, reading.layout);
-    check(
-      !reading.titles.length || chosen.name_columns?.length || reading.titles.some((t) => columnTitle(t) === "name"),
-      "if the first row holds titles, tick the columns that make up a name. If it is an entrant, add titles above it",
-    );
-    list = new draw.List(bytes, reading.layout);
-    const { description, count, weight, root, otherColumns } = list;
-    const entrants = (from: number, to: number) =>
-      Array.from({ length: to - from }, (_, i) => ({ name: list.nameAt(from + i), weight: list.weightAt(from + i) }));
-    const first = entrants(0, Math.min(count, FIRST_SHOWN));
-    const last = entrants(Math.max(first.length, count - LAST_SHOWN), count);
-    const doubts = doubtsAbout(list, bytes, chosen);
-    reading.list = { description, count, weight, root, otherColumns, first, last, doubts };
-  } catch (error) {
-    reading.error = failureOf(error).message;
-  }
-  return reading;
-}
-
-/** A plan binds every column, so checkers need them all. A public list therefore loses those that may be secret. */
-function publicList(): [Uint8Array, draw.List] {
-  if (list.otherColumns.length === 0) return [bytes, list];
-  const weighted = list.weight > list.count;
-  const rows = Array.from(list, ({ name, weight }) => `"${name.replaceAll('"', '""')}"${weighted ? `,${weight}` : ""}`);
-  const file = utf8(`\ufeff${weighted ? "name,weight" : "name"}\n${rows.join("\n")}\n`); // the mark is for Excel
-  return [file, new draw.List(file, "csv")];
 }
 
 export interface Order {
@@ -92,10 +36,11 @@ export interface Planned {
   signed: string;
   fragment: string;
   private: boolean;
-  /** What visitors need: the list, or its proofs. It may be in the link, and a list may have lost some columns. */
+  /** What visitors need: the plain list, or its proofs. It may be in the link. */
   file: Blob;
   inLink: boolean;
-  rewritten: boolean;
+  /** The plain list of a private draw, without which its winners cannot be named. Older pages kept none. */
+  list?: Blob;
 }
 
 function scheduleOf(chain: Chain, order: Order): draw.Schedule {
@@ -112,7 +57,7 @@ function scheduleOf(chain: Chain, order: Order): draw.Schedule {
 /** Makes a plan of the list that was read last. It sends nothing. */
 export async function planDraw(known: Known, order: Order): Promise<Planned> {
   const [chain, organiser] = [restore(known), draw.Organiser.load(order.keyFile)];
-  const [listFile, entrants] = order.private ? [bytes, list] : publicList();
+  const [listFile, entrants] = [plain.file!, plain.list!];
   const plan = organiser.plan(chain, { ...order.choices, entrants, ...scheduleOf(chain, order) } as draw.Draw);
   const signed = organiser.sign(plan);
   const file = order.private ? json(draw.hideList(plan, entrants)) : listFile;
@@ -127,7 +72,7 @@ export async function planDraw(known: Known, order: Order): Promise<Planned> {
     private: order.private,
     file: new Blob([file as BlobPart]),
     inLink: !!whole,
-    rewritten: entrants !== list,
+    ...(order.private && { list: new Blob([listFile as BlobPart]) }),
   };
 }
 

@@ -1,5 +1,6 @@
 // What an examination tells the page, and what the worker keeps of it.
 import type * as draw from "../../../js/src/draw/index.js";
+import type { Imported } from "../../../js/src/importer/index.js";
 import type { Standing } from "./given.js";
 import type { Failure } from "./rounds.js";
 import type { Hit } from "./search.js";
@@ -30,6 +31,8 @@ export interface Report {
   hidden?: true;
   /** The result has entry numbers in place of names. */
   unnamed?: true;
+  /** A file was not the list itself, but one that gives the list when it is imported so. */
+  imported?: Pick<Imported, "description" | "leftOut">[];
   format?: string;
   readAs?: string;
   otherColumns?: readonly string[];
@@ -38,15 +41,21 @@ export interface Report {
   result?: draw.Result;
   /** Those whose proofs of entry were given. */
   entrants?: (Hit & { position: number })[];
-  /** For an ID: the file that was checked, the receipt that it gave, and a link that also names those drawn. */
-  link?: { private: boolean; prompt?: boolean; hasFile: boolean; file?: Blob; receipt?: Blob; named?: string };
+  /** For an ID: what its link has, the receipt that it gave, and a link that also names those drawn. */
+  link?: { private: boolean; prompt?: boolean; hasFile: boolean; receipt?: Blob; named?: string };
   failed?: Failure & { step: Step };
 }
 
 const MOST_SHOWN = 1000;
 
 /** What this worker's examination has verified. `partial` means that the result is only the start of the draw. */
-export const verified: { list?: draw.List; proofs?: draw.HiddenList; result?: draw.Result; partial?: boolean } = {};
+export const verified: {
+  list?: draw.List;
+  proofs?: draw.HiddenList;
+  file?: Uint8Array;
+  result?: draw.Result;
+  partial?: boolean;
+} = {};
 
 export const entryAt = (position: number) => `Entry ${(position + 1).toLocaleString("en")}`;
 

@@ -1,0 +1,59 @@
+# Files, lists and the time on the page
+
+A trial of the page as an organiser and as an entrant found eleven wrong answers and leaks. Most had one of three roots.
+
+## 1. A verdict and its files
+
+**Problem.** The page had two boxes with one file each. At a draw's address only one was shown, so a list took a forged receipt's place, and the page turned green.
+Three earlier mends ([UB2](bugs/UB2-second-box-ignored.md), [RD2](bugs/RD2-green-beside-an-unchecked-file.md), [AW2](bugs/AW2-leftover-list-makes-red.md)) had each added a case to the boxes.
+
+| option | why not |
+| --- | --- |
+| One box for each kind, chosen by content | A second receipt still replaces the first. |
+| Refuse a second file of a kind | A receipt with the list and its file of proofs is a fair thing to check. |
+| A verdict for each draw among the files | A forged plan is "another draw", and would stand beside a green one. |
+| **One set of files, all held to one plan** | Chosen. |
+
+Every file is listed with its kind, its state and a Remove button. The worker treats a link's parts as files too, so both ways of checking share one reader (`worker/given.ts`).
+Green needs every file to have passed, which is tested where the colour is chosen, and so holds for cases that nobody has thought of.
+Files leave by themselves in one case: a document of another plan comes after a verdict in which nothing was false. The page then names what it put away.
+The cost is that a wrong file must be removed by hand, where choosing another used to replace it.
+
+## 2. The closing time
+
+**Problem.** The page accepted a closing time up to four hours old, since the chain does. With a slow clock and a mirror that hid the latest round, it also chose one by itself ([UF3](bugs/UF3-page-forgets-a-shown-round.md)).
+All earlier mends took the latest of several times. But a round proves only that it is *at least* so late, and a closing time needs the opposite bound.
+
+Only something new can give that bound. A block that holds a new claim was made after the claim, and is begun one lookahead before its rounds.
+
+| option | cost | what it leaves |
+| --- | --- | --- |
+| Search the mirror for its newest round | a few requests | any mirror that hides rounds, beside any slow clock |
+| Refuse if the clock and the beacon disagree | no draw on a computer with a wrong clock | a mirror that matches the clock's error |
+| Always register a throw-away claim first | two blocks (2 minutes, calculated) before every ID, and half of the registry's room | a halt |
+| **Do so only if the two disagree by over 30 s** | the same, for wrong clocks and in halts alone | a mirror that matches the clock's error |
+
+**What cannot be known at once.** If the clock is slow, and the mirror replays the chain with that same delay, every byte that the page gets is one that it would have got at the earlier time.
+We do not make every organiser wait for that case, since a mirror that serves the page could as well change its code. It is caught afterwards:
+
+- The plan's own stamp proves when it was registered, and even a slow clock measures the time since it was made. The organiser's card then turns red.
+- A link says whether its plan could be registered at once. If such a plan reached the chain over a minute after closing, the link is amber for every visitor.
+- With the ID alone, or for a closing time that was chosen far ahead, the stamp is just like that of a lotto, whose bets are registered after closing by design. No rule can tell them apart.
+  The page says when the plan reached the chain, and its green stays conditional on the reader's having had the ID in time.
+
+The command asks every mirror that it is given, and has the same limit if all are as far behind as the clock. It and the libraries take a past closing time on purpose, for an ID that was announced earlier.
+
+**Wrong guess.** We took a block's scheduled time for an upper bound. On crowded cores the members were some seconds behind, and one draw closed in the second of the click. The bound now has 30 s of slack.
+After a halt, members make blocks later than that, and the bound is too early by their backlog.
+
+## 3. Lists
+
+The page had its own copy of the command's guesses, and one tick box answered them all. It now shows what the shared importer asks, with a button for each answer, and plans only with the plain list.
+So no title or other cell can reach a private draw's link. An answer for many rows names those rows, and so cannot settle one that was never shown.
+The importer's libraries made the page 120 kB larger (measured). A checker who adds the organiser's spreadsheet gets green only if importing it gives the plan's list, and sees each row that this left out.
+
+## Smaller decisions
+
+- **Only a well-formed answer can be a lie.** Any proxy can put a maintenance page in an answer's place, so that counts as no answer.
+- **The record takes as many pages as it needs.** One page cut 63 of 100 winners. The verdict and the facts come first, so they are still on one.
+- **The tests take turns.** A draw can no longer close in the past, so a test waits for a whole minute to begin. Tests give up the browser meanwhile, and so wait together.
