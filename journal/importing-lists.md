@@ -79,3 +79,23 @@ Whole commands on three cores of a busy machine, with the worse of two runs. Two
 
 **`commit` of a million plain rows rose from 0.8 s to 3.4 s,** since it now looks at every row, where it looked at 1,000. Nearly half of the first version's import went on
 comparing names without case. One key in place of two for Latin names, with the standard library's lower case, took the import from 3.8 s to 2.8 s. TypeScript's profile is flat, and led by its collector.
+
+## An independent trial
+
+A tester who wrote none of this tried 90 text files, nine workbooks saved by LibreOffice, and seven damaged or oversized files, the first 90 before reading the code.
+Totals in a column of tickets were found in every language and place, and bombs were refused at once. These went wrong:
+
+| what was drawn or lost unseen | the rule now |
+| --- | --- |
+| `--yes` kept "Total raised", hidden rows and `#N/A`, and ignored a column of tickets, with a warning. | It answers nothing. |
+| **A workbook with a fault in its sheet lost every row after it,** and a changed letter passed. excelize stops in silence, and neither library reads checksums. | Parts are held to their checksums, and sheets must be whole. |
+| Two ditto marks made one cell of the rows between them. | A record is in doubt if each of its lines has a whole row's separators. |
+| Totals of `$25.00` or `25 kr`, of amounts with refunds, and under `Ann: 5`. | Sums are also sought past a currency, a unit and a sign, and in the last word of a short list's lines. |
+| Headings of sections, and page numbers. One odd row in the middle also hid the odd rows at the ends. | The first row's shape is a heading's if it comes again, never twice in a row. A few marks count at any place. |
+| Two or three lines that an empty row sets apart. A count, or a stale total, with a name of two words. | These are asked about. |
+| `WEISS` beside `Weiß`, and a Japanese name with and without its space. | They are repeats. |
+| `verify` was green for a file with one more entrant, if that row raised any doubt, since the search dropped it. | Status 3, unless the checker gives the answer too. Sums, errors and headers still pass. |
+
+Asking about a last row of three quarters of the sum raised the false alarms in lists of ten from 4.8% to 6.0% for bundles, and from 7.2% to 10.5% for invoices (0.9% at 30 rows).
+The table's other cells are as they were. Asking about each row after an empty one would find plain headings too, but would refuse every list with a stray empty row.
+What is left is in [LM1](bugs/LM1-row-like-an-entrant.md) and [LM2](bugs/LM2-entrant-like-a-sum.md). Go and TypeScript agreed on all 390 readings of 130 files.

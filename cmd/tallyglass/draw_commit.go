@@ -72,10 +72,10 @@ registers it. With none, it refuses a list in doubt, and names the flags that an
 	flags := cmd.Flags()
 	flags.StringVar(&f.announced, "draw", "", "refuse to go on unless the plan has this `ID`, as \"draw id\" printed it")
 	flags.BoolVar(&f.dryRun, "dry-run", false, "show the plan and how the list was read, and register nothing")
-	// Taking the list as it was read lets a script use one that only looks misread, a gain that has no figure. It is off
-	// because a misreading is final once the plan is registered. Turn it on after --dry-run has shown the reading. See
+	// Asking nothing lets a script run from a terminal, a gain that has no figure. It is off because a misreading is
+	// final once the plan is registered. Turn it on after --dry-run has shown the reading. See
 	// journal/bugs/W3-list-sent-unseen.md.
-	flags.BoolVar(&f.yes, "yes", false, "ask nothing, and keep even the rows that look like sums or titles")
+	flags.BoolVar(&f.yes, "yes", false, "ask nothing, and refuse a list in doubt unless other flags answer")
 	// An unregistered draw takes seconds, where a registered one takes about two minutes and then ten. It is off because
 	// nothing then proves that the plan came before its round. Turn it on if every checker gets the plan's hash
 	// beforehand. See journal/registering-in-blocks.md.

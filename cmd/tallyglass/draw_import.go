@@ -9,7 +9,6 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"slices"
 	"strconv"
 	"strings"
 
@@ -86,11 +85,11 @@ func (f *importFlags) run(ctx context.Context, stdout, stderr io.Writer) error {
 	if err != nil {
 		return err
 	}
-	settle := func(*importer.Result) ([]importer.Answers, error) { return nil, nil }
-	if terminal := newTerminal(ctx, stderr); terminal != nil && !f.asJSON {
-		settle = terminal.answer
+	terminal := newTerminal(ctx, stderr)
+	if f.asJSON {
+		terminal = nil
 	}
-	r, err := f.list.imported(source, f.game, settle)
+	r, err := f.list.imported(source, f.game, terminal)
 	if err != nil {
 		return err
 	}
@@ -110,21 +109,19 @@ func (f *importFlags) run(ctx context.Context, stdout, stderr io.Writer) error {
 	return err
 }
 
-// imported imports a file again and again, for as long as it has doubts and settle has answers.
-func (f *listFlags) imported(
-	source importer.Source, game draw.Rules, settle func(*importer.Result) ([]importer.Answers, error),
-) (*importer.Result, error) {
+// imported imports a file again and again, for as long as it has doubts and there is a terminal to answer them.
+func (f *listFlags) imported(source importer.Source, game draw.Rules, asked *terminal) (*importer.Result, error) {
 	answers, err := f.answered()
 	for err == nil {
 		var r *importer.Result
 		r, err = importer.Import(source, answers, game)
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", f.path, err)
-		} else if len(r.Doubts) == 0 {
+		} else if len(r.Doubts) == 0 || asked == nil {
 			return r, nil
 		}
 		var more []importer.Answers
-		more, err = settle(r)
+		more, err = asked.answer(r)
 		if err == nil && len(more) == 0 {
 			return r, nil
 		}
@@ -226,29 +223,6 @@ func refuseDoubts(w io.Writer, path string, doubts []importer.Doubt) error {
 	return fmt.Errorf("%s: %.300s (mend the file, or give %s%s)", path, doubts[0].Text, strings.Join(flags, " or "), more)
 }
 
-// asItStands returns the answers that take a file word for word: its rows count, and its other columns do not.
-func asItStands(r *importer.Result) (answers []importer.Answers) {
-	var rows importer.Answers
-	isName := func(title string) bool { return strings.EqualFold(title, "name") }
-	name := strconv.Itoa(1 + slices.IndexFunc(r.Columns, isName))
-	for _, d := range r.Doubts {
-		for _, option := range d.Options {
-			a := option.Answer
-			if d.Kind != "bet" && d.Kind != "header" && d.Kind != "weight" && d.Kind != "cells" {
-				rows.Keep = append(rows.Keep, a.Keep...)
-			}
-			isNone := slices.Contains([]string{a.Tickets, a.Seed, a.Separator}, importer.None)
-			if isNone || a.Repeats == "apart" || slices.Equal(a.Names, []string{name}) {
-				answers = append(answers, a)
-			}
-		}
-	}
-	if rows.Keep != nil {
-		answers = append(answers, rows)
-	}
-	return answers
-}
-
 // acceptList imports the list, and returns it once the organiser has had the chance to see a misreading. With nobody
 // to ask, it refuses a list that is in doubt. It comes before the plan, whose times would pass during the questions.
 func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *draw.List, err error) {
@@ -268,19 +242,8 @@ func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *d
 	if f.yes || f.dryRun {
 		terminal = nil
 	}
-	r, err := f.list.imported(source, f.rules, func(r *importer.Result) ([]importer.Answers, error) {
-		if terminal != nil {
-			return terminal.answer(r)
-		} else if !f.yes && !f.dryRun {
-			return nil, nil
-		}
-		answers := asItStands(r)
-		if answers != nil {
-			fmt.Fprintln(stderr, "Warning: the file is taken as it stands, though this is in doubt:")
-			describeDoubts(stderr, r.Doubts)
-		}
-		return answers, nil
-	})
+	read := readAhead(source)
+	r, err := f.list.imported(source, f.rules, terminal)
 	if errors.Is(err, importer.ErrTooLarge) && f.given("format") {
 		answers, _ := f.list.answered() // the import has checked them
 		return readList(io.MultiReader(bytes.NewReader(source.Data), file), f.list.path, asItIs(answers))
@@ -293,7 +256,7 @@ func (f *commitFlags) acceptList(ctx context.Context, stderr io.Writer) (list *d
 	if len(r.Doubts) > 0 {
 		return nil, refuseDoubts(stderr, f.list.path, r.Doubts)
 	}
-	list, f.plain, err = listOf(source, r)
+	list, f.plain, err = listOf(source, read, r)
 	if err == nil && terminal != nil && !f.unregistered { // for that, nothing is final until the hash is published
 		err = terminal.confirm()
 	}

@@ -6,10 +6,13 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
+	"reflect"
 	"runtime/debug"
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 
 	"github.com/spf13/cobra"
 
@@ -191,10 +194,34 @@ func asItIs(a importer.Answers) draw.Layout {
 	return layout
 }
 
+// A strictReader reads a file as a plain list.
+type strictReader func(draw.Layout) (*draw.List, error)
+
+// readAhead begins to read a file in the layout that its name suggests, on the cores that an import leaves idle.
+func readAhead(source importer.Source) strictReader {
+	read := func(layout draw.Layout) (*draw.List, error) {
+		return draw.ReadList(bytes.NewReader(source.Data), layout)
+	}
+	likely := draw.Layout{Format: draw.Text}
+	if strings.EqualFold(filepath.Ext(source.Name), ".csv") {
+		likely.Format = draw.CSV
+	}
+	ahead := sync.OnceValues(func() (*draw.List, error) { return read(likely) })
+	if len(source.Data) <= importer.MaxBytes {
+		go ahead()
+	}
+	return func(layout draw.Layout) (*draw.List, error) {
+		if reflect.DeepEqual(layout, likely) {
+			return ahead()
+		}
+		return read(layout)
+	}
+}
+
 // listOf returns what a plan is to bind. That is the file itself if it is a plain list already, and else
 // the plain list, whose bytes are returned too.
-func listOf(source importer.Source, r *importer.Result) (list *draw.List, plain []byte, err error) {
-	list, err = draw.ReadList(bytes.NewReader(source.Data), asItIs(r.Reading))
+func listOf(source importer.Source, read strictReader, r *importer.Result) (list *draw.List, plain []byte, err error) {
+	list, err = read(asItIs(r.Reading))
 	if errors.Is(err, draw.ErrHeader) && r.Layout.Format == draw.CSV && len(r.LeftOut) == 0 {
 		return nil, nil, fmt.Errorf("%w; give --format csv, or remove that line", inFile(source.Name, err))
 	}

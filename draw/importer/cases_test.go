@@ -99,7 +99,9 @@ const (
 func eachCase(add func(name, file, want string, choices ...any)) {
 	addForms(add)
 	addHeaders(add)
+	addSections(add)
 	addTickets(add)
+	addAmounts(add)
 	addSums(add)
 	addNames(add)
 	addGames(add)
@@ -176,6 +178,41 @@ func addHeaders(add adder) {
 	}
 	add("a footer under a table.csv", "name,town\nAnn,Oslo\nBo,Lima\nConfidential\n", "? odd 4")
 	add("a count under a table.csv", "name,town\nAnn,Oslo\nBo,Lima\nCy,Pune\nAnzahl,3\n", "? odd 5")
+}
+
+func addSections(add adder) {
+	const three, ten = "Hal Orr\nIda Ng\nJo Park\n", seven + "Hal Orr\nIda Ng\nJo Park\n"
+	for _, pair := range [][2]string{{"Class A:", "Class B:"}, {"Table 1", "Table 2"}, {"STAFF", "OUR GUESTS"}} {
+		add("the heading "+pair[0]+".txt", pair[0]+"\n"+seven+pair[1]+"\n"+three, "? odd 1, odd 9")
+	}
+	for _, line := range []string{"## Late Comers", "Page 1 of 2", "Seite 1/2", "0", "Late Comers:"} {
+		add("in the middle, "+line+".txt", seven+line+"\n"+three, "? odd 8")
+	}
+	add("headings in a table.csv", "name,town\nYear One\nAnn,Oslo\nBo,Lima\nYear Two\nCy,Pune\nDi,Kobe\n", "? odd 2, odd 5")
+	add("towns that are missing.csv", "name,town\nAnn,Oslo\nBo\nCy,Pune\nDi\nEd,Kobe\nFay,Lima\n",
+		"Ann 1, Bo 1, Cy 1, Di 1, Ed 1, Fay 1 | header 1")
+	add("two lines set apart.txt", "Oak School\nSpring Fair\n\n"+ten, "? odd 1, odd 2")
+	add("a price set apart.csv", weights(2, 1, 2, 1, 2, 1, 2, 1, 0, 2), "? odd 11")
+	add("an empty row between names.txt", strings.Replace(seven, "Dee", "\nDee", 1), allSeven)
+	add("a title in Japanese.txt", "抽選会参加者一覧\n山田太郎\n佐藤花子\n鈴木一郎\n高橋健\n", "? odd 1")
+	add("ditto marks.csv", "name,town\nAnn,Oslo\nBo,\"\nCy,\"\nDi,Lima\n", "? cells 3")
+	add("stray quotes in one column.csv", "name\n\"Ann\nBo\nCy\"\nDi\n", "? cells 2")
+	add("a comma and a line break in a cell.csv", "name,address\nAnn,\"1 Road,\nTown\"\n", "Ann 1 | header 1")
+	add("capitals that change letters.txt", "Jörg Weiß\nİpek Işık\nJÖRG WEISS\nipek ışık\n", "? repeats 3 4")
+	add("a Japanese name with no space.txt", "山田\u3000太郎\n佐藤 花子\n山田太郎\n", "? repeats 3")
+}
+
+func addAmounts(add adder) {
+	for _, form := range []string{"$%d.00", "%d,50 €", "%d kr", "CHF %d", "%d tickets"} {
+		sum := map[bool]int{true: 181, false: 180}[strings.Contains(form, ",50")] // three halves more
+		add("amounts as "+form+".csv", fmt.Sprintf("Name;Paid\nAnn;"+form+"\nBo;"+form+"\nCy;"+form+"\nAll;"+form, 50, 20, 110, sum),
+			"? sum 5")
+	}
+	add("a balance.csv", "Name,Paid\nAnn,50\nBo,(20)\nCy,-5\nDi,40\nSaldo,65\n", "? sum 6", Answers{Tickets: None})
+	add("tickets in the lines.txt", "Ann: 5\nBo: 2\nCy: 10\nAlle: 17\n", "? sum 4")
+	add("numbered names.txt", "No 1\nNo 2\nNo 3\nNo 4\n", "No 1 1, No 2 1, No 3 1, No 4 1")
+	add("a stale total.csv", weights(5, 2, 10, 1, 4, 20, 3, 1, 40), "? sum 10")
+	add("a count at the top.csv", weights(10, 2, 2, 1, 20, 5, 2, 1, 1, 5, 2), "? sum 2")
 }
 
 func addTickets(add adder) {
@@ -291,6 +328,9 @@ func addWorkbooks(add adder) {
 	add("a hidden row, left out.xlsx", hidden, "Ann 1, Cy 1 | header 1, hidden 3", Answers{Rest: "drop"})
 	add("a cell far away.xlsx", workbook("A", `<row r="999999"><c r="XFD999999"><v>1</v></c></row>`), "! 10,000,000 cells")
 	add("half a workbook.xlsx", two[:len(two)/2], "! no sound .xlsx")
+	add("a damaged letter.xlsx", strings.Replace(hidden, "Ann", "Amy", 1), "! no sound .xlsx")
+	add("a fault in a sheet.xlsx", workbook("A", sheet("Name", "Ann")+"<<row/>"), "! no sound .xlsx")
+	add("a row that is not closed.xlsx", workbook("A", sheet("Name", "Ann")+`<row r="3"><c r="A3">`), "! no sound .xlsx")
 	var bomb bytes.Buffer
 	archive := zip.NewWriter(&bomb)
 	must(archive.CreateRaw(&zip.FileHeader{Name: "xl/a.xml", UncompressedSize64: maxUnpacked + 1}))

@@ -48,7 +48,8 @@ func isASCII(text string) bool {
 }
 
 func lower(text string) string {
-	if !strings.ContainsAny(text, "Σİ") { // only these two depend on their neighbours, or become two
+	if !strings.Contains(text, "Σ") && !strings.Contains(text, "İ") {
+		// Only those two depend on their neighbours, or become two
 		return strings.ToLower(text)
 	}
 	return cases.Lower(language.Und).String(text)
@@ -59,6 +60,9 @@ var titleMarks = strings.NewReplacer(" ", "", "_", "", ":", "", ".", "", "-", ""
 // titleOf returns the form in which titles are compared.
 func titleOf(cell string) string { return titleMarks.Replace(lower(norm.NFC.String(cell))) }
 
+// unevenCases has the letters that come back as others from a trip through capitals.
+var unevenCases = strings.NewReplacer("ß", "ss", "ı", "i", "i\u0307", "i")
+
 // keysOf returns two keys, and names that share one are taken for one name.
 // Each order of the two steps finds pairs that the other misses.
 func keysOf(name string, ignoreCase bool) (keys [2]string) {
@@ -68,9 +72,12 @@ func keysOf(name string, ignoreCase bool) (keys [2]string) {
 	case isPlain:
 		keys[0] = name
 	case ignoreCase && !strings.ContainsFunc(name, func(r rune) bool { return r >= 0x250 }): // Latin needs only one
-		keys[0] = lower(draw.Skeleton(name))
+		keys[0] = unevenCases.Replace(lower(draw.Skeleton(name)))
 	case ignoreCase:
-		keys = [2]string{lower(draw.Skeleton(name)), draw.Skeleton(lower(name))}
+		if strings.ContainsFunc(name, func(r rune) bool { return 0x3040 <= r && r <= 0xD7A3 }) {
+			name = strings.Join(strings.Fields(name), "") // East Asian names need no spaces
+		}
+		keys = [2]string{unevenCases.Replace(lower(draw.Skeleton(name))), draw.Skeleton(lower(name))}
 	default:
 		keys[0] = draw.Skeleton(name)
 	}
@@ -87,6 +94,8 @@ var (
 	thousandsMarks = strings.NewReplacer(",", "", ".", "", " ", "", "'", "", "’", "")
 	// With more digits than these, a spreadsheet may have rounded the number to show it.
 	exponent = regexp.MustCompile(`^\d(\.\d{1,3})?E\+\d\d?$`)
+	amount   = regexp.MustCompile(`^([-−(])?(?:[A-Z]{0,2}\p{Sc}|\p{L}{1,3}\.? )? ?(-)?` +
+		`(\d[\d.,'’ ]*?) ?(?:\p{Sc}|\p{L}{1,8}\.?)?\)?$`)
 	loneMark = regexp.MustCompile(`^[1-9]\d{0,2}[.,]\d{3}$`)
 )
 
@@ -94,8 +103,10 @@ func isError(cell string) bool {
 	return (len(cell) <= len("undefined") || cell[0] == '#') && errorText.MatchString(cell)
 }
 
+func isDigit(r rune) bool { return '0' <= r && r <= '9' }
+
 func isDigits(text string) bool {
-	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return r < '0' || r > '9' })
+	return text != "" && !strings.ContainsFunc(text, func(r rune) bool { return !isDigit(r) })
 }
 
 func asciiDigit(r rune) rune {
@@ -110,7 +121,9 @@ func asciiDigit(r rune) rune {
 // numberIn returns a cell's number, or NaN. Unless decimal says otherwise, three digits after a lone mark are
 // thousands.
 func numberIn(cell, decimal string) float64 {
-	if isDigits(cell) || (strings.Contains(cell, "E+") && exponent.MatchString(cell)) {
+	if len(cell) == 1 && isDigit(rune(cell[0])) { // as most tickets are
+		return float64(cell[0] - '0')
+	} else if isDigits(cell) || (strings.Contains(cell, "E+") && exponent.MatchString(cell)) {
 		number, _ := strconv.ParseFloat(cell, 64) // too many digits give infinity
 		return number
 	}
@@ -133,6 +146,19 @@ func numberIn(cell, decimal string) float64 {
 	return point
 }
 
+// amountIn is for finding sums, and also reads a number with a sign, a currency or a unit.
+func amountIn(cell, decimal string) float64 {
+	if !isDigits(cell) && cell != "" {
+		if parts := amount.FindStringSubmatch(cell); parts != nil && parts[1]+parts[2] != "" {
+			return -numberIn(parts[3], decimal)
+		} else if parts != nil {
+			cell = parts[3]
+		}
+	}
+	return numberIn(cell, decimal)
+}
+
+func isAmount(cell string) bool { return !math.IsNaN(amountIn(cell, "")) }
 func isNumber(cell string) bool { return !math.IsNaN(numberIn(cell, "")) }
 
 // isAmbiguous reports whether a number such as 2.000 may as well be 2, in a file with this separator.

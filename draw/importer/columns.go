@@ -231,10 +231,10 @@ func (r *reading) weighs() bool {
 }
 
 func (r *reading) chooseTickets(c *columns) {
-	c.amounts = c.where(func(i int) bool {
+	counts := c.where(func(i int) bool {
 		return c.isFree(i) && (ticketsTitle.MatchString(titleOf(c.titles[i])) || (c.isNumeric(i) && !c.isCode(i)))
 	})
-	open := filter(c.amounts, func(i int) bool {
+	open := filter(counts, func(i int) bool {
 		return slices.ContainsFunc(c.samples[i], func(cell string) bool { return cell != "1" })
 	})
 	switch known := filter(c.titled(justWeight), c.isFree); {
@@ -245,8 +245,12 @@ func (r *reading) chooseTickets(c *columns) {
 		r.askColumn(c, "tickets", "does a column hold each entrant's number of tickets?", open,
 			func(column string) Answers { return Answers{Tickets: column} })
 	}
-	if c.tickets >= 0 {
-		c.amounts = []int{c.tickets}
+	c.amounts = []int{c.tickets}
+	if c.tickets < 0 {
+		c.amounts = c.where(func(i int) bool {
+			isMoney := c.isFree(i) && !c.isNumeric(i) && 2*count(c.samples[i], isAmount) > len(c.samples[i])
+			return isMoney || slices.Contains(counts, i)
+		})
 	}
 }
 

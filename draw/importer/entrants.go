@@ -8,14 +8,14 @@ import (
 	"regexp"
 	"slices"
 	"strings"
-	"unicode"
 
 	"tallyglass.example/tallyglass/draw"
 )
 
 const (
-	maxTickets = 1<<53 - 1
-	anEntrant  = "it is an entrant"
+	maxTickets  = 1<<53 - 1
+	aboveHeader = "it stands above the header"
+	anEntrant   = "it is an entrant"
 )
 
 var (
@@ -26,7 +26,8 @@ var (
 
 // These two spare most names the patterns, which would take most of an import's time.
 func isBye(name string) bool {
-	return strings.ContainsAny(name[:min(4, len(name))], "yY") && byeText.MatchString(name)
+	return name != "" && strings.Contains("(-bB", name[:1]) && strings.ContainsAny(name[:min(4, len(name))], "yY") &&
+		byeText.MatchString(name)
 }
 
 func saysTotal(name string) bool {
@@ -67,17 +68,28 @@ func (r *reading) askDecimal(c *columns) {
 
 func (r *reading) sumRows(rows []row, c *columns) map[int]bool {
 	sums, apart := map[int]bool{}, func(i int) bool { return rows[i].number > rows[i-1].number+1 }
-	for _, column := range c.amounts {
-		amounts := each(rows, func(w row) float64 {
-			amount := numberIn(w.cell(column), r.Decimal)
-			if column == c.tickets && amount != math.Floor(amount) { // that row is in doubt anyway
-				return math.NaN()
-			}
-			return amount
-		})
-		for i := range findSums(amounts, apart) {
+	search := func(amountOf func(w row) float64) {
+		for i := range findSums(each(rows, amountOf), apart) {
 			sums[rows[i].number] = true
 		}
+	}
+	for _, column := range c.amounts {
+		search(func(w row) float64 {
+			if column != c.tickets {
+				return amountIn(w.cell(column), r.Decimal)
+			} else if tickets := numberIn(w.cell(column), r.Decimal); tickets == math.Floor(tickets) {
+				return tickets
+			}
+			return math.NaN() // that row is in doubt anyway
+		})
+	}
+	if len(c.titles) == 1 && len(rows) <= sampled { // as in "Ann: 5", which people type
+		search(func(w row) float64 {
+			if at := strings.LastIndex(w.cells[0], " "); at >= 0 {
+				return amountIn(w.cells[0][at+1:], r.Decimal)
+			}
+			return math.NaN()
+		})
 	}
 	return sums
 }
@@ -85,8 +97,12 @@ func (r *reading) sumRows(rows []row, c *columns) map[int]bool {
 // candidatesIn gives each row one verdict: it counts, it is left out, or it is asked about.
 func (r *reading) candidatesIn(c *columns) []candidate {
 	below := c.body[count(c.body, func(w row) bool { return w.number < c.header.number }):]
-	sums := r.sumRows(below, c)
-	odd := c.oddRows(slices.DeleteFunc(slices.Clone(below), func(w row) bool { return isBye(c.nameOf(w)) }))
+	searched := make(chan map[int]bool, 1)
+	go func(rows []row) { searched <- r.sumRows(rows, c) }(below)
+	if isFiller := func(w row) bool { return isBye(c.nameOf(w)) }; slices.ContainsFunc(below, isFiller) {
+		below = slices.DeleteFunc(slices.Clone(below), isFiller)
+	}
+	odd, sums := c.oddRows(below), <-searched
 	candidates := make([]candidate, 0, len(c.body))
 	for _, w := range c.body {
 		e := candidate{w, c.nameOf(w), 1}
@@ -135,7 +151,9 @@ func (r *reading) counts(c *columns, e candidate, isSum, isOdd bool) bool {
 	case e.weight != math.Floor(e.weight) || e.weight > maxTickets:
 		return r.admits(w, "weight", fmt.Sprintf("%.40q is no whole number of tickets", w.cell(c.tickets)), "")
 	case isAbove:
-		return r.admits(w, "title", "it stands above the header", anEntrant)
+		return r.admits(w, "title", aboveHeader, anEntrant)
+	case r.joined[w.number]:
+		return r.admits(w, "cells", "its lines look like rows that a stray quote has joined", "it is one entrant")
 	case slices.ContainsFunc(c.names, func(i int) bool { return isError(w.cell(i)) }):
 		return r.admits(w, "error", "a spreadsheet's error stands for the name", anEntrant)
 	case isSum || saysTotal(e.name):
@@ -146,80 +164,6 @@ func (r *reading) counts(c *columns, e candidate, isSum, isOdd bool) bool {
 		return r.admits(w, "odd", "it may only fill a place", anEntrant)
 	}
 	return !isOdd || r.admits(w, "odd", "it is unlike the other rows, and may be a title or a footer", anEntrant)
-}
-
-// A repeat is the place of a candidate whose name came before, and that of the first which had it.
-type repeat struct{ at, first int }
-
-func repeatsIn(candidates []candidate, ignoreCase bool) (repeats []repeat) {
-	firsts := make(map[string]int, len(candidates))
-	for at, e := range candidates {
-		keys := keysOf(e.name, ignoreCase)
-		earlier, found := firsts[keys[0]]
-		if !found && keys[1] != keys[0] {
-			earlier, found = firsts[keys[1]]
-		}
-		if found {
-			repeats = append(repeats, repeat{at, earlier})
-		} else {
-			firsts[keys[0]], firsts[keys[1]] = at, at
-		}
-	}
-	return repeats
-}
-
-func (r *reading) withoutRepeats(candidates []candidate) []candidate {
-	var rows []int
-	var texts []string
-	for _, p := range repeatsIn(candidates, r.Repeats != "apart") {
-		e, earlier := candidates[p.at], &candidates[p.first]
-		rows = append(rows, e.number)
-		switch r.Repeats {
-		case "add":
-			earlier.weight += e.weight
-			r.leave(e.row, "repeat", fmt.Sprint("its tickets are added to row ", earlier.number))
-		case "once":
-			r.leave(e.row, "repeat", fmt.Sprint("it repeats row ", earlier.number))
-		default:
-			texts = append(texts, fmt.Sprintf("row %d, %.80q, repeats row %d", e.number, e.name, earlier.number))
-		}
-	}
-	if texts != nil {
-		var options []Option
-		if r.weighs() {
-			options = append(options, Option{"the tickets of a name's rows add up", Answers{Repeats: "add"}})
-		}
-		options = append(options, Option{"only the first row of each name counts", Answers{Repeats: "once"}})
-		if repeatsIn(candidates, false) == nil {
-			options = append(options, Option{"they are different entrants", Answers{Repeats: "apart"}})
-		}
-		r.ask("repeats", strings.Join(texts, "; "), rows, options...)
-	}
-	isRepeat := setOf(rows)
-	return slices.DeleteFunc(candidates, func(e candidate) bool { return isRepeat[e.number] })
-}
-
-// withoutSecondAddresses takes one address in two cases for one person, whatever the names beside it.
-func (r *reading) withoutSecondAddresses(candidates []candidate, c *columns) []candidate {
-	if len(candidates) == 0 {
-		return candidates
-	}
-	column := slices.IndexFunc(upTo(len(candidates[0].cells)), func(i int) bool {
-		return isAddress(candidates[0].cells[i]) && !slices.Contains(c.names, i)
-	})
-	hasCapital := func(e candidate) bool { return strings.ContainsFunc(e.cell(column), unicode.IsUpper) }
-	if !slices.ContainsFunc(candidates, hasCapital) {
-		return candidates
-	}
-	firsts := map[string]row{}
-	return filter(candidates, func(e candidate) bool {
-		earlier, found := firsts[lower(e.cell(column))]
-		if !found {
-			firsts[lower(e.cell(column))] = e.row
-		}
-		return !found || earlier.cell(column) == e.cell(column) ||
-			r.admits(e.row, "address", fmt.Sprintf("it has the address of row %d, in another case", earlier.number), anEntrant)
-	})
 }
 
 // putSeedsFirst is needed since a bracket seeds the first on its list.

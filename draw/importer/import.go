@@ -76,7 +76,7 @@ func Import(source Source, answers Answers, game draw.Rules) (*Result, error) {
 		answers.Separator, result.Layout = None, draw.Layout{Format: draw.Text}
 	}
 	result.Reading = answers
-	r := &reading{answers, result, game, setOf(answers.Keep), setOf(answers.Drop), nil}
+	r := &reading{answers, result, game, setOf(answers.Keep), setOf(answers.Drop), nil, map[int]bool{}}
 	rows, isTable, err := r.rowsIn(source)
 	if err == nil && len(rows) > 0 {
 		err = r.read(rows, isTable)

@@ -197,7 +197,7 @@ func FuzzImport(f *testing.F) {
 				t.Errorf("%+v became %q", e, list.Name(i))
 			}
 		}
-		again := &reading{Answers: answers, Result: new(Result)}
+		again := &reading{Answers: answers, Result: new(Result), joined: map[int]bool{}}
 		if rows, _, _ := again.rowsIn(source); len(setOf(seen)) != len(seen) || len(seen) != len(rows)+len(again.LeftOut) {
 			t.Errorf("the rows %v are accounted for, of %v", seen, rows)
 		}

@@ -93,3 +93,19 @@ func waysOn(doubts []Doubt, answers Answers) []Answers {
 	}
 	return append([]Answers{{Rest: "drop"}, {Rest: "keep"}}, ways(doubts[0])...) // mostly, all share one fate
 }
+
+// Unagreed returns the rows that [Match] left out by a guess, though they may be entrants. Anybody could have added
+// them to the file, so it is not shown to be the plan's list until the checker's own answers leave them out.
+func (r *Result) Unagreed(given Answers) []LeftOut {
+	dropped := setOf(given.Drop)
+	return filter(r.LeftOut, func(l LeftOut) bool {
+		switch {
+		case slices.Contains([]string{"header", "zero", "bye", "sum", "error", "name"}, l.Kind),
+			l.Kind == "title" && l.Why != aboveHeader:
+			return false
+		case l.Kind == "repeat":
+			return r.Reading.Repeats == "once" && given.Repeats != "once"
+		}
+		return !dropped[l.Row] && given.Rest != "drop"
+	})
+}

@@ -111,6 +111,7 @@ type reading struct {
 	game       draw.Rules
 	keep, drop map[int]bool
 	hidden     map[int]bool // the rows that a workbook does not show
+	joined     map[int]bool // the rows whose every line could be a row
 }
 
 func (r *reading) ask(kind, text string, rows []int, options ...Option) {

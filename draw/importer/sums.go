@@ -116,18 +116,38 @@ func closingSums(values []float64, gaps map[int]bool) []int {
 	return filter(upTo(len(values)), func(at int) bool { return found[at] || (hasFooter && at > last) })
 }
 
-// closingMultiples returns last rows that are the sum of the others times a price, or that outweigh many others.
+// closingMultiples returns last rows that are the sum of the others times a price, or that come near
+// the sum of many others, as a total does that was not brought up to date.
 func closingMultiples(values []float64) []int {
 	for size := min(3, len(values)-2); size >= 1; size-- {
 		n := len(values) - size
 		sum, tail := total(values[:n]), values[n:]
 		multiples := sum >= leastSum && count(tail, func(value float64) bool { return math.Mod(2*value, sum) == 0 }) == size
 		isTelling := n >= 5 || (size > 1 && slices.Contains(tail, sum))
-		if atLeast(sum, tail) && (n >= 8 || (multiples && isTelling)) {
+		if (n >= 8 && atLeast(0.75*sum, tail)) || (atLeast(sum, tail) && multiples && isTelling) {
 			return upTo(len(values))[n:]
 		}
 	}
 	return nil
+}
+
+// summaries returns the places of a count of the rows at either end, and of a balance of amounts with either sign.
+func summaries(amounts []float64, scale float64) (places []int) {
+	n, balance, hasDebit := 0, 0.0, false
+	for _, amount := range amounts {
+		if !math.IsNaN(amount) {
+			n, balance, hasDebit = n+1, balance+math.Round(amount*scale), hasDebit || amount < 0
+		}
+	}
+	for _, at := range []int{0, len(amounts) - 1} {
+		isCount := n > 10 && amounts[at] == float64(n-1) && count(amounts, func(other float64) bool {
+			return math.Abs(other-amounts[at]) <= 1 // so it is not one of a run of numbers
+		}) == 1
+		if isCount || (n > 3 && hasDebit && 2*math.Round(amounts[at]*scale) == balance) {
+			places = append(places, at)
+		}
+	}
+	return places
 }
 
 // findSums returns the places of the amounts that may be sums of others. apart says which follow an empty row.
@@ -161,6 +181,9 @@ func findSums(amounts []float64, apart func(place int) bool) map[int]bool {
 		for _, at := range sums {
 			found[places[at]] = true
 		}
+	}
+	for _, place := range summaries(amounts, scale) {
+		found[place] = true
 	}
 	return found
 }

@@ -22,7 +22,6 @@ var (
 	encodings  = strings.Fields("windows-1252 windows-1250 windows-1251 macintosh shift_jis gb18030 big5 euc-kr")
 	separators = []string{"\t", ";", ",", "|"}
 
-	lineEnds  = strings.NewReplacer("\r\n", "\n", "\r", "\n")
 	markup    = regexp.MustCompile(`(?i)^(\{\\rtf|%PDF|<\?xml|<!doctype|<html)`)
 	quoted    = regexp.MustCompile(`"[^"]*"`)
 	declaring = regexp.MustCompile(`(?i)^"?sep=([\t;,|])"?[\t;,|]*\n`)
@@ -33,8 +32,13 @@ func decode(data []byte, label string) (string, error) {
 	if err != nil {
 		return "", fmt.Errorf("there is no encoding %.40q", label)
 	}
-	text, _, err := transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), data)
-	return lineEnds.Replace(strings.ToValidUTF8(string(text), "\ufffd")), err
+	if encoding != unicode.UTF8 || !utf8.Valid(data) {
+		data, _, err = transform.Bytes(unicode.BOMOverride(encoding.NewDecoder()), data)
+		data = bytes.ToValidUTF8(data, []byte("\ufffd"))
+	} else {
+		data = bytes.TrimPrefix(data, []byte("\ufeff"))
+	}
+	return strings.ReplaceAll(strings.ReplaceAll(string(data), "\r\n", "\n"), "\r", "\n"), err
 }
 
 // firstLines returns no more than so many.
@@ -73,7 +77,7 @@ func (r *reading) readText(data []byte, isTable bool) ([]row, error) {
 	case cells > maxCells, separator != None && cells+strings.Count(text, separator) > maxCells:
 		return nil, errTooManyCells
 	case separator != None:
-		return records(unpadded(text, separator), separator, cells+1)
+		return r.records(unpadded(text, separator), separator, cells+1)
 	}
 	lines, rows := strings.Split(text, "\n"), make([]row, 0, cells+1)
 	for i := range lines {
@@ -153,15 +157,26 @@ func unpadded(text, sign string) string {
 	return text
 }
 
-func records(text, separator string, most int) ([]row, error) {
+// isJoined finds the rows that two stray quotes, such as ditto marks, have made one.
+func isJoined(cells []string, separator string) bool {
+	if !slices.ContainsFunc(cells, func(cell string) bool { return strings.Contains(cell, "\n") }) {
+		return false
+	}
+	lines := strings.Split(strings.Join(cells, separator), "\n")
+	return len(lines)+len(cells) > 3 &&
+		!slices.ContainsFunc(lines, func(line string) bool { return strings.Count(line, separator) != len(cells)-1 })
+}
+
+func (r *reading) records(text, separator string, most int) ([]row, error) {
 	rows, in := make([]row, 0, most), bufio.NewReader(nil)
 	open := func(at int, isLazy bool) *csv.Reader {
 		in.Reset(strings.NewReader(text[at:]))
 		reader := csv.NewReader(in)
-		reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes = rune(separator[0]), -1, isLazy
+		reader.Comma, reader.FieldsPerRecord, reader.LazyQuotes, reader.ReuseRecord = rune(separator[0]), -1, isLazy, true
 		return reader
 	}
 	reader, base := open(0, false), 0
+	var spare []string // many rows' cells are allocated at once
 	for number, at := 1, 0; ; number++ {
 		for ; strings.HasPrefix(text[at:], "\n"); at++ { // the library skips empty lines
 			number++
@@ -185,6 +200,13 @@ func records(text, separator string, most int) ([]row, error) {
 		} else if err != nil {
 			return nil, fmt.Errorf("row %d: a quote is not closed, or text follows it", number)
 		}
-		rows, at = appendRow(rows, number, cells), end
+		if isJoined(cells, separator) {
+			r.joined[number] = true
+		}
+		if len(cells) > len(spare) {
+			spare = make([]string, len(cells)+1000)
+		}
+		kept := spare[:copy(spare, cells):len(cells)]
+		rows, spare, at = appendRow(rows, number, kept), spare[len(cells):], end
 	}
 }

@@ -3,8 +3,13 @@ package importer
 import (
 	"archive/zip"
 	"bytes"
+	"encoding/xml"
 	"errors"
 	"fmt"
+	"io"
+	"path"
+	"slices"
+	"strings"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -15,30 +20,58 @@ var errWorkbook = errors.New(`this is no sound .xlsx workbook; save it as one, o
 
 func isWorkbook(data []byte) bool { return bytes.HasPrefix(data, []byte("PK\x03\x04")) }
 
-// checkSize goes by the sizes that the archive states. Package zip reads no more than those.
-func checkSize(data []byte) error {
+// unzip goes by the sizes that the archive states. Package zip reads no more than those.
+func unzip(data []byte) (*zip.Reader, error) {
 	if len(data) > maxPacked {
-		return errors.New("the workbook is larger than 32 MiB; save the list as CSV")
+		return nil, errors.New("the workbook is larger than 32 MiB; save the list as CSV")
 	}
 	archive, err := zip.NewReader(bytes.NewReader(data), int64(len(data)))
 	if err != nil {
-		return errWorkbook
+		return nil, errWorkbook
 	}
 	left := uint64(maxUnpacked)
 	for _, part := range archive.File {
 		if part.UncompressedSize64 > left {
-			return errors.New("the workbook is larger than 256 MiB once it is unpacked; save the list as CSV")
+			return nil, errors.New("the workbook is larger than 256 MiB once it is unpacked; save the list as CSV")
 		}
 		left -= part.UncompressedSize64
 	}
-	return nil
+	return archive, nil
+}
+
+// isDamaged is needed since the library looks at no checksum, and takes a fault in a sheet for the sheet's end.
+func isDamaged(part *zip.File) bool {
+	if path.Ext(part.Name) != ".xml" {
+		return false
+	}
+	text, err := part.Open()
+	if err != nil {
+		return true
+	}
+	defer text.Close()
+	if !strings.Contains(part.Name, "worksheets/") {
+		_, err = io.Copy(io.Discard, text)
+		return err != nil
+	}
+	for tags := xml.NewDecoder(text); err == nil; {
+		_, err = tags.Token()
+	}
+	return err != io.EOF
 }
 
 // readWorkbook gives no rows if the organiser has yet to choose the sheet.
 func (r *reading) readWorkbook(data []byte) (chosen []row, err error) {
-	if err := checkSize(data); err != nil {
+	archive, err := unzip(data)
+	if err != nil {
 		return nil, err
 	}
+	damaged := make(chan bool, 1)
+	go func() { damaged <- slices.ContainsFunc(archive.File, isDamaged) }()
+	defer func() {
+		if err == nil && <-damaged {
+			chosen, err = nil, errWorkbook
+		}
+	}()
 	// With these limits, the library writes no part of a private list to a temporary file.
 	book, err := excelize.OpenReader(bytes.NewReader(data),
 		excelize.Options{UnzipSizeLimit: maxUnpacked, UnzipXMLSizeLimit: maxUnpacked})

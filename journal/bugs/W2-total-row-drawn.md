@@ -16,4 +16,4 @@ No program can know a heading that looks just like the names below it. For that,
 
 A second tester gave the command 24 lists: 11 honest ones of odd shapes needed `--yes` or another flag, and a last line "Total entries: 3" below only three names passed with no question.
 
-**Since then.** Other words and shapes still got through, so [importing became a step of its own](../importing-lists.md). `TestEachFileGivesItsRightResult` has the cases now.
+**Since then.** Other words and shapes still got through, so [importing became a step of its own](../importing-lists.md). `TestEachFileGivesItsRightResult` has the cases now, and `--yes` no longer keeps such a row.

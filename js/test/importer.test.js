@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import test from "node:test";
 import { List } from "../dist/draw/index.js";
-import { importList, matchImport, MAX_BYTES, withAnswer } from "../dist/importer/index.js";
+import { importList, matchImport, MAX_BYTES, unagreed, withAnswer } from "../dist/importer/index.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/imports.json", import.meta.url)));
 
@@ -33,6 +33,15 @@ test("pasted text is settled by its options, and matches only as long as it is u
   assert.equal(Buffer.from(imported.file).toString(), "\ufeffname,weight\nAnn,2\nBo,3\n");
   assert.ok(await matchImport(pasted, rulesOf(imported)));
   assert.equal(await matchImport(pasted.replace("Bo", "Cy"), rulesOf(imported)), undefined);
+});
+
+test("an entrant who was not drawn is one that the checker has not agreed to", async () => {
+  const drawn = "name,weight\nAmy Oka,2\nBen Silva,1\nCai Wei,2\nDee Levi,1\nEd Novak,2\n";
+  const rules = rulesOf(await importList(drawn));
+  const rows = async (file) => unagreed(await matchImport(file, rules)).map(({ row }) => row);
+  for (const added of ["Zoe,2", "Zoe Kim,", "amy oka,5"]) assert.deepEqual(await rows(drawn + added), [7]);
+  assert.deepEqual(await rows(`Zoe Kim,2\n${drawn}`), [1]);
+  assert.deepEqual(await rows(`Club draw\n${drawn}Yhteensä,8`), []);
 });
 
 test("a file past a limit is refused", async () => {

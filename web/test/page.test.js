@@ -48,8 +48,14 @@ describe("the page", { timeout: 600_000 }, () => {
     const draws = {
       raffle: ["--entrants=tickets.csv", "--winners=3", "--alternates=2", "--title=Spring raffle"],
       cup: ["--entrants=players.txt", "--bracket", "--seeds=2", "--title=Club cup"],
-      audit: ["--entrants=many.txt", "--yes", "--sample=1500", "--extensions=500,1500", `--title=${MARKUP}`],
-      seats: ["--entrants=seats.csv", "--winners=1", "--yes"],
+      audit: [
+        "--entrants=many.txt",
+        "--doubtful-rows=keep",
+        "--sample=1500",
+        "--extensions=500,1500",
+        `--title=${MARKUP}`,
+      ],
+      seats: ["--entrants=seats.csv", "--winners=1", "--weight-column=none"],
       flat: ["--entrants=flat.txt", "--format=text", "--winners=1"],
       lotto: ["--integers=6", "--max=49", "--distinct"],
       drums: ["--drum=5 of 69", "--drum=1 of 26"],

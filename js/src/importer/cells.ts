@@ -22,11 +22,20 @@ export const titleOf = (cell: string) =>
     .toLowerCase()
     .replace(/[ _:.-]/g, "");
 
+/** Some letters come back as others from a trip through capitals. */
+const folded = (name: string) =>
+  skeleton(name)
+    .toLowerCase()
+    .replaceAll("ß", "ss")
+    .replace(/ı|i\u0307/g, "i");
+
 /** Names that share a key are taken for one. Each order of the two steps finds pairs that the other misses. */
 export function keysOf(name: string, ignoreCase: boolean): string[] {
   if (isASCII(name)) return [ignoreCase ? name.toLowerCase() : name];
-  if (ignoreCase && /^[ -\u024f]*$/.test(name)) return [skeleton(name).toLowerCase()]; // Latin needs only one
-  return ignoreCase ? [skeleton(name).toLowerCase(), skeleton(name.toLowerCase())] : [skeleton(name)];
+  if (!ignoreCase) return [skeleton(name)];
+  if (/^[ -\u024f]*$/.test(name)) return [folded(name)]; // Latin needs only one
+  const close = /[\u3040-\ud7a3]/.test(name) ? name.replace(/[ \u3000]/g, "") : name; // East Asian names need no spaces
+  return [folded(close), skeleton(close.toLowerCase())];
 }
 
 /** Whether a spreadsheet wrote this in place of a value, in whatever language. */
@@ -55,6 +64,14 @@ export function numberIn(cell: string, decimal?: string): number {
   if (decimal) return read(ascii, decimal);
   const [point, comma] = [read(ascii, "."), read(ascii, ",")];
   return Number.isNaN(point) || comma > point ? comma : point;
+}
+
+const AMOUNT = /^([-−(])?(?:[A-Z]{0,2}\p{Sc}|\p{L}{1,3}\.? )? ?(-)?(\d[\d.,'’ ]*?) ?(?:\p{Sc}|\p{L}{1,8}\.?)?\)?$/u;
+
+/** For finding sums, this also reads a number with a sign, a currency or a unit. */
+export function amountIn(cell: string, decimal?: string): number {
+  const parts = AMOUNT.exec(cell);
+  return numberIn(parts?.[3] ?? cell, decimal) * (parts?.[1] || parts?.[2] ? -1 : 1);
 }
 
 /** Whether a number such as 2.000 may as well be 2, in a file with this separator. */

@@ -1,7 +1,7 @@
 // Which row holds the titles, and what each column is for. A known title settles a question, and any other leaves it open.
 import { check } from "../errors.js";
 import { quote } from "../json.js";
-import { numberIn, titleOf } from "./cells.js";
+import { amountIn, numberIn, titleOf } from "./cells.js";
 import { NONE, type Option, type Reading, type Row, textOf } from "./reading.js";
 
 const NAME =
@@ -14,7 +14,7 @@ const OTHER = /^(email(address)?|id|ticket)$/;
 export const isTitle = (cell: string) => [NAME, PART, TICKETS, SEED, OTHER].some((known) => known.test(titleOf(cell)));
 
 /** How far down the titles may be, and how many rows show what a column holds. */
-const [NEAR_TOP, SAMPLE] = [20, 1000];
+export const [NEAR_TOP, SAMPLE] = [20, 1000];
 const MAX_COLUMNS = 1000;
 
 export interface Columns {
@@ -158,5 +158,8 @@ export function columnsOf(rows: Row[], isTable: boolean, r: Reading): Columns {
     tickets: answer(tickets),
     seed: answer(seed),
   });
-  return { header, titles, body, names, tickets, seed, amounts: tickets >= 0 ? [tickets] : amounts.filter(isFree) };
+  const isMoney = (i: number) =>
+    !numeric.includes(i) && 2 * cells[i].filter((cell) => !Number.isNaN(amountIn(cell))).length > cells[i].length;
+  const summed = tickets >= 0 ? [tickets] : all.filter((i) => isFree(i) && (amounts.includes(i) || isMoney(i)));
+  return { header, titles, body, names, tickets, seed, amounts: summed };
 }

@@ -2,12 +2,13 @@
 import { MAX, unprintable } from "../draw/text.js";
 import { check } from "../errors.js";
 import { quote } from "../json.js";
-import { isAmbiguous, isError, keysOf, numberIn, titleOf } from "./cells.js";
-import { type Columns, filled } from "./columns.js";
+import { amountIn, isAmbiguous, isError, keysOf, numberIn, titleOf } from "./cells.js";
+import { type Columns, filled, SAMPLE } from "./columns.js";
 import { oddRows } from "./edges.js";
 import type { Entry, Option, Reading, Row } from "./reading.js";
 import { findSums } from "./sums.js";
 
+export const ABOVE_HEADER = "it stands above the header";
 const KEEP = "it is an entrant";
 const BYE = /^[(-]? ?bye ?\d* ?[)-]?$/i;
 /** Arithmetic cannot tell "Total, 3" after 1 and 2 from an entrant. This only adds to what it finds. */
@@ -31,14 +32,18 @@ function askDecimal({ body, tickets }: Columns, r: Reading): void {
   );
 }
 
-function sumRows(rows: Row[], { amounts, tickets }: Columns, decimal?: string): Set<Row> {
+function sumRows(rows: Row[], { amounts, tickets, titles }: Columns, decimal?: string): Set<Row> {
   const apart = (i: number) => rows[i].number > rows[i - 1].number + 1;
   const amountsIn = (column: number) =>
     rows.map((row) => {
-      const amount = numberIn(row.cells[column] ?? "", decimal);
+      const amount = (column === tickets ? numberIn : amountIn)(row.cells[column] ?? "", decimal);
       return column === tickets && amount % 1 > 0 ? NaN : amount; // that row is in doubt anyway
     });
-  return new Set(amounts.flatMap((column) => [...findSums(amountsIn(column), apart)].map((i) => rows[i])));
+  const series = amounts.map(amountsIn);
+  // As in "Ann: 5", which people type.
+  if (titles.length === 1 && rows.length <= SAMPLE)
+    series.push(rows.map(({ cells }) => amountIn(/ ([^ ]*)$/.exec(cells[0])?.[1] ?? "", decimal)));
+  return new Set(series.flatMap((values) => [...findSums(values, apart)].map((i) => rows[i])));
 }
 
 /** Gives each row one verdict: it counts, it is left out, or it is asked about. */
@@ -76,7 +81,9 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
       return r.admits(row, "weight", "its number of tickets is missing", "it has one ticket");
     if (!Number.isSafeInteger(weight))
       return r.admits(row, "weight", `${quote(row.cells[tickets])} is no whole number of tickets`);
-    if (isAbove) return r.admits(row, "title", "it stands above the header", KEEP);
+    if (isAbove) return r.admits(row, "title", ABOVE_HEADER, KEEP);
+    if (r.joined.has(row.number))
+      return r.admits(row, "cells", "its lines look like rows that a stray quote has joined", "it is one entrant");
     if (names.some((i) => isError(row.cells[i] ?? "")))
       return r.admits(row, "error", "a spreadsheet's error stands for the name", KEEP);
     if (sums.has(row) || TOTAL.test(name)) return r.admits(row, "sum", "it may be a sum of other rows", KEEP);

@@ -3,8 +3,9 @@ import { layoutOf } from "../draw/layout.js";
 import { List } from "../draw/list.js";
 import type { Rules } from "../draw/plan.js";
 import { TallyglassError } from "../errors.js";
+import { ABOVE_HEADER } from "./entrants.js";
 import { type Imported, importList, isOfBets, PLAIN } from "./import.js";
-import { type Answers, NONE, type Source, withAnswer } from "./reading.js";
+import { type Answers, type LeftOut, NONE, type Source, withAnswer } from "./reading.js";
 
 /** The search ends after so many imports, or so many bytes in all, which take a few seconds. */
 const [MOST_TRIES, MOST_BYTES, LEAST_TRIES] = [3000, 30_000_000, 12];
@@ -66,4 +67,17 @@ export async function matchImport(source: Source, rules: Rules): Promise<Importe
     matched = await search(choice);
   }
   return matched;
+}
+
+/**
+ * The rows that `matchImport` left out by a guess, though they may be entrants. Anybody could have added them to the file,
+ * so it is not shown to be the plan's list until the checker agrees to leave them out.
+ */
+export function unagreed({ leftOut, reading }: Imported): LeftOut[] {
+  return leftOut.filter(({ kind, why }) => {
+    if (kind === "title") return why === ABOVE_HEADER;
+    return kind === "repeat"
+      ? reading.repeats === "once"
+      : !["header", "zero", "bye", "sum", "error", "name"].includes(kind);
+  });
 }

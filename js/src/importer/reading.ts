@@ -85,6 +85,8 @@ export class Reading {
   readonly settled: Answers;
   /** The rows that a workbook does not show. */
   hidden = new Set<number>();
+  /** The rows whose every line could be a row. */
+  readonly joined = new Set<number>();
   readonly #keep: Set<number>;
   readonly #drop: Set<number>;
 

@@ -73,22 +73,33 @@ function closingSums(values: number[], gaps: Set<number>): number[] {
   return [...found];
 }
 
-/** Last rows that are the sum of the others times a price, or that outweigh many others together. */
+/** Last rows that are the sum of the others times a price, or that come near the sum of many others, as a stale total does. */
 function closingMultiples(values: number[]): number[] {
   for (let size = Math.min(3, values.length - 2); size >= 1; size--) {
     const [count, tail] = [values.length - size, values.slice(-size)];
     const sum = total(values.slice(0, count));
     const multiples = sum >= LEAST && tail.every((value) => value >= sum && (2 * value) % sum === 0);
-    const outweighs = count >= 8 && tail.every((value) => value >= sum);
+    const outweighs = count >= 8 && tail.every((value) => value >= 0.75 * sum);
     if (outweighs || (multiples && (count >= 5 || (size > 1 && tail.includes(sum)))))
       return tail.map((_, i) => count + i);
   }
   return [];
 }
 
+/** The places of a count of the rows at either end, and of a balance of amounts with either sign. */
+function summaries(amounts: number[], scale: number): number[] {
+  const numbers = amounts.filter((amount) => !Number.isNaN(amount));
+  const [n, balance] = [numbers.length, total(numbers.map((amount) => Math.round(amount * scale)))];
+  const isCount = (amount: number) =>
+    n > 10 && amount === n - 1 && numbers.filter((other) => Math.abs(other - amount) <= 1).length === 1; // not one of a run
+  const isBalance = (amount: number) =>
+    n > 3 && numbers.some((other) => other < 0) && 2 * Math.round(amount * scale) === balance;
+  return [0, amounts.length - 1].filter((at) => isCount(amounts[at]) || isBalance(amounts[at]));
+}
+
 /** The places of the amounts that may be sums of others. `apart` says which rows follow an empty one. */
 export function findSums(amounts: number[], apart: (place: number) => boolean): Set<number> {
-  const scale = amounts.some((amount) => amount % 1 > 0) ? 100 : 1;
+  const scale = amounts.some((amount) => amount > Math.floor(amount)) ? 100 : 1;
   const found = new Set<number>();
   // Once subtotals are taken out, the sums of those show.
   for (let level = 0, known = -1; level < 3 && known < found.size; level++) {
@@ -106,5 +117,6 @@ export function findSums(amounts: number[], apart: (place: number) => boolean): 
     for (const at of down.length > 0 ? down : up.map((at) => n - 1 - at)) found.add(places[at]);
     if (half >= 0) found.add(places[half]);
   }
+  for (const place of summaries(amounts, scale)) found.add(place);
   return found;
 }

@@ -102,6 +102,13 @@ function unpadded(text: string, sign: string): string {
     .replace(new RegExp(`([^"]") +([${sign}\n]|$)`, "g"), "$1$2");
 }
 
+/** Finds the rows that two stray quotes, such as ditto marks, have made one. */
+function isJoined(cells: string[], separator: string): boolean {
+  if (!cells.some((cell) => cell.includes("\n"))) return false;
+  const lines = cells.join(separator).split("\n");
+  return lines.length + cells.length > 3 && lines.every((line) => line.split(separator).length === cells.length);
+}
+
 export function readText(source: string, isTable: boolean, r: Reading): Row[] {
   let text = source.replace(/^\ufeff/, "").replace(/\r\n?/g, "\n");
   const declared = /^"?sep=([\t;,|])"?[\t;,|]*\n/i.exec(text);
@@ -123,5 +130,6 @@ export function readText(source: string, isTable: boolean, r: Reading): Row[] {
     newline: "\n",
   });
   check(!errors[0], `row ${errors[0]?.row + 1}: a quote is not closed, or text follows it`);
+  data.forEach((cells, i) => isJoined(cells, separator) && r.joined.add(i + 1));
   return rowsOf(data);
 }

@@ -1,5 +1,5 @@
 // From an .xlsx file to the rows of one sheet.
-import { strFromU8, unzipSync, zipSync } from "fflate";
+import { gzipSync, strFromU8, unzipSync, zipSync } from "fflate";
 import readWorkbook from "read-excel-file/universal";
 import { utf8 } from "../bytes.js";
 import { check, invalid, TallyglassError } from "../errors.js";
@@ -8,6 +8,7 @@ import type { Reading, Row } from "./reading.js";
 import { MAX_CELLS, rowsOf, TOO_MANY_CELLS } from "./table.js";
 
 const [MAX_PACKED, MAX_UNPACKED] = [32 << 20, 256 << 20];
+const UNSOUND = 'this is no sound .xlsx workbook; save it as one, or as "CSV UTF-8"';
 
 export const isWorkbook = (bytes: Uint8Array) => bytes.subarray(0, 4).join() === "80,75,3,4";
 
@@ -45,6 +46,16 @@ function hiddenRows(xml: Map<string, string>, sheet: string): number[] {
   return rows.map((tag) => Number(value(tag, "r")));
 }
 
+/** The library looks at no checksum. Each entry of the archive's directory states one, and so does the end of a gzip file. */
+function checkSums(bytes: Uint8Array, parts: Uint8Array[]): void {
+  const word = (from: Uint8Array, at: number) => from.subarray(at, at + 4).join();
+  const stated = new Set<string>();
+  for (let at = bytes.indexOf(80); at >= 0; at = bytes.indexOf(80, at + 1))
+    if (bytes[at + 1] === 75 && word(bytes, at) === "80,75,1,2") stated.add(word(bytes, at + 16));
+  const isSound = (part: Uint8Array) => stated.has(word(gzipSync(part, { level: 0 }), -8));
+  check(parts.every(isSound), UNSOUND);
+}
+
 async function sheetsIn(bytes: Uint8Array, xml: Map<string, string>): Promise<{ sheet: string; data: unknown[][] }[]> {
   check(bytes.length <= MAX_PACKED, "the workbook is larger than 32 MiB; save the list as CSV");
   let size = 0;
@@ -52,9 +63,11 @@ async function sheetsIn(bytes: Uint8Array, xml: Map<string, string>): Promise<{ 
   unzipSync(bytes, { filter: measure });
   check(size <= MAX_UNPACKED, "the workbook is larger than 256 MiB once it is unpacked; save the list as CSV");
   const parts: Record<string, Uint8Array> = unzipSync(bytes, { filter: ({ name }) => /\.(xml|rels)$/.test(name) });
+  checkSums(bytes, Object.values(parts));
   for (const [name, part] of Object.entries(parts)) {
     const text = strFromU8(part);
     xml.set(name, text);
+    check(!/<(\w+:)?worksheet[ >]/.test(text) || /worksheet>\s*$/.test(text.slice(-200)), UNSOUND);
     if (text.includes("sheetData>")) parts[name] = utf8(plainSheet(text));
   }
   return readWorkbook(zipSync(parts, { level: 0 }).buffer as ArrayBuffer, { parseNumber: (text) => text });
@@ -64,9 +77,7 @@ async function sheetsIn(bytes: Uint8Array, xml: Map<string, string>): Promise<{ 
 export async function readSheet(bytes: Uint8Array, r: Reading): Promise<Row[] | undefined> {
   const xml = new Map<string, string>();
   const all = await sheetsIn(bytes, xml).catch((error) => {
-    throw error instanceof TallyglassError
-      ? error
-      : invalid('this is no sound .xlsx workbook; save it as one, or as "CSV UTF-8"');
+    throw error instanceof TallyglassError ? error : invalid(UNSOUND);
   });
   const textOf = (cell: unknown) => String(typeof cell === "boolean" ? +cell : (cell ?? ""));
   const sheets = all
