@@ -99,3 +99,15 @@ Totals in a column of tickets were found in every language and place, and bombs 
 Asking about a last row of three quarters of the sum raised the false alarms in lists of ten from 4.8% to 6.0% for bundles, and from 7.2% to 10.5% for invoices (0.9% at 30 rows).
 The table's other cells are as they were. Asking about each row after an empty one would find plain headings too, but would refuse every list with a stray empty row.
 What is left is in [LM1](bugs/LM1-row-like-an-entrant.md) and [LM2](bugs/LM2-entrant-like-a-sum.md). Go and TypeScript agreed on all 390 readings of 130 files.
+
+**Time.** The worst of three runs of `commit --unregistered` on three cores, for a million rows. One name in ten of the table is not ASCII.
+
+| | names | names and weights |
+| --- | --- | --- |
+| the release, which looks at 1,000 rows | 0.57 s, 71 MB | 0.59 s, 127 MB |
+| the first importer | 1.83 s, 301 MB | 2.19 s, 394 MB |
+| now | 1.10 s, 295 MB | 1.42 s, 466 MB |
+
+Repeats are found by hashes made on every core, with no map of keys, and valid UTF-8 is no longer decoded or copied. Together with some smaller cuts those took
+`BenchmarkAMillionRows` from 1.32 s to 0.51 s, and from 2.02 s to 0.90 s. Hashing the plain list during the import, with the search for sums on a core of its own, then took the table's `commit` from 1.87 s to 1.38 s, and gained nothing for names.
+`GOGC=400` gained a further 0.15 to 0.2 s for up to 100 MB, and was left out. The rest is flat, so **half of the loss remains.** Checking a workbook's sheets took 200,000 rows from 2.6 s to 3.0 s.
