@@ -17,5 +17,22 @@ func Seconds(s Scenario) (seconds int) {
 
 const unknownLength = 200
 
-// lengths holds the seconds that "tallylab chaos" prints for each scenario.
-var lengths = map[string]int{}
+// lengths holds the seconds that "tallylab chaos" printed for the scenarios that have been timed.
+var lengths = map[string]int{
+	"backlog":       161,
+	"power-cut":     132,
+	"patient-maker": 132,
+	"worst-order":   130,
+	"mid-make":      104,
+	"corrupt":       103,
+	"wipe-record":   103,
+	"held-openings": 88,
+	"halt":          80,
+	"partition":     79,
+	"everything":    64,
+	"split-brain":   62,
+	"kill":          54,
+	"pause":         54,
+	"bad-shares":    40,
+	"fast-clocks":   33,
+}

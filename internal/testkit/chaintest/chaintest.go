@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"sync"
 
-	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member/keys"
@@ -117,12 +116,7 @@ func (n *Network) Sign(tag string, message []byte, signers []int) []byte {
 
 // SignAs returns the sum of the given members' signatures on a message, encoded like a certificate.
 func (n *Network) SignAs(c *spec.Committee, tag string, message []byte, signers []int) []byte {
-	var sum curve.G1
-	private := n.KeysOf(c)
-	for _, i := range signers {
-		sum = curve.Add1(sum, private[i].Certificate.Sign(tag, message))
-	}
-	return c.NewCertificate(signers, curve.AppendG1(nil, sum))
+	return n.signer(c, signers)(tag, message)
 }
 
 // Epoch returns an epoch with its pinned certificate, and its dealer set.
