@@ -34,7 +34,7 @@ heights, nor in 831,967 states of two heights with tips and lost blocks. `-large
 | the operators' choice between two tips | a dead end |
 
 The model has one vote for each height, so its dead ends are close to being true by definition. The evidence for those three rows is the simulation's `TestResumes`,
-in which whole members replace a plain block, a notice or a handover. It finds three planted flaws: no notice, no replacing of tips, and an old decision that is taken again.
+in which whole members replace a plain block, a notice or a handover. It finds four planted flaws: no notice, no replacing of tips, an old decision that is taken again, and members that keep two decisions.
 
 ## Wrong guesses
 - **The condition for a safe resume looked only downwards:** nobody *was* resumed at H − 1. The first model took a set of heights, which hid the order. Resume one member at H,
@@ -47,6 +47,11 @@ in which whole members replace a plain block, a notice or a handover. It finds t
   It must then fetch blocks before it votes, or a colluding maker could give a new block to too few.
 - **Giving up was always to begin the height anew.** The simulation halted at 1 seed of 150: members check one block from each maker, and one that held no value had already made its one. It now keeps that block.
 - **A replaced tip is not the only stale record.** The seal before it names the old block, and may pin other certificates. It becomes a hole, and the store refuses it if the old tip's file brings it back.
+- **"Unless it gets the block" was to be harmless.** A review pointed out that colluders usually have the lost block. They give it, with its decision, to 39 honest members, help the other 42 to decide a new one,
+  and sign neither. Nobody then holds a block, so there is no tip to choose, and giving up again only repeats the race. Signing every decision would split the tips. So all move to the least decision that any has.
+- **Either of two tips was to be safe to choose.** The same review showed that one may be sealed in secret. Choosing the other is harmless only while the votes of the next height are kept, since the chain then halts again.
+  So the steps keep those, and `--give-up` refuses a member that was resumed at the height before.
+- **Members alone were to refuse a handover that had no notice.** But if only a mirror or a reader knows of it, they would certify a plain block. So the command looks for the notice too.
 
 ## Blocks of the release before
 A block that hands over holds the changes again, and no claim for them, just as it did before. So its encoding is the same, and only the rule for vouching is new. A value that was vouched for
@@ -60,6 +65,6 @@ The tip's file gains the notice only if there is one, so old files are read as t
 
 ## What is left
 - Nothing can check that a resume is safe. The command prints the conditions, and when the next cue was due.
-- Colluders that kept a replaced block can show it late, and split the members between two tips or two decisions. That halts the chain until the operators choose one, and risks no value.
+- Colluders that kept a replaced block can show it late, and split the members between two tips. That halts the chain until the operators choose one, and risks no value.
   We chose to have the others restore from the chosen member. If a merely certified block could displace a seal, any holder of the old block could change the proofs that a server gives.
 - A reader that holds the seal which the lost block made still forbids a resume, with or without `--give-up`.

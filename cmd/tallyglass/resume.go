@@ -131,7 +131,7 @@ func explainResume(out io.Writer, request resume.Request, found resume.Findings)
 	fmt.Fprintf(out, `%[1]s may have voted at height %[2]d, and may now vote otherwise. So a block that was agreed there
 could be replaced. That changes no value and no handover, if both of these hold:
   - %[1]s never took part in height %[3]d. The cue that starts it was due at %[4]s,
-    and nobody took part much sooner. So agreement should have stopped before then.
+    or sooner if a longer lookahead was on its way. Agreement should have stopped before then.
   - No member is resumed at height %[5]d or %[3]d, before or after this.
 Otherwise a round could get two values. That takes %[6]d members that collude, have resumed or
 have come back with an old disk. So beside %[7]d colluding, %[8]d such records are safe, counting this one.

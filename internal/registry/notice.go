@@ -31,6 +31,11 @@ func WithNotice(c *spec.Chain, height uint64, claims []Signed, changes []byte) [
 // HasNotice reports whether the record's block holds a notice.
 func (r *Record) HasNotice() bool { return r.notice() != nil }
 
+// Announces reports whether the record's block holds the notice that a handover carries out.
+func (r *Record) Announces(h *spec.Handover) bool {
+	return r.HasNotice() && r.notice().Root == h.ChangesHash
+}
+
 func (r *Record) notice() *Claim {
 	for i := range r.Claims {
 		if r.Claims[i].IsNotice() {

@@ -135,7 +135,7 @@ func (p *plan) cast(r *rand.Rand, n int, shape spec.Params) {
 	p.calm = weather{trip: oneOf[time.Duration](r, 5, 30, 100) * time.Millisecond, loss: oneOf(r, 0, 0, 0.01)}
 	colluders := r.IntN(spec.Faults(n) + 1)
 	forking := slices.Contains([]script{twoQuorums, lockAlone, keptBlock, oldCommittee, oldDisks, shunned, hiddenIntent}, p.script)
-	forking = forking || slices.Contains([]script{hiddenBlock, shownProof, lostBlock}, p.script)
+	forking = forking || slices.Contains([]script{hiddenBlock, shownProof, lostBlock, twoDecisions}, p.script)
 	if forking {
 		colluders = spec.Faults(n)
 	}

@@ -16,13 +16,17 @@ import (
 const Resumes = 8 << 32
 
 const (
-	hiddenBlock script = "hidden block" // it is certified where the members that are then resumed cannot see
-	shownProof  script = "shown proof"  // colluders certify it, and show only its handover
-	lostBlock   script = "lost block"   // it is decided and then lost, and colluders keep showing the decision
+	hiddenBlock  script = "hidden block"  // it is certified where the members that are then resumed cannot see
+	shownProof   script = "shown proof"   // colluders certify it, and show only its handover
+	lostBlock    script = "lost block"    // it is decided and then lost, and colluders keep showing the decision
+	twoDecisions script = "two decisions" // it is given up, and colluders then give it to some with its decision
 )
 
 func newResumesPlan(seed uint64, r *rand.Rand) plan {
 	p := plan{seed: seed, changing: true, script: oneOf(r, hiddenBlock, hiddenBlock, shownProof, lostBlock)}
+	if seed%5 == 4 {
+		p.script = twoDecisions
+	}
 	p.cast(r, oneOf(r, 4, 4, 5, 6, 7), oneOf(r, slices.Concat(usualShapes, rareShapes[:1])...))
 	for _, t := range p.tactics {
 		if t != nil {
@@ -112,22 +116,12 @@ func (s *simulation) hiddenBlockFaults() {
 	members := someOf(s.random, len(s.honest), s.honest)
 	holders := members[:s.random.IntN(s.faults()+1)]
 	rest, colluders := members[len(holders):], where(s.originals(), colludes)
-	copies := map[*machine]image{}
-	for _, twin := range s.twins() {
-		copies[twin] = twin.original.read()
-	}
+	startTwins := s.prepareTwins()
 	s.withhold(rest, "History", "Lineage")
 	s.split(where(s.originals(), func(m *machine) bool { return !slices.Contains(rest, m) }))
 	records := oneOf(s.random, kept, lost)
 	s.loseBlock(rest, records)
-	for _, twin := range s.twins() {
-		if disk := copies[twin]; disk != nil {
-			disk.replace(heightsFolder, nil)
-			twin.write(disk)
-			must(heightdir.Dir(twin.path(heightsFolder)).MarkGivenUp(s.replaced)) // or it would not help with another block
-			s.start(twin)
-		}
-	}
+	startTwins()
 	for _, m := range rest {
 		m.deafTo = []deafness{{[]string{"Request"}, s.machines}} // so that a plain block may take the place of a notice
 	}
@@ -139,6 +133,46 @@ func (s *simulation) hiddenBlockFaults() {
 		s.stop(m)
 	}
 	s.chooseTip(rest[0], isSealed)
+}
+
+// prepareTwins returns what starts the colluders' twins as they are now, ready to help with another block.
+func (s *simulation) prepareTwins() (start func()) {
+	copies := map[*machine]image{}
+	for _, twin := range s.twins() {
+		copies[twin] = twin.original.read()
+	}
+	return func() {
+		for _, twin := range where(s.twins(), func(m *machine) bool { return copies[m] != nil }) {
+			copies[twin].replace(heightsFolder, nil)
+			twin.write(copies[twin])
+			must(heightdir.Dir(twin.path(heightsFolder)).MarkGivenUp(s.replaced))
+			s.start(twin)
+		}
+	}
+}
+
+// twoDecisionFaults has all honest members give a block up. The colluders lead f of them back to it, help the
+// rest to decide another, sign neither, and leave. No operator may be needed after that.
+func (s *simulation) twoDecisionFaults() {
+	s.aim()
+	members := someOf(s.random, len(s.honest), s.honest)
+	rest, startTwins := members[s.faults():], s.prepareTwins()
+	s.withhold(s.machines)
+	s.split(where(s.originals(), func(m *machine) bool { return !slices.Contains(rest, m) }))
+	s.loseBlock(members, kept)
+	startTwins()
+	for _, m := range members {
+		s.resumed.add(s.replaced, m.member)
+		must(heightdir.Dir(m.path(heightsFolder)).AskToGiveUp(s.replaced))
+	}
+	s.runFor(4 * s.span())
+	s.stopColluders()
+	for _, m := range s.running() {
+		m.side, m.joinedAt, m.deafTo = 0, time.Now(), nil
+	}
+	if !s.runUntil(haltAfter, func() bool { return s.certified >= s.replaced }) {
+		s.fail(stuck, "the members settle on no block at height %d: %s", s.replaced, s.describe())
+	}
 }
 
 // chooseTip brings all together. If the new block is not sealed, the operators have all take the tip of one member.

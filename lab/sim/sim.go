@@ -217,6 +217,8 @@ func (s *simulation) runScript() {
 		s.hiddenBlockFaults()
 	case shownProof:
 		s.shownProofFaults()
+	case twoDecisions:
+		s.twoDecisionFaults()
 	case lostBlock:
 		s.lostBlockFaults()
 	case sleeper:

@@ -42,6 +42,9 @@ func (h *height) certify() error {
 	}
 	if c.resend.Ready(h.now, resendSignaturesEvery) {
 		h.Net.Send(c.own, h.Net.Peers()...)
+		if h.givenUp { // a member that had signed another block may have moved to this one
+			h.collectAnew(c)
+		}
 	}
 	if len(h.signatures) < h.Committee.Quorum() {
 		return nil
@@ -99,10 +102,18 @@ func (h *height) signHeaders() error {
 	for _, e := range c.epochs {
 		signature := h.Keys.Certificate.Sign(spec.CertificateTag, e.Header.Bytes())
 		c.own.Signatures = curve.AppendG1(c.own.Signatures, signature)
-		c.collectors = append(c.collectors, h.signers.NewCollector(spec.CertificateTag, e.Header.Bytes()))
 	}
+	h.collectAnew(c)
 	h.certifying, h.signatures[h.Self] = c, c.own.Signatures
 	return nil
+}
+
+// collectAnew gives each member's signatures one more try.
+func (h *height) collectAnew(c *certifying) {
+	c.collectors = nil
+	for _, e := range c.epochs {
+		c.collectors = append(c.collectors, h.signers.NewCollector(spec.CertificateTag, e.Header.Bytes()))
+	}
 }
 
 // handOver stores the handover, if the block names a new committee. It must come before the tip,

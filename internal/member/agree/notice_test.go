@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/crypto/dealing"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -151,4 +152,31 @@ func TestAfterGivingUpAMemberFetchesTheBlockOfAValueBeforeItTakesIt(t *testing.T
 	if c.run(10 * time.Second); last.machine.lacksBlock(1, value) || !bytes.Equal(c.decisions[1], value) {
 		t.Error("it has not fetched the block, and offered its value")
 	}
+}
+
+// Member 3 is down. Member 0 has signed another block than the other two, and is then told of their decision.
+func TestMembersThatGaveABlockUpCertifyTheDecisionThatTheyMoveTo(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{EpochsPerBlock: 1})
+	c := newCluster(t, net, 1)
+	c.members[3].down = true
+	for _, m := range c.members {
+		chaintest.Must(0, m.heights.MarkGivenUp(1))
+	}
+	_, set := net.Epoch(0)
+	old := &Block{Sets: []dealing.Set{set}}
+	header := last(chaintest.Must(tip(nil).derive(net.Committee(0), old)))
+	vouched, first := Vouched(header, spec.Hash{}), c.members[0]
+	watch(c, func(int, int, *wire.Signatures) wire.Message { return nil })
+	c.run(time.Minute)
+	chaintest.Must(0, first.heights.Put(1, blockName(header.Hash()), old.Bytes()))
+	first.decision = append(vouched, net.Sign(VouchTag, vouched, net.QuorumFrom(0))...)
+	c.tamper = nil
+	clear(c.signed)
+	first.restart()
+	if c.run(time.Minute); c.members[1].Head().Certified != 0 || !first.machine.height.decided {
+		t.Fatal("the members are not split")
+	}
+	first.decision = nil
+	clear(c.signed)
+	c.finish(time.Minute)
 }

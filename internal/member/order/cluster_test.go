@@ -32,14 +32,15 @@ type cluster struct {
 	t       *testing.T
 	members []*member
 
-	mu      sync.Mutex
-	random  *rand.Rand
-	drop    func(from, to int, m wire.Message) bool
-	trip    time.Duration // added to every message
-	decided map[uint64][]byte
-	signed  map[slot]wire.Ballot
-	lost    string // a value that is no longer valid, since its block was given up
-	open    uint64 // the highest height at which values are made
+	mu             sync.Mutex
+	random         *rand.Rand
+	drop           func(from, to int, m wire.Message) bool
+	trip           time.Duration // added to every message
+	decided        map[uint64][]byte
+	signed         map[slot]wire.Ballot
+	mayDecideAgain bool
+	lost           string // a value that is no longer valid, since its block was given up
+	open           uint64 // the highest height at which values are made
 }
 
 type member struct {
@@ -52,11 +53,12 @@ type member struct {
 	beforeWrite func()          // of its record
 
 	// Guarded by the cluster's lock.
-	service *Service // nil while down
-	ctx     context.Context
-	height  uint64
-	starts  int
-	stop    func() error
+	service  *Service // nil while down
+	ctx      context.Context
+	height   uint64
+	starts   int
+	decision string // the last that it was told of
+	stop     func() error
 }
 
 var chains sync.Map
@@ -187,10 +189,10 @@ func (m *member) GaveUp(context.Context, uint64)          {}
 
 func (m *member) Decided(_ context.Context, height uint64, block []byte) {
 	m.locked(func() {
-		if first, ok := m.decided[height]; ok && !bytes.Equal(first, block) {
+		if first, ok := m.decided[height]; ok && !bytes.Equal(first, block) && !m.mayDecideAgain {
 			m.t.Errorf("height %d decided both %q and %q", height, first, block)
 		}
-		m.decided[height] = block
+		m.decided[height], m.decision = block, string(block)
 	})
 }
 

@@ -1,6 +1,7 @@
 package order
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -70,6 +71,22 @@ func (s *signer) forgetVotes(height uint64) error {
 	h.merge(signstate.ResumedAt(height))
 	s.save()
 	return h.failed
+}
+
+// yieldsTo reports whether votes may be a decision that takes the place of this member's. Colluders that have kept the
+// old block can give its decision to some members, and help the rest to another. Neither side could then certify
+// its own. So all pass their decisions on, and move to the one whose name is least.
+func (h *height) yieldsTo(q *wire.Quorum) bool {
+	own := h.decision()
+	return h.givenUp && own != nil && decides(q) && q.Votes[0].Height == h.number &&
+		bytes.Compare(q.Votes[0].Block.Name[:], own.Votes[0].Block.Name[:]) < 0
+}
+
+// repeatDecision goes on for as long as the height does, since a peer takes a decision only once it has the block.
+func (h *height) repeatDecision() {
+	if h.givenUp && h.repeated.Ready(time.Now(), h.schedule.Wave()) {
+		h.Net.Send(h.decision(), h.somePeers(decisionPeers)...)
+	}
 }
 
 // ignores reports whether a vote may be part of a decision that was given up. With q

@@ -71,3 +71,35 @@ func TestAMemberThatHasBeenFurtherGivesNothingUp(t *testing.T) {
 		}
 	})
 }
+
+// Member 3 colludes, and has kept the old block. It gives that decision to one member, and a new one to the others.
+func TestMembersThatGaveABlockUpComeToOneOfTwoDecisions(t *testing.T) {
+	for _, values := range [][2]string{{"height 1 old", "height 1 new"}, {"height 1 new", "height 1 old"}} {
+		scenario(t, 4, func(c *cluster) {
+			c.mayDecideAgain = true
+			for _, m := range c.members[:3] {
+				chaintest.Must(0, heightdir.Dir(m.dir).MarkGivenUp(1))
+			}
+			c.settle(0, 1, 2)
+			c.dropWhen(func(int, int, wire.Message) bool { return true })
+			committee := NewCommittee(c.Chain.Committee(0))
+			for id, m := range c.members[:3] {
+				q := &wire.Quorum{Value: []byte(values[min(id, 1)])}
+				at := signstate.Position{Height: 1, Step: signstate.Precommit}
+				for signer := range 3 {
+					b := wire.Ballot{Position: at, Block: committee.BlockID(1, q.Value)}
+					q.Votes = append(q.Votes, committee.Sign(signer, c.Keys[signer].Consensus, b))
+				}
+				m.service.Deliver(m.ctx, 3, q, 100)
+			}
+			time.Sleep(time.Minute) // so that the first showing of each is lost
+			c.dropWhen(nil)
+			time.Sleep(time.Minute)
+			c.locked(func() {
+				if a, b, c := c.members[0].decision, c.members[1].decision, c.members[2].decision; a == "" || a != b || a != c {
+					t.Errorf("they have decided %q, %q and %q", a, b, c)
+				}
+			})
+		})
+	}
+}

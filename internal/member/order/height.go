@@ -26,6 +26,7 @@ type height struct {
 
 	givenUp          bool
 	lookedForRequest delay.Pacer
+	repeated         delay.Pacer // the decision, where a block was given up
 
 	intents intents
 	errands errands
@@ -101,6 +102,7 @@ func (h *height) advance(ctx context.Context) error {
 	}
 	if h.reported {
 		h.showDecision()
+		h.repeatDecision()
 		return nil
 	}
 	h.runErrand()

@@ -15,6 +15,9 @@ func (h *height) receive(from int, m wire.Message) error {
 	if in, ok := m.(*wire.Intent); ok && in.Height == h.number {
 		return h.receiveIntent(from, in)
 	}
+	if q, ok := m.(*wire.Quorum); ok && !h.forgers[from] && h.yieldsTo(q) {
+		return h.receiveCommit(from, q)
+	}
 	if h.reported || h.forgers[from] {
 		return nil
 	}
@@ -134,13 +137,14 @@ func (h *height) keepEarlyQuorum(from int, q *wire.Quorum) {
 }
 
 func (h *height) receiveCommit(from int, q *wire.Quorum) error {
-	if h.decision() != nil || !h.checkQuorum(from, q) {
+	if (h.decision() != nil && !h.yieldsTo(q)) || !h.checkQuorum(from, q) {
 		return nil
 	}
 	id := q.Votes[0].Block
 	if err := h.learnNamed(id, q.Value); err != nil || h.named(id) == nil {
 		return err
 	}
+	h.reported = false
 	return h.putCommit(&wire.Quorum{Votes: q.Votes})
 }
 

@@ -135,6 +135,9 @@ func (r Request) Check(ctx context.Context) (found Findings, err error) {
 	if err := r.checkReadersLineage(found.Seat.Committee.Chain()); err != nil {
 		return found, err
 	}
+	if err := r.checkNotice(ctx, found.Seat.Committee.Chain()); err != nil {
+		return found, err
+	}
 	return found, r.checkPublished(found.Seat.Committee.Chain())
 }
 
@@ -150,6 +153,23 @@ func (r Request) checkReadersLineage(chain *spec.Chain) error {
 	}
 	if failure != nil {
 		return fmt.Errorf("%w; that lineage proves nothing, so give another reader's, or none", failure)
+	}
+	return nil
+}
+
+// checkNotice catches a handover of the height that a new block would not repeat, since the block before gave no
+// notice of it. It is of a release without notices, or the member holds a block before it that was replaced.
+func (r Request) checkNotice(ctx context.Context, chain *spec.Chain) error {
+	if chain.HandoverHeight() != r.Height {
+		return nil
+	}
+	records, err := r.Servers[0].Claims(ctx, chain, r.Height-1, 1)
+	if err != nil {
+		return fmt.Errorf("asking %s: %w", r.Servers[0].URL, err)
+	}
+	if !records[0].Announces(chain.Newest().Handover()) {
+		return refuse("the block at height %d has a handover of which this member's newest block gave no notice, so no "+
+			"other can take its place; find a server that holds it, and run tallyglass restore", r.Height)
 	}
 	return nil
 }
@@ -180,6 +200,9 @@ func (r Request) checkRecord(seat *keyfolder.Seat) error {
 	case err == nil && r.GiveUp && held.HasPassed(r.Height):
 		return refuse("this member's signing record shows that it has been past height %d, so that is certified; "+
 			"restore its data from a mirror", r.Height)
+	case err == nil && r.GiveUp && held.Resumed == r.Height-1:
+		return refuse("this member was resumed at height %d, so giving up the next block could seal two blocks there; "+
+			"see \"Members hold two blocks of one height\" in the runbook", held.Resumed)
 	case err == nil && !r.GiveUp && held.Resumed == r.Height:
 		return refuse("this member has resumed at height %d already", r.Height)
 	case err == nil && !r.GiveUp:

@@ -2,6 +2,7 @@ package resume_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -15,6 +16,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/heightdir"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/signstate"
@@ -318,6 +320,20 @@ func TestWhatPreventsGivingABlockUp(t *testing.T) {
 	record := func(r signstate.Record) func(*scene) {
 		return func(s *scene) { check(t, r.Save(keyfolder.RecordPath(s.Keys))) }
 	}
+	announced := func(s *scene) {
+		changed := chaintest.New(1, 4, net.Params)
+		changes := spec.Changes{Renewals: changed.Renew(4, 1)}
+		changed.Announce(3, changes)
+		changed.Change(4, changes)
+		record := changed.Record(3).Bytes()
+		s.ReadersLineage = shownByAReader(changed.LineageJSON(1, false))
+		s.Servers[0] = chaintest.Must(upstream.New(apitest.Proxy(t, s.member.URL, func(r *http.Request, body []byte) []byte {
+			if apitest.Asks(r, history.Claims) {
+				return append(binary.BigEndian.AppendUint16(nil, uint16(len(record))), record...)
+			}
+			return body
+		})))
+	}
 	for name, c := range map[string]struct {
 		spoil func(*scene)
 		want  string // in the refusal, if there is one
@@ -325,7 +341,9 @@ func TestWhatPreventsGivingABlockUp(t *testing.T) {
 		"a lost record":           {func(*scene) {}, ""},
 		"a sound record":          {record(signstate.Record{Noted: 4}), ""},
 		"an earlier resume there": {record(signstate.ResumedAt(4)), ""},
-		"that block's handover":   {func(s *scene) { s.ReadersLineage = shownByAReader(renewedAt(4, false)) }, ""},
+		"that block's handover":   {announced, ""},
+		"one that had no notice":  {func(s *scene) { s.ReadersLineage = shownByAReader(renewedAt(4, false)) }, "no notice"},
+		"a resume just below":     {record(signstate.ResumedAt(3)), "could seal two"},
 		"a later handover":        {func(s *scene) { s.ReadersLineage = shownByAReader(renewedAt(5, false)) }, "height 5 is"},
 		"a later note":            {record(signstate.Record{Noted: 5}), "past height 4"},
 		"later work":              {func(s *scene) { heightdir.Beside(s.Keys).Put(5, "block", nil) }, "worked on height 5"},
