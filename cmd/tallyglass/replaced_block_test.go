@@ -37,11 +37,10 @@ type hiding struct {
 
 func isPlain(*agree.Block) bool { return true }
 
-func givesNotice(b *agree.Block) bool {
-	return slices.ContainsFunc(b.Claims, func(c registry.Signed) bool { return c.IsNotice() })
+// handsOver holds for all the blocks of a height or for none, so it does not matter which is decided.
+func handsOver(b *agree.Block) bool {
+	return len(b.Changes) > 0 && !slices.ContainsFunc(b.Claims, func(c registry.Signed) bool { return c.IsNotice() })
 }
-
-func handsOver(b *agree.Block) bool { return len(b.Changes) > 0 && !givesNotice(b) }
 
 // hideABlock returns stopped members. The block is the first that suits, once meanwhile has begun.
 func hideABlock(t *testing.T, suits func(*agree.Block) bool, meanwhile func(*realBeacon)) *hiding {
@@ -114,9 +113,9 @@ func renewAnn(b *realBeacon) {
 	ann.wants("", "tallyglass submit renewal.ann.json")
 }
 
-// serveAlone has dan serve what he holds, out of the other members' reach.
-func (h *hiding) serveAlone() (stop func()) {
-	return h.dan.runHere(func(cfg *member.Config) {
+// serveAlone has a member serve what it holds, out of the other members' reach.
+func (s *site) serveAlone() (stop func()) {
+	return s.runHere(func(cfg *member.Config) {
 		cfg.Listen, cfg.Dial = freeAddress(), func(context.Context, string) (net.Conn, error) { return nil, net.ErrClosed }
 	})
 }
@@ -158,7 +157,7 @@ func TestAResumeUndoesNoHandover(t *testing.T) {
 	if err := reader.VerifyLineage(h.hidden.LineageJSON(1, false)); err != nil || h.hidden.HandoverHeight() != h.height {
 		t.Fatalf("dan has no handover of height %d: %v", h.height, err)
 	}
-	stopDan := h.serveAlone()
+	stopDan := h.dan.serveAlone()
 	h.startThree()
 	h.resume(h.three, h.height)
 	h.awaitRoundAfter(h.height, h.three...)
@@ -189,7 +188,7 @@ func TestAResumeUndoesNoHandover(t *testing.T) {
 func TestAPlainBlockThatAResumeReplacedEndsNoMirror(t *testing.T) {
 	t.Parallel()
 	h := hideABlock(t, isPlain, func(*realBeacon) {})
-	stopDan := h.serveAlone()
+	stopDan := h.dan.serveAlone()
 	h.startThree()
 	renewAnn(h.realBeacon)
 	h.resume(h.three, h.height)
@@ -216,31 +215,38 @@ func TestTheChainGoesOnPastAHandoverWhoseBlockIsLost(t *testing.T) {
 	h.awaitCommittee(ann, 1, "ann bea cy")
 }
 
-// All four lose their data while the tip holds a notice, and nobody has the request any more. Only a mirror has the tip.
+// Dan is gone for good. The others lose their data while their tip holds a notice, and nobody has the request any more.
 func TestANoticeComesBackFromAMirror(t *testing.T) {
 	t.Parallel()
-	h := hideABlock(t, givesNotice, renewAnn)
-	stopDan, address := h.serveAlone(), freeAddress()
+	h := hideABlock(t, handsOver, renewAnn)
+	ann, address := h.three[0], freeAddress()
+	stopAnn := ann.serveAlone()
 	mirror := start(h.ctx, t, "tallyglass", "mirror", "--chain", h.hidden.Hash().String(), "--dir", t.TempDir(),
-		"--http", address, "--upstream", "http://"+h.dan.http)
+		"--http", address, "--upstream", "http://"+ann.http)
 	defer mirror.Wait()
 	defer mirror.Process.Kill()
-	for _, s := range h.sites {
-		if s == h.dan {
-			stopDan()
+	until(h.ctx, t, "the mirror to hold the tip", func() bool {
+		path := fmt.Sprintf("/v1/history/blocks/%d/%d", h.height-1, h.height)
+		block := fetchFrom(h.ctx, "http://"+address+path)
+		return len(block) > 1000 && block == fetchFrom(h.ctx, "http://"+ann.http+path)
+	})
+	for _, s := range slices.Backward(h.three) {
+		if s == ann {
+			stopAnn() // only now, since the others' restores show that the mirror has all her past too
 		}
 		chaintest.Must(0, os.RemoveAll(s.path("server/data")))
 		chaintest.Must(0, os.RemoveAll(s.path("server/keys/pending")))
 		until(h.ctx, t, "a restore", func() bool {
-			_, err := s.shell("server", "tallyglass restore --config /etc/tallyglass/tallyglass.toml --from http://"+address)
+			out, err := s.shell("server", "tallyglass restore --config /etc/tallyglass/tallyglass.toml --from http://"+address)
+			t.Log(out)
 			return err == nil
 		})
 	}
 	h.startThree()
-	h.resume(h.three, h.height+1)
-	h.awaitCommittee(h.three[0], 1, "ann bea cy")
-	chaintest.Must(0, store.LoadLineage(h.three[0].path("server/data/store"), h.hidden))
-	if h.hidden.HandoverHeight() != h.height+1 {
-		t.Errorf("the notice of height %d was carried out at height %d", h.height, h.hidden.HandoverHeight())
+	h.resume(h.three, h.height)
+	h.awaitCommittee(ann, 1, "ann bea cy")
+	now := ann.genesis()
+	if chaintest.Must(0, store.LoadLineage(ann.path("server/data/store"), now)); now.Newest().ID() != h.hidden.Newest().ID() {
+		t.Error("the notice was not carried out as it was given")
 	}
 }
