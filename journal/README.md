@@ -23,6 +23,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
 - [How a member goes from one committee to the next](handovers.md) (version 2)
 - [A handover that no resume can undo](final-handovers.md): notices, safe resumes, and giving a block up
+- [Attacking notices and hearings](attacking-notices-and-hearings.md): two halts for good, and what held
 - [Handovers under faults, on real processes](handovers-under-faults.md) (version 2)
 - [Attacking the changes of members and keys](attacking-handovers.md): what colluders could do with a handover of their own
 - [How an operator changes keys and members](operator-commands.md) (version 2)
