@@ -50,10 +50,14 @@ After a halt, members make blocks later than that, and the bound is too early by
 
 The page had its own copy of the command's guesses, and one tick box answered them all. It now shows what the shared importer asks, with a button for each answer, and plans only with the plain list.
 So no title or other cell can reach a private draw's link. An answer for many rows names those rows, and so cannot settle one that was never shown.
-The importer's libraries made the page 120 kB larger (measured). A checker who adds the organiser's spreadsheet gets green only if importing it gives the plan's list, and sees each row that this left out.
+The importer's libraries made the page 120 kB larger (measured). On 200 variants of 24 awkward files, the page in Chromium and `draw import` asked as many questions at every step, and gave the same list. So did Firefox on 68.
+A list of 100,000 rows takes 1.9 to 3.4 s in either browser, as CSV or as a workbook, with up to 50,000 rows left out or in doubt (one run each, on 3 cores).
+We first let a spreadsheet stand for any list with the same root. That also loosened plans which were never imported, so only a plan with the plain list's layout takes one.
+A checker who adds the organiser's spreadsheet gets green only if importing it gives the plan's list, and sees each row that this left out.
 
 ## Smaller decisions
 
 - **Only a well-formed answer can be a lie.** Any proxy can put a maintenance page in an answer's place, so that counts as no answer.
 - **The record takes as many pages as it needs.** One page cut 63 of 100 winners. The verdict and the facts come first, so they are still on one.
 - **The tests take turns.** A draw can no longer close in the past, so a test waits for a whole minute to begin. Tests give up the browser meanwhile, and so wait together.
+  That alone made the file slower, 302 s against 228, since every open page painted its moving bar in software. With reduced motion it took 244 s. With two files at a time, 91 tests take 410 s, where 72 took 515 (one run each, on 3 cores; other work shared them in the slower runs).

@@ -197,7 +197,7 @@ function ofId(report: Report, known: Knowledge): Headline {
   }
   if (needsList && entrant) {
     const why = result
-      ? "It is not among the places that are shown here, and the rest of the result depends on the list."
+      ? "The ID alone gives only the start of the result, which does not settle how you fared."
       : "Who was drawn depends on everybody’s tickets, which your proof does not hold.";
     const title = el("span", name(entrant.name), ` was in the draw. Now add the ${file}`);
     return ["warn", title, why, `${addList} how you fared.`, open && ` ${open}`];

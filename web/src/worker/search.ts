@@ -35,8 +35,9 @@ function placesOf(listedAs: string): Place[] | undefined {
   return partial && places.length === 0 ? undefined : places;
 }
 
-/** Says how each holder of a proof of entry fared. */
-export function placeEntrants({ entrants = [], unnamed }: Report): void {
+/** Says how each holder of a proof of entry fared. With replacement, the start of a result cannot show all their places. */
+export function placeEntrants({ entrants = [], unnamed, rules }: Report): void {
+  if (verified.partial && rules!.replacement) return;
   for (const entrant of entrants) entrant.places = placesOf(unnamed ? entryAt(entrant.position) : entrant.name);
 }
 
