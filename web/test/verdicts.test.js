@@ -233,6 +233,8 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
     await drop(page, { "saved.csv": saved, "sheet.csv": sheet });
     await sees(page, "#verdict .good", /This draw checks out.*left out 1 row of your file/);
     await sees(page, ".left-out", "Di | Ware | 0");
+    await drop(page, { "longer.csv": `${sheet}@bo;Ayr;5\r\n` });
+    await sees(page, "#verdict .warn", "has more on it than the draw’s list");
     await drop(page, { "edited.csv": sheet.replace("Ayr;1", "Ayr;2") });
     await sees(page, "#verdict :is(.bad, .warn)", "That is in edited.csv");
     await assertNothingIsGreen(page);

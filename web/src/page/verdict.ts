@@ -96,6 +96,12 @@ function doubt(report: Report): Headline | undefined {
   if (report.files.some(({ state }) => state !== "passed")) {
     return ["warn", "Not every file has been checked", "Add the draw’s plan, or remove those that are not checked."];
   }
+  if (report.guessedAway) {
+    const rows = `It gives the draw’s list only without ${counted(report.guessedAway, "row")} that anybody could have added. `;
+    const advice =
+      "Those rows were not in the draw, and are among those below. Remove the file, and check with the plain list.";
+    return ["warn", "Your file has more on it than the draw’s list", rows, advice];
+  }
   if (!report.link?.prompt || !isLate(report)) return undefined;
   return [
     "warn",

@@ -2,7 +2,7 @@
 // none takes another's place, so a verdict speaks for them all.
 import * as draw from "../../../js/src/draw/index.js";
 import { check, unknown } from "../../../js/src/errors.js";
-import { matchImport } from "../../../js/src/importer/index.js";
+import { matchImport, unagreed } from "../../../js/src/importer/index.js";
 import { keepResult, type Report, verified } from "./report.js";
 
 export type Kind = "receipt" | "plan" | "proof" | "proofs" | "list";
@@ -139,6 +139,7 @@ async function takeList(report: Report, piece: Piece): Promise<void> {
     verified.list = readList(report, (piece.bytes = found.file!));
     // A claim does not say whether its list was imported, until the list has shown its layout.
     if (JSON.stringify(verified.list.layout) !== JSON.stringify(found.layout)) throw refusal;
+    report.guessedAway = (report.guessedAway ?? 0) + unagreed(found).length;
     report.imported = [...(report.imported ?? []), { description: found.description, leftOut: found.leftOut }];
   }
   pass([piece]);

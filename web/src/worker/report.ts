@@ -33,6 +33,8 @@ export interface Report {
   unnamed?: true;
   /** A file was not the list itself, but one that gives the list when it is imported so. */
   imported?: Pick<Imported, "description" | "leftOut">[];
+  /** How many rows that took leaving out, though they may be entrants. */
+  guessedAway?: number;
   format?: string;
   readAs?: string;
   otherColumns?: readonly string[];
