@@ -2,6 +2,7 @@ package beacon
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"time"
 
@@ -152,6 +153,18 @@ func (c *Chain) VerifySeal(data []byte) (*Seal, error) {
 		seal.Certificates = append(seal.Certificates, bytes.Clone(e.Certificate))
 	}
 	return seal, nil
+}
+
+// VerifyPin checks one of the pins of /v1/lineage: the certified header that follows the block at a height.
+// The first block is at height 1.
+func (c *Chain) VerifyPin(height uint64, pin []byte) error {
+	header, err := spec.ParseHeader(pin[:min(len(pin), spec.HeaderSize)])
+	if err != nil {
+		return err
+	} else if header.Epoch != c.spec.FirstEpoch(height+1) {
+		return fmt.Errorf("%w pin: it follows another block", ErrInvalid)
+	}
+	return c.spec.CheckCertificate(header, pin[spec.HeaderSize:])
 }
 
 // EpochsPerBlock returns how many epochs share one [Seal]. The first block starts at epoch 0.

@@ -23,6 +23,9 @@ func (c *Chain) Committees() (committees []Committee) {
 	return committees
 }
 
+// NewestCommittee returns the hash of the last of [Chain.Committees].
+func (c *Chain) NewestCommittee() Hash { return Hash(c.spec.Newest().ID()) }
+
 // HandoverAfter returns the first round of the committee that follows a round's own, if the chain knows one.
 func (c *Chain) HandoverAfter(round uint64) (firstRound uint64, known bool) {
 	next := c.spec.Committee(c.spec.CommitteeOfRound(round).Number + 1)

@@ -31,6 +31,20 @@ func onFakeClock(t *testing.T, f func(*testing.T)) {
 	})
 }
 
+// anyOne lets one server confirm an answer, so that a test can have bad ones for all the rest.
+var anyOne = client.WithConfirmations(1)
+
+// byEitherRule plays a case by the default rule, and with anyOne. Bad servers may cost a new client a second,
+// but three by the default if half of them or more leave its hearing unanswered.
+func byEitherRule(t *testing.T, name string, unanswered bool, f func(t *testing.T, rule client.Option, limit time.Duration)) {
+	limit := time.Second
+	if unanswered {
+		bubble(t, name+"/with any one", func(t *testing.T) { f(t, anyOne, time.Second) })
+		limit = 3 * time.Second
+	}
+	bubble(t, name, func(t *testing.T) { f(t, func(*client.Client) {}, limit) })
+}
+
 var callsForRound9 = map[string]func(*testing.T, *fleet) (*beacon.Round, error){
 	"Get":    func(t *testing.T, f *fleet) (*beacon.Round, error) { return f.client().Get(t.Context(), 9) },
 	"Latest": func(t *testing.T, f *fleet) (*beacon.Round, error) { return f.client().Latest(t.Context()) },
@@ -59,12 +73,13 @@ func TestBadServersCostLessThanASecond(t *testing.T) {
 	}
 	for kind, s := range bad {
 		for name, call := range calls {
-			bubble(t, kind+"/"+name, func(t *testing.T) {
+			byEitherRule(t, kind+"/"+name, kind == "silent" || kind == "slow", func(t *testing.T, rule client.Option, limit time.Duration) {
 				advanceTo(9)
-				start := time.Now()
-				r, err := call(t, newFleet(append(slices.Repeat([]server{s}, 6), honest)...))
+				start, f := time.Now(), newFleet(append(slices.Repeat([]server{s}, 6), honest)...)
+				f.rule = rule
+				r, err := call(t, f)
 				wantRound(t, 9, r, err)
-				if took := time.Since(start); took >= time.Second {
+				if took := time.Since(start); took >= limit {
 					t.Errorf("it took %v", took)
 				}
 			})
@@ -167,7 +182,7 @@ func TestLatest(t *testing.T) {
 	bubble(t, "a silent server does not hold up a tolerable answer", func(t *testing.T) {
 		advanceTo(9)
 		start := time.Now()
-		r, err := newFleet(stuckAt(8), silent).client().Latest(t.Context())
+		r, err := newFleet(stuckAt(8), silent).client(anyOne).Latest(t.Context())
 		if wantRound(t, 8, r, err); time.Since(start) >= time.Second {
 			t.Errorf("it took %v", time.Since(start))
 		}

@@ -216,7 +216,7 @@ func TestNoLineageHoldsACallForLong(t *testing.T) {
 		bubble(t, name, func(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), 45*time.Second)
 			defer cancel()
-			c := newClientOf(changing(), newFleet(good, onLineage(lineage, answer(stamp))))
+			c := newClientOf(changing(), newFleet(good, onLineage(lineage, answer(stamp))), anyOne)
 			if _, err := c.Stamp(ctx, id); err != nil {
 				t.Error(err)
 			}
@@ -341,9 +341,11 @@ func TestAWatcherSeldomAsksTheServersThatItFollows(t *testing.T) {
 		f := newFleet(honest, honest)
 		c := f.client()
 		watch(t, c, 1, 4, step)
-		before := f.lineages.Load()
-		if watch(t, c, 5, 40, step); f.lineages.Load() != before {
-			t.Errorf("it asked for %d lineages", f.lineages.Load()-before)
+		asked := func() int64 { return f.lineages.Load() + f.seals.Load() }
+		before := asked()
+		const blocks = 9
+		if watch(t, c, 5, 40, step); asked()-before > 2*blocks || f.oneOffs.Load() > 0 {
+			t.Errorf("it asked for %d lineages and seals, %d on new connections", asked()-before, f.oneOffs.Load())
 		}
 	})
 }
@@ -357,8 +359,8 @@ func TestAReaderAsksEachServerAboutOnceInANotice(t *testing.T) {
 		stop := keepReading(t, f.client())
 		time.Sleep(lasts)
 		stop()
-		if most := 3 * int64(lasts/(notice*2/3)+1); f.lineages.Load() > most+2 { // the server that is read is seldom asked
-			t.Errorf("it asked for %d lineages", f.lineages.Load())
+		if most := 3 * int64(lasts/(notice*2/3)+1); f.oneOffs.Load() > most || f.lineages.Load() > most/3*4 {
+			t.Errorf("it asked for %d lineages, %d on new connections", f.lineages.Load(), f.oneOffs.Load())
 		}
 	})
 }

@@ -35,6 +35,10 @@ var errPending = errors.New("not registered yet")
 // returned only after every server was asked, and is the one that reaches furthest. If its round
 // Through is already due, then they are all behind or lying, and the draw may have been held.
 // If this client was too busy to ask one of them, Stamp fails with [ErrUnavailable] in place of such a stamp.
+//
+// Unless the client is waiting for rounds and is on time, a stamp leaves only once over half of the servers, or the
+// pinned one, hold its block. Stamp waits for that until ctx ends, and [WithReport] hears why. So do later calls
+// for the round that the stamp names.
 func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, error) {
 	var mu sync.Mutex
 	var furthest *beacon.Stamp
@@ -45,25 +49,28 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		}
 		return c.chain.VerifyStamp(id, doc.Stamp)
 	}
-	// Only a stamp says which block to compare. So a new client has no time to meet silent servers one after another.
-	hurry := make(chan struct{})
-	if !isClosed(c.lineage.first) {
-		defer c.whenSucceeded(c.blockOf(max(1, c.chain.EarliestRound(id))), func() { close(hurry) })()
+	earliest := c.heightOf(c.chain.EarliestRound(id)) // only a stamp says which block it rests on, but most are near that
+	if !isClosed(c.hearings.first) {
+		c.expect(true, 0, heightsFrom(max(2, earliest)-1, earliest+3)...)
 	}
 	final, err := ask(ctx, c, query[*beacon.Stamp]{
 		what: fmt.Sprint("the draw ", id), path: fmt.Sprint("/v1/draws/", id), limit: maxLookUp, thorough: true,
-		hurry: hurry, release: c.verdictOnStamp,
+		release: c.verdictOnStamp,
 		screen: func(ctx context.Context, server string, body []byte) error {
-			if _, err := verify(body); errors.Is(err, beacon.ErrUnknownCommittee) {
-				return c.learn(ctx, server, c.chain, false)
+			stamp, err := verify(body)
+			if errors.Is(err, beacon.ErrUnknownCommittee) {
+				if err := c.learn(ctx, server, c.chain, false); err != nil {
+					return err
+				}
+				stamp, err = verify(body)
+			}
+			if err == nil {
+				c.noteProved(server, c.heightOf(stamp.Through), pinOf(stamp), nil)
 			}
 			return nil
 		},
 		verify: func(body []byte) (*beacon.Stamp, error) {
 			stamp, err := verify(body)
-			if err == nil && stamp.Final {
-				c.compareBlock(c.blockOf(stamp.Through), 0) // while the lineages are being compared
-			}
 			if err != nil || stamp.Final {
 				return stamp, unproven(err)
 			}
@@ -78,9 +85,6 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		return final, err
 	} else if errors.Is(err, errQueued) { // the server that was not asked may be the only honest one
 		return nil, fmt.Errorf("cannot get the draw %v: %w", id, errQueued)
-	}
-	if err := c.verdictOn(ctx, noRound); err != nil {
-		return nil, fmt.Errorf("cannot get the draw %v: %w", id, err)
 	}
 	mu.Lock()
 	pending := furthest
@@ -186,6 +190,8 @@ func (c *Client) Register(ctx context.Context, claim []byte) (*beacon.Stamp, err
 
 // lookUp passes a draw's stamp on, if it gets one.
 func (c *Client) lookUp(ctx context.Context, id beacon.DrawID, stamps chan<- *beacon.Stamp) {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute) // or those that wait for confirmations would pile up
+	defer cancel()
 	if stamp, err := c.Stamp(ctx, id); err == nil {
 		select {
 		case stamps <- stamp:

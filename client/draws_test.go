@@ -51,7 +51,7 @@ func stamping(name string, through uint64) server {
 }
 
 func registrarClient(f *fleet, options ...client.Option) *client.Client {
-	return chaintest.Must(client.New(registrar().Reader(), f.urls(), append(options, f.option(), client.InOrder(f.urls()))...))
+	return chaintest.Must(client.New(registrar().Reader(), f.urls(), append(options, anyOne, f.option(), client.InOrder(f.urls()))...))
 }
 
 func TestOneHonestServerIsEnoughToFindADraw(t *testing.T) {
@@ -74,7 +74,7 @@ func TestALookUpHearsEveryServerThoughTheBudgetsAreForStreams(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		_, id := claimOn(registrar(), "lotto", registrar().Due(1))
 		all := append(startMirrors(t, 11, stamping("lotto", 1)), startMirror(t, stamping("lotto", 5)))
-		c := all.clientOf(registrar().Reader())
+		c := all.clientOf(registrar().Reader(), anyOne)
 		ctx, cancel := context.WithCancel(t.Context())
 		defer cancel()
 		go c.Wait(ctx, 1000)
@@ -150,7 +150,7 @@ func lookUpInAFullQueue(t *testing.T) {
 		advanceTo(5000)
 		good := slow(time.Second, stampingOr(5, always(http.StatusServiceUnavailable, []byte(`{"overdue":true}`))))
 		liar := stampingOr(1, always(http.StatusInternalServerError, nil))
-		c := mirrors{startMirror(t, good), startMirror(t, liar)}.clientOf(registrar().Reader())
+		c := mirrors{startMirror(t, good), startMirror(t, liar)}.clientOf(registrar().Reader(), anyOne)
 		var burst sync.WaitGroup
 		var pending atomic.Int64
 		for i := range uint64(3000) {

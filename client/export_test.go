@@ -2,11 +2,13 @@ package client
 
 import (
 	"context"
+	"math"
 	"net/http"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/internal/hearing"
 )
 
 // InOrder undoes the shuffle of a client's servers, so that a test can put the
@@ -29,22 +31,25 @@ func AdjustTransport(adjust func(*http.Transport)) Option {
 	return func(c *Client) { adjust(c.pool.transport) }
 }
 
-// AfterFirstComparison starts a client as it is once it has asked all its servers for the
-// lineage, and those connections have closed. It does not ask again, so a test can count the other handshakes.
-func AfterFirstComparison() Option {
-	return func(c *Client) {
-		CompareNoMore(c)
-		c.lineage.begun = true
-		close(c.lineage.first)
-	}
+// AfterFirstComparison leaves a new client as it is once it has had its first hearing, and those
+// connections have closed. It holds no other, so a test can count the other handshakes.
+func AfterFirstComparison(c *Client) *Client {
+	CompareNoMore(c)
+	return c
 }
 
-// CompareNoMore has a client make no further comparison for a day, whose handshakes another test counts.
+// CompareNoMore has a client hold no further hearing about rounds for a day, whose handshakes another test counts.
 func CompareNoMore(c *Client) {
-	c.lineage.mu.Lock()
-	defer c.lineage.mu.Unlock()
-	for _, server := range c.servers {
-		c.lineage.witness(server).askedAt = c.momentIn(compareEvery)
+	h := c.hearings
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.machine.Next() == 1 {
+		h.machine.Begin(hearing.Now{}, c.servers)
+		close(h.first)
+	}
+	for _, src := range h.sources {
+		src.asked = []*question{{at: h.clock.now().Add(24 * time.Hour), present: math.MaxUint64}}
+		h.machine.Answer(h.machine.Next()-1, src.url, c.newestCommittee())
 	}
 }
 
@@ -55,7 +60,7 @@ func CheckSlowly(c *Client, d time.Duration) {
 }
 
 // AwaitComparison returns when an answer could.
-func AwaitComparison(ctx context.Context, c *Client) error { return c.verdict(ctx) }
+func AwaitComparison(ctx context.Context, c *Client) error { return c.verdict(ctx, subject{}) }
 
 // GetFromServers is [Client.Get] as it is for a round that no stream has given.
 func GetFromServers(ctx context.Context, c *Client, round uint64) (*beacon.Round, error) {
@@ -71,7 +76,9 @@ func LatestFromServers(ctx context.Context, c *Client) (*beacon.Round, error) {
 
 // NoteRoundFromEveryServer leaves a client as it is when all its servers' streams have given a round.
 func NoteRoundFromEveryServer(c *Client, round uint64) {
-	for _, server := range c.servers {
-		c.noteFollowed(server, round)
+	c.hearings.mu.Lock()
+	defer c.hearings.mu.Unlock()
+	for _, src := range c.hearings.sources {
+		src.asked[len(src.asked)-1].at = c.hearings.clock.now()
 	}
 }

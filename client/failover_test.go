@@ -125,7 +125,7 @@ func (all mirrors) handshakes() (sum int64) {
 
 // client is past its first comparison of lineages, so that a test can count handshakes from zero.
 func (all mirrors) client(options ...client.Option) *client.Client {
-	return all.clientOf(reader(), append(options, client.AfterFirstComparison())...)
+	return client.AfterFirstComparison(all.clientOf(reader(), options...))
 }
 
 // clientOf has every default, but for its network, whose certificates it trusts, and the order of its mirrors.
@@ -494,7 +494,7 @@ func TestAServerCannotTeachAClientToWait(t *testing.T) {
 }
 
 func TestServersThatGiveTheGenesisSlowlyCostTheFirstReadUnderASecond(t *testing.T) {
-	onFakeClock(t, func(t *testing.T) {
+	byEitherRule(t, "", true, func(t *testing.T, rule client.Option, limit time.Duration) {
 		advanceTo(2)
 		bad := func(r *http.Request) (*http.Response, error) {
 			if strings.HasSuffix(r.URL.Path, "/v1/info") {
@@ -503,12 +503,12 @@ func TestServersThatGiveTheGenesisSlowlyCostTheFirstReadUnderASecond(t *testing.
 			return silent(r)
 		}
 		f := newFleet(bad, bad, bad, bad, bad, bad, bad, honest)
-		c, err := client.Dial(t.Context(), beacon.Hash(network().Hash()), f.urls(), f.option(), client.InOrder(f.urls()))
+		c, err := client.Dial(t.Context(), beacon.Hash(network().Hash()), f.urls(), f.option(), client.InOrder(f.urls()), rule)
 		if err != nil {
 			t.Fatal(err)
 		}
 		start := time.Now()
-		if _, err := c.Get(t.Context(), 1); err != nil || time.Since(start) >= time.Second {
+		if _, err := c.Get(t.Context(), 1); err != nil || time.Since(start) >= limit {
 			t.Errorf("got %v after %v", err, time.Since(start))
 		}
 	})

@@ -4,8 +4,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -24,21 +24,13 @@ type lineage struct {
 	// So only the first pays for decoding the keys.
 	verifying chan struct{}
 
-	first chan struct{} // is closed once answers need not wait for the first comparison
-
-	// margin is the part of the notice by which a comparison is renewed early. It differs, so that a crowd spreads out.
-	margin float64
-
-	mu        sync.Mutex
-	begun     bool                // whether the first comparison has
-	witnesses map[string]*witness // by server
-	err       error               // the conflict
-	stopped   chan struct{}       // is closed when err is set
+	once    sync.Once
+	err     error         // the conflict
+	stopped chan struct{} // is closed when err is set
 }
 
 func newLineage() *lineage {
-	return &lineage{verifying: make(chan struct{}, 1), first: make(chan struct{}), margin: 0.2 + 0.13*rand.Float64(),
-		witnesses: map[string]*witness{}, stopped: make(chan struct{})}
+	return &lineage{verifying: make(chan struct{}, 1), stopped: make(chan struct{})}
 }
 
 // trustedIn returns the number of the newest committee that is beyond doubt, if a chain has it.
@@ -58,12 +50,10 @@ func (l *lineage) conflict() error {
 }
 
 func (l *lineage) stop(err error) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.err == nil {
+	l.once.Do(func() {
 		l.err = err
 		close(l.stopped)
-	}
+	})
 }
 
 // learn extends a chain by all the lineage that a server has. It asks for the newest
@@ -82,42 +72,80 @@ func (c *Client) learnWhole(
 	if brief := slices.IndexFunc(known, func(c beacon.Committee) bool { return c.Members == nil }); changes && brief >= 0 {
 		from = brief
 	}
-	read, err := c.learnFrom(ctx, server, chain, uint64(from), changes)
-	return read.whole && err == nil, err
+	read, err := c.learnFrom(ctx, server, chain, asking{from: uint64(from), changes: changes})
+	return read.total != spec.UnknownTotal && err == nil, err
 }
 
-// A reading is how far one server's lineage has been taken.
+// An asking says what is wanted of a server's lineage.
+type asking struct {
+	from    uint64 // the first handover's number
+	changes bool
+	heights []uint64 // whose pins are wanted
+	// onPage, if set, is called when a page has come. Its result is called when that has been checked,
+	// with the numbers of its handovers if they have passed, and more are to follow.
+	onPage func() (checked func(first, last uint64))
+}
+
+func (a asking) path() string {
+	path := fmt.Sprint("/v1/lineage?from=", a.from)
+	if a.changes {
+		path += "&changes=true"
+	}
+	if len(a.heights) > 0 {
+		path += "&heights=" + strings.ReplaceAll(strings.Trim(fmt.Sprint(a.heights), "[]"), " ", ",")
+	}
+	return path
+}
+
+// A reading is what one server has shown of its lineage.
 type reading struct {
 	through uint64 // the number of its last handover that has passed the checks
-	whole   bool   // whether it named a total
+	total   uint64
+	pins    []spec.Hex
 }
 
 // learnFrom takes a server's handovers from some number on.
 func (c *Client) learnFrom(
-	ctx context.Context, server string, chain *beacon.Chain, from uint64, changes bool,
+	ctx context.Context, server string, chain *beacon.Chain, a asking,
 ) (read reading, err error) {
-	query, newsAt := "", time.Now()
-	if changes {
-		query = "&changes=true"
-	}
-	err = spec.ReadLineage(max(1, from), func(first uint64) ([]byte, error) {
-		from, read.whole = first, false // only the last page counts, and an empty one without a total is not passed on
+	newsAt := time.Now()
+	err = spec.ReadLineage(max(1, a.from), func(first uint64) ([]byte, error) {
+		a.from, read.total = first, spec.UnknownTotal // only the last page counts, and an empty one may not be passed on
 		if time.Since(newsAt) > newsLimit {
 			return nil, unavailable(errors.New("its pages teach nothing"))
 		}
-		return c.fetch(ctx, server, fmt.Sprintf("/v1/lineage?from=%d%s", from, query), spec.MaxLineageSize)
-	}, func(l *spec.Lineage) error {
-		read.whole = l.Total != spec.UnknownTotal
+		heights := a.heights
+		body, err := c.fetch(ctx, server, a.path(), spec.MaxLineageSize)
+		a.heights = nil
+		if len(heights) > 0 && errors.Is(err, errBadRequest) { // a mirror that has no pins can still show a handover
+			return c.fetch(ctx, server, a.path(), spec.MaxLineageSize)
+		} else if len(heights) > 0 && err == nil {
+			if page, err := spec.ParseLineage(body); err == nil {
+				read.pins = page.Pins
+			}
+		}
+		return body, err
+	}, func(l *spec.Lineage) (err error) {
+		read.total = l.Total
+		if a.onPage != nil {
+			checked := a.onPage()
+			defer func() {
+				if err != nil || read.through >= l.Total {
+					checked(1, 0)
+				} else {
+					checked(a.from, read.through)
+				}
+			}()
+		}
 		c.lineage.verifying <- struct{}{}
 		defer func() { <-c.lineage.verifying }()
 		before := chain.Committees()
-		err := chain.VerifyLineage(newsIn(l, before).JSON())
+		err = chain.VerifyLineage(newsIn(l, before).JSON())
 		if knowledge(chain.Committees()) > knowledge(before) {
 			newsAt = time.Now()
-			c.past.noteGrowth()
 		}
 		if err == nil && len(l.Handovers) > 0 {
-			read.through = from + uint64(len(l.Handovers)) - 1
+			read.through = a.from + uint64(len(l.Handovers)) - 1
 		}
 		// This keeps its place meanwhile, so that no answer is let go between the check and its verdict.
 		if conflict, ok := errors.AsType[*spec.ConflictError](err); ok {
@@ -190,13 +218,7 @@ func unproven(err error) error {
 // No server can prove that it has left no handover out, so each call hears them all, for up to 10 s.
 // It fails with [ErrUnavailable] unless one of them says that it has caught up.
 func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
-	c.lineage.mu.Lock()
-	_, heardAll := c.compare(c.servers, false)
-	c.lineage.mu.Unlock()
-	select {
-	case <-heardAll:
-	case <-ctx.Done(): // which ask reports
-	}
+	c.hearAll(ctx) // if that ends, ask reports it
 	return ask(ctx, c, query[[]beacon.Committee]{
 		what: "the committees", path: fmt.Sprint("/v1/lineage?from=", len(c.chain.Committees())), limit: spec.MaxLineageSize,
 		screen: func(ctx context.Context, server string, _ []byte) error {
@@ -212,12 +234,18 @@ func (c *Client) Committees(ctx context.Context) ([]beacon.Committee, error) {
 				return nil, errLacksChanges
 			}
 			return committees, nil
+		},
+		release: func(ctx context.Context, _ []beacon.Committee) error {
+			return c.verdict(ctx, subject{strict: c.strict})
 		}})
 }
 
 // Lookahead returns [beacon.Chain.Lookahead], once the chain has the changes of all the committees that the client
 // knows. Any server that holds those will do, so unlike [Client.Committees] it works while all are restarting.
 func (c *Client) Lookahead(ctx context.Context) (time.Duration, error) {
+	if err := c.verdict(ctx, subject{}); err != nil {
+		return 0, fmt.Errorf("cannot get the changes of members: %w", err)
+	}
 	known := c.chain.Committees()
 	if known[len(known)-1].Members != nil {
 		return c.chain.Lookahead(), nil

@@ -51,7 +51,7 @@ func serving(n *chaintest.Network, shown uint64) server {
 		case "info/":
 			return respond(200, n.Info())
 		case "lineage/":
-			return respond(200, chain.LineageJSON(number, r.FormValue("changes") != ""))
+			return respond(200, withPins(n, chain.LineagePage(number, r.FormValue("changes") != ""), r))
 		case "stream/":
 			return streamOf(r, func() uint64 { return 44 }, func(number uint64) []byte { return n.Open(number).JSON() })
 		case "epochs/seal":

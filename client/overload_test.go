@@ -222,7 +222,7 @@ func TestRetriesAddATenthToTheLoad(t *testing.T) {
 		advanceTo(1)
 		const reads, allowance = 1000, 8 + 20
 		f := newFleet(slices.Repeat([]server{always(503, nil)}, 8)...)
-		c := f.client(client.AfterFirstComparison())
+		c := client.AfterFirstComparison(f.client())
 		for range reads {
 			c.Get(t.Context(), 1)
 		}

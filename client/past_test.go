@@ -292,7 +292,7 @@ func TestAServerIsNotAskedAgainForTheSealThatItsStreamFetched(t *testing.T) {
 }
 
 func TestASilentServerCostsTheLatestRoundBeforeAHandoverLessThanASecond(t *testing.T) {
-	onFakeClock(t, func(t *testing.T) {
+	byEitherRule(t, "", true, func(t *testing.T, rule client.Option, limit time.Duration) {
 		advanceTo(1)
 		start, rest := time.Now(), serving(changing(), 1)
 		good := func(r *http.Request) (*http.Response, error) {
@@ -301,8 +301,8 @@ func TestASilentServerCostsTheLatestRoundBeforeAHandoverLessThanASecond(t *testi
 			}
 			return rest(r)
 		}
-		_, err := newClientOf(changing(), newFleet(good, silent)).Latest(t.Context())
-		if took := time.Since(start); err != nil || took >= time.Second {
+		_, err := newClientOf(changing(), newFleet(good, silent), rule).Latest(t.Context())
+		if took := time.Since(start); err != nil || took >= limit {
 			t.Errorf("it took %v (error: %v)", took, err)
 		}
 	})
@@ -339,6 +339,8 @@ func TestRetiredKeysSealNoBlockAfterTheirTime(t *testing.T) {
 			forger := func(r *http.Request) (*http.Response, error) {
 				if isSeal(r) {
 					return respond(200, other.BackdatedSeal(block).JSON())
+				} else if isLineage(r) { // it lacks the successor's keys, with which the test's network would sign pins
+					return respond(200, other.LineageJSON(1, false))
 				}
 				return archiveOf(other, 1)(r)
 			}
@@ -381,7 +383,8 @@ func TestRetiredKeysForgeNoStampOfTheirOwnTime(t *testing.T) {
 	}
 	bubble(t, "silent servers cost less than a second", func(t *testing.T) {
 		start := time.Now()
-		err := lookUp(t, silent, silent, silent, stamping(forged, 2, forged))
+		alone := onLineage(serving(forged, 1), stamping(forged, 2, forged))
+		_, err := newClientOf(changing(), newFleet(silent, silent, silent, alone), anyOne).Stamp(t.Context(), beacon.DrawID(id))
 		if took := time.Since(start); err != nil || took >= time.Second {
 			t.Errorf("it took %v (error: %v)", took, err)
 		}
@@ -416,7 +419,17 @@ func keyless(n *chaintest.Network) map[string]server {
 	}
 	altered := n.Seal(1)
 	altered.Epochs[0].Certificate = altered.NextCertificate
-	return map[string]server{"silent": silent, "dead": dead, "just in time": slow(700*time.Millisecond, archiveOf(n, 1)),
+	pinning := func(header spec.Header, certificate spec.Certificate) server {
+		page := n.LineagePage(1, false)
+		page.Pins = []spec.Hex{append(header.Bytes(), certificate...)}
+		return onLineage(always(200, page.JSON()), archiveOf(n, 1))
+	}
+	unsigned := n.Seal(1).NextHeader
+	unsigned.Previous[0] ^= 1
+	return map[string]server{"silent on pins": onLineage(silent, archiveOf(n, 1)),
+		"with an altered pin":      pinning(unsigned, n.Seal(1).NextCertificate),
+		"with another block's pin": pinning(n.Seal(2).NextHeader, n.Seal(2).NextCertificate),
+		"silent":                   silent, "dead": dead, "just in time": slow(700*time.Millisecond, archiveOf(n, 1)),
 		"silent on seals": onSeals(silent), "with an altered seal": onSeals(always(200, altered.JSON())),
 		"with another block's seal":              onSeals(always(200, n.Seal(2).JSON())),
 		"late with its lineage, and then silent": onLineage(slow(700*time.Millisecond, archiveOf(n, 1)), silent)}
@@ -424,10 +437,10 @@ func keyless(n *chaintest.Network) map[string]server {
 
 func TestBadServersCostAReadOfARetiredBlockLessThanASecond(t *testing.T) {
 	for name, bad := range keyless(longPast()) {
-		bubble(t, name, func(t *testing.T) {
+		byEitherRule(t, name, name == "silent" || name == "silent on pins", func(t *testing.T, rule client.Option, limit time.Duration) {
 			start := time.Now()
-			_, err := newClientOf(longPast(), newFleet(bad, bad, bad, archiveOf(longPast(), 1))).Get(t.Context(), 1)
-			if took := time.Since(start); err != nil || took >= time.Second {
+			_, err := newClientOf(longPast(), newFleet(bad, bad, bad, archiveOf(longPast(), 1)), rule).Get(t.Context(), 1)
+			if took := time.Since(start); err != nil || took >= limit {
 				t.Errorf("it took %v (error: %v)", took, err)
 			}
 		})
@@ -438,10 +451,11 @@ func TestABlockIsComparedOnceAndOnlyIfItsSealIsARetiredCommittees(t *testing.T) 
 	onFakeClock(t, func(t *testing.T) {
 		f := newFleet(farAndHonest(), farAndHonest(), farAndHonest())
 		c := newClientOf(changing(), f)
-		for _, step := range []struct{ round, seals int64 }{{1, 4}, {2, 4}, {4, 4}, {17, 5}, {25, 6}} {
+		advanceTo(30)
+		for _, step := range []struct{ round, seals int64 }{{1, 1}, {2, 1}, {4, 1}, {17, 2}, {25, 3}} {
 			chaintest.Must(c.Get(t.Context(), uint64(step.round)))
-			if got := f.seals.Load(); got != step.seals {
-				t.Errorf("%d requests for seals after round %d, want %d", got, step.round, step.seals)
+			if got := f.seals.Load(); got != step.seals || f.lineages.Load() != 3 {
+				t.Errorf("%d seals and %d lineages were asked for, after round %d", got, f.lineages.Load(), step.round)
 			}
 		}
 	})
@@ -451,7 +465,7 @@ func TestAServerThatGaveNoSealIsAskedAgain(t *testing.T) {
 	onFakeClock(t, func(t *testing.T) {
 		back := time.Now().Add(time.Second)
 		c := newClientOf(changing(), newFleet(serving(otherValues(), 0), func(r *http.Request) (*http.Response, error) {
-			if isSeal(r) && time.Now().Before(back) {
+			if (isSeal(r) || asksForPins(r)) && time.Now().Before(back) {
 				return dead(r)
 			}
 			return farAndHonest()(r)

@@ -131,7 +131,7 @@ func TestAPauseOfTheClientCostsItNoStream(t *testing.T) {
 // still run on time. The first server answers after four turns, which is as soon as a real one could be heard.
 func TestAClientThatIsShortOfCoresAsksNoMoreServers(t *testing.T) {
 	// The test's servers make their chain at their first answer, which would be a real silence.
-	chaintest.Must(newFleet(honest).client(client.AfterFirstComparison()).Get(t.Context(), 1))
+	chaintest.Must(client.AfterFirstComparison(newFleet(honest).client()).Get(t.Context(), 1))
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	var done atomic.Bool
 	defer done.Store(true)
@@ -149,7 +149,7 @@ func TestAClientThatIsShortOfCoresAsksNoMoreServers(t *testing.T) {
 		return honest(r)
 	}
 	f := newFleet(append([]server{crowded}, slices.Repeat([]server{silent}, 7)...)...)
-	r, err := f.client(client.AfterFirstComparison()).Get(t.Context(), 1)
+	r, err := client.AfterFirstComparison(f.client()).Get(t.Context(), 1)
 	if wantRound(t, 1, r, err); f.requests(2) > 0 { // the second may be asked, if the check of the answer is slow
 		t.Error("a third server was asked")
 	}

@@ -65,6 +65,8 @@ func (c *Client) download(ctx context.Context, method, server, path string, limi
 	return body, nil
 }
 
+var errBadRequest = fmt.Errorf("%w (status 400)", ErrUnavailable)
+
 // send returns once an answer has begun. Any status but a success becomes an error, unless it brings a stamp.
 func (c *Client) send(ctx context.Context, method, server, path string) (io.ReadCloser, error) {
 	// The URL names the chain, so that no cache can answer with another's rounds.
@@ -72,7 +74,8 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	request.Close = purposeOf(ctx).oneOff
+	why := purposeOf(ctx)
+	request.Close = why.oneOff
 	response, err := c.http.Do(request)
 	if errors.Is(err, errSettled) {
 		return nil, errSettled
@@ -80,7 +83,11 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 		return nil, errQueued
 	} else if err != nil {
 		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
-	} else if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted {
+	}
+	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && why.onDate != nil {
+		why.onDate(date)
+	}
+	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted {
 		return response.Body, nil
 	}
 	defer response.Body.Close()
@@ -108,6 +115,8 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 		return nil, ErrOverdue
 	case problem.Chain != nil:
 		return nil, fmt.Errorf("%w, %v", ErrWrongChain, *problem.Chain)
+	case response.StatusCode == http.StatusBadRequest:
+		return nil, fmt.Errorf("%w: %.200q", errBadRequest, problem.Detail)
 	case problem.Detail != "": // it is quoted, as it may reach a terminal
 		return nil, unavailable(fmt.Errorf("status %d, %.200q", response.StatusCode, problem.Detail))
 	}

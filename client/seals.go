@@ -3,11 +3,10 @@ package client
 import (
 	"bytes"
 	"context"
-	"crypto/sha256"
 	"encoding/json"
 	"errors"
 	"fmt"
-	"slices"
+	"sync/atomic"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -24,48 +23,32 @@ const keptBlocks = 64
 // A blockSeal is a verified seal.
 type blockSeal struct {
 	*beacon.Seal
-	sealText
-	server string // that gave it, if it is to be held
+	*sealText
 }
 
-// A sealText is what a seal says before it is verified.
-// Verification accepts no repeated or misspelt key, so it sees the same.
+// A sealText is the little of a verified seal that hearings need.
 type sealText struct {
-	digest [sha256.Size]byte // of all but the evidence, which differs between servers
-	says   facts
-	// These are the running hashes of certificates in the block's first header, and in the header that seals it.
-	before, after spec.Hash
+	server       string // that gave it
+	firstEpoch   uint64
+	certificates [][]byte
+	before       spec.Hash // the running hash of certificates in the block's first header
+	pin          spec.Header
 }
 
-// readSeal returns the zero value for what is no seal.
-func readSeal(body []byte) sealText {
+// newBlockSeal takes a seal with its body. Verification accepts no repeated or misspelt key, so it has seen the same.
+func newBlockSeal(server string, seal *beacon.Seal, body []byte) *blockSeal {
 	var doc struct {
 		Epochs []spec.Hex
 		Pin    spec.Hex
 	}
-	if json.Unmarshal(body, &doc) != nil {
-		return sealText{}
-	}
-	parts := append(doc.Epochs, doc.Pin)
-	text := sealText{digest: sha256.Sum256(slices.Concat(parts...)), says: facts{}}
-	for i, part := range parts {
-		header, err := spec.ParseHeader(part)
-		if err != nil {
-			return sealText{}
-		} else if i == 0 {
-			text.before = header.Certificates
-		}
-		text.after = header.Certificates
-		if i < len(doc.Epochs) {
-			hash := header.Hash().String()
-			text.says[header.Epoch], text.says[lastHeader] = hash, hash
-		}
-	}
-	return text
+	_ = json.Unmarshal(body, &doc)
+	first, _ := spec.ParseHeader(doc.Epochs[0][:spec.HeaderSize])
+	pin, _ := spec.ParseHeader(doc.Pin)
+	return &blockSeal{seal, &sealText{server, seal.FirstEpoch, seal.Certificates, first.Certificates, pin}}
 }
 
 // certificateOf returns what the seal pins for one of its epochs.
-func (s *blockSeal) certificateOf(epoch uint64) []byte { return s.Certificates[epoch-s.FirstEpoch] }
+func (s *sealText) certificateOf(epoch uint64) []byte { return s.certificates[epoch-s.firstEpoch] }
 
 // A claim is what a round or transcript says of itself, before it is verified.
 // Verification accepts no repeated or misspelt key, so it sees the same fields.
@@ -91,34 +74,16 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 		return bytes.Equal(s.certificateOf(c.chain.EpochOf(doc.Round)), doc.Proof.Certificate)
 	}
 	if !pins(seal) {
-		theirs := c.challenge(ctx, server, seal)
-		if theirs == nil || !pins(theirs) {
+		// A resume can give a block a second seal, and the one in memory must not keep all its rounds out.
+		theirs, err := c.fetchSeal(ctx, server, seal.FirstEpoch)
+		if err != nil || !pins(theirs) {
 			return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
 		}
-		c.seals[c.blockOf(doc.Round)%keptBlocks].CompareAndSwap(seal, theirs)
+		c.seals[(c.heightOf(doc.Round)-1)%keptBlocks].CompareAndSwap(seal, theirs)
 		seal = theirs
 	}
 	if wanted == 0 { // the latest round is asked for again and again, and needs only one check
 		seal.Prepare(doc.Round)
-		c.noteFollowed(server, doc.Round)
-	}
-	return nil
-}
-
-// challenge returns the seal of a server that contradicts a held one, or nil unless that is proved and has the same
-// headers. A resume can give a block such a second seal, and the one in memory must not keep all its rounds out.
-// Other headers are a conflict if retired keys could have made them. Otherwise a forger could leave its seal with the
-// client, which would then blame every honest server.
-func (c *Client) challenge(ctx context.Context, server string, held *blockSeal) *blockSeal {
-	theirs, err := c.fetchSeal(ctx, server, held.FirstEpoch)
-	if err != nil {
-		return nil
-	} else if theirs.says[lastHeader] == held.says[lastHeader] { // which fixes the other headers too
-		return theirs
-	}
-	block := held.FirstEpoch / c.chain.EpochsPerBlock()
-	if _, known := c.retirementOf(block); known {
-		c.stopForTwoVersions(block)
 	}
 	return nil
 }
@@ -152,14 +117,10 @@ func (c *Client) heldSeal(round uint64) *blockSeal {
 	return nil
 }
 
-func (c *Client) downloadSeal(ctx context.Context, server string, first uint64) ([]byte, error) {
-	return c.fetch(ctx, server, sealPath(first), c.chain.MaxSealSize())
-}
-
 func sealPath(first uint64) string { return fmt.Sprintf("/v1/epochs/%d/seal", first) }
 
 func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*blockSeal, error) {
-	body, err := c.downloadSeal(ctx, server, first)
+	body, err := c.fetch(ctx, server, sealPath(first), c.chain.MaxSealSize())
 	if err != nil {
 		return nil, err
 	}
@@ -181,7 +142,47 @@ func (c *Client) checkSeal(ctx context.Context, server string, first uint64, bod
 	} else if seal.FirstEpoch != first {
 		return nil, fmt.Errorf("%w answer: it is another block's", beacon.ErrInvalid)
 	}
-	return &blockSeal{seal, readSeal(body), server}, nil
+	held := newBlockSeal(server, seal, body)
+	c.noteProved(server, first/c.chain.EpochsPerBlock()+1, held.pin, held.sealText)
+	return held, c.lineage.conflict()
+}
+
+// Seal returns the seal of a round's block, which exists about one lookahead before the round is due.
+// It fails with [ErrNotYet] if no server has it. It waits for confirmations, as [Client.Stamp] does.
+func (c *Client) Seal(ctx context.Context, round uint64) (*beacon.Seal, error) {
+	if err := c.checkNumber(round); err != nil {
+		return nil, err
+	}
+	seal, err := c.askForSeal(ctx, round, c.notDue(round), func(*sealText) bool { return true })
+	if err != nil {
+		return nil, err
+	}
+	if err := c.verdict(ctx, subject{c.heightOf(round), seal.pin.Previous, true}); err != nil {
+		return nil, fmt.Errorf("cannot get the seal of round %d: %w", round, err)
+	}
+	return seal.Seal, nil
+}
+
+// askForSeal returns the first seal of a round's block that any server gives, and that fits. It has had no hearing.
+func (c *Client) askForSeal(
+	ctx context.Context, round uint64, early func() bool, fits func(*sealText) bool,
+) (*blockSeal, error) {
+	first := (c.heightOf(round) - 1) * c.chain.EpochsPerBlock()
+	var found atomic.Pointer[blockSeal]
+	return ask(ctx, c, query[*blockSeal]{
+		what: fmt.Sprint("the seal of round ", round), path: sealPath(first),
+		limit: c.chain.MaxSealSize(), early: early,
+		screen: func(ctx context.Context, server string, body []byte) error {
+			seal, err := c.checkSeal(ctx, server, first, body)
+			if err != nil {
+				return err
+			} else if !fits(seal.sealText) {
+				return unavailable(errors.New("its seal pins other certificates"))
+			}
+			found.Store(seal)
+			return nil
+		},
+		verify: func([]byte) (*blockSeal, error) { return found.Load(), nil }})
 }
 
 // prepareRound does the part of a round's check that can be done before it is out. All streams then share one check.

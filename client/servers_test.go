@@ -67,6 +67,18 @@ func pause(r *http.Request, d time.Duration) error {
 	return r.Context().Err()
 }
 
+// withPins answers a question about heights too. It has the blocks that tests read, and no more.
+func withPins(n *chaintest.Network, page *spec.Lineage, r *http.Request) []byte {
+	for text := range strings.FieldsFuncSeq(r.FormValue("heights"), func(c rune) bool { return c == ',' }) {
+		var pin spec.Hex
+		if height, _ := strconv.ParseUint(text, 10, 64); height <= max(40, n.HeightOf(n.Newest().Since)+4) {
+			pin = append(n.Seal(height).NextHeader.Bytes(), n.Seal(height).NextCertificate...)
+		}
+		page.Pins = append(page.Pins, pin)
+	}
+	return page.JSON()
+}
+
 // upTo serves the rounds that head allows, as the API does.
 func upTo(head func() uint64) server {
 	return func(r *http.Request) (*http.Response, error) {
@@ -76,7 +88,7 @@ func upTo(head func() uint64) server {
 		} else if path == "/v1/info" {
 			return respond(200, network().Info())
 		} else if isLineage(r) {
-			return respond(200, network().LineageJSON(1, false))
+			return respond(200, withPins(network(), network().LineagePage(1, false), r))
 		}
 		if isStream(r) {
 			return streamOf(r, head, served)
@@ -237,6 +249,8 @@ func isSeal(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/seal"
 
 func isStream(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/stream") }
 
+func asksForPins(r *http.Request) bool { return r.FormValue("heights") != "" }
+
 func isLineage(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/lineage") }
 
 type zeros struct{}
@@ -250,11 +264,13 @@ func endless(*http.Request) (*http.Response, error) {
 // A fleet is the network between a client and its servers.
 type fleet struct {
 	servers  []server
+	rule     client.Option // for its clients, if set
 	mu       sync.Mutex
 	asked    []int        // for anything but a seal or the lineage
 	streams  []int        // those of them that were for streams
 	seals    atomic.Int64 // requests for one
 	lineages atomic.Int64
+	oneOffs  atomic.Int64 // requests that came on a connection of their own
 	open     atomic.Int64 // requests whose answer the client has not closed
 }
 
@@ -264,6 +280,9 @@ func newFleet(servers ...server) *fleet {
 
 func (f *fleet) RoundTrip(r *http.Request) (*http.Response, error) {
 	i, _ := strconv.Atoi(r.URL.Host)
+	if r.Close {
+		f.oneOffs.Add(1)
+	}
 	f.mu.Lock()
 	if isSeal(r) {
 		f.seals.Add(1)
@@ -314,6 +333,9 @@ func (f *fleet) client(options ...client.Option) *client.Client {
 }
 
 func (f *fleet) clientOf(chain *beacon.Chain, options ...client.Option) *client.Client {
+	if f.rule != nil {
+		options = append(options, f.rule)
+	}
 	return chaintest.Must(client.New(chain, f.urls(), append(options, f.option(), client.InOrder(f.urls()))...))
 }
 

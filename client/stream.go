@@ -34,6 +34,10 @@ type stream struct {
 	missed time.Duration // by the feed's clock, at its last heartbeat or else its start
 	lacks  uint64        // the round that it owed at its last event, if that was a heartbeat
 
+	// The hearings' lock guards these.
+	question *question // its last
+	counts   bool      // whether the answer showed the server's whole lineage
+
 	next  uint64 // the round that it must give next
 	idle  bool   // whether its last event was a heartbeat
 	fresh bool   // whether it has had no event yet
@@ -70,9 +74,9 @@ func (s *stream) fault() error {
 }
 
 func (s *stream) run() error {
-	<-s.lineage.first // no round is passed on sooner, and the comparison leaves its connections to the streams
-	// Asking for the lineage opens the connection, and compares this server's with the others'.
-	if err := s.compareOnStream(s.ctx, s.server); err != nil {
+	<-s.hearings.first // no round is passed on sooner, and that hearing leaves its connections to the streams
+	// The question opens the connection.
+	if err := s.testify(nearRounds); err != nil {
 		return err
 	}
 	if _, err := s.prepare(nearRounds); err != nil {
@@ -93,26 +97,19 @@ func (s *stream) run() error {
 
 // serve may split what the machine asks for, so that no request outruns the seals that the client holds.
 func (s *stream) serve(ask follow.Action) error {
-	if s.feed.hasWaiters() { // one wait may last for days, but a stream that only lingers must begin nothing
-		s.compareIfDue(true)
-	}
 	s.next, s.spoke = ask.From, false
 	for left := ask.Count; left > 0; {
 		if s.idle || s.fresh {
 			s.checkForReads()
-		}
-		// A halt ends with many epochs at once. If this server's stream were not the first to give them, it would be dialled.
-		if s.isLate() && s.feed.hasWaiters() && s.needsComparison(s.server) {
-			if err := s.compareOnStream(s.ctx, s.server); err != nil {
-				return err
-			}
 		}
 		s.unaware.Store(!s.feed.hasReaders.Load())
 		count, err := s.prepare(min(left, s.mostEvents(ask)))
 		if err != nil {
 			return err
 		}
-		s.showSeals(count)
+		if !s.fresh { // a new stream only gives rounds, since the client may be waiting for it
+			_ = s.testify(count) // a server that fails at that only confirms nothing
+		}
 		path := fmt.Sprintf("/v1/stream?from=%d&count=%d&role=%s", s.next, count, ask.Role)
 		if err := s.listen(path, count); err != nil {
 			return err
@@ -143,13 +140,12 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 	perBlock := s.chain.RoundsPerBlock()
 	for blocks := 0; blocks < 2 && count < wanted; blocks++ {
 		round := s.next + uint64(count)
-		seal, err := s.sealOf(s.ctx, s.server, round)
+		_, err := s.sealOf(s.ctx, s.server, round)
 		if errors.Is(err, ErrNotYet) || errors.Is(err, ErrUnavailable) {
 			break
 		} else if err != nil {
 			return 0, err
 		}
-		s.takeOwn(s.blockOf(round), seal)
 		count += int(perBlock - (round-1)%perBlock)
 	}
 	// The heartbeats that come before a distant round need no seal.
@@ -190,10 +186,10 @@ func (s *stream) listen(path string, count int) error {
 				return err
 			}
 			event = follow.Event{Kind: follow.Round, Round: s.next}
-			s.noteFollowed(s.server, s.next)
+			s.noteFollowed()
 			s.next++
 		} else if s.next <= s.feed.newest().Number+1 {
-			s.noteFollowed(s.server, 0)
+			s.noteFollowed()
 		}
 		s.feed.hear(s, event)
 		if !isRound && !event.Early && s.feed.restsOn(s, s.next) {

@@ -134,11 +134,11 @@ func TestServersWhoseHandshakesHangCostASingleCallABoundedTime(t *testing.T) {
 
 func TestBadServersThatShakeHandsCostLessThanASecond(t *testing.T) {
 	for kind, bad := range map[string]server{"silent": silent, "forging": forger, "stale": stuckAt(2), "busy": always(503, nil)} {
-		bubble(t, kind, func(t *testing.T) {
+		byEitherRule(t, kind, kind == "silent", func(t *testing.T, rule client.Option, limit time.Duration) {
 			advanceTo(9)
 			start := time.Now()
-			r, err := append(startMirrors(t, 6, bad), startMirror(t, honest)).clientOf(reader()).Latest(t.Context())
-			if wantRound(t, 9, r, err); time.Since(start) >= time.Second {
+			r, err := append(startMirrors(t, 6, bad), startMirror(t, honest)).clientOf(reader(), rule).Latest(t.Context())
+			if wantRound(t, 9, r, err); time.Since(start) >= limit {
 				t.Errorf("it took %v", time.Since(start))
 			}
 		})

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
@@ -24,10 +25,9 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
 	read := c.isBetterRead(round)
 	c.feed.noteWait(round)
-	c.compareIfDue(!read)
-	defer c.compareBefore(round)()
-	if !read && c.Due(round).Sub(c.now()) < c.notice() {
-		defer c.whenSucceeded(c.blockOf(round), func() { c.compareBlocksNear(round) })()
+	if !read {
+		c.staying.Store(true)
+		c.expect(false, 0, 0)
 	}
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
 	var readFailure failures
@@ -39,16 +39,20 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 			}
 			readFailure, _ = errors.AsType[failures](err)
 		}
-		r := c.hear(ctx, round)
-		if r != nil && c.verdictOnLive(ctx, r) == nil {
-			return r, nil
-		} else if read { // the round exists, but servers will not give it
+		if r := c.hear(ctx, round); r != nil && ctx.Err() == nil {
+			err := c.verdictOnRound(ctx, r)
+			if err == nil {
+				return r, nil
+			}
+			readFailure, _ = errors.AsType[failures](err)
+		}
+		if read { // the round exists, but servers will not give it
 			longest := backoff.Next()
 			delay.Sleep(ctx, between(longest/2, longest)) // so that a crowd does not come back all at once
 		}
 	}
 	why := append(failures{cmp.Or(c.lineage.conflict(), ctx.Err())}, c.feed.failures()...)
-	if len(why) == 1 {
+	if len(why) == 1 || errors.Is(readFailure, ErrUnconfirmed) {
 		why = append(why, slices.DeleteFunc(readFailure, func(err error) bool { return err == ctx.Err() })...)
 	}
 	return nil, fmt.Errorf("cannot get round %d: %w", round, why.unconfirmed())
@@ -66,9 +70,18 @@ func (c *Client) hear(ctx context.Context, round uint64) *beacon.Round {
 	defer cancel()
 	go func() {
 		defer cancel()
+		height, lead := c.heightOf(round), between(hearing.Patience, hearing.Patience+c.span()/15)
 		for {
-			left := c.Due(round).Add(deliveryTime).Sub(c.now())
-			pause := max(min(left, time.Minute)+time.Millisecond, hedge) // the clock may jump meanwhile
+			left := c.Due(round).Sub(c.now())
+			pause := min(left-lead, time.Minute) // the clock may jump meanwhile
+			// This goes on through a halt, so that its end waits for no hearing.
+			if pause <= 0 {
+				c.expect(c.isStrict(ctx, height), hearing.Patience+hedge, height)
+				pause = hedge
+			}
+			if untilLate := left + deliveryTime + time.Millisecond; untilLate > 0 {
+				pause = min(pause, untilLate)
+			}
 			if !delay.Sleep(ctx, pause) || (c.isBetterRead(round) && !c.feed.awaits(round)) {
 				return
 			}
@@ -89,7 +102,7 @@ func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, er
 		}
 		if ctx.Err() != nil {
 			return
-		} else if r := c.feed.await(ctx, round); r != nil && c.verdictOnLive(ctx, r) == nil {
+		} else if r := c.feed.await(ctx, round); r != nil && c.verdictOnRound(ctx, r) == nil {
 			heard <- r
 			cancel()
 		}
@@ -111,12 +124,12 @@ func between(least, most time.Duration) time.Duration { return least + rand.N(mo
 // come late; [beacon.Round.Due] tells.
 func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round, error] {
 	return func(yield func(*beacon.Round, error) bool) {
-		next := from
+		ctx, next := context.WithValue(ctx, watchingKey{}, true), from
 		if next == 0 {
 			next = max(1, c.RoundAt(c.now()))
 		}
 		for batchAt := next; ; {
-			c.compareBlocksFrom(next)
+			c.expectFrom(next)
 			r, err := c.Wait(ctx, next)
 			if !yield(r, err) || err != nil {
 				return
@@ -129,10 +142,9 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 			// A short batch means that the servers are behind too, or busy. Ranges
 			// cost them more than single rounds, so do not ask again at once.
 			batchAt = next + batch
-			c.compareBlocksFrom(next)
 			for _, r := range c.batch(ctx, next) {
 				// The loop may be slow, and a conflict may have shown since.
-				if ctx.Err() != nil || c.verdict(ctx) != nil || c.verdictOnRead(ctx, r) != nil {
+				if ctx.Err() != nil || c.verdictOnRound(ctx, r) != nil {
 					break
 				}
 				next++
@@ -140,6 +152,17 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 					return
 				}
 			}
+		}
+	}
+}
+
+// expectFrom has one hearing serve many blocks of a watch that is behind, and has it begin before
+// they are needed. A silent server would otherwise hold up each block.
+func (c *Client) expectFrom(round uint64) {
+	present := c.heightOf(max(c.RoundAt(c.now()), c.feed.newest().Number))
+	for _, ahead := range []uint64{0, 2 * batch} {
+		if first := c.heightOf(round + ahead); c.checkNumber(round) == nil && first < present {
+			c.expect(false, 0, heightsFrom(first, min(present, first+2*batch))...)
 		}
 	}
 }

@@ -64,6 +64,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 
 ## Readers
 - [The lineage: how readers follow a change of members](lineage.md) (version 2)
+- [One hearing in the clients](clients-hearing.md): who must confirm an answer, and which clock says that a client is on time
 - [A lineage that colluders have made long](long-lineages.md) (version 3)
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
@@ -206,7 +207,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [S14](bugs/S14-members-take-back.md) | Members that were emptied, paused or cut off denied public rounds | fixed | a review |
 | [G1](bugs/G1-endless-lineage.md) | One mirror with no key hung a watch and a registration for ever | fixed | a tester |
 | [G2](bugs/G2-false-not-yet.md) | A published round was called unpublished on one mirror's word | fixed | a tester |
-| [G3](bugs/G3-retired-keys.md) | Retired keys made a client give a forged round, though honest mirrors were listed | fixed in part | a tester |
+| [G3](bugs/G3-retired-keys.md) | Retired keys made a client give a forged round, though honest mirrors were listed | fixed | a tester |
 | [G4](bugs/G4-watch-falls-behind.md) | After one pause, a watch fell ever further behind | fixed | a tester |
 | [G5](bugs/G5-committees-cut-short.md) | One mirror cut the list of committees short | fixed | a tester |
 | [G6](bugs/G6-silent-mirrors.md) | Silent mirrors made reads fail while good ones were idle | fixed | a tester |
@@ -400,10 +401,11 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [QA4](bugs/QA4-callbacks-get-uncompared-answers.md) | Callbacks were handed stamps and rounds that had not been compared | fixed | a review |
 | [Q5](bugs/Q5-pause-in-a-handshake.md) | A pause of the Go client in a handshake counted as the mirror's silence | fixed | a review |
 | [QA5](bugs/QA5-look-ups-fail-old-shares.md) | In a halt, refused look-ups of a draw made reads of old shares fail | fixed | a review |
-| [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed in part | a review |
+| [Q6](bugs/Q6-retired-keys-forge-their-past.md) | Retired keys can forge a round of their own time, beside prompt honest mirrors | fixed | a review |
 | [UF1](bugs/UF1-seal-wasted-before-the-committee.md) | A TypeScript client that lacked its given committee let a forged round of the past through | fixed | a developer |
 | [FL1](bugs/FL1-dialled-for-a-seal-just-given.md) | A new Go client dialled a mirror for a seal that the mirror had just given | fixed | CI |
-| [FL2](bugs/FL2-news-of-a-handover-delays-a-round.md) | A hanging mirror can delay a round by most of a second at a handover | fixed in part | a tester |
+| [FL2](bugs/FL2-news-of-a-handover-delays-a-round.md) | A hanging mirror can delay a round by most of a second at a handover | fixed | a tester |
+| [RR1](bugs/RR1-rolling-restart-fails-a-draw.md) | A rolling restart of mirrors failed `draw commit` | fixed | a tester |
 | [PA1](bugs/PA1-old-rounds-cover-a-server.md) | A client that had been idle for hours missed a handover, and gave a forged round of the past | fixed | a developer |
 | [PB1](bugs/PB1-short-break-covers-a-server.md) | Where blocks are short, a client that had been idle for under a minute gave a forged round of the past | fixed | a tester |
 | [PB2](bugs/PB2-stream-fetches-a-seal-twice.md) | A stream fetched a seal twice, and so made a round late on a slow link | fixed | a run of the tests |

@@ -57,6 +57,7 @@ func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err e
 	if f.wait {
 		options = append(options, warnings())
 	}
+	f.readsRounds = true
 	c, err := f.dial(ctx, options...)
 	if err != nil {
 		return nil, err

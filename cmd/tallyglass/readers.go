@@ -20,6 +20,9 @@ type servers struct {
 	chain, pinned string
 	committee     *string // nil unless it is given, so that an empty one is refused
 	urls          []string
+	confirmations int
+	// readsRounds is for the commands that go on without their confirmations. The others are about draws, and wait.
+	readsRounds bool
 }
 
 func (s *servers) addFlags(cmd *cobra.Command) {
@@ -27,7 +30,10 @@ func (s *servers) addFlags(cmd *cobra.Command) {
 	// A pin keeps one stream at a trusted mirror. With 39 of 47 mirrors hostile, the longest simulated wait was 2.3 s
 	// with it and 7.8 s without. It is off because only the user knows whom to trust. Pin a mirror that you run. See
 	// journal/following.md.
-	cmd.Flags().StringVar(&s.pinned, "pin", "", "the `URL` of a mirror that you trust to be prompt, to follow always")
+	cmd.Flags().StringVar(&s.pinned, "pin", "", "the `URL` of a trusted mirror, which counts for a majority")
+	// With a number, retired keys can forge nothing unless their thief runs that many of the mirrors. It is off because
+	// rounds would then stop whenever too many were dead. Give it if that costs you less. See journal/clients-hearing.md.
+	cmd.Flags().IntVar(&s.confirmations, "confirmations", 0, "wait until `N` mirrors confirm; draws wait for a majority")
 	cmd.Flags().StringVar(&s.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
 	// With a committee, retired keys can forge nothing even if every mirror lies, a gain that has no figure. It is off
 	// because a first run knows no committee. Give it whenever an earlier run has verified one. See journal/lineage.md.
@@ -54,6 +60,10 @@ func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.C
 		}
 		options = append(options, client.WithCommittee(committee))
 	}
+	if s.confirmations != 0 || !s.readsRounds {
+		options = append(options, client.WithConfirmations(s.confirmations), logFaults(isUnconfirmed,
+			"waiting for confirmations; name more mirrors with --url, leave dead ones out, or --pin one that you trust"))
+	}
 	c, err := client.Dial(ctx, beacon.Hash(hash), s.urls, options...)
 	if err != nil {
 		return nil, fmt.Errorf("%w; check --url and --chain", err)
@@ -76,16 +86,23 @@ func isAwaited(err error) bool {
 	return errors.Is(err, client.ErrNotYet) || errors.Is(err, client.ErrOverdue)
 }
 
-// warnings tells why a wait drags on, at most every 10 s for each server.
+// warnings tells why a wait drags on.
 func warnings() client.Option {
+	return logFaults(func(fault error) bool { return !isUnconfirmed(fault) }, "no valid answer")
+}
+
+func isUnconfirmed(fault error) bool { return errors.Is(fault, client.ErrUnconfirmed) }
+
+// logFaults logs some of the servers' failures, at most every 10 s for each server.
+func logFaults(picks func(error) bool, message string) client.Option {
 	var mu sync.Mutex
 	last := map[string]time.Time{}
 	return client.WithReport(func(fault *client.ServerError) {
 		mu.Lock()
 		defer mu.Unlock()
-		if time.Since(last[fault.URL]) > 10*time.Second {
+		if picks(fault) && time.Since(last[fault.URL]) > 10*time.Second {
 			last[fault.URL] = time.Now()
-			slog.Warn("no valid answer", "server", fault.URL, "why", fault.Err)
+			slog.Warn(message, "server", fault.URL, "why", fault.Err)
 		}
 	})
 }

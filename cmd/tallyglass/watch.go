@@ -25,6 +25,7 @@ tests. "tallyglass draw stream" gives the much longer output of one draw.`,
 			if raw && isTerminal(cmd.OutOrStdout()) {
 				return errRawOnTerminal
 			}
+			source.readsRounds = true
 			c, err := source.dial(cmd.Context(), warnings())
 			if err != nil {
 				return err

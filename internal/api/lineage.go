@@ -30,7 +30,7 @@ func (s *server) getLineage(req *request) error {
 	if heights != nil {
 		kind += fmt.Sprint(heights)
 	}
-	if len(heights) == 1 && from+1 >= total {
+	if heights != nil && len(heights) <= fewPins && (from+1 >= total || (!changes && from+fewHandovers > total)) {
 		queue = req.queues[costRecord] // so that a crowd that is late does not wait behind downloads of the past
 	}
 	shared := httpd.SharedBody{
@@ -52,8 +52,12 @@ func (s *server) getLineage(req *request) error {
 			return httpd.NewDocument(page.JSON(), typeJSON), nil
 		},
 	}
-	return req.conn.SendShared(queue, shared, req.caching(false))
+	// A client sets its clock by its servers'.
+	return req.conn.SendShared(queue, shared, req.caching(false)+"Access-Control-Expose-Headers: Date\r\n")
 }
+
+// A client that starts asks for the heights around the present, and for all the handovers, of which five years have 65.
+const fewPins, fewHandovers = 8, 128
 
 // pins leaves a pin empty if its seal is lacking or cannot be read. The server then only confirms nothing.
 func (s *server) pins(heights []uint64) (pins []spec.Hex) {

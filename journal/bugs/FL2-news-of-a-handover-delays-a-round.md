@@ -1,6 +1,8 @@
 # FL2: A hanging mirror can delay a round by most of a second at a handover
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestASilentServerCostsTheEndOfAHaltBeforeAHandoverLessThanASecond`, and, expected to fail, `TestNewsOfAHandoverFromAHangingMirrorDelaysNoRound`
+**State:** fixed. **Found by:** a tester. **Test:** `TestASilentServerCostsTheEndOfAHaltBeforeAHandoverLessThanASecond`, `TestNewsOfAHandoverFromAHangingMirrorDelaysNoRound`
+
+**Now.** With [one hearing](../clients-hearing.md), a client that is on time waits for no server, whether or not it knows of a successor. That has replaced the fix below, and ends the first delay in both clients.
 
 **How it showed.** The fix of [Q6](Q6-retired-keys-forge-their-past.md) brought two delays. Neither needs keys, and neither gives a wrong answer.
 

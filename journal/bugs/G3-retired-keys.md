@@ -1,6 +1,8 @@
 # G3: Retired keys made a client give a forged round, though honest mirrors were listed
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAFirstWaitComparesEveryServersLineage`, `TestAnswersWaitForThePagesThatCameInTime`, `TestALongLineageIsComparedToItsEnd`, `TestAClientThatMayHaveMissedAHandoverComparesBeforeItAnswers`, `TestAnAnswerThatIsOnlyTheBestToBeHadWaitsForTheComparisonToo`, `TestAHandoverSinceTheLastComparisonAllowsNoForgery`, `TestAServersRoundCoversOnlyTheNextEpoch`, and, expected to fail, `TestASlowHonestMirrorPreventsAForgery`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAFirstWaitComparesEveryServersLineage`, `TestAnswersWaitForThePagesThatCameInTime`, `TestALongLineageIsComparedToItsEnd`, `TestAClientThatMayHaveMissedAHandoverComparesBeforeItAnswers`, `TestAnAnswerThatIsOnlyTheBestToBeHadWaitsForTheComparisonToo`, `TestAHandoverSinceTheLastComparisonAllowsNoForgery`, `TestAServersRoundCoversOnlyTheNextEpoch`, `TestASlowHonestMirrorPreventsAForgery`, `TestOnlyAReaderWhoseHonestMirrorsAreSilentForItsWholeHearingIsFooled`
+
+**Now.** [One hearing](../clients-hearing.md) has replaced the fix below. A draw waits for a majority, and a reader hears an honest mirror for 2.5 s. What is left is impossible for any design, and is part of the threat model.
 
 **How it showed.** With a retired quorum's keys at one mirror of three, `get` printed a forged round in 33 runs of 40.
 

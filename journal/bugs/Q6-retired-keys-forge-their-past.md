@@ -1,6 +1,8 @@
 # Q6: Retired keys can forge a round of their own time, beside prompt honest mirrors
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestRetiredKeysForgeNoRoundOfTheirOwnTime`, `TestRetiredKeysForgeNoStampOfTheirOwnTime`, `TestBadServersCostAReadOfARetiredBlockLessThanASecond`, `TestABurstOfOldReadsIsComparedInTime`, `TestAWatchCatchesUpAcrossAHandoverBesideASilentServer`, `TestAServerThatGaveNoSealIsAskedAgain`, `TestASlowClockLetsNoForgeryOfThePastThrough`, `TestAClockThatStandsJustBeforeAHandoverLetsNoForgeryThrough`, `TestAStreamsRoundIsComparedWhateverTheClockSays`, `TestATrueHandoverCostsAWatchNoDelayAndNoHandshake`, `TestASilentServerCostsTheLatestRoundBeforeAHandoverLessThanASecond`, `js/test/streams.test.js`, `js/test/handovers.test.js`, and, expected to fail, `TestASlowHonestMirrorPreventsAForgeryOfThePast`, `TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks`
+**State:** fixed. **Found by:** a review. **Test:** `TestRetiredKeysForgeNoRoundOfTheirOwnTime`, `TestRetiredKeysForgeNoStampOfTheirOwnTime`, `TestBadServersCostAReadOfARetiredBlockLessThanASecond`, `TestABurstOfOldReadsIsComparedInTime`, `TestAWatchCatchesUpAcrossAHandoverBesideASilentServer`, `TestAServerThatGaveNoSealIsAskedAgain`, `TestASlowClockLetsNoForgeryOfThePastThrough`, `TestAClockThatStandsJustBeforeAHandoverLetsNoForgeryThrough`, `TestAStreamsRoundIsComparedWhateverTheClockSays`, `TestATrueHandoverCostsAWatchNoDelayAndNoHandshake`, `TestASilentServerCostsTheLatestRoundBeforeAHandoverLessThanASecond`, `js/test/streams.test.js`, `js/test/handovers.test.js`, `TestASlowHonestMirrorPreventsAForgeryOfThePast`, `TestASlowMirrorDoesNotHoldUpHundredsOfOldBlocks`
+
+**Now.** [One hearing](../clients-hearing.md) has replaced the fix below. It asks for up to 256 blocks in one request, so a slow mirror holds up no burst. The bound on slow honest mirrors is that of [G3](G3-retired-keys.md).
 
 **How it showed.** One mirror of three held a retired quorum's keys, and served the true lineage with another first block. `get` printed a forged value for round 1 in 7 runs of 30, and
 the TypeScript client gave it in 3 of 12. The honest mirrors answered in 20 ms.

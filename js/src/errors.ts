@@ -13,6 +13,7 @@ export type ErrorCode =
   | "not-yet" // not published yet
   | "overdue" // due, and at no server; none can tell whether the beacon is late or it is cut off
   | "stale" // verified, but not current
+  | "unconfirmed" // verified, but a call waits, since this server and too many others have not confirmed it
   | "unavailable" // no answer
   | "no-such-round"; // a number that no round will ever have
 

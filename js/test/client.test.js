@@ -84,21 +84,31 @@ function network(...names) {
 
 const resigners = Object.keys(kinds).filter((kind) => kind.startsWith("resigning"));
 for (const bad of ["behind", "forger", "swapper", "foreign", "broken", "dead", "silent", "endless", ...resigners]) {
-  test(`nine ${bad} servers cost less than a second, once`, async () => {
-    for (const call of [(c) => c.get(3), (c) => c.latest(), (c) => c.wait(3)]) {
-      const { client, requests } = network(...Array(9).fill(bad), "honest");
-      const { value, took } = await elapse(call(client));
-      assert.deepEqual(value, JSON.parse(rounds.get(3)));
-      assert.ok(took < 1000, `took ${took} ms`);
-      assert.ok(requests.every(({ kind, signal }) => kind !== "silent" || signal.aborted));
-      requests.length = 0;
-      await elapse(call(client));
-      assert.deepEqual(
-        requests.map(({ kind }) => kind),
-        ["honest"],
-      );
-    }
-  });
+  // Silent ones leave the hearing without a majority, which may take three seconds unless one confirmation will do.
+  for (const [rule, limit] of bad === "silent"
+    ? [
+        [{}, 3000],
+        [{ confirmations: 1 }, 1000],
+      ]
+    : [[{}, 1000]])
+    test(`nine ${bad} servers cost less than ${limit} ms, once`, async () => {
+      for (const call of [(c) => c.get(3), (c) => c.latest(), (c) => c.wait(3)]) {
+        mock.timers.reset(); // the vectors have no later round
+        mock.timers.enable({ apis: ["setTimeout", "Date"], now: +chain.due(3) + 500 });
+        const { urls, options, requests } = network(...Array(9).fill(bad), "honest");
+        const client = new Client(chain, urls, { ...options, ...rule });
+        const { value, took } = await elapse(call(client));
+        assert.deepEqual(value, JSON.parse(rounds.get(3)));
+        assert.ok(took < limit, `took ${took} ms`);
+        assert.ok(requests.every(({ kind, signal }) => kind !== "silent" || signal.aborted));
+        requests.length = 0;
+        await elapse(limit > 1000 ? client.get(3) : call(client)); // by then, round 3 is no longer the latest
+        assert.deepEqual(
+          requests.map(({ kind }) => kind),
+          ["honest"],
+        );
+      }
+    });
 }
 
 test("an error says what each server did", async () => {

@@ -5,7 +5,6 @@ import { setTimeout as sleep } from "node:timers/promises";
 import { Chain, Client } from "tallyglass";
 import * as draw from "tallyglass/draw";
 import { afterListening } from "../dist/client/http.js";
-import { knownBug } from "./known.js";
 import { answerOfLineage, brief, lineageOf } from "./lineage.js";
 import { inThisOrder } from "./order.js";
 import { chainFor, handoversOf, text, vectors } from "./vectors.js";
@@ -41,6 +40,14 @@ const rewritten = {
   "/v1/epochs/0/seal": input("seal", "other values by a retired committee, for its own time"),
 };
 
+/** A server has the pins of its own seals, and of the true ones if its lineage is true. */
+const pinOf = (server) => (height) => {
+  const path = `/v1/epochs/${2 * (height - 1)}/seal`;
+  const seal = server.own?.[path] ?? (server.lineage[0] === handovers[0] ? documents[path] : undefined);
+  const { pin = "", evidence = "" } = JSON.parse(seal ?? "{}");
+  return pin + evidence;
+};
+
 /** Each server has a lineage, which it gives one handover at a time, and may have documents of its own. */
 function network(...servers) {
   const clock = { now: +knowing(0).due(30) };
@@ -52,7 +59,10 @@ function network(...servers) {
     if (path !== "/v1/lineage") return new Response(server.own?.[path] ?? documents[path]);
     asked.push({ server: hostname, search, headers });
     await server.before?.();
-    return new Response(server.answer?.(searchParams) ?? answerOfLineage(server.lineage, searchParams, 1));
+    if (server.answer) return new Response(server.answer(searchParams));
+    const pins = searchParams.get("heights")?.split(",").map(pinOf(server));
+    if (pins) await server.beforeSeal?.();
+    return Response.json({ ...JSON.parse(answerOfLineage(server.lineage, searchParams, 1)), pins });
   };
   const [urls, options] = [inThisOrder(servers.map((_, i) => `http://s${i}`)), { fetch, now: () => clock.now }];
   const client = (known, more) => new Client(knowing(known), urls, { ...options, ...more });
@@ -81,8 +91,12 @@ describe("a client", () => {
       const requests = [...new Map(asked.splice(0).map((request) => [request.server, request])).values()];
       const kept = requests.map(({ headers }) => headers?.Connection !== "close");
       assert.deepEqual(kept.sort(), [false, false, false, true, true]);
+      // A retired committee has sealed that block, so each is asked once more, for its pin.
       await client[call](6);
-      assert.deepEqual(asked, []);
+      assert.deepEqual(
+        asked.map(({ server, search }) => `${server} ${search.includes("heights=2,")}`).sort(),
+        [0, 1, 2, 3, 4].map((server) => `s${server} true`),
+      );
     }
   });
 
@@ -284,7 +298,7 @@ describe("a client", () => {
     const altered = JSON.stringify({ ...JSON.parse(rewritten["/v1/epochs/0/seal"]), evidence: seal.evidence });
     const giving = (body) => ({ lineage: handovers, own: { "/v1/epochs/0/seal": body } });
     let asked = 0;
-    const silent = { lineage: handovers, beforeSeal: () => new Promise(() => asked++) };
+    const silent = { lineage: handovers, beforeSeal: (path) => new Promise(() => (asked += path ? 0 : 1)) };
     const others = [giving(altered), giving(documents["/v1/epochs/2/seal"]), giving("{}"), silent];
     const client = network({ lineage: handovers }, ...others).client(3);
     for (let reads = 0; reads < 3; reads++) {
@@ -339,14 +353,46 @@ describe("a client", () => {
     assert.notDeepEqual(round, JSON.parse(forged["/v1/rounds/9"]), "it gave the forged round");
   };
 
-  test(
-    "is not fooled by a retired committee, though the honest server takes three seconds",
-    knownBug("G3", /it gave the forged round/, () => {
-      // This is counted as the client counts, so a busy machine cannot change the order.
-      const before = () => new Promise((resolve) => afterListening(3000, resolve));
-      return isNotFooled(network({ lineage: [], own: forged }, { lineage: handovers, before }).client(0));
-    }),
-  );
+  // This is counted as the client counts, so a busy machine cannot change the order.
+  const taking = (time) => () => new Promise((resolve) => afterListening(time, resolve));
+
+  test("is not fooled by a retired committee, though the honest server takes two seconds", async () => {
+    const honest = { lineage: handovers, answer: (query) => answerOfLineage(handovers, query), before: taking(2000) };
+    const ofThePast = network({ lineage: handovers, own: rewritten }, { lineage: handovers, before: taking(2000) });
+    await Promise.all([
+      isNotFooled(network({ lineage: [], own: forged }, honest).client(0)),
+      assert.rejects(ofThePast.client(3).get(1), { code: "conflict" }),
+    ]);
+  });
+
+  // No client can tell an honest mirror beside dead ones from a thief beside silenced ones. SECURITY.md states the bound.
+  test("is fooled if the honest server takes three seconds, unless it waits for confirmations", async () => {
+    const net = network({ lineage: [], own: forged }, { lineage: handovers, before: taking(3000) });
+    const [round] = await Promise.all([net.client(0).get(9), isNotFooled(net.client(0, { confirmations: 2 }))]);
+    assert.deepEqual(round, JSON.parse(forged["/v1/rounds/9"]));
+  });
+
+  test("does not count an honest server that is behind as confirming a thief", async () => {
+    const [behind, honest] = [{ lineage: [] }, { lineage: handovers, before: taking(1500) }];
+    await isNotFooled(network({ lineage: [], own: forged }, behind, honest).client(0));
+  });
+
+  test("takes handovers from a mirror that refuses questions about heights", async () => {
+    const older = async (address) => {
+      const { pathname, searchParams } = new URL(address);
+      if (searchParams.has("heights")) return new Response("{}", { status: 400 });
+      const path = pathname.replace(`/chains/${hash}`, "");
+      return new Response(documents[path] ?? answerOfLineage(handovers, searchParams));
+    };
+    const client = await Client.connect(hash, ["http://s0", "http://s1"], { fetch: older });
+    assert.equal(client.chain.committees.length, 4);
+  });
+
+  test("is not made if it could never have its confirmations", () => {
+    for (const confirmations of [0, 3, 1.5, "2", "all"]) {
+      assert.throws(() => network({}, {}).client(0, { confirmations }), TypeError);
+    }
+  });
 
   test("is not fooled by a committee that has retired since the last comparison", async () => {
     const honest = { lineage: [] };
@@ -374,9 +420,6 @@ describe("a client", () => {
     net.clock.now += 3_600_000;
     await isNotFooled(client);
   });
-
-  // This is counted as the client counts, so a busy machine cannot change the order.
-  const taking = (time) => () => new Promise((resolve) => afterListening(time, resolve));
 
   test("lists the committees of a server that takes over a second", async () => {
     const honest = { lineage: [] };
@@ -415,7 +458,7 @@ describe("a client", () => {
     const net = network({ lineage: handovers.slice(0, 2) }, { lineage: handovers, before: taking(600) });
     const client = net.client(0, { committee: knowing(3).progress.committee });
     await client.get(13).catch(assert.ifError);
-    const firstPages = net.asked.filter(({ search }) => search === "?from=1");
+    const firstPages = net.asked.filter(({ search }) => /^\?from=1(&heights|$)/.test(search));
     assert.equal(firstPages.length, 2, "it gave up on the comparison, and began again");
   });
 

@@ -135,7 +135,7 @@ describe("a client", () => {
   simulateTime(+chain.due(older.height * params.roundsPerBlock) - 1000);
 
   /** Each server is a function from a method to a status and a stamp. */
-  function clientOf(...servers) {
+  function clientBy(rule, ...servers) {
     const sent = [];
     const fetch = async (address, { method, signal }) => {
       const { hostname, pathname, search } = new URL(address);
@@ -145,9 +145,26 @@ describe("a client", () => {
       return new Response(JSON.stringify({ status: "void", stamp }), { status });
     };
     const urls = servers.map((_, i) => `http://s${i}`);
-    return Object.assign(new Client(chainKnowing(0), urls, { fetch }), { sent });
+    return Object.assign(new Client(chainKnowing(0), urls, { fetch, ...rule }), { sent });
   }
+  /** One confirmation will do for it, so that a test can have bad servers for all the rest. */
+  const clientOf = (...servers) => clientBy({ confirmations: 1 }, ...servers);
   const having = (stamp) => (method) => (method === "POST" ? [202] : [200, stamp]);
+
+  test("waits with a stamp until a majority or the pinned server holds its block, and says why", async () => {
+    const [good, silent] = [having(receipt.stamp), () => new Promise(() => {})];
+    for (const bad of [() => [503], silent, having(older.stamp)]) {
+      for (const call of ["stamp", "finalStamp"]) {
+        const [told, stop] = [[], new AbortController()];
+        const onFailure = ({ error }) => error.code === "unconfirmed" && told.push(error.message);
+        setTimeout(() => stop.abort(new Error("enough")), 20_000);
+        const { error } = await elapse(clientBy({ onFailure }, good, bad, bad)[call](id, { signal: stop.signal }));
+        assert.equal(error?.message, "enough");
+        assert.match(told.at(-1), /1 of 3 servers have, and it takes 2/);
+      }
+      assert.ok((await elapse(clientBy({ pinned: "http://s2" }, bad, bad, good).stamp(id))).value.final);
+    }
+  });
 
   test("sends the same claim once a block to every server, and believes none of them", async () => {
     const refusing = (status) => () => [status];

@@ -75,7 +75,13 @@ function network({ servers = 4, lag = () => 20, silent = () => false, slow = 0, 
       while (silent(server)) await tick(signal);
     };
     await speak();
-    if (kind === "lineage") return new Response(lineageOf([]));
+    if (kind === "lineage") {
+      const pins = searchParams
+        .get("heights")
+        ?.split(",")
+        .map((height) => (height < chain.roundAt(Date.now()) / BLOCK + 10 ? seal.pin + seal.evidence : ""));
+      return Response.json({ ...JSON.parse(lineageOf([])), pins }, { headers: { Date: new Date().toUTCString() } });
+    }
     if (kind === "epochs") return Response.json({ ...seal, epochs: [sealOf(Number(name))] });
     if (kind === "stream") {
       const roundOf = (round) => has(round) && !silent(server) && textOf(round);
@@ -143,10 +149,55 @@ test("a handover that is to come delays no round, though a server is silent", as
   const lags = await run(follow(client, 100, { each }));
   atMost(lags.slice(2), 250);
   for (const server of [0, 1, 2]) {
-    // A stream's request that began before the news may end too late to show the block before.
-    const asked = of("epochs").filter((request) => request.server === server && request.name >= 3);
-    assert.ok(asked.length > 0 && !asked.some(({ beside }) => beside), "a seal needed a second connection");
+    const asked = [...of("epochs"), ...of("lineage")].filter((r) => r.server === server && r.at > chain.due(40));
+    assert.ok(asked.length > 0 && !asked.some(({ beside }) => beside), "a hearing needed a second connection");
   }
+});
+
+test("news of a handover from a server that then hangs delays no round", async (t) => {
+  const { client } = network({ servers: 3, silent: (server) => server === 2 });
+  const { committees } = chain.lineage;
+  t.after(() => committees.splice(1));
+  setTimeout(() => committees.push({ ...committees[0], number: 1, since: 4 }), chain.due(3) - Date.now() - 10);
+  atMost((await run(follow(client, 5))).slice(2), 250);
+});
+
+for (const skew of [0, 60_000, 86_400_000, -3_600_000]) {
+  test(`a watcher that is on time needs one server and dials for no hearing, with a clock off by ${skew} ms`, async () => {
+    const silent = (server) => server > 0 && since(12);
+    const { fetch: send, urls } = network({ servers: 3, silent });
+    let dialled = 0;
+    const fetch = (address, init) => (
+      (dialled += since(12) && init.headers?.Connection === "close"),
+      send(address, init)
+    );
+    const failures = [];
+    const options = { fetch, now: () => Date.now() + skew, onFailure: ({ error }) => failures.push(error.code) };
+    const client = new Client(chain, urls, { ...options, confirmations: "majority" });
+    atMost((await run(follow(client, 100))).slice(8), 200);
+    assert.deepEqual([dialled, failures.includes("unconfirmed")], [0, false]);
+
+    mock.timers.tick(900_000); // a break makes it late
+    const stop = new AbortController();
+    setTimeout(() => stop.abort(), 20_000);
+    await assert.rejects(run(client.wait(chain.roundAt(Date.now()) + 1, stop)), { name: "AbortError" });
+    assert.ok(failures.includes("unconfirmed"));
+  });
+}
+
+test("a slow server does not hold up a burst of reads of hundreds of a retired committee's blocks", async (t) => {
+  const { committees } = chain.lineage;
+  t.after(() => committees.splice(1));
+  committees.push({ ...committees[0], number: 1, since: 400 });
+  mock.timers.tick(500 * BLOCK * chain.period);
+  const { fetch: send, urls } = network({ servers: 2 });
+  const refusing = () => pause(740).then(() => new Response("{}", { status: 503 }));
+  const client = new Client(chain, urls, {
+    fetch: (to, init) => (to.startsWith(urls[1]) ? refusing() : send(to, init)),
+  });
+  const start = Date.now();
+  await run(Promise.all(Array.from({ length: 300 }, (_, block) => client.get(block * BLOCK + 1))));
+  atMost([Date.now() - start], 5000);
 });
 
 // In a halt, both of the silent server's chances can run out: the one for its lineage, and the one for its seal.
@@ -170,10 +221,17 @@ test("a silent server costs a read of a retired committee's round less than a se
   const { committees } = chain.lineage;
   t.after(() => committees.splice(1));
   committees.push({ ...committees[0], number: 1, since: 1e6 });
-  const { client } = network({ servers: 2, silent: (server) => server === 1 });
-  const start = Date.now();
-  await run(client.get(1));
-  atMost([Date.now() - start], 999);
+  // Without a majority it may take three.
+  for (const [options, limit] of [
+    [{ servers: 3 }, 999],
+    [{ servers: 2, confirmations: 1 }, 999],
+    [{ servers: 2 }, 2999],
+  ]) {
+    const { client } = network({ ...options, silent: (server) => server === 1 });
+    const start = Date.now();
+    await run(client.get(1));
+    atMost([Date.now() - start], limit);
+  }
 });
 
 // The committee may have retired meanwhile, and its keys could then forge any round that the streams had covered.
@@ -222,7 +280,8 @@ test("a watcher compares every server's lineage before its first round, and soon
   await run(follow(client, 95, { each: (round) => pause(500).then(() => each(round)) }));
   const atFirst = of("lineage").filter(({ at }) => at <= of("stream")[0].at);
   assert.equal(new Set(atFirst.map(({ server }) => server)).size, 6);
-  assert.equal(of("lineage").length, 2 * 6 - 1); // once at the start, and once for each stream but the first
+  // Each is asked at the start, for each stream but the first, and then at most once for each of five blocks.
+  atMost([of("lineage").length + of("epochs").length], 2 * 6 - 1 + 6 * 4);
   assert.deepEqual([verify.callCount(), of("rounds"), open(), failures], [95, [], [], []]);
 });
 

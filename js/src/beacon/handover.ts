@@ -29,9 +29,10 @@ export function readHandover(text: string) {
 
 export type Handover = ReturnType<typeof readHandover>;
 
-const answerShape = object<{ handovers: readonly string[]; total?: number }>({ handovers: array(anyHex), total: int }, [
-  "total",
-]);
+const answerShape = object<{ handovers: readonly string[]; total?: number; pins?: readonly string[] }>(
+  { handovers: array(anyHex), total: int, pins: array(anyHex) },
+  ["total", "pins"],
+);
 
 /** Reads a body of /v1/lineage. Its handovers are still to be read. A server that names no total may have any number. */
 export const readAnswer = (document: Document) => ({ total: Infinity, ...answerShape(parse(document), "lineage") });

@@ -12,8 +12,9 @@ import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
 import { inSlices } from "../steps.js";
 import { Handovers } from "./handovers.js";
+import { Hearings } from "./hearings.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
-import { Past } from "./past.js";
+import { pinIn } from "./pins.js";
 import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
 import { type ClientOptions, type Get, isServers, type Query, Servers, withoutNotYet } from "./servers.js";
@@ -27,6 +28,13 @@ export interface CallOptions {
 export interface WaitOptions extends CallOptions {
   /** Hears after each try that there is no final stamp yet. */
   onWait?: (waiting: Waiting) => void;
+}
+
+/** How a round is waited for. */
+interface How extends CallOptions {
+  /** It never does without its confirmations. */
+  strict: boolean;
+  current: boolean;
 }
 
 /** The newest round to be had is not current: the beacon has halted, the servers are behind, or the clock is fast. */
@@ -67,18 +75,18 @@ const POLL = 3000;
  * one that gives it soonest. Other requests go to one server. If that one fails, lies or takes a quarter of a second,
  * others are asked too, and all of them after 2 s. The first verified answer wins. A client needs no closing.
  *
- * It follows the chain when the members or their keys change. No answer leaves until every server has given a round of
- * late, or been asked for those handovers within the last block (a minute at most). If two certified ones conflict,
- * every call fails with the code conflict from then on. So it does if two servers prove different versions of a block
- * whose sealing committee has a known successor. Every server is asked for that seal, before the first answer from the
- * block. If two seals differ only in their certificates, the next block decides, and without that no round is given.
+ * It follows the chain when the members or their keys change. Retired keys could forge a history, so a client that starts,
+ * or has stopped waiting for rounds, holds a hearing before it answers. It asks every server for the handovers and for the
+ * block's proof, and waits up to 0.75 s for them. Unless over half of them or the pinned one confirm the answer, it waits up
+ * to 2.5 s, and then goes on. Draws never go on, and nor does a client with the option `confirmations`. If servers prove
+ * two histories, every call fails with the code conflict from then on.
  */
 export class Client {
   readonly chain: Chain;
   readonly #servers: Servers;
   readonly #handovers: Handovers;
   readonly #seals: Seals;
-  readonly #past: Past;
+  readonly #hearings: Hearings;
   readonly #registry: Registry;
   readonly #streams: Streams;
   #newest?: Round;
@@ -97,12 +105,12 @@ export class Client {
     this.chain = chain;
     this.#servers = urls instanceof Servers ? urls : new Servers(chain.hash, urls, options);
     if (options.committee !== undefined) chain.lineage.require(trustedHash(options.committee, "committee"));
-    this.#handovers = new Handovers(chain, this.#servers);
-    this.#seals = new Seals(chain, this.#handovers);
-    this.#past = new Past(chain, this.#servers, this.#seals);
-    this.#registry = new Registry(chain, this.#servers, this.#handovers, this.#past);
+    this.#handovers = new Handovers(chain);
+    this.#hearings = new Hearings(chain, this.#servers, this.#handovers, options.confirmations !== undefined);
+    this.#seals = new Seals(chain, this.#servers, this.#handovers, this.#hearings);
+    this.#registry = new Registry(chain, this.#servers, this.#handovers, this.#hearings);
     const verify = (body: Uint8Array) => this.#verifyRound(body);
-    this.#streams = new Streams(chain, this.#servers, this.#handovers, this.#seals, this.#past, verify);
+    this.#streams = new Streams(chain, this.#servers, this.#hearings, this.#seals, verify);
   }
 
   /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
@@ -114,9 +122,9 @@ export class Client {
     const query = { what: "the genesis", path: "/v1/info", limit: MAX_DOCUMENT, verify, hurried: true };
     const { steps, chain } = await servers.ask({ ...query, isGenesis: true }, options.signal);
     const client = new Client(chain, servers, options);
-    client.#handovers.survey();
+    client.#hearings.expect();
     await inSlices(steps, options.signal);
-    await client.#handovers.surveyed();
+    await client.#hearings.heard();
     if (chain.lineage.lacksRequired) await client.#reachRequired(options.signal);
     options.signal?.throwIfAborted();
     return client;
@@ -136,7 +144,7 @@ export class Client {
    * Either takes a word from every server, so use wait and do not poll.
    */
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
-    return this.#past.confirmRound(await this.#read(round, this.#roundQuery(round), signal), signal);
+    return this.#confirm(await this.#read(round, this.#roundQuery(round), signal), signal);
   }
 
   /**
@@ -166,6 +174,8 @@ export class Client {
         if (!(error instanceof TallyglassError && error.is("stale"))) throw error;
       });
     let believed = false;
+    signal?.throwIfAborted();
+    this.#hearings.expectRound(Math.max(wanted, this.#newest?.round ?? 0));
     await ask({
       ...query(() => wanted),
       plausible: (error) => {
@@ -177,30 +187,32 @@ export class Client {
       // A late round looks the same at every server. If the streams lack it too, asking all would only cost handshakes.
       opinions: this.#isAwaited((this.#newest?.round ?? 0) + 1) ? 1 : undefined,
     });
+    await this.#confirm(this.#newest!, signal);
     // The clock is read again, or a server could age its answer by holding it back.
     const isStale = () => this.#newest!.round < acceptable();
     // An answer that was good enough when it came may have ended the read early, so all servers are heard first.
     if (isStale() && (believed || this.#newest!.round >= wanted)) await ask(query(acceptable));
-    const newest = await this.#past.confirmRound(this.#newest!, signal);
+    const newest = await this.#confirm(this.#newest!, signal);
     if (newest.round < acceptable()) throw stale(newest);
     return newest;
   }
 
   /** A round, as soon as it exists. This outlasts halts of the beacon and failures of every server. */
   async wait(round: number, { signal }: CallOptions = {}): Promise<Round> {
-    return this.#wait(round, signal);
+    return this.#wait(round, { strict: this.#isStrict(round), current: false, signal });
   }
 
   /** A round that is due is read, which needs no stream, unless it is `current` and so may well be on its way. */
-  async #wait(round: number, signal?: AbortSignal, current = false): Promise<Round> {
+  async #wait(round: number, { strict, current, signal }: How): Promise<Round> {
     const query = this.#roundQuery(round);
     this.#hasWaited = true;
     const early = () => (this.#streams.covers(round) ? 0 : +this.due(round) - this.#now());
     if (early() > LEAD) await this.#approach(round, signal);
 
-    const stopSurvey = this.#handovers.surveyBefore(round, +this.due(round) - this.#now());
-    if (current || early() > 0 || this.#streams.covers(round)) this.#past.compareNear(round);
-    return this.#obtain(round, query, early, signal, current).finally(stopSurvey);
+    const subject = { height: this.#hearings.heightOf(round), strict };
+    if (early() <= 0 && !this.#streams.covers(round)) this.#hearings.expectRound(round);
+    const stop = this.#hearings.expectBefore(subject, +this.due(round) - this.#now());
+    return this.#obtain(round, query, early, { strict, current, signal }).finally(stop);
   }
 
   /**
@@ -229,27 +241,27 @@ export class Client {
       }
     };
     signal?.throwIfAborted();
-    this.#handovers.survey();
+    this.#hearings.expect();
     await orAbort(Promise.race([listen(), nap()]), signal).finally(() => ended.abort());
   }
 
-  async #obtain(round: number, query: Query<Round>, early: () => number, signal?: AbortSignal, current = false) {
+  async #obtain(round: number, query: Query<Round>, early: () => number, { strict, current, signal }: How) {
     for (; ; current = false) {
       signal?.throwIfAborted();
-      this.#handovers.survey();
+      this.#hearings.expect();
       let listen = true;
       const nextPoll = performance.now() + POLL;
       const polls = this.#servers.hidden() && early() > POLL;
       if (!this.#streams.covers(round) && (early() <= 0 || polls) && !current) {
         try {
-          return await this.#past.confirmRound(await this.#readOrHear(round, query, signal), signal);
+          return await this.#confirm(await this.#readOrHear(round, query, signal), signal, strict);
         } catch (error) {
           if (!isServers(error)) throw error;
           listen = isLack(error) && round > (this.#newest?.round ?? 0);
         }
       }
       const streamed = listen && (await this.#hear(round, signal));
-      const confirmed = streamed && (await this.#past.confirmRound(streamed, signal).catch(falseIfServers));
+      const confirmed = streamed && (await this.#confirm(streamed, signal, strict).catch(falseIfServers));
       if (confirmed) return confirmed;
       // The last poll comes just over POLL before the due time. A later one could wait for a silent server past that.
       const nap = early() > POLL ? Math.min(early() - POLL - 3 * SETTLING, nextPoll - performance.now()) : early();
@@ -292,13 +304,14 @@ export class Client {
         while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
           // A watch that is a little behind opens streams again. They replay rounds faster than it could read them.
           const resumes = next > current && this.#streams.couldReplay(next, this.roundAt());
-          const round = this.#wait(next, ended.signal, next++ === current || resumes);
+          // A watch must not stall for a draw's round, so only the option makes it strict.
+          const how = { strict: this.#hearings.strict, current: next === current || resumes, signal: ended.signal };
+          if (Number.isInteger(next)) this.#hearings.expectFrom(next);
+          const round = this.#wait(next++, how);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts
           asked.push(round);
         }
-        const round = await asked.shift()!;
-        this.#past.compareFrom(round.round, this.#present());
-        yield round;
+        yield await asked.shift()!;
       }
     } finally {
       signal?.removeEventListener("abort", end);
@@ -316,7 +329,7 @@ export class Client {
       path: `/v1/rounds/${round}/transcript`,
       limit: MAX_DOCUMENT,
       screen: async (body, get) => {
-        await this.#screen(body, get, round);
+        await this.#seals.screen(body, get, round);
         await this.#learnMembers(round, get);
       },
       verify: (body) => {
@@ -327,17 +340,22 @@ export class Client {
       },
     };
     const { dealers, ...plain } = await this.#read(round, query, signal);
-    return Object.freeze({ ...(await this.#past.confirmRound(plain, signal)), dealers });
+    return Object.freeze({ ...(await this.#confirm(plain, signal)), dealers });
   }
 
-  /** The seal of a round's block, which exists about a lookahead before the round. Until then it fails with not-yet. */
+  /**
+   * The seal of a round's block, which exists about a lookahead before the round. Until then it fails with not-yet.
+   * It waits for confirmations, as a stamp does.
+   */
   async seal(round: number, { signal }: CallOptions = {}): Promise<Seal> {
     const { plausible } = this.#roundQuery(round);
-    this.#handovers.survey(Infinity);
-    await orAbort(this.#handovers.surveyed(round), signal); // the true lineage must be known before a forged seal comes
     const seal = await this.#ask({ ...this.#seals.query(round), plausible }, signal);
-    await orAbort(this.#handovers.surveyed(round), signal);
-    return this.#past.confirmSeal(round, seal, signal);
+    await this.#hearings.verdict(
+      { height: this.#hearings.heightOf(round), strict: true },
+      pinIn(seal.pin).last,
+      signal,
+    );
+    return seal;
   }
 
   /** The encrypted shares of a verified round's epoch, after repeating the members' check of every one of them. */
@@ -359,7 +377,7 @@ export class Client {
    */
   async committees({ signal }: CallOptions = {}): Promise<Committee[]> {
     signal?.throwIfAborted();
-    await orAbort(this.#handovers.hearAll(), signal);
+    await orAbort(this.#hearings.hearAll(), signal);
     const query: Query<Committee[]> = {
       what: "the changes of members",
       // This usually has an empty answer. It finds a server that is up, from which the screen fetches what is lacking.
@@ -371,7 +389,9 @@ export class Client {
       },
       verify: () => this.chain.committees.filter(({ members }) => members),
     };
-    return this.#ask(query, signal);
+    const committees = await this.#ask(query, signal);
+    await this.#hearings.verdict({ height: 0, strict: this.#hearings.strict }, "", signal);
+    return committees;
   }
 
   /**
@@ -379,6 +399,7 @@ export class Client {
    * plan. It fetches the known committees' changes from any server, and so works while all of them are restarting.
    */
   async lookahead({ signal }: CallOptions = {}): Promise<number> {
+    await this.#hearings.verdict({ height: 0 }, "", signal);
     const { committees, rosters } = this.chain.lineage;
     const screen = (_: Uint8Array, get: Get) => this.#learnMembers(this.chain.lastRound, get);
     const query = { what: "the changes of members", path: `/v1/lineage?from=${committees.length}`, screen };
@@ -390,15 +411,16 @@ export class Client {
   /**
    * What the chain holds for a draw ID so far. If no server has a final stamp, it is the newest that any has.
    * `find`, in tallyglass/draw, turns it into an answer.
+   *
+   * Unless the client is waiting for rounds and is on time, a stamp leaves only once over half of the servers, or the
+   * pinned one, hold its block. This waits for that, and onFailure hears why. So do later calls for the stamp's round.
    */
   async stamp(id: string, { signal }: CallOptions = {}): Promise<Stamp> {
-    this.#handovers.survey(Infinity);
-    return this.#past.confirmStamp(await this.#registry.lookUp(parseId(id), signal), signal);
+    return this.#registry.lookUp(parseId(id), signal);
   }
 
   /** The same, as soon as it is final. Like wait, this outlasts every failure. */
   async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
-    this.#handovers.survey(Infinity);
     return this.#registry.settle(parseId(id), undefined, onWait, signal);
   }
 
@@ -409,7 +431,6 @@ export class Client {
   async register(signed: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
     const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
     const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
-    this.#handovers.survey(Infinity);
     const stamp = await this.#registry.settle(id, signed, onWait, signal);
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
@@ -435,18 +456,25 @@ export class Client {
     return Math.max(this.#servers.now() + this.#slow, performance.now() + this.#origin);
   }
 
-  #present(): number {
-    return Math.max(this.roundAt(this.#now()), this.#newest?.round ?? 0);
+  /** Whether a round must wait for its confirmations, as one that may decide a draw does. */
+  #isStrict(round: number): boolean {
+    return this.#hearings.strict || this.#registry.isDrawn(this.#hearings.heightOf(round));
+  }
+
+  #confirm(round: Round, signal?: AbortSignal, strict = this.#isStrict(round.round)): Promise<Round> {
+    return this.#seals.confirm(round, strict, signal);
   }
 
   #ask<T>(query: Query<T>, signal?: AbortSignal): Promise<T> {
     signal?.throwIfAborted();
-    this.#handovers.survey();
+    this.#hearings.expect();
     return this.#servers.ask({ ...query, hurried: !this.#hasWaited || !this.#newest }, signal);
   }
 
   /** Rounds have no gaps. So whatever servers say, one is not "not yet" once the client has seen it or a later one. */
   async #read<T>(round: number, query: Query<T>, signal?: AbortSignal): Promise<T> {
+    signal?.throwIfAborted();
+    this.#hearings.expectRound(round);
     const exists = round <= (this.#newest?.round ?? 0);
     return this.#ask(query, signal).catch((error) => {
       if (!exists || !isServers(error) || !isLack(error)) throw error;
@@ -463,17 +491,12 @@ export class Client {
       what: `round ${round}`,
       path: `/v1/rounds/${round}`,
       limit: MAX_ROUND,
-      screen: (body, get) => this.#screen(body, get, round),
+      screen: (body, get) => this.#seals.screen(body, get, round),
       verify: (body) => this.#verifyRound(body),
       // That the streams lack the round too shows nothing, since the one good server may not have a stream yet.
       plausible: ({ code }) =>
         code === "not-yet" && round > (this.#newest?.round ?? 0) && this.#now() < +this.due(round) + SETTLING,
     };
-  }
-
-  #screen(body: Uint8Array, get: Get, round: number): Promise<void> {
-    this.#past.compareAhead(round);
-    return this.#seals.screen(body, get, round);
   }
 
   #isAwaited(round: number): boolean {
@@ -489,6 +512,7 @@ export class Client {
     if (round.round > (this.#newest?.round ?? 0)) this.#newest = round;
     this.#slow = Math.max(this.#slow, +this.due(round.round) - this.#servers.now());
     this.#origin = Math.max(this.#origin, +this.due(round.round) - performance.now());
+    this.#hearings.newest = this.#newest!.round;
     this.#streams.noteExists(round.round);
     return round;
   }

@@ -10,6 +10,8 @@ export interface Request {
   /** No other request is likely to follow, so the server need not keep the connection. */
   once?: boolean;
   method?: "GET" | "POST";
+  /** Hears the server's time. */
+  onDate?: (date: number) => void;
 }
 
 /** The most bytes in a round, or in a refusal. */
@@ -55,6 +57,8 @@ async function open(send: typeof fetch, request: Request, limit = MAX_ROUND): Pr
     if (!CLOSED.includes(error?.cause?.code)) throw error;
     return send(url, init);
   });
+  const date = Date.parse(response.headers.get("Date") ?? "");
+  if (date) request.onDate?.(date);
   if (response.status === (method === "POST" ? 202 : 200)) return response;
   const body = await readAtMost(response, isLookUp(url) ? limit : MAX_ROUND);
   if (isLookUp(url) && typeof problemIn(body).stamp === "string") return new Response(body as BodyInit);

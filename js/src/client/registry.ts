@@ -1,14 +1,16 @@
 // Looking a draw ID up, and getting a claim registered. Only a verified stamp settles anything: what a server says
 // about a claim, whether it accepts or refuses, proves nothing.
 import { type Chain, lookaheadOf } from "../beacon/chain.js";
+import { HEADER_SIZE } from "../beacon/header.js";
 import { fromHex } from "../bytes.js";
 import { hasCode, malformed, type ServerFailure, TallyglassError } from "../errors.js";
 import { anyHex, parse } from "../json.js";
 import { closingTime } from "../registry/id.js";
 import { MAX_STAMP, type Stamp } from "../registry/stamp.js";
 import type { Handovers } from "./handovers.js";
+import { type Hearings, range } from "./hearings.js";
 import { orAbort, sleep } from "./http.js";
-import type { Past } from "./past.js";
+import { pinIn } from "./pins.js";
 import { type Get, isServers, type Query, type Servers } from "./servers.js";
 
 /** How far a wait for a final stamp has come. */
@@ -30,26 +32,51 @@ const [SHORTEST_PAUSE, LONGEST_PAUSE, EARLY_PAUSE] = [250, 5000, 60_000];
 
 const newer = (a: Stamp | undefined, b: Stamp) => (a && (a.final || (!b.final && a.height >= b.height)) ? a : b);
 
+/** A stamp begins with its block's last header, and the pin. */
+const pinOf = ({ bytes }: Stamp) => pinIn(bytes.slice(2 * HEADER_SIZE));
+
 export class Registry {
+  readonly #drawn = new Set<number>();
+
   constructor(
     readonly chain: Chain,
     readonly servers: Servers,
     readonly handovers: Handovers,
-    readonly past: Past,
+    readonly hearings: Hearings,
   ) {}
+
+  /** Whether a height holds a round that one of this client's stamps has named. */
+  isDrawn(height: number): boolean {
+    return this.#drawn.has(height);
+  }
+
+  /** Waits until a verified stamp may leave. The round that it names will need as much. */
+  async #confirm(stamp: Stamp, signal?: AbortSignal, onWait?: (why: TallyglassError) => void): Promise<Stamp> {
+    await this.hearings.verdict({ height: stamp.height, strict: true }, pinOf(stamp).last, signal, onWait);
+    if (stamp.round) this.#drawn.add(this.hearings.heightOf(stamp.round));
+    return stamp;
+  }
+
+  /** Only a stamp says which block it rests on, but most are near their closing time. */
+  #expect(id: string): void {
+    const near = this.hearings.heightOf(this.chain.roundAt(closingTime(id)));
+    this.hearings.expect({}, range(near, near + 4));
+  }
 
   async #verify(id: string, body: Uint8Array, get: Get): Promise<Stamp> {
     const fields = parse(body);
     if (!(fields instanceof Map)) throw malformed("the answer must be an object");
     const stamp = anyHex(fields.get("stamp") ?? null, "the stamp");
-    await this.handovers.surveyed(Infinity);
+    await this.hearings.heard();
     const verified = await this.handovers.following(get, () => this.chain.verifyStamp(id, fromHex(stamp)));
-    await this.handovers.surveyed(Infinity); // the server may have drawn that out
+    this.hearings.pins.noteProved(get.mirror, verified.height, pinOf(verified));
+    this.hearings.wake();
     return verified;
   }
 
   /** The first final stamp, or else the newest. One server's "none yet" is not enough, since it may be hiding a claim. */
   async lookUp(id: string, signal?: AbortSignal): Promise<Stamp> {
+    this.#expect(id);
     let newest: Stamp | undefined;
     const query: Query<void> = {
       what: `the draw ${id}`,
@@ -68,7 +95,7 @@ export class Registry {
     await this.servers.ask(query, signal).catch((error) => {
       if (!hasCode(error, "stale")) throw error;
     });
-    return newest!;
+    return this.#confirm(newest!, signal);
   }
 
   /**
@@ -112,7 +139,9 @@ export class Registry {
       for (;;) {
         const failure = await attempt(mirror, ended, async () => {
           const given = await this.#verify(id, await get(`/v1/draws/${id}`, MAX_ANSWER), get);
-          await this.past.confirmStamp(given, ended);
+          await this.#confirm(given, ended, (error) =>
+            onWait?.({ stamp, accepted, failure: { url: servers.urls[mirror], error } }),
+          );
           stamp = newer(stamp, given);
         });
         if (stamp?.final) return stamp;
@@ -123,6 +152,7 @@ export class Registry {
     };
 
     signal?.throwIfAborted();
+    this.#expect(id);
     const loops = servers.inOrder().flatMap((mirror, place) => {
       const looking = (ended: AbortSignal) => lookUp(mirror, place, ended);
       return claim ? [(ended: AbortSignal) => send(mirror, ended), looking] : [looking];

@@ -3,12 +3,14 @@
 // on, so the client holds every round to its seal.
 import type { Chain } from "../beacon/chain.js";
 import { HEADER_SIZE, readHeader } from "../beacon/header.js";
-import { splitEpoch } from "../beacon/round.js";
+import { type Round, splitEpoch } from "../beacon/round.js";
 import type { Seal } from "../beacon/seal.js";
 import { fromHex, fromUTF8 } from "../bytes.js";
-import { check, hasCode, malformed } from "../errors.js";
+import { check, hasCode, malformed, TallyglassError } from "../errors.js";
 import type { Handovers } from "./handovers.js";
-import type { Get, Query } from "./servers.js";
+import type { Hearings } from "./hearings.js";
+import { pinIn, type SealText } from "./pins.js";
+import { type Get, isServers, type Query, type Servers } from "./servers.js";
 
 /** How many blocks' seals are remembered. */
 const KEPT_BLOCKS = 64;
@@ -19,11 +21,13 @@ const EXCUSED = ["not-yet", "overdue", "unavailable", "unknown"] as const;
 export class Seals {
   /** Each block's, by its first epoch. */
   readonly #held = new Map<number, Seal>();
-  readonly #sources = new WeakMap<Seal, Get>();
+  readonly #texts = new WeakMap<Seal, SealText>();
 
   constructor(
     readonly chain: Chain,
+    readonly servers: Servers,
     readonly handovers: Handovers,
+    readonly hearings: Hearings,
   ) {}
 
   /**
@@ -34,25 +38,24 @@ export class Seals {
     const { round, certificate } = claimOf(body);
     if (!Number.isInteger(round) || round < 1 || round > this.chain.lastRound) throw malformed("it is not a round");
     check(round === (wanted ?? round), `it is round ${round}, not ${wanted}`);
-    await this.handovers.surveyed(round); // so that the true lineage is known before a forged seal comes
-    const pins = ({ epochs }: Seal) => {
-      const epoch = epochs[this.#epochOf(round) % epochs.length];
-      return certificate === splitEpoch(epoch, this.chain.info.genesis.rounds_per_epoch).certificate;
-    };
+    const first = this.#blockOf(round);
+    const pins = (seal: Seal) => certificate === this.#texts.get(seal)!.pinned[this.#epochOf(round) - first];
+    if (!this.#held.has(first)) await this.hearings.heard(); // or every server that is hedged to would send its seal
     const seal = await this.of(round, get);
-    if (!pins(seal)) {
-      const theirs = await this.#challenge(round, seal, get);
-      check(pins(theirs), "its certificate is not the one that the seal pins");
-      const first = this.#blockOf(round);
-      if (this.#held.has(first)) this.#held.set(first, theirs);
-    }
-    await this.handovers.surveyed(round); // the server may have drawn that out
+    if (pins(seal)) return;
+    // A resume can give a block a second seal, and the one in memory must not keep all its rounds out.
+    const theirs = await this.#download(first, get)
+      .then((body) => this.#verify(first, body, get))
+      .catch(() => seal);
+    this.chain.lineage.throwIfConflict();
+    check(pins(theirs), "its certificate is not the one that the seal pins");
+    if (this.#held.has(first)) this.#held.set(first, theirs);
   }
 
   /** The seal of a round's block. Whoever serves a round has its seal too, and the handovers that both need. */
   async of(round: number, get: Get): Promise<Seal> {
     const first = this.#blockOf(round);
-    return this.#held.get(first) ?? this.#hold(first, await this.download(first, get), get);
+    return this.#held.get(first) ?? this.#hold(first, await this.#download(first, get), get);
   }
 
   /**
@@ -84,23 +87,49 @@ export class Seals {
     return this.#held.get(this.#blockOf(round));
   }
 
-  /** Whether a held seal was fetched in this way, and so is that server's word. */
-  cameBy(seal: Seal, get: Get): boolean {
-    return this.#sources.get(seal) === get;
-  }
-
-  /** What a server gives as the seal of the block that begins with an epoch. */
-  download(first: number, get: Get): Promise<Uint8Array> {
-    const { path, limit } = this.#request(first);
-    return get(path, limit);
-  }
-
-  /** Asks any server for the seal of a round's block, which is then held. */
-  query(round: number): Query<Seal> {
+  /** Asks any server for a seal of a round's block that fits. It has had no hearing. */
+  query(round: number, fits = (_: SealText) => true): Query<Seal> {
     const first = this.#blockOf(round);
-    let seal: Seal;
-    const screen = async (body: Uint8Array, get: Get) => void (seal = await this.#hold(first, body, get));
-    return { what: `the seal of round ${round}`, ...this.#request(first), screen, verify: () => seal };
+    let found: Seal;
+    const screen = async (body: Uint8Array, get: Get) => {
+      const seal = await this.#verify(first, body, get);
+      if (!fits(this.#texts.get(seal)!)) throw new TallyglassError("unavailable", "its seal pins other certificates");
+      found = seal;
+    };
+    return { what: `the seal of round ${round}`, ...this.#request(first), screen, verify: () => found };
+  }
+
+  /**
+   * Waits until a verified round may leave, and returns it with the certificate that the chain has kept.
+   *
+   * Retired keys may have pinned other certificates of the same headers. That is no conflict, since a resume can do the
+   * same. The next block's first header says which the chain has kept, once that is confirmed.
+   */
+  async confirm(round: Round, strict: boolean, signal?: AbortSignal): Promise<Round> {
+    const { hearings } = this;
+    const [height, place] = [hearings.heightOf(round.round), this.#epochOf(round.round) - this.#blockOf(round.round)];
+    const { last } = await this.#find(height, ({ pinned }) => pinned[place] === round.proof.certificate, signal);
+    await hearings.verdict({ height, strict }, last, signal);
+    if (hearings.pins.versions(height).size === 1 || !hearings.hasSuccessor(height)) return round;
+    hearings.expect({ height: height + 1, strict });
+    const next = await this.#find(height + 1, () => true, signal);
+    await hearings.verdict({ height: height + 1, strict }, next.last, signal);
+    const { pinned } = await this.#find(height, ({ certificates }) => certificates === next.before, signal);
+    return this.chain.verifyRound(JSON.stringify({ ...round, proof: { ...round.proof, certificate: pinned[place] } }));
+  }
+
+  /** A verified seal of a height that fits. It is fetched only if the client has had none. */
+  async #find(height: number, fits: (seal: SealText) => boolean, signal?: AbortSignal): Promise<SealText> {
+    const { pins } = this.hearings;
+    const round = height * this.chain.lineage.params.roundsPerBlock;
+    const held = this.#texts.get(this.held(round)!);
+    if (held) pins.noteProved(held.mirror, height, held, held);
+    const known = [...pins.versions(height).values()].find((seal) => seal && fits(seal));
+    if (known) return known;
+    const seal = await this.servers.ask(this.query(round, fits), signal).catch((error) => {
+      throw isServers(error) ? new TallyglassError("unavailable", `a seal is needed, and ${error.message}`) : error;
+    });
+    return this.#texts.get(seal)!;
   }
 
   #request(first: number): { path: string; limit: number } {
@@ -108,30 +137,9 @@ export class Seals {
     return { path: `/v1/epochs/${first}/seal`, limit: (cap + 1) * (2048 + 256 * rounds_per_epoch) };
   }
 
-  /** Refuses a verified seal unless its block begins with an epoch. */
-  checkBlock(first: number, seal: Seal): Seal {
-    const { epoch } = readHeader(fromHex(seal.epochs[0].slice(0, 2 * HEADER_SIZE)));
-    check(epoch === first, "the seal is another block's");
-    return seal;
-  }
-
-  /**
-   * The seal of a server that contradicts a held one, if that is proved and has the same headers, or else the held one.
-   * A resume can give a block such a second seal, and the one in memory must not keep all its rounds out.
-   * Other headers are a conflict if retired keys could have made them. Otherwise a forger could leave its seal with the
-   * client, which would then blame every honest server.
-   */
-  async #challenge(round: number, held: Seal, get: Get): Promise<Seal> {
-    const first = this.#blockOf(round);
-    const theirs = await this.download(first, get)
-      .then((body) => this.#verify(first, body, get))
-      .catch(() => held);
-    if (lastHeader(theirs) === lastHeader(held)) return theirs;
-    if (retirementOf(this.chain, round) !== Infinity) {
-      stopForTwoVersions(this.chain, first / this.chain.info.genesis.cap);
-      this.chain.lineage.throwIfConflict();
-    }
-    return held;
+  #download(first: number, get: Get): Promise<Uint8Array> {
+    const { path, limit } = this.#request(first);
+    return get(path, limit);
   }
 
   #epochOf(round: number): number {
@@ -143,38 +151,29 @@ export class Seals {
   }
 
   async #verify(first: number, body: Uint8Array, get: Get): Promise<Seal> {
-    return this.checkBlock(first, await this.handovers.following(get, () => this.chain.verifySeal(body)));
+    const { rounds_per_epoch, cap } = this.chain.info.genesis;
+    await this.hearings.heard();
+    const seal = await this.handovers.following(get, () => this.chain.verifySeal(body));
+    check(readHeader(fromHex(seal.epochs[0].slice(0, 2 * HEADER_SIZE))).epoch === first, "the seal is another block's");
+    const pinned = seal.epochs.map((epoch) => splitEpoch(epoch, rounds_per_epoch).certificate);
+    const text = { ...pinIn(seal.pin), mirror: get.mirror, before: pinIn(seal.epochs[0]).certificates, pinned };
+    this.#texts.set(seal, text);
+    this.hearings.pins.noteProved(get.mirror, first / cap + 1, text, text);
+    this.hearings.wake();
+    this.chain.lineage.throwIfConflict();
+    return seal;
   }
 
   async #hold(first: number, body: Uint8Array, get: Get): Promise<Seal> {
+    await this.hearings.heard();
     if (this.#held.has(first)) return this.#held.get(first)!; // many reads or streams may have asked for it at once
     const seal = await this.#verify(first, body, get);
     this.#held.set(first, seal);
-    this.#sources.set(seal, get);
     // The two newest stay, so that reads of the past cannot take away what the streams need.
     const needed = [...this.#held.keys()].sort((a, b) => b - a).slice(0, 2);
     if (this.#held.size > KEPT_BLOCKS) this.#held.delete([...this.#held.keys()].find((key) => !needed.includes(key))!);
     return seal;
   }
-}
-
-/** The first round after the committee that seals a round's block, or Infinity if no successor is known. */
-export function retirementOf({ lineage, info }: Chain, round: number): number {
-  const nextBlock = Math.floor((round - 1) / lineage.params.roundsPerBlock) + 1;
-  const sealing = lineage.holder(nextBlock * info.genesis.cap);
-  return (lineage.committees[sealing.number + 1]?.since ?? Infinity) * lineage.params.B + 1;
-}
-
-/** Blocks are counted from 0. */
-export function stopForTwoVersions({ lineage }: Chain, block: number): void {
-  const size = lineage.params.roundsPerBlock;
-  const rounds = `rounds ${block * size + 1} to ${(block + 1) * size}`;
-  lineage.stop(`a retired committee's keys have certified two versions of ${rounds}`);
-}
-
-/** It fixes the block's other headers too. */
-function lastHeader({ epochs }: Seal): string {
-  return epochs[epochs.length - 1].slice(0, 2 * HEADER_SIZE);
 }
 
 function claimOf(body: Uint8Array): { round: number; certificate: unknown } {

@@ -1,6 +1,7 @@
 // A client's servers, and its reads, which are all requests but those of its streams.
 import { type ErrorCode, isLack, type ServerFailure, TallyglassError } from "../errors.js";
 import { Driver } from "./driver.js";
+import type { Role } from "./hearing.js";
 import { afterListening, download, isLookUp, openStream, orAbort, type Request, Silence, tooSlow } from "./http.js";
 import { Lines, type Outcome, type Turn } from "./lines.js";
 
@@ -18,7 +19,17 @@ export interface ClientOptions {
   // This gain has no figure. There is none by default, because a first run knows no committee. Give one whenever you
   // have one. See journal/lineage.md.
   committee?: string;
-  /** One of the URLs, whose server you trust. It is asked first, and a full mirror does not close its stream first. */
+  /**
+   * Has every call of a client that is late wait until so many servers have confirmed its answer. A majority is over half
+   * of them, or the pinned one. onFailure hears of the others meanwhile, with the code unconfirmed.
+   */
+  // Retired keys can then forge nothing unless their thief runs that many of the servers. It is off because rounds would
+  // stop whenever too many were dead. Turn it on if that costs you less than the risk. See journal/clients-hearing.md.
+  confirmations?: number | "majority";
+  /**
+   * One of the URLs, whose server you trust. It is asked first, a full mirror does not close its stream first, and its
+   * confirmation counts for a majority's.
+   */
   // This gain has no figure. There is none by default, because only the user knows whom to trust. Pin a mirror that
   // you run. See journal/following.md.
   pinned?: string;
@@ -30,7 +41,7 @@ export interface ClientOptions {
 export const transport: { fetch?: typeof fetch } = {};
 
 /** Fetches a path of the chain, of at most limit bytes, from one server. */
-export type Get = (path: string, limit: number) => Promise<Uint8Array>;
+export type Get = ((path: string, limit: number) => Promise<Uint8Array>) & { mirror: number };
 
 /** One thing that any server could answer. */
 export interface Query<T> {
@@ -96,6 +107,7 @@ export class Servers {
   /** Without passwords, since errors name them. */
   readonly urls: readonly string[];
   readonly driver: Driver;
+  readonly role: Role;
   readonly now: () => number;
   readonly hidden: () => boolean;
   /** By server, where its requests go. */
@@ -114,6 +126,7 @@ export class Servers {
     this.urls = listed.map(redacted);
     // The URL names the chain, so that no cache can answer with another's rounds.
     this.#bases = listed.map((url) => withoutCredentials(`${url}/chains/${hash}`));
+    this.role = roleOf(listed.length, options);
     const seed = Math.floor(Math.random() * 2 ** 32);
     this.driver = new Driver({ mirrors: this.urls.length, period: 0, seed, pinned: options.pinned !== undefined });
     this.#lines = new Lines(this.driver.queue); // so that a first stream can use the connection of a first read
@@ -124,7 +137,7 @@ export class Servers {
   }
 
   report(mirror: number, error: TallyglassError): void {
-    // A stale answer's round has not been compared with the other servers', so only the text is passed on.
+    // A stale answer's round has had no hearing, so only the text is passed on.
     if (error.code === "stale") error = new TallyglassError("stale", error.message);
     this.#options.onFailure?.({ url: this.urls[mirror], error });
   }
@@ -138,8 +151,10 @@ export class Servers {
     return { url: url + path, authorization, signal };
   }
 
-  getter(mirror: number, signal: AbortSignal, how: Pick<Request, "once" | "method"> = {}): Get {
-    return (path, limit) => download(this.#send, { ...this.#request(mirror, path, signal), ...how }, limit);
+  getter(mirror: number, signal: AbortSignal, how: Pick<Request, "once" | "method" | "onDate"> = {}): Get {
+    const get = (path: string, limit: number) =>
+      download(this.#send, { ...this.#request(mirror, path, signal), ...how }, limit);
+    return Object.assign(get, { mirror });
   }
 
   openStream(mirror: number, path: string, count: number, signal: AbortSignal): Promise<AsyncIterable<string>> {
@@ -326,6 +341,15 @@ function listOf(urls: readonly string[], pinned?: string): string[] {
   }
   if (pinned !== undefined && !urls.includes(pinned)) throw new TypeError("the pinned URL must be one of the servers'");
   return [...new Set([pinned ?? urls[0], ...urls].map((url) => url.replace(/\/+$/, "")))];
+}
+
+/** Checks a user's options. */
+function roleOf(sources: number, { confirmations = "majority", pinned }: ClientOptions): Role {
+  if (confirmations === "majority") return { sources, k: 0, pinned: pinned !== undefined };
+  if (Number.isInteger(confirmations) && confirmations >= 1 && confirmations <= sources) {
+    return { sources, k: confirmations, pinned: false };
+  }
+  throw new TypeError(`confirmations must be "majority", or a number from 1 to ${sources}`);
 }
 
 /** Makes a URL fit for a log, even one that cannot be parsed. */

@@ -6,9 +6,8 @@ import { utf8 } from "../bytes.js";
 import { nextTask } from "../steps.js";
 import type { Stream } from "./driver.js";
 import type { Event } from "./follow.js";
-import type { Handovers } from "./handovers.js";
+import type { Hearings } from "./hearings.js";
 import { HEARTBEAT, MAX_ROUND, orAbort, sleep } from "./http.js";
-import type { Past } from "./past.js";
 import type { Seals } from "./seals.js";
 import { type Get, isServers, type Servers } from "./servers.js";
 
@@ -39,20 +38,18 @@ export class Streams {
   readonly #waiters = new Set<Waiter>();
   /** The streams that have given a round or a heartbeat. */
   readonly #working = new Set<Stream>();
-  /** The comparison of lineages that was under way when the streams were opened. */
-  #surveyed?: Promise<void>;
   #idle?: ReturnType<typeof setTimeout>;
 
   constructor(
     readonly chain: Chain,
     readonly servers: Servers,
-    readonly handovers: Handovers,
+    readonly hearings: Hearings,
     readonly seals: Seals,
-    readonly past: Past,
     /** Verifies a round that has passed the seals' screen. */
     readonly verify: (body: Uint8Array) => Round,
   ) {
     servers.driver.config.period = chain.period;
+    hearings.isFollowing = () => this.#next > 0;
     servers.driver.onDial = (stream) => void this.#run(stream);
   }
 
@@ -68,18 +65,14 @@ export class Streams {
   async wait(round: number, from: number, signal?: AbortSignal): Promise<Round | undefined> {
     signal?.throwIfAborted();
     // The streams are dialled meanwhile, or the time that silent servers cost here would be added to their search.
-    const surveyed = this.handovers.surveyed();
+    this.hearings.expect();
     let waiter!: Waiter;
     const served = new Promise<Round | undefined>((resolve, reject) => (waiter = { round, from, resolve, reject }));
     this.#waiters.add(waiter);
     if (this.#recent.has(round)) waiter.resolve(this.#recent.get(round));
     else if (this.servers.hidden() || (this.#next > 0 && from >= this.#next + NEAR)) waiter.resolve();
-    else if (this.#next === 0 || round < this.#next) {
-      this.#surveyed = surveyed;
-      this.#want(from);
-    }
-    const both = Promise.all([served, surveyed]).then(([given]) => given);
-    return orAbort(both, signal).finally(() => {
+    else if (this.#next === 0 || round < this.#next) this.#want(from);
+    return orAbort(served, signal).finally(() => {
       this.#waiters.delete(waiter);
       clearTimeout(this.#idle);
       if (this.#next > 0) this.#idle = setTimeout(() => this.closeIfIdle(), LINGER);
@@ -132,8 +125,8 @@ export class Streams {
       this.servers.driver.step(event);
     };
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
-    await this.handovers.compareBy(mirror, get);
-    await this.#surveyed; // so that the true lineage is known before a forged seal comes
+    let question = await this.hearings.testify(mirror, closed.signal, this.#next, NEAR / 2);
+    await this.hearings.heard();
     closed.signal.throwIfAborted();
     await this.seals.ahead(this.#next, get);
     tell({ kind: "connected", mirror });
@@ -143,9 +136,13 @@ export class Streams {
         // A seal that was fetched in the middle of a request would need a second connection, and would make its round
         // late. So a request ends where the seals do. If even the first is lacking, the request ends with one event.
         const events = Math.max(1, Math.min(count, await this.seals.ahead(from, get)));
-        await this.past.showSeals(mirror, get, from, events, !this.#working.has(stream));
-        // The seals may just have shown that there is a successor.
-        if (this.#waiters.size > 0) this.past.compareNear(this.#next);
+        // A new stream only gives rounds, since the client may be waiting for it.
+        if (this.#working.has(stream)) {
+          question = await this.hearings.testify(mirror, closed.signal, from, events, question).catch((error) => {
+            if (!isServers(error)) throw error;
+            return question; // the server only confirms nothing
+          });
+        }
         const path = `/v1/stream?from=${from}&count=${events}&role=${role}`;
         this.seals.prepare(from);
         const answer = await this.servers.openStream(mirror, path, events, closed.signal);
@@ -154,13 +151,13 @@ export class Streams {
           this.#working.add(stream);
           if (data === HEARTBEAT) {
             const early = this.#dueIn(from) > 0;
-            this.handovers.noteHeartbeat(mirror, from);
+            if (from <= this.hearings.newest + 1) this.hearings.noteFollowed(mirror, question);
             tell({ kind: "heartbeat", mirror, early });
             // If that read fails, the stream's word stands.
             if (!early && this.#restsOn(stream, from)) this.#checkLateness(stream, from, get).catch(() => {});
           } else {
             const round = await this.#check(from, data, get);
-            this.handovers.noteRound(mirror, from);
+            this.hearings.noteFollowed(mirror, question);
             tell({ kind: "round", mirror, round: from });
             this.#deliver(round);
             from++;
@@ -204,7 +201,6 @@ export class Streams {
     const known = this.#recent.get(number);
     if (known && JSON.stringify(known) === data) return known;
     const body = utf8(data);
-    if (number === this.#next && this.#waiters.size > 0) this.past.compareAhead(number);
     await this.seals.screen(body, get, number);
     return this.verify(body);
   }
