@@ -190,6 +190,13 @@ func TestAnOldDrawIsFoundThoughTheReadersOwnNetworkFloods(t *testing.T) {
 	if known.Bug(t, "RE3", "the reader got 503") {
 		return
 	}
+	// On busy cores the reader can reach the queue out of its turn, and be lucky.
+	for try := 0; try < 8 && !t.Failed(); try++ {
+		lookUpInAFlood(t)
+	}
+}
+
+func lookUpInAFlood(t *testing.T) {
 	var serving sync.WaitGroup
 	t.Cleanup(serving.Wait)
 	held := HoldSearches(t)
