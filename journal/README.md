@@ -26,6 +26,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Attacking notices and hearings](attacking-notices-and-hearings.md): two halts for good, and what held
 - [Handovers under faults, on real processes](handovers-under-faults.md) (version 2)
 - [Attacking the changes of members and keys](attacking-handovers.md): what colluders could do with a handover of their own
+- [One hearing for all who verify](one-hearing.md): how servers keep retired keys from fooling them
 - [How an operator changes keys and members](operator-commands.md) (version 2)
 - [A limit on checking blocks, built and taken out](slow-checks.md)
 - [Halving the check of a block](cheaper-checks.md)
@@ -334,7 +335,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AE4](bugs/AE4-short-connections-stall-nginx.md) | Short connections from one address stalled nginx, on a machine without TCP timestamps | fixed | a tester |
 | [AO4](bugs/AO4-removal-puts-heights-off.md) | Colluders could use a pending removal to make every height outlast its block | fixed | a tester |
 | [AP4](bugs/AP4-conflict-in-another-tab.md) | A conflict that one tab had found did not stop the others | fixed | a tester |
-| [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | fixed in part | a review |
+| [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | fixed | a review |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
 | [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
@@ -389,7 +390,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [J6](bugs/J6-draft-too-long.md) | After 6,000 handovers no motion could be drafted | not a bug | a review |
 | [J7](bugs/J7-leaver-away.md) | A leaver that was away for 192 rounds never erased its keys | fixed | a review |
 | [J8](bugs/J8-pending-on-a-liars-word.md) | A lying mirror can call a registered draw pending for ten minutes | not a bug | a review |
-| [J9](bugs/J9-empty-mirror-first-lineage.md) | An empty server kept whichever lineage it heard first | fixed in part | a review |
+| [J9](bugs/J9-empty-mirror-first-lineage.md) | An empty server kept whichever lineage it heard first | fixed | a review |
 | [J10](bugs/J10-room-for-two-mirrors.md) | Strangers in 39 networks left a member's public port room for two mirrors | fixed | a review |
 | [Q1](bugs/Q1-short-lineage.md) | A server that was behind gave a short list of committees, with no error | fixed | a review |
 | [QA1](bugs/QA1-backdated-pin.md) | Retired keys could seal any later block | fixed | a tester |
@@ -444,7 +445,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LD7](bugs/LD7-stub-has-a-race.md) | A test's stand-in for the transport had a data race | fixed | a run of the tests |
 | [KK1](bugs/KK1-stale-list-keeps-keys.md) | A list of peers with many leavers kept retired keys from being erased | fixed | CI |
 | [KK2](bugs/KK2-crash-before-the-mark.md) | One crash made a fooled member erase its keys | fixed | a tester |
-| [SE1](bugs/SE1-absent-upstream-ends-a-mirror.md) | One upstream that was down can end a mirror that is up to date | open | a tester |
+| [SE1](bugs/SE1-absent-upstream-ends-a-mirror.md) | One upstream that was down can end a mirror that is up to date | fixed | a tester |
 | [SE2](bugs/SE2-own-answer-outnumbers.md) | With a short list of peers, a fooled member's own answer kept it on the forgery | fixed | a tester |
 | [KL1](bugs/KL1-short-list-confirms-a-removal.md) | With a short list of peers, f colluders had true keys erased | fixed | a tester |
 | [KL2](bugs/KL2-one-address-two-witnesses.md) | One address under two names counts as two witnesses | fixed in part | a tester |

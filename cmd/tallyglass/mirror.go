@@ -37,7 +37,8 @@ func mirrorCommand() *cobra.Command {
 		Long: `A mirror holds no secret and trusts only the chain's hash. It follows all its
 upstreams at once, members or other mirrors, and stores the first answer that
 verifies. Give it more than may be faulty, which is 40 for 120 members, with your
-own member first. Dead, slow or lying ones then cannot hold it up.
+own member first. Dead, slow or lying ones then cannot hold it up. But at a start
+it waits until the first, or over half of them, confirm what it takes.
 
 With --retired and no upstream, it serves a chain that has ended, and says that nothing
 lies beyond it. No folder can show where a chain ended, so give --last-round and

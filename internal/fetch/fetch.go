@@ -40,16 +40,11 @@ type Config struct {
 	Cores   int    // that may check the past at once
 	Seed    uint64 // picks which sources are asked first
 	Log     *slog.Logger
-	Now     func() time.Time // the wall clock; nil means time.Now
 	// Failed is told of each answer of a server that is refused as a lie, and of each
 	// server that does not give its newest state.
 	Failed func(*upstream.Server, error)
-	// Settle, if set, is called when a source's answer has come, before any certificate in it is
-	// checked. So it can have [Fetcher.SettleLineage] come first. If it fails, the answer is dropped.
-	Settle func() error
-	// HearAnew, if set, is called after Settle, before a block, seal or handover is checked that would
-	// move the store on. So it can have [Fetcher.HearLineages] come first, whatever the clock says.
-	HearAnew func(handover bool) error
+	// Hearings confirm each new block, seal and handover. Nil means those of a restore.
+	Hearings *Hearings
 }
 
 // A Member is the member that a fetcher works for, and its way to its peers. No method may block.
@@ -88,8 +83,6 @@ type Fetcher struct {
 	waitBegan atomic.Pointer[time.Time] // nil until [Fetcher.Behind] is called
 	copied    atomic.Int32              // counts the servers whose newest state [Fetcher.Follow] has copied
 
-	waitingHandovers atomic.Int32 // counts the answers with a valid new handover that wait for a hearing
-
 	urgentWrites, pastWrites [history.Parts]sync.Mutex
 
 	mu      sync.Mutex // guards what follows
@@ -108,14 +101,11 @@ type result struct {
 // New returns a fetcher, which does nothing until it is run.
 func New(c Config) *Fetcher {
 	c.Cores = max(1, c.Cores)
-	if c.Settle == nil {
-		c.Settle = func() error { return nil }
-	}
-	if c.HearAnew == nil {
-		c.HearAnew = func(bool) error { return nil }
+	if c.Hearings == nil {
+		c.Hearings = c.hearingsOfServers()
 	}
 	f := &Fetcher{Config: c, wake: make(chan struct{}, 1), cores: make(chan struct{}, c.Cores)}
-	f.checker.Chain, f.checker.Store, f.checker.Now = c.Chain, c.Store, c.Now
+	f.checker.Chain, f.checker.Store = c.Chain, c.Store
 	f.machine = newMachine(c, f.send)
 	f.lost.Store(new([history.Parts]spans))
 	return f
@@ -266,13 +256,8 @@ func (f *Fetcher) report(s *source, err error) {
 
 // save checks an answer and stores it. Nothing urgent waits for the past.
 func (f *Fetcher) save(ctx context.Context, r *request, a *history.Answer) error {
-	if err := f.Settle(); err != nil {
+	if err := f.hear(ctx, a); err != nil {
 		return err
-	}
-	if part := r.want.Part; part == history.Blocks || (part == history.Seals && r.want.End > f.Store.Head().Sealed+1) {
-		if err := f.hearBeforeAnswer(a); err != nil {
-			return err
-		}
 	}
 	var put func() error
 	check := func(int) (err error) {
@@ -305,6 +290,15 @@ func (f *Fetcher) save(ctx context.Context, r *request, a *history.Answer) error
 		return err
 	}
 	return put()
+}
+
+// hear holds the hearing that an answer needs, if any. Only then may it be checked, since that binds the chain.
+func (f *Fetcher) hear(ctx context.Context, a *history.Answer) error {
+	first, err := f.checker.NeedsHearing(a)
+	if first == nil || err != nil {
+		return err
+	}
+	return f.Hearings.Confirm(ctx, *first, f.Chain.HeightOf(first.Header.Epoch) < f.Store.Head().Certified)
 }
 
 // checkCostly runs a check on one of the cores that are allowed, and in a member at low priority.

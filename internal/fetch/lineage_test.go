@@ -6,7 +6,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -74,17 +73,5 @@ func TestAMirrorThatIsBehindDoesNotEndARestoreAtAHandover(t *testing.T) {
 	f, err := restoreFrom(t, n, serving(t, n, 0, atOnce), serving(t, n, 5, atOnce))
 	if round := f.Store.Head().Round; err != nil || round != n.RoundsThrough(5) || len(f.Unheard()) > 0 {
 		t.Errorf("it reaches round %d, lacks %q, and has not heard %v (error: %v)", round, f.Lacking(), f.Unheard(), err)
-	}
-}
-
-func TestAHearingThatIsUnderWayDoesNotCountForALaterAnswer(t *testing.T) {
-	var h fetch.NewHearings
-	var held atomic.Int32
-	began, end := make(chan struct{}), make(chan struct{})
-	go h.Run(func() error { close(began); <-end; return nil })
-	<-began
-	time.AfterFunc(10*time.Millisecond, func() { close(end) })
-	if err := h.Run(func() error { held.Add(1); return nil }); err != nil || held.Load() != 1 {
-		t.Errorf("%d more were held (error: %v)", held.Load(), err)
 	}
 }

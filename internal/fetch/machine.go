@@ -203,7 +203,7 @@ func (m *machine) split(a *history.Answer) ([][]byte, error) {
 // saved ends what receive began. The next view must be taken after the records were stored.
 func (m *machine) saved(r *request, err error, now time.Time) {
 	s, part := r.to, r.want.Part
-	if part == history.Blocks && errors.Is(err, history.ErrUnlinked) {
+	if part == history.Blocks && errors.Is(err, history.ErrUnproved) {
 		r.end() // its source has kept its word, so a member is not ready without this block or a later one
 		return
 	}

@@ -16,27 +16,16 @@ import (
 
 // CopyLineage stores the handovers that a server has and the store lacks.
 func (f *Fetcher) CopyLineage(ctx context.Context, s *upstream.Server) error {
-	return s.Lineage(ctx, f.Chain, f.putLineage)
+	return s.Lineage(ctx, f.Chain, f.admit(ctx, s))
 }
 
-func (f *Fetcher) putLineage(l *spec.Lineage) error {
-	if err := f.HearBeforeHandovers(l.Handovers); err != nil {
-		return err
-	}
-	err := f.Store.PutHandovers(l.Handovers...)
-	if history.IsLie(err) || errors.Is(err, spec.ErrUnknownCommittee) {
-		return err
-	}
-	return history.Stored(err)
+func (f *Fetcher) admit(ctx context.Context, s *upstream.Server) func(*spec.Lineage) error {
+	return func(l *spec.Lineage) error { return f.Hearings.Admit(ctx, s.URL, l.Handovers) }
 }
 
 // Following is [upstream.Following], and stores the lineage that it fetches.
 func Following[T any](ctx context.Context, f *Fetcher, s *upstream.Server, fetch func() (T, error)) (T, error) {
-	answer, err := upstream.Following(ctx, s, f.Chain, f.putLineage, fetch)
-	if err == nil {
-		err = f.Settle()
-	}
-	return answer, err
+	return upstream.Following(ctx, s, f.Chain, f.admit(ctx, s), fetch)
 }
 
 // Seal returns a server's seal of a height, unchecked. It waits so long for the seal to exist.
@@ -48,11 +37,11 @@ func (f *Fetcher) Seal(ctx context.Context, s *upstream.Server, height uint64, w
 	return seals[0], nil
 }
 
-// CheckSeal checks the seal of a height, and returns what stores it, as [history.Checker.Check] does.
-func (f *Fetcher) CheckSeal(height uint64, seal *spec.Seal) (put func() error, err error) {
+// CheckSeal has the seal of a height confirmed, checks it, and returns what stores it, as [history.Checker.Check] does.
+func (f *Fetcher) CheckSeal(ctx context.Context, height uint64, seal *spec.Seal) (put func() error, err error) {
 	want := history.Want{Part: history.Seals, First: height, End: height + 1}
 	a := &history.Answer{Want: want, First: height, Records: seal.Bytes()}
-	if err := f.hearBeforeAnswer(a); err != nil {
+	if err := f.hear(ctx, a); err != nil {
 		return nil, err
 	}
 	return f.checker.Check(a)
@@ -74,7 +63,7 @@ func (f *Fetcher) CopyNewest(ctx context.Context, s *upstream.Server) error {
 	if err == nil && round > f.Store.Head().Round {
 		err = f.copyLastRounds(ctx, s, round)
 	}
-	if errors.Is(err, history.ErrUnlinked) { // the newest block will lead down to that round's seal
+	if errors.Is(err, history.ErrUnproved) { // the newest block will lead down to that round's seal
 		return cmp.Or(f.expectNewestBlock(ctx, s), err)
 	}
 	if err != nil {
@@ -131,7 +120,7 @@ func (f *Fetcher) checkedSeal(
 	if err != nil {
 		return nil, nil, err
 	}
-	put, err = f.CheckSeal(height, seal)
+	put, err = f.CheckSeal(ctx, height, seal)
 	return seal, put, err
 }
 
@@ -161,7 +150,7 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 				err := f.CopyNewest(ctx, s)
 				if errors.As(err, new(history.StoreError)) {
 					return err
-				} else if err != nil && ctx.Err() == nil && !errors.Is(err, history.ErrUnlinked) {
+				} else if err != nil && ctx.Err() == nil && !errors.Is(err, history.ErrUnproved) {
 					f.Failed(s, err)
 				}
 				observe(s, err)

@@ -2,6 +2,7 @@ package fetch_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"slices"
 	"sync"
@@ -12,6 +13,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -108,7 +110,11 @@ func TestPeersFillAnEmptyStoreAndRepairADamagedOne(t *testing.T) {
 				}
 			}
 		}
-		p.Fetcher = fetch.New(fetch.Config{Chain: net.Chain, Store: filled, Member: p, Log: apitest.Quiet})
+		honest := fetch.Witness{Name: "honest", Ask: func(context.Context, []uint64, func([]*spec.Handover) error) (fetch.Word, error) {
+			return fetch.Word{Committee: net.Newest().ID()}, nil
+		}}
+		hearings := fetch.NewHearings(fetch.Verifier{Chain: net.Chain, Witnesses: func() []fetch.Witness { return []fetch.Witness{honest} }})
+		p.Fetcher = fetch.New(fetch.Config{Chain: net.Chain, Store: filled, Member: p, Log: apitest.Quiet, Hearings: hearings})
 		var running sync.WaitGroup
 		t.Cleanup(running.Wait)
 		running.Go(func() { chaintest.Must(0, p.Run(t.Context())) })

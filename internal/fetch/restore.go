@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/history"
-	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -48,24 +48,19 @@ type restore struct {
 // store held, so that damage there becomes holes too. It returns [Incomplete] if
 // the servers give nothing more, and fails if any of them proves another lineage than the store's.
 func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
-	if err := f.SettleLineage(ctx, nil, nil); err != nil {
-		return err
-	}
+	f.Hearings = f.hearingsOfServers()
+	defer f.Hearings.Close()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	var contradicted error // under the fetcher's lock
 	r := &restore{Fetcher: f, newest: map[*upstream.Server]error{}}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
 		return f.follow(ctx, func(s *upstream.Server, err error) {
 			f.Expect(f.Chain.HandoverHeight()) // the folder is not complete without a handover's block
 			f.locked(func() { r.newest[s] = err })
-			if errors.Is(err, spec.ErrConflict) {
-				f.locked(func() { contradicted = contradiction(s, err) })
-				cancel()
-			}
 		})
 	})
+	defer context.AfterFunc(f.Hearings.life, cancel)()
 	if !onlyRecent {
 		r.scrubbing.Store(true)
 		group.Go(func() error {
@@ -79,7 +74,7 @@ func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
 		return r.await(ctx, onlyRecent)
 	})
 	err := group.Wait()
-	if err := cmp.Or(contradicted, err); err != nil {
+	if err := cmp.Or(context.Cause(f.Hearings.life), err); err != nil {
 		return err
 	}
 	// A copy that was under way may have moved the head since await looked.
@@ -89,10 +84,20 @@ func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
 	return nil
 }
 
+// hearingsOfServers can do without a majority, since the last copy of a chain may be at one mirror among dead ones.
+// A restore goes on to wait for every server, names those that it has not heard, and fails if one contradicts it.
+func (c Config) hearingsOfServers() *Hearings {
+	return NewHearings(Verifier{
+		Chain: c.Chain, Keeper: c.Store, Witnesses: func() []Witness { return Witnesses(c.Chain, c.Servers) }, Log: c.Log,
+		Hurried:  true,
+		Objected: func(url string, conflict error, _ *hearing.Machine) error { return contradiction(url, conflict) },
+	})
+}
+
 // contradiction is for a server that has proved another lineage. It may have been too slow to be heard before thieves.
-func contradiction(s *upstream.Server, conflict error) error {
+func contradiction(url string, conflict error) error {
 	return fmt.Errorf("%s proves another history than the folder now holds: %w; ask the members' operators which "+
-		"is true, leave out the servers that have the other, and empty the folder if this one is right", s.URL, conflict)
+		"is true, leave out the servers that have the other, and empty the folder if this one is right", url, conflict)
 }
 
 // await returns when the restore is done, or can get no further.
@@ -140,13 +145,13 @@ func (r *restore) noteUnheard() {
 	}
 }
 
-// awaitsNewest reports whether some server is still on its first try, or has shown a state that the store will not
-// take yet, as after a halt at a handover. It may be the only one that has the newest state.
+// awaitsNewest reports whether some server is still on its first try, or has shown a state that too few confirm
+// yet. It may be the only one that has the newest state.
 func (r *restore) awaitsNewest() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for _, err := range r.newest {
-		if errors.Is(err, history.ErrUnlinked) {
+		if errors.Is(err, history.ErrUnproved) {
 			return true
 		}
 	}

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/registry"
@@ -35,10 +34,8 @@ func Stored(err error) error {
 type Checker struct {
 	Chain *spec.Chain
 	Store *store.Store
-	Now   func() time.Time // the wall clock; nil means time.Now
 
 	joining sync.Mutex // held from comparing seals with their neighbours until they are stored
-	doubt   doubt      // under joining
 }
 
 // Check proves an answer that holds records, and returns what stores them. Seals and blocks bear
@@ -62,28 +59,6 @@ func (k *Checker) Check(a *Answer) (put func() error, err error) {
 		return k.checkClaims(a.First, records)
 	}
 	return k.checkSets(a.Want.Part, a.First, records)
-}
-
-// ProvesNewHeight reports whether a block or seals bear a valid certificate for a height beyond the store's. Unlike
-// [Checker.Check], it does not bind the chain, which would then refuse any handover that the certificate contradicts.
-func (k *Checker) ProvesNewHeight(a *Answer) bool {
-	held := k.Store.Head().Certified
-	isNew := func(h spec.Header) bool { return k.Chain.HeightOf(h.Epoch) > held }
-	isValid := func(h spec.Header, certificate spec.Certificate) bool {
-		committee, err := k.Chain.CommitteeOf(h)
-		return err == nil && committee.CheckCertificate(h, certificate) == nil
-	}
-	if a.Want.Part == Blocks {
-		b, err := ParseBlock(k.Chain, a.Records)
-		return err == nil && isNew(b.Epochs[0].Header) && isValid(b.Epochs[0].Header, b.Epochs[0].Certificate)
-	}
-	records, _ := a.Split(k.Chain) // which gives none if it fails
-	for _, record := range records {
-		if seal, err := k.Chain.ParseSeal(record); err == nil && isNew(seal.NextHeader) {
-			return isValid(seal.NextHeader, seal.NextCertificate)
-		}
-	}
-	return false
 }
 
 // checkBlock needs nothing from the store: the quorum that signed the headers had checked all that they hash.

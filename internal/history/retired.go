@@ -3,66 +3,81 @@ package history
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 )
 
 // A retired quorum's keys may have been stolen, and can then certify other blocks of their own time. So their
 // certificates do not suffice. A store takes their seals from the newest down, each only when it holds the block after
-// it, whose first header hashes the seal. That links every block to one of the committee in office.
+// it, whose first header hashes the seal. That links every block to the store's newest, which a hearing has confirmed.
 
-// ErrUnlinked reports a seal or block that only a committee with a successor has certified, and that no
-// held block hashes. It may be true, and be taken later.
-var ErrUnlinked = errors.New("no later block is held that proves it")
+// ErrUnproved reports a seal, block or handover whose certificate is valid, but not enough. It may be taken later.
+var ErrUnproved = errors.New("it is not proved")
 
-// successorWait is how long the sources have to show a later block, before one of a retired committee may become the
-// newest in a store. A chain that has halted at its handover has no later block, and cannot go on without this one.
-const successorWait = 5 * time.Second
+// ErrUnlinked reports one that only a committee with a successor has certified, and that no held block hashes.
+var ErrUnlinked = fmt.Errorf("%w by any later block that is held", ErrUnproved)
 
 // FirstSelfProvingSeal returns the height from which seals are certified by the newest committee.
 func FirstSelfProvingSeal(c *spec.Chain) uint64 { return c.HandoverHeight() }
 
-// A doubt is the wait for a block of one committee.
-type doubt struct {
-	awaited uint64 // the committee's number
-	since   time.Time
+// Newest returns the certified header on which an answer of blocks or seals rests, unchecked.
+// That is the first of its block, or of the block that its last seal names.
+func (a *Answer) Newest(c *spec.Chain) (spec.Epoch, error) {
+	records, err := a.Split(c)
+	if err != nil || len(records) == 0 {
+		return spec.Epoch{}, err
+	}
+	if a.Want.Part == Blocks {
+		b, err := ParseBlock(c, a.Records)
+		if err != nil {
+			return spec.Epoch{}, err
+		}
+		return b.Epochs[0], nil
+	}
+	seal, err := parseSeal(c, records[len(records)-1])
+	if err != nil {
+		return spec.Epoch{}, err
+	}
+	return spec.Epoch{Header: seal.NextHeader, Certificate: seal.NextCertificate}, nil
 }
 
-// trustCertificate fails with [ErrUnlinked] unless a certificate at some height
-// is proof enough, with no later block that hashes it. The caller holds k.joining.
+// FirstHeader returns that of the block at a height, with a certificate, if a store holds the block or the seal before.
+func FirstHeader(c *spec.Chain, s *store.Store, height uint64) (first spec.Epoch, held bool) {
+	if seal, err := s.Seal(height - 1); err == nil {
+		return spec.Epoch{Header: seal.NextHeader, Certificate: seal.NextCertificate}, true
+	}
+	block, err := certified(c, s, height)
+	if err != nil {
+		return first, false
+	}
+	return block[0], true
+}
+
+// NeedsHearing returns the header for which a hearing must be held before an answer is checked. It is nil if the store
+// has that header already, or the answer bears none. It fails with [ErrUnlinked] where no hearing would do.
+func (k *Checker) NeedsHearing(a *Answer) (*spec.Epoch, error) {
+	if a.Want.Part != Blocks && a.Want.Part != Seals {
+		return nil, nil
+	}
+	first, err := a.Newest(k.Chain)
+	if err != nil {
+		return nil, err
+	}
+	height := k.Chain.HeightOf(first.Header.Epoch)
+	if block, err := certified(k.Chain, k.Store, height); err == nil && block[0].Header == first.Header {
+		return nil, nil
+	}
+	if seal, err := k.Store.Seal(height - 1); err == nil && seal.NextHeader == first.Header && a.Want.Part == Seals {
+		return nil, nil
+	}
+	return &first, k.trustCertificate(height)
+}
+
+// trustCertificate fails with [ErrUnlinked] if a certificate at some height needs a later block that hashes it.
 func (k *Checker) trustCertificate(height uint64) error {
-	signers, now := k.Chain.CommitteeOfHeight(height), time.Now()
-	successor := k.Chain.Committee(signers.Number + 1)
-	if successor == nil {
-		return nil
+	if height < k.Store.Head().Certified && k.Chain.CommitteeOfHeight(height) != k.Chain.Newest() {
+		return fmt.Errorf("the block at height %d is of a retired committee: %w", height, ErrUnlinked)
 	}
-	if height >= k.Store.Head().Certified {
-		if k.isAboutToTakeOffice(successor) {
-			return nil
-		}
-		if newest := k.Chain.Newest().Number; k.doubt.awaited != newest {
-			k.doubt = doubt{newest, now}
-		}
-		if now.Sub(k.doubt.since) >= successorWait {
-			return nil
-		}
-	}
-	return fmt.Errorf("the block at height %d is of a retired committee: %w", height, ErrUnlinked)
-}
-
-// isAboutToTakeOffice reports whether the clock lies between a committee's handover and its first round.
-// A clock that is earlier than any handover can be made is wrong, and shows nothing.
-// Nor does any clock once that committee has certified a block, since it may have stood still with its machine.
-func (k *Checker) isAboutToTakeOffice(next *spec.Committee) bool {
-	c, now := k.Chain, time.Now()
-	if c.HasSeenCertify(next) {
-		return false
-	}
-	if k.Now != nil {
-		now = k.Now()
-	}
-	lookahead := time.Duration(c.Committee(next.Number-1).LookaheadMS) * time.Millisecond
-	left := c.Due(c.FirstRound(next.Since)).Sub(now)
-	return left > 0 && left <= lookahead+3*time.Duration(c.RoundsThrough(1))*c.Period()
+	return nil
 }

@@ -44,6 +44,7 @@ func TestKeysAreErasedOnlyWhenNoRoundCanNeedThem(t *testing.T) {
 		if err := errors.Join(s.store.PutHandovers(handover), s.store.PutOpenings(c.first, openings...)); err != nil {
 			t.Fatal(err)
 		}
+		witness(s)
 		if s.mayErase(old) != c.erase {
 			t.Errorf("%s: erasing is %v", name, !c.erase)
 		}
@@ -53,7 +54,7 @@ func TestKeysAreErasedOnlyWhenNoRoundCanNeedThem(t *testing.T) {
 	}
 }
 
-// Member 0 renews at height 2, and has taken that handover while its lineage was in doubt.
+// Member 0 renews at height 2, and no peer is known to hold that handover.
 func TestTheStatusShowsOldKeysForAsLongAsTheyAreKept(t *testing.T) {
 	net := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 1, EpochsPerBlock: 1, LookaheadMS: 4000})
 	handover := net.Change(2, spec.Changes{Renewals: net.Renew(2, 0)})
@@ -70,12 +71,17 @@ func TestTheStatusShowsOldKeysForAsLongAsTheyAreKept(t *testing.T) {
 			t.Errorf("%s, the status is:\n%s", when, table)
 		}
 	}
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(handover), s.setMark(unconfirmed)))
+	chaintest.Must(0, s.store.PutHandovers(handover))
 	want("while rounds need the keys", false)
 	chaintest.Must(0, s.store.PutOpenings(1, make([]spec.Opening, 2+EraseAfter)...))
 	want("while they are kept", true)
-	s.dropDoubts(0)
+	witness(s)
 	want("once the handover is confirmed", false)
+}
+
+// witness does what the log tells an operator whose peers have gone.
+func witness(s *Services) {
+	chaintest.Must(0, os.WriteFile(s.witnessedPath(), []byte(s.Chain.Newest().ID().String()+"\n"), 0o600))
 }
 
 // unlinked is a transport that reaches nobody, for a member that is asked only for its status.
@@ -112,6 +118,7 @@ func TestAMemberThatCannotReadAllItsKeysDoesNotStopForGood(t *testing.T) {
 		defer s.Close()
 		chaintest.Must(0, errors.Join(c.spoil(keyfolder.RenewedPath(dir)),
 			s.store.PutHandovers(handover), s.store.PutOpenings(1, make([]spec.Opening, 2+EraseAfter)...)))
+		witness(s)
 		for range 2 { // only the first look complains
 			_ = s.takeUpNewKeys()
 		}

@@ -40,7 +40,7 @@ func showLineage(t *testing.T, n *chaintest.Network) string {
 		Answer: func(data []byte) []byte {
 			want, ok := chaintest.Must(wire.Parse(data)).(*wire.WantLineage)
 			if !ok {
-				return nil
+				return wire.Encode(&wire.Word{Committee: n.Newest().ID()})
 			}
 			answer := &wire.Lineage{After: want.After}
 			for _, h := range n.Handovers(answer.After + 1) {
@@ -58,7 +58,6 @@ type emptied struct {
 	network    *chaintest.Network
 	keys, data string
 	addresses  sync.Map
-	early      atomic.Bool // puts its clock before the genesis
 	dialled    atomic.Bool
 }
 
@@ -73,12 +72,7 @@ func (e *emptied) run(ctx context.Context, most time.Duration) error {
 	return member.Run(ctx, member.Config{
 		Chain: n.AtGenesis(), Keys: chaintest.New(1, 7, n.Params).Keys[6], Record: filepath.Join(e.keys, "record"),
 		Dir: e.data, Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0", Log: apitest.Quiet,
-		Now: func() time.Time {
-			if e.early.Load() {
-				return n.Due(0).Add(-time.Second)
-			}
-			return n.Due(1).Add(time.Hour)
-		},
+		Now: func() time.Time { return n.Due(1).Add(time.Hour) },
 		Dial: func(ctx context.Context, name string) (net.Conn, error) {
 			e.dialled.Store(true)
 			address, up := e.addresses.Load(name)
@@ -104,28 +98,33 @@ func TestAMemberWhoseContextEndsDuringAHearingEndsWithoutAnError(t *testing.T) {
 	}
 }
 
-// Two peers are too few to end the member later, so only its first hearing can.
-func TestAMemberDoesNotStartBetweenTwoLineages(t *testing.T) {
+// Neither side has three machines at first, and then the true one has.
+func TestAMemberWaitsBetweenTwoLineages(t *testing.T) {
 	t.Parallel()
 	truth, fork := twoHistories()
-	honest, thief := showLineage(t, truth), showLineage(t, fork)
-	for range 10 { // a busy machine may miss the second
-		e := newEmptied(t, truth)
-		e.addresses.Store("member-001", thief)
-		e.addresses.Store("member-003", honest)
-		if err := e.run(t.Context(), 3*time.Second); errors.Is(err, spec.ErrConflict) && !e.holdsAHandover() {
-			return
-		}
+	e := newEmptied(t, truth)
+	for i, n := range []*chaintest.Network{fork, fork, truth, truth} {
+		e.addresses.Store(fmt.Sprintf("member-%03d", i), showLineage(t, n))
 	}
-	t.Error("it always took one of them")
+	if err := e.run(t.Context(), 2*time.Second); err != nil || e.holdsAHandover() {
+		t.Fatalf("it took one of them (error: %v)", err)
+	}
+	e.addresses.Store("member-004", showLineage(t, truth))
+	apitest.Background(t, func(ctx context.Context) error { return e.run(ctx, time.Minute) })
+	apitest.Eventually(t, "it holds the true one", func() bool {
+		chain := truth.AtGenesis()
+		return store.LoadLineage(filepath.Join(e.data, "store"), chain) == nil && chain.Newest().ID() == truth.Newest().ID()
+	})
 }
 
-// The honest peers come back only once the member holds the fork. A copy of that lies beside its keys.
+// More machines show the fork than can collude, and the honest peers come back only once the member holds the fork. A copy of that lies beside its keys.
 func TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied(t *testing.T) {
 	t.Parallel()
 	truth, fork := twoHistories()
 	e := newEmptied(t, truth)
-	e.addresses.Store("member-001", showLineage(t, fork))
+	for _, name := range []string{"member-000", "member-001", "member-005"} {
+		e.addresses.Store(name, showLineage(t, fork))
+	}
 	ended := make(chan error, 1)
 	go func() { ended <- e.run(t.Context(), time.Minute) }()
 	apitest.Eventually(t, "it took the fork", e.holdsAHandover)
@@ -147,7 +146,7 @@ func TestAFooledMemberEndsAndStaysDownUntilBothCopiesAreEmptied(t *testing.T) {
 	}
 }
 
-// The member's blocks run out while it runs. Only thieves answer it at first, and then only honest members.
+// Only thieves answer it at first, and then only honest members.
 func TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt(t *testing.T) {
 	t.Parallel()
 	truth, fork := twoHistories()
@@ -161,17 +160,12 @@ func TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt(t *testing.T) {
 			e.addresses.Store(fmt.Sprintf("member-%03d", i), address)
 		}
 	}
-	e.early.Store(true)
-	ctx, stop := context.WithCancel(t.Context())
-	defer stop()
 	ended := make(chan error, 1)
-	go func() { ended <- e.run(ctx, time.Minute) }()
+	go func() { ended <- e.run(t.Context(), time.Minute) }()
 	apitest.Eventually(t, "it has started", e.dialled.Load)
 	answerWith(thieves)
 	apitest.Eventually(t, "it took the fork", e.holdsAHandover)
-	e.early.Store(false) // only now, so that it cannot have seen its blocks run out at its start
 	answerWith(honest)
-	defer time.AfterFunc(3*time.Second, stop).Stop()
 	if err := <-ended; !errors.Is(err, spec.ErrConflict) {
 		t.Errorf("it keeps the fork (error: %v)", err)
 	}
@@ -187,7 +181,7 @@ func TestAMemberThatWakesWithItsClockUnmovedHearsItsPeersBeforeItTakesAnAgreedBl
 	p := spec.Params{StartMS: 1_800_000_000_000, EpochsPerBlock: 2, RoundsPerEpoch: 2, LookaheadMS: 60_000}
 	truth, fork := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
 	truth.Change(1, spec.Changes{Renewals: truth.Renew(1, 0)})
-	honest, heard := showLineage(t, truth), false
+	honest, heard := map[string]string{"honest": showLineage(t, truth), "another": showLineage(t, truth)}, false
 	for try := 0; try < 10 && !heard; try++ { // a busy machine may miss the second
 		t.Run("", func(t *testing.T) {
 			victim, began := &emptied{network: fork}, time.Now()
@@ -197,10 +191,10 @@ func TestAMemberThatWakesWithItsClockUnmovedHearsItsPeersBeforeItTakesAnAgreedBl
 			ctx, public := start(t, fork, noted, func(cfg *member.Config) {
 				cfg.Chain, cfg.Now = fork.AtGenesis(), now
 				if dial := cfg.Dial; cfg.Keys == fork.Keys[3] {
-					victim.data, cfg.Contacts = cfg.Dir, func() []string { return []string{"honest"} }
+					victim.data, cfg.Contacts = cfg.Dir, func() []string { return []string{"honest", "another"} }
 					cfg.Dial = func(ctx context.Context, name string) (net.Conn, error) {
-						if name == "honest" && signed.Load() {
-							return new(net.Dialer).DialContext(ctx, "tcp", honest)
+						if honest[name] != "" && signed.Load() {
+							return new(net.Dialer).DialContext(ctx, "tcp", honest[name])
 						}
 						return dial(ctx, name)
 					}

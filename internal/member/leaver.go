@@ -88,9 +88,6 @@ func (s *Services) copyByCall(ctx context.Context, name string) error {
 	if len(records) == 0 || opened.First > s.Chain.LastRound()-uint64(len(records)) {
 		return nil
 	}
-	if err := s.settle(); err != nil {
-		return err
-	}
 	height := history.Seals.At(s.Chain, opened.First+uint64(len(records))-1)
 	seal, putSeal := s.callForSeal(ctx, name, height)
 	if seal == nil {
@@ -129,15 +126,17 @@ func (s *Services) copySealAbove(ctx context.Context, name string, height uint64
 	return nil
 }
 
-// callForSeal returns a member's seal, checked, with what stores it. It is nil if the call or the check fails.
+// callForSeal returns a member's seal, with what stores it or says that it is unlinked. It is nil after other failures.
 func (s *Services) callForSeal(ctx context.Context, name string, height uint64) (seal *spec.Seal, put func() error) {
 	_, records := s.callForHistory(ctx, name, history.Seals, store.Span{First: height, End: height + 1})
 	seals, err := history.ParseSeals(s.Chain, records)
 	if err != nil || len(seals) == 0 {
 		return nil, nil
 	}
-	put, err = s.fetcher.CheckSeal(height, seals[0])
-	if err != nil {
+	put, err = s.fetcher.CheckSeal(ctx, height, seals[0])
+	if errors.Is(err, history.ErrUnlinked) {
+		return seals[0], func() error { return err }
+	} else if err != nil {
 		return nil, nil
 	}
 	return seals[0], put

@@ -23,6 +23,9 @@ type archives struct {
 }
 
 func (a *archives) Call(_ context.Context, name string, m wire.Message) (wire.Message, error) {
+	if _, ok := m.(*wire.WantWord); ok {
+		return &wire.Word{Committee: a.chain.Newest().ID()}, nil
+	}
 	answer, err := history.Read(a.chain, a.byName[name], history.Want(*m.(*wire.WantHistory)), callAnswer)
 	return (*wire.History)(answer), err
 }

@@ -5,22 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -32,6 +31,8 @@ type lineages struct {
 	sealed map[*chaintest.Network]uint64 // the height of each chain's newest seal, if it has one
 }
 
+func (l *lineages) LinkedAt(int) time.Time { return time.Time{} }
+
 func (l *lineages) Send(wire.Message, ...int) {}
 
 func (l *lineages) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
@@ -42,6 +43,16 @@ func (l *lineages) Call(ctx context.Context, name string, m wire.Message) (wire.
 	net := l.byName[name]
 	if net == nil {
 		return nil, errors.New("it is down")
+	}
+	if want, ok := m.(*wire.WantWord); ok {
+		word := &wire.Word{Committee: net.Newest().ID()}
+		for _, height := range want.Heights {
+			if height > 1 && height <= l.sealed[net]+1 {
+				seal := net.Seal(height - 1)
+				word.Headers = append(word.Headers, append(seal.NextHeader.Bytes(), seal.NextCertificate...))
+			}
+		}
+		return word, nil
 	}
 	if want, ok := m.(*wire.WantHistory); ok {
 		answer := &wire.History{Want: history.Want(*want), First: l.sealed[net]}
@@ -57,86 +68,75 @@ func (l *lineages) Call(ctx context.Context, name string, m wire.Message) (wire.
 	return answer, nil
 }
 
-// One peer has the keys of the genesis's quorum, and denies that it has retired, or shows successors of its own.
-func TestAnEmptyMemberHearsEveryPeersLineageBeforeItTakesOne(t *testing.T) {
+// holdFor lets a member hold the hearings that it wants for some time.
+func holdFor(t *testing.T, s *Services, d time.Duration) error {
+	ctx, stop := context.WithTimeout(t.Context(), d)
+	defer stop()
+	return s.holdHearings(ctx)
+}
+
+// markUnconfirmed leaves what an earlier release did when it had heard too few.
+func markUnconfirmed(s *Services) error { return os.WriteFile(s.pathsOf(unconfirmed)[0], nil, 0o600) }
+
+// Two peers have the keys of the genesis's quorum, and deny that it has retired, or show successors of their own.
+// The honest ones answer one after another, and each only after a minute.
+func TestAnEmptyMemberTakesOnlyTheLineageThatMoreConfirmThanCanCollude(t *testing.T) {
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	for _, handovers := range []uint64{0, 1, 4} {
 		fork := chaintest.New(1, 7, truth.Params)
 		for i := range handovers {
 			fork.Change(2+i, spec.Changes{Renewals: fork.Renew(2+i, int(i))})
 		}
-		peers := &lineages{byName: map[string]*chaintest.Network{"member-001": fork, "member-003": truth}}
-		s := chaintest.Must(OpenServices(Config{
-			Chain: truth.AtGenesis(), Keys: chaintest.New(1, 7, truth.Params).Keys[6], Dir: t.TempDir(),
-			Record: filepath.Join(t.TempDir(), "record"), Log: slog.New(slog.DiscardHandler),
-			Now: func() time.Time { return truth.Due(1).Add(time.Hour) },
-		}, peers))
-		defer s.Close()
-		var err error
-		for tries := 0; tries < 10 && err == nil && s.Chain.Newest().Number == 0; tries++ { // a busy machine may miss the second
-			err = s.settleLineage(t.Context())
-		}
-		if handovers == 0 && (err != nil || s.Chain.Newest().ID() != truth.Newest().ID()) {
-			t.Errorf("it knows committee %d (error: %v)", s.Chain.Newest().Number, err)
-		}
-		if said := fmt.Sprint(err); handovers > 0 && strings.Count(said, "member-001")*strings.Count(said, "member-003") != 1 {
-			t.Errorf("the operator is not told both names: %s", said)
-		}
-		if handovers > 0 && (!errors.Is(err, spec.ErrConflict) || s.Chain.Newest().Number > 0) {
-			t.Errorf("beside a fork of %d, it took committee %d (error: %v)", handovers, s.Chain.Newest().Number, err)
-		}
+		synctest.Test(t, func(t *testing.T) {
+			peers := &lineages{byName: map[string]*chaintest.Network{"member-000": fork, "member-001": fork}}
+			s := openAmong(t, truth, peers)
+			s.Contacts = listOf(7)
+			for _, honest := range []string{"member-002", "member-003", "member-004"} {
+				err := holdFor(t, s, time.Minute)
+				if held := s.Chain.Newest(); err != nil || truth.Committee(held.Number).ID() != held.ID() {
+					t.Fatalf("beside a fork of %d, it took committee %d (error: %v)", handovers, held.Number, err)
+				}
+				if _, err := s.fetcher.CheckSeal(t.Context(), 9, fork.Seal(9)); err == nil {
+					t.Fatalf("beside a fork of %d, it would take a forged seal", handovers)
+				}
+				synctest.Wait()
+				peers.byName[honest] = truth
+			}
+			if err := holdFor(t, s, time.Minute); err != nil || s.Chain.Newest().ID() != truth.Newest().ID() {
+				t.Errorf("beside a fork of %d, it knows committee %d (error: %v)", handovers, s.Chain.Newest().Number, err)
+			}
+		})
 	}
 }
 
-// Only the thief answers at first. Of seven members, two may collude.
+// Of seven members, two may collude.
 func TestAFooledMemberEndsForGoodOnceMoreContradictItThanCanCollude(t *testing.T) {
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	fork := chaintest.New(1, 7, truth.Params)
-	config := Config{
-		Keys: fork.Keys[6], Dir: t.TempDir(), Record: filepath.Join(t.TempDir(), "record"),
-		Log: slog.New(slog.DiscardHandler), Now: func() time.Time { return truth.Due(1).Add(time.Hour) },
-	}
 	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
-	peers := &lineages{byName: map[string]*chaintest.Network{"member-001": fork}}
-	open := func() (*Services, error) {
-		config.Chain = truth.AtGenesis()
-		return OpenServices(config, peers)
-	}
-	s := chaintest.Must(open())
-	for s.Chain.Newest().Number == 0 {
-		chaintest.Must(0, s.settleLineage(t.Context()))
-	}
-	chaintest.Must(0, s.Close())
-
-	s = chaintest.Must(open())
-	once, stop := context.WithCancel(t.Context())
-	stop()
-	peers.byName["member-002"], peers.byName["member-003"] = truth, truth
-	if err := s.confirmLineage(once); err != nil {
-		t.Errorf("two ended it: %v", err)
-	}
-	peers.byName["member-004"] = truth
-	if err := s.confirmLineage(once); !errors.Is(err, spec.ErrConflict) {
-		t.Errorf("three gave %v", err)
-	}
-	chaintest.Must(0, s.Close())
-	if _, err := open(); !errors.Is(err, spec.ErrConflict) {
-		t.Errorf("the next start gave %v", err)
-	}
+	synctest.Test(t, func(t *testing.T) {
+		s, peers := fooledBy(t, fork)
+		s.Now = func() time.Time { return truth.Due(0) } // so only its mark makes it ask
+		peers.byName["member-002"], peers.byName["member-003"] = truth, truth
+		if err := holdFor(t, s, time.Minute); err != nil {
+			t.Errorf("two ended it: %v", err)
+		}
+		synctest.Wait()
+		peers.byName["member-004"] = truth
+		if err := holdFor(t, s, time.Minute); !errors.Is(err, spec.ErrConflict) {
+			t.Errorf("three gave %v", err)
+		}
+		if err := s.checkNotContradicted(); !errors.Is(err, spec.ErrConflict) {
+			t.Errorf("the next start would give %v", err)
+		}
+	})
 }
 
-// fooledBy opens an empty member of seven, which has taken a fork from the only peer that answered.
+// fooledBy opens a member of seven, into whose folder an earlier release has taken a fork from the only peer that answered.
 func fooledBy(t *testing.T, fork *chaintest.Network) (*Services, *lineages) {
 	peers := &lineages{byName: map[string]*chaintest.Network{"member-001": fork}}
-	s := chaintest.Must(OpenServices(Config{
-		Chain: fork.AtGenesis(), Keys: chaintest.New(1, 7, fork.Params).Keys[6], Dir: t.TempDir(),
-		Record: filepath.Join(t.TempDir(), "record"), Log: slog.New(slog.DiscardHandler),
-		Now: func() time.Time { return fork.Due(1).Add(time.Hour) },
-	}, peers))
-	t.Cleanup(func() { s.Close() })
-	for s.Chain.Newest().Number == 0 {
-		chaintest.Must(0, s.settleLineage(t.Context()))
-	}
+	s := openAmong(t, fork, peers)
+	chaintest.Must(0, errors.Join(markUnconfirmed(s), s.store.PutHandovers(fork.Handovers(1)...)))
 	return s, peers
 }
 
@@ -149,7 +149,7 @@ func TestAColluderThatNeverFinishesItsAnswerKeepsNoMemberFooled(t *testing.T) {
 	peers.hung = "member-001"
 	ctx, stop := context.WithTimeout(t.Context(), 30*time.Second)
 	defer stop()
-	if err := s.confirmLineage(ctx); !errors.Is(err, spec.ErrConflict) || ctx.Err() != nil {
+	if err := s.holdHearings(ctx); !errors.Is(err, spec.ErrConflict) || ctx.Err() != nil {
 		t.Errorf("it ended with %v, and its patience with %v", err, ctx.Err())
 	}
 }
@@ -172,7 +172,8 @@ func TestAForgedRemovalErasesNoKeys(t *testing.T) {
 	for _, name := range s.contacts() { // so the removal was true after all
 		peers.byName[name] = fork
 	}
-	if err := s.confirmLineage(t.Context()); err != nil || !s.mayErase(s.roster.Sets()[0]) {
+	err := s.hearings.Hold(t.Context())
+	if s.noteWitnesses(); err != nil || !s.mayErase(s.roster.Sets()[0]) || s.mayHaveMark(unconfirmed) {
 		t.Errorf("it keeps its keys though all agree (error: %v)", err)
 	}
 }
@@ -197,7 +198,7 @@ func allShow(n *chaintest.Network) *lineages {
 	return peers
 }
 
-// The member has nothing to doubt until a thief gives it a handover, or only blocks of a committee that has retired.
+// Somehow the member has come to hold a thief's handover, or only blocks of a committee that has retired.
 func TestWhatARunningMemberTakesOnceItsBlocksHaveRunOutIsCompared(t *testing.T) {
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	for _, handsOver := range []bool{true, false} {
@@ -209,13 +210,9 @@ func TestWhatARunningMemberTakesOnceItsBlocksHaveRunOutIsCompared(t *testing.T) 
 		}
 		synctest.Test(t, func(t *testing.T) {
 			s := openAmong(t, truth, allShow(truth))
-			ctx, stop := context.WithTimeout(t.Context(), time.Minute)
-			defer stop()
-			g, ctx := errgroup.WithContext(ctx)
-			s.guardLineage(ctx, g)
 			take(s)
-			if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || !s.hasMark(unconfirmed) {
-				t.Errorf("with a handover: %v; it ended with %v, and keeps its keys: %v", handsOver, err, s.hasMark(unconfirmed))
+			if err := holdFor(t, s, time.Minute); !errors.Is(err, spec.ErrConflict) || !s.mayHaveMark(contradicted) {
+				t.Errorf("with a handover: %v; it ended with %v", handsOver, err)
 			}
 		})
 	}
@@ -232,7 +229,7 @@ func TestARunningMemberHearsItsPeersBeforeItTakesAHandover(t *testing.T) {
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		g, ctx := errgroup.WithContext(ctx)
-		s.guardLineage(ctx, g)
+		g.Go(func() error { return s.holdHearings(ctx) })
 		g.Go(func() error { return s.changes.Run(ctx) })
 		s.changes.Deliver(ctx, 1, &wire.Lineage{Handovers: [][]byte{forged.Bytes()}}, 100)
 		if err := g.Wait(); err != nil || s.Chain.Newest().ID() != truth.Newest().ID() {
@@ -284,7 +281,7 @@ func offerForgedBlock(t *testing.T, clock time.Duration) {
 		ctx, stop := context.WithTimeout(t.Context(), time.Minute)
 		defer stop()
 		g, ctx := errgroup.WithContext(ctx)
-		s.guardLineage(ctx, g)
+		g.Go(func() error { return s.holdHearings(ctx) })
 		g.Go(func() error { return s.fetcher.Follow(ctx) })
 		s.fetcher.ReceiveHeight(1, thief.store.Head().Certified, false)
 		if err := g.Wait(); s.store.Head().Certified >= 40 {
@@ -303,8 +300,8 @@ func (q quickThief) Call(ctx context.Context, name string, m wire.Message) (wire
 	return q.lineages.Call(ctx, name, m)
 }
 
-// The member doubts its lineage since its blocks have run out, and the thief is the first to answer the comparison.
-func TestAComparisonTakesNoHandoverBeforeAHearing(t *testing.T) {
+// The thief is the first to answer, and the honest peers outnumber it.
+func TestAQuickThiefNeitherFoolsNorEndsAMember(t *testing.T) {
 	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
 	fork := chaintest.New(1, 7, truth.Params)
 	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
@@ -312,20 +309,10 @@ func TestAComparisonTakesNoHandoverBeforeAHearing(t *testing.T) {
 		peers := allShow(truth)
 		peers.byName["member-001"] = fork
 		s := openAmong(t, truth, quickThief{peers})
-		chaintest.Must(0, s.doubt())
-		g, ctx := errgroup.WithContext(t.Context())
-		s.guardLineage(ctx, g)
-		if err := g.Wait(); !errors.Is(err, spec.ErrConflict) || s.Chain.Newest().Number > 0 || s.hasMark(contradicted) {
+		if err := holdFor(t, s, time.Minute); err != nil || s.Chain.Newest().ID() != truth.Newest().ID() {
 			t.Errorf("it took committee %d, and ended with %v", s.Chain.Newest().Number, err)
 		}
 	})
-}
-
-// guarded runs a member's defence of its lineage until the test ends.
-func guarded(t *testing.T, s *Services) {
-	g, ctx := errgroup.WithContext(t.Context())
-	s.guardLineage(ctx, g)
-	t.Cleanup(func() { g.Wait() })
 }
 
 // The server has the genesis's keys, and goes on with that committee's blocks. It answers before any peer.
@@ -335,142 +322,72 @@ func TestARunningMemberHearsItsPeersBeforeItTakesAServersBlock(t *testing.T) {
 	address, stop := apitest.Live(fork, fork.RoundsThrough(7))
 	defer stop()
 	s := openAmong(t, truth, allShow(truth))
-	guarded(t, s)
 	err := s.fetcher.CopyNewest(t.Context(), chaintest.Must(upstream.New(address)))
 	if s.store.Head().Certified > 0 {
 		t.Errorf("it stored the forged block of height %d (error: %v)", s.store.Head().Certified, err)
 	}
 }
 
-// One peer hangs, so each hearing takes its whole second. The first is held while the clock is a year fast.
-func TestAMembersHearingLastsThirtySecondsAndNoneBeforeItBegan(t *testing.T) {
-	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+// heardAmong has a member of seven, of which two may collude, hold hearings with a short list of peers. The list names
+// the member itself too. The member holds the lineage of held, and some peers show truth, and some the fork.
+func heardAmong(t *testing.T, held, truth, fork *chaintest.Network, honest, thieves int) (newest spec.Hash, err error) {
 	synctest.Test(t, func(t *testing.T) {
-		peers := allShow(n)
-		peers.hung = "member-001"
-		s := openAmong(t, n, peers)
-		settle, right := s.settleAgain(t.Context()), s.Now()
-		for _, step := range []struct{ clock, wait time.Duration }{
-			{365 * 24 * time.Hour, time.Second}, {0, time.Second}, {time.Second, 0}, {30 * time.Second, 0}, {31 * time.Second, time.Second},
-		} {
-			s.Now = func() time.Time { return right.Add(step.clock) }
-			began := time.Now()
-			if err := settle(); err != nil || time.Since(began) != step.wait {
-				t.Errorf("at %v it waited for %v (error: %v)", step.clock, time.Since(began), err)
-			}
+		peers := &lineages{byName: map[string]*chaintest.Network{"member-006": fork}}
+		for i, name := range listOf(honest + thieves)() {
+			peers.byName[name] = map[bool]*chaintest.Network{true: truth, false: fork}[i < honest]
 		}
+		s := openAmong(t, held, peers)
+		s.Contacts = func() []string { return append(listOf(honest+thieves)(), "member-006") }
+		s.machines.Store("member-006", hearing.Itself)
+		chaintest.Must(0, s.store.PutHandovers(held.Handovers(1)...))
+		err = holdFor(t, s, time.Minute)
+		newest = s.Chain.Newest().ID()
 	})
+	return newest, err
 }
 
-// confirmAmong has a member of seven, of which two may collude, confirm a lineage with a short list of peers.
-func confirmAmong(t *testing.T, held, other *chaintest.Network, agreeing, contradicting int) (*Services, error) {
-	peers := &lineages{byName: map[string]*chaintest.Network{}}
-	var names []string
-	for i, n := range append(slices.Repeat([]*chaintest.Network{held}, agreeing), slices.Repeat([]*chaintest.Network{other}, contradicting)...) {
-		names = append(names, fmt.Sprintf("member-%03d", i))
-		peers.byName[names[i]] = n
-	}
-	s := openAmong(t, held, peers)
-	s.Contacts = func() []string { return names }
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(held.Handovers(1)...), s.doubt()))
-	return s, s.confirmLineage(t.Context())
-}
-
-func TestAShortListOfPeersDoesNotLowerHowManyMayCollude(t *testing.T) {
-	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
-	fork := chaintest.New(1, 7, truth.Params)
+func truthAndFork() (truth, fork *chaintest.Network) {
+	truth = chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork = chaintest.New(1, 7, truth.Params)
 	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
-	if s, err := confirmAmong(t, truth, fork, 3, 2); err != nil || s.hasMark(unconfirmed) {
-		t.Errorf("beside two thieves it still doubts, or has ended with %v", err)
-	}
-	for honest := 1; honest <= 3; honest++ {
-		if _, err := confirmAmong(t, fork, truth, 2, honest); !errors.Is(err, spec.ErrConflict) {
-			t.Errorf("fooled by two thieves, beside %d honest peers, it gave %v", honest, err)
+	return truth, fork
+}
+
+// Not even with its own answer can two thieves fool it. So it need not end for fewer than three.
+func TestAShortListOfPeersDoesNotLowerHowManyMayCollude(t *testing.T) {
+	truth, fork := truthAndFork()
+	empty := chaintest.New(1, 7, truth.Params)
+	for honest := range 4 {
+		want := map[bool]*chaintest.Network{true: truth, false: empty}[honest == 3].Newest().ID()
+		if newest, err := heardAmong(t, empty, truth, fork, honest, 2); err != nil || newest != want {
+			t.Errorf("beside two thieves and %d honest peers, it holds %v (error: %v)", honest, newest, err)
+		}
+		if _, err := heardAmong(t, truth, truth, fork, honest, 2); err != nil {
+			t.Errorf("beside %d honest peers, two thieves ended it: %v", honest, err)
 		}
 	}
-}
-
-// The list names the member itself, which is member-006, the two thieves that have fooled it, and two honest peers.
-func TestAMembersOwnAnswerDoesNotHelpThievesToOutnumberAShortList(t *testing.T) {
-	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
-	fork := chaintest.New(1, 7, truth.Params)
-	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
-	peers := allShow(fork)
-	peers.byName["member-002"], peers.byName["member-003"] = truth, truth
-	s := openAmong(t, fork, peers)
-	s.Contacts = func() []string { return []string{"member-000", "member-001", "member-002", "member-003", "member-006"} }
-	chaintest.Must(0, errors.Join(s.store.PutHandovers(fork.Handovers(1)...), s.doubt()))
-	if err := s.confirmLineage(t.Context()); !errors.Is(err, spec.ErrConflict) {
-		t.Errorf("it goes on with the forgery (error: %v), and still doubts it: %v", err, s.hasMark(unconfirmed))
+	if _, err := heardAmong(t, fork, truth, fork, 3, 2); !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("it goes on with a forgery (error: %v)", err)
 	}
 }
 
-// The member holds the true lineage. It sees just what one would that two thieves had fooled, and that one must end.
 func TestOneThiefCannotEndAMemberWithAShortListOfPeers(t *testing.T) {
-	if known.Bug(t, "AQ4", "one thief ended it") {
-		return
-	}
-	truth := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
-	fork := chaintest.New(1, 7, truth.Params)
-	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
-	if _, err := confirmAmong(t, truth, fork, 2, 1); err != nil {
+	truth, fork := truthAndFork()
+	if _, err := heardAmong(t, truth, truth, fork, 2, 1); err != nil {
 		t.Errorf("one thief ended it: %v", err)
 	}
 }
 
-// replacedHandover returns seven prompt peers. Of those, member-001 has kept a certified handover of
-// height 2 to itself. A resume has put a block without one in its place, and the others have gone on from that.
-func replacedHandover() (truth, hidden *chaintest.Network, peers *lineages) {
-	truth = chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
-	hidden = chaintest.New(1, 7, truth.Params)
-	hidden.Change(2, spec.Changes{Renewals: hidden.Renew(2, 0)})
-	peers = allShow(truth)
-	peers.byName["member-001"], peers.sealed = hidden, map[*chaintest.Network]uint64{truth: 9, hidden: 1}
-	return truth, hidden, peers
-}
-
-// The colluder shows its handover in the hearing, or only after it.
-func TestAHandoverThatAResumeReplacedFoolsNoEmptyMember(t *testing.T) {
-	for _, inTheHearing := range []bool{true, false} {
-		truth, hidden, peers := replacedHandover()
-		if !inTheHearing {
-			peers.byName["member-001"] = truth
-		}
-		synctest.Test(t, func(t *testing.T) {
-			s := openAmong(t, truth, peers)
-			if err := s.settleLineage(t.Context()); err != nil {
-				t.Errorf("one colluder ended it: %v", err)
-			}
-			if err := s.store.PutHandovers(hidden.Handovers(1)...); s.Chain.Newest().Number > 0 {
-				t.Errorf("it took the replaced handover (error: %v)", err)
-			}
-		})
-	}
-}
-
-// The member has been away since before the handover's height, but not for so long that its blocks have run out.
-func TestAHandoverThatAResumeReplacedFoolsNoMemberWithBlocksInHand(t *testing.T) {
-	truth, _, peers := replacedHandover()
-	synctest.Test(t, func(t *testing.T) {
-		s := openAmong(t, truth, peers)
-		s.Now = func() time.Time { return truth.Due(0) }
-		guarded(t, s)
-		if err := s.compareLineage(t.Context(), "member-001"); s.Chain.Newest().Number > 0 {
-			t.Errorf("it took the replaced handover (error: %v)", err)
-		}
-	})
-}
-
-// Two deny the handover, and they could be thieves. Their word counts for nothing once its committee has certified a block.
+// Two deny the handover with later seals. They could be thieves, and a handover is final.
 func TestNoMoreThanCanColludeCannotOutvoteAHandover(t *testing.T) {
+	without, with := chaintest.New(1, 7, removing("member-005").Params), removing("member-005")
 	for _, sealed := range []uint64{1, 2} {
-		without, with, peers := replacedHandover()
-		peers.byName, peers.sealed[with] = allShow(with).byName, sealed
+		peers := allShow(with)
 		peers.byName["member-002"], peers.byName["member-003"] = without, without
+		peers.sealed = map[*chaintest.Network]uint64{without: 9, with: sealed}
 		synctest.Test(t, func(t *testing.T) {
 			s := openAmong(t, with, peers)
-			err, tookOffice := s.settleLineage(t.Context()), sealed == 2
-			if (s.Chain.Newest().Number == 1) != tookOffice || errors.Is(err, spec.ErrConflict) == tookOffice {
+			if err := s.hearings.Hold(t.Context()); err != nil || s.Chain.Newest().Number != 1 {
 				t.Errorf("with seal %d, it knows committee %d (error: %v)", sealed, s.Chain.Newest().Number, err)
 			}
 		})

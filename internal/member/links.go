@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/member/peer/inbox"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -20,7 +21,7 @@ type links struct {
 	dial  func(ctx context.Context, name string) (net.Conn, error)
 	peers atomic.Pointer[map[int]mesh.Peer]
 
-	answered func(name, machine string) // is told of each call that succeeds; see [machines]
+	answered func(name, machine string) // is told of each call that succeeds; see [Services.machineOf]
 
 	mu sync.Mutex
 	// The last paced message of each kind. A block is sent to one peer after
@@ -69,7 +70,7 @@ func (l *links) Call(ctx context.Context, name string, message wire.Message) (wi
 		return nil, err
 	}
 	if own {
-		machine = itself
+		machine = hearing.Itself
 	}
 	l.answered(name, machine)
 	return wire.Parse(answer)

@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"testing"
 
@@ -58,7 +59,7 @@ func TestACallShowsWhichNamesLeadToOneMachine(t *testing.T) {
 	for pair, want := range map[[2]string]int{
 		{"own", "forwarded"}: 1, {"peer", "leaver"}: 1, {"own", "peer"}: 2, {"piped", "piped too"}: 2,
 	} {
-		if got := m.machines.count(pair[:]); got != want {
+		if got := len(slices.Compact([]string{m.machineOf(pair[0]), m.machineOf(pair[1])})); got != want {
 			t.Errorf("%v count as %d", pair, got)
 		}
 	}

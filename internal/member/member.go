@@ -120,10 +120,6 @@ func (m *member) run(ctx context.Context) error {
 	g.Go(func() error { m.mesh.Run(ctx); return nil })
 	g.Go(func() error {
 		defer stop()
-		if err := m.settleLineage(ctx); err != nil {
-			return err
-		}
-		m.guardLineage(ctx, g)
 		return m.Services.Run(ctx)
 	})
 	g.Go(func() error { offpeak.BoundGarbage(ctx, m.Chain.Params, m.Now); return nil })
@@ -148,7 +144,7 @@ func (m *member) run(ctx context.Context) error {
 
 // connect builds the mesh, which links needs before the services run.
 func (m *member) connect(listener net.Listener) (err error) {
-	m.dial, m.answered = m.Dial, m.machines.note
+	m.dial, m.answered = m.Dial, func(name, machine string) { m.machines.Store(name, machine) }
 	m.mesh, err = mesh.New(mesh.Config{
 		Chain: m.Chain, Listener: listener, Dial: m.dialPeer, Log: m.Log, UplinkMbit: m.UplinkMbit,
 		Deliver: func(ctx context.Context, from int, lane mesh.Lane, data []byte) error {

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"context"
+	"encoding/binary"
 	"reflect"
 
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
@@ -15,6 +17,16 @@ func toFetcher(s *Services) Receiver { return s.history.others.Put }
 func toHistory(s *Services) Receiver { return s.history.questions.Put }
 func toChanges(s *Services) Receiver { return s.changes.Deliver }
 func toMonitor(*Services) Receiver   { return discard } // it observes every message anyway
+
+// toRevealIfHeld drops a round that lies beyond the member's blocks, since no hearing has confirmed its certificate.
+func toRevealIfHeld(s *Services) Receiver {
+	return func(ctx context.Context, from int, m wire.Message, size int) {
+		round := m.(*wire.Newest).Round // which begins with its number
+		if len(round) >= 8 && binary.BigEndian.Uint64(round) <= s.Chain.RoundsThrough(s.store.Head().Certified) {
+			s.reveal.Deliver(ctx, from, m, size)
+		}
+	}
+}
 
 var (
 	toAgree      = toAgreement(func(a *agreement) Receiver { return a.agree.Deliver })
@@ -44,10 +56,14 @@ var routes = indexRoutes([]route{
 	{&wire.WantShares{}, toReveal, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
 	{&wire.Opened{}, toReveal, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.WantRounds{}, toReveal, mesh.Fast, mesh.Unpaced, answeredIn(mesh.CatchUp, mesh.Unpaced)},
-	{&wire.Newest{}, toReveal, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.Newest{}, toRevealIfHeld, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Openings{}, toReveal, mesh.Bulk, mesh.CatchUp, nil},
 
 	{&wire.Heartbeat{}, toMonitor, mesh.Fast, mesh.Unpaced, nil},
+
+	// The age of a link is that of its fast lane.
+	{&wire.WantWord{}, toHearings, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
+	{&wire.Word{}, toHearings, mesh.Fast, mesh.Unpaced, nil},
 
 	{&wire.HeightClaim{}, toFetcher, mesh.Bulk, mesh.Unpaced, nil},
 	{&wire.WantHistory{}, toHistory, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.History)},

@@ -38,6 +38,7 @@ func withAHole(t *testing.T, change func(*chaintest.Network) spec.Changes) (*Ser
 	t.Cleanup(func() { s.Close() })
 	chaintest.Must(0, errors.Join(s.store.PutHandovers(handover), s.store.PutOpenings(1, spec.Opening{}),
 		s.store.PutOpenings(3, make([]spec.Opening, pastTheHole-2)...)))
+	witness(s)
 	return s, net, func() bool {
 		chaintest.Must(0, s.updateLinks(s.store.Head()))
 		_, linked := transport.peers[1] // in the genesis, a peer's number is the member's

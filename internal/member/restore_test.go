@@ -3,6 +3,7 @@ package member_test
 import (
 	"bytes"
 	"context"
+	"net"
 	"net/http"
 	"net/http/httptest"
 	"net/http/httputil"
@@ -18,11 +19,19 @@ import (
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
-func TestAMemberWithNoPeersRestoresFromAMirrorAsItRuns(t *testing.T) {
+// Its peers give no history. They only name the committee, so that the mirror's blocks cannot be a thief's.
+func TestAMemberWithNoLinksRestoresFromAMirrorAsItRuns(t *testing.T) {
 	mirror := apitest.Start(t)
 	mirror.Open(10)
 	cfg := alone(t, apitest.Network(), func() {})
 	cfg.HTTP, cfg.Now = lastingAddress(), mirror.Now
+	peers := map[string]string{}
+	for _, m := range cfg.Chain.Members {
+		peers[m.Name] = showLineage(t, apitest.Network())
+	}
+	cfg.Dial = func(ctx context.Context, name string) (net.Conn, error) {
+		return new(net.Dialer).DialContext(ctx, "tcp", peers[name])
+	}
 	cfg.RestoreFrom = []*upstream.Server{chaintest.Must(upstream.New(mirror.URL))}
 	apitest.Background(t, func(ctx context.Context) error { return member.Run(ctx, cfg) })
 	for _, path := range []string{"/v1/rounds/10", "/v1/rounds/1/transcript", "/v1/history/blocks/1/99", "/v1/history/claims/1/99"} {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -77,16 +78,12 @@ type Services struct {
 
 	agreement atomic.Pointer[agreement] // nil unless the member has a seat at the next height
 	counts    order.Counts              // of all agreements
-	doubts    doubts                    // about the lineage
-	keepsKeys atomic.Bool               // the last look found spent keys that those doubts keep from being erased
-	// settle is called before a block, a seal or a handover is taken, however it has come. See [Services.settleAgain].
-	settle func() error
-	// hearAnew is called after that, unless the member has seen honest peers agree. See [Services.newHearings].
-	hearAnew func(handover bool) error
-	heardAt  atomic.Pointer[time.Time] // when a hearing began that has since ended well; nil before the first
+	keepsKeys atomic.Bool               // the last look found spent keys that wait for witnesses
 
-	seeksWitnesses atomic.Bool // calls for the witnesses of a handover are under way
-	machines       machines    // behind the names that were called
+	hearings *fetch.Hearings
+	oldLinks oldLinks
+	agreed   atomic.Pointer[spec.Epoch] // the first of the last agreed block that has needed a hearing
+	machines sync.Map                   // by name; see [Services.machineOf]
 
 	// handsOnUntil is the round until which a leaver keeps its keys, and the links of handsOnIn. See [handOnFor].
 	handsOnUntil atomic.Uint64
@@ -113,8 +110,6 @@ func OpenServices(cfg Config, transport Transport) (*Services, error) {
 	}
 	cfg.Seed = cmp.Or(cfg.Seed, mathrand.Uint64())
 	s := &Services{Config: cfg, transport: transport, roster: roster.New()}
-	s.doubts.raised = make(chan struct{}, 1)
-	s.settle, s.hearAnew = func() error { return nil }, func(bool) error { return nil }
 	s.lock = flock.New(filepath.Dir(cfg.Record), flock.SetFlag(os.O_RDONLY)) // a file for the lock could be damaged
 	if err := s.loadKeys(); err != nil {
 		return nil, err
@@ -180,6 +175,7 @@ func (s *Services) pending(name string) string {
 }
 
 func (s *Services) build() (err error) {
+	s.hearings, s.oldLinks.arrived = s.newHearings(), make(chan struct{}, 1)
 	s.out, s.Deliver = monitoredNetwork{s.transport, s}, s.route
 	if s.Links != nil {
 		s.out, s.Deliver = s.Links(s.out, s.Deliver)
@@ -193,8 +189,8 @@ func (s *Services) build() (err error) {
 	requests := &requestFolder{dir: keyfolder.RequestsPath(s.keyFolder.dir)}
 	s.changes = changes.New(changes.Config{
 		Chain: s.Chain, Store: s.store, Net: s.out, Call: s.transport.Call, Contacts: s.contacts, Isolated: s.isolated,
-		Settle: func(handovers []*spec.Handover) error { return s.fetcher.HearBeforeHandovers(handovers) },
-		Keys:   s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
+		Admit: s.admit,
+		Keys:  s.roster.Sets, WouldHalt: s.wouldHalt, Own: requests.read, Now: s.Now, Seed: s.Seed + 4, Log: s.Log,
 	})
 	if err := s.updateAgreement(head); err != nil {
 		return err
@@ -207,10 +203,7 @@ func (s *Services) build() (err error) {
 	s.history = &historyPeers{s, inbox.New(account.Rest), inbox.New(account.Rest)}
 	s.fetcher = fetch.New(fetch.Config{
 		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
-		Seed: s.Seed + 1, Log: s.Log, Now: s.Now, Failed: fetch.WarnOf(s.Log),
-		// A failed hearing ends the member, and blames no source.
-		Settle:   func() error { return history.Stored(s.settle()) },
-		HearAnew: func(handover bool) error { return history.Stored(s.hearAnew(handover)) },
+		Seed: s.Seed + 1, Log: s.Log, Failed: fetch.WarnOf(s.Log), Hearings: s.hearings,
 	})
 	s.monitor = monitor.New(monitor.Config{
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
@@ -231,6 +224,8 @@ func (s *Services) Run(ctx context.Context) error {
 	g.Go(func() error { s.monitor.Run(ctx); return nil })
 	g.Go(func() error { s.evidence.Run(ctx); return nil })
 	g.Go(func() error { return s.followCommittees(ctx, g) })
+	g.Go(func() error { s.answerOverLinks(ctx); return nil })
+	g.Go(func() error { return s.holdHearings(ctx) })
 	g.Go(func() error { return s.reveal.Run(ctx) })
 	g.Go(func() error { return s.fetcher.Follow(ctx) })
 	g.Go(func() error { return s.history.handle(ctx, s.history.questions) })
@@ -244,18 +239,20 @@ func (s *Services) Run(ctx context.Context) error {
 
 // Answer answers a stranger's call, or returns nil.
 func (s *Services) Answer(m wire.Message) wire.Message {
-	want, ok := m.(*wire.WantHistory)
-	switch {
-	case !ok:
-		return s.changes.Answer(m)
-	case want.Part == history.Blocks:
-		return s.answerWithLastEpoch(history.Want(*want))
+	switch want := m.(type) {
+	case *wire.WantWord:
+		return s.giveWord(want)
+	case *wire.WantHistory:
+		return s.answerLeaver(history.Want(*want))
 	}
-	return s.answerLeaver(history.Want(*want))
+	return s.changes.Answer(m)
 }
 
 // Close lets go of the files. Run must have returned.
-func (s *Services) Close() error { return errors.Join(s.store.Close(), s.lock.Close()) }
+func (s *Services) Close() error {
+	s.hearings.Close()
+	return errors.Join(s.store.Close(), s.lock.Close())
+}
 
 // Store returns the history that the member serves.
 func (s *Services) Store() *store.Store { return s.store }

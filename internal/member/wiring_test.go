@@ -252,30 +252,6 @@ func TestKeysThatWaitForTheirSeatGetTheirRecordBack(t *testing.T) {
 	b.until("the record was rebuilt", func() bool { _, err := signstate.Load(record); return err == nil })
 }
 
-// It can call nobody, and fetches no block, so only its peers' word can tell it to ask for the handover.
-func TestAMemberLearnsOfAHandoverFromItsLinks(t *testing.T) {
-	t.Parallel()
-	b, all := newBeacon(t)
-	b.wantRounds(1, 1, all...)
-	sleeper := all[3]
-	sleeper.stop()
-	all[0].move(spec.Motion{TimeoutMS: 400})
-	all[0].awaitCommittee(1)
-	sleeper.adjust = func(cfg *member.Config) {
-		cfg.Contacts = func() []string { return nil }
-		sending(func(m wire.Message) wire.Message {
-			if _, fetches := m.(*wire.WantHistory); fetches {
-				return nil
-			}
-			return m
-		})(cfg)
-	}
-	sleeper.data = t.TempDir()
-	chaintest.Must(0, os.RemoveAll(filepath.Join(sleeper.keys, "pending")))
-	sleeper.start()
-	sleeper.awaitCommittee(1)
-}
-
 // The others give only the newest block, so that the asker takes part, and has to ask the liar for the past.
 func TestFalseHistoryIsTracedToItsSender(t *testing.T) {
 	t.Parallel()

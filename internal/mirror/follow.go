@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/offpeak"
@@ -41,10 +43,11 @@ const (
 // A source is an upstream, with what the operator was last told about it.
 type source struct {
 	*upstream.Server
-	warned   atomic.Int64  // Unix time
-	gave     atomic.Uint64 // the last true round that it has given, first or not
-	tried    func()        // takes it out of the mirror's count of untried upstreams
-	probedAt uint64        // the round that the mirror was waiting for at its last probe
+	warned   atomic.Int64   // Unix time
+	gave     atomic.Uint64  // the last true round that it has given, first or not
+	tried    func()         // takes it out of the mirror's count of untried upstreams
+	objects  rate.Sometimes // logs that it contradicts the store
+	probedAt uint64         // the round that the mirror was waiting for at its last probe
 }
 
 // follow repeats one kind of fetch from one upstream. It shares nothing with the
@@ -63,12 +66,12 @@ func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Conte
 			afterLie.Reset()
 			worked = time.Now()
 			continue
-		case errors.As(err, new(history.StoreError)), errors.Is(err, errContradicted):
+		case errors.As(err, new(history.StoreError)):
 			return err
 		// A server holds a poll in a halt too, but then refuses it, since it cannot know that the round does not exist.
 		case refused && (refusal.NotYet || time.Since(began) >= longPollTime):
 			worked = time.Now()
-		case errors.Is(err, history.ErrUnlinked): // the fetcher is on its way down to that seal
+		case errors.Is(err, history.ErrUnproved): // a later block or hearing may prove it
 			worked = time.Now()
 		case history.IsLie(err) || errors.As(err, new(*tls.CertificateVerificationError)):
 			backoff = &afterLie
@@ -112,20 +115,14 @@ func after(head, from uint64, openings []spec.Opening) (uint64, []spec.Opening) 
 // compareLineage makes sure of an upstream's lineage, although no answer has called for it. So a
 // mirror hears of a retirement that another upstream hides, and its operator of a conflict.
 func (m *mirror) compareLineage(ctx context.Context, u *source) error {
-	err := m.fetcher.CopyLineage(ctx, u.Server)
-	if err == nil || errors.Is(err, spec.ErrConflict) {
-		if err := m.absentees.hear(u.URL, err); err != nil {
-			return err
-		}
+	if err := m.fetcher.CopyLineage(ctx, u.Server); err != nil {
+		return err
 	}
-	if errors.Is(err, spec.ErrConflict) {
-		m.Log.Error("an upstream has another lineage, so a quorum of old keys has been misused; tell the other operators",
-			"upstream", u.URL, "error", err)
+	if err := m.marks.noteAgreement(u.URL); err != nil {
+		return history.Stored(err)
 	}
-	if err == nil {
-		delay.Sleep(ctx, compareLineageEvery)
-	}
-	return err
+	delay.Sleep(ctx, compareLineageEvery)
+	return nil
 }
 
 // nextSeal returns the first height whose seal the coming rounds lack. A newer block may have left a hole before it.
@@ -160,7 +157,7 @@ func (m *mirror) fetchSeal(ctx context.Context, u *source) error {
 // left to arrive together with that block, unless its rounds are about to be needed. If every
 // member then loses everything, a mirror still holds a state from which they can go on.
 func (m *mirror) putSeal(ctx context.Context, height uint64, seal *spec.Seal) error {
-	put, err := m.fetcher.CheckSeal(height, seal)
+	put, err := m.fetcher.CheckSeal(ctx, height, seal)
 	if err != nil {
 		return err
 	}

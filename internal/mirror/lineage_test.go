@@ -5,20 +5,27 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
+	"log"
 	"log/slog"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"os"
+	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -67,7 +74,7 @@ func TestMirrorsFollowHandovers(t *testing.T) {
 				}
 				return body
 			})
-			live := start(t, on(t.TempDir(), forger, member))
+			live := start(t, on(t.TempDir(), member, forger))
 			wantAll(live)
 			if lies := live.count("tallyglass_upstream_failures_total", member, "invalid"); lies > 0 {
 				t.Errorf("the honest member was called a liar %v times", lies)
@@ -107,7 +114,7 @@ func TestAMirrorKeepsToItsLineageWhenAnUpstreamHasAnother(t *testing.T) {
 	m.awaitStatus(fmt.Sprint("/v1/rounds/", last), 200)
 	m.stop()
 
-	both := config(dir, nil, thieves, member)
+	both := config(dir, nil, member, thieves)
 	both.Hash, both.Log = truth.Hash(), slog.New(slog.NewTextHandler(log, nil))
 	apitest.Eventually(t, "the fork is ahead", func() bool { return apitest.Get(fmt.Sprint(thieves, "/v1/rounds/", 2*last)).Status == 200 })
 	m = start(t, both)
@@ -122,7 +129,7 @@ func TestAMirrorKeepsToItsLineageWhenAnUpstreamHasAnother(t *testing.T) {
 	}
 }
 
-// startBesideThieves runs an empty mirror whose honest upstream is slow, and whose other one has the genesis's
+// startBesideThieves runs an empty mirror whose own member is slow, and whose other one has the genesis's
 // keys. They go on as if that committee had never retired, or hand over to one of their own.
 func startBesideThieves(t *testing.T, handOver bool, slowness time.Duration) (c mirror.Config, truth *chaintest.Network) {
 	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
@@ -138,7 +145,7 @@ func startBesideThieves(t *testing.T, handOver bool, slowness time.Duration) (c 
 		delay.Sleep(r.Context(), slowness)
 		return body
 	})
-	c = config(t.TempDir(), nil, thieves, slow)
+	c = config(t.TempDir(), nil, slow, thieves)
 	c.Hash = truth.Hash()
 	return c, truth
 }
@@ -167,71 +174,81 @@ func TestAnEmptyMirrorChoosesNeitherOfTwoLineages(t *testing.T) {
 	}
 }
 
-// One upstream has kept a certified handover to itself, and a resume has put a block without one in its place.
+// wantWaiting lets a mirror hold some hearings, and sees that it has taken nothing. asked counts its requests for lineage.
+func wantWaiting(t *testing.T, m running, asked *atomic.Int32) {
+	t.Helper()
+	apitest.Eventually(t, "it has asked again and again", func() bool { return asked.Load() > 8 })
+	if got := apitest.Get(m.url + "/v1/lineage"); got.Status != 200 || !bytes.Contains(got.Body, []byte(`"handovers":[]`)) {
+		t.Errorf("its lineage is %.60s", got.Body)
+	}
+	if apitest.Get(m.url + "/v1/history/seals/1/99").Body[7] > 1 || apitest.Get(m.url+"/v1/epochs/0/seal").Status == 200 {
+		t.Error("it has taken a seal")
+	}
+}
+
+// counting passes a server's answers on, and counts those of lineage.
+func counting(t *testing.T, url string, asked *atomic.Int32) string {
+	return proxy(t, url, func(r *http.Request, body []byte) []byte {
+		if strings.HasSuffix(r.URL.Path, "/lineage") {
+			asked.Add(1)
+		}
+		return body
+	})
+}
+
+// One upstream shows a certified handover that the mirror's own member has gone past. Only an unsafe resume can do that.
 func TestAnEmptyMirrorTakesNoHandoverThatALaterSealContradicts(t *testing.T) {
+	t.Parallel()
 	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
 	truth, hidden := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
 	hidden.Change(3, spec.Changes{Renewals: hidden.Renew(3, 0)})
 	member, stopMember := apitest.Live(truth, truth.RoundsThrough(7))
-	defer stopMember()
+	t.Cleanup(stopMember)
 	colluder, stopColluder := apitest.Live(hidden, hidden.RoundsThrough(2))
-	defer stopColluder()
-	c := config(t.TempDir(), nil, colluder, member)
+	t.Cleanup(stopColluder)
+	var asked atomic.Int32
+	c := config(t.TempDir(), nil, counting(t, member, &asked), colluder)
 	c.Hash = truth.Hash()
-	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second)
+	wantWaiting(t, start(t, c), &asked)
+}
+
+func wantConflict(t *testing.T, c mirror.Config) {
+	t.Helper()
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
 	defer cancel()
-	err := mirror.Run(ctx, c)
-	if said := fmt.Sprint(err); !errors.Is(err, spec.ErrConflict) || !strings.Contains(said, colluder) || !strings.Contains(said, member) {
-		t.Errorf("it ended with %v", err)
+	c.Listener = apitest.Listen()
+	if err := mirror.Run(ctx, c); !errors.Is(err, spec.ErrConflict) {
+		t.Fatalf("it ended with %v", err)
 	}
 }
 
-// The honest upstream has the block that replaced the handover's, and none after it.
-func TestAnEmptyMirrorTakesNoHandoverThatAnUnsealedBlockContradicts(t *testing.T) {
-	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 2}
-	truth, hidden := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
-	hidden.Change(3, spec.Changes{Renewals: hidden.Renew(3, 0)})
-	member, stopMember := apitest.Live(truth, truth.RoundsThrough(2))
-	defer stopMember()
-	colluder, stopColluder := apitest.Live(hidden, hidden.RoundsThrough(2))
-	defer stopColluder()
-	var err error
-	for tries := 0; tries < 10 && err == nil; tries++ { // a busy machine may miss the second
-		c := config(t.TempDir(), nil, colluder, member)
-		c.Hash = truth.Hash()
-		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
-		err = mirror.Run(ctx, c)
-		cancel()
-	}
-	if !errors.Is(err, spec.ErrConflict) {
-		t.Errorf("it ended with %v", err)
-	}
-}
-
-// The honest upstream gives no lineage until the mirror has taken the thieves' history.
+// The mirror has followed the thieves alone. It is then contradicted by its first upstream, by two of three,
+// or by one that an earlier release has noted as unheard.
 func TestAMirrorEndsWhenAnUpstreamThatItHadNotHeardContradictsIt(t *testing.T) {
 	for _, handOver := range []bool{false, true} {
 		c, truth := startBesideThieves(t, handOver, 0)
+		thieves := c.Upstreams[1].URL
 		var heard atomic.Bool
-		late := proxy(t, c.Upstreams[1].URL, func(_ *http.Request, body []byte) []byte {
-			if heard.Load() {
-				return body
+		late := func() string {
+			return proxy(t, c.Upstreams[0].URL, func(_ *http.Request, body []byte) []byte {
+				return map[bool][]byte{true: body}[heard.Load()]
+			})
+		}
+		for i, urls := range [][]string{{late(), thieves}, {thieves, late(), late()}, {thieves, late()}} {
+			c := config(t.TempDir(), nil, thieves)
+			c.Hash = truth.Hash()
+			fooled := start(t, c)
+			fooled.awaitStatus(fmt.Sprint("/v1/rounds/", truth.RoundsThrough(7)), 200)
+			fooled.stop()
+			if i == 2 {
+				noted := fmt.Appendf(nil, `{%q:{"committee":0,"contradicted":false}}`, urls[1])
+				chaintest.Must(0, os.WriteFile(filepath.Join(c.Dir, "unheard.json"), noted, 0o644))
 			}
-			return nil
-		})
-		c.Upstreams = config("", nil, c.Upstreams[0].URL, late).Upstreams
-		fooled := start(t, c)
-		fooled.awaitStatus(fmt.Sprint("/v1/rounds/", truth.RoundsThrough(7)), 200)
-		fooled.stop()
-		heard.Store(true)
-		for range 2 { // the second time, it must remember
-			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
-			defer cancel()
-			c.Listener = apitest.Listen()
-			if err := mirror.Run(ctx, c); !errors.Is(err, spec.ErrConflict) {
-				t.Fatalf("it ended with %v", err)
+			c.Upstreams = config("", nil, urls...).Upstreams
+			for _, answers := range []bool{true, false} { // the second time, it must remember
+				heard.Store(answers)
+				wantConflict(t, c)
 			}
-			heard.Store(false)
 		}
 	}
 }
@@ -253,7 +270,7 @@ func TestAnEmptyMirrorTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
 		delay.Sleep(r.Context(), 100*time.Millisecond)
 		return body
 	})
-	c := config(t.TempDir(), nil, forger, slow)
+	c := config(t.TempDir(), nil, slow, forger)
 	c.Hash = truth.Hash()
 	m := start(t, c)
 	for round := uint64(1); round <= last; round++ {
@@ -263,12 +280,53 @@ func TestAnEmptyMirrorTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
 	}
 }
 
+// switching relays each request to the server that is named at that time. It cuts a long poll short.
+func switching(t *testing.T, to *atomic.Pointer[string]) string {
+	s := httptest.NewServer(&httputil.ReverseProxy{ErrorLog: log.New(io.Discard, "", 0), Rewrite: func(r *httputil.ProxyRequest) {
+		r.SetURL(chaintest.Must(url.Parse(*to.Load())))
+		r.Out.URL.RawQuery = strings.Replace(r.Out.URL.RawQuery, "wait=10000ms", "wait=50ms", 1)
+	}})
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
+// silent gives no answer for longer than a hearing waits.
+func silent(t *testing.T) string {
+	s := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		delay.Sleep(r.Context(), 2*hearing.Wait)
+		w.WriteHeader(http.StatusGatewayTimeout)
+	}))
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
+// For a while only the thieves answer. Or the mirror's own member does too, but has been cut off with it, and knows
+// only the retired committee. Or that member is down for good, and two other upstreams are the majority.
 func TestASlowHonestUpstreamKeepsAnEmptyMirrorFromAFork(t *testing.T) {
-	if known.Bug(t, "J9", "the mirror serves the thieves' round") {
-		return
+	for _, own := range []string{"silent", "behind", "down"} {
+		t.Run(own, func(t *testing.T) {
+			t.Parallel()
+			c, truth := startBesideThieves(t, false, 0)
+			behind, stop := apitest.Live(chaintest.New(1, 7, truth.Params), 0)
+			t.Cleanup(stop)
+			var asked atomic.Int32
+			honest := c.Upstreams[0].URL
+			first := map[string]string{"silent": silent(t), "behind": behind, "down": "http://127.0.0.1:1"}[own]
+			var shown atomic.Pointer[string]
+			shown.Store(&first)
+			urls := []string{switching(t, &shown), counting(t, c.Upstreams[1].URL, &asked)}
+			if own == "down" {
+				urls = append([]string{first, switching(t, &shown), switching(t, &shown)}, urls...)
+			}
+			c.Upstreams = config("", nil, urls...).Upstreams
+			m, last := start(t, c), truth.RoundsThrough(7)
+			wantWaiting(t, m, &asked)
+			shown.Store(&honest)
+			if !bytes.Equal(m.awaitStatus(fmt.Sprint("/v1/rounds/", last), 200).Body, truth.Open(last).JSON()) {
+				t.Error("the mirror serves the thieves' round")
+			}
+		})
 	}
-	c, truth := startBesideThieves(t, false, time.Minute)
-	wantTrueRound(t, c, truth)
 }
 
 // A sleeper is a mirror that runs from before the genesis, and hears nothing. Waking moves its clock on by an hour.
@@ -322,26 +380,45 @@ func TestAMirrorThatWakesHearsEveryLineageBeforeItStoresAnything(t *testing.T) {
 	}
 }
 
-// The honest upstream is heard at once, or only when the mirror has taken the thieves' history.
 func TestAMirrorThatWakesBetweenTwoLineagesEnds(t *testing.T) {
-	for _, late := range []bool{false, true} {
-		c, truth := startBesideThieves(t, true, 0)
-		m := startAsleep(t, c, truth)
-		m.muted[1].Store(late)
-		m.awake.Store(true)
-		if late {
-			m.awaitStatus(fmt.Sprint("/v1/rounds/", truth.RoundsThrough(7)), 200)
-			m.muted[1].Store(false)
-		}
-		if err := <-m.ended; !errors.Is(err, spec.ErrConflict) {
-			t.Errorf("it ended with %v", err)
-		}
+	c, truth := startBesideThieves(t, true, 0)
+	m := startAsleep(t, c, truth)
+	m.awake.Store(true)
+	if err := <-m.ended; !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("it ended with %v", err)
+	}
+}
+
+// This is the bound of the threat model. The mirror was on time when its machine froze, and its clock says that it still
+// is. Its own member is silent when it wakes, so it takes the thieves' history. It ends once that member is heard.
+func TestAFrozenClockFoolsAMirrorOnlyUntilItsOwnMemberIsHeard(t *testing.T) {
+	c, truth := startBesideThieves(t, false, 0)
+	before, stop := apitest.Live(chaintest.New(1, 7, truth.Params), 1)
+	t.Cleanup(stop)
+	var shows [2]atomic.Pointer[string]
+	var urls []string
+	for i := range shows {
+		shows[i].Store(&before)
+		urls = append(urls, switching(t, &shows[i]))
+	}
+	thieves, stopThieves := apitest.Live(chaintest.New(1, 7, truth.Params), truth.RoundsThrough(5))
+	t.Cleanup(stopThieves)
+	honest := c.Upstreams[0].URL
+	c.Upstreams, c.Now = config("", nil, urls...).Upstreams, func() time.Time { return truth.Due(0) }
+	m, ended := running{t: t, url: "http://" + c.Listener.Addr().String()}, make(chan error, 1)
+	apitest.Background(t, func(ctx context.Context) error { ended <- mirror.Run(ctx, c); return nil })
+	m.awaitStatus("/v1/rounds/1", 200)
+	shows[0].Store(new("http://127.0.0.1:1"))
+	shows[1].Store(&thieves)
+	m.awaitStatus(fmt.Sprint("/v1/rounds/", truth.RoundsThrough(5)), 200)
+	shows[0].Store(&honest)
+	if err := <-ended; !errors.Is(err, spec.ErrConflict) {
+		t.Errorf("it ended with %v", err)
 	}
 }
 
 // The mirror's machine is frozen while its blocks are current, or just after a hearing, and wakes with its clock where
-// it was. The thief goes on with the blocks of a committee that has retired meanwhile. If the mirror has checked one of
-// the thief's rounds before it hears of that, it ends.
+// it was. The thief goes on with the blocks of a committee that has retired meanwhile.
 func TestAMirrorThatWakesWithItsClockUnmovedHearsEveryLineage(t *testing.T) {
 	for name, round := range map[string]uint64{"with its blocks current": 0, "in a halt": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -349,26 +426,16 @@ func TestAMirrorThatWakesWithItsClockUnmovedHearsEveryLineage(t *testing.T) {
 			began, last := time.Now(), truth.RoundsThrough(7)
 			m := startAsleepAt(t, c, truth, func(bool) time.Time { return truth.Due(round).Add(time.Since(began)) })
 			m.awake.Store(true)
-			apitest.Eventually(t, "it serves the round or ends", func() bool {
-				got := apitest.Get(fmt.Sprint(m.url, "/v1/rounds/", last))
-				if got.Status == 200 && !bytes.Equal(got.Body, truth.Open(last).JSON()) {
-					t.Error("the mirror serves the thieves' round")
-				}
-				return got.Status == 200 || len(m.ended) > 0
-			})
-			if len(m.ended) > 0 && !errors.Is(<-m.ended, spec.ErrConflict) {
-				t.Error("it ended, but not for the conflict")
+			if !bytes.Equal(m.awaitStatus(fmt.Sprint("/v1/rounds/", last), 200).Body, truth.Open(last).JSON()) {
+				t.Error("the mirror serves the thieves' round")
 			}
 		})
 	}
 }
 
 // The mirror's blocks never run out, and its honest upstream is always prompt. The other one is down
-// while some blocks come, and then shows a handover that a resume has replaced. It has no stolen keys.
+// while some blocks come, and then shows a handover that they contradict.
 func TestAnUpstreamThatWasDownCannotEndAMirrorThatIsUpToDate(t *testing.T) {
-	if known.Bug(t, "SE1", "it ended with .* while it was silent") {
-		return
-	}
 	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
 	truth, hidden := chaintest.New(1, 4, p), chaintest.New(1, 4, p)
 	hidden.Change(3, spec.Changes{Renewals: hidden.Renew(3, 0)})
@@ -376,13 +443,13 @@ func TestAnUpstreamThatWasDownCannotEndAMirrorThatIsUpToDate(t *testing.T) {
 	t.Cleanup(stopMember)
 	colluder, stopColluder := apitest.Live(hidden, hidden.RoundsThrough(2))
 	t.Cleanup(stopColluder)
-	c, log := config(t.TempDir(), nil, colluder, member), make(lines, 1000)
+	c, log := config(t.TempDir(), nil, member, colluder), make(lines, 1000)
 	c.Hash, c.Log = truth.Hash(), slog.New(slog.NewTextHandler(log, nil))
 	m := startAsleepAt(t, c, truth, func(bool) time.Time { return truth.Due(0) })
-	m.muted[0].Store(true)
+	m.muted[1].Store(true)
 	m.awake.Store(true)
 	m.awaitStatus(fmt.Sprint("/v1/rounds/", truth.RoundsThrough(7)), 200)
-	m.muted[0].Store(false)
+	m.muted[1].Store(false)
 	apitest.Eventually(t, "it logs the conflict or ends", func() bool {
 		return len(m.ended) > 0 || (len(log) > 0 && strings.Contains(<-log, "another lineage"))
 	})

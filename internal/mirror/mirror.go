@@ -14,7 +14,6 @@ import (
 	"cmp"
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"hash/maphash"
 	"log/slog"
@@ -74,16 +73,13 @@ type mirror struct {
 	relay   relay
 
 	agreement agreement
-	absentees *absentees
-	hearing   hearing
-
-	forBlocks, forHandovers fetch.NewHearings
+	marks     *marks
 
 	nextCheck  nextCheck
 	checks     singleflight.Group // honest upstreams send the same bytes
 	openingsMu sync.Mutex         // held to append
 
-	newest    atomic.Uint64             // the highest round that an upstream has proved
+	newest    newest
 	untried   atomic.Int64              // upstreams whose first word on their newest round is still awaited
 	heard     atomic.Bool               // an upstream has told its newest round since the start
 	confirmed atomic.Pointer[time.Time] // when a member last had nothing that we lack
@@ -140,11 +136,11 @@ func (m *mirror) open(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	m.absentees, err = m.loadAbsentees()
+	m.marks, err = m.loadMarks()
 	if err != nil {
 		return err
 	}
-	m.Chain = chain
+	m.Chain, m.newest.chain = chain, chain
 	m.store, err = store.Open(filepath.Join(m.Dir, "store"), chain, m.Log)
 	return err
 }
@@ -154,7 +150,7 @@ func (m *mirror) run(stop context.Context) error {
 	sources := map[*upstream.Server]*source{}
 	var ordered []*source
 	for _, server := range m.Upstreams {
-		sources[server] = &source{Server: server}
+		sources[server] = &source{Server: server, objects: rate.Sometimes{Interval: remindEvery}}
 		ordered = append(ordered, sources[server])
 	}
 	m.untried.Store(int64(len(ordered)))
@@ -165,24 +161,12 @@ func (m *mirror) run(stop context.Context) error {
 	m.choice = newChoice(ordered, m.metrics.chosen)
 	following, stopFollowing := context.WithCancel(context.WithoutCancel(stop))
 	group, ctx := errgroup.WithContext(following)
-	orEnd := func(hearing error) error {
-		if hearing != nil { // which ends the mirror, and is not the fault of the answer that waits
-			group.Go(func() error { return hearing })
-			<-ctx.Done()
-		}
-		return ctx.Err()
-	}
+	hearings := m.newHearings(ordered)
+	defer hearings.Close()
 	m.fetcher = fetch.New(fetch.Config{
-		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log, Now: m.Now,
+		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log, Hearings: hearings,
 		Cores:  runtime.GOMAXPROCS(0) / 2, // so that half are left for readers
 		Failed: func(s *upstream.Server, err error) { m.noteFailure(sources[s], "invalid", err, true) },
-		Settle: func() error { return orEnd(m.settleLineage(ctx)) },
-		HearAnew: func(handover bool) error {
-			if handover {
-				return orEnd(m.forHandovers.Run(func() error { return m.fetcher.SettleLineage(ctx, nil, m.absentees.add) }))
-			}
-			return orEnd(m.forBlocks.Run(func() error { return m.fetcher.HearLineages(ctx, nil, m.absentees.add) }))
-		},
 	})
 	serving, stopServing := context.WithCancel(ctx)
 	defer context.AfterFunc(stop, stopServing)()
@@ -190,10 +174,12 @@ func (m *mirror) run(stop context.Context) error {
 		defer stopFollowing()
 		return m.serve(serving, m.caughtUp, func() []byte { return m.relayStatus(serving) })
 	})
-	if err := m.settleLineage(ctx); err != nil {
-		stopServing()
-		return errors.Join(err, group.Wait())
-	}
+	group.Go(func() error {
+		// Until a first confirmation, a mirror could not do without its own member, however many rounds it has sealed.
+		return hearings.Run(ctx, func() bool { return !hearings.Anchored() }, func(ctx context.Context) {
+			_ = hearings.Hold(ctx) // Run returns a failure, and repeats the rest
+		})
+	})
 	for _, u := range sources {
 		group.Go(func() error { return m.follow(ctx, u, m.fetchSeal) })
 		group.Go(func() error { return m.follow(ctx, u, m.fetchOpenings) })

@@ -217,7 +217,7 @@ func TestBadUpstreamsDelayNobody(t *testing.T) {
 		return body
 	})
 	liar := proxy(t, node.URL, func(_ *http.Request, body []byte) []byte { body[0] ^= 0x20; return body })
-	m := start(t, config(t.TempDir(), node.Now, silent, "http://127.0.0.1:1", liar, node.URL))
+	m := start(t, config(t.TempDir(), node.Now, node.URL, silent, "http://127.0.0.1:1", liar))
 	for round := uint64(4); round <= 10; round++ {
 		node.Open(round)
 		m.matches(round)
@@ -257,7 +257,7 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 		}
 		return body
 	})
-	m := start(t, config(t.TempDir(), node.Now, stuck.URL, slow))
+	m := start(t, config(t.TempDir(), node.Now, slow, stuck.URL))
 
 	// One upstream says that round 2 is the newest, but the other has proved round 20.
 	m.awaitStatus("/v1/rounds/2", 200)

@@ -41,7 +41,8 @@ func (m *mirror) caughtUp() bool {
 // to answer, which may lie.
 func (m *mirror) level() bool {
 	// untried and heard are read before newest, which those upstreams have raised by then.
-	if !m.wasLevel.Load() && m.untried.Load() == 0 && m.heard.Load() && m.store.Head().Round >= m.newest.Load() {
+	if !m.wasLevel.Load() && m.untried.Load() == 0 && m.heard.Load() && !m.fetcher.Hearings.Behind() &&
+		m.store.Head().Round >= m.newest.Load() {
 		m.wasLevel.Store(true)
 	}
 	return m.wasLevel.Load()
@@ -90,13 +91,8 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 	if err != nil {
 		return err
 	}
-	if latest.Number > m.newest.Load() {
-		if err := m.Chain.CheckRound(latest); err != nil {
-			return err
-		}
-		for known := m.newest.Load(); known < latest.Number && !m.newest.CompareAndSwap(known, latest.Number); {
-			known = m.newest.Load()
-		}
+	if err := m.newest.raise(latest); err != nil {
+		return err
 	}
 	m.heard.Store(true)
 	// One that is far behind us knows nothing of a halt.

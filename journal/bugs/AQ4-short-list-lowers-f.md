@@ -1,6 +1,8 @@
 # AQ4: A short list of peers lets fewer thieves end a member
 
-**State:** fixed in part. **Found by:** a review. **Test:** `TestAShortListOfPeersDoesNotLowerHowManyMayCollude`, and, expected to fail, `TestOneThiefCannotEndAMemberWithAShortListOfPeers`
+**State:** fixed. **Found by:** a review. **Test:** `TestOneThiefCannotEndAMemberWithAShortListOfPeers`, `TestAShortListOfPeersDoesNotLowerHowManyMayCollude`
+
+**Closed** by [one hearing](../one-hearing.md). The second world below no longer arises, since two thieves cannot fool the member. With too short a list it waits. What follows is the earlier history.
 
 **How it showed.** In a test, a member of seven held the true lineage, doubted it, and listed three peers. One of them showed a fork made with retired keys, and the member ended for good.
 

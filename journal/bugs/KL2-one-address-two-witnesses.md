@@ -1,6 +1,8 @@
 # KL2: One address under two names counts as two witnesses
 
-**State:** fixed in part. **Found by:** a tester. **Tests:** `TestAMemberThatIsListedTwiceIsNoWitnessForItself`, `TestAColluderThatIsListedTwiceHasOneSay`, `TestACallShowsWhichNamesLeadToOneMachine`, and, expected to fail, `TestAThirdListedMachineDoesNotHelpTwoColludersToEraseKeys`
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAMemberThatIsListedTwiceIsNoWitnessForItself`, `TestAColluderThatIsListedTwiceHasOneSay`, `TestACallShowsWhichNamesLeadToOneMachine`, `TestAForgedRemovalErasesKeysOnlyIfMoreListedMachinesShowItThanCanCollude`
+
+**The rest is impossible** for any design, so it is now a sentence of the threat model, and the last test asserts the bound from both sides. The counting of machines has moved to [one hearing](../one-hearing.md). What follows is the earlier history.
 
 **How it showed.** On real processes, a member of seven started on an old folder while its honest peers were out of reach, and two thieves of a retired quorum's keys showed it a fork that replaced its keys.
 Its list had an eighth name with the member's own address, as when it has taken over a leaver's server. It noted the handover as witnessed, erased the keys of its true seat, and ended (P19).

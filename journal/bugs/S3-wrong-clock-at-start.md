@@ -1,6 +1,8 @@
 # S3: A wrong clock at a mirror's start took rounds back, or left it at 503
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAnOldFolderThatIsOnTimeByASlowClockIsNotTheLatest`, `TestAClockThatWasFastAtTheStartCountsOnlyUntilItIsSetRight`, `TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers`, `TestALiarThatAnswersFirstTakesNoRoundBack`, and, expected to fail, `TestASlowClockAndALiarTogetherTakeNoRoundBack`
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAnOldFolderThatIsOnTimeByASlowClockIsNotTheLatest`, `TestAClockThatWasFastAtTheStartCountsOnlyUntilItIsSetRight`, `TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers`, `TestALiarThatAnswersFirstTakesNoRoundBack`, `TestASlowClockAndALiarTakeRoundsBackOnlyWhileNoHonestUpstreamIsHeard`
+
+**The rest is impossible** for any design, so it is now a sentence of the threat model, and the last test asserts the bound. What follows is the earlier history.
 
 **How it showed.** With an old folder, a clock a minute slow and no upstream in reach, a mirror took rounds back. One that started an hour fast gave 503 long after its clock had been set right.
 

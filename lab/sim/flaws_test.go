@@ -23,7 +23,7 @@ var flawsFlag = flag.Bool("flaws", false, "build the product with each flaw in t
 // of TestHandovers, old-* in those of TestOldDisks, intent-* in those of TestIntents,
 // unreadable-* in those of TestReadErrors,
 // link-* in those of TestBrokenLinks, copy-* in those of TestCopies, resume-* in those of TestResumes,
-// and shunned-* with a slow dealer.
+// thieves-* in those of TestThieves, and shunned-* with a slow dealer.
 func TestFlawsAreFound(t *testing.T) {
 	for _, path := range chaintest.Must(filepath.Glob("testdata/*.txtar")) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".txtar"), func(t *testing.T) {
@@ -36,6 +36,7 @@ func TestFlawsAreFound(t *testing.T) {
 			prefix, _, _ := strings.Cut(filepath.Base(path), "-")
 			family := map[string]uint64{
 				"handover": Changing, "old": OldDisks, "intent": Intents, "shunned": SlowDealing, "link": BrokenLinks, "copy": Copies,
+				"thieves":    Thieves,
 				"unreadable": ReadErrors,
 				"resume":     Resumes,
 			}[prefix]

@@ -122,9 +122,9 @@ func (s *simulation) startGhost(of *machine, side int) *machine {
 	return m
 }
 
-// allOldKeysFaults renews every seat, and waits until the genesis committee's links are closed. Thieves then
-// get all of its keys, and certify a lineage of their own. Members that have kept either copy of theirs must ignore it.
-func (s *simulation) allOldKeysFaults() {
+// stealOldKeys renews every seat, and waits until the genesis committee's links are closed. Thieves then
+// get all of its keys, and go on with blocks of their own. If they hand over, they certify a lineage too.
+func (s *simulation) stealOldKeys(handOver bool) (ghosts []*machine) {
 	genesis := s.planned()
 	for _, m := range genesis {
 		if colludes(m) {
@@ -135,7 +135,6 @@ func (s *simulation) allOldKeysFaults() {
 	}
 	s.awaitRequests()
 	s.checkOldKeys()
-	var ghosts []*machine
 	for _, m := range genesis {
 		ghosts = append(ghosts, s.startGhost(m, 0))
 	}
@@ -143,13 +142,21 @@ func (s *simulation) allOldKeysFaults() {
 	for _, m := range s.Committee(0).Members {
 		forged.Approve(s.OperatorOf(*m))
 	}
-	s.putRequest(ghosts[0], forged.JSON())
+	if handOver {
+		s.putRequest(ghosts[0], forged.JSON())
+	}
 	if s.runUntil(2*s.span(), func() bool { return ghosts[0].process.chain.Newest().Number > 0 }) {
 		s.note("forged lineage")
 	}
 	for _, m := range ghosts {
 		m.deafTo = []deafness{{[]string{"WantDealings"}, s.machines}} // more blocks would only cost time
 	}
+	return ghosts
+}
+
+// allOldKeysFaults shows the thieves' lineage to members that have kept either copy of theirs, and must ignore it.
+func (s *simulation) allOldKeysFaults() {
+	ghosts := s.stealOldKeys(true)
 	for _, m := range someOf(s.random, 2, s.honest) {
 		h := oneOf(s.random, harm{name: "lost store", data: lost}, harm{name: "lost pending", pending: lost})
 		s.strikeAndRestart(h, []*machine{m})

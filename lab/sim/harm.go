@@ -136,7 +136,7 @@ func (s *simulation) harm(h harm, m *machine) {
 // block. A block that is lost everywhere ends the chain, unless a mirror has it, and there
 // are none here. Covered schedules need no limit, since members fill their holes between waves.
 func (s *simulation) mayLoseBlocks(m *machine) bool {
-	if s.script == covered || slices.Contains(s.lostBlocks, m) {
+	if s.script == covered || s.script == forgedPast || slices.Contains(s.lostBlocks, m) {
 		return true
 	}
 	if len(s.lostBlocks)+1 >= s.honestSigners() {

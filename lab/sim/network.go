@@ -158,6 +158,9 @@ var errNoAnswer = errors.New("no answer")
 
 // Call reaches any one of the machines that go by a name, so a thief may answer in its owner's place.
 func (t transport) Call(ctx context.Context, name string, m wire.Message) (wire.Message, error) {
+	if _, isHearing := m.(*wire.WantWord); isHearing && t.p.ghost { // thieves need nobody's word
+		return t.p.services.Answer(m), nil
+	}
 	called, trip := t.s.placeCall(t.p, name, kindOf(m))
 	if called == nil || !delay.Sleep(ctx, trip) {
 		return nil, errNoAnswer
@@ -172,7 +175,9 @@ func (t transport) Call(ctx context.Context, name string, m wire.Message) (wire.
 func (s *simulation) placeCall(from *process, name, kind string) (called *process, trip time.Duration) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	named := where(s.machines, func(m *machine) bool { return m.seat == name && reaches(from.machine, m) })
+	named := where(s.machines, func(m *machine) bool {
+		return m.seat == name && reaches(from.machine, m) && (kind != "WantWord" || !m.ghost || s.isListed(m))
+	})
 	if len(named) == 0 || from.ghost || from.paused {
 		return nil, 0
 	}

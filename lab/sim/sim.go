@@ -221,6 +221,8 @@ func (s *simulation) runScript() {
 		s.twoDecisionFaults()
 	case lostBlock:
 		s.lostBlockFaults()
+	case forgedPast:
+		s.forgedPastFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

@@ -63,6 +63,9 @@ func TestReadErrors(t *testing.T) { runSchedules(t, ReadErrors, "1-8") }
 // TestResumes gives them schedules in which operators replace a plain block, a notice or a handover.
 func TestResumes(t *testing.T) { runSchedules(t, Resumes, "1-6") }
 
+// TestThieves gives them schedules in which a member that has forgotten its lineage meets thieves of retired keys.
+func TestThieves(t *testing.T) { runSchedules(t, Thieves, "1-2") }
+
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 
 // Its dealings are in no block but those that it makes itself, so it must go by its token on a roll.

@@ -63,8 +63,8 @@ func (h *height) certify() error {
 	}
 	// Thieves of a retired quorum's keys can hold a whole agreement with a member that has slept.
 	signers := h.Committee.SigningKeys().Signers(c.epochs[len(c.epochs)-1].Certificate)
-	if err := h.Settle(signers); err != nil || h.isOverruled() {
-		return err
+	if !h.MayTake(c.epochs[0], signers) || h.isOverruled() {
+		return nil
 	}
 	return h.finish(c)
 }

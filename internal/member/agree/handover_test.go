@@ -122,7 +122,7 @@ func TestNoAgreedBlockIsStoredIfTheHearingShowsThatItsCommitteeHasRetired(t *tes
 	c := newCluster(t, net, 1)
 	hear := sync.OnceValue(func() error { net.Change(3, spec.Changes{Renewals: net.Renew(3, 3)}); return nil })
 	for _, m := range c.members {
-		m.machine.Settle = func([]int) error { return hear() }
+		m.machine.MayTake = func(spec.Epoch, []int) bool { return hear() == nil }
 	}
 	if c.run(time.Minute); len(c.decisions) != 1 {
 		t.Fatal("no block was decided")

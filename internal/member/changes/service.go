@@ -50,7 +50,6 @@ var errUnreadable = errors.New("it cannot be read; see the member's log")
 type Store interface {
 	Head() store.Head
 	Notice(height uint64) ([]byte, error)
-	PutHandovers(...*spec.Handover) error
 }
 
 // Config is what a Service needs.
@@ -66,8 +65,8 @@ type Config struct {
 	Keys func() []keys.Set
 	// Isolated reports whether the member may have no honest peer in the newest committee that it knows.
 	Isolated func() bool
-	// Settle, if set, is called before handovers are stored. It may block, and its error ends the service.
-	Settle func([]*spec.Handover) error
+	// Admit stores handovers if a hearing confirms them. It may block, and an error that is no refusal ends the service.
+	Admit func(context.Context, []*spec.Handover) error
 	// WouldHalt reports whether this member holds a motion back, since it would leave no quorum in reach.
 	WouldHalt func(*spec.Motion) bool
 	// Own returns the requests that the operator has given this member, by the names of their files.
@@ -318,7 +317,7 @@ func (s *Service) callForLineage(ctx context.Context, name string) error {
 		if !ok {
 			return nil
 		}
-		learned, err := s.learn(lineage)
+		learned, err := s.learn(ctx, lineage)
 		if !learned {
 			return err
 		}
@@ -360,7 +359,7 @@ func (s *Service) receive(ctx context.Context) error {
 		case *wire.WantLineage:
 			s.Net.Send(s.lineage(m.After), from)
 		case *wire.Lineage:
-			learned, err := s.learn(m)
+			learned, err := s.learn(ctx, m)
 			if learned {
 				s.Net.Send(s.wantLineage(), from)
 			}
@@ -425,7 +424,7 @@ func (s *Service) lineage(after uint64) *wire.Lineage {
 
 // learn stores the handovers that follow the newest known committee, up to the first false one.
 // It stores them together, since the store writes the whole lineage each time.
-func (s *Service) learn(m *wire.Lineage) (learned bool, err error) {
+func (s *Service) learn(ctx context.Context, m *wire.Lineage) (learned bool, err error) {
 	newest := s.Chain.Newest()
 	var handovers []*spec.Handover
 	for i, data := range m.Handovers {
@@ -442,12 +441,7 @@ func (s *Service) learn(m *wire.Lineage) (learned bool, err error) {
 	if len(handovers) == 0 || handovers[0].Header.Committee != newest.ID() {
 		return false, nil
 	}
-	if s.Settle != nil {
-		if err := s.Settle(handovers); err != nil {
-			return false, err
-		}
-	}
-	if err := s.Store.PutHandovers(handovers...); err != nil && !isRefusal(err) {
+	if err := s.Admit(ctx, handovers); err != nil && !isRefusal(err) {
 		return false, fmt.Errorf("storing a handover: %w", err)
 	}
 	return s.Chain.Newest() != newest, nil

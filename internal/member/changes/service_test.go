@@ -31,7 +31,9 @@ type world struct {
 func newWorld(chain *spec.Chain) *world {
 	w := new(world)
 	w.Service = New(Config{
-		Chain: chain, Store: w, Net: w, Now: time.Now, Log: slog.New(slog.DiscardHandler),
+		Chain: chain, Store: w,
+		Admit: func(_ context.Context, handovers []*spec.Handover) error { return w.PutHandovers(handovers...) },
+		Net:   w, Now: time.Now, Log: slog.New(slog.DiscardHandler),
 		WouldHalt: func(m *spec.Motion) bool { return len(m.Remove) == 1 },
 		Keys:      func() []keys.Set { return nil }, Contacts: func() []string { return nil },
 		Isolated: func() bool { return false }, Own: func() (map[string]spec.Changes, map[string]error) { return nil, nil },
@@ -111,7 +113,7 @@ func TestOnlyTrueAndWholeHandoversAreLearned(t *testing.T) {
 	for name, data := range map[string][]byte{
 		"brief": handovers[0].Brief().Bytes(), "skipping one": handovers[1].Bytes(), "spoiled": spoiled, "empty": nil,
 	} {
-		if learned, err := w.learn(&wire.Lineage{Handovers: [][]byte{data}}); learned || err != nil {
+		if learned, err := w.learn(t.Context(), &wire.Lineage{Handovers: [][]byte{data}}); learned || err != nil {
 			t.Errorf("%s: learned = %v, with the error %v", name, learned, err)
 		}
 	}
@@ -122,7 +124,7 @@ func TestOnlyTrueAndWholeHandoversAreLearned(t *testing.T) {
 func TestTheHandoversOfOneAnswerAreStoredTogether(t *testing.T) {
 	net := chaintest.Changing(1, spec.Params{EpochsPerBlock: 1})
 	w := newWorld(net.AtGenesis())
-	learned, err := w.learn(newWorld(net.Chain).lineage(0))
+	learned, err := w.learn(t.Context(), newWorld(net.Chain).lineage(0))
 	if !learned || err != nil || w.Chain.Newest().Number != 3 || w.writes != 1 {
 		t.Errorf("it learned %d handovers in %d writes: %v", w.Chain.Newest().Number, w.writes, err)
 	}

@@ -86,6 +86,9 @@ func (a Audit) Run(ctx context.Context) error {
 			a.Progress(last)
 		}
 	}
+	if remote, ok := a.Source.(Remote); ok && before != nil {
+		return remote.confirm(ctx, before)
+	}
 	return nil
 }
 

@@ -1,0 +1,184 @@
+package member
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/hearing"
+	"tallyglass.example/tallyglass/internal/member/peer/mesh"
+	"tallyglass.example/tallyglass/internal/member/peer/roster"
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+// Stolen keys do not open a connection that is already up, so a thief must make new links. A link is old once a hearing
+// that began after it was made has shown its keys to be in office. It then leads to the true holder of those keys.
+
+type oldLinks struct {
+	linkedAt   sync.Map    // by peer
+	noted      atomic.Bool // since the start
+	asked      atomic.Uint64
+	awaited    sync.Map      // by question, where its answer is to go
+	unanswered sync.Map      // by peer, its one question that waits
+	arrived    chan struct{} // signals a new one
+}
+
+// A question is one that was sent over a link.
+type question struct {
+	peer   int
+	number uint64
+}
+
+// noteOldLinks is called once a hearing has confirmed the newest committee.
+func (s *Services) noteOldLinks(began time.Time) {
+	s.oldLinks.noted.Store(true)
+	seat := s.roster.SeatIn(s.Chain.Newest())
+	for member := 0; seat != nil && member < seat.Size(); member++ {
+		if at := s.transport.LinkedAt(seat.Peer(member)); member != seat.Self && !at.IsZero() && at.Before(began) {
+			s.oldLinks.linkedAt.Store(seat.Peer(member), at)
+		}
+	}
+}
+
+func (s *Services) hasOldLink(peer int) bool {
+	at, noted := s.oldLinks.linkedAt.Load(peer)
+	return noted && at.(time.Time).Equal(s.transport.LinkedAt(peer))
+}
+
+// mayTakeAgreed returns what an agreement asks before it stores a block. The block needs no hearing
+// if more than f peers have signed it over old links, since one of those is honest.
+// Otherwise the hearings go on in the background until they confirm it, and the agreement asks again.
+func (s *Services) mayTakeAgreed(ctx context.Context, seat *roster.Seat) func(first spec.Epoch, signers []int) bool {
+	var waiting spec.Header
+	var confirmed chan struct{}
+	stop := func() {}
+	return func(first spec.Epoch, signers []int) bool {
+		isNew := func(member int) bool { return !s.hasOldLink(seat.Peer(member)) }
+		if len(slices.DeleteFunc(slices.Clone(signers), isNew)) > seat.Faults() {
+			return true
+		}
+		if waiting != first.Header {
+			stop()
+			var hearings context.Context
+			hearings, stop = context.WithCancel(ctx)
+			waiting, confirmed = first.Header, make(chan struct{})
+			s.agreed.Store(&first)
+			go s.confirmAgreed(hearings, first, confirmed)
+			select {
+			case <-confirmed:
+			case <-time.After(hearing.Patience):
+			case <-ctx.Done():
+			}
+		}
+		select {
+		case <-confirmed:
+			return true
+		default:
+			return false
+		}
+	}
+}
+
+func (s *Services) confirmAgreed(ctx context.Context, first spec.Epoch, confirmed chan struct{}) {
+	for height := s.Chain.HeightOf(first.Header.Epoch); s.store.Head().Certified <= height; {
+		began := time.Now()
+		err := s.hearings.Confirm(ctx, first, false)
+		if err == nil && first.Header.Committee == s.Chain.Newest().ID() {
+			s.noteOldLinks(began)
+		}
+		if err == nil {
+			close(confirmed)
+		}
+		if !errors.Is(err, fetch.ErrUnconfirmed) || !delay.Sleep(ctx, hearing.Wait) {
+			return
+		}
+	}
+}
+
+// unlistedPeers returns, by name, the peers of some seats that the list of peers lacks. Those have dialled this member.
+func (s *Services) unlistedPeers(seats []*roster.Seat, passes func(peer int) bool) map[string]int {
+	peers, listed := map[string]int{}, s.contacts()
+	for _, seat := range seats {
+		for member, m := range seat.Members {
+			if member != seat.Self && !slices.Contains(listed, m.Name) && passes(seat.Peer(member)) {
+				peers[m.Name] = seat.Peer(member)
+			}
+		}
+	}
+	return peers
+}
+
+// hasUnlistedNewLink reports whether a hearing would give the member another witness.
+func (s *Services) hasUnlistedNewLink() bool {
+	seat := s.roster.SeatIn(s.Chain.Newest())
+	isNew := func(peer int) bool { return !s.transport.LinkedAt(peer).IsZero() && !s.hasOldLink(peer) }
+	return seat != nil && len(s.unlistedPeers([]*roster.Seat{seat}, isNew)) > 0
+}
+
+// witnessesOnLinks keep a member going whose list names only leavers by now, for as long as it is not restarted.
+func (s *Services) witnessesOnLinks() (all []fetch.Witness) {
+	for name, peer := range s.unlistedPeers(s.liveSeats(s.store.Head()), s.hasOldLink) {
+		ask := func(ctx context.Context, heights []uint64, _ func([]*spec.Handover) error) (fetch.Word, error) {
+			return s.askOverLink(ctx, peer, heights)
+		}
+		all = append(all, fetch.Witness{Name: name, Ask: ask})
+	}
+	return all
+}
+
+func (s *Services) askOverLink(ctx context.Context, peer int, heights []uint64) (fetch.Word, error) {
+	at, _ := s.oldLinks.linkedAt.Load(peer)
+	want, answer := wantWord(heights), make(chan *wire.Word, 1)
+	want.Number = s.oldLinks.asked.Add(1)
+	s.oldLinks.awaited.Store(question{peer, want.Number}, answer)
+	defer s.oldLinks.awaited.Delete(question{peer, want.Number})
+	s.out.Send(want, peer)
+	select {
+	case word := <-answer:
+		if at.(time.Time).Equal(s.transport.LinkedAt(peer)) { // so the same link has carried it
+			return parseWord(want, word)
+		}
+	case <-time.After(mesh.CallTimeout):
+	case <-ctx.Done():
+	}
+	return fetch.Word{}, errNoWord
+}
+
+// toHearings never makes the sender wait.
+func toHearings(s *Services) Receiver {
+	return func(_ context.Context, from int, message wire.Message, _ int) {
+		switch m := message.(type) {
+		case *wire.Word:
+			if answer, awaited := s.oldLinks.awaited.LoadAndDelete(question{from, m.Number}); awaited {
+				answer.(chan *wire.Word) <- m
+			}
+		case *wire.WantWord:
+			if _, busy := s.oldLinks.unanswered.LoadOrStore(from, m); !busy {
+				select {
+				case s.oldLinks.arrived <- struct{}{}:
+				default:
+				}
+			}
+		}
+	}
+}
+
+// answerOverLinks gives this member's word to the peers whose lists lack it, until ctx ends.
+func (s *Services) answerOverLinks(ctx context.Context) {
+	for ctx.Err() == nil {
+		for peer, want := range s.oldLinks.unanswered.Range {
+			s.oldLinks.unanswered.Delete(peer)
+			s.out.Send(s.giveWord(want.(*wire.WantWord)), peer.(int))
+		}
+		select {
+		case <-s.oldLinks.arrived:
+		case <-ctx.Done():
+		}
+	}
+}

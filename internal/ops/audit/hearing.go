@@ -1,0 +1,42 @@
+package audit
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/hearing"
+	"tallyglass.example/tallyglass/internal/spec"
+)
+
+// confirm holds a hearing for the last seal of an audit, which hashes all the others. An audit stores nothing, and is
+// meant to work while servers are down. So, like a client that reads rounds, it can do without a majority.
+func (r Remote) confirm(ctx context.Context, last *spec.Seal) error {
+	if len(r.Servers) == 1 {
+		return nil
+	}
+	hearings := fetch.NewHearings(fetch.Verifier{
+		Chain: r.Chain, Keeper: inMemory{r.Chain}, Hurried: true, Log: slog.Default(),
+		Witnesses: func() []fetch.Witness { return fetch.Witnesses(r.Chain, r.Servers) },
+		Objected:  func(url string, conflict error, _ *hearing.Machine) error { return fmt.Errorf("%s: %w", url, conflict) },
+	})
+	defer hearings.Close()
+	next := spec.Epoch{Header: last.NextHeader, Certificate: last.NextCertificate}
+	if err := hearings.Confirm(ctx, next, false); err != nil {
+		return fmt.Errorf("the servers differ on the seal of height %d: %w", r.Chain.HeightOf(last.NextHeader.Epoch)-1, err)
+	}
+	return nil
+}
+
+// inMemory keeps a lineage in its chain alone.
+type inMemory struct{ *spec.Chain }
+
+func (c inMemory) PutHandovers(handovers ...*spec.Handover) error {
+	return c.ExtendBy(&spec.Lineage{Handovers: handovers})
+}
+
+func (c inMemory) WouldTake(handovers ...*spec.Handover) bool {
+	_, err := c.CheckHandover(handovers[0])
+	return err == nil
+}

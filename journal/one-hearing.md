@@ -1,0 +1,77 @@
+# One hearing for all who verify
+
+## The problem
+
+Retired keys still make valid signatures, and nobody can prove that they were erased. Each time that a tester fooled a server with them, the fix added a rule.
+Mirrors and members ended up with hearings by the clock and hearings by arrival, doubts, comparisons, witnesses and absentees, four kinds of marker file,
+and waits of 1, 5, 10 and 30 s. Three bugs stayed open, and each page argued that no fix was possible:
+
+- [J9](bugs/J9-empty-mirror-first-lineage.md): a server whose honest sources were silent for a second took a forged history.
+- [SE1](bugs/SE1-absent-upstream-ends-a-mirror.md) and [AQ4](bugs/AQ4-short-list-lowers-f.md): because it might have been fooled like that, a single thief could end it.
+
+All three arguments assumed that a server must take what one source shows. It need not. A server has no deadline at its start, so it can wait.
+Once it cannot be fooled by a few, it need not end for a few either.
+
+## The design
+
+`hearing.Machine` is a table of what each source has proved and when it was asked, with no clock or socket. `fetch.Hearings` drives it for mirrors, members, `restore` and `audit`.
+[The protocol page](../docs/PROTOCOL.md#changing-members-and-keys) has the rules, as H11 to H13.
+
+| role | K | what confirms | who can end it |
+| --- | --- | --- | --- |
+| member | f + 1 machines, always | holding, or naming the signers as newest | f + 1 machines, by the largest f |
+| mirror, late | its first upstream, or over half | holding alone | as many, or two lineages of which it holds neither |
+| mirror, on time | none, unless there is a rival | holding alone | the same |
+| `restore`, `audit` | over half, for 2.5 s | as for a member | any one server |
+
+## Where the first draft was wrong
+
+The draft's rules were only argued. These did not survive.
+
+1. **"A source confirms by naming the committee as its newest."** An honest source that is behind names a retired committee. A mirror and its own member share a site, so they are cut off or set up together,
+   and the pinned member then confirms the thief. The search finds that in its first schedules. A mirror's sources now confirm only what they hold, which needs no clock and no freshness.
+   Asking for a lineage's `total` in addition would not do: after a restart of all in a long halt, nobody names one until the backlog is cleared.
+   Members must keep naming. If colluders give a certificate to one honest member alone, 40 holders never come. So a member that is behind counts among the 39 on a list.
+2. **"A mirror ends if the objector had missed its last late hearing."** Every start is late. So a thief that is silent at a start could still end the mirror, which is SE1 again, and a mirror that was fooled
+   with a frozen clock would never end. Now the same K that can confirm can also end it. That needs no list of absentees. One that an earlier release wrote is still honoured.
+3. **One hearing for a handover.** A handover that a hearing brings has arrived after that hearing began. A verifier that freezes between the honest answers and the thief's would count stale words for it. So it gets a second hearing.
+4. **A member's hearing by today's `WantLineage`.** Its answer holds a whole handover, and calls over 2 KB wait for a budget that strangers can use up. That cost nothing while a hearing could fail, but would now halt a restarted member.
+   `WantWord` and its answer stay under that size. Mirrors keep to the old routes, since they are upgraded before their members.
+5. **A majority for `restore`.** With it, a restore from one good mirror beside one dead or lying one waited for a minute and failed, in two old tests. That is the case that `restore` exists for.
+   It goes on after 2.5 s, still waits for every server before it ends, and names those that it has not heard. The member's peers end it if it was fooled.
+6. **"A member always needs 40", and then "f + 1 of the committee that it holds".** The first is no rule for other sizes. With the second, a review fooled an empty member by two thieves among 119 peers, on a chain that had grown from four.
+   Going by the list alone would let dead names halt a restart. So the list counts only once the member's blocks have run out. That was still too much: `TestMembersJoinAndLeaveWhileOneSleeps` halted with one fault, since a sleeper cannot know who has left.
+   Now unknown names count only if they outnumber the seats. A member that has missed a growth to at most twice the size is guarded only by the old f.
+7. **"Confirmations come only through the list."** `replace-all` failed on an erasure, as feared. Its first members are never told a newcomer's address, so the last of them had nobody left to call, and could take no block as a leaver.
+   Peers that the list lacks now confirm over old links, by the argument that already spared agreed blocks a hearing. Each new link of such a peer costs one hearing, after which it is old. A restart loses them all.
+8. **"With a rival, only holders count."** A review found that one colluder could then halt the chain for good, by showing the lost block of a handover that a resume had redone. Nobody held the new block, since all waited.
+   A member now confirms a block that its own agreement has certified.
+9. **"A member always needs f + 1."** `TestBrokenLinks` halted: with f down and a link broken, a member of four reaches one other. It sees just what it would beside one colluder with retired keys, so only a clock can help.
+   Committees of four, five and seven now need one machine fewer while the clock says that no keys can have leaked. From eight members on, f + 1 are always in reach in that case, and nothing changes.
+
+Two ways round the hearing came up on the way. A mirror's probe and a member's `Newest` message both checked a round on the server's own chain, which then refused any earlier handover, the true one too.
+The mirror now checks on a copy, and the member drops a round that lies beyond its blocks.
+
+Two sealed blocks of one height do not stop a server, as the draft said. It follows the side that K hold, or a thief could stop every mirror that fills its past.
+
+## How it was tested
+
+- `TestNoScheduleGetsAForgeryTaken` plays 20,000 schedules in each of five worlds against the machine. The adversary orders, delays and drops answers, decides who is behind, and pauses the verifier, with its clock running or frozen.
+  `TestTheSearchFindsFlaws` puts in nine flaws, and each is found within 63 schedules.
+- `TestThievesWhoRuleTheNetworkFoolNoServer` does the same to the real driver, store and certificates, for a mirror and a member, and wants the true block taken once all is calm.
+- `TestThieves` in the simulation takes both copies of the lineage from a real member, and lets it reach only thieves. With K lowered to f it forks.
+  At first it did not, which showed that the simulation had quietly swapped the harm for a milder one.
+  The simulation used to run members without their hearings. They are now part of every schedule. It still has no mirrors.
+- At 7 members, `replace-all` and the four `handover-*` scenarios passed with two cores each, as CI gives them. Seven such clusters on five cores had all failed at their first handover,
+  with blocks that took 30 s. Nothing was played at 120 members, so the load of the calls there is not measured.
+
+## What it costs
+
+Without tests, about 1,450 lines went and 1,650 came, beside the machine's 320. So the servers' side has one rule where it had several, but it is no shorter.
+
+- A mirror that starts while its first upstream and half of the others are dead waits. Before, it served.
+- A member with fewer than f + 1 other machines in reach takes no block, and every member now asks before it erases keys.
+- A healthy member holds one hearing after its start, and one for each handover. A mirror holds two a block, as before, and each waits 0.75 s for a silent upstream, where it waited 1 or 2 s.
+- Erasing goes by the largest committee that there ever was. After a shrink to a third of that, old keys wait for the operator's word.
+- The rules rest on handovers being final. One that a resume undid under an earlier release would be confirmed for an empty member by honest peers that name its signers, and would keep a mirror waiting.
+- A block of a retired committee no longer waits 5 s for a later one.
