@@ -19,7 +19,7 @@ To bind the notice to its block, a new header field would have changed every rea
 
 ## What each rule gains by itself
 [The model](../lab/model/notices.go) has four seats, one colluder that signs everything, and a newcomer. With all the rules it finds no harm in 279,383 states of three
-heights, nor in 831,967 states of two heights with tips and lost blocks. `-large` adds a fourth height. Each row takes one rule away.
+heights, nor in 831,967 states of two heights with tips and lost blocks. `-large` adds a fourth height, with 9,040,147 states. Each row takes one rule away.
 
 | without | the model finds |
 | --- | --- |
@@ -51,6 +51,7 @@ in which whole members replace a plain block, a notice or a handover. It finds f
   and sign neither. Nobody then holds a block, so there is no tip to choose, and giving up again only repeats the race. Signing every decision would split the tips. So all move to the least decision that any has.
 - **Either of two tips was to be safe to choose.** The same review showed that one may be sealed in secret. Choosing the other is harmless only while the votes of the next height are kept, since the chain then halts again.
   So the steps keep those, and `--give-up` refuses a member that was resumed at the height before.
+- **The old block's holders were to be too few to go on.** After a handover they can be a quorum of the new committee. The simulation's operators once chose the other tip there, and threw a sealed block away. Nothing forked, and the steps now look for the next height first.
 - **Members alone were to refuse a handover that had no notice.** But if only a mirror or a reader knows of it, they would certify a plain block. So the command looks for the notice too.
 
 ## Blocks of the release before

@@ -127,12 +127,14 @@ func (s *simulation) hiddenBlockFaults() {
 	}
 	s.replace(rest, records == kept || s.chance(0.3))
 	sealed := func(m *machine) bool { return m.process.services.Condition().Certified > s.replaced }
-	isSealed := s.chance(0.6) && s.runUntil(2*s.span(), func() bool { return slices.ContainsFunc(rest, sealed) })
+	if s.chance(0.6) {
+		s.runUntil(2*s.span(), func() bool { return slices.ContainsFunc(rest, sealed) })
+	}
 	s.runFor(2 * time.Second)
 	for _, m := range slices.Concat(s.twins(), colluders) {
 		s.stop(m)
 	}
-	s.chooseTip(rest[0], isSealed)
+	s.chooseTip(rest[0], s.certified > s.replaced) // after a handover, the old block's holders may be a quorum
 }
 
 // prepareTwins returns what starts the colluders' twins as they are now, ready to help with another block.
@@ -175,7 +177,7 @@ func (s *simulation) twoDecisionFaults() {
 	}
 }
 
-// chooseTip brings all together. If the new block is not sealed, the operators have all take the tip of one member.
+// chooseTip brings all together. If neither block is sealed, the operators have all take the tip of one member.
 // Those with another give up their stores, and keep their records.
 func (s *simulation) chooseTip(chosen *machine, isSealed bool) {
 	tipOf := func(m *machine) spec.Hash {
