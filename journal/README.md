@@ -86,6 +86,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [A second verifier, from the specifications alone](second-verifier.md)
 - [Dice and shuffles from a round](game-results.md)
 - [Matches with hidden cards](hidden-cards.md)
+- [Locking a file to a round](locked-files.md)
 - [What a draw binds, and how it chooses](draw-design.md)
 - [Rigged draws that looked fair](rigged-draws.md) (version 2)
 - [Real lists, real games and private lists](real-lists.md)

@@ -91,6 +91,8 @@ func rootCommand() *cobra.Command {
 		drawCommand(),
 		gameCommand(),
 		matchCommand(),
+		lockCommand(),
+		unlockCommand(),
 
 		// Mirrors.
 		mirrorCommand(),

@@ -41,7 +41,7 @@ for (const [file, verify] of Object.entries(verifiers)) {
 
 test("no file of vectors goes untested", () => {
   const files = readdirSync(new URL("../../docs/vectors", import.meta.url)).filter((name) => name.endsWith(".json"));
-  const elsewhere = ["draws", "games", "imports", "receipt-lineage", "registry", "steps"];
+  const elsewhere = ["draws", "games", "imports", "lock", "receipt-lineage", "registry", "steps"];
   assert.deepEqual(files.sort(), [...Object.keys(verifiers), ...elsewhere].map((name) => `${name}.json`).sort());
 });
 

@@ -1,10 +1,10 @@
-// The curves of SPEC.md, section 1. No secret outlives one check, so all of this may take variable time.
+// The curves of SPEC.md, section 1. No secret outlives one check or one lock, so all of this may take variable time.
 import { Field } from "@noble/curves/abstract/modular.js";
 import { ed25519 } from "@noble/curves/ed25519.js";
 import { bytesToNumberBE, bytesToNumberLE, numberToBytesBE } from "@noble/curves/utils.js";
 import { sha512 } from "@noble/hashes/sha2.js";
 import { randomBytes } from "@noble/hashes/utils.js";
-import { concat, equal, fromHex, hash, utf8 } from "../bytes.js";
+import { chunks, concat, equal, fromHex, hash, utf8 } from "../bytes.js";
 import { check, invalid } from "../errors.js";
 import { call, query } from "./mcl.js";
 
@@ -131,6 +131,12 @@ export function pairs(left: G1, ...right: Loop[]): boolean {
   if (!left.isIdentity()) product = call("mclBn_precomputedMillerLoop", SIZE.GT, left.negate().raw, linesOfG2()).output;
   for (const { loop } of right) product = call("mclBnGT_mul", SIZE.GT, product, loop).output;
   return query("mclBnGT_isOne", call("mclBn_finalExp", SIZE.GT, product).output) === 1;
+}
+
+/** The value of e(p, q), as GAMES.md writes it. mcl puts the lowest of its six pairs of coefficients first. */
+export function pairing(p: G1, q: G2): Uint8Array {
+  const value = call("mclBn_finalExp", SIZE.GT, loop(p, q).loop).output;
+  return concat(...chunks(call("mclBnGT_serialize", SIZE.GT, SIZE.GT, value).output, 96).reverse());
 }
 
 export const sum = <G extends Group>(points: Point<G>[]) => points.reduce((total, point) => total.add(point));

@@ -2,12 +2,15 @@
 import assert from "node:assert/strict";
 import { execFile } from "node:child_process";
 import { randomBytes } from "node:crypto";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { promisify } from "node:util";
 import { Client } from "tallyglass";
 import { Match, Server, Source } from "tallyglass/game";
+import { inspect, lock, unlock } from "tallyglass/lock";
 import { startDevnet } from "./devnet.js";
 
 let net, client;
@@ -54,5 +57,35 @@ describe("games", { concurrency: true }, () => {
     save("c.txt", secret);
     const dealt = server.deal(commitment, await client.wait(commitment.round), secret).shuffle("deck", 52);
     assert.deepEqual(await result("shuffle --accepted accepted.json --secret c.txt --label deck --of 52"), dealt);
+  });
+
+  // age cuts contents into pieces of 64 KiB.
+  for (const size of [0, 65_536, 200_000]) {
+    test(`locked files of ${size} bytes pass both ways`, async () => {
+      const [contents, round] = [randomBytes(size), client.roundAt() + 8];
+      save(`${size}`, contents);
+      save(`${size}.age`, await lock(client, round, "ann", contents));
+      const theirs = await go(`lock --round ${round} --label bob ${size}`);
+      assert.equal(inspect(theirs).round, round);
+      assert.deepEqual(await go(`unlock --round ${round} --label ann --wait ${size}.age`), contents);
+      assert.deepEqual(Buffer.from(await unlock(await client.wait(round), "bob", theirs)), contents);
+    });
+  }
+
+  // That one could be a thief of retired keys, whose seal would give it the bid.
+  test("one mirror of three is not enough for a lock", async (t) => {
+    const down = createServer((_, response) => response.writeHead(503).end());
+    await once(down.listen(0, "127.0.0.1"), "listening");
+    t.after(() => down.close());
+    const others = ["a", "b"].map((path) => `http://127.0.0.1:${down.address().port}/${path}`);
+    const lonely = await Client.connect(net.chain, [net.mirrors[0].url, ...others]);
+    const signal = AbortSignal.timeout(8000); // longer than a reader waits for two hearings
+    await assert.rejects(lock(lonely, client.roundAt() + 15, "ann", "250", { signal }), { name: "TimeoutError" });
+  });
+
+  test("a lock refuses a round that is due, or too far ahead", async () => {
+    await assert.rejects(lock(client, client.roundAt() + 1, "ann", ""), { code: "too-late" });
+    await assert.rejects(lock(client, 100_000, "ann", ""), { code: "not-yet", message: /reaches only about \d+ s/ });
+    await assert.rejects(lock(client, "9", "ann", ""), { code: "no-such-round" });
   });
 });

@@ -1,0 +1,161 @@
+package lock
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"filippo.io/age"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+func must[T any](v T, err error) T { return chaintest.Must(v, err) }
+
+// hourly returns a chain of 4 rounds a block whose round 2 was due half an hour ago. Its members change at heights 2, 3 and 5.
+func hourly() *chaintest.Network {
+	return chaintest.Changing(3, spec.Params{StartMS: time.Now().Add(-150 * time.Minute).UnixMilli(),
+		PeriodMS: time.Hour.Milliseconds(), RoundsPerEpoch: 2, EpochsPerBlock: 2})
+}
+
+func serve(t *testing.T, n *chaintest.Network, latest uint64, seal func(height uint64) []byte) *client.Client {
+	return must(client.New(must(beacon.ParseInfo(n.Info())), []string{mirror(t, n, latest, seal)}))
+}
+
+// mirror calls one round the latest, and has what seal returns for each height.
+func mirror(t *testing.T, n *chaintest.Network, latest uint64, seal func(height uint64) []byte) (url string) {
+	mux := http.NewServeMux()
+	mux.HandleFunc("/chains/{chain}/v1/rounds/latest", func(w http.ResponseWriter, _ *http.Request) { w.Write(n.Open(latest).JSON()) })
+	mux.HandleFunc("/chains/{chain}/v1/lineage", func(w http.ResponseWriter, _ *http.Request) { w.Write(knowing(n).Lineage()) })
+	mux.HandleFunc("/chains/{chain}/v1/epochs/{epoch}/seal", func(w http.ResponseWriter, r *http.Request) {
+		if body := seal(n.HeightOf(must(strconv.ParseUint(r.PathValue("epoch"), 10, 64)))); body != nil {
+			w.Write(body)
+			return
+		}
+		w.Header().Set("Content-Type", "application/problem+json")
+		w.Header().Set("Retry-After", "1")
+		w.WriteHeader(http.StatusNotFound)
+		io.WriteString(w, `{"status":404,"title":"Not Found"}`)
+	})
+	server := httptest.NewServer(mux)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func knowing(n *chaintest.Network) *beacon.Chain {
+	chain := must(beacon.ParseInfo(n.Info()))
+	must(0, chain.VerifyLineage(n.LineageJSON(1, true)))
+	return chain
+}
+
+func sealedThrough(n *chaintest.Network, last uint64) func(uint64) []byte {
+	return func(height uint64) []byte {
+		if height > last {
+			return nil
+		}
+		return n.Seal(height).JSON()
+	}
+}
+
+func open(n *chaintest.Network, round uint64) *beacon.Round {
+	return must(knowing(n).VerifyRound(n.Open(round).JSON()))
+}
+
+func TestOnlyItsRoundOpensAFileAcrossHandovers(t *testing.T) {
+	n := hourly()
+	c := serve(t, n, 2, sealedThrough(n, 6))
+	for _, round := range []uint64{4, 8, 9, 24} {
+		file := must(Lock(t.Context(), c, round, "ann", []byte("250")))
+		if got := must(Unlock(open(n, round), "ann", file)); string(got) != "250" {
+			t.Errorf("round %d gave %q", round, got)
+		}
+		// Another round's opening must fail in the mathematics, and not only in a comparison of numbers.
+		thief := must(With(open(n, round), "ann"))
+		thief.opening = must(With(open(n, round-1), "ann")).opening
+		if _, err := age.Decrypt(bytes.NewReader(file), thief); !errors.Is(err, beacon.ErrInvalid) {
+			t.Errorf("round %d with the opening before it: %v", round, err)
+		}
+	}
+}
+
+func TestLockRefuses(t *testing.T) {
+	n := hourly()
+	honest := sealedThrough(n, 3)
+	swapped := func(height uint64) []byte { // with a key whose opening is public
+		if height == 1 {
+			return honest(1)
+		}
+		keyOf := func(round uint64) []byte { return fmt.Appendf(nil, "%x", n.Open(round).Proof.V) }
+		return bytes.Replace(honest(height), keyOf(6), keyOf(1), 1)
+	}
+	for name, test := range map[string]struct {
+		c     *client.Client
+		round uint64
+		want  error
+	}{
+		"a round that is out":               {serve(t, n, 2, honest), 2, ErrTooLate},
+		"a round within a period":           {serve(t, n, 2, honest), 3, ErrTooLate},
+		"an overdue round in a halt":        {serve(t, n, 1, honest), 2, ErrTooLate},
+		"a round that a slow clock hides":   {serve(t, n, 6, honest), 6, ErrTooLate},
+		"a round beyond the lookahead":      {serve(t, n, 2, honest), 13, ErrNotSealed},
+		"a round that will never be":        {serve(t, n, 2, honest), 1 << 60, client.ErrNoSuchRound},
+		"a seal with a key of the mirror's": {serve(t, n, 2, swapped), 6, beacon.ErrInvalid},
+		"another block's seal":              {serve(t, n, 2, func(uint64) []byte { return honest(1) }), 6, beacon.ErrInvalid},
+	} {
+		if file, err := Lock(t.Context(), test.c, test.round, "ann", nil); !errors.Is(err, test.want) || file != nil {
+			t.Errorf("%s: %v", name, err)
+		}
+	}
+	for _, label := range []string{"", "\xff", strings.Repeat("x", 1025)} {
+		if _, err := Lock(context.Background(), serve(t, n, 2, honest), 6, label, nil); err == nil {
+			t.Errorf("the label %.9q passed", label)
+		}
+	}
+}
+
+func TestARecipientStandsAloneAndExpires(t *testing.T) {
+	n := hourly()
+	r := must(To(t.Context(), serve(t, n, 2, sealedThrough(n, 3)), 6, "ann"))
+	if _, err := age.Encrypt(io.Discard, r, must(age.GenerateHybridIdentity()).Recipient()); err == nil {
+		t.Error("age took a second recipient")
+	}
+	r.header.Round = 2 // as if it had been kept for hours
+	if _, err := encrypt(r, nil); !errors.Is(err, ErrTooLate) {
+		t.Error(err)
+	}
+	if _, err := Unlock(&beacon.Round{Number: 6}, "ann", nil); err == nil || !strings.Contains(err.Error(), "verified") {
+		t.Errorf("a made-up round: %v", err)
+	}
+}
+
+// The thief has the first committee's keys, and seals blocks of its own as if there had been no handover.
+func TestOneMirrorWithRetiredKeysGetsNoBid(t *testing.T) {
+	n := hourly()
+	thief := chaintest.New(3, 7, n.Params).DealOtherwise()
+	if thief.Hash() != n.Hash() {
+		t.Fatal("the thief is on another chain")
+	}
+	urls := []string{mirror(t, thief, 2, sealedThrough(thief, 6))}
+	for range 2 {
+		down := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) }))
+		t.Cleanup(down.Close)
+		urls = append(urls, down.URL)
+	}
+	c := must(client.New(must(beacon.ParseInfo(n.Info())), urls))
+	ctx, cancel := context.WithTimeout(t.Context(), 6*time.Second) // longer than a reader waits for a hearing
+	defer cancel()
+	if _, err := Lock(ctx, c, 24, "ann", []byte("250")); err == nil {
+		t.Error("the bid is locked to the thief's key")
+	}
+}
