@@ -144,7 +144,7 @@ func crowd(dir string, process int, class string) {
 	for i := range users {
 		class, options, urls, list := class, []client.Option{}, p.URLs, ""
 		if class == "sentinel" && i%8 >= 4 && i%8 < 7 {
-			urls, list = p.LongList, "with the long list"
+			urls, list = p.LongList, withLongList
 		}
 		if class == "sentinel" && i%4 == 0 {
 			class, options = "pinned", append(options, client.WithPinned(p.URLs[mirrors-1]))

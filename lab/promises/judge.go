@@ -158,6 +158,27 @@ func (j *judge) badMirrors(from, to int64) (bad, hung int) {
 	return bad, hung
 }
 
+// stillConfirming are the deeds of a traitor that spoils only rounds, and answers every hearing.
+var stillConfirming = []string{"lie", "hold", "delay", "refuse", "dawdle", "ignore"}
+
+// lacksMajority reports whether half of a caller's list, or more, could give no confirmation during its call.
+func (j *judge) lacksMajority(call event) bool {
+	listed, mute := 0, 0
+	for mirror := range mirrors {
+		entries := 1
+		if mirror < mayFail && j.joined[call.who].note == withLongList {
+			entries += aliases
+		}
+		listed += entries
+		if slices.ContainsFunc(j.bad[j.Members+mirror], func(s stretch) bool {
+			return s.meets(call.sent-1000, call.got) && !slices.Contains(stillConfirming, s.note)
+		}) {
+			mute += entries
+		}
+	}
+	return 2*mute >= listed
+}
+
 // lacking counts the mirrors that had not given a round by some time, if any had.
 func (j *judge) lacking(round uint64, t int64) (count int) {
 	for server := j.Members; server < j.Members+mirrors; server++ {

@@ -128,7 +128,7 @@ func (j *judge) reads() {
 		}
 		promise, limit := j.either(e, 35, 44), int64(readLimit)
 		switch {
-		case user.code == "newcomer" && hung >= 3:
+		case user.code == "newcomer" && (hung >= 3 || j.lacksMajority(e)):
 			promise, limit = 37, 3000+100
 		case user.code == "newcomer":
 			promise, limit = 37, 1000+100
@@ -171,8 +171,7 @@ func (j *judge) draws() {
 			j.expect(56, e.code == "ok", e, "Register failed")
 			registered(e, id)
 		case "find":
-			if bad, _ := j.badMirrors(e.sent-1000, e.got); bad < mirrors && e.sent > drawn[id].got+2000 &&
-				j.mirrorsKnow(e.sent, e.got) {
+			if !j.lacksMajority(e) && e.sent > drawn[id].got+2000 && j.mirrorsKnow(e.sent, e.got) {
 				j.timely(55, excessUnless(e.code == "ok"), e, e.sent, "it is confirmed, but the look-up ended")
 			}
 		case "http-draw":

@@ -85,7 +85,7 @@ func (d *driver) layOutMirrors() {
 			program = "traitor"
 			shell(fmt.Sprintf("ip route add 10.6.%[1]d.0/24 via %[2]s; "+
 				"nsenter --net=%[3]s ip route add local 10.6.%[1]d.0/24 dev lo", j, ip, d.path("ns", p.name)))
-			for k := range 3 {
+			for k := range aliases {
 				p.aliases = append(p.aliases, net.IPv4(10, 6, byte(j), byte(1+k)))
 				d.LongList = append(d.LongList, fmt.Sprintf("https://%v:8443", p.aliases[k]))
 			}

@@ -26,9 +26,13 @@ const (
 	seed      = 20270105
 	mirrors   = 6
 	mayFail   = 3       // mirrors at once; the rest have the places that the guide asks for
+	aliases   = 3       // further addresses of each of those, on the long list
 	perWorker = 100_000 // a user's number is that of its process times this, plus its place in that process
 	sentinels = 120     // Go clients on a quiet core, which the strict limits on time are judged by
 )
+
+// withLongList is the note with which a user joins if it lists those addresses too.
+const withLongList = "with the long list"
 
 // A plan is what all processes of a run know.
 type plan struct {

@@ -53,6 +53,31 @@ func TestAPromiseIsKeptOnlyIfItWasPutToTheTest(t *testing.T) {
 	}
 }
 
+func TestOnlyMirrorsThatCannotConfirmExcuseACall(t *testing.T) {
+	for _, c := range []struct {
+		list    string
+		faults  []string
+		excused bool
+	}{
+		{"", []string{"dead", "hung", "feign"}, true},
+		{"", []string{"dead", "hung", "hold"}, false},
+		{"", []string{"ignore", "dawdle", "lie"}, false},
+		{withLongList, []string{"dead"}, false},
+		{withLongList, []string{"dead", "dead"}, true},
+	} {
+		p, chain, events := soundRecord()
+		at := events[len(events)-1].got - 1000
+		const user = 9 * perWorker
+		events = append(events, event{kind: "join", who: user, code: "newcomer", note: c.list, got: at})
+		for mirror, fault := range c.faults {
+			events = append(events, event{kind: "span", code: "bad", who: p.Members + mirror, note: fault, sent: at, got: at + 500})
+		}
+		if got := judgeAll(p, chain, events).lacksMajority(event{who: user, sent: at + 10, got: at + 20}); got != c.excused {
+			t.Errorf("beside %v %s, whether a call is excused is %v", c.faults, c.list, got)
+		}
+	}
+}
+
 func TestTheReportHasTheRowsOfTheList(t *testing.T) {
 	page, err := os.ReadFile("../../docs/PROMISES.md")
 	if err != nil {

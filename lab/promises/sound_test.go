@@ -84,7 +84,7 @@ func (r *recorder) step(name string, first uint64) {
 	switch name {
 	case "three-hang":
 		for mirror := range 3 {
-			r.span("bad", r.Members+mirror, from, to)
+			r.span("bad", r.Members+mirror, from, to-1000) // a look-up is excused for a second after it
 		}
 	case "late-then-death":
 		r.span("beyond", 0, from, from+40)
