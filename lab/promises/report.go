@@ -81,10 +81,21 @@ var promises = [...]string{
 	68: "restore and audit",
 	69: "watch, get and verify",
 	70: "lost signing records",
+	71: "unreadable files",
+	72: "signals",
+	73: "what caches keep",
+	74: "final handovers",
+	75: "a release's files",
+	76: "no row goes unseen",
+	77: "one reading of a file",
+	78: "the page's verdict",
+	79: "the page's closing time",
+	80: "games",
+	81: "matches",
 }
 
 // elsewhere are the rows that a record cannot judge.
-var elsewhere = []int{7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66}
+var elsewhere = []int{7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 75, 76, 77, 78, 79, 80, 81}
 
 // word is a promise's verdict. It is "kept" only if every fault that bears on it took effect,
 // and every wait could be judged.
