@@ -160,12 +160,15 @@ func TestAMemberThatWasCutOffEndsOnceHonestPeersContradictIt(t *testing.T) {
 			e.addresses.Store(fmt.Sprintf("member-%03d", i), address)
 		}
 	}
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
 	ended := make(chan error, 1)
-	go func() { ended <- e.run(t.Context(), time.Minute) }()
+	go func() { ended <- e.run(ctx, time.Minute) }()
 	apitest.Eventually(t, "it has started", e.dialled.Load)
 	answerWith(thieves)
 	apitest.Eventually(t, "it took the fork", e.holdsAHandover)
 	answerWith(honest)
+	defer time.AfterFunc(3*time.Second, stop).Stop()
 	if err := <-ended; !errors.Is(err, spec.ErrConflict) {
 		t.Errorf("it keeps the fork (error: %v)", err)
 	}

@@ -75,9 +75,14 @@ func TestMirrorsFollowHandovers(t *testing.T) {
 				return body
 			})
 			live := start(t, on(t.TempDir(), member, forger))
+			relayed := proxy(t, member, func(_ *http.Request, body []byte) []byte { return body })
+			outvoting := start(t, on(t.TempDir(), forger, member, relayed))
 			wantAll(live)
-			if lies := live.count("tallyglass_upstream_failures_total", member, "invalid"); lies > 0 {
-				t.Errorf("the honest member was called a liar %v times", lies)
+			wantAll(outvoting)
+			for _, m := range []running{live, outvoting} {
+				if lies := m.count("tallyglass_upstream_failures_total", member, "invalid"); lies > 0 {
+					t.Errorf("the honest member was called a liar %v times", lies)
+				}
 			}
 
 			dir := t.TempDir()

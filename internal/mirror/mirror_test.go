@@ -206,24 +206,41 @@ func TestAWrongOpeningOfTheNextRoundIsRefused(t *testing.T) {
 	}
 }
 
+// The honest upstream is the mirror's own member, or comes last, after enough others that confirm its blocks and give no rounds.
 func TestBadUpstreamsDelayNobody(t *testing.T) {
-	node := apitest.Start(t)
-	node.Open(3)
-	var abandoned atomic.Int64 // polls that timed out: the mirror must not need that
-	silent := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-		if <-r.Context().Done(); apitest.Asks(r, history.Openings) {
-			abandoned.Add(1)
+	for _, isFirst := range []bool{true, false} {
+		node := apitest.Start(t)
+		node.Open(3)
+		var abandoned atomic.Int64 // polls that timed out: the mirror must not need that
+		silent := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+			if <-r.Context().Done(); apitest.Asks(r, history.Openings) {
+				abandoned.Add(1)
+			}
+			return body
+		})
+		liar := proxy(t, node.URL, func(_ *http.Request, body []byte) []byte { body[0] ^= 0x20; return body })
+		urls := []string{silent, "http://127.0.0.1:1", liar}
+		if isFirst {
+			urls = append([]string{node.URL}, urls...)
+		} else {
+			for range 3 {
+				urls = append(urls, proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+					return map[bool][]byte{true: body}[!apitest.Asks(r, history.Openings)]
+				}))
+			}
+			urls = append(urls, node.URL)
 		}
-		return body
-	})
-	liar := proxy(t, node.URL, func(_ *http.Request, body []byte) []byte { body[0] ^= 0x20; return body })
-	m := start(t, config(t.TempDir(), node.Now, node.URL, silent, "http://127.0.0.1:1", liar))
-	for round := uint64(4); round <= 10; round++ {
-		node.Open(round)
-		m.matches(round)
-	}
-	if got := m.count("tallyglass_upstream_rounds_total", node.URL); got != 10 || abandoned.Load() > 0 {
-		t.Errorf("the honest upstream gave %v of 10 rounds, after %d timeouts", got, abandoned.Load())
+		m := start(t, config(t.TempDir(), node.Now, urls...))
+		var atStart float64 // the first block's rounds may be copied at the start, which no counter shows
+		for round := uint64(4); round <= 14; round++ {
+			node.Open(round)
+			if m.matches(round); round == 4 {
+				atStart = m.count("tallyglass_upstream_rounds_total", node.URL)
+			}
+		}
+		if got := m.count("tallyglass_upstream_rounds_total", node.URL) - atStart; got != 10 || abandoned.Load() > 0 {
+			t.Errorf("the honest upstream (first: %v) gave %v of 10 rounds, after %d timeouts", isFirst, got, abandoned.Load())
+		}
 	}
 }
 
