@@ -108,6 +108,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Attacking the second agreement by reading it](attacking-version-2.md) (version 2)
 - [Attacking the code that keeps and recovers history](attacking-the-store.md) (version 2)
 - [Checking the tests that changed with the code](checking-the-changed-tests.md) (version 2)
+- [Checking the tests that final handovers and the one hearing replaced](checking-replaced-tests.md)
 - [Testing the wiring by dropping its pieces](testing-the-wiring.md) (version 3)
 - [Making CI quick](quick-ci.md)
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
