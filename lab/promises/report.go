@@ -92,10 +92,11 @@ var promises = [...]string{
 	79: "the page's closing time",
 	80: "games",
 	81: "matches",
+	82: "locked files",
 }
 
 // elsewhere are the rows that a record cannot judge.
-var elsewhere = []int{7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 75, 76, 77, 78, 79, 80, 81}
+var elsewhere = []int{7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 75, 76, 77, 78, 79, 80, 81, 82}
 
 // word is a promise's verdict. It is "kept" only if every fault that bears on it took effect,
 // and every wait could be judged.
