@@ -48,6 +48,8 @@ The draft's rules were only argued. These did not survive.
    A member now confirms a block that its own agreement has certified.
 9. **"A member always needs f + 1."** `TestBrokenLinks` halted: with f down and a link broken, a member of four reaches one other. It sees just what it would beside one colluder with retired keys, so only a clock can help.
    Committees of four, five and seven now need one machine fewer while the clock says that no keys can have leaked. From eight members on, f + 1 are always in reach in that case, and nothing changes.
+10. **"A mirror is late once its sealed rounds run out."** `amnesia-fork` and `wiped-fork` failed. Their mirror is cut off for a minute, and then has one live upstream of three, which is not its first. It waited for good.
+    Polls already assume that keys leak no sooner than ten minutes after they retire, so a mirror now stays on time for that long. After a longer halt it still waits.
 
 Two ways round the hearing came up on the way. A mirror's probe and a member's `Newest` message both checked a round on the server's own chain, which then refused any earlier handover, the true one too.
 The mirror now checks on a copy, and the member drops a round that lies beyond its blocks.

@@ -29,6 +29,9 @@ const (
 	minRest, maxRest = 250 * time.Millisecond, 4 * time.Second
 )
 
+// NoLeakFor is how long after their last round keys are assumed not to leak.
+const NoLeakFor = 10 * time.Minute
+
 // A Keeper holds a chain's lineage. A store is one.
 type Keeper interface {
 	WouldTake(...*spec.Handover) bool
@@ -48,7 +51,7 @@ type Verifier struct {
 	Now func() time.Time
 	// Needed is for a member, and returns K for what a committee has signed. Its calls never overlap.
 	Needed func(*spec.Committee) int
-	// OnTimeUntil is for a mirror, and returns when its sealed rounds run out. From then on its sources confirm only
+	// OnTimeUntil is for a mirror, and returns when its sealers' keys may leak. From then on its sources confirm only
 	// what they hold themselves. Its own member may have been cut off with it, and would name a retired committee.
 	OnTimeUntil func() time.Time
 	// Hurried is for a command that must work while most of its servers are down. See [hearing.Claim].

@@ -265,7 +265,7 @@ func TestUnlistedPeersConfirmOnlyOverOldLinks(t *testing.T) {
 		}
 		chaintest.Must(0, holdFor(t, s, time.Minute))
 		clear(peers.byName)
-		s.Now = func() time.Time { return n.Due(0).Add(noLeakFor) } // before that, two of seven would do
+		s.Now = func() time.Time { return n.Due(0).Add(fetch.NoLeakFor) } // before that, two of seven would do
 		if err := s.hearings.Hold(t.Context()); err != nil {
 			t.Errorf("three old links gave %v", err)
 		}

@@ -30,9 +30,6 @@ func (s *Services) newHearings() *fetch.Hearings {
 	})
 }
 
-// noLeakFor is how long after their last round keys are assumed not to leak.
-const noLeakFor = 10 * time.Minute
-
 // needed returns what gives K for what a committee has signed. Once the member's blocks have run out, the true
 // committee may have grown, which only the list can tell. But a list may name any number who are dead.
 // So it counts only if it has more names that the member has never heard of than that committee has seats.
@@ -46,7 +43,7 @@ func (s *Services) needed() func(signers *spec.Committee) int {
 		}
 		size, certified := signers.Size(), s.store.Head().Certified
 		// With f down and two links broken, a member of seven or fewer reaches too few. So there it relies on its clock.
-		if s.oldLinks.noted.Load() && s.Now().Before(s.Chain.Due(s.Chain.RoundsThrough(certified)).Add(noLeakFor)) {
+		if s.oldLinks.noted.Load() && s.Now().Before(s.Chain.Due(s.Chain.RoundsThrough(certified)).Add(fetch.NoLeakFor)) {
 			if inReach := max(1, signers.Quorum()-3); inReach <= signers.Faults() {
 				return inReach
 			}

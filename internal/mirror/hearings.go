@@ -20,8 +20,10 @@ func (m *mirror) newHearings(sources []*source) *fetch.Hearings {
 	witnesses := fetch.Witnesses(m.Chain, m.Upstreams)
 	return fetch.NewHearings(fetch.Verifier{
 		Chain: m.Chain, Keeper: m.store, Witnesses: func() []fetch.Witness { return witnesses }, Log: m.Log, Now: m.Now,
-		Role:        hearing.Role{Pinned: []string{m.Upstreams[0].URL}},
-		OnTimeUntil: func() time.Time { return m.Chain.Due(m.Chain.RoundsThrough(m.store.Head().Sealed) + 1) },
+		Role: hearing.Role{Pinned: []string{m.Upstreams[0].URL}},
+		OnTimeUntil: func() time.Time {
+			return m.Chain.Due(m.Chain.RoundsThrough(m.store.Head().Sealed)).Add(fetch.NoLeakFor)
+		},
 		Objected: func(url string, conflict error, machine *hearing.Machine) error {
 			u := sources[slices.IndexFunc(sources, func(u *source) bool { return u.URL == url })]
 			m.metrics.failures.WithLabelValues(url, "invalid").Inc()
