@@ -98,7 +98,7 @@ func (d *driver) afterwards() {
 	witness(25, agreed, "block %d, the first to begin after the faults, was not agreed in 4¼ minutes", height)
 	var lineages map[string]int // with their numbers of handovers
 	var totals map[int]bool
-	for began := now(); ; wait(2) { // with only some steps played, a handover may be on its way just now
+	for began := now(); ; wait(2) { // with only some steps played, that block may hold only the notice of a handover
 		lineages, totals = map[string]int{}, map[int]bool{}
 		for server := range d.servers {
 			var lineage struct{ Total int }
@@ -106,7 +106,7 @@ func (d *driver) afterwards() {
 			json.Unmarshal(body, &lineage)
 			lineages[string(body)], totals[lineage.Total] = lineage.Total, true
 		}
-		if len(totals) == 1 || now() > began+30_000 {
+		if (len(totals) == 1 && !totals[0]) || now() > began+30_000 {
 			break
 		}
 	}
