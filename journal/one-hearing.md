@@ -50,6 +50,10 @@ The draft's rules were only argued. These did not survive.
    Committees of four, five and seven now need one machine fewer while the clock says that no keys can have leaked. From eight members on, f + 1 are always in reach in that case, and nothing changes.
 10. **"A mirror is late once its sealed rounds run out."** `amnesia-fork` and `wiped-fork` failed. Their mirror is cut off for a minute, and then has one live upstream of three, which is not its first. It waited for good.
     Polls already assume that keys leak no sooner than ten minutes after they retire, so a mirror now stays on time for that long. After a longer halt it still waits.
+11. **"A restart may lose the unlisted witnesses."** `handover-power` halted for good in its first run, with no member down. Four of seven had been replaced, nobody had edited the first members' lists, and a power cut ended every old link.
+    Those three then had two listed peers left, and needed three. Giving the scenario fresh lists would have hidden a halt that operators can meet, since one end of a link was always enough to dial it.
+    Counting every link would bring back the thief of a frozen machine for all members. So an unlisted peer of the newest committee counts over a new link only while the clock says that no keys can have leaked.
+    A member whose list is complete has no such peers, and relies on no clock. After a longer halt a stale list still has to be mended.
 
 Two ways round the hearing came up on the way. A mirror's probe and a member's `Newest` message both checked a round on the server's own chain, which then refused any earlier handover, the true one too.
 The mirror now checks on a copy, and the member drops a round that lies beyond its blocks.

@@ -276,6 +276,33 @@ func TestUnlistedPeersConfirmOnlyOverOldLinks(t *testing.T) {
 	})
 }
 
+// A restart has ended all old links, and the list names nobody who is left. Three newcomers have dialled the member.
+func TestARestartedMemberCountsUnlistedPeersOnlyUntilTheirKeysMayHaveLeaked(t *testing.T) {
+	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	for _, c := range []struct {
+		since   time.Duration // its blocks ran out
+		linked  []int
+		confirm bool
+	}{
+		{fetch.NoLeakFor - time.Second, []int{3, 4, 5}, true},
+		{fetch.NoLeakFor, []int{3, 4, 5}, false},
+		{0, []int{3, 4}, false},
+		{0, []int{0, 1, 2}, false}, // those are listed, so they must answer calls
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			peers := &dialledIn{counted: counted{lineages: &lineages{}, linkedAt: map[int]time.Time{}}}
+			s := openAmong(t, n, peers)
+			peers.to, s.Contacts, s.Now = s, listOf(3), func() time.Time { return n.Due(0).Add(c.since) }
+			for _, member := range c.linked {
+				peers.linkedAt[s.roster.SeatIn(s.Chain.Newest()).Peer(member)] = time.Now()
+			}
+			if err := s.hearings.Hold(t.Context()); (err == nil) != c.confirm {
+				t.Errorf("links to %v, %v after its blocks ran out, gave %v", c.linked, c.since, err)
+			}
+		})
+	}
+}
+
 // linkedTeller gives a lineage over a link. Calls bring no handover, and only name the genesis's committee.
 type linkedTeller struct {
 	*lineages

@@ -43,7 +43,7 @@ func (s *Services) needed() func(signers *spec.Committee) int {
 		}
 		size, certified := signers.Size(), s.store.Head().Certified
 		// With f down and two links broken, a member of seven or fewer reaches too few. So there it relies on its clock.
-		if s.oldLinks.noted.Load() && s.Now().Before(s.Chain.Due(s.Chain.RoundsThrough(certified)).Add(fetch.NoLeakFor)) {
+		if s.oldLinks.noted.Load() && !s.keysMayHaveLeaked() {
 			if inReach := max(1, signers.Quorum()-3); inReach <= signers.Faults() {
 				return inReach
 			}
@@ -200,6 +200,12 @@ func (s *Services) admit(ctx context.Context, handovers []*spec.Handover) error 
 // hasRunOut reports whether a round is due that the blocks through a height do not hold.
 func (s *Services) hasRunOut(certified uint64) bool {
 	return s.Chain.RoundAt(s.Now()) > s.Chain.RoundsThrough(certified)
+}
+
+// keysMayHaveLeaked reports whether, by the clock, thieves may hold the keys of the newest committee that is known.
+func (s *Services) keysMayHaveLeaked() bool {
+	last := s.Chain.RoundsThrough(s.store.Head().Certified)
+	return !s.Now().Before(s.Chain.Due(last).Add(fetch.NoLeakFor))
 }
 
 // holdHearings holds those that no new block calls for. A healthy member needs none.

@@ -121,9 +121,23 @@ func (s *Services) hasUnlistedNewLink() bool {
 	return seat != nil && len(s.unlistedPeers([]*roster.Seat{seat}, isNew)) > 0
 }
 
-// witnessesOnLinks keep a member going whose list names only leavers by now, for as long as it is not restarted.
+// leadsToHolder reports whether a peer's link leads to the true holder of its keys. A restart ends all old links,
+// and only the clock can then show that. So a member relies on its clock for those peers that its list lacks.
+func (s *Services) leadsToHolder(peer int) bool {
+	if s.hasOldLink(peer) {
+		return true
+	}
+	seat := s.roster.SeatIn(s.Chain.Newest())
+	if seat == nil || s.transport.LinkedAt(peer).IsZero() || s.keysMayHaveLeaked() {
+		return false
+	}
+	_, seated := seat.Member(peer)
+	return seated
+}
+
+// witnessesOnLinks keep a member going whose list names only leavers by now.
 func (s *Services) witnessesOnLinks() (all []fetch.Witness) {
-	for name, peer := range s.unlistedPeers(s.liveSeats(s.store.Head()), s.hasOldLink) {
+	for name, peer := range s.unlistedPeers(s.liveSeats(s.store.Head()), s.leadsToHolder) {
 		ask := func(ctx context.Context, heights []uint64, _ func([]*spec.Handover) error) (fetch.Word, error) {
 			return s.askOverLink(ctx, peer, heights)
 		}
@@ -133,7 +147,10 @@ func (s *Services) witnessesOnLinks() (all []fetch.Witness) {
 }
 
 func (s *Services) askOverLink(ctx context.Context, peer int, heights []uint64) (fetch.Word, error) {
-	at, _ := s.oldLinks.linkedAt.Load(peer)
+	at := s.transport.LinkedAt(peer)
+	if !s.leadsToHolder(peer) { // it may be another link by now
+		return fetch.Word{}, errNoWord
+	}
 	want, answer := wantWord(heights), make(chan *wire.Word, 1)
 	want.Number = s.oldLinks.asked.Add(1)
 	s.oldLinks.awaited.Store(question{peer, want.Number}, answer)
@@ -141,7 +158,7 @@ func (s *Services) askOverLink(ctx context.Context, peer int, heights []uint64) 
 	s.out.Send(want, peer)
 	select {
 	case word := <-answer:
-		if at.(time.Time).Equal(s.transport.LinkedAt(peer)) { // so the same link has carried it
+		if at.Equal(s.transport.LinkedAt(peer)) { // so the same link has carried it
 			return parseWord(want, word)
 		}
 	case <-time.After(mesh.CallTimeout):
