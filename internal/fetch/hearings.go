@@ -71,7 +71,8 @@ type Hearings struct {
 	machine    *hearing.Machine
 	changed    chan struct{} // is closed and replaced after each answer
 	waiters    map[*waiter]bool
-	open       map[string]int // requests, by source
+	open       map[string]int  // requests, by source
+	onClock    map[string]bool // the newest hearing's witnesses that are [Witness.OnClock]
 	successors map[spec.Hash]*successor
 	anchored   bool // something has been confirmed since the start
 
@@ -89,6 +90,7 @@ type waiter struct {
 	first  uint64       // the first hearing to begin after it came
 	covers uint64       // the first that counts for it, which may be earlier
 	newest *spec.Committee
+	firm   bool // K have confirmed it without those that are [Witness.OnClock]
 }
 
 // NewHearings returns hearings that must be closed.
@@ -163,6 +165,20 @@ func (h *Hearings) Confirm(ctx context.Context, first spec.Epoch, older bool) er
 		return err
 	}
 	return h.await(ctx, &waiter{header: &first.Header}, older)
+}
+
+// Hear is [Hearings.Confirm] for a newest block, or [Hearings.Hold] if first is nil.
+// It also reports whether enough sources would have confirmed without those that are [Witness.OnClock].
+func (h *Hearings) Hear(ctx context.Context, first *spec.Epoch) (firm bool, err error) {
+	w := &waiter{}
+	if first != nil {
+		if err := h.checkCertificate(*first); err != nil {
+			return false, err
+		}
+		w.header = &first.Header
+	}
+	err = h.await(ctx, w, false)
+	return err == nil && w.firm, err
 }
 
 // checkCertificate leaves the chain as it is. The chain's own check would make it refuse any earlier handover.
@@ -278,6 +294,8 @@ func (h *Hearings) judge(w *waiter, now hearing.Now) (hearing.Verdict, error) {
 		w.covers = w.first
 		return h.judge(w, now)
 	}
+	isOnClock := func(source string) bool { return h.onClock[source] }
+	w.firm = h.machine.Suffice(slices.DeleteFunc(slices.Clone(v.Confirming), isOnClock))
 	return v, nil
 }
 
@@ -348,7 +366,9 @@ func (h *Hearings) begin(now hearing.Now) bool {
 		_, isWanted := wanted[t.Number]
 		return t.Kind == hearing.FirstHeader && !isWanted
 	})
+	h.onClock = map[string]bool{}
 	for _, w := range witnesses {
+		h.onClock[w.Name] = w.OnClock
 		if w.Mute {
 			h.machine.Locate(w.Name, hearing.Itself)
 		}

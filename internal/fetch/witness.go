@@ -15,6 +15,8 @@ import (
 type Witness struct {
 	Name string
 	Mute bool // it may show handovers, but has no say
+	// OnClock is for one that is known to be no thief only by the verifier's clock.
+	OnClock bool
 	// Ask returns its word, with the first headers of the blocks at some heights.
 	// Before that it passes on the handovers that lead to the committee which it names.
 	Ask func(ctx context.Context, heights []uint64, show func([]*spec.Handover) error) (Word, error)

@@ -215,7 +215,8 @@ func (s *Services) holdHearings(ctx context.Context) error {
 			slices.ContainsFunc(s.roster.Sets(), s.awaitsWitnesses)
 	}
 	return s.hearings.Run(ctx, wanted, func(ctx context.Context) {
-		if began := time.Now(); s.hearings.Hold(ctx) == nil { // Run returns a failure
+		began := time.Now()
+		if firm, _ := s.hearings.Hear(ctx, nil); firm { // Run returns a failure
 			s.noteOldLinks(began)
 		}
 		s.noteWitnesses()

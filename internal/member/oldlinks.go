@@ -35,7 +35,8 @@ type question struct {
 	number uint64
 }
 
-// noteOldLinks is called once a hearing has confirmed the newest committee.
+// noteOldLinks is called once a hearing has confirmed the newest committee without the clock's help.
+// Otherwise thieves could vouch for their own links at a frozen machine, and then need no more hearings.
 func (s *Services) noteOldLinks(began time.Time) {
 	s.oldLinks.noted.Store(true)
 	seat := s.roster.SeatIn(s.Chain.Newest())
@@ -88,8 +89,8 @@ func (s *Services) mayTakeAgreed(ctx context.Context, seat *roster.Seat) func(fi
 func (s *Services) confirmAgreed(ctx context.Context, first spec.Epoch, confirmed chan struct{}) {
 	for height := s.Chain.HeightOf(first.Header.Epoch); s.store.Head().Certified <= height; {
 		began := time.Now()
-		err := s.hearings.Confirm(ctx, first, false)
-		if err == nil && first.Header.Committee == s.Chain.Newest().ID() {
+		firm, err := s.hearings.Hear(ctx, &first)
+		if firm && first.Header.Committee == s.Chain.Newest().ID() {
 			s.noteOldLinks(began)
 		}
 		if err == nil {
@@ -141,7 +142,7 @@ func (s *Services) witnessesOnLinks() (all []fetch.Witness) {
 		ask := func(ctx context.Context, heights []uint64, _ func([]*spec.Handover) error) (fetch.Word, error) {
 			return s.askOverLink(ctx, peer, heights)
 		}
-		all = append(all, fetch.Witness{Name: name, Ask: ask})
+		all = append(all, fetch.Witness{Name: name, Ask: ask, OnClock: !s.hasOldLink(peer)})
 	}
 	return all
 }
