@@ -54,7 +54,9 @@ The draft's rules were only argued. These did not survive.
     Those three then had two listed peers left, and needed three. Giving the scenario fresh lists would have hidden a halt that operators can meet, since one end of a link was always enough to dial it.
     Counting every link would bring back the thief of a frozen machine for all members. So an unlisted peer of the newest committee counts over a new link only while the clock says that no keys can have leaked.
     Our first mend let such a hearing make those links old. The test of a member that wakes with its clock unmoved then failed: the thieves had vouched for their own links, and their block needed no hearing.
-    So such a member now holds one for every block. A member whose list is complete has no such peers, and relies on no clock. After a longer halt a stale list still has to be mended.
+    So such a member now holds one for every block. A review then found that a fooled `restore` gives a member a forged committee of unlisted names, so such words free no keys either.
+    They can still confirm more of that forgery, until f + 1 listed peers end the member. A sleeper with a frozen clock, whose list has dropped f + 1 leavers, counts their thieves too, and relies on one honest peer that answers in time.
+    The planted flaw `handover-trusted-links` went unfound for 18 minutes, because hearings now cover for it. It removes both calls now, and is found at the first sleeper's seed. After a longer halt a stale list still has to be mended.
 
 Two ways round the hearing came up on the way. A mirror's probe and a member's `Newest` message both checked a round on the server's own chain, which then refused any earlier handover, the true one too.
 The mirror now checks on a copy, and the member drops a round that lies beyond its blocks.

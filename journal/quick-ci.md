@@ -32,6 +32,9 @@ In the third run `power-cut` failed before any fault: round 1 came 5.6 s late. T
 We had guessed that repeated keys and fixtures were the cost. They are a fifth of a few packages, and nothing in the dearest. Five minutes would mean moving
 schedules and crowds out of `go test ./...` into stages of their own, which is a decision about what that command promises.
 
+Later, on the merged code, `faults` took 983 s for its 117 runs, beside the browsers and the other stages that wait. Their lengths add up to 927 s for each of the 16 places,
+so no order can gain more than a minute. All lengths are now in `lab/chaos/lengths.go`. On 16 cores `test` took 229 s, and `race` 580 s.
+
 ## What changed, and what each gains
 
 - **One queue for scenarios.** Three batches each ended by waiting for their slowest. The queue plays 16 at once, as the first batch did. Only the sample's 16 lengths

@@ -149,6 +149,11 @@ func (h *Hearings) View(look func(*hearing.Machine)) {
 	look(h.machine)
 }
 
+// Firm leaves out the sources that are [Witness.OnClock]. A role may call it only inside [Hearings.View].
+func (h *Hearings) Firm(sources []string) []string {
+	return slices.DeleteFunc(slices.Clone(sources), func(source string) bool { return h.onClock[source] })
+}
+
 // Anchored reports whether K sources have confirmed anything since the start.
 func (h *Hearings) Anchored() (anchored bool) {
 	h.View(func(*hearing.Machine) { anchored = h.anchored })
@@ -294,8 +299,7 @@ func (h *Hearings) judge(w *waiter, now hearing.Now) (hearing.Verdict, error) {
 		w.covers = w.first
 		return h.judge(w, now)
 	}
-	isOnClock := func(source string) bool { return h.onClock[source] }
-	w.firm = h.machine.Suffice(slices.DeleteFunc(slices.Clone(v.Confirming), isOnClock))
+	w.firm = h.machine.Suffice(h.Firm(v.Confirming))
 	return v, nil
 }
 

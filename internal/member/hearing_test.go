@@ -3,6 +3,7 @@ package member
 import (
 	"context"
 	"errors"
+	"os"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -298,6 +299,12 @@ func TestARestartedMemberCountsUnlistedPeersOnlyUntilTheirKeysMayHaveLeaked(t *t
 			}
 			if err := s.hearings.Hold(t.Context()); (err == nil) != c.confirm {
 				t.Errorf("links to %v, %v after its blocks ran out, gave %v", c.linked, c.since, err)
+			}
+			// Such words free no keys, and lift no doubt.
+			mark := s.pathsOf(unconfirmed)[0]
+			chaintest.Must(0, os.WriteFile(mark, nil, 0o600))
+			if s.noteWitnesses(); !s.mayHaveMark(unconfirmed) {
+				t.Errorf("links to %v counted as witnesses", c.linked)
 			}
 		})
 	}

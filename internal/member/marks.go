@@ -84,7 +84,7 @@ func (s *Services) awaitsWitnesses(set keys.Set) bool {
 	})
 }
 
-// noteWitnesses goes by the peers' last words.
+// noteWitnesses goes by the peers' last words. Erasing cannot be undone, so it never rests on the clock.
 func (s *Services) noteWitnesses() {
 	committees, since := s.Chain.Committees(), map[spec.Hash]bool{}
 	var witnessed *spec.Committee
@@ -93,7 +93,7 @@ func (s *Services) noteWitnesses() {
 		undisputed = len(m.Objectors()) == 0
 		for i, faults := len(committees)-1, s.mostFaults(); i >= 0 && witnessed == nil; i-- {
 			since[committees[i].ID()] = true
-			if m.Count(m.Naming(func(id spec.Hash) bool { return since[id] })) > faults {
+			if m.Count(s.hearings.Firm(m.Naming(func(id spec.Hash) bool { return since[id] }))) > faults {
 				witnessed = committees[i]
 			}
 		}

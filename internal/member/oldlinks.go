@@ -139,16 +139,17 @@ func (s *Services) leadsToHolder(peer int) bool {
 // witnessesOnLinks keep a member going whose list names only leavers by now.
 func (s *Services) witnessesOnLinks() (all []fetch.Witness) {
 	for name, peer := range s.unlistedPeers(s.liveSeats(s.store.Head()), s.leadsToHolder) {
+		at, isOld := s.transport.LinkedAt(peer), s.hasOldLink(peer)
 		ask := func(ctx context.Context, heights []uint64, _ func([]*spec.Handover) error) (fetch.Word, error) {
-			return s.askOverLink(ctx, peer, heights)
+			return s.askOverLink(ctx, peer, at, heights)
 		}
-		all = append(all, fetch.Witness{Name: name, Ask: ask, OnClock: !s.hasOldLink(peer)})
+		all = append(all, fetch.Witness{Name: name, Ask: ask, OnClock: !isOld})
 	}
 	return all
 }
 
-func (s *Services) askOverLink(ctx context.Context, peer int, heights []uint64) (fetch.Word, error) {
-	at := s.transport.LinkedAt(peer)
+// askOverLink takes an answer only over the link that was made at a time.
+func (s *Services) askOverLink(ctx context.Context, peer int, at time.Time, heights []uint64) (fetch.Word, error) {
 	if !s.leadsToHolder(peer) { // it may be another link by now
 		return fetch.Word{}, errNoWord
 	}
