@@ -74,6 +74,23 @@ Two sealed blocks of one height do not stop a server, as the draft said. It foll
 - At 7 members, `replace-all` and the four `handover-*` scenarios passed with two cores each, as CI gives them. Seven such clusters on five cores had all failed at their first handover,
   with blocks that took 30 s. Nothing was played at 120 members, so the load of the calls there is not measured.
 
+## The main job, before and after
+
+The release a16f3d4 and 5168e16 ran in turn on a virtual machine with 32 EPYC cores. Each used its own
+`tallylab bench --members 120 --mirrors 5 --rate 300000 --waiters 40000 --shipped --uplink none --lookahead 166s --warmup 14s --read-warmup 4s --rounds 20`. No run missed a delivery or gave a wrong answer.
+
+| | a16f3d4 | 5168e16 |
+| --- | --- | --- |
+| lag p99, ms | 205, 219, 94, 94 | 156, 108, 94, 93 |
+| read p99, ms | never, never, 520, 541 | 3,080, 655, 606, 557 |
+| reads that failed | 3.3 million, 2.2 million, 0, 0 | none |
+| the host's share of the machine, % | 19.5, 18, 0.2, 0.9 | 12.6, 0.8, 0.5, 1 |
+| lag p99 with long polls, ms | 91, 120, 78, 84 | 92, 85, 94, 81 |
+
+This shows no loss and no gain, since the release's bad runs are those in which the host took most. Every run named the load as a bottleneck.
+A first attempt collapsed on both commits, in all eight runs. It had Linux's default range of ephemeral ports, and the search for a free one took 77% of the CPU. The runs above widen it to 10000 to 65535.
+The benchmark also ends with status 0 though reads have failed.
+
 ## What it costs
 
 Without tests, about 1,450 lines went and 1,650 came, beside the machine's 320. So the servers' side has one rule where it had several, but it is no shorter.

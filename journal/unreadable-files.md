@@ -51,3 +51,9 @@ A disk that silently drops a write of one twin, and fails reads of the other, is
   Its errors pass as soon as the start has ended, so errors in mid-run are left to the unit tests and to `tallylab chaos`.
 - The three runs of the table now go on by themselves, as do their controls.
 - Tests that expected a member to start without an unreadable record, tip or `FORMAT` held the old rule in place, and were replaced.
+
+## A race in the rule itself
+
+To tell an absent file from a link to a disk that is not mounted, `durable.Judge` looks at the path again. It first took anything that it found there for unreadable.
+But a height's folder can be made between the two looks. In 9 or more of 3,700 simulated schedules a member then stopped to wait for a sound folder. That showed only with all cores busy,
+and 940 schedules on seven cores had passed. Only a link counts now.

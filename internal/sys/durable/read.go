@@ -37,8 +37,9 @@ func Judge(path string, err error) error {
 		return err
 	}
 	if leadsNowhere(err) {
-		// A link to a disk that is not mounted is not an absent file.
-		if _, err := os.Lstat(path); leadsNowhere(err) {
+		// A link to a disk that is not mounted is not an absent file. Anything else has been made since the read.
+		info, now := os.Lstat(path)
+		if leadsNowhere(now) || (now == nil && errors.Is(err, fs.ErrNotExist) && info.Mode()&fs.ModeSymlink == 0) {
 			return nil
 		}
 	}
