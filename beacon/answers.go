@@ -148,11 +148,15 @@ func (c *Chain) VerifySeal(data []byte) (*Seal, error) {
 	if err != nil {
 		return nil, err
 	}
+	return c.newSeal(s), nil
+}
+
+func (c *Chain) newSeal(s *spec.Seal) *Seal {
 	seal := &Seal{FirstEpoch: s.Epochs[0].Header.Epoch, chain: c.spec, epochs: s.Epochs}
 	for _, e := range s.Epochs {
 		seal.Certificates = append(seal.Certificates, bytes.Clone(e.Certificate))
 	}
-	return seal, nil
+	return seal
 }
 
 // VerifyPin checks one of the pins of /v1/lineage: the certified header that follows the block at a height.

@@ -197,6 +197,21 @@ paths:
             application/octet-stream: *binary
         "404": {$ref: "#/components/responses/NotYet"}
         <<: *common
+  /v1/tiles/{tile}:
+    get:
+      operationId: tile
+      summary: A run of past rounds with all that proves them, as one file
+      description: A tile has 120 rounds with the default settings, and exists once its last round is out.
+      parameters:
+        - {name: tile, in: path, required: true, schema: {type: integer, minimum: 0}}
+      responses:
+        "200":
+          description: It has only a binary form, which is the same at every server.
+          headers: *cached
+          content:
+            application/octet-stream: *binary
+        "404": {$ref: "#/components/responses/NotYet"}
+        <<: *common
   /v1/history/{part}/{first}/{end}:
     get:
       operationId: history

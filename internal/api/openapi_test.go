@@ -85,6 +85,12 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 			try("GET", path, "If-None-Match", "*")
 		}
 	}
+	s.Behind.Store(false)
+	s.Open(121)
+	for _, path := range []string{"/v1/tiles/0", "/v1/tiles/1", "/v1/tiles/x"} {
+		try("GET", path)
+		try("GET", path, "If-None-Match", "*")
+	}
 	for path, item := range description.Paths.Map() {
 		for code := range cmp.Or(item.Get, item.Post).Responses.Map() {
 			if code != "429" && code != "503" && !seen[path+" "+code] {

@@ -59,6 +59,7 @@ var routes = []route{
 	newRoute("/v1/rounds", rangeParameters|atParameter, costBulk, immutable, (*server).getRange),
 	newRoute("/v1/stream", fromParameter|countParameter|roleParameter, costRecord, noStore, (*server).getStream),
 	newRoute("/v1/epochs/{epoch}/seal", waitParameter, costRecord, immutable, (*server).getSeal),
+	newRoute("/v1/tiles/{tile}", 0, costTranscript, immutable, (*server).getTile),
 	newRoute("/v1/epochs/{epoch}/shares", waitParameter, costBulk, immutable, (*server).getShares),
 	newRoute("/v1/history/{part}/{first}/{end}", waitParameter|roleParameter, costBulk, revalidate, (*server).getHistory),
 	newRoute("/v1/lineage", lineageParameters, costBulk, revalidate, (*server).getLineage),

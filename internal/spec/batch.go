@@ -9,6 +9,10 @@ import (
 // many there are. v is their compressed points end to end, and must come from
 // checked seals. A refusal does not say which opening was wrong.
 func CheckOpenings(v []byte, openings []Opening) error {
+	return checkOpenings(v, openings, pvss.AllOpen)
+}
+
+func checkOpenings(v []byte, openings []Opening, allOpen func([]curve.G1, []curve.G2) bool) error {
 	if len(openings) == 0 || len(v) != len(openings)*curve.G2Size {
 		return malformed("openings", "wrong number")
 	}
@@ -22,8 +26,42 @@ func CheckOpenings(v []byte, openings []Opening) error {
 			return wrong
 		}
 	}
-	if !pvss.AllOpen(ss, vs) {
+	if !allOpen(ss, vs) {
 		return wrong
 	}
 	return nil
+}
+
+// CheckRounds is [Chain.CheckRound] for many rounds, whose openings it checks together.
+// It returns how many passed before the first that is refused.
+func (c *Chain) CheckRounds(rounds []*Round) (good int, err error) {
+	for _, r := range rounds {
+		err = c.checkSealed(r)
+		if err != nil {
+			break
+		}
+		good++
+	}
+	if opened := c.countOpened(rounds[:good]); opened < good {
+		return opened, errWrongOpening
+	}
+	return good, err
+}
+
+// countOpened returns how many rounds come before the first whose opening does not open its V.
+// Only a forgery makes it check them one by one.
+func (c *Chain) countOpened(rounds []*Round) int {
+	var v []byte
+	var openings []Opening
+	for _, r := range rounds {
+		v, openings = append(v, r.Proof.V...), append(openings, r.Proof.Opening)
+	}
+	if checkOpenings(v, openings, pvss.AllOpenAsReader) != nil {
+		for i, r := range rounds {
+			if !c.opens(r.Number, r.Proof.V, r.Proof.Opening) {
+				return i
+			}
+		}
+	}
+	return len(rounds)
 }

@@ -132,6 +132,18 @@ func (c *Chain) verifyRound(doc roundJSON) (*Round, error) {
 
 // CheckRound checks the proof of a decoded round.
 func (c *Chain) CheckRound(r *Round) error {
+	if err := c.checkSealed(r); err != nil {
+		return err
+	} else if !c.opens(r.Number, r.Proof.V, r.Proof.Opening) {
+		return errWrongOpening
+	}
+	return nil
+}
+
+var errWrongOpening = invalid("round", "the opening does not open V")
+
+// checkSealed checks all of a round's proof but the opening.
+func (c *Chain) checkSealed(r *Round) error {
 	p := &r.Proof
 	if err := c.CheckCertificate(p.Header, p.Certificate); err != nil {
 		return err
@@ -149,9 +161,6 @@ func (c *Chain) CheckRound(r *Round) error {
 	}
 	if node != p.Header.Root {
 		return invalid("round", "the header does not hold this V for this round")
-	}
-	if !c.opens(r.Number, p.V, p.Opening) {
-		return invalid("round", "the opening does not open V")
 	}
 	return nil
 }

@@ -84,11 +84,7 @@ func (c *Chain) VerifySeal(data []byte) (*Seal, error) {
 // ParseSeal decodes a seal's binary form, and goes on referring to data. The chain
 // must know the block's committee, whose size gives the length of its certificates.
 func (c *Chain) ParseSeal(data []byte) (*Seal, error) {
-	first, err := ParseHeader(data)
-	if err != nil {
-		return nil, err
-	}
-	committee, err := c.CommitteeOf(first)
+	committee, err := c.committeeOfNext(data)
 	if err != nil {
 		return nil, err
 	}
@@ -107,6 +103,14 @@ func (c *Chain) ParseSeal(data []byte) (*Seal, error) {
 // CheckSeal checks a decoded seal. One signature is enough: the quorum that
 // signed Pin had checked every certificate that it hashes.
 func (c *Chain) CheckSeal(s *Seal) error {
+	if err := c.checkLinks(s); err != nil {
+		return err
+	}
+	return c.CheckCertificate(s.NextHeader, s.NextCertificate)
+}
+
+// checkLinks checks that a seal's next header hashes all of its epochs.
+func (c *Chain) checkLinks(s *Seal) error {
 	first := s.Epochs[0].Header
 	if first.Epoch%uint64(c.EpochsPerBlock) != 0 {
 		return invalid("seal", "it does not start a block")
@@ -128,5 +132,5 @@ func (c *Chain) CheckSeal(s *Seal) error {
 		}
 		next = e.Header
 	}
-	return c.CheckCertificate(s.NextHeader, s.NextCertificate)
+	return nil
 }

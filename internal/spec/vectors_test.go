@@ -100,6 +100,7 @@ var kinds = []kind{
 		}
 		return "", err
 	}},
+	{"tile", tileVectors, lastValueOfTile},
 	{"lineage", lineageVectors, func(c *spec.Chain, v vector) (string, error) {
 		if v.Accepted != "" {
 			chaintest.Must(c.VerifyRound([]byte(v.Accepted)))

@@ -5,6 +5,7 @@ export type { Member } from "./beacon/member.js";
 export type { Proof, Round } from "./beacon/round.js";
 export type { Seal } from "./beacon/seal.js";
 export type { Shares } from "./beacon/shares.js";
+export type { Tile } from "./beacon/tile.js";
 export type { Dealer, Transcript } from "./beacon/transcript.js";
 export { type CallOptions, Client, StaleError, type WaitOptions } from "./client/client.js";
 export type { Waiting } from "./client/registry.js";

@@ -17,6 +17,7 @@ const verifiers = {
   shares: (c) => void chainFor(c).verifyShares(c.input, c.header),
   seal: (c) => void chainFor(c).verifySeal(c.input),
   "seal-binary": (c) => void chainFor(c).verifyBinarySeal(bytes(c.input)),
+  tile: (c) => chainFor(c).verifyTile(bytes(c.input)).rounds.at(-1).randomness,
   lineage: (c) => {
     const chain = chainFor(c);
     chain.extend(c.input);
@@ -117,4 +118,15 @@ test("preparing a round looks at that round's V, and no other", () => {
   seal.epochs.push(seal.epochs.pop().slice(0, -192) + "00".repeat(96));
   chain.prepareRound(last - 1, seal);
   assert.throws(() => chain.prepareRound(last, seal), /v is not a point/);
+});
+
+test("a tile's rounds and seals pass by themselves, and a forged opening is named", () => {
+  const c = vectors("tile").find(({ name }) => name === "three handovers");
+  const { number, rounds, seals } = chainFor(c).verifyTile(bytes(c.input));
+  assert.deepEqual([number, rounds.length, seals.length], [0, 120, 30]);
+  const other = chainFor(c);
+  for (const i of [0, 1, 12, 119]) assert.equal(other.verifyRound(JSON.stringify(rounds[i])).round, i + 1);
+  for (const i of [0, 2, 29]) other.verifySeal(JSON.stringify(seals[i]));
+  const forged = vectors("tile").find(({ name }) => name.startsWith("two openings"));
+  assert.throws(() => chainFor(forged).verifyTile(bytes(forged.input)), /the opening of round 71 /);
 });

@@ -96,6 +96,17 @@ func AllOpen(secrets []curve.G1, v []curve.G2) bool {
 	return curve.AllInG1(secrets) && Opens(curve.Combine1(secrets, weights), curve.MultiExp2(v, weights))
 }
 
+// AllOpenAsReader is [AllOpen] in the curve library's arithmetic alone.
+func AllOpenAsReader(secrets []curve.G1, v []curve.G2) bool {
+	for _, s := range secrets {
+		if !s.IsInSubGroup() {
+			return false
+		}
+	}
+	weights := curve.Weights(len(secrets))
+	return Opens(curve.MultiExp1(secrets, weights), curve.MultiExp2(v, weights))
+}
+
 // Decrypts reports whether s is the decryption of its member's encrypted
 // share under r. The subgroup check matters: a share plus a small-order point
 // passes the pairing and still spoils the opening.

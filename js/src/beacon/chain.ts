@@ -9,9 +9,10 @@ import { readAnswer, readHandover } from "./handover.js";
 import { readHeader } from "./header.js";
 import { Lineage } from "./lineage.js";
 import { checkKeys } from "./member.js";
-import { checkRound, expandRound, prepareRound, type Round, roundFields } from "./round.js";
+import { checkOpening, checkRound, expandRound, prepareRound, type Round, roundFields, tryOpenings } from "./round.js";
 import { checkSeal, expandSeal, type Seal, sealShape } from "./seal.js";
 import { checkShares, type Shares, sharesShape } from "./shares.js";
+import { readTile, type Tile } from "./tile.js";
 import { checkTranscript, type Transcript, transcriptShape } from "./transcript.js";
 
 /** The members who make the rounds, from one handover until the next. */
@@ -187,6 +188,19 @@ export class Chain {
     const round = expandRound(this.#params, bytes);
     checkRound(this.lineage, round);
     return round;
+  }
+
+  /** The number of the tile that holds a round. Tiles count from 0. */
+  tileOf(round: number): number {
+    return Math.floor((round - 1) / this.#params.roundsPerTile);
+  }
+
+  /** Checks a body of /v1/tiles/N, which is far quicker than its rounds one by one. See for yourself that it is tile N. */
+  verifyTile(bytes: Uint8Array): Tile {
+    const tile = readTile(this.lineage, bytes);
+    atOnce(tryOpenings(this.#params, tile.rounds));
+    for (const round of tile.rounds) checkOpening(this.#params, round);
+    return tile;
   }
 
   verifyTranscript(document: Document): Transcript {

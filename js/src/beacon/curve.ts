@@ -8,7 +8,7 @@ import { chunks, concat, equal, fromHex, hash, utf8 } from "../bytes.js";
 import { check, invalid } from "../errors.js";
 import { call, query } from "./mcl.js";
 
-type Group = "G1" | "G2";
+export type Group = "G1" | "G2";
 export type G1 = Point<"G1">;
 export type G2 = Point<"G2">;
 export type EdKey = typeof ed25519.Point.BASE;
@@ -21,8 +21,8 @@ const SIZE = { Fr: 32, G1: 144, G2: 288, GT: 576 };
 
 const toFr = (value: bigint) => call("mclBnFr_setBigEndianMod", SIZE.Fr, numberToBytesBE(value, 32), 32).output;
 
-/** A point of the prime-order group. Only a computed one can be the identity. */
-class Point<G extends Group> {
+/** A point of the prime-order group, unless it comes from onCurve. Only a computed one can be the identity. */
+export class Point<G extends Group> {
   constructor(
     readonly group: G,
     readonly raw: Uint8Array,
@@ -48,6 +48,10 @@ class Point<G extends Group> {
     return query(`mclBn${this.group}_isZero`, this.raw) === 1;
   }
 
+  isInGroup(): boolean {
+    return query(`mclBn${this.group}_isValidOrder`, this.raw) === 1;
+  }
+
   encode(): Uint8Array {
     const size = ENCODED[this.group];
     return call(`mclBn${this.group}_serialize`, size, size, this.raw).output;
@@ -64,15 +68,18 @@ function decode<G extends Group>(group: G, bytes: Uint8Array, what: string): Poi
 export const pointG1 = (bytes: Uint8Array, what: string): G1 => decode("G1", bytes, what);
 export const pointG2 = (bytes: Uint8Array, what: string): G2 => decode("G2", bytes, what);
 
-/** For a key that has been tested already, by a quorum or by us. It skips the test of the subgroup, the costly part. */
-export function testedG2(bytes: Uint8Array, what: string): G2 {
-  query("mclBn_verifyOrderG2", 0);
+/** Decodes without the test of the subgroup, which is the costly part. */
+export function onCurve<G extends Group>(group: G, bytes: Uint8Array, what: string): Point<G> {
+  query(`mclBn_verifyOrder${group}`, 0);
   try {
-    return pointG2(bytes, what);
+    return decode(group, bytes, what);
   } finally {
-    query("mclBn_verifyOrderG2", 1);
+    query(`mclBn_verifyOrder${group}`, 1);
   }
 }
+
+/** For a key that has been tested already, by a quorum or by us. */
+export const testedG2 = (bytes: Uint8Array, what: string): G2 => onCurve("G2", bytes, what);
 
 export function scalar(bytes: Uint8Array): bigint {
   const value = bytesToNumberBE(bytes);

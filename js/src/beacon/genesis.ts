@@ -113,6 +113,11 @@ export class Params {
     return this.genesis.cap * this.B;
   }
 
+  /** A tile has the fewest whole blocks that hold 120 rounds. */
+  get roundsPerTile(): number {
+    return Math.ceil(120 / this.roundsPerBlock) * this.roundsPerBlock;
+  }
+
   /** The last round that is due before the year 10000. */
   get lastRound(): number {
     return Math.floor((END - this.genesis.genesis_unix_ms) / this.genesis.period_ms);

@@ -16,11 +16,16 @@ export type Header = ReturnType<typeof readHeader>;
 
 export const leafHash = (round: number, v: Uint8Array) => hash("leaf", u64(round), v);
 
-/** The Merkle root of an epoch, from the V of each of its rounds. */
-export function epochRoot({ B, depth }: Params, epoch: number, vs: Uint8Array[]): Uint8Array {
-  const node = (first: number, size: number): Uint8Array => {
-    if (size > 1) return hash("node", node(first, size / 2), node(first + size / 2, size / 2));
-    return first < B ? leafHash(epoch * B + first + 1, vs[first]) : new Uint8Array(32);
-  };
-  return node(0, 2 ** depth);
+/** The levels of an epoch's Merkle tree, from the V of each of its rounds. The last holds only the root. */
+export function epochTree({ B, depth }: Params, epoch: number, vs: Uint8Array[]): Uint8Array[][] {
+  const leaf = (_: unknown, j: number) => (j < B ? leafHash(epoch * B + j + 1, vs[j]) : new Uint8Array(32));
+  const levels = [Array.from({ length: 2 ** depth }, leaf)];
+  for (let k = 0; k < depth; k++) {
+    const below = levels[k];
+    levels.push(Array.from({ length: below.length / 2 }, (_, i) => hash("node", below[2 * i], below[2 * i + 1])));
+  }
+  return levels;
 }
+
+export const epochRoot = (params: Params, epoch: number, vs: Uint8Array[]): Uint8Array =>
+  epochTree(params, epoch, vs)[params.depth][0];

@@ -2,9 +2,11 @@
 import { chunks, cut, equal, fromHex, hash, readU64, toHex, u64 } from "../bytes.js";
 import { check, malformed } from "../errors.js";
 import { anyHex, array, type Fields, hex, int, object, string } from "../json.js";
+import type { Steps } from "../steps.js";
+import { allOpen } from "./batch.js";
 import { h, type Loop, loop, pairs, pointG1, pointG2 } from "./curve.js";
 import type { Params } from "./genesis.js";
-import { HEADER_SIZE, leafHash, readHeader } from "./header.js";
+import { epochTree, HEADER_SIZE, leafHash, readHeader } from "./header.js";
 import type { Lineage } from "./lineage.js";
 import { Remembered } from "./remember.js";
 
@@ -74,7 +76,13 @@ function derive(params: Params, round: number, opening: Uint8Array) {
   };
 }
 
-export function checkRound(lineage: Lineage, { round, due, randomness, proof }: Round): void {
+export function checkRound(lineage: Lineage, round: Round): void {
+  checkSealed(lineage, round);
+  checkOpening(lineage.params, round);
+}
+
+/** Checks all of a round but its opening. */
+export function checkSealed(lineage: Lineage, { round, due, randomness, proof }: Round): void {
   const { params } = lineage;
   const [opening, v, certificate] = [proof.opening, proof.v, proof.certificate].map((text) => fromHex(text));
   const header = readHeader(fromHex(proof.header));
@@ -90,8 +98,30 @@ export function checkRound(lineage: Lineage, { round, due, randomness, proof }: 
     .reduce((x, other, k) => hash("node", ...((position >> k) & 1 ? [other, x] : [x, other])), leafHash(round, v));
   check(equal(root, header.root), "the round is not in its header");
   lineage.accept(header, certificate);
-  check(pairs(pointG1(opening, "the opening"), loopOfV(proof.v)), "the opening is not of what was sealed");
-  verified.set(proof, { chain: params.chain, round, randomness });
+}
+
+/** The last step of a round's check, for one whose V is known to be sealed. */
+export function checkOpening(params: Params, round: Round): void {
+  if (verified.has(round.proof)) return;
+  const what = `the opening of round ${round.round}`;
+  const opening = pointG1(fromHex(round.proof.opening), what);
+  check(pairs(opening, loopOfV(round.proof.v)), `${what} is not of what was sealed`);
+  noteVerified(params, round);
+}
+
+/** More would gain nothing, and no more random bytes can be drawn in one call. */
+const LARGEST_BATCH = 65536;
+
+/** Takes that step for many rounds together. If all pass, checkOpening has nothing left to do. If not, it tells which. */
+export function* tryOpenings(params: Params, rounds: readonly Round[]): Steps<void> {
+  for (let at = 0; at < rounds.length; at += LARGEST_BATCH) {
+    const batch = rounds.slice(at, at + LARGEST_BATCH);
+    if (yield* allOpen(batch.map(({ proof }) => proof))) batch.forEach((round) => noteVerified(params, round));
+  }
+}
+
+function noteVerified({ chain }: Params, { round, randomness, proof }: Round): void {
+  verified.set(proof, { chain, round, randomness });
 }
 
 /** By its proof, which is frozen, and which copies of a round share. */
@@ -109,15 +139,24 @@ export function expandRound(params: Params, bytes: Uint8Array): Round {
   const certificateSize = bytes.length - (8 + 48 + 96 + 32 * params.depth + HEADER_SIZE);
   if (certificateSize < 49 || certificateSize > 176) throw malformed(`no binary round has ${bytes.length} bytes`);
   const [number, s, v, path, header, certificate] = cut(bytes, 8, 48, 96, 32 * params.depth, HEADER_SIZE);
-  const round = readU64(number);
-  const { due, randomness, epoch } = derive(params, round, s);
-  const proof = Object.freeze({
-    epoch,
-    opening: toHex(s),
-    v: toHex(v),
-    path: Object.freeze(chunks(path, 32).map(toHex)),
-    header: toHex(header),
-    certificate: toHex(certificate),
+  const sealed = { v: toHex(v), path: chunks(path, 32).map(toHex), header: toHex(header) };
+  return newRound(params, readU64(number), s, { ...sealed, certificate: toHex(certificate) });
+}
+
+/** Builds consecutive rounds from their openings, which are still to be checked, and their epoch as a seal holds it. */
+export function roundsOfEpoch(params: Params, epoch: string, first: number, openings: Uint8Array[]): Round[] {
+  const { header, certificate, vs } = splitEpoch(epoch, params.B);
+  const tree = epochTree(params, params.epochOf(first), chunks(fromHex(vs), 96));
+  const levels = tree.slice(0, -1).map((level) => level.map(toHex));
+  return openings.map((opening, i) => {
+    const j = (first + i - 1) % params.B;
+    const path = levels.map((level, k) => level[(j >> k) ^ 1]);
+    return newRound(params, first + i, opening, { v: vs.slice(192 * j, 192 * (j + 1)), path, header, certificate });
   });
+}
+
+function newRound(params: Params, round: number, opening: Uint8Array, sealed: Omit<Proof, "epoch" | "opening">): Round {
+  const { due, randomness, epoch } = derive(params, round, opening);
+  const proof = Object.freeze({ epoch, opening: toHex(opening), ...sealed, path: Object.freeze(sealed.path) });
   return Object.freeze({ round, due, randomness, proof });
 }

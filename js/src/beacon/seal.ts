@@ -3,7 +3,7 @@ import { chunks, cut, equal, fromHex, hash, toHex } from "../bytes.js";
 import { check, malformed } from "../errors.js";
 import { anyHex, array, hex, object } from "../json.js";
 import type { Params } from "./genesis.js";
-import { epochRoot, HEADER_SIZE, readHeader } from "./header.js";
+import { epochRoot, type Header, HEADER_SIZE, readHeader } from "./header.js";
 import type { Lineage } from "./lineage.js";
 
 /** What fixes the rounds of one block ahead of time, and pins their certificates. */
@@ -36,13 +36,28 @@ export function checkSeal(lineage: Lineage, seal: Seal): void {
   const { params } = lineage;
   const { certificateSize, epochSize } = sizesOf(lineage, fromHex(seal.epochs[0]));
   if (seal.epochs.some(({ length }) => length !== 2 * epochSize)) throw malformed(`an epoch has ${epochSize} bytes`);
-  const epochs = seal.epochs.map((epoch) => cut(fromHex(epoch), HEADER_SIZE, certificateSize));
+  const epochs = seal.epochs.map((epoch) => {
+    const [header, certificate, vs] = cut(fromHex(epoch), HEADER_SIZE, certificateSize);
+    return { header: readHeader(header), certificate, vs };
+  });
   const [pin, evidence] = [readHeader(fromHex(seal.pin)), fromHex(seal.evidence)];
   lineage.find(pin).checkSize(evidence);
-  const headers = [...epochs.map(([header]) => readHeader(header)), pin];
+  checkLinks(params, epochs, pin);
+  lineage.accept(pin, evidence);
+}
+
+interface Epoch {
+  header: Header;
+  certificate: Uint8Array;
+  vs: Uint8Array;
+}
+
+/** Steps 1 to 3: the header after a block hashes all of it. */
+export function checkLinks(params: Params, epochs: Epoch[], pin: Header): void {
+  const headers = [...epochs.map(({ header }) => header), pin];
   check(headers[0].epoch % params.genesis.cap === 0, "the seal does not start a block");
   let running = headers[0].certificates;
-  epochs.forEach(([, certificate, vs], i) => {
+  epochs.forEach(({ certificate, vs }, i) => {
     const { epoch, root, bytes } = headers[i];
     check(epoch * params.B < Number.MAX_SAFE_INTEGER, `there is no epoch ${epoch}`);
     check(equal(epochRoot(params, epoch, chunks(vs, 96)), root), `the rounds of epoch ${epoch} are not its header's`);
@@ -52,5 +67,4 @@ export function checkSeal(lineage: Lineage, seal: Seal): void {
     running = hash("pin", running, certificate);
   });
   check(equal(running, pin.certificates), "the certificates are not the pinned ones");
-  lineage.accept(pin, evidence);
 }
