@@ -138,6 +138,12 @@ paths:
         and a quarter pass with no event, or 15 s if that is less, the server sends a
         heartbeat, which is the comment line `:`. A server that has fallen behind ends
         the stream instead.
+
+        With `rank`, the stream is compact: an event's `data` is only the round's opening,
+        in hexadecimal. An event named `head` comes first, and again when the committee
+        changes. Its `data` is the newest sealed height, a space, and the newest committee's
+        hash, and `count` ignores it. After a period and an eighth with no round, or 15 s if
+        that is less, the server repeats its newest round, or sends a heartbeat if it has none.
       parameters:
         - {name: Last-Event-ID, in: header, schema: {type: integer, minimum: 0}}
         - {name: from, in: query, schema: {$ref: "#/components/schemas/Number"}}
@@ -154,9 +160,17 @@ paths:
             streams, or proportionally sooner if the period is under 2 s. It suits a client's spare.
             A `further` stream is sent it after that, and is the first to be closed when the server is full.
           schema: {type: string, enum: [first, second, further], default: first}
+        - name: rank
+          in: query
+          description: Selects a compact stream. Lower ranks are sent each new round first. It cannot be given with `role`.
+          schema: {type: integer, minimum: 0, maximum: 255}
       responses:
         "200":
           description: Rounds and heartbeats.
+          headers:
+            Tallyglass-Lease-Port:
+              description: With a compact stream, the UDP port on which this server gives leases, if it does.
+              schema: {type: integer, minimum: 1, maximum: 65535}
           content:
             text/event-stream:
               schema: {type: string}

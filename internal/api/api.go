@@ -38,6 +38,9 @@ const (
 
 	// NewsAgeHeader comes with a mirror's latest round while the next is late. It gives [Config.NewsAge].
 	NewsAgeHeader = "Tallyglass-News-Age"
+
+	// LeasePortHeader comes with a compact stream, and gives [Config.LeasePort].
+	LeasePortHeader = "Tallyglass-Lease-Port"
 )
 
 const typeJSON = "application/json"
@@ -77,6 +80,8 @@ type Config struct {
 	Reserved net.Listener
 	// TLS is served on Listener.
 	TLS *tls.Config
+	// LeasePort is the UDP port on which this server gives leases, or 0.
+	LeasePort uint16
 	// Retired is the operator's word that the store holds all that there is, whatever the clock says.
 	Retired bool
 	// LineageUnsure takes the handovers out of that word, since the store may have lost some.
@@ -98,6 +103,7 @@ type server struct {
 	errOtherChain error
 	info, page    *httpd.Document
 	caches
+	opener atomic.Pointer[opener] // see [server.compactOpener]
 
 	broadcaster *httpd.Broadcaster // of each new round
 }

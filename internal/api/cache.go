@@ -13,7 +13,7 @@ import (
 type rendered struct {
 	number       uint64
 	json, binary *httpd.Document
-	event        httpd.Piece // as the stream sends it
+	event, copy  httpd.Piece // as a full stream and a compact one send it
 }
 
 func render(r *spec.Round) *rendered {
@@ -25,6 +25,7 @@ func render(r *spec.Round) *rendered {
 		json:   httpd.NewDocument(event[httpd.Bare][end-len(json):end], typeJSON),
 		binary: httpd.NewDocument(r.Bytes(), Binary),
 		event:  event,
+		copy:   httpd.NewPiece(spec.Copy{Number: r.Number, Opening: r.Proof.Opening}.Event()),
 	}
 }
 

@@ -22,6 +22,7 @@ type query struct {
 	changes     bool
 	held        bool
 	role        httpd.Role
+	rank        uint64
 	claim       []byte
 	heights     []uint64
 }
@@ -38,12 +39,14 @@ const (
 	roleParameter
 	heldParameter
 	heightsParameter
+	rankParameter
 	uncheckedParameters // the handler deals with any query itself
 )
 
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
 	"claim": claimParameter, "role": roleParameter, "held": heldParameter, "heights": heightsParameter,
+	"rank": rankParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -76,6 +79,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.heights, err = parseHeights(value)
 		case roleParameter:
 			q.role, err = parseRole(value)
+		case rankParameter:
+			q.rank, err = parseNumber("rank", value, 0, spec.LastRank)
 		}
 		if p&allowed&^q.given == 0 {
 			return q, badRequest("the parameter %.40q is repeated, or means nothing here", name)

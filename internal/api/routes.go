@@ -49,6 +49,7 @@ const (
 
 const (
 	rangeParameters   = fromParameter | countParameter | waitParameter
+	streamParameters  = fromParameter | countParameter | roleParameter | rankParameter
 	lineageParameters = fromParameter | changesParameter | heightsParameter
 )
 
@@ -57,7 +58,7 @@ var routes = []route{
 	newRoute("/v1/rounds/{round}/transcript", waitParameter, costTranscript, immutable, (*server).getTranscript),
 	newRoute("/v1/rounds/{round}", waitParameter|heldParameter, costRecord, immutable, (*server).getRound),
 	newRoute("/v1/rounds", rangeParameters|atParameter, costBulk, immutable, (*server).getRange),
-	newRoute("/v1/stream", fromParameter|countParameter|roleParameter, costRecord, noStore, (*server).getStream),
+	newRoute("/v1/stream", streamParameters, costRecord, noStore, (*server).getStream),
 	newRoute("/v1/epochs/{epoch}/seal", waitParameter, costRecord, immutable, (*server).getSeal),
 	newRoute("/v1/tiles/{tile}", 0, costTranscript, immutable, (*server).getTile),
 	newRoute("/v1/epochs/{epoch}/shares", waitParameter, costBulk, immutable, (*server).getShares),

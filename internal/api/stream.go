@@ -2,10 +2,13 @@ package api
 
 import (
 	"cmp"
+	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 const (
@@ -22,25 +25,62 @@ var (
 	heartbeat = httpd.NewPiece([]byte(":\n\n"))
 )
 
-// A stream is one answer to /v1/stream. Its events are rounds and heartbeats.
+// A proxy that compresses would hold each round back until its buffer was full.
+const streamHeaders = "Content-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" +
+	"Cache-Control: no-store, no-transform\r\n"
+
+// A stream is one answer to /v1/stream. Its events are rounds, and signs of life when there are none.
 type stream struct {
 	*server
 	req  *request
 	next uint64 // the round to send
 	left uint64 // how many events are still to be sent
+
+	told    *opener   // the last head that was sent; nil unless the stream is compact
+	speakBy time.Time // zero until the wait for the next event has begun
+}
+
+// An opener is how every compact stream begins, until there is a newer seal or committee.
+type opener struct {
+	sealed, committee uint64
+	headers           string
+	greeting, head    httpd.Piece // the greeting includes the head
+}
+
+func (s *server) compactOpener() *opener {
+	sealed := s.Store.Head().Sealed
+	committee := s.Chain.Newest() // afterwards, so that it is no older than the seal's
+	o := s.opener.Load()
+	if o != nil && o.sealed == sealed && o.committee == committee.Number {
+		return o
+	}
+	head := spec.StreamHead{Sealed: sealed, Committee: committee.ID()}.Event()
+	first := httpd.NewPiece(slices.Concat(greeting[httpd.Bare], head))
+	o = &opener{sealed, committee.Number, streamHeaders, first, httpd.NewPiece(head)}
+	if s.LeasePort != 0 {
+		o.headers += fmt.Sprintf("%s: %d\r\n", LeasePortHeader, s.LeasePort)
+	}
+	s.opener.Store(o)
+	return o
 }
 
 func (s *server) getStream(req *request) error {
+	compact := req.query.given&rankParameter != 0
+	if compact && req.query.given&roleParameter != 0 {
+		return badRequest("a stream has a rank or a role, but not both")
+	}
 	next, err := s.streamStart(req)
 	if err != nil {
 		return err
 	}
-	// A proxy that compresses would hold each round back until its buffer was full.
-	const headers = "Content-Type: text/event-stream\r\nX-Accel-Buffering: no\r\n" +
-		"Cache-Control: no-store, no-transform\r\n"
-	count := req.query.count
-	if req.conn.BeginStream(count > 0, greeting, headers) {
-		(&stream{s, req, next, cmp.Or(count, math.MaxUint64)}).advance()
+	answer := &stream{server: s, req: req, next: next, left: cmp.Or(req.query.count, math.MaxUint64)}
+	first, headers := greeting, streamHeaders
+	if compact {
+		answer.told = s.compactOpener()
+		first, headers = answer.told.greeting, answer.told.headers
+	}
+	if req.conn.BeginStream(req.query.count > 0, first, headers) {
+		answer.advance()
 	}
 	return nil
 }
@@ -51,32 +91,67 @@ func (s *server) getStream(req *request) error {
 func (s *stream) advance() {
 	conn := s.req.conn
 	s.OnReader()
-	if s.left > 0 && s.next <= s.Store.Head().Round && !s.replay() {
+	stored := s.next <= s.Store.Head().Round // before the head is told, which must cover this round
+	if s.left > 0 && (!s.tellCommittee() || (stored && !s.replay())) {
 		conn.EndStream()
 		return
 	} else if s.left == 0 {
 		return
 	}
-	conn.WaitAs(s.req.query.role, s.next, formEvent+int(s.framing()), heartbeatAfter(s.Chain.Period()), s.resume)
+	if s.speakBy.IsZero() {
+		s.speakBy = time.Now().Add(s.silence())
+	}
+	framing, wait := int(s.framing()), time.Until(s.speakBy)
+	if s.told == nil {
+		conn.WaitAs(s.req.query.role, s.next, formEvent+framing, wait, s.resume)
+	} else {
+		conn.WaitInRank(int(s.req.query.rank), s.told.committee, s.next, formCopy+framing, wait, s.resume)
+	}
 }
 
-// heartbeatAfter has an extra quarter, so that a round which is a little late causes no heartbeat.
+// silence is over a period, so that a round which is a little late causes no sign of life.
+func (s *stream) silence() time.Duration {
+	if s.told != nil {
+		return min(s.Chain.Period()*9/8, longestSilence)
+	}
+	return heartbeatAfter(s.Chain.Period())
+}
+
 func heartbeatAfter(period time.Duration) time.Duration { return min(period*5/4, longestSilence) }
 
 // resume follows a wait.
 func (s *stream) resume(served bool) *httpd.Problem {
 	conn := s.req.conn
-	switch {
+	switch head := s.Store.Head().Round; {
 	case served:
-		s.next, s.left = s.next+1, s.left-1
-	case s.next <= s.Store.Head().Round:
+		s.next, s.left, s.speakBy = s.next+1, s.left-1, time.Time{}
+	case s.next <= head:
+	case !conn.Abandoned() && time.Now().Before(s.speakBy): // the committee has changed
 	// A server that has fallen behind lets its readers go elsewhere.
-	case conn.Abandoned() || !s.CaughtUp() || !s.send(heartbeat):
+	case conn.Abandoned() || !s.CaughtUp() || !s.send(s.signOfLife(head)):
 		conn.EndStream()
 		return nil
 	}
 	s.advance()
 	return nil
+}
+
+// tellCommittee sends a compact stream another head if the committee has changed.
+func (s *stream) tellCommittee() bool {
+	if s.told == nil || s.told.committee == s.Chain.Newest().Number {
+		return true
+	}
+	s.told = s.compactOpener()
+	return s.req.conn.Write(s.told.head[s.req.conn.Framing(false)])
+}
+
+func (s *stream) signOfLife(newest uint64) httpd.Piece {
+	if s.told != nil && newest > 0 {
+		if r, err := s.round(s.req, newest); err == nil {
+			return r.copy
+		}
+	}
+	return heartbeat
 }
 
 // replay sends a stored round, which costs what reading it does.
@@ -86,12 +161,15 @@ func (s *stream) replay() bool {
 	}
 	r, err := s.round(s.req, s.next)
 	s.next++
+	if err == nil && s.told != nil {
+		return s.send(r.copy)
+	}
 	return err == nil && s.send(r.event)
 }
 
 func (s *stream) send(event httpd.Piece) bool {
 	framed := event[s.framing()]
-	s.left--
+	s.left, s.speakBy = s.left-1, time.Time{}
 	return s.req.conn.Write(framed)
 }
 

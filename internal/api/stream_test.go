@@ -153,3 +153,57 @@ func TestAStreamEndsRatherThanSkipARound(t *testing.T) {
 		c.wantRest(event(1))
 	}
 }
+
+func copyOf(number uint64) string {
+	return fmt.Sprintf("id: %d\ndata: %x\n\n", number, round(number).Proof.Opening)
+}
+
+func headEvent(sealed uint64, committee *spec.Committee) string {
+	return fmt.Sprintf("event: head\ndata: %d %s\n\n", sealed, committee.ID())
+}
+
+func TestACompactStreamHasAHeadAndThenCopies(t *testing.T) {
+	s := start(t, period(time.Minute), func(c *api.Config) { c.LeasePort = 7443 })
+	s.Open(3)
+	c := newStreamer(t, s.URL).open("rank=255&from=2&count=4", "1.1")
+	s.await("waiting", 1)
+	s.Open(5)
+	c.wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(3) + copyOf(4) + copyOf(5))
+	c.open("rank=0&count=1", "1.0").wantRest(headEvent(2, network.Newest()) + copyOf(5))
+	if got := get(s.URL + "/v1/stream?rank=0&count=1").Header.Get(api.LeasePortHeader); got != "7443" {
+		t.Errorf("the port for leases is %q", got)
+	}
+	s.wantStatus(400, "/v1/stream?rank=256", "/v1/stream?rank=", "/v1/stream?rank=0&role=first")
+}
+
+func TestACompactStreamWithNoRoundRepeatsTheNewest(t *testing.T) {
+	s := start(t, period(40*time.Millisecond))
+	c := newStreamer(t, s.URL)
+	c.open("rank=1&from=1&count=1", "1.1").wantRest(headEvent(0, network.Newest()) + heartbeat)
+	s.Open(2)
+	began := time.Now()
+	c.open("rank=1&from=3&count=2", "1.1").wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(2))
+	if took := time.Since(began); took < 90*time.Millisecond {
+		t.Errorf("two repeats took %v", took)
+	}
+}
+
+func TestACompactStreamNamesANewCommitteeAtOnce(t *testing.T) {
+	changing := chaintest.New(1, 4, network.Params)
+	handover := changing.Change(2, spec.Changes{Renewals: changing.Renew(2, 1)})
+	known := changing.AtGenesis()
+	s := start(t, func(c *api.Config) { c.Chain = known }, period(time.Minute), func(c *api.Config) { known = c.Chain })
+	s.Open(1)
+	c := newStreamer(t, s.URL).open("rank=3&from=2&count=1", "1.1")
+	full := newStreamer(t, s.URL).open("from=2&count=1", "1.1")
+	s.await("waiting", 2)
+	chaintest.Must(0, known.Extend(handover))
+	s.Seal(2) // which is how the server notices
+	got := make([]byte, 2*len(headEvent(1, known.Newest())))
+	if io.ReadFull(c.body, got); !strings.HasSuffix(string(got), known.Newest().ID().String()+"\n\n") {
+		t.Fatalf("got %q", got)
+	}
+	s.Open(2)
+	c.wantRest(copyOf(2))
+	full.wantRest(event(2))
+}

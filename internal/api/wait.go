@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/httpd"
@@ -15,6 +16,7 @@ const (
 	formImmutableJSON
 	formImmutableBinary
 	formEvent // and after it the event's other framings
+	formCopy  = formEvent + len(httpd.Piece{})
 )
 
 func formOf(binary bool, caching string) int {
@@ -34,18 +36,19 @@ func (s *server) renderBroadcast(number uint64) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	return append([][]byte{
+	return slices.Concat([][]byte{
 		formJSON:            r.json.Answer(httpd.CacheAsk),
 		formBinary:          r.binary.Answer(httpd.CacheAsk),
 		formImmutableJSON:   r.json.Answer(httpd.CacheForever),
 		formImmutableBinary: r.binary.Answer(httpd.CacheForever),
-	}, r.event[:]...), nil
+	}, r.event[:], r.copy[:]), nil
 }
 
 // broadcastRounds sends each new round to those who wait for it, until ctx ends.
 func (s *server) broadcastRounds(ctx context.Context) {
 	for {
 		head := s.Store.Head()
+		s.broadcaster.Announce(s.Chain.Newest().Number)
 		s.broadcaster.Advance(head.Round+1, s.renderBroadcast)
 		select {
 		case <-head.Changed:

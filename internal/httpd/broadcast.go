@@ -3,6 +3,7 @@ package httpd
 import (
 	"cmp"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"sync"
@@ -25,6 +26,7 @@ type Broadcaster struct {
 
 	mu       sync.Mutex
 	next     uint64 // the first item that has not been delivered
+	news     uint64 // the last announcement
 	waiters  map[wish][]*Conn
 	advanced chan struct{} // is closed, and replaced, at the end of each Advance
 
@@ -56,15 +58,17 @@ type wish struct {
 	number uint64
 	role   Role
 	rank   int // the lowest is written to first
+	turn   int // and within a rank, the lowest of these
 }
 
-// rankSize is how many of one network's connections have each rank. Every network thus has its turn
+// rankSize is how many of one network's connections have each turn. Every network thus has its turn
 // before any has another, and a stranger with thousands of connections delays only its own.
 const rankSize = 64
 
 // A waiter is a connection's part in a broadcast.
 type waiter struct {
 	wish
+	news uint64 // the last announcement that it knows of
 	form int
 	end  time.Time
 	then func(served bool) *Problem // nil unless the handler has asked to wait
@@ -89,7 +93,8 @@ func (c *Conn) Plain() bool {
 // if the time runs out, the client leaves, or the item is past or cannot be rendered.
 func (c *Conn) Wait(number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
 	w := &c.waiter
-	w.wish = wish{number: number, rank: c.place.older / rankSize}
+	w.wish = wish{number: number, turn: c.place.older / rankSize}
+	w.news = math.MaxUint64
 	w.form, w.end, w.then, w.served = form, time.Now().Add(wait), then, false
 }
 
@@ -99,10 +104,16 @@ func (c *Conn) WaitAs(role Role, number uint64, form int, wait time.Duration, th
 	if role == First {
 		return
 	}
-	c.waiter.role, c.waiter.rank = role, 0
+	c.waiter.role, c.waiter.turn = role, 0
 	if c.idleSince.Load() == 0 {
 		c.becomeIdle()
 	}
+}
+
+// WaitInRank is [Conn.Wait] behind all of a lower rank. It also ends when later news is announced.
+func (c *Conn) WaitInRank(rank int, news, number uint64, form int, wait time.Duration, then func(bool) *Problem) {
+	c.Wait(number, form, wait, then)
+	c.waiter.rank, c.waiter.news = rank, news
 }
 
 // join takes over a connection, unless its wait is over already.
@@ -111,7 +122,7 @@ func (b *Broadcaster) join(c *Conn) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	left := time.Until(w.end)
-	if w.number < b.next || left <= 0 || c.gone() {
+	if w.number < b.next || w.news < b.news || left <= 0 || c.gone() {
 		return false
 	}
 	if w.timer == nil {
@@ -134,6 +145,29 @@ func (b *Broadcaster) releaseIfOver(c *Conn) {
 	if w.until <= b.next || (time.Until(w.end) > 0 && !c.gone()) {
 		return
 	}
+	b.remove(w)
+	go c.Serve(nil)
+}
+
+// Announce ends the wait of all who have said that they know only of earlier news.
+func (b *Broadcaster) Announce(news uint64) {
+	var behind []*Conn
+	b.mu.Lock()
+	if news > b.news {
+		b.news = news
+		behind = slices.Concat(slices.Collect(maps.Values(b.waiters))...)
+		behind = slices.DeleteFunc(behind, func(c *Conn) bool { return c.waiter.news >= news })
+	}
+	for _, c := range behind {
+		b.remove(&c.waiter)
+	}
+	b.mu.Unlock()
+	if len(behind) > 0 {
+		forEach(len(behind), mostCores(), func(w *socket.Worker, i int) { behind[i].Serve(w) })
+	}
+}
+
+func (b *Broadcaster) remove(w *waiter) {
 	list := b.waiters[w.wish]
 	last := len(list) - 1
 	list[w.index] = list[last]
@@ -144,7 +178,6 @@ func (b *Broadcaster) releaseIfOver(c *Conn) {
 	}
 	w.until = 0
 	b.metrics.waiting.Dec()
-	go c.Serve(nil)
 }
 
 // Advance delivers every item before next. render gives an item's bytes in each form.
@@ -206,11 +239,11 @@ func (b *Broadcaster) takeWaiters(next uint64) map[wish][]*Conn {
 			wishes = append(wishes, wanted)
 		}
 	}
-	slices.SortFunc(wishes, func(a, b wish) int { return cmp.Compare(a.rank, b.rank) })
+	slices.SortFunc(wishes, func(a, b wish) int { return cmp.Or(a.rank-b.rank, a.turn-b.turn) })
 	for _, wanted := range wishes {
 		list := b.waiters[wanted]
 		delete(b.waiters, wanted)
-		wanted.rank = 0
+		wanted.rank, wanted.turn = 0, 0
 		due[wanted] = append(due[wanted], list...)
 		b.metrics.waiting.Sub(float64(len(list)))
 	}

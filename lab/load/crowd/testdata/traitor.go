@@ -6,6 +6,7 @@ package httpd
 import (
 	"bytes"
 	"os"
+	"regexp"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -34,17 +35,21 @@ func init() {
 	}()
 }
 
+// roundIn finds the number in a round's JSON, or in a compact event.
+var roundIn = regexp.MustCompile(`\{"round":(\d+),|id: (\d+)\ndata: [0-9a-f]`)
+
 // betray returns what to send in place of b, which is shared and must stay as it is.
 func betray(c *Conn, b []byte) []byte {
 	deed := deed.Load()
 	if deed == "" {
 		return b
 	}
-	_, rest, found := bytes.Cut(b, []byte(`{"round":`))
-	if !found {
+	found := roundIn.FindSubmatchIndex(b)
+	if found == nil {
 		return b
 	}
-	digits, _, _ := bytes.Cut(rest, []byte(","))
+	compact := found[2] < 0
+	digits, rest := b[max(found[2], found[4]):max(found[3], found[5])], b[found[1]:]
 	round, _ := strconv.ParseUint(string(digits), 10, 64)
 	if seen := newest.Load(); round > seen.round {
 		newest.CompareAndSwap(seen, &sighting{round, time.Now()})
@@ -67,6 +72,11 @@ func betray(c *Conn, b []byte) []byte {
 		}
 	case "lie": // The proof is true, and the value is not.
 		b = bytes.Clone(b)
+		if compact { // There is no value, so the opening is negated. That is still a point, and only a pairing shows it up.
+			const digits, sign = "0123456789abcdef", 2
+			b[found[1]-1] = digits[strings.IndexByte(digits, b[found[1]-1])^sign]
+			break
+		}
 		_, value, _ := bytes.Cut(b, []byte(`"randomness":"`))
 		copy(value, "0123456789abcdef")
 	case "delay": // Each new round comes a second late.
