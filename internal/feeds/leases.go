@@ -1,0 +1,178 @@
+package feeds
+
+// A lease has a mirror send each round in a datagram, for 45 s. A client starts on streams, and closes one only when
+// its mirror's datagrams have been seen to arrive, so a network that blocks them costs no round.
+
+const (
+	proof = 3 // copies by datagram, after which a stream is closed
+
+	// All leases are renewed together, within renewEvery. That keeps NATs open, and is a hearing.
+	renewEvery Millis = 20_000
+	// An ask, or a wave of fetches, is given answerTime. The pauses between further ones double.
+	answerTime Millis = 250
+
+	// A silent lease gives way to a stream after so many asks in vain, if the client is starved, or else after
+	// mostAsks.
+	starvedAsks, mostAsks = 2, 7
+	// A mirror whose stream works, but which has not answered mostAsks, is next asked after about this long.
+	blockedPause Millis = 600_000
+
+	mostFetched = 24 // rounds in one datagram
+)
+
+// leasing is the state of these rules.
+type leasing struct {
+	renewAt Millis
+	waves   int    // of fetches, since one had a whole answer
+	waveAt  Millis // when the next is due
+	whole   uint64 // the last round of such an answer
+	best    int    // the rank of the mirror that gave it
+}
+
+// A lease is the part of a feed that concerns datagrams.
+type lease struct {
+	offered  bool   // the mirror has named a port
+	relied   bool   // datagrams have replaced its stream, and no new one has connected
+	leased   bool   // and they still come
+	copies   int    // since its stream connected or its datagrams last failed to come
+	shown    uint64 // the newest round that it has given
+	silentAt Millis // it is asked then, unless a copy has come
+	asks     int    // since it last granted one
+	askedAt  Millis
+	retryAt  Millis // of that ask
+}
+
+// stepLeases takes any event, sends the asks and fetches that are due, and returns the time of the next.
+func (m *Machine) stepLeases(event Event) (wake Millis) {
+	m.hearLease(m.feeds[event.Mirror], event)
+	if m.count(func(f *feed) bool { return f.offered }) == 0 {
+		return Never
+	}
+	renews := m.now >= m.renewAt
+	if renews {
+		m.renewAt = m.now + renewEvery - m.below(renewEvery/10)
+	}
+	wake = m.renewAt
+	for _, f := range m.ranked {
+		if !f.offered {
+			continue
+		}
+		if m.now >= f.silentAt {
+			f.leased, f.copies = false, 0
+		}
+		if m.now >= m.askTime(f) || (renews && f.asks == 0) {
+			m.askLease(f)
+		}
+		wake = min(wake, m.askTime(f))
+	}
+	return min(wake, m.fetchMissing())
+}
+
+func (m *Machine) hearLease(f *feed, event Event) {
+	switch event.Kind {
+	case Connected:
+		f.lease = lease{}
+	case Spoke:
+		f.offered = event.Leases
+	case Fetched:
+		if m.waves > 0 && event.Round >= m.whole { // or a mirror could stay first by giving one round at a time
+			m.best, m.waves = f.rank, 0
+		}
+	case Copy, Granted:
+		if f.offered {
+			m.takeDatagram(f, event)
+		}
+	}
+}
+
+func (m *Machine) takeDatagram(f *feed, event Event) {
+	f.shown = max(f.shown, event.Round)
+	if event.Round == m.newest+1 {
+		m.advance(event.Round)
+	}
+	switch {
+	case event.Kind == Copy:
+		f.copies, f.silentAt = f.copies+1, m.now+m.silenceLimit(f)
+		f.relied = f.relied || (f.copies >= proof && !event.Late && f.shown <= m.newest)
+	case event.Kind == Granted && f.asks > 0:
+		f.asks = 0
+		if m.now >= f.silentAt { // a mere renewal does not put off the next copy
+			f.silentAt = m.now + m.silenceLimit(f)
+		}
+	default:
+		return
+	}
+	f.leased = f.relied
+	if f.leased && f.stream != nil {
+		m.close(f, false)
+	}
+}
+
+// askTime returns when a lease is tried again. That mends a lost copy, a restart and a NAT's rebinding alike.
+func (m *Machine) askTime(f *feed) Millis {
+	switch {
+	case f.asks == 0:
+		return f.silentAt
+	case !f.relied:
+		return f.retryAt
+	case f.askedAt < m.starvedAt:
+		return min(f.retryAt, m.starvedAt)
+	}
+	return min(f.retryAt, f.askedAt+leastPause+f.slack)
+}
+
+func (m *Machine) askLease(f *feed) {
+	pause := min(answerTime<<min(f.asks, mostAsks), mostPause)
+	f.asks++
+	if !f.relied && f.asks >= mostAsks {
+		pause = blockedPause
+	}
+	f.askedAt, f.retryAt = m.now, m.now+pause+1+m.below(pause/2)+f.slack
+	m.do(Action{Kind: Lease, Mirror: f.mirror, Rank: f.rank})
+}
+
+// leaseGivesWayAt returns from when a mirror may be dialled. Each dial follows an ask that has had its time, so a crowd
+// finds by datagrams that its mirrors are back, and makes no handshakes.
+func (m *Machine) leaseGivesWayAt(f *feed) Millis {
+	switch {
+	case !f.relied:
+		return 0
+	case f.leased || f.asks < starvedAsks || f.dialledAt > f.askedAt:
+		return Never
+	case f.asks < mostAsks:
+		return max(f.askedAt+answerTime+f.slack, m.starvedAt)
+	}
+	return f.askedAt + answerTime + f.slack
+}
+
+// fetchMissing reads the rounds that datagrams have skipped, and returns when to try again. It asks the mirrors that
+// have given a later one, in waves of one, one, two and all. Whoever helped last goes first.
+func (m *Machine) fetchMissing() Millis {
+	var ahead []*feed
+	var shown uint64
+	for i := range m.ranked {
+		if f := m.ranked[(m.best+i)%len(m.ranked)]; f.shown > m.newest {
+			ahead, shown = append(ahead, f), max(shown, f.shown)
+		}
+	}
+	if len(ahead) == 0 {
+		m.waves = 0
+		return Never
+	}
+	if m.waves > 0 && m.now < m.waveAt {
+		return m.waveAt
+	}
+	m.whole = min(shown, m.newest+mostFetched)
+	size := len(ahead)
+	if m.waves < 3 {
+		size = min(size, max(1, m.waves))
+	}
+	for i := range size {
+		f := ahead[(m.waves+i)%len(ahead)]
+		count := int(min(f.shown-m.newest, mostFetched))
+		m.do(Action{Kind: Fetch, Mirror: f.mirror, From: m.newest + 1, Count: count, Leased: true})
+	}
+	m.waveAt = m.now + answerTime<<min(max(m.waves-2, 0), 3)
+	m.waves++
+	return m.waveAt
+}

@@ -1,0 +1,143 @@
+package feeds
+
+const (
+	mostEvents = 30 // in one request
+	fewEvents  = 2  // in one that may be stuck from its start
+
+	muteLimit Millis = 1000 // from a connection's first request to its head
+	mostSlack Millis = 2000
+)
+
+// A stream is a connection to a mirror, and the requests for events that follow one another on it.
+type stream struct {
+	deadline Millis // it is given up then, or makes its next request if it has none
+	askedAt  Millis // or Never, while it is being dialled
+	spokeAt  Millis // when the head of its last answer came, or Never
+	have     uint64 // the last round that it gave, or the one before the first that it was asked for
+	left     int    // events until its request ends
+	gave     bool   // that request has brought a round
+	level    bool   // its last event was a round, or a repeat when there was none to give
+	works    bool   // it has had an event
+	polls    bool   // it asks for one event at a time, which gets through a proxy that buffers
+	doubted  bool   // see doubt
+}
+
+func (s *stream) isDialling() bool { return s.askedAt == Never }
+
+// isMute reports whether the head of the first answer is awaited, which a proxy that buffers would hold back.
+func (s *stream) isMute() bool { return !s.isDialling() && !s.works && !s.polls && s.spokeAt == Never }
+
+// hasSpoken reports whether a feed works, or will have to say more before that can be told.
+func (f *feed) hasSpoken() bool {
+	return f.works() || (f.stream != nil && !f.stream.isDialling() && !f.stream.isMute())
+}
+
+func (m *Machine) hearStream(f *feed, event Event) {
+	switch s := f.stream; event.Kind {
+	case Connected:
+		m.noteHandshake(f)
+		m.ask(f)
+	case Spoke:
+		s.spokeAt, s.deadline = m.now, m.now+m.silenceLimit(f)
+	case Round:
+		s.have, s.gave, s.level, s.doubted = event.Round, true, true, false
+		m.advance(event.Round)
+		m.noteEvent(f)
+	case Repeat:
+		// A request can be stuck though its mirror is well, as when a balancer has passed it to a machine that is
+		// behind. The next connection's requests are short, so a mirror that holds rounds back costs only one
+		// handshake.
+		lacks := s.have+1 < m.newest || (s.have < m.newest && m.now-m.newestAt > 2*grace+f.slack)
+		if lacks && s.left > fewEvents {
+			m.drop(f)
+			return
+		}
+		s.level = s.have == m.newest
+		m.doubt(f)
+		m.noteEvent(f)
+	case Failed:
+		m.drop(f)
+	}
+}
+
+func (m *Machine) noteEvent(f *feed) {
+	s, soonest := f.stream, min(m.config.Period/2, 5000) // no honest repeat comes sooner after a request
+	// A head that came long before its event was not buffered. The one that was missed had only been slow.
+	if s.polls && m.now-s.spokeAt >= soonest {
+		s.polls, m.polling = false, false
+	}
+	s.works, s.deadline = true, m.now+m.silenceLimit(f)
+	s.left--
+	if s.left == 0 && s.gave {
+		m.ask(f)
+	} else if s.left == 0 { // a flood of repeats must not keep the client asking
+		s.deadline = s.askedAt + soonest
+	}
+}
+
+// ask sends a stream's next request.
+func (m *Machine) ask(f *feed) {
+	s := f.stream
+	s.askedAt, s.spokeAt, s.deadline, s.have, s.gave = m.now, Never, m.now+m.silenceLimit(f), m.newest, false
+	switch {
+	case s.polls:
+		s.left = 1
+	case s.level: // the lengths differ, so that a crowd does not ask again all at once
+		s.left = mostEvents - int(m.below(mostEvents/2))
+	default:
+		s.left = fewEvents
+	}
+	if s.isMute() {
+		s.deadline = m.now + muteLimit + f.slack
+	}
+	m.do(Action{Kind: Ask, Mirror: f.mirror, From: s.have + 1, Count: s.left, Rank: f.rank})
+}
+
+// doubt follows a repeat. If no other feed can show that a request is stuck, only a read from its mirror can. That may
+// cost a whole crowd a handshake each, so it is made once, and only by the two best feeds. They wait until the promise
+// is broken, unless one is all that the client has left.
+func (m *Machine) doubt(f *feed) {
+	s := f.stream
+	if s.doubted || s.left <= fewEvents || m.now < m.dueAt {
+		return
+	}
+	alone := m.count(func(other *feed) bool { return other != f && other.works() }) == 0
+	better := m.count(func(other *feed) bool { return other.rank < f.rank && other.works() })
+	if alone || (better < kept && m.now-m.newestAt > 3*m.config.Period) {
+		s.doubted = true
+		m.do(Action{Kind: Fetch, Mirror: f.mirror, From: m.newest + 1, Count: 1})
+	}
+}
+
+// takeFetched gives up a stream that was rightly doubted, unless the round is only just out and it has that at once
+// too.
+func (m *Machine) takeFetched(f *feed, round uint64) {
+	m.advance(round)
+	if s := f.stream; s != nil && s.doubted && s.have < round {
+		s.deadline = min(s.deadline, m.now+grace/2+f.slack)
+	}
+}
+
+// dropSilent acts on the streams whose deadlines have come.
+func (m *Machine) dropSilent() {
+	for _, f := range m.ranked {
+		switch s := f.stream; {
+		case s == nil || m.now < s.deadline:
+		case s.isDialling():
+			if m.count((*feed).works) == 0 {
+				m.timeouts++
+			}
+			m.drop(f)
+		case s.left == 0:
+			m.ask(f)
+		default:
+			m.polling = m.polling || s.isMute()
+			m.drop(f)
+		}
+	}
+}
+
+func (m *Machine) close(f *feed, failed bool) {
+	f.stream = nil
+	m.do(Action{Kind: Close, Mirror: f.mirror, Failed: failed})
+}
