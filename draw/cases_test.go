@@ -199,6 +199,7 @@ func (v *vectors) addReceipts() {
 	add("sample with replacement", "eight", Rules{Method: Sample, Count: 9, Replacement: true}, 0)
 	add("weighted sample with replacement", "weighted", Rules{Method: Sample, Count: 8, Replacement: true, Extensions: []uint64{4}}, 4)
 	add("from a spreadsheet", "German Excel", Rules{Method: Winners, Count: 2}, 0)
+	add("with a source", "imported", Rules{Method: Winners, Count: 1}, 0)
 
 	sorted := v.receipt("weighted winners")
 	var tree map[string]any
@@ -279,6 +280,8 @@ func (v *vectors) addBadReceipts() {
 	forge("a plan for another chain", func(p *Plan) { p.Chain[0]++ })
 	forge("a plan for another round", func(p *Plan) { p.Round++; p.Due = r.Chain.Due(p.Round).Format(beacon.TimeLayout) })
 	v.BadReceipts = append(v.BadReceipts,
+		edit{Name: "another source", Error: "invalid", Base: "with a source", Old: `0000000001"`, New: `0000000002"`},
+		edit{Name: "a source of zeros", Error: "malformed", Base: "with a source", Old: `0000000001"`, New: `0000000000"`},
 		edit{Name: "another chain is trusted", Error: "invalid", Base: "winners", Chain: beacon.Hash{1}},
 		edit{Name: "the winning ticket has another owner", Error: "invalid", Base: "a ticket", List: "tickets, with the owners swapped"},
 		edit{Name: "another column is renamed", Error: "invalid", Base: "a ticket", List: "tickets, with another title"},

@@ -8,6 +8,8 @@ import (
 	"slices"
 	"strings"
 	"unicode/utf8"
+
+	"tallyglass.example/tallyglass/beacon"
 )
 
 // A Format says whether a file of entrants is a table.
@@ -32,6 +34,10 @@ type Layout struct {
 	Separator    string   `json:"separator,omitempty"`     // ";", "|" or a tab, in place of a comma
 	NameColumns  []string `json:"name_columns,omitempty"`  // titles, in place of "name"; their fields are joined
 	WeightColumn string   `json:"weight_column,omitempty"` // a title, in place of "weight"
+
+	// Source is a hash of the file that the list was imported from, if that holds more than the list.
+	// It plays no part in reading a list.
+	Source beacon.Hash `json:"source,omitzero"`
 }
 
 var separatorNames = map[string]string{"": "commas", ";": "semicolons", "|": "bars", "\t": "tabs"}

@@ -16,11 +16,12 @@ func (v *vectors) addSpreadsheets() {
 	table := func(separator, weight string, names ...string) Layout {
 		return Layout{Format: CSV, Separator: separator, NameColumns: names, WeightColumn: weight}
 	}
-	add("German Excel", Layout{CSV, Windows1252, ";", []string{"Vorname", "Nachname"}, "lose"},
+	add("German Excel", Layout{Format: CSV, Encoding: Windows1252, Separator: ";", NameColumns: []string{"Vorname", "Nachname"}, WeightColumn: "lose"},
 		"Nachname;Vorname;Lose;Stra\xdfe\r\nM\xfcller;Zo\xeb;2;\"Weg 1; hinten\x81\"\r\n;;;\r\nO\x92Neil;\x8aimon;5;A, B\r\nCher;;1;\r\n", 0,
 		entrant{"Zoë Müller", 2}, entrant{"Šimon O’Neil", 5}, entrant{"Cher", 1})
 	add("semicolons after a byte order mark", table(";", ""), "\ufeff\r\nname;weight\r\nLee, Zoë;3\r\n", 0, entrant{"Lee, Zoë", 3})
 	add("tabs, with empty fields", table("\t", "", "Email"), "\tEmail\tweight\t\n\t \"a@b\" \t2\t\nx\tc@d\t1\ty\n", 0, entrant{"a@b", 2}, entrant{"c@d", 1})
+	add("imported", Layout{Format: CSV, WeightColumn: "weight", Source: [32]byte{31: 1}}, "name,weight\nAnn,2\nBo,1\n", 0, entrant{"Ann", 2}, entrant{"Bo", 1})
 	add("bars", table("|", ""), "name|town\nAnn|Oslo\n", 0, entrant{"Ann", 1})
 	add("a comma in a title", table(";", "", "Last, first"), "Last, first;town\nLee, Ann;Oslo\n", 0, entrant{"Lee, Ann", 1})
 	add("semicolons in a quoted title", table("", ""), "\"a;b;c\",name\n1,Ann\n", 0, entrant{"Ann", 1})

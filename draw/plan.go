@@ -189,6 +189,9 @@ func (l Layout) options() (b []byte) {
 		option("name_column", title)
 	}
 	option("weight_column", l.WeightColumn)
+	if l.Source != (beacon.Hash{}) {
+		option("source", string(l.Source[:]))
+	}
 	return b
 }
 

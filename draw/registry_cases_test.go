@@ -166,7 +166,7 @@ func (f *registryFixture) addPlans() {
 	}
 	five := textList(raffleNames)
 	table := must(ReadList(strings.NewReader("first;last;lots\nAnn;Lee;3\nBo;Wu;1\n"),
-		Layout{CSV, Windows1252, ";", []string{"first", "last"}, "lots"}))
+		Layout{Format: CSV, Encoding: Windows1252, Separator: ";", NameColumns: []string{"first", "last"}, WeightColumn: "lots"}))
 	winners := string(add("winners", Rules{Title: "Frühling", Method: Winners, Count: 2, Alternates: 3}, five).JSON())
 	add("too few entrants for the alternates", Rules{Method: Winners, Count: 4, Alternates: 2}, five)
 	add("too few entrants for the winners", Rules{Method: Winners, Count: 7, Alternates: 2}, five)

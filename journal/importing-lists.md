@@ -25,7 +25,7 @@ Known titles still exist, but they only *settle* a question. An unknown word giv
 
 A search must not soften an old plan, whose changed file has always been refused. So it runs only for the layout that the importer writes, which spells out `weight_column`.
 A bet is never searched away, or a winning bet could be added to a file unnoticed. A file that is plain already is bound as before, other columns included.
-**The cost:** for any other file those columns are no longer bound, and a checker is told so. Carrying them into the plain list would have kept that, and published people's addresses.
+Of any other file, they are [bound by a hash](#binding-what-is-left-out). Carrying them into the plain list would have published people's addresses.
 
 **Formulas.** The strict reader trims each field, so a space before `=` keeps a spreadsheet from running a name, and changes no hash. An apostrophe would have changed the name.
 
@@ -111,3 +111,20 @@ What is left is in [LM1](bugs/LM1-row-like-an-entrant.md) and [LM2](bugs/LM2-ent
 Repeats are found by hashes made on every core, with no map of keys, and valid UTF-8 is no longer decoded or copied. Together with some smaller cuts those took
 `BenchmarkAMillionRows` from 1.32 s to 0.51 s, and from 2.02 s to 0.90 s. Hashing the plain list during the import, with the search for sums on a core of its own, then took the table's `commit` from 1.87 s to 1.38 s, and gained nothing for names.
 `GOGC=400` gained a further 0.15 to 0.2 s for up to 100 MB, and was left out. The rest is flat, so **half of the loss remains.** Checking a workbook's sheets took 200,000 rows from 2.6 s to 3.0 s.
+
+## Binding what is left out
+
+The search for answers has only the root to go by, so whatever it can leave out, anybody can add ([LM2](bugs/LM2-entrant-like-a-sum.md)). We had sorted the kinds of rows into harmless ones and others.
+That was the wrong rule: an entrant can look like a sum, a header, a title or a row with no tickets.
+
+| option | why not |
+| --- | --- |
+| The checker answers for every row. | No file with a total passes without a flag, and the page has no flags. |
+| A hash in a third column of the plain list | Released checkers take it. But every list gets an odd column, and a file of bets has no columns. |
+| A field with the hash of the file's bytes | Saving the file again, with no change, would make it fail. |
+| A field with the hash of the rows left out | "Total, 12" can be guessed, so it needs a salt. It leaves the ticket's owner in another column open, which the release bound. |
+| **A field with the hash of all cells** | Chosen. The entrants are the salt, and separators, encodings and line ends do not count. |
+
+The field is left out if only known titles were, so a simple table or pasted names still give a plan that released checkers take. The list of harmless kinds is gone, and so are the checker's flags for agreeing.
+**The costs:** a checker with the ID but no plan cannot guess such a layout, so it goes by the root, and a wrong list is then amber where it was red.
+Beside a public list, the rest of a file can be guessed if all of it can, such as one column of yes and no for ten people.

@@ -36,7 +36,7 @@ Either proves nothing if it is copied from the receipt.
 
 Exit status 0 means valid; 1, invalid; 2, that the check could not be made; and
 3, that no fault was found, but the draw is not shown to be fair, as you gave neither,
-or as your file has rows that were not in the draw and may be entrants.`,
+or as your file holds more than the plan binds.`,
 		Args:   oneFile("receipt"),
 		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
@@ -108,29 +108,12 @@ func (f *drawVerifyFlags) verify(cmd *cobra.Command, path string) (*draw.Receipt
 		return nil, nil, fmt.Errorf("%s: %w; give --plan the hash that the organiser published before %s, "+
 			"and do not copy it from the receipt", path, err, unproven.Claimed.Plan.Due)
 	}
-	return r, list, f.checkLeftOut(cmd.ErrOrStderr())
-}
-
-// checkLeftOut gives no verdict on a file that holds more than was drawn, until the checker has answered for the rest.
-func (f *drawVerifyFlags) checkLeftOut(stderr io.Writer) error {
-	if f.reading == nil {
-		return nil
+	if f.reading != nil && !f.reading.IsBoundBy(r.Plan) {
+		describeReading(cmd.ErrOrStderr(), f.reading)
+		return nil, nil, pending{fmt.Errorf("%s holds the plan's list, but its other rows, columns or sheets are not "+
+			"those that the plan binds; check with the plain list, or with the file as it was imported", f.list.path)}
 	}
-	rows := f.reading.Unagreed(f.list.answers)
-	if rows == nil {
-		return nil
-	}
-	var answers importer.Answers
-	for _, row := range rows {
-		if row.Kind == "repeat" {
-			answers.Repeats = "once"
-		} else {
-			answers.Drop = append(answers.Drop, row.Row)
-		}
-	}
-	describeReading(stderr, f.reading)
-	return pending{fmt.Errorf("%s: row %d, %.80q, was not in the draw; if it should not have been, give %s",
-		f.list.path, rows[0].Row, rows[0].Text, flagsFor(answers))}
+	return r, list, nil
 }
 
 func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *draw.List) {
@@ -152,7 +135,7 @@ func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *dr
 	}
 	if f.reading != nil {
 		describeReading(w, f.reading)
-		fmt.Fprintln(w, "note      read so, your file gives the plan's list, which binds nothing that is left out")
+		fmt.Fprintln(w, "note      read so, your file gives the plan's list, and the plan binds all that is left out")
 	} else {
 		describeList(w, r.Plan, list)
 	}

@@ -94,7 +94,12 @@ func (r *reading) columnsOf(rows []row, isTable bool) (*columns, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &columns{header: header, body: slices.DeleteFunc(rows, func(w row) bool { return w.number == header.number })}
+	c := &columns{header: header, body: rows}
+	if at := slices.IndexFunc(rows, func(w row) bool { return w.number == header.number }); at == 0 {
+		c.body = rows[1:]
+	} else if at > 0 {
+		c.body = slices.Concat(rows[:at], rows[at+1:])
+	}
 	sample := filter(first(sampled, c.body), func(w row) bool { return w.number > header.number })
 	width := slices.Max(append(each(sample, func(w row) int { return len(w.cells) }), len(header.cells)))
 	if width > maxColumns {

@@ -13,9 +13,8 @@ import (
 )
 
 const (
-	maxTickets  = 1<<53 - 1
-	aboveHeader = "it stands above the header"
-	anEntrant   = "it is an entrant"
+	maxTickets = 1<<53 - 1
+	anEntrant  = "it is an entrant"
 )
 
 var (
@@ -151,7 +150,7 @@ func (r *reading) counts(c *columns, e candidate, isSum, isOdd bool) bool {
 	case e.weight != math.Floor(e.weight) || e.weight > maxTickets:
 		return r.admits(w, "weight", fmt.Sprintf("%.40q is no whole number of tickets", w.cell(c.tickets)), "")
 	case isAbove:
-		return r.admits(w, "title", aboveHeader, anEntrant)
+		return r.admits(w, "title", "it stands above the header", anEntrant)
 	case r.joined[w.number]:
 		return r.admits(w, "cells", "its lines look like rows that a stray quote has joined", "it is one entrant")
 	case slices.ContainsFunc(c.names, func(i int) bool { return isError(w.cell(i)) }):

@@ -76,7 +76,10 @@ func Import(source Source, answers Answers, game draw.Rules) (*Result, error) {
 		answers.Separator, result.Layout = None, draw.Layout{Format: draw.Text}
 	}
 	result.Reading = answers
-	r := &reading{answers, result, game, setOf(answers.Keep), setOf(answers.Drop), nil, map[int]bool{}}
+	r := &reading{
+		Answers: answers, Result: result, game: game,
+		keep: setOf(answers.Keep), drop: setOf(answers.Drop), joined: map[int]bool{},
+	}
 	rows, isTable, err := r.rowsIn(source)
 	if err == nil && len(rows) > 0 {
 		err = r.read(rows, isTable)
@@ -110,6 +113,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 	}
 	if isOfBets(r.game) {
 		r.Entrants, r.Description = r.betsIn(rows), "a bet on each row"
+		r.bindSource(rows, false)
 		return nil
 	}
 	c, err := r.columnsOf(rows, isTable)
@@ -118,6 +122,7 @@ func (r *reading) read(rows []row, isTable bool) error {
 	}
 	r.Columns, r.Description = c.titles, c.describe()
 	r.Entrants, err = r.entrantsIn(c)
+	r.bindSource(rows, c.leavesCellsOut())
 	return err
 }
 

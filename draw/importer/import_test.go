@@ -14,6 +14,7 @@ import (
 	"testing"
 	"unicode/utf8"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
 )
 
@@ -29,11 +30,12 @@ type vector struct {
 	Answers Answers     `json:"answers,omitzero"`
 	Game    *draw.Rules `json:"game,omitempty"`
 
-	Error   string  `json:"error,omitempty"`
-	Doubts  [][]any `json:"doubts,omitempty"`
-	LeftOut [][]any `json:"left_out,omitempty"`
-	Plain   string  `json:"plain,omitempty"`
-	Root    string  `json:"root,omitempty"`
+	Error   string      `json:"error,omitempty"`
+	Doubts  [][]any     `json:"doubts,omitempty"`
+	LeftOut [][]any     `json:"left_out,omitempty"`
+	Plain   string      `json:"plain,omitempty"`
+	Root    string      `json:"root,omitempty"`
+	Source  beacon.Hash `json:"source,omitzero"`
 }
 
 func outcome(r *Result) string {
@@ -85,8 +87,8 @@ func TestEachFileGivesItsRightResult(t *testing.T) {
 		v.LeftOut, v.Plain = each(r.LeftOut, func(l LeftOut) []any { return []any{l.Kind, l.Row} }), string(r.File())
 		if len(r.Doubts) == 0 {
 			plan := planOf(r, game)
-			v.Root = plan.Entrants.Root.String()
-			if found, _ := Match(source, Answers{}, plan); found == nil {
+			v.Root, v.Source = plan.Entrants.Root.String(), plan.Entrants.Source
+			if found, _ := Match(source, Answers{}, plan); found == nil || !found.IsBoundBy(plan) {
 				t.Errorf("%s: without its answers, it is not found to give its plan's list", name)
 			}
 		}

@@ -12,12 +12,17 @@ const mostTries, mostBytes, leastTries = 3000, 30_000_000, 12
 
 // MayBeImported reports whether a plan's list may have been imported from some other file.
 func MayBeImported(plan *draw.Plan) bool {
-	return plan.Entrants != nil && (reflect.DeepEqual(plan.Entrants.Layout, plain) || isOfBets(plan.Rules))
+	if plan.Entrants == nil {
+		return false
+	}
+	layout := plain
+	layout.Source = plan.Entrants.Source
+	return reflect.DeepEqual(plan.Entrants.Layout, layout) || isOfBets(plan.Rules)
 }
 
 // Match finds out how a file gives a plan's list, and returns nils if it does not. A plan does not hold its organiser's
-// answers, so it tries them, starting from those given. Show the checker the description and the rows that were left
-// out, since the plan binds neither those nor the other columns.
+// answers, so it tries them, starting from those given. Anybody can add a row that some answer leaves out,
+// so a checker must also ask [Result.IsBoundBy].
 func Match(source Source, answers Answers, plan *draw.Plan) (*Result, *draw.List) {
 	if !MayBeImported(plan) {
 		return nil, nil
@@ -92,20 +97,4 @@ func waysOn(doubts []Doubt, answers Answers) []Answers {
 		return []Answers{{Drop: each(doubts, func(d Doubt) int { return d.Rows[0] })}}
 	}
 	return append([]Answers{{Rest: "drop"}, {Rest: "keep"}}, ways(doubts[0])...) // mostly, all share one fate
-}
-
-// Unagreed returns the rows that [Match] left out by a guess, though they may be entrants. Anybody could have added
-// them to the file, so it is not shown to be the plan's list until the checker's own answers leave them out.
-func (r *Result) Unagreed(given Answers) []LeftOut {
-	dropped := setOf(given.Drop)
-	return filter(r.LeftOut, func(l LeftOut) bool {
-		switch {
-		case slices.Contains([]string{"header", "zero", "bye", "sum", "error", "name"}, l.Kind),
-			l.Kind == "title" && l.Why != aboveHeader:
-			return false
-		case l.Kind == "repeat":
-			return r.Reading.Repeats == "once" && given.Repeats != "once"
-		}
-		return !dropped[l.Row] && given.Rest != "drop"
-	})
 }

@@ -1,43 +1,51 @@
 package importer
 
 import (
+	"strings"
 	"testing"
 
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
-// passes reports whether a checker with these answers is told that the file is that of a draw among the others.
+// passes reports whether a checker with these answers is told that the file is that of a draw from the other.
 func passes(file, drawn string, given Answers) bool {
-	plan := planOf(must(Import(Source{"a.csv", []byte(drawn)}, Answers{}, draw.Rules{})), draw.Rules{})
+	plan := planOf(must(Import(Source{"a.csv", []byte(drawn)}, given.With(Answers{Rest: "drop"}), draw.Rules{})), draw.Rules{})
 	found, _ := Match(Source{"a.csv", []byte(file)}, given, plan)
-	return found != nil && found.Unagreed(given) == nil
+	return found != nil && found.IsBoundBy(plan)
 }
 
 const drawn = "name,weight\nAmy Oka,2\nBen Silva,1\nCai Wei,2\nDee Levi,1\nEd Novak,2\nFay Khan,1\nGil Rao,2\nHal Orr,1\n"
 
-func TestAnEntrantWhoWasNotDrawnNeedsTheCheckersWord(t *testing.T) {
-	for file, given := range map[string]Answers{
-		drawn + "Zoe,2\n":     {Drop: []int{10}},
-		drawn + "Zoe Kim,\n":  {Rest: "drop"},
-		drawn + "amy oka,5\n": {Repeats: "once"},
-		"Zoe Kim,2\n" + drawn: {Drop: []int{1}},
-	} {
-		if passes(file, drawn, Answers{}) || !passes(file, drawn, given) {
-			t.Errorf("%q must pass only with %+v", file, given)
+func TestAnEntrantWhoWasNotDrawnNeverPasses(t *testing.T) {
+	for _, base := range []string{drawn, "Club draw\n" + drawn + "#N/A,0\nYhteensä,12\n"} {
+		resaved := "sep=;\n\n" + strings.NewReplacer(",", " ;", "\n", ";\r\n").Replace(base)
+		for _, given := range []Answers{{}, {Rest: "drop", Repeats: "once"}} {
+			if !passes(base, base, given) || !passes(resaved, base, given) || !passes(drawn, base, given) {
+				t.Errorf("%q does not pass for itself", base)
+			}
+			for _, row := range []string{"Zoe,2\n", "Zoe Kim,\n", "Zoe Kim,0\n", "amy oka,5\n", "Zoe Kim\n", "#N/A,2\n"} {
+				if passes(base+row, base, given) || passes(row+base, base, given) {
+					t.Errorf("%q passes with %q", base, row)
+				}
+			}
 		}
-	}
-	if !passes("Club draw\n"+drawn+"#N/A,0\nYhteensä,12\n", drawn, Answers{}) {
-		t.Error("a file with a title and a total does not pass")
 	}
 }
 
 func TestAnEntrantWhoLooksLikeASumIsNotPassedOver(t *testing.T) {
-	if known.Bug(t, "LM2", "was not drawn") {
-		return
-	}
-	if passes(drawn+"Zoe Kim,500\n", drawn, Answers{}) {
+	if passes(drawn+"Zoe Kim,500\n", drawn, Answers{}) || passes(drawn+"Zoe Kim,12\n", drawn+"Total,12\n", Answers{}) {
 		t.Error("a file passes with an entrant who was not drawn")
+	}
+}
+
+func TestAPlanBindsTheColumnsAndSheetsThatAreLeftOut(t *testing.T) {
+	book := func(name string) string { return workbook("A", sheet("Name", "Ann", "Bo"), "B", sheet(name)) }
+	table := func(name string) string { return "Name,Email\nT1,Ann\nT2," + name }
+	for _, file := range []func(string) string{book, table} {
+		if given := (Answers{Sheet: "A"}); !passes(file("Cy"), file("Cy"), given) || passes(file("Zoe"), file("Cy"), given) {
+			t.Errorf("only %.40q must pass for itself", file("Cy"))
+		}
 	}
 }
 

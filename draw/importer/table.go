@@ -18,6 +18,8 @@ import (
 	"golang.org/x/text/transform"
 )
 
+const namesSeparator = "it names the separator"
+
 var (
 	encodings  = strings.Fields("windows-1252 windows-1250 windows-1251 macintosh shift_jis gb18030 big5 euc-kr")
 	separators = []string{"\t", ";", ",", "|"}
@@ -63,7 +65,7 @@ func (r *reading) readText(data []byte, isTable bool) ([]row, error) {
 	text = strings.TrimPrefix(text, "\ufeff")
 	separator := r.Separator
 	if declared := declaring.FindStringSubmatch(text); declared != nil {
-		r.leave(row{1, []string{strings.TrimSpace(declared[0])}}, "title", "it names the separator")
+		r.leave(row{1, []string{strings.TrimSpace(declared[0])}}, "title", namesSeparator)
 		text, separator = text[len(declared[0])-1:], cmp.Or(separator, declared[1])
 	}
 	if separator == "" {

@@ -81,14 +81,12 @@ func (r *reading) readWorkbook(data []byte) (chosen []row, err error) {
 	defer book.Close()
 	var options []Option
 	for _, sheet := range book.GetSheetList() {
-		if r.Sheet != "" && r.Sheet != sheet {
-			continue
-		}
 		hidden := map[int]bool{}
 		rows, err := readSheet(book, sheet, hidden)
 		if err != nil {
 			return nil, err
-		} else if len(rows) == 0 {
+		} else if len(rows) == 0 || (r.Sheet != "" && r.Sheet != sheet) {
+			r.elsewhere = append(r.elsewhere, rows...)
 			continue
 		} else if chosen == nil {
 			chosen, r.Reading.Sheet, r.hidden = rows, sheet, hidden

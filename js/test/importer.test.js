@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import test from "node:test";
 import { List } from "../dist/draw/index.js";
-import { importList, matchImport, MAX_BYTES, unagreed, withAnswer } from "../dist/importer/index.js";
+import { importList, isBoundBy, matchImport, MAX_BYTES, withAnswer } from "../dist/importer/index.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/imports.json", import.meta.url)));
 
@@ -11,7 +11,19 @@ function rulesOf({ file, layout }, game) {
   return { ...game, entrants: { ...layout, count, weight, root } };
 }
 
-for (const { name, text, base64, answers, game, error, doubts = [], left_out = [], plain, root } of vectors) {
+for (const {
+  name,
+  text,
+  base64,
+  answers,
+  game,
+  error,
+  doubts = [],
+  left_out = [],
+  plain,
+  root,
+  source: hash,
+} of vectors) {
   test(`importing ${name}`, async () => {
     const source = { name, bytes: base64 ? Buffer.from(base64, "base64") : Buffer.from(text) };
     if (error) return assert.rejects(importList(source, answers, game), ({ message }) => message.includes(error));
@@ -22,7 +34,9 @@ for (const { name, text, base64, answers, game, error, doubts = [], left_out = [
     if (!plain) return;
     const rules = rulesOf(got, game);
     assert.equal(rules.entrants.root, root);
-    assert.ok(await matchImport(source, rules), "without its answers, it is not found to give its plan's list");
+    assert.equal(rules.entrants.source, hash);
+    const found = await matchImport(source, rules);
+    assert.ok(found && isBoundBy(found, rules), "without its answers, it is not found to give its plan's list");
   });
 }
 
@@ -35,13 +49,15 @@ test("pasted text is settled by its options, and matches only as long as it is u
   assert.equal(await matchImport(pasted.replace("Bo", "Cy"), rulesOf(imported)), undefined);
 });
 
-test("an entrant who was not drawn is one that the checker has not agreed to", async () => {
+test("no file with an entrant who was not drawn is bound by the plan", async () => {
   const drawn = "name,weight\nAmy Oka,2\nBen Silva,1\nCai Wei,2\nDee Levi,1\nEd Novak,2\n";
-  const rules = rulesOf(await importList(drawn));
-  const rows = async (file) => unagreed(await matchImport(file, rules)).map(({ row }) => row);
-  for (const added of ["Zoe,2", "Zoe Kim,", "amy oka,5"]) assert.deepEqual(await rows(drawn + added), [7]);
-  assert.deepEqual(await rows(`Zoe Kim,2\n${drawn}`), [1]);
-  assert.deepEqual(await rows(`Club draw\n${drawn}Yhteensä,8`), []);
+  for (const base of [drawn, `Club draw\n${drawn}Yhteensä,8\n`]) {
+    const rules = rulesOf(await importList(base, { rest: "drop" }));
+    const passes = (file) => matchImport(file, rules).then((found) => !!found && isBoundBy(found, rules));
+    assert.ok((await passes(base)) && (await passes(drawn)));
+    for (const row of ["Zoe,2\n", "Zoe Kim,\n", "amy oka,5\n", "Zoe Kim,8\n", "Zoe Kim,0\n"])
+      assert.ok(!(await passes(base + row)) && !(await passes(row + base)), row);
+  }
 });
 
 test("a file past a limit is refused", async () => {

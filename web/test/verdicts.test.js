@@ -7,6 +7,7 @@ import { createServer } from "node:http";
 import { after, before, describe, test } from "node:test";
 import { deflateSync } from "node:zlib";
 import * as draw from "../../js/dist/draw/index.js";
+import { importList } from "../../js/dist/importer/index.js";
 import { Client } from "../../js/dist/index.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
 import {
@@ -222,19 +223,21 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
 
   test("takes the spreadsheet that a list was imported from, and saves a list as text", async (t) => {
     const list = '\ufeffname,weight\n"=1+1",2\n@bo,1\n"Cy,-D",1\n';
-    const { address, linkWith } = await hold(list, { format: "csv", weight_column: "weight" });
+    const sheet = "Name;Town;Tickets\r\n=1+1;Ely;2\r\n@bo;Ayr;1\r\nCy,-D;Rye;1\r\nDi;Ware;0\r\n";
+    const { address, linkWith } = await hold(list, (await importList(sheet, { tickets: "3", rest: "keep" })).layout);
     const page = await open(t, browser, linkWith(list), { script: catchDownloads });
     await page.click("#save-list");
     while (await page.evaluate(() => Object.keys(window.saved).length === 0));
     const saved = await page.evaluate(() => Object.values(window.saved)[0].text());
     assert.equal(saved, 'name,weight\n" =1+1",2\n @bo,1\n"Cy,-D",1\n');
     await page.goto(address);
-    const sheet = "Name;Town;Tickets\r\n=1+1;Ely;2\r\n@bo;Ayr;1\r\nCy,-D;Rye;1\r\nDi;Ware;0\r\n";
     await drop(page, { "saved.csv": saved, "sheet.csv": sheet });
     await sees(page, "#verdict .good", /This draw checks out.*left out 1 row of your file/);
     await sees(page, ".left-out", "Di | Ware | 0");
+    await drop(page, { "sum.csv": `${sheet}Zoe Kim;Ayr;4\r\n` });
+    await sees(page, "#verdict .warn", "sum.csv holds the draw’s list, but");
     await drop(page, { "longer.csv": `${sheet}@bo;Ayr;5\r\n` });
-    await sees(page, "#verdict .warn", "has more on it than the draw’s list");
+    await sees(page, "#verdict .warn", /has more on it than the draw’s list.*longer\.csv/);
     await drop(page, { "edited.csv": sheet.replace("Ayr;1", "Ayr;2") });
     await sees(page, "#verdict :is(.bad, .warn)", "That is in edited.csv");
     await assertNothingIsGreen(page);

@@ -8,7 +8,7 @@ import type { Claim } from "../registry/claim.js";
 import { closingTime } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
 import { ListError, readTitles } from "./file.js";
-import { guessLayout, type Layout } from "./layout.js";
+import { guessLayout, type Layout, PLAIN } from "./layout.js";
 import type { List } from "./list.js";
 import { type Outcome, outcomeOf } from "./methods.js";
 import { decodeNumbers, encodeNumbers } from "./numbers.js";
@@ -122,6 +122,14 @@ export function findList({ layout: wanted, count, weight, root }: Claim, file: s
   for (const layout of layoutsOf(file)) {
     if (toHex(layoutHash(layout)) === wanted) return checkList({ entrants: { ...layout, count, weight, root } }, file);
     if (++tried === MOST_LAYOUTS) break;
+  }
+  // A layout with a source cannot be guessed, but its list is a plain one, and the root alone fixes every entry.
+  for (const layout of [PLAIN, { format: "text" }]) {
+    try {
+      return checkList({ entrants: { ...layout, count, weight, root } }, file);
+    } catch (error) {
+      if (!(error instanceof TallyglassError)) throw error;
+    }
   }
   throw unknown("either it is not the draw's list, or it takes the plan to say how its columns were read");
 }

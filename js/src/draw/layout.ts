@@ -18,6 +18,8 @@ export interface Layout {
   readonly name_columns?: readonly string[];
   /** A title, in place of "weight". */
   readonly weight_column?: string;
+  /** A hash of the file that the list was imported from, if that holds more than the list. It plays no part in reading. */
+  readonly source?: string;
 }
 
 export const WINDOWS_1252 = "windows-1252";
@@ -30,14 +32,23 @@ const SEPARATOR_NAMES = new Map([
 ]);
 
 /** Only the layout's own fields, in their order, and without the empty ones. */
-export function layoutOf({ format, encoding, separator, name_columns, weight_column }: Layout): Layout {
+export function layoutOf({ format, encoding, separator, name_columns, weight_column, source }: Layout): Layout {
   return Object.freeze({
     format,
     ...(encoding && { encoding }),
     ...(separator && { separator }),
     ...(name_columns?.length && { name_columns: Object.freeze([...name_columns]) }),
     ...(weight_column && { weight_column }),
+    ...(source && { source }),
   });
+}
+
+/** The layout of an imported list. It spells out a default, which tells a checker that the organiser's own file may be another. */
+export const PLAIN: Layout = Object.freeze({ format: "csv", weight_column: "weight" });
+
+export function readAlike(...layouts: [Layout, Layout]): boolean {
+  const [one, other] = layouts.map((layout) => JSON.stringify(layoutOf({ ...layout, source: undefined })));
+  return one === other;
 }
 
 export function checkLayout({ format, encoding, separator, name_columns = [], weight_column }: Layout): void {

@@ -80,6 +80,11 @@ export const nonZero: Shape<number> = (value, where) => {
   return int(value, where);
 };
 
+const givenHash: Shape<string> = (value, where) => {
+  if (value === "00".repeat(32)) throw malformed(`${where} must be left out when it is zero`);
+  return hex(32)(value, where);
+};
+
 /** An array, which is left out rather than written as empty. */
 export function filled<T>(item: Shape<T>): Shape<readonly T[]> {
   return (value, where) => {
@@ -111,11 +116,12 @@ export const planShape = object<Plan>(
         separator: given(string),
         name_columns: filled(string),
         weight_column: given(string),
+        source: givenHash,
         count: int,
         weight: int,
         root: hex(32),
       },
-      ["encoding", "separator", "name_columns", "weight_column"],
+      ["encoding", "separator", "name_columns", "weight_column", "source"],
     ),
     range: object<Range>({ min: signed, max: signed, distinct: boolean }),
     drums: filled(object<Drum>({ count: int, min: signed, max: signed, distinct: boolean })),
@@ -247,13 +253,14 @@ export function planHash(plan: Plan): string {
 
 const rangeBytes = ({ min, max, distinct }: Range) => [u64(min), u64(max), u8(+distinct)];
 
-function layoutOptions({ encoding, separator, name_columns = [], weight_column }: Layout): Uint8Array[][] {
+function layoutOptions({ encoding, separator, name_columns = [], weight_column, source }: Layout): Uint8Array[][] {
   const option = (key: string, value?: string) => (value ? [str(key), str(value)] : []);
   return [
     option("encoding", encoding),
     option("separator", separator),
     ...name_columns.map((title) => option("name_column", title)),
     option("weight_column", weight_column),
+    source ? [str("source"), u32(32), fromHex(source)] : [],
   ];
 }
 

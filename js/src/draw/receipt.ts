@@ -20,7 +20,7 @@ import {
 } from "../json.js";
 import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
-import { layoutOf } from "./layout.js";
+import { readAlike } from "./layout.js";
 import { List } from "./list.js";
 import { type Match, type Result, resultOf } from "./methods.js";
 import {
@@ -179,8 +179,7 @@ export function checkList({ entrants: planned }: Pick<Plan, "entrants">, entrant
   check(planned, "the plan has no list");
   const list = entrants instanceof List ? entrants : new List(entrants, planned);
   check(list.format === planned.format, `the list was read as ${list.format}, and the plan's is ${planned.format}`);
-  const sameLayout = JSON.stringify(list.layout) === JSON.stringify(layoutOf(planned));
-  check(sameLayout, "the list was not read with the plan's encoding, separator and columns");
+  check(readAlike(list.layout, planned), "the list was not read with the plan's encoding, separator and columns");
   check(list.count === planned.count, `the list has ${list.count} entrants, and the plan's had ${planned.count}`);
   check(list.weight === planned.weight, `the list has ${list.weight} tickets, and the plan's had ${planned.weight}`);
   check(

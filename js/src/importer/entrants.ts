@@ -8,7 +8,6 @@ import { oddRows } from "./edges.js";
 import type { Entry, Option, Reading, Row } from "./reading.js";
 import { findSums } from "./sums.js";
 
-export const ABOVE_HEADER = "it stands above the header";
 const KEEP = "it is an entrant";
 const BYE = /^[(-]? ?bye ?\d* ?[)-]?$/i;
 /** Arithmetic cannot tell "Total, 3" after 1 and 2 from an entrant. This only adds to what it finds. */
@@ -81,7 +80,7 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
       return r.admits(row, "weight", "its number of tickets is missing", "it has one ticket");
     if (!Number.isSafeInteger(weight))
       return r.admits(row, "weight", `${quote(row.cells[tickets])} is no whole number of tickets`);
-    if (isAbove) return r.admits(row, "title", ABOVE_HEADER, KEEP);
+    if (isAbove) return r.admits(row, "title", "it stands above the header", KEEP);
     if (r.joined.has(row.number))
       return r.admits(row, "cells", "its lines look like rows that a stray quote has joined", "it is one entrant");
     if (names.some((i) => isError(row.cells[i] ?? "")))

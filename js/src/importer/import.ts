@@ -1,6 +1,6 @@
 // One import, from a file to its plain list.
 import { utf8 } from "../bytes.js";
-import type { Layout } from "../draw/layout.js";
+import { type Layout, layoutOf, PLAIN } from "../draw/layout.js";
 import { check } from "../errors.js";
 import { betsIn } from "./bets.js";
 import { type Columns, columnsOf } from "./columns.js";
@@ -16,6 +16,7 @@ import {
   type Row,
   type Source,
 } from "./reading.js";
+import { sourceHash } from "./source.js";
 import { MAX_BYTES, readText, textIn } from "./table.js";
 import { isWorkbook, readSheet } from "./workbook.js";
 
@@ -35,9 +36,6 @@ export interface Imported {
   /** The names that are seeded, with the best first. */
   readonly seeds: readonly string[];
 }
-
-/** It spells out a default, which tells a checker that the organiser's own file may be another. */
-export const PLAIN: Layout = Object.freeze({ format: "csv", weight_column: "weight" });
 
 /** A space keeps a spreadsheet from running a name as a formula. A list's reader trims it. */
 function field(name: string): string {
@@ -95,7 +93,10 @@ export async function importList(source: Source, answers: Answers = {}, game: Ga
   return {
     doubts: r.doubts,
     file: isSettled ? fileOf(entrants, isBets) : undefined,
-    layout: isBets ? { format: "text" } : PLAIN,
+    layout: layoutOf({
+      ...(isBets ? { format: "text" } : PLAIN),
+      source: isSettled ? sourceHash(rows!, columns, r) : undefined,
+    }),
     entrants,
     leftOut: r.leftOut.sort((a, b) => a.row - b.row),
     columns: columns?.titles ?? [],

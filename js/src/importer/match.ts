@@ -1,11 +1,12 @@
 // Finds out whether a file is one that a plan's list was imported from.
-import { layoutOf } from "../draw/layout.js";
+import { toHex } from "../bytes.js";
+import { PLAIN, readAlike } from "../draw/layout.js";
 import { List } from "../draw/list.js";
-import type { Rules } from "../draw/plan.js";
+import { layoutHash, type Plan, type Rules } from "../draw/plan.js";
 import { TallyglassError } from "../errors.js";
-import { ABOVE_HEADER } from "./entrants.js";
-import { type Imported, importList, isOfBets, PLAIN } from "./import.js";
-import { type Answers, type LeftOut, NONE, type Source, withAnswer } from "./reading.js";
+import type { Claim } from "../registry/claim.js";
+import { type Imported, importList, isOfBets } from "./import.js";
+import { type Answers, NONE, type Source, withAnswer } from "./reading.js";
 
 /** The search ends after so many imports, or so many bytes in all, which take a few seconds. */
 const [MOST_TRIES, MOST_BYTES, LEAST_TRIES] = [3000, 30_000_000, 12];
@@ -28,13 +29,12 @@ function* choicesAmong({ columns }: Imported): Generator<Answers> {
 }
 
 /**
- * A plan does not hold its organiser's answers, so this tries them. Show the checker the description and the rows that were
- * left out, since the plan binds neither those nor the other columns. It gives nothing for a plan of a file that was not imported.
+ * A plan does not hold its organiser's answers, so this tries them. Anybody can add a row that some answer leaves out,
+ * so a checker must also ask `isBoundBy`. It gives nothing for a plan of a file that was not imported.
  */
 export async function matchImport(source: Source, rules: Rules): Promise<Imported | undefined> {
   const { entrants: planned } = rules;
-  const isPlain =
-    planned && (!("format" in planned) || JSON.stringify(layoutOf(planned as never)) === JSON.stringify(PLAIN));
+  const isPlain = planned && (!("format" in planned) || readAlike(planned as never, PLAIN));
   if (!planned || !(isPlain || isOfBets(rules))) return undefined;
   const size = typeof source === "string" ? source.length : source.bytes.length;
   let tries = Math.max(LEAST_TRIES, Math.min(MOST_TRIES, Math.floor(MOST_BYTES / (size + 1))));
@@ -70,14 +70,11 @@ export async function matchImport(source: Source, rules: Rules): Promise<Importe
 }
 
 /**
- * The rows that `matchImport` left out by a guess, though they may be entrants. Anybody could have added them to the file,
- * so it is not shown to be the plan's list until the checker agrees to leave them out.
+ * Whether a plan or a claim binds all that a file holds, given that `matchImport` has found its list in it. If not, the
+ * file has been changed since, and must not be called the draw's.
  */
-export function unagreed({ leftOut, reading }: Imported): LeftOut[] {
-  return leftOut.filter(({ kind, why }) => {
-    if (kind === "title") return why === ABOVE_HEADER;
-    return kind === "repeat"
-      ? reading.repeats === "once"
-      : !["header", "zero", "bye", "sum", "error", "name"].includes(kind);
-  });
+export function isBoundBy({ layout }: Imported, by: Pick<Plan, "entrants"> | Pick<Claim, "layout">): boolean {
+  return (
+    !layout.source || ("layout" in by ? toHex(layoutHash(layout)) === by.layout : layout.source === by.entrants?.source)
+  );
 }

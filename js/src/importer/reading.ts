@@ -87,6 +87,8 @@ export class Reading {
   hidden = new Set<number>();
   /** The rows whose every line could be a row. */
   readonly joined = new Set<number>();
+  /** The rows of a workbook's other sheets. */
+  elsewhere: Row[] = [];
   readonly #keep: Set<number>;
   readonly #drop: Set<number>;
 

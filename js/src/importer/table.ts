@@ -8,6 +8,7 @@ import { tidy } from "./cells.js";
 import { isTitle } from "./columns.js";
 import { NONE, type Reading, type Row } from "./reading.js";
 
+export const NAMES_SEPARATOR = "it names the separator";
 export const MAX_BYTES = 128 << 20;
 export const MAX_CELLS = 10_000_000;
 export const TOO_MANY_CELLS = "the file has more than 10,000,000 cells";
@@ -113,7 +114,7 @@ export function readText(source: string, isTable: boolean, r: Reading): Row[] {
   let text = source.replace(/^\ufeff/, "").replace(/\r\n?/g, "\n");
   const declared = /^"?sep=([\t;,|])"?[\t;,|]*\n/i.exec(text);
   if (declared) {
-    r.leave({ number: 1, cells: [declared[0].trim()] }, "title", "it names the separator");
+    r.leave({ number: 1, cells: [declared[0].trim()] }, "title", NAMES_SEPARATOR);
     text = text.slice(declared[0].length - 1);
   }
   const separator = r.answers.separator ?? declared?.[1] ?? separatorOf(text, isTable, r);

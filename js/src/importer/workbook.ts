@@ -80,9 +80,8 @@ export async function readSheet(bytes: Uint8Array, r: Reading): Promise<Row[] | 
     throw error instanceof TallyglassError ? error : invalid(UNSOUND);
   });
   const textOf = (cell: unknown) => String(typeof cell === "boolean" ? +cell : (cell ?? ""));
-  const sheets = all
-    .map(({ sheet, data }) => ({ sheet, rows: rowsOf(data.map((row) => row.map(textOf))) }))
-    .filter(({ sheet, rows }) => rows.length > 0 && sheet === (r.answers.sheet ?? sheet));
+  const read = all.map(({ sheet, data }) => ({ sheet, rows: rowsOf(data.map((row) => row.map(textOf))) }));
+  const sheets = read.filter(({ sheet, rows }) => rows.length > 0 && sheet === (r.answers.sheet ?? sheet));
   check(sheets.length > 0 || !r.answers.sheet, `no sheet with any text is named ${quote(r.answers.sheet ?? "")}`);
   if (sheets.length === 0) return [];
   if (sheets.length > 1) {
@@ -94,6 +93,7 @@ export async function readSheet(bytes: Uint8Array, r: Reading): Promise<Row[] | 
     return undefined;
   }
   r.settled.sheet = sheets[0].sheet;
+  r.elsewhere = read.flatMap((other) => (other === sheets[0] ? [] : other.rows));
   r.hidden = new Set(hiddenRows(xml, sheets[0].sheet));
   return sheets[0].rows;
 }

@@ -96,11 +96,10 @@ function doubt(report: Report): Headline | undefined {
   if (report.files.some(({ state }) => state !== "passed")) {
     return ["warn", "Not every file has been checked", "Add the draw’s plan, or remove those that are not checked."];
   }
-  if (report.guessedAway) {
-    const rows = `It gives the draw’s list only without ${counted(report.guessedAway, "row")} that anybody could have added. `;
-    const advice =
-      "Those rows were not in the draw, and are among those below. Remove the file, and check with the plain list.";
-    return ["warn", "Your file has more on it than the draw’s list", rows, advice];
+  if (report.unbound) {
+    const why = " holds the draw’s list, but its other rows, columns or sheets are not those that the plan fixed. ";
+    const advice = "Anybody could have added them. Remove the file, and check with the plain list.";
+    return ["warn", "Your file has more on it than the draw’s list", name(report.unbound), why, advice];
   }
   if (!report.link?.prompt || !isLate(report)) return undefined;
   return [
@@ -222,7 +221,16 @@ const VALUE_STEPS: Record<Knowledge["chainSource"], Step> = {
 };
 
 /** Where a list may not mean what its reader takes it to. */
-function listNotes({ readAs, imported, otherColumns = [], looksLikeTable, hidden, format, rules }: Report): Step[] {
+function listNotes({
+  readAs,
+  imported,
+  unbound,
+  otherColumns = [],
+  looksLikeTable,
+  hidden,
+  format,
+  rules,
+}: Report): Step[] {
   if (hidden) {
     return [
       ["plain", "The list is private, so nothing here shows that the other entries are real people, each there once."],
@@ -232,7 +240,8 @@ function listNotes({ readAs, imported, otherColumns = [], looksLikeTable, hidden
     return imported.map(({ description, leftOut }) => [
       "plain",
       name(`Your file gives that list when it is read with ${description}.`),
-      ` The plan fixes nothing else in it${leftOut.length > 0 ? ", and the rows that are named below were not in the draw" : ""}.`,
+      !unbound && " The plan fixes the rest of it too.",
+      leftOut.length > 0 && " The rows that are named below were not in the draw.",
     ]);
   }
   const titles = otherColumns.map((title) => `“${title}”`).join(", ");

@@ -1,8 +1,9 @@
 // Everything that came with a draw: the reader's files, and the parts of a link. Each piece is held to one plan, and
 // none takes another's place, so a verdict speaks for them all.
 import * as draw from "../../../js/src/draw/index.js";
+import { readAlike } from "../../../js/src/draw/layout.js";
 import { check, unknown } from "../../../js/src/errors.js";
-import { matchImport, unagreed } from "../../../js/src/importer/index.js";
+import { isBoundBy, matchImport } from "../../../js/src/importer/index.js";
 import { keepResult, type Report, verified } from "./report.js";
 
 export type Kind = "receipt" | "plan" | "proof" | "proofs" | "list";
@@ -138,8 +139,8 @@ async function takeList(report: Report, piece: Piece): Promise<void> {
     if (!found) throw refusal;
     verified.list = readList(report, (piece.bytes = found.file!));
     // A claim does not say whether its list was imported, until the list has shown its layout.
-    if (JSON.stringify(verified.list.layout) !== JSON.stringify(found.layout)) throw refusal;
-    report.guessedAway = (report.guessedAway ?? 0) + unagreed(found).length;
+    if (!readAlike(verified.list.layout, found.layout)) throw refusal;
+    if (!isBoundBy(found, report.plan ?? report.answer!.stamp.claim!)) report.unbound = name;
     report.imported = [...(report.imported ?? []), { description: found.description, leftOut: found.leftOut }];
   }
   pass([piece]);

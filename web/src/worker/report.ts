@@ -33,8 +33,8 @@ export interface Report {
   unnamed?: true;
   /** A file was not the list itself, but one that gives the list when it is imported so. */
   imported?: Pick<Imported, "description" | "leftOut">[];
-  /** How many rows that took leaving out, though they may be entrants. */
-  guessedAway?: number;
+  /** The name of such a file, if it holds more than the plan binds. */
+  unbound?: string;
   format?: string;
   readAs?: string;
   otherColumns?: readonly string[];

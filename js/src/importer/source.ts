@@ -1,0 +1,23 @@
+// Binds all that an import leaves out.
+import { hash, toHex, utf8 } from "../bytes.js";
+import { type Columns, isTitle } from "./columns.js";
+import type { LeftOut, Reading, Row } from "./reading.js";
+import { NAMES_SEPARATOR } from "./table.js";
+
+/** Whether a row can name nobody. */
+const isSyntax = ({ kind, why, text }: LeftOut) =>
+  why === NAMES_SEPARATOR || (kind === "header" && text.split(" | ").every(isTitle));
+
+const leavesCellsOut = ({ body, names, tickets, seed }: Columns) =>
+  body.some(({ cells }) => cells.some((cell, i) => cell && !names.includes(i) && i !== tickets && i !== seed));
+
+/**
+ * Hashes the cells of a file that holds more than its list. Any other plan does without the field, so that older checkers
+ * take it. The entrants' own cells keep the rest from being guessed one by one.
+ */
+export function sourceHash(rows: Row[], columns: Columns | undefined, r: Reading): string | undefined {
+  if (!(columns && leavesCellsOut(columns)) && r.elsewhere.length === 0 && r.leftOut.every(isSyntax)) return undefined;
+  // A tidy cell has no tab or line break.
+  const bytesOf = (part: Row[]) => utf8(part.map(({ cells }) => `${cells.join("\t")}\t\n`).join("") + "\n");
+  return toHex(hash("source", bytesOf(rows), bytesOf(r.elsewhere)));
+}
