@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -24,10 +26,11 @@ Members have no other readers, unless --watch-members gives each of them one.
 Afterwards every member must hold every round. A delivery that never comes counts
 as infinite, which is null in JSON. Every answer is verified, and compared byte for
 byte with the others. CPU, memory and disk come from /proc, so this needs Linux.
+The exit status is 1 if a delivery was missed, an answer was wrong or a read was lost.
 
 With --hosts, the run is only laid out. Copy the folder to each host, and start
 that host's part there with --host. Then give all their records to "bench report".`,
-		Example: "  tallylab bench --members 120 --down 39\n  tallylab bench --members 120 --mirrors 4 --rate 300000 --waiters 40000",
+		Example: "  tallylab bench --members 120 --down 39\n  tallylab bench --members 120 --mirrors 24 --rate 300000 --waiters 40000 --shipped",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			var err error
@@ -35,6 +38,12 @@ that host's part there with --host. Then give all their records to "bench report
 				return err
 			}
 			c.Lab, c.Progress = c.LoadArgv[0], cmd.ErrOrStderr()
+			if !cmd.Flags().Changed("tls") {
+				c.TLS = c.Load.Shipped
+			}
+			if !cmd.Flags().Changed("busy") && c.Relays == 0 && len(c.Cores) == 0 {
+				c.Load.Busy = c.Mirrors / 8
+			}
 			if c.Dir == "" && (c.Host != "" || len(layout.Members) > 0) {
 				return errors.New("--hosts and --host need a --dir")
 			}
@@ -54,8 +63,8 @@ that host's part there with --host. Then give all their records to "bench report
 				return err
 			}
 			err = printResult(cmd, result, asJSON)
-			if len(result.Broken)+result.Lacking > 0 || result.Load != nil && (result.Load.Wrong > 0 || result.Load.Missed > 0 && !c.Flood) {
-				return errBroken
+			if failures := result.Failures(c.Flood); failures != nil {
+				return fmt.Errorf("%w: %s", errBroken, strings.Join(failures, ", "))
 			}
 			return err
 		},
@@ -69,9 +78,14 @@ that host's part there with --host. Then give all their records to "bench report
 	f.IntVar(&c.Makers, "attack-makers", 1, "how many attackers come first as makers; the rest do as proposers")
 	f.Uint64Var(&c.Rounds, "rounds", 0, "how many rounds to measure (default whole blocks, of 30 s or more)")
 	f.IntVar(&c.Clients, "clients", 4, "verifying clients of each mirror")
+	f.IntVar(&c.TypeScriptClients, "ts-clients", 0, `TypeScript clients in all; first run "npm run build" in js`)
+	f.IntVar(&c.Relays, "relays", 0, "how many relays to put in front of the mirrors, to take the load")
+	f.BoolVar(&c.TLS, "tls", false, "have mirrors and relays serve TLS (default: with --shipped)")
+	f.StringSliceVar(&c.Faults, "faults", nil, "play these in turn under the load, in place of --rounds: "+bench.FaultNames)
 	f.IntVar(&c.Upstreams, "upstreams", 0, "give each mirror fewer upstreams than the f + 1 that the guide asks for")
 	f.BoolVar(&c.WatchMembers, "watch-members", false, "keep a reader waiting at every member, and time those too")
 	addLoadFlags(f, &c.Load, 0, 0)
+	f.Lookup("busy").Usage += " (default: one mirror in eight, unless --relays or --cores is given)"
 	f.IntSliceVar(&c.Cores, "cores", nil, "pin the members, the mirrors and the load to so many cores each, such as 10,12,10")
 	f.BoolVar(&c.Flood, "flood", false, "aim the reads and waiters straight at the members")
 	f.IntVar(&c.DrawFlood, "draw-flood", 0, "keep every block full, and send the mirrors bad claims and look-ups on so many connections")
@@ -98,7 +112,7 @@ func benchReportCommand() *cobra.Command {
 				return err
 			}
 			err = printResult(cmd, merged, asJSON)
-			if len(merged.Broken)+merged.Lacking > 0 {
+			if merged.Failures(false) != nil {
 				return errBroken
 			}
 			return err

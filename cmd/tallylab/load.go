@@ -83,9 +83,9 @@ To load servers from several machines, whose clocks must agree, give each the sa
 
 const reconnectHelp = "have everybody reconnect at once, just before the window's middle round"
 
-// errorOf returns errBroken if a load got a wrong answer or missed a round, and otherwise err.
+// errorOf returns errBroken if a load got a wrong answer, missed a round or lost a read, and otherwise err.
 func errorOf(result *load.Result, err error) error {
-	if result.Wrong+result.Missed > 0 {
+	if result.Wrong+result.Missed+result.Failed+result.Refused > 0 {
 		return errors.Join(errBroken, err)
 	}
 	return err
@@ -134,8 +134,9 @@ func addLoadFlags(f *pflag.FlagSet, c *load.Config, rate, waiters int) {
 	f.DurationVar(&c.Warmup, "read-warmup", 0, "how long to make reads before the window, without counting them")
 	f.Float64Var(&c.Burst, "burst", 2, "how many times busier the tenth of a period after each due time is")
 	f.IntVar(&c.Waiters, "waiters", waiters, "connections that wait for each round")
-	f.BoolVar(&c.Shipped, "shipped", false, "make the waiters act as the shipped clients do, with a stream from each server")
-	f.BoolVar(&c.Spares, "spares", false, "make the waiters act as version 2's clients did, with a long poll and a spare connection each")
+	f.BoolVar(&c.Shipped, "shipped", false, "make the waiters act as the shipped clients do, with a stream from each server of a list")
+	f.IntVar(&c.List, "list", load.DefaultList, "how many servers each of those lists")
+	f.IntVar(&c.Busy, "busy", 0, "how many servers get five times the reads, and five times the first places in lists")
 	f.IntVar(&c.Streams, "streams", 0, "connections that follow the event stream")
 	m := load.DefaultMix
 	f.IntVar(&c.Mix.Latest, "mix-latest", m.Latest, "the weight of reads of latest")

@@ -8,8 +8,11 @@ import (
 	"errors"
 	"fmt"
 	"hash/maphash"
+	"runtime"
 	"sync"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -43,6 +46,8 @@ type checker struct {
 	verifiers     sync.WaitGroup
 	commitments   map[uint64][]byte // verified, by epoch
 
+	openings openings
+
 	mu     sync.Mutex
 	hashes map[document]uint64
 	took   map[uint64]time.Duration // to verify each round
@@ -53,7 +58,8 @@ func newChecker(chain *spec.Chain) *checker {
 	c := &checker{
 		chain: chain, seed: maphash.MakeSeed(), rounds: make(chan sample, 2*oldRounds), large: make(chan sample, 1024),
 		commitments: map[uint64][]byte{}, hashes: map[document]uint64{}, took: map[uint64]time.Duration{},
-		found: newTally(),
+		found:    newTally(),
+		openings: openings{epochs: map[uint64]spec.Epoch{}, refused: map[uint64]string{}, proved: map[uint64]string{}},
 	}
 	c.verifiers.Go(func() { c.verifyAll(c.rounds) })
 	c.verifiers.Go(func() { c.verifyAll(c.large) })
@@ -88,6 +94,9 @@ func (c *checker) compare(d document, hash uint64, body []byte) (first uint64) {
 		first, c.hashes[d] = hash, hash
 	}
 	c.mu.Unlock()
+	if d.kind == seal {
+		c.noteSeal(d.number, body)
+	}
 	switch {
 	case hash != first:
 		c.wrong("%v was served as two different answers", d)
@@ -107,8 +116,8 @@ func (c *checker) wrong(format string, args ...any) {
 
 func (c *checker) verifyAll(samples <-chan sample) {
 	for s := range samples {
-		began := time.Now()
-		err := c.verify(s)
+		var err error
+		took := cpuTimeOf(func() { err = c.verify(s) })
 		if errors.Is(err, spec.ErrUnknownCommittee) {
 			c.fetchLineage()
 			err = c.verify(s)
@@ -116,14 +125,33 @@ func (c *checker) verifyAll(samples <-chan sample) {
 		if err != nil {
 			c.wrong("%v: %v", s.document, err)
 		}
-		took := time.Since(began)
-		c.mu.Lock()
-		c.found.Verified++
-		if s.kind == numbered {
-			c.took[s.number], c.found.Digests[s.number] = took, sha256.Sum256(s.body)
-		}
-		c.mu.Unlock()
+		c.noteVerified(s, took)
 	}
+}
+
+func (c *checker) noteVerified(s sample, took time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.found.Verified++
+	if s.kind != numbered {
+		return
+	}
+	digest := spec.Hash(sha256.Sum256(s.body))
+	if known, ok := c.found.Digests[s.number]; ok && known != digest {
+		c.found.wrong("%v has two forms that verify", s.document)
+	}
+	c.took[s.number], c.found.Digests[s.number] = max(took, c.took[s.number]), digest
+}
+
+// cpuTimeOf leaves out the time for which a task waited for a core, since a real client has cores of its own.
+func cpuTimeOf(task func()) time.Duration {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var before, after unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &before) // every thread has that clock
+	task()
+	_ = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &after)
+	return time.Duration(after.Nano() - before.Nano())
 }
 
 // fetchLineage reports no failure, since the answer that needed the lineage then counts as wrong.
@@ -169,17 +197,22 @@ func (c *checker) verifyTranscript(body []byte) error {
 		}
 		c.commitments[epoch] = t.Commitments()
 	}
-	var fields map[string]json.RawMessage
-	if err := json.Unmarshal(body, &fields); err != nil {
-		return err
-	}
-	delete(fields, "dealers")
-	round, _ := json.Marshal(fields) // they were JSON a moment ago
-	r, err := c.chain.VerifyRound(round)
+	r, err := c.chain.VerifyRound(roundOf(body))
 	if err == nil && !bytes.Equal(body, c.chain.Transcript(r, c.commitments[epoch]).JSON()) {
 		return errors.New("it is not the round with its epoch's commitments")
 	}
 	return err
+}
+
+// roundOf returns the round within a transcript, or nil.
+func roundOf(transcript []byte) []byte {
+	var fields map[string]json.RawMessage
+	if json.Unmarshal(transcript, &fields) != nil {
+		return nil
+	}
+	delete(fields, "dealers")
+	round, _ := json.Marshal(fields) // they were JSON a moment ago
+	return round
 }
 
 // finish waits until all that was checked has been verified. It adds what it has found to a
@@ -191,6 +224,7 @@ func (c *checker) finish(t *tally) {
 	t.add(c.found)
 	for number, round := range t.Rounds {
 		round.Verifying = c.took[number]
-		round.Lag = round.Lag.shifted(round.Verifying)
+		round.Lag = round.Lag.Shifted(round.Verifying)
+		round.Slowest += round.Verifying
 	}
 }

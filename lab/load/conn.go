@@ -14,14 +14,14 @@ import (
 	"syscall"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 type server struct {
 	address string
 	secure  bool
+	local   bool // it is on loopback
+	mayLie  bool
 	prefix  string        // of every path
 	newest  atomic.Uint64 // the highest round that it has served us
 }
@@ -31,42 +31,7 @@ func newServer(address string) (*server, error) {
 	if err != nil || u.Port() == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, fmt.Errorf("%q is not a URL with a port, such as http://127.0.0.1:8080", address)
 	}
-	return &server{address: u.Host, secure: u.Scheme == "https"}, nil
-}
-
-// newTLS returns the settings of one client, which exchanges keys and resumes sessions as the Go client does.
-// Answers prove themselves, so any certificate will do.
-func newTLS(servers int) *tls.Config {
-	return &tls.Config{
-		InsecureSkipVerify: true,
-		CurvePreferences:   []tls.CurveID{tls.CurveP256, tls.CurveP384},
-		ClientSessionCache: tls.NewLRUClientSessionCache(servers),
-	}
-}
-
-// nameChain makes every request name the chain, as the clients' do. A server of
-// an old version knows no such path, and keeps the plain ones so that it can be
-// compared.
-func (s *server) nameChain(ctx context.Context, chain spec.Hash) {
-	s.prefix = api.ChainPath(chain)
-	ctx, cancel := context.WithTimeout(ctx, 2*hedge)
-	defer cancel()
-	target := url.URL{Scheme: "http", Host: s.address, Path: s.prefix + "/healthz"}
-	if s.secure {
-		target.Scheme = "https"
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, target.String(), nil)
-	if err != nil {
-		return
-	}
-	answer, err := (&http.Transport{TLSClientConfig: newTLS(1), DisableKeepAlives: true}).RoundTrip(request)
-	if err != nil {
-		return
-	}
-	answer.Body.Close()
-	if answer.StatusCode == http.StatusNotFound {
-		s.prefix = ""
-	}
+	return &server{address: u.Host, secure: u.Scheme == "https", local: net.ParseIP(u.Hostname()).To4().IsLoopback()}, nil
 }
 
 func (s *server) served(round uint64) {
@@ -105,21 +70,23 @@ type conn struct {
 	used      bool // it has carried a whole answer
 	stream    bool // the request is for the stream of events
 	streaming bool
-	lastChunk bool // the stream ends with the next line
-	dropped   bool // by the load, to play a reset that hits everybody
+	event     uint64 // the id of the stream's present event
+	named     bool   // that event has a name, and so is no round
+	lastChunk bool   // the stream ends with the next line
+	dropped   bool   // by the load, to play a reset that hits everybody
 	closed    bool
 }
 
 const dialTimeout = 2 * time.Second
 
 // dial returns at once. A goroutine makes the connection, since a TLS handshake can only block.
-func (w *worker) dial(s *server, config *tls.Config, o owner) *conn {
+func (w *worker) dial(s *server, id *identity, o owner) *conn {
 	ctx, cancel := context.WithCancel(w.ctx)
 	c := &conn{worker: w, server: s, owner: o, stopDialing: cancel}
 	w.conns[c] = struct{}{}
 	go func() {
 		defer cancel()
-		socket, err := s.dial(ctx, config)
+		socket, err := s.dial(ctx, id)
 		if !w.loop.Post(func() { c.connected(socket, err) }) && err == nil {
 			socket.Close()
 		}
@@ -127,14 +94,18 @@ func (w *worker) dial(s *server, config *tls.Config, o owner) *conn {
 	return c
 }
 
-func (s *server) dial(ctx context.Context, config *tls.Config) (*eventloop.Socket, error) {
-	tcp, err := (&net.Dialer{Timeout: dialTimeout, KeepAlive: -1}).DialContext(ctx, "tcp", s.address)
+func (s *server) dial(ctx context.Context, id *identity) (*eventloop.Socket, error) {
+	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
+	if s.local && id.address != nil {
+		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: id.address}, eventloop.PortOnConnect
+	}
+	tcp, err := dialer.DialContext(ctx, "tcp", s.address)
 	if err != nil {
 		return nil, err
 	}
 	var secure func(net.Conn) *tls.Conn
 	if s.secure {
-		secure = func(c net.Conn) *tls.Conn { return tls.Client(c, config) }
+		secure = func(c net.Conn) *tls.Conn { return tls.Client(c, id.tls) }
 	}
 	return eventloop.Take(ctx, tcp.(*net.TCPConn), secure)
 }
@@ -238,7 +209,6 @@ func (c *conn) Received(data []byte) (used int) {
 		return 0
 	case ok && c.stream && answer.status == http.StatusOK:
 		c.streaming = true
-		c.tell(listener.spoke)
 		return head
 	case !ok || answer.length < 0 || answer.length > maxBody:
 		c.Broken()
@@ -276,8 +246,15 @@ func (c *conn) receiveUnasked(answer *response) {
 func (c *conn) receiveEvent(data []byte) (used int) {
 	used = bytes.IndexByte(data, '\n') + 1
 	line := data[:used]
-	switch body, isRound := bytes.CutPrefix(line, []byte("data: ")); {
-	case isRound:
+	switch body, isData := bytes.CutPrefix(line, []byte("data: ")); {
+	case bytes.HasPrefix(line, []byte("id: ")):
+		c.event = leadingNumber(line[len("id: "):])
+	case bytes.HasPrefix(line, []byte("event: ")):
+		c.named = true
+	case isData && c.named:
+		c.named = false
+		c.tell(listener.spoke)
+	case isData:
 		c.worker.answer = response{status: http.StatusOK, body: body, arrived: c.socket.Arrived, read: time.Now()}
 		c.owner.answered(c, &c.worker.answer)
 	case string(line) == ":\n":

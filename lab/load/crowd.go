@@ -35,7 +35,7 @@ func (c Crowd) Run(ctx context.Context) (string, error) {
 	w.unfinished = c.Clients // nobody makes room for another by leaving
 	for i := range c.Clients {
 		w.at(time.Now().Add(time.Duration(i)*connectEach), func() {
-			conn := w.dial(s, newTLS(1), g)
+			conn := w.dial(s, &identity{tls: newTLS(1)}, g)
 			w.at(c.At, func() {
 				if conn.open() {
 					conn.send(c.Path, -1, "")

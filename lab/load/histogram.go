@@ -7,36 +7,40 @@ import (
 	"time"
 )
 
-// A histogram counts times to within 1/64, up to two minutes.
+// A Histogram counts times to within 1/64, up to half an hour.
 // Its last bucket is for what never happened.
-type histogram [22 * 64]int64
+type Histogram [26 * 64]int64
 
-const forever = time.Duration(math.MaxInt64)
+// Forever is the time of what never happened.
+const Forever = time.Duration(math.MaxInt64)
 
 func bucket(d time.Duration) int {
 	us := uint64(max(0, d.Microseconds()))
 	shift := max(0, bits.Len64(us)-7)
-	return min(shift*64+int(us>>shift), len(histogram{})-1)
+	return min(shift*64+int(us>>shift), len(Histogram{})-1)
 }
 
 // ceiling is the longest time in a bucket, so that no figure flatters.
 func ceiling(bucket int) time.Duration {
-	if bucket == len(histogram{})-1 {
-		return forever
+	if bucket == len(Histogram{})-1 {
+		return Forever
 	}
 	shift := max(0, bucket/64-1)
 	return time.Duration((bucket-shift*64+1)<<shift-1) * time.Microsecond
 }
 
-func (h *histogram) add(d time.Duration) { h[bucket(d)]++ }
+// Add counts one time.
+func (h *Histogram) Add(d time.Duration) { h[bucket(d)]++ }
 
-func (h *histogram) merge(other *histogram) {
+// Merge counts all the times of another.
+func (h *Histogram) Merge(other *Histogram) {
 	for i, n := range other {
 		h[i] += n
 	}
 }
 
-func (h *histogram) shifted(by time.Duration) (later histogram) {
+// Shifted returns the histogram with each time longer.
+func (h *Histogram) Shifted(by time.Duration) (later Histogram) {
 	for i, n := range h[:len(h)-1] {
 		later[bucket(ceiling(i)+by)] += n
 	}
@@ -44,7 +48,7 @@ func (h *histogram) shifted(by time.Duration) (later histogram) {
 	return later
 }
 
-func (h *histogram) total() (sum int64) {
+func (h *Histogram) total() (sum int64) {
 	for _, n := range h {
 		sum += n
 	}
@@ -52,10 +56,10 @@ func (h *histogram) total() (sum int64) {
 }
 
 // quantile goes by nearest rank.
-func (h *histogram) quantile(q float64) Millis {
+func (h *Histogram) quantile(q float64) Millis {
 	rank := max(1, int64(math.Ceil(q*float64(h.total()))))
 	for i, n := range h {
-		if rank -= n; rank <= 0 && ceiling(i) == forever {
+		if rank -= n; rank <= 0 && ceiling(i) == Forever {
 			return Never
 		} else if rank <= 0 {
 			return millis(ceiling(i))
@@ -73,7 +77,8 @@ type Times struct {
 	Max  Millis `json:"max"`
 }
 
-func (h *histogram) times() Times {
+// Times sums the histogram up.
+func (h *Histogram) Times() Times {
 	return Times{h.quantile(0), h.quantile(0.5), h.quantile(0.99), h.quantile(0.999), h.quantile(1)}
 }
 

@@ -20,6 +20,7 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
@@ -27,6 +28,8 @@ import (
 // Config describes a load.
 type Config struct {
 	URLs []string // a reader whose server fails or is silent moves to another
+	Busy int      // so many of the first are far busier than the rest
+	Liar string   // the URL of one that is made to lie, whose lies are counted and not taken
 
 	Rate        int     // reads a second, on average
 	Connections int     // that carry them; if zero, one for each 100 a second
@@ -35,9 +38,13 @@ type Config struct {
 
 	Waiters int // connections that ask for each round with ?wait=
 	Streams int // connections that follow /v1/stream
-	// Shipped makes the waiters act as the shipped clients do, with a connection to each server.
-	// Spares makes them act as those of version 2 did, with two. Otherwise they are plain long polls.
-	Shipped, Spares bool
+	// Shipped makes the waiters act as the shipped clients do, with a stream from each server of a list.
+	// Otherwise they are plain long polls.
+	Shipped bool
+	List    int // if zero, [DefaultList]
+	// FirstClient is the number of this load's first client, which decides its list and its address.
+	FirstClient  int
+	OwnAddresses bool // whether clients have those, on loopback
 	// Reconnect, unless zero, is when every connection is dropped, and made again at once.
 	Reconnect time.Time
 
@@ -46,6 +53,10 @@ type Config struct {
 	// Warmup is how long reads are made before the window, and not counted. A first
 	// second of reads makes every process grow its memory, which no later one does.
 	Warmup time.Duration
+	// Arriving is how long the crowd takes to connect. If zero, that follows from its size.
+	Arriving time.Duration
+	// Overtime is added to the [Grace] of rounds, if the beacon is to be halted.
+	Overtime time.Duration
 }
 
 // A Mix gives each kind of read a weight.
@@ -72,21 +83,28 @@ func (c Config) Lead() time.Duration {
 }
 
 // connecting is how long the crowd takes to arrive.
-func (c Config) connecting() time.Duration { return time.Duration(c.crowdConnections()) * connectEach }
+func (c Config) connecting() time.Duration {
+	each := connectEach
+	if c.Shipped { // both ends of a handshake take about half of this, which leaves the servers on time
+		each = 1500 * time.Microsecond / time.Duration(runtime.NumCPU())
+	}
+	return cmp.Or(c.Arriving, time.Duration(c.crowdConnections())*each)
+}
 
-// settling is how long the last to arrive has before the window. The shipped clients need a round to settle on a first stream.
+// settling is how long the last to arrive has before the window. A shipped
+// client takes up to 15 s to join all its servers, and two rounds more to make long requests.
 func (c Config) settling() time.Duration {
-	if c.Shipped {
-		return 4 * time.Second
+	if c.Shipped && c.listLength() > 2 {
+		return 19 * time.Second
+	} else if c.Shipped {
+		return 6 * time.Second
 	}
 	return time.Second / 2
 }
 
 func (c Config) crowdConnections() int {
 	if c.Shipped {
-		return max(2, len(c.URLs))*c.Waiters + c.Streams
-	} else if c.Spares {
-		return 2*c.Waiters + c.Streams
+		return c.listLength()*c.Waiters + c.Streams
 	}
 	return c.Waiters + c.Streams
 }
@@ -110,9 +128,9 @@ func (c Config) withDefaults() (Config, error) {
 	m := c.Mix
 	if len(c.URLs) == 0 {
 		return c, errors.New("a load needs a server's URL")
-	} else if c.Shipped && c.Spares {
-		return c, errors.New("waiters can keep streams or a spare connection, but not both")
-	} else if min(c.Rate, c.Connections, c.Waiters, c.Streams, m.Latest, m.Recent, m.Old, m.Transcript, m.NotYet) < 0 || c.Burst <= 0 || min(c.Duration, c.Warmup) < 0 {
+	} else if c.Busy > len(c.URLs) {
+		return c, fmt.Errorf("only %d servers can be busy", len(c.URLs))
+	} else if min(c.Busy, c.List, c.Rate, c.Connections, c.Waiters, c.Streams, m.Latest, m.Recent, m.Old, m.Transcript, m.NotYet) < 0 || c.Burst <= 0 || min(c.Duration, c.Warmup) < 0 {
 		return c, fmt.Errorf("no number of a load can be negative: %+v", c)
 	}
 	return c, nil
@@ -132,7 +150,8 @@ type run struct {
 	servers     []*server
 	checker     *checker
 	end         time.Time
-	first, last uint64       // the rounds that fall due in the window
+	first, last uint64 // the rounds that fall due in the window
+	readers     atomic.Int64
 	stragglers  atomic.Int64 // reads that were left at a silent server
 }
 
@@ -146,7 +165,7 @@ func Run(ctx context.Context, chain *spec.Chain, c Config) (*Result, error) {
 	return t.result(), nil
 }
 
-func newRun(ctx context.Context, chain *spec.Chain, c Config) (*run, error) {
+func newRun(chain *spec.Chain, c Config) (*run, error) {
 	c, err := c.withDefaults()
 	if err != nil {
 		return nil, err
@@ -158,20 +177,16 @@ func newRun(ctx context.Context, chain *spec.Chain, c Config) (*run, error) {
 		if err != nil {
 			return nil, err
 		}
+		s.prefix, s.mayLie = api.ChainPath(chain.Hash()), address == c.Liar
 		r.servers = append(r.servers, s)
 	}
-	var probes sync.WaitGroup
-	for _, s := range r.servers {
-		probes.Go(func() { s.nameChain(ctx, chain.Hash()) })
-	}
-	probes.Wait()
 	r.checker = newChecker(chain)
 	r.checker.sources = c.URLs
 	return r, nil
 }
 
 func measure(ctx context.Context, chain *spec.Chain, c Config) (*tally, error) {
-	r, err := newRun(ctx, chain, c)
+	r, err := newRun(chain, c)
 	if err != nil {
 		return nil, err
 	}

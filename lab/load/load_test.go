@@ -7,7 +7,9 @@ import (
 	"math"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"regexp"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -56,7 +58,7 @@ func TestShippedWaitersAskAgainOnOneConnection(t *testing.T) {
 	defer stop()
 	apitest.Get(url + "/v1/rounds/32?wait=60s")
 	c := Config{URLs: []string{url}, Waiters: 1, Shipped: true, Start: network.Due(0), Duration: 32 * network.Period()}
-	r := chaintest.Must(newRun(t.Context(), network.Chain, c))
+	r := chaintest.Must(newRun(network.Chain, c))
 	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 	defer cancel()
 	w := chaintest.Must(r.newWorker(ctx))
@@ -69,8 +71,8 @@ func TestShippedWaitersAskAgainOnOneConnection(t *testing.T) {
 }
 
 // A frozen server's kernel still takes connections and requests.
+// The test runs alone, since the good server must answer within a hedge.
 func TestReadsLeaveASilentServerAndStillCheckIt(t *testing.T) {
-	t.Parallel()
 	network, url := serve(t, time.Now().Add(-2*time.Second))
 	apitest.Get(url + "/v1/rounds/6?wait=60s")
 	second := network.Open(2).JSON()
@@ -83,7 +85,7 @@ func TestReadsLeaveASilentServerAndStillCheckIt(t *testing.T) {
 	defer frozen.Close()
 	defer thaw()
 	c := Config{URLs: []string{frozen.URL, frozen.URL, frozen.URL, url}, Rate: 1, Start: time.Now().Add(time.Hour)}
-	r := chaintest.Must(newRun(t.Context(), network.Chain, c))
+	r := chaintest.Must(newRun(network.Chain, c))
 	w := chaintest.Must(r.newWorker(t.Context()))
 	at, pool := time.Now().Add(-10*time.Second), new(pool)
 	pool.addReader(w)
@@ -101,7 +103,7 @@ func TestReadsLeaveASilentServerAndStillCheckIt(t *testing.T) {
 	w.loop.Run(t.Context())
 	r.checker.finish(w.tally)
 	tally := w.tally.round(network.RoundAt(at))
-	if took := tally.Reads.times().Max; took < 10250 || took > 10000+Millis(Grace.Milliseconds()) || tally.Reads.total() != 1 {
+	if took := tally.Reads.Times().Max; took < 10250 || took > 10000+Millis(Grace.Milliseconds()) || tally.Reads.total() != 1 {
 		t.Errorf("a read that was 10 s late, and met a silent server, counts as %v ms", took)
 	}
 	if w.tally.Counts[answered] != 1 || w.tally.Counts[wrong] == 0 {
@@ -158,7 +160,7 @@ func TestEveryKindOfWrongAnswerIsCaught(t *testing.T) {
 func TestWhatNeverCameCountsAsInfinite(t *testing.T) {
 	one := &tally{First: 1, Last: 2, Crowd: 50, Rounds: map[uint64]*roundTally{1: {}, 2: {}}}
 	for i := range 98 {
-		one.Rounds[uint64(1+i%2)].Lag.add(time.Duration(i+1) * time.Millisecond)
+		one.Rounds[uint64(1+i%2)].Lag.Add(time.Duration(i+1) * time.Millisecond)
 	}
 	r := one.result()
 	if r.Missed != 2 || r.Lag.P99 != Never || r.Lag.P50 < 50 || r.Lag.P50 > 51 {
@@ -177,7 +179,7 @@ func TestASpoiledRoundIsLaidToWhoeverSpoiledIt(t *testing.T) {
 		"the servers":                     {Stalls: []time.Duration{time.Second, time.Second}},
 	} {
 		healthy := new(roundTally)
-		healthy.Lag.add(time.Millisecond)
+		healthy.Lag.Add(time.Millisecond)
 		sum := chaintest.Must(merge([]*tally{{First: 1, Last: 2, Crowd: 1, Rounds: map[uint64]*roundTally{1: round, 2: healthy}}}))
 		if rounds := sum.result().Rounds; !strings.HasPrefix(rounds[0].Spoiled, want) || rounds[1].Spoiled != "" {
 			t.Errorf("want %q and nothing, got %q and %q", want, rounds[0].Spoiled, rounds[1].Spoiled)
@@ -213,15 +215,39 @@ func TestALargeLoadIsSplitWhole(t *testing.T) {
 	}
 }
 
-func TestRequestsNameTheChainUnlessTheServerIsTooOld(t *testing.T) {
-	current, old := apitest.Start(t), httptest.NewServer(http.NotFoundHandler())
-	defer old.Close()
-	chain := apitest.Network().Hash()
-	for url, want := range map[string]string{current.URL: "/chains/" + chain.String(), old.URL: ""} {
-		s := chaintest.Must(newServer(url))
-		s.nameChain(t.Context(), chain)
-		if s.prefix != want {
-			t.Errorf("paths start with %q, want %q", s.prefix, want)
+func TestListsFavourBusyServersAndFitTheirFiles(t *testing.T) {
+	c := Config{URLs: make([]string, 24), Busy: 3}
+	var first, listed [24]int
+	for client := range 40000 {
+		list := c.ListOf(client)
+		first[list[0]]++
+		if slices.Sort(list); len(slices.Compact(list)) != 8 {
+			t.Fatalf("client %d lists %v", client, c.ListOf(client))
 		}
+		for _, server := range list {
+			listed[server]++
+		}
+	}
+	if slices.Min(first[:3]) < 4*slices.Max(first[3:]) || slices.Max(listed[:]) > 17000 {
+		t.Errorf("they are first in %v lists, and in %v in all", first, listed)
+	}
+}
+
+func TestEachClientHasItsOwnAddress(t *testing.T) {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		fmt.Fprint(w, netip.MustParseAddrPort(r.RemoteAddr).Addr())
+	}))
+	defer server.Close()
+	r := chaintest.Must(newRun(apitest.Network().Chain, Config{URLs: []string{server.URL}, OwnAddresses: true}))
+	defer r.checker.finish(newTally())
+	w := chaintest.Must(r.newWorker(t.Context()))
+	g := &gathering{worker: w, outcomes: map[string]int{}, names: map[uint64]string{}}
+	for _, client := range []int{0, 1, 240, 240 * 16, 900000} {
+		w.unfinished++
+		w.dial(r.servers[0], r.identityOf(client), g).send("/", -1, "")
+	}
+	w.loop.Run(t.Context())
+	if len(g.outcomes) != 5 {
+		t.Errorf("five clients were told their addresses: %v", g.outcomes)
 	}
 }

@@ -9,7 +9,6 @@ import (
 	"os"
 	"os/exec"
 	"runtime"
-	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -18,7 +17,7 @@ import (
 )
 
 // processConnections leaves a process files for those that it makes when a server fails.
-const processConnections = 12000
+const processConnections = 14000
 
 // Startup is how long the processes of a load need before they can connect.
 const Startup = time.Second
@@ -38,6 +37,7 @@ func RunProcesses(ctx context.Context, chain *spec.Chain, c Config, argv ...stri
 	if err != nil {
 		return nil, err
 	}
+	c.OwnAddresses, c.Arriving = true, c.connecting()
 	parts := c.split()
 	reports := make([]io.Reader, len(parts))
 	group, ctx := errgroup.WithContext(ctx)
@@ -62,9 +62,9 @@ func (c Config) split() (parts []Config) {
 		for i := range n {
 			part := c
 			part.Rate, part.Connections, part.Waiters, part.Streams = 0, 0, 0, 0
-			part.URLs = slices.Concat(c.URLs[i%len(c.URLs):], c.URLs[:i%len(c.URLs)])
 			fill(&part, func(total int) int { return (total + i) / n })
 			parts = append(parts, part)
+			c.FirstClient += part.Connections + part.Waiters + part.Streams
 		}
 	}
 	add(needed(c.Connections, processConnections), func(part *Config, share func(int) int) {

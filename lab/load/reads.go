@@ -1,7 +1,6 @@
 package load
 
 import (
-	"crypto/tls"
 	"math/bits"
 	"math/rand/v2"
 	"net/http"
@@ -33,6 +32,8 @@ const (
 	oldRounds = 16384
 	// hedge is how long a reader gives a silent server before it asks another.
 	hedge = 250 * time.Millisecond
+	// promptTries follow each other at once. Further ones are a hedge apart, or readers would spin while all servers are down.
+	promptTries = 8
 	// maxStragglers keeps a process within its open files.
 	maxStragglers = 6000
 )
@@ -99,10 +100,10 @@ type pacer struct {
 func (w *worker) addReads(workers, connections int) *pacer {
 	p := &pacer{worker: w, schedule: newSchedule(w.chain, w.Config, workers, rand.Uint64())}
 	for home := range w.servers {
-		p.pools = append(p.pools, &pool{home: home, limit: 1024 + int(Grace.Seconds()*p.schedule.rate)/len(w.servers)})
+		p.pools = append(p.pools, &pool{home: home, limit: 1024 + int(Grace.Seconds()*p.schedule.rate*w.Share(home))})
 	}
 	for i := range max(connections, len(p.pools)) {
-		p.pools[i%len(p.pools)].addReader(w)
+		p.pools[w.serverAt(i)].addReader(w)
 	}
 	w.unfinished++
 	p.next, p.timer = p.schedule.after(w.Start.Add(-w.Warmup)), w.loop.NewTimer(p.pace)
@@ -116,14 +117,15 @@ func (w *worker) addReads(workers, connections int) *pacer {
 func (p *pacer) pace() {
 	now := time.Now()
 	for ; !p.next.After(now) && p.next.Before(p.end); p.next = p.schedule.after(p.next) {
-		p.turn = (p.turn + 1) % len(p.pools)
+		p.turn++
+		home := p.serverAt(p.turn)
 		next := read{at: p.next, queued: time.Now()}
-		next.kind, next.round = p.schedule.draw(next.at, p.servers[p.turn].newest.Load())
-		p.tally.Late.add(next.queued.Sub(next.at))
+		next.kind, next.round = p.schedule.draw(next.at, p.servers[home].newest.Load())
+		p.tally.Late.Add(next.queued.Sub(next.at))
 		p.noteBehind(p.chain.RoundAt(next.at), next.queued.Sub(next.at))
 		p.unfinished++
-		if !p.pools[p.turn].offer(next) {
-			p.count(next, failed, forever)
+		if !p.pools[home].offer(next) {
+			p.count(next, failed, Forever)
 		}
 	}
 	if p.next.Before(p.end) {
@@ -136,15 +138,15 @@ func (p *pacer) pace() {
 // failRest counts the reads that have had all their time, once the loop has ended.
 func (p *pacer) failRest() {
 	for ; p.next.Before(p.end); p.next = p.schedule.after(p.next) {
-		p.count(read{at: p.next}, failed, forever)
+		p.count(read{at: p.next}, failed, Forever)
 	}
 	for _, pool := range p.pools {
 		for pool.waiting.length > 0 {
-			p.count(pool.waiting.pop(), failed, forever)
+			p.count(pool.waiting.pop(), failed, Forever)
 		}
 		for _, r := range pool.readers {
 			if r.tries > 0 {
-				p.count(r.read, failed, forever)
+				p.count(r.read, failed, Forever)
 			}
 		}
 	}
@@ -152,7 +154,7 @@ func (p *pacer) failRest() {
 
 func (w *worker) count(r read, result outcome, took time.Duration) {
 	w.tally.Counts[result]++
-	w.tally.round(w.chain.RoundAt(r.at)).Reads.add(took)
+	w.tally.round(w.chain.RoundAt(r.at)).Reads.Add(took)
 	w.finish()
 }
 
@@ -166,7 +168,7 @@ type pool struct {
 }
 
 func (p *pool) addReader(w *worker) {
-	r := &reader{worker: w, pool: p, at: p.home, tls: newTLS(len(w.servers))}
+	r := &reader{worker: w, pool: p, at: p.home, id: w.identityOf(w.Waiters + w.Streams + int(w.readers.Add(1)) - 1)}
 	r.timer = w.loop.NewTimer(r.expired)
 	// A server closes a connection that never asks, so it is made only just ahead of the reads.
 	w.at(w.Start.Add(-w.Warmup-time.Second+rand.N(time.Second/2)), r.connect)
@@ -190,7 +192,7 @@ func (p *pool) offer(next read) bool {
 type reader struct {
 	*worker
 	pool  *pool
-	tls   *tls.Config
+	id    *identity
 	timer *eventloop.Timer
 	conn  *conn
 	at    int       // the server that it uses
@@ -200,12 +202,13 @@ type reader struct {
 	sent   time.Time // when this try began
 	tries  int       // 0 while it is free
 	hedged bool      // whether this try leaves a silent server, as the Go client does
+	paused bool      // it is about to try again
 	known  uint64    // the newest round that the server had served when this try began
 }
 
 func (r *reader) connect() {
 	if !r.conn.open() {
-		r.conn = r.dial(r.servers[r.at], r.tls, r)
+		r.conn = r.dial(r.servers[r.at], r.id, r)
 	}
 }
 
@@ -215,7 +218,7 @@ func (r *reader) moveBy(steps int) {
 }
 
 func (r *reader) begin(next read, now time.Time) {
-	r.tally.Queued.add(now.Sub(next.queued))
+	r.tally.Queued.Add(now.Sub(next.queued))
 	if r.at != r.pool.home && now.Sub(r.left) > Grace {
 		r.conn.close()
 		r.at = r.pool.home
@@ -249,7 +252,7 @@ func (r *reader) try(now time.Time) {
 
 func (r *reader) answered(c *conn, answer *response) {
 	unread := answer.read.Sub(answer.arrived)
-	r.tally.UnreadAnswers.add(unread)
+	r.tally.UnreadAnswers.Add(unread)
 	r.noteBehind(r.chain.RoundAt(r.read.at), unread)
 	if r.pool.waiting.length > 0 {
 		r.tally.Held += answer.read.Sub(r.sent)
@@ -269,6 +272,10 @@ func (r *reader) broken(c *conn) {
 func (r *reader) expired() {
 	now := time.Now()
 	switch {
+	case r.paused:
+		r.paused = false
+		r.try(now)
+		return
 	case !r.hedged || r.conn.socket == nil:
 		r.conn.close()
 	case !r.conn.begun && r.leaveBehind(r.conn, r.read, r.known):
@@ -292,10 +299,15 @@ func (r *reader) settle(result outcome, now time.Time) {
 		}
 		r.left = now
 		r.tries++
-		r.try(now)
+		r.paused = r.tries > promptTries
+		if r.paused {
+			r.timer.Set(r.sent.Add(hedge))
+		} else {
+			r.try(now)
+		}
 		return
 	}
-	took := forever
+	took := Forever
 	if result == answered {
 		took = now.Sub(r.read.at)
 	}
@@ -327,6 +339,10 @@ func (w *worker) hear(r read, known uint64, from *server, answer *response) outc
 		if d.number < known {
 			w.tally.Counts[stale]++
 		}
+	}
+	if from.mayLie && w.isLie(d, answer.body) {
+		w.tally.Counts[lies]++
+		return refused
 	}
 	w.check(d, from, answer)
 	return answered

@@ -23,8 +23,8 @@ const (
 	ahead
 	wrong
 	moved
-	hedged
-	warmed
+	lies
+	gapsRead
 	sealsAsked
 	streamsAsked
 	copies
@@ -44,9 +44,9 @@ type tally struct {
 	Window       time.Duration
 	Counts       [outcomes]int64
 	Rounds       map[uint64]*roundTally
-	Late, Queued histogram
+	Late, Queued Histogram
 	// How long answers to reads, and the crowd's rounds, lay in the load's own sockets.
-	UnreadAnswers, UnreadRounds histogram
+	UnreadAnswers, UnreadRounds Histogram
 	// How long connections were held while reads queued for one, and how long of that by an unread answer.
 	Held, HeldUnread time.Duration
 	CPU              float64 // seconds
@@ -56,8 +56,9 @@ type tally struct {
 }
 
 type roundTally struct {
-	Reads        histogram // scheduled in the period from the round's due time
-	Lag, Arrival histogram
+	Reads        Histogram // scheduled in the period from the round's due time
+	Lag, Arrival Histogram
+	Slowest      time.Duration // of those lags, exactly
 	Verifying    time.Duration
 	// These tell the load's and the machine's delays from the servers': see [tally.explain].
 	Stalls []time.Duration // the longest of each process
@@ -93,16 +94,16 @@ func (t *tally) add(o *tally) {
 		t.Counts[i] += n
 	}
 	t.Held, t.HeldUnread = t.Held+o.Held, t.HeldUnread+o.HeldUnread
-	t.Late.merge(&o.Late)
-	t.Queued.merge(&o.Queued)
-	t.UnreadAnswers.merge(&o.UnreadAnswers)
-	t.UnreadRounds.merge(&o.UnreadRounds)
+	t.Late.Merge(&o.Late)
+	t.Queued.Merge(&o.Queued)
+	t.UnreadAnswers.Merge(&o.UnreadAnswers)
+	t.UnreadRounds.Merge(&o.UnreadRounds)
 	for number, theirs := range o.Rounds {
 		ours := t.round(number)
-		ours.Reads.merge(&theirs.Reads)
-		ours.Lag.merge(&theirs.Lag)
-		ours.Arrival.merge(&theirs.Arrival)
-		ours.Verifying = max(ours.Verifying, theirs.Verifying)
+		ours.Reads.Merge(&theirs.Reads)
+		ours.Lag.Merge(&theirs.Lag)
+		ours.Arrival.Merge(&theirs.Arrival)
+		ours.Verifying, ours.Slowest = max(ours.Verifying, theirs.Verifying), max(ours.Slowest, theirs.Slowest)
 		ours.Stalls = append(ours.Stalls, theirs.Stalls...)
 		ours.Behind, ours.Stolen = max(ours.Behind, theirs.Behind), max(ours.Stolen, theirs.Stolen)
 	}
@@ -151,18 +152,18 @@ type Result struct {
 	// Arrival runs only until the round was in the waiter's socket.
 	Arrival Times `json:"arrival_ms"`
 
-	// This traffic of waiters with two connections comes on top of the reads and the deliveries.
-	Hedged  int64 `json:"waiters_hedged"` // for a round, at one more server
-	Warmed  int64 `json:"spares_warmed"`
+	// This traffic of shipped waiters comes on top of the reads and the deliveries.
+	Gaps    int64 `json:"rounds_read"` // since no stream had brought them
 	Seals   int64 `json:"seals_asked"`
 	Streams int64 `json:"streams_asked"`
 	Copies  int64 `json:"second_copies"` // of rounds that the waiter had already
-	// FromSecond counts the deliveries in which a second stream was sooner than the first.
+	// FromSecond counts the deliveries that did not come by the stream of rank 0.
 	FromSecond int64 `json:"deliveries_by_second"`
 
 	Connected int64 `json:"connections_made"` // during the window
 	Resumed   int64 `json:"sessions_resumed"`
 
+	Lies     int64    `json:"lies_refused"` // of the server that was made to lie
 	Verified int      `json:"documents_verified"`
 	Wrong    int64    `json:"wrong"` // answers that were invalid, different, early, or a bad refusal
 	Examples []string `json:"wrong_examples,omitempty"`
@@ -190,6 +191,7 @@ type RoundResult struct {
 	Lost      int64  `json:"reads_lost"` // refused or failed
 	Lag       Times  `json:"lag_ms"`
 	Arrival   Times  `json:"arrival_ms"`
+	Slowest   Millis `json:"slowest_ms"`   // the greatest lag, without a histogram's rounding
 	Verifying Millis `json:"verifying_ms"` // in the slowest process
 	// Spoiled says whose doing it was, if the round lost anything or was very slow.
 	Spoiled string `json:"spoiled_by,omitempty"`
@@ -199,32 +201,35 @@ func (t *tally) result() *Result {
 	n := t.Counts
 	r := &Result{
 		Seconds: t.Window.Seconds(), Answered: n[answered], Refused: n[refused], Failed: n[failed], Retried: n[retried],
-		Stale: n[stale], Ahead: n[ahead], Moved: n[moved], Hedged: n[hedged], Warmed: n[warmed], Seals: n[sealsAsked],
+		Stale: n[stale], Ahead: n[ahead], Moved: n[moved], Lies: n[lies], Gaps: n[gapsRead], Seals: n[sealsAsked],
 		Streams: n[streamsAsked], Copies: n[copies], FromSecond: n[fromSecond], Connected: n[connected], Resumed: n[resumed],
 		Verified: t.Verified, Wrong: n[wrong], Examples: t.Examples[:min(len(t.Examples), maxExamples)],
-		Late: t.Late.times(), Queued: t.Queued.times(), Cores: t.CPU / max(t.Window.Seconds(), 1),
-		UnreadAnswers: t.UnreadAnswers.times(), UnreadRounds: t.UnreadRounds.times(), tally: t,
+		Late: t.Late.Times(), Queued: t.Queued.Times(), Cores: t.CPU / max(t.Window.Seconds(), 1),
+		UnreadAnswers: t.UnreadAnswers.Times(), UnreadRounds: t.UnreadRounds.Times(), tally: t,
 	}
-	var reads, lag, arrival histogram
+	var reads, lag, arrival Histogram
 	for _, round := range t.Rounds {
-		reads.merge(&round.Reads)
+		reads.Merge(&round.Reads)
 	}
 	for number := t.First; number <= t.Last; number++ {
 		round := *t.round(number)
 		missed := int64(t.Crowd) - round.Lag.total()
-		round.Lag[bucket(forever)] += missed
-		round.Arrival[bucket(forever)] += missed
-		lag.merge(&round.Lag)
-		arrival.merge(&round.Arrival)
+		round.Lag[bucket(Forever)] += missed
+		round.Arrival[bucket(Forever)] += missed
+		lag.Merge(&round.Lag)
+		arrival.Merge(&round.Arrival)
 		r.Deliveries, r.Missed = r.Deliveries+int64(t.Crowd), r.Missed+missed
-		one := RoundResult{Round: number, Read: round.Reads.times(), Lost: round.Reads[bucket(forever)],
-			Lag: round.Lag.times(), Arrival: round.Arrival.times(), Verifying: millis(round.Verifying)}
+		one := RoundResult{Round: number, Read: round.Reads.Times(), Lost: round.Reads[bucket(Forever)],
+			Lag: round.Lag.Times(), Arrival: round.Arrival.Times(), Verifying: millis(round.Verifying), Slowest: millis(round.Slowest)}
+		if missed > 0 {
+			one.Slowest = Never
+		}
 		one.Spoiled = t.explain(one)
 		r.Rounds = append(r.Rounds, one)
 		r.Stall = max(r.Stall, millis(slices.Max(append(round.Stalls, 0))))
 		r.Stolen += round.Stolen / float64(t.Last-t.First+1)
 	}
-	r.Read, r.Lag, r.Arrival = reads.times(), lag.times(), arrival.times()
+	r.Read, r.Lag, r.Arrival = reads.Times(), lag.Times(), arrival.Times()
 	r.OwnQueue = float64(t.HeldUnread) / float64(max(t.Held, 1))
 	r.Bottleneck = r.bottleneck(n[starved])
 	return r
@@ -265,6 +270,9 @@ func (r *Result) Print(w io.Writer) {
 		row("new connections\t%d, of which %d resumed a TLS session", r.Connected, r.Resumed)
 	}
 	row("wrong answers\t%d; %d documents verified, and all others compared", r.Wrong, r.Verified)
+	if r.Lies > 0 {
+		row("lies refused\t%d", r.Lies)
+	}
 	for _, example := range r.Examples {
 		row("\t%s", example)
 	}
@@ -303,10 +311,8 @@ func (r *Result) printReadsByRound(row func(format string, args ...any)) {
 func (r *Result) printCrowd(row func(format string, args ...any)) {
 	row("deliveries to waiters\t%d, missed %d; %d moves to another server", r.Deliveries, r.Missed, r.Moved)
 	if r.Streams+r.Copies > 0 {
-		row("their extra traffic\t%d requests for streams, %d for seals, %d second copies; a second stream led %d times",
-			r.Streams, r.Seals, r.Copies, r.FromSecond)
-	} else if r.Hedged+r.Warmed+r.Seals > 0 {
-		row("their extra requests\t%d hedges, %d to warm a spare, %d for seals", r.Hedged, r.Warmed, r.Seals)
+		row("their extra traffic\t%d further copies; asked for %d streams, %d seals, %d rounds; a later rank led %d times",
+			r.Copies, r.Streams, r.Seals, r.Gaps, r.FromSecond)
 	}
 	row("lag, verified\t%v", r.Lag)
 	row("  until it was in the socket\t%v", r.Arrival)

@@ -1,153 +1,204 @@
 package load
 
 import (
-	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
 	"strconv"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/internal/feeds"
 	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 // A streamer is one of the crowd that acts as the shipped clients do. It runs their own rules, a
-// [follow.Machine], and so keeps a stream from every server. Before each request it fetches the seals that it will need.
+// [feeds.Machine], and so keeps a stream of copies from each server of its list. It fetches each block's seal once.
 type streamer struct {
 	*worker
-	tls     *tls.Config
+	id      *identity
 	timer   *eventloop.Timer
-	machine *follow.Machine
+	machine *feeds.Machine
 	born    time.Time // the zero of the machine's clock
-	feeds   []*feed   // by server, and nil where it has no connection
+	unused  []int     // the servers of its list that it has never dialled
+	feeds   []feed
 
 	next   uint64
-	sealed uint64 // the newest height whose seal it has asked for
+	sealed uint64 // the newest height whose seal it has
 }
 
-func (w *worker) addStreamer(next uint64, connect time.Time) {
-	config := follow.Config{Mirrors: len(w.servers), Period: follow.Millis(w.chain.PeriodMS), Seed: rand.Uint32()}
-	s := &streamer{worker: w, tls: newTLS(len(w.servers)), machine: follow.New(config),
-		feeds: make([]*feed, len(w.servers)), next: next}
-	s.timer = w.loop.NewTimer(func() { s.step(follow.Event{Kind: follow.Tick}) })
+func (w *worker) addStreamer(i int, next uint64, connect time.Time) {
+	list := w.ListOf(w.FirstClient + i)
+	config := feeds.Config{Mirrors: len(list), Period: feeds.Millis(w.chain.PeriodMS), Seed: rand.Uint32()}
+	s := &streamer{worker: w, id: w.identityOf(i), machine: feeds.New(config), unused: list, next: next}
+	for mirror := range list {
+		s.feeds = append(s.feeds, feed{streamer: s, mirror: mirror})
+	}
+	s.timer = w.loop.NewTimer(func() { s.step(feeds.Event{Kind: feeds.Tick}) })
 	w.at(connect, func() {
 		s.born = time.Now()
-		s.step(follow.Event{Kind: follow.Want, Round: next})
+		s.step(feeds.Event{Kind: feeds.Want, Round: next})
 	})
 }
 
 // step tells the machine of an event, and does what it answers.
-func (s *streamer) step(event follow.Event) {
-	actions, wake := s.machine.Step(follow.Millis(time.Since(s.born).Milliseconds()), event)
+func (s *streamer) step(event feeds.Event) {
+	actions, wake := s.machine.Step(feeds.Millis(time.Since(s.born).Milliseconds()), event)
 	for _, action := range actions {
-		switch f := s.feeds[action.Mirror]; action.Kind {
-		case follow.Dial:
-			f = &feed{streamer: s, mirror: action.Mirror}
-			f.conn, s.feeds[action.Mirror] = s.dial(s.servers[action.Mirror], s.tls, f), f
-		case follow.Ask:
-			f.request, f.owed = action, true
+		switch f := &s.feeds[action.Mirror]; action.Kind {
+		case feeds.Dial:
+			if f.server == nil { // the machine shuffles its mirrors, and dials that of rank 0 first
+				f.server, s.unused = s.servers[s.unused[0]], s.unused[1:]
+			}
+			f.conn, f.left = s.dial(f.server, s.id, f), 0
+		case feeds.Ask:
+			f.rank, f.round, f.left, f.spoken, f.unsealed = action.Rank, action.From, uint64(action.Count), false, false
 			s.loop.Defer(f.ask) // real clients have machines of their own, so one's request must not delay another's round
-		case follow.Close:
+		case feeds.Close:
 			s.countInWindow(moved)
 			f.conn.close()
-			s.feeds[action.Mirror] = nil
+		case feeds.Fetch:
+			f.fetch(action.From)
 		}
 	}
 	s.timer.Set(s.born.Add(time.Duration(min(wake, 1<<40)) * time.Millisecond))
 }
 
-// A feed is a streamer's connection to one server.
+// A feed is a streamer's dealings with one server.
 type feed struct {
 	*streamer
-	mirror  int
-	conn    *conn
-	request follow.Action // the newest stream that the machine has asked for
-	owed    bool          // and that has yet to be sent
-	height  uint64        // of the seal that it last asked for
-	round   uint64        // that the stream must give next
+	mirror, rank int
+	server       *server
+	conn         *conn
+	round        uint64 // that the stream must give next
+	left         uint64 // events that the machine wants, and that are yet to be asked for
+	spoken       bool   // the machine has been told of a head, since it asked
+	height       uint64 // of the seal that it last asked for
+	unsealed     bool   // that was refused
 }
 
-func (f *feed) tell(kind follow.EventKind) { f.step(follow.Event{Kind: kind, Mirror: f.mirror}) }
+func (f *feed) tell(kind feeds.EventKind) { f.step(feeds.Event{Kind: kind, Mirror: f.mirror}) }
+
+func (w *worker) heightOf(round uint64) uint64 { return w.chain.HeightOf(w.chain.EpochOf(round)) }
 
 // ask sends the request for the next stream, or for a seal before it, once the connection is free.
+// A stream ends where the seals do, and the rest is then asked for anew.
 func (f *feed) ask() {
-	r, c := f.request, f.conn
-	if !f.owed || !c.open() || c.asked {
+	c := f.conn
+	if f.left == 0 || !c.open() || c.asked {
 		return
 	}
-	heightOf := func(round uint64) uint64 { return f.chain.HeightOf(f.chain.EpochOf(round)) }
-	if height := max(f.sealed+1, heightOf(r.From)); height <= heightOf(r.From+uint64(r.Count)-1) {
-		f.countInWindow(sealsAsked)
-		f.sealed, f.height, c.stream = height, height, false
-		c.send("/v1/epochs/", int64(f.chain.FirstEpoch(height)), "/seal")
-	} else {
-		f.askForStream()
+	f.height = max(f.sealed+1, f.heightOf(f.round))
+	switch {
+	case f.height == f.heightOf(f.round):
+		f.askForSeal("/seal?wait=30s")
+	case f.height <= f.heightOf(f.round+f.left-1) && !f.unsealed:
+		f.askForSeal("/seal")
+	default:
+		count := min(f.left, f.chain.RoundsThrough(f.sealed)-f.round+1)
+		f.countInWindow(streamsAsked)
+		f.left, c.stream = f.left-count, true
+		c.send("/v1/stream?from=", int64(f.round), "&count="+strconv.FormatUint(count, 10)+"&rank="+strconv.Itoa(f.rank))
 	}
 }
 
-func (f *feed) askForStream() {
-	r, c := f.request, f.conn
-	f.countInWindow(streamsAsked)
-	f.owed, f.round, c.stream = false, r.From, true
-	c.send("/v1/stream?from=", int64(r.From), "&count="+strconv.Itoa(r.Count)+"&role="+string(r.Role))
+func (f *feed) askForSeal(suffix string) {
+	f.countInWindow(sealsAsked)
+	f.conn.stream = false
+	f.conn.send("/v1/epochs/", int64(f.chain.FirstEpoch(f.height)), suffix)
 }
 
 func (f *feed) answered(c *conn, answer *response) {
-	if answer.status != http.StatusOK {
-		f.checkRefusal(answer)
-	}
 	switch {
-	case !c.stream:
-		f.takeSeal(answer)
-	case answer.status == http.StatusOK:
-		f.takeRound(answer)
+	case answer.status != http.StatusOK:
+		f.checkRefusal(answer)
+		f.unsealed = true
+		if c.stream || f.height == f.heightOf(f.round) {
+			c.close()
+		}
+	case c.stream:
+		f.takeCopy(c.event, answer)
+		return
 	default:
-		f.tell(follow.Failed)
+		f.check(document{kind: seal, number: f.height}, f.server, answer)
+		f.sealed = max(f.sealed, f.height)
 	}
-}
-
-// takeSeal goes on to the stream even if the block is not sealed yet. The seal is then asked for before the next.
-func (f *feed) takeSeal(answer *response) {
-	if answer.status == http.StatusOK {
-		f.check(document{kind: seal, number: f.height}, f.conn.server, answer)
+	if c.open() {
 		f.ask()
-	} else if f.sealed = f.height - 1; f.conn.open() {
-		f.askForStream()
+	} else {
+		f.tell(feeds.Failed)
 	}
 }
 
-func (f *feed) takeRound(answer *response) {
-	round := f.round
-	f.round++
-	f.check(document{kind: numbered, number: round}, f.conn.server, answer)
+func (f *feed) takeCopy(round uint64, answer *response) {
+	switch {
+	case round > f.round:
+		f.checker.wrong("a stream gave round %d before round %d", round, f.round)
+		f.tell(feeds.Failed)
+	case round < f.round && (f.proved[round] == "" || f.checkCopy(round, f.server, answer)):
+		f.tell(feeds.Repeat)
+	case round < f.round || !f.checkCopy(round, f.server, answer):
+		f.tell(feeds.Failed)
+	default:
+		f.round++
+		f.take(round, answer)
+		f.step(feeds.Event{Kind: feeds.Round, Mirror: f.mirror, Round: round})
+	}
+}
+
+// take is given a true round, which is the streamer's next or an earlier one.
+func (f *feed) take(round uint64, answer *response) {
+	inWindow := f.first <= round && round <= f.last
 	if round < f.next {
-		f.countInWindow(copies)
-	} else if f.next++; round <= f.last {
-		f.deliver(round, answer)
-		if f.request.Role != follow.First && round >= f.worker.first {
-			f.tally.Counts[fromSecond]++
+		if inWindow {
+			f.tally.Counts[copies]++
 		}
-		if round == f.last {
-			f.finish()
-		}
+		return
 	}
-	f.step(follow.Event{Kind: follow.Round, Mirror: f.mirror, Round: round})
+	f.next++
+	if inWindow && f.rank > 0 {
+		f.tally.Counts[fromSecond]++
+	}
+	if inWindow {
+		f.deliver(round, answer)
+	}
+	if round == f.last {
+		f.finish()
+	}
 }
 
-func (f *feed) opened()      { f.tell(follow.Connected) }
-func (f *feed) beat()        { f.tell(follow.Heartbeat) }
-func (f *feed) broken(*conn) { f.tell(follow.Failed) }
+func (f *feed) opened()      { f.tell(feeds.Connected) }
+func (f *feed) beat()        { f.tell(feeds.Repeat) }
+func (f *feed) broken(*conn) { f.tell(feeds.Failed) }
 
 func (f *feed) spoke() {
-	dueIn := follow.Millis(max(0, time.Until(f.chain.Due(f.round))).Milliseconds())
-	f.step(follow.Event{Kind: follow.Spoke, Mirror: f.mirror, DueIn: dueIn})
-}
-
-// ended follows a stream's last event, on which the machine has asked for the next, unless the end came early.
-func (f *feed) ended() {
-	if f.owed {
-		f.loop.Defer(f.ask)
-	} else {
-		f.tell(follow.Failed)
+	if !f.spoken {
+		f.spoken = true
+		f.tell(feeds.Spoke)
 	}
 }
+
+// ended frees the connection. If the end came early, the machine finds the feed silent.
+func (f *feed) ended() { f.loop.Defer(f.ask) }
+
+// An errand is the read of one round, beside a stream that the machine doubts.
+type errand struct {
+	feed  *feed
+	round uint64
+}
+
+func (f *feed) fetch(round uint64) {
+	f.countInWindow(gapsRead)
+	c := f.dial(f.server, f.id, errand{f, round})
+	c.send("/v1/rounds/", int64(round), "")
+	f.at(time.Now().Add(Grace), c.close)
+}
+
+func (e errand) answered(c *conn, answer *response) {
+	f, wanted := e.feed, read{kind: numbered, round: e.round}
+	c.close()
+	if f.hear(wanted, 0, f.server, answer) == answered {
+		f.take(e.round, answer)
+		f.step(feeds.Event{Kind: feeds.Fetched, Mirror: f.mirror, Round: e.round})
+	}
+}
+
+func (errand) broken(*conn) {}

@@ -1,7 +1,6 @@
 package load
 
 import (
-	"crypto/tls"
 	"math/rand/v2"
 	"net/http"
 	"time"
@@ -16,7 +15,7 @@ const silence = Grace/2 + time.Second
 // or else asks for each round the moment that it has the one before.
 type waiter struct {
 	*worker
-	tls      *tls.Config
+	id       *identity
 	timer    *eventloop.Timer
 	conn     *conn
 	at       int // the server that it uses
@@ -33,13 +32,10 @@ func (w *worker) addWaiter(i int, connect time.Time) {
 	}
 	w.unfinished++
 	if w.Shipped && i < w.Waiters {
-		w.addStreamer(next, connect)
-		return
-	} else if w.Spares && i < w.Waiters {
-		w.newFollower(i, next).timer.Set(connect)
+		w.addStreamer(i, next, connect)
 		return
 	}
-	c := &waiter{worker: w, tls: newTLS(len(w.servers)), at: i % len(w.servers), stream: i >= w.Waiters, next: next}
+	c := &waiter{worker: w, id: w.identityOf(i), at: w.serverAt(w.FirstClient + i), stream: i >= w.Waiters, next: next}
 	c.timer = w.loop.NewTimer(c.wake)
 	c.timer.Set(connect)
 }
@@ -67,7 +63,7 @@ func (c *waiter) wake() {
 
 func (c *waiter) ask() {
 	if !c.conn.open() {
-		c.conn = c.dial(c.servers[c.at], c.tls, c)
+		c.conn = c.dial(c.servers[c.at], c.id, c)
 		c.conn.stream = c.stream
 	}
 	if c.stream {

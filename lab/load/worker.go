@@ -22,6 +22,8 @@ type worker struct {
 	unfinished int
 
 	hashes  map[document]uint64 // a copy of some of the checker's
+	proved  map[uint64]string   // and of its openings
+	forged  map[uint64]bool     // by their hashes, a liar's answers
 	request []byte
 	answer  response
 }
@@ -32,7 +34,7 @@ func (r *run) newWorker(ctx context.Context) (*worker, error) {
 		return nil, err
 	}
 	w := &worker{run: r, ctx: ctx, loop: loop, tally: newTally(),
-		conns: map[*conn]struct{}{}, hashes: map[document]uint64{}}
+		conns: map[*conn]struct{}{}, hashes: map[document]uint64{}, proved: map[uint64]string{}, forged: map[uint64]bool{}}
 	if !r.Reconnect.IsZero() {
 		w.at(r.Reconnect, w.dropAll)
 	}
@@ -86,6 +88,21 @@ func (w *worker) check(d document, from *server, answer *response) {
 	}
 }
 
+// isLie reports whether a real client would refuse an answer, and ask elsewhere.
+func (w *worker) isLie(d document, body []byte) bool {
+	hash := w.checker.hash(body)
+	forged, seen := w.forged[hash]
+	if !seen {
+		if d.kind == transcript {
+			body = roundOf(body)
+		}
+		_, err := w.chain.VerifyRound(body)
+		forged = err != nil
+		w.forged[hash] = forged
+	}
+	return forged
+}
+
 func (w *worker) checkRefusal(answer *response) {
 	switch answer.status {
 	case http.StatusNotFound, http.StatusTooManyRequests, http.StatusServiceUnavailable:
@@ -99,11 +116,12 @@ func (w *worker) checkRefusal(answer *response) {
 // deliver records that one of the crowd has a round.
 func (w *worker) deliver(round uint64, answer *response) {
 	due := w.chain.Due(round)
-	if lag := answer.read.Sub(due); round >= w.first && lag <= Grace {
+	if lag := answer.read.Sub(due); round >= w.first && lag <= Grace+w.Overtime {
 		t := w.tally.round(round)
-		t.Lag.add(lag)
-		t.Arrival.add(answer.arrived.Sub(due))
-		w.tally.UnreadRounds.add(answer.read.Sub(answer.arrived))
+		t.Lag.Add(lag)
+		t.Slowest = max(t.Slowest, lag)
+		t.Arrival.Add(answer.arrived.Sub(due))
+		w.tally.UnreadRounds.Add(answer.read.Sub(answer.arrived))
 	}
 	w.noteBehind(round, answer.read.Sub(answer.arrived))
 }

@@ -29,6 +29,8 @@ type Answers struct {
 	Rounds, Transcripts [][]byte      // from round 1 on
 	Seals               [][]byte      // from height 1 on
 	Events              []httpd.Piece // the rounds again, as a stream has them
+	Copies              []httpd.Piece // and as a compact one does
+	Head                httpd.Piece
 }
 
 // Prepare makes a chain that starts now, and the answers for so long a time.
@@ -43,12 +45,14 @@ func Prepare(members int, period, length time.Duration) (*spec.Chain, *Answers) 
 		for _, round := range openEpoch(network, epoch) {
 			a.Rounds = append(a.Rounds, render(round.JSON()))
 			a.Events = append(a.Events, httpd.NewPiece(fmt.Appendf(nil, "id: %d\ndata: %s\n", round.Number, round.JSON())))
+			a.Copies = append(a.Copies, httpd.NewPiece(spec.Copy{Number: round.Number, Opening: round.Proof.Opening}.Event()))
 			a.Transcripts = append(a.Transcripts, render(network.Transcript(round, set.Commitments).JSON()))
 		}
 		if height := network.HeightOf(epoch); height > uint64(len(a.Seals)) {
 			a.Seals = append(a.Seals, render(network.Seal(height).JSON()))
 		}
 	}
+	a.Head = httpd.NewPiece(spec.StreamHead{Sealed: uint64(len(a.Seals)), Committee: network.Chain.Committee(0).ID()}.Event())
 	return network.Chain, a
 }
 
@@ -110,14 +114,14 @@ type server struct {
 	*Answers
 	loop    *eventloop.Loop
 	timer   *eventloop.Timer
-	waiting []*client // for their next round, in a long poll or a first stream
-	seconds []*client
+	waiting [ranks][]*client // for their next round; long polls have rank 0
 }
 
 type client struct {
 	*server
 	socket *eventloop.Socket
 	wanted uint64
+	events []httpd.Piece
 	left   uint64 // events of its stream; 0 in a long poll
 }
 
@@ -131,24 +135,15 @@ func (s *server) admit(ctx context.Context, tcp *net.TCPConn, secure func(net.Co
 func (s *server) publish() {
 	due := s.Params.RoundAt(time.Now())
 	s.timer.Set(s.Params.Due(due + 1))
-	s.waiting = slices.DeleteFunc(s.waiting, func(c *client) bool { return c.catchUp(due) })
-	// Second streams are served when a mirror would serve them: in batches, over the end of a tenth of the period.
-	// Further streams are served among them.
-	within := s.Params.Period() / 10
-	seconds, begin := s.seconds, time.Now().Add(within*3/5)
-	s.seconds = nil
-	for i := 0; i < len(seconds); i += batch {
+	for rank := range s.waiting {
 		s.loop.NewTimer(func() {
-			for _, c := range seconds[i:min(i+batch, len(seconds))] {
-				if !c.catchUp(due) {
-					s.seconds = append(s.seconds, c)
-				}
-			}
-		}).Set(begin.Add(within * 2 / 5 * time.Duration(i) / time.Duration(len(seconds))))
+			s.waiting[rank] = slices.DeleteFunc(s.waiting[rank], func(c *client) bool { return c.catchUp(due) })
+		}).Set(s.Params.Due(due).Add(time.Duration(rank) * s.Params.Period() / 20))
 	}
 }
 
-const batch = 64
+// ranks is how many are served apart, each a twentieth of the period after the one before.
+const ranks = 8
 
 // catchUp sends the rounds that are due, and reports whether the request has then had all that it asked for.
 func (c *client) catchUp(due uint64) (done bool) {
@@ -157,9 +152,9 @@ func (c *client) catchUp(due uint64) (done bool) {
 		case 0:
 			c.socket.Write(c.Rounds[c.wanted-1])
 		case 1:
-			c.socket.Write(c.Events[c.wanted-1][httpd.LastChunk])
+			c.socket.Write(c.events[c.wanted-1][httpd.LastChunk])
 		default:
-			c.socket.Write(c.Events[c.wanted-1][httpd.Chunk])
+			c.socket.Write(c.events[c.wanted-1][httpd.Chunk])
 			c.left--
 		}
 	}
@@ -187,7 +182,7 @@ func (c *client) Received(data []byte) (used int) {
 	} else if answer := c.answer(line); answer != nil {
 		c.socket.Write(answer)
 	} else {
-		c.waiting = append(c.waiting, c)
+		c.waiting[0] = append(c.waiting[0], c)
 	}
 	return end + len("\r\n\r\n")
 }
@@ -197,12 +192,15 @@ func (c *client) beginStream(query []byte) {
 	count, query := cutNumber(bytes.TrimPrefix(query, []byte("&count=")))
 	c.left = cmp.Or(count, math.MaxUint64)
 	c.socket.Write(streamHead)
-	switch {
-	case c.catchUp(c.Params.RoundAt(time.Now())):
-	case bytes.HasPrefix(query, []byte("&role=second")), bytes.HasPrefix(query, []byte("&role=further")):
-		c.seconds = append(c.seconds, c)
-	default:
-		c.waiting = append(c.waiting, c)
+	query, compact := bytes.CutPrefix(query, []byte("&rank="))
+	rank, _ := cutNumber(query)
+	rank, c.events = min(rank, ranks-1), c.Events
+	if compact {
+		c.events = c.Copies
+		c.socket.Write(c.Head[httpd.Chunk])
+	}
+	if !c.catchUp(c.Params.RoundAt(time.Now())) {
+		c.waiting[rank] = append(c.waiting[rank], c)
 	}
 }
 

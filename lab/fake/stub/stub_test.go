@@ -4,12 +4,14 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"fmt"
 	"io"
 	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -44,13 +46,11 @@ func fourRounds(urls ...string) load.Config {
 func TestEverybodyReconnectsAndResumes(t *testing.T) {
 	t.Parallel()
 	chain, answers := prepared()
-	for _, spares := range []bool{false, true} {
-		c := fourRounds(serve(t, answers, true))
-		c.Rate, c.Connections, c.Spares, c.Reconnect = 200, 1, spares, c.WorstMoment(chain)
-		r := chaintest.Must(load.Run(t.Context(), chain, c))
-		if r.Wrong+r.Missed+r.Failed+r.Refused+r.Stale+r.Moved > 0 || r.Deliveries != 40 || r.Resumed != 11 {
-			t.Errorf("with spares %v: %+v", spares, r)
-		}
+	c := fourRounds(serve(t, answers, true))
+	c.Rate, c.Connections, c.Reconnect = 200, 1, c.WorstMoment(chain)
+	r := chaintest.Must(load.Run(t.Context(), chain, c))
+	if r.Wrong+r.Missed+r.Failed+r.Refused+r.Stale+r.Moved > 0 || r.Deliveries != 40 || r.Resumed != 11 {
+		t.Errorf("%+v", r)
 	}
 }
 
@@ -65,29 +65,54 @@ func TestShippedWaitersGetEachRoundFromBothServers(t *testing.T) {
 	}
 }
 
-func TestWaitersWithSparesLeaveASilentServer(t *testing.T) {
+func TestShippedWaitersOutliveASilentServer(t *testing.T) {
 	t.Parallel()
 	chain, answers := prepared()
 	silent := *answers
 	silent.Rounds = answers.Rounds[:chain.RoundAt(fourRounds().Start)+2]
 	c := fourRounds(serve(t, &silent, false), serve(t, answers, false))
-	c.Spares = true
+	c.Shipped = true
 	r := chaintest.Must(load.Run(t.Context(), chain, c))
-	if r.Wrong+r.Missed > 0 || r.Hedged < 5 || r.Moved < 5 || r.Lag.Max < 50 || r.Lag.Max > 3000 {
+	if r.Wrong+r.Missed > 0 || r.FromSecond < 5 || r.Lag.Max < 25 || r.Lag.Max > 3000 {
 		t.Errorf("%+v", r)
 	}
 }
 
-func TestWaitersWithSparesCheckSealsAndRounds(t *testing.T) {
+func TestShippedWaitersCheckSeals(t *testing.T) {
 	t.Parallel()
 	chain, answers := prepared()
 	liar := *answers
-	liar.Rounds, liar.Seals = answers.Rounds[1:], answers.Seals[1:]
+	liar.Seals = answers.Seals[1:]
 	c := fourRounds(serve(t, &liar, false))
-	c.Spares, c.Waiters = true, 1
+	c.Shipped, c.Waiters = true, 1
 	r := chaintest.Must(load.Run(t.Context(), chain, c))
-	if said := strings.Join(r.Examples, "\n"); !strings.Contains(said, "another block") || !strings.Contains(said, "answered with") {
+	if said := strings.Join(r.Examples, "\n"); !strings.Contains(said, "another block") {
 		t.Error(said)
+	}
+}
+
+func TestAFalseCopyIsNoDelivery(t *testing.T) {
+	t.Parallel()
+	chain, answers := prepared()
+	liar := *answers
+	liar.Copies = nil
+	for i, later := range answers.Copies[1:] {
+		_, opening, _ := bytes.Cut(later[httpd.Chunk], []byte("data: "))
+		liar.Copies = append(liar.Copies, httpd.NewPiece(fmt.Appendf(nil, "id: %d\ndata: %.96s\n\n", i+1, opening)))
+	}
+	for _, expected := range []bool{false, true} {
+		t.Run(fmt.Sprint("expected=", expected), func(t *testing.T) {
+			t.Parallel()
+			c := fourRounds(serve(t, &liar, false))
+			c.Shipped = true
+			if expected {
+				c.Liar = c.URLs[0]
+			}
+			r := chaintest.Must(load.Run(t.Context(), chain, c))
+			if r.Missed != 40 || r.Lag.P50 != load.Never || (r.Lies > 0) != expected || (r.Wrong > 0) == expected {
+				t.Errorf("%+v", r)
+			}
+		})
 	}
 }
 

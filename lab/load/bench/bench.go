@@ -10,12 +10,9 @@ import (
 	"io"
 	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
-	"tallyglass.example/tallyglass/beacon"
-	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -29,14 +26,17 @@ import (
 // Config describes a run.
 type Config struct {
 	devnet.Config
-	Network  harness.Network
-	Down     int       // members to kill at the genesis time
-	Attack   string    // for f members to play, from byzantine.Adversaries
-	Makers   int       // how many of those come first as makers; the rest do as proposers
-	Lab      string    // the tallylab program, which runs those
-	Rounds   uint64    // to measure; if zero, whole blocks that cover minWindow
-	Clients  int       // verifying clients of each mirror
-	Progress io.Writer `json:"-"` // for people who wait
+	Network           harness.Network
+	Down              int       // members to kill at the genesis time
+	Attack            string    // for f members to play, from byzantine.Adversaries
+	Makers            int       // how many of those come first as makers; the rest do as proposers
+	Lab               string    // the tallylab program, which runs those
+	Rounds            uint64    // to measure; if zero, whole blocks that cover minWindow
+	Clients           int       // verifying clients of each mirror
+	TypeScriptClients int       // in all
+	Relays            int       // in front of the mirrors, to take the load and the clients
+	TLS               bool      // whether mirrors and relays serve it
+	Progress          io.Writer `json:"-"` // for people who wait
 
 	// WatchMembers keeps a reader waiting at every member. Otherwise the only
 	// readers of members are the mirrors, each of which has so many Upstreams, or the devnet's f + 1 if 0.
@@ -48,6 +48,8 @@ type Config struct {
 	Load     load.Config `json:"-"`
 	LoadArgv []string    // see [load.RunProcesses]
 	Flood    bool        // aim the load straight at the members
+	Crowd    Crowd       `json:"-"` // if not nil, it plays the load's waiters
+	Faults   []string    // to play in turn under the load, from [FaultNames]; they decide the window
 	// DrawFlood is how many connections send the mirrors bad claims and look-ups. If there are any, every block is full too.
 	DrawFlood int
 	// Cores, if given, are how many the members, the mirrors and the load each get
@@ -70,11 +72,26 @@ type bench struct {
 	up, mirrors []*devnet.Process // those that are measured from here
 	watched     []*devnet.Process // the members that have a reader waiting
 	first, last uint64            // the window's rounds
+	targets     []*devnet.Process // of the load
 	clients     []string
+	values      sync.Map // each round's randomness, as the Go clients had it
+	sightings   []sighting
+	steps       []*step
+
+	lives sync.Mutex // held to stop, start or meter mirrors
+	spent Mirrors    // by those that were stopped
 }
 
 // Run starts a cluster, measures it and stops it.
 func Run(ctx context.Context, c Config) (*Result, error) {
+	if c.Crowd != nil {
+		defer c.Crowd.Close()
+	}
+	if c.betrayed() {
+		if err := buildTraitor(ctx, c.traitor()); err != nil {
+			return nil, err
+		}
+	}
 	b, err := open(c)
 	if err != nil {
 		return nil, err
@@ -98,11 +115,11 @@ func open(c Config) (*bench, error) {
 	if c.Down < 0 || c.Down >= c.Members || c.Clients < 0 {
 		return nil, fmt.Errorf("--down must be 0 to %d, and --clients at least 0", c.Members-1)
 	}
-	if c.DrawFlood > 0 && c.Mirrors == 0 {
-		return nil, errors.New("--draw-flood needs a mirror")
+	if c.DrawFlood+c.Relays+c.TypeScriptClients > 0 && c.Mirrors == 0 {
+		return nil, errors.New("--draw-flood, --relays and --ts-clients need a mirror")
 	}
-	if c.Upstreams < 0 {
-		return nil, errors.New("--upstreams must not be negative")
+	if min(c.Upstreams, c.Relays, c.TypeScriptClients, c.Load.Busy, c.Load.List) < 0 {
+		return nil, errors.New("--upstreams, --relays, --ts-clients, --busy and --list must not be negative")
 	}
 	c.Upstreams = min(cmp.Or(c.Upstreams, c.Members), spec.Faults(c.Members)+1)
 	// Without a mirror's client there would be nothing to time.
@@ -110,15 +127,15 @@ func open(c Config) (*bench, error) {
 	if err := c.Network.Settle(c.Members); err != nil {
 		return nil, err
 	}
-	net, err := devnet.Open(c.Config)
+	layout := c.Config
+	layout.Mirrors += c.Relays
+	net, err := devnet.Open(layout)
 	if err != nil {
 		return nil, err
 	}
 	b := &bench{Config: c, net: net, chain: net.Chain, history: history.New(net.Chain)}
 	b.up, b.mirrors = net.Members[:c.Members-c.Down], net.Mirrors
-	b.chooseWindow()
-	b.dropUpstreams()
-	if err := cmp.Or(b.corrupt(), b.pin()); err != nil {
+	if err := b.prepare(); err != nil {
 		net.Close()
 		return nil, err
 	}
@@ -127,6 +144,20 @@ func open(c Config) (*bench, error) {
 		b.watched = b.up
 	}
 	return b, nil
+}
+
+func (b *bench) prepare() error {
+	b.dropUpstreams()
+	if err := b.arrangeServers(); err != nil {
+		return err
+	}
+	if b.Crowd != nil {
+		if err := b.Crowd.Prepare(b.targets); err != nil {
+			return err
+		}
+	}
+	b.chooseWindow()
+	return cmp.Or(b.planFaults(), b.corrupt())
 }
 
 // run starts this machine's processes, and measures them.
@@ -176,12 +207,13 @@ func (b *bench) chooseWindow() {
 	}
 	b.first = 2 + uint64(settling/b.chain.Period())
 	if b.loaded() {
-		b.first += uint64(b.Load.Lead() / b.chain.Period())
+		b.first += uint64(b.lead() / b.chain.Period())
 	}
 	b.last = b.first + b.Rounds - 1
 }
 
 func (b *bench) measure(ctx context.Context) (*Result, error) {
+	idle := b.meterMirrors()
 	reading, stop := context.WithCancel(ctx)
 	var readers sync.WaitGroup
 	defer readers.Wait()
@@ -193,10 +225,13 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	begin := b.chain.Due(b.first).Add(-b.chain.Period() / 2)
 	end := b.chain.Due(b.last).Add(b.chain.Period() / 2)
 	result := b.newResult()
-	var loadErr error
+	var loadErr, nodeErr, faultErr error
 	if b.loaded() {
 		readers.Go(func() { loadErr = b.applyLoad(ctx, result, begin, end) })
+		readers.Go(func() { result.Pulse, result.LoadPulse = b.takePulses(ctx) })
 	}
+	readers.Go(func() { nodeErr = b.watchInNode(reading) })
+	readers.Go(func() { faultErr = b.playFaults(reading) })
 	if b.DrawFlood > 0 {
 		readers.Go(func() { result.DrawFlood = b.floodDraws(ctx, end) })
 	}
@@ -205,6 +240,7 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	if err != nil {
 		return nil, err
 	}
+	held := connections(ctx, b.mirrors)
 	result.Buffer = b.watchBuffer(ctx, end)
 	after, err := b.readMeters(ctx)
 	if err != nil {
@@ -212,16 +248,17 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	}
 	result.Cost, result.MachineBusy = cost(before, after, b.Rounds)
 	result.MachineStolen = (after.stolen - before.stolen) / max(after.total-before.total, 1e-9)
-	used := after.mirrors
-	used.Cores = (used.Cores - before.mirrors.Cores) / end.Sub(begin).Seconds()
-	if b.net.Spread {
+	used := after.mirrors.since(before.mirrors, end.Sub(begin).Seconds())
+	used.Connections = held
+	used.MemoryEach, used.KernelEach = (used.Memory-idle.Memory)/max(held, 1), (used.slabs-idle.slabs)/2/max(held, 1)
+	if b.net.Spread || b.loaded() {
 		result.MirrorsUsed = &used
 	}
 	overdue := time.AfterFunc(time.Until(b.chain.Due(b.last).Add(grace)), stop)
 	defer overdue.Stop()
 	readers.Wait()
 	b.readBack(ctx)
-	return result, cmp.Or(ctx.Err(), loadErr)
+	return result, cmp.Or(ctx.Err(), loadErr, nodeErr, faultErr)
 }
 
 // readBack asks each member that was not watched for every round, once the window is over. It does not
@@ -246,60 +283,4 @@ func (b *bench) readBack(ctx context.Context) {
 		})
 	}
 	readers.Wait()
-}
-
-func (b *bench) startReaders(ctx context.Context, readers *sync.WaitGroup) error {
-	for _, p := range b.watched {
-		reader := history.Reader{History: b.history, Chain: b.chain, Server: p.Name, URL: p.URL}
-		if b.Flood {
-			reader.URL = p.ReservedURL()
-		}
-		readers.Go(func() { reader.Follow(ctx, 1, b.last) })
-	}
-	for _, p := range b.mirrors {
-		for k := range b.Clients {
-			// A chain and connections of its own, so that it shares no work with the others.
-			chain, err := beacon.ParseInfo(b.chain.Info())
-			if err != nil {
-				return err
-			}
-			transport := &plainPaths{prefix: "/chains/" + b.chain.Hash().String()}
-			c, err := client.New(chain, []string{p.URL}, client.WithHTTPClient(&http.Client{Transport: transport}))
-			if err != nil {
-				return err
-			}
-			name := fmt.Sprintf("%s/client-%d", p.Name, k)
-			b.clients = append(b.clients, name)
-			readers.Go(func() { b.watch(ctx, c, name) })
-		}
-	}
-	return nil
-}
-
-// plainPaths takes the chain's name out of a client's requests. Version 1 has no
-// paths that name a chain, and every version must be asked the same questions.
-type plainPaths struct {
-	prefix    string
-	transport http.Transport
-}
-
-func (p *plainPaths) RoundTrip(r *http.Request) (*http.Response, error) {
-	r = r.Clone(r.Context())
-	r.URL.Path = strings.TrimPrefix(r.URL.Path, p.prefix)
-	return p.transport.RoundTrip(r)
-}
-
-// watch records when the real client hands over each verified round.
-func (b *bench) watch(ctx context.Context, c *client.Client, name string) {
-	asked := time.Now()
-	for r, err := range c.Watch(ctx, 1) {
-		if err != nil {
-			return
-		}
-		now := time.Now()
-		b.history.AddRead(history.Read{Server: name, Document: history.Round, Round: r.Number, Asked: asked, Answered: now, Status: http.StatusOK}, r.JSON())
-		if asked = now; r.Number == b.last {
-			return
-		}
-	}
 }

@@ -61,8 +61,8 @@ func LayOut(c Config, l Layout) error {
 	if len(l.Members) == 0 {
 		return errors.New("--attacker-hosts and --mirror-hosts need --hosts")
 	}
-	if c.loaded() || c.DrawFlood > 0 || len(c.Cores) > 0 {
-		return errors.New(`a run on several hosts has no load, flood or --cores; run "tallylab load" or "flood" beside it`)
+	if c.loaded() || c.DrawFlood > 0 || len(c.Cores)+c.Relays+c.TypeScriptClients > 0 || c.TLS {
+		return errors.New(`a run on several hosts has no load, flood, relays, TLS, Node or --cores; run "tallylab load" or "flood" beside it`)
 	}
 	c.Hosts = l.hosts(c)
 	b, err := open(c)

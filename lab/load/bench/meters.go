@@ -30,7 +30,7 @@ type meters struct {
 }
 
 func (b *bench) readMeters(ctx context.Context) (m meters, err error) {
-	m.members = make([]meter, len(b.up))
+	m.members, m.mirrors = make([]meter, len(b.up)), b.meterMirrors()
 	var group errgroup.Group
 	group.SetLimit(8)
 	for i, p := range b.up {
@@ -51,7 +51,7 @@ func (b *bench) readMeters(ctx context.Context) (m meters, err error) {
 	stat, err := proc.Stat()
 	cpu := stat.CPUTotal
 	m.busy = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
-	m.stolen, m.mirrors = cpu.Steal, b.meterMirrors()
+	m.stolen = cpu.Steal
 	m.total = m.busy + cpu.Idle + cpu.Iowait
 	return m, err
 }

@@ -3,11 +3,9 @@ package bench
 import (
 	"fmt"
 	"io"
-	"math"
 	"net/http"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"text/tabwriter"
 	"time"
@@ -25,6 +23,7 @@ type Result struct {
 	Attack         string `json:"attack,omitempty"`
 	Network        string `json:"network,omitempty"` // the flags that describe it
 	Mirrors        int    `json:"mirrors"`
+	Relays         int    `json:"relays,omitempty"`
 	Upstreams      int    `json:"upstreams"` // of each mirror
 	WatchMembers   bool   `json:"members_watched"`
 	PeriodMS       int64  `json:"period_ms"`
@@ -37,9 +36,14 @@ type Result struct {
 	MachineBusy float64 `json:"machine_busy"`
 	// MachineStolen is the part of that share in which a virtual machine waited for its host.
 	MachineStolen float64 `json:"machine_stolen"`
+	// Under a load, these are of the servers' cores and of the load's, and Limit says who set the figures.
+	Pulse     Pulse  `json:"busy_after_due,omitzero"`
+	LoadPulse Pulse  `json:"load_busy_after_due,omitzero"`
+	Limit     string `json:"limit,omitempty"`
 
-	MemberLag Lag `json:"node_lag_ms"`   // from the due time until a member has served the round
-	ClientLag Lag `json:"client_lag_ms"` // until a mirror's client holds it, verified
+	MemberLag     Lag `json:"node_lag_ms"`       // from the due time until a member has served the round
+	ClientLag     Lag `json:"client_lag_ms"`     // until a mirror's client holds it, verified
+	TypeScriptLag Lag `json:"typescript_lag_ms"` // a value that the Go clients did not have counts as missed
 	// Lacking counts the rounds that members did not hold after the window, summed over the members.
 	Lacking int `json:"rounds_lacking"`
 	// LongestGap is between two rounds in a row, at any member or client.
@@ -48,6 +52,8 @@ type Result struct {
 	Buffer     Buffer `json:"sealed_ahead_s"`
 
 	Load        *load.Result      `json:"load,omitempty"`
+	Crowd       *load.Result      `json:"crowd,omitempty"`
+	Faults      []Outcome         `json:"faults,omitempty"`
 	DrawFlood   *organisers.Flood `json:"draw_flood,omitempty"`
 	MirrorsUsed *Mirrors          `json:"mirrors_used,omitempty"`
 
@@ -56,26 +62,11 @@ type Result struct {
 }
 
 // Millis is a time in milliseconds. It is infinite, and null in JSON, for what never came.
-type Millis float64
+type Millis = load.Millis
 
 func millis(d time.Duration) Millis { return Millis(d.Seconds() * 1000) }
 
-var never = Millis(math.Inf(1))
-
-func (m Millis) String() string {
-	if m == never {
-		return "never"
-	}
-	return strconv.FormatFloat(float64(m), 'f', 1, 64)
-}
-
-// MarshalJSON implements json.Marshaler.
-func (m Millis) MarshalJSON() ([]byte, error) {
-	if m == never {
-		return []byte("null"), nil
-	}
-	return []byte(m.String()), nil
-}
+var never = load.Never
 
 // Lag is over every reader and round.
 type Lag struct {
@@ -106,7 +97,7 @@ type Buffer struct {
 func (b *bench) newResult() *Result {
 	c := b.chain
 	return &Result{Members: c.Size(), Down: b.Down, Attack: b.Attack, Network: strings.Join(b.Network.Args(), " "),
-		Mirrors: len(b.net.Mirrors), Upstreams: b.Upstreams, WatchMembers: b.WatchMembers,
+		Mirrors: len(b.net.Mirrors) - b.Relays, Relays: b.Relays, Upstreams: b.Upstreams, WatchMembers: b.WatchMembers,
 		PeriodMS: c.PeriodMS, RoundsPerEpoch: c.RoundsPerEpoch,
 		EpochsPerBlock: c.EpochsPerBlock, Form: c.Form, Rounds: b.Rounds, Cores: runtime.NumCPU(), Broken: []check.Verdict{}}
 }
@@ -124,6 +115,16 @@ func (b *bench) addDeliveries(r *Result, report *check.Report) {
 			r.Answers++
 		}
 	}
+	var inNode []string
+	for i := range b.TypeScriptClients {
+		inNode = append(inNode, nodeName(i))
+	}
+	for _, s := range b.sightings {
+		if value, _ := b.values.Load(s.round); value == s.value {
+			delivered[s.delivery] = s.at
+		}
+	}
+	slowest := map[uint64]Millis{}
 	lagOf := func(readers []string) Lag {
 		var lags []Millis
 		for _, reader := range readers {
@@ -133,6 +134,7 @@ func (b *bench) addDeliveries(r *Result, report *check.Report) {
 					lag, gap = millis(at.Sub(b.chain.Due(round))), millis(at.Sub(delivered[delivery{reader, round - 1}]))
 				}
 				lags, r.LongestGap = append(lags, lag), max(r.LongestGap, gap)
+				slowest[round] = max(slowest[round], lag)
 			}
 		}
 		return summarise(lags)
@@ -144,12 +146,47 @@ func (b *bench) addDeliveries(r *Result, report *check.Report) {
 			}
 		}
 	}
-	r.MemberLag, r.ClientLag = lagOf(names(b.watched)), lagOf(b.clients)
+	r.MemberLag, r.ClientLag, r.TypeScriptLag = lagOf(names(b.watched)), lagOf(b.clients), lagOf(inNode)
+	for _, s := range b.steps {
+		r.Faults = append(r.Faults, b.outcome(s, r, slowest))
+	}
+	if b.loaded() {
+		r.Limit = r.limit(len(b.Cores) > 0)
+	}
 	for _, v := range report.Verdicts {
 		if v.Violations > 0 {
 			r.Broken = append(r.Broken, v)
 		}
 	}
+}
+
+func (r *Result) loads() []*load.Result {
+	return slices.DeleteFunc([]*load.Result{r.Load, r.Crowd}, func(l *load.Result) bool { return l == nil })
+}
+
+// Failures lists why a run's figures do not count. Members that are flooded may turn the load away.
+func (r *Result) Failures(flooded bool) (failures []string) {
+	note := func(count int64, what string) {
+		if count > 0 {
+			failures = append(failures, fmt.Sprint(count, " ", what))
+		}
+	}
+	note(int64(len(r.Broken)), "promises broken")
+	note(int64(r.Lacking), "rounds lacking at members")
+	note(int64(r.MemberLag.Missed+r.ClientLag.Missed+r.TypeScriptLag.Missed), "deliveries to real clients missed")
+	for _, l := range r.loads() {
+		note(l.Wrong, "wrong answers")
+		if !flooded {
+			note(l.Missed, "deliveries missed")
+			note(l.Failed+l.Refused, "reads lost")
+		}
+	}
+	for _, o := range r.Faults { // an outage's overtime is not for the other steps
+		if !o.outage && max(o.Slowest, o.SlowestAfter) > millis(load.Grace) {
+			failures = append(failures, fmt.Sprintf("a round over %v late in %s", load.Grace, o.Fault))
+		}
+	}
+	return failures
 }
 
 // summarise takes percentiles by nearest rank.
@@ -183,6 +220,7 @@ func (r *Result) Print(w io.Writer) {
 	}
 	lag("lag at members", r.MemberLag)
 	lag("lag at verifying clients", r.ClientLag)
+	lag("lag at TypeScript clients", r.TypeScriptLag)
 	row("longest gap\t%v ms", r.LongestGap)
 	row("rounds that members lack\t%d", r.Lacking)
 	readers := fmt.Sprintf("no readers but the mirrors, of %d upstreams each", r.Upstreams)
@@ -201,14 +239,29 @@ func (r *Result) Print(w io.Writer) {
 		row("BROKEN: %s\t%d times, such as: %s", v.Promise, v.Violations, v.Examples[0])
 	}
 	if m := r.MirrorsUsed; m != nil {
-		row("mirrors\t%.1f cores in all; peak %.0f MiB in one", m.Cores, m.PeakMemory/(1<<20))
+		row("mirrors\t%.1f cores with any relays, %.1f of them in the kernel; %.0f MiB, and at most %.0f in one",
+			m.Cores, m.KernelCores, m.Memory/(1<<20), m.PeakMemory/(1<<20))
+		if m.Connections >= 1000 {
+			row("their %.0f connections\t%.0f bytes each, and %.0f in the kernel", m.Connections, m.MemoryEach, m.KernelEach)
+		}
 	}
 	if r.DrawFlood != nil {
 		row("flood\t%v", r.DrawFlood)
 	}
 	table.Flush()
-	if r.Load != nil {
+	for _, l := range r.loads() {
 		fmt.Fprintln(w)
-		r.Load.Print(w)
+		l.Print(w)
+	}
+	if r.Limit != "" {
+		fmt.Fprintf(w, "\n%% busy in each %d ms after a due time: %v\n", r.PeriodMS/int64(len(r.Pulse)), r.Pulse)
+		if r.LoadPulse != r.Pulse {
+			fmt.Fprintln(w, "and on the load's own cores:", r.LoadPulse)
+		}
+		fmt.Fprintln(w, "the limit was", r.Limit)
+	}
+	if len(r.Faults) > 0 {
+		fmt.Fprintln(w)
+		printOutcomes(w, r.Faults)
 	}
 }

@@ -2,6 +2,8 @@ package eventloop
 
 import (
 	"encoding/binary"
+	"errors"
+	"syscall"
 	"time"
 	"unsafe"
 
@@ -117,6 +119,14 @@ func duplicate(fd int) (int, error) {
 		return -1, err
 	}
 	return unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
+}
+
+// PortOnConnect is a dialer's Control, with which a socket that binds an address gets its port only when it connects.
+func PortOnConnect(_, _ string, c syscall.RawConn) (err error) {
+	errControl := c.Control(func(fd uintptr) {
+		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
+	})
+	return errors.Join(err, errControl)
 }
 
 func closeFile(fd int) { _ = unix.Close(fd) }
