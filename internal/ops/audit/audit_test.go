@@ -3,6 +3,8 @@ package audit_test
 import (
 	"context"
 	"errors"
+	"net/http"
+	"net/http/httptest"
 	"slices"
 	"strings"
 	"testing"
@@ -95,6 +97,27 @@ func TestAnAuditNamesWhatIsWrong(t *testing.T) {
 				t.Errorf("%T, %+v: reached %d, with %v", source, c, reached, err)
 			}
 		}
+	}
+}
+
+// The one that answers may be a thief of retired keys, and the silent ones honest.
+func TestAnAuditGivesNoVerdictOnTheWordOfAMinority(t *testing.T) {
+	var servers []*upstream.Server
+	for range 2 {
+		down := httptest.NewServer(http.NotFoundHandler())
+		defer down.Close()
+		node := apitest.Start(t)
+		node.Open(15)
+		servers = append(servers, chaintest.Must(upstream.New(down.URL)), chaintest.Must(upstream.New(node.URL)))
+	}
+	run := func(servers []*upstream.Server) error {
+		return audit.Audit{Chain: chain, Source: audit.Remote{Chain: chain, Servers: servers}, First: 1, Last: 15}.Run(t.Context())
+	}
+	if err := run(servers[:3]); err == nil || errors.Is(err, spec.ErrInvalid) || !strings.Contains(err.Error(), "over half") {
+		t.Errorf("with one server of three: %v", err)
+	}
+	if err := run(servers[1:]); err != nil {
+		t.Errorf("with two of three: %v", err)
 	}
 }
 

@@ -2,6 +2,7 @@ package audit
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 
@@ -10,20 +11,24 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// confirm holds a hearing for the last seal of an audit, which hashes all the others. An audit stores nothing, and is
-// meant to work while servers are down. So, like a client that reads rounds, it can do without a majority.
+// confirm holds a hearing for the last seal of an audit, which hashes all the others. It needs over half of
+// the servers, since a verdict has no deadline, and those that are silent may be the honest ones.
 func (r Remote) confirm(ctx context.Context, last *spec.Seal) error {
 	if len(r.Servers) == 1 {
 		return nil
 	}
 	hearings := fetch.NewHearings(fetch.Verifier{
-		Chain: r.Chain, Keeper: inMemory{r.Chain}, Hurried: true, Log: slog.Default(),
+		Chain: r.Chain, Keeper: inMemory{r.Chain}, Log: slog.Default(),
 		Witnesses: func() []fetch.Witness { return fetch.Witnesses(r.Chain, r.Servers) },
 		Objected:  func(url string, conflict error, _ *hearing.Machine) error { return fmt.Errorf("%s: %w", url, conflict) },
 	})
 	defer hearings.Close()
 	next := spec.Epoch{Header: last.NextHeader, Certificate: last.NextCertificate}
-	if err := hearings.Confirm(ctx, next, false); err != nil {
+	err := hearings.Confirm(ctx, next, false)
+	if errors.Is(err, fetch.ErrUnconfirmed) {
+		return fmt.Errorf("over half of the servers must confirm the history (%v); "+
+			"try again, or name only servers that answer and that you trust", err)
+	} else if err != nil {
 		return fmt.Errorf("the servers differ on the seal of height %d: %w", r.Chain.HeightOf(last.NextHeader.Epoch)-1, err)
 	}
 	return nil
