@@ -330,6 +330,8 @@ paths:
       summary: Look a draw up by its ID
       parameters:
         - &drawID {name: id, in: path, required: true, schema: {type: string}}
+        - $ref: "#/components/parameters/wait"
+      description: With `wait`, the answer is held for as long as the ID is pending, or until that time has passed.
       responses:
         "200":
           description: |

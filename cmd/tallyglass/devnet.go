@@ -36,6 +36,7 @@ and settings. Each takes one lookahead to come into force.
 With --hosts, the network is only laid out. Copy the folder to each host, and
 start that host's part there with --host.`,
 		Example: `  tallyglass devnet
+  tallyglass devnet --preset draws
   tallyglass devnet --rehearse stolen-key,join,leave
   tallyglass devnet --members 120 --mirrors 2 --dir big
   tallyglass devnet --members 120 --dir wide --hosts ant,bee,cat
@@ -99,9 +100,7 @@ func runDevnet(cmd *cobra.Command, c devnet.Config, rehearsals []string) (err er
 	}
 	out := cmd.OutOrStdout()
 	describeDevnet(out, net)
-	if err := schedule.Of(net.Chain).Shortfall(); err != nil {
-		fmt.Fprintln(cmd.ErrOrStderr(), "warning:", err)
-	}
+	fmt.Fprint(cmd.ErrOrStderr(), c.Caveat(net.Chain))
 	if net.Spread && c.Host == "" {
 		fmt.Fprintf(out, "Copy the folder to each host, and before %s run there:\n  tallyglass devnet --dir %s --host HOST\n",
 			net.Chain.Due(0).Format(time.RFC3339), c.Dir)
@@ -129,11 +128,16 @@ func stopWithParent(stop func()) {
 // checkResumed refuses flags that the folder's chain contradicts.
 func checkResumed(cmd *cobra.Command, c devnet.Config, net *devnet.Net) error {
 	chain, s := net.Chain, schedule.Of(net.Chain)
+	preset := "beacon"
+	if s.ForDraws() {
+		preset = "draws"
+	}
 	for _, setting := range []struct {
 		flag       string
 		given, has any
 	}{
 		{"members", c.Members, chain.Size()},
+		{"preset", c.Preset, preset},
 		{"period", c.Period, chain.Period()},
 		{"rounds-per-epoch", c.RoundsPerEpoch, chain.RoundsPerEpoch},
 		{"epochs-per-block", c.EpochsPerBlock, chain.EpochsPerBlock},

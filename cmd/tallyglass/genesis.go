@@ -34,9 +34,7 @@ Choose a start that leaves time for every member to be up some minutes before it
 				return err
 			}
 			describeGenesis(cmd.OutOrStdout(), chain, out)
-			if err := schedule.Of(chain).Shortfall(); err != nil {
-				fmt.Fprintln(cmd.ErrOrStderr(), "warning:", err)
-			}
+			fmt.Fprint(cmd.ErrOrStderr(), settings.Caveat(chain))
 			if chain.Due(1).Before(time.Now()) {
 				fmt.Fprintln(cmd.ErrOrStderr(), "warning: the start has passed, so a new chain would begin with overdue rounds")
 			}
@@ -56,15 +54,15 @@ func assemble(settings ceremony.Settings, start string, paths []string) (*spec.C
 	if err != nil {
 		return nil, nil, fmt.Errorf("--start must be a time such as 2030-01-01T12:00:00Z, not %q", start)
 	}
-	params, err := settings.Params(at)
-	if err != nil {
-		return nil, nil, err
-	}
 	cards, err := loadCards(paths)
 	if err != nil {
 		return nil, nil, err
 	}
-	return ceremony.Assemble(params, cards)
+	s, err := settings.Schedule(at, len(cards))
+	if err != nil {
+		return nil, nil, err
+	}
+	return ceremony.Assemble(s.Params, cards)
 }
 
 func loadCards(paths []string) (cards []keyfolder.Card, err error) {

@@ -67,9 +67,9 @@ groups:
           summary: "Rounds reach {{ $labels.instance }} {{ $value | humanizeDuration }} late"
 
       - alert: TallyglassSealedBufferLow
-        # In a halt no sealed round is used up, and the halt has an alert of its own.
+        # In a halt no sealed round is used up, and the halt has an alert of its own. A chain for draws keeps none ahead.
         expr: >
-          tallyglass_sealed_ahead_seconds < 0.5 * tallyglass_sealed_ahead_least_seconds
+          tallyglass_sealed_ahead_seconds < 0.5 * (tallyglass_sealed_ahead_least_seconds > 0)
           unless (tallyglass_halted == 1 or tallyglass_seated == 0)
         for: 20s
         labels: {severity: page}

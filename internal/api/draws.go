@@ -13,6 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 )
 
 const (
@@ -73,10 +74,14 @@ func (s *server) postClaim(req *request) error {
 
 func (s *server) getDraw(req *request) error {
 	id, err := registry.ParseID(string(req.name))
-	head := s.Store.Head()
 	if err != nil {
 		return badRequest("%v", err)
-	} else if head.Sealed == 0 {
+	}
+	if req.query.wait > 0 {
+		s.awaitStamp(req, id)
+	}
+	head := s.Store.Head()
+	if head.Sealed == 0 {
 		return errNoBlocks
 	}
 	queue := req.queue()
@@ -109,6 +114,17 @@ func (s *server) getDraw(req *request) error {
 	}
 	body := httpd.SharedBody{Kind: "draw " + id.String(), Number: head.Sealed + head.Round, Render: render}
 	return req.conn.SendShared(queue, body, req.caching(false))
+}
+
+// awaitStamp holds a look-up for as long as its ID is pending, and its reader wants to wait.
+func (s *server) awaitStamp(req *request, id registry.ID) {
+	var searched uint64
+	s.await(req, req.query.wait, func(head store.Head) bool {
+		pending := s.Pool.Pending(id, searched+1, head.Sealed)
+		searched = head.Sealed
+		return !pending
+	})
+	s.sitOutPeak(req, 0)
 }
 
 // drawJSON is the answer to a look-up. The stamp proves all the rest, which is for people who use curl.

@@ -56,6 +56,24 @@ func TestALookUpFollowsADrawToItsRound(t *testing.T) {
 	}
 }
 
+func TestALookUpMayWaitForItsStamp(t *testing.T) {
+	s := start(t)
+	s.Seal(1)
+	address := fmt.Sprint(s.URL, "/v1/draws/", apitest.Claim("registered").ID(network.Hash()))
+	began := time.Now()
+	if a := get(address + "?wait=300ms"); !bytes.Contains(a.Body, []byte(`"pending"`)) || time.Since(began) < 300*time.Millisecond {
+		t.Fatalf("after %v: %d %.200s", time.Since(began), a.Status, a.Body)
+	}
+	answer := make(chan []byte)
+	go func() { answer <- get(address + "?wait=50s").Body }()
+	s.Seal(2)
+	get(address + "?wait=100ms")
+	s.Seal(3)
+	if body := <-answer; !bytes.Contains(body, []byte(`"registered"`)) || time.Since(began) > 40*time.Second {
+		t.Errorf("after %v: %.200s", time.Since(began), body)
+	}
+}
+
 func TestAServerOnAnOldDiskDoesNotCallADrawPending(t *testing.T) {
 	path := fmt.Sprint("/v1/draws/", apitest.Claim("never sent").ID(network.Hash()))
 	for _, retired := range []bool{false, true} {

@@ -64,7 +64,7 @@ var routes = []route{
 	newRoute("/v1/epochs/{epoch}/shares", waitParameter, costBulk, immutable, (*server).getShares),
 	newRoute("/v1/history/{part}/{first}/{end}", waitParameter|roleParameter, costBulk, revalidate, (*server).getHistory),
 	newRoute("/v1/lineage", lineageParameters, costBulk, revalidate, (*server).getLineage),
-	newRoute(drawsPath+"/{id}", 0, costDraw, revalidate, offPeak((*server).getDraw)),
+	newRoute(drawsPath+"/{id}", waitParameter, costDraw, revalidate, offPeak((*server).getDraw)),
 	newRoute(drawsPath, claimParameter, costDraw, noStore, offPeak((*server).postClaim)),
 	newRoute("/v1/info", 0, costNone, immutable, (*server).getInfo),
 	newRoute("/v1/status", 0, costNone, noStore, (*server).getStatus),

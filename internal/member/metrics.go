@@ -35,6 +35,9 @@ func (m *member) metrics() *prometheus.Registry {
 	})
 	gauge("sealed_ahead_least_seconds", "The least that is sealed ahead while agreement loses no time.", func() float64 {
 		s := schedule.OfCommittee(m.Chain.Newest())
+		if s.ForDraws() {
+			return 0
+		}
 		return (s.Lookahead() - s.Span() - s.Period()).Seconds()
 	})
 	gauge("certified_height", "The newest certified height.", func() float64 {

@@ -228,3 +228,10 @@ func (p *Pool) Stamp(id registry.ID, sealed uint64) (*registry.Stamp, error) {
 
 // Recent reports whether a look-up of an ID reads only blocks that the pool keeps in memory.
 func (p *Pool) Recent(id registry.ID) bool { return p.blocks.recent(id.FirstHeight(p.chain.Params)) }
+
+// Pending reports whether an ID's window outlasts the sealed blocks, and those from a height on lack its claim.
+// It reads only blocks that the pool keeps in memory, and passes over any that the store lacks.
+func (p *Pool) Pending(id registry.ID, from, sealed uint64) bool {
+	e := entry{id: id, unsearched: max(from, id.FirstHeight(p.chain.Params))}
+	return id.LastHeight(p.chain.Params) > sealed && !e.taken(p.blocks.readOnce(), sealed)
+}

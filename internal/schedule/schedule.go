@@ -81,10 +81,12 @@ func Derive(p spec.Params, n int) (Schedule, error) {
 	if s.EpochsPerBlock > most {
 		return s, fmt.Errorf("a block holds at most %d epochs of %d members, not %d", most, n, s.EpochsPerBlock)
 	}
+	s.LookaheadMS = 1 // a block's length must not depend on it
 	// Beyond a minute, a larger block takes longer to make in step with what it covers.
 	for p.EpochsPerBlock == 0 && s.EpochsPerBlock < most && !s.keepsUp() && s.Span() < max(time.Minute, 4*s.Period()) {
 		s.EpochsPerBlock++
 	}
+	s.LookaheadMS = orOne(p.LookaheadMS)
 	if p.LookaheadMS == 0 {
 		lookahead := min(s.NeededLookahead(), (spec.LookaheadLimit-1)*s.Span())
 		if p.EpochsPerBlock == 0 && !s.keepsUp() {
@@ -197,12 +199,20 @@ func (s Schedule) gathering() time.Duration {
 // Spread is the time from a height's start over which the first maker sends its block, unless it is
 // late, so that members who share a machine do not all check it at once.
 func (s Schedule) Spread() time.Duration {
+	if s.ForDraws() {
+		return 0
+	}
+	return s.leisure()
+}
+
+// leisure is the time that a maker may spend on waiting.
+func (s Schedule) leisure() time.Duration {
 	return min(time.Duration(s.Members)*150*time.Millisecond, 9*s.Period(), s.Span()/3)
 }
 
 // OfferWait is how long after asking a maker waits for the members' offers of claims, if some do not
 // come. It is a trip each way, unless blocks are so short that silent members could slow the chain by it.
-func (s Schedule) OfferWait() time.Duration { return min(2*s.Hop(), s.Spread()/2) }
+func (s Schedule) OfferWait() time.Duration { return min(2*s.Hop(), s.leisure()/2) }
 
 // FirstWave is wave 0 of a height that is not late. It also allows for the spread, and for a period
 // in which the work waits out a due time, or the votes are held back until a round has just been opened.

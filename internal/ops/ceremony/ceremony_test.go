@@ -115,7 +115,7 @@ func TestAnAddressIsAHostAndAPort(t *testing.T) {
 }
 
 func TestNoSettingIsRounded(t *testing.T) {
-	_, err := Settings{Period: 1500 * time.Microsecond}.Params(time.UnixMilli(0))
+	_, err := Settings{Period: 1500 * time.Microsecond}.Schedule(time.UnixMilli(0), 4)
 	wantError(t, err, "whole milliseconds")
 }
 

@@ -1,11 +1,13 @@
 package ceremony
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/pflag"
 
+	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -19,10 +21,14 @@ type Settings struct {
 	Timeout        time.Duration
 	BlocksPerTerm  uint64
 	Form           string
+	Preset         string // "draws", or else "beacon" or empty
 }
 
 // AddFlags gives every command that makes a chain the same flags for it.
 func (s *Settings) AddFlags(f *pflag.FlagSet) {
+	// A chain for draws gives a result in about 20 s, and not 11 minutes. It is not the default, because faulty members
+	// can make its rounds late. Run one beside the beacon if draws must be quick. See journal/chain-for-draws.md.
+	f.StringVar(&s.Preset, "preset", "beacon", "beacon, for a round every period; or draws, for results in seconds")
 	f.DurationVar(&s.Period, "period", 2*time.Second, "the time between rounds")
 	f.IntVar(&s.RoundsPerEpoch, "rounds-per-epoch", 0,
 		"rounds mixed from one dealer set (default a quarter of the members)")
@@ -49,8 +55,34 @@ func CurrentFlagName(_ *pflag.FlagSet, name string) pflag.NormalizedName {
 	return pflag.NormalizedName(name)
 }
 
-// Params returns the settings of a chain whose round 1 is due a period after start.
-func (s Settings) Params(start time.Time) (spec.Params, error) {
+// Schedule returns that of a chain of n members whose round 1 is due a period after start.
+func (s Settings) Schedule(start time.Time, n int) (schedule.Schedule, error) {
+	p, err := s.params(start)
+	switch {
+	case err != nil:
+	case s.Preset == "" || s.Preset == "beacon":
+		return schedule.Derive(p, n)
+	case s.Preset != "draws":
+		err = fmt.Errorf("--preset is beacon or draws, not %q", s.Preset)
+	case s.RoundsPerEpoch != 0 || s.EpochsPerBlock != 0 || s.Lookahead != 0:
+		err = errors.New("--preset draws sets --rounds-per-epoch, --epochs-per-block and --lookahead, so leave those out")
+	default:
+		return schedule.DeriveForDraws(p, n)
+	}
+	return schedule.Schedule{}, err
+}
+
+// Caveat returns a line for whoever has made a chain with these settings, or nothing.
+func (s Settings) Caveat(chain *spec.Chain) string {
+	if made := schedule.Of(chain); s.Preset == "draws" && made.ForDraws() {
+		return "note: this is a chain for draws, so faulty members can make its rounds late, though never wrong\n"
+	} else if err := made.Shortfall(); err != nil {
+		return fmt.Sprintln("warning:", err)
+	}
+	return ""
+}
+
+func (s Settings) params(start time.Time) (spec.Params, error) {
 	for _, d := range []time.Duration{s.Period, s.Lookahead, s.Timeout, time.Duration(start.Nanosecond())} {
 		if d%time.Millisecond != 0 {
 			return spec.Params{}, fmt.Errorf("times must be whole milliseconds, and %v is not", d)

@@ -182,6 +182,7 @@ func checkTiming(c *spec.Committee, m *spec.Motion) error {
 	case after.TimeoutMS >= before.TimeoutMS*slip:
 		return refuse("with a timeout of %v, after %v, dead members could hold up every block; raise it in smaller steps",
 			millis(after.TimeoutMS), millis(before.TimeoutMS))
+	case before.ForDraws() && after.ForDraws(): // its lookahead was never meant to outlast them
 	case slack < min(0, before.Lookahead()-before.NeededLookahead()):
 		return refuse("with %d members and a timeout of %v, faulty ones could outlast a lookahead of %v; "+
 			"the motion needs --lookahead %v or more", after.Members, millis(after.TimeoutMS), millis(after.LookaheadMS),

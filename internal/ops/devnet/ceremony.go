@@ -20,11 +20,7 @@ const copyTime = 2 * time.Minute
 
 // Schedule returns the timing that a new chain would have, but for its start.
 func (c Config) Schedule() (schedule.Schedule, error) {
-	p, err := c.Params(time.UnixMilli(0))
-	if err != nil {
-		return schedule.Schedule{}, err
-	}
-	return schedule.Derive(p, c.Members)
+	return c.Settings.Schedule(time.UnixMilli(0), c.Members)
 }
 
 // Warmup estimates how long all members, on so many cores between them, need to

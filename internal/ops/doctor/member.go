@@ -64,7 +64,7 @@ func (f *findings) genesis(files Files) *spec.Chain {
 	newest := chain.Newest()
 	f.add("genesis", OK, "chain %v, %d members, round 1 due %s",
 		chain.Hash(), newest.Size(), chain.Due(1).Format(time.RFC3339))
-	if err := schedule.OfCommittee(newest).Shortfall(); err != nil {
+	if err := schedule.BrokenPromise(newest); err != nil {
 		f.add("genesis", Warn, "%v", err)
 	}
 	return chain
