@@ -26,6 +26,7 @@ type mirrorFlags struct {
 	retired                         bool
 	end                             mirror.End
 	limits                          api.Limits
+	leases                          leaseFlags
 	logging
 }
 
@@ -91,6 +92,7 @@ func (f *mirrorFlags) addFlags(cmd *cobra.Command) {
 	// networks. Name yours if it sets the header. See journal/bugs/H6-look-ups-behind-nginx.md.
 	flags.StringSliceVar(&f.proxies, "proxy", nil,
 		"the `ADDRESS` or network of a proxy whose X-Forwarded-For is believed; repeat it")
+	f.leases.addFlags(cmd)
 	f.logging.addFlags(cmd)
 	configurable(cmd, "mirror", "dir", "genesis", "tls-cert", "tls-key")
 }
@@ -162,6 +164,10 @@ func (f *mirrorFlags) run(ctx context.Context) error {
 	c.Listener, err = net.Listen("tcp", f.http)
 	if err != nil {
 		return fmt.Errorf("%w; choose another --http", err)
+	}
+	c.Leases, err = f.leases.open()
+	if err != nil {
+		return err
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	if f.metrics != "" {

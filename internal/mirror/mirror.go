@@ -57,6 +57,7 @@ type Config struct {
 	Organisers []spec.Hash    // whose claims are served first
 	Proxies    []netip.Prefix // that are trusted to name their readers
 	Limits     api.Limits
+	Leases     Leases
 	TLS        *tls.Config
 	Log        *slog.Logger
 	Registry   prometheus.Registerer
@@ -90,6 +91,7 @@ type mirror struct {
 // Run mirrors a chain until ctx ends, and then returns nil. It closes the listener.
 func Run(ctx context.Context, c Config) (err error) {
 	defer c.Listener.Close()
+	defer c.Leases.close()
 	c.Log = cmp.Or(c.Log, slog.Default())
 	if c.Now == nil {
 		c.Now = time.Now
@@ -212,7 +214,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 	if !m.retired() {
 		c.NewsAge, c.Proved = m.newsAge, m.newest.Load
 	}
-	return api.Serve(ctx, c)
+	return m.Leases.serveWith(ctx, c)
 }
 
 // findChain returns the genesis, and keeps it, so that the mirror can start

@@ -1,0 +1,155 @@
+// Package udp sends and receives datagrams in batches, at any of a machine's addresses.
+package udp
+
+import (
+	"net"
+	"net/netip"
+
+	"golang.org/x/net/ipv4"
+	"golang.org/x/net/ipv6"
+)
+
+// Batch is the most datagrams that one call reads or writes.
+const Batch = 64
+
+// A Datagram is one that came from Remote to Local, or is to go the other way. Neither address is IPv4-mapped.
+type Datagram struct {
+	Remote netip.AddrPort
+	Local  netip.Addr
+	Data   []byte
+}
+
+// A Port is an open UDP port.
+type Port struct {
+	conn    *net.UDPConn
+	batches *ipv4.PacketConn // whose batches serve both families
+	address netip.AddrPort
+}
+
+// Listen opens a port. With no host, or an unspecified one, it is open at every address of both families.
+func Listen(address string) (*Port, error) {
+	conn, err := net.ListenPacket("udp", address)
+	if err != nil {
+		return nil, err
+	}
+	p := &Port{conn: conn.(*net.UDPConn), batches: ipv4.NewPacketConn(conn)}
+	p.address = conn.LocalAddr().(*net.UDPAddr).AddrPort()
+	switch p.address.Addr() {
+	case netip.IPv4Unspecified():
+		err = p.batches.SetControlMessage(ipv4.FlagDst, true)
+	case netip.IPv6Unspecified():
+		err = ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	_ = p.conn.SetReadBuffer(4 << 20) // for a crowd that asks at once; with less, more of it asks twice
+	forbidFragments(p.conn)
+	return p, nil
+}
+
+// Number returns the port's number.
+func (p *Port) Number() uint16 { return p.address.Port() }
+
+// Close closes the port, and ends every read.
+func (p *Port) Close() error { return p.conn.Close() }
+
+// A Reader has the room for one goroutine's reads.
+type Reader struct {
+	port      *Port
+	messages  [Batch]ipv4.Message
+	datagrams [Batch]Datagram
+}
+
+// NewReader returns a reader that cuts each datagram to a size.
+func (p *Port) NewReader(size int) *Reader {
+	r := &Reader{port: p}
+	for i := range r.messages {
+		r.messages[i] = ipv4.Message{Buffers: [][]byte{make([]byte, size)}, OOB: ipv6.NewControlMessage(ipv6.FlagDst)}
+	}
+	return r
+}
+
+// Read waits for datagrams. They are good until its next call.
+func (r *Reader) Read() ([]Datagram, error) {
+	n, err := r.port.batches.ReadBatch(r.messages[:], 0)
+	if err != nil {
+		return nil, err
+	}
+	for i := range n {
+		m := &r.messages[i]
+		from := m.Addr.(*net.UDPAddr).AddrPort()
+		from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
+		r.datagrams[i] = Datagram{from, r.port.destination(m.OOB[:m.NN]).Unmap(), m.Buffers[0][:m.N]}
+	}
+	return r.datagrams[:n], nil
+}
+
+// destination returns the address to which a datagram was sent, or the zero one if its control message is bad.
+func (p *Port) destination(control []byte) netip.Addr {
+	local := p.address.Addr()
+	switch local {
+	case netip.IPv4Unspecified():
+		var m ipv4.ControlMessage
+		_ = m.Parse(control)
+		local, _ = netip.AddrFromSlice(m.Dst)
+	case netip.IPv6Unspecified():
+		var m ipv6.ControlMessage
+		_ = m.Parse(control)
+		local, _ = netip.AddrFromSlice(m.Dst)
+	}
+	return local
+}
+
+// source returns the control message that has a datagram leave from an address.
+func (p *Port) source(local netip.Addr) []byte {
+	if !p.address.Addr().IsUnspecified() {
+		return nil
+	} else if local.Is4() {
+		return (&ipv4.ControlMessage{Src: local.AsSlice()}).Marshal()
+	}
+	return (&ipv6.ControlMessage{Src: local.AsSlice()}).Marshal()
+}
+
+// A Writer has the room for one goroutine's writes.
+type Writer struct {
+	port     *Port
+	messages [Batch]ipv4.Message
+	local    netip.Addr // of the last datagram
+	control  []byte     // for that
+}
+
+// NewWriter returns a writer.
+func (p *Port) NewWriter() *Writer {
+	w := &Writer{port: p}
+	for i := range w.messages {
+		w.messages[i] = ipv4.Message{Buffers: make([][]byte, 1), Addr: &net.UDPAddr{IP: make(net.IP, net.IPv6len)}}
+	}
+	return w
+}
+
+// Write sends at most a [Batch], and returns how many datagrams the system refused. One that it refuses, for lack of
+// a route perhaps, holds up no other.
+func (w *Writer) Write(datagrams []Datagram) (refused int) {
+	for i, d := range datagrams {
+		w.pack(&w.messages[i], d)
+	}
+	for left := w.messages[:len(datagrams)]; len(left) > 0; {
+		n, err := w.port.batches.WriteBatch(left, 0)
+		if err != nil {
+			n, refused = 1, refused+1
+		}
+		left = left[n:]
+	}
+	return refused
+}
+
+func (w *Writer) pack(m *ipv4.Message, d Datagram) {
+	if d.Local != w.local {
+		w.local, w.control = d.Local, w.port.source(d.Local)
+	}
+	to := m.Addr.(*net.UDPAddr)
+	*(*[net.IPv6len]byte)(to.IP), to.Port = d.Remote.Addr().As16(), int(d.Remote.Port())
+	m.Buffers[0], m.OOB = d.Data, w.control
+}
