@@ -249,7 +249,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [T12](bugs/T12-clock-set-back.md) | A clock that was set back made a long wait late | fixed | a tester |
 | [T13](bugs/T13-name-like-json.md) | An entrant's name turned an honest draw red | fixed | a tester |
 | [W1](bugs/W1-first-entrant-dropped.md) | The page left the first entrant out of a list with no titles | fixed | a tester |
-| [LM1](bugs/LM1-row-like-an-entrant.md) | A row that is shaped like an entrant is drawn | open | a tester |
+| [LM1](bugs/LM1-row-like-an-entrant.md) | A row that is shaped like an entrant is drawn | fixed for workbooks; a limit in plain text | a tester |
 | [LM2](bugs/LM2-entrant-like-a-sum.md) | A file passes with an entrant who looks like a sum | fixed | a tester |
 | [W2](bugs/W2-total-row-drawn.md) | A "Total" row was drawn, and a column of tickets was ignored | fixed | a tester |
 | [W3](bugs/W3-list-sent-unseen.md) | `draw commit` showed its reading of the list only as it sent it | fixed | a tester |

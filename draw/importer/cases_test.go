@@ -22,7 +22,7 @@ func encoded(label, text string) string {
 	return must(must(htmlindex.Get(label)).NewEncoder().String(text))
 }
 
-// workbook takes each sheet's name and then its rows, as XML. It has two shared strings.
+// workbook takes each sheet's name and then its rows, as XML. It has two shared strings. Style 1 is bold, and 2 and 3 are dates.
 func workbook(sheets ...string) string {
 	const office = "http://schemas.openxmlformats.org/officeDocument/2006/relationships"
 	const main = ` xmlns="http://schemas.openxmlformats.org/spreadsheetml/2006/main"`
@@ -41,12 +41,15 @@ func workbook(sheets ...string) string {
 	for i := 0; i < len(sheets); i += 2 {
 		names += fmt.Sprintf(`<sheet name="%s" sheetId="%d" r:id="r%d"/>`, sheets[i], i+1, i)
 		parts += relation(i, "worksheet", fmt.Sprintf("worksheets/sheet%d.xml", i+1))
-		add(fmt.Sprintf("xl/worksheets/sheet%d.xml", i+1), "<worksheet"+main+"><sheetData>"+sheets[i+1]+"</sheetData></worksheet>")
+		rows, after, _ := strings.Cut(sheets[i+1], "</sheetData>")
+		add(fmt.Sprintf("xl/worksheets/sheet%d.xml", i+1), "<worksheet"+main+"><sheetData>"+rows+"</sheetData>"+after+"</worksheet>")
 	}
 	relations("_rels/.rels", relation(0, "officeDocument", "xl/workbook.xml"))
 	relations("xl/_rels/workbook.xml.rels", parts)
 	add("xl/workbook.xml", "<workbook"+main+` xmlns:r="`+office+`"><sheets>`+names+"</sheets></workbook>")
 	add("xl/sharedStrings.xml", "<sst"+main+"><si><t>Zoë &amp; Co</t></si><si><r><t>Bo </t></r><r><t>Wu</t></r></si></sst>")
+	add("xl/styles.xml", "<styleSheet"+main+`><numFmts><numFmt numFmtId="164" formatCode="dd\.mm"/><numFmt numFmtId="165" formatCode="[Red]0&quot; sold&quot;"/></numFmts>`+
+		`<fonts><font><b val="0"/></font><font><b/></font></fonts><cellXfs><xf numFmtId="165"/><xf fontId="1"/><xf numFmtId="14"/><xf numFmtId="164"/></cellXfs></styleSheet>`)
 	archive.Close()
 	return file.String()
 }
@@ -323,6 +326,16 @@ func addWorkbooks(add adder) {
 	add("a sheet that is not there.xlsx", two, "! no sheet", Answers{Sheet: "Other"})
 	add("errors and sums.xlsx", workbook("A", sheet("Name,Weight", "Ann,2", "#N/A,3", "Bo,1", "Wszystko,6")), "? error 3, sum 5")
 	add("an error alone.xlsx", workbook("A", sheet("Name", "Ann", "#REF!", "Bo")), "? error 3")
+	shifts := func(changes ...string) string {
+		rows := sheet("Name,Weight", "Early Birds,1", "Ann Lee,2", "Bo Wu,7", "Cy Rao,1", "Nord Seite,3", "Di Orr,3", "Ed Poe,1")
+		return workbook("Other", "", "A", strings.NewReplacer(changes...).Replace(rows+"</sheetData>"))
+	}
+	const all = "Early Birds 1, Ann Lee 2, Bo Wu 7, Cy Rao 1, Nord Seite 3, Di Orr 3, Ed Poe 1 | header 1"
+	add("a bold heading.xlsx", shifts(`"A2"`, `"A2" s="1"`), "? odd 2")
+	add("a merged heading.xlsx", shifts("</sheetData>", `</sheetData><mergeCells><mergeCell ref="A2:B2"/></mergeCells>`), "? odd 2")
+	add("a sum of some rows.xlsx", shifts(`"B6" s="0">`, `"B6"><f>B3+B5</f>`, `"B4" s="0">`, `"B4"><f>2+5</f>`), "? odd 6")
+	add("all bold and computed.xlsx", shifts(` t="in`, ` s="1" t="in`, "<v>", "<f>C1</f><v>"), all)
+	add("dates for tickets.xlsx", shifts(`"B3" s="0"`, `"B3" s="2"`, `"B4" s="0"`, `"B4" s="3"`), "? weight 3, weight 4")
 	hidden := workbook("Other", "", "A", sheet("Name", "Ann", "~Bo", "Cy"))
 	add("a hidden row.xlsx", hidden, "? hidden 3")
 	add("a hidden row, left out.xlsx", hidden, "Ann 1, Cy 1 | header 1, hidden 3", Answers{Rest: "drop"})

@@ -102,6 +102,9 @@ func (r *reading) candidatesIn(c *columns) []candidate {
 		below = slices.DeleteFunc(slices.Clone(below), isFiller)
 	}
 	odd, sums := c.oddRows(below), <-searched
+	for _, w := range r.looks.setOff(below, slices.Concat(c.names, c.amounts)) {
+		odd[w.number] = true
+	}
 	candidates := make([]candidate, 0, len(c.body))
 	for _, w := range c.body {
 		e := candidate{w, c.nameOf(w), 1}
@@ -149,6 +152,8 @@ func (r *reading) counts(c *columns, e candidate, isSum, isOdd bool) bool {
 		return r.admits(w, "weight", "its number of tickets is missing", "it has one ticket")
 	case e.weight != math.Floor(e.weight) || e.weight > maxTickets:
 		return r.admits(w, "weight", fmt.Sprintf("%.40q is no whole number of tickets", w.cell(c.tickets)), "")
+	case r.looks.has(w, c.tickets, date):
+		return r.admits(w, "weight", "it has a date for its tickets", fmt.Sprintf("it has %.0f tickets", e.weight))
 	case isAbove:
 		return r.admits(w, "title", "it stands above the header", anEntrant)
 	case r.joined[w.number]:

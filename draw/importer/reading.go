@@ -112,7 +112,8 @@ type reading struct {
 	keep, drop map[int]bool
 	hidden     map[int]bool // the rows that a workbook does not show
 	joined     map[int]bool // the rows whose every line could be a row
-	elsewhere  []row        // those of a workbook's other sheets
+	looks      looks
+	elsewhere  []row // those of a workbook's other sheets
 }
 
 func (r *reading) ask(kind, text string, rows []int, options ...Option) {

@@ -3,13 +3,8 @@ package importer
 import (
 	"archive/zip"
 	"bytes"
-	"encoding/xml"
 	"errors"
 	"fmt"
-	"io"
-	"path"
-	"slices"
-	"strings"
 
 	"github.com/xuri/excelize/v2"
 )
@@ -39,36 +34,21 @@ func unzip(data []byte) (*zip.Reader, error) {
 	return archive, nil
 }
 
-// isDamaged is needed since the library looks at no checksum, and takes a fault in a sheet for the sheet's end.
-func isDamaged(part *zip.File) bool {
-	if path.Ext(part.Name) != ".xml" {
-		return false
-	}
-	text, err := part.Open()
-	if err != nil {
-		return true
-	}
-	defer text.Close()
-	if !strings.Contains(part.Name, "worksheets/") {
-		_, err = io.Copy(io.Discard, text)
-		return err != nil
-	}
-	for tags := xml.NewDecoder(text); err == nil; {
-		_, err = tags.Token()
-	}
-	return err != io.EOF
-}
-
 // readWorkbook gives no rows if the organiser has yet to choose the sheet.
 func (r *reading) readWorkbook(data []byte) (chosen []row, err error) {
 	archive, err := unzip(data)
 	if err != nil {
 		return nil, err
 	}
-	damaged := make(chan bool, 1)
-	go func() { damaged <- slices.ContainsFunc(archive.File, isDamaged) }()
+	scanned := make(chan map[string]looks, 1)
+	go func() { scanned <- looksIn(archive) }()
 	defer func() {
-		if err == nil && <-damaged {
+		if err != nil {
+			return
+		}
+		parts := <-scanned
+		r.looks = parts[partOf(archive, r.Reading.Sheet)]
+		if parts == nil {
 			chosen, err = nil, errWorkbook
 		}
 	}()

@@ -5,6 +5,7 @@ import { quote } from "../json.js";
 import { amountIn, isAmbiguous, isError, keysOf, numberIn, titleOf } from "./cells.js";
 import { type Columns, filled, SAMPLE } from "./columns.js";
 import { oddRows } from "./edges.js";
+import { DATE } from "./looks.js";
 import type { Entry, Option, Reading, Row } from "./reading.js";
 import { findSums } from "./sums.js";
 
@@ -57,11 +58,9 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
           .join(" ");
   const below = body.filter((row) => row.number > (header?.number ?? 0));
   const sums = sumRows(below, columns, r.answers.decimal);
-  const odd = oddRows(
-    below.filter((row) => !BYE.test(nameOf(row))),
-    nameOf,
-    !!header,
-  );
+  const real = below.filter((row) => !BYE.test(nameOf(row)));
+  const odd = oddRows(real, nameOf, !!header);
+  for (const row of r.looks.setOff(real, [...names, ...columns.amounts])) odd.add(row);
   const headerText = header && titleOf(header.cells.join("\n"));
 
   const counts = (row: Row, name: string, weight: number): boolean => {
@@ -80,6 +79,8 @@ function candidatesIn(columns: Columns, r: Reading): Candidate[] {
       return r.admits(row, "weight", "its number of tickets is missing", "it has one ticket");
     if (!Number.isSafeInteger(weight))
       return r.admits(row, "weight", `${quote(row.cells[tickets])} is no whole number of tickets`);
+    if (r.looks.has(row, tickets, DATE))
+      return r.admits(row, "weight", "it has a date for its tickets", `it has ${weight} tickets`);
     if (isAbove) return r.admits(row, "title", "it stands above the header", KEEP);
     if (r.joined.has(row.number))
       return r.admits(row, "cells", "its lines look like rows that a stray quote has joined", "it is one entrant");

@@ -1,6 +1,7 @@
 // What an import is given, and what it keeps while it reads.
 import type { Rules } from "../draw/plan.js";
 import { quote } from "../json.js";
+import { Looks } from "./looks.js";
 
 /** A file, or text that was pasted. */
 export type Source = { readonly name: string; readonly bytes: Uint8Array } | string;
@@ -83,8 +84,7 @@ export class Reading {
   readonly leftOut: LeftOut[] = [];
   /** The answers, with what the file itself settled, and what is supposed for the time being. */
   readonly settled: Answers;
-  /** The rows that a workbook does not show. */
-  hidden = new Set<number>();
+  looks = new Looks();
   /** The rows whose every line could be a row. */
   readonly joined = new Set<number>();
   /** The rows of a workbook's other sheets. */
@@ -116,7 +116,7 @@ export class Reading {
   /** Leaves the row out if the organiser has said so, or cannot see it and has yet to say. */
   drops(row: Row): boolean {
     if (this.#drop.has(row.number)) return !this.leave(row, "dropped", "you left it out");
-    return this.hidden.has(row.number) && !this.admits(row, "hidden", "the workbook hides it", "it counts");
+    return this.looks.hidden.has(row.number) && !this.admits(row, "hidden", "the workbook hides it", "it counts");
   }
 
   /** Whether a doubtful row counts. Unless the organiser has said, it asks. With no `keeping` it cannot count. */

@@ -4,6 +4,7 @@ import readWorkbook from "read-excel-file/universal";
 import { utf8 } from "../bytes.js";
 import { check, invalid, TallyglassError } from "../errors.js";
 import { quote } from "../json.js";
+import { columnOf, looksIn } from "./looks.js";
 import type { Reading, Row } from "./reading.js";
 import { MAX_CELLS, rowsOf, TOO_MANY_CELLS } from "./table.js";
 
@@ -20,30 +21,10 @@ function plainSheet(xml: string): string {
   let [height, width] = [0, 0];
   for (const [, letters, row] of xml.matchAll(/<(?:\w+:)?c [^>]*?\br="([A-Z]+)(\d+)"[^>/]*>/g)) {
     height = Math.max(height, Number(row));
-    width = Math.max(
-      width,
-      [...letters].reduce((sum, letter) => 26 * sum + letter.charCodeAt(0) - 64, 0),
-    );
+    width = Math.max(width, columnOf(letters));
   }
   check(height * width <= MAX_CELLS && !/<(\w+:)?row [^>]*?\br="\d{8}/.test(xml), TOO_MANY_CELLS);
   return xml.replace(/ s="\d+"(?=[^<>]*>)/g, "").replace(/ t="e"(?=[^<>]*>)/g, ' t="str"');
-}
-
-/** The library does not say which rows are hidden. */
-function hiddenRows(xml: Map<string, string>, sheet: string): number[] {
-  const tags = (part: string, name: string) => xml.get(part)?.match(new RegExp(`<(\\w+:)?${name} [^>]*>`, "g")) ?? [];
-  const value = (tag = "", name: string) => new RegExp(`[ :]${name}="([^"]*)"`).exec(tag)?.[1] ?? "";
-  const letters = (text: string) => text.replace(/&\w+;|[&<>"']/g, "");
-  const id = value(
-    tags("xl/workbook.xml", "sheet").find((tag) => letters(value(tag, "name")) === letters(sheet)),
-    "id",
-  );
-  const target = value(
-    tags("xl/_rels/workbook.xml.rels", "Relationship").find((tag) => value(tag, "Id") === id),
-    "Target",
-  );
-  const rows = tags(`xl/${target.replace(/^\/xl\//, "")}`, 'row(?=[^>]* hidden="[1t])');
-  return rows.map((tag) => Number(value(tag, "r")));
 }
 
 /** The library looks at no checksum. Each entry of the archive's directory states one, and so does the end of a gzip file. */
@@ -94,6 +75,6 @@ export async function readSheet(bytes: Uint8Array, r: Reading): Promise<Row[] | 
   }
   r.settled.sheet = sheets[0].sheet;
   r.elsewhere = read.flatMap((other) => (other === sheets[0] ? [] : other.rows));
-  r.hidden = new Set(hiddenRows(xml, sheets[0].sheet));
+  r.looks = looksIn(xml, sheets[0].sheet);
   return sheets[0].rows;
 }
