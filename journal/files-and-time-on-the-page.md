@@ -37,11 +37,13 @@ Only something new can give that bound. A block that holds a new claim was made 
 We do not make every organiser wait for that case, since a mirror that serves the page could as well change its code. It is caught afterwards:
 
 - The plan's own stamp proves when it was registered, and even a slow clock measures the time since it was made. The organiser's card then turns red.
-- A link says whether its plan could be registered at once. If such a plan reached the chain over a minute after closing, the link is amber for every visitor.
-- With the ID alone, or for a closing time that was chosen far ahead, the stamp is just like that of a lotto, whose bets are registered after closing by design. No rule can tell them apart.
-  The page says when the plan reached the chain, and its green stays conditional on the reader's having had the ID in time.
+- Every look-up sees in the stamp that the plan's block was begun after the draw had closed. It is then amber until its reader says that they had the ID in time.
 
-The command asks every mirror that it is given, and has the same limit if all are as far behind as the clock. It and the libraries take a past closing time on purpose, for an ID that was announced earlier.
+We first kept the second rule to links that carried a mark, since a lotto's stamp looks just the same, and we wanted lottos green. So the bare ID of a draw that had closed in the past was green too.
+That was the wrong way round. For neither draw can the chain show that the ID is older than its closing time, and only the reader knows. A lotto's player now presses one button, and the mark and its minute of grace are gone.
+Putting the mark in the claim would have spared that, but a claim has no free bit, and released checkers call an unknown one void. In a halt a block is begun later than its schedule says, so green stays conditional in words.
+
+The command asks every mirror that it is given, and fails by the same test of its stamp if all were as far behind as the clock. It and the libraries take a past closing time on purpose, for an ID that was announced earlier.
 
 **Wrong guess.** We took a block's scheduled time for an upper bound. On crowded cores the members were some seconds behind, and one draw closed in the second of the click. The bound now has 30 s of slack.
 After a halt, members make blocks later than that, and the bound is too early by their backlog.

@@ -38,6 +38,7 @@ type commitFlags struct {
 	in, at       string
 	out          string
 	announced    string
+	toPublish    bool // the organiser has been told that there is still time to publish the ID
 	unregistered bool
 	dryRun, yes  bool
 	round        uint64

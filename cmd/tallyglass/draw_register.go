@@ -176,6 +176,7 @@ func (f *commitFlags) register(
 		return err
 	}
 	if left := terms.Closes.Sub(now); left > 0 && !f.given("draw") {
+		f.toPublish = true
 		fmt.Fprintf(stderr, "\nUnless your entrants have the ID already, publish it within %v.\n", left.Truncate(time.Second))
 	} else if !f.given("draw") {
 		fmt.Fprintln(stderr, "\nWarning: the closing time has passed, so this is fair only to those who had the ID then.")
@@ -208,7 +209,7 @@ func (f *commitFlags) send(
 		return err
 	}
 	var stamp *beacon.Stamp
-	start := time.Now()
+	start, lookahead := time.Now(), c.Chain().Lookahead()
 	fmt.Fprintf(stderr, "\nWrote %s. It does no harm to stop this command and run it again.\n", f.out)
 	showProgress(stderr, func() { stamp, err = c.Register(ctx, claim) }, func() string {
 		return f.progress(c.Chain(), plan.ID(), start)
@@ -229,8 +230,20 @@ func (f *commitFlags) send(
 	} else if err != nil {
 		return verdict(fmt.Errorf("%w; refund any tickets, or announce a new ID and choose another --out", err))
 	}
+	if f.toPublish && closedBefore(c.Chain(), stamp, lookahead, time.Since(start)) {
+		return invalid{errors.New("the chain shows that this draw had closed before it was made, so this machine's clock " +
+			"and its mirrors were behind; do not publish the ID, but set the clock, and choose another --out")}
+	}
 	fmt.Fprintf(stderr, "Registered. The draw is round %d, due at %s.\n\n", round, c.Due(round).Format(beacon.TimeLayout))
 	return nil
+}
+
+// closedBefore reports whether a stamp proves that its draw had closed so long ago. A block is begun no sooner than one
+// lookahead before its first round, and even a slow clock measures the time that has passed.
+func closedBefore(chain *beacon.Chain, stamp *beacon.Stamp, lookahead, ago time.Duration) bool {
+	first := stamp.Through - chain.RoundsPerBlock() + 1
+	begun := chain.Due(first).Add(-max(lookahead, chain.Lookahead())) // a motion may have changed it meanwhile
+	return begun.Add(-ago).After(chain.Due(chain.EarliestRound(stamp.ID)))
 }
 
 // progress says what a registration that began at start is waiting for. Servers refuse a claim that is a

@@ -18,3 +18,5 @@ has shown. If the slow clock is before the genesis, as in the test, the page sho
 
 **Second fix.** If the clock and the beacon disagree, the page now has the members confirm the time with a new claim. [The journal](../files-and-time-on-the-page.md#2-the-closing-time) has the options, and what is left.
 With a clock one hour slow on a chain five minutes old, none of six draws closed in the past, beside a lying mirror or an honest one.
+
+**Third fix.** A mirror with just the clock's delay cannot be found out before a stamp comes. Such a draw is now never green by itself, even from its bare ID, and `draw commit` fails for it.

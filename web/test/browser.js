@@ -29,13 +29,22 @@ export const launchFirefox = (prefs) =>
 /** The hash of "body {}", which Playwright tries to add to a page in Firefox for each picture. */
 const SCREENSHOT_STYLE = "sha256-YjaKGiklmzC6wjXA513HAMmzus8VE61XCOT+SmwNZWA=";
 
+/** Most tests close their draws in the past, to save time, and play a reader who had the ID by then. */
+export function sayIdWasInTime() {
+  new MutationObserver(() => document.getElementById("had-id")?.click()).observe(document, {
+    childList: true,
+    subtree: true,
+  });
+}
+
 /**
  * Opens a page, without the moving bar, which takes much of a core to paint in software.
  * The test fails if it throws, breaks its policy, or asks any other server for anything. */
-export async function open(t, browser, url, { allowed = url, script, ...options } = {}) {
+export async function open(t, browser, url, { allowed = url, script, hadId = true, ...options } = {}) {
   const motion = browser.browserType().name() === "chromium" && { reducedMotion: "reduce" };
   const context = await browser.newContext({ locale: "en-GB", timezoneId: "Asia/Tokyo", ...motion, ...options });
   const page = await context.newPage();
+  if (hadId) await page.addInitScript(sayIdWasInTime);
   if (script) await page.addInitScript(script);
   const faults = [];
   page.on("pageerror", ({ message }) => message.includes(SCREENSHOT_STYLE) || faults.push(message));

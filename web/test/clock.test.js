@@ -70,7 +70,7 @@ describe("a closing time", { timeout: 300_000, concurrency: 4 }, () => {
 
   // A clock and a mirror that are equally far behind look just like the past, until a stamp comes. A new chain has no such
   // past to replay, so the workers' answer about the time is replaced by what they would then give.
-  test("that was false after all is red for its organiser, and its link is not green", async (t) => {
+  test("that was false after all is red for its organiser, and green only on a reader's word", async (t) => {
     const fooled = `{ const { postMessage } = Worker.prototype;
       Worker.prototype.postMessage = function (message, ports) {
         if (message.job === "provenNow") ports[0].postMessage({ value: Date.now() });
@@ -78,9 +78,17 @@ describe("a closing time", { timeout: 300_000, concurrency: 4 }, () => {
     const { page } = await organise(t, slowClock(240) + fooled);
     await page.click("#register");
     await sees(page, ".mine .bad", "had closed before it was made");
-    const visitor = await open(t, browser, await page.inputValue(".mine [id^=link-]"));
-    await sees(visitor, "#verdict .warn", "may have closed before its link was made");
-    await assertNothingIsGreen(visitor);
+    const link = await page.inputValue(".mine [id^=link-]");
+    for (const address of [link, link.split("#")[0]]) {
+      const visitor = await open(t, browser, address, { hadId: false });
+      await visitor.setInputFiles("#list", LIST);
+      await sees(visitor, "#files", "List, checked");
+      await sees(visitor, "#verdict .warn", /not shown to be fair.*only after its closing time/);
+      await assertNothingIsGreen(visitor);
+      if (address === link) await inspect(visitor, "registered-late");
+      await visitor.click("#had-id");
+      await sees(visitor, "#verdict .good", "This draw checks out");
+    }
     assert.equal((await draw.find(client, await page.inputValue(".mine [id^=id-]"))).status, "drawn");
   });
 });

@@ -19,6 +19,7 @@ import {
   launchFirefox,
   open,
   removeFiles,
+  sayIdWasInTime,
   sees,
   startLiar,
 } from "./browser.js";
@@ -306,6 +307,7 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
     t.after(() => strict.close());
     const { linkWith } = await hold(list);
     const page = await strict.newPage();
+    await page.addInitScript(sayIdWasInTime);
     await page.goto(linkWith(list));
     await sees(page, "#verdict .good", "This draw checks out");
   });

@@ -23,6 +23,8 @@ let verifier: Verifier | undefined;
 let report: Report | undefined;
 /** An ID waits for the mirror's genesis, and files for its lineage, which may show that a receipt's committee had retired. */
 let awaitsMirror = false;
+/** The ID that the reader says they had before its closing time. */
+let hadInTime: string | undefined;
 
 const BOXES = ["published", "other-id"];
 const KEEPS_TRYING = " This page keeps trying. You can also look the ID up at another mirror.";
@@ -138,6 +140,7 @@ function show(): void {
     published,
     chainSource,
     soonest,
+    hadId: hadInTime === report.id,
     culprit: failedFile(report)?.name,
   });
   showFiles(report);
@@ -169,7 +172,21 @@ function show(): void {
   // A bad link or file must not hide the result that the chain has.
   const alone = open && report.failed && button("id-alone", "Look up the ID alone", lookUpAlone);
   const leftOut = rowsLeftOut(refused ? [] : (report.imported ?? []).flatMap(({ leftOut }) => leftOut));
-  say(headline, body, leftOut, ...(refused ? [alone && el("div.actions", alone)] : actions(report, print)), facts);
+  const vouch = () => {
+    hadInTime = report!.id;
+    show();
+    byId("draw-title").focus({ preventScroll: true });
+  };
+  const asks = report.late && !refused && hadInTime !== report.id;
+  const word = asks && el("div.actions", button("had-id", "I had this ID before its closing time", vouch));
+  say(
+    headline,
+    word,
+    body,
+    leftOut,
+    ...(refused ? [alone && el("div.actions", alone)] : actions(report, print)),
+    facts,
+  );
   if (focused) byId(focused)?.focus({ preventScroll: true }); // the result may come while somebody types their name
   if (drawn.length > 0) write(report);
 }

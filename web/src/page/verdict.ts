@@ -18,6 +18,8 @@ export interface Knowledge {
   chainSource: "reader" | "site" | "mirror";
   /** The soonest that an ID which was looked up can be drawn. */
   soonest?: number;
+  /** They have said that they had the ID before its closing time. */
+  hadId?: boolean;
   /** The name of the file that was refused, if it was one. */
   culprit?: string;
 }
@@ -69,7 +71,14 @@ function refusal(report: Report, known: Knowledge): Headline | undefined {
 
 /** What the reader must still supply before a file counts for anything. */
 function missing(report: Report, known: Knowledge): string | undefined {
-  if (isPublished(report, known)) return known.chainSource === "mirror" ? MIRRORS_WORD : undefined;
+  if (isPublished(report, known)) {
+    if (known.chainSource === "mirror") return MIRRORS_WORD;
+    if (!report.late || known.hadId) return undefined;
+    return (
+      `Its plan reached the chain only after its closing time, ${closes(report)}, as a lotto’s does. So the chain ` +
+      "cannot show that this ID existed by then. It counts only if you had it before that time, as on a ticket."
+    );
+  }
   if (!report.id) {
     return (
       "An organiser who makes a plan after the round can get any result, and the files look just like these. " +
@@ -86,11 +95,6 @@ function missing(report: Report, known: Knowledge): string | undefined {
   );
 }
 
-/** How long after its closing time a plan may reach the chain with nothing said, in milliseconds. */
-const GRACE = 60_000;
-
-const isLate = ({ id, registeredAfter = 0 }: Report) => !!id && registeredAfter > +closingTime(id) + GRACE;
-
 /** What keeps even a true result from being green. */
 function doubt(report: Report): Headline | undefined {
   if (report.files.some(({ state }) => state !== "passed")) {
@@ -101,13 +105,6 @@ function doubt(report: Report): Headline | undefined {
     const advice = "Anybody could have added them. Remove the file, and check with the plain list.";
     return ["warn", "Your file has more on it than the draw’s list", name(report.unbound), why, advice];
   }
-  if (!report.link?.prompt || !isLate(report)) return undefined;
-  return [
-    "warn",
-    "This draw may have closed before its link was made",
-    `Its plan should have reached the chain by its closing time, ${closes(report)}, and did not until after ` +
-      `${moment(report.registeredAfter!)}. The result counts only if you had this ID before the closing time.`,
-  ];
 }
 
 /** Green is kept for a result that has passed every check, so that no picture of anything less can pass for one. */
@@ -190,15 +187,7 @@ function ofId(report: Report, known: Knowledge): Headline {
   if (needsList && entrant?.places) {
     const fates = report.entrants!.flatMap((entrant) => [name(entrant.name), ...fate(report, entrant), " "]);
     const rest = ` That holds if you had the ID before its closing time, ${closes(report)}. Only the ${file} shows the other entries.`;
-    const doubted =
-      open ?? (report.link?.prompt && isLate(report) && "Its plan reached the chain only after that time.");
-    return [
-      doubted ? "warn" : "plain",
-      el("span", ...fates),
-      "Your proof of entry shows this.",
-      rest,
-      doubted && ` ${doubted}`,
-    ];
+    return [open ? "warn" : "plain", el("span", ...fates), "Your proof of entry shows this.", rest, open && ` ${open}`];
   }
   if (needsList && entrant) {
     const why = result
@@ -303,11 +292,9 @@ function steps(report: Report, known: Knowledge): Step[] {
   if (id && (kind === "id" || kind === "receipt")) {
     all.push(["good", "The plan was registered before anybody could know the value, and no other counts for its ID."]);
     all.push(["good", "Its round is after the closing time."]);
-    if (isLate(report))
-      all.push([
-        "plain",
-        `The plan reached the chain only after ${moment(report.registeredAfter!)}, when the draw had closed.`,
-      ]);
+    const word = known.hadId && " You have said that you had its ID in time.";
+    if (report.late)
+      all.push([word ? "plain" : "warn", "The plan reached the chain only when the draw had closed.", word]);
   }
   if (randomness) all.push(VALUE_STEPS[known.chainSource]);
   all.push(...listSteps(report));

@@ -4,7 +4,7 @@ import { sleep } from "../../../js/src/client/http.js";
 import * as draw from "../../../js/src/draw/index.js";
 import { hasCode } from "../../../js/src/errors.js";
 import { Client, type Round, StaleError, type Stamp } from "../../../js/src/index.js";
-import { MINUTE } from "../../../js/src/registry/id.js";
+import { closingTime, earliestAfter, MINUTE } from "../../../js/src/registry/id.js";
 import { type Known, mirrorsFailure, restore, tell } from "./rounds.js";
 
 /** How far the clock may be from the beacon's newest round, in milliseconds, for the two to agree. */
@@ -23,6 +23,18 @@ function begunAt(chain: Chain, { through }: Stamp): number {
 export function registeredAfter(chain: Chain, stamp: Stamp): number | undefined {
   const isKnown = chain.committees.slice(1).every(({ firstRound, changes }) => changes || firstRound > stamp.through);
   return isKnown ? begunAt(chain, stamp) : undefined;
+}
+
+/**
+ * Whether a claim's block was begun only after the earliest round that its closing time allows. That rests on nobody's
+ * clock. A mirror that withholds what the committees changed, which may be the lookahead, cannot make it false.
+ */
+export async function isLate(client: Client, stamp: Stamp): Promise<boolean> {
+  const { chain } = client;
+  const earliest = earliestAfter(chain.lineage.params, +closingTime(stamp.id));
+  if (stamp.through - chain.lineage.params.roundsPerBlock < earliest) return false;
+  if (registeredAfter(chain, stamp) === undefined) await client.lookahead().catch(() => {});
+  return (registeredAfter(chain, stamp) ?? Infinity) > +chain.due(earliest);
 }
 
 /** A plan that nobody could foresee, and that is of no use but to get a stamp. */

@@ -14,8 +14,6 @@ export interface Link {
   result?: Uint8Array;
   /** Whether the organiser publishes proofs in place of the list. It only chooses the page's words. */
   private: boolean;
-  /** The plan could be registered as soon as it was made, by the time that its maker went by. It can only add a doubt. */
-  prompt?: boolean;
 }
 
 const PARTS = ["plan", "signature", "file", "result"] as const;
@@ -50,7 +48,7 @@ async function unpack(text: string): Promise<Uint8Array> {
 /** The link from its # on, however long. */
 export async function writeLink(link: Link): Promise<string> {
   const parts = PARTS.filter((part) => link[part]).map(async (part) => `${part}=${await pack(link[part]!)}`);
-  const marks = (["private", "prompt"] as const).filter((mark) => link[mark]);
+  const marks = link.private ? ["private"] : [];
   const text = `#${[...(await Promise.all(parts)), ...marks].join("&")}`;
   // Chats leave a last hyphen out of a link, and a link that lost whole parts would otherwise look complete.
   return `${text}&end`;
@@ -70,5 +68,5 @@ export async function readLink(fragment: string): Promise<Link> {
   const unpacking = PARTS.map((part) => (fields.has(part) ? unpack(fields.get(part)!) : undefined));
   const [plan, signature, file, result] = await Promise.all(unpacking).catch(() => []);
   if (!plan || !fields.has("end")) throw damaged;
-  return { plan, signature, file, result, private: fields.has("private"), prompt: fields.has("prompt") };
+  return { plan, signature, file, result, private: fields.has("private") };
 }

@@ -9,7 +9,7 @@ import { proofOf } from "../../../js/src/draw/receipt.js";
 import { check } from "../../../js/src/errors.js";
 import { type Chain, Client, type Round, type Stamp, type Waiting } from "../../../js/src/index.js";
 import { parse, unparse } from "../../../js/src/json.js";
-import { registeredAfter } from "./clock.js";
+import { isLate } from "./clock.js";
 import {
   documentsIn,
   each,
@@ -35,7 +35,7 @@ interface Given {
 /** Puts the plan in the report, if the link or a file has it. */
 async function readGiven(report: Report, chain: Chain, fragment: string, files: File[]): Promise<Given> {
   const [own, link] = [await readFiles(report, files), await readLink(fragment)];
-  report.link = { private: link.private, prompt: link.prompt, hasFile: !!link.file };
+  report.link = { private: link.private, hasFile: !!link.file };
   const pieces = [link.plan && pieceOf(link.plan, "plan"), link.file && pieceOf(link.file), ...own].filter((p) => !!p);
   const { plan, entrants, extra } = readDocuments(pieces, chain, ({ says }) =>
     check(
@@ -143,7 +143,7 @@ export async function followDraw(url: string, known: Known, id: string, fragment
     const answer = (report.answer = draw.answerOf(chain, await finalStamp(client, report, given.link)));
     if (answer.status !== "registered") return report;
     Object.assign(report, { rules: answer.rules, hash: answer.plan, round: answer.round, due: +answer.due });
-    report.registeredAfter = registeredAfter(chain, answer.stamp);
+    report.late = await isLate(client, answer.stamp);
 
     step = "list";
     each(documentsIn(given.pieces), ({ standing }) =>

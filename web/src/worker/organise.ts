@@ -61,8 +61,7 @@ export async function planDraw(known: Known, order: Order): Promise<Planned> {
   const plan = organiser.plan(chain, { ...order.choices, entrants, ...scheduleOf(chain, order) } as draw.Draw);
   const signed = organiser.sign(plan);
   const file = order.private ? json(draw.hideList(plan, entrants)) : listFile;
-  const prompt = Date.parse(plan.registration!.closes) <= +draw.soonestClosing(chain, order.now);
-  const link = { plan: json(plan), signature: fromHex(signed).subarray(CLAIM_SIZE), private: order.private, prompt };
+  const link = { plan: json(plan), signature: fromHex(signed).subarray(CLAIM_SIZE), private: order.private };
   const whole = await writeShortLink({ ...link, file });
   return {
     id: draw.drawId(plan),

@@ -22,8 +22,8 @@ export interface Report {
   hash?: string;
   round?: number;
   due?: number;
-  /** The plan was not on the chain before this time. */
-  registeredAfter?: number;
+  /** The plan reached the chain only when the draw had closed, so nothing shows that its ID is older. */
+  late?: boolean;
   randomness?: string;
   extra?: number;
   listMatches?: true;
@@ -44,7 +44,7 @@ export interface Report {
   /** Those whose proofs of entry were given. */
   entrants?: (Hit & { position: number })[];
   /** For an ID: what its link has, the receipt that it gave, and a link that also names those drawn. */
-  link?: { private: boolean; prompt?: boolean; hasFile: boolean; receipt?: Blob; named?: string };
+  link?: { private: boolean; hasFile: boolean; receipt?: Blob; named?: string };
   failed?: Failure & { step: Step };
 }
 
