@@ -22,15 +22,18 @@ type Proof struct {
 // ErrNotListed reports a name that is not on the list.
 var ErrNotListed = errors.New("not on the list")
 
-// Prove returns the proof for the entrant with exactly this name.
-func (p *Plan) Prove(list *List, name string) (*Proof, error) {
+func (p *Plan) checkProvable(list *List) error {
 	if p.Entrants == nil {
-		return nil, errors.New("this plan binds no list of entrants or bets")
+		return errors.New("this plan binds no list of entrants or bets")
+	} else if list == nil {
+		return ErrNeedList
 	}
-	if list == nil {
-		return nil, ErrNeedList
-	}
-	if err := p.CheckList(list); err != nil {
+	return p.CheckList(list)
+}
+
+// Prove returns the proof for the entrant with exactly this name. For many, use [Plan.WriteProofs].
+func (p *Plan) Prove(list *List, name string) (*Proof, error) {
+	if err := p.checkProvable(list); err != nil {
 		return nil, err
 	}
 	for i := range list.Len() {

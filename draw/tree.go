@@ -101,17 +101,22 @@ func parent(left, right beacon.Hash) beacon.Hash {
 // fold overwrites a level on the way to its root. It also returns the path
 // from node i, unless i is negative.
 func fold(level []beacon.Hash, i int) (root beacon.Hash, path []beacon.Hash) {
-	for ; len(level) > 1; level, i = level[:(len(level)+1)/2], i>>1 {
+	for ; len(level) > 1; level, i = halve(level), i>>1 {
 		if i >= 0 && i^1 < len(level) {
 			path = append(path, level[i^1])
 		}
-		for k := 0; k < len(level); k += 2 {
-			if k+1 < len(level) {
-				level[k/2] = parent(level[k], level[k+1])
-			} else {
-				level[k/2] = level[k]
-			}
-		}
 	}
 	return level[0], path
+}
+
+// halve overwrites a level with the next.
+func halve(level []beacon.Hash) []beacon.Hash {
+	for k := 0; k < len(level); k += 2 {
+		if k+1 < len(level) {
+			level[k/2] = parent(level[k], level[k+1])
+		} else {
+			level[k/2] = level[k]
+		}
+	}
+	return level[:(len(level)+1)/2]
 }

@@ -28,7 +28,7 @@ func drawCommand() *cobra.Command {
 
 "import" shows how a workbook or table is read, and prints its plain list.
 "id" prints the ID before there is a list, for tickets. "find" looks an ID up, and
-shows the result even if no receipt is published.
+shows the result even if no receipt is published. "winners" lists a lotto's winning bets.
 
 If the list is private, "prove" gives one entrant a proof of entry to "check".
 Or "hide" makes one file for all, with which "check" and "verify" need no list.`,
@@ -37,7 +37,7 @@ Or "hide" makes one file for all, with which "check" and "verify" need no list.`
 			return errors.New(`name a step: commit, run or verify; see "tallyglass draw --help"`)
 		},
 	}
-	cmd.AddCommand(drawImportCommand())
+	cmd.AddCommand(drawImportCommand(), drawWinnersCommand())
 	cmd.AddCommand(drawIDCommand(), drawCommitCommand(), drawRunCommand(), drawVerifyCommand(), drawFindCommand())
 	cmd.AddCommand(drawProveCommand(), drawHideCommand(), drawCheckCommand(), drawStreamCommand(), drawKeyCommand())
 	return cmd

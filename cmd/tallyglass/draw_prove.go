@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"io"
 
 	"github.com/spf13/cobra"
 
@@ -11,36 +12,65 @@ import (
 	"tallyglass.example/tallyglass/draw/importer"
 )
 
+type proveFlags struct {
+	list         listFlags
+	name, ticket string
+	all          bool
+}
+
 func drawProveCommand() *cobra.Command {
-	var from listFlags
-	var name string
+	var f proveFlags
 	cmd := &cobra.Command{
-		Use:    "prove --entrants FILE --name NAME plan.json",
-		Short:  "Print the proof that one entrant or bet is on the list, which names no other",
+		Use:   "prove (--entrants FILE | --bets FILE) (--name NAME | --ticket TICKET | --all) plan.json",
+		Short: "Print the proof that an entrant or bet is on the list, which names no other",
+		Long: `Prove prints a proof for "draw check" or the page. With --all it prints every proof,
+one on each line and in the list's order, and each line is a whole file for its holder.`,
 		Args:   oneFile("plan"),
 		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			if name == "" {
-				return errors.New("name the entrant with --name, exactly as on the list")
-			}
-			plan, list, err := readPlan(args[0], &from, cmd.ErrOrStderr())
-			if err != nil {
-				return err
-			}
-			proof, err := plan.Prove(list, name)
-			if errors.Is(err, draw.ErrNotListed) { // the import may have tidied it
-				proof, err = plan.Prove(list, importer.Tidy(name))
-			}
-			if err != nil {
-				return err
-			}
-			_, err = cmd.OutOrStdout().Write(proof.JSON())
-			return err
+			return f.run(args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
-	from.addQuietFlags(cmd)
-	cmd.Flags().StringVar(&name, "name", "", "the entrant's `NAME`, or the whole line of a bet")
+	f.list.addQuietFlags(cmd)
+	cmd.Flags().StringVar(&f.name, "name", "", "the entrant's `NAME`, or the whole line of a bet")
+	cmd.Flags().StringVar(&f.ticket, "ticket", "", "or a bet's `TICKET`, which is the first word of its line")
+	cmd.Flags().BoolVar(&f.all, "all", false, "or everybody on the list")
+	cmd.Flags().Bool("json", false, "changes nothing, since a proof is always JSON")
+	cmd.MarkFlagsMutuallyExclusive("name", "ticket", "all")
 	return cmd
+}
+
+func (f *proveFlags) run(path string, stdout, stderr io.Writer) error {
+	if f.name == "" && f.ticket == "" && !f.all {
+		return errors.New("name the entrant with --name, exactly as on the list, or give --ticket or --all")
+	}
+	plan, list, err := readPlan(path, &f.list, stderr)
+	names := []string{f.name}
+	switch {
+	case err != nil:
+	case list == nil && plan.Entrants != nil:
+		err = errNoBets
+	case f.all:
+		return plan.WriteProofs(stdout, list)
+	case f.ticket != "":
+		names, err = betsOf(plan, list, f.ticket)
+	}
+	if err != nil {
+		return err
+	}
+	for _, name := range names {
+		proof, err := plan.Prove(list, name)
+		if errors.Is(err, draw.ErrNotListed) { // the import may have tidied it
+			proof, err = plan.Prove(list, importer.Tidy(name))
+		}
+		if err == nil {
+			_, err = stdout.Write(proof.JSON())
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func drawCheckCommand() *cobra.Command {

@@ -65,9 +65,9 @@ func TestACommitFailsIfItsStampShowsThatTheDrawHadClosed(t *testing.T) {
 	for _, c := range []struct {
 		blocksLate       uint64
 		toPublish, fails bool
-	}{{0, true, false}, {250, true, true}, {250, false, false}} {
+	}{{0, true, false}, {12, true, true}, {12, false, false}} {
 		start, organiser := time.Now().Add(-time.Hour).Truncate(time.Minute), draw.NewOrganiser()
-		n := chaintest.New(1, 4, spec.Params{StartMS: start.UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1})
+		n := chaintest.New(1, 4, spec.Params{StartMS: start.UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1, LookaheadMS: 10_000})
 		dice := draw.Rules{Method: draw.Integers, Count: 1, Range: &draw.Range{Min: 1, Max: 6}}
 		plan := chaintest.Must(organiser.Plan(n.Reader(), draw.Terms{Rules: dice, Closes: start}, nil))
 		f := commitFlags{toPublish: c.toPublish}
