@@ -28,7 +28,7 @@ func eachProductFile(t *testing.T, check func(path, source string)) {
 		}
 		return err
 	}
-	for _, root := range []string{"beacon", "client", "draw", "game", "lock", "examples", "internal", "cmd/tallyglass"} {
+	for _, root := range []string{"beacon", "client", "draw", "ticket", "game", "lock", "examples", "internal", "cmd/tallyglass"} {
 		if err := filepath.WalkDir(root, visit); err != nil {
 			t.Fatal(err)
 		}

@@ -14,7 +14,7 @@ import (
 	"testing"
 )
 
-var publicPackages = []string{"beacon", "client", "draw", "game", "lock"}
+var publicPackages = []string{"beacon", "client", "draw", "ticket", "game", "lock"}
 
 // exports returns the type of each name that an importer of a package can use.
 // Methods and fields are named Type.Name.

@@ -30,7 +30,7 @@ type Claim struct {
 	Weight    uint64
 }
 
-// ReadStamp returns the claim that a verified stamp proves, or else [ErrPending] or [ErrVoid].
+// ReadStamp returns the claim that a verified stamp proves, or else [ErrPending], [ErrVoid] or [ErrParts].
 func ReadStamp(chain *beacon.Chain, stamp *beacon.Stamp) (*Claim, error) {
 	switch {
 	case !stamp.Final:
@@ -51,6 +51,9 @@ func ParseClaim(chain beacon.Hash, data []byte) (*Claim, error) {
 	}
 	signed, _ := registry.ParseSigned(slices.Concat(data, make([]byte, registry.SignedSize-len(data))))
 	c := signed[0].Claim
+	if hasParts(&c) {
+		return nil, ErrParts
+	}
 	p := &Plan{Rules: decodeNumbers(c.Numbers[:]), Registration: new(Registration)}
 	if c.Count != 0 || c.Weight != 0 || c.Root != [32]byte{} || c.Layout != [32]byte{} {
 		p.Entrants = &Summary{Layout: Layout{Format: Text}, Count: uint64(c.Count), Weight: c.Weight}

@@ -1,0 +1,138 @@
+package ticket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/sys/delay"
+)
+
+// A Checker looks tickets up on one chain. It fetches and verifies each stamp and each round
+// once, however many tickets need them. It is safe for concurrent use, and needs no closing.
+type Checker struct {
+	client *client.Client
+	life   context.Context
+
+	// A caller who does not wait must not join one who does, so each kind has its own.
+	foundParts, awaitedParts   shared[beacon.DrawID, draw.Parts]
+	foundRounds, awaitedRounds shared[uint64, beacon.Round]
+}
+
+// NewChecker returns a checker for the client's chain. It fails a ticket of another with [beacon.ErrWrongChain].
+func NewChecker(c *client.Client) *Checker { return &Checker{client: c, life: context.Background()} }
+
+// Accept is for a buyer, who pays only if it returns nil. It refuses a ticket whose closing second has passed by this
+// machine's clock, one of a batch that is not signed, and one of a series that is not registered in time for it.
+// A ticket that it has accepted can never be void. See that its organiser and plan are those that you agreed to.
+func (k *Checker) Accept(ctx context.Context, t *draw.Ticket) error {
+	if err := t.CheckOffer(k.client.Chain().Hash(), time.Now()); err != nil || t.Series == nil {
+		return err
+	}
+	parts, err := k.parts(ctx, t.Code.ID())
+	if err != nil {
+		return err
+	}
+	a, err := parts.Answer(draw.Query{Code: t.Code, Ticket: t}, nil)
+	if err != nil {
+		return err
+	} else if a.Status != draw.Registered {
+		return fmt.Errorf("%w ticket: its series is not registered for it", beacon.ErrInvalid)
+	}
+	return t.Code.CheckOpen(time.Now()) // a server may have drawn the look-up out
+}
+
+// Find says what has become of a ticket so far.
+func (k *Checker) Find(ctx context.Context, q draw.Query) (*draw.Answer, error) {
+	return k.answer(ctx, q, k.parts, k.round)
+}
+
+// Wait is [Checker.Find], but waits for as long as the ticket is pending or registered.
+func (k *Checker) Wait(ctx context.Context, q draw.Query) (*draw.Answer, error) {
+	return k.answer(ctx, q, k.finalParts, k.awaitRound)
+}
+
+func (k *Checker) answer(ctx context.Context, q draw.Query,
+	getParts func(context.Context, beacon.DrawID) (*draw.Parts, error),
+	getRound func(context.Context, uint64) (*beacon.Round, error),
+) (*draw.Answer, error) {
+	if err := q.Code.CheckChain(k.client.Chain().Hash()); err != nil {
+		return nil, err
+	}
+	parts, err := getParts(ctx, q.Code.ID())
+	if err != nil {
+		return nil, err
+	}
+	var round *beacon.Round
+	if number := parts.RoundOf(q.Code); number != 0 {
+		round, err = getRound(ctx, number)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return parts.Answer(q, round)
+}
+
+func (k *Checker) parts(ctx context.Context, id beacon.DrawID) (*draw.Parts, error) {
+	return k.foundParts.get(ctx, k.life, id, func(ctx context.Context) (*draw.Parts, bool, error) {
+		stamp, err := k.client.Stamp(ctx, id)
+		if err != nil {
+			return nil, false, err
+		}
+		parts, err := draw.ReadParts(k.client.Chain(), stamp)
+		return parts, stamp.Final, err
+	})
+}
+
+func (k *Checker) finalParts(ctx context.Context, id beacon.DrawID) (*draw.Parts, error) {
+	return k.awaitedParts.get(ctx, k.life, id, func(ctx context.Context) (*draw.Parts, bool, error) {
+		stamp, err := k.finalStamp(ctx, id)
+		if err != nil {
+			return nil, false, err
+		}
+		parts, err := draw.ReadParts(k.client.Chain(), stamp)
+		return parts, true, err
+	})
+}
+
+// finalStamp looks an ID up whenever a block's first round comes. No round of a block comes before the
+// block is sealed, and no draw of a block before its first round, so that is neither too soon nor too late.
+func (k *Checker) finalStamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, error) {
+	var awaited uint64
+	for {
+		stamp, err := k.client.Stamp(ctx, id)
+		switch {
+		case errors.Is(err, client.ErrConflict) || (err == nil && stamp.Final):
+			return stamp, err
+		case err == nil && stamp.Through >= awaited:
+			awaited = max(stamp.Through+1, k.client.Chain().EarliestRound(id))
+			if _, err := k.client.Wait(ctx, awaited); err != nil {
+				return nil, err
+			}
+		case !delay.Sleep(ctx, min(time.Second, k.client.Chain().Period())): // the servers are behind, or have failed
+			return nil, ctx.Err()
+		}
+	}
+}
+
+// round returns nil if the round has not come.
+func (k *Checker) round(ctx context.Context, number uint64) (*beacon.Round, error) {
+	return k.foundRounds.get(ctx, k.life, number, func(ctx context.Context) (*beacon.Round, bool, error) {
+		round, err := k.client.Get(ctx, number)
+		if errors.Is(err, client.ErrNotYet) || errors.Is(err, client.ErrOverdue) {
+			return nil, false, nil
+		}
+		return round, true, err
+	})
+}
+
+func (k *Checker) awaitRound(ctx context.Context, number uint64) (*beacon.Round, error) {
+	return k.awaitedRounds.get(ctx, k.life, number, func(ctx context.Context) (*beacon.Round, bool, error) {
+		round, err := k.client.Wait(ctx, number)
+		return round, true, err
+	})
+}
