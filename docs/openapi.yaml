@@ -346,7 +346,7 @@ paths:
                 required: [id, status, stamp]
                 properties:
                   id: {type: string}
-                  status: {type: string, enum: [pending, void, registered, drawn]}
+                  status: {type: string, enum: [pending, void, registered, drawn, parts]}
                   due: {type: string, format: date-time, description: When the draw's round is due.}
                   result:
                     type: object

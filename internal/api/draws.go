@@ -140,12 +140,15 @@ type drawJSON struct {
 func (s *server) renderDraw(stamp *registry.Stamp, newest uint64) (*httpd.Document, error) {
 	doc := drawJSON{ID: stamp.ID.String(), Status: "void", Stamp: stamp.Bytes()}
 	var claim *draw.Claim
+	var unread error
 	if stamp.Claim != nil && stamp.Round <= s.Chain.LastRound() {
-		claim, _ = draw.ParseClaim(beacon.Hash(s.Chain.Hash()), stamp.Claim.Bytes()) // a senseless one is nil
+		claim, unread = draw.ParseClaim(beacon.Hash(s.Chain.Hash()), stamp.Claim.Bytes()) // a senseless one is nil
 	}
 	switch {
 	case stamp.Claim == nil && !stamp.Void:
 		doc.Status = "pending"
+	case errors.Is(unread, draw.ErrParts):
+		doc.Status = "parts"
 	case claim != nil && stamp.Round > newest:
 		doc.Status, doc.Due = "registered", s.Chain.Due(stamp.Round).Format(spec.TimeLayout)
 	case claim != nil:
