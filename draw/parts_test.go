@@ -71,6 +71,9 @@ type ticketFixture struct {
 var die = Rules{Title: "Ann's <die>", Method: Integers, Count: 8, Range: &Range{1, 6, false}}
 
 func refusalOf(err error) string {
+	if errors.Is(err, ErrClosed) {
+		return "too-late"
+	}
 	for name, kind := range map[string]error{
 		"malformed": beacon.ErrMalformed, "invalid": beacon.ErrInvalid, "wrong-chain": beacon.ErrWrongChain, "": nil,
 	} {
@@ -230,11 +233,11 @@ var theTickets = sync.OnceValue(func() *ticketFixture {
 		f.Offers = append(f.Offers, offerCase{name, string(t.JSON()), now, refusal})
 	}
 	offer("just in time", "", good.Ticket(1), f.closes.Add(-time.Millisecond))
-	offer("at the closing second", "invalid", good.Ticket(1), f.closes)
+	offer("at the closing second", "too-late", good.Ticket(1), f.closes)
 	offer("unsigned", "invalid", one, f.Now)
 	offer("another's signature", "invalid", changedTicket(one, func(t *Ticket) { t.Signature = good.Ticket(2).Signature }), f.Now)
 	offer("a series", "", keno, f.Now)
-	offer("an old draw of a series", "invalid", keno, keno.Code.Closes())
+	offer("an old draw of a series", "too-late", keno, keno.Code.Closes())
 	offer("an old draw with a later closing second", "invalid", loser, keno.Code.Closes())
 
 	for _, text := range []string{one.Code.String(), keno.Code.String()} {

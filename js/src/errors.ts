@@ -8,7 +8,8 @@ export type ErrorCode =
   | "unproven" // a draw with no fault, which is not shown to be the one that was published
   | "taken" // another plan was registered first for the same draw ID
   | "void" // no plan was registered for the draw ID in time
-  | "too-late" // somebody may know the round that a commitment or a lock counts on
+  | "withheld" // a ticket's organiser has not registered it, and no longer can
+  | "too-late" // somebody may know the round that a ticket, a commitment or a lock counts on
   | "two-commitments" // a game server has signed two for one match
   | "not-yet" // not published yet
   | "overdue" // due, and at no server; none can tell whether the beacon is late or it is cut off

@@ -7,6 +7,7 @@ import { check, hasCode, unknown, TallyglassError } from "../errors.js";
 import type { Claim } from "../registry/claim.js";
 import { closingTime } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
+import { isBatch, readSeries } from "../ticket/claims.js";
 import { ListError, readTitles } from "./file.js";
 import { guessLayout, type Layout, PLAIN } from "./layout.js";
 import type { List } from "./list.js";
@@ -54,6 +55,7 @@ export function answerOf(chain: Chain, stamp: Stamp, value?: Round): Answer {
   const known = { id, closes: closingTime(id), stamp };
   if (!stamp.final) return { ...known, status: "pending", asOf: chain.due(stamp.through) };
   if (!claim) return { ...known, status: "void", why: "no plan was registered for it in time" };
+  if (isBatch(claim) || readSeries(claim)) throw unknown("the ID is of a series or a batch: look up a ticket's code");
   let rules: Rules;
   try {
     rules = rulesOf(claim);

@@ -30,28 +30,40 @@ function fieldsOf(rules: Rules): (number | bigint | boolean)[] {
 }
 
 /** The encoding of valid rules. It refuses those that do not fit. */
-export function encodeNumbers(rules: Rules): Uint8Array {
-  const bytes = [METHODS.indexOf(rules.method) + 1];
-  for (const field of fieldsOf(rules)) {
+export const encodeNumbers = (rules: Rules) =>
+  fitNumbers([METHODS.indexOf(rules.method) + 1, ...putFields(fieldsOf(rules))]);
+
+export function putFields(fields: (number | bigint | boolean)[]): number[] {
+  const bytes: number[] = [];
+  for (const field of fields) {
     let rest = BigInt(field);
     for (; rest >= 0x80n; rest >>= 7n) bytes.push(Number(rest & 0x7fn) | 0x80);
     bytes.push(Number(rest));
   }
+  return bytes;
+}
+
+export function fitNumbers(bytes: number[]): Uint8Array {
   const advice = "use fewer drums or extensions, or smaller numbers";
   check(bytes.length <= NUMBERS_SIZE, `a claim has ${NUMBERS_SIZE} bytes for numbers, not ${bytes.length}; ${advice}`);
   return Uint8Array.from({ length: NUMBERS_SIZE }, (_, i) => bytes[i] ?? 0);
 }
 
-/** Reads leniently. The caller checks the rules, and then that they encode to the same bytes. */
-export function decodeNumbers(bytes: Uint8Array): Rules {
+/** Gives the fields after the method's byte, one at each call. */
+export function fieldReader(bytes: Uint8Array): () => bigint {
   let at = 1;
-  function field(): bigint {
+  return () => {
     for (let [value, shift] = [0n, 0n]; ; shift += 7n) {
       check(at < bytes.length, "its numbers are cut short");
       value |= BigInt(bytes[at] & 0x7f) << shift;
       if (bytes[at++] < 0x80) return value;
     }
-  }
+  };
+}
+
+/** Reads leniently. The caller checks the rules, and then that they encode to the same bytes. */
+export function decodeNumbers(bytes: Uint8Array): Rules {
+  const field = fieldReader(bytes);
   const number = () => Number(field());
   const list = <T>(item: () => T) => Array.from({ length: Math.min(number(), NUMBERS_SIZE) }, item);
   const drum = () => ({ count: number(), min: unzigzag(field()), max: unzigzag(field()), distinct: number() > 0 });

@@ -72,6 +72,22 @@ export class Organiser {
   /** The plan's signed claim in hexadecimal, for Client.register. It holds no secret, so anybody may send it on. */
   sign(plan: Plan): string {
     check(plan.registration?.organiser === this.key, "the plan is not one that this key is to register");
-    return toHex(concat(claimBytes(plan), ed25519.sign(fromHex(planHash(plan)), this.#seed)));
+    return toHex(concat(claimBytes(plan), this.signHash(fromHex(planHash(plan)))));
+  }
+
+  /** @internal */
+  signHash(digest: Uint8Array): Uint8Array {
+    return ed25519.sign(digest, this.#seed);
+  }
+
+  /** @internal The key for the platform's own signing, which is several times as fast. */
+  platformKey(): Promise<CryptoKey> {
+    const pkcs8 = Uint8Array.from([...fromHex("302e020100300506032b657004220420"), ...this.#seed]);
+    return crypto.subtle.importKey("pkcs8", pkcs8, "Ed25519", false, ["sign"]);
+  }
+
+  /** @internal */
+  seriesSalt(chain: string, minute: number, name: string): string {
+    return toHex(hash("series-salt", this.#seed, fromHex(chain), u32(minute), str(name)));
   }
 }

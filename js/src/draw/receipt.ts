@@ -90,7 +90,7 @@ const match: Shape<Match> = (value, where) => {
 
 const names = filled(string);
 const FIELDS = ["winners", "alternates", "sample", "order", "bracket", "integers", "drums"] as const;
-const resultShape = object<Result>(
+export const resultShape = object<Result>(
   {
     winners: names,
     alternates: names,
@@ -260,16 +260,20 @@ export function verifyReceipt(document: Document, trust: Trust, entrants?: Entra
   return judge(receipt, resultOf(plan, plan_hash, round.randomness, listOf(plan, entrants), extra), trust);
 }
 
-/** Gives the verdict on a receipt that is sound but for its result, which must be the true one. */
-export function judge(receipt: Receipt, truth: Result, trust: Trust): Receipt {
+export function checkResult(stated: Result, truth: Result): void {
   for (const field of FIELDS) {
-    const [claimed, drawn] = [receipt.result[field] ?? [], truth[field] ?? []];
+    const [claimed, drawn] = [stated[field] ?? [], truth[field] ?? []];
     for (let i = 0; i < Math.max(claimed.length, drawn.length); i++) {
       if (claimed[i] === drawn[i] || JSON.stringify(claimed[i]) === JSON.stringify(drawn[i])) continue;
       const difference = `the receipt says ${show(claimed[i])}, but the draw gives ${show(drawn[i])}`;
       throw invalid(`${field}, place ${i + 1}: ${difference}`);
     }
   }
+}
+
+/** Gives the verdict on a receipt that is sound but for its result, which must be the true one. */
+export function judge(receipt: Receipt, truth: Result, trust: Trust): Receipt {
+  checkResult(receipt.result, truth);
   if (trust.plan === undefined && trust.draw === undefined) throw new UnprovenError(receipt);
   checkPublished(receipt.plan, trust, "the receipt");
   return receipt;

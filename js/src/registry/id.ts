@@ -15,13 +15,24 @@ const ALPHABET = "0123456789ABCDEFGHJKMNPQRSTVWXYZ";
 const HASH_SIZE = 20;
 const CHECK_BITS = 15n;
 
-const closingOf = (id: Uint8Array) => MINUTE * view(id).getUint32(0);
+export const toLetters = (number: bigint, length: number) =>
+  Array.from(number.toString(32).padStart(length, "0"), (digit) => ALPHABET[parseInt(digit, 32)]).join("");
+
+export const fromLetters = (letters: string) =>
+  [...letters].reduce((sum, letter) => 32n * sum + BigInt(ALPHABET.indexOf(letter)), 0n);
+
+/** The digits that a typed text stands for. */
+export function tidied(text: string): string {
+  const upper = text.replace(/[- ]/g, "").replace(/[a-z]/g, (letter) => letter.toUpperCase());
+  return upper.replaceAll("O", "0").replace(/[IL]/g, "1");
+}
+
+export const closingOf = (id: Uint8Array) => MINUTE * view(id).getUint32(0);
 
 /** An ID as it is printed on a ticket. */
 export function idText(id: Uint8Array): string {
   const checkBits = BigInt(view(hash("draw-id-check", id)).getUint16(0) >> 1);
-  const digits = ((bytesToNumberBE(id.subarray(4)) << CHECK_BITS) | checkBits).toString(32).padStart(35, "0");
-  const letters = Array.from(digits, (digit) => ALPHABET[parseInt(digit, 32)]).join("");
+  const letters = toLetters((bytesToNumberBE(id.subarray(4)) << CHECK_BITS) | checkBits, 35);
   const time = new Date(closingOf(id)).toISOString().slice(0, 16).replace(/[-:]/g, "").replace("T", "-");
   return [time, ...letters.match(/.{7}/g)!].join("-");
 }
@@ -29,14 +40,12 @@ export function idText(id: Uint8Array): string {
 /** Reads an ID as a person may have typed it. A typing error is refused, since it would otherwise be shown as void. */
 export function idBytes(text: string): Uint8Array {
   if (typeof text !== "string") throw new TypeError("a draw ID is a string");
-  const upper = text.replace(/[- ]/g, "").replace(/[a-z]/g, (letter) => letter.toUpperCase());
-  const tidy = upper.replaceAll("O", "0").replace(/[IL]/g, "1");
+  const tidy = tidied(text);
   const parts = /^(\d{4})(\d\d)(\d\d)(\d\d)(\d\d)([0-9A-TV-Z]{35})$/.exec(tidy);
   if (!parts) throw malformed(`${quote(text)} is not a draw ID, which is a date, a time and five groups of seven`);
   const [, year, month, day, hour, minute, letters] = parts;
   const closing = Date.parse(`${year}-${month}-${day}T${hour}:${minute}Z`);
-  const number = [...letters].reduce((sum, letter) => 32n * sum + BigInt(ALPHABET.indexOf(letter)), 0n);
-  const id = concat(u32(closing / MINUTE), numberToBytesBE(number >> CHECK_BITS, HASH_SIZE));
+  const id = concat(u32(closing / MINUTE), numberToBytesBE(fromLetters(letters) >> CHECK_BITS, HASH_SIZE));
   // Writing it out again tests the check characters, and also that the calendar has that day.
   if (idText(id).replaceAll("-", "") !== tidy) throw malformed("this draw ID has a typing error");
   return id;

@@ -1,0 +1,54 @@
+// A ticket's code, which names one part of a claim. REGISTRY.md has the formats.
+import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
+import { concat, fromHex, hash, toHex, u32, u64 } from "../bytes.js";
+import { malformed } from "../errors.js";
+import { quote } from "../json.js";
+import { fromLetters, tidied, toLetters } from "./id.js";
+
+/** What a code says. Byte strings are lower-case hexadecimal. */
+export interface Place {
+  /** The closing second. A ticket is fair only to those who had its code before then. */
+  readonly closes: Date;
+  /** The position in the series or batch, from 0. */
+  readonly part: number;
+  /** The start of the chain's hash. */
+  readonly chain: string;
+  /** The ID of the whole series or batch. */
+  readonly claim: string;
+  /** The start of the ticket's leaf in a batch. It is empty in a series. */
+  readonly leaf: string;
+}
+
+export const LEAF_DIGITS = 40;
+const FORM = /^(\d{4})(\d\d)(\d\d)(\d\d)(\d\d)(\d\d)(\d{7})([0-9A-TV-Z]{48}|[0-9A-TV-Z]{80})$/;
+
+export const placeBytes = ({ closes, part, chain, claim }: Place) =>
+  concat(u64(+closes / 1000), u32(part), fromHex(chain + claim));
+
+/** A code as it is printed on a ticket. */
+export function codeText(place: Place): string {
+  const check = hash("code-check", placeBytes(place), fromHex(place.leaf.padEnd(LEAF_DIGITS, "0")));
+  const body = concat(fromHex(place.chain + place.claim + place.leaf), check.subarray(0, 2));
+  const letters = toLetters(bytesToNumberBE(body), (8 * body.length) / 5);
+  const time = place.closes.toISOString().slice(0, 19).replace(/[-:]/g, "").replace("T", "-");
+  return [time, String(place.part).padStart(7, "0"), ...letters.match(/.{8}/g)!].join("-");
+}
+
+/** Whether a text is nearer in length to a ticket's code than to a draw's ID. */
+export const looksLikeCode = (text: string): boolean => tidied(text).length > 58;
+
+/** Reads a code as a person may have typed it, and refuses one with a typing error. */
+export function parseCode(text: string): Place {
+  if (typeof text !== "string") throw new TypeError("a ticket's code is a string");
+  const tidy = tidied(text);
+  const fields = FORM.exec(tidy);
+  const form = "a date, a time, a position, and six or ten groups of eight";
+  if (!fields) throw malformed(`${quote(text)} is not a ticket's code, which is ${form}`);
+  const [, year, month, day, hour, minute, second, part, letters] = fields;
+  const closes = new Date(`${year}-${month}-${day}T${hour}:${minute}:${second}Z`);
+  const body = toHex(numberToBytesBE(fromLetters(letters), (5 * letters.length) / 8));
+  const leaf = body.slice(56, -4).replace(/^0+$/, "");
+  const place = { closes, part: +part, chain: body.slice(0, 8), claim: body.slice(8, 56), leaf };
+  if (+closes >= 0 && codeText(place).replaceAll("-", "") === tidy) return place;
+  throw malformed("this ticket's code has a typing error");
+}

@@ -1,0 +1,146 @@
+// Looking tickets up.
+import type { Round } from "../beacon/round.js";
+import type { CallOptions, Client } from "../client/client.js";
+import { orAbort, sleep } from "../client/http.js";
+import { check, hasCode, TallyglassError } from "../errors.js";
+import type { Document } from "../json.js";
+import type { Place } from "../registry/code.js";
+import { earliestRound, idBytes } from "../registry/id.js";
+import { codeOn, idOf, Parts, type TicketAnswer, type TicketQuery } from "./parts.js";
+import { checkOffer, type Ticket } from "./ticket.js";
+
+const MOST_SHARED = 1024;
+
+/** Gets each value once, however many callers wait for it, and stops when the last has left. It keeps final values. */
+class Shared<K, V> {
+  readonly #flights = new Map<K, { value: Promise<V>; end: AbortController; callers: number }>();
+  readonly #known = new Map<K, V>();
+  #ended?: Error;
+
+  constructor(
+    readonly fetch: (key: K, signal: AbortSignal) => Promise<V>,
+    readonly isFinal: (value: V) => boolean = () => true,
+  ) {}
+
+  /** Ends every wait, and refuses new ones. */
+  abort(reason: Error): void {
+    this.#ended = reason;
+    for (const { end } of this.#flights.values()) end.abort(reason);
+  }
+
+  async get(key: K, signal?: AbortSignal): Promise<V> {
+    if (this.#ended) throw this.#ended;
+    if (this.#known.has(key)) return this.#known.get(key)!;
+    let flight = this.#flights.get(key);
+    if (!flight) {
+      const end = new AbortController();
+      flight = { value: this.fetch(key, end.signal), end, callers: 0 };
+      this.#flights.set(key, flight);
+    }
+    flight.callers++;
+    try {
+      const value = await orAbort(flight.value, signal);
+      if (this.isFinal(value)) this.#known.set(key, value);
+      if (this.#known.size > MOST_SHARED) this.#known.delete(this.#known.keys().next().value!);
+      return value;
+    } finally {
+      flight.callers--;
+      if (flight.callers === 0) {
+        this.#flights.delete(key);
+        flight.end.abort();
+      }
+    }
+  }
+}
+
+/**
+ * Looks tickets up on a client's chain, and fails one of another chain as `wrong-chain`. It fetches and verifies each
+ * stamp and each round once, however many tickets need them.
+ */
+export class Checker {
+  // A caller who does not wait must not join one who does, so each kind has its own.
+  readonly #foundParts = new Shared<string, Parts>(
+    async (claim, signal) => new Parts(this.client.chain, await this.client.stamp(idOf({ claim }), { signal })),
+    ({ stamp }) => stamp.final,
+  );
+  readonly #awaitedParts = new Shared<string, Parts>((claim, signal) => this.#awaitParts(idOf({ claim }), signal));
+  readonly #foundRounds = new Shared((round: number, signal) => this.#findRound(round, signal), Boolean);
+  readonly #awaitedRounds = new Shared((round: number, signal) => this.client.wait(round, { signal }));
+
+  constructor(readonly client: Client) {}
+
+  /**
+   * For a buyer, who pays only if it succeeds. It refuses a ticket whose closing second has passed by this machine's
+   * clock, one of a batch that is not signed, and one of a series that is not registered in time for it. A ticket that
+   * it has accepted can never be void. See that its organiser and plan are those that you agreed to.
+   */
+  async accept(offered: Document | Ticket, { signal }: CallOptions = {}): Promise<Ticket> {
+    const { chain } = this.client;
+    const ticket = checkOffer(offered, chain);
+    if (!ticket.series) return ticket;
+    const code = codeOn(chain.hash, ticket.ticket);
+    const parts = await this.#foundParts.get(code.claim, signal);
+    check(parts.place(code).status === "registered", "the ticket's series is not registered for it");
+    return checkOffer(ticket, chain); // a server may have drawn the look-up out
+  }
+
+  /** What has become of a ticket so far. */
+  async find(query: TicketQuery, { signal }: CallOptions = {}): Promise<TicketAnswer> {
+    return this.#answer(query, this.#foundParts, (round) => this.#foundRounds.get(round, signal), signal);
+  }
+
+  /** The same, but it waits for as long as the ticket is pending or registered. */
+  async wait(query: TicketQuery, { signal }: CallOptions = {}): Promise<TicketAnswer> {
+    return this.#answer(query, this.#awaitedParts, (round) => this.#awaitedRounds.get(round, signal), signal);
+  }
+
+  /** @internal */
+  abort(reason: Error): void {
+    this.#awaitedParts.abort(reason);
+    this.#awaitedRounds.abort(reason);
+  }
+
+  /** @internal */
+  finalParts({ claim }: Pick<Place, "claim">, signal: AbortSignal): Promise<Parts> {
+    return this.#awaitedParts.get(claim, signal);
+  }
+
+  async #answer(
+    query: TicketQuery,
+    stamps: Shared<string, Parts>,
+    getRound: (round: number) => Promise<Round | undefined>,
+    signal?: AbortSignal,
+  ): Promise<TicketAnswer> {
+    const code = codeOn(this.client.chain.hash, query.code);
+    const parts = await stamps.get(code.claim, signal);
+    const { round } = parts.place(code);
+    return parts.answer(query, round ? await getRound(round) : undefined);
+  }
+
+  async #findRound(round: number, signal: AbortSignal): Promise<Round | undefined> {
+    return this.client.get(round, { signal }).catch((error) => {
+      if (hasCode(error, "not-yet") || hasCode(error, "overdue")) return undefined;
+      throw error;
+    });
+  }
+
+  /**
+   * Looks an ID up whenever a block's first round comes. No round of a block comes before the block is sealed, and no
+   * draw of a block before its first round, so that is neither too soon nor too late.
+   */
+  async #awaitParts(id: string, signal: AbortSignal): Promise<Parts> {
+    const { client } = this;
+    for (let awaited = 0; ;) {
+      const stamp = await client.stamp(id, { signal }).catch((error) => {
+        if (!(error instanceof TallyglassError) || error.code === "conflict") throw error;
+      });
+      if (stamp?.final) return new Parts(client.chain, stamp);
+      if (stamp && stamp.through >= awaited) {
+        awaited = Math.max(stamp.through + 1, earliestRound(client.chain.lineage.params, idBytes(id)));
+        await client.wait(awaited, { signal });
+      } else {
+        await sleep(Math.min(1000, client.chain.period), signal); // the servers are behind, or have failed
+      }
+    }
+  }
+}

@@ -1,0 +1,139 @@
+// One draw of a series or a batch. REGISTRY.md has the formats.
+import type { Chain } from "../beacon/chain.js";
+import { edKey, edVerify } from "../beacon/curve.js";
+import { concat, fromHex, hash, toHex, u32 } from "../bytes.js";
+import type { Result } from "../draw/methods.js";
+import { checkPlan, claimBytes, type Draw, filled, makePlan, type Plan, planShape } from "../draw/plan.js";
+import { checkChain, resultShape } from "../draw/receipt.js";
+import { check, hasCode, malformed, TallyglassError } from "../errors.js";
+import { type Document, hex, int, type Json, object, parse, string } from "../json.js";
+import { codeText, LEAF_DIGITS, parseCode, type Place, placeBytes } from "../registry/code.js";
+import { BATCH_NUMBERS, isInSeries, type Series, seriesNumbers } from "./claims.js";
+
+/** What a ticket draws, and from whom. */
+export type TicketPlan = Omit<Plan, "version" | "chain" | "round" | "due" | "registration">;
+
+interface Envelope {
+  /** The ticket's code. */
+  readonly ticket: string;
+  readonly chain: string;
+  readonly organiser: string;
+  readonly salt: string;
+  readonly series?: Series;
+  /** The label of the batch's claim. */
+  readonly batch?: string;
+  /** By it the organiser owes the path. No result depends on it. */
+  readonly signature?: string;
+  readonly path?: readonly string[];
+  readonly result?: Result;
+}
+
+/**
+ * JSON.stringify gives its file. With a result, and in a batch a path, it is that draw's receipt. Those two are only
+ * the organiser's word until a Checker has answered for them.
+ */
+export type Ticket = TicketPlan & Envelope;
+
+const ENVELOPE = {
+  ticket: string,
+  chain: hex(32),
+  organiser: hex(32),
+  salt: hex(32),
+  series: object<Series>({ parts: int, first: int, step: int }),
+  batch: hex(32),
+  signature: hex(64),
+  path: filled(hex(32)),
+  result: resultShape,
+};
+const envelopeShape = object<Envelope>(ENVELOPE, ["series", "batch", "signature", "path", "result"]);
+const NOT_OF_A_TICKET = ["version", "round", "due", "registration"];
+const isOfPlan = (field: string) => !Object.hasOwn(ENVELOPE, field) && !NOT_OF_A_TICKET.includes(field);
+
+export const planOf = (fields: TicketPlan) =>
+  Object.fromEntries(Object.entries(fields).filter(([field]) => isOfPlan(field))) as TicketPlan;
+
+/** Lends a part the rules and the encoding of a registered plan. */
+function asRegistered(plan: TicketPlan, chain: string, salt: string): Plan {
+  const registration = { organiser: salt, name: "", salt, closes: "1970-01-01T00:00:00.000Z", wait: 0 };
+  return { ...plan, version: 1, chain, registration };
+}
+
+const checkOneResult = ({ extensions }: TicketPlan) =>
+  check(!extensions, "a ticket has one result, so its sample can have no extensions");
+
+/** Checks what an organiser has chosen. */
+export function makeTicketPlan(chain: Chain, draw: Draw): TicketPlan {
+  const { registration } = asRegistered({ title: "", method: "" }, chain.hash, chain.hash);
+  const plan = planOf(makePlan(chain, draw, { registration }));
+  checkOneResult(plan);
+  return plan;
+}
+
+const [LABEL_FROM, LABEL_TO] = [40, 72];
+
+export const batchTerms = (organiser: string, minute: number, label: string) =>
+  concat(fromHex(organiser), u32(minute), u32(0), fromHex(label + BATCH_NUMBERS));
+
+/** As much of a ticket's claim as the ID fixes. */
+export function termsOf(ticket: Omit<Ticket, "ticket">, minute: number): Uint8Array {
+  if (ticket.batch) return batchTerms(ticket.organiser, minute, ticket.batch);
+  const label = claimBytes(asRegistered(ticket, ticket.chain, ticket.salt)).subarray(LABEL_FROM, LABEL_TO);
+  return concat(fromHex(ticket.organiser), u32(minute), u32(0), label, seriesNumbers(ticket.series!, ticket));
+}
+
+export const minuteOf = ({ claim }: Place) => parseInt(claim.slice(0, 8), 16);
+
+export const claimIdOf = (chain: string, terms: Uint8Array) =>
+  toHex(terms.subarray(32, 36)) + toHex(hash("draw-id", fromHex(chain), terms).subarray(0, 20));
+
+/** Binds a plan to its place, so that no leaf can count at another position or in another batch. */
+export const leafOf = (plan: TicketPlan, chain: string, salt: string, place: Place) =>
+  hash("part", fromHex(chain), placeBytes(place), claimBytes(asRegistered(plan, chain, salt)).subarray(LABEL_FROM));
+
+/** A checked ticket, with what its code says, and its leaf if it is of a batch. */
+export function readTicket(given: Document | Ticket): { ticket: Ticket; place: Place; leaf?: Uint8Array } {
+  const fields = parse(typeof given === "string" || given instanceof Uint8Array ? given : JSON.stringify(given));
+  if (!(fields instanceof Map)) throw malformed("a ticket must be an object");
+  const envelope = envelopeShape(new Map([...fields].filter(([field]) => !isOfPlan(field))), "ticket");
+  const { chain, salt, series, batch, path } = envelope;
+  const rules = new Map<string, Json>([...fields].filter(([field]) => isOfPlan(field)));
+  const plan = planOf(planShape(rules.set("version", 1).set("chain", chain), "ticket"));
+  const ticket = Object.freeze({ ...envelope, ...plan });
+  const place = parseCode(ticket.ticket);
+  if (codeText(place) !== ticket.ticket) throw malformed("a file must have a ticket's code as it was printed");
+
+  check(!series !== !batch, "a ticket must be of either a series or a batch");
+  check(!series || !path, "a ticket of a series has no path");
+  checkPlan(asRegistered(plan, chain, salt));
+  checkOneResult(plan);
+  const leaf = batch ? leafOf(plan, chain, salt, place) : undefined;
+  const isPlaced = leaf ? toHex(leaf).slice(0, LEAF_DIGITS) === place.leaf : isInSeries(series!, place);
+  const isOfClaim = chain.startsWith(place.chain) && claimIdOf(chain, termsOf(ticket, minuteOf(place))) === place.claim;
+  check(isPlaced && isOfClaim, "the ticket's plan is not the one that its code fixes");
+  return { ticket, place, leaf };
+}
+
+/** Reads a ticket or its receipt, and checks that its plan is the one that its code fixes. */
+export const parseTicket = (document: Document): Ticket => readTicket(document).ticket;
+
+export function isSigned({ organiser, signature }: Ticket, leaf: Uint8Array): boolean {
+  try {
+    return !!signature && edVerify(edKey(fromHex(organiser), "the organiser"), leaf, fromHex(signature));
+  } catch (error) {
+    if (hasCode(error, "invalid")) return false;
+    throw error;
+  }
+}
+
+/**
+ * For a buyer who is handed a ticket now, by its own clock. The beacon's newest round is no clock for this, since
+ * members who collude may know a round that is overdue. The buyer must still see that the organiser and the plan are
+ * those that it agreed to, and that a series is registered. Checker.accept does the last.
+ */
+export function checkOffer(offered: Document | Ticket, chain: string | Chain, now = Date.now()): Ticket {
+  const { ticket, place, leaf } = readTicket(offered);
+  checkChain({ ...ticket, version: 1 }, chain);
+  check(!leaf || isSigned(ticket, leaf), "the ticket's organiser has not signed it");
+  if (now < +place.closes) return ticket;
+  throw new TallyglassError("too-late", `the ticket's closing second has passed: it was ${place.closes.toJSON()}`);
+}

@@ -1,0 +1,84 @@
+import assert from "node:assert/strict";
+import { test } from "node:test";
+import { Chain, parseId } from "tallyglass";
+import { answerOf, Organiser } from "tallyglass/draw";
+import * as tickets from "tallyglass/ticket";
+import { codeText } from "../dist/registry/code.js";
+import { Batch } from "../dist/ticket/batch.js";
+import { idOf, Parts } from "../dist/ticket/parts.js";
+import { vectors } from "./vectors.js";
+
+const all = vectors("tickets");
+const chain = Chain.restore(all.info, all.chain);
+const organiser = Organiser.load(all.organiser);
+const named = (name) => all.answers.find((c) => c.name === name);
+const stampOf = (c) => chain.verifyStamp(idOf(tickets.parseCode(c.code)), Buffer.from(c.stamp, "hex"));
+
+for (const c of all.answers) {
+  test(`the answer for ${c.name}`, () => {
+    const query = { code: c.code, ticket: c.ticket, entrants: c.list };
+    const ask = () => new Parts(chain, stampOf(c)).answer(query, c.round && chain.verifyRound(c.round));
+    if (c.error) return assert.throws(ask, { code: c.error });
+    const { closes, due, as_of, ...rest } = c.answer;
+    const times = {
+      closes: new Date(closes),
+      ...(due && { due: new Date(due) }),
+      ...(as_of && { asOf: new Date(as_of) }),
+    };
+    assert.deepEqual(ask(), { ...rest, ...times });
+  });
+}
+
+test("a buyer refuses a closed or unsigned ticket", () => {
+  for (const { name, ticket, now, error } of all.offers) {
+    const offer = () => tickets.checkOffer(ticket, all.chain, Date.parse(now));
+    if (error) assert.throws(offer, { code: error }, name);
+    else assert.deepEqual(offer(), JSON.parse(ticket));
+  }
+});
+
+test("a code is read as it was typed, and is never an ID", () => {
+  for (const { text, canonical } of all.codes) {
+    if (!canonical) assert.throws(() => tickets.parseCode(text), { code: "malformed" }, text);
+    else assert.equal(codeText(tickets.parseCode(text)), canonical);
+    if (canonical) assert.throws(() => parseId(text), { code: "malformed" });
+  }
+});
+
+test("the ID of a series or a batch is not called void", () => {
+  for (const name of ["a series", "its receipt"]) {
+    assert.throws(() => answerOf(chain, stampOf(named(name))), /look up a ticket's code/);
+  }
+});
+
+test("a series is made as in Go", () => {
+  const first = JSON.parse(named("a series").ticket);
+  const { title, method, drums } = first;
+  const timetable = { name: "keno", first: tickets.parseCode(first.ticket).closes, step: 7, parts: 100_000 };
+  const made = tickets.makeSeries(organiser, chain, { title, method, drums, ...timetable }, Date.parse(all.now));
+  assert.deepEqual(made, first);
+  assert.equal(tickets.signSeries(organiser, made), all.claims.series);
+  assert.deepEqual(tickets.nextTicket(made, timetable.first - 1), first);
+  assert.deepEqual(tickets.nextTicket(made, timetable.first), JSON.parse(named("its next draw").ticket));
+  assert.throws(() => tickets.ticketAt(made, 100_000), /0 to 99999/);
+});
+
+test("a batch's file gives the same claim and tickets as in Go, and shows damage", async () => {
+  const batch = Batch.read(organiser, all.chain, all.batch + '{"closes":18');
+  assert.equal(Batch.read(organiser, all.chain, batch.lines(0)).cut(), all.claims.batch);
+  assert.equal(batch.cut(), all.claims.batch);
+  assert.deepEqual(batch.proved(4), JSON.parse(named("a last leaf, which closes later").ticket));
+  assert.deepEqual(
+    await batch.signed(1, await organiser.platformKey()),
+    JSON.parse(named("a path that is held back").ticket),
+  );
+  assert.throws(() => Batch.read(organiser, all.chain, all.batch.replace('"count":8', '"count":9')), /line 2/);
+});
+
+test("a bundle checks receipts with no mirror", () => {
+  const receipt = named("its receipt");
+  const answer = tickets.verifyBundle(all.bundle, all.chain, receipt.code);
+  assert.deepEqual(answer(receipt).result, receipt.answer.result);
+  assert.throws(() => answer(named("a last leaf, which closes later")), /lacks round 71/);
+  assert.throws(() => answer(named("a series")), { code: "invalid" });
+});
