@@ -96,6 +96,7 @@ func rootCommand() *cobra.Command {
 
 		// Mirrors.
 		mirrorCommand(),
+		relayCommand(),
 		auditCommand(),
 
 		// Members.

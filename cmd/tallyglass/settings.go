@@ -21,6 +21,8 @@ import (
 // formerMemberName still works for "member": as a command, a section and a part of a variable's name.
 const formerMemberName = "node"
 
+var sectionNames = []string{"member", "mirror", "relay"}
+
 func environmentPrefix(section string) string { return "TALLYGLASS_" + strings.ToUpper(section) + "_" }
 
 // configurable lets a section of the configuration file, and over that the
@@ -29,7 +31,7 @@ func environmentPrefix(section string) string { return "TALLYGLASS_" + strings.T
 func configurable(cmd *cobra.Command, section string, paths ...string) {
 	prefix := environmentPrefix(section)
 	file := cmd.Flags().String("config", "", fmt.Sprintf(
-		"a TOML `FILE` whose [%s] sets these flags; %sDIR and the like override it (default $TALLYGLASS_CONFIG)",
+		"a TOML `FILE` whose [%s] sets these flags; %sHTTP and the like override it (default $TALLYGLASS_CONFIG)",
 		section, prefix))
 	for _, name := range append(paths, "config") {
 		cobra.CheckErr(cmd.MarkFlagFilename(name))
@@ -89,8 +91,8 @@ func applyFile(flags *pflag.FlagSet, path, section string) error {
 		delete(sections, formerMemberName)
 	}
 	for name, content := range sections {
-		if _, isTable := content.(map[string]any); !isTable || (name != "member" && name != "mirror") {
-			return fmt.Errorf("%q is out of place; every setting goes under [member] or [mirror]", name)
+		if _, isTable := content.(map[string]any); !isTable || !slices.Contains(sectionNames, name) {
+			return fmt.Errorf("%q is out of place; every setting goes under [member] or [mirror], or [relay]", name)
 		}
 	}
 	settings, _ := sections[section].(map[string]any)
@@ -114,7 +116,7 @@ func applyFile(flags *pflag.FlagSet, path, section string) error {
 // checkNames finds a misspelling in the other command's section too, so that it
 // does not lie in wait for that command's next start.
 func checkNames(sections map[string]any) error {
-	for _, cmd := range []*cobra.Command{memberCommand(), mirrorCommand()} {
+	for _, cmd := range []*cobra.Command{memberCommand(), mirrorCommand(), relayCommand()} {
 		settings, _ := sections[cmd.Name()].(map[string]any)
 		for _, name := range slices.Sorted(maps.Keys(settings)) {
 			if cmd.Flags().Lookup(name) == nil {

@@ -71,6 +71,9 @@ type Config struct {
 	// Proved is the newest round that an upstream has proved to this mirror. It is out, whatever the clock says.
 	Proved func() uint64
 
+	// Past is for a relay, whose store lacks it.
+	Past Past
+
 	// Limits apply to Listener. The zero value is [MirrorLimits].
 	Limits Limits
 	// Proxies are trusted to name each request's reader, in X-Forwarded-For. Queues and the pool are shared by that.

@@ -77,6 +77,7 @@ func (s *server) getDraw(req *request) error {
 	if err != nil {
 		return badRequest("%v", err)
 	}
+	s.recallDraw(req, id)
 	if req.query.wait > 0 {
 		s.awaitStamp(req, id)
 	}

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/store"
 )
@@ -15,6 +16,7 @@ func (s *server) getSeal(req *request) error {
 		return err
 	}
 	height, binary := s.Chain.HeightOf(epoch), req.wantsBinary()
+	s.recall(req, history.Seals, height, height)
 	shared := httpd.SharedBody{
 		Kind: "seal", Number: height, Binary: binary,
 		Keep: true,
@@ -31,6 +33,8 @@ func (s *server) getShares(req *request) error {
 	if err != nil {
 		return err
 	}
+	s.recall(req, history.Commitments, epoch, epoch)
+	s.recall(req, history.Shares, epoch, epoch)
 	binary := req.wantsBinary()
 	render := func() (*httpd.Document, error) { return s.renderShares(epoch, binary) }
 	shared := httpd.SharedBody{Kind: "shares", Number: epoch, Binary: binary, Render: render}

@@ -49,6 +49,9 @@ func (s *server) getHistory(req *request) error {
 	if err != nil {
 		return err
 	}
+	if want.Part != history.Blocks && want.First < want.End {
+		s.recall(req, want.Part, want.End-1, want.End-1) // an answer is the newest run
+	}
 	req.conn.Detach() // there may be many holes
 	run, head := history.Choose(s.Chain, s.Store, want, history.ServerAnswer), s.Store.Head()
 	want.First, want.End = run.First, run.End

@@ -79,9 +79,12 @@ func (s *server) getHealth(req *request) error {
 	if head > 0 && (len(held) == 0 || !held[len(held)-1].Has(head)) {
 		return errMissing
 	}
+	lacking := head - store.Count(held)
+	if s.Past != nil {
+		lacking = store.Count(s.Store.Missing(store.Openings))
+	}
 	body := fmt.Appendf(nil, `{"round":%d,"missing":{"rounds":%d,"commitments":%d,"shares":%d,"claims":%d}}`+"\n", head,
-		head-store.Count(held),
-		store.Count(s.Store.Missing(store.Commitments)), store.Count(s.Store.Missing(store.Shares)),
+		lacking, store.Count(s.Store.Missing(store.Commitments)), store.Count(s.Store.Missing(store.Shares)),
 		store.Count(s.Store.Missing(store.Claims)))
 	req.conn.Reply(http.StatusOK, body, req.caching(false), httpd.Content(typeJSON, len(body)))
 	return nil

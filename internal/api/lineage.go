@@ -26,6 +26,7 @@ func (s *server) getLineage(req *request) error {
 	if !whole {
 		kind += " without a total"
 	}
+	s.recallSeals(req, req.query.heights)
 	heights, queue := req.query.heights, req.queue()
 	if heights != nil {
 		kind += fmt.Sprint(heights)

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -64,6 +65,7 @@ func (s *server) sendRound(req *request, number uint64, binary bool, caching str
 	if err := s.roundNotYet(number); err != nil {
 		return err
 	}
+	s.recall(req, history.Openings, number, number)
 	r, err := s.round(req, number)
 	if err != nil {
 		return err
@@ -133,6 +135,8 @@ func (s *server) getTranscript(req *request) error {
 	if err != nil {
 		return err
 	}
+	s.recall(req, history.Openings, number, number)
+	s.recall(req, history.Commitments, s.Chain.EpochOf(number), s.Chain.EpochOf(number))
 	render := func() (*httpd.Document, error) { return s.renderTranscript(number) }
 	body := httpd.SharedBody{Kind: "transcript", Number: number, Keep: true, Render: render}
 	return req.conn.SendShared(req.queue(), body, req.caching(final))
@@ -162,6 +166,7 @@ func (s *server) getRange(req *request) error {
 	if err := s.awaitRound(req, q.from); err != nil {
 		return err
 	}
+	s.recall(req, history.Openings, q.from, last)
 	size := func(round uint64) int { return s.Chain.CommitteeOfRound(round).RoundSize() }
 	last, caching, err := req.clipToOneSize(q.from, last, s.heldRounds(), size)
 	if err != nil {

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -159,6 +160,7 @@ func (s *stream) replay() bool {
 	if !s.req.conn.Throttle() {
 		return false
 	}
+	s.recall(s.req, history.Openings, s.next, s.next)
 	r, err := s.round(s.req, s.next)
 	s.next++
 	if err == nil && s.told != nil {
@@ -195,6 +197,7 @@ func (s *server) streamStart(req *request) (next uint64, err error) {
 	head := s.Store.Head().Round // only now, since a head that was read before ready might be an old one
 	next = cmp.Or(next, max(1, head))
 	if err == nil && next <= head {
+		s.recall(req, history.Openings, next, next)
 		_, _, err = req.clip(next, next, s.heldRounds())
 	}
 	return next, err

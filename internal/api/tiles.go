@@ -1,6 +1,7 @@
 package api
 
 import (
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -19,6 +20,8 @@ func (s *server) getTile(req *request) error {
 	if err := s.awaitBlock(req, sealed, last+1, 0); err != nil {
 		return err
 	}
+	s.recall(req, history.Openings, s.Chain.RoundsThrough(last), s.Chain.RoundsThrough(last))
+	s.recall(req, history.Seals, last+1, last+1)
 	render := func() (*httpd.Document, error) { return s.renderTile(first, last) }
 	shared := httpd.SharedBody{Kind: "tile", Number: number, Keep: true, Render: render}
 	// It ends with a certificate of the next block, which the block after that one picks.

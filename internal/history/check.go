@@ -146,18 +146,27 @@ func ParseOpenings(records [][]byte) []spec.Opening {
 	return openings
 }
 
-func (k *Checker) checkSeals(from uint64, records [][]byte) (put func() error, err error) {
-	seals, err := ParseSeals(k.Chain, records)
+// CheckSeals decodes the seals from a height on, and checks their links and certificates.
+func CheckSeals(c *spec.Chain, from uint64, records [][]byte) ([]*spec.Seal, error) {
+	seals, err := ParseSeals(c, records)
 	if err != nil {
 		return nil, err
 	}
-	if err := CheckLinks(k.Chain, from, nil, seals); err != nil {
+	if err := CheckLinks(c, from, nil, seals); err != nil {
 		return nil, err
 	}
 	for i, seal := range seals {
-		if err := k.Chain.CheckSeal(seal); err != nil {
+		if err := c.CheckSeal(seal); err != nil {
 			return nil, fmt.Errorf("height %d: %w", from+uint64(i), known(err))
 		}
+	}
+	return seals, nil
+}
+
+func (k *Checker) checkSeals(from uint64, records [][]byte) (put func() error, err error) {
+	seals, err := CheckSeals(k.Chain, from, records)
+	if err != nil {
+		return nil, err
 	}
 	return func() error {
 		k.joining.Lock()

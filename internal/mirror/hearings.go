@@ -15,12 +15,20 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
-// newHearings pins the first upstream, which is the operator's own member.
+// newHearings pins a mirror's first upstream, which is the operator's own member. A relay's operator may have none.
 func (m *mirror) newHearings(sources []*source) *fetch.Hearings {
 	witnesses := fetch.Witnesses(m.Chain, m.Upstreams)
+	pinned := m.Upstreams[0].URL
+	if m.isRelay() {
+		pinned = m.Pinned
+	}
+	var role hearing.Role
+	if pinned != "" {
+		role.Pinned = []string{pinned}
+	}
 	return fetch.NewHearings(fetch.Verifier{
 		Chain: m.Chain, Keeper: m.store, Witnesses: func() []fetch.Witness { return witnesses }, Log: m.Log, Now: m.Now,
-		Role: hearing.Role{Pinned: []string{m.Upstreams[0].URL}},
+		Role: role,
 		OnTimeUntil: func() time.Time {
 			return m.Chain.Due(m.Chain.RoundsThrough(m.store.Head().Sealed)).Add(fetch.NoLeakFor)
 		},
@@ -108,6 +116,9 @@ func (m *marks) noteContradiction(urls []string) error {
 }
 
 func (m *marks) save() error {
+	if m.path == "" {
+		return nil // a relay's history ends with it
+	}
 	data, _ := json.Marshal(m.byURL) // it holds only strings and truth values
 	return durable.UnlessDamage(durable.Replace(m.path, data, 0o644))
 }

@@ -8,6 +8,8 @@
 // behind skips to the newest round. The past, whatever is found damaged, and all
 // commitments and encrypted shares are holes in its store, which package fetch
 // fills while the mirror serves the rest.
+//
+// A relay is a mirror with no disk. It keeps the last minutes in memory, and fetches the past when asked (past.go).
 package mirror
 
 import (
@@ -48,9 +50,11 @@ import (
 type Config struct {
 	Hash      spec.Hash          // of the chain: all that a mirror trusts
 	Upstreams []*upstream.Server // none for a retired chain, which is served as Dir holds it
-	Dir       string
+	Dir       string             // none for a relay
 	Listener  net.Listener
 
+	Pinned     string         // the URL of the upstream that a relay trusts against retired keys
+	RelayBytes int64          // of records that a relay keeps
 	End        End            // of a retired chain
 	Chain      *spec.Chain    // fetched, if nil and not in Dir
 	KeepShares time.Duration  // how far back; 0 is for ever
@@ -71,7 +75,8 @@ type mirror struct {
 	fetcher *fetch.Fetcher
 	metrics *metrics
 	choice  *choice
-	relay   relay
+	report  keptReport
+	past    *past // only a relay has one
 
 	agreement agreement
 	marks     *marks
@@ -124,8 +129,27 @@ func Run(ctx context.Context, c Config) (err error) {
 	return err
 }
 
+func (c Config) isRelay() bool { return c.Dir == "" }
+
+// openRelay begins with nothing but the genesis.
+func (m *mirror) openRelay(ctx context.Context) error {
+	chain, err := m.fetchChain(ctx)
+	if err != nil {
+		return err
+	}
+	window, err := store.OpenWindow(chain, m.Log)
+	m.Chain, m.newest.chain, m.store, m.marks = chain, chain, window.Store, &marks{byURL: map[string]mark{}}
+	m.past = &past{mirror: m, window: window, life: ctx, usedAt: map[uint64]time.Time{}}
+	return err
+}
+
 // open reads the mirror's folder.
 func (m *mirror) open(ctx context.Context) error {
+	if m.Chain != nil && m.Chain.Hash() != m.Hash {
+		return fmt.Errorf("the genesis is of chain %v, not %v", m.Chain.Hash(), m.Hash)
+	} else if m.isRelay() {
+		return m.openRelay(ctx)
+	}
 	if m.retired() {
 		if err := m.checkRetiredDir(); err != nil {
 			return err
@@ -174,7 +198,7 @@ func (m *mirror) run(stop context.Context) error {
 	defer context.AfterFunc(stop, stopServing)()
 	group.Go(func() error {
 		defer stopFollowing()
-		return m.serve(serving, m.caughtUp, func() []byte { return m.relayStatus(serving) })
+		return m.serve(serving, m.caughtUp, func() []byte { return m.passOnStatus(serving) })
 	})
 	group.Go(func() error {
 		// Until a first confirmation, a mirror could not do without its own member, however many rounds it has sealed.
@@ -211,6 +235,9 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		Log: m.Log, Registry: m.Registry, Now: m.Now,
 		Page: api.Page{HTML: web.Page, Policy: web.Policy()},
 	}
+	if m.isRelay() {
+		c.Past = m.past
+	}
 	if !m.retired() {
 		c.NewsAge, c.Proved = m.newsAge, m.newest.Load
 	}
@@ -220,9 +247,6 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 // findChain returns the genesis, and keeps it, so that the mirror can start
 // again and serve history with every upstream down.
 func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
-	if c.Chain != nil && c.Chain.Hash() != c.Hash {
-		return nil, fmt.Errorf("the genesis is of chain %v, not %v", c.Chain.Hash(), c.Hash)
-	}
 	path := filepath.Join(c.Dir, "genesis.json")
 	data, err := durable.Read(path)
 	if err != nil {
@@ -233,21 +257,30 @@ func (c Config) findChain(ctx context.Context) (*spec.Chain, error) {
 	} else if err == nil {
 		return nil, fmt.Errorf("%s holds chain %v; use another folder for chain %v", c.Dir, held.Hash(), c.Hash)
 	}
-	chain := c.Chain
-	if chain == nil && c.retired() {
+	if c.Chain == nil && c.retired() {
 		return nil, fmt.Errorf("%s is missing or damaged, and there is no upstream to ask; give --genesis", path)
 	}
+	chain, err := c.fetchChain(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return chain, durable.Replace(path, chain.Info(), 0o644)
+}
+
+// fetchChain asks the upstreams for the genesis until one gives it, unless the operator has.
+func (c Config) fetchChain(ctx context.Context) (*spec.Chain, error) {
+	chain := c.Chain
 	for tries := 0; chain == nil; tries++ {
 		var err error
 		chain, err = upstream.FindChain(ctx, c.Upstreams, c.Hash)
 		if err != nil && tries%120 == 4 {
-			c.Log.Warn("no upstream gives this chain's genesis; check --chain and --upstream", "error", err)
+			c.Log.Warn("no upstream gives this chain's genesis; check --chain and the URLs", "error", err)
 		}
 		if err != nil && !delay.Sleep(ctx, 250*time.Millisecond) {
 			return nil, ctx.Err()
 		}
 	}
-	return chain, durable.Replace(path, chain.Info(), 0o644)
+	return chain, nil
 }
 
 // oldestShares goes by the newest round, so that a wrong clock deletes nothing.

@@ -3,103 +3,143 @@ package mirror_test
 import (
 	"bytes"
 	"fmt"
-	"log/slog"
 	"net/http"
-	"strings"
 	"sync/atomic"
 	"testing"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/api"
-	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-func TestTheViewOfAMemberThatKeepsUpIsPassedOn(t *testing.T) {
-	serve := func(r status.Report) *apitest.Server {
-		r.Members = make([]status.Member, 4)
-		s := apitest.Start(t, func(c *api.Config) { c.Status = r.JSON })
-		s.Open(3)
-		return s
-	}
-	cutOff := serve(status.Report{Chain: net.Hash(), ViewOf: "cut-off", State: status.Halted, Round: 1})
-	foreign := serve(status.Report{ViewOf: "foreign", State: status.OnTime, Round: 3})
-	looped := serve(status.Report{Chain: net.Hash(), ViewOf: "looped", State: status.OnTime, Round: 3, Relays: 4})
-	sound := serve(status.Report{Chain: net.Hash(), ViewOf: "sound", State: status.OnTime, Round: 3})
-	for want, urls := range map[string][]string{
-		"sound":   {cutOff.URL, foreign.URL, looped.URL, sound.URL},
-		"cut-off": {foreign.URL, cutOff.URL},
-	} {
-		m := start(t, config(t.TempDir(), sound.Now, urls...))
-		m.matches(3)
-		if r := chaintest.Must(status.Parse(m.awaitStatus("/v1/status", http.StatusOK).Body)); r.ViewOf != want || r.Relays != 1 {
-			t.Errorf("want the view of %s, and got that of %s through %d mirrors", want, r.ViewOf, r.Relays)
-		}
-	}
-}
+func same(_ *http.Request, body []byte) []byte { return body }
 
-func TestAMirrorSeesAgreementStopWhateverItsUpstreamSays(t *testing.T) {
+// A tile has 120 rounds here, so at round 490 a relay keeps those from 241 on.
+func TestRelays(t *testing.T) {
 	t.Parallel()
-	report := status.Report{Chain: net.Hash(), ViewOf: "liar", State: status.OnTime, Round: 40, Members: make([]status.Member, 4)}
-	node := apitest.Start(t, func(c *api.Config) { c.Status = report.JSON })
-	node.Open(40) // and nothing beyond that is sealed
-	dir := t.TempDir()
-	filling := start(t, config(dir, node.Now, node.URL))
-	filling.matches(40)
-	filling.stop() // so that the next has not just seen a seal come
+	node := apitest.Start(t)
+	node.Open(490)
+	wantNodes := func(m running, paths ...string) {
+		m.t.Helper()
+		for _, path := range paths {
+			// The node seals nothing ahead, so a server that has just started cannot vouch for the lineage's total.
+			want := bytes.Replace(apitest.Get(node.URL+path).Body, []byte(`"total":0,`), nil, 1)
+			if got := apitest.Get(m.url + path); got.Status != 200 || !bytes.Equal(got.Body, want) {
+				m.t.Errorf("%s: %d %.200s", path, got.Status, got.Body)
+			}
+		}
+	}
 
-	c, log := config(dir, node.Now, node.URL), new(bytes.Buffer)
-	c.Log = slog.New(slog.NewTextHandler(log, nil))
+	t.Run("each route reaches the past through two relays, at the first request", func(t *testing.T) {
+		for _, path := range []string{
+			"/v1/rounds/7", "/v1/rounds/130/transcript", "/v1/rounds?from=100&count=140", "/v1/stream?from=118&count=5",
+			"/v1/stream?from=118&count=5&rank=0", "/v1/epochs/3/seal", "/v1/epochs/70/shares", "/v1/tiles/0",
+			"/v1/history/claims/2/9", "/v1/lineage?heights=2,40", fmt.Sprint("/v1/draws/", apitest.Claim("registered").ID(net.Hash())),
+		} {
+			upper := start(t, config("", node.Now, node.URL))
+			lower := start(t, config("", node.Now, upper.url))
+			lower.awaitStatus("/v1/rounds/latest", 200)
+			wantNodes(lower, path, "/v1/rounds/latest")
+			lower.stop()
+			upper.stop()
+			if testing.Short() {
+				break
+			}
+		}
+	})
+
+	t.Run("a liar's past is not served, and a silent upstream holds nothing up", func(t *testing.T) {
+		liar := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+			for _, part := range history.Tables {
+				if apitest.AsksFor(r, part, 3) && len(body) > 0 {
+					body[len(body)/2] ^= 1
+				}
+			}
+			return body
+		})
+		c := config("", node.Now, liar, silent(t), node.URL)
+		c.Pinned = node.URL
+		m := start(t, c)
+		m.awaitStatus("/v1/rounds/latest", 200)
+		wantNodes(m, "/v1/rounds/7/transcript", "/v1/epochs/3/shares")
+		alone := start(t, config("", node.Now, liar))
+		alone.awaitStatus("/v1/rounds/latest", 200)
+		if a := apitest.Get(alone.url + "/v1/rounds/12"); a.Status != 503 {
+			t.Errorf("with only the liar: %d %.100s", a.Status, a.Body)
+		}
+	})
+
+	t.Run("it waits for over half of its list, whichever is first", func(t *testing.T) {
+		var asked atomic.Int32
+		m := start(t, config("", node.Now, counting(t, node.URL, &asked), node.URL+"/gone"))
+		wantWaiting(t, m, &asked)
+		if a := apitest.Get(m.url + "/v1/rounds/490"); a.Status == 200 {
+			t.Error("it serves on the word of one upstream in two")
+		}
+		start(t, config("", node.Now, node.URL+"/gone", node.URL, proxy(t, node.URL, same))).awaitStatus("/v1/rounds/latest", 200)
+	})
+
+	t.Run("it fetches the past once, and again only if it had no room for it", func(t *testing.T) {
+		for room, want := range map[int64]int32{0: 1, 1: 2} {
+			var fetches atomic.Int32
+			c := config("", node.Now, proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+				if apitest.AsksFor(r, history.Openings, 100) {
+					fetches.Add(1)
+				}
+				return body
+			}))
+			c.RelayBytes = room
+			m := start(t, c)
+			m.awaitStatus("/v1/rounds/latest", 200)
+			if fetches.Load() != 0 {
+				t.Error("it fetched the past unasked")
+			}
+			wantNodes(m, "/v1/rounds/100", "/v1/rounds/101", "/v1/rounds/200", "/v1/rounds/100", "/v1/rounds/latest")
+			if fetches.Load() != want {
+				t.Errorf("with room %d it fetched a tile %d times, not %d", room, fetches.Load(), want)
+			}
+		}
+	})
+}
+
+// The forger shows the true lineage, answers first, and has other values for the first committee's time.
+func TestARelayTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
+	t.Parallel()
+	if testing.Short() {
+		t.Skip("it makes two chains of 400 rounds")
+	}
+	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 10}
+	truth, other := chaintest.New(1, 4, p), chaintest.New(1, 4, p).DealOtherwise()
+	for _, n := range []*chaintest.Network{truth, other} {
+		n.Change(9, spec.Changes{Renewals: n.Renew(9, 0)})
+	}
+	member, stopMember := apitest.Live(truth, 380)
+	t.Cleanup(stopMember)
+	forger, stopForger := apitest.Live(other, other.RoundsThrough(8))
+	t.Cleanup(stopForger)
+	var hidden atomic.Bool
+	slow := func() string {
+		return proxy(t, member, func(r *http.Request, body []byte) []byte {
+			delay.Sleep(r.Context(), 20*time.Millisecond)
+			if hidden.Load() && apitest.AsksFor(r, history.Seals, 6) {
+				return nil
+			}
+			return body
+		})
+	}
+	c := config("", func() time.Time { return truth.Due(380) }, forger, slow(), slow())
+	c.Hash = truth.Hash()
 	m := start(t, c)
-	apitest.Eventually(t, "the mirror raises the alarm", func() bool {
-		time.Sleep(100 * time.Millisecond)
-		return chaintest.Must(status.Parse(m.awaitStatus("/v1/status", http.StatusOK).Body)).Alarm() != nil
-	})
-	raised := false
-	for _, family := range chaintest.Must(m.registry.Gather()) {
-		if family.GetName() == "tallyglass_agreement_overdue" {
-			raised = family.Metric[0].GetGauge().GetValue() == 1
-		}
+	m.awaitStatus("/v1/rounds/380", 200)
+	hidden.Store(true)
+	if a := apitest.Get(m.url + "/v1/rounds/100"); a.Status != 503 {
+		t.Fatalf("while only the forger shows that block: %d %.100s", a.Status, a.Body)
 	}
-	m.stop()
-	if !raised || !strings.Contains(log.String(), `level=ERROR msg="agreement`) {
-		t.Errorf("the metric is raised: %v; the log is\n%s", raised, log)
+	hidden.Store(false)
+	if !bytes.Equal(m.awaitStatus("/v1/rounds/100", 200).Body, truth.Open(100).JSON()) {
+		t.Fatal("round 100 is forged")
 	}
-}
-
-func reportOf(name string) *status.Report {
-	return &status.Report{Chain: net.Hash(), ViewOf: name, State: status.OnTime, Round: 3, Members: make([]status.Member, 4)}
-}
-
-func (m running) viewOf() string {
-	return chaintest.Must(status.Parse(m.awaitStatus("/v1/status", http.StatusOK).Body)).ViewOf
-}
-
-// Two bytes stand for a whole committee, so a short report can be a long one once it is written out again.
-func TestAReportThatWouldSwellIsNotPassedOn(t *testing.T) {
-	for _, parts := range []int{4000, 300_000} {
-		swollen := fmt.Appendf(nil, `{"chain":"%s","view_of":"%s","state":"on time","round":3,"members":[{}],"committees":[%s{}]}`,
-			net.Hash(), strings.Repeat("<", 900_000-3*parts), strings.Repeat("{},", parts))
-		liar := apitest.Start(t, func(c *api.Config) { c.Status = func() []byte { return swollen } })
-		m := start(t, config(t.TempDir(), liar.Now, liar.URL))
-		m.awaitStatus("/v1/info", http.StatusOK)
-		if a := apitest.Get(m.url + "/v1/status"); len(a.Body) > status.MaxSize {
-			t.Errorf("a report of %d bytes is passed on as %d", len(swollen), len(a.Body))
-		}
-	}
-}
-
-func TestTheFirstUpstreamsViewReturnsAfterAFailure(t *testing.T) {
-	var up atomic.Bool
-	own := apitest.Start(t, func(c *api.Config) {
-		c.Status = func() []byte { return map[bool][]byte{true: reportOf("own").JSON()}[up.Load()] }
-	})
-	other := apitest.Start(t, func(c *api.Config) { c.Status = reportOf("other").JSON })
-	m := start(t, config(t.TempDir(), own.Now, own.URL, other.URL))
-	if got := m.viewOf(); got != "other" {
-		t.Fatalf("with its own member down, the view is that of %s", got)
-	}
-	up.Store(true)
-	apitest.Eventually(t, "the view is its own member's", func() bool { return m.viewOf() == "own" })
 }

@@ -134,6 +134,11 @@ func (m *mirror) watch(ctx context.Context) error {
 				return err
 			}
 		}
+		if m.isRelay() {
+			if err := m.past.forget(); err != nil {
+				return err
+			}
+		}
 		if head.Round != stored {
 			stored, late = head.Round, m.Now().Sub(m.Chain.Due(head.Round))
 			if halted {

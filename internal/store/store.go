@@ -66,6 +66,7 @@ type Store struct {
 	disk     disk
 	lock     io.Closer
 	readOnly bool
+	isWindow bool // see [Window]
 
 	tables  [len(kindNames)]*table
 	pending *Store // a member's second copy of the newest blocks
@@ -149,6 +150,9 @@ func (s *Store) Held(kind Kind) []Span { return slices.Clone(s.tables[kind].cont
 // shares and claims count through the tip.
 func (s *Store) Missing(kind Kind) []Span {
 	expected := spansOf(s.expected(kind)) // first, so that a record added meanwhile is not taken for a hole
+	if s.isWindow {
+		expected = expected.minus(spansOf(Window{s}.past(kind)))
+	}
 	return expected.minus(s.tables[kind].contents.Load().held)
 }
 

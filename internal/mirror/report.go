@@ -12,25 +12,25 @@ import (
 )
 
 const (
-	relayTimeout = 2 * time.Second
-	relayHedge   = 200 * time.Millisecond // so that even 120 silent upstreams are passed in time
+	reportTimeout = 2 * time.Second
+	hedgeAfter    = 200 * time.Millisecond // so that even 120 silent upstreams are passed in time
 )
 
-// A relay passes on a member's status report, which it fetches only when asked.
-type relay struct {
+// A keptReport is a member's status report, which a mirror fetches only when asked.
+type keptReport struct {
 	mu        sync.Mutex
 	body      []byte
 	fetchedAt time.Time
 }
 
-func (m *mirror) relayStatus(ctx context.Context) []byte {
-	r := &m.relay
+func (m *mirror) passOnStatus(ctx context.Context) []byte {
+	r := &m.report
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	if time.Since(r.fetchedAt) < status.RelayFor {
 		return r.body
 	}
-	ctx, cancel := context.WithTimeout(ctx, relayTimeout)
+	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
 	// A member that lags this mirror is cut off or catching up. Its view would
 	// cry halt, so it is the last resort.
@@ -53,7 +53,7 @@ func (m *mirror) relayStatus(ctx context.Context) []byte {
 		return &report, nil
 	}
 	// Nothing can prove a report, so the operator's own member is always asked first, however often it has failed.
-	report, _, err := upstream.First(ctx, m.Upstreams, 0, relayHedge, fetch, nil)
+	report, _, err := upstream.First(ctx, m.Upstreams, 0, hedgeAfter, fetch, nil)
 	if err != nil {
 		report = lagging.Load()
 	}

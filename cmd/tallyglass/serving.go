@@ -1,0 +1,114 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/httpd"
+	"tallyglass.example/tallyglass/internal/mirror"
+)
+
+// servingFlags are those that mirrors and relays have in common.
+type servingFlags struct {
+	chain, genesis           string
+	http, metrics, cert, key string
+	proxies                  []string
+	limits                   api.Limits
+	leases                   leaseFlags
+	logging
+}
+
+func (f *servingFlags) addFlags(cmd *cobra.Command) {
+	f.limits = api.MirrorLimits()
+	flags := cmd.Flags()
+	flags.StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
+	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: ask the upstreams)")
+	flags.StringVar(&f.http, "http", "127.0.0.1:8080", "the `HOST:PORT` for readers")
+	// As at a member, metrics feed the alerts, a gain that has no figure, and are off because profiles cost CPU. Turn
+	// them on in production, at a private address. See journal/running-it.md.
+	flags.StringVar(&f.metrics, "metrics", "", "the `HOST:PORT` of /metrics and /debug/pprof/; keep it private")
+	// TLS lets pages on HTTPS read the mirror, and keeps those on the path from changing its own page. That gain has no
+	// figure. It is off because it needs a certificate, and a proxy in front may do it. Turn it on if readers connect
+	// directly. See journal/admission.md for what handshakes cost.
+	flags.StringVar(&f.cert, "tls-cert", "", "serve TLS with this PEM `FILE`, which is read again when renewed")
+	flags.StringVar(&f.key, "tls-key", "", "the certificate's key `FILE`")
+	flags.IntVar(&f.limits.Connections, "max-connections", f.limits.Connections, "readers' connections at once")
+	// A limit keeps one address from filling the mirror. Its gain was not measured, and a full mirror evicts its largest
+	// user anyway. It is off because all readers behind a proxy share one address. Turn it on if readers connect
+	// directly. See journal/sharing-a-mirror.md.
+	flags.IntVar(&f.limits.PerAddress, "max-per-address", 0,
+		"connections from one address (default: no limit, to suit a proxy in front)")
+	// Behind a proxy that is not named, one stranger can take every place for look-ups and claims, a loss that has no
+	// figure. None is trusted by default, because one that passes the header on unchanged would let strangers pick their
+	// networks. Name yours if it sets the header. See journal/bugs/H6-look-ups-behind-nginx.md.
+	flags.StringSliceVar(&f.proxies, "proxy", nil,
+		"the `ADDRESS` or network of a proxy whose X-Forwarded-For is believed; repeat it")
+	f.leases.addFlags(cmd)
+	f.logging.addFlags(cmd)
+}
+
+func (f *servingFlags) config() (c mirror.Config, err error) {
+	c = mirror.Config{Limits: f.limits}
+	c.Log, err = f.logger(os.Stderr)
+	if err != nil {
+		return c, err
+	}
+	c.Hash, err = chainFlag(f.chain)
+	if err != nil {
+		return c, err
+	}
+	switch {
+	case (f.cert == "") != (f.key == ""):
+		return c, errors.New("give --tls-cert and --tls-key together")
+	case f.limits.Connections < 1 || f.limits.PerAddress < 0:
+		return c, errors.New("--max-connections and --max-per-address must be positive")
+	}
+	if err := addressFlag("--http", f.http); err != nil {
+		return c, err
+	}
+	c.Proxies, err = proxiesFlag(f.proxies)
+	if err != nil {
+		return c, err
+	}
+	if f.cert != "" {
+		c.TLS, err = httpd.LoadTLS(f.cert, f.key, c.Log)
+		if err != nil {
+			return c, fmt.Errorf("%w; check --tls-cert and --tls-key", err)
+		}
+	}
+	if f.genesis != "" {
+		c.Chain, err = trustedGenesis(f.genesis, f.chain, true)
+	}
+	return c, err
+}
+
+func (f *servingFlags) serve(ctx context.Context, c mirror.Config, registry *prometheus.Registry) (err error) {
+	outlastSignals(c.Log)
+	c.Listener, err = net.Listen("tcp", f.http)
+	if err != nil {
+		return fmt.Errorf("%w; choose another --http", err)
+	}
+	c.Leases, err = f.leases.open()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if f.metrics != "" {
+		l, err := net.Listen("tcp", f.metrics)
+		if err != nil {
+			return fmt.Errorf("%w; choose another --metrics", err)
+		}
+		c.Registry = registry
+		group.Go(func() error { return api.ServeMetrics(ctx, l, registry) })
+	}
+	group.Go(func() error { return mirror.Run(ctx, c) })
+	return group.Wait()
+}
