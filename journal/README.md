@@ -469,7 +469,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UL1](bugs/UL1-unreadable-lineage-at-start.md) | Read errors on the lineage at a start of all halted the beacon | fixed | a tester |
 | [UM1](bugs/UM1-last-header-in-a-seal.md) | A colluder passed off a last header as a seal's | fixed | a review |
 | [UM2](bugs/UM2-handover-counted-against-itself.md) | A peer that had taken a handover was counted against it | fixed | a review |
-| [UP1](bugs/UP1-second-stream-late.md) | On full cores, a second stream was late | open | the promise check |
+| [UP1](bugs/UP1-second-stream-late.md) | On full cores, a second stream was late | fixed | the promise check |
 | [R11](bugs/R11-restart-on-full-cores.md) | A round was late when 39 members restarted on full cores | not a bug | a tester |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |

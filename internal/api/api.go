@@ -115,6 +115,7 @@ func newServer(c Config) *server {
 	metrics := httpd.NewMetrics()
 	broadcaster := httpd.NewBroadcaster(metrics)
 	broadcaster.SecondsWithin = min(secondsWithin, c.Chain.Period()/10)
+	broadcaster.RankStep = min(rankStep, c.Chain.Period()/36)
 	s := &server{
 		Config:        c,
 		metrics:       metrics,

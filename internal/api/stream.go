@@ -17,6 +17,8 @@ const (
 	longestSilence = 15 * time.Second
 	// secondsWithin is how long after the first streams all second streams have a round.
 	secondsWithin = 200 * time.Millisecond
+	// rankStep lets rank 1 make up for a bad server within 150 ms, and the last rank begin before a round seems late.
+	rankStep = 55 * time.Millisecond
 )
 
 var (
@@ -37,8 +39,8 @@ type stream struct {
 	next uint64 // the round to send
 	left uint64 // how many events are still to be sent
 
-	told    *opener   // the last head that was sent; nil unless the stream is compact
-	speakBy time.Time // zero until the wait for the next event has begun
+	told *opener                          // the last head that was sent; nil unless the stream is compact
+	then func(served bool) *httpd.Problem // resume, bound once
 }
 
 // An opener is how every compact stream begins, until there is a newer seal or committee.
@@ -75,13 +77,14 @@ func (s *server) getStream(req *request) error {
 		return err
 	}
 	answer := &stream{server: s, req: req, next: next, left: cmp.Or(req.query.count, math.MaxUint64)}
+	answer.then = answer.resume
 	first, headers := greeting, streamHeaders
 	if compact {
 		answer.told = s.compactOpener()
 		first, headers = answer.told.greeting, answer.told.headers
 	}
 	if req.conn.BeginStream(req.query.count > 0, first, headers) {
-		answer.advance()
+		answer.advance(0)
 	}
 	return nil
 }
@@ -89,7 +92,8 @@ func (s *server) getStream(req *request) error {
 // advance sends the next round if it is stored, and waits for the one after. That wait is over at once if
 // that round is stored too, but ends the connection's turn, so a long replay holds up no other reader.
 // If the stream ends early, its reader resumes from the last round that it got.
-func (s *stream) advance() {
+// wait is what is left of a silence that has begun, or 0.
+func (s *stream) advance(wait time.Duration) {
 	conn := s.req.conn
 	s.OnReader()
 	stored := s.next <= s.Store.Head().Round // before the head is told, which must cover this round
@@ -99,14 +103,14 @@ func (s *stream) advance() {
 	} else if s.left == 0 {
 		return
 	}
-	if s.speakBy.IsZero() {
-		s.speakBy = time.Now().Add(s.silence())
+	if stored || wait <= 0 {
+		wait = s.silence()
 	}
-	framing, wait := int(s.framing()), time.Until(s.speakBy)
+	framing := int(s.framing())
 	if s.told == nil {
-		conn.WaitAs(s.req.query.role, s.next, formEvent+framing, wait, s.resume)
+		conn.WaitAs(s.req.query.role, s.next, formEvent+framing, wait, s.then)
 	} else {
-		conn.WaitInRank(int(s.req.query.rank), s.told.committee, s.next, formCopy+framing, wait, s.resume)
+		conn.WaitInRank(uint8(s.req.query.rank), s.told.committee, s.next, formCopy+framing, wait, s.then)
 	}
 }
 
@@ -125,15 +129,17 @@ func (s *stream) resume(served bool) *httpd.Problem {
 	conn := s.req.conn
 	switch head := s.Store.Head().Round; {
 	case served:
-		s.next, s.left, s.speakBy = s.next+1, s.left-1, time.Time{}
+		s.next, s.left = s.next+1, s.left-1
 	case s.next <= head:
-	case !conn.Abandoned() && time.Now().Before(s.speakBy): // the committee has changed
+	case !conn.Abandoned() && conn.WaitLeft() > 0: // the committee has changed
+		s.advance(max(1, conn.WaitLeft()))
+		return nil
 	// A server that has fallen behind lets its readers go elsewhere.
 	case conn.Abandoned() || !s.CaughtUp() || !s.send(s.signOfLife(head)):
 		conn.EndStream()
 		return nil
 	}
-	s.advance()
+	s.advance(0)
 	return nil
 }
 
@@ -171,7 +177,7 @@ func (s *stream) replay() bool {
 
 func (s *stream) send(event httpd.Piece) bool {
 	framed := event[s.framing()]
-	s.left, s.speakBy = s.left-1, time.Time{}
+	s.left--
 	return s.req.conn.Write(framed)
 }
 

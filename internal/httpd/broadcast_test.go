@@ -4,13 +4,15 @@ import (
 	"fmt"
 	"io"
 	"net/netip"
+	"runtime"
 	"slices"
+	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // The seconds are written to although the gate is held open, and one that does not read holds up no other.
@@ -68,9 +70,6 @@ func TestFurtherWaitersBeginOnlyWhenTheSecondsAreServed(t *testing.T) {
 
 // The sleep stands for a server that is kept from its core while it writes to one of its seconds.
 func TestOneSlowWriteMakesNoOtherSecondLate(t *testing.T) {
-	if known.Bug(t, "UP1", `a second was served after`) {
-		return
-	}
 	served := make(chan time.Time, 2)
 	var once sync.Once
 	s := startServer(t, "TLS", func(s *testServer) {
@@ -140,7 +139,7 @@ func TestAFullServerGivesTheNewestFurthersPlaceAwayBeforeAnyOther(t *testing.T) 
 			c.want(path)
 		}
 		s.awaitWaiters(waiters)
-		s.eventually("the furthers are counted", func() bool { return len(s.furthers.items()) == furthers })
+		s.eventually("the furthers are counted", func() bool { return len(s.loans[lastRank].items()) == furthers })
 		return c
 	}
 	second, older, newer, first := wait("/second", 1, 0), wait("/further", 2, 1), wait("/further", 3, 2), wait("/wait/1", 4, 2)
@@ -153,7 +152,7 @@ func TestAFullServerGivesTheNewestFurthersPlaceAwayBeforeAnyOther(t *testing.T) 
 		c.want("one")
 	}
 	older.ask("/a").want("/a")
-	s.eventually("none is further", func() bool { return len(s.furthers.items()) == 0 })
+	s.eventually("none is further", func() bool { return len(s.loans[lastRank].items()) == 0 })
 }
 
 func TestFurtherPlacesAreTakenFromTheNetworkThatHasTheMost(t *testing.T) {
@@ -203,15 +202,14 @@ func TestANetworkWithManyWaitersIsWrittenToLast(t *testing.T) {
 		c.place, _, _ = places.add(netip.MustParseAddr(address), c)
 		c.Wait(1, 0, time.Hour, nil)
 		b.join(c)
-		c.waiter.timer.Stop()
 		return c
 	}
-	for i := range 10 * rankSize {
+	for i := range 10 * turnSize {
 		wait(fmt.Sprint("192.0.2.", i%256))
 	}
 	reader := wait("198.51.100.1")
-	order := b.takeWaiters(2)[wish{number: 1}]
-	if at := slices.Index(order, reader); at != rankSize || len(order) != 10*rankSize+1 {
+	order := b.takeWaves(2)[0].conns
+	if at := slices.Index(order, reader); at != turnSize || len(order) != 10*turnSize+1 {
 		t.Errorf("the reader is number %d of %d", at, len(order))
 	}
 }
@@ -223,4 +221,146 @@ func TestASecondStreamCountsAsIdleFromItsFirstWait(t *testing.T) {
 	if c.WaitAs(Second, 2, 0, time.Hour, nil); !c.idleFor(time.Millisecond) {
 		t.Error("each round starts the count again")
 	}
+}
+
+// ranked has the request for /R wait in rank R, and tells served of it.
+func ranked(wait time.Duration, served func(rank int)) func(*testServer) {
+	return func(s *testServer) {
+		s.newHandler = func(c *Conn) Handler {
+			return func() *Problem {
+				rank, err := strconv.Atoi(string(c.Path[1:]))
+				if err != nil {
+					return s.handle(c)
+				}
+				c.WaitInRank(uint8(rank), 0, 1, 0, wait, func(bool) *Problem { served(rank); return nil })
+				return nil
+			}
+		}
+	}
+}
+
+func TestRanksAreWrittenToInOrderAndNoneBeforeItsTime(t *testing.T) {
+	const step = 20 * time.Millisecond
+	began, served := make(chan time.Time, 1), make(chan int, 4)
+	s := startServer(t, "plain", func(s *testServer) { s.broadcaster.RankStep = step }, ranked(time.Hour, func(rank int) {
+		start := <-began
+		if took := time.Since(start); took < step*time.Duration(min(rank, 7)) {
+			t.Errorf("rank %d was served after %v", rank, took)
+		}
+		began <- start
+		served <- rank
+	}))
+	for _, path := range []string{"/200", "/3", "/0", "/1"} {
+		s.dial().ask(path)
+	}
+	s.awaitWaiters(4)
+	began <- time.Now()
+	s.broadcast(1, []byte("one"))
+	s.eventually("all are served", func() bool { return len(served) == 4 })
+
+	for _, rank := range []uint8{9, 200, 0, 8} {
+		c := &Conn{}
+		c.WaitInRank(rank, 0, 2, 0, time.Hour, nil)
+		s.broadcaster.join(c)
+	}
+	if w := s.broadcaster.takeWaves(3); w[0].rank != 0 || w[1].rank != 8 || w[2].rank != 9 || w[3].rank != 200 {
+		t.Errorf("the order is %d, %d, %d, %d", w[0].rank, w[1].rank, w[2].rank, w[3].rank)
+	}
+}
+
+func TestNoRankIsHeldBackBeyondTheEndOfItsWait(t *testing.T) {
+	s := startServer(t, "plain", func(s *testServer) { s.broadcaster.RankStep = time.Hour }, ranked(time.Hour, func(int) {}))
+	c := s.dial().ask("/7")
+	s.awaitWaiters(1)
+	waves := s.broadcaster.takeWaves(2)
+	waves[0].forms = [][]byte{NewDocument([]byte("one"), binaryType).Answer(CacheAsk)}
+	waves[0].end -= time.Hour // as if the item had come at the last moment
+	go s.broadcaster.sendRanks(waves, clock())
+	c.want("one")
+}
+
+// More are stuck than there are workers, and they stay so until everybody else has been served.
+func TestStuckWritesHoldUpNoWaiterAndNoRequest(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+	release := make(chan struct{})
+	defer close(release)
+	s := startServer(t, "TLS", ranked(time.Hour, func(int) { <-release }))
+	var clients []*testClient
+	for _, path := range []string{"/0", "/0", "/0", "/1", "/1", "/2"} {
+		clients = append(clients, s.dial().ask(path))
+	}
+	s.awaitWaiters(len(clients))
+	go s.broadcast(1, []byte("one"))
+	for _, c := range clients {
+		c.want("one")
+	}
+	s.dial().ask("/a").want("/a")
+}
+
+// Until the request is answered, rank 0 moves at a pace at which it would take two seconds.
+func TestRequestsAreAnsweredWhileALongRankIsWritten(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const crowd = 400
+	var served atomic.Int64
+	var answered atomic.Bool
+	s := startServer(t, "plain", ranked(time.Hour, func(int) {
+		if served.Add(1); !answered.Load() {
+			time.Sleep(5 * time.Millisecond)
+		}
+	}))
+	for range crowd {
+		s.dial().ask("/0")
+	}
+	s.awaitWaiters(crowd)
+	go s.broadcast(1, []byte("one"))
+	s.eventually("it has begun", func() bool { return served.Load() > 0 })
+	s.dial().ask("/a").want("/a")
+	if served.Load() == crowd {
+		t.Error("the request waited for the whole rank")
+	}
+	answered.Store(true)
+}
+
+func TestAFullServerGivesAwayTheLastRankFirst(t *testing.T) {
+	s := startServer(t, "plain", ranked(time.Hour, func(int) {}), func(s *testServer) {
+		s.conns.limit, s.conns.idle = 5, func(c *Conn) bool { return c.idleFor(0) }
+	})
+	clients := map[int]*testClient{}
+	for _, rank := range []int{9, 0, 5, 1, 2} {
+		clients[rank] = s.dial().ask(fmt.Sprint("/", rank))
+	}
+	s.awaitWaiters(5)
+	for _, rank := range []int{9, 5, 2, 1} {
+		newcomer := s.dial()
+		clients[rank].wantClosed()
+		s.awaitWaiters(4)
+		newcomer.ask("/0")
+		s.awaitWaiters(5)
+	}
+	s.dial().ask("/0").wantClosed()
+	s.broadcast(1, []byte("one"))
+	clients[0].want("one")
+}
+
+func TestEachWaitEndsAtItsOwnTime(t *testing.T) {
+	s := startServer(t, "plain", func(s *testServer) {
+		s.newHandler = func(c *Conn) Handler {
+			return func() *Problem {
+				wait, began := chaintest.Must(time.ParseDuration(string(c.Path[1:]))), time.Now()
+				c.Wait(1, 0, wait, func(served bool) *Problem {
+					c.Send(NewDocument(fmt.Append(nil, served, time.Since(began) >= wait), binaryType), CacheAsk)
+					return nil
+				})
+				return nil
+			}
+		}
+	})
+	long := s.dial().ask("/1h")
+	s.awaitWaiters(1)
+	for _, c := range []*testClient{s.dial().ask("/60ms"), s.dial().ask("/20ms"), s.dial().ask("/25ms")} {
+		c.want("false true")
+	}
+	s.awaitWaiters(1)
+	s.broadcast(1, []byte("one"))
+	long.want("one", "true false")
 }

@@ -46,13 +46,13 @@ type Conn struct {
 	from     netip.Addr  // of the request's reader, by which work is shared; see [readerOf]
 	fromMu   sync.Mutex  // held to change from, and to read it without having the connection
 	place    place
-	further  place   // among the endpoint's furthers, if its last request was one
+	loan     loan
 	handle   Handler // nil until the first bytes have come
 
 	closed    chan struct{} // once the connection is evicted or the server stops
 	left      chan struct{} // then too, or once the client has hung up
 	closeOnce sync.Once
-	leftOnce  sync.Once
+	hasLeft   atomic.Bool
 
 	head    bool // the request's method is HEAD
 	closing bool // after this request
@@ -63,7 +63,7 @@ type Conn struct {
 	visiting bool // it has no place
 
 	readBy, writeBy time.Time    // the connection's deadlines
-	idleSince       atomic.Int64 // counted from started; 0 during a handshake or a request, but see Second
+	idleSince       atomic.Int64 // by [clock]; 0 during a handshake or a request, but see [Conn.idleIfSpare]
 	wasBehind       atomic.Bool  // at some time it had not taken what was written
 	waiter          waiter
 }
@@ -151,7 +151,7 @@ func (c *Conn) Serve(w *socket.Worker) {
 			return
 		} else if then == nil {
 			c.answer()
-			c.endpoint.setFurther(c, c.waiter.then != nil && c.waiter.role == Further)
+			c.endpoint.loans.review(c)
 		} else {
 			c.waiter.then = nil
 			c.finish(then(c.waiter.served))
@@ -239,13 +239,16 @@ func (c *Conn) finish(why *Problem) {
 
 var started = time.Now()
 
-func (c *Conn) becomeIdle() { c.idleSince.Store(int64(time.Since(started))) }
+// clock is monotonic, and costs half of what [time.Now] does.
+func clock() time.Duration { return time.Since(started) }
 
-// idleFor reports whether a time has passed with no request, or with only a second stream.
+func (c *Conn) becomeIdle() { c.idleSince.Store(int64(clock())) }
+
+// idleFor reports whether a time has passed with no request, or with only a spare stream.
 // It may be called from any goroutine.
 func (c *Conn) idleFor(d time.Duration) bool {
 	since := time.Duration(c.idleSince.Load())
-	return since != 0 && time.Since(started)-since >= d
+	return since != 0 && clock()-since >= d
 }
 
 // reject tells a connection without TLS that there is no room for it.

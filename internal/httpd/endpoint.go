@@ -19,7 +19,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"math"
 	"net"
 	"net/netip"
 	"sync"
@@ -34,7 +33,7 @@ import (
 // Limits bound what the readers of one endpoint can cost.
 type Limits struct {
 	// Connections are open at once. When there are that many, a new one takes the place of
-	// a [Further] waiter, or failing that of one from the network that holds the most. See [fairSet.hog] too.
+	// one that has it on loan, or failing that of one from the network that holds the most. See [loans].
 	Connections int
 	PerAddress  int // of those, from one IPv4 address or IPv6 /64; 0 for no limit
 	// Rate is requests a second, from everybody together; 0 for no limit. A large
@@ -72,10 +71,10 @@ type Endpoint struct {
 	newHandler  func(*Conn) Handler
 
 	conns      *fairSet[*Conn]
-	furthers   *fairSet[place] // the places in conns whose last request was to wait as a Further
-	files      chan struct{}   // holds a token for each socket that is open
-	serving    sync.WaitGroup  // counts those that were admitted, until they are released
-	rate       *rate.Limiter   // nil for no limit
+	loans      *loans
+	files      chan struct{}  // holds a token for each socket that is open
+	serving    sync.WaitGroup // counts those that were admitted, until they are released
+	rate       *rate.Limiter  // nil for no limit
 	bodies     *bodyCache
 	visits     visits
 	handshakes *handshakeQueue
@@ -86,10 +85,10 @@ type Endpoint struct {
 // NewEndpoint calls newHandler once for each connection, so that a request needs no allocation.
 func NewEndpoint(l Limits, m *Metrics, b *Broadcaster, newHandler func(*Conn) Handler) *Endpoint {
 	e := &Endpoint{limits: l, metrics: m, broadcaster: b, newHandler: newHandler}
-	e.handshakes = newHandshakeQueue(handshakeCores())
+	e.handshakes = newHandshakeQueue(spareCores())
 	e.conns = newFairSet[*Conn](l.Connections, l.PerAddress)
-	e.furthers = newFairSet[place](math.MaxInt, 0)
-	e.conns.lent = e.furthers.takeFromLargest
+	e.loans = newLoans()
+	e.conns.lent = e.loans.recall
 	if l.IdleWhenFull > 0 {
 		e.conns.idle = func(c *Conn) bool { return c.idleFor(l.IdleWhenFull) }
 	}
@@ -196,17 +195,6 @@ func (e *Endpoint) admit(c *Conn) *Problem {
 	return nil
 }
 
-// setFurther says whether a connection's place is the first to go. Only whoever has the connection may call it.
-func (e *Endpoint) setFurther(c *Conn, further bool) {
-	switch was := c.further.element != nil; {
-	case further && !was && c.place.element != nil: // a visitor has no place
-		c.further, _, _ = e.furthers.add(c.peer, c.place) // that set has no limit
-	case was && !further:
-		e.furthers.remove(c.further)
-		c.further = place{}
-	}
-}
-
 // start leaves a new connection to wait for its first bytes.
 func (c *Conn) start() {
 	limits := &c.endpoint.limits
@@ -222,10 +210,7 @@ func (e *Endpoint) release(c *Conn) {
 	c.drain()
 	c.freeProxysPort()
 	e.closeSocket(c)
-	if c.waiter.timer != nil {
-		c.waiter.timer.Stop()
-	}
-	e.setFurther(c, false)
+	c.loan.end()
 	e.conns.remove(c.place)
 	e.metrics.connections.Dec()
 	e.serving.Done()

@@ -4,7 +4,6 @@ import (
 	"container/list"
 	"math/rand/v2"
 	"net/netip"
-	"runtime"
 	"sync"
 	"time"
 )
@@ -12,10 +11,6 @@ import (
 // helloWait is the longest that a handshake may wait for its turn. Without a limit, a long queue
 // would have the server sign only for clients that are about to give up.
 const helloWait = 3 * time.Second
-
-// handshakeCores leaves a core free if there are two. Go looks at the network only every
-// 10 ms while all its cores are busy, and a new round would wait for that.
-func handshakeCores() int { return max(1, min(mostCores(), runtime.GOMAXPROCS(0)-1)) }
 
 // A handshakeQueue lets a few TLS handshakes compute at a time, so that the connections
 // that are open already still find a core.

@@ -6,10 +6,10 @@ import "time"
 // time, and no longer than the client stays. It polls again after each change.
 // It costs a goroutine, so [Conn.Wait] suits a crowd better.
 //
-// Each change must be followed by a [Broadcaster.Advance]. Only a network's first rank wakes at the change itself, as
+// Each change must be followed by a [Broadcaster.Advance]. Only a network's first turn wakes at the change itself, as
 // a mirror that follows this server needs to. The others wake after the broadcast, or thousands could crowd it out.
 func (c *Conn) Await(wait time.Duration, poll func() (ready bool, changed <-chan struct{})) bool {
-	if prompt := poll; c.place.older >= rankSize {
+	if prompt := poll; c.place.older >= turnSize {
 		poll = func() (bool, <-chan struct{}) {
 			advanced := c.endpoint.broadcaster.nextAdvance()
 			ready, _ := prompt()
@@ -39,16 +39,11 @@ func (c *Conn) Await(wait time.Duration, poll func() (ready bool, changed <-chan
 
 // HungUp ends the request's wait, now or when it begins. It may be called from any goroutine.
 func (c *Conn) HungUp() {
-	c.leftOnce.Do(func() { close(c.left) })
-	c.endpoint.broadcaster.releaseIfOver(c)
+	if !c.hasLeft.Swap(true) {
+		close(c.left)
+	}
+	c.endpoint.broadcaster.leave(c)
 }
 
 // gone reports whether the client has hung up, or the connection has been closed.
-func (c *Conn) gone() bool {
-	select {
-	case <-c.left:
-		return true
-	default:
-		return false
-	}
-}
+func (c *Conn) gone() bool { return c.hasLeft.Load() }

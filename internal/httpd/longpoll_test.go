@@ -13,7 +13,7 @@ func TestANetworksManyLongPollsWakeOnlyAfterTheBroadcast(t *testing.T) {
 		e, changed := NewEndpoint(Limits{}, metrics, NewBroadcaster(metrics), nil), make(chan struct{})
 		var ready atomic.Bool
 		var woken atomic.Int64
-		for _, older := range []int{rankSize - 1, rankSize, 100 * rankSize} {
+		for _, older := range []int{turnSize - 1, turnSize, 100 * turnSize} {
 			c := connFrom("192.0.2.1")
 			c.endpoint, c.place.older = e, older
 			go func() {

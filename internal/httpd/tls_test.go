@@ -100,22 +100,22 @@ func TestHandshakesComputeAFewAtATimeAndNotDuringABroadcast(t *testing.T) {
 	s.broadcaster.writing.Lock()
 	resume()
 	time.Sleep(50 * time.Millisecond)
-	wantComputing(0, 10-handshakeCores())
+	wantComputing(0, 10-spareCores())
 	s.broadcaster.writing.Unlock()
-	wantComputing(handshakeCores(), 10-handshakeCores())
+	wantComputing(spareCores(), 10-spareCores())
 	close(release)
 	clients.Wait()
 }
 
 // holdHandshakes takes every place in the queue, until resume is called.
 func (s *testServer) holdHandshakes() (resume func()) {
-	for range handshakeCores() {
+	for range spareCores() {
 		if !s.handshakes.enter(netip.Addr{}, nil) {
 			panic("a handshake kept its place in the queue")
 		}
 	}
 	return func() {
-		for range handshakeCores() {
+		for range spareCores() {
 			s.handshakes.leave()
 		}
 	}
