@@ -1,7 +1,7 @@
 # UNTESTED: no container runtime was at hand, so this has never been built.
 #
 #   docker build -f deploy/Dockerfile --build-arg RELEASE=v1.2.3 -t tallyglass .
-#   docker run --read-only --cap-drop ALL --ulimit nofile=20000 -p 7400:7400 \
+#   docker run --read-only --cap-drop ALL --ulimit nofile=65536 -p 7400:7400 \
 #       -v /etc/tallyglass:/etc/tallyglass:ro -v /var/lib/tallyglass:/var/lib/tallyglass tallyglass member
 #
 # User 65532 must own the mounted folder. The keys must be on a volume: a signing

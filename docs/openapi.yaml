@@ -455,7 +455,7 @@ paths:
       servers: [{url: /}]
       responses: &page
         "200":
-          description: The page. It needs no other file.
+          description: The page, in gzip if `Accept-Encoding` names that. It needs no other file.
           headers: *cached
           content:
             text/html:

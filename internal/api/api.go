@@ -104,7 +104,8 @@ type server struct {
 
 	chainPath     []byte // what a URL that names this chain starts with
 	errOtherChain error
-	info, page    *httpd.Document
+	info          *httpd.Document
+	page          func() (plain, zipped *httpd.Document)
 	caches
 	opener atomic.Pointer[opener] // see [server.compactOpener]
 
@@ -123,7 +124,7 @@ func newServer(c Config) *server {
 		chainPath:     []byte(ChainPath(c.Chain.Hash())),
 		errOtherChain: otherChain(c.Chain.Hash()),
 		info:          httpd.NewDocument(c.Chain.Info(), typeJSON),
-		page:          httpd.NewDocument([]byte(c.Page.HTML), "text/html; charset=utf-8"),
+		page:          sync.OnceValues(c.Page.render),
 		caches:        newCaches(c.Limits),
 	}
 	s.started.Store(new(c.Now()))

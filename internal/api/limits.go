@@ -24,11 +24,12 @@ type Limits struct {
 func MirrorLimits() Limits {
 	return Limits{
 		Limits: httpd.Limits{
-			Connections: 18000, LargeBytes: 64 << 20, IdleBytes: 16 << 20, UnsentBytes: 128 << 20,
+			Connections: 60000, LargeBytes: 64 << 20, IdleBytes: 16 << 20, UnsentBytes: 128 << 20,
 			ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 10 * time.Minute,
 			IdleWhenFull: 3 * time.Second, // over a period, so that a client which reads every round is safe
 		},
-		Workers: max(1, runtime.GOMAXPROCS(0)/4), Searches: 1024, CachedRounds: 8192,
+		Workers: max(1, runtime.GOMAXPROCS(0)/4), Searches: 1024,
+		CachedRounds: 32749, // a prime, so that the rounds of hourly or daily draws do not meet in a few slots
 	}
 }
 

@@ -8,7 +8,7 @@ import (
 // docs/SECURITY.md gives this sum.
 func TestWhatStrangersCanPinInAMirrorsKernelIsBounded(t *testing.T) {
 	l := MirrorLimits()
-	if sum := l.Connections*24<<10 + l.UnsentBytes*5/4; l.UnsentBytes == 0 || sum > 582<<20 {
+	if sum := l.Connections*24<<10 + l.UnsentBytes*5/4; l.UnsentBytes == 0 || sum > 1567<<20 {
 		t.Errorf("they can pin %d MiB, of which %d are shared", sum>>20, l.UnsentBytes>>20)
 	}
 }

@@ -2,6 +2,7 @@ package api
 
 import (
 	"fmt"
+	"time"
 
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -28,15 +29,19 @@ func (s *server) getLineage(req *request) error {
 	}
 	s.recallSeals(req, req.query.heights)
 	heights, queue := req.query.heights, req.queue()
+	var edition any
 	if heights != nil {
 		kind += fmt.Sprint(heights)
+		edition = pinsEdition{s.Store.Head().Changed, time.Now().Unix()}
 	}
-	if heights != nil && len(heights) <= fewPins && (from+1 >= total || (!changes && from+fewHandovers > total)) {
+	usual := heights != nil && len(heights) <= fewPins && (from+1 >= total || (!changes && from+fewHandovers > total))
+	if usual {
 		queue = req.queues[costRecord] // so that a crowd that is late does not wait behind downloads of the past
 	}
 	shared := httpd.SharedBody{
 		Kind: kind, Number: total<<32 | from, // so that a new handover is never hidden by an older copy
-		Keep: !short && heights == nil,
+		Edition: edition,
+		Keep:    !short && (heights == nil || usual),
 		// Every follower needs the newest handover to go on, and asks from the one before.
 		Urgent: heights == nil && (short || from+1 >= total),
 		Render: func() (*httpd.Document, error) {
@@ -55,6 +60,12 @@ func (s *server) getLineage(req *request) error {
 	}
 	// A client sets its clock by its servers'.
 	return req.conn.SendShared(queue, shared, req.caching(false)+"Access-Control-Expose-Headers: Date\r\n")
+}
+
+// A pinsEdition ends when the store changes. It also ends each second, since a pin may be empty for a passing reason.
+type pinsEdition struct {
+	changed <-chan struct{}
+	second  int64
 }
 
 // A client that starts asks for the heights around the present, and for all the handovers, of which five years have 65.

@@ -26,3 +26,15 @@ func TestALineageHasThePinsThatWereAskedFor(t *testing.T) {
 	}
 	s.wantStatus(400, "/v1/lineage?heights=", "/v1/lineage?heights=0", "/v1/lineage?heights=1,"+most)
 }
+
+func TestPinsThatAreKeptHideNoNewSeal(t *testing.T) {
+	s := start(t)
+	for sealed := range uint64(3) {
+		s.Seal(sealed)
+		for i, pin := range chaintest.Must(spec.ParseLineage(get(s.URL + "/v1/lineage?heights=1,2").Body)).Pins {
+			if (len(pin) > 0) != (uint64(i) < sealed) {
+				t.Errorf("with %d sealed, pin %d has %d bytes", sealed, i+1, len(pin))
+			}
+		}
+	}
+}

@@ -14,6 +14,10 @@ type Page struct {
 	Policy string // its Content-Security-Policy
 }
 
+func (p Page) render() (plain, zipped *httpd.Document) {
+	return httpd.NewCompressed([]byte(p.HTML), "text/html; charset=utf-8")
+}
+
 // typedID lets a mistyped ID through, so that the page can explain it, but nothing that is unsafe in a header.
 var typedID = regexp.MustCompile(`^([\w%+.,-]+/?)?$`)
 
@@ -24,9 +28,14 @@ func (s *server) getPage(req *request) error {
 		req.conn.Reply(http.StatusFound, nil, "Location: "+to+"\r\nContent-Length: 0\r\n", httpd.CacheAsk)
 		return nil
 	}
-	req.conn.Charge(len(s.page.Body))
+	req.conn.Detach()
+	page, zipped := s.page()
+	if quality(string(req.conn.Header("Accept-Encoding")), "gzip") > 0 {
+		page = zipped
+	}
+	req.conn.Charge(len(page.Body))
 	safety := "X-Content-Type-Options: nosniff\r\nContent-Security-Policy: " + s.Page.Policy + "\r\n"
-	req.conn.Send(s.page, req.caching(false)+safety)
+	req.conn.Send(page, req.caching(false)+safety)
 	return nil
 }
 

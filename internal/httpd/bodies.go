@@ -7,9 +7,10 @@ import (
 
 // A bodyKey names a document that can only be rendered whole.
 type bodyKey struct {
-	kind   string
-	number uint64
-	binary bool
+	kind    string
+	number  uint64
+	binary  bool
+	edition any
 }
 
 // A bodyCache holds one copy of each document for all who are reading it, so a
@@ -48,6 +49,18 @@ func newBodyCache(activeBytes, idleBytes int) *bodyCache {
 	}
 }
 
+// small returns a document that is held, if it is so small that its readers need not be counted.
+func (c *bodyCache) small(key bodyKey) *Document {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	e := c.entries[key]
+	if e == nil || e.doc == nil || len(e.doc.Body) > smallBody {
+		return nil
+	}
+	e.list.entries.MoveToBack(e.element)
+	return e.doc
+}
+
 // open counts a reader of a document, until it calls close.
 func (c *bodyCache) open(key bodyKey) *bodyEntry {
 	c.mu.Lock()
@@ -77,7 +90,13 @@ func (c *bodyCache) close(e *bodyEntry, keep bool) {
 	} else {
 		c.drop(e)
 	}
+	if c.idle.entries.Len() > mostIdle {
+		c.drop(c.idle.entries.Front().Value.(*bodyEntry))
+	}
 }
+
+// mostIdle bounds the entries of tiny bodies, which take many times what their bytes do.
+const mostIdle = 8192
 
 // use returns the document, or nil if it has not been rendered or has been dropped.
 func (c *bodyCache) use(e *bodyEntry) *Document {

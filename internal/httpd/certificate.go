@@ -14,12 +14,13 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 )
 
-// LoadTLS reads a certificate chain and its key from PEM files. It reads them again
-// for each handshake, which costs little beside it, so a renewal takes effect at once.
+// LoadTLS reads a certificate chain and its key from PEM files. It reads them again for each
+// handshake, so a renewal takes effect at once. For a crowd it does so only ten times a second.
 func LoadTLS(certFile, keyFile string, log *slog.Logger) (*tls.Config, error) {
-	f := &certificateFiles{certFile: certFile, keyFile: keyFile, log: log}
+	f := &certificateFiles{certFile: certFile, keyFile: keyFile, log: log, looks: rate.NewLimiter(10, 20)}
 	if err := f.refresh(); err != nil {
 		return nil, err
 	}
@@ -49,6 +50,7 @@ func certificateLife(config *tls.Config) prometheus.Collector {
 type certificateFiles struct {
 	certFile, keyFile string
 	log               *slog.Logger
+	looks             *rate.Limiter
 
 	mu      sync.Mutex
 	seen    certificateState // at the last refresh, whether or not that worked
@@ -61,6 +63,9 @@ type certificateState struct{ cert, key, day string }
 func (f *certificateFiles) config(*tls.ClientHelloInfo) (*tls.Config, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	if !f.looks.Allow() {
+		return f.current, nil
+	}
 	if err := f.refresh(); err != nil { // as when only one of the two files has been replaced so far
 		f.log.Warn("cannot read the certificate again; keeping the old one", "error", err)
 	}

@@ -56,11 +56,12 @@ func (c *Conn) SendRange(q *Queue, r RangeResponse, caching string) error {
 
 // A SharedBody is a document that can only be rendered whole.
 type SharedBody struct {
-	// Kind, Number and Binary together name the document. Requests with the same name
+	// These four together name the document. Requests with the same name
 	// get the same bytes, so each route needs a Kind of its own.
-	Kind   string
-	Number uint64
-	Binary bool
+	Kind    string
+	Number  uint64
+	Binary  bool
+	Edition any // for one that changes; it must be comparable
 
 	Keep   bool // after its last reader has left
 	Urgent bool // it is rendered without queueing, so few documents may be urgent at a time
@@ -70,9 +71,14 @@ type SharedBody struct {
 // SendShared sends from the one copy that all of a document's readers share. If
 // that is dropped while this reader stalls, it is rendered again.
 func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
+	bodies, key := c.endpoint.bodies, bodyKey{s.Kind, s.Number, s.Binary, s.Edition}
+	if doc := bodies.small(key); doc != nil {
+		c.Charge(len(doc.Body))
+		c.Send(doc, caching)
+		return nil
+	}
 	c.Detach()
-	bodies := c.endpoint.bodies
-	entry := bodies.open(bodyKey{s.Kind, s.Number, s.Binary})
+	entry := bodies.open(key)
 	defer bodies.close(entry, s.Keep)
 	queued := false
 	doc, err := bodies.load(entry, s.renderBy(func(job func() error) error { queued = true; return q.Run(c, job) }))

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/valyala/fasthttp"
 )
 
 // Lines of header that tell caches what they may do with an answer.
@@ -36,6 +38,15 @@ func NewDocument(body []byte, mediaType string) *Document {
 	return &Document{body, newBodyHeaders(body, mediaType, len(body))}
 }
 
+// NewCompressed returns a body as it is and in gzip, each with a tag of its own. The caller picks by Accept-Encoding.
+func NewCompressed(body []byte, mediaType string) (plain, zipped *Document) {
+	plain = NewDocument(body, mediaType)
+	zipped = NewDocument(fasthttp.AppendGzipBytesLevel(nil, body, fasthttp.CompressBestCompression), mediaType)
+	zipped.content += "Content-Encoding: gzip\r\n"
+	plain.tag, zipped.tag = tagLines(plain.etag, "Accept-Encoding"), tagLines(zipped.etag, "Accept-Encoding")
+	return plain, zipped
+}
+
 // Answer returns all that is sent for a plain GET of the document.
 func (d *Document) Answer(caching string) []byte {
 	return append(appendHead(nil, http.StatusOK, false, caching, d.tag, d.content), d.Body...)
@@ -47,8 +58,10 @@ var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 // Two checksums give 64 bits, and cost next to nothing even on a megabyte.
 func newBodyHeaders(tagged []byte, mediaType string, length int) bodyHeaders {
 	etag := fmt.Sprintf(`"%08x%08x"`, crc32.ChecksumIEEE(tagged), crc32.Checksum(tagged, castagnoli))
-	return bodyHeaders{etag, "ETag: " + etag + "\r\nVary: Accept\r\n", Content(mediaType, length)}
+	return bodyHeaders{etag, tagLines(etag, "Accept"), Content(mediaType, length)}
 }
+
+func tagLines(etag, varies string) string { return "ETag: " + etag + "\r\nVary: " + varies + "\r\n" }
 
 // Content returns the lines of header that give a body's type and length.
 func Content(mediaType string, length int) string {

@@ -74,8 +74,10 @@ func queued(config *tls.Config) *tls.Config {
 			chosen, err = config.GetConfigForClient(hello)
 		}
 		chosen = cmp.Or(chosen, config).Clone()
+		// The connection keeps the function below, so that must not keep the hello.
+		under := hello.Conn.(*tlsSocket)
 		chosen.VerifyConnection = func(tls.ConnectionState) error { // readers have no certificates to verify
-			hello.Conn.(*tlsSocket).costly = false
+			under.costly = false
 			return nil
 		}
 		return chosen, err

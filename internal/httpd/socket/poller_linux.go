@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -18,11 +19,15 @@ const (
 	// coresPerLoop share one epoll set. With a set for each core, a moderate load would
 	// wake a thread for nearly every request, and that costs more than answering it.
 	coresPerLoop = 8
-	// batchSize is how many events a worker takes at a time. A full batch calls for another worker.
+	// batchSize is how many events a worker takes at a time.
 	batchSize = 32
-	// nap is how long a busy loop lets requests gather, rather than be woken for each.
-	nap = 100 * time.Microsecond
-	// batchesPerYield lets the process's other goroutines in, about once a millisecond.
+	// A busy loop naps to let requests gather, since being woken costs several times what a request does.
+	// journal/gathering-requests.md has the figures.
+	shortestNap, longestNap = 100 * time.Microsecond, 4 * time.Millisecond
+	// A nap is at most this part of the time that the clients leave between their requests.
+	// So those who ask again as soon as they are answered are not slowed.
+	napPart = 4
+	// batchesPerYield lets the process's other goroutines in. As many full ones in a row call for another worker.
 	batchesPerYield = 8
 )
 
@@ -40,6 +45,7 @@ type loop struct {
 	// epoll. It is armed for the sleep alone, or each event would wake an idle thread.
 	sleep   *os.File
 	gate    sync.Locker
+	cores   int
 	helpers atomic.Int32
 	working sync.WaitGroup
 	closed  atomic.Bool
@@ -58,7 +64,7 @@ func NewPoller(gate sync.Locker) (*Poller, error) {
 			p.Close()
 			return nil, fmt.Errorf("making an epoll set: %w", err)
 		}
-		l.gate = gate
+		l.gate, l.cores = gate, min(coresPerLoop, runtime.GOMAXPROCS(0))
 		p.loops = append(p.loops, l)
 		l.startWorker(false)
 	}
@@ -166,6 +172,11 @@ type batch struct {
 	next, count int
 	taken       int  // batches so far
 	contended   bool // at the last yield, other goroutines wanted the core
+	full        int  // batches in a row
+
+	// Since the last nap or sleep:
+	served    int
+	tolerated time.Duration // the sum of the naps that each event's client would not notice
 }
 
 func (l *loop) startWorker(helper bool) {
@@ -197,35 +208,68 @@ func (b *batch) refill() bool {
 	if b.taken%batchesPerYield == 0 {
 		b.yield()
 	}
-	// A batch of one is no sign of load, and a lone client should not wait for a nap.
-	busy := b.count > 1
 	for !b.poll() && !b.helper && !l.closed.Load() {
-		switch {
+		switch nap := b.nextNap(); {
 		case b.contended: // a nap would keep the core from a broadcast, and Go would end a sleep late
 			b.yield()
-		case busy:
-			busy = false
-			_ = unix.Nanosleep(new(unix.NsecToTimespec(nap.Nanoseconds())), nil) // a shorter nap does no harm
+		case nap >= shortestNap:
+			l.nap(nap)
 		default:
 			l.awaitEvents()
 		}
 	}
 	l.awaitGate()
-	if b.count == batchSize {
+	b.full++
+	if b.count < batchSize {
+		b.full = 0
+	} else if b.full >= batchesPerYield {
 		l.addHelper()
 	}
+	now := time.Since(started)
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	for i, event := range b.events[:b.count] {
-		b.sockets[i] = l.sockets[int(event.Fd)]
+		s := l.sockets[int(event.Fd)]
+		b.sockets[i] = s
+		if s != nil {
+			b.note(now - time.Duration(s.lastEvent.Swap(int64(now))))
+		}
 	}
 	return b.count > 0
+}
+
+var started = time.Now()
+
+// note counts an event, which came some time after its connection's last.
+func (b *batch) note(gap time.Duration) {
+	b.served++
+	b.tolerated += min(longestNap, gap/napPart)
+}
+
+// nextNap returns how long to nap. A single event is no sign of load, and a lone client should not wait.
+func (b *batch) nextNap() (nap time.Duration) {
+	if b.served > 1 {
+		nap = b.tolerated / time.Duration(b.served)
+	}
+	b.served, b.tolerated = 0, 0
+	return nap
+}
+
+// nap keeps its processor, if Go has another. Otherwise Go's monitor would take it away, and then look for
+// more to take every 20 µs, which costs a sixth of the process's time. The collector's signal ends the nap.
+func (l *loop) nap(d time.Duration) {
+	length := unix.NsecToTimespec(d.Nanoseconds())
+	if l.cores == 1 {
+		_ = unix.Nanosleep(&length, nil)
+	} else {
+		_, _, _ = unix.RawSyscall(unix.SYS_NANOSLEEP, uintptr(unsafe.Pointer(&length)), 0, 0)
+	}
 }
 
 func (b *batch) yield() {
 	began := time.Now()
 	runtime.Gosched()
-	b.contended = time.Since(began) > nap
+	b.contended = time.Since(began) > shortestNap
 }
 
 func (l *loop) awaitGate() {
@@ -233,14 +277,19 @@ func (l *loop) awaitGate() {
 	defer l.gate.Unlock()
 }
 
+// poll does not wait, so Go's scheduler is not told of it, as in [polled.transfer].
 func (b *batch) poll() bool {
-	count, _ := unix.EpollWait(b.loop.epoll, b.events[:], 0) // only a signal can make it fail
-	b.next, b.count = 0, max(0, count)
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(b.loop.epoll),
+		uintptr(unsafe.Pointer(&b.events)), batchSize, 0, 0, 0)
+	b.next, b.count = 0, 0
+	if errno == 0 { // only a signal can make it fail
+		b.count = int(count)
+	}
 	return b.count > 0
 }
 
 func (l *loop) addHelper() {
-	if int(l.helpers.Add(1)) < min(coresPerLoop, runtime.GOMAXPROCS(0)) {
+	if int(l.helpers.Add(1)) < l.cores {
 		l.startWorker(true)
 	} else {
 		l.helpers.Add(-1)

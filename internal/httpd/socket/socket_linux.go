@@ -20,6 +20,7 @@ type polled struct {
 	local, remote net.Addr
 
 	wake            chan struct{} // holds a token if anything has happened since the last wait
+	lastEvent       atomic.Int64  // counted from started
 	hungUp          atomic.Bool
 	readBy, writeBy time.Time
 	readTimer       *time.Timer

@@ -6,8 +6,10 @@ import (
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/mirror"
 	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
 // Mirror runs the checks of a mirror.
@@ -15,7 +17,7 @@ func Mirror(ctx context.Context, c mirror.Config) []Finding {
 	var f findings
 	if len(c.Upstreams) == 0 {
 		f.add("upstreams", OK, "none, since the chain is retired")
-		f.files(c.Limits.Files())
+		f.mirrorFiles(c.Limits)
 		return f
 	}
 	var offsets []time.Duration
@@ -49,6 +51,20 @@ func Mirror(ctx context.Context, c mirror.Config) []Finding {
 	f.clock(offsets, 1500*time.Millisecond) // a report may be that old
 	f.access(c.Dir, always)
 	f.disk(c.Dir, c.Chain)
-	f.files(c.Limits.Files())
+	f.mirrorFiles(c.Limits)
 	return f
+}
+
+// fewestPlaces is the least that the default number of connections may be cut to without a failure.
+const fewestPlaces = 18000
+
+func (f *findings) mirrorFiles(l api.Limits) {
+	limit := host.FileLimit()
+	places := l.Connections - (l.Files() - limit)
+	if l.Connections != api.MirrorLimits().Connections || places < fewestPlaces || places >= l.Connections {
+		f.files(l.Files())
+		return
+	}
+	f.add("files", Warn, "%d may be open, which allows only %d connections; raise ulimit -n or LimitNOFILE to %d",
+		limit, places, l.Files())
 }
