@@ -136,6 +136,19 @@ func (b *Batch) at(position int) (*Ticket, beacon.Hash) {
 	return &t, leaf
 }
 
+// Has reports whether the draw at a position has this plan.
+func (b *Batch) Has(position int, rules Rules, list *List) bool {
+	if position < 0 || position >= b.Len() {
+		return false
+	}
+	t, leaf := b.at(position)
+	p := partPlan(rules, nil, t.Salt)
+	if list != nil {
+		p.Entrants = &list.summary
+	}
+	return p.checkPart(nil) == nil && partLeaf(t.Chain, t.Code, p) == leaf
+}
+
 // Ticket returns the signed ticket at a position below [Batch.Len]. Save the batch before you give one out.
 func (b *Batch) Ticket(position int) *Ticket {
 	t, leaf := b.at(position)

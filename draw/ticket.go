@@ -144,6 +144,9 @@ func (c Code) CheckOpen(now time.Time) error {
 	return nil
 }
 
+// CheckList is [Plan.CheckList] for a ticket.
+func (t *Ticket) CheckList(list *List) error { return t.plan().CheckList(list) }
+
 func (t *Ticket) signs(leaf beacon.Hash) bool {
 	return t.Signature != nil && ed25519.Verify(t.Organiser[:], leaf[:], t.Signature[:])
 }

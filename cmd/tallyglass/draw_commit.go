@@ -124,7 +124,7 @@ func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) erro
 	if err := cmp.Or(f.chooseMethod(), f.checkKind()); err != nil {
 		return err
 	}
-	c, err := f.dial(ctx, client.WithReport(f.lastFault.Store))
+	c, err := f.dialChosen(ctx, forDraws, client.WithReport(f.lastFault.Store))
 	if err != nil {
 		return err
 	}

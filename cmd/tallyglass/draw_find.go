@@ -31,12 +31,14 @@ It gives one of four answers:
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			id, err := beacon.ParseDrawID(strings.Join(args, " "))
-			if err != nil {
+			if _, codeErr := draw.ParseCode(strings.Join(args, " ")); codeErr == nil {
+				return errors.New(`this is a ticket's code, so give it to "tallyglass ticket find"`)
+			} else if err != nil {
 				return err
 			} else if most < 1 {
 				return errors.New("--most must be at least 1")
 			}
-			c, err := from.dial(cmd.Context())
+			c, err := from.dialChosen(cmd.Context(), from.forID(cmd.Context(), id))
 			if err != nil {
 				return err
 			}
@@ -57,6 +59,9 @@ func lookUp(ctx context.Context, c *client.Client, id beacon.DrawID) (*draw.Clai
 	claim, err := draw.ReadStamp(c.Chain(), stamp)
 	closes, through := id.Closes().Format(beacon.TimeLayout), c.Due(stamp.Through)
 	switch {
+	case stamp.Final && stamp.Claim == nil: // so is any ID of another chain
+		err = invalid{fmt.Errorf("if its ID is for a chain that you have named, %w; its closing time was %s; "+
+			"--chains names both the beacon and its chain for draws", err, closes)}
 	case errors.Is(err, draw.ErrVoid):
 		err = invalid{fmt.Errorf("%w; its closing time was %s", err, closes)}
 	case err != nil && !through.After(time.Now()):

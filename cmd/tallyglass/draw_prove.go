@@ -118,6 +118,11 @@ or the one that the organiser of an unregistered draw has published.`,
 
 // trustPlan returns a trust that has the plan's hash, which it looks up if it is given only the ID.
 func trustPlan(cmd *cobra.Command, from servers, id, published string) (draw.Trust, error) {
+	if parsed, err := beacon.ParseDrawID(id); err == nil && published == "" { // a bad one is refused below
+		if err := from.choose(from.forID(cmd.Context(), parsed)); err != nil {
+			return draw.Trust{}, err
+		}
+	}
 	trust, err := readTrust(cmd, from.chain, id, published)
 	if err != nil || published != "" {
 		return trust, err

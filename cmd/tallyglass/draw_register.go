@@ -75,7 +75,8 @@ func drawIDCommand() *cobra.Command {
 time of the draw. Only the list can come later. This command registers nothing.
 
 After the closing time, give "commit" the same flags, the list, and --draw ID.
-If you have not done so within 256 blocks, about four hours, the draw is void.`,
+If you have not done so within 256 blocks, the draw is void. That is about four
+hours on the beacon, and 51 minutes on a chain for draws.`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			return f.printID(cmd.Context(), cmd.OutOrStdout(), cmd.ErrOrStderr())
@@ -95,7 +96,7 @@ func (f *commitFlags) printID(ctx context.Context, stdout, stderr io.Writer) err
 	if err != nil {
 		return err
 	}
-	c, err := f.dial(ctx)
+	c, err := f.dialChosen(ctx, forDraws)
 	if err != nil {
 		return err
 	}

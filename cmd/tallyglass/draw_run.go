@@ -59,7 +59,7 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 	if err := checkReceiptPath(f.out, plan); err != nil {
 		return err
 	}
-	c, err := f.dial(ctx, warnings())
+	c, err := f.dialChosen(ctx, withHash(plan.Chain.String()), warnings())
 	if err != nil {
 		return err
 	}

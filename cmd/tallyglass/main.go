@@ -89,6 +89,7 @@ func rootCommand() *cobra.Command {
 		watchCommand(),
 		verifyCommand(),
 		drawCommand(),
+		ticketCommand(),
 		gameCommand(),
 		matchCommand(),
 		lockCommand(),

@@ -18,6 +18,7 @@ import (
 // servers are the flags of the commands that read from a beacon.
 type servers struct {
 	chain, pinned string
+	chains        string
 	committee     *string // nil unless it is given, so that an empty one is refused
 	urls          []string
 	confirmations int
@@ -35,6 +36,8 @@ func (s *servers) addFlags(cmd *cobra.Command) {
 	// rounds would then stop whenever too many were dead. Give it if that costs you less. See journal/clients-hearing.md.
 	cmd.Flags().IntVar(&s.confirmations, "confirmations", 0, "wait until `N` mirrors confirm; draws wait for a majority")
 	cmd.Flags().StringVar(&s.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
+	cmd.Flags().StringVar(&s.chains, "chains", "",
+		"a trusted `FILE` of chains and mirrors, in place of --url and --chain (default $TALLYGLASS_CHAINS)")
 	// With a committee, retired keys can forge nothing even if every mirror lies, a gain that has no figure. It is off
 	// because a first run knows no committee. Give it whenever an earlier run has verified one. See journal/lineage.md.
 	cmd.Flags().Func("committee", "refuse a lineage that lacks the committee with this `HASH`", func(hash string) error {
@@ -44,6 +47,9 @@ func (s *servers) addFlags(cmd *cobra.Command) {
 }
 
 func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.Client, error) {
+	if err := s.choose(forRounds); err != nil {
+		return nil, err
+	}
 	if s.pinned != "" {
 		options = append(options, client.WithPinned(s.pinned))
 	} else if len(s.urls) == 0 {

@@ -1,0 +1,164 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+)
+
+func ticketCommand() *cobra.Command {
+	cmd := &cobra.Command{
+		Use:   "ticket",
+		Short: "Register a year of keno or a million draws at once, and check a ticket",
+		Long: `A ticket is one draw of a series or a batch. Its code names its chain, its closing
+second and its plan, and is fair to whoever had it before that second.
+
+An organiser registers a "series" of like draws, or a "batch" in which each has its
+own plan, and "run" gives the results. "next" prints a series' coming ticket.
+
+A player gives a ticket to "accept" before paying, and its code to "find" afterwards.`,
+		Args: cobra.NoArgs,
+		RunE: func(*cobra.Command, []string) error {
+			return errors.New(`name a step: series, batch, next, run, accept or find; see "tallyglass ticket --help"`)
+		},
+	}
+	cmd.AddCommand(ticketSeriesCommand(), ticketBatchCommand(), ticketNextCommand(), ticketRunCommand())
+	cmd.AddCommand(ticketAcceptCommand(), ticketFindCommand())
+	return cmd
+}
+
+// ticketFlags are those that the steps share.
+type ticketFlags struct {
+	servers
+	json bool
+}
+
+func (f *ticketFlags) addFlags(cmd *cobra.Command) {
+	cmd.Flags().SortFlags = false
+	f.servers.addFlags(cmd)
+	cmd.Flags().BoolVar(&f.json, "json", false, "print one line of JSON for each ticket")
+}
+
+// printTicket prints what a player is handed: the code, or with --json the whole ticket.
+func (f *ticketFlags) printTicket(w io.Writer, t *draw.Ticket) (err error) {
+	if f.json {
+		_, err = w.Write(t.JSON())
+	} else {
+		_, err = fmt.Fprintln(w, t.Code)
+	}
+	return err
+}
+
+// printBriefly prints one of many answers.
+func (f *ticketFlags) printBriefly(w io.Writer, a *draw.Answer) error {
+	if f.json {
+		return json.NewEncoder(w).Encode(a)
+	}
+	if _, err := fmt.Fprintf(w, "%s\t%v\n", a.Status, a.Code); err != nil || a.Result == nil {
+		return err
+	}
+	return a.Result.WriteText(w)
+}
+
+// registerParts sends a claim, and fails unless it is the one that counts for its ID.
+func registerParts(ctx context.Context, c *client.Client, claim []byte, stderr io.Writer) (*draw.Parts, error) {
+	var stamp *beacon.Stamp
+	var err error
+	start := time.Now()
+	showProgress(stderr, func() { stamp, err = c.Register(ctx, claim) }, func() string {
+		return fmt.Sprintf("Waiting for a block to register it: %v so far.", time.Since(start).Round(time.Second))
+	})
+	switch {
+	case ctx.Err() != nil:
+		return nil, errors.New("interrupted; it may yet be registered, so run the same command again")
+	case err != nil:
+		return nil, verdict(err)
+	case stamp.Claim == nil || !bytes.HasPrefix(claim, stamp.Claim):
+		return nil, invalid{errors.New("it can no longer be registered, so its tickets stay withheld")}
+	}
+	return draw.ReadParts(c.Chain(), stamp)
+}
+
+// maxTicketSize bounds one plan or ticket. A receipt with a million integers fits.
+const maxTicketSize = 64 << 20
+
+// eachJSON calls visit with each JSON value of a file, until that fails. Windows' shells write UTF-16, which will do.
+func eachJSON(path string, visit func(json.RawMessage) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	decoded := transform.NewReader(bufio.NewReader(file), unicode.BOMOverride(encoding.Nop.NewDecoder()))
+	text := &io.LimitedReader{R: decoded}
+	in := json.NewDecoder(text)
+	for number := 1; ; number++ {
+		var value json.RawMessage
+		text.N = maxTicketSize
+		err := in.Decode(&value)
+		switch {
+		case err != nil && text.N == 0:
+			err = fmt.Errorf("it is longer than %d MiB", maxTicketSize>>20)
+		case err == io.EOF:
+			return nil
+		case err == nil:
+			err = visit(value)
+		}
+		if err != nil {
+			return fmt.Errorf("%s, entry %d: %w", path, number, err)
+		}
+	}
+}
+
+// readTicket returns a file's one ticket. With a code, the file may have others too.
+func readTicket(path, code string) (t *draw.Ticket, _ error) {
+	err := eachJSON(path, func(value json.RawMessage) (err error) {
+		if !bytes.Contains(value, []byte(code)) {
+			return nil
+		}
+		found, err := draw.ParseTicket(value)
+		if err != nil || (code != "" && found.Code.String() != code) {
+			return err
+		} else if t != nil {
+			return errors.New("the file has more than the one ticket")
+		}
+		t = found
+		return nil
+	})
+	if err == nil && t == nil {
+		return nil, invalid{fmt.Errorf("%s does not have the ticket %s", path, code)}
+	}
+	return t, verdict(err)
+}
+
+// prepare returns what an organiser needs to make tickets, with a time that is not behind the beacon's.
+func (f *ticketFlags) prepare(
+	ctx context.Context, key string, stderr io.Writer,
+) (c *client.Client, o *draw.Organiser, now time.Time, err error) {
+	c, err = f.dialChosen(ctx, forDraws)
+	if err == nil {
+		_, err = c.Lookahead(ctx) // a motion may have changed it
+	}
+	if err == nil {
+		o, err = readOrganiser(key, stderr)
+	}
+	if err == nil {
+		now, err = f.safeNow(ctx, c, stderr)
+	}
+	return c, o, now, err
+}

@@ -1,0 +1,215 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/ticket"
+)
+
+type ticketFindFlags struct {
+	ticketFlags
+	file, entrants, bundle string
+	wait                   bool
+}
+
+func (f *ticketFindFlags) addFlags(cmd *cobra.Command) {
+	f.ticketFlags.addFlags(cmd)
+	cmd.Flags().StringVar(&f.entrants, "entrants", "",
+		"the ticket's list: a `FILE` with a name on each line, or a CSV table of name and weight")
+}
+
+func ticketAcceptCommand() *cobra.Command {
+	var f ticketFindFlags
+	cmd := &cobra.Command{
+		Use:   "accept --chains FILE ticket.json",
+		Short: "Check a ticket before you pay for it",
+		Long: `Accept refuses a ticket whose closing second has passed by this machine's clock, one
+of a batch that is not signed, and one of a series that is not registered for it.
+Otherwise it shows the plan. See that it is the one that you agreed to, and keep the file.`,
+		Args: oneFile("ticket"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			return verdict(f.accept(cmd.Context(), args[0], cmd.OutOrStdout()))
+		},
+	}
+	f.addFlags(cmd)
+	return cmd
+}
+
+func (f *ticketFindFlags) accept(ctx context.Context, path string, w io.Writer) error {
+	t, err := readTicket(path, "")
+	if err == nil {
+		_, err = f.readList(t)
+	}
+	if err != nil {
+		return err
+	}
+	c, err := f.dialChosen(ctx, forTicket(t.Code))
+	if err == nil {
+		err = ticket.NewChecker(c).Accept(ctx, t)
+	}
+	if err != nil {
+		return err
+	} else if f.json {
+		t.Path, t.Result = nil, nil // neither has been checked
+		return f.printTicket(w, t)
+	}
+	describeAnswer(w, &draw.Answer{Code: t.Code, Status: "accepted", Closes: t.Code.Closes(), Organiser: t.Organiser,
+		Rules: &t.Rules, Entrants: t.Entrants})
+	return nil
+}
+
+func ticketFindCommand() *cobra.Command {
+	var f ticketFindFlags
+	cmd := &cobra.Command{
+		Use:   "find --chains FILE [--receipt FILE] CODE",
+		Short: "Look a ticket up by its code, and check its receipt",
+		Long: `Give the code that you had before its closing second, and never one from a receipt.
+A draw of a series needs no more. One of a batch needs its receipt. The answers are:
+
+  drawn       with the result (exit status 0)
+  registered  with the time of its round (exit status 0, or 3 if a batch's path is owed)
+  pending     the mirrors show no claim so far (exit status 3)
+  withheld    the organiser did not register it, or owes its receipt (exit status 3)
+  void        its series was registered too late for it (exit status 1)
+
+If you get no receipt, give the signed ticket in its place, to see the result you are owed.`,
+		Args: cobra.MinimumNArgs(1),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			code, err := draw.ParseCode(strings.Join(args, " "))
+			if err != nil {
+				return err
+			}
+			a, err := f.find(cmd.Context(), code)
+			if errors.Is(err, draw.ErrNeedList) {
+				return errNoList
+			} else if err != nil {
+				return verdict(err)
+			}
+			return cmp.Or(f.printAnswer(cmd.OutOrStdout(), a), verdictOnTicket(a))
+		},
+	}
+	f.addFlags(cmd)
+	cmd.Flags().StringVar(&f.file, "receipt", "", "a `FILE` that has the ticket or its receipt, alone or among others")
+	cmd.Flags().StringVar(&f.bundle, "bundle", "", "ask no mirror, and take the beacon's proofs from this `FILE`")
+	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for as long as the ticket is pending or registered")
+	return cmd
+}
+
+func (f *ticketFindFlags) find(ctx context.Context, code draw.Code) (_ *draw.Answer, err error) {
+	q := draw.Query{Code: code}
+	if f.file != "" {
+		q.Ticket, err = readTicket(f.file, code.String())
+	}
+	if err == nil {
+		q.List, err = f.readList(q.Ticket)
+	}
+	if err := cmp.Or(err, f.choose(forTicket(code))); err != nil {
+		return nil, err
+	} else if f.bundle != "" {
+		return f.findOffline(q)
+	}
+	c, err := f.dial(ctx)
+	if err != nil {
+		return nil, err
+	} else if f.wait {
+		return ticket.NewChecker(c).Wait(ctx, q)
+	}
+	return ticket.NewChecker(c).Find(ctx, q)
+}
+
+func (f *ticketFindFlags) findOffline(q draw.Query) (*draw.Answer, error) {
+	chain, chainErr := chainFlag(f.chain)
+	data, readErr := readDocument(f.bundle)
+	if err := cmp.Or(chainErr, readErr); err != nil {
+		return nil, err
+	}
+	bundle, err := draw.VerifyBundle(data, beacon.Hash(chain), q.Code)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.bundle, err)
+	}
+	return bundle.Answer(q)
+}
+
+func (f *ticketFindFlags) readList(t *draw.Ticket) (*draw.List, error) {
+	if f.entrants == "" {
+		return nil, nil
+	} else if t == nil || t.Entrants == nil {
+		return nil, errors.New("--entrants goes only with the file of a ticket that binds a list")
+	}
+	file, err := os.Open(f.entrants)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	list, err := draw.ReadList(file, t.Entrants.Layout)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.entrants, err)
+	}
+	return list, t.CheckList(list)
+}
+
+func describeAnswer(w io.Writer, a *draw.Answer) {
+	fmt.Fprintf(w, "status    %s\nticket    %v\ncloses    %s\n", a.Status, a.Code, a.Closes.Format(beacon.TimeLayout))
+	if a.Organiser != (beacon.Hash{}) {
+		fmt.Fprintf(w, "organiser %v\n", a.Organiser)
+	}
+	if a.Signed {
+		fmt.Fprintln(w, "signed    by that organiser, so the ticket's file shows what it owes")
+	}
+	if a.Rules != nil && a.Rules.Title != "" {
+		fmt.Fprintf(w, "title     %q\n", a.Rules.Title)
+	}
+	if a.Entrants != nil {
+		describeRules(w, *a.Rules, a.Entrants.Count, a.Entrants.Weight)
+	} else if a.Rules != nil {
+		fmt.Fprintf(w, "method    %s\n", describeMethod(*a.Rules))
+	}
+	if a.Round != 0 {
+		fmt.Fprintf(w, "round     %d, due at %s\n", a.Round, a.Due.Format(beacon.TimeLayout))
+	}
+}
+
+func (f *ticketFindFlags) printAnswer(w io.Writer, a *draw.Answer) error {
+	if f.json {
+		return json.NewEncoder(w).Encode(a)
+	}
+	describeAnswer(w, a)
+	switch {
+	case a.Result != nil:
+		fmt.Fprint(w, "\nThis counts only if you had the code before its closing second.\n\n")
+		return printResult(w, *a.Result)
+	case a.Owed != nil:
+		fmt.Fprint(w, "\nThe ticket is not shown to be in its batch. The only result that it can have is:\n\n")
+		return printResult(w, *a.Owed)
+	}
+	return nil
+}
+
+func verdictOnTicket(a *draw.Answer) error {
+	switch {
+	case a.Status == draw.Void:
+		return invalid{fmt.Errorf("the ticket is void: %s", a.Why)}
+	case a.Status == draw.Withheld:
+		return pending{fmt.Errorf("the ticket is withheld: %s", a.Why)}
+	case a.Status == draw.Pending && a.AsOf.Before(time.Now()):
+		return pending{fmt.Errorf("these mirrors show no claim as of %s, and nothing later, so the draw may have been held",
+			a.AsOf.Format(beacon.TimeLayout))}
+	case a.Status == draw.Pending:
+		return pending{errors.New("the ticket is not registered yet, as far as these mirrors show")}
+	case !a.Proved:
+		return pending{errors.New("its batch is registered, and its organiser still owes the path that shows it there")}
+	}
+	return nil
+}

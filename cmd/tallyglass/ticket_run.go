@@ -1,0 +1,172 @@
+package main
+
+import (
+	"bufio"
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"runtime"
+
+	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
+
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/sys/durable"
+)
+
+type ticketRunFlags struct {
+	ticketFlags
+	key, plans string
+	from       int
+	count      uint
+}
+
+func ticketRunCommand() *cobra.Command {
+	var f ticketRunFlags
+	cmd := &cobra.Command{
+		Use:   "run --chains FILE series.json|FOLDER",
+		Short: "Wait for the draws of a series or a batch, and print their results",
+		Long: `For a series, run prints each result as its round comes. It needs no key.
+
+For a batch, it also writes FOLDER/receipts.jsonl, of which each player is owed one
+line, and FOLDER/bundle.json, with which any of them can be checked with no mirror.
+It gives the same results whenever it is run.`,
+		Args: oneFile("series or batch"),
+		RunE: func(cmd *cobra.Command, args []string) error {
+			switch info, err := os.Stat(args[0]); {
+			case err != nil:
+				return err
+			case !info.IsDir():
+				return f.runSeries(cmd.Context(), args[0], cmd.OutOrStdout())
+			case f.from != 0 || f.count != 0:
+				return errors.New("--from and --count go only with a series")
+			}
+			return f.runBatch(cmd.Context(), args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
+		},
+	}
+	f.addFlags(cmd)
+	cmd.Flags().IntVar(&f.from, "from", 0, "begin a series at this `POSITION`")
+	cmd.Flags().UintVar(&f.count, "count", 0, "and stop after `N` draws")
+	cmd.Flags().StringVar(&f.plans, "plans", "", "the `FILE` that a batch was made from, if its plans have names")
+	cmd.Flags().StringVar(&f.key, "key", "organiser.key", "the secret key `FILE` of a batch's organiser")
+	return cmd
+}
+
+// openBatch returns the batch in a folder, and a client of its chain.
+func (f *ticketRunFlags) openBatch(ctx context.Context, dir string) (*draw.Batch, *client.Client, error) {
+	var head struct{ Chain string }
+	err := eachJSON(filepath.Join(dir, batchFile), func(line json.RawMessage) error {
+		return cmp.Or(json.Unmarshal(line, &head), io.EOF)
+	})
+	if err != nil && !errors.Is(err, io.EOF) {
+		return nil, nil, err
+	} else if _, err := os.Stat(f.key); err != nil {
+		return nil, nil, fmt.Errorf("%w; name the key that made the batch with --key", err)
+	}
+	organiser, err := readOrganiser(f.key, io.Discard)
+	if err != nil {
+		return nil, nil, err
+	}
+	c, err := f.dialChosen(ctx, withHash(head.Chain))
+	if err != nil {
+		return nil, nil, err
+	}
+	batch, err := readBatch(dir, organiser, c.Chain())
+	return batch, c, err
+}
+
+func (f *ticketRunFlags) runBatch(ctx context.Context, dir string, stdout, stderr io.Writer) error {
+	batch, c, err := f.openBatch(ctx, dir)
+	var names []listedNames
+	if err == nil && f.plans != "" {
+		names, err = matchPlans(f.plans, batch)
+	}
+	if err != nil {
+		return err
+	}
+	claim, _ := batch.Cut() // it is not empty
+	parts, err := registerParts(ctx, c, claim, stderr)
+	if err != nil {
+		return err
+	}
+	round, err := countDown(ctx, c, parts.RoundOf(batch.Proved(0).Code), stderr) // they all close together
+	if err != nil {
+		return err
+	}
+	receipts, bundle := filepath.Join(dir, receiptsFile), filepath.Join(dir, bundleFile)
+	if err := durable.Replace(bundle, parts.Bundle([]*beacon.Round{round}), 0o644); err != nil {
+		return err
+	}
+	err = writeTickets(ctx, receipts, stdout, batch.Len(), func(i int, file, out io.Writer) error {
+		t := batch.Proved(i)
+		q := draw.Query{Code: t.Code, Ticket: t}
+		if names != nil {
+			q.List, _ = names[i].list() // it has been read before
+		}
+		a, err := parts.Answer(q, round)
+		if err != nil {
+			return err
+		}
+		t.Result = a.Result
+		_, err = file.Write(t.JSON())
+		return cmp.Or(err, f.printBriefly(out, a))
+	})
+	if errors.Is(err, draw.ErrNeedList) {
+		return errors.New("some of the plans have names, so give their file with --plans")
+	} else if err == nil {
+		fmt.Fprintf(stderr, "Wrote %s and %s.\n", receipts, bundle)
+	}
+	return err
+}
+
+// A ticketWriter renders each ticket's share of a file and of the output, on every core, and writes them in order.
+type ticketWriter struct {
+	ctx    context.Context
+	stdout io.Writer
+	count  int
+	render renderTicket
+}
+
+type renderTicket func(position int, file, out io.Writer) error
+
+func writeTickets(ctx context.Context, path string, stdout io.Writer, count int, render renderTicket) error {
+	return durable.ReplaceShared(path, ticketWriter{ctx, stdout, count, render}, 0o644)
+}
+
+func (t ticketWriter) WriteTo(file io.Writer) (written int64, _ error) {
+	const page = 512
+	pages := make([]struct{ file, out bytes.Buffer }, runtime.GOMAXPROCS(0))
+	for start := 0; start < t.count; start += page * len(pages) {
+		var group errgroup.Group
+		for p := range pages {
+			group.Go(func() (err error) {
+				out := bufio.NewWriterSize(&pages[p].out, 1<<16) // or each result would make one of its own
+				defer out.Flush()
+				for i := start + p*page; i < min(t.count, start+(p+1)*page) && err == nil; i++ {
+					err = t.render(i, &pages[p].file, out)
+				}
+				return err
+			})
+		}
+		if err := cmp.Or(group.Wait(), t.ctx.Err()); err != nil {
+			return written, err
+		}
+		for p := range pages {
+			n, fileErr := pages[p].file.WriteTo(file)
+			_, outErr := pages[p].out.WriteTo(t.stdout)
+			written += n
+			if err := cmp.Or(fileErr, outErr); err != nil {
+				return written, err
+			}
+		}
+	}
+	return written, nil
+}
