@@ -110,6 +110,9 @@ func (b *Batch) add(p part, list *List) (int, error) {
 		return 0, ErrBatchFull
 	}
 	t := b.ticketOf(position, p)
+	if err := t.Code.code.CheckWindow(); err != nil {
+		return 0, err
+	}
 	leaf := partLeaf(t.Chain, t.Code, t.plan())
 	p.Check = binary.BigEndian.Uint32(leaf[:])
 	b.parts, b.leaves = append(b.parts, p), append(b.leaves, leaf)

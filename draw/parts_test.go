@@ -236,6 +236,11 @@ var theTickets = sync.OnceValue(func() *ticketFixture {
 	offer("at the closing second", "too-late", good.Ticket(1), f.closes)
 	offer("unsigned", "invalid", one, f.Now)
 	offer("another's signature", "invalid", changedTicket(one, func(t *Ticket) { t.Signature = good.Ticket(2).Signature }), f.Now)
+	distant := f.organiser.batchOf(batchHead{version, f.Chain, f.organiser.Key(), good.head.Minute + 61, beacon.Hash{}})
+	distant.parts = good.parts[:1]
+	stalled := distant.ticketOf(0, good.parts[0])
+	distant.leaves = []beacon.Hash{partLeaf(f.Chain, stalled.Code, stalled.plan())}
+	offer("a window that is far off", "invalid", distant.Ticket(0), f.Now)
 	offer("a series", "", keno, f.Now)
 	offer("an old draw of a series", "too-late", keno, keno.Code.Closes())
 	offer("an old draw with a later closing second", "invalid", loser, keno.Code.Closes())

@@ -13,6 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/strictjson"
 )
 
 // A Code names one draw of a series or a batch, and fixes its chain, its closing second and all of its plan.
@@ -22,7 +23,10 @@ type Code struct{ code registry.Code }
 // ParseCode reads a code as a person may have typed it, and refuses one with a typing error.
 func ParseCode(text string) (Code, error) {
 	code, err := registry.ParseCode(text)
-	return Code{code}, err
+	if err != nil {
+		return Code{}, err
+	}
+	return Code{code}, nil
 }
 
 // String returns the code as a ticket prints it, which begins with the closing second in UTC and the position.
@@ -100,8 +104,10 @@ func (s *Signature) UnmarshalText(text []byte) error {
 // ParseTicket decodes a ticket or its receipt, and checks that its plan is the one that its code fixes.
 func ParseTicket(data []byte) (*Ticket, error) {
 	t := new(Ticket)
-	if err := parse("ticket", data, t); err != nil {
+	if err := strictjson.Unmarshal(data, t); errors.Is(err, beacon.ErrInvalid) {
 		return nil, err
+	} else if err != nil {
+		return nil, malformed("ticket", err)
 	}
 	if _, err := t.check(); err != nil {
 		return nil, err

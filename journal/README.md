@@ -70,6 +70,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
+- [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking the registry](attacking-the-registry.md) (version 3)
 - [Checking registered draws from the outside](checking-draws-from-outside.md) (version 3)
 - [Testing registration](testing-registration.md) (version 3)

@@ -45,7 +45,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallyglass":
 // $OTHER is the hash of another chain, whose genesis is other.json. $FREE is an
 // address to listen on. $CHANGING serves 28 rounds of $CHANGING_CHAIN, whose members change.
 // $REGISTRY serves $REGISTRY_CHAIN, whose blocks are not made in advance, so that it registers
-// a plan within seconds. The draw $SENSELESS is void there.
+// a plan within seconds. The draw $SENSELESS is void there. $QUICK serves $QUICK_CHAIN, which has a short lookahead too.
 func TestScripts(t *testing.T) {
 	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 10_000, PeriodMS: 500, RoundsPerEpoch: 2, EpochsPerBlock: 1})
 	other := chaintest.New(2, 4, spec.Params{RoundsPerEpoch: 2})
@@ -74,6 +74,11 @@ func TestScripts(t *testing.T) {
 	registrar.Register(senseless.ID(registrar.Hash()).FirstHeight(registrar.Params), registry.Signed{Claim: senseless})
 	registrarURL, stop := apitest.Live(registrar, math.MaxUint64)
 	t.Cleanup(stop)
+	short := network.Params
+	short.LookaheadMS = 1500
+	quick := chaintest.New(5, 4, short)
+	quickURL, stop := apitest.Live(quick, math.MaxUint64)
+	t.Cleanup(stop)
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata",
 		Setup: func(env *testscript.Env) error {
@@ -85,6 +90,8 @@ func TestScripts(t *testing.T) {
 			env.Setenv("REGISTRY", registrarURL)
 			env.Setenv("REGISTRY_CHAIN", registrar.Hash().String())
 			env.Setenv("SENSELESS", senseless.ID(registrar.Hash()).String())
+			env.Setenv("QUICK", quickURL)
+			env.Setenv("QUICK_CHAIN", quick.Hash().String())
 			env.Setenv("FREE", freeAddress())
 			return os.WriteFile(env.WorkDir+"/other.json", other.Info(), 0o644)
 		},

@@ -104,6 +104,7 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 	cmd.Flags().StringVar(&f.file, "receipt", "", "a `FILE` that has the ticket or its receipt, alone or among others")
 	cmd.Flags().StringVar(&f.bundle, "bundle", "", "ask no mirror, and take the beacon's proofs from this `FILE`")
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for as long as the ticket is pending or registered")
+	cmd.MarkFlagsMutuallyExclusive("bundle", "committee")
 	return cmd
 }
 

@@ -68,5 +68,14 @@ func ParseCode(text string) (Code, error) {
 	if c.Closes < 0 || strings.Map(plainDigit, c.String()) != typed {
 		return Code{}, malformed("ticket code", "it has a typing error")
 	}
-	return c, nil
+	return c, c.CheckWindow()
+}
+
+// CheckWindow fails if the ID's minute is over an hour after the closing second. With a window
+// that is years away, an abandoned ticket would stay pending, and never be seen to be withheld.
+func (c Code) CheckWindow() error {
+	if c.ID.Closes().Add(-time.Hour).Unix() > c.Closes {
+		return invalid("ticket code", "its draw could not be held within an hour of its closing second")
+	}
+	return nil
 }

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Chain, parseId } from "tallyglass";
+import { Chain, Client, parseId } from "tallyglass";
 import { answerOf, Organiser } from "tallyglass/draw";
 import * as tickets from "tallyglass/ticket";
 import { codeText } from "../dist/registry/code.js";
@@ -81,4 +81,19 @@ test("a bundle checks receipts with no mirror", () => {
   assert.deepEqual(answer(receipt).result, receipt.answer.result);
   assert.throws(() => answer(named("a last leaf, which closes later")), /lacks round 71/);
   assert.throws(() => answer(named("a series")), { code: "invalid" });
+});
+
+test("an ID is void only if every chain says so", async (t) => {
+  const entry = (hash) => ({ chain: hash, urls: ["https://mirror.example"] });
+  const file = JSON.stringify({ beacon: entry("00".repeat(32)), draws: entry(all.chain) });
+  const [none, pending] = ["a batch that was never sent", "before its block"].map((name) => stampOf(named(name)));
+  const find = async (...stamps) => {
+    const stamp = (hash) => stamps[+(hash === all.chain)] ?? Promise.reject(new Error("silent"));
+    t.mock.method(Client, "connect", async (hash) => ({ chain, stamp: () => stamp(hash) }), { times: 2 });
+    return (await new tickets.Chains(file).find(none.id)).status;
+  };
+  assert.equal(await find(none, none), "void");
+  assert.equal(await find(none, pending), "pending");
+  assert.equal(await find(pending, none), "pending");
+  await assert.rejects(find(undefined, none), /silent/);
 });

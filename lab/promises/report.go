@@ -93,10 +93,14 @@ var promises = [...]string{
 	80: "games",
 	81: "matches",
 	82: "locked files",
+	83: "one result a ticket",
+	84: "withheld, not void",
+	85: "an office's crash",
+	86: "the right chain",
 }
 
 // elsewhere are the rows that a record cannot judge.
-var elsewhere = []int{7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 75, 76, 77, 78, 79, 80, 81, 82}
+var elsewhere = []int{7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 75, 76, 77, 78, 79, 80, 81, 82, 83, 84, 85, 86}
 
 // word is a promise's verdict. It is "kept" only if every fault that bears on it took effect,
 // and every wait could be judged.

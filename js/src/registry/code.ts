@@ -1,9 +1,9 @@
 // A ticket's code, which names one part of a claim. REGISTRY.md has the formats.
 import { bytesToNumberBE, numberToBytesBE } from "@noble/curves/utils.js";
 import { concat, fromHex, hash, toHex, u32, u64 } from "../bytes.js";
-import { malformed } from "../errors.js";
+import { check, malformed } from "../errors.js";
 import { quote } from "../json.js";
-import { fromLetters, tidied, toLetters } from "./id.js";
+import { closingOf, fromLetters, MINUTE, tidied, toLetters } from "./id.js";
 
 /** What a code says. Byte strings are lower-case hexadecimal. */
 export interface Place {
@@ -49,6 +49,13 @@ export function parseCode(text: string): Place {
   const body = toHex(numberToBytesBE(fromLetters(letters), (5 * letters.length) / 8));
   const leaf = body.slice(56, -4).replace(/^0+$/, "");
   const place = { closes, part: +part, chain: body.slice(0, 8), claim: body.slice(8, 56), leaf };
-  if (+closes >= 0 && codeText(place).replaceAll("-", "") === tidy) return place;
+  if (+closes >= 0 && codeText(place).replaceAll("-", "") === tidy) return checkWindow(place);
   throw malformed("this ticket's code has a typing error");
+}
+
+/** With a window that is years away, an abandoned ticket would stay pending, and never be seen to be withheld. */
+export function checkWindow(place: Place): Place {
+  const isNear = closingOf(fromHex(place.claim)) - +place.closes <= 60 * MINUTE;
+  check(isNear, "the ticket's draw could not be held within an hour of its closing second");
+  return place;
 }

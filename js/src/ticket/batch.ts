@@ -5,7 +5,7 @@ import { concat, fromHex, hash, toHex, u32, u64, view } from "../bytes.js";
 import type { Organiser } from "../draw/organiser.js";
 import { check, malformed } from "../errors.js";
 import { hex, int, object, parse } from "../json.js";
-import { codeText, LEAF_DIGITS, type Place } from "../registry/code.js";
+import { checkWindow, codeText, LEAF_DIGITS, type Place } from "../registry/code.js";
 import { PartTree } from "../registry/parts.js";
 import { signClaim } from "./series.js";
 import { batchTerms, claimIdOf, leafOf, type Ticket, type TicketPlan } from "./ticket.js";
@@ -72,7 +72,7 @@ export class Batch {
 
   /** Gives a valid plan the next position, and returns that. It closes so many seconds after 1970. */
   add(plan: TicketPlan, closes: number): number {
-    const leaf = leafOf(plan, this.head.chain, this.#salt(this.size), this.#place(this.size, closes));
+    const leaf = leafOf(plan, this.head.chain, this.#salt(this.size), checkWindow(this.#place(this.size, closes)));
     return this.#parts.push({ closes, plan, leaf }) - 1;
   }
 
