@@ -48,6 +48,7 @@ func rootCommand() *cobra.Command {
 	root.AddCommand(
 		benchCommand(),
 		biasCommand(),
+		drawsCommand(),
 		loadCommand(),
 		floorCommand(),
 		clientsCommand(),
