@@ -58,6 +58,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Reads during a broadcast, and a load that says who spoiled it](sharing-the-cores.md)
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
+- [A relay is a mirror with a window](relay.md)
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)
 - [Refilling mirrors and members from servers that are not trusted](refilling-from-mirrors.md) (version 2)
@@ -69,6 +70,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [A lineage that colluders have made long](long-lineages.md) (version 3)
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
+- [A chain for draws](chain-for-draws.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking the registry](attacking-the-registry.md) (version 3)

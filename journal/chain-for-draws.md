@@ -1,0 +1,44 @@
+# A chain for draws
+
+## The problem
+
+A claim may count only for a round that no earlier block has sealed. The beacon seals ten minutes ahead, so that 39 faulty members cannot make it miss a round, and so a result takes 11 minutes.
+A keno ran three games behind.
+
+## The options
+
+| option | a result takes | why not |
+| --- | --- | --- |
+| Shorten the beacon's lookahead | over 150 s (calculated) | Each faulty proposer wastes 4.2 s, so less would break the promise of 5 s. |
+| Let a claim count for a round that is sealed already | a few seconds | Colluders could have one block vouched with the claim and one without, and choose after the round. |
+| **A second chain, with short blocks** | two blocks and a height at most | Chosen. It changes no rule of agreement, and its lateness costs the beacon nothing. |
+
+A block of S seconds is begun at T, and is sealed by the next, at T + S + H, where H is what a height takes. A claim waits up to S for its block to begin. So the slowest result takes 2S + H, if nothing is missed.
+An honest height takes 3.4 s, which allows S up to 14 s for a limit of 35 s. Under attack the mean H must stay below S, or the chain falls ever further behind. Blocks of 8 s had fallen behind with 39 members merely dead.
+The preset has six timeouts for a block and two more for the lookahead. That is 12 and 16 s at 120 members, and grows with the committee.
+
+## How a member knows that its chain is for draws
+
+Such a chain must not spread a block out over a third of its span, which would add 4 s to every height.
+
+- **A field in the genesis** would be a new format for three verifiers, though no proof depends on it.
+- **"The lookahead is under two blocks"** was the first trial's rule. It also caught default beacons of 19 to 21 members, and cut the beacon's derived lookahead by 28 s, because the derivation runs on a stand-in value.
+- **"The lookahead is exactly a block and two timeouts"** was chosen. No derived beacon has it, which a test checks for five periods and sizes up to the largest.
+  The price is that a motion which changes the timeout must change the lookahead with it.
+
+`change` would have refused any motion that adds a member to such a chain, since that makes a lookahead that is too short shorter still. It now lets a chain for draws stay one.
+
+A look-up can wait for its stamp. The libraries turned out not to need that: a draw's round is the first of its block, so they look the ID up when that round arrives.
+
+## Measurements
+
+All are from `tallylab draws --preset draws --members 120 --mirrors 3 --regions`, on one virtual machine with 32 EPYC cores. That is 120 organisers and 1,000 draws a second, with 10,000 in every thirtieth second.
+
+The first runs, on e8fc59e, were one each:
+
+| members | for | result p50; p99 | the chain's lag p99 |
+| --- | --- | --- | --- |
+| healthy | 90 s | 49 s; 74 s | 172 ms |
+| 39 play `just-in-time` | 200 s | 49 s; 82 s | 38 s |
+
+We had expected the healthy run to be easy, since 30 organisers on 7 members had a p99 of 29 s. The chain was on time, so the claims of 120 organisers were missing their blocks.
