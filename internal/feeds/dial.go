@@ -2,11 +2,11 @@ package feeds
 
 // A handshake costs a mirror as much as thirty reads, and a whole crowd has the same trouble at once. A client needs
 // only one before its next round, and must not spend seven more while others wait for their first. So it has three
-// speeds. It hurries, one dial at a time, until it has two feeds. It joins its other mirrors at leisure. And when it is
-// starved, it searches: it dials every mirror that it lacks. A late beacon sets off no crowd, since that lacks none.
+// speeds. With no feed it hurries, one dial at a time. It joins its other mirrors at leisure. And when it is starved,
+// it searches: it dials every mirror that it lacks. A late beacon sets off no crowd, since that lacks none.
 
 const (
-	kept = 2 // feeds that a client hurries to have; it then has at most one more stream than that
+	kept = 2 // ranks whose streams a full mirror keeps longest
 
 	// A dial has up to five round trips: TCP, TLS, the lineage and two seals. It gets slowDial until one has shown how
 	// far away the mirror is. After that it gets less, since a dial that hangs hides a mirror that has recovered.
@@ -14,19 +14,24 @@ const (
 	slowDial    Millis = 10_000
 	mostStretch        = 12 // times quickDial are added on the slowest link
 
-	turn    Millis = 1000   // about this long passes between hurried dials, unless one is refused
-	leisure Millis = 10_000 // a crowd has about this long to get its first feeds
+	turn        Millis = 600 // a hurried dial waits about this long for each under way, unless the last is refused
+	mostHurried int    = 3   // under way at once
+	// A crowd has leisure to get its first feeds. It then joins one mirror in each such time, or a long list in eight.
+	leisure Millis = 2500
 
 	// The pause before a lost mirror is joined again doubles with each loss in a row. A hurried client waits an eighth.
 	leastPause, mostPause Millis = 2000, 16_000
-	// But a mirror that soon ends each stream is full or lies, and each try costs a handshake. Its pause grows
-	// eightfold.
-	mostFullPause Millis = 300_000
+	// A mirror that ends a stream of a later rank before that is steady is full, or lies. Each try then costs it a
+	// handshake, so its pause grows eightfold.
+	steady, mostFullPause Millis = 10_000, 300_000
 
 	// A client with no feed at all puts its search off by patience, since its crowd has probably lost all mirrors too.
 	// With a period of 2 s, that leaves a second of the promised five.
-	patience    Millis = 1500
-	searchEvery Millis = 3500
+	patience Millis = 1500
+	// A full mirror's clients must not push each other out at every late round. So one that was tried within mostPause
+	// is searched only when the promise is about to be broken.
+	fullPatience Millis = 2100
+	searchEvery  Millis = 3500
 )
 
 // dialling is the state of these rules.
@@ -40,18 +45,25 @@ type dialling struct {
 type redial struct {
 	dialledAt Millis
 	dialLimit Millis
-	pause     Millis // about how long the last was
-	hurryAt   Millis // when that ends for a client in a hurry,
+	full      bool   // as it seemed at its last loss
+	pause     Millis // about how long that called for
+	hurryAt   Millis // when the pause ends for a client in a hurry,
 	pausedAt  Millis // and for another
-	joinAt    Millis // until then it is left to the crowd's first handshakes
+	joinAt    Millis // until then the mirror is left to the crowd's first handshakes
 }
 
-// putOffJoining is for a client that has no feed, as the rest of its crowd may not. The pinned mirror waits for
-// nothing, or hostile ones could keep it out by making their handshakes slowly.
+// putOffJoining is for a client that has no feed, as the rest of its crowd may not. Its mirrors are then not to blame
+// for their losses. The pinned one waits for nothing, or hostile ones could keep it out by making handshakes slowly.
 func (m *Machine) putOffJoining() {
+	if m.count((*feed).hasSpoken) > 0 {
+		return
+	}
 	for _, f := range m.ranked {
+		if !f.full {
+			f.pausedAt = f.hurryAt
+		}
 		if !m.isPinned(f) {
-			f.joinAt = m.now + m.about(leisure)
+			f.joinAt = Never
 		}
 	}
 }
@@ -61,18 +73,7 @@ func (m *Machine) isPinned(f *feed) bool { return m.config.Pinned && f.mirror ==
 // dialAllDue begins the dials whose time has come, and returns the time of the next.
 func (m *Machine) dialAllDue() Millis {
 	for {
-		working := m.count((*feed).works)
-		hurries := m.count((*feed).hasSpoken) < kept && m.count(func(f *feed) bool { return f.stream != nil }) <= kept
-		next, at := m.ranked[0], Never
-		for _, f := range m.ranked {
-			if f.stream != nil {
-				continue
-			}
-			ready := max(m.now, m.dialTime(f, working, hurries), m.leaseGivesWayAt(f))
-			if ready < at || (ready == at && f.pause < next.pause) {
-				next, at = f, ready
-			}
-		}
+		next, at := m.nextDial()
 		if at > m.now {
 			return at
 		}
@@ -80,19 +81,52 @@ func (m *Machine) dialAllDue() Millis {
 	}
 }
 
-// dialTime returns the soonest of the times at which the client would join a mirror, search it, or hurry to it.
-func (m *Machine) dialTime(f *feed, working int, hurries bool) Millis {
-	search := m.starvedAt
-	if working == 0 {
-		search += patience
+// nextDial returns the mirror that the client would join, search or hurry to soonest, and when.
+func (m *Machine) nextDial() (next *feed, at Millis) {
+	searchAt, spoken, streams := m.starvedAt+patience, false, 0
+	for _, f := range m.ranked {
+		if f.works() {
+			spoken, searchAt = true, m.starvedAt
+		} else if f.hasSpoken() { // a new stream has a round trip in which to give the round
+			spoken, searchAt = true, min(searchAt, max(m.starvedAt, f.stream.askedAt+spread+2*f.slack))
+		}
+		if f.stream != nil {
+			streams++
+		}
 	}
-	if f.dialledAt >= search {
-		search = f.dialledAt + searchEvery
+	next, at = m.ranked[0], Never
+	rank := 0
+	for _, f := range m.ranked {
+		if spoken && f.joinAt == Never {
+			f.joinAt = m.now + leisure + m.below(1+leisure*Millis(min(m.config.Mirrors-1, 8)))
+		}
+		if f.stream == nil {
+			ready := min(max(f.pausedAt, f.joinAt), m.searchTime(f, searchAt, spoken))
+			if !spoken && streams < mostHurried {
+				ready = min(ready, max(f.hurryAt, m.turnAt))
+			} else if f.full && rank < kept { // it would now have a place
+				ready = min(ready, max(f.hurryAt, m.last.dialledAt+leisure))
+			}
+			ready = max(ready, m.now, m.leaseGivesWayAt(f))
+			if ready < at || (ready == at && f.pause < next.pause) {
+				next, at = f, ready
+			}
+		}
+		if f.holdsRank() {
+			rank++
+		}
 	}
-	at := min(max(f.pausedAt, f.joinAt), search)
-	// A second feed is not worth hurrying for ever to a mirror that keeps failing.
-	if hurries && (working == 0 || f.pause < mostPause) {
-		at = min(at, max(f.hurryAt, m.turnAt))
+	return next, at
+}
+
+// searchTime returns when a mirror is dialled if no round comes, whatever has gone before. One that has failed since
+// the round was due, as all others have, was no good mirror then, and the promise runs anew from its return.
+func (m *Machine) searchTime(f *feed, at Millis, spoken bool) Millis {
+	if spoken && f.pause > mostPause { // a single cut may have been a restart
+		at = min(max(at, f.dialledAt+mostPause), at+fullPatience)
+	}
+	if f.dialledAt >= at || (!spoken && f.dialledAt >= m.dueAt) {
+		return f.dialledAt + searchEvery
 	}
 	return at
 }
@@ -101,7 +135,8 @@ func (m *Machine) dial(f *feed) {
 	// If every mirror is too slow, the client's own link may be, and it would otherwise never get a stream.
 	limit := f.dialLimit + quickDial*Millis(min(m.timeouts/m.config.Mirrors, mostStretch))
 	f.stream = &stream{deadline: m.now + limit, askedAt: Never, spokeAt: Never, polls: m.polling}
-	f.dialledAt, m.last, m.turnAt = m.now, f, m.now+m.about(turn)
+	streams := min(m.count(func(other *feed) bool { return other.stream != nil }), mostHurried)
+	f.dialledAt, m.last, m.turnAt = m.now, f, m.now+m.about(turn*Millis(streams))
 	m.do(Action{Kind: Dial, Mirror: f.mirror})
 }
 
@@ -116,13 +151,15 @@ func (m *Machine) noteHandshake(f *feed) {
 // drop gives up a stream that has failed, and plans the next dial. A pause binds no other mirror, or one liar could
 // stop all dialling.
 func (m *Machine) drop(f *feed) {
-	s, spoke := f.stream, f.hasSpoken()
+	s := f.stream
+	lasted := s.works && m.now-f.dialledAt >= steady
+	f.full = !lasted && (s.works || s.spokeAt != Never) && s.rank >= kept
+	f.joinAt = m.now
 	m.close(f, true)
 	switch {
-	case s.works && m.now-f.dialledAt >= leisure:
+	case lasted:
 		f.pause = leastPause
-		m.paidAt -= readDialEvery // the reads have probably lost their connection too
-	case spoke && f.rank >= kept:
+	case f.full:
 		f.pause = min(max(8*f.pause, mostPause), mostFullPause)
 	default:
 		f.pause = min(max(2*f.pause, leastPause), mostPause)
@@ -130,16 +167,12 @@ func (m *Machine) drop(f *feed) {
 	f.pausedAt, f.hurryAt = m.now+m.about(f.pause), m.now+m.about(min(f.pause, mostPause)/8)
 	if s.works { // a proxy that reloads cuts streams, and a client with one mirror then loses no round
 		f.hurryAt = m.now + m.about(spread)
-	} else {
-		m.restedAt[f.mirror] = m.now + m.about(rest)
 	}
-	if s.works && m.isPinned(f) && f.pause == leastPause {
+	if f.pause == leastPause && (m.isPinned(f) || m.count((*feed).hasSpoken) < kept) {
 		f.pausedAt = f.hurryAt
 	}
 	if s.isDialling() && f == m.last {
 		m.turnAt = m.now
 	}
-	if m.count((*feed).works) == 0 {
-		m.putOffJoining()
-	}
+	m.putOffJoining()
 }

@@ -6,10 +6,6 @@ type Event struct {
 	Mirror int       `json:"mirror,omitempty"`
 	Round  uint64    `json:"round,omitempty"`
 
-	Tried  []int `json:"tried,omitempty"`  // the mirrors at which a read has failed
-	Hedge  bool  `json:"hedge,omitempty"`  // the read goes on at those, which have only been slow so far
-	Urgent bool  `json:"urgent,omitempty"` // it has stalled, and there is no connection to its mirror yet
-
 	Leases bool `json:"leases,omitempty"` // the head named a port for leases, and the driver can send datagrams
 	Late   bool `json:"late,omitempty"`   // a copy came while the client's hearings need its streams
 }
@@ -41,15 +37,6 @@ const (
 	// A [Fetch] that fails is not reported.
 	Fetched EventKind = "fetched"
 
-	// Read asks where to send a caller's request that the Tried mirrors did not answer.
-	// The answer is a [ReadFrom] among the actions. If there is none, the read has failed.
-	Read EventKind = "read"
-	// ReadFailed says that a mirror answered a read falsely, with a refusal, or not in time.
-	ReadFailed EventKind = "readFailed"
-	// ReadDial asks whether a read, which has found no free connection, may begin a handshake. It may, unless
-	// there is a [ReadWait] among the actions.
-	ReadDial EventKind = "readDial"
-
 	// Copy says that a lease has brought a Round, in any order. The driver drops a datagram whose round is false.
 	// If the round is new and cannot be verified yet, it reports round 0, and the copy again once it has verified.
 	Copy EventKind = "copy"
@@ -65,7 +52,6 @@ type Action struct {
 	From   uint64     `json:"from,omitempty"`
 	Count  int        `json:"count,omitempty"`
 	Rank   int        `json:"rank,omitempty"`
-	Pause  Millis     `json:"pause,omitempty"`
 	Failed bool       `json:"failed,omitempty"`
 	Leased bool       `json:"leased,omitempty"`
 }
@@ -85,11 +71,6 @@ const (
 	// Fetch reads up to Count rounds, starting at From, from this mirror alone and beside its stream.
 	// If Leased is set, a datagram should do it. It replaces any earlier fetch from that mirror.
 	Fetch ActionKind = "fetch"
-
-	// ReadFrom sends the read to a mirror, on a connection that the driver manages.
-	ReadFrom ActionKind = "readFrom"
-	// ReadWait has the read ask again after Pause, unless a connection has become free by then.
-	ReadWait ActionKind = "readWait"
 
 	// Lease asks by datagram for a lease at a Rank.
 	Lease ActionKind = "lease"

@@ -39,9 +39,9 @@ type Config struct {
 
 // A feed is all that the client knows of one mirror.
 type feed struct {
-	mirror, rank int
-	stream       *stream // or nil
-	slack        Millis  // is added to short limits, since a slow handshake may mean a slow link
+	mirror, place int
+	stream        *stream // or nil
+	slack         Millis  // is added to short limits, since a slow handshake may mean a slow link
 	redial
 	lease
 }
@@ -64,7 +64,6 @@ type Machine struct {
 	polling   bool   // whether new streams ask for one event at a time
 
 	dialling
-	reading
 	leasing
 }
 
@@ -80,12 +79,18 @@ func New(config Config) *Machine {
 		m.feeds = append(m.feeds, f)
 		m.ranked = slices.Insert(m.ranked, least+int(m.below(Millis(mirror+1-least))), f)
 	}
-	for rank, f := range m.ranked {
-		f.rank = min(rank, lastRank)
-		m.forReads = append(m.forReads, f.mirror)
+	for place, f := range m.ranked {
+		f.place = place
 	}
-	m.retryCredit, m.restedAt = m.mostCredit(), make([]Millis, config.Mirrors)
 	return m
+}
+
+// Ranked returns the mirrors in the order of their places.
+func (m *Machine) Ranked() (mirrors []int) {
+	for _, f := range m.ranked {
+		mirrors = append(mirrors, f.mirror)
+	}
+	return mirrors
 }
 
 // SetPeriod is for a client that learns the period from its first read. It must come before the first [Want].
@@ -102,12 +107,6 @@ func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) 
 		f.joinAt = now
 	case Fetched:
 		m.takeFetched(f, event.Round)
-	case Read:
-		m.read(event.Tried, event.Hedge)
-	case ReadFailed:
-		m.readFailed(event.Mirror)
-	case ReadDial:
-		m.readDial(event.Urgent)
 	case Connected, Spoke, Round, Repeat, Failed:
 		if f.stream != nil {
 			m.hearStream(f, event)
@@ -121,7 +120,7 @@ func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) 
 	wake = min(wake, m.dialAllDue())
 	for _, f := range m.ranked {
 		if f.stream != nil {
-			wake = min(wake, f.stream.deadline)
+			wake = min(wake, f.stream.deadline, m.renewalTime(f))
 		}
 	}
 	return m.actions, wake
@@ -157,14 +156,25 @@ func (m *Machine) advance(round uint64) {
 	}
 }
 
-// silenceLimit is how long a feed may say nothing. Its mirror repeats itself after a period and an eighth, or 15 s.
-// On a slow link it takes some round trips to fetch seals between two requests.
-func (m *Machine) silenceLimit(f *feed) Millis {
-	return min(m.config.Period*9/8, 15_000) + grace + 2*f.slack
-}
+// silence is how long a feed may say nothing. Its mirror repeats itself after a period and an eighth, or 15 s.
+func (m *Machine) silence() Millis { return min(m.config.Period*9/8, 15_000) + grace }
 
 // works reports whether a feed has given a round or a repeat, and has not been lost since.
 func (f *feed) works() bool { return f.leased || (f.stream != nil && f.stream.works) }
+
+// rank is a feed's place, less the feeds before it that are lost or behind. A full mirror closes its last ranks, so a
+// client whose first mirrors have failed would otherwise keep no good one.
+func (m *Machine) rank(f *feed) int {
+	return min(lastRank, m.count(func(other *feed) bool { return other.place < f.place && other.holdsRank() }))
+}
+
+// holdsRank is true of a mirror that has yet to be joined, so the order of joining changes no rank.
+func (f *feed) holdsRank() bool {
+	if f.stream != nil && f.stream.works {
+		return f.stream.level
+	}
+	return f.hasSpoken() || f.pause == 0
+}
 
 func (m *Machine) count(counts func(*feed) bool) (n int) {
 	for _, f := range m.ranked {

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"slices"
 	"testing"
 )
 
@@ -49,8 +48,7 @@ func drive(t *testing.T, config Config, length int, leases bool) (steps []step) 
 			case a.Kind == Fetch && a.From <= next && a.Count > 0 && a.Count <= mostFetched && (!a.Leased || ports[a.Mirror]):
 				fetch = a
 			case a.Kind == Lease && ports[a.Mirror]:
-			case a.Kind == ReadWait && event.Kind == ReadDial && a.Pause > 0:
-			case a.Kind != ReadFrom || slices.Contains(event.Tried, a.Mirror):
+			default:
 				t.Fatalf("%+v, at %d: cannot do %+v", config, now, a)
 			}
 		}
@@ -68,16 +66,9 @@ func drive(t *testing.T, config Config, length int, leases bool) (steps []step) 
 		switch l := links[mirror]; {
 		case wake == Never && choice < 30:
 			event = Event{Kind: Want, Round: next}
-		case choice < 2 || (event.Kind == ReadDial && choice < 80):
-			now, event = steps[len(steps)-1].At, Event{Kind: ReadDial, Urgent: choice%2 == 1}
-		case choice < 4 || (event.Kind == Read && choice < 90):
-			event = Event{Kind: Read, Tried: random.Perm(config.Mirrors)[:random.IntN(min(3, config.Mirrors+1))]}
-			now, event.Hedge = steps[len(steps)-1].At, choice%2 == 1
-		case choice < 5:
-			event = Event{Kind: ReadFailed, Mirror: mirror}
-		case choice < 6:
+		case choice < 1:
 			event = Event{Kind: Want, Round: next * uint64(min(1, random.IntN(4)))}
-		case choice < 8:
+		case choice < 3:
 			event = Event{Kind: Spare, Mirror: anyMirror}
 		case ports[anyMirror] && !down && wake != Never && random.IntN(2) == 0:
 			kind := []EventKind{Copy, Copy, Copy, Granted}[choice%4]
@@ -87,7 +78,7 @@ func drive(t *testing.T, config Config, length int, leases bool) (steps []step) 
 			}
 		case l == nil || now == wake || (down && choice > 30):
 			event = Event{Kind: Tick}
-		case choice < 10 || down:
+		case choice < 6 || down:
 			event = Event{Kind: Failed, Mirror: mirror}
 		case !l.connected:
 			l.connected, event = true, Event{Kind: Connected, Mirror: mirror}
@@ -114,50 +105,6 @@ func TestADriverCanDoAllThatItIsTold(t *testing.T) {
 	for seed := range uint32(300) {
 		config := Config{Mirrors: 1 + int(seed%7), Period: 250 << (seed % 5), Seed: seed, Pinned: seed%2 == 0}
 		drive(t, config, 2000, seed%3 == 0)
-	}
-}
-
-func TestRetriesAreATenthOfReads(t *testing.T) {
-	const mirrors, reads = 8, 10_000
-	m, requests := New(Config{Mirrors: mirrors, Period: 2000}), 0
-	for i := range reads {
-		var tried []int
-		for {
-			actions, _ := m.Step(Millis(i), Event{Kind: Read, Tried: tried})
-			if len(actions) == 0 {
-				break
-			}
-			tried, requests = append(tried, actions[0].Mirror), requests+1
-		}
-		if i == 0 && len(tried) != mirrors {
-			t.Errorf("the first read tried only %v", tried)
-		}
-	}
-	if retries := requests - reads; retries < reads/10 || retries > reads/10+mirrors+20 {
-		t.Errorf("%d retries for %d reads that all failed", retries, reads)
-	}
-	if actions, _ := m.Step(reads+calm, Event{Kind: Read, Tried: []int{0}}); len(actions) == 0 {
-		t.Error("no retry after a calm second")
-	}
-}
-
-// If a lost stream moved its mirror, a restart of each in turn would send a whole crowd's reads to the same one.
-func TestLostStreamsLeaveTheOrderOfReadsAlone(t *testing.T) {
-	const mirrors = 4
-	chosen := map[int]bool{}
-	for seed := range uint32(40) {
-		m := New(Config{Mirrors: mirrors, Period: 2000, Seed: seed})
-		m.Step(0, Event{Kind: Want, Round: 1})
-		m.Step(5000, Event{Kind: Tick}) // which dials all
-		for mirror := range mirrors {
-			m.Step(5000, Event{Kind: Failed, Mirror: mirror})
-		}
-		m.Step(5000, Event{Kind: Want})
-		actions, _ := m.Step(60_000, Event{Kind: Read})
-		chosen[actions[0].Mirror] = true
-	}
-	if len(chosen) < mirrors {
-		t.Errorf("the reads went only to %v", chosen)
 	}
 }
 

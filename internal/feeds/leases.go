@@ -26,7 +26,7 @@ type leasing struct {
 	waves   int    // of fetches, since one had a whole answer
 	waveAt  Millis // when the next is due
 	whole   uint64 // the last round of such an answer
-	best    int    // the rank of the mirror that gave it
+	best    int    // the place of the mirror that gave it
 }
 
 // A lease is the part of a feed that concerns datagrams.
@@ -58,7 +58,11 @@ func (m *Machine) stepLeases(event Event) (wake Millis) {
 			continue
 		}
 		if m.now >= f.silentAt {
-			f.leased, f.copies = false, 0
+			f.copies = 0
+		}
+		if m.now >= f.silentAt && f.leased {
+			f.leased = false
+			m.putOffJoining()
 		}
 		if m.now >= m.askTime(f) || (renews && f.asks == 0) {
 			m.askLease(f)
@@ -76,7 +80,7 @@ func (m *Machine) hearLease(f *feed, event Event) {
 		f.offered = event.Leases
 	case Fetched:
 		if m.waves > 0 && event.Round >= m.whole { // or a mirror could stay first by giving one round at a time
-			m.best, m.waves = f.rank, 0
+			m.best, m.waves = f.place, 0
 		}
 	case Copy, Granted:
 		if f.offered {
@@ -92,12 +96,15 @@ func (m *Machine) takeDatagram(f *feed, event Event) {
 	}
 	switch {
 	case event.Kind == Copy:
-		f.copies, f.silentAt = f.copies+1, m.now+m.silenceLimit(f)
+		f.copies, f.silentAt = f.copies+1, m.now+m.silence()
 		f.relied = f.relied || (f.copies >= proof && !event.Late && f.shown <= m.newest)
 	case event.Kind == Granted && f.asks > 0:
 		f.asks = 0
-		if m.now >= f.silentAt { // a mere renewal does not put off the next copy
-			f.silentAt = m.now + m.silenceLimit(f)
+		if m.now >= f.silentAt { // a mere renewal does not put off the next copy, and nor does a round that was asked for
+			f.silentAt = m.now + m.silence()
+			if m.now < m.dueAt {
+				f.silentAt = min(f.silentAt, m.starvedAt+answerTime)
+			}
 		}
 	default:
 		return
@@ -128,7 +135,7 @@ func (m *Machine) askLease(f *feed) {
 		pause = blockedPause
 	}
 	f.askedAt, f.retryAt = m.now, m.now+pause+1+m.below(pause/2)+f.slack
-	m.do(Action{Kind: Lease, Mirror: f.mirror, Rank: f.rank})
+	m.do(Action{Kind: Lease, Mirror: f.mirror, Rank: m.rank(f)})
 }
 
 // leaseGivesWayAt returns from when a mirror may be dialled. Each dial follows an ask that has had its time, so a crowd

@@ -2,7 +2,7 @@ package feeds
 
 const (
 	mostEvents = 30 // in one request
-	fewEvents  = 2  // in one that may be stuck from its start
+	fewEvents  = 3  // in one that may be stuck from its start, or whose rank may soon be better
 
 	muteLimit Millis = 1000 // from a connection's first request to its head
 	mostSlack Millis = 2000
@@ -15,8 +15,9 @@ type stream struct {
 	spokeAt  Millis // when the head of its last answer came, or Never
 	have     uint64 // the last round that it gave, or the one before the first that it was asked for
 	left     int    // events until its request ends
+	rank     int    // that it named
 	gave     bool   // that request has brought a round
-	level    bool   // its last event was a round, or a repeat when there was none to give
+	level    bool   // at its last event, it lacked no round that the client had
 	works    bool   // it has had an event
 	polls    bool   // it asks for one event at a time, which gets through a proxy that buffers
 	doubted  bool   // see doubt
@@ -32,6 +33,9 @@ func (f *feed) hasSpoken() bool {
 	return f.works() || (f.stream != nil && !f.stream.isDialling() && !f.stream.isMute())
 }
 
+// silenceLimit allows for the round trips that fetch seals between two requests.
+func (m *Machine) silenceLimit(f *feed) Millis { return m.silence() + 2*f.slack }
+
 func (m *Machine) hearStream(f *feed, event Event) {
 	switch s := f.stream; event.Kind {
 	case Connected:
@@ -40,7 +44,7 @@ func (m *Machine) hearStream(f *feed, event Event) {
 	case Spoke:
 		s.spokeAt, s.deadline = m.now, m.now+m.silenceLimit(f)
 	case Round:
-		s.have, s.gave, s.level, s.doubted = event.Round, true, true, false
+		s.have, s.gave, s.level, s.doubted = event.Round, true, event.Round >= m.newest, false
 		m.advance(event.Round)
 		m.noteEvent(f)
 	case Repeat:
@@ -79,10 +83,12 @@ func (m *Machine) noteEvent(f *feed) {
 func (m *Machine) ask(f *feed) {
 	s := f.stream
 	s.askedAt, s.spokeAt, s.deadline, s.have, s.gave = m.now, Never, m.now+m.silenceLimit(f), m.newest, false
+	s.rank = m.rank(f)
 	switch {
 	case s.polls:
 		s.left = 1
-	case s.level: // the lengths differ, so that a crowd does not ask again all at once
+	case s.level && (s.rank < kept || m.count(func(other *feed) bool { return other.full && !other.works() }) == 0):
+		// The lengths differ, so that a crowd does not ask again all at once.
 		s.left = mostEvents - int(m.below(mostEvents/2))
 	default:
 		s.left = fewEvents
@@ -90,7 +96,7 @@ func (m *Machine) ask(f *feed) {
 	if s.isMute() {
 		s.deadline = m.now + muteLimit + f.slack
 	}
-	m.do(Action{Kind: Ask, Mirror: f.mirror, From: s.have + 1, Count: s.left, Rank: f.rank})
+	m.do(Action{Kind: Ask, Mirror: f.mirror, From: s.have + 1, Count: s.left, Rank: s.rank})
 }
 
 // doubt follows a repeat. If no other feed can show that a request is stuck, only a read from its mirror can. That may
@@ -98,11 +104,11 @@ func (m *Machine) ask(f *feed) {
 // is broken, unless one is all that the client has left.
 func (m *Machine) doubt(f *feed) {
 	s := f.stream
-	if s.doubted || s.left <= fewEvents || m.now < m.dueAt {
+	if s.doubted || s.left == 1 || m.now < m.dueAt {
 		return
 	}
-	alone := m.count(func(other *feed) bool { return other != f && other.works() }) == 0
-	better := m.count(func(other *feed) bool { return other.rank < f.rank && other.works() })
+	alone := m.count(func(other *feed) bool { return other != f && other.works() && other.holdsRank() }) == 0
+	better := m.count(func(other *feed) bool { return other.place < f.place && other.works() })
 	if alone || (better < kept && m.now-m.newestAt > 3*m.config.Period) {
 		s.doubted = true
 		m.do(Action{Kind: Fetch, Mirror: f.mirror, From: m.newest + 1, Count: 1})
@@ -118,20 +124,39 @@ func (m *Machine) takeFetched(f *feed, round uint64) {
 	}
 }
 
+// renewalTime returns when a search opens a stream anew, since it is behind or has shown nothing, and may be stuck.
+func (m *Machine) renewalTime(f *feed) Millis {
+	switch {
+	case f.stream.level || m.dueAt == Never || f.dialledAt >= m.dueAt:
+		return Never
+	case f.stream.isDialling(): // this cuts short only a mirror's first dial
+		return max(m.starvedAt, f.dialledAt+quickDial+4*f.slack)
+	}
+	return m.starvedAt + 2*f.slack
+}
+
 // dropSilent acts on the streams whose deadlines have come.
 func (m *Machine) dropSilent() {
 	for _, f := range m.ranked {
 		switch s := f.stream; {
-		case s == nil || m.now < s.deadline:
+		case s == nil:
+		case m.now >= m.renewalTime(f):
+			m.dialAllDue() // before it seems that the client has lost all feeds
+			m.close(f, false)
+			m.dial(f)
+		case m.now < s.deadline:
 		case s.isDialling():
 			if m.count((*feed).works) == 0 {
 				m.timeouts++
 			}
 			m.drop(f)
+			if m.count((*feed).hasSpoken) == 0 { // it keeps its turn, so a driver can still use a slow handshake
+				m.dial(f)
+			}
 		case s.left == 0:
 			m.ask(f)
 		default:
-			m.polling = m.polling || s.isMute()
+			m.polling = m.polling || s.spokeAt == Never
 			m.drop(f)
 		}
 	}
