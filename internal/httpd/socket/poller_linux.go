@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"os"
 	"runtime"
 	"sync"
@@ -107,7 +108,9 @@ func (p *Poller) Watch(c *Conn) {
 	p.watched = (p.watched + 1) % math.MaxInt32
 	l := p.loops[p.watched%len(p.loops)]
 	s := &polled{conn: c, loop: l, id: p.watched, fd: fd, wake: make(chan struct{}, 1)}
-	s.local, s.remote = c.LocalAddr(), c.RemoteAddr()
+	local, _ := c.LocalAddr().(*net.TCPAddr)
+	remote, _ := c.RemoteAddr().(*net.TCPAddr)
+	s.local, s.remote = local.AddrPort(), remote.AddrPort() // which are zero for nil
 	if l.watch(s) != nil {
 		unix.Close(fd)
 		return

@@ -3,6 +3,7 @@ package socket
 import (
 	"io"
 	"net"
+	"net/netip"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -17,7 +18,7 @@ type polled struct {
 	conn          *Conn
 	loop          *loop
 	id, fd        int
-	local, remote net.Addr
+	local, remote netip.AddrPort // a quarter of the memory of a net.Addr
 
 	wake            chan struct{} // holds a token if anything has happened since the last wait
 	lastEvent       atomic.Int64  // counted from started
@@ -189,8 +190,8 @@ func (p *polled) SetDeadline(t time.Time) error {
 	return p.SetReadDeadline(t)
 }
 
-func (p *polled) LocalAddr() net.Addr  { return p.local }
-func (p *polled) RemoteAddr() net.Addr { return p.remote }
+func (p *polled) LocalAddr() net.Addr  { return net.TCPAddrFromAddrPort(p.local) }
+func (p *polled) RemoteAddr() net.Addr { return net.TCPAddrFromAddrPort(p.remote) }
 func (p *polled) CloseWrite() error    { return unix.Shutdown(p.fd, unix.SHUT_WR) }
 
 // shutdown makes the kernel report a hang-up, which reaches the owner as any other does.
