@@ -219,6 +219,7 @@ func (m *mirror) run(stop context.Context) error {
 	}
 	group.Go(func() error { return m.prepareChecks(ctx) })
 	group.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
+	group.Go(func() error { offpeak.ReturnMemory(ctx, m.Chain.Params, m.Now); return nil })
 	group.Go(func() error { return m.fetcher.Run(ctx) })
 	group.Go(func() error { return m.watch(ctx) })
 	group.Go(func() error { return m.watchAgreement(ctx) })

@@ -86,16 +86,19 @@ type heap struct {
 	used      uint64 // by objects, live or not
 	live      uint64 // at the last collection
 	goal      uint64 // the size by which the next should have ended
+	resident  uint64 // all that has not been given back to the system
 }
 
 func readHeap() heap {
 	samples := []metrics.Sample{
 		{Name: "/gc/heap/allocs:bytes"}, {Name: "/memory/classes/heap/objects:bytes"},
 		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/heap/unused:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	metrics.Read(samples)
 	value := func(i int) uint64 { return samples[i].Value.Uint64() }
-	return heap{allocated: value(0), used: value(1), live: value(2), goal: value(3)}
+	resident := value(1) + value(4) + value(5)
+	return heap{allocated: value(0), used: value(1), live: value(2), goal: value(3), resident: resident}
 }
 
 // nearCollection reports whether allocating so much more could start a collection.

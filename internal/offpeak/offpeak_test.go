@@ -81,3 +81,21 @@ func TestMuchLiveMemoryDoesNotCountTwice(t *testing.T) {
 		}
 	})
 }
+
+func TestWhatARushLeavesBehindIsGivenBack(t *testing.T) {
+	ballast := make([]byte, 8*leastReturned) // so that the runtime sees no need to collect
+	debug.FreeOSMemory()
+	synctest.Test(t, func(t *testing.T) {
+		before := readHeap().resident
+		go ReturnMemory(t.Context(), spec.Params{PeriodMS: 2000}, time.Now)
+		synctest.Wait()
+		for range 4 * leastReturned >> 20 {
+			garbage = make([]byte, 1<<20)
+		}
+		time.Sleep(6 * time.Second)
+		if after := readHeap().resident; after > before+leastReturned {
+			t.Errorf("the heap has grown from %d to %d bytes", before, after)
+		}
+	})
+	runtime.KeepAlive(ballast)
+}
