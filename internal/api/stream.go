@@ -36,11 +36,12 @@ const streamHeaders = "Content-Type: text/event-stream\r\nX-Accel-Buffering: no\
 type stream struct {
 	*server
 	req  *request
+	conn *httpd.Conn // this and rank are req's, which a compact stream thus need not fetch for each round
+	rank uint8
 	next uint64 // the round to send
 	left uint64 // how many events are still to be sent
 
-	told *opener                          // the last head that was sent; nil unless the stream is compact
-	then func(served bool) *httpd.Problem // resume, bound once
+	told *opener // the last head that was sent; nil unless the stream is compact
 }
 
 // An opener is how every compact stream begins, until there is a newer seal or committee.
@@ -76,8 +77,8 @@ func (s *server) getStream(req *request) error {
 	if err != nil {
 		return err
 	}
-	answer := &stream{server: s, req: req, next: next, left: cmp.Or(req.query.count, math.MaxUint64)}
-	answer.then = answer.resume
+	answer := &stream{server: s, req: req, conn: req.conn, rank: uint8(req.query.rank)}
+	answer.next, answer.left = next, cmp.Or(req.query.count, math.MaxUint64)
 	first, headers := greeting, streamHeaders
 	if compact {
 		answer.told = s.compactOpener()
@@ -94,7 +95,7 @@ func (s *server) getStream(req *request) error {
 // If the stream ends early, its reader resumes from the last round that it got.
 // wait is what is left of a silence that has begun, or 0.
 func (s *stream) advance(wait time.Duration) {
-	conn := s.req.conn
+	conn := s.conn
 	s.OnReader()
 	stored := s.next <= s.Store.Head().Round // before the head is told, which must cover this round
 	if s.left > 0 && (!s.tellCommittee() || (stored && !s.replay())) {
@@ -108,9 +109,9 @@ func (s *stream) advance(wait time.Duration) {
 	}
 	framing := int(s.framing())
 	if s.told == nil {
-		conn.WaitAs(s.req.query.role, s.next, formEvent+framing, wait, s.then)
+		conn.WaitAs(s.req.query.role, s.next, formEvent+framing, wait, s.Resume)
 	} else {
-		conn.WaitInRank(uint8(s.req.query.rank), s.told.committee, s.next, formCopy+framing, wait, s.then)
+		conn.WaitInRank(s.rank, s.told.committee, s.next, formCopy+framing, wait, s)
 	}
 }
 
@@ -124,9 +125,9 @@ func (s *stream) silence() time.Duration {
 
 func heartbeatAfter(period time.Duration) time.Duration { return min(period*5/4, longestSilence) }
 
-// resume follows a wait.
-func (s *stream) resume(served bool) *httpd.Problem {
-	conn := s.req.conn
+// Resume follows a wait.
+func (s *stream) Resume(served bool) *httpd.Problem {
+	conn := s.conn
 	switch head := s.Store.Head().Round; {
 	case served:
 		s.next, s.left = s.next+1, s.left-1
@@ -149,7 +150,7 @@ func (s *stream) tellCommittee() bool {
 		return true
 	}
 	s.told = s.compactOpener()
-	return s.req.conn.Write(s.told.head[s.req.conn.Framing(false)])
+	return s.conn.Write(s.told.head[s.conn.Framing(false)])
 }
 
 func (s *stream) signOfLife(newest uint64) httpd.Piece {
@@ -163,7 +164,7 @@ func (s *stream) signOfLife(newest uint64) httpd.Piece {
 
 // replay sends a stored round, which costs what reading it does.
 func (s *stream) replay() bool {
-	if !s.req.conn.Throttle() {
+	if !s.conn.Throttle() {
 		return false
 	}
 	s.recall(s.req, history.Openings, s.next, s.next)
@@ -178,11 +179,11 @@ func (s *stream) replay() bool {
 func (s *stream) send(event httpd.Piece) bool {
 	framed := event[s.framing()]
 	s.left--
-	return s.req.conn.Write(framed)
+	return s.conn.Write(framed)
 }
 
 // framing returns that of the next event.
-func (s *stream) framing() httpd.Framing { return s.req.conn.Framing(s.left == 1) }
+func (s *stream) framing() httpd.Framing { return s.conn.Framing(s.left == 1) }
 
 // streamStart returns the round after Last-Event-ID, or else from, or else the newest.
 func (s *server) streamStart(req *request) (next uint64, err error) {

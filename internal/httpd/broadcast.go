@@ -43,9 +43,10 @@ func NewBroadcaster(m *Metrics) *Broadcaster {
 // A wave is the waiters for one item in one rank or role, in the order of their turns.
 type wave struct {
 	wish
-	conns []*Conn
-	forms [][]byte      // nil if the item cannot be rendered
-	end   time.Duration // about when the first of their waits would have ended
+	conns   []*Conn
+	forms   [][]byte      // nil if the item cannot be rendered
+	end     time.Duration // about when the first of their waits would have ended
+	workers int
 }
 
 // Advance delivers every item before next, and returns once rank 0 has them.
@@ -124,7 +125,8 @@ func (b *Broadcaster) sendFirsts(waves []*wave) {
 	defer open()
 	defer time.AfterFunc(headStart, open).Stop()
 	for _, v := range waves {
-		forEach(len(v.conns), runtime.GOMAXPROCS(0), v.serve)
+		v.workers = runtime.GOMAXPROCS(0)
+		forEach(len(v.conns), v.workers, v.serve)
 	}
 }
 
@@ -151,7 +153,8 @@ func (b *Broadcaster) sendRoles(waves []*wave, firstsDone time.Duration) {
 
 func (b *Broadcaster) sendAt(begin time.Duration, v *wave) (finished <-chan struct{}) {
 	time.Sleep(begin - clock())
-	return forEach(len(v.conns), spareCores(), func(w *socket.Worker, i int) {
+	v.workers = spareCores()
+	return forEach(len(v.conns), v.workers, func(w *socket.Worker, i int) {
 		if i%batch == 0 {
 			b.awaitWrites() // in a backlog, the next item's rank 0 may be due already
 		}
@@ -161,6 +164,7 @@ func (b *Broadcaster) sendAt(begin time.Duration, v *wave) (finished <-chan stru
 
 // serve waits for no socket. A connection that cannot take its item at once keeps the goroutine, and goes on by itself.
 func (v *wave) serve(w *socket.Worker, i int) {
+	fetchAhead(v.conns[i:], v.workers)
 	c := v.conns[i]
 	if v.forms != nil {
 		c.socket.RunOn(w)

@@ -232,7 +232,7 @@ func ranked(wait time.Duration, served func(rank int)) func(*testServer) {
 				if err != nil {
 					return s.handle(c)
 				}
-				c.WaitInRank(uint8(rank), 0, 1, 0, wait, func(bool) *Problem { served(rank); return nil })
+				c.WaitInRank(uint8(rank), 0, 1, 0, wait, ResumeFunc(func(bool) *Problem { served(rank); return nil }))
 				return nil
 			}
 		}

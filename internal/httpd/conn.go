@@ -65,6 +65,7 @@ type Conn struct {
 	readBy, writeBy time.Time    // the connection's deadlines
 	idleSince       atomic.Int64 // by [clock]; 0 during a handshake or a request, but see [Conn.idleIfSpare]
 	wasBehind       atomic.Bool  // at some time it had not taken what was written
+	footprint       footprint
 	waiter          waiter
 }
 
@@ -152,9 +153,10 @@ func (c *Conn) Serve(w *socket.Worker) {
 		} else if then == nil {
 			c.answer()
 			c.endpoint.loans.review(c)
+			c.noteFootprint()
 		} else {
 			c.waiter.then = nil
-			c.finish(then(c.waiter.served))
+			c.finish(then.Resume(c.waiter.served))
 		}
 		if c.waiter.then != nil && !c.broken && c.endpoint.broadcaster.join(c) {
 			return

@@ -38,14 +38,23 @@ type waiter struct {
 	wish
 	news   uint64 // the last announcement that it knows of
 	form   int
-	end    time.Duration              // by [clock]; 0 if it has no time at all
-	then   func(served bool) *Problem // nil unless the handler has asked to wait
+	end    time.Duration // by [clock]; 0 if it has no time at all
+	then   Resumer       // nil unless the handler has asked to wait
 	served bool
 
 	// Broadcaster.mu guards these.
 	cohort *cohort
 	index  int
 }
+
+// A Resumer goes on with a request after its wait, as a [Handler] would.
+type Resumer interface{ Resume(served bool) *Problem }
+
+// A ResumeFunc is a [Resumer].
+type ResumeFunc func(served bool) *Problem
+
+// Resume calls f.
+func (f ResumeFunc) Resume(served bool) *Problem { return f(served) }
 
 // A cohort is the waiters that have one wish. They share a timer, since setting one for each would add
 // to the cost of every copy. Once a broadcast has taken a cohort, none of its waiters can leave.
@@ -71,7 +80,11 @@ func (c *Conn) Plain() bool {
 // one of the forms that [Broadcaster.Advance] is given. Afterwards then is called in
 // the handler's place, without the request's path, query or headers. It is not served
 // if the time runs out, the client leaves, or the item is past or cannot be rendered.
-func (c *Conn) Wait(number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
+func (c *Conn) Wait(number uint64, form int, wait time.Duration, then ResumeFunc) {
+	c.wait(number, form, wait, then)
+}
+
+func (c *Conn) wait(number uint64, form int, wait time.Duration, then Resumer) {
 	w := &c.waiter
 	w.wish, w.news = wish{number: number, turn: c.place.older / turnSize}, math.MaxUint64
 	w.form, w.end, w.then, w.served = form, 0, then, false
@@ -84,15 +97,15 @@ func (c *Conn) Wait(number uint64, form int, wait time.Duration, then func(serve
 func (c *Conn) WaitLeft() time.Duration { return c.waiter.end - clock() }
 
 // WaitAs is [Conn.Wait] in any role.
-func (c *Conn) WaitAs(role Role, number uint64, form int, wait time.Duration, then func(served bool) *Problem) {
+func (c *Conn) WaitAs(role Role, number uint64, form int, wait time.Duration, then ResumeFunc) {
 	c.Wait(number, form, wait, then)
 	c.waiter.role = role
 	c.idleIfSpare()
 }
 
 // WaitInRank is [Conn.Wait] behind all of a lower rank. It also ends when later news is announced.
-func (c *Conn) WaitInRank(rank uint8, news, number uint64, form int, wait time.Duration, then func(bool) *Problem) {
-	c.Wait(number, form, wait, then)
+func (c *Conn) WaitInRank(rank uint8, news, number uint64, form int, wait time.Duration, then Resumer) {
+	c.wait(number, form, wait, then)
 	c.waiter.rank, c.waiter.news = int32(rank), news
 	c.idleIfSpare()
 }
