@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { EventReader, HEARTBEAT } from "../dist/client/http.js";
+import { EventReader } from "../dist/client/events.js";
 import { vectors } from "./vectors.js";
 
 for (const { name, input, events } of vectors("clients/events")) {
@@ -8,7 +8,7 @@ for (const { name, input, events } of vectors("clients/events")) {
     const bytes = Buffer.from(input);
     for (const pieces of [[bytes], [...bytes].map((byte) => Uint8Array.of(byte))]) {
       const [reader, got] = [new EventReader(async () => pieces.shift()), []];
-      for (let data; (data = await reader.next()) !== undefined;) got.push(data === HEARTBEAT ? null : data);
+      for (let event; (event = await reader.next());) got.push(event.data ?? null);
       assert.deepEqual(got, events);
     }
   });

@@ -7,6 +7,7 @@ import * as draw from "tallyglass/draw";
 import { afterListening } from "../dist/client/http.js";
 import { answerOfLineage, brief, lineageOf } from "./lineage.js";
 import { inThisOrder } from "./order.js";
+import { copyOf, GREETING } from "./stream.js";
 import { chainFor, handoversOf, text, vectors } from "./vectors.js";
 
 const input = (file, name) => vectors(file).find((c) => c.name === name).input;
@@ -210,7 +211,7 @@ describe("a client", () => {
 
   test("gives no such round when its clock stands just before the handover", async () => {
     const liar = { lineage: handovers, own: { ...rewritten, "/v1/rounds/latest": rewritten["/v1/rounds/1"] } };
-    liar.own["/v1/stream"] = `retry: 1000\n\ndata: ${rewritten["/v1/rounds/1"].trim()}\n\n`;
+    liar.own["/v1/stream"] = GREETING + copyOf(rewritten["/v1/rounds/1"]);
     for (const call of [(c) => c.latest(), (c) => c.watch().next()]) {
       const net = network(liar, { lineage: handovers, beforeSeal: () => sleep(20) });
       net.clock.now = +knowing(0).due(1);
@@ -220,7 +221,7 @@ describe("a client", () => {
 
   // No seal can be verified until the lineage has come, so one that came sooner would be wasted.
   test("gives no such round though it lacked the given committee when it began to wait", async () => {
-    const stream = `retry: 1000\n\ndata: ${rewritten["/v1/rounds/1"].trim()}\n\n`;
+    const stream = GREETING + copyOf(rewritten["/v1/rounds/1"]);
     const liar = { lineage: handovers, own: { ...rewritten, "/v1/stream": stream }, before: () => sleep(50) };
     const net = network(liar, { lineage: handovers, before: () => sleep(50) });
     net.clock.now = +knowing(0).due(1);
@@ -240,7 +241,7 @@ describe("a client", () => {
   test("gives a round with the certificate that the next block names, though retired keys have swapped it", async () => {
     const own = swapped();
     own["/v1/rounds/latest"] = own["/v1/rounds/1"];
-    own["/v1/stream"] = `retry: 1000\n\ndata: ${own["/v1/rounds/1"]}\n\n`;
+    own["/v1/stream"] = GREETING + copyOf(own["/v1/rounds/1"]);
     for (const call of [(c) => c.get(1), (c) => c.latest(), async (c) => (await c.watch().next()).value]) {
       const net = network({ lineage: handovers, own }, { lineage: handovers, beforeSeal: () => sleep(20) });
       net.clock.now = +knowing(0).due(1);
@@ -255,6 +256,33 @@ describe("a client", () => {
     await assert.rejects(client.get(1), { code: "unavailable" });
     honest.own = {};
     assert.deepEqual(await client.get(1), JSON.parse(documents["/v1/rounds/1"]));
+  });
+
+  test("streams a round with its mirror's certificate, though it holds the seal that a resume replaced", async () => {
+    const stream = GREETING + copyOf(documents["/v1/rounds/1"]);
+    const server = { lineage: handovers, own: swapped() };
+    const net = network(server);
+    const client = net.client(3);
+    net.clock.now = +client.due(1);
+    await client.get(1);
+    server.own = { "/v1/stream": stream };
+    let read = false;
+    Object.defineProperty(server.own, "/v1/rounds/1", { get: () => ((read = true), undefined) });
+    const watch = client.watch();
+    assert.equal(JSON.stringify((await watch.next()).value), documents["/v1/rounds/1"].trim());
+    await watch.return();
+    assert.ok(read, "it did not ask the mirror, which is all that could help on a chain with no handover");
+  });
+
+  test("ends in a conflict if a true copy does not fit a forged seal that it holds", async () => {
+    const server = { lineage: handovers, own: rewritten };
+    const net = network(server);
+    const client = net.client(3);
+    net.clock.now = +client.due(1);
+    await client.get(1);
+    server.own = { "/v1/stream": GREETING + copyOf(documents["/v1/rounds/1"]) };
+    server.beforeSeal = (path) => path === "/v1/epochs/2/seal" && Promise.reject(new TypeError("fetch failed"));
+    await assert.rejects(client.watch({ signal: AbortSignal.timeout(30_000) }).next(), { code: "conflict" });
   });
 
   test("takes a stamp from a refusal", async () => {

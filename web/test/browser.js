@@ -68,7 +68,7 @@ export async function sees(page, selector, text) {
   try {
     await page.locator(selector, { hasText: text }).first().waitFor({ timeout: 40_000 });
   } catch {
-    assert.fail(`${selector} never showed ${text}. The page says:\n${await page.innerText("main")}`);
+    assert.fail(`${selector} never showed ${text}. The page says:\n${await page.locator("main").innerText()}`);
   }
 }
 
@@ -179,15 +179,20 @@ export async function inspect(page, name) {
   );
 }
 
-/** Each round of a stream is tampered with as if it had been asked for by its number. */
-async function* tamperedEvents(body, liar) {
+const negated = (point) => (parseInt(point[0], 16) ^ 2).toString(16) + point.slice(1);
+
+/** A stream's copy of a round is forged if that round would be tampered with, were it asked for by its number. */
+async function* tamperedEvents(body, liar, upstream) {
   let text = "";
   for await (const piece of body.pipeThrough(new TextDecoderStream())) {
     const events = (text + piece).split("\n\n");
     text = events.pop();
     for (const event of events) {
       const [, id, data] = /^id: (\d+)\ndata: (.*)$/.exec(event) ?? [];
-      yield id ? `id: ${id}\ndata: ${liar.tamper(`/v1/rounds/${id}`, data, {}).trim()}\n\n` : `${event}\n\n`;
+      const path = `/v1/rounds/${id}`;
+      const honest = id && (await fetch(upstream + path).then((answer) => answer.text()));
+      if (!id || liar.tamper(path, honest, {}).trim() === honest.trim()) yield `${event}\n\n`;
+      else yield `id: ${id}\ndata: ${negated(data)}\n\n`;
     }
   }
 }
@@ -212,7 +217,7 @@ export async function startLiar(t, upstream, prefix = "") {
       if (answer.headers.get("content-type") === "text/event-stream") {
         liar.streams++;
         response.on("close", () => liar.streams--);
-        return await pipeline(tamperedEvents(answer.body, liar), response.writeHead(200));
+        return await pipeline(tamperedEvents(answer.body, liar, upstream), response.writeHead(200));
       }
       const honest = await answer.text();
       const body = Buffer.from(/^\/(d\/.*)?$/.test(path) ? honest : liar.tamper(path, honest, head));

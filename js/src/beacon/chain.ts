@@ -197,10 +197,11 @@ export class Chain {
 
   /** Checks a body of /v1/tiles/N, which is far quicker than its rounds one by one. See for yourself that it is tile N. */
   verifyTile(bytes: Uint8Array): Tile {
-    const tile = readTile(this.lineage, bytes);
-    atOnce(tryOpenings(this.#params, tile.rounds));
-    for (const round of tile.rounds) checkOpening(this.#params, round);
-    return tile;
+    const { number, seals, round } = readTile(this.lineage, bytes);
+    const { roundsPerTile } = this.#params;
+    const rounds = Array.from({ length: roundsPerTile }, (_, i) => round(number * roundsPerTile + i + 1));
+    if (!atOnce(tryOpenings(this.#params, rounds))) for (const round of rounds) checkOpening(this.#params, round);
+    return Object.freeze({ number, rounds: Object.freeze(rounds), seals });
   }
 
   verifyTranscript(document: Document): Transcript {

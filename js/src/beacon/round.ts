@@ -102,7 +102,6 @@ export function checkSealed(lineage: Lineage, { round, due, randomness, proof }:
 
 /** The last step of a round's check, for one whose V is known to be sealed. */
 export function checkOpening(params: Params, round: Round): void {
-  if (verified.has(round.proof)) return;
   const what = `the opening of round ${round.round}`;
   const opening = pointG1(fromHex(round.proof.opening), what);
   check(pairs(opening, loopOfV(round.proof.v)), `${what} is not of what was sealed`);
@@ -112,12 +111,13 @@ export function checkOpening(params: Params, round: Round): void {
 /** More would gain nothing, and no more random bytes can be drawn in one call. */
 const LARGEST_BATCH = 65536;
 
-/** Takes that step for many rounds together. If all pass, checkOpening has nothing left to do. If not, it tells which. */
-export function* tryOpenings(params: Params, rounds: readonly Round[]): Steps<void> {
+/** Whether many rounds pass that step, taken together. If not, checkOpening tells which has failed. */
+export function* tryOpenings(params: Params, rounds: readonly Round[]): Steps<boolean> {
   for (let at = 0; at < rounds.length; at += LARGEST_BATCH) {
-    const batch = rounds.slice(at, at + LARGEST_BATCH);
-    if (yield* allOpen(batch.map(({ proof }) => proof))) batch.forEach((round) => noteVerified(params, round));
+    if (!(yield* allOpen(rounds.slice(at, at + LARGEST_BATCH).map(({ proof }) => proof)))) return false;
   }
+  for (const round of rounds) noteVerified(params, round);
+  return true;
 }
 
 function noteVerified({ chain }: Params, { round, randomness, proof }: Round): void {
@@ -143,16 +143,16 @@ export function expandRound(params: Params, bytes: Uint8Array): Round {
   return newRound(params, readU64(number), s, { ...sealed, certificate: toHex(certificate) });
 }
 
-/** Builds consecutive rounds from their openings, which are still to be checked, and their epoch as a seal holds it. */
-export function roundsOfEpoch(params: Params, epoch: string, first: number, openings: Uint8Array[]): Round[] {
+/** Takes an epoch as a seal holds it, and returns what builds its rounds from openings, which are still to be checked. */
+export function builderOf(params: Params, epoch: string): (round: number, opening: Uint8Array) => Round {
   const { header, certificate, vs } = splitEpoch(epoch, params.B);
-  const tree = epochTree(params, params.epochOf(first), chunks(fromHex(vs), 96));
-  const levels = tree.slice(0, -1).map((level) => level.map(toHex));
-  return openings.map((opening, i) => {
-    const j = (first + i - 1) % params.B;
-    const path = levels.map((level, k) => level[(j >> k) ^ 1]);
-    return newRound(params, first + i, opening, { v: vs.slice(192 * j, 192 * (j + 1)), path, header, certificate });
-  });
+  let levels: string[][] | undefined;
+  return (round, opening) => {
+    levels ??= epochTree(params, params.epochOf(round), chunks(fromHex(vs), 96)).map((level) => level.map(toHex));
+    const j = (round - 1) % params.B;
+    const path = levels.slice(0, -1).map((level, k) => level[(j >> k) ^ 1]);
+    return newRound(params, round, opening, { v: vs.slice(192 * j, 192 * (j + 1)), path, header, certificate });
+  };
 }
 
 function newRound(params: Params, round: number, opening: Uint8Array, sealed: Omit<Proof, "epoch" | "opening">): Round {

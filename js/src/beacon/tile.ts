@@ -4,7 +4,7 @@ import { check } from "../errors.js";
 import { HEADER_SIZE, readHeader } from "./header.js";
 import type { Lineage } from "./lineage.js";
 import { Reader } from "./reader.js";
-import { type Round, roundsOfEpoch } from "./round.js";
+import { builderOf, type Round } from "./round.js";
 import { checkLinks, type Seal } from "./seal.js";
 
 /** A run of past rounds that is served as one file. They have the certificates that were decided. */
@@ -15,8 +15,12 @@ export interface Tile {
   readonly seals: readonly Seal[];
 }
 
-/** Checks all of a tile but its openings, which the caller owes. Those of many tiles are cheaper together. */
-export function readTile(lineage: Lineage, bytes: Uint8Array): Tile {
+/** A tile whose openings are still to be checked. Those of many tiles are cheaper together. */
+interface SealedTile extends Omit<Tile, "rounds"> {
+  round(number: number): Round;
+}
+
+export function readTile(lineage: Lineage, bytes: Uint8Array): SealedTile {
   const { params } = lineage;
   const { B, roundsPerTile, genesis } = params;
   const reader = new Reader(bytes, "the tile");
@@ -24,8 +28,8 @@ export function readTile(lineage: Lineage, bytes: Uint8Array): Tile {
     const header = readHeader(reader.bytes(HEADER_SIZE));
     return { header, certificate: reader.bytes(lineage.find(header).certificateSize) };
   };
-  const openings = chunks(reader.bytes(48 * roundsPerTile), 48 * B);
-  const epochs = openings.map(() => ({ ...certified(), vs: reader.bytes(96 * B) }));
+  const openings = chunks(reader.bytes(48 * roundsPerTile), 48);
+  const epochs = Array.from({ length: roundsPerTile / B }, () => ({ ...certified(), vs: reader.bytes(96 * B) }));
   const all = [...epochs, { header: readHeader(reader.bytes(HEADER_SIZE)), certificate: reader.bytes(reader.left) }];
   lineage.find(all.at(-1)!.header).checkSize(all.at(-1)!.certificate);
 
@@ -45,8 +49,10 @@ export function readTile(lineage: Lineage, bytes: Uint8Array): Tile {
     const goesOn = header.next === header.committee && all[i + 1]?.header.committee === header.committee;
     if (!goesOn) lineage.accept(header, certificate);
   });
-  const rounds = texts.flatMap((text, i) =>
-    roundsOfEpoch(params, text, number * roundsPerTile + i * B + 1, chunks(openings[i], 48)),
-  );
-  return Object.freeze({ number, rounds: Object.freeze(rounds), seals: Object.freeze(seals) });
+  const builders = texts.map((text) => builderOf(params, text));
+  const round = (wanted: number) => {
+    const place = wanted - 1 - number * roundsPerTile;
+    return builders[Math.floor(place / B)](wanted, openings[place]);
+  };
+  return { number, seals: Object.freeze(seals), round };
 }

@@ -12,13 +12,15 @@ import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
 import { inSlices } from "../steps.js";
 import { Handovers } from "./handovers.js";
-import { Hearings } from "./hearings.js";
+import { Hearings, range } from "./hearings.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
 import { pinIn } from "./pins.js";
+import { isServers, type Query, withoutNotYet } from "./reads.js";
 import { Registry, type Waiting } from "./registry.js";
 import { Seals } from "./seals.js";
-import { type ClientOptions, type Get, isServers, type Query, Servers, withoutNotYet } from "./servers.js";
+import { type ClientOptions, type Get, Servers } from "./servers.js";
 import { Streams } from "./streams.js";
+import { Tiles } from "./tiles.js";
 
 export interface CallOptions {
   /** Ends the call, which then throws the signal's reason. AbortSignal.timeout makes a deadline. */
@@ -53,8 +55,9 @@ export class StaleError extends TallyglassError {
 
 /** A genesis or transcript of the largest committee fits twice. */
 const MAX_DOCUMENT = 2 << 20;
-/** How many rounds a watch that is far behind asks for at once. */
+/** How many rounds a watch that is behind asks for at once, and how many tiles if it is further behind. */
 const PIPELINE = 2;
+const MOST_TILES = 8;
 
 // Times are in milliseconds.
 /** How long after its due time a round may still be on its way in a healthy beacon. */
@@ -89,6 +92,7 @@ export class Client {
   readonly #hearings: Hearings;
   readonly #registry: Registry;
   readonly #streams: Streams;
+  readonly #tiles: Tiles;
   #newest?: Round;
   /** The clock is slow by at least this much, since a round that has been verified cannot be in the future. */
   #slow = 0;
@@ -111,6 +115,7 @@ export class Client {
     this.#registry = new Registry(chain, this.#servers, this.#handovers, this.#hearings);
     const verify = (body: Uint8Array) => this.#verifyRound(body);
     this.#streams = new Streams(chain, this.#servers, this.#hearings, this.#seals, verify);
+    this.#tiles = new Tiles(chain, this.#seals, (query, signal) => this.#ask(query, signal));
   }
 
   /** Fetches and checks the genesis of the chain with this hash. The hash is all the trust there is. */
@@ -142,9 +147,25 @@ export class Client {
   /**
    * A round. It fails with not-yet if that is still to come, and with overdue if it is due and no server has it.
    * Either takes a word from every server, so use wait and do not poll.
+   *
+   * Calls for many past rounds are far quicker if you make them at once, as with Promise.all, since they share tiles.
    */
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
-    return this.#confirm(await this.#read(round, this.#roundQuery(round), signal), signal);
+    const query = this.#roundQuery(round);
+    const tiled = this.#isTiled(round) && (await this.#fromTile(round, signal));
+    return this.#confirm(tiled || (await this.#read(round, query, signal)), signal);
+  }
+
+  /** Whether a round's tile should exist by now. */
+  #isTiled(round: number): boolean {
+    return this.#tiles.endOf(round) < this.roundAt(this.#now() - TOLERANCE);
+  }
+
+  async #fromTile(number: number, signal?: AbortSignal): Promise<Round | undefined> {
+    signal?.throwIfAborted();
+    this.#hearings.expectRound(number);
+    const round = await this.#tiles.get(number, signal);
+    return round && this.#note(round);
   }
 
   /**
@@ -298,15 +319,25 @@ export class Client {
     const asked: Promise<Round>[] = [];
     try {
       const current = Math.max(1, this.roundAt());
-      for (let next = from ?? current; ;) {
+      let next = from ?? current;
+      this.#roundQuery(next); // refuses a number that no round has
+      // A tile that no server has given is not asked for again.
+      let untiledThrough = 0;
+      const mayTile = () => next > untiledThrough && this.#isTiled(next) && !this.#streams.covers(next);
+      const isBehind = () => this.roundAt() > next + 2 * PIPELINE;
+      for (;;) {
         signal?.throwIfAborted();
-        // A watch that is far behind keeps two requests under way, so that distance slows it less.
-        while (asked.length === 0 || (asked.length < PIPELINE && this.roundAt() > next + 2 * PIPELINE)) {
+        if (asked.length === 0 && mayTile()) {
+          next = yield* this.#replay(next, ended.signal);
+          untiledThrough = this.#tiles.endOf(next);
+        }
+        // A watch that is behind keeps two requests under way, so that distance slows it less.
+        while (asked.length === 0 || (asked.length < PIPELINE && isBehind() && !mayTile())) {
           // A watch that is a little behind opens streams again. They replay rounds faster than it could read them.
           const resumes = next > current && this.#streams.couldReplay(next, this.roundAt());
           // A watch must not stall for a draw's round, so only the option makes it strict.
           const how = { strict: this.#hearings.strict, current: next === current || resumes, signal: ended.signal };
-          if (Number.isInteger(next)) this.#hearings.expectFrom(next);
+          this.#hearings.expectFrom(next);
           const round = this.#wait(next++, how);
           round.catch(() => {}); // it is awaited in its turn, if the watch lasts
           asked.push(round);
@@ -319,6 +350,28 @@ export class Client {
       await Promise.allSettled(asked);
       this.#streams.closeIfIdle();
     }
+  }
+
+  /** Yields rounds from tiles while there are any, and returns the next. It reads further ahead the longer it lasts. */
+  async *#replay(next: number, signal: AbortSignal): AsyncGenerator<Round, number, void> {
+    const { roundsPerTile } = this.chain.lineage.params;
+    for (let count = 2; this.#isTiled(next); count = Math.min(4 * count, MOST_TILES)) {
+      const ends = range(0, count - 1).map((i) => this.#tiles.endOf(next) + i * roundsPerTile);
+      const read = (end: number) => this.#tiles.read(range(Math.max(next, end - roundsPerTile + 1), end), signal);
+      this.#hearings.expectFrom(next);
+      for (const rounds of await Promise.all(ends.filter((end) => this.#isTiled(end)).map(read))) {
+        if (rounds.length === 0) return next;
+        for (const round of rounds) {
+          signal.throwIfAborted();
+          this.#hearings.expectFrom(next);
+          const confirmed = await this.#confirm(this.#note(round), signal, this.#hearings.strict).catch(falseIfServers);
+          if (!confirmed) return next;
+          next++;
+          yield confirmed;
+        }
+      }
+    }
+    return next;
   }
 
   /** A round, with the signed commitments of those who dealt into it. */

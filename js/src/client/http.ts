@@ -2,6 +2,7 @@ import { fromUTF8, utf8 } from "../bytes.js";
 import { malformed, TallyglassError } from "../errors.js";
 import { quote } from "../json.js";
 import { nextTask } from "../steps.js";
+import type { Pieces } from "./events.js";
 
 export interface Request {
   url: string;
@@ -98,77 +99,17 @@ export async function download(send: typeof fetch, request: Request, limit: numb
   }
 }
 
-/** The data of a stream's event that holds no round. */
-export const HEARTBEAT = "";
-
-/**
- * Returns once the first line of a stream has come, with the data of its events, of which there must be `count`. A head
- * alone proves nothing, since some proxies pass it on and hold the rest back. The last event is given only when the answer
- * has ended, so the connection is free by then. Only the signal limits the time.
- */
-export async function openStream(send: typeof fetch, request: Request, count: number): Promise<AsyncIterable<string>> {
+/** An answer that is read as it comes. Only the signal limits the time. */
+export async function openStream(send: typeof fetch, request: Request): Promise<Pieces> {
   const ended = childOf(request.signal);
   const response = await orAbort(open(send, { ...request, signal: ended.signal }), ended.signal).catch(asRefusal);
   const reader = response.body?.getReader();
-  const events = new EventReader(
-    async () => reader && (await orAbort(reader.read(), ended.signal).catch(asRefusal)).value,
-  );
-  await events.begin();
-  return (async function* () {
-    for (let left = count; left > 0; left--) {
-      const data = await events.next();
-      if (data === undefined) throw unavailable("its stream ended early");
-      if (left === 1 && (await events.next()) !== undefined) {
-        throw malformed("its stream has more events than were asked for");
-      }
-      yield data;
-    }
-    ended.abort();
-  })();
+  return async () => {
+    const piece = reader && (await orAbort(reader.read(), ended.signal).catch(asRefusal)).value;
+    if (!piece) ended.abort();
+    return piece;
+  };
 }
-
-/** Reads server-sent events as the HTML standard defines them, since a gateway may rewrite a stream. */
-export class EventReader {
-  readonly #decoder = new TextDecoder();
-  #text = "";
-  #afterCR = false;
-
-  constructor(readonly read: () => Promise<Uint8Array | undefined>) {}
-
-  /** Returns once a line has come, or the stream has ended. */
-  async begin(): Promise<void> {
-    while (!this.#text.includes("\n") && (await this.#fill()));
-  }
-
-  /** The data of the next event, HEARTBEAT for an empty comment, or nothing at the end of the stream. */
-  async next(): Promise<string | undefined> {
-    const data: string[] = [];
-    for (let [size, heartbeat] = [0, false]; ;) {
-      await this.begin();
-      const end = this.#text.indexOf("\n");
-      if (end < 0) return undefined;
-      const line = this.#text.slice(0, end);
-      [this.#text, size] = [this.#text.slice(end + 1), size + end + 1];
-      if (size > MAX_ROUND) throw tooLong();
-      if (line === "" && (data.length > 0 || heartbeat)) return data.join("\n");
-      if (/^: ?$/.test(line)) heartbeat = true;
-      if (/^data(:|$)/.test(line)) data.push(line.replace(/^data:? ?/, ""));
-    }
-  }
-
-  /** A line ends at CR, LF or both. This does not wait to see what follows a CR, since that may be a period away. */
-  async #fill(): Promise<boolean> {
-    if (this.#text.length > MAX_ROUND) throw tooLong();
-    const piece = await this.read();
-    if (!piece) return false;
-    const text = this.#decoder.decode(piece, { stream: true });
-    this.#text += text.slice(this.#afterCR && text[0] === "\n" ? 1 : 0).replace(/\r\n?/g, "\n");
-    if (text) this.#afterCR = text.endsWith("\r");
-    return true;
-  }
-}
-
-const tooLong = () => malformed(`an event is longer than ${MAX_ROUND} bytes`);
 
 async function readAtMost(response: Response, limit: number, onPiece?: (bytes: number) => void): Promise<Uint8Array> {
   const reader = response.body?.getReader();

@@ -23,8 +23,8 @@ export type Outcome = "answered" | "dropped" | "silent";
 /** A read that waits for a place at a server. */
 export interface Turn {
   isLookUp: boolean;
-  /** Sends the request. `leave` must be called once, when that has ended. */
-  start(mirror: number, leave: (outcome: Outcome) => void): void;
+  /** Sends the request. */
+  start(mirror: number): Promise<Outcome>;
   /** Hears that the server has let another request run out of time. Returns whether the turn is over. */
   givesUp(mirror: number): boolean;
 }
@@ -114,7 +114,7 @@ export class Lines {
     this.#unsent.delete(turn);
     line.running++;
     if (turn.isLookUp) line.lookUps++;
-    turn.start(mirror, (outcome) => this.#leave(mirror, turn, outcome));
+    turn.start(mirror).then((outcome) => this.#leave(mirror, turn, outcome));
   }
 
   #leave(mirror: number, { isLookUp }: Turn, outcome: Outcome): void {

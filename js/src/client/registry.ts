@@ -11,7 +11,8 @@ import type { Handovers } from "./handovers.js";
 import { type Hearings, range } from "./hearings.js";
 import { orAbort, sleep } from "./http.js";
 import { pinIn } from "./pins.js";
-import { type Get, isServers, type Query, type Servers } from "./servers.js";
+import { isServers, type Query } from "./reads.js";
+import type { Get, Servers } from "./servers.js";
 
 /** How far a wait for a final stamp has come. */
 export interface Waiting {

@@ -3,14 +3,17 @@
 // on, so the client holds every round to its seal.
 import type { Chain } from "../beacon/chain.js";
 import { HEADER_SIZE, readHeader } from "../beacon/header.js";
-import { type Round, splitEpoch } from "../beacon/round.js";
+import { builderOf, type Round, splitEpoch } from "../beacon/round.js";
 import type { Seal } from "../beacon/seal.js";
-import { fromHex, fromUTF8 } from "../bytes.js";
+import { fromHex, fromUTF8, utf8 } from "../bytes.js";
 import { check, hasCode, malformed, TallyglassError } from "../errors.js";
+import type { Copy } from "./events.js";
 import type { Handovers } from "./handovers.js";
 import type { Hearings } from "./hearings.js";
+import { MAX_ROUND } from "./http.js";
 import { pinIn, type SealText } from "./pins.js";
-import { type Get, isServers, type Query, type Servers } from "./servers.js";
+import { isServers, type Query } from "./reads.js";
+import type { Get, Servers } from "./servers.js";
 
 /** How many blocks' seals are remembered. */
 const KEPT_BLOCKS = 64;
@@ -44,12 +47,37 @@ export class Seals {
     const seal = await this.of(round, get);
     if (pins(seal)) return;
     // A resume can give a block a second seal, and the one in memory must not keep all its rounds out.
-    const theirs = await this.#download(first, get)
-      .then((body) => this.#verify(first, body, get))
-      .catch(() => seal);
-    this.chain.lineage.throwIfConflict();
+    const theirs = (await this.compare(round, get)) ?? seal;
     check(pins(theirs), "its certificate is not the one that the seal pins");
     if (this.#held.has(first)) this.#held.set(first, theirs);
+  }
+
+  /** One server's own seal of a round's block, if it has one. If that has other values, the client stops. */
+  async compare(round: number, get: Get): Promise<Seal | undefined> {
+    const first = this.#blockOf(round);
+    const theirs = await this.#download(first, get)
+      .then((body) => this.#verify(first, body, get))
+      .catch(() => undefined);
+    this.chain.lineage.throwIfConflict();
+    return theirs;
+  }
+
+  /**
+   * The document of a copy's round, which has passed the screen. If the block has two seals, the copy does not say whose
+   * certificate its mirror serves, so the whole round is read.
+   */
+  async complete({ round, opening }: Copy, get: Get): Promise<Uint8Array> {
+    const { params } = this.chain.lineage;
+    const seal = await this.of(round, get);
+    const next = this.#texts.get(this.held(round + params.roundsPerBlock)!);
+    const isKept = !next || next.before === this.#texts.get(seal)!.certificates;
+    if (isKept && this.hearings.pins.versions(this.hearings.heightOf(round)).size <= 1) {
+      const build = builderOf(params, seal.epochs[this.#epochOf(round) - this.#blockOf(round)]);
+      return utf8(JSON.stringify(build(round, fromHex(opening))));
+    }
+    const body = await get(`/v1/rounds/${round}`, MAX_ROUND);
+    await this.screen(body, get, round);
+    return body;
   }
 
   /** The seal of a round's block. Whoever serves a round has its seal too, and the handovers that both need. */
@@ -60,20 +88,19 @@ export class Seals {
 
   /**
    * Fetches the seals of a round's block and of the next, and returns how many rounds from that one on they cover.
-   * Seals usually exist minutes ahead, but it is no fault if a mirror lacks one until it has the round.
+   * Seals usually exist minutes ahead, but it is no fault if a mirror lacks one until it has the round. They then count
+   * for that round alone, since a resume may be about to give its block other certificates.
    */
   async ahead(round: number, get: Get): Promise<number> {
     const { roundsPerBlock } = this.chain.lineage.params;
-    let end = round;
     try {
-      for (let blocks = 0; blocks < 2; blocks++) {
-        await this.of(end, get);
-        end += roundsPerBlock - ((end - 1) % roundsPerBlock);
-      }
+      await this.of(round, get);
+      await this.of(round + roundsPerBlock, get);
+      return 2 * roundsPerBlock - ((round - 1) % roundsPerBlock);
     } catch (error) {
       if (!EXCUSED.some((code) => hasCode(error, code))) throw error;
+      return 1;
     }
-    return end - round;
   }
 
   /** Does all of a round's check that needs no opening, if its seal is held. */
@@ -150,17 +177,27 @@ export class Seals {
     return this.#epochOf(round) - (this.#epochOf(round) % this.chain.info.genesis.cap);
   }
 
-  async #verify(first: number, body: Uint8Array, get: Get): Promise<Seal> {
-    const { rounds_per_epoch, cap } = this.chain.info.genesis;
+  /** Checks what a server says is sealed, once prompt servers have shown their lineages. */
+  async afterHearing<T>(get: Get, verify: () => T): Promise<T> {
     await this.hearings.heard();
-    const seal = await this.handovers.following(get, () => this.chain.verifySeal(body));
-    check(readHeader(fromHex(seal.epochs[0].slice(0, 2 * HEADER_SIZE))).epoch === first, "the seal is another block's");
+    return this.handovers.following(get, verify);
+  }
+
+  /** Holds a server's verified seal against all that others have shown of its block. */
+  note(seal: Seal, mirror: number): void {
+    const { rounds_per_epoch, cap } = this.chain.info.genesis;
     const pinned = seal.epochs.map((epoch) => splitEpoch(epoch, rounds_per_epoch).certificate);
-    const text = { ...pinIn(seal.pin), mirror: get.mirror, before: pinIn(seal.epochs[0]).certificates, pinned };
+    const text = { ...pinIn(seal.pin), mirror, before: pinIn(seal.epochs[0]).certificates, pinned };
     this.#texts.set(seal, text);
-    this.hearings.pins.noteProved(get.mirror, first / cap + 1, text, text);
+    this.hearings.pins.noteProved(mirror, firstEpochOf(seal) / cap + 1, text, text);
     this.hearings.wake();
     this.chain.lineage.throwIfConflict();
+  }
+
+  async #verify(first: number, body: Uint8Array, get: Get): Promise<Seal> {
+    const seal = await this.afterHearing(get, () => this.chain.verifySeal(body));
+    check(firstEpochOf(seal) === first, "the seal is another block's");
+    this.note(seal, get.mirror);
     return seal;
   }
 
@@ -175,6 +212,8 @@ export class Seals {
     return seal;
   }
 }
+
+const firstEpochOf = ({ epochs }: Seal) => readHeader(fromHex(epochs[0].slice(0, 2 * HEADER_SIZE))).epoch;
 
 function claimOf(body: Uint8Array): { round: number; certificate: unknown } {
   try {

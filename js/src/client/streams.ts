@@ -1,27 +1,24 @@
-// The streams that all of a client's waiting callers share. The machine in follow.ts says which mirrors to listen to.
+// The streams that all of a client's waiting callers share. The machine in feeds.ts says which mirrors to listen to.
 // This file says which rounds are wanted, checks what comes, and hands it out.
 import type { Chain } from "../beacon/chain.js";
 import type { Round } from "../beacon/round.js";
-import { utf8 } from "../bytes.js";
+import { check, malformed } from "../errors.js";
 import { nextTask } from "../steps.js";
 import type { Stream } from "./driver.js";
-import type { Event } from "./follow.js";
+import type { Copy } from "./events.js";
+import type { Event } from "./feeds.js";
 import type { Hearings } from "./hearings.js";
-import { HEARTBEAT, MAX_ROUND, orAbort, sleep } from "./http.js";
+import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
+import { isServers } from "./reads.js";
 import type { Seals } from "./seals.js";
-import { type Get, isServers, type Servers } from "./servers.js";
+import type { Get, Servers } from "./servers.js";
 
 /** How many rounds are kept for callers who are behind the streams, and how far ahead of them a caller may wait. */
 const NEAR = 32;
 /** How long the streams stay open for a caller who is busy with one round, and may come back for the next, in ms. */
 const LINGER = 2000;
-/** How long a round that has been read may still be on its way in a stream, in ms. */
-const CROSSING = 250;
-/**
- * How long after a heartbeat a client with one server reads the late round, in ms. Its whole crowd dials that server
- * then, so it leaves only the last second of the promised five for that.
- */
-const LONE_WAIT = 1500;
+/** How long a stream may put a seal off, in ms. That time counts towards its silence. */
+const MOST_DAWDLING = 300;
 
 interface Waiter {
   round: number;
@@ -36,8 +33,6 @@ export class Streams {
   #next = 0;
   readonly #recent = new Map<number, Round>();
   readonly #waiters = new Set<Waiter>();
-  /** The streams that have given a round or a heartbeat. */
-  readonly #working = new Set<Stream>();
   #idle?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -51,6 +46,7 @@ export class Streams {
     servers.driver.config.period = chain.period;
     hearings.isFollowing = () => this.#next > 0;
     servers.driver.onDial = (stream) => void this.#run(stream);
+    servers.driver.onFetch = (stream, round) => void this.#fetch(stream, round);
   }
 
   /** Whether the streams have given a round lately, or will soon come to it. */
@@ -105,7 +101,6 @@ export class Streams {
   async #run(stream: Stream): Promise<void> {
     const { mirror, closed } = stream;
     const thrown = await this.#listen(stream).catch((error) => error);
-    this.#working.delete(stream);
     const error = closed.signal.aborted ? closed.signal.reason : thrown;
     if (isServers(error)) {
       if (!closed.signal.aborted) this.servers.driver.step({ kind: "failed", mirror });
@@ -119,90 +114,89 @@ export class Streams {
   async #listen(stream: Stream): Promise<never> {
     const { mirror, closed } = stream;
     const get = this.servers.getter(mirror, closed.signal);
-    const tell = (event: Event) => {
-      if (this.servers.hidden()) this.#want(0);
-      closed.signal.throwIfAborted();
-      this.servers.driver.step(event);
-    };
     // fetch cannot open a connection without a request, so the dial is a request for what the stream will need.
     let question = await this.hearings.testify(mirror, closed.signal, this.#next, NEAR / 2);
     await this.hearings.heard();
     closed.signal.throwIfAborted();
     await this.seals.ahead(this.#next, get);
-    tell({ kind: "connected", mirror });
-    for (;;) {
-      let { from, count, role } = stream.ask!;
-      while (count > 0) {
-        // A seal that was fetched in the middle of a request would need a second connection, and would make its round
-        // late. So a request ends where the seals do. If even the first is lacking, the request ends with one event.
-        const events = Math.max(1, Math.min(count, await this.seals.ahead(from, get)));
-        // A new stream only gives rounds, since the client may be waiting for it.
-        if (this.#working.has(stream)) {
-          question = await this.hearings.testify(mirror, closed.signal, from, events, question).catch((error) => {
-            if (!isServers(error)) throw error;
-            return question; // the server only confirms nothing
-          });
-        }
-        const path = `/v1/stream?from=${from}&count=${events}&role=${role}`;
-        this.seals.prepare(from);
-        const answer = await this.servers.openStream(mirror, path, events, closed.signal);
-        tell({ kind: "spoke", mirror, dueIn: this.#dueIn(from) });
-        for await (const data of answer) {
-          this.#working.add(stream);
-          if (data === HEARTBEAT) {
-            const early = this.#dueIn(from) > 0;
-            if (from <= this.hearings.newest + 1) this.hearings.noteFollowed(mirror, question);
-            tell({ kind: "heartbeat", mirror, early });
-            // If that read fails, the stream's word stands.
-            if (!early && this.#restsOn(stream, from)) this.#checkLateness(stream, from, get).catch(() => {});
-          } else {
-            const round = await this.#check(from, data, get);
-            this.hearings.noteFollowed(mirror, question);
-            tell({ kind: "round", mirror, round: from });
-            this.#deliver(round);
-            from++;
-          }
-          // The callers run first, and a mirror that floods cannot keep the thread. Most of the next check is then done.
-          await nextTask();
-          this.seals.prepare(from);
-        }
-        count -= events;
+    this.#tell(stream, { kind: "connected", mirror });
+    for (let [from, count, rank, isNew] = [0, 0, 0, true]; ; isNew = false) {
+      if (count === 0) ({ from, count, rank } = await stream.nextAsk());
+      if (!isNew) await this.#avoidPeak(from, closed.signal);
+      // A seal that was fetched in the middle of a request would need a second connection, and would make its round
+      // late. So a request ends where the seals do.
+      const events = Math.min(count, await this.seals.ahead(from, get));
+      // A new stream only gives rounds, since the client may be waiting for it.
+      if (!isNew) {
+        question = await this.hearings.testify(mirror, closed.signal, from, events, question).catch((error) => {
+          if (!isServers(error)) throw error;
+          return question; // the server only confirms nothing
+        });
       }
+      this.seals.prepare(from);
+      const path = `/v1/stream?from=${from}&count=${events}&rank=${rank}`;
+      let soonest = performance.now();
+      const copies = await this.servers.openStream(mirror, path, events, closed.signal);
+      this.#tell(stream, { kind: "spoke", mirror });
+      for await (const copy of copies) {
+        check(copy.round <= from, `it is round ${copy.round}, not ${from}`);
+        const round = copy.round === from && (await this.#check(copy, get));
+        // No honest mirror repeats itself so often, and a flood would keep the client awake.
+        if (!round) soonest += Math.min(this.chain.period / 2, 5000);
+        if (performance.now() < soonest) throw malformed("its stream repeats itself too soon");
+        this.hearings.noteFollowed(mirror, question);
+        this.#tell(stream, round ? { kind: "round", mirror, round: from++ } : { kind: "repeat", mirror });
+        if (round) this.#deliver(round);
+        // The callers run first, and a mirror that floods cannot keep the thread. Most of the next check is then done.
+        await nextTask();
+        this.seals.prepare(from);
+      }
+      count -= events;
     }
   }
 
-  /** Whether a client that has had rounds has only one stream that works, which has still to give a round. */
-  #restsOn(stream: Stream, round: number): boolean {
-    const isLast = this.#working.size === 1 && !stream.closed.signal.aborted;
-    return isLast && this.#recent.size > 0 && this.#next === round;
+  /** Requests end with a round, for a whole crowd at once. So a seal that is not needed yet waits for a random moment. */
+  async #avoidPeak(round: number, signal: AbortSignal): Promise<void> {
+    const { period, lineage } = this.chain;
+    const lacksOnlyNext = this.seals.held(round) && !this.seals.held(round + lineage.params.roundsPerBlock);
+    const time = Math.min(period, +this.chain.due(round) - this.servers.now());
+    if (lacksOnlyNext && time > 0) await sleep(between(0, Math.min(time / 4, MOST_DAWDLING)), signal);
   }
 
-  /**
-   * Reads a round that the last stream calls late. Its request may be stuck at a mirror that is well, as when a balancer
-   * has passed it to a machine that is behind. No other stream could show that, and the machine never gives the last
-   * one up on suspicion.
-   */
-  async #checkLateness(stream: Stream, round: number, get: Get): Promise<void> {
-    if (this.servers.urls.length === 1) await sleep(LONE_WAIT, stream.closed.signal);
-    if (!this.#restsOn(stream, round)) return;
-    const body = await get(`/v1/rounds/${round}`, MAX_ROUND);
-    await this.seals.screen(body, get, round);
-    this.verify(body);
-    await sleep(CROSSING, stream.closed.signal);
-    if (this.#restsOn(stream, round)) this.servers.driver.step({ kind: "failed", mirror: stream.mirror });
-  }
-
-  #dueIn(round: number): number {
-    return Math.max(0, Math.ceil(+this.chain.due(round) - this.servers.now()));
-  }
-
-  /** Honest mirrors all send the same text, so each later copy of a round costs only a comparison. */
-  async #check(number: number, data: string, get: Get): Promise<Round> {
-    const known = this.#recent.get(number);
-    if (known && JSON.stringify(known) === data) return known;
-    const body = utf8(data);
+  /** Reads a round beside a stream whose request may be stuck. If that fails, the stream's word stands. */
+  async #fetch(stream: Stream, number: number): Promise<void> {
+    const get = this.servers.getter(stream.mirror, stream.closed.signal);
+    try {
+    const body = await get(`/v1/rounds/${number}`, MAX_ROUND);
     await this.seals.screen(body, get, number);
-    return this.verify(body);
+    const round = this.verify(body);
+    this.#tell(stream, { kind: "fetched", mirror: stream.mirror, round: number });
+    this.#deliver(round);
+ } catch (error) {
+ if (isServers(error) && error.code === "invalid") this.servers.report(stream.mirror, error);
+ }
+  }
+
+  #tell({ closed }: Stream, event: Event): void {
+    if (this.servers.hidden()) this.#want(0);
+    closed.signal.throwIfAborted();
+    this.servers.driver.step(event);
+  }
+
+  /** A round has one opening, so each later copy costs only a comparison. */
+  async #check(copy: Copy, get: Get): Promise<Round> {
+    const known = () => this.#recent.get(copy.round);
+    if (known()?.proof.opening === copy.opening) return known()!;
+    const body = await this.seals.complete(copy, get);
+    await nextTask(); // so that copies which came together take turns
+    if (known()?.proof.opening === copy.opening) return known()!;
+    try {
+      return this.verify(body);
+    } catch (error) {
+      // The seal in hand may be the forgery, and a true copy must then end in a conflict.
+      await this.seals.compare(copy.round, get);
+      throw error;
+    }
   }
 
   #deliver(round: Round): void {

@@ -1,6 +1,6 @@
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { Machine } from "../dist/client/follow.js";
+import { Machine } from "../dist/client/feeds.js";
 import { vectors } from "./vectors.js";
 
 // The transcripts leave out fields that are zero, false or empty.
@@ -9,7 +9,7 @@ const brief = (action) => Object.fromEntries(Object.entries(action).filter(([, v
 // The machine has no rules for reads here. In Go, asking where to send one changes nothing for the streams.
 const isForStreams = ({ kind }) => kind !== "readFrom" && kind !== "readWait";
 
-for (const { config, steps } of vectors("clients/follow")) {
+for (const { config, steps } of vectors("clients/feeds")) {
   test(`the rules for following do what Go's do, with ${JSON.stringify(config)}`, () => {
     const machine = new Machine(config);
     for (const { at, event, actions = [], wake } of steps) {
