@@ -464,6 +464,12 @@ paths:
         "304": {description: "`If-None-Match` named the page's tag."}
         "429": {$ref: "#/components/responses/Later"}
         "503": {$ref: "#/components/responses/Later"}
+  /live:
+    get:
+      operationId: livePage
+      summary: The same page, which shows only the newest round, and which any site may put in a frame
+      servers: [{url: /}]
+      responses: *page
   /d/{id}:
     get:
       operationId: drawPage

@@ -68,7 +68,7 @@ func TestTheDescriptionIsTrue(t *testing.T) {
 	for _, behind := range []bool{false, true} {
 		s.Behind.Store(behind)
 		for _, path := range []string{
-			"/", "/?utm_source=x",
+			"/", "/?utm_source=x", "/live", "/live?utm_source=x",
 			"/v1/lineage", "/v1/lineage?from=2&changes=true", "/v1/lineage?changes=1", "/v1/lineage?heights=1,9999",
 			"/v1/draws/" + id, "/v1/draws/x", "/d/" + id, "/d/x?utm_source=x",
 			"/v1/status", "/v1/evidence/held", "/v1/evidence/other",

@@ -4,11 +4,12 @@ import (
 	"bytes"
 	"net/http"
 	"regexp"
+	"strings"
 
 	"tallyglass.example/tallyglass/internal/httpd"
 )
 
-// A Page is what a browser gets at /, and at /d/ID, where it shows that draw.
+// A Page is what a browser gets at /, and at /d/ID, where it shows that draw. At /live it shows only the newest round.
 type Page struct {
 	HTML   string
 	Policy string // its Content-Security-Policy
@@ -17,6 +18,9 @@ type Page struct {
 func (p Page) render() (plain, zipped *httpd.Document) {
 	return httpd.NewCompressed([]byte(p.HTML), "text/html; charset=utf-8")
 }
+
+// livePath is the only one that another site may put in a frame.
+const livePath = "/live"
 
 // typedID lets a mistyped ID through, so that the page can explain it, but nothing that is unsafe in a header.
 var typedID = regexp.MustCompile(`^([\w%+.,-]+/?)?$`)
@@ -34,7 +38,11 @@ func (s *server) getPage(req *request) error {
 		page = zipped
 	}
 	req.conn.Charge(len(page.Body))
-	safety := "X-Content-Type-Options: nosniff\r\nContent-Security-Policy: " + s.Page.Policy + "\r\n"
+	policy := s.Page.Policy
+	if req.route.path == livePath {
+		policy = strings.TrimSuffix(policy, "; frame-ancestors 'none'")
+	}
+	safety := "X-Content-Type-Options: nosniff\r\nContent-Security-Policy: " + policy + "\r\n"
 	req.conn.Send(page, req.caching(false)+safety)
 	return nil
 }
@@ -43,6 +51,9 @@ func (s *server) getPage(req *request) error {
 // its mirror by its own address. The result is relative, since a proxy may have put a prefix in front.
 func tidyAddress(req *request) string {
 	id, hasSlash := bytes.CutSuffix(req.name, []byte("/"))
+	if req.route.path == livePath {
+		id = []byte(livePath[1:])
+	}
 	switch {
 	case hasSlash, len(id) == 0 && req.route.path != "/":
 		return "../" + string(id)

@@ -72,6 +72,7 @@ var routes = []route{
 	newRoute("/v1/evidence/{name}", 0, costNone, noStore, (*server).getEvidence),
 	newRoute("/healthz", 0, costNone, noStore, (*server).getHealth),
 	newRoute("/", uncheckedParameters, costNone, revalidate, (*server).getPage),
+	newRoute(livePath, uncheckedParameters, costNone, revalidate, (*server).getPage),
 	newRoute("/d/{id}", uncheckedParameters, costNone, revalidate, (*server).getPage),
 }
 

@@ -1,5 +1,7 @@
 import assert from "node:assert/strict";
+import { once } from "node:events";
 import { readFileSync, writeFileSync } from "node:fs";
+import { createServer } from "node:http";
 import { join } from "node:path";
 import { after, before, describe, test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
@@ -119,6 +121,41 @@ describe("the page", { timeout: 600_000 }, () => {
     assert.ok(!proxy.heard.slice(asked + 1).some(({ url }) => url.includes("/stream")));
     await setHidden(false);
     await until(() => proxy.streams > 0);
+  });
+
+  test("lets another site embed the live view, and never the checker", async (t) => {
+    const mirror = await startLiar(t, url, "/beacon");
+    const frame = (address) => `<iframe src="${address}" title="Tallyglass" width="560" height="340"></iframe>`;
+    // The last is a copy whose server does not forbid frames.
+    const addresses = [`${mirror.url}/live`, `${mirror.url}/`, `${mirror.url}/d/live`, "/d/copy"];
+    const site = createServer((request, response) => {
+      const body = request.url === "/d/copy" ? readFileSync(saved) : addresses.map(frame).join("");
+      response.writeHead(200, { "Content-Type": "text/html" }).end(body);
+    });
+    await once(site.listen(0, "127.0.0.1"), "listening");
+    t.after(() => site.close().closeAllConnections());
+    const page = await browser.newPage({ reducedMotion: "reduce" });
+    t.after(() => page.close());
+    await page.goto(`http://localhost:${site.address().port}/`);
+    const frames = addresses.map((_, i) => page.locator("iframe").nth(i).contentFrame());
+    const [live, copy] = [frames[0], frames[3]];
+
+    await sees(live, "#state", "Verified in your browser");
+    const first = Number(await live.locator("#number").innerText());
+    await sees(live, "#randomness", (await served(`${first + 1}?wait=30s`)).randomness);
+    await sees(copy, "#warnings", "not giving new rounds");
+    await page.screenshot({ path: new URL("../screenshots/embedded.png", import.meta.url).pathname });
+    const count = (selector) => Promise.all(frames.map((frame) => frame.locator(selector).count()));
+    assert.deepEqual(await count(".live"), [1, 0, 0, 1]);
+    assert.deepEqual(await count("#check, #verdict, #outcome, #organise"), [0, 0, 0, 0]);
+
+    const [whole] = await Promise.all([page.context().waitForEvent("page"), live.locator("#number a").click()]);
+    await sees(whole, "#found-status", "is verified");
+    mirror.tamper = (path, body) => (path.includes("/rounds/") ? "{}" : body);
+    await sees(live, "#warnings", "sent a false answer");
+    const alone = await open(t, browser, `${url}/live?utm_source=x`, PHONE);
+    await sees(alone, ".embedded #state", "Verified in your browser");
+    await inspect(alone, "embedded-phone");
   });
 
   test("finds a round by link, number or time, and names its dealers", async (t) => {
@@ -352,10 +389,10 @@ describe("the page", { timeout: 600_000 }, () => {
       const page = await open(t, browser, liar.url);
       await sees(page, "#state", "Verified in your browser");
       liar.tamper = (path, body) => (path.includes("/rounds/") ? lie(body) : body);
-      await sees(page, "#warnings", new RegExp(`sent a false answer.*${why}`, "i"));
+      await sees(page, "#warnings", /sent a false answer.*is not of what was sealed/);
       const last = await shown(page);
       await find(page, "#round", "3");
-      await sees(page, "#found-status .bad", "The mirror lied about round 3");
+      await sees(page, "#found-status .bad", new RegExp(`The mirror lied about round 3.*${why}`, "i"));
       await served(`${last + 2}?wait=30s`);
       assert.equal(await shown(page), last);
       assert.equal(await page.textContent("#randomness"), (await served(last)).randomness);

@@ -3,6 +3,7 @@ import type { Round } from "../../../js/src/index.js";
 import { stall } from "./agreement.js";
 import { beacon, dueAt, on } from "./beacon.js";
 import { byId, el, fill, groups, notice, type Tone } from "./dom.js";
+import { pageLink } from "./embed.js";
 import { duration, number, sentence } from "./words.js";
 
 /** How overdue a round may be, in milliseconds, before the beacon counts as late. */
@@ -99,9 +100,7 @@ function drawBits(randomness: string): void {
   byId("ones").setAttribute("d", paths[1]);
 }
 
-function link({ round }: Round): HTMLElement {
-  return Object.assign(el("a", number(round)), { href: `#round=${round}` });
-}
+const link = ({ round }: Round) => pageLink(number(round), `#round=${round}`);
 
 function showRounds(): void {
   // The rounds hold still for a reader who is about to follow a link.

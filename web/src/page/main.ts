@@ -1,5 +1,6 @@
 import { startAgreement } from "./agreement.js";
 import { startCheck } from "./check.js";
+import { isEmbedded, startEmbedded } from "./embed.js";
 import { startLive } from "./live.js";
 import { startLookup } from "./lookup.js";
 import { startMembers } from "./members.js";
@@ -9,9 +10,13 @@ import { startTrust } from "./trust.js";
 
 startAgreement();
 startLive();
-startCheck();
-startOrganise();
-startMine();
-startLookup();
-startMembers();
-startTrust(); // last, since it connects
+if (isEmbedded) {
+  startEmbedded();
+} else {
+  startCheck();
+  startOrganise();
+  startMine();
+  startLookup();
+  startMembers();
+  startTrust(); // last, since it connects
+}
