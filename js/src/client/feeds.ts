@@ -21,11 +21,14 @@ const QUICK_DIAL = 2500;
 const SLOW_DIAL = 10_000;
 const MOST_STRETCH = 12;
 const TURN = 1000;
-const LEISURE = 10_000;
+const MOST_HURRIED = 3;
+const LEISURE = 2500;
 const LEAST_PAUSE = 2000;
 const MOST_PAUSE = 16_000;
+const STEADY = 10_000;
 const MOST_FULL_PAUSE = 300_000;
 const PATIENCE = 1500;
+const FULL_PATIENCE = 2100;
 const SEARCH_EVERY = 3500;
 
 export interface Config {
@@ -54,11 +57,12 @@ export type Action =
 
 /** All that the client knows of one mirror. */
 class Feed {
-  rank = 0;
+  place = 0;
   stream?: Stream;
   slack = 0;
   dialledAt = 0;
   dialLimit = SLOW_DIAL;
+  full = false;
   pause = 0;
   hurryAt = 0;
   pausedAt = 0;
@@ -68,23 +72,28 @@ class Feed {
 }
 
 /** A connection to a mirror, and the requests for events that follow one another on it. */
-interface Stream {
-  deadline: number;
-  askedAt: number;
-  spokeAt: number;
-  have: number;
-  left: number;
-  polls: boolean;
-  gave?: boolean;
-  level?: boolean;
-  works?: boolean;
-  doubted?: boolean;
+class Stream {
+  askedAt = NEVER;
+  spokeAt = NEVER;
+  have = 0;
+  left = 0;
+  rank = 0;
+  gave = false;
+  level = false;
+  works = false;
+  doubted = false;
+
+  constructor(
+    public deadline: number,
+    public polls: boolean,
+  ) {}
 }
 
 const isDialling = (s: Stream) => s.askedAt === NEVER;
 const isMute = (s: Stream) => !isDialling(s) && !s.works && !s.polls && s.spokeAt === NEVER;
 const works = ({ stream }: Feed) => stream?.works === true;
 const hasSpoken = ({ stream }: Feed) => !!stream && !isDialling(stream) && !isMute(stream);
+const holdsRank = (f: Feed) => (f.stream?.works ? f.stream.level : hasSpoken(f) || f.pause === 0);
 const divide = (a: number, b: number) => Math.floor(a / b);
 
 /** One client's state. It does nothing until it gets a "want". */
@@ -116,7 +125,7 @@ export class Machine {
       this.#feeds.push(f);
       this.#ranked.splice(least + this.#below(mirror + 1 - least), 0, f);
     }
-    this.#ranked.forEach((f, rank) => (f.rank = Math.min(rank, LAST_RANK)));
+    this.#ranked.forEach((f, place) => (f.place = place));
   }
 
   /** All mirrors, by rank. */
@@ -160,6 +169,11 @@ export class Machine {
     return Math.min(divide(this.#config.period * 9, 8), 15_000) + GRACE + 2 * f.slack;
   }
 
+  #rank(f: Feed): number {
+    const before = this.#count((other) => other.place < f.place && holdsRank(other));
+    return Math.min(before, LAST_RANK);
+  }
+
   #count(counts: (f: Feed) => boolean): number {
     return this.#ranked.filter(counts).length;
   }
@@ -178,7 +192,12 @@ export class Machine {
   // dial.go
 
   #putOffJoining(): void {
-    for (const f of this.#ranked) if (!this.#isPinned(f)) f.joinAt = this.#now + this.#about(LEISURE);
+    if (this.#ranked.some(works)) return;
+    const within = 1 + LEISURE * Math.min(this.#config.mirrors - 1, 8);
+    for (const f of this.#ranked) {
+      if (!f.full) f.pausedAt = f.hurryAt;
+      if (!this.#isPinned(f)) f.joinAt = this.#now + LEISURE + this.#below(within);
+    }
   }
 
   #isPinned(f: Feed): boolean {
@@ -187,29 +206,40 @@ export class Machine {
 
   #dialAllDue(): number {
     for (;;) {
-      const [working, spoken] = [this.#count(works), this.#count(hasSpoken)];
-      let [next, at] = [this.#ranked[0], NEVER];
-      for (const f of this.#ranked) {
-        if (f.stream) continue;
-        const ready = Math.max(this.#now, this.#dialTime(f, working, spoken));
-        if (ready < at || (ready === at && f.pause < next.pause)) [next, at] = [f, ready];
-      }
+      const { next, at } = this.#nextDial();
       if (at > this.#now) return at;
       this.#dial(next);
     }
   }
 
-  #dialTime(f: Feed, working: number, spoken: number): number {
-    let search = this.#starvedAt + (working === 0 ? PATIENCE : 0);
-    if (f.dialledAt >= search) search = f.dialledAt + SEARCH_EVERY;
-    const at = Math.min(Math.max(f.pausedAt, f.joinAt), search);
-    const hurries = spoken < KEPT && (working === 0 || f.pause < MOST_PAUSE);
-    return hurries ? Math.min(at, Math.max(f.hurryAt, this.#turnAt)) : at;
+  #nextDial(): { next: Feed; at: number } {
+    const fed = this.#ranked.some(works);
+    const hurries = !this.#ranked.some(hasSpoken) && this.#count(({ stream }) => !!stream) < MOST_HURRIED;
+    let [next, at, rank] = [this.#ranked[0], NEVER, 0];
+    for (const f of this.#ranked) {
+      if (!f.stream) {
+        let ready = Math.min(Math.max(f.pausedAt, f.joinAt), this.#searchTime(f, fed));
+        if (hurries) ready = Math.min(ready, Math.max(f.hurryAt, this.#turnAt));
+        else if (f.full && rank < KEPT) ready = Math.min(ready, this.#last!.dialledAt + LEISURE);
+        ready = Math.max(ready, this.#now);
+        if (ready < at || (ready === at && f.pause < next.pause)) [next, at] = [f, ready];
+      }
+      if (holdsRank(f)) rank++;
+    }
+    return { next, at };
+  }
+
+  #searchTime(f: Feed, fed: boolean): number {
+    let at = this.#starvedAt;
+    if (!fed) at += PATIENCE;
+    else if (f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
+    const wasTried = f.dialledAt >= at || (!fed && f.dialledAt >= this.#dueAt);
+    return wasTried ? f.dialledAt + SEARCH_EVERY : at;
   }
 
   #dial(f: Feed): void {
     const limit = f.dialLimit + QUICK_DIAL * Math.min(divide(this.#timeouts, this.#config.mirrors), MOST_STRETCH);
-    f.stream = { deadline: this.#now + limit, askedAt: NEVER, spokeAt: NEVER, have: 0, left: 0, polls: this.#polling };
+    f.stream = new Stream(this.#now + limit, this.#polling);
     [f.dialledAt, this.#last, this.#turnAt] = [this.#now, f, this.#now + this.#about(TURN)];
     this.#actions.push({ kind: "dial", mirror: f.mirror });
   }
@@ -222,18 +252,19 @@ export class Machine {
   }
 
   #drop(f: Feed): void {
-    const [s, spoke] = [f.stream!, hasSpoken(f)];
+    const s = f.stream!;
+    const lasted = s.works && this.#now - f.dialledAt >= STEADY;
+    f.full = !lasted && (s.works || s.spokeAt !== NEVER) && s.rank >= KEPT;
     this.#close(f, true);
-    if (s.works && this.#now - f.dialledAt >= LEISURE) f.pause = LEAST_PAUSE;
-    else if (spoke && f.rank >= KEPT) f.pause = Math.min(Math.max(8 * f.pause, MOST_PAUSE), MOST_FULL_PAUSE);
+    if (lasted) f.pause = LEAST_PAUSE;
+    else if (f.full) f.pause = Math.min(Math.max(8 * f.pause, MOST_PAUSE), MOST_FULL_PAUSE);
     else f.pause = Math.min(Math.max(2 * f.pause, LEAST_PAUSE), MOST_PAUSE);
     f.pausedAt = this.#now + this.#about(f.pause);
     f.hurryAt = this.#now + this.#about(Math.min(f.pause, MOST_PAUSE) / 8);
     if (s.works) f.hurryAt = this.#now + this.#about(SPREAD);
-    else this.#below(1); // Go draws a time for its reads here
-    if (s.works && this.#isPinned(f) && f.pause === LEAST_PAUSE) f.pausedAt = f.hurryAt;
+    if (lasted && this.#isPinned(f)) f.pausedAt = f.hurryAt;
     if (isDialling(s) && f === this.#last) this.#turnAt = this.#now;
-    if (this.#count(works) === 0) this.#putOffJoining();
+    this.#putOffJoining();
   }
 
   // streams.go
@@ -247,7 +278,7 @@ export class Machine {
     } else if (event.kind === "spoke") {
       [s.spokeAt, s.deadline] = [this.#now, this.#now + this.#silenceLimit(f)];
     } else if (event.kind === "round") {
-      [s.have, s.gave, s.level, s.doubted] = [event.round, true, true, false];
+      [s.have, s.gave, s.level, s.doubted] = [event.round, true, event.round >= this.#newest, false];
       this.#advance(event.round);
       this.#noteEvent(f, s);
     } else if (event.kind === "repeat") {
@@ -273,17 +304,18 @@ export class Machine {
 
   #ask(f: Feed, s: Stream): void {
     [s.askedAt, s.spokeAt, s.have, s.gave] = [this.#now, NEVER, this.#newest, false];
+    s.rank = this.#rank(f);
     if (s.polls) s.left = 1;
     else if (s.level) s.left = MOST_EVENTS - this.#below(MOST_EVENTS / 2);
     else s.left = FEW_EVENTS;
     s.deadline = this.#now + (isMute(s) ? MUTE_LIMIT + f.slack : this.#silenceLimit(f));
-    this.#actions.push({ kind: "ask", mirror: f.mirror, from: s.have + 1, count: s.left, rank: f.rank });
+    this.#actions.push({ kind: "ask", mirror: f.mirror, from: s.have + 1, count: s.left, rank: s.rank });
   }
 
   #doubt(f: Feed, s: Stream): void {
     if (s.doubted || s.left <= FEW_EVENTS || this.#now < this.#dueAt) return;
     const alone = this.#count((other) => other !== f && works(other)) === 0;
-    const better = this.#count((other) => other.rank < f.rank && works(other));
+    const better = this.#count((other) => other.place < f.place && works(other));
     if (alone || (better < KEPT && this.#now - this.#newestAt > 3 * this.#config.period)) {
       s.doubted = true;
       this.#actions.push({ kind: "fetch", mirror: f.mirror, from: this.#newest + 1, count: 1 });
@@ -305,7 +337,7 @@ export class Machine {
       } else if (s.left === 0) {
         this.#ask(f, s);
       } else {
-        this.#polling ||= isMute(s);
+        this.#polling ||= s.spokeAt === NEVER;
         this.#drop(f);
       }
     }

@@ -14,6 +14,8 @@ const [MOST_PINS, MOST_NEAR] = [256, 16];
 const QUESTION_TIMEOUT = 5000;
 /** How often a caller that waits for a round looks whether a hearing will be needed. */
 const LOOK = 500;
+/** So many connections stay open after a hearing, for the first reads and streams. */
+export const KEPT_CONNECTIONS = 2;
 
 /** One request of a hearing. It asks a server for its lineage, and for the pins of some heights. */
 export interface Question {
@@ -323,7 +325,7 @@ export class Hearings {
     for (const height of wanted) this.#wanted.delete(height);
     const question = this.#question(this.#machine.begun, wanted);
     // The client will use some of these connections again, and more questions about the past are likely to follow.
-    const kept = wanted.some((height) => this.hasSuccessor(height)) ? Infinity : 2;
+    const kept = wanted.some((height) => this.hasSuccessor(height)) ? Infinity : KEPT_CONNECTIONS;
     this.#begunAt = now;
     this.servers.inOrder().forEach((mirror, place) => {
       const source = this.#sources[mirror];

@@ -7,7 +7,7 @@ import { nextTask } from "../steps.js";
 import type { Stream } from "./driver.js";
 import type { Copy } from "./events.js";
 import type { Event } from "./feeds.js";
-import type { Hearings } from "./hearings.js";
+import { type Hearings, KEPT_CONNECTIONS } from "./hearings.js";
 import { between, MAX_ROUND, orAbort, sleep } from "./http.js";
 import { isServers } from "./reads.js";
 import type { Seals } from "./seals.js";
@@ -33,6 +33,8 @@ export class Streams {
   #next = 0;
   readonly #recent = new Map<number, Round>();
   readonly #waiters = new Set<Waiter>();
+  /** The mirrors to which a hearing has left a connection, until the machine has been told. */
+  #spares: number[] = [];
   #idle?: ReturnType<typeof setTimeout>;
 
   constructor(
@@ -93,6 +95,7 @@ export class Streams {
   #want(round: number): void {
     clearTimeout(this.#idle);
     this.#next = round;
+    this.#spares = this.servers.inOrder().slice(0, KEPT_CONNECTIONS);
     this.servers.driver.step({ kind: "want", round });
     for (const { from, resolve } of this.#waiters) if (round === 0 || from >= round + NEAR) resolve();
   }
@@ -120,6 +123,8 @@ export class Streams {
     closed.signal.throwIfAborted();
     await this.seals.ahead(this.#next, get);
     this.#tell(stream, { kind: "connected", mirror });
+    // Had they begun sooner, each would have fetched the seals.
+    for (const spare of this.#spares.splice(0)) this.#tell(stream, { kind: "spare", mirror: spare });
     for (let [from, count, rank, isNew] = [0, 0, 0, true]; ; isNew = false) {
       if (count === 0) ({ from, count, rank } = await stream.nextAsk());
       if (!isNew) await this.#avoidPeak(from, closed.signal);
@@ -167,14 +172,14 @@ export class Streams {
   async #fetch(stream: Stream, number: number): Promise<void> {
     const get = this.servers.getter(stream.mirror, stream.closed.signal);
     try {
-    const body = await get(`/v1/rounds/${number}`, MAX_ROUND);
-    await this.seals.screen(body, get, number);
-    const round = this.verify(body);
-    this.#tell(stream, { kind: "fetched", mirror: stream.mirror, round: number });
-    this.#deliver(round);
- } catch (error) {
- if (isServers(error) && error.code === "invalid") this.servers.report(stream.mirror, error);
- }
+      const body = await get(`/v1/rounds/${number}`, MAX_ROUND);
+      await this.seals.screen(body, get, number);
+      const round = this.verify(body);
+      this.#tell(stream, { kind: "fetched", mirror: stream.mirror, round: number });
+      this.#deliver(round);
+    } catch (error) {
+      if (isServers(error) && error.code === "invalid") this.servers.report(stream.mirror, error);
+    }
   }
 
   #tell({ closed }: Stream, event: Event): void {
