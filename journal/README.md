@@ -85,6 +85,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [The Go client as a driver of the rules for two streams](go-driver.md) (version 3)
 - [What 40,000 real clients showed that the simulation had not](real-crowds.md) (version 3)
 - [Two streams through `fetch`](typescript-streams.md): the TypeScript client (version 3)
+- [The TypeScript client on feeds and tiles](typescript-feeds.md), and the embedded live view
+- [Tiles](tiles.md): history as files, and many openings in one check
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
 - [Dice and shuffles from a round](game-results.md)
@@ -386,7 +388,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws, and could fill the pool of claims | fixed | a tester |
 | [H7](bugs/H7-slow-clock-takes-a-round-back.md) | An emptied member with a slow clock denied its last round for a moment | fixed | a tester |
 | [H8](bugs/H8-small-faults-of-the-commands.md) | A receipt for a pipe hung, and an empty committee turned the guard off | fixed | a tester |
-| [H9](bugs/H9-burst-outruns-one-thread.md) | A burst of 1,000 reads outruns the TypeScript client's one thread | open | a tester |
+| [H9](bugs/H9-burst-outruns-one-thread.md) | A burst of 1,000 reads outruns the TypeScript client's one thread | fixed | a tester |
 | [J1](bugs/J1-forty-lost-records.md) | 40 records that are lost in one vote stop agreement until somebody resumes | not a bug | a review |
 | [J2](bugs/J2-block-lost-in-a-vote.md) | A block is lost if 42 members lose their copies during its vote | not a bug | a review |
 | [J3](bugs/J3-restart-in-a-halt.md) | A server that starts in a halt answers 503 for the latest round and for pending draws | not a bug | a review |

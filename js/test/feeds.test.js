@@ -6,15 +6,13 @@ import { vectors } from "./vectors.js";
 // The transcripts leave out fields that are zero, false or empty.
 const whole = (event) => ({ mirror: 0, round: 0, ...event });
 const brief = (action) => Object.fromEntries(Object.entries(action).filter(([, value]) => value));
-// The machine has no rules for reads here. In Go, asking where to send one changes nothing for the streams.
-const isForStreams = ({ kind }) => kind !== "readFrom" && kind !== "readWait";
 
 for (const { config, steps } of vectors("clients/feeds")) {
   test(`the rules for following do what Go's do, with ${JSON.stringify(config)}`, () => {
     const machine = new Machine(config);
     for (const { at, event, actions = [], wake } of steps) {
       const got = machine.step(at, whole(event));
-      assert.deepEqual([got.actions.map(brief), got.wake], [actions.filter(isForStreams).map(brief), wake], `at ${at}`);
+      assert.deepEqual([got.actions.map(brief), got.wake], [actions.map(brief), wake], `at ${at}`);
     }
   });
 }

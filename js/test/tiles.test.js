@@ -1,6 +1,6 @@
 // Reads of many past rounds, with real proofs. The vectors have one whole tile of the chain n13: rounds 121 to 240.
 import assert from "node:assert/strict";
-import { test } from "node:test";
+import { mock, test } from "node:test";
 import { Client } from "tallyglass";
 import { Source } from "tallyglass/game";
 import { elapse, simulateTime } from "./clock.js";
@@ -33,6 +33,7 @@ const kinds = {
   holed: forTiles(() => refusal(503)),
   denying: forTiles(() => refusal(404)),
   old: forTiles(() => new Response("{}", { status: 404 })),
+  mute: () => new Promise(() => {}),
   silent: () => new Promise(() => {}),
 };
 
@@ -40,7 +41,7 @@ function network(...names) {
   const [requests, failures] = [[], []];
   const fetch = async (address, { signal }) => {
     const { hostname, pathname } = new URL(address);
-    if (pathname.endsWith("lineage")) return new Response(lineageOf([]));
+    if (pathname.endsWith("lineage") && !hostname.startsWith("mute")) return new Response(lineageOf([]));
     requests.push({ path: pathname.split("/v1/")[1], signal });
     return kinds[hostname.split(".")[0]](pathname);
   };
@@ -91,6 +92,27 @@ for (const read of [getAll, watchAll]) {
   });
 }
 
+test("a forged opening costs the other reads of its batch no round", async () => {
+  const { client, failures } = network("forger", "honest");
+  // Only the first burst has the forged round. The others are then sent to the forger too, which is still in front.
+  const bursts = [0, 10, 20].map(async (at, i) => {
+    for (let turn = 0; turn < 10 * i; turn++) await undefined;
+    return getAll(client, rounds.slice(at, at + 10));
+  });
+  assert.deepEqual((await elapse(Promise.all(bursts))).value.flat(), rounds.slice(0, 30));
+  assert.deepEqual(new Set(failures), new Set(["http://forger.n0.test invalid"]));
+});
+
+test("a refusal does not cost a burst the tile that is still being checked", async () => {
+  const { client, requests } = network("holed", "honest", "honest", "mute");
+  // The hearing takes 750 ms, and every task of the check then takes 200 ms more.
+  const { port1, port2 } = new MessageChannel();
+  port1.onmessage = ({ data }) => data > 0 && (mock.timers.tick(200), port2.postMessage(data - 1));
+  setTimeout(() => port2.postMessage(2), 740);
+  assert.deepEqual((await elapse(getAll(client, rounds)).finally(() => port1.close())).value, rounds);
+  assert.ok(!requests.some(({ path }) => path.startsWith("rounds")));
+});
+
 test("another tile than the one asked for gives no round", async () => {
   const { client, failures } = network("swapper");
   const earlier = some.map(({ round }) => ({ round: round - 120 }));
@@ -113,7 +135,7 @@ test("a tile's rounds have their hearing", async () => {
   const { input, ...known } = named("tile", "three handovers");
   const { pin, evidence } = JSON.parse(named("seal", "other values by a retired committee, for its own time").input);
   const fetch = async (address) => {
-    if (address.includes("/tiles/0")) return new Response(Buffer.from(input, "hex"));
+    if (/^http:..a.*tiles.0/.test(address)) return new Response(Buffer.from(input, "hex"));
     if (!address.includes("lineage")) return refusal(503);
     const heights = new URL(address).searchParams.get("heights")?.split(",");
     const pins = heights?.map((height) => (address.includes("//b") && height === "1" ? pin + evidence : ""));

@@ -1,8 +1,8 @@
 // The rules by which a client waits for rounds at mirrors that it does not trust.
 //
 // This is a line-by-line port of the Go package internal/feeds, whose comments give the reason for each rule. It leaves
-// out leases, since it sends no datagrams, and reads, which are in reads.ts. docs/vectors/clients/feeds.json holds the two
-// to the same behaviour. Times are whole milliseconds, on a clock that never goes back.
+// out leases, since it sends no datagrams. docs/vectors/clients/feeds.json holds the two to the same behaviour.
+// Times are whole milliseconds, on a clock that never goes back.
 
 /** The time to wake a machine that waits for nothing. */
 export const NEVER = Number.MAX_SAFE_INTEGER;
@@ -12,7 +12,7 @@ const GRACE = 500;
 const SPREAD = 100;
 
 const MOST_EVENTS = 30;
-const FEW_EVENTS = 2;
+const FEW_EVENTS = 3;
 const MUTE_LIMIT = 1000;
 const MOST_SLACK = 2000;
 
@@ -20,7 +20,7 @@ const KEPT = 2;
 const QUICK_DIAL = 2500;
 const SLOW_DIAL = 10_000;
 const MOST_STRETCH = 12;
-const TURN = 1000;
+const TURN = 600;
 const MOST_HURRIED = 3;
 const LEISURE = 2500;
 const LEAST_PAUSE = 2000;
@@ -91,6 +91,7 @@ class Stream {
 
 const isDialling = (s: Stream) => s.askedAt === NEVER;
 const isMute = (s: Stream) => !isDialling(s) && !s.works && !s.polls && s.spokeAt === NEVER;
+const hasStream = ({ stream }: Feed) => !!stream;
 const works = ({ stream }: Feed) => stream?.works === true;
 const hasSpoken = ({ stream }: Feed) => !!stream && !isDialling(stream) && !isMute(stream);
 const holdsRank = (f: Feed) => (f.stream?.works ? f.stream.level : hasSpoken(f) || f.pause === 0);
@@ -142,7 +143,9 @@ export class Machine {
     else if (event.kind !== "tick") this.#hearStream(this.#feeds[event.mirror], event);
     if (!this.#wanted) return { actions: this.#actions, wake: NEVER };
     this.#dropSilent();
-    const wake = Math.min(this.#dialAllDue(), ...this.#ranked.map(({ stream }) => stream?.deadline ?? NEVER));
+    let wake = this.#dialAllDue();
+    for (const f of this.#ranked)
+      if (f.stream) wake = Math.min(wake, f.stream.deadline, this.#renewalTime(f, f.stream));
     return { actions: this.#actions, wake };
   }
 
@@ -192,11 +195,10 @@ export class Machine {
   // dial.go
 
   #putOffJoining(): void {
-    if (this.#ranked.some(works)) return;
-    const within = 1 + LEISURE * Math.min(this.#config.mirrors - 1, 8);
+    if (this.#ranked.some(hasSpoken)) return;
     for (const f of this.#ranked) {
       if (!f.full) f.pausedAt = f.hurryAt;
-      if (!this.#isPinned(f)) f.joinAt = this.#now + LEISURE + this.#below(within);
+      if (!this.#isPinned(f)) f.joinAt = NEVER;
     }
   }
 
@@ -213,14 +215,20 @@ export class Machine {
   }
 
   #nextDial(): { next: Feed; at: number } {
-    const fed = this.#ranked.some(works);
-    const hurries = !this.#ranked.some(hasSpoken) && this.#count(({ stream }) => !!stream) < MOST_HURRIED;
+    const spoken = this.#ranked.some(hasSpoken);
+    let searchAt = this.#starvedAt + (this.#ranked.some(works) ? 0 : PATIENCE);
+    for (const { stream, slack } of this.#ranked.filter(hasSpoken)) {
+      searchAt = Math.min(searchAt, Math.max(this.#starvedAt, stream!.askedAt + SPREAD + 2 * slack));
+    }
+    const within = 1 + LEISURE * Math.min(this.#config.mirrors - 1, 8);
+    const hurries = !spoken && this.#count(hasStream) < MOST_HURRIED;
     let [next, at, rank] = [this.#ranked[0], NEVER, 0];
     for (const f of this.#ranked) {
+      if (spoken && f.joinAt === NEVER) f.joinAt = this.#now + LEISURE + this.#below(within);
       if (!f.stream) {
-        let ready = Math.min(Math.max(f.pausedAt, f.joinAt), this.#searchTime(f, fed));
+        let ready = Math.min(Math.max(f.pausedAt, f.joinAt), this.#searchTime(f, searchAt, spoken));
         if (hurries) ready = Math.min(ready, Math.max(f.hurryAt, this.#turnAt));
-        else if (f.full && rank < KEPT) ready = Math.min(ready, this.#last!.dialledAt + LEISURE);
+        else if (f.full && rank < KEPT) ready = Math.min(ready, Math.max(f.hurryAt, this.#last!.dialledAt + LEISURE));
         ready = Math.max(ready, this.#now);
         if (ready < at || (ready === at && f.pause < next.pause)) [next, at] = [f, ready];
       }
@@ -229,18 +237,17 @@ export class Machine {
     return { next, at };
   }
 
-  #searchTime(f: Feed, fed: boolean): number {
-    let at = this.#starvedAt;
-    if (!fed) at += PATIENCE;
-    else if (f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
-    const wasTried = f.dialledAt >= at || (!fed && f.dialledAt >= this.#dueAt);
+  #searchTime(f: Feed, at: number, spoken: boolean): number {
+    if (spoken && f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
+    const wasTried = f.dialledAt >= at || (!spoken && f.dialledAt >= this.#dueAt);
     return wasTried ? f.dialledAt + SEARCH_EVERY : at;
   }
 
   #dial(f: Feed): void {
     const limit = f.dialLimit + QUICK_DIAL * Math.min(divide(this.#timeouts, this.#config.mirrors), MOST_STRETCH);
     f.stream = new Stream(this.#now + limit, this.#polling);
-    [f.dialledAt, this.#last, this.#turnAt] = [this.#now, f, this.#now + this.#about(TURN)];
+    const streams = Math.min(this.#count(hasStream), MOST_HURRIED);
+    [f.dialledAt, this.#last, this.#turnAt] = [this.#now, f, this.#now + this.#about(TURN * streams)];
     this.#actions.push({ kind: "dial", mirror: f.mirror });
   }
 
@@ -255,6 +262,7 @@ export class Machine {
     const s = f.stream!;
     const lasted = s.works && this.#now - f.dialledAt >= STEADY;
     f.full = !lasted && (s.works || s.spokeAt !== NEVER) && s.rank >= KEPT;
+    f.joinAt = this.#now;
     this.#close(f, true);
     if (lasted) f.pause = LEAST_PAUSE;
     else if (f.full) f.pause = Math.min(Math.max(8 * f.pause, MOST_PAUSE), MOST_FULL_PAUSE);
@@ -262,7 +270,7 @@ export class Machine {
     f.pausedAt = this.#now + this.#about(f.pause);
     f.hurryAt = this.#now + this.#about(Math.min(f.pause, MOST_PAUSE) / 8);
     if (s.works) f.hurryAt = this.#now + this.#about(SPREAD);
-    if (lasted && this.#isPinned(f)) f.pausedAt = f.hurryAt;
+    if (f.pause === LEAST_PAUSE && (this.#isPinned(f) || this.#count(hasSpoken) < KEPT)) f.pausedAt = f.hurryAt;
     if (isDialling(s) && f === this.#last) this.#turnAt = this.#now;
     this.#putOffJoining();
   }
@@ -305,16 +313,17 @@ export class Machine {
   #ask(f: Feed, s: Stream): void {
     [s.askedAt, s.spokeAt, s.have, s.gave] = [this.#now, NEVER, this.#newest, false];
     s.rank = this.#rank(f);
+    const mayRise = s.rank >= KEPT && this.#ranked.some((other) => other.full && !works(other));
     if (s.polls) s.left = 1;
-    else if (s.level) s.left = MOST_EVENTS - this.#below(MOST_EVENTS / 2);
+    else if (s.level && !mayRise) s.left = MOST_EVENTS - this.#below(MOST_EVENTS / 2);
     else s.left = FEW_EVENTS;
     s.deadline = this.#now + (isMute(s) ? MUTE_LIMIT + f.slack : this.#silenceLimit(f));
     this.#actions.push({ kind: "ask", mirror: f.mirror, from: s.have + 1, count: s.left, rank: s.rank });
   }
 
   #doubt(f: Feed, s: Stream): void {
-    if (s.doubted || s.left <= FEW_EVENTS || this.#now < this.#dueAt) return;
-    const alone = this.#count((other) => other !== f && works(other)) === 0;
+    if (s.doubted || s.left === 1 || this.#now < this.#dueAt) return;
+    const alone = this.#count((other) => other !== f && works(other) && holdsRank(other)) === 0;
     const better = this.#count((other) => other.place < f.place && works(other));
     if (alone || (better < KEPT && this.#now - this.#newestAt > 3 * this.#config.period)) {
       s.doubted = true;
@@ -327,13 +336,26 @@ export class Machine {
     if (s?.doubted && s.have < round) s.deadline = Math.min(s.deadline, this.#now + GRACE / 2 + slack);
   }
 
+  #renewalTime(f: Feed, s: Stream): number {
+    if (s.level || this.#dueAt === NEVER || f.dialledAt >= this.#dueAt) return NEVER;
+    if (isDialling(s)) return Math.max(this.#starvedAt, f.dialledAt + QUICK_DIAL + 4 * f.slack);
+    return this.#starvedAt + 2 * f.slack;
+  }
+
   #dropSilent(): void {
     for (const f of this.#ranked) {
       const s = f.stream;
-      if (!s || this.#now < s.deadline) continue;
-      if (isDialling(s)) {
+      if (!s) continue;
+      if (this.#now >= this.#renewalTime(f, s)) {
+        this.#dialAllDue();
+        this.#close(f, false);
+        this.#dial(f);
+      } else if (this.#now < s.deadline) {
+        continue;
+      } else if (isDialling(s)) {
         if (this.#count(works) === 0) this.#timeouts++;
         this.#drop(f);
+        if (!this.#ranked.some(hasSpoken)) this.#dial(f);
       } else if (s.left === 0) {
         this.#ask(f, s);
       } else {

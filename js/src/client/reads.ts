@@ -32,8 +32,11 @@ export interface Query<T> {
   hurried?: boolean;
   /** The genesis teaches no patience, or liars that gave it slowly would slow the first read. */
   isGenesis?: boolean;
-  /** No caller is told of its denial, so even a "not-yet" need not be put to every server. */
-  isShortCut?: boolean;
+  /**
+   * Marks a short cut, whose denial no caller hears. After one, the read waits for no silent server, unless this says that
+   * the client's own checks are what holds it up.
+   */
+  isChecking?(): boolean;
 }
 
 /** The usual time between two waves. */
@@ -194,20 +197,22 @@ export class Read<T> implements Turn {
   }
 
   #takeOpinion(error: TallyglassError): void {
-    const { opinions, isShortCut } = this.query;
-    if (error.code === "not-yet" && !isShortCut) {
+    const { opinions, isChecking } = this.query;
+    if (error.code === "not-yet" && !isChecking) {
       if (!this.#early) this.#beginEarlyWait(error);
       return this.#askTheRest();
     }
     if (++this.#denials === opinions) return this.#giveUp();
     if (opinions === "all") return this.#askTheRest();
-    this.#askOnCredit(1);
-    this.#after(this.#sentAt + REFUSAL_WAIT - performance.now(), () => this.#giveUp());
+    if (isChecking) this.#askTheNext();
+    else this.#askOnCredit(1);
+    const believe = () => (isChecking?.() ? this.#after(WAVE, believe) : this.#giveUp());
+    this.#after(this.#sentAt + REFUSAL_WAIT - performance.now(), believe);
   }
 
   #takeFault(mirror: number, error: TallyglassError): void {
     this.servers.report(mirror, error);
-    if (!isLack(error) && !error.is("stale")) return this.#ask(this.#untried().slice(0, 1));
+    if (!isLack(error) && !error.is("stale")) return this.#askTheNext();
     this.query.onDenial?.();
     this.#askTheRest();
   }
@@ -232,6 +237,10 @@ export class Read<T> implements Turn {
     this.#tried.push(...mirrors);
     for (const mirror of mirrors) this.servers.lines.join(mirror, this);
     if (this.#failures.size === this.#tried.length) this.#giveUp();
+  }
+
+  #askTheNext(): void {
+    this.#ask(this.#untried().slice(0, 1));
   }
 
   /** This needs no credit. A budget that had run out would turn one server's word into the client's answer. */

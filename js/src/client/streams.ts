@@ -149,7 +149,7 @@ export class Streams {
         // No honest mirror repeats itself so often, and a flood would keep the client awake.
         if (!round) soonest += Math.min(this.chain.period / 2, 5000);
         if (performance.now() < soonest) throw malformed("its stream repeats itself too soon");
-        this.hearings.noteFollowed(mirror, question);
+        if (from <= this.hearings.newest + 1) this.hearings.noteFollowed(mirror, question);
         this.#tell(stream, round ? { kind: "round", mirror, round: from++ } : { kind: "repeat", mirror });
         if (round) this.#deliver(round);
         // The callers run first, and a mirror that floods cannot keep the thread. Most of the next check is then done.

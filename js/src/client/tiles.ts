@@ -25,8 +25,12 @@ export class Tiles {
   /** By tile, what has been asked for since the program last awaited anything. */
   #burst?: { orders: Map<number, Order>; size: number };
   /** The openings that wait for the batch under way to end, and the end of the last batch that has been planned. */
-  #batch?: { rounds: Round[]; passes: Promise<boolean> };
+  #batch?: { parts: Round[][]; passes: Promise<boolean> };
   #idle: Promise<unknown> = Promise.resolve();
+  /** The servers that have forged an opening. Their tiles get no further check, so each can spoil only one batch. */
+  readonly #forgers = new Set<number>();
+  /** How many answers have come, and wait only for this client. */
+  #checking = 0;
 
   constructor(
     readonly chain: Chain,
@@ -65,13 +69,18 @@ export class Tiles {
     const { lineage } = this.chain;
     const { roundsPerTile, B } = lineage.params;
     let verified: Round[] = [];
+    let checked = Promise.resolve();
     const screen = async (body: Uint8Array, get: Get) => {
+      await this.#whileChecking(this.seals.hearings.heard());
       const tile = await this.seals.afterHearing(get, () => readTile(lineage, body));
       check(tile.number === number, `it is tile ${tile.number}, not ${number}`);
       for (const seal of tile.seals) this.seals.note(seal, get.mirror);
-      const rounds = wanted.map(tile.round);
-      check(await this.#allOpen(rounds), `an opening in its tile ${number} is not of what was sealed`);
-      verified = rounds;
+      // Answers take turns, so that a good one spares the others their costly checks.
+      const turn = checked.then(async () => {
+        if (verified.length === 0) verified = await this.#opened(wanted.map(tile.round), get.mirror);
+      });
+      checked = turn.catch(() => {});
+      await this.#whileChecking(turn);
     };
     const query: Query<Round[]> = {
       what: `tile ${number}`,
@@ -81,7 +90,7 @@ export class Tiles {
       verify: () => verified,
       // A good server may have the rounds and not their whole tile, so silent ones must not be waited for.
       plausible: (error) => isLack(error) || error.status !== undefined,
-      isShortCut: true,
+      isChecking: () => this.#checking > 0,
     };
     return this.ask(query, signal).catch((error) => {
       if (!isServers(error)) throw error;
@@ -89,19 +98,40 @@ export class Tiles {
     });
   }
 
-  /** Checks openings together with all that come meanwhile. If that fails, each server's are checked by themselves. */
-  async #allOpen(rounds: Round[]): Promise<boolean> {
-    const pass = (rounds: Round[]) => inSlices(tryOpenings(this.chain.lineage.params, rounds));
-    if (!this.#batch) {
-      const passes = this.#idle.then(() => {
-        const { rounds } = this.#batch!;
-        this.#batch = undefined;
-        return pass(rounds);
-      });
-      [this.#batch, this.#idle] = [{ rounds: [], passes }, passes];
-    }
-    const batch = this.#batch;
-    batch.rounds = batch.rounds.concat(rounds);
-    return (await batch.passes) || (batch.rounds.length > rounds.length && pass(rounds));
+  #whileChecking(work: Promise<void>): Promise<void> {
+    this.#checking++;
+    return work.finally(() => this.#checking--);
+  }
+
+  /** Checks a server's openings together with all that come meanwhile, and by themselves if that fails. */
+  async #opened(rounds: Round[], mirror: number): Promise<Round[]> {
+    const isForger = () => this.#forgers.has(mirror);
+    if (!isForger() && (await this.#passTogether(rounds))) return rounds;
+    await this.#whenIdle(async () => {
+      if (!isForger() && !(await this.#pass(rounds))) this.#forgers.add(mirror);
+    });
+    check(!isForger(), "it has given a tile with an opening that is not of what was sealed");
+    return rounds;
+  }
+
+  #passTogether(rounds: Round[]): Promise<boolean> {
+    const close = () => {
+      const all = this.#batch!.parts.flat();
+      this.#batch = undefined;
+      return this.#pass(all);
+    };
+    this.#batch ??= { parts: [], passes: this.#whenIdle(close) };
+    this.#batch.parts.push(rounds);
+    return this.#batch.passes;
+  }
+
+  #pass(rounds: Round[]): Promise<boolean> {
+    return inSlices(tryOpenings(this.chain.lineage.params, rounds));
+  }
+
+  #whenIdle<T>(work: () => Promise<T>): Promise<T> {
+    const done = this.#idle.then(work);
+    this.#idle = done;
+    return done;
   }
 }

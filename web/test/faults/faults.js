@@ -31,7 +31,7 @@ const scenarios = {
   hangs: { fault: ([first]) => first.signal("SIGSTOP") },
   lies: {
     hostile: true,
-    fault: ([first]) => (first.tamper = (text) => text.replace(/(?<="randomness":")..../, "0000")),
+    fault: ([first]) => (first.tamper = (text) => text.replace(/(?<="randomness":"|^id: \d+\ndata: ..)..../m, "0000")),
   },
   "holds-back": { hostile: true, fault: ([first]) => (first.tamper = (text) => sleep(1500, text)) },
   "late-then-dies": {

@@ -81,7 +81,7 @@ async function startNginx(net, name, upstream) {
 export async function startHostile(net) {
   const hostile = { tamper: (text) => text };
   async function* tampered(pieces) {
-    for await (const text of pieces) yield text.includes('"randomness"') ? await hostile.tamper(text) : text;
+    for await (const text of pieces) yield /"randomness"|^id: /m.test(text) ? await hostile.tamper(text) : text;
   }
   const server = createHTTPS({ ...net.tls, keepAliveTimeout: 60_000 }, ({ url }, response) => {
     const asking = request(net.mirrors[0].url + url, (answer) => {
