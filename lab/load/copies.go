@@ -72,14 +72,20 @@ func (w *worker) checkCopy(round uint64, from *server, answer *response) bool {
 	if proved, ok := w.proved[round]; ok && proved == string(answer.body) {
 		return true
 	}
-	switch opening := string(answer.body); {
-	case w.checker.opens(round, opening):
-		w.proved[round] = opening
-		return true
-	case from.mayLie:
-		w.tally.Counts[lies]++
-	default:
-		w.checker.wrong("round %d: the copy %.100q is false", round, opening)
+	opening := string(answer.body)
+	if !w.checker.opens(round, opening) {
+		w.blame(from, "round %d: the copy %.100q is false", round, opening)
+		return false
 	}
-	return false
+	w.proved[round] = opening
+	return true
+}
+
+// blame counts a wrong answer, unless its server was made to lie.
+func (w *worker) blame(from *server, format string, args ...any) {
+	if from.mayLie {
+		w.tally.Counts[lies]++
+	} else {
+		w.checker.wrong(format, args...)
+	}
 }

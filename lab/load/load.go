@@ -255,6 +255,7 @@ func (w *worker) carryReads(workers, connections int) {
 
 // playCrowd plays one of so many parts of the crowd. Each part has waiters at every server.
 func (w *worker) playCrowd(part, parts int) {
+	w.loop.Tick = time.Millisecond
 	crowd, spread := w.Waiters+w.Streams, w.connecting()
 	first, end := crowd*part/parts, crowd*(part+1)/parts
 	for i := first; i < end; i++ {

@@ -131,7 +131,7 @@ func (f *feed) answered(c *conn, answer *response) {
 func (f *feed) takeCopy(round uint64, answer *response) {
 	switch {
 	case round > f.round:
-		f.checker.wrong("a stream gave round %d before round %d", round, f.round)
+		f.blame(f.server, "a stream gave round %d before round %d", round, f.round)
 		f.tell(feeds.Failed)
 	case round < f.round && (f.proved[round] == "" || f.checkCopy(round, f.server, answer)):
 		f.tell(feeds.Repeat)

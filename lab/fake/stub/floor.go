@@ -42,6 +42,7 @@ func (f Floor) Measure(ctx context.Context) (r Result, err error) {
 	if f.Servers < 1 || c.Duration <= 0 {
 		return r, errors.New("a floor needs a server and a duration")
 	}
+	c.URLs = make([]string, f.Servers) // their number decides the lead
 	// The start is in the chain's hash, so the chain runs while its answers are being made.
 	const period = 2 * time.Second
 	length := 2*(c.Duration+c.Lead()) + 30*time.Second
@@ -64,12 +65,12 @@ func (f Floor) Measure(ctx context.Context) (r Result, err error) {
 			r.StubCPU += (p.ProcessState.UserTime() + p.ProcessState.SystemTime()).Seconds()
 		}
 	}()
-	for range f.Servers {
+	for i := range f.Servers {
 		p, err := order.Start(f.StubArgv...)
 		if err != nil {
 			return r, err
 		}
-		stubs, c.URLs = append(stubs, p), append(c.URLs, p.URL)
+		stubs, c.URLs[i] = append(stubs, p), p.URL
 	}
 	if f.Reconnect {
 		c.Reconnect = c.WorstMoment(chain)

@@ -35,16 +35,17 @@ func (b *bench) groups() (members, servers, load cores) {
 	return all[:b.Cores[0]], all[b.Cores[0]:][:b.Cores[1]], all[b.Cores[0]+b.Cores[1]:][:b.Cores[2]]
 }
 
-// pin puts taskset before the commands of the servers and the load. Mirrors behind relays share the relays' cores.
+// pin puts taskset before the commands of the servers and the load. Servers have cores of their own if there are
+// enough, and otherwise share them, as mirrors behind relays always do.
 func (b *bench) pin() error {
 	front, most := b.front(), len(ownCores())
-	if len(b.Cores) != 3 || slices.Min(b.Cores) < 1 || b.Cores[1] < len(front) || b.Cores[0]+b.Cores[1]+b.Cores[2] > most {
-		return fmt.Errorf("--cores takes three numbers that add up to %d or less, with a core for each server", most)
+	if len(b.Cores) != 3 || slices.Min(b.Cores) < 1 || b.Cores[0]+b.Cores[1]+b.Cores[2] > most {
+		return fmt.Errorf("--cores takes three numbers that add up to %d or less", most)
 	}
 	_, servers, load := b.groups()
-	for _, p := range b.mirrors {
-		own, threads := servers, 2
-		if i := slices.Index(front, p); i >= 0 {
+	for k, p := range b.mirrors {
+		own, threads := servers, b.threads(k)
+		if i := slices.Index(front, p); i >= 0 && len(front) <= len(servers) {
 			threads = len(servers) / len(front)
 			own = servers[i*threads:][:threads]
 		}

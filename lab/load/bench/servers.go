@@ -66,10 +66,14 @@ func (b *bench) arrangeServers() error {
 	}
 	// The devnet gives all mirrors the same share of the cores, but an operator would give a busy one more.
 	for i, p := range b.targets[:min(b.Load.Busy, len(b.targets))] {
-		cores := max(2, math.Ceil(b.Load.Share(i)*float64(runtime.NumCPU())*3/4))
-		p.Argv = slices.Insert(p.Argv, 0, "env", fmt.Sprint("GOMAXPROCS=", cores))
+		p.Argv = slices.Insert(p.Argv, 0, "env", fmt.Sprint("GOMAXPROCS=", b.threads(i)))
 	}
 	return nil
+}
+
+// threads returns how many cores a mirror that shares them may use at once.
+func (b *bench) threads(mirror int) int {
+	return max(2, int(math.Ceil(b.Load.Share(mirror)*float64(runtime.NumCPU())*3/4)))
 }
 
 func (b *bench) certificate() string { return filepath.Join(b.net.Dir, "certificate.pem") }

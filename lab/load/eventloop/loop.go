@@ -14,12 +14,19 @@ import (
 // that woke for every message would cost itself, and the sender, more than the message does.
 const tick = 250 * time.Microsecond
 
+// alert is how long after its last message a loop goes on looking at each tick. While it does, no sender
+// has to wake it, which would cost a server under test what a client on another machine would not.
+const alert = 10 * time.Millisecond
+
 // chunk is how many deferred tasks run between two looks at the sockets.
 const chunk = 32
 
 // A Loop runs the handlers of its sockets, its timers and its tasks, one at a time.
 // Only [Loop.Post] may be called from another goroutine.
 type Loop struct {
+	// Tick may be raised before the loop runs, if its messages can wait so long.
+	Tick time.Duration
+
 	poller    *poller
 	sockets   []*Socket // by file descriptor
 	timers    timers
@@ -38,7 +45,7 @@ func New() (*Loop, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Loop{poller: p, raw: make([]byte, 64<<10), text: make([]byte, 16<<10)}, nil
+	return &Loop{Tick: tick, poller: p, raw: make([]byte, 64<<10), text: make([]byte, 16<<10)}, nil
 }
 
 // Run works until [Loop.Stop] or the end of ctx, and then closes every socket.
@@ -47,10 +54,12 @@ func (l *Loop) Run(ctx context.Context) {
 	release := context.AfterFunc(ctx, func() { l.Post(l.Stop) })
 	defer release()
 	var patience time.Duration
+	var heard time.Time
 	for !l.stopped {
 		events := l.poller.wait(patience)
 		began := time.Now()
 		for _, e := range events {
+			heard = began
 			l.handle(e)
 		}
 		patience = 0
@@ -61,8 +70,10 @@ func (l *Loop) Run(ctx context.Context) {
 		l.fireTimers()
 		l.runDeferred()
 		if len(l.deferred) == 0 && !l.stopped {
-			sleep(tick - time.Since(began))
-			patience = l.timers.untilNext()
+			sleep(l.Tick - time.Since(began))
+			if began.Sub(heard) > alert {
+				patience = l.timers.untilNext()
+			}
 		}
 	}
 }
