@@ -57,6 +57,8 @@ type Config struct {
 	Arriving time.Duration
 	// Overtime is added to the [Grace] of rounds, if the beacon is to be halted.
 	Overtime time.Duration
+	// Between these times the beacon is halted or catching up, so a server may say that it does not know the latest round.
+	HaltFrom, HaltTo time.Time
 }
 
 // A Mix gives each kind of read a weight.

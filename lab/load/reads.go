@@ -328,6 +328,10 @@ func (w *worker) hear(r read, known uint64, from *server, answer *response) outc
 		if r.kind == notYet && answer.status == http.StatusNotFound {
 			return answered
 		}
+		if r.kind == latest && answer.status == http.StatusServiceUnavailable && r.at.After(w.HaltFrom) && r.at.Before(w.HaltTo) {
+			w.tally.Counts[noLatest]++
+			return answered
+		}
 		return refused
 	}
 	d := document{kind: numbered, number: r.round}

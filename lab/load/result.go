@@ -24,6 +24,7 @@ const (
 	wrong
 	moved
 	lies
+	noLatest
 	gapsRead
 	sealsAsked
 	streamsAsked
@@ -134,10 +135,11 @@ func merge(tallies []*tally) (*tally, error) {
 type Result struct {
 	Seconds  float64 `json:"seconds"`
 	Answered int64   `json:"reads_answered"`
-	Refused  int64   `json:"reads_refused"` // 404, 429 or 503, at the last try
-	Failed   int64   `json:"reads_failed"`  // no answer at all
-	Retried  int64   `json:"reads_retried"` // at another server
-	Stale    int64   `json:"stale_latest"`  // older than a round that the same server had served
+	Refused  int64   `json:"reads_refused"`     // 404, 429 or 503, at the last try
+	Failed   int64   `json:"reads_failed"`      // no answer at all
+	Retried  int64   `json:"reads_retried"`     // at another server
+	Stale    int64   `json:"stale_latest"`      // older than a round that the same server had served
+	NoLatest int64   `json:"no_latest_in_halt"` // answered with a 503, as the API has it
 	// Ahead counts the reads of a due round that their server had not served yet. It may hold
 	// these, and that time counts.
 	Ahead int64 `json:"reads_ahead"`
@@ -201,7 +203,7 @@ func (t *tally) result() *Result {
 	n := t.Counts
 	r := &Result{
 		Seconds: t.Window.Seconds(), Answered: n[answered], Refused: n[refused], Failed: n[failed], Retried: n[retried],
-		Stale: n[stale], Ahead: n[ahead], Moved: n[moved], Lies: n[lies], Gaps: n[gapsRead], Seals: n[sealsAsked],
+		Stale: n[stale], Ahead: n[ahead], Moved: n[moved], Lies: n[lies], NoLatest: n[noLatest], Gaps: n[gapsRead], Seals: n[sealsAsked],
 		Streams: n[streamsAsked], Copies: n[copies], FromSecond: n[fromSecond], Connected: n[connected], Resumed: n[resumed],
 		Verified: t.Verified, Wrong: n[wrong], Examples: t.Examples[:min(len(t.Examples), maxExamples)],
 		Late: t.Late.Times(), Queued: t.Queued.Times(), Cores: t.CPU / max(t.Window.Seconds(), 1),
@@ -270,6 +272,9 @@ func (r *Result) Print(w io.Writer) {
 		row("new connections\t%d, of which %d resumed a TLS session", r.Connected, r.Resumed)
 	}
 	row("wrong answers\t%d; %d documents verified, and all others compared", r.Wrong, r.Verified)
+	if r.NoLatest > 0 {
+		row("no latest in the halt\t%d answers", r.NoLatest)
+	}
 	if r.Lies > 0 {
 		row("lies refused\t%d", r.Lies)
 	}

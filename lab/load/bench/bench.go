@@ -173,9 +173,6 @@ func (b *bench) run(ctx context.Context) (*Result, error) {
 	for _, p := range b.net.Members[b.Members-b.Down:] {
 		p.Kill()
 	}
-	if err := b.pinMembers(); err != nil {
-		return nil, err
-	}
 	return b.measure(ctx)
 }
 
@@ -234,6 +231,10 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	readers.Go(func() { faultErr = b.playFaults(reading) })
 	if b.DrawFlood > 0 {
 		readers.Go(func() { result.DrawFlood = b.floodDraws(ctx, end) })
+	}
+	delay.Sleep(ctx, time.Until(begin)-b.Load.Warmup-settling/2)
+	if err := b.pinMembers(); err != nil {
+		return nil, err
 	}
 	delay.Sleep(ctx, time.Until(begin))
 	before, err := b.readMeters(ctx)

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,6 +63,9 @@ func (b *bench) planFaults() error {
 		b.last += s.struck + b.roundsIn(recovery)
 		if s.outage {
 			b.last += b.roundsIn(recovery) + s.struck/10
+		}
+		if strings.HasPrefix(name, "halt") {
+			b.Load.HaltFrom, b.Load.HaltTo = cmp.Or(b.Load.HaltFrom, b.chain.Due(s.first)), b.chain.Due(b.last)
 		}
 		s.last, b.steps = b.last, append(b.steps, s)
 	}
