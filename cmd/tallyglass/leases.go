@@ -15,8 +15,8 @@ import (
 const mostLeases = 20_000_000
 
 type leaseFlags struct {
-	address string
-	max     int
+	address, device string
+	max             int
 }
 
 func (f *leaseFlags) addFlags(cmd *cobra.Command) {
@@ -27,6 +27,10 @@ func (f *leaseFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.address, "leases", "", "also send rounds as datagrams, from this UDP `HOST:PORT`")
 	flags.IntVar(&f.max, "max-leases", 0,
 		fmt.Sprintf("leases at once (default: %d for each core)", lessor.LeasesPerCore))
+	// AF_XDP sends a copy for about a quarter of a socket's CPU. It is off because it needs CAP_NET_RAW, and its packets
+	// pass by the machine's firewall and traffic shaping. Turn it on if sending a round takes over half a second.
+	// See journal/leases.md.
+	flags.StringVar(&f.device, "lease-device", "", "send those datagrams with AF_XDP on this `DEVICE`, such as eth0")
 }
 
 // open opens the port, if there is to be one.
@@ -45,6 +49,12 @@ func (f *leaseFlags) open() (l mirror.Leases, err error) {
 	port, err := udp.Listen(f.address)
 	if err != nil {
 		return l, fmt.Errorf("%w; choose another --leases", err)
+	}
+	if f.device != "" {
+		if err := port.UseDevice(f.device); err != nil {
+			port.Close()
+			return l, fmt.Errorf("%w; check --lease-device", err)
+		}
 	}
 	return mirror.Leases{Port: port, Max: f.max}, nil
 }

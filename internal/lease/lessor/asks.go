@@ -14,7 +14,7 @@ import (
 )
 
 // gather is how long asks are left to gather once none is waiting. Waking for each costs more than answering it.
-const gather = 2 * time.Millisecond
+const gather = 4 * time.Millisecond
 
 // An answerer has the room for one goroutine's answers.
 type answerer struct {

@@ -3,7 +3,7 @@
 //
 // Three kinds of goroutine share the work. One watches the store, and keeps the recent past in memory (recent.go), so
 // that no ask reaches a disk. Readers answer asks (asks.go). Senders sweep the table once a round (sweep.go). Readers
-// and senders each have half of the cores at most, so a flood of asks stops neither the copies nor HTTP.
+// have half of the cores at most, so a flood of asks stops neither the copies nor HTTP. Senders leave one core free.
 package lessor
 
 import (
@@ -51,7 +51,7 @@ type server struct {
 	Config
 	started  time.Time
 	secret   [32]byte // of cookies
-	workers  int      // how many readers there are, and how many senders
+	cores    int
 	networks *networks
 	table    *table
 	metrics  *metrics
@@ -66,7 +66,7 @@ func newServer(c Config) *server {
 		c.Now = time.Now
 	}
 	cores := runtime.GOMAXPROCS(0)
-	s := &server{Config: c, started: c.Now(), workers: max(1, cores/2), networks: newNetworks()}
+	s := &server{Config: c, started: c.Now(), cores: cores, networks: newNetworks()}
 	rand.Read(s.secret[:])
 	s.table = newTable(cmp.Or(c.MaxLeases, cores*LeasesPerCore), s.networks)
 	s.metrics = newMetrics(c.Registry, s.table)
@@ -83,7 +83,7 @@ func Serve(stop context.Context, c Config) error {
 	group, ctx := errgroup.WithContext(stop)
 	group.Go(func() error { s.watch(ctx, head); return s.Port.Close() })
 	group.Go(func() error { s.sendRounds(ctx); return nil })
-	for range s.workers {
+	for range max(1, s.cores/2) {
 		group.Go(s.answerAsks)
 	}
 	if err := group.Wait(); stop.Err() == nil {

@@ -15,7 +15,7 @@ import (
 
 // sendRounds sweeps the table for each new round, and again after each silence.
 func (s *server) sendRounds(ctx context.Context) {
-	senders := make([]*sender, s.workers)
+	senders := make([]*sender, max(1, s.cores-1))
 	for i := range senders {
 		senders[i] = &sender{write: s.Port.NewWriter().Write}
 	}

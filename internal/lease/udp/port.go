@@ -21,9 +21,10 @@ type Datagram struct {
 
 // A Port is an open UDP port.
 type Port struct {
-	conn    *net.UDPConn
+	conn    net.PacketConn
 	batches *ipv4.PacketConn // whose batches serve both families
 	address netip.AddrPort
+	device  *device // or nil
 }
 
 // Listen opens a port. With no host, or an unspecified one, it is open at every address of both families.
@@ -32,20 +33,24 @@ func Listen(address string) (*Port, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Port{conn: conn.(*net.UDPConn), batches: ipv4.NewPacketConn(conn)}
-	p.address = conn.LocalAddr().(*net.UDPAddr).AddrPort()
+	// The buffer is for a crowd that asks at once. With less, more of it asks twice.
+	_ = conn.(*net.UDPConn).SetReadBuffer(4 << 20)
+	p := &Port{address: conn.LocalAddr().(*net.UDPAddr).AddrPort()}
+	p.conn, err = tune(conn.(*net.UDPConn))
+	if err != nil {
+		return nil, err
+	}
+	p.batches = ipv4.NewPacketConn(p.conn)
 	switch p.address.Addr() {
 	case netip.IPv4Unspecified():
 		err = p.batches.SetControlMessage(ipv4.FlagDst, true)
 	case netip.IPv6Unspecified():
-		err = ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
+		err = ipv6.NewPacketConn(p.conn).SetControlMessage(ipv6.FlagDst, true)
 	}
 	if err != nil {
-		conn.Close()
+		p.conn.Close()
 		return nil, err
 	}
-	_ = p.conn.SetReadBuffer(4 << 20) // for a crowd that asks at once; with less, more of it asks twice
-	forbidFragments(p.conn)
 	return p, nil
 }
 
@@ -53,7 +58,12 @@ func Listen(address string) (*Port, error) {
 func (p *Port) Number() uint16 { return p.address.Port() }
 
 // Close closes the port, and ends every read.
-func (p *Port) Close() error { return p.conn.Close() }
+func (p *Port) Close() error {
+	if p.device != nil {
+		p.device.close()
+	}
+	return p.conn.Close()
+}
 
 // A Reader has the room for one goroutine's reads.
 type Reader struct {
@@ -73,14 +83,17 @@ func (p *Port) NewReader(size int) *Reader {
 
 // Read waits for datagrams. They are good until its next call.
 func (r *Reader) Read() ([]Datagram, error) {
-	n, err := r.port.batches.ReadBatch(r.messages[:], 0)
+	n, err := r.port.batches.ReadBatch(r.messages[:], readFlags)
 	if err != nil {
 		return nil, err
 	}
 	for i := range n {
 		m := &r.messages[i]
-		from := m.Addr.(*net.UDPAddr).AddrPort()
-		from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
+		sender, ok := m.Addr.(*net.UDPAddr)
+		if !ok {
+			return nil, net.ErrClosed
+		}
+		from := netip.AddrPortFrom(sender.AddrPort().Addr().Unmap(), uint16(sender.Port))
 		r.datagrams[i] = Datagram{from, r.port.destination(m.OOB[:m.NN]).Unmap(), m.Buffers[0][:m.N]}
 	}
 	return r.datagrams[:n], nil
@@ -116,8 +129,9 @@ func (p *Port) source(local netip.Addr) []byte {
 type Writer struct {
 	port     *Port
 	messages [Batch]ipv4.Message
-	local    netip.Addr // of the last datagram
-	control  []byte     // for that
+	rest     [Batch]Datagram // that the device leaves to the socket
+	local    netip.Addr      // of the last datagram
+	control  []byte          // for that
 }
 
 // NewWriter returns a writer.
@@ -132,6 +146,9 @@ func (p *Port) NewWriter() *Writer {
 // Write sends at most a [Batch], and returns how many datagrams the system refused. One that it refuses, for lack of
 // a route perhaps, holds up no other.
 func (w *Writer) Write(datagrams []Datagram) (refused int) {
+	if w.port.device != nil {
+		datagrams, refused = w.port.device.write(w.port.Number(), datagrams, w.rest[:0])
+	}
 	for i, d := range datagrams {
 		w.pack(&w.messages[i], d)
 	}

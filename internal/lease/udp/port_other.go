@@ -2,6 +2,19 @@
 
 package udp
 
-import "net"
+import (
+	"errors"
+	"net"
+)
 
-func forbidFragments(*net.UDPConn) {}
+const readFlags = 0
+
+func tune(conn *net.UDPConn) (net.PacketConn, error) { return conn, nil }
+
+// UseDevice fails, since only Linux has AF_XDP.
+func (p *Port) UseDevice(string) error { return errors.New("only Linux has AF_XDP") }
+
+type device struct{}
+
+func (*device) write(_ uint16, datagrams, _ []Datagram) ([]Datagram, int) { return datagrams, 0 }
+func (*device) close()                                                    {}
