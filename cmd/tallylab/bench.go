@@ -95,6 +95,7 @@ that host's part there with --host. Then give all their records to "bench report
 	f.StringSliceVar(&layout.Mirrors, "mirror-hosts", nil, "and the mirrors over these (default the same)")
 	f.IntVar(&c.BasePort, "base-port", devnet.DefaultBasePort, "the first port of such a layout; a process takes five")
 	f.StringVar(&c.Host, "host", "", "start and measure this host's part of the layout in --dir")
+	addLeases(cmd, &c)
 	cmd.MarkFlagsMutuallyExclusive("hosts", "host")
 	cmd.AddCommand(benchReportCommand())
 	return cmd

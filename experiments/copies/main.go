@@ -31,6 +31,7 @@ var (
 	streams = flag.Int("streams", 15000, "how many streams")
 	rounds  = flag.Int("rounds", 5, "how many periods to measure")
 	publish = flag.String("publish", "", "a URL to which an event is posted in each period")
+	network = flag.Int("network", 127, "the first byte of the clients' addresses")
 	bare    = flag.String("bare", "", "be the bare server, at this address")
 )
 
@@ -57,7 +58,11 @@ func main() {
 	for first := range dialers {
 		dialling.Go(func() {
 			for i := first; i < *streams; i += dialers {
-				go count(open(i), &copies)
+				if *chain != "" {
+					holdLease(i, &copies)
+				} else {
+					go count(open(i), &copies)
+				}
 			}
 		})
 	}
@@ -80,7 +85,7 @@ func main() {
 // open gives each stream an address of its own.
 func open(i int) net.Conn {
 	u := must(url.Parse(strings.ReplaceAll(*target, "RANK", fmt.Sprint(i%*ranks))))
-	from := net.IPv4(127, byte(1+i%240), byte(i/240), 1)
+	from := net.IPv4(byte(*network), byte(1+i%240), byte(i/240), 1)
 	c := must((&net.Dialer{KeepAlive: -1, LocalAddr: &net.TCPAddr{IP: from}}).Dial("tcp", u.Host))
 	must(0, c.(*net.TCPConn).SetLinger(0))
 	if u.Scheme == "https" {

@@ -1,12 +1,12 @@
 #!/usr/bin/env bash
 # Measures what a copy costs each kind of server that is named. It needs Linux, openssl, nginx and libnginx-mod-nchan.
 #
-#   BIN=FOLDER SERVER=0 CROWD=1-4 experiments/copies/run.sh bare nchan http https
+#   BIN=FOLDER SERVER=0 CROWD=1-4 experiments/copies/run.sh bare nchan http https lease
 #
 # FOLDER has tallyglass, tallylab and this folder's program. SERVER and CROWD are cores. RANKS is 1 unless it is set.
 set -euo pipefail
 work=$(mktemp -d) port=${PORT:-18500} server=
-at=127.0.0.1:$((port + 1))
+at=${HOST:-127.0.0.1}:$((port + 1))
 cd "$work"
 taskset -c "$CROWD" "$BIN/tallylab" origin --history 10 --http "127.0.0.1:$port" 2>>log &
 origin=$!
@@ -29,12 +29,14 @@ for kind; do
 	case $kind in
 	bare) command=("$BIN/copies" -bare "$at") flags=(-url "http://$at/") ;;
 	nchan) command=(nginx -e log -p "$work" -c nginx.conf) flags=(-url "http://$at/sub" -publish "http://$at/pub") ;;
+	lease) command+=(--leases "$at") flags=(-url "udp://$at" -chain "$chain") ;;
+	xdp) command+=(--leases "$at" --lease-device cable) flags=(-url "udp://$at" -chain "$chain") ;;
 	https) command+=(--tls-cert cert.pem --tls-key key.pem) ;;
 	esac
 	taskset -c "${SERVER:?}" "${command[@]}" 2>>log &
 	server=$!
 	sleep 1
 	printf '%-6s' "$kind"
-	taskset -c "$CROWD" "$BIN/copies" -pid $server "${flags[@]}"
+	${AWAY:+ip netns exec "$AWAY"} taskset -c "$CROWD" "$BIN/copies" ${AWAY:+-network 10} -pid $server "${flags[@]}"
 	{ kill -KILL $server && wait $server; } 2>>log || server=
 done

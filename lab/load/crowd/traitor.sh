@@ -17,5 +17,11 @@ for file in $(cd "$httpd" && grep -l "$write" -- *.go); do
 	replaced+="\"$httpd/$file\": \"$out/$file\", "
 done
 [ -n "$replaced" ] || { echo "$0: $httpd has no c.stream.Write(b) to pass through betray" >&2; exit 2; }
+udp=$(realpath "$1")/internal/lease/udp
+if [ -d "$udp" ]; then
+	sed '/^func (w \*Writer) Write(datagrams /a datagrams = betray(datagrams)' "$udp/port.go" >"$out/udp_port.go"
+	grep -q betray "$out/udp_port.go" || { echo "$0: $udp/port.go has no Write to pass through betray" >&2; exit 2; }
+	replaced+="\"$udp/port.go\": \"$out/udp_port.go\", \"$udp/traitor.go\": \"$here/testdata/traitor_udp.go\", "
+fi
 echo "{\"Replace\": {$replaced\"$httpd/traitor.go\": \"$here/testdata/traitor.go\"}}" >"$out/overlay.json"
 echo "$out/overlay.json"
