@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import test from "node:test";
-import { List } from "../dist/draw/index.js";
-import { importList, isBoundBy, matchImport, MAX_BYTES, withAnswer } from "../dist/importer/index.js";
+import { inspectEntry, List, proveAll } from "../dist/draw/index.js";
+import { importList, isBoundBy, Lotto, matchImport, MAX_BYTES, withAnswer } from "../dist/importer/index.js";
 
 const vectors = JSON.parse(readFileSync(new URL("../../docs/vectors/imports.json", import.meta.url)));
 
@@ -63,4 +63,33 @@ test("no file with an entrant who was not drawn is bound by the plan", async () 
 test("a file past a limit is refused", async () => {
   await assert.rejects(importList({ name: "a.csv", bytes: new Uint8Array(MAX_BYTES + 1) }), /128 MiB/);
   await assert.rejects(importList(",".repeat(10_000_001), { separator: "," }), /10,000,000 cells/);
+});
+
+test("each bet gets its class", () => {
+  for (const { drums, drawn, bets } of JSON.parse(
+    readFileSync(new URL("../../docs/vectors/classes.json", import.meta.url)),
+  )) {
+    for (const [bet, name] of Object.entries(bets))
+      assert.equal(new Lotto({ drums }).classOf(bet, { drums: drawn })?.name ?? "", name, bet);
+  }
+});
+
+test("every entrant of an imported list gets a sound proof", async () => {
+  for (const count of [1, 2, 7, 12, 17]) {
+    const names = Array.from({ length: count }, (_, i) => `Zoë-${i}`);
+    const imported = await importList(names.join("\n"));
+    const terms = {
+      version: 1,
+      title: "",
+      chain: "ab".repeat(32),
+      round: 1,
+      due: new Date(0).toJSON(),
+      method: "shuffle",
+    };
+    const proofs = [...proveAll(rulesOf(imported, terms), imported.file)];
+    assert.deepEqual(
+      proofs.map((proof) => inspectEntry(JSON.stringify(proof)).name),
+      names,
+    );
+  }
 });

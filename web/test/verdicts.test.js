@@ -244,6 +244,22 @@ describe("a verdict", { timeout: 300_000, concurrency: 4 }, () => {
     await assertNothingIsGreen(page);
   });
 
+  test("prints the whole tree of a large bracket", async (t) => {
+    const list = Array.from({ length: 100 }, (_, i) => `Player ${i}`).join("\n");
+    const page = await open(t, browser, (await hold(list, "text", { method: "bracket" })).linkWith(list));
+    await sees(page, "#verdict .good", "This draw checks out");
+    const numbers = (await page.locator("#record .match b").allTextContents()).map(Number);
+    assert.deepEqual(
+      numbers.sort((a, b) => a - b),
+      Array.from({ length: 127 }, (_, i) => i + 1),
+    );
+    assert.match(
+      await page.locator("#record section").last().textContent(),
+      /part 5 of 5.*Final127winner of 125winner of 126$/,
+    );
+    await page.pdf({ path: new URL("../screenshots/large-bracket.pdf", import.meta.url).pathname });
+  });
+
   test("gives the date of a draw that is far off", async (t) => {
     const dice = { method: "integers", count: 1, range: { min: 1, max: 6 }, closes: new Date("2099-03-01T03:00Z") };
     const plan = draw.Organiser.generate().plan(client.chain, { ...dice, wait: 86_400 });

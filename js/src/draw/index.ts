@@ -27,7 +27,7 @@ export {
   type Rules,
   type Summary,
 } from "./plan.js";
-export { type EntryProof, inspectEntry, proveEntry, verifyEntry } from "./proof.js";
+export { type EntryProof, inspectEntry, proveAll, proveEntry, verifyEntry } from "./proof.js";
 export {
   checkChain,
   checkList,

@@ -33,6 +33,33 @@ export function proveEntry(plan: Plan, entrants: Entrants, name: string): EntryP
   return { plan, position, name, weight: list.weightAt(position), salt, path };
 }
 
+/** Every entrant's proof, in the list's order. It hashes the list once, where proveEntry does so for each. */
+export function* proveAll(plan: Plan, entrants: Entrants): Generator<EntryProof> {
+  const list = checkList(plan, entrants);
+  const levels: string[][] = [];
+  let level = Array.from(list, (entrant, position) => leafOf({ ...entrant, salt: list.saltAt(position) }));
+  while (level.length > 1) {
+    levels.push(level.map((node) => toHex(node)));
+    level = level.flatMap((node, i, all) =>
+      i % 2 ? [] : [all[i + 1] ? hash("entrant-node", node, all[i + 1]) : node],
+    );
+  }
+  for (let position = 0; position < list.count; position++) {
+    const path = levels.map((nodes, height) => nodes[(position >> height) ^ 1]).filter(Boolean);
+    yield {
+      name: list.nameAt(position),
+      position,
+      weight: list.weightAt(position),
+      salt: list.saltAt(position),
+      path,
+      plan,
+    };
+  }
+}
+
+const leafOf = ({ name, weight, salt }: Pick<EntryProof, "name" | "weight" | "salt">) =>
+  hash("entrant", hash("name", fromHex(salt), str(name)), u64(weight));
+
 /** Checks a proof of entry against the plan's published hash, and the chain: the organiser could rig any other. */
 export function verifyEntry(document: Document, trust: PlanTrust): EntryProof {
   const proof = inspectEntry(document);
@@ -53,7 +80,7 @@ export function inspectEntry(document: Document): EntryProof {
   check(position < plan.entrants.count, "the position is past the end of the list");
 
   const path = proof.path.map(fromHex);
-  let node = hash("entrant", hash("name", fromHex(proof.salt), str(name)), u64(weight));
+  let node = leafOf(proof);
   for (let i = position, m = plan.entrants.count; m > 1; i >>= 1, m = Math.ceil(m / 2)) {
     if (i % 2 === 0 && i + 1 === m) continue;
     const other = path.shift();

@@ -1,6 +1,7 @@
 // Turns whatever an organiser has into one plain list, as docs/LISTS.md describes.
 export { tidy } from "./cells.js";
 export { type Imported, importList } from "./import.js";
+export { Lotto, type PrizeClass, ticketOf } from "./lotto.js";
 export { isBoundBy, matchImport } from "./match.js";
 export {
   type Answers,

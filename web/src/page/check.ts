@@ -26,6 +26,8 @@ let awaitsMirror = false;
 /** The ID that the reader says they had before its closing time. */
 let hadInTime: string | undefined;
 
+/** These take 200 MB. A longer list needs `tallyglass draw prove --all`. */
+const MOST_PROOFS = 100_000;
 const BOXES = ["published", "other-id"];
 const KEEPS_TRYING = " This page keeps trying. You can also look the ID up at another mirror.";
 
@@ -39,16 +41,25 @@ function say(status: Child, ...body: Child[]): void {
   clearRecord();
 }
 
-function actions({ plan, id, link, result, hidden, listMatches, format }: Report, onPrint: () => void): Child[] {
+function actions(
+  { plan, id, link, result, hidden, listMatches, format, rules, classes }: Report,
+  onPrint: () => void,
+): Child[] {
   const print = result && button("print", "Print the record", onPrint);
-  if (!link) return [print && el("div.actions", print)];
+  const names = fileNames(id ?? "", plan, format);
+  const byClass = async () => save(await verifier!.run("betsByClass", rules!), names.classes);
+  const winners = !!classes?.length && button("save-classes", "Save the bets by class", byClass);
+  if (!link) return [print && el("div.actions", print, winners)];
   const { receipt, named } = link;
-  const names = fileNames(id!, plan, format);
+  const provesAll = listMatches && proofMaker(report!) && plan!.entrants!.count <= MOST_PROOFS;
+  const entries = async () => save(await verifier!.run("allProofs", plan!), names.entries);
   const isOrganiser = link.private && listMatches && !hidden;
   const proofs = async () => save(await verifier!.run("proofsToSave", plan!), names.proofs);
   const list = async () => save(await verifier!.run("listToSave"), names.list);
   const buttons = [
     print,
+    winners,
+    provesAll && button("save-entries", "Save every proof of entry", entries),
     receipt && button("save-receipt", "Save the receipt", () => save(receipt, names.receipt)),
     (hidden || isOrganiser) && button("save-proofs", "Save the file of proofs", proofs),
     listMatches && !hidden && !isOrganiser && button("save-list", "Save the list", list),
@@ -98,9 +109,9 @@ function hintAtList(text?: string): void {
   label.textContent = text ?? label.dataset.usual;
 }
 
-/** Whoever holds a private draw's list can give each entrant a proof of entry. */
+/** Whoever holds a private draw's list, or a lotto's bets, can give each entrant a proof of entry. */
 function proofMaker({ id, plan, link, hidden }: Report) {
-  if (!plan || !link?.private || hidden) return undefined;
+  if (!plan || !(link?.private || hasBets(plan)) || hidden) return undefined;
   return async (entrant: string) =>
     save(await verifier!.run("proofOfEntry", plan, entrant), fileNames(id!, plan).entry);
 }
@@ -147,7 +158,9 @@ function show(): void {
   const [refused, fair] = [tone === "bad" || !!report.failed, tone === "good"];
   if (!refused) finish(report);
   const drawn = refused ? [] : result(report);
-  const placed = refused ? [] : (report.entrants ?? []).filter(({ places }) => places && report!.listMatches);
+  const placed = refused
+    ? []
+    : (report.entrants ?? []).filter(({ places, prize }) => prize || (places && report!.listMatches));
   const fates = placed.map((entrant) => el("p", el("strong", name(entrant.name)), ...fate(report!, entrant)));
   const claim = report.id
     ? "This result counts only if this is the draw that was announced."
@@ -157,7 +170,12 @@ function show(): void {
   const search =
     !refused &&
     report.listMatches &&
-    finder(report, (text) => verifier!.run("search", text, report!.unnamed), refuseList, proofMaker(report));
+    finder(
+      report,
+      (text) => verifier!.run("search", text, report!.rules!, report!.unnamed),
+      refuseList,
+      proofMaker(report),
+    );
   const main =
     (drawn.length > 0 || search) &&
     el("div.drawn", warning, fates.length > 0 && el("div.hits", ...fates), ...drawn, search);

@@ -29,7 +29,10 @@ export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.form
     link: `${name}-link.txt`,
     // An organiser who chose Public by mistake has both files, and must not publish the wrong one.
     linkWithoutNames: `${name}-link-without-names.txt`,
-    privateList: `${name}-list-keep-private.csv`,
+    privateList: plan?.drums ? `${name}-bets.txt` : `${name}-list-keep-private.csv`,
+    announced: `${name}-announced.json`,
+    entries: `${name}-proofs-of-entry.jsonl`,
+    classes: `${name}-bets-by-class.csv`,
     entry: `${name}-proof-of-entry.json`,
     plan: `${name}-plan.json`,
     proofs: `${name}-proofs.json`,

@@ -1,17 +1,14 @@
 // The organiser's key. The browser keeps the one that it made, and a loaded one never overwrites that.
 import { byId, fill, groups, notice } from "./dom.js";
 import { onChosen, save } from "./files.js";
-import { Verifier } from "./verifier.js";
+import { runOnce } from "./verifier.js";
 import { sentence } from "./words.js";
 
 type Key = { key: string; file: string };
 
 let current: Promise<Key> | undefined;
 
-async function read(file?: string): Promise<Key> {
-  const verifier = new Verifier();
-  return verifier.run("readKey", file).finally(() => verifier.stop());
-}
+const read = (file?: string): Promise<Key> => runOnce("readKey", file);
 
 function show(key: Key, source: string): Key {
   fill(byId("key"), ...groups(key.key));
@@ -46,7 +43,7 @@ async function browsersOwn(): Promise<Key> {
 
 export const organiserKey = () => (current ??= browsersOwn());
 
-async function saveKey(): Promise<void> {
+export async function saveKey(): Promise<void> {
   const { key, file } = await organiserKey();
   save(new Blob([file]), `secret-organiser-${key.slice(0, 8)}.key`);
 }

@@ -72,15 +72,22 @@ function waiting(id: string, started: number, { height, accepted = 0, failure }:
   );
 }
 
-function howToPublish({ id, plan, ending, private: isPrivate, inLink, list }: Kept, fileName: string): string {
+function howToPublish({ id, plan, ending, private: isPrivate, inLink, list, file }: Kept, fileName: string): string {
   const [closes, { info }] = [closingTime(id), beacon];
   const what = isPrivate ? "file of proofs" : "list";
-  return [
+  const times = [
     sentence(describe(JSON.parse(plan))),
     `The closing time is ${moment(+closes)}.`,
     info && !ending
       ? `The draw is not before ${moment(earliestDraw(info, id, JSON.parse(plan).registration.wait))}.`
       : "",
+  ];
+  if (!file) {
+    const bets = `Keep ${fileNames(id, JSON.parse(plan)).privateList}. Add it on the draw’s page, to get each player’s proof and then the winning bets.`;
+    return [...times, "Players can trust the draw only if they had its ID before it closed.", list && bets].join(" ");
+  }
+  return [
+    ...times,
     isPrivate ? "The list is private." : "The list is public, so visitors see every name.",
     "Entrants can trust the draw only if they had its link or its ID before then.",
     inLink
@@ -124,9 +131,12 @@ function card(draw: Kept, status: HTMLElement): HTMLDetailsElement {
     el(
       "div.actions",
       Object.assign(el("a.button", "Open the draw"), { href: link }),
-      button(`file-${id}`, draw.private ? "Save the file of proofs" : "Save the list", () => save(draw.file, fileName)),
+      draw.file &&
+        button(`file-${id}`, draw.private ? "Save the file of proofs" : "Save the list", () =>
+          save(draw.file!, fileName),
+        ),
       draw.list &&
-        button(`list-${id}`, "Save the private list", () =>
+        button(`list-${id}`, draw.file ? "Save the private list" : "Save the bets", () =>
           save(draw.list!, fileNames(id, JSON.parse(plan)).privateList),
         ),
       button(`plan-${id}`, "Save the plan", () => save(new Blob([plan]), fileNames(id, JSON.parse(plan)).plan)),
@@ -216,7 +226,7 @@ export async function addDraw(planned: Planned, choices: string): Promise<void> 
   const names = fileNames(draw.id, JSON.parse(draw.plan));
   save(new Blob([`${linkTo(beacon.url, draw)}\n`]), draw.private ? names.linkWithoutNames : names.link);
   if (draw.list) save(draw.list, names.privateList);
-  if (!draw.list || !draw.inLink) save(draw.file, fileNameOf(draw));
+  if (draw.file && (!draw.list || !draw.inLink)) save(draw.file, fileNameOf(draw));
   tabs.postMessage("");
   await showAll();
   const shown = byId(`link-${draw.id}`).closest("details")!;

@@ -1,95 +1,21 @@
 // An organiser's choices, on their way to a plan.
-import { lookaheadOf } from "../../../js/src/beacon/chain.js";
-import { parseTime } from "../../../js/src/draw/time.js";
-import type { Order } from "../worker/organise.js";
-import { beacon, dueAt, known, on } from "./beacon.js";
-import { byId, type Child, el, fill, notice } from "./dom.js";
+import { closingTime } from "../../../js/src/registry/id.js";
+import type { Announced, Order } from "../worker/organise.js";
+import { addAnnounced, forgetAnnounced, isAnnounced, startAnnounced } from "./announced.js";
+import { beacon, dueAt, known, now, on } from "./beacon.js";
+import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button } from "./files.js";
+import { fitForm, game, input, isPrivate, listComes, readForm, startForm } from "./form.js";
 import { organiserKey, startKey } from "./key.js";
 import { addDraw, hasTwin } from "./mine.js";
-import { isReading, loaded, read, startReading } from "./reading.js";
-import { Verifier } from "./verifier.js";
-import { duration, roughly, sentence } from "./words.js";
-
-const input = (id: string) => byId<HTMLInputElement>(id);
-const zone = Intl.DateTimeFormat().resolvedOptions().timeZone;
+import { hasSource, isReading, loaded, read, startReading, take } from "./reading.js";
+import { runOnce, Verifier } from "./verifier.js";
+import { describe, duration, moment, sentence } from "./words.js";
 
 const say = (status?: Child) => fill(byId("planning"), status);
 
-/** A field that is hidden is disabled too, or the browser would refuse the form over what nobody can see. */
-function offer(id: string, offered: boolean): void {
-  input(id).disabled = input(id).parentElement!.hidden = !offered;
-}
-
-/** Only the organiser ever changes this choice. A method that cannot honour it is refused. */
-const isPrivate = () => input("privacy").value === "private";
-const NO_PRIVATE_BRACKET = "a bracket names everybody, so its list must be public";
-
-function whoSeesWhat(): string {
-  if (isPrivate() && input("method").value === "bracket") return sentence(NO_PRIVATE_BRACKET);
-  if (isPrivate()) {
-    return (
-      "You publish a file of proofs, with a hash in place of each name. Entrants can find themselves in it, and anybody " +
-      "can check the winners. It shows each entry’s tickets, and whoever guesses a name can look it up. Keep the plain " +
-      "list that is saved with the draw: you need it to name the winners."
-    );
-  }
-  return "Anybody with the link can see the names and their tickets, and nothing else of your file.";
-}
-
-function whatClosingMeans(): string {
-  const rule = "Entrants must have the draw’s link or ID before the closing time.";
-  if (input("closes").value !== "0") {
-    return `${rule} The plan is registered at about that time, so this page or the link must be open then.`;
-  }
-  const lookahead = beacon.info ? lookaheadOf(beacon.info, beacon.committees) : 0;
-  return `${rule} The soonest is at most ${roughly(Math.max(lookahead, 60_000))} away, so be ready to publish.`;
-}
-
-function fitForm(): void {
-  const method = input("method").value;
-  offer("count", method !== "bracket");
-  offer("alternates", method === "winners");
-  offer("seeds", method === "bracket");
-  offer("closes-at", input("closes").value === "");
-  offer("at", input("when").value === "");
-  byId("closes-note").textContent = whatClosingMeans();
-  byId("privacy-note").textContent = whoSeesWhat();
-}
-
-const nameFrom = (title: string) =>
-  (
-    title
-      .normalize("NFKD")
-      .replace(/\p{M}/gu, "")
-      .toLowerCase()
-      .match(/[a-z0-9]+/g) ?? ["draw"]
-  )
-    .join("-")
-    .slice(0, 63);
-
-/** The time in a field, if that is on offer. */
-const timeIn = (id: string) => (input(id).disabled ? undefined : +parseTime(`${input(id).value} ${zone}`));
-
-/** The whole form is read before anything is awaited, since it can be edited meanwhile. */
-function readForm() {
-  const { list, count: entrants, weight } = loaded!.reading;
-  const [method, title] = [input("method").value, input("title").value.trim()];
-  if (!/[^\s\p{Cf}]/u.test(title)) throw new Error("it needs a title");
-  if (method === "bracket" && isPrivate()) throw new Error(NO_PRIVATE_BRACKET);
-  if (method === "bracket" && weight > entrants) throw new Error("a bracket has no tickets; choose “One each”");
-  const [count, alternates, seeds] = ["count", "alternates", "seeds"].map((id) =>
-    input(id).disabled ? 0 : Number(input(id).value),
-  );
-  return {
-    choices: { name: nameFrom(title), title, method, count, alternates, seeds },
-    list: list!.root,
-    delay: 1000 * Number(input("closes").value),
-    closes: timeIn("closes-at"),
-    at: timeIn("at"),
-    after: 1000 * Number(input("when").value),
-  };
-}
+/** The announced lotto whose bets are being loaded. The form's own fields are then hidden. */
+let lotto: Announced | undefined;
 
 /** Ends the wait for the mirror or for the time, if there is one, so that no plan comes of it. */
 let giveUp: (() => void) | undefined;
@@ -100,7 +26,7 @@ let busy = false;
 
 /** Another import would end the worker that holds the list. */
 function setBusy(now: boolean): void {
-  input("source").disabled = input("method").disabled = input("seeds").readOnly = busy = now;
+  input("source").disabled = input("method").disabled = input("seeds").readOnly = input("game").readOnly = busy = now;
 }
 
 function askTheTime(url: string, keyFile: string): Promise<number> {
@@ -137,35 +63,80 @@ function askAboutTwin(): void {
 }
 
 async function makeDraw(url: string, twinIsMeant: boolean): Promise<void> {
-  const [form, { verifier }, secret] = [readForm(), loaded!, isPrivate()];
+  const [form, verifier, secret, announced] = [readForm(), loaded?.verifier, isPrivate(), lotto?.plan];
+  const isForTickets = listComes() === "later";
+  if (lotto && now() < +closingTime(lotto.id))
+    throw new Error(
+      `its sales are open until ${moment(+closingTime(lotto.id))}, and only the first file of bets counts`,
+    );
   let wanted = true;
   giveUp = () => (wanted = false);
   const keyFile = (await organiserKey()).file;
   if (!wanted) return;
-  const now = await askTheTime(url, keyFile);
-  const closes = form.delay > 0 ? 60_000 * Math.ceil((now + form.delay) / 60_000) : form.closes;
-  const order: Order = { ...form, private: secret, keyFile, now, closes };
+  const time = await askTheTime(url, keyFile);
+  const closes = form.delay > 0 ? 60_000 * Math.ceil((time + form.delay) / 60_000) : form.closes;
+  const order: Order = { ...form, private: secret, keyFile, now: time, closes, announced };
   setBusy(true);
   try {
-    const [planned, choices] = [await verifier.run("planDraw", known(), order), JSON.stringify(form)];
-    if (!twinIsMeant && hasTwin(planned, choices)) return askAboutTwin();
-    await addDraw(planned, choices);
+    if (isForTickets) await addAnnounced(await runOnce("announce", known(), order));
+    else {
+      const planned = await (verifier?.run("planDraw", known(), order) ?? runOnce("planDraw", known(), order));
+      if (!planned.list && isAnnounced(planned.id)) throw new Error("you have announced this lotto, so load its bets");
+      if (!twinIsMeant && !announced && hasTwin(planned, JSON.stringify(form))) return askAboutTwin();
+      await addDraw(planned, JSON.stringify(form));
+      forgetAnnounced(planned.id);
+      if (announced) chooseLotto();
+    }
     say();
   } finally {
     setBusy(false);
   }
 }
 
+/** Turns the form to the bets of an announced lotto, or else to a new lotto. No list stays from before. */
+function chooseLotto(next?: Announced): void {
+  lotto = next;
+  [input("method").value, input("bets").value, input("title").value] = [
+    "drums",
+    next ? "now" : "later",
+    next?.plan.title ?? "",
+  ];
+  byId("terms").hidden = byId<HTMLFormElement>("rules").noValidate = !!next;
+  const title = next && el("span", "Load the bets of ", name(next.plan.title), " above");
+  const back = button("other-draw", "Make another draw instead", () => busy || chooseLotto());
+  fill(
+    byId("for-lotto"),
+    next &&
+      notice("plain", title, `${sentence(describe(next.plan))} Check the count, since the first file counts for good.`),
+    next && el("div.actions", back),
+  );
+  showForm();
+  fitForm();
+  take("");
+  byId(next ? "entrants" : "title").focus({ preventScroll: busy });
+}
+
 function submit(twinIsMeant = false): void {
   const { url, info } = beacon;
   [isDeferred, giveUp] = [false, undefined];
+  const needsList = listComes() === "now";
   if (!url) return void say(notice("warn", "Registering needs a mirror", "Choose one at the foot of this page."));
-  if (isReading || (loaded?.reading.list && !info)) {
+  if (isReading || ((loaded?.reading.list || !needsList) && !info)) {
     [isDeferred, giveUp] = [true, () => (isDeferred = false)];
     return void say(notice("busy", isReading ? "Reading the list…" : "Waiting for the mirror…"));
   }
-  if (!loaded) return void say(notice("warn", "First load a list that can be read"));
-  if (!loaded.reading.list) {
+  if (!needsList && hasSource()) {
+    const without = button("no-list", "Remove the file", () => take(""));
+    return void say(
+      el(
+        "div",
+        notice("warn", "Your file would not be bound", "If it holds the bets, choose “Are in the file above”."),
+        el("div.actions", without),
+      ),
+    );
+  }
+  if (needsList && !loaded) return void say(notice("warn", "First load a list that can be read"));
+  if (loaded && !loaded.reading.list) {
     byId("asked").focus();
     return void say(notice("warn", "First answer the questions about your list", "It cannot be mended afterwards."));
   }
@@ -181,29 +152,25 @@ function onEdit(): void {
   giveUp = undefined;
 }
 
-/** What an import needs to know of the draw. */
-const game = () => ({
-  method: input("method").value,
-  seeds: input("seeds").disabled ? 0 : Number(input("seeds").value),
-});
-
-function onRead(): void {
-  if (isDeferred) submit();
-  if (!loaded) return;
+function showForm(): void {
   byId("rules").hidden = false;
   organiserKey();
 }
 
+function onRead(): void {
+  if (isDeferred) submit();
+  if (loaded) showForm();
+}
+
 export function startOrganise(): void {
   startKey();
-  startReading({ game, onStart: onEdit, onRead });
-  const tomorrow = new Date(Date.now() + 86_400_000 - 60_000 * new Date().getTimezoneOffset());
-  input("at").value = input("closes-at").value = `${tomorrow.toISOString().slice(0, 10)}T18:00`;
-  for (const label of document.querySelectorAll(".zone")) label.textContent = zone;
-  fitForm();
+  startReading({ game: () => lotto?.plan ?? game(), onStart: onEdit, onRead });
+  startAnnounced((next) => busy || chooseLotto(next));
+  startForm();
+  byId("start-lotto").onclick = () => chooseLotto();
   byId("rules").onchange = ({ target }) => {
     fitForm();
-    if (target === input("method") || target === input("seeds")) read();
+    if (["method", "seeds", "game"].some((id) => target === input(id))) read();
   };
   byId("rules").oninput = onEdit;
   // A draw cannot be taken back, so only the button makes one.

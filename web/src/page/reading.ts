@@ -18,6 +18,11 @@ let said: Said[] = [];
 let verifier: Verifier | undefined;
 let form: { game: () => Game; onStart: () => void; onRead: () => void };
 
+export const hasSource = () => source !== "";
+
+/** What the last import was of. */
+let noun: "entrant" | "bet" = "entrant";
+
 const select = (id: string) => byId<HTMLSelectElement>(id);
 
 /** These decide what the rows and the columns are, so no other answer outlasts a change of them. */
@@ -58,7 +63,8 @@ function showControls({ columns, reading }: Pick<Reading, "columns" | "reading">
     select(id!).value = value ?? "none";
   }
   byId("columns").hidden = columns.length < 2;
-  byId("seed-column").parentElement!.hidden = !form.game().seeds;
+  byId("seed-column").parentElement!.hidden = byId<HTMLInputElement>("seeds").disabled || !form.game().seeds;
+  select("header-row").closest("details")!.hidden = noun === "bet";
   select("header-row").value = String(reading.header ?? 0);
   select("separator").value = reading.separator ?? "none";
   select("separator").parentElement!.hidden = reading.separator === undefined;
@@ -68,7 +74,7 @@ function summary({ count, weight, description, doubts, seeds, list }: Reading): 
   if (!description) return null;
   const tickets = weight > count ? `, who hold ${counted(weight, "ticket")}` : "";
   const seeded = seeds.length > 0 && el("span", " Seeded, in order: ", name(seeds.join(", ")), ".");
-  const title = `${list ? "" : "So far, "}${counted(count, "entrant")}${tickets}`;
+  const title = `${list ? "" : "So far, "}${counted(count, noun)}${tickets}`;
   return notice(doubts.length > 0 ? "warn" : "plain", title, name(`It was read with ${description}.`), seeded);
 }
 
@@ -78,7 +84,7 @@ function ends({ count, first, last, list }: Reading): Child[] {
   const more = count - first.length - last.length;
   const gap =
     more > 0 && el("tr", Object.assign(el("td.small", `And ${number(more)} more, and then:`), { colSpan: 2 }));
-  const head = el("thead", el("tr", el("th", "Name"), el("th", "Tickets")));
+  const head = el("thead", el("tr", el("th", noun === "bet" ? "Bet" : "Name"), el("th", "Tickets")));
   return [
     el("table", head, el("tbody", ...first.map(row), gap, ...last.map(row))),
     list &&
@@ -119,6 +125,7 @@ export async function read(): Promise<void> {
   fill(byId("reading"), notice("busy", "Reading…"));
   for (const old of byId("asked").querySelectorAll("button")) old.onclick = null; // they are of the reading before
   try {
+    noun = form.game().drums ? "bet" : "entrant";
     const answers = said.reduce((all: Answers, { answer }) => withAnswer(all, answer), {});
     loaded = { reading: await verifier.run("readList", source, answers, form.game()), verifier };
     show(summary(loaded.reading), loaded.reading);
@@ -133,13 +140,13 @@ export async function read(): Promise<void> {
 }
 
 /** No answer ever counts for another list. */
-function take(next: File | string): void {
+export function take(next: File | string): void {
   [source, said] = [next, []];
   const label = byId("entrants-name");
   label.dataset.usual ??= label.textContent;
   label.textContent = next instanceof File ? next.name : label.dataset.usual;
   label.parentElement!.classList.toggle("filled", next instanceof File);
-  if (next instanceof File) byId<HTMLTextAreaElement>("pasted").value = "";
+  if (next instanceof File || !next) byId<HTMLTextAreaElement>("pasted").value = "";
   byId("layout").hidden = true;
   read();
 }

@@ -2,8 +2,9 @@
 import type { Report } from "../worker/report.js";
 import { linkTo } from "./address.js";
 import { beacon, fromDisk } from "./beacon.js";
+import { bracketOf } from "./bracket.js";
 import { byId, type Child, el, fill, name } from "./dom.js";
-import { bracketOf, listItem, partsOf } from "./result.js";
+import { betsByClass, listItem, partsOf } from "./result.js";
 import { moment, number } from "./words.js";
 
 function resultOnPaper(report: Report): Child[] {
@@ -13,8 +14,10 @@ function resultOnPaper(report: Report): Child[] {
     const cut = items.length < total && `These are the first ${number(items.length)} of ${number(total)}.`;
     return [el("h3", title), cut && el("p.claim", cut), list];
   });
-  const bracket = bracketOf(report);
-  return [...lists, bracket && el("section", el("h3", "Bracket"), bracket)];
+  const matches = report.result?.bracket;
+  const pieces = matches && matches.length === partsOf(report)[0].total ? bracketOf(matches) : [];
+  const title = (i: number) => (pieces.length > 1 ? `Bracket, part ${i + 1} of ${pieces.length}` : "Bracket");
+  return [...lists, ...betsByClass(report), ...pieces.map((piece, i) => el("section", el("h3", title(i)), piece))];
 }
 
 export function clearRecord(): void {

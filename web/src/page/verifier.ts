@@ -39,3 +39,9 @@ export class Verifier {
     this.#worker.terminate();
   }
 }
+
+/** Does a job in a worker of its own. */
+export function runOnce<J extends keyof Jobs>(job: J, ...args: Parameters<Jobs[J]>) {
+  const verifier = new Verifier();
+  return verifier.run(job, ...args).finally(() => verifier.stop());
+}

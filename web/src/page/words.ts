@@ -1,4 +1,5 @@
 import type { Drum, Rules } from "../../../js/src/draw/index.js";
+import type { PrizeClass } from "../../../js/src/importer/index.js";
 
 export const number = (n: number) => n.toLocaleString("en");
 export const counted = (n: number, noun: string) => `${number(n)} ${noun}${n === 1 ? "" : "s"}`;
@@ -52,3 +53,6 @@ export function describe(
   }
   return `${counted(count, "winner")}${alternates ? ` and ${counted(alternates, "alternate")}` : ""} from ${all}${tickets}`;
 }
+
+/** How many numbers the bets of a class have right. */
+export const rightIn = ({ right, marked }: PrizeClass) => `${right.join(" + ")} of ${marked}`;

@@ -82,12 +82,12 @@ function drawUnnamed(report: Report): void {
 /** As much of a result as the claim alone gives: numbers, or places on a list that has no weights. */
 function drawWithoutList(report: Report, { numbers, positions, more }: draw.Outcome): void {
   const { rules, hash, randomness } = report;
+  verified.partial = more || !!report.extra;
   if (numbers) return keepResult(report, rules!.drums ? { drums: numbers } : { integers: numbers[0] });
   if (!positions) return;
   const [entries, { method, count, entrants }] = [positions.map(entryAt), rules!];
   const alternates = entries.slice(count);
   report.unnamed = true;
-  verified.partial = more || !!report.extra;
   if (method === "winners")
     keepResult(report, { winners: entries.slice(0, count), ...(alternates[0] && { alternates }) });
   else if (method !== "bracket") keepResult(report, { [method === "sample" ? "sample" : "order"]: entries });
@@ -172,3 +172,6 @@ export const proofsToSave = (plan: draw.Plan) =>
 
 export const proofOfEntry = (plan: draw.Plan, name: string) =>
   new Blob([json(draw.proveEntry(plan, verified.list!, name)) as BlobPart]);
+
+export const allProofs = (plan: draw.Plan) =>
+  new Blob(Array.from(draw.proveAll(plan, verified.list!), json) as BlobPart[]);

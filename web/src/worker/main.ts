@@ -1,9 +1,10 @@
 // All verification happens here, off the page's thread. A worker does one job, and is ended to cancel it.
+import { betsByClass } from "./bets.js";
 import { provenNow } from "./clock.js";
 import { readList } from "./importing.js";
-import { followDraw, listToSave, proofOfEntry, proofsToSave } from "./linked.js";
+import { allProofs, followDraw, listToSave, proofOfEntry, proofsToSave } from "./linked.js";
 import { examine } from "./offline.js";
-import { planDraw, readKey, register } from "./organise.js";
+import { announce, planDraw, readAnnounced, readKey, register } from "./organise.js";
 import { wholeResult } from "./report.js";
 import { follow, lookUp, page } from "./rounds.js";
 import { search } from "./search.js";
@@ -18,6 +19,10 @@ const jobs = {
   listToSave,
   proofOfEntry,
   proofsToSave,
+  allProofs,
+  betsByClass,
+  announce,
+  readAnnounced,
   readKey,
   readList,
   planDraw,

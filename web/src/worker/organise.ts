@@ -20,13 +20,23 @@ export interface Order {
   keyFile: string;
   private: boolean;
   /** All of a draw but its entrants and its times. */
-  choices: { name: string; title: string; method: string; count?: number; alternates?: number; seeds?: number };
+  choices: {
+    name: string;
+    title: string;
+    method: string;
+    count?: number;
+    alternates?: number;
+    seeds?: number;
+    drums?: readonly draw.Drum[];
+  };
   /** The closing time, by default the soonest. The draw is not before `at`, or else `after` milliseconds after it. */
   closes?: number;
   at?: number;
   after: number;
   /** What provenNow gave. */
   now: number;
+  /** The plan of a lotto whose ID is on tickets already. It then fixes all but the bets. */
+  announced?: draw.Plan;
 }
 
 /** All that an organiser must keep of a draw. */
@@ -36,10 +46,10 @@ export interface Planned {
   signed: string;
   fragment: string;
   private: boolean;
-  /** What visitors need: the plain list, or its proofs. It may be in the link. */
-  file: Blob;
+  /** What visitors need: the plain list, or its proofs. It may be in the link. A lotto has none. */
+  file?: Blob;
   inLink: boolean;
-  /** The plain list of a private draw, without which its winners cannot be named. Older pages kept none. */
+  /** The plain list of a private draw or a lotto, without which its winners cannot be named. Older pages kept none. */
   list?: Blob;
 }
 
@@ -54,13 +64,51 @@ function scheduleOf(chain: Chain, order: Order): draw.Schedule {
   return { closes, wait: Math.max(0, chain.roundAt(at - 1) + 1 - earliestAfter(chain.lineage.params, +closes)) };
 }
 
-/** Makes a plan of the list that was read last. It sends nothing. */
+/** A lotto's plan with no bets, which has the ID that it will have with any. It is never signed. */
+export function announce(known: Known, order: Order): Announced {
+  const [chain, organiser] = [restore(known), draw.Organiser.load(order.keyFile)];
+  const plan = organiser.plan(chain, { ...order.choices, ...scheduleOf(chain, order) } as draw.Draw);
+  return { id: draw.drawId(plan), plan };
+}
+
+export type Announced = { id: string; plan: draw.Plan };
+
+export function readAnnounced(file: string): Announced {
+  const plan = draw.parsePlan(file);
+  check(
+    plan.registration && plan.drums && !plan.entrants,
+    "it is not the plan of a lotto whose bets are still to come",
+  );
+  return { id: draw.drawId(plan), plan };
+}
+
+function withBets(chain: Chain, organiser: draw.Organiser, announced: draw.Plan): draw.Plan {
+  const [{ title, drums = [] }, { name, closes, wait }] = [announced, announced.registration!];
+  const plan = organiser.plan(chain, {
+    method: "drums",
+    title,
+    drums,
+    name,
+    closes: new Date(closes),
+    wait,
+    bets: plain.list,
+  });
+  check(
+    draw.drawId(plan) === draw.drawId(announced),
+    "another key announced this lotto; load the one that was saved with it",
+  );
+  return plan;
+}
+
+/** Makes a plan of the list that was read last, if any. It sends nothing. */
 export async function planDraw(known: Known, order: Order): Promise<Planned> {
   const [chain, organiser] = [restore(known), draw.Organiser.load(order.keyFile)];
-  const [listFile, entrants] = [plain.file!, plain.list!];
-  const plan = organiser.plan(chain, { ...order.choices, entrants, ...scheduleOf(chain, order) } as draw.Draw);
+  const { file: listFile, list: entrants } = plain;
+  const plan = order.announced
+    ? withBets(chain, organiser, order.announced)
+    : organiser.plan(chain, { ...order.choices, entrants, ...scheduleOf(chain, order) } as draw.Draw);
   const signed = organiser.sign(plan);
-  const file = order.private ? json(draw.hideList(plan, entrants)) : listFile;
+  const file = plan.drums ? undefined : order.private ? json(draw.hideList(plan, entrants!)) : listFile;
   const link = { plan: json(plan), signature: fromHex(signed).subarray(CLAIM_SIZE), private: order.private };
   const whole = await writeShortLink({ ...link, file });
   return {
@@ -69,9 +117,9 @@ export async function planDraw(known: Known, order: Order): Promise<Planned> {
     signed,
     fragment: whole ?? (await writeLink(link)),
     private: order.private,
-    file: new Blob([file as BlobPart]),
+    file: file && new Blob([file as BlobPart]),
     inLink: !!whole,
-    ...(order.private && { list: new Blob([listFile as BlobPart]) }),
+    ...(file !== listFile && { list: new Blob([listFile as BlobPart]) }),
   };
 }
 

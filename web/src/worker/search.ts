@@ -1,5 +1,8 @@
 // Finding entrants on a verified list, and in its result.
 import * as draw from "../../../js/src/draw/index.js";
+import { drawsNumbers } from "../../../js/src/draw/plan.js";
+import { type PrizeClass, ticketOf } from "../../../js/src/importer/index.js";
+import { countClasses, judgeOf } from "./bets.js";
 import { entryAt, type Report, verified } from "./report.js";
 
 /** One place in a result. A sample with replacement can give an entrant several. */
@@ -14,6 +17,8 @@ export interface Hit extends draw.Entrant {
   entry?: string;
   /** Where the result has them. It is left out while that is not known. */
   places?: Place[];
+  /** How well a bet did, once that is known. */
+  prize?: PrizeClass;
 }
 
 export type Hits = { hits: Hit[]; others: number };
@@ -35,8 +40,11 @@ function placesOf(listedAs: string): Place[] | undefined {
   return partial && places.length === 0 ? undefined : places;
 }
 
-/** Says how each holder of a proof of entry fared. With replacement, the start of a result cannot show all their places. */
-export function placeEntrants({ entrants = [], unnamed, rules }: Report): void {
+/** Says how the bets and each holder of a proof of entry fared. With replacement, the start of a result cannot show all their places. */
+export function placeEntrants(report: Report): void {
+  const { entrants = [], unnamed, rules } = report;
+  report.classes = countClasses(rules!);
+  for (const entrant of entrants) entrant.prize = judgeOf(rules!)?.(entrant.name);
   if (verified.partial && rules!.replacement) return;
   for (const entrant of entrants) entrant.places = placesOf(unnamed ? entryAt(entrant.position) : entrant.name);
 }
@@ -69,20 +77,32 @@ const fold = (name: string) =>
     .replace(/[ÆŒØŁĐÐÞĦ]/g, (letter) => PLAIN_LETTERS[letter.toLowerCase()].toUpperCase());
 
 /** The entrants who have each word of a text in their names. The closest come first, and then those who were drawn. */
-export function search(text: string, unnamed = false): Hits {
+export function search(text: string, rules: draw.Rules, unnamed = false): Hits {
   const { list, proofs, result } = verified;
   if (!list) return searchProofs(proofs!, text, unnamed);
   const [whole, words] = [fold(text), text.split(/[\s,]+/).map(fold)];
   const drawn = new Set([result?.winners ?? [], result?.alternates ?? [], result?.sample ?? []].flat());
   const byRank: draw.Entrant[][] = [[], [], [], []];
+  const judge = judgeOf(rules);
   let count = 0;
   for (const entrant of list) {
     const folded = fold(entrant.name);
     if (whole ? !words.every((word) => folded.includes(word)) : !entrant.name.includes(text)) continue;
-    const rank = byRank[[entrant.name === text, folded === whole, drawn.has(entrant.name), true].indexOf(true)];
+    const rank =
+      byRank[
+        [
+          entrant.name === text,
+          (drawsNumbers(rules) ? fold(ticketOf(entrant.name)) : folded) === whole,
+          drawn.has(entrant.name),
+          true,
+        ].indexOf(true)
+      ];
     if (rank.length < MOST_HITS) rank.push(entrant);
     count++;
   }
   const found = byRank.flat().slice(0, MOST_HITS);
-  return { hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name) })), others: count - found.length };
+  return {
+    hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name), prize: judge?.(hit.name) })),
+    others: count - found.length,
+  };
 }

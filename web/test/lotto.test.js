@@ -1,0 +1,119 @@
+// A lotto in the browser, from its tickets to its winners, in Chromium and in Firefox.
+import assert from "node:assert/strict";
+import { after, before, describe, test } from "node:test";
+import * as draw from "../../js/dist/draw/index.js";
+import { Client } from "../../js/dist/index.js";
+import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
+import { answer, catchDownloads, drop, inspect, launch, launchFirefox, open, sees } from "./browser.js";
+
+const PHONE = { viewport: { width: 360, height: 740 } };
+
+let net, client, url;
+before(async () => {
+  const quick = "--period 1s --rounds-per-epoch 1 --epochs-per-block 2 --lookahead 6s --timeout 1s".split(" ");
+  net = await startDevnet("--members=4", ...quick);
+  url = net.mirrors[0].url;
+  client = await Client.connect(net.chain, [url]);
+});
+after(() => net?.stop());
+
+const enter = (page, box, text) => page.fill(box, text).then(() => page.press(box, "Enter"));
+
+const load = (page, box, text) =>
+  page.locator(box).evaluate((input, text) => {
+    const transfer = new DataTransfer();
+    transfer.items.add(new File([text], "file.txt"));
+    input.files = transfer.files;
+    input.dispatchEvent(new Event("change"));
+  }, text);
+
+/** The text of the file whose name ends so, once the page has saved it. */
+async function saved(page, ending) {
+  const read = (ending) =>
+    Object.entries(window.saved)
+      .findLast(([name]) => name.endsWith(ending))?.[1]
+      .text();
+  return (await page.evaluate(read, ending)) ?? saved(page, ending);
+}
+
+describe("lottos", { concurrency: 2 }, () => {
+  testsIn("chromium", launch);
+  testsIn("firefox", launchFirefox);
+});
+
+function testsIn(brand, start) {
+  describe(`in ${brand}`, { timeout: 300_000, concurrency: brand === "chromium" }, () => {
+    let browser;
+    before(async () => (browser = await start()));
+    after(() => browser?.close());
+    const visit = (t, address, options) => open(t, browser, address, { script: catchDownloads, ...PHONE, ...options });
+    const look = (page, name) => inspect(page, `${brand}-${name}`);
+
+    test("announces an ID, and takes no bets while its tickets are on sale", async (t) => {
+      const page = await visit(t, url);
+      await page.click("#start-lotto");
+      await page.fill("#title", "Club lotto");
+      await page.fill("#game", "five of 69");
+      await page.click("#register");
+      await sees(page, "#planning .bad", "Write the game as");
+      await page.fill("#game", "2 of 9 + 1 of 0..3");
+      await page.selectOption("#closes", "3600");
+      await page.click("#register");
+      await sees(page, "#announced", "2 different numbers from 1 to 9, and then 1 number from 0 to 3");
+      const [plan, key] = [draw.parsePlan(await saved(page, "announced.json")), await saved(page, ".key")];
+      assert.equal(await page.inputValue("[id^=announced-id]"), draw.drawId(plan));
+      assert.equal(draw.Organiser.load(key).key, plan.registration.organiser);
+      await look(page, "announced-phone");
+      await page.reload();
+      await page.click("[id^=bets-]");
+      await load(page, "#entrants", "T1 1 2 3");
+      await page.click("#register");
+      await sees(page, "#planning .bad", "Its sales are open until");
+    });
+
+    test("registers the bets in another browser, proves each, and says how they did", async (t) => {
+      const [organiser, drums] = [draw.Organiser.generate(), [{ count: 2, min: 1, max: 3, distinct: true }]];
+      const announced = organiser.plan(client.chain, { title: "Pairs", method: "drums", drums, closes: lastMinute() });
+      const [id, bets] = [draw.drawId(announced), ["T1 1 2", "T10 1 3", "T11 2 3"]];
+      const page = await visit(t, url);
+      await sees(page, "#chain", net.chain);
+      await load(page, "#load-announced", JSON.stringify(announced));
+      await page.click("[id^=bets-]");
+      await load(page, "#entrants", [...bets, "T4 1 4"].join("\n"));
+      await sees(page, ".questions", "4 is not among the numbers");
+      await answer(page, /Leave it out/);
+      await sees(page, "#reading", /^3 bets/);
+      await page.click("#register");
+      await sees(page, "#planning .bad", "Another key announced this lotto");
+      await load(page, "#load-key", organiser.keyFile());
+      await page.locator("#key-status", { hasText: "is from file.txt" }).waitFor({ state: "attached" });
+      await page.click("#register");
+      assert.equal(await page.inputValue("#mine [id^=id-]"), id);
+      await page.locator("#announced details").waitFor({ state: "detached" });
+
+      const file = await saved(page, "bets.txt");
+      await page.goto(await page.inputValue("#mine [id^=link-]"));
+      await drop(page, { "bets.txt": file });
+      await sees(page, ".classes", "2 of 2 right1 bet1 of 2 right2 bets");
+      await sees(page, "#verdict .good", "This draw checks out");
+      const { plan, outcome } = await draw.find(client, id);
+      const winner = bets.findIndex((bet) => bet.endsWith(outcome.numbers[0].toSorted().join(" ")));
+      await page.click("#save-classes");
+      assert.equal((await saved(page, "by-class.csv")).split("\n")[1], `class 2,"${bets[winner]}"`);
+      await page.click("#save-entries");
+      const proofs = (await saved(page, ".jsonl")).trim().split("\n");
+      assert.deepEqual(
+        proofs.map((proof) => draw.verifyEntry(proof, { chain: net.chain, plan }).name),
+        bets,
+      );
+      await enter(page, "#entrant", "t11");
+      await page.locator(".hits button").first().click();
+      assert.equal(JSON.parse(await saved(page, "proof-of-entry.json")).name, bets[2]);
+      await look(page, "bets-phone");
+
+      await page.goto(`${url}/d/${id}`);
+      await drop(page, { "proof.json": proofs[winner] });
+      await sees(page, ".hits", `${bets[winner]} is on the list, and has 2 of 2 numbers right`);
+    });
+  });
+}
