@@ -1,10 +1,25 @@
-// A lotto in the browser, from its tickets to its winners, in Chromium and in Firefox.
+// Lottos, series and tickets, in Chromium and in Firefox.
 import assert from "node:assert/strict";
 import { after, before, describe, test } from "node:test";
 import * as draw from "../../js/dist/draw/index.js";
 import { Client } from "../../js/dist/index.js";
+import { codeText } from "../../js/dist/registry/code.js";
+import { Batch } from "../../js/dist/ticket/batch.js";
+import { Checker, makeSeries, parseCode, signSeries } from "../../js/dist/ticket/index.js";
+import { makeTicketPlan } from "../../js/dist/ticket/ticket.js";
 import { lastMinute, startDevnet } from "../../js/test/live/devnet.js";
-import { answer, catchDownloads, drop, inspect, launch, launchFirefox, open, sees } from "./browser.js";
+import {
+  answer,
+  assertNothingIsGreen,
+  catchDownloads,
+  drop,
+  inspect,
+  launch,
+  launchFirefox,
+  open,
+  removeFiles,
+  sees,
+} from "./browser.js";
 
 const PHONE = { viewport: { width: 360, height: 740 } };
 
@@ -114,6 +129,76 @@ function testsIn(brand, start) {
       await page.goto(`${url}/d/${id}`);
       await drop(page, { "proof.json": proofs[winner] });
       await sees(page, ".hits", `${bets[winner]} is on the list, and has 2 of 2 numbers right`);
+    });
+
+    test("registers a series, and leads from one of its draws to the next", async (t) => {
+      const page = await visit(t, url);
+      await page.click("#start-lotto");
+      await page.selectOption("#method", "series");
+      await page.fill("#title", "Keno");
+      await page.fill("#game", "20 of 80");
+      await page.locator("#step").evaluate((input) => (input.value = 2));
+      await page.click("#register");
+      await sees(page, ".mine", /Registered.*360 draws, 2 seconds apart/);
+      await look(page, "series-made-phone");
+      await page.goto(await page.inputValue("[id^=link-]"));
+      await page.click("#draw-on-sale");
+      // On a busy machine the series may be too late for its first draws, but never for those a lookahead later.
+      while (await page.locator("#verdict :is(.good, .bad)").evaluate((notice) => notice.matches(".bad")))
+        await page.click("#draw-after");
+      const before = parseCode(await page.innerText("#draw-id"));
+      await page.click("#draw-after");
+      await sees(page, "#verdict .good", "This code can have no other result");
+      const code = await page.innerText("#draw-id");
+      assert.equal(parseCode(code).part, before.part + 1);
+      const { result } = await new Checker(client).wait({ code });
+      assert.deepEqual((await page.locator(".numbers li").allTextContents()).map(Number), result.drums[0]);
+      await sees(page, "#draw-title", "Keno");
+      await look(page, "series-phone");
+    });
+
+    test("calls a ticket valid, waiting, withheld, void or of another chain", async (t) => {
+      const [organiser, { chain }, names] = [draw.Organiser.generate(), client, "Ann\nBo\nCy"];
+      const batch = Batch.start(organiser, chain, Date.now());
+      const plan = makeTicketPlan(chain, { method: "winners", count: 1, entrants: new draw.List(names) });
+      for (const ahead of [0, 0, 3600]) batch.add(plan, Math.floor(Date.now() / 1000) + ahead);
+      const dice = { method: "integers", count: 1, range: { min: 1, max: 6 }, parts: 9, step: 1 };
+      const late = makeSeries(organiser, chain, dice, Date.now() - 60_000);
+      const claims = [batch.cut(), signSeries(organiser, late)];
+      const [receipt, other, later] = [0, 1, 2].map((part) => batch.proved(part));
+      const page = await visit(t, url);
+      const shows = (tone, text) => sees(page, `#verdict .${tone}`, text);
+      const add = (name, file) => drop(page, { [name]: JSON.stringify(file) });
+      await add("ticket.json", { ...receipt, path: undefined });
+      await shows("warn", "Now give your ticket’s code");
+      await enter(page, "#published", receipt.ticket.toLowerCase());
+      await sees(page, "#verdict", /Waiting to be registered|Not registered as of/);
+      await Promise.all(claims.map((claim) => client.register(claim)));
+      await shows("warn", "Now add the list");
+      await drop(page, { "list.txt": names });
+      await shows("warn", "This ticket is withheld");
+      const { result } = await new Checker(client).wait({ code: receipt.ticket, ticket: receipt, entrants: names });
+      await sees(page, ".winners", result.winners[0]);
+      await assertNothingIsGreen(page);
+      await look(page, "withheld-phone");
+      await add("receipt.json", { ...receipt, result });
+      await shows("good", "This draw checks out");
+      await add("wrong-path.json", { ...receipt, path: other.path });
+      await shows("warn", "Not every file has been checked");
+      await add("forged.json", { ...receipt, result: { winners: ["Mallory"] } });
+      await shows("bad", /is false.*forged\.json/);
+      await removeFiles(page);
+      await shows("warn", "Now add this ticket’s receipt");
+      await add("other.json", other);
+      await shows("bad", "another ticket than this code");
+      for (const [code, tone, text] of [
+        [later.ticket, "plain", "Waiting for its draw"],
+        [late.ticket, "bad", "This ticket is void"],
+        [codeText({ ...parseCode(late.ticket), chain: "0badc0de" }), "warn", /of another chain.*0badc0de/],
+      ]) {
+        await enter(page, "#other-id", code);
+        await shows(tone, text);
+      }
     });
   });
 }

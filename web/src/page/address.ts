@@ -1,8 +1,10 @@
 // Where a draw is: MIRROR/d/ID. This is the only reader of IDs and links, whether they are in the address bar or were
 // pasted. With two readers, one link could name a different draw to each.
-import { parseId } from "../../../js/src/registry/id.js";
+import { codeText, looksLikeCode, parseCode } from "../../../js/src/registry/code.js";
+import { closingTime, parseId } from "../../../js/src/registry/id.js";
 
 export interface Address {
+  /** A draw's ID, or a ticket's code. */
   id: string;
   /** The documents that a link carries, from its # on, or nothing. */
   fragment: string;
@@ -11,13 +13,15 @@ export interface Address {
 const DRAW_PATH = /\/d\/([^/]+)$/;
 
 /** Word processors and chats turn hyphens into dashes, and break lines. */
-const readId = (text: string) =>
-  parseId(
-    text
-      .trim()
-      .replace(/[\p{Pd}\u2212]/gu, "-")
-      .replace(/[\s\p{Cf}]/gu, " "),
-  );
+function readId(text: string): string {
+  const tidy = text
+    .trim()
+    .replace(/[\p{Pd}\u2212]/gu, "-")
+    .replace(/[\s\p{Cf}]/gu, " ");
+  return looksLikeCode(tidy) ? codeText(parseCode(tidy)) : parseId(tidy);
+}
+
+export const closingOf = (id: string) => +(looksLikeCode(id) ? parseCode(id).closes : closingTime(id));
 
 /** The mirror that served this page, which may be behind a prefix of any length. */
 export const ownMirror = () => new URL(DRAW_PATH.test(location.pathname) ? ".." : ".", location.href).href;

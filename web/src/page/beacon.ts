@@ -1,8 +1,9 @@
 // What the page knows of the beacon. The sections draw themselves from this.
 import { lookaheadOf } from "../../../js/src/beacon/chain.js";
 import type { Committee, Info, Progress, Round } from "../../../js/src/index.js";
-import { closingTime, earliestAfter, WINDOW } from "../../../js/src/registry/id.js";
+import { earliestAfter, WINDOW } from "../../../js/src/registry/id.js";
 import type { BeaconNews, Earlier, Failure, Known, Remembered } from "../worker/rounds.js";
+import { closingOf } from "./address.js";
 import { Verifier } from "./verifier.js";
 
 export interface Beacon {
@@ -53,7 +54,7 @@ export function timesOf(info: Info, closes: number) {
 
 /** The soonest that an ID can be drawn, if its plan waits so many rounds. */
 export const earliestDraw = (info: Info, id: string, wait = 0) =>
-  dueAt(info, earliestAfter(info, +closingTime(id)) + wait);
+  dueAt(info, earliestAfter(info, closingOf(id)) + wait);
 
 /** The clock, unless the beacon has shown that it is slow. */
 export const now = () => Math.max(Date.now(), beacon.info && beacon.rounds[0] ? Date.parse(beacon.rounds[0].due) : 0);

@@ -1,5 +1,5 @@
 // The ID that a reader looks up, or the files that they give, on their way to a verdict.
-import { closingTime } from "../../../js/src/registry/id.js";
+import { looksLikeCode } from "../../../js/src/registry/code.js";
 import type { Report } from "../worker/report.js";
 import type { Failure, News } from "../worker/rounds.js";
 import { type Address, isAtDraw, linkTo, ownMirror, readAddress } from "./address.js";
@@ -8,14 +8,16 @@ import { countDownTo } from "./countdown.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, save } from "./files.js";
 import { fate, finder } from "./finder.js";
+import { hintAtList, introduce, placeInputs } from "./introduction.js";
 import { openChannel } from "./kept.js";
 import { clearRecord, writeRecord } from "./record.js";
 import { rowsLeftOut } from "./questions.js";
 import { result } from "./result.js";
+import { otherDraws } from "./ticket.js";
 import { clearFiles, failedFile, files, finish, makeWay, showFiles, startTray } from "./tray.js";
 import { details, type Knowledge, verdict } from "./verdict.js";
 import { Verifier } from "./verifier.js";
-import { describe, hasBets, moment, sentence } from "./words.js";
+import { hasBets, sentence } from "./words.js";
 
 /** The draw that is being looked up, if one is. */
 let open: Address | undefined;
@@ -75,40 +77,6 @@ function actions(
   return [el("div.actions", ...buttons), ...(naming || [])];
 }
 
-/** Puts the boxes for files before a part of the page. If they are there already, they keep the focus. */
-function placeInputs(before: string): void {
-  if (byId("given").nextElementSibling !== byId(before)) byId(before).before(byId("given"));
-}
-
-/** What the reader of an ID sees in place of the general instructions. */
-function introduce(
-  { id }: Address,
-  { plan, rules, link, answer, due, listMatches, entrants }: Partial<Report> = {},
-): void {
-  fill(byId("draw-title"), name(plan?.title || "A draw"));
-  byId("draw-rules").textContent = rules ? sentence(describe(rules)) : "";
-  byId("draw-id").textContent = id;
-  byId("draw-closes").textContent = moment(+closingTime(id));
-  const soonest = beacon.info && `Not before ${moment(earliestDraw(beacon.info, id, plan?.registration?.wait))}`;
-  byId("draw-due").textContent = answer?.status === "void" ? "Never" : due ? moment(due) : (soonest ?? "After closing");
-  const isRegistered = answer?.status === "registered" || answer?.status === "drawn";
-  const wantsList = isRegistered && rules?.entrants && (!link!.hasFile || link!.private);
-  byId("list").parentElement!.hidden = !wantsList && files.length === 0;
-  placeInputs(rules && hasBets(rules) ? "other" : "outcome"); // a lotto's numbers need no file, so they come first
-  const names = fileNames(id, plan);
-  const named = rules && plan && !hasBets(rules) && `${link!.private ? names.proofs : names.list}, from the organiser`;
-  const proof = entrants?.length ? "" : ", or your own proof of entry";
-  const wanted = named || `${rules && hasBets(rules) ? "The bets" : "The entrants"}${proof}, from the organiser`;
-  const forOrganiser = link?.hasFile && link.private && "Only for the organiser: the link holds the proofs";
-  hintAtList(forOrganiser || (wantsList && !listMatches ? wanted : "Any file that you add is checked too"));
-}
-
-function hintAtList(text?: string): void {
-  const label = byId("list-name");
-  label.dataset.usual ??= label.textContent;
-  label.textContent = text ?? label.dataset.usual;
-}
-
 /** Whoever holds a private draw's list, or a lotto's bets, can give each entrant a proof of entry. */
 function proofMaker({ id, plan, link, hidden }: Report) {
   if (!plan || !(link?.private || hasBets(plan)) || hidden) return undefined;
@@ -142,7 +110,11 @@ function readPublished(typed: string): Knowledge["published"] {
 function show(): void {
   if (!report) return;
   if (open) introduce(open, report);
-  countDownTo(report.answer?.status === "registered" && !report.failed ? report.due : undefined);
+  countDownTo(
+    (report.answer ?? report.ticket)?.status === "registered" && !report.failed && !report.randomness
+      ? report.due
+      : undefined,
+  );
   const published = open ?? readPublished(byId<HTMLTextAreaElement>("published").value);
   // A mirror that served this page is trusted with its code already. One that a saved copy merely asks is not.
   const chainSource = beacon.trusted ? "reader" : fromDisk ? "mirror" : "site";
@@ -188,7 +160,11 @@ function show(): void {
     window.print();
   }
   // A bad link or file must not hide the result that the chain has.
-  const alone = open && report.failed && button("id-alone", "Look up the ID alone", lookUpAlone);
+  const alone =
+    open &&
+    report.failed &&
+    (open.fragment || files.length > 0) &&
+    button("id-alone", "Look up the ID alone", lookUpAlone);
   const leftOut = rowsLeftOut(refused ? [] : (report.imported ?? []).flatMap(({ leftOut }) => leftOut));
   const vouch = () => {
     hadInTime = report!.id;
@@ -197,10 +173,12 @@ function show(): void {
   };
   const asks = report.late && !refused && hadInTime !== report.id;
   const word = asks && el("div.actions", button("had-id", "I had this ID before its closing time", vouch));
+  const others = !report.failed && otherDraws(report, goToPart);
   say(
     headline,
     word,
     body,
+    others,
     leftOut,
     ...(refused ? [alone && el("div.actions", alone)] : actions(report, print)),
     facts,
@@ -238,7 +216,7 @@ async function examineId({ id, fragment }: Address): Promise<void> {
   awaitsMirror = !info;
   if (!info) return beacon.trouble && void say(withoutChain(beacon.trouble));
   verifier = new Verifier(hear);
-  report = await verifier.run("followDraw", url, known(), id, fragment, files);
+  report = await verifier.run(looksLikeCode(id) ? "followTicket" : "followDraw", url, known(), id, fragment, files);
   fill(byId("wait-trouble"));
   show();
 }
@@ -293,6 +271,11 @@ function openDraw(address?: Address): void {
 function goTo(address: Address): void {
   if (!fromDisk) history.pushState(null, "", linkTo(beacon.url, address));
   openDraw(address);
+}
+
+function goToPart(id: string): void {
+  clearFiles();
+  goTo({ ...open!, id });
 }
 
 function lookUpAlone(): void {

@@ -62,7 +62,7 @@ export function finder(
   const answer = Object.assign(el("div.hits"), { role: "status" });
   const form = el("form.field", label, input, el("button", "Search"));
   async function find(text: string) {
-    asked = { hash: report.hash!, text };
+    asked = { hash: report.hash ?? report.id!, text };
     if (!text) return;
     try {
       const { hits, others } = await search(text);
@@ -84,6 +84,6 @@ export function finder(
     event.preventDefault();
     find(input.value.trim());
   };
-  find(asked.hash === report.hash ? asked.text : (input.value = ""));
+  find(asked.hash === (report.hash ?? report.id) ? asked.text : (input.value = ""));
   return el("div", form, answer);
 }

@@ -16,10 +16,12 @@ function offer(id: string, offered: boolean): void {
   input(id).disabled = input(id).parentElement!.hidden = !offered;
 }
 
-export const isLotto = () => input("method").value === "drums";
+const isSeries = () => input("method").value === "series";
+const isLotto = () => input("method").value === "drums" || isSeries();
 
 /** When a lotto's bets are bound. A draw of entrants needs its list now. */
-export const listComes = () => (isLotto() ? input("bets").value : "now") as "later" | "now" | "never";
+export const listComes = () =>
+  (isSeries() ? "never" : isLotto() ? input("bets").value : "now") as "later" | "now" | "never";
 
 function drums(): Drum[] {
   return input("game")
@@ -56,6 +58,8 @@ function whoSeesWhat(): string {
 
 function whatClosingMeans(): string {
   const rule = "Entrants must have the draw’s link or ID before the closing time.";
+  if (isSeries())
+    return "That is the first draw’s closing time. The whole series is registered now, so keep this page open until it is.";
   if (listComes() === "later")
     return "Sell no ticket after the closing time. The numbers come once the bets are registered.";
   if (input("closes").value !== "0") {
@@ -70,13 +74,16 @@ export function fitForm(): void {
   offer("count", method !== "bracket" && !isLotto());
   offer("privacy", !isLotto());
   offer("game", isLotto());
-  offer("bets", isLotto());
+  offer("bets", isLotto() && !isSeries());
+  offer("parts", isSeries());
+  offer("step", isSeries());
+  offer("when", !isSeries());
   byId("register").textContent = listComes() === "later" ? "Get the ID for the tickets" : "Register the draw";
   byId("entrants-title").textContent = isLotto() ? "Your file of bets" : "Your list of entrants";
   offer("alternates", method === "winners");
   offer("seeds", method === "bracket");
   offer("closes-at", input("closes").value === "");
-  offer("at", input("when").value === "");
+  offer("at", input("when").value === "" && !isSeries());
   byId("closes-note").textContent = whatClosingMeans();
   byId("privacy-note").textContent = whoSeesWhat();
 }
@@ -108,6 +115,7 @@ export function readForm() {
   return {
     choices: { name: nameFrom(title), title, method, count, alternates, seeds, drums: game().drums },
     list: list?.root,
+    series: isSeries() ? { parts: Number(input("parts").value), step: Number(input("step").value) } : undefined,
     delay: 1000 * Number(input("closes").value),
     closes: timeIn("closes-at"),
     at: timeIn("at"),

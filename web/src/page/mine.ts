@@ -1,14 +1,14 @@
 // An organiser's own draws: each one's link, and how far its registration has come. None of this is green, since
 // it may be only what the browser remembers. The draw's own page has the proof.
-import { closingTime } from "../../../js/src/registry/id.js";
+import { looksLikeCode } from "../../../js/src/registry/code.js";
 import type { Planned, Wait } from "../worker/organise.js";
-import { linkTo } from "./address.js";
+import { closingOf, linkTo } from "./address.js";
 import { beacon, earliestDraw, known, now, on, recall, timesOf } from "./beacon.js";
 import { byId, type Child, el, fill, name, notice } from "./dom.js";
 import { button, copyable, fileNames, save } from "./files.js";
 import { type Ended, forget, keep, keepEnding, type Kept, keptDraws, openChannel } from "./kept.js";
 import { Verifier } from "./verifier.js";
-import { describe, roughly, moment, number, sentence } from "./words.js";
+import { describe, roughly, moment, number, sentence, timetable } from "./words.js";
 
 /** After this many blocks, a wait is no longer the usual one. */
 const USUAL_BLOCKS = 5;
@@ -32,7 +32,7 @@ const cannotRead = () =>
     "None of them is changed. Try reloading the page.",
   );
 
-function ended({ status, due, late }: Ended): HTMLElement {
+function ended(id: string, { status, due, late }: Ended): HTMLElement {
   if (late) {
     const why = "The chain shows that this computer’s clock and this mirror were both behind. ";
     return notice(
@@ -41,6 +41,13 @@ function ended({ status, due, late }: Ended): HTMLElement {
       why,
       "Set the clock, and make a new one at another mirror.",
     );
+  }
+  if (status === "registered" && looksLikeCode(id)) {
+    const missed =
+      beacon.info &&
+      due! > earliestDraw(beacon.info, id) &&
+      ` Those before ${moment(due!)} are void, since it came too late for them.`;
+    return notice(missed ? "warn" : "plain", "Registered", "Its draws now come by themselves.", missed);
   }
   if (status === "registered") {
     return notice("plain", "Registered", `The draw is on ${moment(due!)}. You need not keep this page open.`);
@@ -53,7 +60,9 @@ function ended({ status, due, late }: Ended): HTMLElement {
 }
 
 function waiting(id: string, started: number, { height, accepted = 0, failure }: Partial<Wait>): HTMLElement {
-  const { block, opens, lastChance } = timesOf(beacon.info!, +closingTime(id));
+  const { block, ...times } = timesOf(beacon.info!, closingOf(id));
+  // A series is taken at once, and must be on the chain before its first draw's block is made.
+  const { opens, lastChance } = looksLikeCode(id) ? { opens: 0, lastChance: times.opens } : times;
   if (now() < opens) {
     const when = `between ${moment(opens)} and ${moment(lastChance)}`;
     const rule = `Somebody must have this page or the draw’s whole link open ${when}, or the draw is void.`;
@@ -73,13 +82,16 @@ function waiting(id: string, started: number, { height, accepted = 0, failure }:
 }
 
 function howToPublish({ id, plan, ending, private: isPrivate, inLink, list, file }: Kept, fileName: string): string {
-  const [closes, { info }] = [closingTime(id), beacon];
+  const [closes, { info }] = [closingOf(id), beacon];
   const what = isPrivate ? "file of proofs" : "list";
   const times = [
     sentence(describe(JSON.parse(plan))),
-    `The closing time is ${moment(+closes)}.`,
+    looksLikeCode(id)
+      ? `${sentence(timetable(JSON.parse(plan).series))} The link shows the first, and leads to all others.`
+      : "",
+    `The closing time is ${moment(closes)}.`,
     info && !ending
-      ? `The draw is not before ${moment(earliestDraw(info, id, JSON.parse(plan).registration.wait))}.`
+      ? `The draw is not before ${moment(earliestDraw(info, id, JSON.parse(plan).registration?.wait))}.`
       : "",
   ];
   if (!file) {
@@ -123,11 +135,16 @@ function card(draw: Kept, status: HTMLElement): HTMLDetailsElement {
   };
   return el(
     "details.mine",
-    el("summary", el("strong", name(JSON.parse(plan).title)), ` closes on ${moment(+closingTime(id))}`),
+    el("summary", el("strong", name(JSON.parse(plan).title)), ` closes on ${moment(closingOf(id))}`),
     status,
     el("p.publish", howToPublish(draw, fileName)),
     copyable(`link-${id}`, "The link to publish", link),
-    copyable(`id-${id}`, "The draw ID, for tickets and printed rules", id, { isId: true }),
+    copyable(
+      `id-${id}`,
+      looksLikeCode(id) ? "The first draw’s code" : "The draw ID, for tickets and printed rules",
+      id,
+      { isId: true },
+    ),
     el(
       "div.actions",
       Object.assign(el("a.button", "Open the draw"), { href: link }),
@@ -165,9 +182,9 @@ async function register(draw: Kept, say: (status: Child) => void): Promise<void>
       .run("register", beacon.url, known(), draw.signed)
       .finally(() => waitingCards.delete(sayWaiting));
     // A clock that is slow still measures how long ago the plan was made.
-    const ending = { ...proved, late: (proved.after ?? 0) - (Date.now() - draw.made) > +closingTime(draw.id) };
+    const ending = { ...proved, late: (proved.after ?? 0) - (Date.now() - draw.made) > closingOf(draw.id) };
     await keepEnding(draw, ending);
-    say(ended(ending));
+    say(ended(draw.id, ending));
   } catch (error) {
     say(notice("bad", "This draw cannot be registered now", sentence((error as Error).message)));
   }
@@ -183,7 +200,7 @@ function show(draw: Kept): HTMLDetailsElement {
   if (unkept.has(draw.id)) shown.firstChild!.after(cannotKeep());
   byId("my-draws").prepend(shown);
   byId("mine").hidden = false;
-  if (draw.ending) say(ended(draw.ending));
+  if (draw.ending) say(ended(draw.id, draw.ending));
   else if (beacon.info) register(draw, say);
   else say(notice("warn", "Not known to be registered", "This page goes on with it once its mirror answers."));
   return shown;

@@ -80,7 +80,8 @@ async function makeDraw(url: string, twinIsMeant: boolean): Promise<void> {
   try {
     if (isForTickets) await addAnnounced(await runOnce("announce", known(), order));
     else {
-      const planned = await (verifier?.run("planDraw", known(), order) ?? runOnce("planDraw", known(), order));
+      const planned = await (verifier?.run("planDraw", known(), order) ??
+        runOnce(form.series ? "planSeries" : "planDraw", known(), order));
       if (!planned.list && isAnnounced(planned.id)) throw new Error("you have announced this lotto, so load its bets");
       if (!twinIsMeant && !announced && hasTwin(planned, JSON.stringify(form))) return askAboutTwin();
       await addDraw(planned, JSON.stringify(form));
@@ -130,7 +131,11 @@ function submit(twinIsMeant = false): void {
     return void say(
       el(
         "div",
-        notice("warn", "Your file would not be bound", "If it holds the bets, choose “Are in the file above”."),
+        notice(
+          "warn",
+          "Your file would not be bound",
+          "Only a single lotto binds bets, if you choose “Are in the file above”.",
+        ),
         el("div.actions", without),
       ),
     );

@@ -16,6 +16,8 @@ const KINDS: Record<Kind, string> = {
   proof: "Proof of entry",
   proofs: "File of proofs",
   list: "List",
+  ticket: "Ticket",
+  bundle: "Bundle",
 };
 const STATES: Record<Standing["state"], string> = { open: "not checked", passed: "checked", failed: "refused" };
 

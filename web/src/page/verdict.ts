@@ -1,14 +1,15 @@
 // A report in plain words: what is proved, what is false, and what only the reader can settle.
-import { closingTime } from "../../../js/src/registry/id.js";
 import type { Report } from "../worker/report.js";
+import { closingOf } from "./address.js";
 import { now } from "./beacon.js";
 import { type Child, el, facts, groups, name, notice, type Tone } from "./dom.js";
 import { fate } from "./finder.js";
+import { notDrawn, ticketSteps } from "./ticket.js";
 import { fileList } from "./tray.js";
 import { counted, describe, hasBets, moment, number, sentence } from "./words.js";
 
-type Step = [Tone, ...text: Child[]];
-type Headline = [Tone, title: Child, ...detail: Child[]];
+export type Step = [Tone, ...text: Child[]];
+export type Headline = [Tone, title: Child, ...detail: Child[]];
 
 /** What the reader knows besides the files. Nothing else may decide a verdict, or two readers could get different ones. */
 export interface Knowledge {
@@ -28,25 +29,27 @@ const OTHER_CHAIN = "Anybody can start a beacon of their own and rig it. Ask the
 const MIRRORS_WORD =
   "You have only the mirror’s word that this is the real beacon. Give the chain’s hash that you trust, below.";
 
-const closes = ({ id }: Report) => moment(+closingTime(id!));
+const closes = ({ id }: Report) => moment(closingOf(id!));
+
+const isLookedUp = (kind: Report["kind"]) => kind === "id" || kind === "ticket";
 
 /** Whether the report is of what was published. It is undefined if that is still open. */
 function isPublished({ kind, id, hash }: Report, { published }: Knowledge): boolean | undefined {
   if (published.hash) return published.hash === hash;
   if (!published.id) return undefined;
   // An ID does not fix the list, so it vouches only for a plan that comes with its stamp.
-  return published.id === id && (kind === "receipt" || kind === "id" || undefined);
+  return published.id === id && (kind === "receipt" || isLookedUp(kind) || undefined);
 }
 
 function failureTitle({ kind, failed, hidden, files }: Report): string {
   const { step, code } = failed!;
   const refused = files.find(({ state }) => state === "failed");
-  if (kind !== "id" && step === "document" && refused?.plan) return "These files cannot all be right";
+  if (!isLookedUp(kind) && step === "document" && refused?.plan) return "These files cannot all be right";
   if (step === "list") return "This is not the list of a valid draw with this plan";
   // No hash fixes a salt, so a true result fails too beside a file of proofs that has been changed.
   if (step === "result" && hidden) return "Either the result or the file of proofs is false";
   if (step === "result") return `The result in this ${kind === "id" ? "link or file" : "receipt"} is false`;
-  if (kind === "id") return code === "malformed" ? "This link or file is damaged" : "This link or file is not valid";
+  if (isLookedUp(kind)) return code === "malformed" ? "This link or file is damaged" : "This link or file is not valid";
   return code === "malformed"
     ? "This file is damaged, or is not a receipt"
     : `This ${refused?.kind === "proofs" ? "file of proofs" : (refused?.kind ?? kind)} is not valid`;
@@ -57,8 +60,16 @@ function refusal(report: Report, known: Knowledge): Headline | undefined {
   const blame =
     known.culprit && el("span", " That is in ", name(known.culprit), ". To check the rest without it, remove it.");
   const why = failed && el("span", sentence(failed.message), blame);
+  if (failed?.code === "wrong-chain" && report.kind === "ticket" && !report.plan)
+    return [
+      "warn",
+      "This ticket is of another chain",
+      why,
+      " Look it up at a mirror of that chain, if it is one that you trust.",
+    ];
   if (failed?.code === "wrong-chain") return ["bad", "This draw uses a different beacon", OTHER_CHAIN, " ", why];
-  if (failed?.code === "unknown") return ["warn", "This file cannot be checked", why];
+  if (failed?.code === "unknown")
+    return ["warn", `This ${report.files.length > 0 || report.link?.hasFile ? "file" : "ID"} cannot be checked`, why];
   if (failed) return ["bad", failureTitle(report), why];
   if (isPublished(report, known) !== false) return undefined;
   const danger = "An organiser who may choose afterwards can get any result.";
@@ -109,8 +120,9 @@ function doubt(report: Report): Headline | undefined {
 
 /** Green is kept for a result that has passed every check, so that no picture of anything less can pass for one. */
 function checksOut(report: Report): Headline {
+  const what = report.ticket ? "code" : "ID";
   const condition = report.id
-    ? `This ID can have no other result. It is your draw if you had the ID before its closing time, ${closes(report)}.`
+    ? `This ${what} can have no other result. It is your draw if you had the ${what} before its closing time, ${closes(report)}.`
     : `That holds if the hash that you gave, and no other, was published before ${moment(report.due!)}.`;
   const leftOut = (report.imported ?? []).flatMap(({ leftOut }) => leftOut).filter(({ kind }) => kind !== "header");
   const rows =
@@ -130,6 +142,12 @@ function checksOut(report: Report): Headline {
 
 function ofFiles(report: Report, known: Knowledge): Headline {
   const { kind, entrants: [entrant] = [], result, listMatches, id, due } = report;
+  if (kind === "list" && report.files.some((file) => file.kind === "ticket"))
+    return [
+      "warn",
+      "Now give your ticket’s code above, and press Look up",
+      "Use the code that you had before its closing time. One copied from a receipt proves nothing.",
+    ];
   if (kind === "list") return ["warn", "Now add the receipt, or look up the ID"];
   const open = missing(report, known);
   const tone = open ? "warn" : "plain";
@@ -173,7 +191,13 @@ function ofId(report: Report, known: Knowledge): Headline {
     case "pending":
       return [...notYet(answer!.asOf, known.soonest), open && ` ${open}`];
     case "void":
-      return ["bad", "This draw is void", sentence(answer!.why), " It can never have a result. ", open];
+      return [
+        "bad",
+        "This draw is void",
+        sentence(answer!.why),
+        " It can never have a result on this chain. An ID of another chain, such as the operators’ chain for draws, is looked up at that chain’s mirrors. ",
+        open,
+      ];
     case "registered":
       return [
         open ? "warn" : "plain",
@@ -200,6 +224,12 @@ function ofId(report: Report, known: Knowledge): Headline {
     const proved = result ? "These places on the list were drawn." : "The result is fixed, but depends on the list.";
     return ["warn", `Drawn. Now add the ${file}`, proved, `${addList} who won.`, open && ` ${open}`];
   }
+  return open ? ["warn", "This draw is not shown to be fair", open] : checksOut(report);
+}
+
+function ofTicket(report: Report, known: Knowledge): Headline {
+  const [early, open] = [notDrawn(report), missing(report, known)];
+  if (early) return [...early, open && ` ${open}`];
   return open ? ["warn", "This draw is not shown to be fair", open] : checksOut(report);
 }
 
@@ -273,7 +303,10 @@ function resultStep({ kind, result, failed, hidden }: Report): Step {
   if (failed?.step === "result" && hidden) return ["bad", "The file of proofs does not give the result’s names."];
   if (failed?.step === "result") return ["bad", "Repeating the draw gives a different result."];
   if (!result) return ["warn", "The draw has not been repeated."];
-  return ["good", kind === "id" ? "This browser made the draw itself." : "Repeating the draw gives the same result."];
+  return [
+    "good",
+    isLookedUp(kind) ? "This browser made the draw itself." : "Repeating the draw gives the same result.",
+  ];
 }
 
 function comparisonStep(report: Report, known: Knowledge): Step {
@@ -287,25 +320,30 @@ function comparisonStep(report: Report, known: Knowledge): Step {
 
 function steps(report: Report, known: Knowledge): Step[] {
   const { kind, id, randomness, hash } = report;
-  if (!hash) return [];
-  const all: Step[] = [];
-  if (id && (kind === "id" || kind === "receipt")) {
-    all.push(["good", "The plan was registered before anybody could know the value, and no other counts for its ID."]);
+  if (!hash && !(report.ticket && report.round)) return [];
+  const all = report.ticket ? ticketSteps(report) : [];
+  if (id && (isLookedUp(kind) || kind === "receipt")) {
+    if (hash)
+      all.push([
+        "good",
+        "The plan was registered before anybody could know the value, and no other counts for its ID.",
+      ]);
     all.push(["good", "Its round is after the closing time."]);
     const word = known.hadId && " You have said that you had its ID in time.";
     if (report.late)
       all.push([word ? "plain" : "warn", "The plan reached the chain only when the draw had closed.", word]);
   }
   if (randomness) all.push(VALUE_STEPS[known.chainSource]);
-  all.push(...listSteps(report));
+  if (report.rules) all.push(...listSteps(report));
   if (randomness) all.push(resultStep(report));
-  return kind === "id" ? all : [...all, comparisonStep(report, known)];
+  return isLookedUp(kind) ? all : [...all, comparisonStep(report, known)];
 }
 
 const MARKS = { good: "Passed", bad: "Failed", warn: "Open", plain: "Note", busy: "" };
 
 export function verdict(report: Report, known: Knowledge) {
-  const headline = refusal(report, known) ?? (report.kind === "id" ? ofId : ofFiles)(report, known);
+  const headline =
+    refusal(report, known) ?? (report.ticket ? ofTicket : report.kind === "id" ? ofId : ofFiles)(report, known);
   const items = steps(report, known).map(([tone, ...text]) =>
     el(`li.${tone}`, el("span.unseen", `${MARKS[tone]}: `), ...text),
   );
@@ -331,17 +369,18 @@ export function verdict(report: Report, known: Knowledge) {
 }
 
 export function details(report: Report, chain: string, files: File[]): Child {
-  const { plan, rules, hash, id, round, due, randomness, extra } = report;
-  if (!hash) return null;
+  const { plan, rules, hash, id, round, due, randomness, extra, ticket } = report;
+  if (!hash && !ticket) return null;
   const hex = (text: string) => el("span.hash", ...groups(text));
   return facts(
     !!plan?.title && ["Title", name(plan.title)],
-    ["Draw", describe(rules!, extra)],
-    id !== undefined && ["Draw ID", el("code", id)],
+    rules && ["Draw", describe(rules, extra)],
+    id !== undefined && [ticket ? "Ticket’s code" : "Draw ID", el("code", id)],
     id !== undefined && ["Closing time", closes(report)],
     round !== undefined && ["Round", `${number(round)}, due on ${moment(due!)}`],
     files.length > 0 && ["Files given", el("span", ...fileList(files))],
-    ["Plan’s hash", hex(hash)],
+    !!hash && ["Plan’s hash", hex(hash)],
+    !!ticket?.organiser && ["Organiser’s key", hex(ticket.organiser)],
     randomness !== undefined && ["Round’s value", hex(randomness)],
     ["Chain’s hash", hex(chain)],
   );

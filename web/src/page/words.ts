@@ -56,3 +56,6 @@ export function describe(
 
 /** How many numbers the bets of a class have right. */
 export const rightIn = ({ right, marked }: PrizeClass) => `${right.join(" + ")} of ${marked}`;
+
+export const timetable = ({ parts, step }: { parts: number; step: number }) =>
+  `the series has ${counted(parts, "draw")}, ${step % 60 ? counted(step, "second") : counted(step / 60, "minute")} apart`;

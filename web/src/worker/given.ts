@@ -6,7 +6,7 @@ import { check, unknown } from "../../../js/src/errors.js";
 import { isBoundBy, matchImport } from "../../../js/src/importer/index.js";
 import { keepResult, type Report, verified } from "./report.js";
 
-export type Kind = "receipt" | "plan" | "proof" | "proofs" | "list";
+export type Kind = "receipt" | "plan" | "proof" | "proofs" | "list" | "ticket" | "bundle";
 
 /** How far the check of one piece has come. */
 export interface Standing {
@@ -40,6 +40,8 @@ function kindOf(file: Uint8Array, name: string): Kind {
   } catch {
     return /\.json$/i.test(name) && /^\s*\{\s*"(plan_hash|plan|version)"/.test(start) ? "receipt" : "list";
   }
+  if ("ticket" in fields && "chain" in fields) return "ticket";
+  if ("stamp" in fields && "rounds" in fields) return "bundle";
   if (!("plan" in fields)) return "method" in fields && "chain" in fields ? "plan" : "list";
   return "entries" in fields ? "proofs" : "position" in fields ? "proof" : "receipt";
 }

@@ -51,14 +51,18 @@ async function readGiven(report: Report, chain: Chain, fragment: string, files: 
  * A page can reach only the mirror that served it, which may drop a claim. So whoever opens the whole link sends the
  * claim too, through their own mirror, for as long as the ID has none.
  */
-async function finalStamp(client: Client, report: Report, { signature }: Link): Promise<Stamp> {
+export async function finalStamp(
+  client: Client,
+  id: string,
+  signed: string | undefined,
+  reportOn: (pending: Stamp) => Report,
+): Promise<Stamp> {
   function onWait({ stamp, failure }: Waiting) {
-    if (stamp) tell({ report: { ...report, answer: draw.answerOf(client.chain, stamp) } });
+    if (stamp) tell({ report: reportOn(stamp) });
     if (failure && !stamp) tell({ failure: mirrorsFailure(failure.error) });
   }
-  const ask = () => client.finalStamp(report.id!, { onWait });
-  if (!report.plan || !signature) return ask();
-  return client.register(toHex(concat(claimBytes(report.plan), signature)), { onWait }).catch(ask);
+  const ask = () => client.finalStamp(id, { onWait });
+  return signed ? client.register(signed, { onWait }).catch(ask) : ask();
 }
 
 /** The receipt that a link's result stands for, or else the one that the list gives if none was given. */
@@ -140,7 +144,13 @@ export async function followDraw(url: string, known: Known, id: string, fragment
   let step: Step = "document";
   try {
     const given = await readGiven(report, chain, fragment, files);
-    const answer = (report.answer = draw.answerOf(chain, await finalStamp(client, report, given.link)));
+    const { signature } = given.link;
+    const signed = report.plan && signature && toHex(concat(claimBytes(report.plan), signature));
+    const stamp = await finalStamp(client, id, signed, (pending) => ({
+      ...report,
+      answer: draw.answerOf(chain, pending),
+    }));
+    const answer = (report.answer = draw.answerOf(chain, stamp));
     if (answer.status !== "registered") return report;
     Object.assign(report, { rules: answer.rules, hash: answer.plan, round: answer.round, due: +answer.due });
     report.late = await isLate(client, answer.stamp);

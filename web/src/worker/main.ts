@@ -4,10 +4,11 @@ import { provenNow } from "./clock.js";
 import { readList } from "./importing.js";
 import { allProofs, followDraw, listToSave, proofOfEntry, proofsToSave } from "./linked.js";
 import { examine } from "./offline.js";
-import { announce, planDraw, readAnnounced, readKey, register } from "./organise.js";
+import { announce, planDraw, planSeries, readAnnounced, readKey, register } from "./organise.js";
 import { wholeResult } from "./report.js";
 import { follow, lookUp, page } from "./rounds.js";
 import { search } from "./search.js";
+import { followTicket } from "./ticket.js";
 
 const jobs = {
   follow,
@@ -16,6 +17,7 @@ const jobs = {
   search,
   wholeResult,
   followDraw,
+  followTicket,
   listToSave,
   proofOfEntry,
   proofsToSave,
@@ -26,6 +28,7 @@ const jobs = {
   readKey,
   readList,
   planDraw,
+  planSeries,
   register,
   provenNow,
 };

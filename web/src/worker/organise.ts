@@ -5,6 +5,7 @@ import { check, hasCode } from "../../../js/src/errors.js";
 import { type Chain, Client, type Waiting } from "../../../js/src/index.js";
 import { CLAIM_SIZE } from "../../../js/src/registry/claim.js";
 import { earliestAfter } from "../../../js/src/registry/id.js";
+import { makeSeries, signSeries, type Timetable } from "../../../js/src/ticket/index.js";
 import { registeredAfter } from "./clock.js";
 import { plain } from "./importing.js";
 import { json, writeLink, writeShortLink } from "./link.js";
@@ -37,10 +38,12 @@ export interface Order {
   now: number;
   /** The plan of a lotto whose ID is on tickets already. It then fixes all but the bets. */
   announced?: draw.Plan;
+  series?: Timetable;
 }
 
 /** All that an organiser must keep of a draw. */
 export interface Planned {
+  /** A series has its first ticket's code and file in place of these two. */
   id: string;
   plan: string;
   signed: string;
@@ -121,6 +124,19 @@ export async function planDraw(known: Known, order: Order): Promise<Planned> {
     inLink: !!whole,
     ...(file !== listFile && { list: new Blob([listFile as BlobPart]) }),
   };
+}
+
+export async function planSeries(known: Known, { keyFile, choices, series, closes, now }: Order): Promise<Planned> {
+  const [organiser, { name, title, drums = [] }] = [draw.Organiser.load(keyFile), choices];
+  const terms = { ...series!, name, title, drums, first: closes === undefined ? undefined : new Date(closes) };
+  const first = makeSeries(organiser, restore(known), { ...terms, method: "drums" }, now);
+  const signed = signSeries(organiser, first);
+  const fragment = await writeLink({
+    plan: json(first),
+    signature: fromHex(signed).subarray(CLAIM_SIZE),
+    private: false,
+  });
+  return { id: first.ticket, plan: JSON.stringify(first) + "\n", signed, fragment, private: false, inLink: true };
 }
 
 /** A registration that is under way. No block up to `height` has a claim for the ID. */

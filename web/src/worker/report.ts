@@ -1,6 +1,7 @@
 // What an examination tells the page, and what the worker keeps of it.
 import type * as draw from "../../../js/src/draw/index.js";
 import type { Imported, PrizeClass } from "../../../js/src/importer/index.js";
+import type { Series, TicketAnswer } from "../../../js/src/ticket/index.js";
 import type { Standing } from "./given.js";
 import type { Failure } from "./rounds.js";
 import type { Hit } from "./search.js";
@@ -9,11 +10,15 @@ export type Step = "document" | "list" | "result";
 
 /** How far some files, or the look-up of an ID, got. Each field is there only once it has been verified. */
 export interface Report {
-  /** An ID, or else the file that can prove the most. */
-  kind: "id" | "receipt" | "proof" | "plan" | "list";
+  /** An ID or a ticket's code, or else the file that can prove the most. */
+  kind: "id" | "ticket" | "receipt" | "proof" | "plan" | "list";
   /** One for each of the reader's files, in their order. */
   files: Standing[];
+  /** Or a ticket's code. */
   id?: string;
+  /** What the chain holds for that code, and the timetable if it is of a series. */
+  ticket?: TicketAnswer;
+  series?: Series;
   /** What the chain holds for an ID that was looked up. */
   answer?: draw.Answer;
   /** An ID alone gives the rules and the hash, but not the plan with its title. */
