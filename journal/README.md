@@ -96,6 +96,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Rigged draws that looked fair](rigged-draws.md) (version 2)
 - [Real lists, real games and private lists](real-lists.md)
 - [Importing a list is a step of its own](importing-lists.md)
+- [Running a lotto](running-a-lotto.md)
 - [Ten million entrants](ten-million-entrants.md)
 - [The page](page.md)
 - [A whole draw on the page](draws-on-the-page.md) (version 2, partly replaced)

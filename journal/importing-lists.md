@@ -127,4 +127,5 @@ That was the wrong rule: an entrant can look like a sum, a header, a title or a 
 
 The field is left out if only known titles were, so a simple table or pasted names still give a plan that released checkers take. The list of harmless kinds is gone, and so are the checker's flags for agreeing.
 **The costs:** a checker with the ID but no plan cannot guess such a layout, so it goes by the root, and a wrong list is then amber where it was red.
+Go and TypeScript gave the same field for 25 of 26 sample files. The other was Shift JIS read as Windows-1252, whose unassigned bytes they decode differently, so there only the plain list passes in both.
 Beside a public list, the rest of a file can be guessed if all of it can, such as one column of yes and no for ten people.

@@ -123,12 +123,17 @@ func (f *listFlags) open() (*os.File, error) {
 }
 
 // source reads a file as far as it takes to see that it is too large to import.
-func (f *listFlags) source(file io.Reader) (source importer.Source, err error) {
+func (f *listFlags) source(file *os.File) (source importer.Source, err error) {
 	source.Name = f.path
 	if f.format == string(draw.CSV) {
 		source.Name += ".csv"
 	}
-	source.Data, err = io.ReadAll(io.LimitReader(file, importer.MaxBytes+1))
+	var data bytes.Buffer
+	if info, err := file.Stat(); err == nil {
+		data.Grow(int(min(info.Size(), importer.MaxBytes+1)) + bytes.MinRead)
+	}
+	_, err = data.ReadFrom(io.LimitReader(file, importer.MaxBytes+1))
+	source.Data = data.Bytes()
 	return source, err
 }
 

@@ -159,7 +159,7 @@ func findSums(amounts []float64, apart func(place int) bool) map[int]bool {
 	// Once subtotals are taken out, the sums of those show.
 	for level, known := 0, -1; level < 3 && known < len(found); level++ {
 		known = len(found)
-		places := filter(upTo(len(amounts)), func(place int) bool { return amounts[place] > 0 && !found[place] })
+		places := slices.DeleteFunc(upTo(len(amounts)), func(place int) bool { return !(amounts[place] > 0) || found[place] })
 		values := each(places, func(place int) float64 { return math.Round(amounts[place] * scale) })
 		n, all := len(values), total(values)
 		gaps := filter(upTo(n), func(at int) bool {

@@ -122,7 +122,7 @@ function testsIn(brand, start) {
         bets,
       );
       await enter(page, "#entrant", "t11");
-      await page.locator(".hits button").first().click();
+      await page.locator(".hits button").click(); // which fails if "T1 1 2" is found too
       assert.equal(JSON.parse(await saved(page, "proof-of-entry.json")).name, bets[2]);
       await look(page, "bets-phone");
 

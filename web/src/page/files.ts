@@ -1,5 +1,6 @@
 // Files and text on their way in and out of the page. None of them passes through a server.
 import type { Plan } from "../../../js/src/draw/index.js";
+import { looksLikeCode } from "../../../js/src/registry/code.js";
 import { el } from "./dom.js";
 
 export function onChosen(input: HTMLInputElement, take: (file: File) => void): void {
@@ -42,7 +43,9 @@ export function fileNames(id: string, plan?: Plan, format = plan?.entrants?.form
 
 /** A labelled text with a button that copies it. */
 export function copyable(id: string, label: string, value: string, { isId = false } = {}): HTMLElement {
-  const box = isId ? Object.assign(el("textarea.mono.whole-id"), { rows: 1 }) : el("input.mono");
+  const box = isId
+    ? Object.assign(el("textarea.mono.whole-id"), { rows: looksLikeCode(value) ? 2 : 1 })
+    : el("input.mono");
   const input = Object.assign(box as HTMLInputElement, { id, value, readOnly: true });
   const copy = el("button", "Copy");
   const form = el("form.field.copyable", Object.assign(el("label", label), { htmlFor: id }), input, copy);

@@ -30,7 +30,9 @@ export function fate({ rules }: Report, { weight, places, prize }: Hit): Child[]
 }
 
 /** No hash fixes a salt, so whoever passes a file of proofs on can hide any entrant in it, and a winner too. */
-function notFound({ hidden }: Report, text: string): HTMLElement {
+function notFound({ hidden, rules }: Report, text: string): HTMLElement {
+  if (hasBets(rules!))
+    return el("p", "No bet has the ticket “", name(text), "”. Give the first word of its line, or all of it.");
   if (!hidden) return el("p", "No name on the list contains “", name(text), "”. Try a part of the name.");
   return el(
     "p",

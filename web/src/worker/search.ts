@@ -76,33 +76,34 @@ const fold = (name: string) =>
     .replace(/[\p{M}\p{P}\p{Z}\p{Cf}]/gu, "")
     .replace(/[ÆŒØŁĐÐÞĦ]/g, (letter) => PLAIN_LETTERS[letter.toLowerCase()].toUpperCase());
 
+/** Only a whole ticket counts, since a part of one is another player's. */
+function searchBets(list: draw.List, text: string, rules: draw.Rules): Hits {
+  const [ticket, judge, hits] = [text.toLowerCase(), judgeOf(rules), [] as Hit[]];
+  for (const bet of list)
+    if (bet.name === text || ticketOf(bet.name).toLowerCase() === ticket)
+      hits.push({ ...bet, prize: judge?.(bet.name) });
+  return { hits: hits.slice(0, MOST_HITS), others: Math.max(0, hits.length - MOST_HITS) };
+}
+
 /** The entrants who have each word of a text in their names. The closest come first, and then those who were drawn. */
 export function search(text: string, rules: draw.Rules, unnamed = false): Hits {
   const { list, proofs, result } = verified;
   if (!list) return searchProofs(proofs!, text, unnamed);
+  if (drawsNumbers(rules)) return searchBets(list, text, rules);
   const [whole, words] = [fold(text), text.split(/[\s,]+/).map(fold)];
   const drawn = new Set([result?.winners ?? [], result?.alternates ?? [], result?.sample ?? []].flat());
   const byRank: draw.Entrant[][] = [[], [], [], []];
-  const judge = judgeOf(rules);
   let count = 0;
   for (const entrant of list) {
     const folded = fold(entrant.name);
     if (whole ? !words.every((word) => folded.includes(word)) : !entrant.name.includes(text)) continue;
-    const rank =
-      byRank[
-        [
-          entrant.name === text,
-          (drawsNumbers(rules) ? fold(ticketOf(entrant.name)) : folded) === whole,
-          drawn.has(entrant.name),
-          true,
-        ].indexOf(true)
-      ];
+    const rank = byRank[[entrant.name === text, folded === whole, drawn.has(entrant.name), true].indexOf(true)];
     if (rank.length < MOST_HITS) rank.push(entrant);
     count++;
   }
   const found = byRank.flat().slice(0, MOST_HITS);
   return {
-    hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name), prize: judge?.(hit.name) })),
+    hits: found.map((hit) => ({ ...hit, places: placesOf(hit.name) })),
     others: count - found.length,
   };
 }
