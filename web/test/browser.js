@@ -212,7 +212,10 @@ export async function startLiar(t, upstream, prefix = "") {
       if (!request.url.startsWith(`${prefix}/`)) return response.writeHead(404).end();
       if (request.method === "POST" && liar.swallow) return response.writeHead(liar.swallow).end("{}");
       const path = request.url.slice(prefix.length);
-      const answer = await fetch(upstream + path, { method: request.method });
+      const answer = await fetch(upstream + path, {
+        method: request.method,
+        headers: { "Accept-Encoding": "identity" },
+      });
       const head = { status: answer.status };
       if (answer.headers.get("content-type") === "text/event-stream") {
         liar.streams++;
