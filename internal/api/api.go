@@ -65,6 +65,9 @@ type Config struct {
 	Status   func() []byte
 	Evidence func(name string) []byte
 
+	// KeepsUp is CaughtUp, but also true while the sources are silent, which a halt or being cut off may cause.
+	// Compact streams then go on, or in a halt every client would dial every mirror again and again.
+	KeepsUp func() bool
 	// NewsAge is how long ago a member last told this mirror, or one above it, that there is no newer round.
 	// A server without it never says that a round which is due does not exist.
 	NewsAge func() time.Duration
@@ -143,6 +146,9 @@ func Serve(ctx context.Context, c Config) error {
 	c.Limits, c.Log = cmp.Or(c.Limits, MirrorLimits()), cmp.Or(c.Log, slog.Default())
 	if c.Now == nil {
 		c.Now = time.Now
+	}
+	if c.KeepsUp == nil {
+		c.KeepsUp = c.CaughtUp
 	}
 	c.Limits.Connections = fitFileLimit(c.Limits.Connections, c.Log)
 

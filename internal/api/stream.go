@@ -73,7 +73,7 @@ func (s *server) getStream(req *request) error {
 	if compact && req.query.given&roleParameter != 0 {
 		return badRequest("a stream has a rank or a role, but not both")
 	}
-	next, err := s.streamStart(req)
+	next, err := s.streamStart(req, compact)
 	if err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (s *stream) Resume(served bool) *httpd.Problem {
 		s.advance(max(1, conn.WaitLeft()))
 		return nil
 	// A server that has fallen behind lets its readers go elsewhere.
-	case conn.Abandoned() || !s.CaughtUp() || !s.send(s.signOfLife(head)):
+	case conn.Abandoned() || !s.mayStream(s.told != nil) || !s.send(s.signOfLife(head)):
 		conn.EndStream()
 		return nil
 	}
@@ -185,9 +185,16 @@ func (s *stream) send(event httpd.Piece) bool {
 // framing returns that of the next event.
 func (s *stream) framing() httpd.Framing { return s.conn.Framing(s.left == 1) }
 
+func (s *server) mayStream(compact bool) bool {
+	if compact {
+		return s.KeepsUp()
+	}
+	return s.CaughtUp()
+}
+
 // streamStart returns the round after Last-Event-ID, or else from, or else the newest.
-func (s *server) streamStart(req *request) (next uint64, err error) {
-	q, ready := req.query, s.CaughtUp
+func (s *server) streamStart(req *request, compact bool) (next uint64, err error) {
+	q, ready := req.query, func() bool { return s.mayStream(compact) }
 	if id := req.conn.Header("Last-Event-ID"); len(id) > 0 {
 		next, err = parseNumber("Last-Event-ID", id, 0, s.Chain.LastRound())
 		next++

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"os"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -206,4 +207,20 @@ func TestACompactStreamNamesANewCommitteeAtOnce(t *testing.T) {
 	s.Open(2)
 	c.wantRest(copyOf(2))
 	full.wantRest(event(2))
+}
+
+func TestOnlyCompactStreamsOutlastTheSilenceOfAServersSources(t *testing.T) {
+	var knowsOfMore atomic.Bool
+	s := start(t, period(40*time.Millisecond), func(c *api.Config) { c.KeepsUp = func() bool { return !knowsOfMore.Load() } })
+	s.Open(2)
+	s.Behind.Store(true)
+	c := newStreamer(t, s.URL)
+	c.open("rank=1&from=3&count=2", "1.1").wantRest(headEvent(1, network.Newest()) + copyOf(2) + copyOf(2))
+	s.wantStatus(503, "/v1/stream?from=3", "/v1/stream?rank=1", "/v1/rounds/latest")
+	c.open("rank=1&from=3&count=1000000", "1.1")
+	knowsOfMore.Store(true)
+	if _, err := io.ReadAll(c.body); err != nil {
+		t.Errorf("the stream ended with %v", err)
+	}
+	s.wantStatus(503, "/v1/stream?rank=1&from=3")
 }

@@ -29,7 +29,7 @@ func (l Leases) serveWith(ctx context.Context, c api.Config) error {
 		c.LeasePort = l.Port.Number()
 		group.Go(func() error {
 			return lessor.Serve(ctx, lessor.Config{
-				Chain: c.Chain, Store: c.Store, Port: l.Port, CaughtUp: c.CaughtUp,
+				Chain: c.Chain, Store: c.Store, Port: l.Port, CaughtUp: c.KeepsUp,
 				MaxLeases: l.Max, Registry: c.Registry, Now: c.Now,
 			})
 		})

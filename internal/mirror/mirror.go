@@ -229,7 +229,7 @@ func (m *mirror) run(stop context.Context) error {
 func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() []byte) error {
 	c := api.Config{
 		Chain: m.Chain, Store: m.store, Pool: m.pool, Listener: m.Listener, Limits: m.Limits, TLS: m.TLS,
-		CaughtUp: caughtUp, Status: status, Retired: m.retired(), Proxies: m.Proxies,
+		CaughtUp: caughtUp, KeepsUp: caughtUp, Status: status, Retired: m.retired(), Proxies: m.Proxies,
 		LineageUnsure: m.retired() && !m.store.HasTip(), // a store shows its tip only if it has the whole lineage
 		TakesClaims:   func() bool { return !m.retired() },
 		OnReader:      func() {}, Evidence: func(string) []byte { return nil }, // only members have a use for these
@@ -240,7 +240,7 @@ func (m *mirror) serve(ctx context.Context, caughtUp func() bool, status func() 
 		c.Past = m.past
 	}
 	if !m.retired() {
-		c.NewsAge, c.Proved = m.newsAge, m.newest.Load
+		c.NewsAge, c.Proved, c.KeepsUp = m.newsAge, m.newest.Load, m.keepsUp
 	}
 	return m.Leases.serveWith(ctx, c)
 }

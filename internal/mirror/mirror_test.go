@@ -281,6 +281,7 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 	node.SetClock(net.Due(1000))
 	m.awaitStatus("/v1/rounds/latest", 503)
 	m.awaitStatus("/v1/rounds/3", 503)
+	m.awaitStatus("/v1/stream?rank=0&from=2&count=1", 503)
 
 	flowing.Store(true)
 	m.matches(20)
@@ -296,6 +297,7 @@ func TestAHaltIsToldFromBeingBehind(t *testing.T) {
 	node.Stop()
 	node.SetClock(net.Due(1010))
 	m.awaitStatus("/v1/rounds/latest", 503)
+	m.awaitStatus("/v1/stream?rank=0&from=20&count=1", 200)
 	m.matches(20)
 }
 

@@ -36,6 +36,11 @@ func (m *mirror) caughtUp() bool {
 		(api.OnTime(m.Chain, head, m.Now()) || (m.newsAge() < confirmFor && head+maxRoundsInFlight >= m.newest.Load()))
 }
 
+// keepsUp is caughtUp for a mirror that needs no news of a halt.
+func (m *mirror) keepsUp() bool {
+	return m.caughtUp() || (m.level() && m.store.Head().Round+maxRoundsInFlight >= m.newest.Load())
+}
+
 // level reports whether the mirror has, at some time since it started, held all that its upstreams had told of.
 // Its own clock is not enough, since an old folder is on time by a slow one. Nor is the first upstream
 // to answer, which may lie.
