@@ -128,6 +128,7 @@ type Seal struct {
 
 	chain  *spec.Chain
 	epochs []spec.Epoch
+	pin    spec.Header
 }
 
 // Prepare makes those checks of one of the block's rounds that need only the seal.
@@ -141,6 +142,34 @@ func (s *Seal) Prepare(round uint64) {
 	}
 }
 
+// Open builds one of the block's rounds from its opening, which is all that a compact stream sends, and verifies it.
+func (s *Seal) Open(round uint64, opening [48]byte) (*Round, error) {
+	epoch := s.chain.EpochOf(max(1, round)) - s.epochs[0].Header.Epoch
+	if round == 0 || epoch >= uint64(len(s.epochs)) {
+		return nil, fmt.Errorf("%w round: it is not of this seal's block", ErrInvalid)
+	}
+	s.Prepare(round) // so that copies which come together share one check
+	r := s.chain.Round(s.epochs[epoch], round, opening)
+	if err := s.chain.CheckRound(r); err != nil {
+		return nil, err
+	}
+	return newRound(r), nil
+}
+
+// Headers returns the encodings of the block's first header, and of its pin, which is the header that follows it.
+func (s *Seal) Headers() (first, pin []byte) { return s.epochs[0].Header.Bytes(), s.pin.Bytes() }
+
+// VerifySealBytes is [Chain.VerifySeal] for a seal's binary form.
+func (c *Chain) VerifySealBytes(data []byte) (*Seal, error) {
+	s, err := c.spec.ParseSeal(bytes.Clone(data))
+	if err != nil {
+		return nil, err
+	} else if err := c.spec.CheckSeal(s); err != nil {
+		return nil, err
+	}
+	return c.newSeal(s), nil
+}
+
 // VerifySeal checks the body of /v1/epochs/N/seal. The caller must still see
 // that epoch N is among the seal's.
 func (c *Chain) VerifySeal(data []byte) (*Seal, error) {
@@ -152,7 +181,7 @@ func (c *Chain) VerifySeal(data []byte) (*Seal, error) {
 }
 
 func (c *Chain) newSeal(s *spec.Seal) *Seal {
-	seal := &Seal{FirstEpoch: s.Epochs[0].Header.Epoch, chain: c.spec, epochs: s.Epochs}
+	seal := &Seal{FirstEpoch: s.Epochs[0].Header.Epoch, chain: c.spec, epochs: s.Epochs, pin: s.NextHeader}
 	for _, e := range s.Epochs {
 		seal.Certificates = append(seal.Certificates, bytes.Clone(e.Certificate))
 	}

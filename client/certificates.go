@@ -15,10 +15,11 @@ const mostIssuers = 4
 
 // transportFor returns a transport that checks a server's certificates as crypto/tls does, but for a
 // bounded cost. It is for one server, since the handshake does not name an IP address.
-func (p *pool) transportFor(to *url.URL) *http.Transport {
-	transport := p.transport.Clone()
+func (c *Client) transportFor(to *url.URL) *http.Transport {
+	transport := c.transport.Clone()
 	secure := transport.TLSClientConfig
-	if hasSecureProxy(transport, to) { // whose certificate is not the server's, and gets the usual check
+	// A proxy's certificate is not the server's, and gets the usual check.
+	if proxy := proxyFor(transport, to); proxy != nil && proxy.Scheme == "https" {
 		usual := &tls.Dialer{Config: &tls.Config{RootCAs: secure.RootCAs}}
 		transport.DialTLSContext = usual.DialContext
 	}
@@ -37,14 +38,6 @@ func (p *pool) transportFor(to *url.URL) *http.Transport {
 		return err
 	}
 	return transport
-}
-
-func hasSecureProxy(transport *http.Transport, to *url.URL) bool {
-	if transport.Proxy == nil {
-		return false
-	}
-	proxy, _ := transport.Proxy(&http.Request{URL: to}) // the dial reports an error
-	return proxy != nil && proxy.Scheme == "https"
 }
 
 // issuersIn returns the first few issuers in a chain. Those of one name are tried in every order, so a

@@ -33,6 +33,13 @@ func (c *chainClock) now() time.Time {
 // noteDate takes a server's time, which is in whole seconds.
 func (c *chainClock) noteDate(server string, date time.Time) { c.ahead[server] = date.Sub(c.now()) }
 
+// noteAtLeast takes a time that anybody could have sent in a server's name, and so must not set it back.
+func (c *chainClock) noteAtLeast(server string, date time.Time) {
+	if ahead, named := c.ahead[server]; named && date.Sub(c.now()) > ahead {
+		c.noteDate(server, date)
+	}
+}
+
 // byTheChain returns the time by which committees retire. That is this clock's, unless most of the
 // servers have a later one, or all that have named one have an earlier one and are a majority.
 func (c *chainClock) byTheChain(servers int) time.Time {

@@ -3,6 +3,7 @@ package client_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"net"
 	"net/http"
 	"net/http/httptest"
@@ -83,8 +84,8 @@ func TestReadsInAHaltHearEveryMirrorOnTheStreamsConnections(t *testing.T) {
 			time.Sleep(period / 10)
 		}
 		callers.Wait()
-		// Each mirror is asked once for each of its heartbeats.
-		if dials := all.dials() - before; dials > 0 || requests.Load() > 6*9 {
+		// Each mirror is asked once for each of its repeats.
+		if dials := all.dials() - before; dials > 0 || requests.Load() > 6*10 {
 			t.Errorf("%d reads made %d requests and %d connections", reads, requests.Load(), dials)
 		}
 	})
@@ -369,5 +370,27 @@ func TestADistantMirrorIsHeardOnOldBlocksThatAreReadSeldom(t *testing.T) {
 		}
 		wantConflict(t, errorOf(c.Get(t.Context(), firstForged)))
 		time.Sleep(time.Minute)
+	})
+}
+
+// repeat plays a case until it fails, since each client picks its moments at random.
+func repeat(t *testing.T, most int, play func(*testing.T)) {
+	for i := 0; i < most && t.Run(fmt.Sprint(i), play); i++ {
+	}
+}
+
+// A crowd that shares its cores has its first round only when it has paid for the handshakes that it began before.
+// Three are what a client that lacks every stream makes while it only hurries.
+func TestAClientThatLostAllMirrorsMakesThreeHandshakesBeforeItsNextRound(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		all := startMirrors(t, 6, honest)
+		c := all.client()
+		watch(t, c, 1, 10, promised)
+		before := all.dials()
+		all.cut(3 * time.Second)
+		watch(t, c, 11, 11, promised)
+		if got := all.dials() - before; got > 3 {
+			t.Errorf("%d connections were opened before the round came", got)
+		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"net/http"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
@@ -96,42 +95,6 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 }
 
 func isLookUp(path string) bool { return strings.HasPrefix(path, "/v1/draws/") }
-
-// A lookUpLine holds the look-ups at one server. No place is shared between servers, since a silent one could take all.
-type lookUpLine struct {
-	places  chan struct{}
-	answers atomic.Uint64
-}
-
-// fetchInLine makes a look-up once its server has a place for it. It waits for as long as that server answers others.
-func (c *Client) fetchInLine(ctx context.Context, server, path string, limit int64) ([]byte, error) {
-	held, _ := c.lookUpLines.LoadOrStore(server, &lookUpLine{places: make(chan struct{}, mostLookUps)})
-	line := held.(*lookUpLine)
-	for {
-		before, since := line.answers.Load(), time.Now()
-		expired, stop := c.clock.after(timeout)
-		select {
-		case line.places <- struct{}{}:
-			stop()
-			body, err := c.request(ctx, http.MethodGet, server, path, limit)
-			if err == nil {
-				line.answers.Add(1)
-			}
-			<-line.places
-			return body, err
-		case <-ctx.Done():
-			stop()
-			return nil, unavailable(ctx.Err())
-		case <-expired:
-			if line.answers.Load() != before {
-				continue
-			} else if c.pool.hasAnswered(server, since) { // the look-ups in front may be waiting behind other reads
-				return nil, errQueued
-			}
-			return nil, unavailable(context.DeadlineExceeded)
-		}
-	}
-}
 
 // Register sends a signed claim, from package draw, until the chain has a final stamp for its ID.
 // That stamp may be of a rival claim, or of none, so the caller must check it against its plan.

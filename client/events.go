@@ -14,13 +14,14 @@ type eventReader struct {
 	lines   *bufio.Scanner
 	afterCR bool
 	begun   bool
+	id      []byte // lasts until an event has another
 	// onLine is called for each line. A head alone proves nothing, since some proxies pass it on and hold the rest back.
 	onLine func()
 }
 
 func newEventReader(body io.Reader, onLine func()) *eventReader {
 	r := &eventReader{lines: bufio.NewScanner(body), onLine: onLine}
-	r.lines.Buffer(nil, maxRound)
+	r.lines.Buffer(make([]byte, 256), maxRound)
 	r.lines.Split(r.splitLine)
 	return r
 }
@@ -39,10 +40,14 @@ func (r *eventReader) splitLine(data []byte, _ bool) (advance int, line []byte, 
 	return end + 1, data[advance:end], nil
 }
 
-// next returns the data of the next event, or nil for a heartbeat, which is an empty comment.
-func (r *eventReader) next() ([]byte, error) {
-	var data []byte
-	for heartbeat := false; len(data) <= maxRound && r.lines.Scan(); r.begun = true {
+// An event has no data if it is a heartbeat, which is an empty comment.
+type event struct {
+	name     string
+	id, data []byte
+}
+
+func (r *eventReader) next() (e event, err error) {
+	for heartbeat := false; len(e.data) <= maxRound && r.lines.Scan(); r.begun = true {
 		r.onLine()
 		line := r.lines.Bytes()
 		if !r.begun {
@@ -51,13 +56,19 @@ func (r *eventReader) next() ([]byte, error) {
 		field, value, _ := bytes.Cut(line, []byte(":"))
 		value = bytes.TrimPrefix(value, []byte(" "))
 		switch {
-		case len(line) == 0 && (data != nil || heartbeat):
-			return bytes.TrimSuffix(data, []byte("\n")), nil
-		case len(line) > 0 && len(field) == 0 && len(value) == 0:
+		case len(line) == 0 && (e.data != nil || heartbeat):
+			return event{e.name, r.id, bytes.TrimSuffix(e.data, []byte("\n"))}, nil
+		case len(line) == 0:
+			e.name = ""
+		case len(field) == 0 && len(value) == 0:
 			heartbeat = true
 		case string(field) == "data":
-			data = append(append(data, value...), '\n')
+			e.data = append(append(e.data, value...), '\n')
+		case string(field) == "event":
+			e.name = string(value)
+		case string(field) == "id" && !bytes.ContainsRune(value, 0):
+			r.id = bytes.Clone(value)
 		}
 	}
-	return nil, unavailable(errCutShort)
+	return event{}, unavailable(errCutShort)
 }

@@ -13,13 +13,13 @@ import (
 // eventsIn has nil for each heartbeat.
 func eventsIn(body io.Reader) (events []*string) {
 	for r := newEventReader(body, func() {}); ; {
-		data, err := r.next()
+		e, err := r.next()
 		if err != nil {
 			return events
-		} else if data == nil {
+		} else if e.data == nil {
 			events = append(events, nil)
 		} else {
-			events = append(events, new(string(data)))
+			events = append(events, new(string(e.data)))
 		}
 	}
 }

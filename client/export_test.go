@@ -3,11 +3,13 @@ package client
 import (
 	"context"
 	"math"
+	"net"
 	"net/http"
+	"net/netip"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
-	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/internal/feeds"
 	"tallyglass.example/tallyglass/internal/hearing"
 )
 
@@ -15,20 +17,22 @@ import (
 // only good one last.
 func InOrder(urls []string) Option {
 	return func(c *Client) {
-		twin := follow.New(follow.Config{Mirrors: len(urls), Seed: c.rules.Seed})
 		c.servers = make([]string, len(urls))
-		for _, url := range urls {
-			read, _ := twin.Step(0, follow.Event{Kind: follow.Read})
-			c.servers[read[0].Mirror] = url
-			twin.Step(0, follow.Event{Kind: follow.ReadFailed, Mirror: read[0].Mirror})
+		for rank, mirror := range feeds.New(feeds.Config{Mirrors: len(urls), Seed: c.rules.Seed}).Ranked() {
+			c.servers[mirror] = urls[rank]
 		}
 	}
+}
+
+// WithDatagrams puts a client's leases on a network of the test's own.
+func WithDatagrams(dial func(netip.AddrPort) (net.Conn, error)) Option {
+	return func(c *Client) { c.dialUDP = dial }
 }
 
 // AdjustTransport lets a test put the default transport on a network of its own,
 // by replacing its DialContext.
 func AdjustTransport(adjust func(*http.Transport)) Option {
-	return func(c *Client) { adjust(c.pool.transport) }
+	return func(c *Client) { adjust(c.transport) }
 }
 
 // AfterFirstComparison leaves a new client as it is once it has had its first hearing, and those

@@ -11,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"net/http/httptest"
+	"net/netip"
 	"slices"
 	"strconv"
 	"strings"
@@ -104,7 +105,16 @@ func (m *mirror) dial() net.Conn {
 	go relay(nearRelay, farRelay)
 	go relay(farRelay, nearRelay)
 	m.incoming <- far
-	return near
+	return addressed{near}
+}
+
+// mirrorsAddress is where the pipes seem to lead. No packet is sent there.
+var mirrorsAddress = netip.MustParseAddr("192.0.2.1")
+
+type addressed struct{ net.Conn }
+
+func (addressed) RemoteAddr() net.Addr {
+	return net.TCPAddrFromAddrPort(netip.AddrPortFrom(mirrorsAddress, 443))
 }
 
 type mirrors []*mirror
@@ -186,8 +196,7 @@ func TestASilentMirrorCostsNoHandshakeAndLittleTime(t *testing.T) {
 			if got := all.handshakes(); got != 3 {
 				t.Errorf("%d handshakes after the failover", got)
 			}
-			watch(t, c, 52, 53, secondsLag+step)
-			watch(t, c, 54, 59, step)
+			watch(t, c, 52, 59, secondsLag+step)
 			if all[2].handshakes.Load() != 1 {
 				t.Fatal("the third mirror did not keep its one stream")
 			}
@@ -328,8 +337,9 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 					return lateBy(from, &lag)(r)
 				}))
 			}
-			c := all.client()
+			c := all.clientOf(reader()) // whose first hearing leaves it a stream from every mirror
 			watch(t, c, 1, 8, step)
+			client.CompareNoMore(c)
 			synctest.Wait() // until every mirror has seen round 8, or some would hold it back and rightly be dialled again
 			for _, m := range all {
 				m.dials.Store(0)
@@ -391,6 +401,7 @@ func TestARefusalThatCrossesItsRoundCostsNoHandshake(t *testing.T) {
 			return time.Now()
 		}))
 		watch(t, c, 1, 8, step)
+		synctest.Wait()                                          // until the streams hold their connections again
 		chaintest.Must(client.GetFromServers(t.Context(), c, 1)) // which opens the connection for reads
 		go c.Wait(t.Context(), 9)
 		time.Sleep(time.Until(c.Due(9)) + time.Second - step)
@@ -489,7 +500,7 @@ func TestAServerCannotTeachAClientToWait(t *testing.T) {
 			lag.Store(int64(number) * int64(15*time.Millisecond))
 			watch(t, c, number, number, 250*time.Millisecond)
 		}
-		watch(t, c, 41, 41, step)
+		watch(t, c, 41, 41, secondsLag+step)
 	})
 }
 

@@ -168,7 +168,7 @@ func TestAFullMirrorsRoundComesSoonAfterAHalt(t *testing.T) {
 			advanceTo(2)
 			resumes := network().Due(15).Add(halt)
 			full := func(r *http.Request) (*http.Response, error) {
-				if r.FormValue("role") == "further" {
+				if r.FormValue("rank") >= "2" {
 					ctx, cut := context.WithCancel(r.Context())
 					time.AfterFunc(100*time.Millisecond, cut)
 					r = r.WithContext(ctx)

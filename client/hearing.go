@@ -149,6 +149,13 @@ func (c *Client) isOnTime(s subject, in time.Duration) bool {
 	return at.Before(until) && s.height <= c.heightOf(c.RoundAt(at.Add(c.span()))) && c.feed.isWanted()
 }
 
+// isLate reports whether a round would need a hearing, for which streams put the questions.
+func (c *Client) isLate(round uint64) bool {
+	c.hearings.mu.Lock()
+	defer c.hearings.mu.Unlock()
+	return c.checkNumber(round) != nil || !c.isOnTime(subject{height: c.heightOf(round), strict: c.strict}, 0)
+}
+
 // expect begins a hearing if subjects at some heights would have to wait for one soon, so that a client in steady use
 // never does. Only calls and their streams do this, so an unused client sends nothing.
 func (c *Client) expect(strict bool, soon time.Duration, heights ...uint64) {
@@ -217,7 +224,7 @@ func (c *Client) begin(isDue func(*source) bool, strict bool) (heardAll <-chan s
 			return c.covering(src, subject{height: height, strict: strict}, now.Wall) == nil
 		}
 		if isDue(src) || slices.ContainsFunc(wanted, lacks) {
-			why := c.purposeOfQuestion(server, number, slices.ContainsFunc(wanted, c.hasSuccessor))
+			why := c.purposeOfQuestion(server, number)
 			src.open, src.inTimeUntil = q, now.Listened+hearing.Wait
 			c.noteAsked(src, q)
 			requests.Go(func() { c.putAside(src, q, why) })

@@ -52,6 +52,8 @@ func serving(n *chaintest.Network, shown uint64) server {
 			return respond(200, n.Info())
 		case "lineage/":
 			return respond(200, withPins(n, chain.LineagePage(number, r.FormValue("changes") != ""), r))
+		case "tiles/":
+			return noTiles(r)
 		case "stream/":
 			return streamOf(r, func() uint64 { return 44 }, func(number uint64) []byte { return n.Open(number).JSON() })
 		case "epochs/seal":

@@ -7,9 +7,9 @@ import (
 )
 
 const (
-	// A clock looks this often whether its process is keeping up. The streams' limits are longer than the reads',
+	// A clock looks this often whether its process is keeping up. The feeds' limits are longer than the reads',
 	// and their clock runs for as long as the client waits.
-	readStep, streamStep = 40 * time.Millisecond, 200 * time.Millisecond
+	readStep, feedStep = 40 * time.Millisecond, 200 * time.Millisecond
 	// jitter is how late a look may be in a process that is well.
 	jitter = 10 * time.Millisecond
 	// longPause is how long a pause must be, for a server to have closed a connection because of it.
@@ -108,21 +108,18 @@ func (c *listeningClock) until(at time.Duration) time.Duration {
 
 // A listeningTimer holds its clock until it has run out or been stopped.
 type listeningTimer struct {
-	clock   *listeningClock
-	allowed time.Duration
-	pauses  int // that the clock had counted before
+	clock *listeningClock
+	at    time.Duration
 
 	mu    sync.Mutex
 	timer *time.Timer
-	at    time.Duration
 	over  bool
 }
 
 // afterFunc is like [time.AfterFunc].
 func (c *listeningClock) afterFunc(allowed time.Duration, then func()) *listeningTimer {
 	c.hold()
-	r := c.read()
-	l := &listeningTimer{clock: c, allowed: allowed, pauses: r.pauses, at: r.listened + allowed}
+	l := &listeningTimer{clock: c, at: c.now() + allowed}
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.timer = time.AfterFunc(allowed, func() {
@@ -134,7 +131,7 @@ func (c *listeningClock) afterFunc(allowed time.Duration, then func()) *listenin
 }
 
 // after is like [time.After], but its channel is closed.
-func (c *listeningClock) after(allowed time.Duration) (over <-chan struct{}, stop func() (paused bool)) {
+func (c *listeningClock) after(allowed time.Duration) (over <-chan struct{}, stop func()) {
 	closed := make(chan struct{})
 	return closed, c.afterFunc(allowed, func() { close(closed) }).stop
 }
@@ -160,33 +157,8 @@ func (l *listeningTimer) end() {
 	}
 }
 
-// restart allows the whole time again, unless the timer has been stopped or has run out.
-func (l *listeningTimer) restart() {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.at = l.clock.now() + l.allowed
-}
-
-// stop reports whether this process has had a long pause since the timer was made.
-func (l *listeningTimer) stop() (paused bool) {
+func (l *listeningTimer) stop() {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.end()
-	return l.clock.read().pauses > l.pauses
-}
-
-// An alarm is like a timer with a channel. On a fake clock, many of those that end together crash Go's race detector.
-type alarm struct {
-	*time.Timer
-	rang chan struct{}
-}
-
-func newAlarm(after time.Duration) alarm {
-	rang := make(chan struct{}, 1)
-	return alarm{rang: rang, Timer: time.AfterFunc(after, func() {
-		select {
-		case rang <- struct{}{}:
-		default:
-		}
-	})}
 }

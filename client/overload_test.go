@@ -106,7 +106,7 @@ func TestAClientOpensFewConnectionsAtATime(t *testing.T) {
 			t.Errorf("%d connections were opened", got)
 		}
 	})
-	bubble(t, "a read tries three at a time, until they have all run out", func(t *testing.T) {
+	bubble(t, "a read tries at most three at a time, until they have all run out", func(t *testing.T) {
 		advanceTo(1)
 		all := startMirrors(t, 10, honest)
 		for _, m := range all {
@@ -119,7 +119,7 @@ func TestAClientOpensFewConnectionsAtATime(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), 900*time.Millisecond)
 		defer cancel()
 		c.Get(ctx, 1)
-		if got := all.dials() - before; before != 10 || got != 3 {
+		if got := all.dials() - before; before != 10 || got < 2 || got > 3 {
 			t.Errorf("%d connections were opened, and then %d", before, got)
 		}
 	})

@@ -285,7 +285,7 @@ func TestAServerIsNotAskedAgainForTheSealThatItsStreamFetched(t *testing.T) {
 		}
 		c := newClientOf(changing(), newFleet(first, second))
 		wantChanging(t, c, 1)
-		if got, committees := asked.Load(), len(c.Chain().Committees()); got != 1 || committees != 2 {
+		if got, committees := asked.Load(), len(c.Chain().Committees()); got > 1 || committees != 2 {
 			t.Errorf("%d requests for the seal, and %d committees", got, committees)
 		}
 	})

@@ -2,10 +2,10 @@ package client
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"time"
 
+	"tallyglass.example/tallyglass/internal/feeds"
 	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -52,22 +52,10 @@ func (c *Client) noteAsked(src *source, q *question) {
 	src.asked = append(slices.DeleteFunc(src.asked, func(old *question) bool { return q.at.Sub(old.at) >= c.span() }), q)
 }
 
-// purposeOfQuestion says on what connection a hearing's question goes. Most keep none, and wait for no turn.
-func (c *Client) purposeOfQuestion(server int, number uint64, ofThePast bool) purpose {
-	first, _ := c.feed.pick(nil, false)
-	switch {
-	case number == 1 && slices.Contains(c.feed.firstTwo(), server): // the client will use those connections again
-		why := purpose{needed: fromTheStart()}
-		if c.staying.Load() { // from then on, its streams ask, and need them
-			why.settled = c.hearings.first
-		}
-		return why
-	case ofThePast && number > 1: // more such questions are likely to follow
-		return purpose{apart: true}
-	case server == first && !c.pool.isCrowded(c.servers[server]) && !c.feed.isWanted():
-		return purpose{needed: fromTheStart()}
-	}
-	return purpose{oneOff: true}
+// purposeOfQuestion keeps the connection of a hearing's question, if reads or new streams will need it.
+func (c *Client) purposeOfQuestion(server int, number uint64) purpose {
+	needed := server == c.standings.inOrder()[0] || (number == 1 && c.staying.Load())
+	return purpose{kind: questioning, oneOff: !needed}
 }
 
 // putAside puts a hearing's question, and tells the machine how that has ended.
@@ -76,6 +64,9 @@ func (c *Client) putAside(src *source, q *question, why purpose) {
 	defer cancel()
 	defer c.clock.afterFunc(questionTimeout, cancel).stop()
 	named, _, err := c.put(ctx, src, q) // a conflict stops the client, and nothing else can be helped
+	if err == nil {
+		defer c.feed.tell(feeds.Event{Kind: feeds.Spare, Mirror: slices.Index(c.servers, src.url)})
+	}
 	h := c.hearings
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -83,9 +74,7 @@ func (c *Client) putAside(src *source, q *question, why purpose) {
 	if src.open == q {
 		src.open, src.newest, number = nil, named, h.machine.Next()-1
 	}
-	if !errors.Is(err, errSettled) { // or its stream answers
-		h.machine.Answer(number, src.url, named)
-	}
+	h.machine.Answer(number, src.url, named)
 	h.wake()
 }
 
@@ -165,8 +154,12 @@ func (s *stream) testify(count int) error {
 	first, last := s.heightOf(s.next), s.heightOf(s.next+uint64(count))
 	h.mu.Lock()
 	q := s.newQuestion(0, heightsFrom(first, min(last+1, first+mostNear)))
+	ends := q.present
+	if s.idle {
+		ends = s.heightOf(s.present() + uint64(count) + 1)
+	}
 	covered := s.covers(s.question, subject{height: last, strict: s.strict}, q.at) &&
-		s.covers(s.question, subject{height: q.present}, q.at)
+		s.covers(s.question, subject{height: ends}, q.at)
 	h.mu.Unlock()
 	if covered {
 		return nil

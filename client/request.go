@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"encoding/json"
@@ -9,10 +8,8 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/http/httptrace"
 	"net/url"
 	"strings"
-	"sync"
 	"time"
 	"unicode"
 
@@ -27,35 +24,23 @@ const (
 	maxDocument = 4 << 20 // a genesis or transcript of the largest committee fits twice
 )
 
-// chainsPath follows the server's own URL in every request.
-const chainsPath = "/chains/"
-
-// fetch returns the body of a 200.
-func (c *Client) fetch(ctx context.Context, server, path string, limit int64) ([]byte, error) {
-	if isLookUp(path) {
-		return c.fetchInLine(ctx, server, path, limit)
-	}
-	return c.request(ctx, http.MethodGet, server, path, limit)
-}
-
-// request is fetch with any method. A server may close a connection on which this process has long been paused.
-// That is no failure of the server's, so the request is made again.
-func (c *Client) request(ctx context.Context, method, server, path string, limit int64) ([]byte, error) {
-	for {
-		attempt, end := c.timed(ctx, timeout+time.Duration(limit/slowestBPS)*time.Second)
-		body, err := c.download(attempt, method, server, path, limit)
-		if paused := end(); !paused || !errors.Is(err, ErrUnavailable) || ctx.Err() != nil {
-			return body, err
-		}
-	}
-}
-
-func (c *Client) download(ctx context.Context, method, server, path string, limit int64) ([]byte, error) {
-	answer, err := c.send(ctx, method, server, path)
+// download makes one request. Its time begins when it has a connection, and onSend is called. A request that ends early
+// closes its connection, so with one deadline for both, a busy client would close each as soon as it had it.
+func (l *line) download(ctx context.Context, method, path string, limit int64, onSend func()) ([]byte, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	answer, err := l.send(ctx, method, path, func() {
+		onSend()
+		allowed := timeout + time.Duration(limit/slowestBPS)*time.Second
+		context.AfterFunc(ctx, l.client.clock.afterFunc(allowed, func() { cancel(context.DeadlineExceeded) }).stop)
+	})
 	if err != nil {
 		return nil, err
 	}
 	defer answer.Close()
+	if !answer.isSuccess() {
+		return answer.refusal()
+	}
 	body, err := io.ReadAll(io.LimitReader(answer, limit+1))
 	if err != nil {
 		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
@@ -65,32 +50,83 @@ func (c *Client) download(ctx context.Context, method, server, path string, limi
 	return body, nil
 }
 
-var errBadRequest = fmt.Errorf("%w (status 400)", ErrUnavailable)
+// An answer keeps its connection until it is closed.
+type answer struct {
+	response *http.Response
+	line     *line
+	*turn
+	whole bool // it has been read to its end
+}
 
-// send returns once an answer has begun. Any status but a success becomes an error, unless it brings a stamp.
-func (c *Client) send(ctx context.Context, method, server, path string) (io.ReadCloser, error) {
+// send returns once an answer has begun. It tries twice, since a server may close an idle connection just then.
+func (l *line) send(ctx context.Context, method, path string, onSend func()) (*answer, error) {
 	// The URL names the chain, so that no cache can answer with another's rounds.
-	request, err := http.NewRequestWithContext(ctx, method, server+chainsPath+c.hash.String()+path, nil)
+	c := l.client
+	request, err := http.NewRequestWithContext(ctx, method, c.servers[l.server]+"/chains/"+c.hash.String()+path, nil)
 	if err != nil {
 		return nil, unavailable(err)
 	}
-	why := purposeOf(ctx)
-	request.Close = why.oneOff
-	response, err := c.http.Do(request)
-	if errors.Is(err, errSettled) {
-		return nil, errSettled
-	} else if errors.Is(err, errQueued) {
-		return nil, errQueued
-	} else if err != nil {
-		return nil, unavailable(cmp.Or(context.Cause(ctx), err))
+	for retried := false; ; retried = true {
+		t, err := l.await(ctx, path)
+		if err == errQueued {
+			return nil, err
+		} else if err != nil {
+			return nil, unavailable(cmp.Or(context.Cause(ctx), err))
+		}
+		onSend()
+		if ctx.Err() != nil { // which is no reason to lose the connection
+			l.giveBack(t)
+			return nil, unavailable(context.Cause(ctx))
+		}
+		if t.conn.own == nil {
+			request.Close = t.oneOff
+		}
+		sent := time.Now()
+		response, err := t.conn.http.Do(request)
+		a := &answer{response: response, line: l, turn: t}
+		if err == nil {
+			l.noteAnswer(a.isSuccess() && !response.Close && time.Since(sent) < 2*hedge)
+			if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && t.onDate != nil {
+				t.onDate(date)
+			}
+			return a, nil
+		}
+		a.Close()
+		if retried || ctx.Err() != nil || t.conn.own == nil {
+			return nil, unavailable(cmp.Or(context.Cause(ctx), err))
+		}
 	}
-	if date, err := http.ParseTime(response.Header.Get("Date")); err == nil && why.onDate != nil {
-		why.onDate(date)
+}
+
+func (a *answer) Read(b []byte) (int, error) {
+	n, err := a.response.Body.Read(b)
+	a.whole = a.whole || err == io.EOF
+	return n, err
+}
+
+// Close ends the connection too, if that is of no more use. HTTP/2 would keep one on which a stream has fallen silent.
+// A mirror that is catching up refuses streams, and if each attempt cost a handshake, a crowd would be busy with those
+// just when it was ready. An old one ends all the same, since a balancer may have tied it to a machine that refuses.
+func (a *answer) Close() {
+	if a.response != nil {
+		a.response.Body.Close()
 	}
-	if response.StatusCode == http.StatusOK || response.StatusCode == http.StatusAccepted {
-		return response.Body, nil
+	spoilt := (!a.whole || a.response.Close) && (a.conn.room == 1 || a.kind == feeding)
+	if spoilt || (isStream(a.path) && !a.isSuccess() && time.Since(a.conn.since) > idleLimit) {
+		a.conn.close()
 	}
-	defer response.Body.Close()
+	a.line.giveBack(a.turn)
+}
+
+func (a *answer) isSuccess() bool {
+	return a.response.StatusCode == http.StatusOK || a.response.StatusCode == http.StatusAccepted
+}
+
+var errBadRequest = fmt.Errorf("%w (status 400)", ErrUnavailable)
+
+// refusal turns any status but a success into an error, unless it brings a stamp.
+func (a *answer) refusal() ([]byte, error) {
+	response, path := a.response, a.path
 	if response.StatusCode < http.StatusOK { // the body of a 101 is the bare connection, which no context ends
 		return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
 	}
@@ -104,11 +140,11 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 	if isLookUp(path) {
 		limit = maxLookUp
 	}
-	body, _ := io.ReadAll(io.LimitReader(response.Body, limit))
+	body, _ := io.ReadAll(io.LimitReader(a, limit))
 	_ = json.Unmarshal(body, &problem) // the status says enough without it
 	switch {
 	case isLookUp(path) && problem.Stamp != "": // which is all that a look-up reads
-		return io.NopCloser(bytes.NewReader(body)), nil
+		return body, nil
 	case response.StatusCode == http.StatusNotFound && response.Header.Get("Retry-After") != "":
 		return nil, ErrNotYet
 	case response.StatusCode == http.StatusServiceUnavailable && problem.Overdue:
@@ -121,20 +157,6 @@ func (c *Client) send(ctx context.Context, method, server, path string) (io.Read
 		return nil, unavailable(fmt.Errorf("status %d, %.200q", response.StatusCode, problem.Detail))
 	}
 	return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
-}
-
-// timed allows a request some time to get a connection, and as long again from then on. A request
-// that ends early closes its connection, and a new one goes to the request that has waited longest.
-// So with one deadline for both, a busy client would close each connection as soon as it had it.
-func (c *Client) timed(ctx context.Context, allowed time.Duration) (_ context.Context, end func() (paused bool)) {
-	ctx, cancel := context.WithCancelCause(ctx)
-	timer := c.clock.afterFunc(allowed, func() { cancel(context.DeadlineExceeded) })
-	restart := sync.OnceFunc(timer.restart)
-	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { restart() }})
-	return ctx, func() bool {
-		defer cancel(nil)
-		return timer.stop()
-	}
 }
 
 // unavailable keeps only err's text, so that a server's timeout cannot be

@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"sync/atomic"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -35,16 +34,14 @@ type sealText struct {
 	pin          spec.Header
 }
 
-// newBlockSeal takes a seal with its body. Verification accepts no repeated or misspelt key, so it has seen the same.
-func newBlockSeal(server string, seal *beacon.Seal, body []byte) *blockSeal {
-	var doc struct {
-		Epochs []spec.Hex
-		Pin    spec.Hex
-	}
-	_ = json.Unmarshal(body, &doc)
-	first, _ := spec.ParseHeader(doc.Epochs[0][:spec.HeaderSize])
-	pin, _ := spec.ParseHeader(doc.Pin)
-	return &blockSeal{seal, &sealText{server, seal.FirstEpoch, seal.Certificates, first.Certificates, pin}}
+// noteSeal gives a verified seal to the hearings.
+func (c *Client) noteSeal(server string, seal *beacon.Seal) *blockSeal {
+	begins, follows := seal.Headers()
+	first, _ := spec.ParseHeader(begins)
+	pin, _ := spec.ParseHeader(follows)
+	text := &sealText{server, seal.FirstEpoch, seal.Certificates, first.Certificates, pin}
+	c.noteProved(server, seal.FirstEpoch/c.chain.EpochsPerBlock()+1, pin, text)
+	return &blockSeal{seal, text}
 }
 
 // certificateOf returns what the seal pins for one of its epochs.
@@ -54,7 +51,7 @@ func (s *sealText) certificateOf(epoch uint64) []byte { return s.certificates[ep
 // Verification accepts no repeated or misspelt key, so it sees the same fields.
 type claim struct {
 	Round uint64
-	Proof struct{ Certificate spec.Hex }
+	Proof struct{ Certificate, Opening spec.Hex }
 }
 
 // screenRound refuses a round or transcript that has not the wanted number, or
@@ -75,7 +72,7 @@ func (c *Client) screenRound(ctx context.Context, server string, wanted uint64, 
 	}
 	if !pins(seal) {
 		// A resume can give a block a second seal, and the one in memory must not keep all its rounds out.
-		theirs, err := c.fetchSeal(ctx, server, seal.FirstEpoch)
+		theirs, err := c.fetchSeal(ctx, server, c.heightOf(doc.Round))
 		if err != nil || !pins(theirs) {
 			return fmt.Errorf("%w round: its certificate is not the one that the seal pins", beacon.ErrInvalid)
 		}
@@ -94,18 +91,21 @@ func (c *Client) sealOf(ctx context.Context, server string, round uint64) (*bloc
 	if seal := c.heldSeal(round); seal != nil {
 		return seal, nil
 	}
-	block := c.chain.EpochOf(round) / c.chain.EpochsPerBlock()
-	seal, err := c.fetchSeal(ctx, server, block*c.chain.EpochsPerBlock())
+	seal, err := c.fetchSeal(ctx, server, c.heightOf(round))
 	if err != nil {
 		return nil, fmt.Errorf("the seal of round %d: %w", round, err)
 	}
-	// A read of the past must not push out a seal that the streams are using.
-	slot, present := &c.seals[block%keptBlocks], c.chain.EpochOf(max(1, c.feed.newest().Number))
-	held := slot.Load()
-	if held == nil || held.FirstEpoch < seal.FirstEpoch || held.FirstEpoch+2*c.chain.EpochsPerBlock() <= present {
+	c.keepSeal(seal)
+	return seal, nil
+}
+
+// keepSeal lets no read of the past push out a seal that the feeds are using.
+func (c *Client) keepSeal(seal *blockSeal) {
+	perBlock := c.chain.EpochsPerBlock()
+	slot, present := &c.seals[seal.FirstEpoch/perBlock%keptBlocks], c.chain.EpochOf(max(1, c.feed.newest().Number))
+	if held := slot.Load(); held == nil || held.FirstEpoch < seal.FirstEpoch || held.FirstEpoch+2*perBlock <= present {
 		slot.Store(seal)
 	}
-	return seal, nil
 }
 
 // heldSeal returns the seal of a round's block, or nil if the client lacks it.
@@ -117,34 +117,43 @@ func (c *Client) heldSeal(round uint64) *blockSeal {
 	return nil
 }
 
-func sealPath(first uint64) string { return fmt.Sprintf("/v1/epochs/%d/seal", first) }
-
-func (c *Client) fetchSeal(ctx context.Context, server string, first uint64) (*blockSeal, error) {
-	body, err := c.fetch(ctx, server, sealPath(first), c.chain.MaxSealSize())
-	if err != nil {
-		return nil, err
-	}
-	return c.checkSeal(ctx, server, first, body)
+func (c *Client) sealPath(height uint64) string {
+	return fmt.Sprintf("/v1/epochs/%d/seal", (height-1)*c.chain.EpochsPerBlock())
 }
 
-// checkSeal verifies the seal of the block that begins with an epoch. Its server must give what lineage that needs.
-func (c *Client) checkSeal(ctx context.Context, server string, first uint64, body []byte) (*blockSeal, error) {
-	seal, err := c.chain.VerifySeal(body)
-	if errors.Is(err, beacon.ErrUnknownCommittee) {
-		if err := c.learn(ctx, server, c.chain, false); err != nil {
-			return nil, err
-		}
-		seal, err = c.chain.VerifySeal(body)
-		err = unproven(err)
-	}
+func (c *Client) fetchSeal(ctx context.Context, server string, height uint64) (*blockSeal, error) {
+	body, err := c.fetch(ctx, server, c.sealPath(height), c.chain.MaxSealSize())
 	if err != nil {
 		return nil, err
-	} else if seal.FirstEpoch != first {
+	}
+	return c.checkSeal(ctx, server, height, body, c.chain.VerifySeal)
+}
+
+// checkSeal verifies the seal of a height, in either of its forms.
+func (c *Client) checkSeal(
+	ctx context.Context, server string, height uint64, body []byte, verify func([]byte) (*beacon.Seal, error),
+) (*blockSeal, error) {
+	seal, err := withLineage(ctx, c, server, body, verify)
+	if err != nil {
+		return nil, err
+	} else if seal.FirstEpoch != (height-1)*c.chain.EpochsPerBlock() {
 		return nil, fmt.Errorf("%w answer: it is another block's", beacon.ErrInvalid)
 	}
-	held := newBlockSeal(server, seal, body)
-	c.noteProved(server, first/c.chain.EpochsPerBlock()+1, held.pin, held.sealText)
-	return held, c.lineage.conflict()
+	return c.noteSeal(server, seal), c.lineage.conflict()
+}
+
+// withLineage verifies an answer, whose server must give what lineage that needs.
+func withLineage[T any](
+	ctx context.Context, c *Client, server string, body []byte, verify func([]byte) (T, error),
+) (T, error) {
+	value, err := verify(body)
+	if !errors.Is(err, beacon.ErrUnknownCommittee) {
+		return value, err
+	} else if err := c.learn(ctx, server, c.chain, false); err != nil {
+		return value, err
+	}
+	value, err = verify(body)
+	return value, unproven(err)
 }
 
 // Seal returns the seal of a round's block, which exists about one lookahead before the round is due.
@@ -167,25 +176,19 @@ func (c *Client) Seal(ctx context.Context, round uint64) (*beacon.Seal, error) {
 func (c *Client) askForSeal(
 	ctx context.Context, round uint64, early func() bool, fits func(*sealText) bool,
 ) (*blockSeal, error) {
-	first := (c.heightOf(round) - 1) * c.chain.EpochsPerBlock()
-	var found atomic.Pointer[blockSeal]
 	return ask(ctx, c, query[*blockSeal]{
-		what: fmt.Sprint("the seal of round ", round), path: sealPath(first),
+		what: fmt.Sprint("the seal of round ", round), path: c.sealPath(c.heightOf(round)),
 		limit: c.chain.MaxSealSize(), early: early,
-		screen: func(ctx context.Context, server string, body []byte) error {
-			seal, err := c.checkSeal(ctx, server, first, body)
-			if err != nil {
-				return err
-			} else if !fits(seal.sealText) {
-				return unavailable(errors.New("its seal pins other certificates"))
+		check: func(ctx context.Context, server string, body []byte) (*blockSeal, error) {
+			seal, err := c.checkSeal(ctx, server, c.heightOf(round), body, c.chain.VerifySeal)
+			if err == nil && !fits(seal.sealText) {
+				return nil, unavailable(errors.New("its seal pins other certificates"))
 			}
-			found.Store(seal)
-			return nil
-		},
-		verify: func([]byte) (*blockSeal, error) { return found.Load(), nil }})
+			return seal, err
+		}})
 }
 
-// prepareRound does the part of a round's check that can be done before it is out. All streams then share one check.
+// prepareRound does the part of a round's check that can be done before it is out. All feeds then share one check.
 func (c *Client) prepareRound(round uint64) {
 	if seal := c.heldSeal(round); seal != nil {
 		seal.Prepare(round)

@@ -122,7 +122,7 @@ func longWaitsAmongLiars(t *testing.T, hostile, honestOnes int, away time.Durati
 					if next > shown() {
 						fmt.Fprint(w, ":\n\n")
 					} else {
-						fmt.Fprintf(w, "data: %s\n", served(next))
+						w.Write(copyOf(served(next)))
 						next++
 					}
 				}

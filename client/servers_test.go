@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -92,6 +93,8 @@ func upTo(head func() uint64) server {
 		}
 		if isStream(r) {
 			return streamOf(r, head, served)
+		} else if isTile(r) {
+			return noTiles(r)
 		}
 		parts := append(strings.Split(path, "/"), "", "")
 		number, _ := strconv.ParseUint(cmp.Or(parts[3], r.FormValue("from")), 10, 64)
@@ -123,31 +126,47 @@ func upTo(head func() uint64) server {
 // step is how often the test's servers look for a new round.
 const step = 10 * time.Millisecond
 
-// secondsLag is how much later a second stream gets a new round.
+// secondsLag is how much later than rank 0 any other gets a new round.
 const secondsLag = 200 * time.Millisecond
+
+// copyOf returns the event that a stream sends for a round's JSON.
+func copyOf(round []byte) []byte { return copyIn(round).Event() }
+
+func copyIn(round []byte) spec.Copy {
+	var doc struct {
+		Round uint64
+		Proof struct{ Opening spec.Hex }
+	}
+	chaintest.Must(0, json.Unmarshal(round, &doc))
+	return spec.Copy{Number: doc.Round, Opening: spec.Opening(doc.Proof.Opening)}
+}
 
 // streamOf answers a request for a stream as the API does.
 func streamOf(r *http.Request, head func() uint64, round func(uint64) []byte) (*http.Response, error) {
 	next, _ := strconv.ParseUint(r.FormValue("from"), 10, 64)
 	count, _ := strconv.Atoi(r.FormValue("count"))
-	second := r.FormValue("role") != "first"
+	second := r.FormValue("rank") != "0"
 	return writing(r, func(w io.Writer) {
-		fmt.Fprint(w, "retry: 1000\n\n")
+		fmt.Fprintf(w, "retry: 1000\n\n%s", spec.StreamHead{}.Event())
 		for range count {
 			var waited time.Duration
-			for ; next > head() && waited < period*5/4; waited += step {
+			for ; next > head() && waited < period*9/8; waited += step {
 				if pause(r, step-time.Duration(time.Now().UnixNano())%step) != nil {
 					return
 				}
 			}
-			if next > head() {
+			switch newest := head(); {
+			case newest == 0:
 				fmt.Fprint(w, ":\n\n")
-				continue
-			} else if second && waited > 0 {
-				pause(r, secondsLag)
+			case newest < next:
+				w.Write(copyOf(round(newest)))
+			default:
+				if second && waited > 0 {
+					pause(r, secondsLag)
+				}
+				w.Write(copyOf(round(next)))
+				next++
 			}
-			fmt.Fprintf(w, "id: %d\ndata: %s\n\n", next, bytes.TrimSpace(round(next)))
-			next++
 		}
 	})
 }
@@ -248,6 +267,11 @@ func hexOf(b []byte) string { return fmt.Sprintf("%x", b) }
 func isSeal(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/seal") }
 
 func isStream(r *http.Request) bool { return strings.HasSuffix(r.URL.Path, "/stream") }
+
+func isTile(r *http.Request) bool { return strings.Contains(r.URL.Path, "/v1/tiles/") }
+
+// noTiles keeps the tests of single reads what they are. See withTiles.
+var noTiles = always(http.StatusNotImplemented, nil)
 
 func asksForPins(r *http.Request) bool { return r.FormValue("heights") != "" }
 

@@ -1,18 +1,24 @@
 package client
 
 import (
-	"bytes"
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/internal/feeds"
+	"tallyglass.example/tallyglass/internal/spec"
 )
+
+// readersEvents is the most that a client which reads asks of a stream, so that its connection is soon free when a
+// halt begins. Each read must then hear every mirror.
+const readersEvents = 3
 
 // A stream carries out the machine's orders for one server. It has one request under way at a time, so it
 // needs one connection. It has no timeouts, since the machine closes a stream that is silent or behind.
@@ -20,50 +26,43 @@ type stream struct {
 	*Client
 	mirror int
 	server string
-	asks   chan follow.Action
+	asks   chan feeds.Action
 	ctx    context.Context
 	cancel context.CancelCauseFunc
-	ended  chan struct{} // is closed when the machine has closed it
+	left   atomic.Int64 // events, until its connection is free
 
-	// unaware says that its request was made before the client had readers, and has several events to go.
-	// No [check] can then come within one heartbeat.
-	unaware atomic.Bool
-
-	// The feed's lock guards these.
-	works  bool          // it has given a round or a heartbeat
-	missed time.Duration // by the feed's clock, at its last heartbeat or else its start
-	lacks  uint64        // the round that it owed at its last event, if that was a heartbeat
+	works bool // it has had an event; the feed's lock guards this
 
 	// The hearings' lock guards these.
 	question *question // its last
 	counts   bool      // whether the answer showed the server's whole lineage
 
 	next  uint64 // the round that it must give next
-	idle  bool   // whether its last event was a heartbeat
+	idle  bool   // whether its last event was a repeat
 	fresh bool   // whether it has had no event yet
 	spoke bool   // whether it has begun to answer the machine's last request
 }
 
+func isStream(path string) bool { return strings.HasPrefix(path, "/v1/stream") }
+
 func (c *Client) openStream(mirror int, next uint64) *stream {
-	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan follow.Action, 1), next: next,
+	s := &stream{Client: c, mirror: mirror, server: c.servers[mirror], asks: make(chan feeds.Action, 1), next: next,
 		fresh: true}
-	s.ended, s.missed = make(chan struct{}), c.feed.clock.read().missed
-	own := map[origin]*connection{}
-	s.ctx, s.cancel = context.WithCancelCause(purpose{own: own}.attach(context.Background()))
+	s.ctx, s.cancel = context.WithCancelCause(purpose{kind: feeding}.attach(context.Background()))
 	go func() {
-		err := s.run()
-		if s.ctx.Err() == nil {
-			c.pool.giveBack(own)
-		} else { // it was given up, and HTTP/2 would keep a connection that has gone silent
-			for _, conn := range own {
-				conn.Close()
-			}
-		}
-		s.cancel(err)
-		c.feed.hear(s, follow.Event{Kind: follow.Failed})
+		s.cancel(s.run())
+		c.feed.hear(s, feeds.Event{Kind: feeds.Failed})
 	}()
 	return s
 }
+
+// endsSoon reports whether the stream's request will end within a few seconds, even in a halt.
+func (s *stream) endsSoon() bool {
+	return s.left.Load() <= readersEvents && s.repeatsAfter() <= stalled
+}
+
+// repeatsAfter returns how long a mirror lets a stream be silent.
+func (c *Client) repeatsAfter() time.Duration { return min(c.chain.Period()*9/8, 15*time.Second) }
 
 // fault returns why a stream has ended.
 func (s *stream) fault() error {
@@ -82,7 +81,7 @@ func (s *stream) run() error {
 	if _, err := s.prepare(nearRounds); err != nil {
 		return err
 	}
-	s.feed.hear(s, follow.Event{Kind: follow.Connected})
+	s.feed.hear(s, feeds.Event{Kind: feeds.Connected})
 	for {
 		select {
 		case ask := <-s.asks:
@@ -96,21 +95,17 @@ func (s *stream) run() error {
 }
 
 // serve may split what the machine asks for, so that no request outruns the seals that the client holds.
-func (s *stream) serve(ask follow.Action) error {
+func (s *stream) serve(ask feeds.Action) error {
 	s.next, s.spoke = ask.From, false
 	for left := ask.Count; left > 0; {
-		if s.idle || s.fresh {
-			s.checkForReads()
-		}
-		s.unaware.Store(!s.feed.hasReaders.Load())
-		count, err := s.prepare(min(left, s.mostEvents(ask)))
+		count, err := s.prepare(s.mostEvents(left))
 		if err != nil {
 			return err
 		}
 		if !s.fresh { // a new stream only gives rounds, since the client may be waiting for it
 			_ = s.testify(count) // a server that fails at that only confirms nothing
 		}
-		path := fmt.Sprintf("/v1/stream?from=%d&count=%d&role=%s", s.next, count, ask.Role)
+		path := fmt.Sprintf("/v1/stream?from=%d&count=%d&rank=%d", s.next, count, ask.Rank)
 		if err := s.listen(path, count); err != nil {
 			return err
 		}
@@ -119,19 +114,20 @@ func (s *stream) serve(ask follow.Action) error {
 	return nil
 }
 
-// mostEvents returns how long a request may be, for the connection to be free when a [check] is wanted.
-func (s *stream) mostEvents(ask follow.Action) int {
+// mostEvents shortens a request, for the connection to be free when reads or a hearing need it. In a halt the present
+// moves on, and a question that has fallen behind it would have the overdue rounds wait for a new connection.
+func (s *stream) mostEvents(wanted int) int {
+	overdue := (s.idle || s.feed.seemsHalted(s.next)) && !s.now().Before(s.Due(s.next))
 	switch reads := s.feed.hasReaders.Load(); {
-	case reads && (s.isLate() || (s.feed.seemsHalted(s.next) && s.now().After(s.Due(s.next)))):
+	case overdue && reads:
 		return 1
-	case reads && ask.Role == follow.Further && s.next >= s.oldestCurrent():
-		return readersEvents
+	case overdue && len(s.servers) > 1:
+		return min(wanted, max(1, int(s.span()/2/s.repeatsAfter())))
+	case reads && s.next >= s.oldestCurrent():
+		return min(wanted, readersEvents)
 	}
-	return ask.Count
+	return wanted
 }
-
-// isLate reports whether the stream's last event was a heartbeat, though its next round is due.
-func (s *stream) isLate() bool { return s.idle && !s.now().Before(s.Due(s.next)) }
 
 // prepare fetches the seals of up to two blocks while the connection is free, and returns how many of the wanted
 // events to ask for. Seals exist long before their rounds, except in a halt. It then asks for a single event, which
@@ -148,81 +144,75 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 		}
 		count += int(perBlock - (round-1)%perBlock)
 	}
-	// The heartbeats that come before a distant round need no seal.
+	// The repeats that come before a distant round need no seal.
 	if s.idle && s.next > s.feed.newest().Number+1 {
-		count += int(min(max(0, s.Due(s.next).Sub(s.now()))/(s.chain.Period()*5/4), time.Duration(wanted)))
+		count += int(min(max(0, s.Due(s.next).Sub(s.now()))/s.repeatsAfter(), time.Duration(wanted)))
 	}
 	return min(max(count, 1), wanted), nil
 }
 
 // listen makes one request, and passes on its events.
 func (s *stream) listen(path string, count int) error {
-	body, err := s.send(s.ctx, http.MethodGet, s.server, path)
+	s.left.Store(int64(count))
+	a, err := s.lines[s.mirror].send(s.ctx, http.MethodGet, path, func() {})
 	if err != nil {
 		return err
 	}
-	defer body.Close()
-	answer := io.LimitReader(body, int64(count+1)*maxRound)
-	events := newEventReader(answer, s.noteLine)
-	for count > 0 {
-		if count == 1 {
-			s.unaware.Store(false)
-		}
+	body := io.LimitReader(a, maxRound+int64(count)<<10) // ten times a copy, since a gateway may add to it
+	closeAnswer := sync.OnceFunc(a.Close)
+	defer closeAnswer()
+	if !a.isSuccess() {
+		_, err := a.refusal()
+		return err
+	}
+	events := newEventReader(body, func() { s.noteLine(a) })
+	for s.left.Load() > 0 {
 		s.prepareRound(s.next)
-		data, err := events.next()
+		e, err := events.next()
 		if err != nil {
 			return err
+		} else if e.name != "" && e.name != "message" { // a head proves nothing, and the next question asks for more
+			continue
 		}
-		isRound := data != nil
-		count, s.idle, s.fresh = count-1, !isRound, false
-		ctx := purpose{}.attach(s.ctx) // should the seal be missing after all, it cannot come on this connection
-		if count == 0 {
-			_, _ = io.Copy(io.Discard, answer) // unless that is free
-			ctx = s.ctx
+		if s.left.Add(-1) == 0 { // should the seal be missing, it can then come on this connection
+			_, _ = io.Copy(io.Discard, body)
+			closeAnswer()
 		}
-		event := follow.Event{Kind: follow.Heartbeat, Early: s.now().Before(s.Due(s.next))}
-		if isRound {
-			if err := s.takeIn(ctx, s.next, data); err != nil {
-				return err
-			}
-			event = follow.Event{Kind: follow.Round, Round: s.next}
-			s.noteFollowed()
-			s.next++
-		} else if s.next <= s.feed.newest().Number+1 {
-			s.noteFollowed()
-		}
-		s.feed.hear(s, event)
-		if !isRound && !event.Early && s.feed.restsOn(s, s.next) {
-			go s.checkLast(s.next)
+		if err := s.take(e); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-func (s *stream) noteLine() {
+func (s *stream) noteLine(a *answer) {
 	if !s.spoke {
 		s.spoke = true
-		dueIn := follow.Millis(max(0, s.Due(s.next).Sub(s.now())).Milliseconds())
-		s.feed.hear(s, follow.Event{Kind: follow.Spoke, DueIn: dueIn})
+		s.feed.hear(s, feeds.Event{Kind: feeds.Spoke, Leases: s.feed.takeOffer(s, a)})
 	}
 }
 
-// takeIn verifies a round from the stream's server, and leaves it in the feed.
-// Honest servers all send the same text, so each later copy of a round costs only a hash.
-func (s *stream) takeIn(ctx context.Context, round uint64, text []byte) error {
-	digest := sha256.Sum256(bytes.TrimSpace(text))
-	if s.feed.hasHeard(round, digest) {
-		return nil
+// take passes on an event, which must be the next round, an earlier one or a heartbeat.
+func (s *stream) take(e event) (err error) {
+	var given spec.Copy
+	if e.data != nil {
+		given, err = spec.ParseCopy(e.id, e.data)
 	}
-	if err := s.screenRound(ctx, s.server, round, text); err != nil {
+	told := feeds.Event{Kind: feeds.Repeat}
+	if given.Number > s.next {
+		err = fmt.Errorf("%w answer: it is round %d, not %d", beacon.ErrInvalid, given.Number, s.next)
+	} else if given.Number == s.next {
+		told = feeds.Event{Kind: feeds.Round, Round: s.next}
+		err = s.takeCopy(s.ctx, s.mirror, s.feed.mirrors[s.mirror].pairing, given)
+		s.next++
+	}
+	if err != nil {
 		return err
 	}
-	if _, err := s.verifyRound(text); err != nil {
-		return err
+	s.idle, s.fresh = told.Kind == feeds.Repeat, false
+	if s.next <= s.feed.newest().Number+1 {
+		s.noteFollowed()
 	}
-	if round > s.RoundAt(s.now())+1 {
-		s.feed.clockWasSlow.Store(true)
-	}
-	s.feed.noteText(round, digest)
+	s.feed.hear(s, told)
 	return nil
 }

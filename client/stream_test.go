@@ -1,7 +1,8 @@
 package client_test
 
 import (
-	"bytes"
+	"bufio"
+	"compress/gzip"
 	"context"
 	"errors"
 	"fmt"
@@ -45,29 +46,29 @@ func giving(round func(uint64) []byte) server {
 	return func(r *http.Request) (*http.Response, error) { return streamOf(r, current, round) }
 }
 
+func withOtherOpening(round uint64) []byte {
+	r := network().Open(round)
+	r.Proof.Opening = network().Open(round + 1).Proof.Opening
+	return r.JSON()
+}
+
 func TestAHostileStreamCostsLittleTimeAndMemory(t *testing.T) {
 	var sent atomic.Int64
-	liar := swapper(t)
 	for name, hostile := range map[string]server{
-		"an endless line":       onStreams(repeating("data: 0123456789abcdef", &sent)),
-		"endless other lines":   onStreams(repeating("id: 0123456789abcdef0123456789abcdef\n", &sent)),
-		"a flood of heartbeats": onStreams(repeating(":\n\n", &sent)),
-		"a flood of one round":  onStreams(repeating(fmt.Sprintf("data: %s\n\n", served(3)), &sent)),
-		"the round before":      onStreams(giving(func(n uint64) []byte { return served(n - 1) })),
-		"the round after":       onStreams(giving(func(n uint64) []byte { return served(n + 1) })),
-		"a changed value": onStreams(giving(func(n uint64) []byte {
-			return bytes.Replace(served(n), []byte(network().Open(n).Randomness.String()), bytes.Repeat([]byte("0"), 64), 1)
-		})),
-		"another certificate": onStreams(giving(func(n uint64) []byte {
-			response, _ := liar(chaintest.Must(http.NewRequest("GET", fmt.Sprintf("/chains/%v/v1/rounds/%d", network().Hash(), n), nil)))
-			return chaintest.Must(io.ReadAll(response.Body))
-		})),
-		"only heartbeats": stuckAt(2),
-		"no head":         onStreams(silent),
-		"an empty answer": onStreams(always(200, nil)),
-		"a false seal":    sealing(always(200, network().Seal(20).JSON())),
-		"no seal":         sealing(always(404, nil)),
-		"a silent seal":   sealing(silent),
+		"an endless line":         onStreams(repeating("data: 0123456789abcdef", &sent)),
+		"endless other lines":     onStreams(repeating("id: 0123456789abcdef0123456789abcdef\n", &sent)),
+		"a flood of heartbeats":   onStreams(repeating(":\n\n", &sent)),
+		"a flood of one round":    onStreams(repeating(string(copyOf(served(3))), &sent)),
+		"the round before":        onStreams(giving(func(n uint64) []byte { return served(n - 1) })),
+		"the round after":         onStreams(giving(func(n uint64) []byte { return served(n + 1) })),
+		"another round's opening": onStreams(giving(withOtherOpening)),
+		"whole rounds":            onStreams(repeating(fmt.Sprintf("id: 3\ndata: %s\n\n", served(3)), &sent)),
+		"only heartbeats":         stuckAt(2),
+		"no head":                 onStreams(silent),
+		"an empty answer":         onStreams(always(200, nil)),
+		"a false seal":            sealing(always(200, network().Seal(20).JSON())),
+		"no seal":                 sealing(always(404, nil)),
+		"a silent seal":           sealing(silent),
 	} {
 		for place := range 2 {
 			bubble(t, fmt.Sprintf("%s/in place %d", name, place), func(t *testing.T) {
@@ -172,6 +173,30 @@ func TestRoundsComeThroughAProxyThatBuffers(t *testing.T) {
 				watch(t, c, 3, 40, step)
 			})
 		}
+	}
+}
+
+// A compressor that is not flushed holds events back until its answer ends.
+func TestRoundsComeThroughAProxyThatCompresses(t *testing.T) {
+	for _, flushes := range []bool{true, false} {
+		bubble(t, fmt.Sprint("flushing ", flushes), func(t *testing.T) {
+			c := startMirrors(t, 2, onStreams(func(r *http.Request) (*http.Response, error) {
+				plain, _ := honest(r)
+				response, _ := writing(r, func(w io.Writer) {
+					packed := gzip.NewWriter(w)
+					defer packed.Close()
+					for lines := bufio.NewScanner(plain.Body); lines.Scan(); {
+						if fmt.Fprintln(packed, lines.Text()); flushes {
+							packed.Flush()
+						}
+					}
+				})
+				response.Header = http.Header{"Content-Encoding": {"gzip"}}
+				return response, nil
+			})).client()
+			watch(t, c, 1, 2, promised-period)
+			watch(t, c, 3, 20, secondsLag+step)
+		})
 	}
 }
 
@@ -321,13 +346,12 @@ func TestReadingThePastDelaysNoRound(t *testing.T) {
 		all := startMirrors(t, 3, honest)
 		c := all.client()
 		watch(t, c, 256+9, 256+9, time.Minute)
-		before := all.dials()
 		for round := uint64(256 + 10); round < 256+30; round++ {
 			c.Get(t.Context(), round-256)
 			watch(t, c, round, round, secondsLag+step)
 		}
-		if got := all.dials() - before; got > 2 { // the second stream's, and the reads'
-			t.Errorf("%d further connections", got)
+		if got := all.dials(); got > 3+1 { // the streams', and the reads'
+			t.Errorf("%d connections", got)
 		}
 	})
 }

@@ -25,8 +25,10 @@ func (c *Client) Wait(ctx context.Context, round uint64) (*beacon.Round, error) 
 	// The clock only picks what to try first. If it is wrong, the other way still gives the round.
 	read := c.isBetterRead(round)
 	c.feed.noteWait(round)
-	if !read {
+	if !read || round >= c.oldestCurrent() {
 		c.staying.Store(true)
+	}
+	if !read {
 		c.expect(false, 0, 0)
 	}
 	backoff := delay.Backoff{Min: hedge, Max: 2 * time.Second}
@@ -74,10 +76,13 @@ func (c *Client) hear(ctx context.Context, round uint64) *beacon.Round {
 		for {
 			left := c.Due(round).Sub(c.now())
 			pause := min(left-lead, time.Minute) // the clock may jump meanwhile
-			// This goes on through a halt, so that its end waits for no hearing.
 			if pause <= 0 {
-				c.expect(c.isStrict(ctx, height), hearing.Patience+hedge, height)
 				pause = hedge
+				// This goes on through a halt, so that its end waits for no hearing. But on leases
+				// each would cost a handshake with every mirror, so a single one is held when the halt is over.
+				if !c.feed.restsOnLeases() || !c.feed.seemsHalted(round) {
+					c.expect(c.isStrict(ctx, height), hearing.Patience+hedge, height)
+				}
 			}
 			if untilLate := left + deliveryTime + time.Millisecond; untilLate > 0 {
 				pause = min(pause, untilLate)
@@ -95,12 +100,8 @@ func (c *Client) getOrHear(ctx context.Context, round uint64) (*beacon.Round, er
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	heard := make(chan *beacon.Round, 1)
-	first, _ := c.feed.pick(nil, false)
 	go func() {
-		// A new client's streams would only wait for the same handshake as its read.
-		for delay.Sleep(ctx, 2*hedge) && c.clock.now() < rush && c.pool.isDialling(c.servers[first]) {
-		}
-		if ctx.Err() != nil {
+		if !delay.Sleep(ctx, 2*hedge) {
 			return
 		} else if r := c.feed.await(ctx, round); r != nil && c.verdictOnRound(ctx, r) == nil {
 			heard <- r
@@ -142,7 +143,8 @@ func (c *Client) Watch(ctx context.Context, from uint64) iter.Seq2[*beacon.Round
 			// A short batch means that the servers are behind too, or busy. Ranges
 			// cost them more than single rounds, so do not ask again at once.
 			batchAt = next + batch
-			for _, r := range c.batch(ctx, next) {
+			for _, shared := range c.batch(ctx, next) {
+				r := new(*shared)
 				// The loop may be slow, and a conflict may have shown since.
 				if ctx.Err() != nil || c.verdictOnRound(ctx, r) != nil {
 					break
@@ -171,29 +173,33 @@ const (
 	// batch is how many rounds a watch that is far behind asks for at a time.
 	batch = 64
 	// batchTimeout lets every server be asked, before the watch goes on a round at a time.
-	batchTimeout = 900 * time.Millisecond
+	batchTimeout = hedge + earlyWait
 )
 
-// batch returns what it can quickly get of the rounds that start at from.
+// batch returns what it can quickly get of the rounds that start at from. The newest have no tile yet.
 func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
+	if rounds := c.fromTile(ctx, from, true); len(rounds) > 0 {
+		return rounds
+	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer c.clock.afterFunc(batchTimeout, cancel).stop()
 	rounds, _ := ask(ctx, c, query[[]*beacon.Round]{
 		path: fmt.Sprintf("/v1/rounds?from=%d&count=%d", from, batch), limit: batch * maxRound, round: from,
 		tolerable: isLack, // no caller hears of it
-		screen: func(ctx context.Context, server string, body []byte) error {
-			documents, err := splitBatch(body)
-			for i := 0; err == nil && i < len(documents); i++ {
-				err = c.screenRound(ctx, server, from+uint64(i), documents[i])
+		check: func(ctx context.Context, server string, body []byte) (rounds []*beacon.Round, err error) {
+			var documents []json.RawMessage
+			if json.Unmarshal(body, &documents) != nil || len(documents) == 0 || len(documents) > batch {
+				return nil, fmt.Errorf("%w range of rounds", beacon.ErrMalformed)
 			}
-			return err
-		},
-		verify: func(body []byte) (rounds []*beacon.Round, err error) {
-			documents, _ := splitBatch(body) // it has been screened
+			for i, document := range documents {
+				if err := c.screenRound(ctx, server, from+uint64(i), document); err != nil {
+					return nil, err
+				}
+			}
 			for _, document := range documents {
 				r, err := c.verifyRound(document)
-				if err != nil {
+				if err := cmp.Or(err, ctx.Err()); err != nil {
 					return nil, err
 				}
 				rounds = append(rounds, r)
@@ -201,11 +207,4 @@ func (c *Client) batch(ctx context.Context, from uint64) []*beacon.Round {
 			return rounds, nil
 		}})
 	return rounds
-}
-
-func splitBatch(body []byte) (documents []json.RawMessage, err error) {
-	if json.Unmarshal(body, &documents) != nil || len(documents) == 0 || len(documents) > batch {
-		return nil, fmt.Errorf("%w range of rounds", beacon.ErrMalformed)
-	}
-	return documents, nil
 }

@@ -66,6 +66,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 
 ## Readers
 - [The lineage: how readers follow a change of members](lineage.md) (version 2)
+- [One line for each server](go-client-lines.md): how the Go client queues reads, and drives feeds, leases and tiles
 - [One hearing in the clients](clients-hearing.md): who must confirm an answer, and which clock says that a client is on time
 - [A lineage that colluders have made long](long-lineages.md) (version 3)
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
@@ -280,7 +281,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round took 15 s or more | fixed | the promise check |
 | [R10](bugs/R10-slow-reads-in-typescript.md) | With bad mirrors, a TypeScript read took over 5 s | fixed | the promise check |
-| [R12](bugs/R12-crowd-collapses.md) | A crowd of Go clients that was short of cores stayed late for minutes | fixed in part | the promise check |
+| [R12](bugs/R12-crowd-collapses.md) | A crowd of Go clients that was short of cores stayed late for minutes | fixed | the promise check |
 | [R13](bugs/R13-stuck-stream-speaks.md) | A stuck stream made a Go client report a halt that was none | fixed | a review |
 | [R14](bugs/R14-liar-covers-for-last-stream.md) | One prompt liar kept a Go client from finding that its last stream was stuck | fixed | a review |
 | [R15](bugs/R15-owed-handshake-wasted.md) | A mirror that won one read could make the next take 12 s | fixed | a review |

@@ -1,6 +1,6 @@
 # R12: A crowd of Go clients that was short of cores stayed late for minutes
 
-**State:** fixed in part. **Found by:** the promise check. **Test:** `TestAPauseOfTheClientCostsItNoStream`, `TestAClientThatIsShortOfCoresAsksNoMoreServers`, the tests of `client/crowd_test.go`, such as `TestAClientThatLostAllMirrorsMakesOneHandshakeWithEach`, and, expected to fail, `TestAClientThatLostAllMirrorsMakesThreeHandshakesBeforeItsNextRound`
+**State:** fixed. **Found by:** the promise check. **Test:** `TestAPauseOfTheClientCostsItNoStream`, `TestAClientThatIsShortOfCoresAsksNoMoreServers`, the tests of `client/crowd_test.go`, such as `TestAClientThatLostAllMirrorsMakesOneHandshakeWithEach`, and `TestAClientThatLostAllMirrorsMakesThreeHandshakesBeforeItsNextRound`
 
 **How it showed.** After the fix of [G8](G8-two-streams.md), 1,200 clients that shared three cores and made 800 reads a second were 19 s late when mirrors died in waves.
 From a halt on they were 76 to 117 s late, though all servers had long been well. No round was wrong or skipped.
@@ -33,7 +33,7 @@ for a core between the two, so the context had ended when the call began. The cl
 `Latest` gives the streams' newest round until that is stale, so a round that every stream holds back shows there up to 3 s late. A client that reads renews its further streams' requests every 6 s, and not every 12 s.
 A client keeps 48 more rounds. A process that is short of cores finds dead mirrors later by the wall clock. The TypeScript driver still counts its own pauses against streams.
 
-**What is left.** A client that has lost all its mirrors needs a handshake with each: it cannot tell slow mirrors from those that hang, and its first round must wait for every mirror's lineage.
+**What that left.** A client that had lost all its mirrors needed a handshake with each: it cannot tell slow mirrors from those that hang, and its first round must wait for every mirror's lineage.
 For this crowd that is 7,200 handshakes, or over 6 s of its cores, before the reads and comparisons that still dial beside the streams. Clients that have cores of their own do not queue in that way.
 
 **Run.** The tests of causes 2 to 5 fail without the fix. Cause 6 has no test. These are the crowd's worst lags in seconds, each from one whole run of the promise check. The last had two cores for the mirrors and not three, on a busy machine.
@@ -50,3 +50,6 @@ That run also broke P49, with second streams of up to 353 ms. Whether the fewer 
 
 A second tester attacked the answers from streams. By reading, none skips a comparison or shares memory. Runs found [AC1](AC1-feigned-backlog.md), [AC2](AC2-slow-clock-old-latest.md) and [AC4](AC4-watch-outruns-its-stream.md),
 and one more cost: while every round comes 8 s late, `Latest` takes up to 6 s to give its `StaleError`, since it waits for the streams twice.
+
+**The rest of the fix** came with [one line for each server](../go-client-lines.md#how-many-handshakes-come-before-a-round), which has the figures. A client with no feed dials one mirror at a time, three at most, and takes its round from the first that answers.
+A client that is new or late still dials every mirror, because its hearing must, and its streams then use those very connections.

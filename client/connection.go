@@ -1,0 +1,109 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"time"
+)
+
+const (
+	idleLimit = 30 * time.Second // after which a connection gives its place at a mirror back
+	// briefLimit is for a connection that was opened because every server was asked. A full mirror closes streams before
+	// idle connections, so those would push a crowd's streams out, and each stream that came back would push out another.
+	briefLimit = 4 * time.Second
+)
+
+// A connection carries requests to one server. Its line's lock guards it.
+type connection struct {
+	http  *http.Client
+	own   *http.ClientConn // or nil if it stands for all those of [WithHTTPClient]
+	peer  netip.Addr       // the server's, if no proxy is in between
+	room  int              // for requests at a time
+	since time.Time
+
+	users, streams int
+	lasts          time.Duration // while it is idle
+	idle           *time.Timer
+}
+
+func (c *connection) isFree() bool { return c.users < c.room }
+
+func (c *connection) isClosed() bool { return c.own != nil && c.own.Err() != nil }
+
+func (c *connection) close() {
+	if c.own != nil {
+		c.own.Close()
+	}
+}
+
+// use changes the number of requests that are under way. One that is lasting earns the connection a long life.
+func (c *connection) use(more int, lasting bool) {
+	c.users += more
+	if lasting {
+		c.lasts = idleLimit
+	}
+	if c.own != nil && c.users == 0 && !c.isClosed() {
+		c.idle.Reset(c.lasts)
+	} else if c.own != nil {
+		c.idle.Stop()
+	}
+}
+
+// newTransport returns one that is used only to dial.
+func newTransport() *http.Transport {
+	return &http.Transport{
+		Proxy:       http.ProxyFromEnvironment,
+		DialContext: new(net.Dialer).DialContext,
+		TLSClientConfig: &tls.Config{
+			ClientSessionCache: tls.NewLRUClientSessionCache(0),
+			// Every TLS server has P-256, and it is the cheapest key exchange. The default
+			// one keeps secrets from quantum computers, but a beacon's answers are public.
+			CurvePreferences: []tls.CurveID{tls.CurveP256, tls.CurveP384},
+		},
+		MaxResponseHeaderBytes: maxRound,
+		// A proxy may offer HTTP/2, where a request that times out leaves its dead
+		// connection in use. Pings find that out.
+		ForceAttemptHTTP2: true,
+		HTTP2:             &http.HTTP2Config{SendPingTimeout: timeout, PingTimeout: timeout},
+	}
+}
+
+// connect makes a handshake. The transport's own limits on that would count a pause of this process against the server.
+func (c *Client) connect(server string) (*connection, error) {
+	ctx, cancel := context.WithCancelCause(context.Background())
+	defer cancel(nil)
+	defer c.clock.afterFunc(timeout, func() { cancel(context.DeadlineExceeded) }).stop()
+
+	to, _ := url.Parse(server) // it has been checked
+	conn, transport := &connection{lasts: briefLimit, since: time.Now()}, c.transportFor(to)
+	transport.DialContext = func(ctx context.Context, network, address string) (net.Conn, error) {
+		socket, err := c.transport.DialContext(ctx, network, address)
+		if err == nil && proxyFor(transport, to) == nil {
+			peer, _ := netip.ParseAddrPort(socket.RemoteAddr().String())
+			conn.peer = peer.Addr()
+		}
+		return socket, err
+	}
+	own, err := transport.NewClientConn(ctx, to.Scheme, net.JoinHostPort(to.Hostname(), to.Port()))
+	if err != nil {
+		return nil, cmp.Or(context.Cause(ctx), err)
+	}
+	// By redirects, a server could have its clients dial any other.
+	stay := func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }
+	conn.http, conn.own, conn.room = &http.Client{Transport: own, CheckRedirect: stay}, own, max(1, own.Available())
+	conn.idle = time.AfterFunc(briefLimit, conn.close)
+	return conn, nil
+}
+
+// proxyFor returns nil if a server is reached directly.
+func proxyFor(transport *http.Transport, to *url.URL) (proxy *url.URL) {
+	if transport.Proxy != nil {
+		proxy, _ = transport.Proxy(&http.Request{URL: to}) // the dial reports an error
+	}
+	return proxy
+}

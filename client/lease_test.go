@@ -1,0 +1,271 @@
+package client_test
+
+import (
+	"bufio"
+	"context"
+	"io"
+	"net"
+	"net/http"
+	"net/netip"
+	"net/url"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/lease"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// offering names a port for leases on its streams.
+func offering(s server) server {
+	return func(r *http.Request) (*http.Response, error) {
+		response, err := s(r)
+		if err == nil && isStream(r) {
+			response.Header = http.Header{lease.PortHeader: {"7007"}}
+		}
+		return response, err
+	}
+}
+
+// lessors stands for the UDP ports of all a client's mirrors.
+type lessors struct {
+	head    func() uint64
+	change  func(*lease.Answer) (lost bool) // if set, it sees each datagram on its way
+	started atomic.Int64                    // a restart forgets every lease and cookie
+	asks    atomic.Int64
+}
+
+func (l *lessors) option(t *testing.T) client.Option {
+	return client.WithDatagrams(func(to netip.AddrPort) (net.Conn, error) {
+		if to != netip.AddrPortFrom(mirrorsAddress, 7007) {
+			t.Errorf("datagrams went to %v", to)
+		}
+		s := &socket{lessors: l, in: make(chan []byte, 100)}
+		s.ctx, s.cancel = context.WithCancel(context.Background())
+		go s.sendCopies()
+		return s, nil
+	})
+}
+
+// A socket is a client's, with the mirror at its other end.
+type socket struct {
+	net.Conn
+	*lessors
+	in     chan []byte
+	ctx    context.Context
+	cancel func()
+
+	mu     sync.Mutex
+	leased lease.Ask
+	until  time.Time
+}
+
+func (s *socket) Close() error                     { s.cancel(); return nil }
+func (s *socket) SetWriteDeadline(time.Time) error { return nil }
+func (s *socket) cookie() lease.Cookie             { return lease.Cookie(1 + s.started.Load()) }
+
+func (s *socket) Read(b []byte) (int, error) {
+	select {
+	case datagram := <-s.in:
+		return copy(b, datagram), nil
+	case <-s.ctx.Done():
+		return 0, net.ErrClosed
+	}
+}
+
+func (s *socket) send(a lease.Answer) {
+	if (s.change == nil || !s.change(&a)) && len(s.in) < cap(s.in)/2 {
+		s.in <- a.Append(nil)
+	}
+}
+
+func (s *socket) Write(b []byte) (int, error) {
+	s.asks.Add(1)
+	ask := chaintest.Must(lease.ParseAsk(b))
+	a := lease.Answer{Kind: lease.KindStatus, Token: ask.Token, Serial: ask.Serial, Number: ask.Number, Cookie: s.cookie(),
+		Copy: copyIn(served(s.head())), Committee: network().Newest().ID(), UnixMilli: time.Now().UnixMilli()}
+	switch {
+	case ask.Cookie != s.cookie():
+		a.Outcome = lease.Stale
+	case ask.Kind == lease.WantLease:
+		s.mu.Lock()
+		s.leased, s.until = ask, time.Now().Add(time.Duration(ask.Seconds)*time.Second)
+		s.mu.Unlock()
+	case ask.Kind == lease.WantOpenings:
+		for n := ask.Number; n < ask.Number+uint64(ask.Count) && n <= s.head(); n++ {
+			opening := copyIn(served(n)).Opening
+			a.Kind, a.Data = lease.KindOpenings, append(a.Data, opening[:]...)
+		}
+	case ask.Kind == lease.WantSeal:
+		seal := network().Seal(ask.Number).Bytes()
+		a.Kind, a.SealSize = lease.KindPiece, uint32(len(seal))
+		for a.Piece = ask.Piece; lease.PieceOf(seal, a.Piece) != nil; a.Piece++ {
+			a.Data = lease.PieceOf(seal, a.Piece)
+			s.send(a)
+		}
+		return len(b), nil
+	}
+	s.send(a)
+	return len(b), nil
+}
+
+func (s *socket) sendCopies() {
+	for last, at := s.head(), time.Now(); s.ctx.Err() == nil; time.Sleep(step) {
+		if s.head() == last && time.Since(at) < period*9/8 {
+			continue
+		}
+		last, at = s.head(), time.Now()
+		s.mu.Lock()
+		if at.Before(s.until) && s.leased.Cookie == s.cookie() {
+			s.send(lease.Answer{Kind: lease.KindCopy, Token: s.leased.Token, Copy: copyIn(served(last))})
+		}
+		s.mu.Unlock()
+	}
+}
+
+// onLeases returns a client that has had ten rounds from three mirrors, and what counts its requests from then on.
+func onLeases(t *testing.T, l *lessors) (*client.Client, *atomic.Int64) {
+	requests := new(atomic.Int64)
+	c := startMirrors(t, 3, offering(func(r *http.Request) (*http.Response, error) {
+		requests.Add(1)
+		return upTo(l.head)(r)
+	})).clientOf(reader(), l.option(t))
+	advanceTo(1)
+	watch(t, c, 2, 10, step)
+	requests.Store(0)
+	return c, requests
+}
+
+func TestAClientOnLeasesMakesNoRequest(t *testing.T) {
+	for name, test := range map[string]struct {
+		change  func(*lease.Answer) bool
+		restart bool
+		allowed time.Duration
+	}{
+		"in health":                {allowed: step},
+		"when all mirrors restart": {restart: true, allowed: time.Second},
+		"when every copy of a round is lost": {allowed: time.Second,
+			change: func(a *lease.Answer) bool { return a.Kind == lease.KindCopy && a.Copy.Number == 15 }},
+		"when a round is skipped": {allowed: period + step,
+			change: func(a *lease.Answer) bool {
+				if a.Copy.Number == 15 {
+					a.Copy = copyIn(served(14))
+				}
+				return false
+			}},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			l := &lessors{head: current, change: test.change}
+			c, requests := onLeases(t, l)
+			if test.restart {
+				l.started.Add(1)
+			}
+			if watch(t, c, 11, 40, test.allowed); requests.Load() > 0 {
+				t.Errorf("it made %d", requests.Load())
+			}
+		})
+	}
+}
+
+func TestDatagramsThatFailCostLittleTime(t *testing.T) {
+	for name, test := range map[string]struct {
+		change  func(*lease.Answer) bool
+		allowed time.Duration
+	}{
+		"all are blocked":   {func(*lease.Answer) bool { return true }, step},
+		"from some time on": {func(*lease.Answer) bool { return current() >= 15 }, promised - period},
+		"the long ones are, and a round is skipped": {func(a *lease.Answer) bool {
+			if a.Copy.Number == 15 {
+				a.Copy = copyIn(served(14))
+			}
+			return a.Data != nil
+		}, period + 2*time.Second},
+		"the seals are forged": {func(a *lease.Answer) bool {
+			a.Data = make([]byte, len(a.Data))
+			return false
+		}, step},
+		"the copies are forged": {func(a *lease.Answer) bool {
+			if current() >= 15 {
+				a.Copy.Opening = copyIn(served(1)).Opening
+			}
+			return false
+		}, promised - period},
+	} {
+		bubble(t, name, func(t *testing.T) {
+			l := &lessors{head: current, change: test.change}
+			c, _ := onLeases(t, l)
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			for number := uint64(11); number <= 30; number++ {
+				r, err := c.Wait(ctx, number)
+				if wantRound(t, number, r, err); time.Since(r.Due) > test.allowed {
+					t.Errorf("round %d came %v late", number, time.Since(r.Due))
+				}
+			}
+			if l.asks.Load() > 3*2*30 {
+				t.Errorf("it sent %d datagrams", l.asks.Load())
+			}
+		})
+	}
+}
+
+func TestAHaltOnLeasesCostsOneHearingAndItsRoundsComeAtOnce(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c, requests := onLeases(t, &lessors{head: func() uint64 {
+			if current() < 100 {
+				return min(12, current())
+			}
+			return current()
+		}})
+		time.AfterFunc(time.Until(c.Due(99)), func() {
+			if requests.Load() > 0 {
+				t.Errorf("it made %d requests in the halt", requests.Load())
+			}
+		})
+		if watch(t, c, 11, 100, time.Hour); time.Since(c.Due(100)) > time.Second {
+			t.Errorf("they took %v", time.Since(c.Due(100)))
+		}
+		watch(t, c, 101, 110, step)
+	})
+}
+
+func TestAStatusThatNamesAnUnknownCommitteeHasTheLineageRead(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		c, requests := onLeases(t, &lessors{head: current, change: func(a *lease.Answer) bool {
+			a.Committee[0]++
+			return false
+		}})
+		if watch(t, c, 11, 30, step); requests.Load() == 0 || requests.Load() > 3*5 {
+			t.Errorf("it made %d requests in five blocks", requests.Load())
+		}
+	})
+}
+
+func TestNoDatagramGoesPastAProxyOrAnHTTPClient(t *testing.T) {
+	none := client.WithDatagrams(func(to netip.AddrPort) (net.Conn, error) {
+		t.Errorf("datagrams went to %v", to)
+		return nil, net.ErrClosed
+	})
+	bubble(t, "WithHTTPClient", func(t *testing.T) { watch(t, newFleet(offering(honest)).client(none), 1, 5, step) })
+	bubble(t, "a proxy", func(t *testing.T) {
+		all := startMirrors(t, 1, offering(honest))
+		watch(t, all.client(none, client.AdjustTransport(func(transport *http.Transport) {
+			transport.Proxy = http.ProxyURL(&url.URL{Scheme: "http", Host: "proxy.example.com"})
+			transport.DialContext = func(context.Context, string, string) (net.Conn, error) {
+				near, proxy := net.Pipe()
+				go func() {
+					defer proxy.Close()
+					http.ReadRequest(bufio.NewReader(proxy))
+					io.WriteString(proxy, "HTTP/1.1 200 OK\r\n\r\n")
+					far := all[0].dial()
+					defer far.Close()
+					go io.Copy(proxy, far)
+					io.Copy(far, proxy)
+				}()
+				return addressed{near}, nil
+			}
+		})), 1, 5, step)
+	})
+}
