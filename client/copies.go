@@ -13,8 +13,8 @@ import (
 // A feed brings only a round's number and opening. This file builds the round from such a copy and
 // its seal, and keeps the newest rounds at hand.
 
-// A gate has one place, for the copy that is being checked. A false copy keeps it for a period,
-// so that no feed can keep the client busy with pairings.
+// A gate has places for the copies that are being checked. False copies keep theirs for so long that a feed causes
+// one failed pairing a period. With two places, a mirror that has just been mended need not wait.
 type gate chan struct{}
 
 // takeCopy verifies a mirror's copy, and leaves its round in the feed. A round has one opening, so the first
@@ -31,12 +31,14 @@ func (c *Client) takeCopy(ctx context.Context, mirror int, pairing gate, given s
 		return unavailable(context.Cause(ctx))
 	}
 	r, err := c.open(ctx, c.servers[mirror], given)
-	if err != nil {
-		time.AfterFunc(c.chain.Period(), func() { <-pairing })
+	if err != nil && ctx.Err() == nil {
+		time.AfterFunc(time.Duration(cap(pairing))*c.chain.Period(), func() { <-pairing })
 		return err
 	}
 	<-pairing
-	if r.Number > c.RoundAt(c.now())+1 {
+	if err != nil {
+		return err
+	} else if r.Number > c.RoundAt(c.now())+1 {
 		c.feed.clockWasSlow.Store(true)
 	}
 	c.feed.noteCopy(r, given)

@@ -314,8 +314,9 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 	})
 	bubble(t, "a very late round costs the first and the second stream one each, if nobody reads", func(t *testing.T) {
 		all := startMirrors(t, 10, stuckAt(8))
-		c := all.client()
+		c := all.clientOf(reader()) // whose first hearing leaves it a stream from every mirror
 		watch(t, c, 1, 8, step)
+		client.CompareNoMore(c)
 		ctx, cancel := context.WithTimeout(t.Context(), period+5*time.Second)
 		defer cancel()
 		c.Wait(ctx, 9)

@@ -39,6 +39,9 @@ type holding struct {
 	height     uint64 // of that seal
 }
 
+// nobody is the source of what a datagram has proved, so that no hearing counts that as a server's confirmation.
+const nobody = ""
+
 func dialUDP(to netip.AddrPort) (net.Conn, error) { return net.Dial("udp", to.String()) }
 
 // takeOffer reports whether the client can have a lease from a stream's mirror. Datagrams go only to
@@ -138,9 +141,9 @@ func (h *holding) take(a *lease.Answer) {
 	switch {
 	case seal != nil:
 		// A seal that fails is asked of the next mirror a round later, and is read if its round comes first.
-		held, err := c.checkSeal(context.Background(), c.servers[h.mirror], height, seal, c.chain.VerifySealBytes)
-		if err == nil {
-			c.keepSeal(held)
+		proved, err := withLineage(context.Background(), c, c.servers[h.mirror], seal, c.chain.VerifySealBytes)
+		if err == nil && proved.FirstEpoch == (height-1)*c.chain.EpochsPerBlock() {
+			c.keepSeal(c.noteSeal(nobody, proved))
 		}
 	case ok && a.Kind != lease.KindPiece:
 		if a.Kind == lease.KindStatus {
@@ -192,6 +195,10 @@ func (h *holding) tell(a *lease.Answer) {
 	if a.Kind == lease.KindCopy {
 		f.noteEvent(h.mirror, f.clock.now()-f.copiedAt > c.chain.Period())
 		h.worksUntil = time.Now().Add(2 * c.chain.Period())
+	}
+	if event.Round == f.next { // it has verified, and a much later copy has taken its place since
+		f.next++
+		f.wake()
 	}
 	if next := f.next; next > h.prepared {
 		h.prepared = next

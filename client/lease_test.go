@@ -3,6 +3,7 @@ package client_test
 import (
 	"bufio"
 	"context"
+	"errors"
 	"io"
 	"net"
 	"net/http"
@@ -267,5 +268,30 @@ func TestNoDatagramGoesPastAProxyOrAnHTTPClient(t *testing.T) {
 				return addressed{near}, nil
 			}
 		})), 1, 5, step)
+	})
+}
+
+// The client has the seal of round 25 by datagram alone. A halt makes it late, and no mirror answers its hearing.
+func TestADatagramConfirmsNothing(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		l := &lessors{head: func() uint64 {
+			if current() < 40 {
+				return min(24, current())
+			}
+			return 25
+		}}
+		c := startMirrors(t, 2, offering(func(r *http.Request) (*http.Response, error) {
+			if current() > 10 {
+				return respond(http.StatusServiceUnavailable, nil)
+			}
+			return honest(r)
+		})).clientOf(reader(), l.option(t), anyOne)
+		advanceTo(1)
+		watch(t, c, 2, 24, step)
+		ctx, cancel := context.WithDeadline(t.Context(), c.Due(45))
+		defer cancel()
+		if _, err := c.Wait(ctx, 25); !errors.Is(err, client.ErrUnconfirmed) {
+			t.Errorf("it ended with %v", err)
+		}
 	})
 }

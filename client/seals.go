@@ -126,14 +126,12 @@ func (c *Client) fetchSeal(ctx context.Context, server string, height uint64) (*
 	if err != nil {
 		return nil, err
 	}
-	return c.checkSeal(ctx, server, height, body, c.chain.VerifySeal)
+	return c.checkSeal(ctx, server, height, body)
 }
 
-// checkSeal verifies the seal of a height, in either of its forms.
-func (c *Client) checkSeal(
-	ctx context.Context, server string, height uint64, body []byte, verify func([]byte) (*beacon.Seal, error),
-) (*blockSeal, error) {
-	seal, err := withLineage(ctx, c, server, body, verify)
+// checkSeal verifies the seal of a height.
+func (c *Client) checkSeal(ctx context.Context, server string, height uint64, body []byte) (*blockSeal, error) {
+	seal, err := withLineage(ctx, c, server, body, c.chain.VerifySeal)
 	if err != nil {
 		return nil, err
 	} else if seal.FirstEpoch != (height-1)*c.chain.EpochsPerBlock() {
@@ -180,7 +178,7 @@ func (c *Client) askForSeal(
 		what: fmt.Sprint("the seal of round ", round), path: c.sealPath(c.heightOf(round)),
 		limit: c.chain.MaxSealSize(), early: early,
 		check: func(ctx context.Context, server string, body []byte) (*blockSeal, error) {
-			seal, err := c.checkSeal(ctx, server, c.heightOf(round), body, c.chain.VerifySeal)
+			seal, err := c.checkSeal(ctx, server, c.heightOf(round), body)
 			if err == nil && !fits(seal.sealText) {
 				return nil, unavailable(errors.New("its seal pins other certificates"))
 			}

@@ -56,6 +56,7 @@ In an earlier run with 400 clients, whose 12 mirrors had two cores, the restart 
   Hearings, lineages and seals are a third of that, and were not touched. Nearly every other rule is held by a test of a real attack or collapse.
 - Dropping the loan of a stream's connection would be simpler. But each client that reads would then hold two places at every mirror for as long as a halt lasts.
 - One allowance of failed pairings for a mirror's stream and lease together let forged datagrams starve the stream that should have replaced them. Each now has its own.
+- A seal that came by datagram was first noted in its mirror's name, and so counted as a confirmation that anybody on the path could forge. It is now nobody's.
 - A client renews its hearing all through a halt, so that the end waits for none. On leases that cost a handshake with every mirror in each block. Such a client now holds one hearing, when the halt is over.
 
 ## What is left
