@@ -56,6 +56,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Whom a mirror admits](admission.md)
 - [Two kinds of stream, and readers who never pause](streams-and-runs.md)
 - [Reads during a broadcast, and a load that says who spoiled it](sharing-the-cores.md)
+- [Sending by rank](sending-by-rank.md)
+- [Why reads got slower, and letting requests gather](gathering-requests.md)
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
 - [A relay is a mirror with a window](relay.md)
