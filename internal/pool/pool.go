@@ -7,6 +7,7 @@ package pool
 
 import (
 	"errors"
+	"math/rand/v2"
 	"net/netip"
 	"slices"
 	"sync"
@@ -42,6 +43,7 @@ type Pool struct {
 	lines   []*line // the one whose turn is next comes first
 	waiting map[registry.ID]*line
 	settled uint64        // the height through which registered claims have been removed
+	lacked  bool          // the store did not have that height's claims yet
 	added   chan struct{} // closed and replaced when a claim is added
 }
 
@@ -163,12 +165,13 @@ func (l *line) empty() bool { return len(l.claims) == 0 }
 
 // settle removes the claims whose IDs the blocks through a height have taken, or whose time they have
 // used up. A line that loses one has had its turn, and goes to the back. Blocks that the store lacks are
-// looked for again at each new height. A mirror would otherwise go on handing on claims that members refuse.
+// looked for again at each new height, and the newest at each call. A mirror learns of a block before it has
+// its claims, and would otherwise spend the next block on handing those on again.
 func (p *Pool) settle(through uint64) {
-	if through <= p.settled {
+	tree := p.blocks.readOnce()
+	if through < p.settled || (through == p.settled && (!p.lacked || tree(through) == nil)) {
 		return
 	}
-	tree := p.blocks.readOnce()
 	var served []*line
 	p.lines = slices.DeleteFunc(p.lines, func(l *line) bool {
 		before := len(l.claims)
@@ -185,6 +188,7 @@ func (p *Pool) settle(through uint64) {
 		return len(l.claims) < before
 	})
 	p.lines, p.settled = append(p.lines, served...), through
+	p.lacked = tree(through) == nil
 }
 
 // NextHeight returns the height of the first block that the store does not know to be decided.
@@ -192,7 +196,34 @@ func (p *Pool) NextHeight() uint64 { return p.blocks.decided() + 1 }
 
 // Offer returns up to most claims that the block at a height may hold, with the most deserving first:
 // those of the listed organisers, in turn, and then those of each network, in turn.
-func (p *Pool) Offer(height uint64, most int) (offer []registry.Signed) {
+func (p *Pool) Offer(height uint64, most int) []registry.Signed {
+	return p.offer(height, most, func([][]*entry, int) {})
+}
+
+// MixedOffer is [Pool.Offer] for a member. Members who share mirrors have equal pools, and would all offer the same
+// few claims, which leaves most of a block empty. So when there is a choice, each makes its own.
+func (p *Pool) MixedOffer(height uint64, most int) []registry.Signed {
+	return p.offer(height, most, mix)
+}
+
+// mix leaves the first line and each line's first claim where they are, so that every wait stays bounded.
+func mix(lines [][]*entry, places int) {
+	mixAfterFirst(lines, places)
+	for i := range lines {
+		lines[i] = slices.Clone(lines[i])
+		mixAfterFirst(lines[i], places/len(lines))
+	}
+}
+
+// mixAfterFirst shuffles as many items as one block could hold, if they do not all have a place.
+func mixAfterFirst[T any](items []T, places int) {
+	if len(items) > places {
+		rest := items[1:min(len(items), registry.MaxClaims)]
+		rand.Shuffle(len(rest), func(i, j int) { rest[i], rest[j] = rest[j], rest[i] })
+	}
+}
+
+func (p *Pool) offer(height uint64, most int, arrange func(lines [][]*entry, places int)) (offer []registry.Signed) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.settle(p.blocks.decided())
@@ -203,6 +234,7 @@ func (p *Pool) Offer(height uint64, most int) (offer []registry.Signed) {
 				rests = append(rests, l.claims)
 			}
 		}
+		arrange(rests, most-len(offer))
 		for ; len(rests) > 0 && len(offer) < most; rests = rests[1:] {
 			timely := func(e *entry) bool { return e.id.Timely(p.chain.Params, height) }
 			if i := slices.IndexFunc(rests[0], timely); i >= 0 {

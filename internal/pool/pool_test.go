@@ -202,3 +202,38 @@ func TestNobodyCanParkAnothersClaimInALongLine(t *testing.T) {
 		t.Errorf("%d claims wait", waiting)
 	}
 }
+
+// A mirror learns of a block from the seal of the one before, and only then fetches it.
+func TestAClaimLeavesAsSoonAsItsBlocksClaimsArrive(t *testing.T) {
+	s := newServer(t)
+	taken, fresh := s.claim("ann", "taken", 1), s.claim("ann", "fresh", 1)
+	s.add(1, taken, fresh)
+	s.decide(1)
+	s.net.Register(2, taken)
+	chaintest.Must(0, s.store.PutSeals(s.net.Seal(1)))
+	s.expect(3, 9, taken, fresh)
+	chaintest.Must(0, errors.Join(s.store.PutClaims(2, s.net.Record(2)), s.store.PutTip(s.net.Block(2))))
+	s.expect(3, 9, fresh)
+}
+
+func TestSeatsWithEqualPoolsFillABlock(t *testing.T) {
+	for _, networks := range []int{1, 2, 119} {
+		s := newServer(t)
+		for i := range 119 {
+			s.add(i%networks, s.claim("cat", i, 1))
+		}
+		s.add(0, s.claim("ann", 0, 1))
+		var offers [][]registry.Signed
+		first := []registry.Signed{s.claim("ann", 0, 1), s.claim("cat", 0, 1)}
+		for seat := range 120 {
+			offers = append(offers, s.MixedOffer(1, registry.MaxOffer))
+			if !slices.Equal(offers[seat][:2], first) {
+				t.Fatal("the listed claim or the oldest has lost its place")
+			}
+		}
+		// By chance, this fails less than once in 10^13.
+		if taken := len(registry.Select(s.net.Chain, 1, offers, registry.MaxClaims)); taken != 120 {
+			t.Errorf("of 120 claims from %d networks, the block has %d", networks, taken)
+		}
+	}
+}
