@@ -133,8 +133,11 @@ func (s *stream) mostEvents(wanted int) int {
 // events to ask for. Seals exist long before their rounds, except in a halt. It then asks for a single event, which
 // leaves the connection free for the seal when the round has come.
 func (s *stream) prepare(wanted int) (count int, err error) {
-	perBlock := s.chain.RoundsPerBlock()
-	for blocks := 0; blocks < 2 && count < wanted; blocks++ {
+	perBlock, most := s.chain.RoundsPerBlock(), 2
+	if s.fresh && s.now().After(s.Due(s.next)) { // a round that is due must not wait for the next block's seal
+		most = 1
+	}
+	for blocks := 0; blocks < most && count < wanted; blocks++ {
 		round := s.next + uint64(count)
 		_, err := s.sealOf(s.ctx, s.server, round)
 		if errors.Is(err, ErrNotYet) || errors.Is(err, ErrUnavailable) {
