@@ -50,6 +50,9 @@ The three ran side by side, once, and their 18 mirrors shared one core. These ar
 So a crowd that shares a core is still late after a fault, and the profile says why: about two thirds of its time is pairings, since each client checks every round, and this toy chain has a certificate for every second round.
 In an earlier run with 400 clients, whose 12 mirrors had two cores, the restart cost 1.9 s on streams and 2.7 s on leases. Neither crowd was on time 20 s after the halt.
 
+The final code had one more run of 300 clients, with two cores for the mirrors. The first fault cost streams 1.1 s, where health had up to 0.9 s. The restart cost 5.2 s on streams and 2.0 s on leases.
+After the halt they were on time in 20 s and 11 s. In the halt the clients on leases held no connection, and used a sixth of their usual CPU. Those on streams held as many as in health.
+
 ## What failed
 
 - **It saved no code.** The files that queue and ask are a quarter shorter, and leases and tiles added 400 lines. The aim was 2,400 lines, and there are 4,650.

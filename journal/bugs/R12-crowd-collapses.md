@@ -53,3 +53,4 @@ and one more cost: while every round comes 8 s late, `Latest` takes up to 6 s to
 
 **The rest of the fix** came with [one line for each server](../go-client-lines.md#how-many-handshakes-come-before-a-round), which has the figures. A client with no feed dials one mirror at a time, three at most, and takes its round from the first that answers.
 A client that is new or late still dials every mirror, because its hearing must, and its streams then use those very connections.
+Hundreds of clients that share one core are still late after a halt, by up to 20 s in those runs. That time now goes mostly to checking the overdue rounds.
