@@ -148,7 +148,8 @@ func (a *answerer) send(to *udp.Datagram, ask *lease.Ask, answer *lease.Answer) 
 	}
 	answer.Token, answer.Serial = ask.Token, ask.Serial
 	data := answer.Append(a.room[len(a.answers)][:0])
-	a.answers = append(a.answers, udp.Datagram{Remote: to.Remote, Local: to.Local, Data: data})
+	stale := answer.Outcome == lease.Stale
+	a.answers = append(a.answers, udp.Datagram{Remote: to.Remote, Local: to.Local, Data: data, Unproven: stale})
 }
 
 func (a *answerer) flush() {

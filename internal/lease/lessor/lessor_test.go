@@ -225,6 +225,24 @@ func TestOneAddressCannotSpendItsNeighboursFetches(t *testing.T) {
 	}
 }
 
+func TestLeasesBuyOneCustomerNoFetchesWithoutEnd(t *testing.T) {
+	r, pieces := newRig(1<<16), 0
+	in := func(subnet byte, port int) netip.AddrPort {
+		return netip.AddrPortFrom(netip.AddrFrom16([16]byte{0x20, 0x01, 0x0d, 0xb8, 7: subnet}), uint16(1024+port))
+	}
+	for i := range 1 << 16 {
+		r.table.set(in(byte(i), i>>8), here, &lease.Ask{Want: lease.Hold(0, lease.Term)}, r.age())
+	}
+	for i := range 1 << 16 {
+		if r.networks.originOf(in(byte(i), 0).Addr()).spend(lease.MaxPieces, r.age()) {
+			pieces += lease.MaxPieces
+		}
+	}
+	if rate := float64(pieces*lease.MaxSize*8) / fetchBurst.Seconds() / 1e6; rate < 80 || rate > 90 {
+		t.Errorf("one /56 gets %.0f Mbit/s", rate)
+	}
+}
+
 func TestALeaseBringsEachRoundAndRepeatsInAHalt(t *testing.T) {
 	port, s := chaintest.Must(udp.Listen("127.0.0.1:0")), &shelf{round: 20, changed: make(chan struct{})}
 	ctx, stop := context.WithCancel(t.Context())

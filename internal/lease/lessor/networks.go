@@ -26,6 +26,8 @@ const (
 	// maxPerAddress bounds the leases of a narrow network. So whoever borrows an address, and then gives it back, can
 	// leave its next owner 1.5 Mbit/s of copies at most.
 	maxPerAddress = 4096
+	// maxGrowth bounds the factor by which leases raise a network's rate. They cost nothing, and would buy the uplink.
+	maxGrowth = 9
 	// fetchBurst is how much of its future budget a network may spend at once.
 	fetchBurst = 2 * time.Second
 	// accounts is how many each level has.
@@ -83,7 +85,8 @@ func (o origin) crowding() (sum uint8) {
 func (o origin) spend(datagrams int, now time.Duration) bool {
 	for level := narrow; level >= 0; level-- {
 		a := o[level]
-		cost := time.Duration(datagrams) * time.Second / time.Duration(fetchRates[level]+a.held.Load()/2)
+		rate := min(fetchRates[level]+a.held.Load()/2, maxGrowth*fetchRates[level])
+		cost := time.Duration(datagrams) * time.Second / time.Duration(rate)
 		for paid := false; !paid; {
 			old := a.paidUntil.Load()
 			until := max(time.Duration(old), now) + cost

@@ -17,12 +17,16 @@ type Datagram struct {
 	Remote netip.AddrPort
 	Local  netip.Addr
 	Data   []byte
+	// Unproven marks one for an address that may be forged. If that is of an absent neighbour, the system keeps the
+	// datagram for seconds, in its socket's buffer. So these have a socket of their own, which drops what does not fit.
+	Unproven bool
 }
 
 // A Port is an open UDP port.
 type Port struct {
 	conn    net.PacketConn
 	batches *ipv4.PacketConn // whose batches serve both families
+	spare   *ipv4.PacketConn // for unproven datagrams
 	address netip.AddrPort
 	device  *device // or nil
 }
@@ -47,6 +51,9 @@ func Listen(address string) (*Port, error) {
 	case netip.IPv6Unspecified():
 		err = ipv6.NewPacketConn(p.conn).SetControlMessage(ipv6.FlagDst, true)
 	}
+	if err == nil {
+		p.spare, err = p.openSpare()
+	}
 	if err != nil {
 		p.conn.Close()
 		return nil, err
@@ -62,6 +69,7 @@ func (p *Port) Close() error {
 	if p.device != nil {
 		p.device.close()
 	}
+	defer p.spare.Close()
 	return p.conn.Close()
 }
 
@@ -94,7 +102,7 @@ func (r *Reader) Read() ([]Datagram, error) {
 			return nil, net.ErrClosed
 		}
 		from := netip.AddrPortFrom(sender.AddrPort().Addr().Unmap(), uint16(sender.Port))
-		r.datagrams[i] = Datagram{from, r.port.destination(m.OOB[:m.NN]).Unmap(), m.Buffers[0][:m.N]}
+		r.datagrams[i] = Datagram{Remote: from, Local: r.port.destination(m.OOB[:m.NN]).Unmap(), Data: m.Buffers[0][:m.N]}
 	}
 	return r.datagrams[:n], nil
 }
@@ -149,11 +157,24 @@ func (w *Writer) Write(datagrams []Datagram) (refused int) {
 	if w.port.device != nil {
 		datagrams, refused = w.port.device.write(w.port.Number(), datagrams, w.rest[:0])
 	}
-	for i, d := range datagrams {
-		w.pack(&w.messages[i], d)
+	refused += send(w.port.batches, w.packAll(datagrams, false), 0)
+	return refused + send(w.port.spare, w.packAll(datagrams, true), spareFlags)
+}
+
+func (w *Writer) packAll(datagrams []Datagram, unproven bool) []ipv4.Message {
+	count := 0
+	for _, d := range datagrams {
+		if d.Unproven == unproven {
+			w.pack(&w.messages[count], d)
+			count++
+		}
 	}
-	for left := w.messages[:len(datagrams)]; len(left) > 0; {
-		n, err := w.port.batches.WriteBatch(left, 0)
+	return w.messages[:count]
+}
+
+func send(socket *ipv4.PacketConn, left []ipv4.Message, flags int) (refused int) {
+	for len(left) > 0 {
+		n, err := socket.WriteBatch(left, flags)
 		if err != nil {
 			n, refused = 1, refused+1
 		}

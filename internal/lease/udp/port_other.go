@@ -5,9 +5,13 @@ package udp
 import (
 	"errors"
 	"net"
+
+	"golang.org/x/net/ipv4"
 )
 
-const readFlags = 0
+const readFlags, spareFlags = 0, 0
+
+func (p *Port) openSpare() (*ipv4.PacketConn, error) { return p.batches, nil }
 
 func tune(conn *net.UDPConn) (net.PacketConn, error) { return conn, nil }
 

@@ -19,6 +19,9 @@ func TestAnAnswerLeavesFromTheAddressThatWasAsked(t *testing.T) {
 			t.Fatal(err)
 		}
 		defer p.Close()
+		if _, err := Listen(p.address.String()); err == nil {
+			t.Errorf("%s was opened twice", p.address)
+		}
 		r, w := p.NewReader(4), p.NewWriter()
 		for _, host := range hosts {
 			to := netip.AddrPortFrom(netip.MustParseAddr(host), p.Number())
@@ -35,10 +38,12 @@ func TestAnAnswerLeavesFromTheAddressThatWasAsked(t *testing.T) {
 				t.Fatalf("%s read %v, %v", to, got, err)
 			}
 			nowhere := Datagram{Remote: netip.AddrPortFrom(to.Addr(), 0), Local: to.Addr(), Data: []byte("x")}
-			if refused := w.Write([]Datagram{nowhere, got[0], nowhere, got[0]}); refused != 2 {
+			unproven := got[0]
+			unproven.Unproven = true
+			if refused := w.Write([]Datagram{nowhere, got[0], unproven, nowhere, got[0]}); refused != 2 {
 				t.Errorf("%s: %d were refused", to, refused)
 			}
-			for range 2 {
+			for range 3 {
 				b := make([]byte, 9)
 				if n, err := c.Read(b); string(b[:n]) != "hell" {
 					t.Errorf("%s answered %q, %v", to, b[:n], err)
