@@ -229,6 +229,14 @@ var theTickets = sync.OnceValue(func() *ticketFixture {
 		bytes.Replace(one.JSON(), []byte(one.Code.String()), []byte(strings.ToLower(one.Code.String())), 1), "")
 	f.ask("an empty path", "malformed", 20, one.Code, bytes.Replace(good.Ticket(1).JSON(), []byte("{"), []byte(`{"path":[],`), 1), "")
 
+	deniable := changedTicket(good.Ticket(1), func(t *Ticket) {
+		t.Organiser, t.Signature = beacon.Hash{1}, &Signature{1} // the neutral point
+		t.Code.code.ID = t.terms().ID(net.Hash())
+		leaf := partLeaf(f.Chain, t.Code, t.plan())
+		t.Code.code.Leaf = [20]byte(leaf[:])
+	})
+	f.ask("a key for which anybody can sign", "withheld", 300, deniable.Code, deniable.JSON(), "")
+
 	offer := func(name, refusal string, t *Ticket, now time.Time) {
 		f.Offers = append(f.Offers, offerCase{name, string(t.JSON()), now, refusal})
 	}
@@ -241,6 +249,9 @@ var theTickets = sync.OnceValue(func() *ticketFixture {
 	stalled := distant.ticketOf(0, good.parts[0])
 	distant.leaves = []beacon.Hash{partLeaf(f.Chain, stalled.Code, stalled.plan())}
 	offer("a window that is far off", "invalid", distant.Ticket(0), f.Now)
+	offer("with a false result, which would hide the one that is owed", "invalid",
+		changedTicket(good.Ticket(2), func(t *Ticket) { t.Result = receipt.Result }), f.Now)
+	offer("with a key for which anybody can sign", "invalid", deniable, f.Now)
 	offer("a series", "", keno, f.Now)
 	offer("an old draw of a series", "too-late", keno, keno.Code.Closes())
 	offer("an old draw with a later closing second", "invalid", loser, keno.Code.Closes())

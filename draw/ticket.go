@@ -138,6 +138,8 @@ func (t *Ticket) CheckOffer(chain beacon.Hash, now time.Time) error {
 		return fmt.Errorf("%w: the ticket is for the chain %v", beacon.ErrWrongChain, t.Chain)
 	case t.Batch != nil && !t.signs(leaf):
 		return invalid("ticket", errors.New("its organiser has not signed it"))
+	case t.Result != nil: // it would make the file invalid once the true one is known
+		return invalid("ticket", errors.New("it states a result, which no open ticket can have"))
 	}
 	return t.Code.CheckOpen(now)
 }
@@ -154,7 +156,7 @@ func (c Code) CheckOpen(now time.Time) error {
 func (t *Ticket) CheckList(list *List) error { return t.plan().CheckList(list) }
 
 func (t *Ticket) signs(leaf beacon.Hash) bool {
-	return t.Signature != nil && ed25519.Verify(t.Organiser[:], leaf[:], t.Signature[:])
+	return t.Signature != nil && spec.PrimeOrder(t.Organiser[:]) && ed25519.Verify(t.Organiser[:], leaf[:], t.Signature[:])
 }
 
 // partPlan lends a part the rules and the encoding of a registered plan.

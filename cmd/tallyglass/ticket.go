@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"regexp"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -125,10 +126,13 @@ func eachJSON(path string, visit func(json.RawMessage) error) error {
 	}
 }
 
+// escapedDigit finds the other way in which JSON can spell a character of a code.
+var escapedDigit = regexp.MustCompile(`\\u00(2[dD]|3\d|[45])`)
+
 // readTicket returns a file's one ticket. With a code, the file may have others too.
 func readTicket(path, code string) (t *draw.Ticket, _ error) {
 	err := eachJSON(path, func(value json.RawMessage) (err error) {
-		if !bytes.Contains(value, []byte(code)) {
+		if !bytes.Contains(value, []byte(code)) && !escapedDigit.Match(value) {
 			return nil
 		}
 		found, err := draw.ParseTicket(value)

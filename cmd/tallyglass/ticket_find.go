@@ -62,7 +62,7 @@ func (f *ticketFindFlags) accept(ctx context.Context, path string, w io.Writer) 
 	if err != nil {
 		return err
 	} else if f.json {
-		t.Path, t.Result = nil, nil // neither has been checked
+		t.Path = nil // it has not been checked
 		return f.printTicket(w, t)
 	}
 	describeAnswer(w, &draw.Answer{Code: t.Code, Status: "accepted", Closes: t.Code.Closes(), Organiser: t.Organiser,

@@ -55,7 +55,9 @@ export function answerOf(chain: Chain, stamp: Stamp, value?: Round): Answer {
   const known = { id, closes: closingTime(id), stamp };
   if (!stamp.final) return { ...known, status: "pending", asOf: chain.due(stamp.through) };
   if (!claim) return { ...known, status: "void", why: "no plan was registered for it in time" };
-  if (isBatch(claim) || readSeries(claim)) throw unknown("the ID is of a series or a batch: look up a ticket's code");
+  if (isBatch(claim) || readSeries(claim)) {
+    throw unknown("the ID is of a series or a batch: look up a ticket's code, if you had one before it closed");
+  }
   let rules: Rules;
   try {
     rules = rulesOf(claim);

@@ -134,6 +134,8 @@ export function checkOffer(offered: Document | Ticket, chain: string | Chain, no
   const { ticket, place, leaf } = readTicket(offered);
   checkChain({ ...ticket, version: 1 }, chain);
   check(!leaf || isSigned(ticket, leaf), "the ticket's organiser has not signed it");
+  // It would make the file invalid once the true one is known.
+  check(!ticket.result, "the ticket states a result, which no open ticket can have");
   if (now < +place.closes) return ticket;
   throw new TallyglassError("too-late", `the ticket's closing second has passed: it was ${place.closes.toJSON()}`);
 }
