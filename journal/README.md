@@ -76,6 +76,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [A chain for draws](chain-for-draws.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
+- [Attacking tickets, leases and tiles](attacking-tickets-and-leases.md)
 - [Attacking the registry](attacking-the-registry.md) (version 3)
 - [Checking registered draws from the outside](checking-draws-from-outside.md) (version 3)
 - [Testing registration](testing-registration.md) (version 3)
@@ -276,6 +277,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [RD5](bugs/RD5-genesis-teaches-patience.md) | Mirrors that gave the genesis slowly cost a new client's read 2.5 s | fixed | a tester |
 | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) | In TypeScript, a burst of look-ups held up reads of rounds | fixed | a tester |
 | [RE2](bugs/RE2-hidden-page-with-a-slow-clock.md) | With a slow clock, a wait in a hidden page is late | fixed | a tester |
+| [LS1](bugs/LS1-neighbour-who-leaves.md) | Neighbours who leave with their leases stall a mirror's copies | open | a reviewer |
 | [RE3](bugs/RE3-flood-hides-old-draws.md) | A flood of look-ups can keep a reader from an old draw | open | a tester |
 | [RL1](bugs/RL1-hearing-by-a-fast-clock.md) | A hearing of lineages that was held by a fast clock counted as fresh for too long | fixed | a review |
 | [RL3](bugs/RL3-null-for-no-list.md) | TypeScript refused a sound receipt if the caller gave null for its list | fixed | a review |
