@@ -21,6 +21,7 @@ Each has a test, and each was seen to fail before its fix.
 - **Real processes.** Two chains for draws had 7 members and 3 mirrors each. Two members colluded, as `draw-censors` in one and `second-claims` in the other.
   Three honest members were paused for five of the office's lives, which halted agreement. The office was killed 14 times in each run, at random moments.
   All 2,063 and 2,398 accepted tickets were drawn. An old copy of the folder left 399 and 488 of them withheld and signed, each owed the very result that it had drawn. TypeScript agreed on all.
+  Beside them, all 7,676 and 7,779 draws of `tallylab draws` had their results, with a p99 of 74 s and 67 s, the halt included.
 - **Go against TypeScript.** Of 10,517 tickets with one field changed, added or repeated, they parsed and accepted the same ones, but for one.
   Go parses a result with `"drums":[null]`, and refuses it only when it compares it.
 - **The released checker** refuses a code as malformed. A plan and a receipt that it made on one of those chains passed the new `draw verify` and `draw find`.

@@ -43,7 +43,8 @@ func (p *Port) openSpare() (*ipv4.PacketConn, error) {
 		return nil, errors.Join(err, conn.Close())
 	}
 	_ = conn.(*net.UDPConn).SetWriteBuffer(4 << 20) // for a crowd that asks at once
-	if conn, err = tune(conn.(*net.UDPConn)); err != nil {
+	conn, err = tune(conn.(*net.UDPConn))
+	if err != nil {
 		return nil, err
 	}
 	return ipv4.NewPacketConn(conn), nil
