@@ -53,8 +53,10 @@ type Config struct {
 	// Warmup is how long reads are made before the window, and not counted. A first
 	// second of reads makes every process grow its memory, which no later one does.
 	Warmup time.Duration
-	// Arriving is how long the crowd takes to connect. If zero, that follows from its size.
+	// Arriving is how long the crowd takes to connect. If zero, that follows from its size, and from
+	// the Cores that it has, which by default are all.
 	Arriving time.Duration
+	Cores    int
 	// Overtime is added to the [Grace] of rounds, if the beacon is to be halted.
 	Overtime time.Duration
 	// Between these times the beacon is halted or catching up, so a server may say that it does not know the latest round.
@@ -88,7 +90,7 @@ func (c Config) Lead() time.Duration {
 func (c Config) connecting() time.Duration {
 	each := connectEach
 	if c.Shipped { // both ends of a handshake take about half of this, which leaves the servers on time
-		each = 1500 * time.Microsecond / time.Duration(runtime.NumCPU())
+		each = 1500 * time.Microsecond / time.Duration(cmp.Or(c.Cores, runtime.NumCPU()))
 	}
 	return cmp.Or(c.Arriving, time.Duration(c.crowdConnections())*each)
 }

@@ -102,8 +102,9 @@ func Part(ctx context.Context, in io.Reader, out io.Writer) error {
 		return err
 	}
 	// A worker keeps its thread while it sleeps, so the verifiers and the handshakes need others.
+	// A crowd has many processes, so each gets few, or their handshakes would starve the servers after a crash.
 	forReads, forCrowd := o.Config.workers()
-	runtime.GOMAXPROCS(forReads + forCrowd + max(2, runtime.NumCPU()/4))
+	runtime.GOMAXPROCS(forReads + forCrowd + 1 + forReads/2)
 	result, err := Run(ctx, chain, o.Config)
 	if err != nil {
 		return err

@@ -18,7 +18,6 @@ type streamer struct {
 	timer   *eventloop.Timer
 	machine *feeds.Machine
 	born    time.Time // the zero of the machine's clock
-	unused  []int     // the servers of its list that it has never dialled
 	feeds   []feed
 
 	next   uint64
@@ -28,9 +27,9 @@ type streamer struct {
 func (w *worker) addStreamer(i int, next uint64, connect time.Time) {
 	list := w.ListOf(w.FirstClient + i)
 	config := feeds.Config{Mirrors: len(list), Period: feeds.Millis(w.chain.PeriodMS), Seed: rand.Uint32()}
-	s := &streamer{worker: w, id: w.identityOf(i), machine: feeds.New(config), unused: list, next: next}
-	for mirror := range list {
-		s.feeds = append(s.feeds, feed{streamer: s, mirror: mirror})
+	s := &streamer{worker: w, id: w.identityOf(i), machine: feeds.New(config), feeds: make([]feed, len(list)), next: next}
+	for place, mirror := range s.machine.Ranked() {
+		s.feeds[mirror] = feed{streamer: s, mirror: mirror, server: w.servers[list[place]]}
 	}
 	s.timer = w.loop.NewTimer(func() { s.step(feeds.Event{Kind: feeds.Tick}) })
 	w.at(connect, func() {
@@ -45,9 +44,6 @@ func (s *streamer) step(event feeds.Event) {
 	for _, action := range actions {
 		switch f := &s.feeds[action.Mirror]; action.Kind {
 		case feeds.Dial:
-			if f.server == nil { // the machine shuffles its mirrors, and dials that of rank 0 first
-				f.server, s.unused = s.servers[s.unused[0]], s.unused[1:]
-			}
 			f.conn, f.left = s.dial(f.server, s.id, f), 0
 		case feeds.Ask:
 			f.rank, f.round, f.left, f.spoken, f.unsealed = action.Rank, action.From, uint64(action.Count), false, false

@@ -51,6 +51,7 @@ func (b *bench) pin() error {
 		}
 		p.Argv = slices.Insert(p.Argv, 0, "env", fmt.Sprint("GOMAXPROCS=", threads), "taskset", "-c", own.String())
 	}
+	b.Load.Cores = len(load)
 	b.LoadArgv = slices.Insert(b.LoadArgv, 0, "taskset", "-c", load.String())
 	return nil
 }
