@@ -96,12 +96,10 @@ func (c Config) connecting() time.Duration {
 }
 
 // settling is how long the last to arrive has before the window. A shipped
-// client takes up to 15 s to join all its servers, and two rounds more to make long requests.
+// client takes up to 2.5 s for each server to join them all, and two rounds more to make long requests.
 func (c Config) settling() time.Duration {
-	if c.Shipped && c.listLength() > 2 {
-		return 19 * time.Second
-	} else if c.Shipped {
-		return 6 * time.Second
+	if c.Shipped {
+		return time.Duration(min(c.listLength(), 9))*2500*time.Millisecond + 4*time.Second
 	}
 	return time.Second / 2
 }
@@ -162,7 +160,11 @@ type run struct {
 // Run applies a load from this process, which bounds it to about 19,000
 // connections; [RunProcesses] goes further. The end of ctx is no error.
 func Run(ctx context.Context, chain *spec.Chain, c Config) (*Result, error) {
-	t, err := measure(ctx, chain, c)
+	r, err := newRun(chain, c)
+	if err != nil {
+		return nil, err
+	}
+	t, err := r.measure(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -189,11 +191,7 @@ func newRun(chain *spec.Chain, c Config) (*run, error) {
 	return r, nil
 }
 
-func measure(ctx context.Context, chain *spec.Chain, c Config) (*tally, error) {
-	r, err := newRun(chain, c)
-	if err != nil {
-		return nil, err
-	}
+func (r *run) measure(ctx context.Context) (*tally, error) {
 	ctx, stop := context.WithDeadlineCause(ctx, r.end.Add(Grace), errOverdue)
 	defer stop()
 	var running sync.WaitGroup
@@ -212,7 +210,7 @@ func measure(ctx context.Context, chain *spec.Chain, c Config) (*tally, error) {
 	t.CPU = cpuSeconds() - before
 	t.First, t.Last, t.Crowd, t.Window = r.first, r.last, r.Waiters+r.Streams, r.end.Sub(r.Start)
 	if now := time.Now(); now.Before(r.end) { // only what has had its grace is owed
-		t.Last, t.Window = chain.RoundAt(now.Add(-Grace)), max(0, now.Sub(r.Start))
+		t.Last, t.Window = r.chain.RoundAt(now.Add(-Grace)), max(0, now.Sub(r.Start))
 	}
 	running.Wait()
 	t.add(watched)

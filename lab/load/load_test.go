@@ -114,6 +114,7 @@ func TestReadsLeaveASilentServerAndStillCheckIt(t *testing.T) {
 func TestEveryKindOfWrongAnswerIsCaught(t *testing.T) {
 	t.Parallel()
 	network, url := serve(t, time.Now().Add(-2*time.Second))
+	apitest.Get(url + "/v1/rounds/6?wait=60s")
 	second := network.Open(2).JSON()
 	var served atomic.Int64
 	flip := func(body []byte, field string) []byte {
@@ -150,7 +151,9 @@ func TestEveryKindOfWrongAnswerIsCaught(t *testing.T) {
 			defer liar.Close()
 			c := brief(liar.URL)
 			c.Waiters, c.Streams = 0, 0
-			if r := chaintest.Must(Run(t.Context(), network.Chain, c)); r.Wrong == 0 || !regexp.MustCompile(want).MatchString(fmt.Sprint(r.Examples)) {
+			run := chaintest.Must(newRun(network.Chain, c))
+			run.servers[0].served(6) // or until its first answer, a slow server would be asked only for the latest
+			if r := chaintest.Must(run.measure(t.Context())).result(); r.Wrong == 0 || !regexp.MustCompile(want).MatchString(fmt.Sprint(r.Examples)) {
 				t.Errorf("%d wrong: %q", r.Wrong, r.Examples)
 			}
 		})

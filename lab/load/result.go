@@ -159,7 +159,7 @@ type Result struct {
 	Seals   int64 `json:"seals_asked"`
 	Streams int64 `json:"streams_asked"`
 	Copies  int64 `json:"second_copies"` // of rounds that the waiter had already
-	// FromSecond counts the deliveries that did not come by the stream of rank 0.
+	// FromSecond counts the deliveries that did not come from the first server of the list.
 	FromSecond int64 `json:"deliveries_by_second"`
 
 	Connected int64 `json:"connections_made"` // during the window

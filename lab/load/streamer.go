@@ -29,7 +29,7 @@ func (w *worker) addStreamer(i int, next uint64, connect time.Time) {
 	config := feeds.Config{Mirrors: len(list), Period: feeds.Millis(w.chain.PeriodMS), Seed: rand.Uint32()}
 	s := &streamer{worker: w, id: w.identityOf(i), machine: feeds.New(config), feeds: make([]feed, len(list)), next: next}
 	for place, mirror := range s.machine.Ranked() {
-		s.feeds[mirror] = feed{streamer: s, mirror: mirror, server: w.servers[list[place]]}
+		s.feeds[mirror] = feed{streamer: s, mirror: mirror, place: place, server: w.servers[list[place]]}
 	}
 	s.timer = w.loop.NewTimer(func() { s.step(feeds.Event{Kind: feeds.Tick}) })
 	w.at(connect, func() {
@@ -61,14 +61,15 @@ func (s *streamer) step(event feeds.Event) {
 // A feed is a streamer's dealings with one server.
 type feed struct {
 	*streamer
-	mirror, rank int
-	server       *server
-	conn         *conn
-	round        uint64 // that the stream must give next
-	left         uint64 // events that the machine wants, and that are yet to be asked for
-	spoken       bool   // the machine has been told of a head, since it asked
-	height       uint64 // of the seal that it last asked for
-	unsealed     bool   // that was refused
+	mirror      int
+	place, rank int // in the list, and as last asked for
+	server      *server
+	conn        *conn
+	round       uint64 // that the stream must give next
+	left        uint64 // events that the machine wants, and that are yet to be asked for
+	spoken      bool   // the machine has been told of a head, since it asked
+	height      uint64 // of the seal that it last asked for
+	unsealed    bool   // that was refused
 }
 
 func (f *feed) tell(kind feeds.EventKind) { f.step(feeds.Event{Kind: kind, Mirror: f.mirror}) }
@@ -150,7 +151,7 @@ func (f *feed) take(round uint64, answer *response) {
 		return
 	}
 	f.next++
-	if inWindow && f.rank > 0 {
+	if inWindow && f.place > 0 {
 		f.tally.Counts[fromSecond]++
 	}
 	if inWindow {

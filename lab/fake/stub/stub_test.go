@@ -23,7 +23,7 @@ import (
 
 const period = 500 * time.Millisecond
 
-var prepared = sync.OnceValues(func() (*spec.Chain, *Answers) { return Prepare(4, period, time.Minute) })
+var prepared = sync.OnceValues(func() (*spec.Chain, *Answers) { return Prepare(4, period, 90*time.Second) })
 
 func serve(t *testing.T, a *Answers, secure bool) (url string) {
 	l, scheme, config := apitest.Listen(), "http://", (*tls.Config)(nil)
@@ -43,6 +43,14 @@ func fourRounds(urls ...string) load.Config {
 	return load.Config{URLs: urls, Waiters: 10, Start: start, Duration: 4 * period}
 }
 
+// joined returns four rounds of shipped waiters, which begin once those have joined both their servers.
+func joined() load.Config {
+	c := fourRounds("", "")
+	c.Shipped = true
+	c.Start = c.Start.Add(c.Lead().Truncate(period) - 3*period)
+	return c
+}
+
 func TestEverybodyReconnectsAndResumes(t *testing.T) {
 	t.Parallel()
 	chain, answers := prepared()
@@ -57,8 +65,8 @@ func TestEverybodyReconnectsAndResumes(t *testing.T) {
 func TestShippedWaitersGetEachRoundFromBothServers(t *testing.T) {
 	t.Parallel()
 	chain, answers := prepared()
-	c := fourRounds(serve(t, answers, false), serve(t, answers, false))
-	c.Shipped = true
+	c := joined()
+	c.URLs = []string{serve(t, answers, false), serve(t, answers, false)}
 	r := chaintest.Must(load.Run(t.Context(), chain, c))
 	if r.Wrong+r.Missed > 0 || r.Deliveries != 40 || r.Copies < 10 || r.FromSecond == 40 {
 		t.Errorf("%+v", r)
@@ -68,10 +76,9 @@ func TestShippedWaitersGetEachRoundFromBothServers(t *testing.T) {
 func TestShippedWaitersOutliveASilentServer(t *testing.T) {
 	t.Parallel()
 	chain, answers := prepared()
-	silent := *answers
-	silent.Rounds = answers.Rounds[:chain.RoundAt(fourRounds().Start)+2]
-	c := fourRounds(serve(t, &silent, false), serve(t, answers, false))
-	c.Shipped = true
+	c, silent := joined(), *answers
+	silent.Rounds = answers.Rounds[:chain.RoundAt(c.Start)+2]
+	c.URLs = []string{serve(t, &silent, false), serve(t, answers, false)}
 	r := chaintest.Must(load.Run(t.Context(), chain, c))
 	if r.Wrong+r.Missed > 0 || r.FromSecond < 5 || r.Lag.Max < 25 || r.Lag.Max > 3000 {
 		t.Errorf("%+v", r)
