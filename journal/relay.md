@@ -28,6 +28,11 @@ A mirror's ordinary hearing would not do: while it is on time, it takes whatever
 
 A mirror trusts its first upstream, which is its operator's member. A relay's list is of strangers, so it pins none unless told to.
 
+## A trial
+
+On one core that it shared with a devnet of four members, a relay served the latest round 0.5 s after its start. A second relay that followed it gave round 3, which neither held, in 0.13 s.
+An audit of 200 rounds through both passed, down to the shares. The second relay took 58 MiB, and had no file open. This was one run.
+
 ## What it cannot do
 
 - A reader who asks for scattered old rounds makes the relay check a tile for each. Those requests have a queue of their own, which networks share fairly.
