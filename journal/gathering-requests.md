@@ -61,3 +61,6 @@ So over loopback, where the sender also pays for the receiver, we see no way to 
 ## Seals and hearings
 A seal that was already rendered still cost a goroutine and two writes, and a hearing with `heights` read up to eight seals from the disk each time. Both now leave in one write, as a round does, if they are under 8 KiB.
 A hearing is kept until the store changes, but for a second at most, since a pin can be empty for a passing fault of the disk, and in a halt the store never changes. We did not measure this by itself.
+
+With four members, whose blocks have ten epochs, 26,000 streams on five cores fetched their seals and renewed in about the same round. Its read p99 was 541 ms, where the others had 49 to 95.
+Each mirror also grew by 50 MB for two seconds, which fits a new buffer for each reader of a document over 8 KiB. Those now come from a pool. A connection then took 9.7 KB just after that round, and not 12.1, but the round was no quicker.

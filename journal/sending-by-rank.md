@@ -51,7 +51,7 @@ Resumption, ticket keys that outlast a restart and the refusal of post-quantum e
 | The certificate's files are read ten times a second at most, and not for each handshake | 9% of a handshake, all of it under one lock |
 | A callback no longer keeps the client's hello alive | 2 KB a stream, if the client offers a post-quantum key |
 | Collecting garbage twice or four times as often | 11.9 KB a stream fell to 10.1 and 9.0. Not kept, since a crowd's handshakes would pay for it. |
-| **Memory is given back once a rush is over** | 11.9 KB fell to 8.4 to 8.7. The peak stays as it was. |
+| **Memory is given back once a rush is over** | 11.9 KB fell to 8.2 to 8.7, or 9.2 to 9.5 beside reads. The peak stays as it was. |
 
 A client that offers a post-quantum key, as browsers do, still costs 2 to 3 KB more, since `crypto/tls` keeps the two buffers through which its hello passed.
 

@@ -91,7 +91,9 @@ func (c *Conn) SendShared(q *Queue, s SharedBody, caching string) error {
 	} else if !c.mayHave(len(doc.Body)) {
 		return errFull
 	}
-	headers, length, piece := doc.bodyHeaders, len(doc.Body), cut(nil, doc.Body)
+	buffer := buffers.Get().(*[]byte)
+	defer buffers.Put(buffer)
+	headers, length, piece := doc.bodyHeaders, len(doc.Body), cut(*buffer, doc.Body)
 	c.Charge(length)
 	if !c.begin(headers, caching) {
 		return nil
