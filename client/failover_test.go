@@ -314,9 +314,8 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 	})
 	bubble(t, "a very late round costs the first and the second stream one each, if nobody reads", func(t *testing.T) {
 		all := startMirrors(t, 10, stuckAt(8))
-		c := all.clientOf(reader()) // whose first hearing leaves it a stream from every mirror
+		c := all.client()
 		watch(t, c, 1, 8, step)
-		client.CompareNoMore(c)
 		ctx, cancel := context.WithTimeout(t.Context(), period+5*time.Second)
 		defer cancel()
 		c.Wait(ctx, 9)
@@ -338,9 +337,8 @@ func TestALateBeaconStartsNoStampede(t *testing.T) {
 					return lateBy(from, &lag)(r)
 				}))
 			}
-			c := all.clientOf(reader()) // whose first hearing leaves it a stream from every mirror
+			c := all.client()
 			watch(t, c, 1, 8, step)
-			client.CompareNoMore(c)
 			synctest.Wait() // until every mirror has seen round 8, or some would hold it back and rightly be dialled again
 			for _, m := range all {
 				m.dials.Store(0)

@@ -85,7 +85,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [How the clients live with bad servers](client-hedging.md) (partly replaced)
 - [When a mirror falls silent: a spare connection, or two requests](spare-connection.md) (version 2, replaced)
 - [Why overloaded clients did not recover](overload.md) (version 2, replaced)
-- [A client that follows two streams: which rules it needs](following.md) (version 3)
+- [A client that follows two streams: which rules it needs](following.md) (replaced)
+- [Feeds: one machine for following, and how many leases to hold](feeds.md)
 - [The Go client as a driver of the rules for two streams](go-driver.md) (version 3)
 - [What 40,000 real clients showed that the simulation had not](real-crowds.md) (version 3)
 - [Two streams through `fetch`](typescript-streams.md): the TypeScript client (version 3)
@@ -447,7 +448,8 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Y4](bugs/Y4-forger-halves-the-wait.md) | A forger could halve the time that honest mirrors have to show a handover | fixed | a tester |
 | [Z1](bugs/Z1-slow-refusals.md) | Mirrors that refused slowly hid a good one after a halt | fixed | a tester |
 | [Z2](bugs/Z2-stranger-takes-further-streams.md) | A stranger who filled a good mirror delayed its clients after a halt | fixed | a tester |
-| [Z3](bugs/Z3-crowded-mirrors.md) | On too few mirrors, one's death fails some reads | open | a review |
+| [Z3](bugs/Z3-crowded-mirrors.md) | On too few mirrors, one's death fails some reads | fixed | a review |
+| [FE1](bugs/FE1-overfull-mirrors.md) | At mirrors with too few places, a starting crowd of readers stays late for longer | open | a developer |
 | [LO1](bugs/LO1-retired-links-close-over-lost-rounds.md) | A retired committee's links closed while its rounds were still lost | fixed | a tester |
 | [LD1](bugs/LD1-start-trusts-an-unsynced-file.md) | A start acted on files that a power cut could still take back | fixed | a review |
 | [LD2](bugs/LD2-stopped-resume.md) | A stopped resume stalled its member, or wrote over a record that the member had rebuilt | fixed | a review |

@@ -17,7 +17,8 @@ import (
 )
 
 // Few clients suffer the worst, so a smaller crowd may have none that does.
-var version2 = storm.Setup{Clients: 2000, Client: startPoller, Handshake: 500 * time.Microsecond, Seed: 1}
+var version2 = storm.Setup{Clients: 2000, Client: startPoller, Handshake: 500 * time.Microsecond, Places: 18_000,
+	Seed: 1}
 
 func main() {
 	for _, name := range os.Args[1:] {

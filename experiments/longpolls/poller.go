@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/internal/feeds"
 	"tallyglass.example/tallyglass/lab/storm"
 )
 
@@ -50,7 +50,7 @@ type call struct {
 	hold            time.Duration
 	urgent, patient bool // it waits for no handshake; it waits for those with other mirrors too
 	oneOff          bool
-	done            func(follow.EventKind)
+	done            func(feeds.EventKind)
 
 	conn *storm.Conn
 	over bool
@@ -61,7 +61,7 @@ func startPoller(u *storm.User) {
 	p.peers = make([]peer, len(p.order))
 	p.checkAt = p.Now() + p.Between(time.Second, 10*time.Second)
 	for place, mirror := range p.order {
-		p.call(&call{query: &query{}, mirror: mirror, oneOff: place > 1, done: func(follow.EventKind) {}})
+		p.call(&call{query: &query{}, mirror: mirror, oneOff: place > 1, done: func(feeds.EventKind) {}})
 	}
 	p.ask()
 }
@@ -87,8 +87,8 @@ func (p *poller) ask() {
 func (p *poller) checkSpare() {
 	if spare := p.order[1]; p.Now() >= p.checkAt {
 		p.checkAt = p.Now() + p.Between(20*time.Second, 40*time.Second)
-		p.call(&call{query: &query{}, mirror: spare, patient: true, done: func(kind follow.EventKind) {
-			if kind != follow.Round {
+		p.call(&call{query: &query{}, mirror: spare, patient: true, done: func(kind feeds.EventKind) {
+			if kind != feeds.Round {
 				p.demote(spare)
 			}
 		}})
@@ -133,22 +133,22 @@ func (p *poller) try(q *query, place int, backoff time.Duration) {
 	mirror, began := q.order[place], p.Now()
 	c := &call{query: q, mirror: mirror, hold: max(0, -p.Overdue(q.round)) + 3*time.Second,
 		urgent: place == 0, patient: place > 0 && p.running}
-	c.done = func(kind follow.EventKind) {
+	c.done = func(kind feeds.EventKind) {
 		if q.settled {
 			return
-		} else if kind == follow.Round {
+		} else if kind == feeds.Round {
 			p.settle(q, mirror)
 			return
 		}
 		if !slices.Contains(q.failed, mirror) {
 			q.failed = append(q.failed, mirror)
-			if kind == follow.Failed {
+			if kind == feeds.Failed {
 				q.allowed++
 			}
 			p.launch(q, 1)
 		}
 		pause := p.Between(backoff/2, backoff) - (p.Now() - began)
-		if kind == follow.Heartbeat && place > 1 {
+		if kind == feeds.Repeat && place > 1 {
 			pause = p.Between(0, 6*time.Second*time.Duration(len(q.order)-2))
 		}
 		p.After(pause, func() { p.try(q, place, min(2*backoff, 800*time.Millisecond)) })
@@ -204,25 +204,25 @@ func (p *poller) dialInTurn(c *call) {
 	}
 	var conn *storm.Conn
 	ended := false
-	end := func(event follow.Event) {
+	end := func(event feeds.Event) {
 		if ended {
 			return
 		}
 		ended = true
 		own.handshakes--
-		if event.Kind == follow.Connected {
+		if event.Kind == feeds.Connected {
 			p.calmAt = p.Now() + hedge
 			p.reuse(c.mirror, conn)
 			return
 		}
 		conn.Close()
 		if c.conn == nil {
-			p.finish(c, follow.Failed)
+			p.finish(c, feeds.Failed)
 		}
 	}
 	// A handshake goes on when its call has ended.
 	conn = p.Dial(c.mirror, end)
-	p.After(2*pollTimeout, func() { end(follow.Event{Kind: follow.Failed}) })
+	p.After(2*pollTimeout, func() { end(feeds.Event{Kind: feeds.Failed}) })
 }
 
 // reuse gives a free connection to the call that has waited longest, or keeps it for a minute.
@@ -234,31 +234,31 @@ func (p *poller) reuse(mirror int, free *storm.Conn) {
 		return
 	}
 	own.idle = append(own.idle, free)
-	free.Hear = func(follow.Event) {
+	free.Hear = func(feeds.Event) {
 		own.idle = slices.DeleteFunc(own.idle, func(other *storm.Conn) bool { return other == free })
 		free.Close()
 	}
 	sent := free.Sent()
 	p.After(idleLimit, func() {
 		if free.Sent() == sent && slices.Contains(own.idle, free) {
-			free.Hear(follow.Event{})
+			free.Hear(feeds.Event{})
 		}
 	})
 }
 
 func (p *poller) send(c *call, conn *storm.Conn) {
 	c.conn = conn
-	conn.Hear = func(event follow.Event) {
-		if event.Kind == follow.Spoke {
+	conn.Hear = func(event feeds.Event) {
+		if event.Kind == feeds.Spoke {
 			return
-		} else if event.Kind == follow.Failed || c.oneOff {
+		} else if event.Kind == feeds.Failed || c.oneOff {
 			conn.Close()
 		} else {
 			p.reuse(c.mirror, conn)
 		}
 		p.finish(c, event.Kind)
 	}
-	conn.Ask(c.query.round, 1, follow.First, c.hold+time.Millisecond)
+	conn.Ask(c.query.round, 1, 0, c.hold+time.Millisecond)
 	p.After(c.hold+pollTimeout, func() { p.timeOut(c) })
 }
 
@@ -267,10 +267,10 @@ func (p *poller) timeOut(c *call) {
 		c.conn.Close()
 	}
 	p.running = p.running || !c.over
-	p.finish(c, follow.Failed)
+	p.finish(c, feeds.Failed)
 }
 
-func (p *poller) finish(c *call, kind follow.EventKind) {
+func (p *poller) finish(c *call, kind feeds.EventKind) {
 	if !c.over {
 		c.over = true
 		c.done(kind)

@@ -8,16 +8,16 @@ package feeds
 const (
 	kept = 2 // ranks whose streams a full mirror keeps longest
 
-	// A dial has up to five round trips: TCP, TLS, the lineage and two seals. It gets slowDial until one has shown how
+	// A dial has up to seven round trips: TCP, TLS, a hearing and two seals. It gets slowDial until one has shown how
 	// far away the mirror is. After that it gets less, since a dial that hangs hides a mirror that has recovered.
 	quickDial   Millis = 2500
-	slowDial    Millis = 10_000
+	slowDial    Millis = 12_000
 	mostStretch        = 12 // times quickDial are added on the slowest link
 
 	turn        Millis = 600 // a hurried dial waits about this long for each under way, unless the last is refused
 	mostHurried int    = 3   // under way at once
-	// A crowd has leisure to get its first feeds. It then joins one mirror in each such time, or a long list in eight.
-	leisure Millis = 2500
+	// A crowd has leisure to get its first feeds, and then spreads its other handshakes over joining.
+	leisure, joining Millis = 5000, 8500
 
 	// The pause before a lost mirror is joined again doubles with each loss in a row. A hurried client waits an eighth.
 	leastPause, mostPause Millis = 2000, 16_000
@@ -62,8 +62,9 @@ func (m *Machine) putOffJoining() {
 		if !f.full {
 			f.pausedAt = f.hurryAt
 		}
-		if !m.isPinned(f) {
-			f.joinAt = Never
+		f.joinAt = Never
+		if m.isPinned(f) {
+			f.joinAt = -Never
 		}
 	}
 }
@@ -83,7 +84,7 @@ func (m *Machine) dialAllDue() Millis {
 
 // nextDial returns the mirror that the client would join, search or hurry to soonest, and when.
 func (m *Machine) nextDial() (next *feed, at Millis) {
-	searchAt, spoken, streams := m.starvedAt+patience, false, 0
+	searchAt, spoken, streams, busy := m.starvedAt+patience, false, 0, Millis(0)
 	for _, f := range m.ranked {
 		if f.works() {
 			spoken, searchAt = true, m.starvedAt
@@ -93,27 +94,27 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 		if f.stream != nil {
 			streams++
 		}
+		if f.stream != nil && f.stream.isDialling() { // mirrors that are slow to sign are joined more slowly
+			busy = steady
+		}
 	}
 	next, at = m.ranked[0], Never
-	rank := 0
+	rank := m.count(func(f *feed) bool { return f.hasSpoken() && f.holdsRank() }) // of a new stream at a full mirror
 	for _, f := range m.ranked {
 		if spoken && f.joinAt == Never {
-			f.joinAt = m.now + leisure + m.below(1+leisure*Millis(min(m.config.Mirrors-1, 8)))
+			f.joinAt = m.now + leisure + m.below(joining)
 		}
 		if f.stream == nil {
-			ready := min(max(f.pausedAt, f.joinAt), m.searchTime(f, searchAt, spoken))
+			ready := min(max(f.pausedAt, f.joinAt+busy), m.searchTime(f, searchAt, spoken, rank))
 			if !spoken && streams < mostHurried {
 				ready = min(ready, max(f.hurryAt, m.turnAt))
-			} else if f.full && rank < kept { // it would now have a place
-				ready = min(ready, max(f.hurryAt, m.last.dialledAt+leisure))
+			} else if spoken && f.full && rank < kept { // it would now have a place
+				ready = min(ready, max(f.hurryAt, m.last.dialledAt+turn+quickDial*Millis(rank)))
 			}
 			ready = max(ready, m.now, m.leaseGivesWayAt(f))
 			if ready < at || (ready == at && f.pause < next.pause) {
 				next, at = f, ready
 			}
-		}
-		if f.holdsRank() {
-			rank++
 		}
 	}
 	return next, at
@@ -121,8 +122,8 @@ func (m *Machine) nextDial() (next *feed, at Millis) {
 
 // searchTime returns when a mirror is dialled if no round comes, whatever has gone before. One that has failed since
 // the round was due, as all others have, was no good mirror then, and the promise runs anew from its return.
-func (m *Machine) searchTime(f *feed, at Millis, spoken bool) Millis {
-	if spoken && f.pause > mostPause { // a single cut may have been a restart
+func (m *Machine) searchTime(f *feed, at Millis, spoken bool, rank int) Millis {
+	if rank >= kept && f.pause > mostPause { // a single cut may have been a restart
 		at = min(max(at, f.dialledAt+mostPause), at+fullPatience)
 	}
 	if f.dialledAt >= at || (!spoken && f.dialledAt >= m.dueAt) {
@@ -154,7 +155,7 @@ func (m *Machine) drop(f *feed) {
 	s := f.stream
 	lasted := s.works && m.now-f.dialledAt >= steady
 	f.full = !lasted && (s.works || s.spokeAt != Never) && s.rank >= kept
-	f.joinAt = m.now
+	f.joinAt = -Never
 	m.close(f, true)
 	switch {
 	case lasted:
@@ -162,7 +163,7 @@ func (m *Machine) drop(f *feed) {
 	case f.full:
 		f.pause = min(max(8*f.pause, mostPause), mostFullPause)
 	default:
-		f.pause = min(max(2*f.pause, leastPause), mostPause)
+		f.pause = max(f.pause, leastPause, min(2*f.pause, mostPause))
 	}
 	f.pausedAt, f.hurryAt = m.now+m.about(f.pause), m.now+m.about(min(f.pause, mostPause)/8)
 	if s.works { // a proxy that reloads cuts streams, and a client with one mirror then loses no round

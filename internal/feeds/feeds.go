@@ -3,7 +3,7 @@
 // A client keeps one feed from every mirror in its list, and takes each round from whichever gives it soonest. A feed
 // is an event stream or a lease on datagrams. Mirrors that hold rounds back look just like a late beacon, so no rule
 // tries to tell them apart, and when any number of them fail, nothing has to be decided or dialled at that moment. The
-// client shuffles its list once. Each place is a rank, by which the mirror orders its sending.
+// client shuffles its list once. Each place gives a rank, by which the mirror orders its sending.
 //
 // A [Machine] has no clock, socket or goroutine. Its caller, the driver, tells it what happened and does what it
 // answers. The driver's clock should stand still while its process is paused or short of cores. The machine uses only
@@ -104,7 +104,7 @@ func (m *Machine) Step(now Millis, event Event) (actions []Action, wake Millis) 
 	case Want:
 		m.want(event.Round)
 	case Spare:
-		f.joinAt = now
+		f.joinAt = -Never
 	case Fetched:
 		m.takeFetched(f, event.Round)
 	case Connected, Spoke, Round, Repeat, Failed:
@@ -163,9 +163,22 @@ func (m *Machine) silence() Millis { return min(m.config.Period*9/8, 15_000) + g
 func (f *feed) works() bool { return f.leased || (f.stream != nil && f.stream.works) }
 
 // rank is a feed's place, less the feeds before it that are lost or behind. A full mirror closes its last ranks, so a
-// client whose first mirrors have failed would otherwise keep no good one.
+// client whose first mirrors have failed would otherwise keep no good one. Where places are short, the oldest
+// streams come first, or a client would hold two places of rank 0 whenever it regained a mirror.
 func (m *Machine) rank(f *feed) int {
-	return min(lastRank, m.count(func(other *feed) bool { return other.place < f.place && other.holdsRank() }))
+	before := func(other *feed) bool { return other.place < f.place }
+	if f.stream != nil && m.isCramped() {
+		before = func(other *feed) bool {
+			tie := other.dialledAt == f.dialledAt && other.place < f.place
+			return other.hasSpoken() && (other.dialledAt < f.dialledAt || tie)
+		}
+	}
+	return min(lastRank, m.count(func(other *feed) bool { return before(other) && other.holdsRank() }))
+}
+
+// isCramped reports whether the client lacks a feed from a mirror that seemed full.
+func (m *Machine) isCramped() bool {
+	return m.count(func(f *feed) bool { return f.full && !f.works() }) > 0
 }
 
 // holdsRank is true of a mirror that has yet to be joined, so the order of joining changes no rank.

@@ -53,6 +53,7 @@ func (m *Machine) stepLeases(event Event) (wake Millis) {
 		m.renewAt = m.now + renewEvery - m.below(renewEvery/10)
 	}
 	wake = m.renewAt
+	sound := m.count(m.isSound)
 	for _, f := range m.ranked {
 		if !f.offered {
 			continue
@@ -64,10 +65,10 @@ func (m *Machine) stepLeases(event Event) (wake Millis) {
 			f.leased = false
 			m.putOffJoining()
 		}
-		if m.now >= m.askTime(f) || (renews && f.asks == 0) {
+		if m.now >= m.askTime(f, sound) || (renews && f.asks == 0) {
 			m.askLease(f)
 		}
-		wake = min(wake, m.askTime(f))
+		wake = min(wake, m.askTime(f, sound))
 	}
 	return min(wake, m.fetchMissing())
 }
@@ -115,8 +116,25 @@ func (m *Machine) takeDatagram(f *feed, event Event) {
 	}
 }
 
-// askTime returns when a lease is tried again. That mends a lost copy, a restart and a NAT's rebinding alike.
-func (m *Machine) askTime(f *feed) Millis {
+// askTime returns when a lease is asked for, given how many feeds are sound. A crowd that has lost all its leases needs
+// only one answer each for its round, so later places wait: a little, or longer once it has come.
+func (m *Machine) askTime(f *feed, sound int) Millis {
+	at, place, soon := m.retryTime(f), Millis(f.place), max(f.silentAt-grace, m.starvedAt-answerTime)
+	switch {
+	case f.leased && sound <= kept && m.isSound(f) && f.askedAt < soon: // so few copies may well all be lost
+		return min(at, soon)
+	case f.leased || !f.relied:
+		return at
+	}
+	return max(at, min(at+min(place, 8)*leastPause/2, m.starvedAt+min(place, 4)*answerTime))
+}
+
+func (m *Machine) isSound(f *feed) bool {
+	return f.works() && f.holdsRank() && (!f.leased || f.shown+1 >= m.newest)
+}
+
+// retryTime returns when a lease may be tried again. That mends a lost copy, a restart and a NAT's rebinding alike.
+func (m *Machine) retryTime(f *feed) Millis {
 	switch {
 	case f.asks == 0:
 		return f.silentAt

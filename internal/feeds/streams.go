@@ -44,7 +44,9 @@ func (m *Machine) hearStream(f *feed, event Event) {
 	case Spoke:
 		s.spokeAt, s.deadline = m.now, m.now+m.silenceLimit(f)
 	case Round:
-		s.have, s.gave, s.level, s.doubted = event.Round, true, event.Round >= m.newest, false
+		s.have, s.gave, s.doubted = event.Round, true, false
+		// A late round is followed at once by the next, which may come from rank 0 before this one does.
+		s.level = s.have >= m.newest || (s.have+1 == m.newest && m.now-m.newestAt < grace)
 		m.advance(event.Round)
 		m.noteEvent(f)
 	case Repeat:
@@ -87,7 +89,7 @@ func (m *Machine) ask(f *feed) {
 	switch {
 	case s.polls:
 		s.left = 1
-	case s.level && (s.rank < kept || m.count(func(other *feed) bool { return other.full && !other.works() }) == 0):
+	case s.level && (s.rank < kept || !m.isCramped()):
 		// The lengths differ, so that a crowd does not ask again all at once.
 		s.left = mostEvents - int(m.below(mostEvents/2))
 	default:

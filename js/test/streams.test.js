@@ -275,7 +275,7 @@ test("a watcher compares every server's lineage before its first round, and soon
       .map(({ rank }) => rank)
       .sort();
   const each = (round) => {
-    if (round === 1) assert.deepEqual(ranks(), [0, 1]);
+    if (round === 3) assert.deepEqual(ranks(), [0, 1]);
     if (round >= 9) assert.deepEqual(ranks(), [0, 1, 2, 3, 4, 5]);
   };
   verify.resetCalls();
@@ -692,23 +692,23 @@ test("servers that all turn on a watcher at once, but for one, cost a second str
 });
 
 test("late rounds cause no new connection, even for a caller who asks for the latest, and a death then costs little", async () => {
-  const lag = (_, round) => ([14, 16, 18].includes(round) ? 2500 : 20);
-  const { client, of } = network({ servers: 10, lag, silent: (server) => server === 0 && since(21) });
+  const lag = (_, round) => ([10, 12, 14].includes(round) ? 2500 : 20);
+  const { client, of } = network({ servers: 10, lag, silent: (server) => server === 0 && since(17) });
   // Each dial begins with a request for the lineage.
   const each = (round) => {
-    if (round !== 20) return;
+    if (round !== 16) return;
     assert.deepEqual(
-      of("lineage").filter(({ at }) => at > chain.due(13)),
+      of("lineage").filter(({ at }) => at > chain.due(9)),
       [],
     );
     assert.equal(new Set(of("rounds").map(({ server }) => server)).size, 1);
   };
-  const watching = follow(client, 23, { each });
+  const watching = follow(client, 19, { each });
   const reading = async () => {
-    for (await pause(1000); !since(20); await pause(100)) await client.latest();
+    for (await pause(1000); !since(16); await pause(100)) await client.latest();
   };
   const [lags] = await run(Promise.all([watching, reading()]));
-  atMost(lags.slice(20), 180);
+  atMost(lags.slice(16), 180);
 });
 
 test("a death costs little after late rounds, though those came before the watcher had joined every server", async () => {
@@ -744,7 +744,7 @@ test("a new client begins with two servers, though all take seconds over a first
   t.mock.method(Chain, "verify", (_, __, run) => run([].values(), chain));
   const client = await run(Client.connect(chain.hash, urls, { fetch }));
   requests.length = 0; // connect has asked every server for its lineage
-  const leisure = Date.now() + 2500;
+  const leisure = Date.now() + 5000;
   await run(follow(client, 6, { each: (round) => client.get(round) }));
   const hurried = requests.filter(({ kind, at }) => kind === "rounds" || at < leisure);
   assert.equal(new Set(hurried.map(({ hostname }) => hostname)).size, 2);

@@ -7,24 +7,29 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/internal/feeds"
 )
 
 // These figures are for real mirrors, and come from the guide to sizing a mirror.
 const (
 	freeCores      = 11.5 // up to eight mirrors share 16, of which 300,000 reads a second take the rest
-	maxConnections = 18_000
+	maxConnections = 60_000
 	requestCost    = 15 * time.Microsecond
 	writeCost      = 11 * time.Microsecond
+	rankStep       = 55 * time.Millisecond
+)
+
+const (
+	ranks   = 8  // later ones share the queue of the last of these
+	request = -1 // stands for a rank, and goes before all
 )
 
 // Admission says how mirrors treat newcomers. Those of version 2 have none of these rules.
 type Admission struct {
-	NewestFirst  bool // the newest hello is signed first, and one that has waited 3 s is dropped
-	RefuseEarly  bool // a full mirror refuses before it signs
-	EvictIdle    bool // a newcomer takes the place of an idle connection
-	EvictSecond  bool // a second stream that has waited for 3 s counts as idle
-	EvictFurther bool // a further stream gives its place up before anybody else
+	NewestFirst bool // the newest hello is signed first, and one that has waited 3 s is dropped
+	RefuseEarly bool // a full mirror refuses before it signs
+	EvictIdle   bool // a newcomer takes the place of an idle connection
+	EvictLast   bool // a stream beyond the first two ranks gives its place up before anybody else, the last rank first
 }
 
 // A fault is what is wrong with a mirror.
@@ -35,7 +40,7 @@ const (
 	dead              // connections are reset and refused
 	hung              // nothing comes from it
 	lying             // its rounds do not verify
-	withholding       // it sends heartbeats, and no rounds
+	withholding       // it repeats itself, and sends no new round
 	delaying          // it sends each round 3 s late
 	dawdling          // it sends each round to its first streams just before others write to their seconds
 	buffering         // an answer arrives only when it is complete
@@ -51,58 +56,64 @@ type mirror struct {
 	have  uint64
 	crept time.Duration
 
-	conns        []*Conn // those that it has admitted; some may since have closed
-	open         int
-	held         [networks]int // of those, by network
-	hellos       []*Conn
-	signing      bool
-	busyUntil    time.Duration // with requests and writes
-	furtherUntil time.Duration // with writes to further streams, which give way to those
-	readsUntil   time.Duration // see share
-	stolen       time.Duration // by those, from the handshake in hand
+	conns      []*Conn // those that it has admitted; some may since have closed
+	open       int
+	held       [networks]int // of those, by network
+	hellos     []*Conn
+	signing    bool
+	busyUntil  [ranks + 1]time.Duration // with requests, and then with the writes up to each rank
+	readsUntil time.Duration            // see share
+	stolen     time.Duration            // by those, from the handshake in hand
+
+	leases       []*lease
+	runs, sweeps int
 }
 
 // A Conn is a connection, as both of its ends see it.
 type Conn struct {
 	user   *User
 	mirror *mirror
-	Hear   func(follow.Event) // tells the client
+	Hear   func(feeds.Event) // tells the client
 
 	abandoned bool // by the client
 	gone      bool // as far as the mirror knows
 	admitted  bool
 	since     time.Duration // when its hello or its last event was handled
 
-	request
-	askedAt  time.Duration
-	sent     int            // counts requests and events, so that a stale timer can be told
-	buffered []follow.Event // held back by a proxy
+	wish
+	askedAt   time.Duration
+	sentUntil time.Duration
+	sent      int           // counts requests and events, so that a stale timer can be told
+	buffered  []feeds.Event // held back by a proxy
 }
 
-// A request is for a stream. A long poll is one for a single event, with a quiet time of its own.
-type request struct {
+// A wish is a request for a stream. A long poll is one for a single event, with a quiet time of its own.
+type wish struct {
 	next  uint64
 	left  int
-	role  follow.Role
+	rank  int
 	quiet time.Duration // after this long with no round, a heartbeat is sent
 }
 
 func (m *mirror) scaled(cost time.Duration) time.Duration {
-	cores := freeCores / float64(min(8, len(m.mirrors)))
+	cores := cmp.Or(m.Cores, freeCores) / float64(min(8, len(m.mirrors)))
 	return time.Duration(float64(cost) * float64(m.crowd()) / float64(m.Clients) / cores)
 }
 
-// work queues a request or a write, and returns how long it is until that is done. Both go before handshakes.
-func (m *mirror) work(cost time.Duration, further bool) time.Duration {
-	m.stolen += m.scaled(cost)
+// work queues a request or a write of some rank, and returns how long it is until that is done.
+// Each goes before the later ranks, and all go before handshakes.
+func (m *mirror) work(cost time.Duration, rank int) time.Duration {
+	took, queues := m.scaled(cost), m.busyUntil[min(rank+1, ranks):]
+	m.stolen += took
 	m.share(cost)
-	m.furtherUntil = max(m.furtherUntil, m.now) + m.scaled(cost)
-	if further {
-		return m.furtherUntil - m.now
+	for i := range queues {
+		queues[i] = max(queues[i], m.now) + took
 	}
-	m.busyUntil = max(m.busyUntil, m.now) + m.scaled(cost)
-	return m.busyUntil - m.now
+	return queues[0] - m.now
 }
+
+// isFree reports whether streams cost nothing just now.
+func (m *mirror) isFree() bool { return m.FreeStart && m.now < warmUp }
 
 func (m *mirror) set(f fault) {
 	if m.Trace > 0 {
@@ -110,6 +121,7 @@ func (m *mirror) set(f fault) {
 	}
 	if f == dead || m.fault == hung {
 		m.fault = dead
+		m.forgetLeases()
 		for _, c := range slices.Concat(m.conns, m.hellos) {
 			c.reset()
 		}
@@ -148,20 +160,17 @@ func (m *mirror) broadcast(round uint64) {
 	m.have = max(m.have, round)
 	m.conns = slices.DeleteFunc(m.conns, func(c *Conn) bool { return c.gone })
 	for _, c := range m.conns {
-		switch {
-		case c.left == 0:
-		case c.role == follow.First:
-			c.flush()
-		case c.role == follow.Second:
-			m.After(m.Between(120*time.Millisecond, 200*time.Millisecond), c.flush)
-		default:
-			m.After(200*time.Millisecond, c.flush)
+		if c.left > 0 {
+			m.After(min(m.Pace, m.period()/36)*time.Duration(min(c.rank, ranks-1))+time.Duration(c.rank), c.flush) // in order, even with no pace
 		}
+	}
+	if m.Leases {
+		m.sweep()
 	}
 }
 
 // Dial opens a connection to a mirror, of which the client then hears.
-func (u *User) Dial(number int, hear func(follow.Event)) *Conn {
+func (u *User) Dial(number int, hear func(feeds.Event)) *Conn {
 	m := u.mirrors[number]
 	c := &Conn{user: u, mirror: m, Hear: hear}
 	if u.now >= warmUp {
@@ -196,6 +205,11 @@ func (m *mirror) sign() {
 		if m.scenario.pooled { // a mirror with two cores signs on only one
 			m.stolen = 2 * m.onAllCores(m.Handshake)
 		}
+		if m.isFree() {
+			m.stolen = 0
+		} else if m.now >= warmUp {
+			m.result.Signed += 1 / float64(m.Clients)
+		}
 		m.share(m.Handshake)
 		m.finishSigning(c)
 	}
@@ -213,7 +227,7 @@ func (m *mirror) finishSigning(c *Conn) {
 		c.admitted, c.since = true, m.now
 		m.conns, m.open = append(m.conns, c), m.open+1
 		m.held[c.user.network]++
-		c.tell(0, follow.Event{Kind: follow.Connected})
+		c.tell(0, feeds.Event{Kind: feeds.Connected})
 	}
 	m.signing = false
 	m.sign()
@@ -222,15 +236,24 @@ func (m *mirror) finishSigning(c *Conn) {
 // makeRoom says whether a newcomer can have a place, and frees one if that is needed and allowed.
 func (m *mirror) makeRoom(newcomer *Conn) bool {
 	// A mirror that everybody pins is sized for that.
-	if m.open < cmp.Or(m.Places, maxConnections)*m.Clients/m.crowd() || (m.scenario.pinned && m == m.mirrors[0]) {
+	if m.open < cmp.Or(m.Places, maxConnections)*m.Clients/m.crowd() || m.isFree() ||
+		(m.scenario.pinned && m == m.mirrors[0]) {
 		return true
 	}
-	if m.Admission.EvictFurther && m.evict(func(c *Conn) bool { return c.role == follow.Further }) {
-		return true
+	if m.Admission.EvictLast {
+		last := 2
+		for _, c := range m.conns {
+			if !c.gone {
+				last = max(last, c.rank)
+			}
+		}
+		if m.evict(func(c *Conn) bool { return c.rank == last }) {
+			return true
+		}
 	}
 	idle := func(c *Conn) bool {
-		second := m.Admission.EvictSecond && c.role != follow.First && m.now-c.askedAt > 3*time.Second
-		return (c.left == 0 && m.now-c.since > 3*time.Second) || (c.left > 0 && second)
+		standsBy := c.rank > 0 && m.now-c.askedAt > 3*time.Second
+		return (c.left == 0 && m.now-c.since > 3*time.Second) || (c.left > 0 && standsBy)
 	}
 	fair := func(c *Conn) bool { return idle(c) && m.held[c.user.network] >= m.held[newcomer.user.network] }
 	if m.Admission.EvictIdle && m.evict(fair) {
@@ -256,7 +279,7 @@ func (m *mirror) evict(fits func(*Conn) bool) bool {
 	return false
 }
 
-func (c *Conn) tell(delay time.Duration, events ...follow.Event) {
+func (c *Conn) tell(delay time.Duration, events ...feeds.Event) {
 	if c.mirror.fault == hung {
 		return
 	}
@@ -281,7 +304,7 @@ func (c *Conn) release() {
 func (c *Conn) reset() {
 	if !c.gone {
 		c.release()
-		c.tell(0, follow.Event{Kind: follow.Failed})
+		c.tell(0, feeds.Event{Kind: feeds.Failed})
 	}
 }
 
@@ -291,17 +314,17 @@ func (c *Conn) Close() {
 	c.user.After(c.user.trip, c.release)
 }
 
-// Ask requests count events, starting at a round. A heartbeat is sent whenever the quiet time passes with no round.
-func (c *Conn) Ask(from uint64, count int, role follow.Role, quiet time.Duration) {
-	r := request{from, count, role, quiet}
+// Ask requests count events, starting at a round. A repeat is sent whenever the quiet time passes with no round.
+func (c *Conn) Ask(from uint64, count int, rank int, quiet time.Duration) {
+	r := wish{from, count, rank, quiet}
 	delay := c.user.trip
 	if c.user.scenario.pooled {
 		delay += c.mirror.share(0) // the request waits its turn among the reads
 	}
 	c.user.After(delay, func() {
 		if !c.gone {
-			c.request, c.askedAt = r, c.mirror.now
-			c.write(follow.Event{Kind: follow.Spoke}, requestCost)
+			c.wish, c.askedAt = r, c.mirror.now
+			c.write(feeds.Event{Kind: feeds.Spoke}, requestCost, request)
 			c.flush()
 		}
 	})
@@ -313,18 +336,23 @@ func (c *Conn) Sent() int { return c.sent }
 // flush sends the rounds that the mirror has, and that the stream is owed.
 func (c *Conn) flush() {
 	for c.left > 0 && c.next <= c.mirror.have {
-		event := follow.Event{Kind: follow.Round, Round: c.next}
+		event := feeds.Event{Kind: feeds.Round, Round: c.next}
 		if c.mirror.fault == lying {
-			event = follow.Event{Kind: follow.Failed}
+			event = feeds.Event{Kind: feeds.Failed}
 		}
 		c.next, c.left = c.next+1, c.left-1
-		c.write(event, writeCost)
+		c.write(event, writeCost, c.rank)
 	}
 }
 
-func (c *Conn) write(event follow.Event, cost time.Duration) {
+func (c *Conn) write(event feeds.Event, cost time.Duration, rank int) {
 	m := c.mirror
-	delay := m.work(cost, c.role == follow.Further && event.Kind != follow.Spoke)
+	if m.isFree() {
+		cost = 0
+	}
+	// A connection keeps its order, though a head goes before its rank.
+	c.sentUntil = max(c.sentUntil, m.now+m.work(cost, rank))
+	delay := c.sentUntil - m.now
 	c.buffered = append(c.buffered, event)
 	if m.fault != buffering || c.left == 0 {
 		c.tell(delay, c.buffered...)
@@ -340,6 +368,6 @@ func (c *Conn) write(event follow.Event, cost time.Duration) {
 			return
 		}
 		c.left--
-		c.write(follow.Event{Kind: follow.Heartbeat}, writeCost)
+		c.write(feeds.Event{Kind: feeds.Repeat}, writeCost, c.rank)
 	})
 }

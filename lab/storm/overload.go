@@ -4,7 +4,7 @@ import (
 	"slices"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/follow"
+	"tallyglass.example/tallyglass/internal/feeds"
 )
 
 const (
@@ -23,7 +23,8 @@ const (
 // the shipped drivers: a connection carries one read at a time, and a slow read is also sent to another mirror.
 type reader struct {
 	*follower
-	pools []pool // by mirror
+	pools  []pool        // by mirror
+	paidAt time.Duration // its handshakes so far are paid for then
 }
 
 type pool struct {
@@ -73,10 +74,10 @@ func (r *reader) send(q *read) {
 	if q.done {
 		return
 	}
-	if answer := r.step(follow.Event{Kind: follow.Read, Tried: q.tried}); answer.Kind == follow.ReadFrom {
-		q.tried = append(q.tried, answer.Mirror)
-		r.pools[answer.Mirror].waiting = append(r.pools[answer.Mirror].waiting, q)
-		r.dispatch(answer.Mirror)
+	if mirror, ok := r.pick(q.tried); ok {
+		q.tried = append(q.tried, mirror)
+		r.pools[mirror].waiting = append(r.pools[mirror].waiting, q)
+		r.dispatch(mirror)
 	}
 }
 
@@ -93,7 +94,8 @@ func (r *reader) dispatch(mirror int) {
 	if len(p.waiting) == 0 || p.dialling || p.open == mostConns || (p.open > 0 && r.now-p.waiting[0].began < queueFor) {
 		return
 	}
-	if r.step(follow.Event{Kind: follow.ReadDial}).Kind != follow.ReadWait {
+	if r.paidAt <= r.now+dialEvery {
+		r.paidAt = max(r.paidAt, r.now) + dialEvery
 		r.connect(mirror)
 	}
 }
@@ -103,11 +105,11 @@ func (r *reader) connect(mirror int) {
 	p.dialling, p.open = true, p.open+1
 	var c *Conn
 	connected := false
-	hear := func(event follow.Event) {
+	hear := func(event feeds.Event) {
 		p.dialling = p.dialling && connected
 		refused := !connected
 		connected = true
-		if event.Kind == follow.Connected {
+		if event.Kind == feeds.Connected {
 			p.free = append(p.free, c)
 			r.dispatch(mirror)
 			return
@@ -115,7 +117,8 @@ func (r *reader) connect(mirror int) {
 		c.Close()
 		p.open, p.free = p.open-1, slices.DeleteFunc(p.free, func(other *Conn) bool { return other == c })
 		if refused && p.open == 0 {
-			r.step(follow.Event{Kind: follow.ReadFailed, Mirror: mirror})
+			r.demote(mirror)
+			r.paidAt -= dialEvery // it cost no handshake
 			waiting := p.waiting
 			p.waiting = nil
 			for _, q := range waiting {
@@ -126,7 +129,7 @@ func (r *reader) connect(mirror int) {
 	c = r.Dial(mirror, hear)
 	r.After(3*time.Second, func() {
 		if !connected {
-			hear(follow.Event{Kind: follow.Failed})
+			hear(feeds.Event{Kind: feeds.Failed})
 		}
 	})
 }
@@ -142,7 +145,7 @@ func (r *reader) carry(q *read, mirror int, c *Conn) {
 		r.After(c.mirror.share(requestCost)+r.trip, func() {
 			for _, loser := range q.tried[:slices.Index(q.tried, mirror)] {
 				if !q.done {
-					r.step(follow.Event{Kind: follow.ReadFailed, Mirror: loser})
+					r.demote(loser)
 				}
 			}
 			q.done = true
@@ -157,6 +160,9 @@ func (r *reader) carry(q *read, mirror int, c *Conn) {
 // share queues work for all of a mirror's cores, and returns how long it is until that is done. Reads wait here,
 // behind each other and behind the time that handshakes and writes have taken.
 func (m *mirror) share(cost time.Duration) time.Duration {
+	if m.now >= warmUp && m.now < warmUp+m.scenario.meteredFor() {
+		m.spent += cost
+	}
 	m.readsUntil = max(m.readsUntil, m.now) + m.onAllCores(cost)
 	return m.readsUntil - m.now
 }

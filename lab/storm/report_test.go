@@ -24,7 +24,13 @@ var (
 	trace     = flag.Int("trace", 0, "print every step of this client; give one scenario and one seed")
 	handshake = flag.Duration("handshake", 500*time.Microsecond, "the CPU time that one costs a mirror")
 	places    = flag.Int("places", maxConnections, "for connections at each mirror")
-	admission = flag.String("admission", "newest,early,idle,second,further", "the mirrors' rules for newcomers")
+	admission = flag.String("admission", "newest,early,idle,last", "the mirrors' rules for newcomers")
+	crowd     = flag.Int("crowd", fullCrowd, "the real clients that they stand for; a larger crowd's start costs nothing")
+	cores     = flag.Float64("cores", freeCores, "that a group's mirrors have for waiting clients")
+	pace      = flag.Duration("pace", rankStep, "by which a mirror puts off each rank of its streams")
+	leases    = flag.Bool("leases", false, "have the mirrors offer leases")
+	rugged    = flag.Bool("rugged", false, "lose datagrams, block some clients', and rebind the NATs of others")
+	copyTime  = flag.Duration("copy", copyCost, "the CPU time of a copy by datagram")
 )
 
 func TestReport(t *testing.T) {
@@ -33,7 +39,8 @@ func TestReport(t *testing.T) {
 	}
 	has := func(rule string) bool { return strings.Contains(*admission, rule) }
 	setup := Setup{Clients: *clients, Groups: *groups, Handshake: *handshake, Places: *places, Trace: *trace,
-		Admission: Admission{has("newest"), has("early"), has("idle"), has("second"), has("further")}}
+		Admission: Admission{has("newest"), has("early"), has("idle"), has("last")},
+		Crowd:     *crowd, Cores: *cores, FreeStart: *crowd > fullCrowd, Pace: *pace, Leases: *leases, Rugged: *rugged, Copy: *copyTime}
 	for _, scenario := range Scenarios {
 		if !regexp.MustCompile(*report).MatchString(scenario.Name) {
 			continue
@@ -59,8 +66,10 @@ func TestReport(t *testing.T) {
 			worst.Wait, worst.Lag, worst.Slow = max(worst.Wait, r.Wait), max(worst.Lag, r.Lag), max(worst.Slow, r.Slow)
 			worst.Settled, worst.Handshakes = max(worst.Settled, r.Settled), max(worst.Handshakes, r.Handshakes)
 			worst.FailedReads, worst.ReadsSettled = max(worst.FailedReads, r.FailedReads), max(worst.ReadsSettled, r.ReadsSettled)
+			worst.P99, worst.Rebound = max(worst.P99, r.P99), max(worst.Rebound, r.Rebound)
+			worst.Signed, worst.Asks, worst.Load = max(worst.Signed, r.Signed), max(worst.Asks, r.Asks), max(worst.Load, r.Load)
 			worst.Served = min(cmp.Or(worst.Served, 1), r.Served)
 		}
-		fmt.Printf("%-24s %v\n", scenario.Name, worst)
+		fmt.Printf("%-28s %v\n", scenario.Name, worst)
 	}
 }

@@ -8,15 +8,22 @@ import (
 
 // A Scenario is a script of faults. Its times count from the end of the warm-up.
 type Scenario struct {
-	Name     string
-	length   time.Duration
-	listed   int  // mirrors, if not eight
-	together bool // the crowd starts within 2 s, after the warm-up
-	pinned   bool
-	reads    bool // clients that run the real rules also read
-	pooled   bool // they read in a more exact way, which needs connections and cores
-	script   func(*world)
+	Name      string
+	length    time.Duration
+	metered   time.Duration // for so long the load counts, if not to the end
+	listed    int           // mirrors, if not eight
+	together  bool          // the crowd starts within 2 s, after the warm-up
+	late      bool          // its clients hold a hearing before their first round
+	period    time.Duration // if not the usual
+	distance  time.Duration // is added to every round trip
+	datagrams bool          // it means nothing without leases
+	pinned    bool
+	reads     bool // clients that run the real rules also read
+	pooled    bool // they read in a more exact way, which needs connections and cores
+	script    func(*world)
 }
+
+func (s Scenario) meteredFor() time.Duration { return cmp.Or(s.metered, s.length) }
 
 func (s Scenario) mirrors() int { return cmp.Or(s.listed, 8) }
 
@@ -116,6 +123,28 @@ var Scenarios = []Scenario{
 	{Name: "readers-lose-two", pooled: true, length: time.Minute, script: strike(dead, 2)},
 	{Name: "readers-restart", pooled: true, length: 2 * time.Minute, script: restartInTurn},
 	{Name: "readers-start", pooled: true, together: true, length: time.Minute, script: func(*world) {}},
+	{Name: "quarter-dies", reads: true, length: time.Minute, script: strike(dead, 2)},
+	{Name: "seven-withhold", length: time.Minute, script: strike(withholding, 7)},
+	{Name: "seven-creep", length: time.Minute, script: strike(creeping, 7)},
+	{Name: "all-crash", length: 4 * time.Minute, script: crashAtEveryPhase},
+	{Name: "long-halt", length: 11 * time.Minute, metered: 10 * time.Minute,
+		script: func(w *world) { w.lateBy[w.newest()+2] = 10 * time.Minute }},
+	{Name: "late-crowd-starts", length: 30 * time.Second, together: true, late: true, script: func(*world) {}},
+	{Name: "only-mirror-crashes", length: 4 * time.Minute, listed: 1, script: crashAtEveryPhase},
+	{Name: "39-of-40-withhold", length: 30 * time.Second, listed: 40, script: strike(withholding, 39)},
+	{Name: "far-and-one-hangs", length: time.Minute, distance: time.Second, script: strike(hung, 1)},
+	{Name: "far-crowd-starts", length: time.Minute, distance: time.Second, together: true, script: func(*world) {}},
+	{Name: "quick-rounds-and-one-hangs", length: 30 * time.Second, period: 250 * time.Millisecond,
+		script: strike(hung, 1)},
+	{Name: "slow-rounds-and-one-hangs", length: 5 * time.Minute, period: 30 * time.Second, script: strike(hung, 1)},
+	{Name: "datagrams-get-lost", datagrams: true, length: 2 * time.Minute, script: func(w *world) { w.loss = 0.2 }},
+	{Name: "all-blocked", datagrams: true, length: time.Minute, script: block(1, healthy)},
+	{Name: "some-blocked-and-seven-hang", datagrams: true, length: time.Minute, script: block(10, hung)},
+	{Name: "some-blocked-and-39-withhold", datagrams: true, length: 30 * time.Second, listed: 40,
+		script: block(10, withholding)},
+	{Name: "all-rebind", datagrams: true, length: time.Minute, script: rebind(healthy)},
+	{Name: "all-rebind-and-39-withhold", datagrams: true, length: 30 * time.Second, listed: 40,
+		script: rebind(withholding)},
 	{Name: "random", length: time.Hour, script: (*world).strikeAtRandom},
 	{Name: "rough", length: time.Hour, listed: 10, script: (*world).strikeRoughly},
 }
@@ -140,6 +169,35 @@ func haltAndStrike(count int) func(*world) {
 		w.lateBy[w.newest()+2] = time.Minute
 		for _, m := range w.mirrors[len(w.mirrors)-count:] {
 			w.After(30*time.Second, func() { m.set(withholding) })
+		}
+	}
+}
+
+// crashAtEveryPhase kills all mirrors for a second. It does so eight times, each a little later after a round.
+func crashAtEveryPhase(w *world) {
+	for i := range time.Duration(8) {
+		for _, m := range w.mirrors {
+			w.After(i*(30*time.Second+Period/8), func() { m.failFor(dead, time.Second) })
+		}
+	}
+}
+
+// block stops the datagrams of one client in so many. All mirrors but one get a fault at that moment.
+func block(every int, f fault) func(*world) {
+	return func(w *world) {
+		strike(f, len(w.mirrors)-1)(w)
+		for _, u := range w.users {
+			u.blocked = u.blocked || u.number%every == 0
+		}
+	}
+}
+
+// rebind gives every client a new port, and all mirrors but one a fault.
+func rebind(f fault) func(*world) {
+	return func(w *world) {
+		strike(f, len(w.mirrors)-1)(w)
+		for _, u := range w.users {
+			u.port++
 		}
 	}
 }

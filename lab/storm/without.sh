@@ -11,7 +11,7 @@ trap 'rm -r "$scratch"' EXIT
 
 go test -c -ldflags=-s -o "$folder/all" ./lab/storm
 while read -r name file edit; do
-	source=$PWD/internal/follow/$file.go
+	source=$PWD/internal/feeds/$file.go
 	echo "{\"Replace\": {\"$source\": \"$scratch/edited.go\"}}" >"$scratch/overlay.json"
 	sed -E "$edit" "$source" >"$scratch/edited.go"
 	if cmp -s "$source" "$scratch/edited.go"; then
@@ -20,17 +20,14 @@ while read -r name file edit; do
 	fi
 	go test -c -vet=off -ldflags=-s -overlay "$scratch/overlay.json" -o "$folder/$name" ./lab/storm
 done <<'EDITS'
-roles follow s/Role: s.role/Role: First/
-role-change follow s/m.score < 0/false/
-silence follow s/return m.config.Period\*5\/4 \+ 500/return 600_000/
-behind follow s/return m.config.Period\/4 \+ 500/return 600_000/
-polling follow s/m.polling \|\| s.mute/false/
-read-pause follow s/^\t\tm.rest\(event.Mirror.*//
-dial-gap dial s/(dialGap +Millis = )500/\11/
-pause dial s/m.about\(failedPause\)/1/
-no-hurry dial s/(replaceEvery +Millis = )10_000/\10/
-joining dial s/min\(turn, p.joinAt\)/turn/
-full dial s/p.full = /p.full = false \&\& /
-search dial s/m.searchTurn\(p\)/Never/
-read-budget reads s/if m.wanted/if false/
+ranks streams s/Rank: s.rank/Rank: 0/
+closing-up feeds s/ && other.holdsRank\(\)//
+silence feeds s/return min\(m.config.Period\*9\/8, 15_000\)/return 600_000/
+behind streams s/if lacks &&/if false \&\& lacks \&\&/
+polling streams s/m.polling \|\| s.spokeAt == Never/false/
+turns dial s/m.about\(turn\*/m.about(1+0*/
+leisure dial s/f.joinAt\+busy/0*busy/
+full dial s/f.full = /f.full = false \&\& /
+search dial s/m.searchTime\(f, searchAt, spoken, rank\)/max(Never, searchAt)/
+stagger leases s/Millis\(f.place\)/Millis(0)/
 EDITS

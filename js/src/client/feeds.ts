@@ -18,11 +18,12 @@ const MOST_SLACK = 2000;
 
 const KEPT = 2;
 const QUICK_DIAL = 2500;
-const SLOW_DIAL = 10_000;
+const SLOW_DIAL = 12_000;
 const MOST_STRETCH = 12;
 const TURN = 600;
 const MOST_HURRIED = 3;
-const LEISURE = 2500;
+const LEISURE = 5000;
+const JOINING = 8500;
 const LEAST_PAUSE = 2000;
 const MOST_PAUSE = 16_000;
 const STEADY = 10_000;
@@ -138,7 +139,7 @@ export class Machine {
   step(now: number, event: Event): { actions: Action[]; wake: number } {
     [this.#now, this.#actions] = [now, []];
     if (event.kind === "want") this.#want(event.round);
-    else if (event.kind === "spare") this.#feeds[event.mirror].joinAt = now;
+    else if (event.kind === "spare") this.#feeds[event.mirror].joinAt = -NEVER;
     else if (event.kind === "fetched") this.#takeFetched(this.#feeds[event.mirror], event.round);
     else if (event.kind !== "tick") this.#hearStream(this.#feeds[event.mirror], event);
     if (!this.#wanted) return { actions: this.#actions, wake: NEVER };
@@ -173,8 +174,15 @@ export class Machine {
   }
 
   #rank(f: Feed): number {
-    const before = this.#count((other) => other.place < f.place && holdsRank(other));
+    const cramped = this.#isCramped();
+    const isOlder = (other: Feed) => (other.dialledAt - f.dialledAt || other.place - f.place) < 0;
+    const isBefore = (other: Feed) => (cramped ? hasSpoken(other) && isOlder(other) : other.place < f.place);
+    const before = this.#count((other) => isBefore(other) && holdsRank(other));
     return Math.min(before, LAST_RANK);
+  }
+
+  #isCramped(): boolean {
+    return this.#ranked.some((f) => f.full && !works(f));
   }
 
   #count(counts: (f: Feed) => boolean): number {
@@ -198,7 +206,7 @@ export class Machine {
     if (this.#ranked.some(hasSpoken)) return;
     for (const f of this.#ranked) {
       if (!f.full) f.pausedAt = f.hurryAt;
-      if (!this.#isPinned(f)) f.joinAt = NEVER;
+      f.joinAt = this.#isPinned(f) ? -NEVER : NEVER;
     }
   }
 
@@ -220,25 +228,26 @@ export class Machine {
     for (const { stream, slack } of this.#ranked.filter(hasSpoken)) {
       searchAt = Math.min(searchAt, Math.max(this.#starvedAt, stream!.askedAt + SPREAD + 2 * slack));
     }
-    const within = 1 + LEISURE * Math.min(this.#config.mirrors - 1, 8);
     const hurries = !spoken && this.#count(hasStream) < MOST_HURRIED;
-    let [next, at, rank] = [this.#ranked[0], NEVER, 0];
+    const busy = this.#ranked.some(({ stream }) => stream && isDialling(stream)) ? STEADY : 0;
+    const rank = this.#count((f) => hasSpoken(f) && holdsRank(f));
+    let [next, at] = [this.#ranked[0], NEVER];
     for (const f of this.#ranked) {
-      if (spoken && f.joinAt === NEVER) f.joinAt = this.#now + LEISURE + this.#below(within);
+      if (spoken && f.joinAt === NEVER) f.joinAt = this.#now + LEISURE + this.#below(JOINING);
       if (!f.stream) {
-        let ready = Math.min(Math.max(f.pausedAt, f.joinAt), this.#searchTime(f, searchAt, spoken));
+        let ready = Math.min(Math.max(f.pausedAt, f.joinAt + busy), this.#searchTime(f, searchAt, spoken, rank));
         if (hurries) ready = Math.min(ready, Math.max(f.hurryAt, this.#turnAt));
-        else if (f.full && rank < KEPT) ready = Math.min(ready, Math.max(f.hurryAt, this.#last!.dialledAt + LEISURE));
+        else if (spoken && f.full && rank < KEPT)
+          ready = Math.min(ready, Math.max(f.hurryAt, this.#last!.dialledAt + TURN + QUICK_DIAL * rank));
         ready = Math.max(ready, this.#now);
         if (ready < at || (ready === at && f.pause < next.pause)) [next, at] = [f, ready];
       }
-      if (holdsRank(f)) rank++;
     }
     return { next, at };
   }
 
-  #searchTime(f: Feed, at: number, spoken: boolean): number {
-    if (spoken && f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
+  #searchTime(f: Feed, at: number, spoken: boolean, rank: number): number {
+    if (rank >= KEPT && f.pause > MOST_PAUSE) at = Math.min(Math.max(at, f.dialledAt + MOST_PAUSE), at + FULL_PATIENCE);
     const wasTried = f.dialledAt >= at || (!spoken && f.dialledAt >= this.#dueAt);
     return wasTried ? f.dialledAt + SEARCH_EVERY : at;
   }
@@ -262,11 +271,11 @@ export class Machine {
     const s = f.stream!;
     const lasted = s.works && this.#now - f.dialledAt >= STEADY;
     f.full = !lasted && (s.works || s.spokeAt !== NEVER) && s.rank >= KEPT;
-    f.joinAt = this.#now;
+    f.joinAt = -NEVER;
     this.#close(f, true);
     if (lasted) f.pause = LEAST_PAUSE;
     else if (f.full) f.pause = Math.min(Math.max(8 * f.pause, MOST_PAUSE), MOST_FULL_PAUSE);
-    else f.pause = Math.min(Math.max(2 * f.pause, LEAST_PAUSE), MOST_PAUSE);
+    else f.pause = Math.max(f.pause, LEAST_PAUSE, Math.min(2 * f.pause, MOST_PAUSE));
     f.pausedAt = this.#now + this.#about(f.pause);
     f.hurryAt = this.#now + this.#about(Math.min(f.pause, MOST_PAUSE) / 8);
     if (s.works) f.hurryAt = this.#now + this.#about(SPREAD);
@@ -286,7 +295,8 @@ export class Machine {
     } else if (event.kind === "spoke") {
       [s.spokeAt, s.deadline] = [this.#now, this.#now + this.#silenceLimit(f)];
     } else if (event.kind === "round") {
-      [s.have, s.gave, s.level, s.doubted] = [event.round, true, event.round >= this.#newest, false];
+      [s.have, s.gave, s.doubted] = [event.round, true, false];
+      s.level = s.have >= this.#newest || (s.have + 1 === this.#newest && this.#now - this.#newestAt < GRACE);
       this.#advance(event.round);
       this.#noteEvent(f, s);
     } else if (event.kind === "repeat") {
@@ -313,7 +323,7 @@ export class Machine {
   #ask(f: Feed, s: Stream): void {
     [s.askedAt, s.spokeAt, s.have, s.gave] = [this.#now, NEVER, this.#newest, false];
     s.rank = this.#rank(f);
-    const mayRise = s.rank >= KEPT && this.#ranked.some((other) => other.full && !works(other));
+    const mayRise = s.rank >= KEPT && this.#isCramped();
     if (s.polls) s.left = 1;
     else if (s.level && !mayRise) s.left = MOST_EVENTS - this.#below(MOST_EVENTS / 2);
     else s.left = FEW_EVENTS;

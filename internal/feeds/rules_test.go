@@ -1,0 +1,81 @@
+package feeds
+
+import "testing"
+
+// A bench has a machine whose clock the test moves, and counts its actions.
+type bench struct {
+	*Machine
+	wake Millis
+	done map[ActionKind][]Action
+}
+
+func newBench(mirrors int, seed uint32) *bench {
+	b := &bench{Machine: New(Config{Mirrors: mirrors, Period: 2000, Seed: seed}), wake: Never, done: map[ActionKind][]Action{}}
+	b.at(0, Event{Kind: Want, Round: 1})
+	return b
+}
+
+// at tells an event, after the ticks that are due before it.
+func (b *bench) at(now Millis, event Event) {
+	for b.wake < now {
+		b.at(b.wake, Event{Kind: Tick})
+	}
+	var actions []Action
+	actions, b.wake = b.Step(now, event)
+	for _, a := range actions {
+		b.done[a.Kind] = append(b.done[a.Kind], a)
+	}
+}
+
+func TestTheFirstRoundCostsOneHandshake(t *testing.T) {
+	for seed := range uint32(100) {
+		b := newBench(8, seed)
+		first := b.Ranked()[0]
+		b.at(200, Event{Kind: Connected, Mirror: first})
+		b.at(290, Event{Kind: Spoke, Mirror: first})
+		b.at(2000, Event{Kind: Round, Mirror: first, Round: 1})
+		if len(b.done[Dial]) != 1 {
+			t.Fatalf("seed %d: %+v", seed, b.done[Dial])
+		}
+	}
+}
+
+func TestEveryMirrorIsDialledInTimeThoughAllOthersHang(t *testing.T) {
+	for seed := range uint32(100) {
+		b := newBench(40, seed)
+		b.at(4100, Event{Kind: Tick})
+		if len(b.done[Dial]) != 40 {
+			t.Fatalf("seed %d: %d dials", seed, len(b.done[Dial]))
+		}
+	}
+}
+
+func TestAFloodOfRepeatsCostsOneRequestASecond(t *testing.T) {
+	b := newBench(1, 1)
+	b.at(0, Event{Kind: Connected})
+	for now := range Millis(9999) {
+		b.at(now, Event{Kind: Tick})
+		if b.feeds[0].stream.left > 0 {
+			b.at(now, Event{Kind: Repeat})
+		}
+	}
+	if got := len(b.done[Ask]); got != 10 {
+		t.Errorf("%d requests in 10 s", got)
+	}
+}
+
+func TestAStreamGivesWayOnlyToThreeCopiesWhileTheClientIsOnTime(t *testing.T) {
+	for _, late := range []bool{false, true} {
+		b := newBench(1, 1)
+		b.at(0, Event{Kind: Connected})
+		b.at(0, Event{Kind: Spoke, Leases: true})
+		b.at(0, Event{Kind: Granted})
+		for round := uint64(1); round <= 3; round++ {
+			b.at(Millis(round)*2000, Event{Kind: Round, Round: round})
+			b.at(Millis(round)*2000, Event{Kind: Copy, Round: round, Late: late})
+			if closed := len(b.done[Close]) > 0; closed != (round == 3 && !late) {
+				t.Errorf("late: %v; after copy %d: %+v", late, round, b.done[Close])
+			}
+		}
+	}
+}
