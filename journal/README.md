@@ -60,6 +60,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Why reads got slower, and letting requests gather](gathering-requests.md)
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
+- [A benchmark that can be trusted](trusted-benchmark.md), and what it measured over HTTP
 - [A relay is a mirror with a window](relay.md)
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)
