@@ -6,7 +6,6 @@ import (
 	"encoding/binary"
 	"fmt"
 	"hash"
-	"runtime"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/lease"
@@ -14,7 +13,7 @@ import (
 )
 
 // gather is how long asks are left to gather once none is waiting. Waking for each costs more than answering it.
-const gather = 4 * time.Millisecond
+const gather = 10 * time.Millisecond
 
 // An answerer has the room for one goroutine's answers.
 type answerer struct {
@@ -54,7 +53,7 @@ func (s *server) answerAsks() error {
 		}
 		s.reading.Unlock()
 		a.answerAll(asks)
-		runtime.Gosched()
+		s.yield()
 		s.reading.Lock()
 	}
 }

@@ -92,5 +92,13 @@ func Serve(stop context.Context, c Config) error {
 	return nil
 }
 
+// yield lets copies, asks and HTTP take turns between batches, if they share one core. With a core to spare, it would
+// only wake a thread.
+func (s *server) yield() {
+	if s.cores == 1 {
+		runtime.Gosched()
+	}
+}
+
 // age is the server's own clock, which no change of the wall clock moves.
 func (s *server) age() time.Duration { return s.Now().Sub(s.started) }

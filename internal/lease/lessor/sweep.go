@@ -2,7 +2,6 @@ package lessor
 
 import (
 	"context"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -70,7 +69,7 @@ func (s *server) sweep(ctx context.Context, order []uint32, senders []*sender, p
 				refused := w.write(batch)
 				s.metrics.copies.Add(float64(len(batch) - refused))
 				sent.Add(int64(min(udp.Batch, len(order)-first) - refused))
-				runtime.Gosched() // so that asks and HTTP are answered between batches, even on one core
+				s.yield()
 			}
 		})
 	}
