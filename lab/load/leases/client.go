@@ -25,6 +25,7 @@ const (
 	leastPause  = 2000
 	starvedAsks = 2
 	mostAsks    = 7
+	fewLeases   = 2
 	listLength  = 8
 )
 
@@ -79,21 +80,26 @@ func (t turn) step() (wake millis) {
 	if !starved {
 		wake = min(wake, t.starvedAt)
 	}
-	working := 0
+	working, sound := 0, 0
+	for rank := range t.listed {
+		if t.works(&t.feeds[rank]) {
+			sound++
+		}
+	}
 	for rank := range t.listed {
 		f := &t.feeds[rank]
 		wanted := working < t.hold || starved
 		switch {
-		case wanted && (!f.held || t.now >= t.askTime(f) || (renews && f.asks == 0)):
+		case wanted && (!f.held || t.now >= t.askTime(rank, sound) || (renews && f.asks == 0)):
 			t.askLease(rank)
 		case !wanted && renews:
 			f.held, f.asks = false, 0
 			t.ask(rank, lease.Release())
 		}
 		if wanted {
-			wake = min(wake, t.askTime(f))
+			wake = min(wake, t.askTime(rank, sound))
 		}
-		if f.held && t.now < f.silentAt {
+		if t.works(f) {
 			working++
 		}
 	}
@@ -113,7 +119,21 @@ func (t turn) arrive() {
 func (r *run) heightOf(round uint64) uint64 { return r.chain.HeightOf(r.chain.EpochOf(round)) }
 func (r *run) silenceLimit() millis         { return min(r.period*9/8, 15_000) + grace }
 
-func (t turn) askTime(f *feed) millis {
+// askTime has the later ranks wait with their tries, and a client with few leases ask before it is starved.
+func (t turn) askTime(rank uint8, sound int) millis {
+	f, place := &t.feeds[rank], millis(rank)
+	at, soon := t.retryTime(f), t.starvedAt-answerTime
+	if t.now >= f.silentAt {
+		return max(at, min(at+place*leastPause/2, t.starvedAt+min(place, 4)*answerTime))
+	} else if sound <= fewLeases && f.askedAt < soon {
+		return min(at, soon)
+	}
+	return at
+}
+
+func (t turn) works(f *feed) bool { return f.held && t.now < f.silentAt }
+
+func (t turn) retryTime(f *feed) millis {
 	if f.asks == 0 {
 		return f.silentAt
 	} else if f.askedAt < t.starvedAt {
@@ -193,7 +213,7 @@ func (t turn) fetchSeal() millis {
 	}
 	t.sealAt, t.pieces = never, 0
 	for rank := uint8(0); rank < t.listed && t.needsSeal(rank); rank++ {
-		if t.feeds[rank].held && t.now < t.feeds[rank].silentAt {
+		if t.works(&t.feeds[rank]) {
 			t.count(seals)
 			t.ask(rank, t.wantOf(lease.WantSeal, rank))
 		}
