@@ -27,7 +27,7 @@ func (f *leaseFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.address, "leases", "", "also send rounds as datagrams, from this UDP `HOST:PORT`")
 	flags.IntVar(&f.max, "max-leases", 0,
 		fmt.Sprintf("leases at once (default: %d for each core)", lessor.LeasesPerCore))
-	// AF_XDP sends a copy for about a quarter of a socket's CPU. It is off because it needs CAP_NET_RAW, and its packets
+	// AF_XDP sends a copy for about a third of a socket's CPU. It is off because it needs CAP_NET_RAW, and its packets
 	// pass by the machine's firewall and traffic shaping. Turn it on if sending a round takes over half a second.
 	// See journal/leases.md.
 	flags.StringVar(&f.device, "lease-device", "", "send those datagrams with AF_XDP on this `DEVICE`, such as eth0")
