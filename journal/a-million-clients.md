@@ -32,7 +32,11 @@ Starting each rank 55 ms after the one before cannot help, since a rank takes lo
 
 ## Faults
 
-**No fault has been played against the million.** Both tries failed at their start, as below. FAULTS
+**No fault has been played against the million.** Both tries failed at their start, as below. This is one run of 50,000 clients on eight equal mirrors, with four members, AF_XDP and three cores in all. No round was missed.
+
+| fault | none | one dies | hangs | lies | withholds | a quarter die | all crash, and return 1 s later |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the slowest client, from the due time | 123 ms | 178 | 181 | 182 | 168 | 190, and 224 once they were back | 2,489 |
 
 ## What went wrong
 
