@@ -42,3 +42,33 @@ The first runs, on e8fc59e, were one each:
 | 39 play `just-in-time` | 200 s | 49 s; 82 s | 38 s |
 
 We had expected the healthy run to be easy, since 30 organisers on 7 members had a p99 of 29 s. The chain was on time, so the claims of 120 organisers were missing their blocks.
+
+## Why claims missed their blocks
+
+There were two causes. Each change was tried by itself, in one run of 48 s with 120 organisers, 13 members and 3 mirrors, on two or three cores.
+
+| | claims in successive blocks | result p50; p99 |
+| --- | --- | --- |
+| before | 115, 15, 115, 14, 114, 15 | 45 s; 65 s |
+| mixed offers alone | 116, 16, 113, 69, 112, 17 | 42 s; 65 s |
+| settling again alone | not counted | 27 s; 41 s |
+| both | not counted | 23 s; 29 s |
+
+**Settling again.** A seal tells a mirror that the next block is decided, before the mirror has that block's claims. Its pool looked for them at once, did not find them, and looked again only at the next height.
+So 120 registered claims held the front of the 128 that it hands on. The pool now looks until it has them. We found the second cause first, and took it for the only one. The alternating counts showed otherwise.
+
+**Mixed offers.** Members who share mirrors have equal pools, and all offered the same 32 claims. With 4 members and 2 mirrors, blocks held about 34. Now a member with more than it can offer keeps its
+first line, and each line's first claim, in place, and draws the rest at random from the next 127. Shuffling only the lines would gain nothing, since all unlisted claims from one mirror share a line.
+A larger offer would change a limit between members. The price is that a claim which only one crowded seat holds is no longer served strictly by age.
+
+With both, and a stranger who filled every block, listed organisers had a p99 of 29 s and at worst 41 s, which is one block more.
+
+At 120 members, on e7f600c, there was again one run each. In the first two, the virtual cores waited 253 and 546 s in all for their host.
+
+| members | draws a second | for | result p50; p99 | a series' p99 | the chain's lag p99 |
+| --- | --- | --- | --- | --- | --- |
+| healthy | 1,000 | 90 s | 24.2 s; 29.3 s | 102 ms | 119 ms |
+| 39 dead | 1,000 | 100 s | 33.3 s; 48.4 s | 13 s | 20 s |
+| healthy | 100,000 | 24 s | 67 s; 112 s | | 405 ms |
+
+All 2.4 million draws of the last run got their results, but far too late. The chain was on time. One process held every office and player, with a goroutine for each draw, and it has not been profiled.

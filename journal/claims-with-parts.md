@@ -58,7 +58,7 @@ One run each, on three cores that also ran the chain: 4 members and 2 mirrors, w
 | 10,000 a second for 36 s, 10 organisers | 4 ms, 604 ms | 23.6 s, 29.6 s | 15 ms |
 | 1,000 a second for 60 s, 120 organisers | 1 ms, 99 ms | **94 s, 145 s** | 123 ms |
 
-The second run was a surprise. Blocks held about 34 claims, and not 120. All organisers used the same mirrors, so every seat had the same pool in the same order, and offered the same 32.
+The second run was a surprise. Blocks held about 34 claims, and not 120. [The chain's entry](chain-for-draws.md#why-claims-missed-their-blocks) has the two causes, and the figures once they were mended.
 
 | step | Go | TypeScript |
 | --- | --- | --- |
