@@ -65,7 +65,7 @@ The second run was a surprise. Blocks held about 34 claims, and not 120. [The ch
 | add a plan, and its share of the tree | 3.3 µs | |
 | sign its ticket | 27 µs | 103 µs for all of `submit` |
 | its path and verified result | 7.5 µs | 343 µs |
-| a buyer's check | 74 µs | 3.3 ms |
+| a buyer's check | 108 µs, and 74 before it tested the key's order | 3.3 ms |
 
 The command registered a million plans in 48 s and 1.2 GiB, with the wait for its block, and wrote their receipts in 20 s. One receipt has 1.9 KB, and is checked in under 0.1 s.
 Finding it among the million takes 15 s. A receipt that embeds the genesis has 200 KB at 120 members.
