@@ -198,21 +198,23 @@ func (m *mirror) fetchOpenings(ctx context.Context, u *source) error {
 	return m.takeOpenings(ctx, u, from, openings)
 }
 
-// takeOpenings stores what is new in an upstream's answer, and gives the upstream credit if its last round is true.
+// takeOpenings stores what is new in an upstream's answer, and gives the upstream credit if all of it is true.
 func (m *mirror) takeOpenings(ctx context.Context, u *source, from uint64, openings []spec.Opening) error {
 	if err := m.putOpenings(ctx, u, from, openings); err != nil {
 		return err
 	}
-	last := from + uint64(len(openings)) - 1
-	if held, err := m.store.Opening(last); err == nil && held != openings[len(openings)-1] {
-		return fmt.Errorf("%w opening: it is not round %d's", spec.ErrInvalid, last)
-	}
-	m.choice.noteRound(ctx, u, last)
+	m.choice.noteRound(ctx, u, from+uint64(len(openings))-1)
 	return nil
 }
 
 func (m *mirror) putOpenings(ctx context.Context, u *source, from uint64, openings []spec.Opening) error {
-	from, openings = after(m.store.Head().Round, from, openings)
+	head := m.store.Head().Round
+	for round := from; round <= head && round-from < uint64(len(openings)); round++ {
+		if held, err := m.store.Opening(round); err == nil && held != openings[round-from] {
+			return fmt.Errorf("%w opening: it is not round %d's", spec.ErrInvalid, round)
+		}
+	}
+	from, openings = after(head, from, openings)
 	if len(openings) == 0 {
 		return nil
 	}

@@ -244,6 +244,33 @@ func TestBadUpstreamsDelayNobody(t *testing.T) {
 	}
 }
 
+func TestALieIsSeenThoughItsRoundHasComeMeanwhile(t *testing.T) {
+	node, ahead := apitest.Start(t), apitest.Start(t)
+	node.Open(1)
+	ahead.Open(1)
+	var answering atomic.Bool
+	held, release := context.WithCancel(t.Context())
+	defer release()
+	liar := proxy(t, ahead.URL, func(r *http.Request, body []byte) []byte {
+		if apitest.AsksFor(r, history.Openings, 2) && len(body) > len(spec.Opening{}) {
+			answering.Store(true)
+			<-held.Done()
+			body[0] ^= 0x20
+		}
+		return body
+	})
+	m := start(t, config(t.TempDir(), node.Now, node.URL, liar))
+	m.matches(1)
+	ahead.Open(3)
+	apitest.Eventually(t, "the liar has a false round and then a true one", answering.Load)
+	node.Open(2)
+	m.matches(2)
+	release()
+	apitest.Eventually(t, "the lie is counted", func() bool {
+		return m.count("tallyglass_upstream_failures_total", liar, "invalid") > 0
+	})
+}
+
 func TestAMistypedUpstreamIsNotTakenForOneThatWaits(t *testing.T) {
 	node := apitest.Start(t)
 	node.Open(1)
