@@ -50,6 +50,7 @@ func TestAMirrorServesWithItsCertificateItsLimitsAndThePage(t *testing.T) {
 	t.Parallel()
 	node, donor := apitest.Start(t), httptest.NewTLSServer(nil)
 	defer donor.Close()
+	donor.Client().Transport.(*http.Transport).DisableCompression = true // or the page would show no length, and cost less
 	node.Open(3)
 	c := config(t.TempDir(), node.Now, node.URL)
 	c.TLS, c.Limits = &tls.Config{Certificates: donor.TLS.Certificates}, api.MirrorLimits()
