@@ -84,6 +84,24 @@ func TestAHostileStreamCostsLittleTimeAndMemory(t *testing.T) {
 	}
 }
 
+func TestAFalseCopyIsReportedEvenIfATrueOneCameFirst(t *testing.T) {
+	for _, place := range []int{0, 1, 7} {
+		bubble(t, fmt.Sprint("in place ", place), func(t *testing.T) {
+			advanceTo(2)
+			f := newFleet(slices.Insert(slices.Repeat([]server{honest}, 7), place, onStreams(giving(withOtherOpening)))...)
+			var named atomic.Bool
+			watch(t, f.client(client.WithReport(func(fault *client.ServerError) {
+				if named.Store(true); fault.URL != f.urls()[place] || !errors.Is(fault, beacon.ErrInvalid) {
+					t.Error(fault)
+				}
+			})), 3, 12, secondsLag+step)
+			if !named.Load() {
+				t.Error("the liar was not reported")
+			}
+		})
+	}
+}
+
 // sealing is honest but for its seals.
 func sealing(s server) server {
 	return func(r *http.Request) (*http.Response, error) {

@@ -37,7 +37,7 @@ func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallyglass":
 //
 //	$URL     the real API, on time
 //	$HALTED  the real API, stuck at round 3
-//	$FORGER  changes every round's randomness
+//	$FORGER  changes every round's randomness, and the opening in every copy
 //	$LIAR    is $HALTED, with a bit changed in the shares of epoch 0
 //	$AHEAD   has a round that is due in 15 s, as if this machine's clock were slow
 //	$DEAD    refuses connections
@@ -62,7 +62,9 @@ func TestScripts(t *testing.T) {
 		}
 		return body
 	})
+	falseCopy := fmt.Appendf(nil, "data: %x", other.Open(1).Proof.Opening[:])
 	forger := relay(t, live, func(_ string, body []byte) []byte {
+		body = regexp.MustCompile(`data: [0-9a-f]{96}`).ReplaceAll(body, falseCopy)
 		return regexp.MustCompile(`"randomness":".{8}`).ReplaceAll(body, []byte(`"randomness":"00000000`))
 	})
 	ahead := serveAhead(t, network, live)
