@@ -34,6 +34,9 @@ const (
 	searchEvery  Millis = 3500
 )
 
+// JoinTime is how long after its first feed a client has dialled all its mirrors, if handshakes take no time.
+const JoinTime = leisure + joining
+
 // dialling is the state of these rules.
 type dialling struct {
 	turnAt   Millis // no hurried dial begins sooner

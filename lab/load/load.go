@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/procfs"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/feeds"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
@@ -95,11 +96,11 @@ func (c Config) connecting() time.Duration {
 	return cmp.Or(c.Arriving, time.Duration(c.crowdConnections())*each)
 }
 
-// settling is how long the last to arrive has before the window. A shipped
-// client takes up to 2.5 s for each server to join them all, and two rounds more to make long requests.
+// settling is how long the last to arrive has before the window. A shipped client
+// joins its servers one handshake at a time, and takes two rounds more to make long requests.
 func (c Config) settling() time.Duration {
 	if c.Shipped {
-		return time.Duration(min(c.listLength(), 9))*2500*time.Millisecond + 4*time.Second
+		return time.Duration(feeds.JoinTime)*time.Millisecond + time.Duration(min(c.listLength()-1, 8)+4)*time.Second
 	}
 	return time.Second / 2
 }
