@@ -1,7 +1,7 @@
 # Feeds: one machine for following, on streams and on leases
 
 All figures are from `lab/storm`, with 400 simulated clients and seed 1 unless it says otherwise. *Guided* mirrors are the guide's 24 for 40,000 clients. *Crowded* ones are eight for all of them,
-and *full* ones are those eight with 18,000 places each, where the default is 60,000. The simulation has no seals, no loss on TCP and no limit on the clients' cores. Its reads are a rough model, and its hearing only holds the first round back.
+and *full* ones are those eight with 18,000 places each, where the others have 60,000. The default has since become 38,000, with which every limit holds too. The simulation has no seals, no loss on TCP and no limit on the clients' cores. Its reads are a rough model, and its hearing only holds the first round back.
 
 ## The problem
 

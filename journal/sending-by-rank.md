@@ -55,7 +55,7 @@ Resumption, ticket keys that outlast a restart and the refusal of post-quantum e
 
 A client that offers a post-quantum key, as browsers do, still costs 2 to 3 KB more, since `crypto/tls` keeps the two buffers through which its hello passed.
 
-The default is now 60,000 places. What a stranger can pin grows with them, to 3.1 GiB (calculated), so the guide asks 4 GiB for a public mirror. No process here may open over 20,000 files, so no run had that many.
+The default is now 38,000 places, which is the most that fits the 2 GiB of P65 under a flood. We first chose 60,000, which takes 3.1 GiB (both calculated). No process here may open over 20,000 files, so no run had that many.
 
 ## A halt
 A mirror whose upstreams are silent cannot tell a halt from being cut off, and used to end its streams, so that their readers would go elsewhere. Clients now have a stream from everywhere already.

@@ -24,7 +24,7 @@ type Limits struct {
 func MirrorLimits() Limits {
 	return Limits{
 		Limits: httpd.Limits{
-			Connections: 60000, LargeBytes: 64 << 20, IdleBytes: 16 << 20, UnsentBytes: 128 << 20,
+			Connections: 38000, LargeBytes: 64 << 20, IdleBytes: 16 << 20, UnsentBytes: 128 << 20,
 			ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second, IdleTimeout: 10 * time.Minute,
 			IdleWhenFull: 3 * time.Second, // over a period, so that a client which reads every round is safe
 		},

@@ -13,5 +13,5 @@ With that rule added in a copy, seeds 1 to 3 had no failed read, where they had 
 **The lag is a lack of places.** It stayed at 0.5 to 0.7 s in that copy. With 24,000 places at each mirror, and not 18,000, it was 0.22 s for seed 1.
 Seven mirrors of 18,000 have just over three places for each client, which needs two streams and a connection for reads. No change to the clients' rules for this was tried.
 
-**The fix.** A mirror now has 60,000 places by default, and so has the simulation's. With [feeds](../feeds.md), the test's lag is 0.13 s and no read fails, with its seed and limits unchanged.
+**The fix.** With [feeds](../feeds.md), the test passes on its old 18,000 places, and on the new default of 38,000. On 60,000, the test's lag is 0.13 s and no read fails, with its seed and limits unchanged.
 `halt-and-four-withhold` lagged by 2.3 s there. The simulation's reader is a simpler model than it was, since the machine no longer has rules for reads. With 18,000 places, [FE1](FE1-overfull-mirrors.md) remains.

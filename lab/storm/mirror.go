@@ -13,7 +13,7 @@ import (
 // These figures are for real mirrors, and come from the guide to sizing a mirror.
 const (
 	freeCores      = 11.5 // up to eight mirrors share 16, of which 300,000 reads a second take the rest
-	maxConnections = 60_000
+	maxConnections = 38_000
 	requestCost    = 15 * time.Microsecond
 	writeCost      = 11 * time.Microsecond
 	rankStep       = 55 * time.Millisecond

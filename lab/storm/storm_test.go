@@ -227,8 +227,10 @@ func TestReadsLeaveRoomForStreamsAtCrowdedMirrors(t *testing.T) {
 
 func TestADeathFailsNoReadAtCrowdedMirrors(t *testing.T) {
 	t.Parallel()
-	if r := Run(Named("readers-lose-one"), crowded); r.Lag > unnoticed || r.FailedReads > 0 {
-		t.Errorf("a death: %v", r)
+	for _, setup := range []Setup{crowded, full()} {
+		if r := Run(Named("readers-lose-one"), setup); r.Lag > unnoticed || r.FailedReads > 0 {
+			t.Errorf("a death, with %d places: %v", cmp.Or(setup.Places, maxConnections), r)
+		}
 	}
 }
 
