@@ -122,6 +122,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Attacking the second agreement by reading it](attacking-version-2.md) (version 2)
 - [Attacking the code that keeps and recovers history](attacking-the-store.md) (version 2)
 - [Checking the tests that changed with the code](checking-the-changed-tests.md) (version 2)
+- [Checking the promises, and the changed tests, after feeds](checking-feeds.md)
 - [Checking the tests that final handovers and the one hearing replaced](checking-replaced-tests.md)
 - [Testing the wiring by dropping its pieces](testing-the-wiring.md) (version 3)
 - [Making CI quick](quick-ci.md)
@@ -398,7 +399,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [H6](bugs/H6-look-ups-behind-nginx.md) | One address behind nginx hid old draws, and could fill the pool of claims | fixed | a tester |
 | [H7](bugs/H7-slow-clock-takes-a-round-back.md) | An emptied member with a slow clock denied its last round for a moment | fixed | a tester |
 | [H8](bugs/H8-small-faults-of-the-commands.md) | A receipt for a pipe hung, and an empty committee turned the guard off | fixed | a tester |
-| [H9](bugs/H9-burst-outruns-one-thread.md) | A burst of 1,000 reads outruns the TypeScript client's one thread | fixed | a tester |
+| [H9](bugs/H9-burst-outruns-one-thread.md) | A burst of 1,000 reads outruns the TypeScript client's one thread | fixed in part | a tester |
 | [J1](bugs/J1-forty-lost-records.md) | 40 records that are lost in one vote stop agreement until somebody resumes | not a bug | a review |
 | [J2](bugs/J2-block-lost-in-a-vote.md) | A block is lost if 42 members lose their copies during its vote | not a bug | a review |
 | [J3](bugs/J3-restart-in-a-halt.md) | A server that starts in a halt answers 503 for the latest round and for pending draws | not a bug | a review |
@@ -487,6 +488,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UM2](bugs/UM2-handover-counted-against-itself.md) | A peer that had taken a handover was counted against it | fixed | a review |
 | [UP1](bugs/UP1-second-stream-late.md) | On full cores, a second stream was late | fixed | the promise check |
 | [R11](bugs/R11-restart-on-full-cores.md) | A round was late when 39 members restarted on full cores | not a bug | a tester |
+| [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | A silent or dawdling mirror keeps its rank | open | a review |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |
 

@@ -1,6 +1,7 @@
 # H9: A burst of 1,000 reads outruns the TypeScript client's one thread
 
-**State:** fixed. **Found by:** a tester. **Test:** `a burst of 1,000 reads takes one request for its tile, and no check of a single round`
+**State:** fixed in part. **Found by:** a tester. **Test:** `a burst of 1,000 reads takes one request for its tile, and no check of a single round`.
+**Expected to fail:** both cases of `a burst of 1,000 reads takes at most 5 s, though its rounds …`
 
 **How it showed.** A program asked for 1,000 rounds at once, from good mirrors. None failed, but the last came after about 7 s. P44 allows a read 5 s, and sets no limit on how many are made at once.
 
@@ -18,3 +19,4 @@ Only refusing reads could prevent that, and P44 forbids it too. The attempt also
 
 **What is left.** Rounds that each lie in a tile of their own still cost a request and a signature each. So do those of the newest four minutes, and all at a mirror of the last release.
 A thousand such still take over 5 s. [The package's manual](../../js/README.md#speed) has the figures.
+P44 excludes none of these. Their tests charge 6 ms for each check on a fake clock, at servers with no tiles. So a fix that batches signatures would need a test with real proofs in their place.

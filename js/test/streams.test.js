@@ -8,6 +8,7 @@ import { setFlagsFromString } from "node:v8";
 import { runInNewContext } from "node:vm";
 import { Chain, Client, TallyglassError } from "tallyglass";
 import { openStream } from "../dist/client/http.js";
+import { knownBug } from "./known.js";
 import { lineageOf } from "./lineage.js";
 import { copyOf, GREETING, responseOf, streamOf, tick } from "./stream.js";
 import { chainNamed, text, vectors } from "./vectors.js";
@@ -622,20 +623,32 @@ for (const bad of [0, 5]) {
 }
 
 /** How long a burst of reads takes, if each check keeps the thread for 6 ms, as a real one does. */
-async function checkedBurst(t, count) {
+async function checkedBurst(t, count, roundOf = (i) => 1 + (i % BLOCK)) {
   mock.timers.tick(60_000);
   const checks = t.mock.method(chain, "verifyRound", (body) => {
     mock.timers.setTime(Date.now() + 6);
     return parse(body);
   }).mock;
   const [{ client, failures }, start] = [network({ servers: 6, slow: 20 }), Date.now()];
-  await run(Promise.all(Array.from({ length: count }, (_, i) => client.get(1 + (i % BLOCK)))));
+  await run(Promise.all(Array.from({ length: count }, (_, i) => client.get(roundOf(i)))));
   assert.deepEqual([checks.callCount(), failures], [count, []]);
   return Date.now() - start;
 }
 
 test("a burst of 500 reads takes at most 5 s, though each check keeps the thread", async (t) =>
   atMost([await checkedBurst(t, 500)], 5000));
+
+// These servers give no tiles. One for each round would not help, since its signature costs more than the 6 ms.
+for (const [rounds, roundOf] of Object.entries({ "have no tile": undefined, "share no tile": (i) => 1 + 120 * i })) {
+  test(
+    `a burst of 1,000 reads takes at most 5 s, though its rounds ${rounds}`,
+    knownBug("H9", /the burst took ([6-9]|1\d)\d{3} ms/, async (t) => {
+      if (roundOf) mock.timers.setTime(+chain.due(roundOf(1000)));
+      const took = await checkedBurst(t, 1000, roundOf);
+      assert.ok(took <= 5000, `the burst took ${took} ms`);
+    }),
+  );
+}
 
 test("a burst of reads does not fail in a browser, which makes a seventh request to a host wait", async (t) => {
   globalThis.document = { hidden: false };
@@ -731,6 +744,14 @@ test("a first stream that dawdles more and more costs only what the next rank wa
   atMost((await watch(42, { lag })).lags, 180);
   atMost(await run(follow(network({ lag, byRank: 0 }).client, 84, { from: 43 })), 30);
 });
+
+test(
+  "a first stream that dawdles more and more loses its rank",
+  knownBug("CK2", /round 42 took 1[78]0 ms/, async () => {
+    const { lags } = await watch(42, { lag: (server, round) => (server === 0 ? 20 * round : 20) });
+    assert.ok(lags[42] <= 30, `round 42 took ${lags[42]} ms`);
+  }),
+);
 
 test("a new client begins with two servers, though all take seconds over a first request", async (t) => {
   const { fetch: send, urls, requests } = network({ servers: 8 });
