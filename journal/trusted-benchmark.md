@@ -41,6 +41,25 @@ No delivery was missed in those. A TLS connection took 15.0 KB of a mirror at `5
 | 800,000 reads a second, `--cores 3,16,13` | `6790fc7` | None was lost, and the mirrors took 13.1 cores. The load's 13 were full, so the p99 was 1,737. |
 | 200,000 streams on relays, `--cores 6,16,10` | `6790fc7` | **36,711 of 1.6 million were missed,** and the best round's p99 was 279. The crowd arrived at a pace for 32 cores, on the load's ten. |
 | all mirrors crash, under the whole shipped load | `6790fc7` | Every waiter was on time after **16.5 s, and 4.6 million reads were lost.** The cores stayed full, and the load had 17 of them. |
+| 200,000 streams on relays, arriving in 30 s and not 9; 7 rounds | `548bfb2` | None was missed. Lag p50 was 158 and p99 291, or 270 until the copy was in the socket. A stream took 8.1 KB. The relays' cores were full for 150 ms, and the load's for 200. |
+| 500,000 reads a second, `--mirrors 8 --cores 6,8,18` | `548bfb2` | None was lost, but the mirrors' eight cores were full and the p99 was 1,032. The load had room. So 63,000 a core is the limit. |
+
+### The faults, which collapsed before they began
+At `548bfb2`, all eight faults were to meet 40,000 shipped waiters, 100,000 reads a second, and 192 Go and 48 TypeScript clients. **The crowd collapsed as it arrived,** with no fault at all, and stayed so for about 160 s.
+Of 4.88 million deliveries 577,245 were missed, and 14.6 million reads were lost. The real clients were up to 157 s late, and missed 933 rounds. No answer was wrong. The cores were full, with 11.1 for the mirrors and 14.5 for the load.
+Waiters gave up 6.0 million dials and streams, and the load completed 1.6 million handshakes.
+
+The same crowd had arrived safely four times at earlier commits. Since then, clients join their mirrors within 13.5 s, and the load's processes have fewer threads. This run also had ten times the real clients, and had just built a hostile mirror.
+I did not find which of these set it off. It was not run again. Whatever began it, an overloaded crowd kept itself overloaded, as in [R12](bugs/R12-crowd-collapses.md).
+The restarts in turn overran their rounds, so the halt was in effect not played. A fault that slips now fails the run.
+
+So the only clean figures for faults are small ones, from the first form of the machine: 1,000 waiters, eight mirrors, seven members and 5,000 reads a second, on four cores.
+
+| fault | health | dies | hangs | lies | withholds | a quarter die | restarts in turn |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| the slowest waiter | 114 | 114 | 93 | 119 | 99 | 118 | 111, and a real client 240 |
+
+After a crash of all eight, every waiter was on time in 1.3 s. After a halt of 30 s, they were 2.8 s behind the mirrors. That run failed for the judge's two mistakes, below.
 
 ## What it found
 - **Waking costs more than answering.** The same reads took 6.6 cores on five mirrors and 13.5 on 24, since each mirror fell asleep between any two. I had expected the copies to be the cost of more mirrors.

@@ -35,6 +35,7 @@ type step struct {
 	held            float64 // connections of the victims, just before
 	cores, after    float64 // of all servers, while it lasts and afterwards
 	mended, serving time.Time
+	slipped         bool // it struck over a period late
 }
 
 const (
@@ -152,6 +153,7 @@ func (b *bench) playFaults(ctx context.Context) error {
 		if !until(s.first, early) {
 			return nil
 		}
+		s.slipped = time.Since(b.chain.Due(s.first)) > b.chain.Period()
 		if s.strike != nil {
 			if err := s.strike(ctx); err != nil {
 				return err

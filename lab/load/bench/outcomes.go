@@ -24,12 +24,14 @@ type Outcome struct {
 	LostReads  int64   `json:"reads_lost"`
 	Cores      float64 `json:"cores"` // of the servers
 	CoresAfter float64 `json:"cores_after"`
+	// Slipped says that the fault did not strike at its round, so that these figures are not its own.
+	Slipped bool `json:"slipped,omitempty"`
 
 	outage bool
 }
 
 func (b *bench) outcome(s *step, r *Result, slowestReal map[uint64]Millis) Outcome {
-	o := Outcome{Fault: s.name, Held: s.held, Cores: s.cores, CoresAfter: s.after, outage: s.outage}
+	o := Outcome{Fault: s.name, Held: s.held, Cores: s.cores, CoresAfter: s.after, Slipped: s.slipped, outage: s.outage}
 	slowest := make([]Millis, s.last-s.first+1)
 	for _, l := range r.loads() {
 		for _, round := range l.Rounds {

@@ -182,7 +182,9 @@ func (r *Result) Failures(flooded bool) (failures []string) {
 		}
 	}
 	for _, o := range r.Faults { // an outage's overtime is not for the other steps
-		if !o.outage && max(o.Slowest, o.SlowestAfter) > millis(load.Grace) {
+		if o.Slipped {
+			failures = append(failures, o.Fault+" was not played on time")
+		} else if !o.outage && max(o.Slowest, o.SlowestAfter) > millis(load.Grace) {
 			failures = append(failures, fmt.Sprintf("a round over %v late in %s", load.Grace, o.Fault))
 		}
 	}

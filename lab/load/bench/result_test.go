@@ -31,6 +31,7 @@ func TestEveryLossFailsARun(t *testing.T) {
 		"":                             {Load: &load.Result{Lies: 1}, Faults: []Outcome{{Slowest: 60000, outage: true}}},
 		"1 deliveries missed":          {Crowd: &load.Result{Missed: 1}},
 		"1 wrong answers":              {Load: &load.Result{Wrong: 1}},
+		"dies was not played on time":  {Faults: []Outcome{{Fault: "dies", Slipped: true}}},
 		"2 reads lost":                 {Load: &load.Result{Failed: 1, Refused: 1}},
 		"a round over 5s late in dies": {Faults: []Outcome{{Fault: "dies", SlowestAfter: 5001}}},
 
