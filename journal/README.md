@@ -290,7 +290,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [R6b](bugs/R6b-not-yet-in-typescript.md) | The TypeScript client said "not yet" on the word of one mirror | fixed | the promise check |
 | [R7](bugs/R7-slow-link.md) | On a slow link, the first round took 15 s or more | fixed | the promise check |
 | [R10](bugs/R10-slow-reads-in-typescript.md) | With bad mirrors, a TypeScript read took over 5 s | fixed | the promise check |
-| [R12](bugs/R12-crowd-collapses.md) | A crowd of Go clients that was short of cores stayed late for minutes | fixed | the promise check |
+| [R12](bugs/R12-crowd-collapses.md) | A crowd of Go clients that was short of cores stayed late for minutes | fixed in part | the promise check |
 | [R13](bugs/R13-stuck-stream-speaks.md) | A stuck stream made a Go client report a halt that was none | fixed | a review |
 | [R14](bugs/R14-liar-covers-for-last-stream.md) | One prompt liar kept a Go client from finding that its last stream was stuck | fixed | a review |
 | [R15](bugs/R15-owed-handshake-wasted.md) | A mirror that won one read could make the next take 12 s | fixed | a review |

@@ -1,6 +1,6 @@
 # R12: A crowd of Go clients that was short of cores stayed late for minutes
 
-**State:** fixed. **Found by:** the promise check. **Test:** `TestAPauseOfTheClientCostsItNoStream`, `TestAClientThatIsShortOfCoresAsksNoMoreServers`, the tests of `client/crowd_test.go`, such as `TestAClientThatLostAllMirrorsMakesOneHandshakeWithEach`, and `TestAClientThatLostAllMirrorsMakesThreeHandshakesBeforeItsNextRound`
+**State:** fixed in part. **Found by:** the promise check. **Test:** `TestAPauseOfTheClientCostsItNoStream`, `TestAClientThatIsShortOfCoresAsksNoMoreServers`, the tests of `client/crowd_test.go`, such as `TestAClientThatLostAllMirrorsMakesOneHandshakeWithEach`, and `TestAClientThatLostAllMirrorsMakesThreeHandshakesBeforeItsNextRound`
 
 **How it showed.** After the fix of [G8](G8-two-streams.md), 1,200 clients that shared three cores and made 800 reads a second were 19 s late when mirrors died in waves.
 From a halt on they were 76 to 117 s late, though all servers had long been well. No round was wrong or skipped.
@@ -54,3 +54,4 @@ and one more cost: while every round comes 8 s late, `Latest` takes up to 6 s to
 **The rest of the fix** came with [one line for each server](../go-client-lines.md#how-many-handshakes-come-before-a-round), which has the figures. A client with no feed dials one mirror at a time, three at most, and takes its round from the first that answers.
 A client that is new or late still dials every mirror, because its hearing must, and its streams then use those very connections.
 Hundreds of clients that share one core are still late after a halt, by up to 20 s in those runs. That time now goes mostly to checking the overdue rounds.
+And [the benchmark's 40,000 waiters collapsed once](../trusted-benchmark.md#the-faults-which-collapsed-before-they-began) as they arrived. No test shows that, since the storm gives clients all the cores that they want.
