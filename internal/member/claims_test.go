@@ -64,16 +64,22 @@ func TestClaimsOutlastAHaltAndAHandoverAndEveryMemberProvesThem(t *testing.T) {
 	all[3].stop()
 	all[0].move(spec.Motion{TimeoutMS: 400})
 	b.until("the motion was read", func() bool { return len(all[0].status().Requests) > 0 })
-	var last registry.Signed
+	var claims []registry.Signed
 	for i := range 6 * registry.MaxOffer {
-		last = chaintest.Claim(b.chain.Hash(), "lotto", fmt.Sprint(i), b.chain.Due(0).Add(-time.Minute), "")
-		b.until("a claim was taken", func() bool { return all[0].submit(last) })
+		claim := chaintest.Claim(b.chain.Hash(), "lotto", fmt.Sprint(i), b.chain.Due(0).Add(-time.Minute), "")
+		b.until("a claim was taken", func() bool { return all[0].submit(claim) })
+		claims = append(claims, claim)
 	}
 	all[2].start()
 	all[3].start()
 
 	next := all[0].awaitCommittee(1)
-	stamp := all[0].awaitStamp(last)
+	last, stamp := claims[0], all[0].awaitStamp(claims[0])
+	for _, claim := range claims[1:] { // a crowded member offers them in a mixed order
+		if other := all[0].awaitStamp(claim); other.Height > stamp.Height {
+			last, stamp = claim, other
+		}
+	}
 	if stamp.Height < next.HeightOf(next.Since) {
 		t.Errorf("the last claim is at height %d, before the handover, so nothing was tested", stamp.Height)
 	}
