@@ -61,7 +61,7 @@ Seven servers gave the same first tile, and the right compact stream. No watcher
 Listed organisers go first. The first line, and the oldest claim of each line, keep their places, so the protocol's bound for a claim that stays first still holds, as do P56 and P60.
 
 **The new test is stricter on loss,** since it wants all 192 stamps where the old one wanted one. It still demands that a claim is registered after the handover, and that the other members prove that one.
-**But as committed it is looser in time.** The backlog had one limit of 90 s, and now each stamp has its own, so six blocks could take six times as long. One limit of 90 s around the loop makes it as strict.
+**Its first form was looser in time.** The backlog had had one limit of 90 s, and each stamp now had its own. So it got one limit of 90 s around the loop, which makes it as strict.
 
 No test was found that assumes the old order. The fault scenarios count skipped blocks only for listed organisers, and look-ups are judged by ID.
 A schedule of `lab/sim` has at most 13 IDs, all in one line, so nothing is shuffled there. But the shuffle does not use the member's seed, so a schedule with over 32 waiting claims could not be replayed.

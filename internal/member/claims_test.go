@@ -74,11 +74,15 @@ func TestClaimsOutlastAHaltAndAHandoverAndEveryMemberProvesThem(t *testing.T) {
 	all[3].start()
 
 	next := all[0].awaitCommittee(1)
+	began := time.Now()
 	last, stamp := claims[0], all[0].awaitStamp(claims[0])
 	for _, claim := range claims[1:] { // a crowded member offers them in a mixed order
 		if other := all[0].awaitStamp(claim); other.Height > stamp.Height {
 			last, stamp = claim, other
 		}
+	}
+	if took := time.Since(began); took > 90*time.Second {
+		t.Errorf("the claims took %v", took)
 	}
 	if stamp.Height < next.HeightOf(next.Since) {
 		t.Errorf("the last claim is at height %d, before the handover, so nothing was tested", stamp.Height)
