@@ -79,6 +79,7 @@ func copiesOutlast(t *testing.T, attack func()) {
 	// The kernel now calls for a minute, and not for 3 s, so that one burst stands for one every 3 s.
 	chaintest.Must(0, os.WriteFile("/proc/sys/net/ipv4/neigh/near/mcast_solicit", []byte("60"), 0))
 	s := &shelf{round: 20, changed: make(chan struct{})}
+	network().Seal(2) // making it takes seconds, which are not the server's
 	go Serve(t.Context(), Config{Chain: network().Chain, Store: s, Port: chaintest.Must(udp.Listen(":7000")),
 		CaughtUp: func() bool { return true }})
 
