@@ -258,7 +258,7 @@ func (t turn) hear(mirror int, a *lease.Answer, arrived time.Time) {
 }
 
 func (t turn) hearPiece(rank uint8, a *lease.Answer) {
-	if !t.truth.hasPiece(a) {
+	if !t.truth.putsOff(a) && !t.truth.hasPiece(a) {
 		t.wrong("piece %d of seal %d from %s is false", a.Piece, a.Number, t.URLs[t.mirrors[rank]])
 		return
 	} else if a.Number != uint64(t.sealed)+1 || (t.pieces > 0 && rank != t.sealRank) {

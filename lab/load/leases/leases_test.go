@@ -118,3 +118,17 @@ func TestWhatIsFalseOrWithheldIsNotDelivered(t *testing.T) {
 		t.Error("rounds were delivered without their seals")
 	}
 }
+
+func TestAPieceThatComesBeforeItsSealIsJudgedLater(t *testing.T) {
+	truth, seal := newTruth(network().Chain, 20), network().Seal(1).Bytes()
+	good := lease.Answer{Kind: lease.KindPiece, Number: 1, SealSize: uint32(len(seal)), Data: lease.PieceOf(seal, 0)}
+	forged := good
+	forged.Data = append([]byte{^good.Data[0]}, good.Data[1:]...)
+	if !truth.putsOff(&good) || !truth.putsOff(&forged) || len(truth.falseEarly()) != 2 {
+		t.Fatal("a piece was judged, or passed, without its seal")
+	}
+	truth.seals[1].Store(&seal)
+	if wrong := truth.falseEarly(); truth.putsOff(&good) || len(wrong) != 1 || wrong[0].Data[0] != forged.Data[0] {
+		t.Errorf("with the seal, %d pieces are false", len(wrong))
+	}
+}

@@ -89,6 +89,9 @@ func (w *worker) deliver(round uint64, rank uint8, arrived time.Time) {
 func (r *run) result(workers []*worker) (*load.Result, counts) {
 	result := &load.Result{Seconds: r.Duration.Seconds()}
 	var sum counts
+	for _, a := range r.truth.falseEarly() {
+		workers[0].wrong("piece %d of seal %d came early, and is false", a.Piece, a.Number)
+	}
 	for _, w := range workers {
 		for kind, n := range w.counts {
 			sum[kind] += n

@@ -3,7 +3,9 @@ package leases
 import (
 	"bytes"
 	"context"
+	"maps"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,8 +25,9 @@ type truth struct {
 	seals  []atomic.Pointer[[]byte]   // by height
 
 	mu     sync.Mutex
-	lie    spec.Copy       // the last
-	pieces map[string]bool // whether a seal is valid with another mirror's piece in it
+	lie    spec.Copy                // the last
+	early  map[string]*lease.Answer // pieces that came before their seal did
+	pieces map[string]bool          // whether a seal is valid with another mirror's piece in it
 }
 
 type verified struct {
@@ -35,6 +38,7 @@ type verified struct {
 func newTruth(chain *spec.Chain, last uint64) *truth {
 	return &truth{
 		chain: chain, rounds: make([]atomic.Pointer[verified], last+1), pieces: map[string]bool{},
+		early: map[string]*lease.Answer{},
 		seals: make([]atomic.Pointer[[]byte], chain.HeightOf(chain.EpochOf(last))+4),
 	}
 }
@@ -93,6 +97,27 @@ func (t *truth) verify(c spec.Copy) {
 		return
 	}
 	t.rounds[c.Number].Store(&verified{c.Opening, cpuTime(unix.CLOCK_THREAD_CPUTIME_ID) - began})
+}
+
+// putsOff keeps a piece for [truth.falseEarly] if its seal is still to come, since one mirror may have a seal before
+// another.
+func (t *truth) putsOff(a *lease.Answer) bool {
+	if a.Number >= uint64(len(t.seals)) || t.seal(a.Number) != nil {
+		return false
+	}
+	piece := &lease.Answer{Kind: a.Kind, Number: a.Number, SealSize: a.SealSize, Piece: a.Piece, Data: bytes.Clone(a.Data)}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.early[string(piece.Append(nil))] = piece
+	return true
+}
+
+// falseEarly returns the pieces that were put off, and that no seal has borne out.
+func (t *truth) falseEarly() (pieces []*lease.Answer) {
+	t.mu.Lock()
+	pieces = slices.Collect(maps.Values(t.early))
+	t.mu.Unlock()
+	return slices.DeleteFunc(pieces, t.hasPiece)
 }
 
 // hasPiece allows for a seal's last certificate, which differs between servers.
