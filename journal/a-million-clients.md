@@ -28,11 +28,41 @@ The crowd opened no streams. A real one would begin with eight million TLS hands
 A copy costs the mirror 2.5 µs, of which over half is the veth's receiving side, and the crowd 0.6 µs. Asks and members take about 7 cores all the time. So the first rank needs 125 ms of the other 25,
 after the 20 ms in which a round reaches the mirrors: **145 ms at best on this machine.** That does not rule out 250 ms.
 The rest probably comes from sharing. A mirror that has sent its first rank goes on to seven more, and takes cores from those that have not. On machines of their own, it could not.
-Starting each rank 55 ms after the one before cannot help, since a rank takes longer than that. A pause of 200 ms before the third rank was not tried.
+Starting each rank 55 ms after the one before cannot help, since a rank takes longer than that.
+
+## A pause before the later ranks, tried and not yet kept
+
+In this trial, a sweep that had sent 10,000 copies began its second rank no sooner than 100 ms after its start, its third at 300 ms, and each further one 50 ms later.
+The runs had eight leases a client, AF_XDP, `--warmup 40s --rounds 30`, and members at the usual priority. Each row is one run, in the order played. None missed any of its 30 million deliveries.
+
+| base | pause | lag p50; p99; most, in ms | the median round's p99 | real clients' p99 | mirrors' cores | the cores' wait for the host | answers called wrong |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| `4846956` | no | 168; 1,049; 1,770 | 475 | 517 | 13.7 | 645 s | 0 |
+| | yes | 122; 451; 713 | 340 | 191 | 14.3 | 409 s | 356 |
+| | no | 102; 311; 606 | 283 | 146 | 14.1 | 242 s | 400 |
+| | yes | 87; 248; 373 | 211 | 95 | 12.9 | 112 s | 0 |
+| `037d511`, on a second machine | yes | 99; 340; 549 | 270 | 156 | 14.1 | 44 s | 0 |
+| | no | 95; **291**; 549 | 240 | 173 | **13.6** | 30 s | 0 |
+
+**No gain of the pause by itself is shown.** It won the first two pairs, but it ran second in both, and the host took less with every run, although 32 GiB had been written beforehand.
+With the order turned round, on a quieter host, it lost by 49 ms. So the later run won all three pairs. The worst round of every run was the 19th, which probably meets the work on a block and its seal.
+
+**The answers called wrong were probably the judge's mistake.** Every example shown was a seal's first piece, and the crowd called a piece false if it had not yet fetched that seal itself.
+Since `037d511` it judges those later. Four of six runs failed so before that, counting the two with faults below, and neither of two after it.
 
 ## Faults
 
-**No fault has been played against the million.** Both tries failed at their start, as below. This is one run of 50,000 clients on eight equal mirrors, with four members, AF_XDP and three cores in all. No round was missed.
+The million met `--faults dies,hangs,quarter,crash` in one run of each form, at `4846956`. No round was missed, but the old judge failed both, with 218 and 485 answers called wrong. The cores waited 148 and 84 s for the host.
+
+| the slowest client | none | one dies; is back | hangs; is back | a quarter die; are back | all crash: until every client is on time |
+| --- | --- | --- | --- | --- | --- |
+| as shipped | 378 ms | 558; 529 | 515; 893 | 938; 960 | **14.3 s** |
+| with the pause | 337 ms | 480; 502 | 475; 1,001 | 1,011; 971 | **12.2 s** |
+
+As shipped, a death added 181 ms and a hung mirror's return 515, where 150 are allowed. A quarter's death kept within its second. **The crash misses its 3 s by far.**
+The crowd had no room for over 4 million answers in each run, and the real Go clients were at most 2.6 and 2.5 s late. So much of that may be the crowd's own doing. Lies and withholding were not played at this size.
+
+Two earlier tries failed at their start, as below. The next table is one run of 50,000 clients on eight equal mirrors, with four members, AF_XDP and three cores in all. No round was missed.
 
 | fault | none | one dies | hangs | lies | withholds | a quarter die | all crash, and return 1 s later |
 | --- | --- | --- | --- | --- | --- | --- | --- |

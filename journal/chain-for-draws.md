@@ -72,3 +72,19 @@ At 120 members, on e7f600c, there was again one run each. In the first two, the 
 | healthy | 100,000 | 24 s | 67 s; 112 s | | 405 ms |
 
 All 2.4 million draws of the last run got their results, but far too late. The chain was on time. One process held every office and player, with a goroutine for each draw, and it has not been profiled.
+
+## The longer runs
+
+These are one run each, with `--warmup 22s`, on `037d511`. The healthy and the dead also had a trial change to leases, which draws do not use. The cores waited 26 to 43 s for their host.
+No draw failed, and a player's client checked every receipt again.
+
+| members | for | draws | result p50; p99; most | p99 by quarter of the run | a series' p99 | the chain's lag p50; most |
+| --- | --- | --- | --- | --- | --- | --- |
+| healthy | 10 min | 781,097 | 23.4; **29.2**; 29.5 s | 29.2 s in each | 111 ms | 78; 127 ms |
+| 39 dead | 3 min | 232,992 | 27.7; **47.5**; 50.1 s | 34, 40, 49, 41 s | 11.6 s | 114 ms; 11.6 s |
+| 39 play `just-in-time` | 4 min | 311,733 | 27.1; **48.4**; 63.2 s | 49, 49, 37, 49 s | 18.6 s | 123 ms; 18.6 s |
+
+All three meet their limits of 35, 50 and 90 s. Under both faults the median round was on time, so the chain did not fall ever further behind.
+But those runs had only 15 and 20 blocks. A longer one would meet longer rows of faulty proposers, and the dead have just 2.5 s to spare. A series is as late as its round, so it meets its 250 ms only in health.
+
+Neither `--fault draw-censors` nor `--flood` has been timed here at 120 members, nor has a beacon beside this chain.

@@ -61,6 +61,22 @@ So the only clean figures for faults are small ones, from the first form of the 
 
 After a crash of all eight, every waiter was on time in 1.3 s. After a halt of 30 s, they were 2.8 s behind the mirrors. That run failed for the judge's two mistakes, below.
 
+### The whole load, six more times
+To see whether the collapse was new, `6790fc7` and `18fc8ed` took turns under 40,000 shipped waiters and 300,000 reads a second, with `--rounds 10` and 96 real Go clients. **All six runs failed.** No answer was wrong.
+
+| commit, in the order played | deliveries missed, of 400,000 | lag p50; p99 | reads lost | cores: mirrors; load | the machine was busy | the host took |
+| --- | --- | --- | --- | --- | --- | --- |
+| `6790fc7` | 0 | 93; 307 | 3,095,849 | 12.5; 16.0 | 97% | 1.8% |
+| `18fc8ed` | 0 | 78; 207 | 663,497 | 13.1; 12.9 | 91% | 4.7% |
+| `6790fc7` | 0 | 118; 340 | 3,312,870 | 12.1; 15.6 | 96% | 3.2% |
+| `18fc8ed` | 0 | 71; 186 | 667,499 | 13.5; 13.7 | 93% | 2.0% |
+| `6790fc7` | 0 | 88; 303 | 3,397,986 | 12.4; 16.5 | 98% | 0.7% |
+| `18fc8ed` | **96,929** | 124; never | 4,907,170 | 12.7; 16.2 | 99% | 1.5% |
+
+So the one run of `6790fc7` that lost nothing did not repeat, and the overload is older than the changes suspected above. Every run lost reads from its first rounds on.
+In the two better runs of `18fc8ed`, the losses were falling by the fifth round. In its third, a part of the load was 6 s behind. The real clients missed no round in any run, and were at most 341 ms late.
+This machine has no room to spare for both ends of that load, so these runs cannot say how mirrors on machines of their own would fare.
+
 ## What it found
 - **Waking costs more than answering.** The same reads took 6.6 cores on five mirrors and 13.5 on 24, since each mirror fell asleep between any two. I had expected the copies to be the cost of more mirrors.
   The naps, with the load's own change, brought it to 6.2.
