@@ -87,4 +87,7 @@ No draw failed, and a player's client checked every receipt again.
 All three meet their limits of 35, 50 and 90 s. Under both faults the median round was on time, so the chain did not fall ever further behind.
 But those runs had only 15 and 20 blocks. A longer one would meet longer rows of faulty proposers, and the dead have just 2.5 s to spare. A series is as late as its round, so it meets its 250 ms only in health.
 
-Neither `--fault draw-censors` nor `--flood` has been timed here at 120 members, nor has a beacon beside this chain.
+In one run of `--flood 20 --for 90s`, a stranger filled every block. All 116,416 draws of the listed organisers got their results, with a p50 of 26.3 s, a p99 of 41.1 s and at most 53.4 s. The chain was at most 109 ms late.
+So the flood cost one block at the p99, but **the slowest draws lost two, where one is allowed.** That happened in three of the run's four quarters, and we have not found why.
+
+`--fault draw-censors` has not been timed here at 120 members, nor has a beacon beside this chain.
