@@ -207,8 +207,8 @@ func describeList(w io.Writer, p *draw.Plan, list *draw.List) {
 	}
 }
 
-// printResult gives a terminal only the start of a long result.
-func printResult(w io.Writer, r draw.Result) error {
+// printDrawn gives a terminal only the start of a long result.
+func printDrawn(w io.Writer, r draw.Result) error {
 	const most = 1000
 	cut := max(len(r.Winners), len(r.Alternates), len(r.Sample), len(r.Order), len(r.Bracket), len(r.Integers)) > most
 	if !cut || !isTerminal(w) {

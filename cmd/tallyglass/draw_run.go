@@ -101,7 +101,7 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 		return err
 	}
 	fmt.Fprintf(stderr, "Wrote %s.\n\n", f.out)
-	return printResult(stdout, receipt.Result)
+	return printDrawn(stdout, receipt.Result)
 }
 
 // checkReceiptPath lets a receipt replace only another of the same plan.

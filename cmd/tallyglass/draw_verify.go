@@ -45,7 +45,7 @@ or as your file holds more than the plan binds.`,
 				return err
 			}
 			f.describeReceipt(cmd.OutOrStdout(), r, list)
-			return printResult(cmd.OutOrStdout(), r.Result)
+			return printDrawn(cmd.OutOrStdout(), r.Result)
 		},
 	}
 	f.addFlags(cmd)

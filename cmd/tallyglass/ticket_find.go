@@ -190,10 +190,10 @@ func (f *ticketFindFlags) printAnswer(w io.Writer, a *draw.Answer) error {
 	switch {
 	case a.Result != nil:
 		fmt.Fprint(w, "\nThis counts only if you had the code before its closing second.\n\n")
-		return printResult(w, *a.Result)
+		return printDrawn(w, *a.Result)
 	case a.Owed != nil:
 		fmt.Fprint(w, "\nThe ticket is not shown to be in its batch. The only result that it can have is:\n\n")
-		return printResult(w, *a.Owed)
+		return printDrawn(w, *a.Owed)
 	}
 	return nil
 }

@@ -10,15 +10,20 @@ import (
 )
 
 func versionCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "version",
 		Short: "Print this release, and the formats that it understands",
 		Long: "Releases with the same wire version can run side by side. " +
 			"Those with the same disk format can replace each other.",
 		Args: cobra.NoArgs,
-		Run: func(cmd *cobra.Command, _ []string) {
-			fmt.Fprintf(cmd.OutOrStdout(), "tallyglass %s (wire %d, disk %d, %s, %s/%s)\n",
-				version.String(), version.Wire, version.Disk, runtime.Version(), runtime.GOOS, runtime.GOARCH)
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			platform := runtime.GOOS + "/" + runtime.GOARCH
+			return printResult(cmd, map[string]any{"release": version.String(), "wire": version.Wire, "disk": version.Disk,
+				"go": runtime.Version(), "platform": platform},
+				fmt.Sprintf("tallyglass %s (wire %d, disk %d, %s, %s)\n",
+					version.String(), version.Wire, version.Disk, runtime.Version(), platform))
 		},
 	}
+	addJSONFlag(cmd)
+	return cmd
 }
