@@ -81,6 +81,8 @@ var routes = indexRoutes([]route{
 	{&wire.Offer{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},
 	{&wire.Dealings{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},
 	{&wire.Candidate{}, toAgree, mesh.Bulk, mesh.OwnBlock, nil},
+	{&wire.MakersPiece{}, toAgree, mesh.Bulk, mesh.OwnBlock, nil},
+	{&wire.RelayedPiece{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},
 	{&wire.Checked{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Roll{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Vouch{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},
