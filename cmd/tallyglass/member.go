@@ -3,12 +3,14 @@ package main
 import (
 	"cmp"
 	"errors"
+	"fmt"
 	"os"
 
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/member"
+	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
@@ -56,6 +58,8 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	// most (docs/results/draws.md). Nobody is listed by default, since whom to favour is the operator's choice. List
 	// those whose draws must not fail. See journal/registering-in-blocks.md.
 	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
+	flags.StringVar(&f.Address, "address", "",
+		"the `HOST:PORT` to tell the other members, who then reach this one there (default: a newcomer's, from its card)")
 	flags.StringVar(&f.Listen, "listen", ":7400", "the `ADDRESS` for other members")
 	flags.IntVar(&f.UplinkMbit, "uplink-mbit", mesh.DefaultUplinkMbit,
 		"the `SPEED` of the network link in Mbit/s; blocks and history use three quarters of it at most")
@@ -103,6 +107,9 @@ func (f *memberFlags) check(cmd *cobra.Command) (err error) {
 	} else if f.Dir == "" {
 		return errors.New("name a folder for history with --dir")
 	}
+	if err := keyfolder.CheckAddress(f.Address); f.Address != "" && err != nil {
+		return fmt.Errorf("--address: %w", err)
+	}
 	f.RestoreFrom, err = serversFlag("--restore-from", f.restoreFrom)
 	if err != nil {
 		return err
@@ -129,6 +136,9 @@ func (f *memberFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	f.Record, f.Dial, f.Contacts = keyfolder.RecordPath(f.keys), directory.Dial, directory.Names
+	f.Book = addresses.NewBook(f.keys, directory.Listed)
+	directory.Learned = f.Book.Learned
+	f.Address = addresses.Own(f.Address, f.keys, f.Chain)
 	if err := member.Run(cmd.Context(), f.Config); err != nil {
 		return err
 	}

@@ -114,6 +114,11 @@ func (m *Machine) Count(sources []string) int {
 // [Machine.Suffice], and otherwise raises an alarm, or any thief could end it.
 func (m *Machine) Objectors() []string { return m.those(func(r *row) bool { return r.objects }) }
 
+// NamingSince returns the sources that have named a committee as their newest, in a hearing or a later one.
+func (m *Machine) NamingSince(hearing uint64, committee spec.Hash) []string {
+	return m.those(func(r *row) bool { return r.named >= hearing && r.newest == committee })
+}
+
 // Naming returns the sources whose last word named a committee that passes a test.
 func (m *Machine) Naming(passes func(committee spec.Hash) bool) []string {
 	return m.those(func(r *row) bool { return r.named > 0 && passes(r.newest) })

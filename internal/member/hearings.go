@@ -59,7 +59,7 @@ func (s *Services) needed() func(signers *spec.Committee) int {
 // mostFaults is the f for what cannot be undone. A forged committee can be as small as the thief likes,
 // so it is that of the largest. And the true one may have grown since, which only the list can tell.
 func (s *Services) mostFaults() int {
-	faults := spec.Faults(len(s.contacts()))
+	faults := spec.Faults(len(s.listed()) + len(s.learnedBeyondLineage()))
 	for _, c := range s.Chain.Committees() {
 		faults = max(faults, c.Faults())
 	}

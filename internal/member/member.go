@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/changes"
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
@@ -49,7 +50,10 @@ type Config struct {
 	Organisers []spec.Hash
 	// Dial connects to another member's Listen address.
 	Dial func(ctx context.Context, name string) (net.Conn, error)
-	// Contacts returns the names that Dial knows. Nil means those of the newest known committee.
+	// Book, if set, gets the addresses that the member learns, and Dial should use them. Address is the member's own.
+	Book    *addresses.Book
+	Address string
+	// Contacts returns the names in the operator's list of peers. Nil means those of the newest known committee.
 	Contacts func() []string
 	Log      *slog.Logger
 
@@ -91,6 +95,9 @@ type member struct {
 }
 
 func (m *member) run(ctx context.Context) error {
+	if err := m.openAddresses(); err != nil {
+		return err
+	}
 	var listeners [4]net.Listener
 	for i, address := range []string{m.Listen, m.HTTP, m.Metrics, m.Reserved} {
 		if address == "" && i >= 2 {
@@ -133,6 +140,9 @@ func (m *member) run(ctx context.Context) error {
 			TakesClaims: func() bool { return m.roster.HasSeatIn(m.Chain.CommitteeOfHeight(m.pool.NextHeight())) },
 		})
 	})
+	if m.addresses != nil {
+		g.Go(func() error { m.addresses.Run(ctx); return nil })
+	}
 	if private != nil {
 		g.Go(func() error { return api.ServeMetrics(ctx, private, registry) })
 	}

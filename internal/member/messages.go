@@ -69,6 +69,9 @@ var routes = indexRoutes([]route{
 	{&wire.WantHistory{}, toHistory, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.History)},
 	{&wire.History{}, toFetcher, mesh.Bulk, mesh.History, nil},
 
+	{&wire.WantAddress{}, toAddresses, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.Unpaced)},
+	{&wire.Address{}, toAddresses, mesh.Bulk, mesh.Unpaced, nil},
+
 	{&wire.WantLineage{}, toChanges, mesh.Bulk, mesh.Unpaced, answeredIn(mesh.CatchUp)},
 	{&wire.Lineage{}, toChanges, mesh.Bulk, mesh.CatchUp, nil},
 	{&wire.Request{}, toChanges, mesh.Bulk, mesh.History, nil},

@@ -18,6 +18,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/changes"
 	"tallyglass.example/tallyglass/internal/member/evidence"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
@@ -75,6 +76,7 @@ type Services struct {
 	history   *historyPeers
 	monitor   *monitor.Monitor
 	evidence  *evidence.Store
+	addresses *addresses.Service // nil without a book
 
 	agreement atomic.Pointer[agreement] // nil unless the member has a seat at the next height
 	counts    order.Counts              // of all agreements
@@ -242,6 +244,10 @@ func (s *Services) Answer(m wire.Message) wire.Message {
 	switch want := m.(type) {
 	case *wire.WantWord:
 		return s.giveWord(want)
+	case *wire.WantAddress:
+		if s.addresses != nil {
+			return s.addresses.Answer(want)
+		}
 	case *wire.WantHistory:
 		return s.answerLeaver(history.Want(*want))
 	}

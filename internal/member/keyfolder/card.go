@@ -31,6 +31,13 @@ func ParseCard(data []byte) (card Card, ok bool) {
 	return card, ok
 }
 
+// CardIn returns the card in a key folder, unchecked, or an empty one. A machine that replaces a lost one has none.
+func CardIn(dir string) Card {
+	data, _ := ReadFile(CardPath(dir))
+	card, _ := ParseCard(data)
+	return card
+}
+
 // Verify checks the card's address, keys and proofs.
 func (c Card) Verify() error { return errors.Join(c.Member.Verify(c.Chain), CheckAddress(c.Address)) }
 

@@ -1,6 +1,7 @@
 package ceremony
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -13,9 +14,11 @@ import (
 
 const rereadEvery = 2 * time.Second
 
-// A Directory dials members by a peers file that may be edited meanwhile. The
-// file is read again only for a dial, so a member with all its links up never does.
+// A Directory dials members by a peers file that may be edited meanwhile.
 type Directory struct {
+	// Learned, if set, returns an address that goes before the file's, or "".
+	Learned func(name string) string
+
 	path string
 	log  *slog.Logger
 
@@ -35,15 +38,23 @@ func OpenDirectory(path string, log *slog.Logger) (*Directory, error) {
 func (d *Directory) Dial(ctx context.Context, name string) (net.Conn, error) {
 	address := d.Address(name)
 	if address == "" {
-		return nil, fmt.Errorf("%s has no address for the member %s; add one", d.path, name)
+		return nil, fmt.Errorf("%s has not told its address yet, and %s has none", name, d.path)
 	}
 	return new(net.Dialer).DialContext(ctx, "tcp", address)
 }
 
-// Address returns a member's address, or "" if the file has none.
-func (d *Directory) Address(name string) string { return d.current()[name] }
+// Address returns where a member is dialled, or "" if that is unknown.
+func (d *Directory) Address(name string) string {
+	if d.Learned == nil {
+		return d.Listed(name)
+	}
+	return cmp.Or(d.Learned(name), d.Listed(name))
+}
 
-// Names returns the names that have an address, in order.
+// Listed returns the file's address for a member, or "".
+func (d *Directory) Listed(name string) string { return d.current()[name] }
+
+// Names returns the names in the file, in order.
 func (d *Directory) Names() []string { return slices.Sorted(maps.Keys(d.current())) }
 
 // current returns the last good version of the file.

@@ -59,10 +59,8 @@ func (f *findings) keys(files Files, chain *spec.Chain) *keyfolder.Seat {
 
 // awaitsSeat reports whether a key folder is a newcomer's, or holds the keys of a renewal.
 func awaitsSeat(dir string, chain *spec.Chain) bool {
-	data, _ := keyfolder.ReadFile(keyfolder.CardPath(dir)) // a machine that replaces a lost one has no card
-	card, _ := keyfolder.ParseCard(data)
 	_, err := os.Stat(keyfolder.RenewedPath(dir))
-	return card.Chain == chain.Hash() || err == nil
+	return keyfolder.CardIn(dir).Chain == chain.Hash() || err == nil
 }
 
 func (f *findings) seat(seat *keyfolder.Seat) {

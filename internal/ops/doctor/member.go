@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/signstate"
@@ -23,8 +24,8 @@ import (
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
-// Files are the paths that a member is given, and the address of its API.
-type Files struct{ Genesis, Peers, Keys, Dir, HTTP string }
+// Files are the paths that a member is given, the address of its API, and the one that it tells its peers.
+type Files struct{ Genesis, Peers, Keys, Dir, HTTP, Address string }
 
 // Member runs every check of a member that the ones before it leave possible.
 func Member(ctx context.Context, files Files, limits api.Limits) []Finding {
@@ -33,7 +34,7 @@ func Member(ctx context.Context, files Files, limits api.Limits) []Finding {
 	if seat := f.keys(files, chain); seat != nil {
 		f.record(seat.Folder)
 		// The others soon stop answering keys that have no seat.
-		answers := seat.Committee.Number == chain.Newest().Number && f.peers(ctx, files.Peers, seat)
+		answers := seat.Committee.Number == chain.Newest().Number && f.peers(ctx, files, seat)
 		if report, err := askStatus(ctx, files.HTTP, chain.Hash()); err == nil {
 			f.running(report)
 			f.earlierKeys(seat, report)
@@ -124,12 +125,22 @@ type probe struct {
 }
 
 // peers reports whether the member itself answers.
-func (f *findings) peers(ctx context.Context, path string, seat *keyfolder.Seat) bool {
+func (f *findings) peers(ctx context.Context, files Files, seat *keyfolder.Seat) bool {
 	committee, self := seat.Committee, seat.Number
-	directory, err := ceremony.OpenDirectory(path, slog.New(slog.DiscardHandler))
+	directory, err := ceremony.OpenDirectory(files.Peers, slog.New(slog.DiscardHandler))
 	if err != nil {
 		f.add("peers", Fail, "%v", err)
 		return false
+	}
+	book := addresses.NewBook(files.Keys, directory.Listed)
+	if err := book.Load(); err != nil {
+		f.add("peers", Fail, "%v", err) // the member would wait for it
+	}
+	directory.Learned = func(name string) string {
+		if name == seat.Name() {
+			return addresses.Own(files.Address, files.Keys, committee.Chain())
+		}
+		return book.Learned(name)
 	}
 	probes, err := probeAll(ctx, seat, directory)
 	if err != nil {
@@ -140,6 +151,10 @@ func (f *findings) peers(ctx context.Context, path string, seat *keyfolder.Seat)
 	for member, p := range probes {
 		name, address := committee.Members[member].Name, directory.Address(committee.Members[member].Name)
 		switch {
+		case member == self && address == "":
+			f.add("address", Warn, "this member tells the others no address; set one with tallyglass setup member --address")
+		case address == "":
+			f.add("peers", Warn, "%s has not told its address yet, or does not answer there", name)
 		case member == self && p.err != nil:
 			f.add("address", Warn, "this member does not answer at %s, which is right only if it is not running: %v",
 				address, p.err)

@@ -25,6 +25,7 @@ var samples = []Message{
 	&Value{1, []byte{2}}, &vote, &Quorum{[]Vote{vote, vote, nothing}, []byte{4}}, &Proposal{vote, []byte{2}},
 	&Progress{1, true, 2, false, 3, []byte{4}, []byte{5}},
 	&WantLineage{1}, &Lineage{1, [][]byte{{2}, {3}}}, &Request{[]byte{1}},
+	&WantAddress{[]byte{1}, [32]byte{2}}, &Address{[]byte{1}, []byte{2}, [32]byte{3}, 4, [32]byte{5}, [64]byte{6}},
 	&WantWord{4, []uint64{1, 2}}, &Word{4, [32]byte{1}, [][]byte{{2, 3}}},
 	&WantChallenge{[32]byte{1}}, &Challenge{[32]byte{1}, 2, [32]byte{3}}, &Presence{Challenge{[32]byte{1}, 2, [32]byte{3}}, [64]byte{4}},
 	&Poll{[16]byte{1}, mark}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}, mark},

@@ -1,0 +1,137 @@
+package addresses
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+)
+
+const (
+	// An address that has not answered with its key may be a stranger's. These bound the probes for each key.
+	probeEvery, probesAtFirst = 5 * time.Minute, 8
+	// A hearing calls everybody, and colluders can move as often as they like. One hearing serves all who wait.
+	hearEvery, hearingsAtFirst = time.Minute, 8
+	// A record lapses this long after its key has lost its seat. By then a leaver has opened its last rounds, and a
+	// member that has renewed has signed again. Otherwise the addresses of past thieves and colluders would add up.
+	lapseAfter = 20 * time.Minute
+)
+
+// An adopter is the state of the goroutine that alone writes the book.
+type adopter struct {
+	proved    map[string]*wire.Address // by name, the offers whose owners have answered, and which wait for a hearing
+	retiredAt map[*wire.Address]time.Time
+	hearings  *rate.Limiter
+}
+
+func newAdopter() adopter {
+	return adopter{hearings: rate.NewLimiter(rate.Every(hearEvery), hearingsAtFirst)}
+}
+
+// adopt brings the book up to date with the offers, as far as the budgets allow.
+func (s *Service) adopt(ctx context.Context) {
+	entries := maps.Clone(s.Book.all())
+	var moves []*offer
+	for _, o := range s.othersOffers() {
+		name, address := string(o.record.Name), string(o.record.Address)
+		switch e, held := entries[name]; {
+		case agree(e.record, o.record):
+		case held && string(e.record.Address) == address: // new keys, in the same place
+			entries[name] = entry{o.record, e.listed}
+		case address == cmp.Or(s.Book.Learned(name), s.Book.listed(name)): // it changes nothing here, but can be passed on
+			entries[name] = entry{o.record, s.Book.listed(name)}
+		default:
+			moves = append(moves, o)
+		}
+	}
+	s.probeAll(ctx, moves)
+	if lapsed := s.lapsed(entries); len(s.proved)+len(lapsed) > 0 && s.hearings.Allow() {
+		s.settle(ctx, entries, lapsed)
+	}
+	if maps.Equal(entries, s.Book.all()) {
+		return
+	}
+	if err := s.Book.replace(entries); err != nil {
+		s.Log.Warn("members' addresses cannot be saved, and must be learned again after a restart", "error", err)
+	}
+}
+
+// othersOffers forgets those of keys that have retired, and leaves out those in this member's own name.
+func (s *Service) othersOffers() []*offer {
+	newest := s.Chain.Newest()
+	seat := s.Roster.SeatIn(newest)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.offers, func(_ string, o *offer) bool { return !isSeated(newest, o.record) })
+	return slices.DeleteFunc(slices.Collect(maps.Values(s.offers)), func(o *offer) bool {
+		return seat != nil && seat.Name() == string(o.record.Name)
+	})
+}
+
+func (s *Service) probeAll(ctx context.Context, moves []*offer) {
+	answered := make([]bool, len(moves))
+	var probing sync.WaitGroup
+	for i, o := range moves {
+		answered[i] = s.proved[string(o.record.Name)] == o.record
+		if !answered[i] && o.probes.Allow() {
+			probing.Go(func() { answered[i] = s.probe(ctx, o.record) })
+		}
+	}
+	probing.Wait()
+	s.proved = map[string]*wire.Address{}
+	for i, o := range moves {
+		if answered[i] {
+			s.proved[string(o.record.Name)] = o.record
+		}
+	}
+}
+
+// probe reports whether a record's owner answers at its address, and still claims it. So an old record is
+// of no use even to one who has got hold of the old address, and who passes calls on to the new one.
+func (s *Service) probe(ctx context.Context, r *wire.Address) bool {
+	want := &wire.WantAddress{Name: r.Name}
+	rand.Read(want.Nonce[:])                            // it never fails
+	answer, _ := s.CallAt(ctx, string(r.Address), want) // a failure is no answer
+	proof, _ := answer.(*wire.Address)
+	return agree(proof, r) && proof.Nonce == want.Nonce && isValid(s.Chain.Newest(), proof)
+}
+
+// lapsed returns the names whose keys have been out of office for long enough.
+func (s *Service) lapsed(entries map[string]entry) (names []string) {
+	newest, retiredAt := s.Chain.Newest(), map[*wire.Address]time.Time{}
+	for name, e := range entries {
+		if isSeated(newest, e.record) {
+			continue
+		}
+		retiredAt[e.record] = cmp.Or(s.retiredAt[e.record], time.Now())
+		if time.Since(retiredAt[e.record]) >= lapseAfter {
+			names = append(names, name)
+		}
+	}
+	s.retiredAt = retiredAt
+	return names
+}
+
+// settle changes whom hearings will call, and so only if those whom they call now confirm the committee.
+func (s *Service) settle(ctx context.Context, entries map[string]entry, lapsed []string) {
+	inOffice := s.InOffice(ctx)
+	if inOffice == nil {
+		return
+	}
+	for _, name := range lapsed {
+		delete(entries, name)
+	}
+	for name, r := range s.proved {
+		if isSeated(inOffice, r) {
+			entries[name] = entry{r, s.Book.listed(name)}
+			s.Log.Info("learned a member's address", "member", name, "address", string(r.Address))
+		}
+	}
+}

@@ -1,0 +1,97 @@
+package addresses
+
+import (
+	"encoding/json"
+	"errors"
+	"maps"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+
+	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
+)
+
+// A Book holds the addresses that a member has adopted. It is safe for concurrent use.
+type Book struct {
+	path    string
+	listed  func(name string) string
+	entries atomic.Pointer[map[string]entry] // by name; a map never changes once it is stored
+}
+
+type entry struct {
+	record *wire.Address
+	listed string // the peers file's line when the address was adopted, by which a later edit shows
+}
+
+type savedEntry struct {
+	Name      string   `json:"name"`
+	Address   string   `json:"address"`
+	Key       spec.Hex `json:"key"`
+	Serial    uint64   `json:"serial"`
+	Signature spec.Hex `json:"signature"`
+	Listed    string   `json:"listed"`
+}
+
+// NewBook returns the book of a key folder, which is empty until it is loaded.
+// listed returns the address that the operator's peers file has for a name, or "".
+func NewBook(keysDir string, listed func(name string) string) *Book {
+	b := &Book{path: filepath.Join(keysDir, "addresses"), listed: listed}
+	b.entries.Store(&map[string]entry{})
+	return b
+}
+
+// Load reads the book's file. One that is absent or damaged counts as empty, since the members say it all again.
+func (b *Book) Load() error {
+	data, err := durable.Load(b.path)
+	if err != nil && !errors.Is(err, durable.ErrLost) {
+		return err
+	}
+	var saved []savedEntry
+	if json.Unmarshal(data, &saved) != nil {
+		saved = nil
+	}
+	entries := map[string]entry{}
+	for _, e := range saved {
+		r := &wire.Address{Name: []byte(e.Name), Address: []byte(e.Address), Serial: e.Serial}
+		copy(r.Key[:], e.Key)
+		copy(r.Signature[:], e.Signature)
+		entries[e.Name] = entry{r, e.Listed}
+	}
+	b.entries.Store(&entries)
+	return nil
+}
+
+func (b *Book) all() map[string]entry { return *b.entries.Load() }
+
+// replace changes the book, even if the file cannot be written.
+func (b *Book) replace(entries map[string]entry) error {
+	b.entries.Store(&entries)
+	var saved []savedEntry
+	for _, name := range slices.Sorted(maps.Keys(entries)) {
+		r := entries[name].record
+		saved = append(saved, savedEntry{name, string(r.Address), r.Key[:], r.Serial, r.Signature[:], entries[name].listed})
+	}
+	data, err := json.Marshal(saved)
+	if err != nil {
+		return err
+	}
+	return durable.Save(b.path, data)
+}
+
+// Learned returns the address that was adopted for a name, or "". The newest word wins,
+// so an address no longer counts once the operator has changed that name's line in the peers file.
+func (b *Book) Learned(name string) string {
+	if e, held := b.all()[name]; held && e.listed == b.listed(name) {
+		return string(e.record.Address)
+	}
+	return ""
+}
+
+// Unlisted returns the names that have an address here and none in the peers file, in order.
+func (b *Book) Unlisted() []string {
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(b.all())), func(name string) bool {
+		return b.listed(name) != "" || b.Learned(name) == ""
+	})
+}

@@ -1,0 +1,55 @@
+package member
+
+import (
+	"encoding/json"
+	"path/filepath"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/member/addresses"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// The member has heard everybody, and wakes with its clock unmoved. Some of its list answer, and others have new links.
+func TestNoAddressIsAdoptedOnTheClockOrOnOldWords(t *testing.T) {
+	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	for answering, confirmed := range map[int]bool{2: false, 3: true} {
+		synctest.Test(t, func(t *testing.T) {
+			peers := &dialledIn{counted: counted{lineages: allShow(n), linkedAt: map[int]time.Time{}}}
+			s := openAmong(t, n, peers)
+			peers.to, s.Contacts, s.Now = s, listOf(4), func() time.Time { return n.Due(0) }
+			chaintest.Must(0, s.hearings.Hold(t.Context()))
+			s.noteOldLinks(time.Now())
+			synctest.Wait()
+			for _, name := range listOf(4)()[answering:] {
+				delete(peers.byName, name)
+			}
+			for _, member := range []int{4, 5} {
+				peers.linkedAt[s.roster.SeatIn(s.Chain.Newest()).Peer(member)] = time.Now()
+			}
+			if got := s.inOffice(t.Context()); (got != nil) != confirmed {
+				t.Errorf("with %d answers, confirmation is %v", answering, !confirmed)
+			}
+		})
+	}
+}
+
+func TestLearnedNamesAreCalledAndTellOfGrowth(t *testing.T) {
+	n := chaintest.New(1, 7, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	synctest.Test(t, func(t *testing.T) {
+		s, dir := openAmong(t, n, allShow(n)), t.TempDir()
+		var learned []map[string]string
+		for _, name := range listOf(120)() {
+			learned = append(learned, map[string]string{"name": name, "address": name + ":1"})
+		}
+		chaintest.Must(0, durable.Save(filepath.Join(dir, "addresses"), chaintest.Must(json.Marshal(learned))))
+		s.Contacts, s.Book = func() []string { return []string{"a", "b", "c", "d", "e", "f", "g"} }, addresses.NewBook(dir, func(string) string { return "" })
+		chaintest.Must(0, s.Book.Load())
+		if len(s.witnesses()) != 127 || s.mostFaults() != 39 {
+			t.Errorf("it calls %d, and allows for %d colluders", len(s.witnesses()), s.mostFaults())
+		}
+	})
+}
