@@ -57,6 +57,9 @@ func (n *Network) NodeKeysOf(m spec.Member) *keys.Private {
 
 // KeysOf returns the node keys of a committee, by member.
 func (n *Network) KeysOf(c *spec.Committee) (private []*keys.Private) {
+	if c == n.Committee(0) { // whose keys may have been made elsewhere
+		return slices.Clone(n.Keys)
+	}
 	for _, m := range c.Members {
 		private = append(private, n.NodeKeysOf(*m))
 	}
