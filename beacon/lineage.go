@@ -23,6 +23,16 @@ func (c *Chain) Committees() (committees []Committee) {
 	return committees
 }
 
+// Signers returns the names of the members who signed the proof of a round that this chain has verified.
+// Until the chain has the lineage with its changes, it knows only numbers, and gives "#2.7" for seat 7 of committee 2.
+func (c *Chain) Signers(r *Round) []string {
+	committee, err := c.spec.CommitteeOf(r.proof.Header)
+	if err != nil {
+		return nil
+	}
+	return committee.SignerNames(r.proof.Certificate)
+}
+
 // NewestCommittee returns the hash of the last of [Chain.Committees].
 func (c *Chain) NewestCommittee() Hash { return Hash(c.spec.Newest().ID()) }
 

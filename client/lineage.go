@@ -108,7 +108,7 @@ type reading struct {
 func (c *Client) learnFrom(
 	ctx context.Context, server string, chain *beacon.Chain, a asking,
 ) (read reading, err error) {
-	newsAt := time.Now()
+	newsAt, wantsPins := time.Now(), len(a.heights) > 0
 	err = spec.ReadLineage(max(1, a.from), func(first uint64) ([]byte, error) {
 		a.from, read.total = first, spec.UnknownTotal // only the last page counts, and an empty one may not be passed on
 		if time.Since(newsAt) > newsLimit {
@@ -126,7 +126,9 @@ func (c *Client) learnFrom(
 		}
 		return body, err
 	}, func(l *spec.Lineage) (err error) {
-		read.total = l.Total
+		if wantsPins || len(l.Pins) == 0 { // an export gives a pin unasked, and is never up to date
+			read.total = l.Total
+		}
 		if a.onPage != nil {
 			checked := a.onPage()
 			defer func() {

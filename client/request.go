@@ -155,6 +155,8 @@ func (a *answer) refusal() ([]byte, error) {
 		return nil, fmt.Errorf("%w: %.200q", errBadRequest, problem.Detail)
 	case problem.Detail != "": // it is quoted, as it may reach a terminal
 		return nil, unavailable(fmt.Errorf("status %d, %.200q", response.StatusCode, problem.Detail))
+	case response.StatusCode == http.StatusNotFound || response.StatusCode == http.StatusForbidden:
+		return nil, noSuchFile{unavailable(fmt.Errorf("status %d", response.StatusCode))}
 	}
 	return nil, unavailable(fmt.Errorf("status %d", response.StatusCode))
 }

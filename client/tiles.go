@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"sync"
 	"time"
@@ -81,14 +82,41 @@ func (c *Client) fill(slot *tileSlot) {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	defer c.clock.afterFunc(batchTimeout, cancel).stop()
-	slot.rounds, _ = ask(ctx, c, query[[]*beacon.Round]{
-		path: fmt.Sprint("/v1/tiles/", slot.number), limit: c.chain.MaxTileSize(),
-		tolerable: isLack, // no caller hears of it
+	q := c.tileQuery(slot.number)
+	q.tolerable = isLack // no caller hears of it
+	slot.rounds, _ = ask(ctx, c, q)
+}
+
+// noSuchFile is how a plain web server refuses a round, with 404, or an object store, with 403.
+type noSuchFile struct{ error }
+
+func (e noSuchFile) Unwrap() error { return e.error }
+
+// fromArchive is for a round that no server has given singly, though one may have an export with its tile.
+func (c *Client) fromArchive(ctx context.Context, round uint64, refusals error) (*beacon.Round, error) {
+	number := c.chain.TileOf(round)
+	rounds, err := ask(ctx, c, c.tileQuery(number))
+	if all, ok := errors.AsType[failures](err); ok { // that a server lacks the tile says nothing of the round
+		return nil, fmt.Errorf("%w; nor its tile: %w", refusals, all.unconfirmed())
+	} else if err != nil {
+		return nil, err
+	}
+	slot := &tileSlot{number: number, done: make(chan struct{}), rounds: rounds}
+	close(slot.done)
+	c.tiles.mu.Lock()
+	c.tiles.slots[number%keptTiles] = slot
+	c.tiles.mu.Unlock()
+	return c.afterVerdict(ctx, *rounds[(round-1)%c.chain.RoundsPerTile()])
+}
+
+func (c *Client) tileQuery(number uint64) query[[]*beacon.Round] {
+	return query[[]*beacon.Round]{
+		what: fmt.Sprint("tile ", number), path: fmt.Sprint("/v1/tiles/", number), limit: c.chain.MaxTileSize(),
 		check: func(ctx context.Context, server string, body []byte) ([]*beacon.Round, error) {
 			tile, err := withLineage(ctx, c, server, body, c.chain.VerifyTile)
 			if err != nil {
 				return nil, err
-			} else if tile.Number != slot.number {
+			} else if tile.Number != number {
 				return nil, fmt.Errorf("%w answer: it is another tile", beacon.ErrInvalid)
 			}
 			for _, seal := range tile.Seals {
@@ -96,5 +124,5 @@ func (c *Client) fill(slot *tileSlot) {
 			}
 			c.feed.note(tile.Rounds[len(tile.Rounds)-1])
 			return tile.Rounds, nil
-		}})
+		}}
 }

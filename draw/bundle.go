@@ -74,3 +74,9 @@ func (b *Bundle) Answer(q Query) (*Answer, error) {
 	}
 	return b.parts.Answer(q, b.rounds[number])
 }
+
+// Chain returns the bundle's chain, with its lineage.
+func (b *Bundle) Chain() *beacon.Chain { return b.parts.chain }
+
+// Round returns one of the bundle's rounds, or nil if it lacks that one.
+func (b *Bundle) Round(number uint64) *beacon.Round { return b.rounds[number] }

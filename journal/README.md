@@ -95,6 +95,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Two streams through `fetch`](typescript-streams.md): the TypeScript client (version 3)
 - [The TypeScript client on feeds and tiles](typescript-feeds.md), and the embedded live view
 - [Tiles](tiles.md): history as files, and many openings in one check
+- [Exports](exports.md): history that can be checked again, and served by any web server
 - [Verifying a round in 5 ms in TypeScript](typescript-speed.md) (version 2)
 - [A second verifier, from the specifications alone](second-verifier.md)
 - [Dice and shuffles from a round](game-results.md)

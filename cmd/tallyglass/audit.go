@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -25,8 +26,8 @@ import (
 type auditFlags struct {
 	chain, genesis, dir, depth string
 	urls                       []string
-	from, to                   uint64
 	pinned                     bool // --chain was given, even if empty
+	rangeFlags
 }
 
 // depths are in the order of audit.Depth.
@@ -59,22 +60,26 @@ Exit status 0 means valid; 1, invalid or damaged; 2, that the check could not be
 			return err
 		},
 	}
+	f.addSourceFlags(cmd)
+	f.addRangeFlags(cmd, "1", "the newest")
+	addJSONFlag(cmd)
 	flags := cmd.Flags()
-	flags.StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
-	flags.StringSliceVar(&f.urls, "url", nil, "a server's `URL`; more are asked for what it lacks")
 	flags.StringVar(&f.dir, "dir", "", "a member's or mirror's data `FOLDER`")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: the server's, or the mirror's in --dir)")
-	flags.Uint64Var(&f.from, "from", 1, "the first `ROUND`")
-	flags.Uint64Var(&f.to, "to", 0, "the last `ROUND` (default: the newest)")
 	flags.StringVar(&f.depth, "depth", "shares", "how deep: proofs, transcripts or shares")
 	return cmd
 }
 
+func (f *auditFlags) addSourceFlags(cmd *cobra.Command) {
+	cmd.Flags().StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
+	cmd.Flags().StringSliceVar(&f.urls, "url", nil, "a server's `URL`; more are asked for what it lacks")
+}
+
 func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	ctx := cmd.Context()
-	a := audit.Audit{First: f.from, Last: f.to, Depth: audit.Depth(slices.Index(depths, f.depth))}
-	run, whole := audit.Audit.Run, f.dir != "" && f.from == 1 && f.to == 0
-	var scope string
+	a := audit.Audit{Depth: audit.Depth(slices.Index(depths, f.depth)), Signers: new(audit.Signers)}
+	run, scope := audit.Audit.Run, newReport(12)
+	whole := f.dir != "" && f.from.round <= 1 && f.to.round == 0 && !f.from.isTime() && !f.to.isTime()
 	switch {
 	case a.Depth < 0:
 		return fmt.Errorf("--depth is proofs, transcripts or shares, not %q", f.depth)
@@ -95,26 +100,33 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 		}
 		defer s.Close()
 		a.Source = audit.Folder{Store: s}
-		scope = "unchecked   the rest of the folder; leave out --from and --to before you let a server use it\n"
 		if whole {
 			var tips [][]spec.Epoch
 			tips, err = s.Survey(ctx)
 			err = verdict(err)
 			run = func(a audit.Audit, ctx context.Context) error { return a.RunWhole(ctx, s.Head().Sealed, tips) }
-			scope = fmt.Sprintf("folder      all of it, through block %d\n", s.Head().Certified)
+			scope.values["whole_folder_through_block"] = s.Head().Certified
+			scope.say("folder", "all of it, through block %d", s.Head().Certified)
+		} else {
+			scope.addUnchecked("the rest of the folder; leave out --from and --to before you let a server use it")
 		}
 	}
 	if err != nil {
 		return err
 	}
+	a.First, a.Last, err = f.rounds(a.Chain)
+	if err != nil {
+		return err
+	}
+	a.First = max(1, a.First)
 	if a.Last == 0 {
 		a.Last, err = a.Source.Newest(ctx)
 		if err != nil {
 			return verdict(fmt.Errorf("the newest round: %w", err))
 		}
 	}
-	if a.First < 1 || a.First > a.Last || a.Last > a.Chain.LastRound() {
-		return fmt.Errorf("there are no rounds from %d to %d; check --from and --to", a.First, a.Last)
+	if a.First > a.Last {
+		return errNoRounds(a.First, a.Last)
 	}
 	began, every := time.Now(), rate.Sometimes{Interval: 5 * time.Second}
 	a.Progress = func(round uint64) {
@@ -126,9 +138,14 @@ func (f *auditFlags) run(cmd *cobra.Command) (err error) {
 	if err := run(a, ctx); err != nil {
 		return verdict(err)
 	}
-	_, err = fmt.Fprintf(cmd.OutOrStdout(), "valid       rounds %d to %d\nchain       %v\ndepth       %s\n%s",
-		a.First, a.Last, a.Chain.Hash(), f.depth, scope)
-	return err
+	r := newReport(12)
+	r.addRounds("valid", a.Chain, a.First, a.Last)
+	r.addChain(a.Chain)
+	r.addSigners(a.Signers.List())
+	r.add("depth", f.depth)
+	maps.Copy(r.values, scope.values)
+	r.WriteString(scope.String())
+	return r.print(cmd)
 }
 
 func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {

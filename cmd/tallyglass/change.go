@@ -120,12 +120,14 @@ a lost one, give --name, and a mirror's --url.`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "%sBack up %s, and keep it secret.\n"+
+			described := change.Describe(b.Committee, draft.Changes)
+			text := fmt.Sprintf("%sBack up %s, and keep it secret.\n"+
 				"Take %s to the offline machine, for \"tallyglass sign\", and compare the fingerprint there.\n",
-				change.Describe(b.Committee, draft.Changes), keyfolder.SeedPath(folder), out)
-			return nil
+				described, keyfolder.SeedPath(folder), out)
+			return printResult(cmd, object{"change": described, "file": out, "secret_file": keyfolder.SeedPath(folder)}, text)
 		},
 	}
+	addJSONFlag(cmd)
 	f.addFlags(cmd)
 	flags := cmd.Flags()
 	flags.StringVar(&out, "out", "renewal.json", "the `FILE` to write")
@@ -175,6 +177,7 @@ may do several things. Only one is carried at a time, and that ends all other dr
 	flags.DurationVar(&f.Timeout, "timeout", 0, "set how long members wait for a proposer")
 	flags.Uint16Var(&f.days, "days", 30, "for how many `DAYS` the motion can be carried")
 	flags.StringVar(&f.out, "out", "motion.json", "the `FILE` to write")
+	addJSONFlag(cmd)
 	cmd.MarkFlagsOneRequired("add", "remove", "take-back", "lookahead", "timeout")
 	return cmd
 }
@@ -208,10 +211,11 @@ func (f *motionFlags) run(cmd *cobra.Command) (err error) {
 	if err := change.Save(f.out, draft.JSON()); err != nil {
 		return err
 	}
-	fmt.Fprintf(cmd.OutOrStdout(), "%sSend %s to all operators, for \"tallyglass sign\".\n",
-		change.Describe(b.Committee, draft.Changes), f.out)
+	described := change.Describe(b.Committee, draft.Changes)
+	err = printResult(cmd, object{"change": described, "file": f.out},
+		fmt.Sprintf("%sSend %s to all operators, for \"tallyglass sign\".\n", described, f.out))
 	warnOf(cmd, b, draft.Changes)
-	return nil
+	return err
 }
 
 func submitCommand() *cobra.Command {
@@ -235,15 +239,18 @@ Run it as the member's user. The exit status is 1 if the change is refused.`,
 			if err != nil {
 				return verdict(err)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "The member hands in %s whenever it runs.\n", path)
+			value, text := object{"file": path}, fmt.Sprintf("The member hands in %s whenever it runs.\n", path)
 			if !b.Stalled() {
-				fmt.Fprintf(cmd.OutOrStdout(), "The change should be in force from about %s. See \"tallyglass status\".\n",
+				value["in_force"] = b.InForce(request).UTC().Format(spec.TimeLayout)
+				text += fmt.Sprintf("The change should be in force from about %s. See \"tallyglass status\".\n",
 					b.InForce(request).Format(time.RFC3339))
 			}
+			err = printResult(cmd, value, text)
 			warnOf(cmd, b, request)
-			return nil
+			return err
 		},
 	}
+	addJSONFlag(cmd)
 	f.addFlags(cmd)
 	f.addForce(cmd)
 	return cmd

@@ -2,7 +2,7 @@ package main
 
 import (
 	"fmt"
-	"io"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -23,12 +23,13 @@ user may use all that is in the folders. The exit status is 1 if a check fails.`
 			if err := f.check(cmd); err != nil {
 				return err
 			}
-			return diagnose(cmd.OutOrStdout(), doctor.Member(cmd.Context(), doctor.Files{
+			return diagnose(cmd, doctor.Member(cmd.Context(), doctor.Files{
 				Genesis: f.genesis, Peers: f.peers, Keys: f.keys, Dir: f.Dir, HTTP: f.HTTP,
 			}, f.Limits))
 		},
 	}
 	f.addFlags(cmd)
+	addJSONFlag(cmd)
 
 	var m mirrorFlags
 	mirror := &cobra.Command{
@@ -40,10 +41,11 @@ user may use all that is in the folders. The exit status is 1 if a check fails.`
 			if err != nil {
 				return err
 			}
-			return diagnose(cmd.OutOrStdout(), doctor.Mirror(cmd.Context(), c))
+			return diagnose(cmd, doctor.Mirror(cmd.Context(), c))
 		},
 	}
 	m.addFlags(mirror)
+	addJSONFlag(mirror)
 	cmd.AddCommand(mirror, doctorChangeCommand())
 	return cmd
 }
@@ -63,26 +65,29 @@ any number of signed copies. The exit status is 1 if a check fails.`,
 				return err
 			}
 			results := b.Review(request)
-			if results[0].Err == nil {
+			if results[0].Err == nil && !wantsJSON(cmd) {
 				fmt.Fprintln(cmd.OutOrStdout(), change.Describe(b.Committee, request))
 			}
-			return diagnose(cmd.OutOrStdout(), doctor.Change(results))
+			return diagnose(cmd, doctor.Change(results))
 		},
 	}
 	f.addFlags(cmd)
+	addJSONFlag(cmd)
 	return cmd
 }
 
-func diagnose(w io.Writer, findings []doctor.Finding) error {
-	failed := 0
+func diagnose(cmd *cobra.Command, findings []doctor.Finding) error {
+	w, checks, failed := new(strings.Builder), []object{}, 0
 	for _, f := range findings {
 		fmt.Fprintf(w, "%-4s  %-9s  %s\n", f.Grade, f.Check, f.Text)
+		checks = append(checks, object{"check": f.Check, "grade": f.Grade, "text": f.Text})
 		if f.Grade == doctor.Fail {
 			failed++
 		}
 	}
+	err := printResult(cmd, object{"checks": checks, "failed": failed}, w.String())
 	if failed > 0 {
 		return invalid{fmt.Errorf("%d of %d checks failed", failed, len(findings))}
 	}
-	return nil
+	return err
 }

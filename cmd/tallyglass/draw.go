@@ -126,6 +126,22 @@ func describePlan(w io.Writer, p *draw.Plan) {
 	}
 }
 
+// planValues is describePlan for --json.
+func planValues(p *draw.Plan) object {
+	value := object{"plan": p, "plan_hash": p.Hash()}
+	if p.Registration != nil {
+		value["draw"] = p.ID().String()
+	}
+	return value
+}
+
+func receiptValues(r *draw.Receipt) object {
+	value := planValues(r.Plan)
+	value["round"], value["due"] = r.Round.Number, r.Round.Due.Format(beacon.TimeLayout)
+	value["extra"], value["result"] = r.Extra, r.Result
+	return value
+}
+
 // describeRules also says when no bets are bound, since an ID does not promise that any will be.
 func describeRules(w io.Writer, r draw.Rules, count, weight uint64) {
 	method := describeMethod(r)

@@ -118,6 +118,7 @@ func (f *commitFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.at, "at", "", "or no sooner than this `TIME`")
 	flags.StringVar(&f.out, "out", "plan.json", "the plan's `FILE`, which is never overwritten")
 	addKeyFlag(flags, &f.key)
+	addJSONFlag(cmd)
 }
 
 func (f *commitFlags) commit(ctx context.Context, stdout, stderr io.Writer) error {
@@ -175,8 +176,7 @@ func (f *commitFlags) commitUnregistered(
 	f.describeNewPlan(stderr, plan, list)
 	fmt.Fprintf(stderr, "\nWrote %s. Publish this hash within %v, where you cannot change it, and publish no other:\n",
 		f.out, c.Due(round).Sub(now).Truncate(time.Second))
-	_, err = fmt.Fprintln(stdout, plan.Hash())
-	return err
+	return writeResult(stdout, f.given("json"), planValues(plan), fmt.Sprintln(plan.Hash()))
 }
 
 // plainPath is where the plain list goes.

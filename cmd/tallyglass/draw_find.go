@@ -1,10 +1,12 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"strings"
 	"time"
 
@@ -42,11 +44,12 @@ It gives one of four answers:
 			if err != nil {
 				return err
 			}
-			return findDraw(cmd.Context(), c, id, most, cmd.OutOrStdout())
+			return findDraw(cmd, c, id, most)
 		},
 	}
 	from.addFlags(cmd)
 	cmd.Flags().IntVar(&most, "most", 1000, "show at most `N` numbers or places")
+	addJSONFlag(cmd)
 	return cmd
 }
 
@@ -75,31 +78,45 @@ func lookUp(ctx context.Context, c *client.Client, id beacon.DrawID) (*draw.Clai
 	return claim, stamp, err
 }
 
-func findDraw(ctx context.Context, c *client.Client, id beacon.DrawID, most int, w io.Writer) error {
+func findDraw(cmd *cobra.Command, c *client.Client, id beacon.DrawID, most int) error {
+	ctx, w := cmd.Context(), cmd.OutOrStdout()
 	claim, stamp, err := lookUp(ctx, c, id)
 	if err != nil {
 		return err
 	}
 	var failure error
+	status, remark := "registered", ""
 	round, err := c.Get(ctx, stamp.Round)
 	switch {
 	case err == nil:
-		fmt.Fprintln(w, "status    drawn")
+		status = "drawn"
 	case errors.Is(err, client.ErrConflict):
 		return err
 	case !isAwaited(err):
-		fmt.Fprintln(w, "status    registered, and these mirrors do not say whether it has been drawn")
+		remark = ", and these mirrors do not say whether it has been drawn"
 		failure = fmt.Errorf("the draw is registered for round %d, but: %w", stamp.Round, err)
 	case time.Since(c.Due(stamp.Round)) > c.Chain().Period():
-		fmt.Fprintln(w, "status    registered, and its round is overdue at these mirrors")
-	default:
-		fmt.Fprintln(w, "status    registered")
+		remark = ", and its round is overdue at these mirrors"
 	}
+	origin, err := fetchOrigin(ctx, c, round)
+	if err != nil {
+		return err
+	} else if wantsJSON(cmd) {
+		maps.Copy(origin.values, object{"status": status, "draw": id.String(),
+			"closes": id.Closes().Format(beacon.TimeLayout), "organiser": claim.Organiser, "plan_hash": claim.Plan,
+			"rules": claim.Rules, "count": claim.Count, "weight": claim.Weight,
+			"round": stamp.Round, "due": c.Due(stamp.Round).Format(beacon.TimeLayout)})
+		if round != nil {
+			origin.values["outcome"] = claim.Outcome(round.Randomness, most)
+		}
+		return cmp.Or(origin.print(cmd), failure)
+	}
+	fmt.Fprintf(w, "status    %s%s\n", status, remark)
 	describeID(w, id)
 	fmt.Fprintf(w, "organiser %v\nplan      %v\n", claim.Organiser, claim.Plan)
 	describeRules(w, claim.Rules, claim.Count, claim.Weight)
 	describeRound(w, c.Chain(), stamp.Round)
-	fmt.Fprintf(w, "\n%s\n", readersRule)
+	fmt.Fprintf(w, "chain     %v\n%v\n%s\n", c.Chain().Hash(), origin, readersRule)
 	if round == nil {
 		return failure
 	} else if claim.Weight != claim.Count {

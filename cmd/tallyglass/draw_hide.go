@@ -48,6 +48,7 @@ send each entrant a proof from "prove".`,
 		},
 	}
 	from.addQuietFlags(cmd)
+	addAlwaysJSONFlag(cmd)
 	cmd.Flags().Lookup("bets").Hidden = true
 	cmd.Flags().StringVar(&receipt, "only-drawn", "", "let nobody be looked up but those drawn in this `RECEIPT`")
 	return cmd

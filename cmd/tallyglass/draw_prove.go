@@ -35,7 +35,7 @@ one on each line and in the list's order, and each line is a whole file for its 
 	cmd.Flags().StringVar(&f.name, "name", "", "the entrant's `NAME`, or the whole line of a bet")
 	cmd.Flags().StringVar(&f.ticket, "ticket", "", "or a bet's `TICKET`, which is the first word of its line")
 	cmd.Flags().BoolVar(&f.all, "all", false, "or everybody on the list")
-	cmd.Flags().Bool("json", false, "changes nothing, since a proof is always JSON")
+	addAlwaysJSONFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("name", "ticket", "all")
 	return cmd
 }
@@ -96,6 +96,10 @@ or the one that the organiser of an unregistered draw has published.`,
 			p, err := findEntry(data, trust, name)
 			if err != nil {
 				return fmt.Errorf("%s: %w", args[0], err)
+			} else if wantsJSON(cmd) {
+				value := planValues(&p.Plan)
+				value["listed"], value["name"], value["position"], value["weight"] = true, p.Name, p.Position, p.Weight
+				return printResult(cmd, value, "")
 			}
 			fmt.Fprintf(cmd.OutOrStdout(), "listed    %q is number %d on the list, with %d of its %d tickets\n",
 				p.Name, p.Position+1, p.Weight, p.Plan.Entrants.Weight)
@@ -112,6 +116,7 @@ or the one that the organiser of an unregistered draw has published.`,
 	cmd.Flags().StringVar(&published, "plan", "", "or the plan's `HASH`")
 	cmd.MarkFlagsMutuallyExclusive("draw", "plan")
 	cmd.MarkFlagsOneRequired("draw", "plan")
+	addJSONFlag(cmd)
 	cmd.Flags().StringVar(&name, "name", "", "the `NAME` to look up in a hidden list, exactly as it was entered")
 	return cmd
 }

@@ -57,12 +57,13 @@ of members and mirrors who are to serve your plans first when blocks are full.`,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			o, err := readOrganiser(path, cmd.ErrOrStderr())
 			if err == nil {
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), o.Key())
+				err = printResult(cmd, object{"key": o.Key()}, fmt.Sprintln(o.Key()))
 			}
 			return err
 		},
 	}
 	addKeyFlag(cmd.Flags(), &path)
+	addJSONFlag(cmd)
 	return cmd
 }
 
@@ -110,8 +111,8 @@ func (f *commitFlags) printID(ctx context.Context, stdout, stderr io.Writer) err
 	}
 	describeID(stderr, id)
 	fmt.Fprintf(stderr, "method    %s\n\n", describeMethod(f.rules))
-	_, err = fmt.Fprintln(stdout, id)
-	return err
+	value := object{"draw": id.String(), "closes": id.Closes().Format(beacon.TimeLayout)}
+	return writeResult(stdout, f.given("json"), value, fmt.Sprintln(id))
 }
 
 // terms reads the flags that an ID fixes. closes is the closing time if they name none.
@@ -166,7 +167,7 @@ func (f *commitFlags) register(
 		if !again && !f.given("closes") {
 			fmt.Fprintln(stderr, "Do not publish this ID. Without --closes, a later run may give another.")
 		}
-		return nil
+		return writeResult(stdout, f.given("json"), object{"dry_run": true, "plan": plan}, "")
 	}
 	if again {
 		err = durable.Flush(f.out)
@@ -185,8 +186,7 @@ func (f *commitFlags) register(
 	if err := f.send(ctx, c, organiser, plan, stderr); err != nil {
 		return err
 	}
-	_, err = fmt.Fprintln(stdout, plan.ID())
-	return err
+	return writeResult(stdout, f.given("json"), planValues(plan), fmt.Sprintln(plan.ID()))
 }
 
 // checkAnnounced catches a slip in the flags, which would register some other ID and leave the tickets' own void.

@@ -25,6 +25,7 @@ type runFlags struct {
 	list   listFlags
 	out    string
 	extend uint64
+	json   bool
 }
 
 func drawRunCommand() *cobra.Command {
@@ -37,6 +38,7 @@ Anybody can run it, at any time, as often as they like: the result is the same.
 A registered plan's stamp is fetched from the mirrors, and goes into the receipt.`,
 		Args: oneFile("plan"),
 		RunE: func(cmd *cobra.Command, args []string) error {
+			f.json = wantsJSON(cmd)
 			return f.run(cmd.Context(), args[0], cmd.OutOrStdout(), cmd.ErrOrStderr())
 		},
 	}
@@ -44,6 +46,7 @@ A registered plan's stamp is fetched from the mirrors, and goes into the receipt
 	f.list.addQuietFlags(cmd)
 	cmd.Flags().StringVar(&f.out, "out", "receipt.json", "the receipt's `FILE`")
 	cmd.Flags().Uint64Var(&f.extend, "extend", 0, "make a sample `N` longer; N must be one of the plan's --extensions")
+	addJSONFlag(cmd)
 	return cmd
 }
 
@@ -101,6 +104,9 @@ func (f *runFlags) run(ctx context.Context, path string, stdout, stderr io.Write
 		return err
 	}
 	fmt.Fprintf(stderr, "Wrote %s.\n\n", f.out)
+	if f.json {
+		return writeResult(stdout, true, receiptValues(receipt), "")
+	}
 	return printDrawn(stdout, receipt.Result)
 }
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 
 	"github.com/spf13/cobra"
@@ -44,11 +45,21 @@ or as your file holds more than the plan binds.`,
 			if err != nil {
 				return err
 			}
+			if err := nameByFlag(cmd, r.Chain); err != nil {
+				return err
+			} else if wantsJSON(cmd) {
+				value := receiptValues(r)
+				value["valid"], value["list_checked"] = true, list != nil
+				maps.Copy(value, originOf(r.Chain, r.Round).values)
+				return printResult(cmd, value, "")
+			}
 			f.describeReceipt(cmd.OutOrStdout(), r, list)
 			return printDrawn(cmd.OutOrStdout(), r.Result)
 		},
 	}
 	f.addFlags(cmd)
+	addLineageFlag(cmd)
+	addJSONFlag(cmd)
 	return cmd
 }
 
@@ -127,6 +138,7 @@ func (f *drawVerifyFlags) describeReceipt(w io.Writer, r *draw.Receipt, list *dr
 	if r.Stamp != nil {
 		describeRound(w, r.Chain, r.Round.Number)
 	}
+	fmt.Fprint(w, originOf(r.Chain, r.Round))
 	if r.Extra > 0 {
 		fmt.Fprintf(w, "extended  by %d\n", r.Extra)
 	}

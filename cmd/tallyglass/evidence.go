@@ -35,12 +35,13 @@ If the members or their keys have ever changed, give --lineage.`,
 			if err != nil {
 				return verdict(err)
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "proved: on chain %v, %s\n", chain.Hash(), finding)
-			return nil
+			return printResult(cmd, object{"chain": chain.Hash(), "proved": fmt.Sprint(finding)},
+				fmt.Sprintf("proved: on chain %v, %s\n", chain.Hash(), finding))
 		},
 	}
 	cmd.Flags().StringVar(&genesis, "genesis", "", "the chain's genesis `FILE`")
 	cmd.Flags().StringVar(&hash, "chain", "", "refuse a genesis that does not have this `HASH`")
 	addLineageFlag(cmd)
+	addJSONFlag(cmd)
 	return cmd
 }

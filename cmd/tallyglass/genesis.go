@@ -2,7 +2,7 @@ package main
 
 import (
 	"fmt"
-	"io"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -33,18 +33,19 @@ Choose a start that leaves time for every member to be up some minutes before it
 			if err := ceremony.Publish(out, chain, addresses); err != nil {
 				return err
 			}
-			describeGenesis(cmd.OutOrStdout(), chain, out)
+			err = printGenesis(cmd, chain, out)
 			fmt.Fprint(cmd.ErrOrStderr(), settings.Caveat(chain))
 			if chain.Due(1).Before(time.Now()) {
 				fmt.Fprintln(cmd.ErrOrStderr(), "warning: the start has passed, so a new chain would begin with overdue rounds")
 			}
-			return nil
+			return err
 		},
 	}
 	cmd.Flags().StringVar(&start, "start", "",
 		"the genesis `time`, such as 2030-01-01T12:00:00Z; round 1 is due a period later")
 	cmd.Flags().StringVar(&out, "out", ".", "the `folder` for genesis.json and peers.json")
 	settings.AddFlags(cmd.Flags())
+	addJSONFlag(cmd)
 	cmd.MarkFlagRequired("start")
 	return cmd
 }
@@ -76,8 +77,10 @@ func loadCards(paths []string) (cards []keyfolder.Card, err error) {
 	return cards, nil
 }
 
-func describeGenesis(w io.Writer, c *spec.Chain, dir string) {
+func printGenesis(cmd *cobra.Command, c *spec.Chain, dir string) error {
+	w, members := new(strings.Builder), []object{}
 	for _, m := range c.Members {
+		members = append(members, object{"name": m.Name, "fingerprint": m.ID(spec.Hash{})})
 		fmt.Fprintf(w, "member     %s  %s\n", m.ID(spec.Hash{}), m.Name)
 	}
 	fmt.Fprintf(w, "quorum     %d of %d, so %d may be faulty\n", c.Quorum(), c.Size(), spec.Faults(c.Size()))
@@ -88,4 +91,6 @@ func describeGenesis(w io.Writer, c *spec.Chain, dir string) {
 		c.EpochsPerBlock, schedule.Of(c).Lookahead().Round(time.Second))
 	fmt.Fprintf(w, "wrote      %s and %s\n", ceremony.GenesisPath(dir), ceremony.PeersPath(dir))
 	fmt.Fprintf(w, "chain      %s\n", c.Hash())
+	return printResult(cmd, object{"chain": c.Hash(), "members": members, "quorum": c.Quorum(), "settings": c.Params,
+		"genesis_file": ceremony.GenesisPath(dir), "peers_file": ceremony.PeersPath(dir)}, w.String())
 }

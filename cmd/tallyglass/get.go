@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -19,10 +20,13 @@ type getFlags struct {
 func getCommand() *cobra.Command {
 	var f getFlags
 	cmd := &cobra.Command{
-		Use:   "get --url URL --chain HASH [ROUND]",
+		Use:   "get --url URL --chain HASH [ROUND | DAY | TIME]",
 		Short: "Fetch a round, verify it and print it",
 		Long: `Get fetches a round, or the current one, verifies it, and prints it exactly as
 served. "tallyglass verify" can check the output again, offline.
+
+For a DAY of UTC such as 2030-01-31, or a TIME such as "2030-01-31 19:00 Europe/Berlin",
+it gives the first round that is due from then on.
 
 Exit status 1 means that the only answers were forged; 2, that there were none.`,
 		Args: cobra.MaximumNArgs(1),
@@ -41,14 +45,18 @@ Exit status 1 means that the only answers were forged; 2, that there were none.`
 	cmd.Flags().BoolVar(&f.shares, "shares", false, "print the encrypted shares of the round's epoch instead")
 	cmd.Flags().BoolVar(&f.info, "info", false, "print the chain's genesis instead")
 	cmd.Flags().BoolVar(&f.lineage, "lineage", false, "print the chain's changes of members and keys instead")
+	addAlwaysJSONFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("transcript", "shares", "info", "lineage")
 	return cmd
 }
 
 func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err error) {
-	var number uint64
+	var when moment
 	if len(args) == 1 && args[0] != "latest" {
-		number, err = roundArgument(args[0])
+		err = when.Set(args[0])
+		if !strings.ContainsAny(args[0], "-/.:") {
+			when.round, err = roundArgument(args[0])
+		}
 		if err != nil {
 			return nil, err
 		}
@@ -69,7 +77,10 @@ func (f *getFlags) get(ctx context.Context, args []string) (answer []byte, err e
 		_, err := c.Committees(ctx)
 		return c.Chain().Lineage(), verdict(err)
 	}
-	r, err := f.round(ctx, c, number)
+	if _, err := when.last(c); err != nil {
+		return nil, err
+	}
+	r, err := f.round(ctx, c, when.first(c))
 	switch {
 	case isAwaited(err) && !errors.Is(err, client.ErrConflict): // so not every answer was forged
 		return nil, err

@@ -51,6 +51,7 @@ For a member that has a seat already, use "tallyglass renew" instead.`,
 		cmd.MarkFlagRequired(flag)
 	}
 	cmd.MarkFlagsMutuallyExclusive("operator", "rehearsal")
+	addJSONFlag(cmd)
 	cmd.AddCommand(keygenOperatorCommand())
 	return cmd
 }
@@ -76,19 +77,18 @@ func (f *keygenFlags) run(cmd *cobra.Command) (err error) {
 	if err != nil {
 		return err
 	}
-	out := cmd.OutOrStdout()
-	fmt.Fprintf(out, "member       %s\nfingerprint  %s\n", f.Name, card.Member.ID(card.Chain))
-	if f.rehearsal {
-		fmt.Fprintf(out, "Send %s to the other operators.\n", keyfolder.CardPath(f.dir))
-		return nil
-	}
-	fmt.Fprintf(out, "Back up %s, and keep it secret.\nTake %s to the offline machine, for \"tallyglass sign\".\n",
+	next := fmt.Sprintf("Back up %s, and keep it secret.\nTake %s to the offline machine, for \"tallyglass sign\".\n",
 		keyfolder.SeedPath(f.dir), keyfolder.CardPath(f.dir))
-	return nil
+	if f.rehearsal {
+		next = fmt.Sprintf("Send %s to the other operators.\n", keyfolder.CardPath(f.dir))
+	}
+	id := card.Member.ID(card.Chain)
+	return printResult(cmd, object{"member": f.Name, "fingerprint": id, "card": keyfolder.CardPath(f.dir),
+		"secret_file": keyfolder.SeedPath(f.dir)}, fmt.Sprintf("member       %s\nfingerprint  %s\n%s", f.Name, id, next))
 }
 
 func keygenOperatorCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:   "operator FILE.key",
 		Short: "Make an operator key, offline",
 		Long: `Make an operator key, and its public half in FILE.pub. Do this on a machine that
@@ -102,9 +102,12 @@ holds it holds the seat, and it should never be on the server.`,
 			if err != nil {
 				return err
 			}
-			fmt.Fprintf(cmd.OutOrStdout(), "operator key  %x\nKeep %s offline, with a backup in another place. "+
+			text := fmt.Sprintf("operator key  %x\nKeep %s offline, with a backup in another place. "+
 				"Take only %s to the server.\n", []byte(public), args[0], keyfolder.PublicPath(args[0]))
-			return nil
+			return printResult(cmd,
+				object{"operator_key": fmt.Sprintf("%x", []byte(public)), "public_file": keyfolder.PublicPath(args[0])}, text)
 		},
 	}
+	addJSONFlag(cmd)
+	return cmd
 }

@@ -87,6 +87,7 @@ func rootCommand() *cobra.Command {
 		// Readers.
 		getCommand(),
 		watchCommand(),
+		exportCommand(),
 		verifyCommand(),
 		drawCommand(),
 		ticketCommand(),

@@ -56,12 +56,13 @@ func matchKeyCommand() *cobra.Command {
 			}
 			server, err := readServer(path)
 			if err == nil {
-				_, err = fmt.Fprintln(cmd.OutOrStdout(), server.Key())
+				err = printResult(cmd, object{"key": server.Key()}, fmt.Sprintln(server.Key()))
 			}
 			return err
 		},
 	}
 	addServerKeyFlag(cmd, &path)
+	addJSONFlag(cmd)
 	return cmd
 }
 
@@ -76,6 +77,7 @@ func matchCommitCommand() *cobra.Command {
 	}
 	s.addFlags(cmd)
 	addServerKeyFlag(cmd, &key)
+	addAlwaysJSONFlag(cmd)
 	addAgreedFlags(cmd, &agreed)
 	cmd.Flags().StringVar(&secretPath, "secret", "", "the new `FILE` for the secret, to reveal after the match")
 	cmd.MarkFlagRequired("secret")
@@ -114,6 +116,7 @@ func matchAcceptCommand() *cobra.Command {
 	}
 	s.addFlags(cmd)
 	addAgreedFlags(cmd, &agreed)
+	addAlwaysJSONFlag(cmd)
 	server := cmd.Flags().String("server", "", "the game server's public `KEY`, which you had beforehand")
 	cmd.MarkFlagRequired("server")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
@@ -144,7 +147,7 @@ func matchAcceptCommand() *cobra.Command {
 }
 
 func matchCompareCommand() *cobra.Command {
-	return &cobra.Command{
+	cmd := &cobra.Command{
 		Use:    "compare ACCEPTED COMMITMENT",
 		Short:  "Check that another player's commitment is the one that you accepted, and print its ID",
 		Args:   cobra.ExactArgs(2),
@@ -161,10 +164,12 @@ func matchCompareCommand() *cobra.Command {
 			if err := match.Compare(theirs); err != nil {
 				return fileVerdict(args[1], err)
 			}
-			_, err = fmt.Fprintln(cmd.OutOrStdout(), match.Commitment().ID())
-			return err
+			id := fmt.Sprint(match.Commitment().ID())
+			return printResult(cmd, object{"id": id}, id+"\n")
 		},
 	}
+	addJSONFlag(cmd)
+	return cmd
 }
 
 // matchFiles are the flags with which a game's results come from a match, and not from a round alone.

@@ -74,7 +74,7 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 	switch {
 	case len(f.upstreams) == 0 && !f.retired:
 		return c, errors.New("name a member or mirror to follow with --upstream, or give --retired if the chain has ended")
-	case len(f.upstreams) > 0 && f.retired:
+	case len(f.upstreams)+len(f.archives) > 0 && f.retired:
 		return c, errors.New("a mirror of a retired chain follows nobody; leave out --upstream or --retired")
 	case f.retired && (f.end.Round == 0 || f.end.Sealed == 0):
 		return c, errors.New("say where the chain ended with --last-round and --last-sealed; " +

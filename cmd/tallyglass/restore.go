@@ -57,6 +57,7 @@ could not be finished.`,
 	// the past missing. Turn it on to end a halt soon, and let the member's restore-from fetch the rest. See
 	// journal/refilling-from-mirrors.md.
 	flags.BoolVar(&f.recent, "recent", false, "stop as soon as the member has what it needs to take part")
+	addJSONFlag(cmd)
 	return cmd
 }
 
@@ -109,11 +110,10 @@ func (f *restoreFlags) run(cmd *cobra.Command) (err error) {
 	if err := fetcher.Restore(cmd.Context(), f.recent); err != nil {
 		return explainRestore(fetcher, err)
 	}
-	out := cmd.OutOrStdout()
-	head := history.Head()
-	fmt.Fprintf(out, "chain       %v\nnewest      round %d, and block %d\n", chain.Hash(), head.Round, head.Certified)
-	_, err = fmt.Fprint(out, f.describeGaps(fetcher.Lacking(), fetcher.Unheard()))
-	return err
+	head, lacking, unheard := history.Head(), fetcher.Lacking(), fetcher.Unheard()
+	text := fmt.Sprintf("chain       %v\nnewest      round %d, and block %d\n", chain.Hash(), head.Round, head.Certified)
+	return printResult(cmd, object{"chain": chain.Hash(), "round": head.Round, "block": head.Certified,
+		"missing": lacking, "unheard": orEmpty(unheard), "only_recent": f.recent}, text+f.describeGaps(lacking, unheard))
 }
 
 // describeGaps says "nothing" alone only if every server was heard and every record was read.

@@ -89,11 +89,15 @@ The exit status is 1 if a check says that the member must not resume.`,
 	// that the claims are false. See journal/trusting-status.md.
 	flags.BoolVar(&request.IgnoreClaims, "ignore-claims", false,
 		"skip the checks that rest on other members' word, if some lie to keep agreement stopped")
+	addJSONFlag(cmd)
 	return cmd
 }
 
 func runResume(cmd *cobra.Command, request resume.Request, yes bool) error {
 	out := cmd.OutOrStdout()
+	if wantsJSON(cmd) { // the operator must still read the warnings
+		out = cmd.ErrOrStderr()
+	}
 	found, err := request.Check(cmd.Context())
 	if err != nil {
 		return err
@@ -114,16 +118,17 @@ func runResume(cmd *cobra.Command, request resume.Request, yes bool) error {
 	if err := request.AwaitPickup(cmd.Context()); err != nil {
 		return err
 	}
+	value := object{"member": found.Seat.Name(), "height": request.Height, "gave_up": request.GiveUp}
 	if request.GiveUp {
 		fmt.Fprintf(out, "%s has given up the block at height %d. Agreement goes on once %d members have.\n",
 			found.Seat.Name(), request.Height, found.Seat.Committee.Quorum())
-		return nil
+		return printResult(cmd, value, "")
 	}
 	fmt.Fprintf(out, "%s has a new record, and votes from height %d on.\n", found.Seat.Name(), request.Height)
 	if found.Needed > 1 {
 		fmt.Fprintf(out, "Unless others have resumed meanwhile, %d more must. See tallyglass status.\n", found.Needed-1)
 	}
-	return nil
+	return printResult(cmd, value, "")
 }
 
 func explainResume(out io.Writer, request resume.Request, found resume.Findings) {

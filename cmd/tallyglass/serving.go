@@ -20,7 +20,7 @@ import (
 type servingFlags struct {
 	chain, genesis           string
 	http, metrics, cert, key string
-	proxies                  []string
+	proxies, archives        []string
 	limits                   api.Limits
 	leases                   leaseFlags
 	logging
@@ -51,6 +51,9 @@ func (f *servingFlags) addFlags(cmd *cobra.Command) {
 	// networks. Name yours if it sets the header. See journal/bugs/H6-look-ups-behind-nginx.md.
 	flags.StringSliceVar(&f.proxies, "proxy", nil,
 		"the `ADDRESS` or network of a proxy whose X-Forwarded-For is believed; repeat it")
+	// An archive spares the upstreams reads of old rounds, and gives those that they lack, a gain that has no figure.
+	// There is none by default, since only the operator knows one. Name one if you have one. See journal/exports.md.
+	flags.StringSliceVar(&f.archives, "archive", nil, "the `URL` of a served export, to read old rounds from; repeat it")
 	f.leases.addFlags(cmd)
 	f.logging.addFlags(cmd)
 }
@@ -72,6 +75,10 @@ func (f *servingFlags) config() (c mirror.Config, err error) {
 		return c, errors.New("--max-connections and --max-per-address must be positive")
 	}
 	if err := addressFlag("--http", f.http); err != nil {
+		return c, err
+	}
+	c.Archives, err = serversFlag("--archive", f.archives)
+	if err != nil {
 		return c, err
 	}
 	c.Proxies, err = proxiesFlag(f.proxies)

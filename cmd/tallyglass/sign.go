@@ -41,6 +41,7 @@ A renewal that replaces the operator key needs both the old --key and the new on
 	cmd.Flags().StringVar(&f.out, "out", "", "the `FILE` to write (default: the same name, with the signer's put in)")
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "do not ask for confirmation")
 	addLineageFlag(cmd)
+	addJSONFlag(cmd)
 	cmd.MarkFlagRequired("key")
 	return cmd
 }
@@ -59,6 +60,9 @@ func (f *signFlags) run(cmd *cobra.Command, path string) error {
 		return verdict(err)
 	}
 	w := cmd.OutOrStdout()
+	if wantsJSON(cmd) {
+		w = cmd.ErrOrStderr()
+	}
 	fmt.Fprint(w, signed.Text)
 	if !f.yes {
 		fmt.Fprintf(w, "Type yes to sign this as %s, or anything else to stop: ", signed.Signer)
@@ -71,8 +75,8 @@ func (f *signFlags) run(cmd *cobra.Command, path string) error {
 	if err := change.Save(out, signed.File); err != nil {
 		return err
 	}
-	fmt.Fprintf(w, "Signed as %s, in %s. That file holds no secret.\n", signed.Signer, out)
-	return nil
+	return printResult(cmd, map[string]string{"signer": signed.Signer, "file": out},
+		fmt.Sprintf("Signed as %s, in %s. That file holds no secret.\n", signed.Signer, out))
 }
 
 func collectCommand() *cobra.Command {
@@ -90,6 +94,7 @@ The exit status is 1 until the motion has all the signatures that it needs.`,
 		RunE:    func(cmd *cobra.Command, paths []string) error { return verdict(collect(cmd, paths, out)) },
 	}
 	cmd.Flags().StringVar(&out, "out", "", "also write all the signatures so far to this one `FILE`")
+	addJSONFlag(cmd)
 	addLineageFlag(cmd)
 	return cmd
 }
@@ -116,7 +121,7 @@ func collect(cmd *cobra.Command, paths []string, out string) error {
 			return err
 		}
 	}
-	w, tally := cmd.OutOrStdout(), change.Count(committee, all.Motion)
+	w, tally := new(strings.Builder), change.Count(committee, all.Motion)
 	fmt.Fprint(w, change.Describe(committee, all.Changes))
 	fmt.Fprintf(w, "signed     %d of %d members, and %d must\n", tally.Signed, committee.Size(), tally.Needed)
 	fmt.Fprintf(w, "missing    %s\n", cmp.Or(strings.Join(tally.Members, ", "), "nobody"))
@@ -126,5 +131,8 @@ func collect(cmd *cobra.Command, paths []string, out string) error {
 	if tally.Err() == nil {
 		fmt.Fprintln(w, `That is enough. Any member's operator can hand it in with "tallyglass submit".`)
 	}
-	return tally.Err()
+	value := object{"change": change.Describe(committee, all.Changes), "enough": tally.Err() == nil,
+		"signed": tally.Signed, "needed": tally.Needed,
+		"missing": orEmpty(tally.Members), "missing_newcomers": orEmpty(tally.Newcomers)}
+	return cmp.Or(printResult(cmd, value, w.String()), tally.Err())
 }

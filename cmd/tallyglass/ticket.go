@@ -105,6 +105,10 @@ func eachJSON(path string, visit func(json.RawMessage) error) error {
 		return err
 	}
 	defer file.Close()
+	return eachJSONIn(file, path, visit)
+}
+
+func eachJSONIn(file io.Reader, path string, visit func(json.RawMessage) error) error {
 	decoded := transform.NewReader(bufio.NewReader(file), unicode.BOMOverride(encoding.Nop.NewDecoder()))
 	text := &io.LimitedReader{R: decoded}
 	in := json.NewDecoder(text)

@@ -22,6 +22,7 @@ type ticketFindFlags struct {
 	ticketFlags
 	file, entrants, bundle string
 	wait                   bool
+	origin                 *verdictReport // of the answer, once there is one
 }
 
 func (f *ticketFindFlags) addFlags(cmd *cobra.Command) {
@@ -67,6 +68,7 @@ func (f *ticketFindFlags) accept(ctx context.Context, path string, w io.Writer) 
 	}
 	describeAnswer(w, &draw.Answer{Code: t.Code, Status: "accepted", Closes: t.Code.Closes(), Organiser: t.Organiser,
 		Rules: &t.Rules, Entrants: t.Entrants})
+	fmt.Fprintf(w, "chain     %v\n%v", c.Chain().Hash(), originOf(c.Chain(), nil))
 	return nil
 }
 
@@ -91,7 +93,7 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 			if err != nil {
 				return err
 			}
-			a, err := f.find(cmd.Context(), code)
+			a, err := f.find(cmd, code)
 			if errors.Is(err, draw.ErrNeedList) {
 				return errNoList
 			} else if err != nil {
@@ -104,11 +106,12 @@ If you get no receipt, give the signed ticket in its place, to see the result yo
 	cmd.Flags().StringVar(&f.file, "receipt", "", "a `FILE` that has the ticket or its receipt, alone or among others")
 	cmd.Flags().StringVar(&f.bundle, "bundle", "", "ask no mirror, and take the beacon's proofs from this `FILE`")
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for as long as the ticket is pending or registered")
+	addLineageFlag(cmd)
 	cmd.MarkFlagsMutuallyExclusive("bundle", "committee")
 	return cmd
 }
 
-func (f *ticketFindFlags) find(ctx context.Context, code draw.Code) (_ *draw.Answer, err error) {
+func (f *ticketFindFlags) find(cmd *cobra.Command, code draw.Code) (_ *draw.Answer, err error) {
 	q := draw.Query{Code: code}
 	if f.file != "" {
 		q.Ticket, err = readTicket(f.file, code.String())
@@ -119,18 +122,39 @@ func (f *ticketFindFlags) find(ctx context.Context, code draw.Code) (_ *draw.Ans
 	if err := cmp.Or(err, f.choose(forTicket(code))); err != nil {
 		return nil, err
 	} else if f.bundle != "" {
-		return f.findOffline(q)
+		return f.findOffline(cmd, q)
 	}
+	return f.findOnline(cmd, q)
+}
+
+func (f *ticketFindFlags) findOnline(cmd *cobra.Command, q draw.Query) (*draw.Answer, error) {
+	if cmd.Flags().Changed("lineage") {
+		return nil, errors.New("--lineage goes only with --bundle, since mirrors give their own")
+	}
+	ctx := cmd.Context()
 	c, err := f.dial(ctx)
 	if err != nil {
 		return nil, err
-	} else if f.wait {
-		return ticket.NewChecker(c).Wait(ctx, q)
 	}
-	return ticket.NewChecker(c).Find(ctx, q)
+	find := (*ticket.Checker).Find
+	if f.wait {
+		find = (*ticket.Checker).Wait
+	}
+	var round *beacon.Round
+	a, err := find(ticket.NewChecker(c), ctx, q)
+	if err == nil && hasValue(a) {
+		round, err = c.Wait(ctx, a.Round)
+	}
+	if err == nil {
+		f.origin, err = fetchOrigin(ctx, c, round)
+	}
+	return a, err
 }
 
-func (f *ticketFindFlags) findOffline(q draw.Query) (*draw.Answer, error) {
+// hasValue reports whether an answer rests on its round's value.
+func hasValue(a *draw.Answer) bool { return a.Result != nil || a.Owed != nil }
+
+func (f *ticketFindFlags) findOffline(cmd *cobra.Command, q draw.Query) (*draw.Answer, error) {
 	chain, chainErr := chainFlag(f.chain)
 	data, readErr := readDocument(f.bundle)
 	if err := cmp.Or(chainErr, readErr); err != nil {
@@ -140,7 +164,12 @@ func (f *ticketFindFlags) findOffline(q draw.Query) (*draw.Answer, error) {
 	if err != nil {
 		return nil, fmt.Errorf("%s: %w", f.bundle, err)
 	}
-	return bundle.Answer(q)
+	a, err := bundle.Answer(q)
+	if err := cmp.Or(err, nameByFlag(cmd, bundle.Chain())); err != nil {
+		return nil, err
+	}
+	f.origin = originOf(bundle.Chain(), bundle.Round(a.Round))
+	return a, nil
 }
 
 func (f *ticketFindFlags) readList(t *draw.Ticket) (*draw.List, error) {
@@ -184,9 +213,15 @@ func describeAnswer(w io.Writer, a *draw.Answer) {
 
 func (f *ticketFindFlags) printAnswer(w io.Writer, a *draw.Answer) error {
 	if f.json {
-		return json.NewEncoder(w).Encode(a)
+		answer, err := json.Marshal(a)
+		origin, _ := json.Marshal(f.origin.values) // of names and numbers
+		if err == nil {
+			_, err = fmt.Fprintf(w, "%s,%s\n", answer[:len(answer)-1], origin[1:]) // as one object
+		}
+		return err
 	}
 	describeAnswer(w, a)
+	fmt.Fprintf(w, "chain     %v\n%v", f.origin.values["chain"], f.origin)
 	switch {
 	case a.Result != nil:
 		fmt.Fprint(w, "\nThis counts only if you had the code before its closing second.\n\n")

@@ -1,69 +1,158 @@
 package main
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
+	"os"
 	"strings"
 
 	"github.com/spf13/cobra"
 
+	"tallyglass.example/tallyglass/internal/ops/audit"
+	"tallyglass.example/tallyglass/internal/ops/export"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
-func verifyCommand() *cobra.Command {
-	var genesis, hash, lineage, shares string
-	cmd := &cobra.Command{
-		Use:   "verify --genesis INFO.json FILE",
-		Short: "Check a saved round or transcript, offline",
-		Long: `Verify checks every field of FILE, a round or a transcript as served, or "-" for
-standard input. INFO.json is the body of /v1/info. Unless you trust where that
-came from, give --chain too.
+type verifyFlags struct{ genesis, chain, shares string }
 
-If the members or their keys have ever changed, give --lineage. The newer it is,
+func verifyCommand() *cobra.Command {
+	var f verifyFlags
+	cmd := &cobra.Command{
+		Use:   "verify (--chain HASH EXPORT | --genesis INFO.json FILE)",
+		Short: "Check an export, saved rounds or a transcript, offline",
+		Long: `EXPORT is a folder that "tallyglass export" wrote, or the URL at which one is served.
+Verify says which rounds it covers, or names a file that is altered, missing or foreign.
+
+FILE, or "-" for standard input, is a round or a transcript as served, or rounds with no
+gap, as from "watch --json" or /v1/rounds?from=. Every field is checked. INFO.json is
+the body of /v1/info. Unless you trust where that came from, give --chain too.
+
+If the members or their keys have ever changed, a FILE needs --lineage. The newer it is,
 the better: it shows which keys have retired, and can sign no later round.
 
 Exit status 0 means valid; 1, invalid; 2, that the check could not be made.`,
-		Args:   oneFile("round or transcript"),
+		Args:   oneFile("export, or file of rounds or of a transcript"),
 		PreRun: offline,
 		RunE: func(cmd *cobra.Command, args []string) error {
-			chain, err := trustedGenesis(genesis, hash, cmd.Flags().Changed("chain"))
-			if err != nil {
+			info, err := os.Stat(args[0])
+			if isURL(args[0]) || (err == nil && info.IsDir()) {
+				return verdict(f.verifyExport(cmd, args[0]))
+			} else if err != nil && args[0] != "-" {
 				return err
 			}
-			if cmd.Flags().Changed("lineage") {
-				if err := readLineage(chain, lineage); err != nil {
-					return err
-				}
-			}
-			answer, err := readDocument(args[0])
-			if err != nil {
-				return err
-			}
-			r, report, err := verifyAnswer(chain, answer)
-			if err != nil {
-				return fileVerdict(args[0], err)
-			}
-			if cmd.Flags().Changed("shares") {
-				encrypted, err := readDocument(shares)
-				if err != nil {
-					return err
-				}
-				if _, err := chain.VerifyShares(r.Proof.Header, encrypted); err != nil {
-					return fileVerdict(shares, err)
-				}
-				report += fmt.Sprintf("shares      every encrypted share of epoch %d is right\n", r.Proof.Header.Epoch)
-			}
-			_, err = io.WriteString(cmd.OutOrStdout(), report)
-			return err
+			return f.verifyFile(cmd, args[0])
 		},
 	}
-	cmd.Flags().StringVar(&genesis, "genesis", "", "the chain's genesis `FILE`, as saved by \"tallyglass get --info\"")
-	cmd.Flags().StringVar(&hash, "chain", "", "the `HASH` that the genesis must have")
-	cmd.Flags().StringVar(&lineage, "lineage", "", "the chain's lineage `FILE`, as saved by \"tallyglass get --lineage\"")
-	cmd.Flags().StringVar(&shares, "shares", "", "also check this `FILE` of the epoch's encrypted shares")
+	cmd.Flags().StringVar(&f.genesis, "genesis", "", "the chain's genesis `FILE`, as saved by \"tallyglass get --info\"")
+	cmd.Flags().StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
+	addLineageFlag(cmd)
+	cmd.Flags().StringVar(&f.shares, "shares", "", "also check this `FILE` of the epoch's encrypted shares")
+	addJSONFlag(cmd)
 	return cmd
+}
+
+func isURL(text string) bool {
+	return strings.HasPrefix(text, "http://") || strings.HasPrefix(text, "https://")
+}
+
+func (f *verifyFlags) verifyFile(cmd *cobra.Command, path string) error {
+	chain, err := trustedGenesis(f.genesis, f.chain, f.chain != "")
+	if err != nil {
+		return err
+	}
+	if err := extendByFlag(cmd, chain); err != nil {
+		return err
+	}
+	saved := savedRounds{chain: chain}
+	if err := saved.verify(path); err != nil {
+		return err
+	}
+	r, last := newReport(12), saved.last
+	if saved.first == last {
+		r.values["valid"], r.values["round"] = true, last.Number
+		r.say("valid", "round %d", last.Number)
+		r.addChain(chain)
+		r.add("due", last.Due.Format(spec.TimeLayout))
+		r.add("randomness", last.Randomness)
+	} else {
+		r.addRounds("valid", chain, saved.first.Number, last.Number)
+		r.addLast(last)
+		r.addChain(chain)
+	}
+	r.addSigners(saved.signers.List())
+	if saved.dealers != nil {
+		r.values["dealers"] = saved.dealers
+		r.say("dealers", "%s", strings.Join(saved.dealers, " "))
+	}
+	if f.shares != "" {
+		encrypted, err := readDocument(f.shares)
+		if err != nil {
+			return err
+		}
+		if _, err := chain.VerifyShares(last.Proof.Header, encrypted); err != nil {
+			return fileVerdict(f.shares, err)
+		}
+		r.values["shares_of_epoch"] = last.Proof.Header.Epoch
+		r.say("shares", "every encrypted share of epoch %d is right", last.Proof.Header.Epoch)
+	}
+	r.addRetired(chain, last.Proof.Header)
+	return r.print(cmd)
+}
+
+func (f *verifyFlags) verifyExport(cmd *cobra.Command, place string) error {
+	e, err := f.openExport(cmd, place)
+	if err != nil {
+		return err
+	}
+	if err := extendByFlag(cmd, e.Chain); err != nil {
+		return err
+	}
+	var progress export.Progress
+	var signers audit.Signers
+	var last *spec.Round
+	showTiles(cmd.ErrOrStderr(), &progress, func() { last, err = e.CheckTiles(cmd.Context(), &progress, &signers) })
+	if err != nil {
+		return err
+	}
+	r := newReport(12)
+	first, _ := e.Chain.RoundsOf(e.Index)
+	r.addRounds("valid", e.Chain, first, last.Number)
+	r.addLast(last)
+	r.addChain(e.Chain)
+	r.addSigners(signers.List())
+	r.addRetired(e.Chain, last.Proof.Header)
+	if isURL(place) {
+		r.addUnchecked("whether the server has other files too, or gives others the same ones")
+	}
+	return r.print(cmd)
+}
+
+func (f *verifyFlags) openExport(cmd *cobra.Command, place string) (*export.Export, error) {
+	hash, err := f.trustedHash()
+	if err != nil {
+		return nil, err
+	} else if f.shares != "" {
+		return nil, errors.New("--shares goes only with a file of rounds")
+	} else if !isURL(place) {
+		return export.Folder{Dir: place, Chain: hash}.Open(cmd.Context())
+	}
+	server, err := upstream.New(place)
+	if err != nil {
+		return nil, err
+	}
+	return export.Site{Server: server, Chain: hash}.Open(cmd.Context())
+}
+
+func (f *verifyFlags) trustedHash() (spec.Hash, error) {
+	if f.genesis == "" {
+		return chainFlag(f.chain)
+	}
+	chain, err := trustedGenesis(f.genesis, f.chain, f.chain != "")
+	if err != nil {
+		return spec.Hash{}, err
+	}
+	return chain.Hash(), nil
 }
 
 func readLineage(chain *spec.Chain, path string) error {
@@ -83,31 +172,4 @@ func fileVerdict(path string, err error) error {
 		return fmt.Errorf("%s: %w; give --lineage what \"tallyglass get --lineage\" prints", path, err)
 	}
 	return invalid{fmt.Errorf("%s: %w", path, err)}
-}
-
-// verifyAnswer checks a round or a transcript, and says what it has shown.
-func verifyAnswer(chain *spec.Chain, answer []byte) (r *spec.Round, report string, err error) {
-	var probe struct{ Dealers json.RawMessage }
-	var dealers []string
-	if json.Unmarshal(answer, &probe) == nil && probe.Dealers != nil {
-		t, err := chain.VerifyTranscript(answer)
-		if err != nil {
-			return nil, "", err
-		}
-		r = t.Round
-		for _, d := range t.Dealers {
-			dealers = append(dealers, d.Name)
-		}
-	} else {
-		r, err = chain.VerifyRound(answer)
-		if err != nil {
-			return nil, "", err
-		}
-	}
-	report = fmt.Sprintf("valid       round %d\nchain       %v\ndue         %s\nrandomness  %v\n",
-		r.Number, chain.Hash(), r.Due.Format(spec.TimeLayout), r.Randomness)
-	if dealers != nil {
-		report += fmt.Sprintf("dealers     %s\n", strings.Join(dealers, " "))
-	}
-	return r, report, nil
 }

@@ -18,7 +18,7 @@ func versionCommand() *cobra.Command {
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
 			platform := runtime.GOOS + "/" + runtime.GOARCH
-			return printResult(cmd, map[string]any{"release": version.String(), "wire": version.Wire, "disk": version.Disk,
+			return printResult(cmd, object{"release": version.String(), "wire": version.Wire, "disk": version.Disk,
 				"go": runtime.Version(), "platform": platform},
 				fmt.Sprintf("tallyglass %s (wire %d, disk %d, %s, %s)\n",
 					version.String(), version.Wire, version.Disk, runtime.Version(), platform))

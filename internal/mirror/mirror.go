@@ -53,6 +53,8 @@ type Config struct {
 	Dir       string             // none for a relay
 	Listener  net.Listener
 
+	Archives []*upstream.Server // that serve exports; they give old seals and openings, and have no say in hearings
+
 	Pinned     string         // the URL of the upstream that a relay trusts against retired keys
 	RelayBytes int64          // of records that a relay keeps
 	End        End            // of a retired chain
@@ -129,6 +131,14 @@ func Run(ctx context.Context, c Config) (err error) {
 	return err
 }
 
+// holders returns the servers that may be asked for history.
+func (c Config) holders() (servers []*upstream.Server) {
+	for _, archive := range c.Archives {
+		servers = append(servers, archive.AsArchive())
+	}
+	return append(servers, c.Upstreams...)
+}
+
 func (c Config) isRelay() bool { return c.Dir == "" }
 
 // openRelay begins with nothing but the genesis.
@@ -189,10 +199,17 @@ func (m *mirror) run(stop context.Context) error {
 	group, ctx := errgroup.WithContext(following)
 	hearings := m.newHearings(ordered)
 	defer hearings.Close()
+	warnOfArchive := fetch.WarnOf(m.Log)
 	m.fetcher = fetch.New(fetch.Config{
-		Chain: m.Chain, Store: m.store, Servers: m.Upstreams, Seed: rand.Uint64(), Log: m.Log, Hearings: hearings,
-		Cores:  runtime.GOMAXPROCS(0) / 2, // so that half are left for readers
-		Failed: func(s *upstream.Server, err error) { m.noteFailure(sources[s], "invalid", err, true) },
+		Chain: m.Chain, Store: m.store, Servers: m.holders(), Seed: rand.Uint64(), Log: m.Log, Hearings: hearings,
+		Cores: runtime.GOMAXPROCS(0) / 2, // so that half are left for readers
+		Failed: func(s *upstream.Server, err error) {
+			if u := sources[s]; u != nil {
+				m.noteFailure(u, "invalid", err, true)
+			} else {
+				warnOfArchive(s, err)
+			}
+		},
 	})
 	serving, stopServing := context.WithCancel(ctx)
 	defer context.AfterFunc(stop, stopServing)()

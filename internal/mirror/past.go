@@ -132,7 +132,7 @@ func (p *past) fetch(ctx context.Context, want history.Want) (first uint64, err 
 		}
 		return err
 	}
-	a, winner, err := upstream.First(ctx, p.Upstreams, int(p.quick.Load()), hedgeAfter, ask, take)
+	a, winner, err := upstream.First(ctx, p.holders(), int(p.quick.Load()), hedgeAfter, ask, take)
 	if err != nil {
 		return 0, err
 	}

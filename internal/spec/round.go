@@ -1,6 +1,7 @@
 package spec
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -108,26 +109,60 @@ func (c *Chain) VerifyRound(data []byte) (*Round, error) {
 	return c.verifyRound(doc)
 }
 
+// VerifyRounds gives the verdicts of [Chain.VerifyRound] on many rounds, in less time.
+// If it refuses one, it returns those before it.
+func (c *Chain) VerifyRounds(each [][]byte) (rounds []*Round, fault error) {
+	for _, data := range each {
+		var doc roundJSON
+		var r *Round
+		fault = parseJSON("round", data, &doc)
+		if fault == nil {
+			r, fault = c.decodeRound(doc)
+		}
+		if fault == nil && doc.checkDerived(r) != nil {
+			_, fault = c.verifyRound(doc) // which may find a graver fault
+		}
+		if fault != nil {
+			break
+		}
+		rounds = append(rounds, r)
+	}
+	good, err := c.CheckRounds(rounds)
+	return rounds[:good], cmp.Or(err, fault)
+}
+
 func (c *Chain) verifyRound(doc roundJSON) (*Round, error) {
+	r, err := c.decodeRound(doc)
+	if err != nil {
+		return nil, err
+	}
+	if err := cmp.Or(c.CheckRound(r), doc.checkDerived(r)); err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (c *Chain) decodeRound(doc roundJSON) (*Round, error) {
 	p := doc.Proof
 	if len(p.Opening) != curve.G1Size || len(p.V) != curve.G2Size || len(p.Header) != HeaderSize ||
 		p.Path == nil || len(p.Path) != c.depth() || !isCertificateSize(len(p.Certificate)) { // null is not an empty path
 		return nil, malformed("round", "a part of the proof has the wrong length for this chain")
 	}
 	header := cursor(p.Header)
-	r := c.newRound(doc.Round, Proof{Opening(p.Opening), p.V, p.Path, header.header(), Certificate(p.Certificate)})
-	if err := c.CheckRound(r); err != nil {
-		return nil, err
-	}
+	return c.newRound(doc.Round, Proof{Opening(p.Opening), p.V, p.Path, header.header(), Certificate(p.Certificate)}), nil
+}
+
+// checkDerived checks the fields that follow from the proof.
+func (doc *roundJSON) checkDerived(r *Round) error {
 	switch {
 	case doc.Randomness != r.Randomness:
-		return nil, invalid("round", "the randomness is not the one that the proof gives")
+		return invalid("round", "the randomness is not the one that the proof gives")
 	case doc.Due != r.Due.Format(TimeLayout):
-		return nil, invalid("round", "the due time is not this round's")
-	case p.Epoch != r.Proof.Header.Epoch:
-		return nil, invalid("round", "the epoch is not the header's")
+		return invalid("round", "the due time is not this round's")
+	case doc.Proof.Epoch != r.Proof.Header.Epoch:
+		return invalid("round", "the epoch is not the header's")
 	}
-	return r, nil
+	return nil
 }
 
 // CheckRound checks the proof of a decoded round.

@@ -151,3 +151,16 @@ func BenchmarkTileAt120(b *testing.B) {
 	}
 	b.ReportMetric(float64(len(data)), "B/tile")
 }
+
+func FuzzParseIndex(f *testing.F) {
+	params := n13().Params
+	f.Add(spec.Index{FirstTile: 1, LastTile: 20, Handovers: 3}.JSON())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		index, err := params.ParseIndex(data)
+		if first, last := params.RoundsOf(index); err != nil {
+			class(t, err)
+		} else if !bytes.Equal(index.JSON(), data) || first > last {
+			t.Fatalf("%q was taken for rounds %d to %d", data, first, last)
+		}
+	})
+}

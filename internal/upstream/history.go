@@ -19,6 +19,9 @@ const firstSize = 8
 // History returns the server's answer to a want. Unlike the other methods it has no limit of
 // time, since only its caller knows how many other answers share the link.
 func (s *Server) History(ctx context.Context, c *spec.Chain, want history.Want) (*history.Answer, error) {
+	if s.archive {
+		return s.historyFromTiles(ctx, c, want)
+	}
 	body, err := s.getUntilDone(ctx, pathOn(c, "%s", api.HistoryPath(want)), answerLimit(c, want))
 	return parseAnswer(c, want, body, err)
 }

@@ -14,6 +14,9 @@ func (s *Server) Lineage(ctx context.Context, c *spec.Chain, keep func(*spec.Lin
 	return spec.ReadLineage(max(1, c.Newest().Number), func(from uint64) ([]byte, error) {
 		return s.get(ctx, pathOn(c, "lineage?from=%d&changes=true", from), 0, spec.MaxLineageSize)
 	}, func(l *spec.Lineage) error {
+		if l.Pins != nil { // which were not asked for
+			return ErrExport
+		}
 		for _, h := range l.Handovers {
 			if h.Changes == nil {
 				return fmt.Errorf("%w lineage: it leaves out the changes", spec.ErrMalformed)

@@ -41,6 +41,8 @@ type Server struct {
 	http *http.Client
 	role string // the end of a query for history
 
+	archive bool // it has only the files of an export
+
 	onHeader func(http.Header) // if set, is shown the header of each good answer
 }
 

@@ -71,6 +71,15 @@ function network(...servers) {
 }
 
 describe("a client", () => {
+  test("takes an export's lineage, which is the same for every query, and never takes it for complete", async () => {
+    const answer = () => JSON.stringify({ handovers: handovers.map(brief), total: handovers.length, pins: [""] });
+    const client = network({ lineage: handovers, answer }).client(2);
+    assert.equal((await client.get(13)).round, 13);
+    assert.equal(client.chain.committees.length, 4);
+    const old = network({ lineage: [], answer: () => '{"handovers":[],"total":0,"pins":[""]}' });
+    await assert.rejects(old.client(0).committees(), { code: "unavailable" });
+  });
+
   test("catches up when it connects, from whichever server knows most", async () => {
     const { connect } = network({ lineage: [] }, { lineage: handovers });
     const { committees } = (await connect()).chain;

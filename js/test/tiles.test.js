@@ -33,6 +33,9 @@ const kinds = {
   holed: forTiles(() => refusal(503)),
   denying: forTiles(() => refusal(404)),
   old: forTiles(() => new Response("{}", { status: 404 })),
+  archive: (path) => (path.endsWith("/tiles/1") ? honest(path) : new Response("<html>", { status: 404 })),
+  bucket: (path) => (path.endsWith("/tiles/1") ? honest(path) : new Response("<Error/>", { status: 403 })),
+  empty: () => new Response("<html>", { status: 404 }),
   mute: () => new Promise(() => {}),
   silent: () => new Promise(() => {}),
 };
@@ -146,5 +149,13 @@ test("a tile's rounds have their hearing", async () => {
     const client = new Client(chainFor(known), ["http://a", "http://b"], { fetch });
     const wanted = some.map((_, i) => ({ round: i + 1 }));
     assert.equal((await elapse(read(client, wanted))).error?.code, "conflict");
+  }
+});
+
+test("single rounds are read from an export's files, at whichever server has their tile", async () => {
+  for (const names of [["archive"], ["bucket"], ["empty", "empty", "empty", "archive"]]) {
+    assert.deepEqual((await elapse(network(...names).client.get(125))).value, rounds[4]);
+    assert.deepEqual((await elapse(network(...names).client.wait(126))).value, rounds[5]);
+    assert.equal((await elapse(network(...names).client.get(5))).error.code, "unavailable");
   }
 });

@@ -41,6 +41,8 @@ type Audit struct {
 	Depth       Depth
 	// Progress, if set, is told the round through which all is verified.
 	Progress func(round uint64)
+	// Signers, if set, counts those of the rounds' epochs.
+	Signers *Signers
 }
 
 // sealsPerStep are asked for at once. A source may give fewer.
@@ -81,13 +83,18 @@ func (a Audit) Run(ctx context.Context) error {
 		if err := a.checkClaims(ctx, height, before, seals); err != nil {
 			return err
 		}
+		for _, e := range epochs {
+			if a.Signers != nil {
+				a.Signers.Add(c, e.Header, e.Certificate)
+			}
+		}
 		first, before = last+1, seals[len(seals)-1]
 		if a.Progress != nil {
 			a.Progress(last)
 		}
 	}
 	if remote, ok := a.Source.(Remote); ok && before != nil {
-		return remote.confirm(ctx, before)
+		return remote.Confirm(ctx, before)
 	}
 	return nil
 }

@@ -11,9 +11,9 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// confirm holds a hearing for the last seal of an audit, which hashes all the others. It needs over half of
-// the servers, since a verdict has no deadline, and those that are silent may be the honest ones.
-func (r Remote) confirm(ctx context.Context, last *spec.Seal) error {
+// Confirm holds a hearing for the last seal of an audit or an export, which hashes all the others. It needs over half
+// of the servers, since a verdict has no deadline, and those that are silent may be the honest ones.
+func (r Remote) Confirm(ctx context.Context, last *spec.Seal) error {
 	if len(r.Servers) == 1 {
 		return nil
 	}

@@ -1,11 +1,13 @@
 package audit
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"net/http"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/registry"
@@ -86,14 +88,23 @@ func ask[T any](ctx context.Context, r Remote, get func(context.Context, *upstre
 		}
 		return answer{value: value}, err
 	}
+	a, err := Retrying(ctx, r.Servers, new(atomic.Int64), fetch)
+	return a.value, cmp.Or(err, a.refusal)
+}
+
+// Retrying returns the first answer that any server gives. It begins with the one in quick, and puts the winner there.
+func Retrying[T any](ctx context.Context, servers []*upstream.Server, quick *atomic.Int64,
+	fetch func(context.Context, *upstream.Server) (T, error),
+) (T, error) {
 	for pass := 1; ; pass++ {
-		a, _, err := upstream.First(ctx, r.Servers, 0, hedge, fetch, nil)
+		value, winner, err := upstream.First(ctx, servers, int(quick.Load()), hedge, fetch, nil)
 		if err == nil {
-			return a.value, a.refusal
+			quick.Store(int64(winner))
+			return value, nil
 		}
 		failures, _ := errors.AsType[upstream.Failures](err)
 		if pass == maxAttempts || !slices.ContainsFunc(failures, isTransient) {
-			return a.value, err
+			return value, err
 		}
 		delay.Sleep(ctx, time.Second)
 	}
@@ -102,14 +113,17 @@ func ask[T any](ctx context.Context, r Remote, get func(context.Context, *upstre
 // isTransient reports whether asking the same server again could help.
 func isTransient(err error) bool {
 	refusal, refused := errors.AsType[*upstream.Refusal](err)
-	return !refused || refusal.Status == http.StatusTooManyRequests || refusal.Status >= 500
+	if !refused {
+		return !isRefused(err)
+	}
+	return refusal.Status == http.StatusTooManyRequests || refusal.Status >= 500
 }
 
 // Lineage asks every server, so that one which hides a handover is found out. One that is down is passed over.
 func (r Remote) Lineage(ctx context.Context) error {
 	return upstream.Each(ctx, len(r.Servers), func(i int) error {
 		s := r.Servers[i]
-		if err := s.Lineage(ctx, r.Chain, r.Chain.ExtendBy); isRefused(err) {
+		if err := s.Lineage(ctx, r.Chain, r.Chain.ExtendBy); isRefused(err) || errors.Is(err, upstream.ErrExport) {
 			return fmt.Errorf("%s: %w", s.URL, err)
 		}
 		return nil

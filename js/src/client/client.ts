@@ -153,7 +153,13 @@ export class Client {
   async get(round: number, { signal }: CallOptions = {}): Promise<Round> {
     const query = this.#roundQuery(round);
     const tiled = this.#isTiled(round) && (await this.#fromTile(round, signal));
-    return this.#confirm(tiled || (await this.#read(round, query, signal)), signal);
+    const read = () => this.#read(round, query, signal).catch((error) => this.#fromArchive(round, error, signal));
+    return this.#confirm(tiled || (await read()), signal);
+  }
+
+  async #fromArchive(round: number, refusals: unknown, signal?: AbortSignal): Promise<Round> {
+    if (!this.#isTiled(round)) throw refusals;
+    return this.#note(await this.#tiles.fromArchive(round, refusals, signal));
   }
 
   /** Whether a round's tile should exist by now. */
@@ -275,7 +281,8 @@ export class Client {
       const polls = this.#servers.hidden() && early() > POLL;
       if (!this.#streams.covers(round) && (early() <= 0 || polls) && !current) {
         try {
-          return await this.#confirm(await this.#readOrHear(round, query, signal), signal, strict);
+          const read = this.#readOrHear(round, query, signal).catch((error) => this.#fromArchive(round, error, signal));
+          return await this.#confirm(await read, signal, strict);
         } catch (error) {
           if (!isServers(error)) throw error;
           listen = isLack(error) && round > (this.#newest?.round ?? 0);

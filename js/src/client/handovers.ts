@@ -112,7 +112,9 @@ export class Handovers {
       // Otherwise a server could give each known handover by itself, and slowly.
       if (performance.now() - taught > NEWS_LIMIT) throw tooSlow();
       const held = lineage.committees.length + lineage.rosters.length;
-      const { handovers, total } = await page(get, next, how);
+      const wantsPins = Boolean(how.heights?.length);
+      const { handovers, total, pins = [] } = await page(get, next, how);
+      const isExport = pins.length > 0 && !wantsPins; // which is never up to date
       witness.checking++;
       try {
         for (const text of handovers) {
@@ -127,6 +129,7 @@ export class Handovers {
           const handover = readHandover(text);
           const known = lineage.committees.length;
           const number = lineage.numberIfKnown(handover) ?? lineage.take(handover, { trusted: lineage.required });
+          if (number === 1 && next === first) next = first = 1; // an export's file is the same for every query
           check(number === next, `it sent another handover in place of number ${next}`);
           if (lineage.committees.length > known) witness.taughtAt = now();
           witness.agreed = Math.max(witness.agreed, next++);
@@ -135,7 +138,7 @@ export class Handovers {
         witness.checking--;
       }
       const has = total === Infinity && next === first ? 1 : total;
-      if (handovers.length === 0 || next > total) return { total, has };
+      if (handovers.length === 0 || next > total) return { total: isExport ? Infinity : total, has };
       if (lineage.committees.length + lineage.rosters.length > held) taught = performance.now();
     }
   }

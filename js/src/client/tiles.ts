@@ -1,9 +1,9 @@
 // Reads many past rounds at once. A tile spares them their own requests, seals and signatures, and a batch their pairings.
-// It is only a short cut. Whatever it does not bring is read round by round.
+// Whatever it does not bring is read round by round.
 import type { Chain } from "../beacon/chain.js";
 import { type Round, tryOpenings } from "../beacon/round.js";
 import { readTile } from "../beacon/tile.js";
-import { check, isLack } from "../errors.js";
+import { check, isLack, type ServerFailure } from "../errors.js";
 import { inSlices } from "../steps.js";
 import { orAbort } from "./http.js";
 import { isServers, type Query } from "./reads.js";
@@ -63,8 +63,20 @@ export class Tiles {
     }
   }
 
+  /**
+   * A round that no server has given singly, if one has an export with its tile. Otherwise this throws their refusals.
+   * A plain web server refuses a round with 404, and an object store with 403.
+   */
+  async fromArchive(round: number, refusals: unknown, signal = new AbortController().signal): Promise<Round> {
+    const lacksFile = ({ error }: ServerFailure) => error.status === 404 || error.status === 403;
+    if (!isServers(refusals) || !refusals.failures.some(lacksFile)) throw refusals;
+    const [found] = await this.read([round], signal, { thorough: true });
+    if (!found) throw refusals;
+    return found;
+  }
+
   /** Some rounds of one tile, or none if no server gives it. They have had no hearing. */
-  async read(wanted: number[], signal: AbortSignal): Promise<Round[]> {
+  async read(wanted: number[], signal: AbortSignal, { thorough = false } = {}): Promise<Round[]> {
     const number = this.chain.tileOf(wanted[0]);
     const { lineage } = this.chain;
     const { roundsPerTile, B } = lineage.params;
@@ -89,7 +101,7 @@ export class Tiles {
       screen,
       verify: () => verified,
       // A good server may have the rounds and not their whole tile, so silent ones must not be waited for.
-      plausible: (error) => isLack(error) || error.status !== undefined,
+      plausible: (error) => !thorough && (isLack(error) || error.status !== undefined),
       isChecking: () => this.#checking > 0,
     };
     return this.ask(query, signal).catch((error) => {
