@@ -14,6 +14,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/sys/version"
 )
 
 type memberFlags struct {
@@ -81,6 +82,13 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	// gain has no figure. It is off because a supervisor that restarts on failure would then restart a leaver for ever.
 	// Turn it on where the supervisor knows the status, as the shipped unit does. See journal/who-may-end-a-server.md.
 	flags.Uint8Var(&f.leftStatus, "left-status", 0, "the exit `STATUS` of a member that has left the beacon")
+	// A limit keeps the way back to an older release open, and a quorum of limits undoes a switch. Names let a switch go
+	// ahead without members that are dead or refuse it. These gains have no figure. Both are off because one limit holds
+	// everybody back, and whoever is left behind counts as faulty. Set them for one upgrade. See journal/upgrades.md.
+	flags.Uint8Var((*uint8)(&f.Upgrade.Limit), "max-protocol", uint8(version.Newest),
+		"the `NUMBER` of the newest protocol that this member sends, or lets the members switch to")
+	flags.StringSliceVar(&f.Upgrade.Without, "switch-without", nil,
+		"the `NAME` of a member for which the switch to a newer protocol need not wait; repeat it")
 	for _, name := range []string{"genesis", "peers", "keys", "dir"} {
 		cobra.CheckErr(cmd.MarkFlagRequired(name))
 	}
@@ -104,6 +112,9 @@ func (f *memberFlags) check(cmd *cobra.Command) (err error) {
 		return errors.New("--max-connections, --max-per-address and --max-rate must be positive")
 	} else if f.UplinkMbit < 1 {
 		return errors.New("--uplink-mbit must be positive; give the speed of the network link, such as 100")
+	} else if limit := f.Upgrade.Limit; limit < version.Oldest || limit > version.Newest {
+		speaks := version.Range(version.Oldest, version.Newest)
+		return fmt.Errorf("--max-protocol is %d, and this release speaks %s", limit, speaks)
 	} else if f.Dir == "" {
 		return errors.New("name a folder for history with --dir")
 	}

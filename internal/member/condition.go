@@ -18,6 +18,7 @@ func (s *Services) Condition() wire.Condition {
 		HasRecord:     a != nil && a.order.HasRecord(),
 		Votes:         s.voting(),
 		Resumed:       a != nil && a.order.MayVoteAgain(certified+1),
+		Stance:        s.upgrades.Stance(), // read after the height, so that it has any switch of that block
 	}
 }
 

@@ -2,6 +2,7 @@ package member
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"slices"
@@ -107,6 +108,9 @@ func (l *links) encode(r *route, message wire.Message) []byte {
 // for whose answer there is no room.
 func (l *links) receive(ctx context.Context, in Receiver, from int, lane mesh.Lane, data []byte) error {
 	message, err := wire.Parse(data)
+	if errors.Is(err, wire.ErrUnknown) {
+		return nil // the mesh has charged for it, and a penalty would hold up the shares of a later release
+	}
 	if err != nil {
 		return err
 	}

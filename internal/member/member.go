@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/member/upgrade"
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -48,6 +49,8 @@ type Config struct {
 	RestoreFrom []*upstream.Server
 	// Organisers are the keys of those whose claims this member offers before all others.
 	Organisers []spec.Hash
+	// Upgrade bears on when the members switch to another protocol.
+	Upgrade upgrade.Choices
 	// Dial connects to another member's Listen address.
 	Dial func(ctx context.Context, name string) (net.Conn, error)
 	// Book, if set, gets the addresses that the member learns, and Dial should use them. Address is the member's own.

@@ -32,6 +32,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/reveal"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/member/upgrade"
 	"tallyglass.example/tallyglass/internal/pool"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -77,6 +78,7 @@ type Services struct {
 	monitor   *monitor.Monitor
 	evidence  *evidence.Store
 	addresses *addresses.Service // nil without a book
+	upgrades  *upgrade.Tracker
 
 	agreement atomic.Pointer[agreement] // nil unless the member has a seat at the next height
 	counts    order.Counts              // of all agreements
@@ -184,7 +186,7 @@ func (s *Services) build() (err error) {
 	}
 	head := s.store.Head()
 	s.evidence, err = evidence.Open(filepath.Join(s.Dir, "evidence"), s.Chain, s.Log)
-	if err := errors.Join(err, s.resumeHandingOn(head)); err != nil {
+	if err := errors.Join(err, s.resumeHandingOn(head), s.openUpgrades()); err != nil {
 		return err
 	}
 	s.pool = pool.New(s.Chain, s.store, s.Organisers)
@@ -211,7 +213,7 @@ func (s *Services) build() (err error) {
 		Chain: s.Chain, Roster: s.roster, Net: s.out, Head: s.store.Head, Condition: s.Condition,
 		LinkedAt: s.transport.LinkedAt, Refused: s.transport.Refused,
 		Evidence: s.evidence.Against, Requests: s.changes.Pending, Now: s.Now, Log: s.Log,
-		Renewing: s.changes.Renewing, HeldUp: s.fetcher.HoldsUp, KeepsKeys: s.keepsKeys.Load,
+		Renewing: s.changes.Renewing, HeldUp: s.fetcher.HoldsUp, KeepsKeys: s.keepsKeys.Load, Protocol: s.upgrades.Report,
 		Lost: func() string { return fetch.Describe(s.fetcher.Lost()) },
 	})
 	return nil
@@ -233,6 +235,7 @@ func (s *Services) Run(ctx context.Context) error {
 	g.Go(func() error { return s.history.handle(ctx, s.history.questions) })
 	g.Go(func() error { return s.history.handle(ctx, s.history.others) })
 	g.Go(func() error { return s.changes.Run(ctx) })
+	g.Go(func() error { return s.followUpgrades(ctx) })
 	if err := g.Wait(); !errors.Is(err, errLeft) {
 		return err
 	}

@@ -15,6 +15,7 @@ import (
 	"unicode"
 
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/version"
 )
 
 const (
@@ -56,7 +57,8 @@ const (
 	OK           = "ok"
 	Fetching     = "fetching the past" // otherwise OK
 	Unreachable  = "unreachable"
-	Incompatible = "incompatible" // another wire version or genesis
+	Incompatible = "incompatible" // another wire version or genesis, or a release that has dropped the protocol
+	Outdated     = "outdated"     // its release is too old for the protocol in force
 	Silent       = "silent"       // linked, but it does not answer, or its shares are missing or stale
 	Starting     = "starting"     // it has said nothing of itself on its present link
 	Behind       = "behind"       // it lacks the newest block, or the shares of an unopened round
@@ -89,6 +91,8 @@ type Report struct {
 	// once, or if members only lack votes, when the sealed rounds run out.
 	Margin int   `json:"margin"`
 	Halt   *Halt `json:"halt,omitempty"`
+	// Protocol is nil if ViewOf is NoSeat, or if the report comes from or through a release that knows of none.
+	Protocol *Protocol `json:"protocol,omitempty"`
 
 	// Members, like Quorum, are those of the newest committee in which ViewOf has a seat.
 	Members []Member `json:"members"`
@@ -163,6 +167,7 @@ type Claims struct {
 	HasRecord     bool   `json:"has_record"`
 	Votes         bool   `json:"votes"`
 	Resumed       bool   `json:"resumed"`
+	version.Stance
 }
 
 // TakesPart reports whether a member counts towards the margin.
@@ -259,6 +264,9 @@ func Parse(data []byte) (r Report, err error) {
 	}
 	if r.Standing != nil {
 		texts = append(texts, r.Standing.Name)
+	}
+	if r.Protocol != nil {
+		texts = slices.Concat(texts, r.Protocol.WaitsFor, r.Protocol.Without)
 	}
 	if r.Halt != nil {
 		texts = append(append(texts, r.Halt.Why), r.Halt.Missing...)

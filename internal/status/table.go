@@ -48,6 +48,9 @@ func (r Report) writeView(w io.Writer) {
 	}
 	r.writeMargin(w)
 	fmt.Fprintf(w, "old disks\t%s\n", spec.DescribeOldDisks(len(r.Members)))
+	if r.Protocol != nil {
+		r.Protocol.write(w)
+	}
 	if fetching := len(r.Names(Member.TakesPart)) - r.complete(); fetching > 0 {
 		fmt.Fprintf(w, "the past\theld in full by %d of those, while %d fetch it\n", r.complete(), fetching)
 	}

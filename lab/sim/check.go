@@ -100,6 +100,8 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 	case *wire.Checked:
 		s.checkToken(p, m)
 		s.checkVouching(p, m, to[0])
+	case *wire.Heartbeat:
+		s.checkSwitch(p, m.Condition.Switch)
 	case *wire.Witnessed:
 		s.checkWitness(p, m.Height, to...)
 	case *wire.Testimony:

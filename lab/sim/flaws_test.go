@@ -23,7 +23,7 @@ var flawsFlag = flag.Bool("flaws", false, "build the product with each flaw in t
 // of TestHandovers, old-* in those of TestOldDisks, intent-* in those of TestIntents,
 // unreadable-* in those of TestReadErrors,
 // link-* in those of TestBrokenLinks, copy-* in those of TestCopies, resume-* in those of TestResumes,
-// thieves-* in those of TestThieves, and shunned-* with a slow dealer.
+// thieves-* in those of TestThieves, upgrade-* in those of TestUpgrades, and shunned-* with a slow dealer.
 func TestFlawsAreFound(t *testing.T) {
 	for _, path := range chaintest.Must(filepath.Glob("testdata/*.txtar")) {
 		t.Run(strings.TrimSuffix(filepath.Base(path), ".txtar"), func(t *testing.T) {
@@ -39,6 +39,7 @@ func TestFlawsAreFound(t *testing.T) {
 				"thieves":    Thieves,
 				"unreadable": ReadErrors,
 				"resume":     Resumes,
+				"upgrade":    Upgrades,
 			}[prefix]
 			if *flawsFlag {
 				search(t, build(t, overlay), family, strings.Fields(kinds))

@@ -53,6 +53,7 @@ type machine struct {
 
 	process  *process // nil while it is down
 	starts   uint64
+	release  release
 	backups  []image // oldest first
 	side     int     // of a partition
 	joinedAt time.Time
@@ -146,7 +147,7 @@ type deafness struct {
 
 func (m *machine) misses(kind string, from *machine) bool {
 	censored := kind == "Request" && m.tactics != nil && m.tactics.censors
-	return censored || m.ghost && !from.ghost && kind == "Lineage" || slices.ContainsFunc(m.deafTo, func(d deafness) bool {
+	return censored || m.release.drops(kind) || m.ghost && !from.ghost && kind == "Lineage" || slices.ContainsFunc(m.deafTo, func(d deafness) bool {
 		return among(d.kinds, kind) && slices.Contains(d.senders, from)
 	})
 }
@@ -243,7 +244,7 @@ func (s *simulation) start(m *machine) {
 	p := &process{machine: m, chain: s.AtGenesis(), ended: make(chan struct{}), heard: map[int]signstate.Position{}}
 	cfg := member.Config{
 		Chain: p.chain, Record: m.path(m.keys[0].record()), Dir: m.path(dataFolder), Contacts: s.contacts,
-		Log: slog.New(storyHandler{slog.DiscardHandler, s, m}), Now: m.now,
+		Log: slog.New(storyHandler{slog.DiscardHandler, s, m}), Now: m.now, Upgrade: m.release.Choices,
 		Order: func(height uint64, seed []byte) schedule.Order { return s.shuffle(p, height, seed) },
 		Seed:  s.seed<<24 | uint64(m.index)<<16 | m.starts<<4,
 		Links: func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {

@@ -65,6 +65,8 @@ const Changing = 1 << 32
 func newPlan(seed uint64) plan {
 	r := rand.New(rand.NewPCG(seed, 0))
 	switch {
+	case seed >= Upgrades:
+		return newUpgradesPlan(seed, r)
 	case seed >= Thieves:
 		return newThievesPlan(seed, r)
 	case seed >= ReadErrors:

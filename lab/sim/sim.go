@@ -13,6 +13,7 @@
 //	olddisks.go   the scripts that attack with old signing records, and with silence towards lost ones
 //	intents.go    the scripts in which a member must find out whether it has voted
 //	resumes.go    the scripts in which operators replace a block, and change no value or handover
+//	upgrades.go   the script in which the members change their protocol
 //	harm.go       what a fault does to a disk
 //	recovery.go   what operators do afterwards, and what must then follow
 //	check.go      what must hold at every moment
@@ -71,6 +72,8 @@ const (
 	earlyErasure  = "early-erasure"
 	keptKeys      = "kept-keys" // they should have been erased
 	keptLink      = "kept-link" // to keys that retired long ago
+
+	leftBehind = "left-behind" // the protocol changes, though an honest member cannot speak the new one
 
 	badClaim   = "bad-claim"   // one that is forged or too early is vouched for
 	wrongStamp = "wrong-stamp" // a look-up does not give the first claim for its ID
@@ -142,6 +145,9 @@ func (s *simulation) setUp() {
 	for member, m := range s.Committee(0).Members {
 		added := s.addMachine(m.Name, s.SeedOf(s.Keys[member]), s.tactics[member])
 		added.operator, s.seats[m.Name] = s.OperatorOf(*m), added
+		if s.script == upgrading {
+			added.release = s.oldRelease()
+		}
 	}
 	for _, m := range s.originals() {
 		s.addTwin(m)
@@ -223,6 +229,8 @@ func (s *simulation) runScript() {
 		s.lostBlockFaults()
 	case forgedPast:
 		s.forgedPastFaults()
+	case upgrading:
+		s.upgradeFaults()
 	case sleeper:
 		s.sleeperFaults()
 	}

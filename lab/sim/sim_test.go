@@ -66,6 +66,9 @@ func TestResumes(t *testing.T) { runSchedules(t, Resumes, "1-6") }
 // TestThieves gives them schedules in which a member that has forgotten its lineage meets thieves of retired keys.
 func TestThieves(t *testing.T) { runSchedules(t, Thieves, "1-2") }
 
+// TestUpgrades gives them schedules in which the members change their release in turn, and then their protocol.
+func TestUpgrades(t *testing.T) { runSchedules(t, Upgrades, "1-4") }
+
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 
 // Its dealings are in no block but those that it makes itself, so it must go by its token on a roll.

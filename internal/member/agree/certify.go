@@ -98,6 +98,9 @@ func (h *height) signHeaders() error {
 		h.fetch = nil
 		return nil
 	}
+	if err := h.saveSwitch(); err != nil {
+		return err
+	}
 	c := &certifying{block: block, epochs: slices.Clone(h.saved[header]), own: &wire.Signatures{Height: h.number}}
 	for _, e := range c.epochs {
 		signature := h.Keys.Certificate.Sign(spec.CertificateTag, e.Header.Bytes())

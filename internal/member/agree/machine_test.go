@@ -326,7 +326,7 @@ func TestAValueIsBoundToItsHeightAndIsNoCertificate(t *testing.T) {
 	if CheckValue(c.Chain.Committee(0), c.signers, 2, value) == nil || CheckValue(c.Chain.Committee(0), c.signers, 1, value[1:]) == nil {
 		t.Error("it is valid at another height, or cut short")
 	}
-	if c.CheckCertificate(header, value.voucher()) == nil {
+	if c.CheckCertificate(header, value.voucher(c.signers)) == nil {
 		t.Error("a voucher passes for a certificate")
 	}
 }

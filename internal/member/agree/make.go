@@ -149,7 +149,7 @@ func (h *height) receiveVouch(from int, v *wire.Vouch) {
 func (h *height) sumVouches(c *candidacy) {
 	for _, r := range c.rolls {
 		if voucher := r.signatures.Sum(); voucher != nil {
-			c.value, c.valueAt = slices.Concat(Vouched(c.header, r.hash), voucher), h.now
+			c.value, c.valueAt = slices.Concat(Vouched(c.header, r.hash), voucher, h.assents.sum()), h.now
 			return
 		}
 	}

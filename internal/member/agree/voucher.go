@@ -16,7 +16,7 @@ import (
 const VouchTag = "vouch"
 
 // A Value is what the ordering decides: a block's last header, the hash of a
-// roll, and the voucher, which is q members' signatures on those two.
+// roll, and the voucher, which is q members' signatures on those two. A switch of protocol may follow (assent.go).
 //
 // It proves that the block is valid and on q − f honest disks.
 type Value []byte
@@ -38,7 +38,9 @@ func (v Value) Header() spec.Hash { return curve.Hash("header", v[:spec.HeaderSi
 
 func (v Value) roll() spec.Hash { return spec.Hash(v[spec.HeaderSize:vouchedSize]) }
 
-func (v Value) voucher() []byte { return v[vouchedSize:] }
+func (v Value) voucher(keys multisig.Keys) []byte { return v[vouchedSize:][:keys.Size()] }
+
+func (v Value) encodedSwitch(keys multisig.Keys) []byte { return v[vouchedSize+keys.Size():] }
 
 // couldName is the cheap part of comparing a block with a value. It only saves work,
 // since the whole header is compared afterwards.
@@ -52,11 +54,11 @@ func (v Value) couldName(b *Block) bool {
 func CheckValue(c *spec.Committee, keys multisig.Keys, height uint64, v Value) error {
 	chain := c.Chain().Hash()
 	start := binary.BigEndian.AppendUint64(chain[:], c.FirstEpoch(height+1)-1)
-	if len(v) != vouchedSize+keys.Size() || !slices.Equal(v[:len(start)], start) {
+	if len(v) < vouchedSize+keys.Size() || !slices.Equal(v[:len(start)], start) {
 		return errors.New("the value is not of this chain and height")
 	}
-	if err := keys.Verify(VouchTag, v[:vouchedSize], v.voucher()); err != nil {
+	if err := keys.Verify(VouchTag, v[:vouchedSize], v.voucher(keys)); err != nil {
 		return fmt.Errorf("the voucher: %w", err)
 	}
-	return nil
+	return checkSwitch(c, keys, height, v.encodedSwitch(keys))
 }

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -24,6 +25,10 @@ var (
 
 	resumesNeeded = describe("resumes_needed", "How many members must resume for agreement to go on.")
 
+	protocol       = describe("protocol", "The protocol in force between the members.")
+	upgradeAwaited = describe("upgrade_awaited", "1 if the switch to a newer protocol waits for this member.")
+	outdated       = describe("outdated", "1 if this release does not speak the protocol in force.")
+
 	committeeMargin = describe("committee_margin", "The margin of a committee that has rounds to open.", "committee")
 	changesPending  = describe("changes_pending", "Valid renewals and motions that wait for a block.")
 
@@ -32,6 +37,7 @@ var (
 	memberMissing  = describe("member_missing_rounds", "Past rounds that a member says it has yet to fetch.", "member")
 	memberClock    = describe("member_clock_offset_seconds", "How far a member's clock is ahead of this one.", "member")
 	memberVersion  = describe("member_version_info", "Always 1.", "member", "version")
+	memberProtocol = describe("member_protocol", "The newest protocol for which a member is ready.", "member")
 	memberEvidence = describe("member_evidence", "Proofs held of a member's misbehaviour.", "member")
 )
 
@@ -41,6 +47,7 @@ func (mon *Monitor) Describe(out chan<- *prometheus.Desc) {
 	for _, d := range []*prometheus.Desc{
 		margin, faults, lag, clockError, halted, seated, keysReplaced, resumesNeeded, committeeMargin, changesPending,
 		memberKeyAge, memberOK, memberMissing, memberClock, memberVersion, memberEvidence,
+		protocol, upgradeAwaited, outdated, memberProtocol,
 	} {
 		out <- d
 	}
@@ -63,6 +70,10 @@ func (mon *Monitor) Collect(out chan<- prometheus.Metric) {
 	gauge(lag, float64(r.LagMS)/1000)
 	gauge(halted, status.GaugeOf(r.Halt != nil))
 	r.Agreement.Collect(out)
+	misfit, _ := status.Misfit(mon.self.said().Stance, r.Protocol.InForce)
+	gauge(protocol, float64(r.Protocol.InForce))
+	gauge(upgradeAwaited, status.GaugeOf(slices.Contains(r.Protocol.WaitsFor, r.ViewOf)))
+	gauge(outdated, status.GaugeOf(misfit != ""))
 	needed := 0
 	if r.Agreement.Resume != nil {
 		needed = r.Agreement.Resume.Needed
@@ -84,6 +95,7 @@ func (mon *Monitor) Collect(out chan<- prometheus.Metric) {
 		gauge(memberOK, status.GaugeOf(m.TakesPart()), m.Name)
 		if m.Says != nil {
 			gauge(memberMissing, float64(m.Says.MissingRounds), m.Name)
+			gauge(memberProtocol, float64(m.Says.Limit), m.Name)
 		}
 		gauge(memberEvidence, float64(len(m.Evidence)), m.Name)
 		if m.ClockOffsetMS != nil {

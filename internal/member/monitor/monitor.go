@@ -1,5 +1,5 @@
 // Package monitor watches the other members, and makes this member's status reports.
-// It only observes, and nothing in the protocol depends on it.
+// It only observes. Nothing in the protocol depends on it, but that package upgrade reads its heartbeats.
 package monitor
 
 import (
@@ -39,6 +39,7 @@ type Config struct {
 	Refused   func(peer int) error
 	Evidence  func(name string) []string
 	Requests  func() []status.Request
+	Protocol  func(self string) *status.Protocol
 	Renewing  func() bool      // reports whether a valid renewal of this member waits for a block
 	Lost      func() string    // names the records that no member seems to have
 	HeldUp    func() bool      // reports whether this member's first vote waits for a mirror
@@ -204,6 +205,7 @@ func (mon *Monitor) report(linked []int) (r *status.Report, suspected status.Agr
 	}
 	mon.describeCommittees(r, seats, linked)
 	newest := seats[len(seats)-1]
+	r.Protocol = mon.Protocol(newest.Name())
 	r.OperatorKeyReplaced = OperatorKeyReplaced(newest.Committee, newest.Self)
 	if r.State == status.Halted {
 		// A round that was itself overdue may be followed at once.
@@ -244,7 +246,7 @@ func (mon *Monitor) newestHeight(r *status.Report) uint64 {
 			heights[i] = m.Says.Certified
 		}
 	}
-	own := mon.self.certified()
+	own := mon.self.said().Certified
 	slices.Sort(heights)
 	return max(own, heights[r.Quorum-1])
 }
@@ -324,6 +326,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 		Name: name, State: status.OK, Reachable: linked, Evidence: mon.Evidence(name),
 		KeysSince: mon.Chain.Due(mon.Chain.FirstRound(seat.KeysSince(member))),
 	}
+	agreed := mon.self.said().Protocol
 	p := mon.peerIn(seat, member)
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -333,6 +336,7 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 	// A member that was level gets a few ticks to tell of a new block.
 	p.upToDate = p.upToDate && p.condition.Certified >= mon.heights[0]
 	votes := seat.Number == mon.Chain.Newest().Number // the others only have rounds left to open
+	misfit, why := status.Misfit(p.condition.Stance, agreed)
 	var ago time.Duration
 	switch {
 	case !linked:
@@ -344,6 +348,8 @@ func (mon *Monitor) describeMember(seat *roster.Seat, member int, linked bool) s
 		m.State = status.Starting
 	case p.unanswered > maxAsks:
 		m.State, m.Detail, ago = status.Silent, status.NotAnswering, min(time.Since(p.heardAt), mon.maxShareGap+askAfter)
+	case misfit != "" && votes:
+		m.State, m.Detail = misfit, why
 	case !m.Says.Ready:
 		m.State, m.Detail = status.Behind, "it is fetching the newest blocks"
 	case p.ticksWithoutShare > shareTicks && time.Since(p.shareAt) > mon.maxShareGap:

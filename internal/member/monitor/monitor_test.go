@@ -190,6 +190,7 @@ func playOn(t *testing.T, c *spec.Chain, scene func(*stage)) {
 				Condition: seat{s, i}.condition, LinkedAt: seat{s, i}.linkedAt, Evidence: func(string) []string { return nil },
 				Requests: func() []status.Request { return nil }, Lost: func() string { return "" },
 				KeepsKeys: func() bool { return false },
+				Protocol:  func(string) *status.Protocol { return &status.Protocol{InForce: 1} },
 				HeldUp:    func() bool { return s.actor(i).heldUp },
 				Now:       func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {

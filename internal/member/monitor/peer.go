@@ -53,10 +53,10 @@ func newPeer(since time.Time) *peer {
 	return &peer{heardAt: now, shareAt: now, failedAt: since}
 }
 
-func (p *peer) certified() uint64 {
+func (p *peer) said() wire.Condition {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return p.condition.Certified
+	return p.condition
 }
 
 func (p *peer) lastShare() (round uint64, at time.Time) {
@@ -74,6 +74,17 @@ func (p *peer) describeSelf(condition wire.Condition, newest uint64) {
 
 // saidOnLink reports whether the peer's condition came on that link.
 func (p *peer) saidOnLink(link time.Time) bool { return !link.IsZero() && link.Equal(p.saidOn) }
+
+// Said returns what a peer has said of itself on its present link, if anything.
+func (mon *Monitor) Said(number int) (_ wire.Condition, heard bool) {
+	p, link := mon.peer(number), mon.LinkedAt(number)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if !p.saidOnLink(link) {
+		return wire.Condition{}, false
+	}
+	return p.condition, true
+}
 
 // Sent notes a message that this member has sent.
 func (mon *Monitor) Sent(message wire.Message) {

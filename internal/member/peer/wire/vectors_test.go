@@ -21,12 +21,12 @@ var flagSamples = []Message{
 	&Heartbeat{Asks: true}, &Heartbeat{Condition: Condition{Ready: true}}, &Heartbeat{Condition: Condition{HasRecord: true}},
 }
 
-// If this fails, members on the two versions cannot understand each other. Raise version.Wire, and run it with -update.
+// If a line changes, two releases can no longer run side by side (see CONTRIBUTING.md). Add new ones with -update.
 func TestEveryMessageHasItsFrozenBytes(t *testing.T) {
 	got := fmt.Appendf(nil, "# Wire version %d. Each message between members: its fields, and then its bytes.\n", version.Wire)
 	got = append(got, "# Zeros at the end of a field of bytes are shown as dots.\n"...)
 	trailingZeros := regexp.MustCompile(`( 0)+\]`)
-	for _, m := range slices.Concat(samples, flagSamples) {
+	for _, m := range slices.Concat(samples, longSamples, flagSamples) {
 		fields := trailingZeros.ReplaceAllString(fmt.Sprintf("%+v", m), " ...]")
 		got = fmt.Appendf(got, "\n%s %s\n%x\n", fmt.Sprintf("%T", m)[len("*wire."):], fields[1:], Encode(m))
 	}

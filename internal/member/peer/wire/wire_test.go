@@ -2,11 +2,13 @@ package wire
 
 import (
 	"bytes"
+	"errors"
 	"reflect"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/sys/version"
 )
 
 var vote = Vote{Ballot{signstate.Position{Height: 7, Turn: 3, Step: signstate.Prevote}, BlockID{[32]byte{1}, [32]byte{2}}}, 300, [64]byte{3}}
@@ -20,7 +22,7 @@ var samples = []Message{
 	&WantShares{1}, &Opened{1, [48]byte{2}, []byte{3}},
 	&WantDealings{1}, &Dealings{1, []byte{2}}, &Signatures{1, []byte{2}},
 	&HeightClaim{1, 2, true}, &WantHistory{history.Shares, 11, 12}, &History{history.Want{Part: history.Blocks, First: 11, End: 12}, 13, []byte{4}}, &Newest{[]byte{1}},
-	&Offer{1, []byte{2}}, &Candidate{1, []byte{2}}, &Checked{1, [32]byte{2}, Token{3}}, &Roll{1, [32]byte{2}, []byte{3}},
+	&Offer{1, []byte{2}, Assent{}}, &Candidate{1, []byte{2}}, &Checked{1, [32]byte{2}, Token{3}}, &Roll{1, [32]byte{2}, []byte{3}},
 	&Vouch{1, [32]byte{2}, [48]byte{3}}, &WantBlock{1, [32]byte{2}}, &Block{1, []byte{2}},
 	&Value{1, []byte{2}}, &vote, &Quorum{[]Vote{vote, vote, nothing}, []byte{4}}, &Proposal{vote, []byte{2}},
 	&Progress{1, true, 2, false, 3, []byte{4}, []byte{5}},
@@ -32,10 +34,15 @@ var samples = []Message{
 	&Intent{1, [64]byte{2}, []byte{3}, mark}, &Witnessed{1, mark},
 	&Errand{1, [64]byte{2}, []byte{3}, mark}, &CarriedIntent{1, 2, [64]byte{3}, mark}, &Testimony{1, 2, 3, [64]byte{4}, mark},
 	&MakersPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}}, &RelayedPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}},
-	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false}, []byte{4}},
+	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false, stance}, []byte{4}},
 }
 
-func TestEveryKindSurvivesAndNothingShorterOrLongerDoes(t *testing.T) {
+var stance = version.Stance{Oldest: 7, Newest: 8, Limit: 9, Switch: version.Switch{Protocol: 10, From: 11}}
+
+// longSamples have the fields that a message may lack.
+var longSamples = []Message{&Offer{1, []byte{2}, Assent{3, [48]byte{4}}}}
+
+func TestEveryKindSurvivesFieldsOfALaterReleaseAndNothingShorterDoes(t *testing.T) {
 	if len(samples) != len(kinds)-1 {
 		t.Fatal("a kind of message has no sample")
 	}
@@ -49,8 +56,24 @@ func TestEveryKindSurvivesAndNothingShorterOrLongerDoes(t *testing.T) {
 				t.Errorf("%T cut to %d bytes was accepted", m, size)
 			}
 		}
-		if _, err := Parse(append(data, 0)); err == nil {
-			t.Errorf("%T with a trailing byte was accepted", m)
+		if _, err := Parse(append([]byte{byte(len(kinds))}, data...)); !errors.Is(err, ErrUnknown) {
+			t.Errorf("a later kind gave %v", err)
+		}
+		for _, long := range longSamples {
+			if reflect.TypeOf(long) == reflect.TypeOf(m) {
+				m = long
+			}
+		}
+		whole := Encode(m)
+		for size := len(data) + 1; size < len(whole); size++ {
+			if _, err := Parse(whole[:size]); err == nil {
+				t.Errorf("%T cut to %d bytes was accepted", m, size)
+			}
+		}
+		for _, later := range [][]byte{nil, {0}, {1, 2, 3}} {
+			if got, err := Parse(append(whole, later...)); err != nil || !reflect.DeepEqual(got, m) {
+				t.Errorf("%T followed by %v came back as %+v, %v", m, later, got, err)
+			}
 		}
 	}
 }
@@ -60,7 +83,7 @@ func FuzzOneEncoding(f *testing.F) {
 		f.Add(Encode(m))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		if m, err := Parse(data); err == nil && !bytes.Equal(Encode(m), data) {
+		if m, err := Parse(data); err == nil && !bytes.HasPrefix(data, Encode(m)) {
 			t.Errorf("%x is a second encoding of %+v", data, m)
 		}
 	})
