@@ -1,6 +1,7 @@
 package main
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/lab/chaos/rig"
 )
@@ -71,6 +73,18 @@ func TestEveryFlagOfAMemberReachesItsSettings(t *testing.T) {
 	f := chaintest.Must(memberSettings(file))
 	if err := f.check(new(cobra.Command)); err != nil || len(f.RestoreFrom) != 1 || len(f.Organisers) != 1 {
 		t.Errorf("the settings are %+v: %v", f.Config, err)
+	}
+}
+
+func TestALimitMustBeAProtocolThatTheReleaseSpeaks(t *testing.T) {
+	for limit, valid := range map[version.Protocol]bool{0: false, version.Oldest: true, version.Newest + 1: false} {
+		file := filepath.Join(t.TempDir(), "t.toml")
+		settings := fmt.Appendf(nil, "[member]\ndir = 'data'\nswitch-without = ['a', 'b']\nmax-protocol = %d", limit)
+		chaintest.Must(0, os.WriteFile(file, settings, 0o600))
+		f := chaintest.Must(memberSettings(file))
+		if err := f.check(new(cobra.Command)); (err == nil) != valid || f.Upgrade.Limit != limit || len(f.Upgrade.Without) != 2 {
+			t.Errorf("a limit of %d gave %+v: %v", limit, f.Upgrade, err)
+		}
 	}
 }
 

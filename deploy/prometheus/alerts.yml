@@ -177,6 +177,19 @@ groups:
         annotations:
           summary: "{{ $value }} renewals or motions wait for a block"
 
+      - alert: TallyglassUpgradeAwaited
+        expr: tallyglass_upgrade_awaited == 1
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The switch to a newer protocol waits for {{ $labels.instance }}"
+
+      - alert: TallyglassOutdated
+        expr: tallyglass_outdated == 1
+        labels: {severity: page}
+        annotations:
+          summary: "{{ $labels.instance }} does not speak the protocol in force"
+
       - alert: TallyglassDown
         expr: up{job=~"tallyglass.*"} == 0
         for: 1m

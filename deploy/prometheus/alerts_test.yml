@@ -304,6 +304,24 @@ tests:
         exp_alerts:
           - {exp_labels: {instance: bad, severity: page}, exp_annotations: {summary: The seat of bad has keys that it does not hold}}
 
+  - name: a member that holds a switch up, and one that is left behind
+    interval: 1m
+    input_series:
+      - {series: 'tallyglass_upgrade_awaited{instance="late"}', values: 1x70}
+      - {series: 'tallyglass_outdated{instance="late"}', values: 0x70}
+      - {series: 'tallyglass_upgrade_awaited{instance="bad"}', values: 0x70}
+      - {series: 'tallyglass_outdated{instance="bad"}', values: 1x70}
+    alert_rule_test:
+      - {alertname: TallyglassUpgradeAwaited, eval_time: 50m}
+      - alertname: TallyglassUpgradeAwaited
+        eval_time: 65m
+        exp_alerts:
+          - {exp_labels: {instance: late, severity: ticket}, exp_annotations: {summary: The switch to a newer protocol waits for late}}
+      - alertname: TallyglassOutdated
+        eval_time: 1m
+        exp_alerts:
+          - {exp_labels: {instance: bad, severity: page}, exp_annotations: {summary: bad does not speak the protocol in force}}
+
   - name: turns that fail, but not those of dead members
     interval: 1m
     input_series:

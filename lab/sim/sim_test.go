@@ -67,7 +67,7 @@ func TestResumes(t *testing.T) { runSchedules(t, Resumes, "1-6") }
 func TestThieves(t *testing.T) { runSchedules(t, Thieves, "1-2") }
 
 // TestUpgrades gives them schedules in which the members change their release in turn, and then their protocol.
-func TestUpgrades(t *testing.T) { runSchedules(t, Upgrades, "1-4") }
+func TestUpgrades(t *testing.T) { runSchedules(t, Upgrades, "1-6") }
 
 func TestAMemberThatColludersShunReplacesItsRecord(t *testing.T) { runSchedules(t, Shunning, "1-3") }
 

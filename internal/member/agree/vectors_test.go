@@ -46,6 +46,7 @@ func TestWhatMembersHashAndSignIsFrozen(t *testing.T) {
 		"seed": spec.Hex(seed[:]), "order": schedule.Of(net.Chain).Order(seed[:]),
 		"tokens": spec.Hex(tokens), "roll": roll, "value": spec.Hex(value),
 		"proposal": vote(signstate.Propose), "prevote": vote(signstate.Prevote), "precommit": vote(signstate.Precommit),
+		"assent_digest_for_protocol_2": spec.Hex(Assented(net.Chain.Committee(0), height, 2)),
 		"intent_digest":                spec.Hex(order.IntentDigest(net.Chain.Committee(0), height)),
 		"testimony_digest_for_owner_1": spec.Hex(order.TestimonyDigest(net.Chain.Committee(0), height, 1)),
 		"welcome_digest_for_asker_1_nonce_0_noted_5_began_4_forgot_3": spec.Hex(order.PollReplyDigest(net.Chain.Committee(0), 1, reply)),

@@ -78,6 +78,14 @@ func TestEveryKindSurvivesFieldsOfALaterReleaseAndNothingShorterDoes(t *testing.
 	}
 }
 
+func TestAMessageDoesNotKeepItsPaddingInMemory(t *testing.T) {
+	data := append(Encode(&Signatures{1, []byte{2}}), make([]byte, 1<<20)...)
+	m, _ := Parse(data)
+	if clear(data); m.(*Signatures).Signatures[0] != 2 {
+		t.Error("the message refers to the padded bytes")
+	}
+}
+
 func FuzzOneEncoding(f *testing.F) {
 	for _, m := range samples {
 		f.Add(Encode(m))
