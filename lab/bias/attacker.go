@@ -106,7 +106,7 @@ func (a *attacker) wants(round uint64, s curve.G1) bool {
 // foresee interpolates the colluders' own shares, given encrypted. That is the
 // secret if f shares are enough, and otherwise noise.
 func (a *attacker) foresee(r curve.G1, encrypted []curve.G1) curve.G1 {
-	return curve.Sub1(curve.Combine1(encrypted, a.lagrange), curve.Mul1(r, a.pooled))
+	return curve.Sub1(curve.Combine(encrypted, a.lagrange), curve.Mul1(r, a.pooled))
 }
 
 // ones counts the rounds of an epoch that would go the coalition's way.

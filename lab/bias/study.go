@@ -126,7 +126,7 @@ func (s *study) extrapolate(j int) (guess curve.G1, ok bool) {
 	for _, p := range s.opened[:count] {
 		points = append(points, *p)
 	}
-	return curve.Combine1(points, append([]curve.Scalar{ours}, factors...)), true
+	return curve.Combine(points, append([]curve.Scalar{ours}, factors...)), true
 }
 
 // solve takes equations whose last column is the right-hand side. These need no

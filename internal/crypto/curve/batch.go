@@ -1,204 +1,249 @@
 package curve
 
 import (
-	"crypto/rand"
 	"math/bits"
 
+	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
-	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
+
+	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
-// The arithmetic in this file, few.go, fixed.go, table.go and hints.go is our own, and is for servers
-// only: a test sees that a reader's program links none of it. gnark-crypto has
-// Combine1 and AllInG1 too, and the tests compare with them. But its versions hand
-// their work to new goroutines, which escape the caller's thread priority.
-// See journal/epoch-work.md.
+// The arithmetic in this file, buckets.go, few.go, fixed.go, ladder.go, table.go and hints.go is our own, and is for
+// servers only: a test sees that a reader's program links none of it, and other tests compare it with gnark-crypto's.
+// That library's batches hand their work to new goroutines, which escape the caller's thread priority.
+// See journal/epoch-work.md and journal/a-members-cost.md.
 
-// A Batch makes independent additions with one field inversion between them,
-// which halves their cost. The zero value is ready to use.
-type Batch struct {
-	pending []addition
+// A Point is one of either curve.
+type Point interface{ G1 | G2 }
+
+// A Batch makes independent additions with one field inversion between them, which halves their cost.
+// It takes any points of the curve: equal ones, opposite ones, the identity, and those of small order.
+type Batch[P Point] interface {
+	// Add arranges for p, which is read at once, to be added to *to. Until Flush, *to must not be used again.
+	Add(to, p *P)
+	// Flush completes the additions.
+	Flush()
+
+	negate(to, p *P)
+	// horner returns Σ 2^i·sums[i].
+	horner(sums []P) P
 }
 
-type addition struct {
-	to     *G1
-	x, y   fp.Element // the other point, less to's coordinates
-	before fp.Element // the product of the earlier x
+// NewBatch returns an empty batch.
+func NewBatch[P Point]() Batch[P] {
+	if b, ok := any(new(batch1)).(Batch[P]); ok {
+		return b
+	}
+	return any(new(batch2)).(Batch[P])
 }
 
-// Add arranges for p to be added to *to. Until Flush, *to must not be used again.
-func (b *Batch) Add(to, p *G1) {
-	switch {
-	case p.IsInfinity():
-	case to.IsInfinity():
+// fullBatch is how many additions share an inversion at most. That costs as much as twenty, and these fit a cache.
+const fullBatch = 768
+
+// An addition is one that waits for the inverse of its run.
+type addition[P Point, F any] struct {
+	to        *P
+	rise, run F          // of the line through both points
+	x         F          // the other point's
+	before    fp.Element // the product of all that is to be inverted for earlier additions
+}
+
+type batch1 struct{ pending []addition[G1, fp.Element] }
+
+func (b *batch1) Add(to, p *G1) {
+	if p.IsInfinity() {
+		return
+	}
+	if to.IsInfinity() {
 		*to = *p
-	case to.X.Equal(&p.X): // a doubling or a cancellation
-		*to = Add1(*to, *p)
-	default:
-		b.pending = append(b.pending, addition{to: to})
-		a := &b.pending[len(b.pending)-1]
-		a.x.Sub(&p.X, &to.X)
-		a.y.Sub(&p.Y, &to.Y)
+		return
+	}
+	tangent := to.X.Equal(&p.X)
+	if tangent && !to.Y.Equal(&p.Y) {
+		*to = G1{}
+		return
+	}
+	a := extend(&b.pending)
+	a.to, a.x = to, p.X
+	if tangent {
+		fp.MulBy3(a.rise.Square(&p.X))
+		a.run.Double(&p.Y)
+	} else {
+		subtract(&a.rise, &p.Y, &to.Y)
+		subtract(&a.run, &p.X, &to.X)
+	}
+	if len(b.pending) == fullBatch {
+		b.Flush()
 	}
 }
 
-// Flush completes the additions.
-func (b *Batch) Flush() {
+func (b *batch1) Flush() {
+	if len(b.pending) == 0 {
+		return
+	}
+	background.Yield()
 	product := fp.One()
 	for i := range b.pending {
 		b.pending[i].before = product
-		product.Mul(&product, &b.pending[i].x)
+		product.Mul(&product, &b.pending[i].run)
 	}
 	product.Inverse(&product)
-	var slope, x fp.Element
+	// Each step has a loop of its own, so that the processor can overlap products that do not depend on each other.
 	for i := len(b.pending) - 1; i >= 0; i-- {
 		a := &b.pending[i]
-		slope.Mul(&product, &a.before).Mul(&slope, &a.y)
-		product.Mul(&product, &a.x)
-		x.Square(&slope).Sub(&x, &a.x).Sub(&x, &a.to.X).Sub(&x, &a.to.X)
-		a.y.Sub(&a.to.X, &x).Mul(&a.y, &slope)
-		a.to.Y.Sub(&a.y, &a.to.Y)
-		a.to.X = x
+		a.before.Mul(&a.before, &product)
+		product.Mul(&product, &a.run)
+		a.rise.Mul(&a.rise, &a.before) // now the slope
+	}
+	for i := range b.pending {
+		a := &b.pending[i]
+		a.run.Mul(&a.rise, &a.rise)
+	}
+	for i := range b.pending {
+		a := &b.pending[i]
+		subtract(&a.run, &a.run, &a.x)
+		subtract(&a.run, &a.run, &a.to.X) // now the sum's x
+		subtract(&a.x, &a.to.X, &a.run)
+	}
+	for i := range b.pending {
+		a := &b.pending[i]
+		a.x.Mul(&a.x, &a.rise)
+	}
+	for i := range b.pending {
+		a := &b.pending[i]
+		a.to.X = a.run
+		subtract(&a.to.Y, &a.x, &a.to.Y)
 	}
 	b.pending = b.pending[:0]
 }
 
-// fill adds points into buckets. It flushes only when a bucket comes up again.
-type fill struct {
-	Batch
-	buckets []G1
-	usedIn  []int // by bucket: one more than the count of flushes when it was last used
-	flushes int
-}
+func (*batch1) negate(to, p *G1) { to.Neg(p) }
 
-func newFill(buckets int) *fill {
-	return &fill{buckets: make([]G1, buckets), usedIn: make([]int, buckets)}
-}
-
-func (f *fill) into(bucket int, p *G1) {
-	if f.usedIn[bucket] > f.flushes {
-		f.Flush()
-		f.flushes++
-	}
-	f.usedIn[bucket] = f.flushes + 1
-	f.Add(&f.buckets[bucket], p)
-}
-
-// Combine1 returns Σ scalars[i]·points[i], by Pippenger's buckets with signed
-// digits. The lengths must be equal.
-func Combine1(points []G1, scalars []Scalar) (r G1) {
-	if len(points) <= fewPoints {
-		return combineFew(points, scalars)
-	}
-	width := min(11, max(2, bits.Len(uint(len(points)))-2))
-	windows, size := fr.Bits/width+1, 1<<(width-1)
-	batch := newFill(windows * size)
-	buckets := batch.buckets // w·size + d − 1 sums the points with digit d in window w
-	for i := range points {
-		limbs, negated, carry := scalars[i].Bits(), Neg1(points[i]), 0
-		for w := range windows {
-			digit := carry + bitsAt(limbs, w*width, width)
-			carry = 0
-			if digit > size {
-				digit, carry = digit-2*size, 1
-			}
-			if digit > 0 {
-				batch.into(w*size+digit-1, &points[i])
-			} else if digit < 0 {
-				batch.into(w*size-digit-1, &negated)
-			}
-		}
-	}
-	batch.Flush()
-	// Suffix sums, twice, leave Σ d·bucket in each window's first bucket.
-	for range 2 {
-		for d := size - 2; d >= 0; d-- {
-			for w := range windows {
-				batch.Add(&buckets[w*size+d], &buckets[w*size+d+1])
-			}
-			batch.Flush()
-		}
-	}
+func (*batch1) horner(sums []G1) (r G1) {
 	var sum G1Sum
-	for w := windows - 1; w >= 0; w-- {
-		for range width {
+	for i := len(sums) - 1; i >= 0; i-- {
+		if !sum.Z.IsZero() {
 			sum.DoubleAssign()
 		}
-		sum.AddMixed(&buckets[w*size])
+		sum.AddMixed(&sums[i])
 	}
 	return *r.FromJacobian(&sum)
 }
 
-func bitsAt(limbs [4]uint64, at, count int) int {
-	var word uint64
-	if i := at / 64; i < len(limbs) {
-		word = limbs[i] >> (at % 64)
-		if i+1 < len(limbs) {
-			word |= limbs[i+1] << (64 - at%64)
-		}
-	}
-	return int(word & (1<<count - 1))
+// A batch2 inverts the runs' norms, which lie in the smaller field.
+type batch2 struct {
+	pending []addition[G2, bls.E2]
+	norms   []fp.Element
 }
 
-// A Strength is how many bytes of secret randomness a check of many things at once
-// spends on each. The check passes a bad one with a chance of at most 256^-strength.
-type Strength int
-
-const (
-	// Alone is for a check whose verdict stands by itself: it errs at 2^-80.
-	Alone Strength = 10
-	// Jointly is for a check that many members repeat, and that must fool them all: each errs at 2^-32.
-	Jointly Strength = 4
-)
-
-// AllInG1 is [Strength.AllInG1], for a verdict that stands alone.
-func AllInG1(points []G1) bool { return Alone.AllInG1(points) }
-
-// AllInG1 checks many curve points at once, by checking the sums of secret random
-// subsets, eight for each byte. Each misses a bad point with probability at most a half.
-func (s Strength) AllInG1(points []G1) bool {
-	const width = 8
-	passes := int(s)
-	if len(points) > 2*passes*width {
-		// A pass sorts the points into buckets by a random byte, each bit of which is a subset.
-		batch, choice := newFill(passes<<width), make([]byte, passes*len(points))
-		rand.Read(choice)
-		for i := range points {
-			for pass, c := range choice[i*passes:][:passes] {
-				batch.into(pass<<width|int(c), &points[i])
-			}
-		}
-		batch.Flush()
-		points = subsetSums(&batch.Batch, batch.buckets, width)
+func (b *batch2) Add(to, p *G2) {
+	if p.IsInfinity() {
+		return
 	}
-	for i := range points {
-		if !points[i].IsInSubGroup() {
-			return false
-		}
+	if to.IsInfinity() {
+		*to = *p
+		return
 	}
-	return true
+	tangent := to.X.Equal(&p.X)
+	if tangent && !to.Y.Equal(&p.Y) {
+		*to = G2{}
+		return
+	}
+	a := extend(&b.pending)
+	a.to, a.x = to, p.X
+	if tangent {
+		a.rise.Square(&p.X)
+		fp.MulBy3(&a.rise.A0)
+		fp.MulBy3(&a.rise.A1)
+		a.run.Double(&p.Y)
+	} else {
+		a.rise.Sub(&p.Y, &to.Y)
+		a.run.Sub(&p.X, &to.X)
+	}
+	var square fp.Element
+	norm := extend(&b.norms).Square(&a.run.A0)
+	subtract(norm, norm, square.Square(&a.run.A1).Neg(&square))
+	if len(b.pending) == fullBatch {
+		b.Flush()
+	}
 }
 
-// subsetSums takes passes of 2^width buckets, and returns for each bit of each pass
-// the sum of the buckets that have it. It overwrites the buckets.
-func subsetSums(batch *Batch, buckets []G1, width int) (sums []G1) {
-	// foldOnto adds the upper half of so many buckets to the lower, in every pass.
-	foldOnto := func(first, count int) {
-		for pass := first; pass < len(buckets); pass += 1 << width {
-			for i := range count / 2 {
-				batch.Add(&buckets[pass+i], &buckets[pass+count/2+i])
-			}
-		}
-		batch.Flush()
+func (b *batch2) Flush() {
+	if len(b.pending) == 0 {
+		return
 	}
-	for bit := 1 << (width - 1); bit > 0; bit /= 2 {
-		foldOnto(0, 2*bit) // the lower half then serves the lower bits
-		for count := bit; count > 1; count /= 2 {
-			foldOnto(bit, count)
-		}
-		for pass := 0; pass < len(buckets); pass += 1 << width {
-			sums = append(sums, buckets[pass+bit])
-		}
+	background.Yield()
+	product := fp.One()
+	for i := range b.pending {
+		b.pending[i].before = product
+		product.Mul(&product, &b.norms[i])
 	}
-	return sums
+	product.Inverse(&product)
+	for i := len(b.pending) - 1; i >= 0; i-- {
+		a := &b.pending[i]
+		a.before.Mul(&a.before, &product)
+		product.Mul(&product, &b.norms[i])
+		a.run.A0.Mul(&a.run.A0, &a.before)
+		a.run.A1.Neg(&a.run.A1).Mul(&a.run.A1, &a.before)
+	}
+	for i := range b.pending {
+		a := &b.pending[i]
+		slope := a.rise.Mul(&a.rise, &a.run)
+		x := a.run.Square(slope).Sub(&a.run, &a.x).Sub(&a.run, &a.to.X)
+		a.to.Y.Sub(a.x.Sub(&a.to.X, x).Mul(&a.x, slope), &a.to.Y)
+		a.to.X = *x
+	}
+	b.pending, b.norms = b.pending[:0], b.norms[:0]
+}
+
+func (*batch2) negate(to, p *G2) { to.Neg(p) }
+
+func (*batch2) horner(sums []G2) (r G2) {
+	var sum G2Sum
+	for i := len(sums) - 1; i >= 0; i-- {
+		if !sum.Z.IsZero() {
+			sum.DoubleAssign()
+		}
+		sum.AddMixed(&sums[i])
+	}
+	return *r.FromJacobian(&sum)
+}
+
+// extend lengthens a slice by one, and returns the new element, which may hold anything.
+func extend[T any](s *[]T) *T {
+	n := len(*s)
+	if n == cap(*s) {
+		*s = append(make([]T, 0, min(8*n+16, fullBatch)), *s...)
+	}
+	*s = (*s)[:n+1]
+	return &(*s)[n]
+}
+
+// subtract is z.Sub(x, y) without its branch, which a processor guesses wrongly half of the time.
+func subtract(z, x, y *fp.Element) {
+	z0, borrow := bits.Sub64(x[0], y[0], 0)
+	z1, borrow := bits.Sub64(x[1], y[1], borrow)
+	z2, borrow := bits.Sub64(x[2], y[2], borrow)
+	z3, borrow := bits.Sub64(x[3], y[3], borrow)
+	z4, borrow := bits.Sub64(x[4], y[4], borrow)
+	z5, borrow := bits.Sub64(x[5], y[5], borrow)
+	// The field's modulus, or zero.
+	p0, p1, p2 := -borrow&0xb9feffffffffaaab, -borrow&0x1eabfffeb153ffff, -borrow&0x6730d2a0f6b0f624
+	p3, p4, p5 := -borrow&0x64774b84f38512bf, -borrow&0x4b1ba7b6434bacd7, -borrow&0x1a0111ea397fe69a
+	z0, carry := bits.Add64(z0, p0, 0)
+	z1, carry = bits.Add64(z1, p1, carry)
+	z2, carry = bits.Add64(z2, p2, carry)
+	z3, carry = bits.Add64(z3, p3, carry)
+	z4, carry = bits.Add64(z4, p4, carry)
+	z5, _ = bits.Add64(z5, p5, carry)
+	z[0], z[1], z[2], z[3], z[4], z[5] = z0, z1, z2, z3, z4, z5
+}
+
+// AddAll adds each of points to the one in its place in sums. The two may be the same.
+func AddAll[P Point](batch Batch[P], sums, points []P) {
+	for i := range sums {
+		batch.Add(&sums[i], &points[i])
+	}
+	batch.Flush()
 }

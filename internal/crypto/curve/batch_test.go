@@ -45,7 +45,7 @@ func TestCombineAgreesWithGnark(t *testing.T) {
 			}
 		}
 		for _, kind := range []string{"random", "edge"} {
-			if got, want := curve.Combine1(points, scalars), gnarkCombine(points, scalars); !got.Equal(&want) {
+			if got, want := curve.Combine(points, scalars), gnarkCombine(points, scalars); !got.Equal(&want) {
 				t.Errorf("%d %s terms differ", count, kind)
 			}
 			for i := range points {
@@ -77,7 +77,7 @@ func BenchmarkBatches(b *testing.B) {
 	for _, count := range []int{81, 3600, 9720} {
 		points, scalars := randomTerms(count)
 		for name, work := range map[string]func(){
-			"combine/ours":   func() { curve.Combine1(points, scalars) },
+			"combine/ours":   func() { curve.Combine(points, scalars) },
 			"combine/gnark":  func() { gnarkCombine(points, scalars) },
 			"subgroup/ours":  func() { curve.AllInG1(points) },
 			"subgroup/gnark": func() { bls.IsInSubGroupBatchG1(points) },

@@ -2,6 +2,7 @@ package curve
 
 import (
 	"math/big"
+	"slices"
 	"sync"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
@@ -10,56 +11,42 @@ import (
 // The types in this file multiply points that never change, from tables of their multiples.
 // Each builds its table when it is first used, and is safe for concurrent use.
 
-// A Base is a point that is multiplied often. That takes 43 additions and no doubling.
-type Base[A, J any, S sumOf[A, J], P pointOf[A, J]] struct {
-	Point A
+// A Base is a point that is multiplied often. That takes 36 additions and no doubling.
+type Base[P Point] struct {
+	Point P
 
 	once      sync.Once
-	multiples [][]A // [w][d − 1] is d·2^(w·baseWidth)·Point
+	multiples [][]P // [d − 1][w] is d·2^(w·baseWidth)·Point
 }
 
-// Base1 and Base2 are the bases of the two groups.
-type (
-	Base1 = Base[G1, G1Sum, *G1Sum, *G1]
-	Base2 = Base[G2, G2Sum, *G2Sum, *G2]
+const (
+	baseWidth   = 7
+	baseWindows = fr.Bits/baseWidth + 1
 )
 
-type sumOf[A, J any] interface {
-	*J
-	FromAffine(*A) *J
-	AddMixed(*A) *J
-}
-
-type pointOf[A, J any] interface {
-	*A
-	FromJacobian(*J) *A
-}
-
-const baseWidth = 6
-
-func (b *Base[A, J, S, P]) build() {
-	power := b.Point
-	for range (fr.Bits + baseWidth - 1) / baseWidth {
-		var sum J
-		S(&sum).FromAffine(&power)
-		multiples := make([]A, 1<<baseWidth)
-		for d := range multiples {
-			P(&multiples[d]).FromJacobian(&sum)
-			S(&sum).AddMixed(&power)
-		}
-		b.multiples, power = append(b.multiples, multiples), multiples[len(multiples)-1]
+func (b *Base[P]) build() {
+	batch, powers := NewBatch[P](), []P{b.Point}
+	for w := 1; w < baseWindows; w++ {
+		powers = append(powers, batch.horner([]P{baseWidth: powers[w-1]}))
+	}
+	sums := make([]P, baseWindows)
+	for range 1 << (baseWidth - 1) {
+		AddAll(batch, sums, powers)
+		b.multiples = append(b.multiples, slices.Clone(sums))
 	}
 }
 
-// AddTo adds s times the base to a sum.
-func (b *Base[A, J, S, P]) AddTo(sum S, s Scalar) {
+// AddTo returns points[i] plus scalars[i] times the base.
+func (b *Base[P]) AddTo(points []P, scalars []Scalar) []P {
 	b.once.Do(b.build)
-	limbs := s.Bits()
-	for w, multiples := range b.multiples {
-		if digit := bitsAt(limbs, w*baseWidth, baseWidth); digit > 0 {
-			sum.AddMixed(&multiples[digit-1])
+	sums := newBuckets(NewBatch[P](), len(points), baseWindows*len(points))
+	for i := range points {
+		sums.add(i, 1, &points[i])
+		for w, digit := range signedDigits(scalars[i], baseWidth) {
+			sums.add(i, digit, &b.multiples[max(digit, -digit)-1][w])
 		}
 	}
+	return sums.finish()
 }
 
 // A Row is points that are often multiplied all by one scalar. That takes about 60 additions of whole rows.

@@ -4,6 +4,8 @@ import (
 	"slices"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
+
+	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
 // A square root for each point would be most of the work of checking a block.
@@ -38,6 +40,9 @@ func DecompressAll(encoded, hints []byte) ([]G1, error) {
 	covered := len(hints) / fp.Bytes * hinted
 	squares := make([]fp.Element, covered)
 	for i := range points {
+		if i%128 == 0 {
+			background.Yield()
+		}
 		var err error
 		if b := encoded[i*G1Size:][:G1Size]; i < covered {
 			points[i].X, squares[i], err = parseX(b)

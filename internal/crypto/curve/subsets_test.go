@@ -16,10 +16,20 @@ func TestEachBitOfEachPassGetsItsOwnSubset(t *testing.T) {
 			}
 		}
 	}
-	got := subsetSums(new(Batch), buckets, width)
+	got := subsetSums(NewBatch[G1](), buckets, width)
 	for i := range want {
 		if len(got) != len(want) || got[i] != want[i] {
 			t.Fatalf("subset %d of %d is wrong", i, len(got))
+		}
+	}
+}
+
+func TestAnyNumberOfPointsGetsEnoughSubsets(t *testing.T) {
+	for _, s := range []Strength{Alone, Jointly} {
+		for count := 0; count < 1<<24; count += 1 + count/2 {
+			if passes, width := s.subsets(count); passes*width < 8*int(s) || width > 16 {
+				t.Errorf("%d points get %d passes of %d subsets at a strength of %d", count, passes, width, s)
+			}
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (s Strength) CombineTable(rows [][]G1, scalars []Scalar) (sum G1, weights [
 			factors = append(factors, *scalar.Mul(&scalar, &weight))
 		}
 	}
-	return Combine1(points, factors), weights
+	return Combine(points, factors), weights
 }
 
 // A term stands for weight·row.
@@ -48,13 +48,10 @@ func fold(terms []term) term {
 		terms[j].row = slices.Clone(terms[j].row)
 	}
 	slices.SortFunc(terms, lighter)
-	var batch Batch
+	batch := NewBatch[G1]()
 	for last := len(terms) - 1; terms[last-1].weight.Sign() > 0; {
 		a, b := terms[last], terms[last-1]
-		for i := range b.row {
-			batch.Add(&b.row[i], &a.row[i])
-		}
-		batch.Flush()
+		AddAll(batch, b.row, a.row)
 		a.weight.Sub(a.weight, b.weight)
 		at, _ := slices.BinarySearchFunc(terms[:last], a, lighter)
 		terms = slices.Insert(terms[:last], at, a)

@@ -12,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
+	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
 // A Scheme is what one chain's dealings are made for and checked against.
@@ -23,9 +24,9 @@ type Scheme struct {
 	// Mixed sets hold the rounds' sharings, as their maker mixed them, and not the dealers'.
 	Mixed bool
 
-	// proved has the hash of the last commitments that passed, by epoch. A member has
-	// usually checked a set when it vouched, so [Scheme.ProvedR] need not check it again.
-	proved [1024]atomic.Pointer[[32]byte]
+	// proved has the last commitments that passed, by epoch. A member has usually
+	// checked a set when it vouched, so [Scheme.ProvedR] need not check it again.
+	proved [1024]atomic.Pointer[provedSet]
 }
 
 // A commitment is: dealer ‖ V ‖ R ‖ proof ‖ hash of the shares ‖ signature.
@@ -88,40 +89,93 @@ func (s *Scheme) Signed(epoch uint64, dealing []byte) bool {
 // Parse decodes a dealing and checks its signature and proof. The shares are
 // left for [pvss.Committee.Check], which is cheaper on many at once.
 func (s *Scheme) Parse(epoch uint64, dealing []byte) (pvss.Sharing, error) {
-	if len(dealing) != s.Size() {
-		return pvss.Sharing{}, errors.New("the dealing has the wrong length")
-	}
-	commitment, row := dealing[:CommitmentSize], dealing[CommitmentSize:]
-	sharing, err := s.verifyCommitment(epoch, commitment, pvss.Sharing.VerifyProof)
-	if err != nil {
-		return sharing, err
-	}
-	if err := checkDealtRow(commitment, row); err != nil {
-		return sharing, err
-	}
-	sharing.C, err = curve.DecompressAll(row, nil)
-	return sharing, err
+	p := s.parseAll(epoch, [][]byte{dealing})[0]
+	return p.sharing, p.err
 }
 
-// A proofCheck is the members' way of checking a dealer's proof, or the readers'.
-type proofCheck func(s pvss.Sharing, context, proof []byte) error
+// A parsed is a commitment or a dealing, with what it holds or else with what is wrong with it.
+type parsed struct {
+	bytes   []byte
+	sharing pvss.Sharing
+	err     error
+}
 
-func (s *Scheme) verifyCommitment(epoch uint64, commitment []byte, verifyProof proofCheck) (pvss.Sharing, error) {
-	dealer := Dealer(commitment)
-	if dealer >= len(s.Dealers) {
-		return pvss.Sharing{}, fmt.Errorf("dealer %d is not a member", dealer)
+func (s *Scheme) parseAll(epoch uint64, dealings [][]byte) (all []*parsed) {
+	var whole []*parsed
+	for _, d := range dealings {
+		p := &parsed{bytes: d}
+		all = append(all, p)
+		if len(d) == s.Size() {
+			whole = append(whole, p)
+		} else {
+			p.err = errors.New("the dealing has the wrong length")
+		}
 	}
-	if !ed25519.Verify(s.Dealers[dealer], s.signed(epoch, commitment), commitment[atSignature:]) {
-		return pvss.Sharing{}, fmt.Errorf("dealer %d: the signature is wrong", dealer)
+	s.verifyCommitments(epoch, whole, (*Scheme).verifyProofs)
+	for _, p := range whole {
+		if p.err == nil {
+			p.err = checkDealtRow(p.bytes, p.bytes[CommitmentSize:])
+		}
+		if p.err == nil {
+			p.sharing.C, p.err = curve.DecompressAll(p.bytes[CommitmentSize:], nil)
+		}
 	}
-	sharing, err := parseCommitment(commitment)
-	if err == nil {
-		err = verifyProof(sharing, s.Context(epoch, dealer), commitment[atProof:atSharesHash])
+	return all
+}
+
+// A proofCheck is the members' way of reading commitments' points and checking their proofs, or the readers'.
+type proofCheck func(s *Scheme, epoch uint64, commitments []*parsed)
+
+// verifyCommitments gives each commitment its V and R, or an error.
+func (s *Scheme) verifyCommitments(epoch uint64, commitments []*parsed, verifyProofs proofCheck) {
+	var signed []*parsed
+	for _, c := range commitments {
+		background.Yield()
+		switch dealer := Dealer(c.bytes); {
+		case dealer >= len(s.Dealers):
+			c.err = fmt.Errorf("dealer %d is not a member", dealer)
+		case !ed25519.Verify(s.Dealers[dealer], s.signed(epoch, c.bytes), c.bytes[atSignature:CommitmentSize]):
+			c.err = fmt.Errorf("dealer %d: the signature is wrong", dealer)
+		default:
+			signed = append(signed, c)
+		}
 	}
-	if err != nil {
-		return sharing, fmt.Errorf("dealer %d: %w", dealer, err)
+	if len(signed) > 0 {
+		verifyProofs(s, epoch, signed)
 	}
-	return sharing, nil
+	for _, c := range signed {
+		if c.err != nil {
+			c.err = fmt.Errorf("dealer %d: %w", Dealer(c.bytes), c.err)
+		}
+	}
+}
+
+func (s *Scheme) verifyProofs(epoch uint64, commitments []*parsed) {
+	var claims []pvss.Claim
+	var claimed []*parsed
+	for _, c := range commitments {
+		background.Yield()
+		c.sharing.V, c.err = curve.DecompressG2(c.bytes[atV:atR])
+		if c.err == nil {
+			c.sharing.R, c.err = curve.Decompress(c.bytes[atR:atProof])
+		}
+		if c.err == nil {
+			context, proof := s.Context(epoch, Dealer(c.bytes)), c.bytes[atProof:atSharesHash]
+			claims, claimed = append(claims, pvss.Claim{Sharing: c.sharing, Context: context, Proof: proof}), append(claimed, c)
+		}
+	}
+	for i, err := range pvss.VerifyProofs(claims) { // which makes the subgroup checks
+		claimed[i].err = err
+	}
+}
+
+func (s *Scheme) verifyProofsAsReader(epoch uint64, commitments []*parsed) {
+	for _, c := range commitments {
+		c.sharing, c.err = parseCommitment(c.bytes)
+		if c.err == nil {
+			c.err = c.sharing.VerifyProofAsReader(s.Context(epoch, Dealer(c.bytes)), c.bytes[atProof:atSharesHash])
+		}
+	}
 }
 
 func parseCommitment(commitment []byte) (sharing pvss.Sharing, err error) {

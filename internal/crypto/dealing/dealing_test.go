@@ -3,6 +3,7 @@ package dealing_test
 import (
 	"bytes"
 	"crypto/ed25519"
+	"errors"
 	"slices"
 	"testing"
 
@@ -244,5 +245,19 @@ func benchmarkEpoch(b *testing.B, net *chaintest.Network) {
 				bench.run()
 			}
 		})
+	}
+}
+
+func TestACommitmentOutsideItsGroupIsRefusedAndSpoilsNoOther(t *testing.T) {
+	net := network(7, 1)
+	s, dealings := net.Scheme(), dealAll(net)
+	sharing, proof := s.Committee.Deal(s.Context(epoch, 2), chaintest.Random(2))
+	sharing.R = curve.Add1(sharing.R, chaintest.SmallOrder())
+	dealings[2] = s.Sign(epoch, 2, net.Keys[2].Dealing, sharing, proof)
+	if _, err := s.Parse(epoch, dealings[2]); !errors.Is(err, curve.ErrPoint) {
+		t.Errorf("the dealing gave %v", err)
+	}
+	if set, invalid := s.Choose(epoch, dealings); set == nil || !slices.Equal(invalid, []int{2}) {
+		t.Errorf("the invalid dealers are %v", invalid)
 	}
 }

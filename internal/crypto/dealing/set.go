@@ -2,6 +2,7 @@ package dealing
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -48,7 +49,7 @@ func (s *Scheme) Choose(epoch uint64, dealings [][]byte) (set *Set, invalid []in
 type Chooser struct {
 	scheme *Scheme
 	epoch  uint64
-	valid  []parsed
+	valid  []*parsed
 }
 
 // NewChooser returns a chooser that has no dealings yet.
@@ -60,16 +61,16 @@ func (s *Scheme) NewChooser(epoch uint64) *Chooser { return &Chooser{scheme: s, 
 func (c *Chooser) Choose(dealings [][]byte) (set *Set, invalid []int) {
 	s, epoch, chosen, q := c.scheme, c.epoch, c.valid, c.scheme.Committee.Threshold()
 	dealings = slices.DeleteFunc(slices.Clone(dealings), func(d []byte) bool {
-		return slices.ContainsFunc(chosen, func(p parsed) bool { return Dealer(p.bytes) == Dealer(d) })
+		return slices.ContainsFunc(chosen, func(p *parsed) bool { return Dealer(p.bytes) == Dealer(d) })
 	})
 	for len(chosen) < q && len(chosen)+len(dealings) >= q {
-		var batch []parsed
+		var batch []*parsed
 		need := q - len(chosen)
-		for _, d := range dealings[:need] {
-			if sharing, err := s.Parse(epoch, d); err != nil {
-				invalid = append(invalid, Dealer(d))
+		for _, p := range s.parseAll(epoch, dealings[:need]) {
+			if p.err != nil {
+				invalid = append(invalid, Dealer(p.bytes))
 			} else {
-				batch = append(batch, parsed{d, sharing})
+				batch = append(batch, p)
 			}
 		}
 		good, bad := s.sift(batch)
@@ -79,7 +80,7 @@ func (c *Chooser) Choose(dealings [][]byte) (set *Set, invalid []int) {
 	if len(chosen) < q {
 		return nil, invalid
 	}
-	slices.SortFunc(chosen, func(a, b parsed) int { return Dealer(a.bytes) - Dealer(b.bytes) })
+	slices.SortFunc(chosen, func(a, b *parsed) int { return Dealer(a.bytes) - Dealer(b.bytes) })
 	set = new(Set)
 	var rows [][]curve.G1
 	for _, d := range chosen {
@@ -92,13 +93,8 @@ func (c *Chooser) Choose(dealings [][]byte) (set *Set, invalid []int) {
 	return set, invalid
 }
 
-type parsed struct {
-	bytes   []byte
-	sharing pvss.Sharing
-}
-
 // sift checks a batch at once, and one by one only if that fails.
-func (s *Scheme) sift(batch []parsed) (good []parsed, bad []int) {
+func (s *Scheme) sift(batch []*parsed) (good []*parsed, bad []int) {
 	var sharings []pvss.Sharing
 	for _, d := range batch {
 		sharings = append(sharings, d.sharing)
@@ -119,11 +115,11 @@ func (s *Scheme) sift(batch []parsed) (good []parsed, bad []int) {
 // VerifyCommitments checks that q distinct members signed and proved the
 // commitments for this epoch, and returns each round's V, encoded.
 func (s *Scheme) VerifyCommitments(epoch uint64, commitments []byte) (v []byte, err error) {
-	sharings, err := s.newVerifier(epoch, pvss.Sharing.VerifyProofAsReader).commitments(commitments)
+	sharings, err := s.newReader(epoch).commitments(commitments)
 	if err != nil {
 		return nil, err
 	}
-	return encodeV(s.mix(sharings)), nil
+	return encodeV(pvss.Mix2(pvss.Vs(sharings), s.Rounds)), nil
 }
 
 // A Verifier checks the sets proposed for one epoch. Most of their commitments are
@@ -131,30 +127,23 @@ func (s *Scheme) VerifyCommitments(epoch uint64, commitments []byte) (v []byte, 
 type Verifier struct {
 	scheme *Scheme
 	epoch  uint64
-	proof  proofCheck
 	known  []atomic.Pointer[parsed] // by dealer
+
+	// Members and readers each have their own arithmetic for these.
+	proof proofCheck
+	mixR  func([]curve.G1, int) []curve.G1
+	mixV  func([]curve.G2, int) []curve.G2
 }
 
 // NewVerifier returns a verifier that has seen nothing yet.
 func (s *Scheme) NewVerifier(epoch uint64) *Verifier {
-	return s.newVerifier(epoch, pvss.Sharing.VerifyProof)
+	known := make([]atomic.Pointer[parsed], len(s.Dealers))
+	return &Verifier{s, epoch, known, (*Scheme).verifyProofs, pvss.Mix[curve.G1], pvss.Mix[curve.G2]}
 }
 
-func (s *Scheme) newVerifier(epoch uint64, proof proofCheck) *Verifier {
-	return &Verifier{s, epoch, proof, make([]atomic.Pointer[parsed], len(s.Dealers))}
-}
-
-func (ver *Verifier) commitment(c []byte) (pvss.Sharing, error) {
-	if Dealer(c) < len(ver.known) {
-		if known := ver.known[Dealer(c)].Load(); known != nil && bytes.Equal(known.bytes, c) {
-			return known.sharing, nil
-		}
-	}
-	sharing, err := ver.scheme.verifyCommitment(ver.epoch, c, ver.proof)
-	if err == nil {
-		ver.known[Dealer(c)].Store(&parsed{slices.Clone(c), sharing})
-	}
-	return sharing, err
+func (s *Scheme) newReader(epoch uint64) *Verifier {
+	known := make([]atomic.Pointer[parsed], len(s.Dealers))
+	return &Verifier{s, epoch, known, (*Scheme).verifyProofsAsReader, pvss.Mix1, pvss.Mix2}
 }
 
 func (ver *Verifier) commitments(commitments []byte) ([]pvss.Sharing, error) {
@@ -162,22 +151,33 @@ func (ver *Verifier) commitments(commitments []byte) ([]pvss.Sharing, error) {
 	if len(commitments) != s.CommitmentsSize() {
 		return nil, fmt.Errorf("a dealer set needs exactly %d commitments", s.Committee.Threshold())
 	}
-	var sharings []pvss.Sharing
+	var all, unknown []*parsed
 	last := -1
 	for c := range slices.Chunk(commitments, CommitmentSize) {
 		if Dealer(c) <= last {
 			return nil, errors.New("the dealers are not in strictly increasing order")
 		}
 		last = Dealer(c)
-		sharing, err := ver.commitment(c)
-		if err != nil {
-			return nil, err
+		var p *parsed
+		if last < len(ver.known) {
+			p = ver.known[last].Load()
 		}
-		sharings = append(sharings, sharing)
+		if p == nil || !bytes.Equal(p.bytes, c) {
+			p = &parsed{bytes: slices.Clone(c)}
+			unknown = append(unknown, p)
+		}
+		all = append(all, p)
 	}
-	slot, digest := s.provedSlot(ver.epoch, commitments)
-	slot.Store(&digest)
-	return sharings, nil
+	s.verifyCommitments(ver.epoch, unknown, ver.proof)
+	var sharings []pvss.Sharing
+	var first error
+	for _, p := range all {
+		if p.err == nil {
+			ver.known[Dealer(p.bytes)].Store(p)
+		}
+		sharings, first = append(sharings, p.sharing), cmp.Or(first, p.err)
+	}
+	return sharings, first
 }
 
 // Verify is the whole public check, as a member makes it before it vouches: every commitment, and every share.
@@ -193,7 +193,7 @@ func (ver *Verifier) Verify(set Set) (v []byte, err error) {
 
 // VerifyAsReader is [Scheme.Verify] by [pvss.Committee.CheckAsReader]. It ignores hints.
 func (s *Scheme) VerifyAsReader(epoch uint64, set Set) (v []byte, err error) {
-	return s.newVerifier(epoch, pvss.Sharing.VerifyProofAsReader).verify(set, decompressEach, s.Committee.CheckAsReader)
+	return s.newReader(epoch).verify(set, decompressEach, s.Committee.CheckAsReader)
 }
 
 func decompressEach(encoded []byte) (points []curve.G1, err error) {
@@ -218,9 +218,12 @@ func (ver *Verifier) verify(
 	if len(set.Shares) != s.SharesSize() {
 		return nil, errors.New("the encrypted shares have the wrong length")
 	}
-	rounds := s.mix(sharings)
+	vs, rs := ver.mixV(pvss.Vs(sharings), s.Rounds), ver.provedR(set.Commitments, sharings)
 	if s.Mixed {
-		sharings = rounds
+		sharings = make([]pvss.Sharing, s.Rounds)
+		for j := range sharings {
+			sharings[j] = pvss.Sharing{V: vs[j], R: rs[j]}
+		}
 	} else {
 		for k := range sharings {
 			if err := checkDealtRow(set.Commitments[k*CommitmentSize:], set.Shares[k*s.RowSize():][:s.RowSize()]); err != nil {
@@ -238,28 +241,14 @@ func (ver *Verifier) verify(
 	if err := check(sharings...); err != nil {
 		return nil, err
 	}
-	return encodeV(rounds), nil
+	return encodeV(vs), nil
 }
 
-// mix returns each round's V and R, from the dealers'.
-func (s *Scheme) mix(dealers []pvss.Sharing) []pvss.Sharing {
-	vs, rs := make([]curve.G2, len(dealers)), make([]curve.G1, len(dealers))
-	for k, d := range dealers {
-		vs[k], rs[k] = d.V, d.R
+func encodeV(vs []curve.G2) (encoded []byte) {
+	for _, v := range vs {
+		encoded = curve.AppendG2(encoded, v)
 	}
-	vs, rs = pvss.Mix2(vs, s.Rounds), pvss.Mix1(rs, s.Rounds)
-	rounds := make([]pvss.Sharing, s.Rounds)
-	for j := range rounds {
-		rounds[j] = pvss.Sharing{V: vs[j], R: rs[j]}
-	}
-	return rounds
-}
-
-func encodeV(rounds []pvss.Sharing) (v []byte) {
-	for _, r := range rounds {
-		v = curve.AppendG2(v, r.V)
-	}
-	return v
+	return encoded
 }
 
 // V returns each round's V, for a set that q members have already verified.
@@ -272,7 +261,7 @@ func (s *Scheme) V(set Set) (v []byte, err error) {
 		}
 		sharings = append(sharings, sharing)
 	}
-	return encodeV(s.mix(sharings)), nil
+	return encodeV(pvss.Mix(pvss.Vs(sharings), s.Rounds)), nil
 }
 
 // R returns each round's R, for a verified set.
@@ -281,7 +270,7 @@ func (s *Scheme) R(set Set) ([]curve.G1, error) {
 	if err != nil {
 		return nil, err
 	}
-	return pvss.Mix1(rs, s.Rounds), nil
+	return pvss.Mix(rs, s.Rounds), nil
 }
 
 // ProvedR is [Scheme.R] for a member that is about to decrypt. A share is the decryption key times R,
@@ -289,16 +278,40 @@ func (s *Scheme) R(set Set) ([]curve.G1, error) {
 // what went into R, for this chain and epoch. A set that was copied from elsewhere then gets no shares.
 func (s *Scheme) ProvedR(epoch uint64, set Set) ([]curve.G1, error) {
 	slot, digest := s.provedSlot(epoch, set.Commitments)
-	if known := slot.Load(); known == nil || *known != digest {
-		if _, err := s.NewVerifier(epoch).commitments(set.Commitments); err != nil {
-			return nil, err
-		}
+	if known := slot.Load(); known != nil && known.digest == digest {
+		return slices.Clone(known.r), nil
 	}
-	return s.R(set)
+	ver := s.NewVerifier(epoch)
+	dealers, err := ver.commitments(set.Commitments)
+	if err != nil {
+		return nil, err
+	}
+	return slices.Clone(ver.provedR(set.Commitments, dealers)), nil
 }
 
-func (s *Scheme) provedSlot(epoch uint64, commitments []byte) (slot *atomic.Pointer[[32]byte], digest [32]byte) {
-	return &s.proved[epoch%uint64(len(s.proved))], curve.Hash("proved-set", s.Context(epoch, 0), commitments)
+// A provedSet is the hash of commitments that have passed, and each round's R.
+type provedSet struct {
+	digest [32]byte
+	r      []curve.G1
+}
+
+// provedRounds is for how many rounds R is remembered, which is far more than any lookahead.
+const provedRounds = 1 << 14
+
+// provedR returns each round's R, given commitments that have passed and what they hold, and remembers it.
+func (ver *Verifier) provedR(commitments []byte, dealers []pvss.Sharing) (rs []curve.G1) {
+	for _, d := range dealers {
+		rs = append(rs, d.R)
+	}
+	rs = ver.mixR(rs, ver.scheme.Rounds)
+	slot, digest := ver.scheme.provedSlot(ver.epoch, commitments)
+	slot.Store(&provedSet{digest, rs})
+	return rs
+}
+
+func (s *Scheme) provedSlot(epoch uint64, commitments []byte) (slot *atomic.Pointer[provedSet], digest [32]byte) {
+	slots := min(len(s.proved), 1+provedRounds/s.Rounds)
+	return &s.proved[epoch%uint64(slots)], curve.Hash("proved-set", s.Context(epoch, 0), commitments)
 }
 
 // Encrypted returns a member's encrypted share of each round, for a verified set.
@@ -307,7 +320,7 @@ func (s *Scheme) Encrypted(set Set, member int) ([]curve.G1, error) {
 	if err != nil || s.Mixed {
 		return shares, err
 	}
-	return pvss.Mix1(shares, s.Rounds), nil
+	return pvss.Mix(shares, s.Rounds), nil
 }
 
 func column(table []byte, rowSize, offset int) ([]curve.G1, error) {

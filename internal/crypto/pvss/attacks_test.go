@@ -64,11 +64,11 @@ func TestOneRogueKeyWouldReadEverySecret(t *testing.T) {
 		factors[i].Sub(&factors[i], &atZero)
 		eks, hats = append(eks, w.keys[i].EK), append(hats, w.keys[i].EKHat)
 	}
-	key := pvss.Key{EK: curve.Combine1(eks, factors), EKHat: curve.MultiExp2(hats, factors)}
+	key := pvss.Key{EK: curve.Combine(eks, factors), EKHat: curve.MultiExp2(hats, factors)}
 	c := pvss.NewCommittee(append(w.keys[:rogue:rogue], key), q)
 	s, _ := c.Deal(context, w.random)
 	works(t, c.Check(s) == nil, "nothing should look wrong")
-	works(t, pvss.Opens(curve.Sub1(s.C[rogue], curve.Combine1(s.C[:q], factors)), s.V), "public data should give the secret")
+	works(t, pvss.Opens(curve.Sub1(s.C[rogue], curve.Combine(s.C[:q], factors)), s.V), "public data should give the secret")
 
 	for _, dk := range []*curve.Secret{w.dk[rogue], w.dk[0]} {
 		if key.VerifyProof(context, pvss.ProveKey(dk, context, w.random)) == nil {
@@ -275,7 +275,7 @@ func Test52ColludersPredictTheLastRoundAnd51Cannot(t *testing.T) {
 			for j := range rest {
 				rest[j] = curve.Sub1(opened[j], parts[j])
 			}
-			return curve.Add1(parts[last], curve.Combine1(rest, factors))
+			return curve.Add1(parts[last], curve.Combine(rest, factors))
 		}
 		works(t, predict(52) == opened[last], "52 should predict the last round")
 		if predict(51) == opened[last] || relation(order[:q-51], last) != nil || relation(order[:q-39], last) != nil {

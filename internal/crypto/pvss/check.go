@@ -3,7 +3,6 @@ package pvss
 import (
 	"crypto/rand"
 	"errors"
-	"slices"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
 )
@@ -42,13 +41,13 @@ func (c *Committee) check(strength curve.Strength, sharings []Sharing) error {
 		}
 		rows, rs = append(rows, s.C), append(rs, s.R)
 	}
-	if !strength.AllInG1(slices.Concat(rows...)) {
+	if !strength.AllInG1(rows...) {
 		return ErrShares
 	}
 	word, keys := c.wordAndKeys()
 	// A weight for each sharing, so that errors in two cannot cancel.
 	sum, weights := strength.CombineTable(rows, word[1:])
-	return checkSums(sum, curve.Combine1(rs, weights), sumOfV(sharings, weights), word[0], keys)
+	return checkSums(sum, curve.Combine(rs, weights), curve.Combine(Vs(sharings), weights), word[0], keys)
 }
 
 // CheckAsReader is Check in gnark-crypto's arithmetic alone. It is slower, but a
@@ -70,15 +69,15 @@ func (c *Committee) CheckAsReader(sharings ...Sharing) error {
 		shares, rs = append(shares, s.C...), append(rs, s.R)
 	}
 	sum, keys := curve.MultiExp1(shares, factors), curve.MultiExp2(c.ekHat, word[1:])
-	return checkSums(sum, curve.MultiExp1(rs, weights), sumOfV(sharings, weights), word[0], keys)
+	return checkSums(sum, curve.MultiExp1(rs, weights), curve.MultiExp2(Vs(sharings), weights), word[0], keys)
 }
 
-func sumOfV(sharings []Sharing, weights []curve.Scalar) curve.G2 {
-	var vs []curve.G2
+// Vs returns each sharing's V.
+func Vs(sharings []Sharing) (vs []curve.G2) {
 	for _, s := range sharings {
 		vs = append(vs, s.V)
 	}
-	return curve.MultiExp2(vs, weights)
+	return vs
 }
 
 // checkSums tests one sharing against a word. It takes the sharing's R and V, the word's first part,
@@ -98,16 +97,16 @@ func checkSums(shares, r curve.G1, v curve.G2, first curve.Scalar, keys curve.G2
 func (c *Committee) Sift(sharings ...Sharing) (valid []bool) {
 	word, keys := c.wordAndKeys()
 	base := curve.Mul1(H, word[0])
-	var shares []curve.G1
+	var shares [][]curve.G1
 	for _, s := range sharings {
 		ok := len(s.C) == c.Size() &&
-			curve.Cancels([]curve.G1{curve.Combine1(s.C, word[1:]), base, curve.Neg1(s.R)}, []curve.G2{curve.Gen2, s.V, keys})
+			curve.Cancels([]curve.G1{curve.Combine(s.C, word[1:]), base, curve.Neg1(s.R)}, []curve.G2{curve.Gen2, s.V, keys})
 		valid = append(valid, ok)
 		if ok {
-			shares = append(shares, s.C...)
+			shares = append(shares, s.C)
 		}
 	}
-	if !curve.AllInG1(shares) {
+	if !curve.AllInG1(shares...) {
 		for i, s := range sharings {
 			valid[i] = valid[i] && curve.AllInG1(s.C)
 		}
@@ -123,7 +122,7 @@ func (c *Committee) Sift(sharings ...Sharing) (valid []bool) {
 func (c *Committee) wordAndKeys() (word []curve.Scalar, keys curve.G2) {
 	c.once.Do(func() { c.parity = c.parityKeys() })
 	m := curve.Weights(len(c.parity))
-	keys = curve.MultiExp2(c.parity, m)
+	keys = curve.Combine(c.parity, m)
 	word = make([]curve.Scalar, len(c.dual))
 	for x := range word {
 		// Suffix sums, taken x + 1 times, leave the mask's value at x in the first place.

@@ -28,11 +28,11 @@ func (c *Committee) Deal(context []byte, random io.Reader) (Sharing, []byte) {
 }
 
 func (c *Committee) share(p polynomial, r curve.Scalar) Sharing {
-	sums := make([]curve.G1Sum, c.Size())
-	for i, mask := range c.ek.Mul(r) {
-		baseH.AddTo(sums[i].FromAffine(&mask), p.at(i+1))
+	values := make([]curve.Scalar, c.Size())
+	for i := range values {
+		values[i] = p.at(i + 1)
 	}
-	return Sharing{V: curve.Mul2(curve.Gen2, p[0]), R: curve.Mul1(curve.Gen1, r), C: curve.Affine1(sums)}
+	return Sharing{V: curve.Mul2(curve.Gen2, p[0]), R: curve.Mul1(curve.Gen1, r), C: baseH.AddTo(c.ek.Mul(r), values)}
 }
 
 func prove(context []byte, s Sharing, secret, r curve.Scalar, random io.Reader) []byte {
@@ -43,25 +43,43 @@ func prove(context []byte, s Sharing, secret, r curve.Scalar, random io.Reader) 
 	return append(append(c.Marshal(), a.Marshal()...), b.Marshal()...)
 }
 
-// VerifyProof checks that the dealer of s knows both p(0) and r. Otherwise it
-// could cancel the others' secrets, or steer R so that one round's shares
-// open a later round. It does not look at s.C.
-func (s Sharing) VerifyProof(context, proof []byte) error {
-	z, err := parseScalars(proof, 3)
-	if err != nil {
-		return err
-	}
-	var a curve.G2Sum
-	var b curve.G1Sum
-	c := curve.Int(z[0])
-	a.FromAffine(&s.V).ScalarMultiplication(&a, c).Neg(&a)
-	b.FromAffine(&s.R).ScalarMultiplication(&b, c).Neg(&b)
-	base2.AddTo(&a, z[1])
-	base1.AddTo(&b, z[2])
-	return s.checkChallenge(context, z[0], *new(curve.G2).FromJacobian(&a), *new(curve.G1).FromJacobian(&b))
+// A Claim is a sharing's V and R, with its dealer's proof and the context that it is for.
+type Claim struct {
+	Sharing
+	Context, Proof []byte
 }
 
-// VerifyProofAsReader is VerifyProof in gnark-crypto's arithmetic alone.
+// VerifyProofs checks that the dealer of each sharing knows both p(0) and r. Otherwise it could cancel
+// the others' secrets, or steer R so that one round's shares open a later round. It also checks that V and R,
+// which must be on their curves, are in their groups. Each verdict is exact, and independent of the other claims.
+func VerifyProofs(claims []Claim) []error {
+	errs, vs, rs := make([]error, len(claims)), make([]curve.G2, len(claims)), make([]curve.G1, len(claims))
+	var parts [3][]curve.Scalar // the challenges, and the responses for V and for R
+	for i, claim := range claims {
+		vs[i].Neg(&claim.V)
+		rs[i].Neg(&claim.R)
+		z, err := parseScalars(claim.Proof, len(parts))
+		if err != nil {
+			z, errs[i] = make([]curve.Scalar, len(parts)), err
+		}
+		for k := range parts {
+			parts[k] = append(parts[k], z[k])
+		}
+	}
+	vs, inG2 := curve.MulEach2(vs, parts[0])
+	rs, inG1 := curve.MulEach1(rs, parts[0])
+	vs, rs = base2.AddTo(vs, parts[1]), base1.AddTo(rs, parts[2])
+	for i, claim := range claims {
+		if !inG2[i] || !inG1[i] {
+			errs[i] = curve.ErrPoint
+		} else if errs[i] == nil {
+			errs[i] = claim.checkChallenge(claim.Context, parts[0][i], vs[i], rs[i])
+		}
+	}
+	return errs
+}
+
+// VerifyProofAsReader is [VerifyProofs] in gnark-crypto's arithmetic alone, for a V and an R that are in their groups.
 func (s Sharing) VerifyProofAsReader(context, proof []byte) error {
 	z, err := parseScalars(proof, 3)
 	if err != nil {

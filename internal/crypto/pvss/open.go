@@ -39,7 +39,7 @@ func Interpolate(shares []Share) curve.G1 {
 		numerators[i].Mul(&numerators[i], &denominator)
 	}
 	factor.Mul(&factor, &d[0]).Neg(&factor)
-	return curve.Mul1(curve.Combine1(points, numerators), factor)
+	return curve.Mul1(curve.Combine(points, numerators), factor)
 }
 
 // commonMultiple returns the least common multiple of the points' [differences].
@@ -93,7 +93,7 @@ func AllOpen(secrets []curve.G1, v []curve.G2) bool {
 	}
 	weights := curve.Weights(len(secrets))
 	// A sum may be in G1 though its terms are not.
-	return curve.AllInG1(secrets) && Opens(curve.Combine1(secrets, weights), curve.MultiExp2(v, weights))
+	return curve.AllInG1(secrets) && Opens(curve.Combine(secrets, weights), curve.Combine(v, weights))
 }
 
 // AllOpenAsReader is [AllOpen] in the curve library's arithmetic alone.

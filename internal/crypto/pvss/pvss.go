@@ -20,9 +20,9 @@ var H = curve.HashToG1("base", nil)
 
 // Members multiply these points by tables.
 var (
-	baseH = curve.Base1{Point: H}
-	base1 = curve.Base1{Point: curve.Gen1}
-	base2 = curve.Base2{Point: curve.Gen2}
+	baseH = curve.Base[curve.G1]{Point: H}
+	base1 = curve.Base[curve.G1]{Point: curve.Gen1}
+	base2 = curve.Base[curve.G2]{Point: curve.Gen2}
 )
 
 // A Key is a member's encryption key, dk·Gen1, with its twin in G2.

@@ -35,7 +35,7 @@ func (c *challenger) oracle(p curve.G1) curve.G1 {
 
 // programH makes h the base of every secret until the test ends, so the test cannot be parallel.
 func programH(t *testing.T, h curve.G1) {
-	set := func(h curve.G1) { H, baseH = h, curve.Base1{Point: h} }
+	set := func(h curve.G1) { H, baseH = h, curve.Base[curve.G1]{Point: h} }
 	hashed := H
 	t.Cleanup(func() { set(hashed) })
 	set(h)
@@ -69,7 +69,7 @@ func newSimulator(t *testing.T, hHat curve.G2, n, q int, exposed []int) *simulat
 		s.y = append(s.y, anyScalar())
 		factors := []curve.Scalar{s.lambda.at(i + 1), s.y[i]}
 		keys = append(keys, Key{
-			EK:    curve.Combine1([]curve.G1{H, curve.Gen1}, factors),
+			EK:    curve.Combine([]curve.G1{H, curve.Gen1}, factors),
 			EKHat: curve.MultiExp2([]curve.G2{hHat, curve.Gen2}, factors),
 		})
 	}
@@ -93,7 +93,7 @@ func (s *simulator) deal(w polynomial, tau curve.Scalar, a1 curve.G1, a2 curve.G
 
 // decrypt returns member i's share, given b·R.
 func (s *simulator) decrypt(round Sharing, i int, bR curve.G1) curve.G1 {
-	mask := curve.Combine1([]curve.G1{bR, round.R}, []curve.Scalar{s.lambda.at(i + 1), s.y[i]})
+	mask := curve.Combine([]curve.G1{bR, round.R}, []curve.Scalar{s.lambda.at(i + 1), s.y[i]})
 	return curve.Sub1(round.C[i], mask)
 }
 

@@ -33,6 +33,7 @@ func Each(count int, work func(i int) error) (first error) {
 			runtime.LockOSThread()
 			if !urgent.Load() {
 				lowerThreadPriority()
+				defer yieldHere()()
 			}
 			results <- work(i)
 			<-slots

@@ -3,8 +3,11 @@ package background
 import (
 	"errors"
 	"runtime"
+	"sync"
 	"syscall"
 	"testing"
+	"testing/synctest"
+	"time"
 )
 
 func nice() int {
@@ -42,5 +45,31 @@ func TestWorkInAHurryKeepsItsPriority(t *testing.T) {
 			t.Errorf("work runs at %d, want %d", got, before)
 		}
 		return nil
+	})
+}
+
+func TestOnlyWorkOfLowPriorityStandsStill(t *testing.T) {
+	defer SetPause(func() time.Duration { return time.Minute })()
+	synctest.Test(t, func(t *testing.T) {
+		pauseOf := func(work func()) time.Duration {
+			began := time.Now()
+			Each(1, func(int) error { work(); return nil })
+			return time.Since(began)
+		}
+		if got := pauseOf(Yield); got != time.Minute {
+			t.Errorf("the work stood still for %v", got)
+		}
+		beside := func() {
+			var other sync.WaitGroup
+			other.Go(Yield)
+			other.Wait()
+		}
+		if got := pauseOf(beside); got != 0 {
+			t.Errorf("another thread stood still for %v", got)
+		}
+		defer SetUrgent(false)
+		if got := pauseOf(func() { SetUrgent(true); Yield() }); got != 0 {
+			t.Errorf("work that had become urgent stood still for %v", got)
+		}
 	})
 }

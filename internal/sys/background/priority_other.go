@@ -4,3 +4,5 @@ package background
 
 // Other systems have priorities only for whole processes.
 func lowerThreadPriority() {}
+
+func threadID() int { return noThread }
