@@ -22,6 +22,7 @@ import (
 	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/background"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -127,6 +128,7 @@ func (m *member) run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	g, ctx := errgroup.WithContext(ctx)
+	defer background.SetPause(func() time.Duration { return offpeak.Pause(m.Chain.Params, m.Now(), m.reveal.Next()) })()
 	g.Go(func() error { m.mesh.Run(ctx); return nil })
 	g.Go(func() error {
 		defer stop()

@@ -24,6 +24,15 @@ func Delay(p spec.Params, now time.Time) time.Duration {
 	return 0
 }
 
+// Pause is [Delay] for work that is under way, given the oldest unopened round. It is nothing
+// before the first round and while rounds are late, since no reader then waits for the due time.
+func Pause(p spec.Params, now time.Time, next uint64) time.Duration {
+	if now.Sub(p.Due(next)).Abs() > p.Period() {
+		return 0
+	}
+	return Delay(p, now)
+}
+
 func peakAfter(p spec.Params) time.Duration { return min(p.Period()/8, 250*time.Millisecond) }
 
 // UntilPeakEnds returns how long it is from now to the end of the next peak, or of the present one.
@@ -44,6 +53,13 @@ func until(p spec.Params, now time.Time, offset time.Duration) time.Duration {
 func UntilBeat(p spec.Params, now time.Time, interval time.Duration) time.Duration {
 	first := p.Due(0).Add(peakAfter(p) + time.Second/2)
 	return interval - (now.Sub(first)%interval+interval)%interval
+}
+
+// UntilTick is [UntilBeat] for a chore that counts time in its ticks. It returns the interval
+// to within a twentieth, and so moves the ticks on to the beats a little at a time.
+func UntilTick(p spec.Params, now time.Time, interval time.Duration) time.Duration {
+	wait, most := interval/2+UntilBeat(p, now.Add(interval/2), interval), interval/20
+	return min(max(wait, interval-most), interval+most)
 }
 
 // CollectGarbage starts a collection between two due times whenever the runtime

@@ -99,3 +99,13 @@ func TestWhatARushLeavesBehindIsGivenBack(t *testing.T) {
 	})
 	runtime.KeepAlive(ballast)
 }
+
+func TestWorkUnderWayPausesOnlyWhileRoundsAreOnTime(t *testing.T) {
+	p := spec.Params{StartMS: 1e12, PeriodMS: 2000}
+	now := p.Due(10).Add(50 * ms)
+	for next, want := range map[uint64]time.Duration{9: 0, 10: 200 * ms, 11: 200 * ms, 12: 0} {
+		if got := Pause(p, now, next); got != want {
+			t.Errorf("with round %d next, work pauses for %v and not %v", next, got, want)
+		}
+	}
+}

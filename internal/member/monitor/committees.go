@@ -38,11 +38,13 @@ func (mon *Monitor) peerIn(seat *roster.Seat, member int) *peer {
 
 // describeCommittees leaves the members of the last seat's committee in the report.
 func (mon *Monitor) describeCommittees(r *status.Report, seats []*roster.Seat, linked []int) {
+	linked = slices.Clone(linked)
+	slices.Sort(linked)
 	for i, seat := range seats {
 		r.ViewOf, r.Quorum, r.Members = seat.Name(), seat.Quorum(), make([]status.Member, 0, seat.Size())
 		for member := range seat.Members {
-			reachable := member == seat.Self || slices.Contains(linked, seat.Peer(member))
-			r.Members = append(r.Members, mon.describeMember(seat, member, reachable))
+			_, reachable := slices.BinarySearch(linked, seat.Peer(member))
+			r.Members = append(r.Members, mon.describeMember(seat, member, reachable || member == seat.Self))
 		}
 		c := status.Committee{
 			Number: seat.Number, FirstRound: seat.FirstRound(seat.Since), Size: seat.Size(), Quorum: seat.Quorum(),

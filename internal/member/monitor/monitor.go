@@ -131,16 +131,9 @@ func (mon *Monitor) Run(ctx context.Context) {
 		case <-head.Changed:
 		case <-timer.C:
 			mon.tick(mon.Net.Peers())
-			timer.Reset(mon.untilTick())
+			timer.Reset(offpeak.UntilTick(mon.Chain.Params, time.Now(), tick))
 		}
 	}
-}
-
-// untilTick moves the ticks on to the beat a little at a time, since they are also what time is counted in.
-func (mon *Monitor) untilTick() time.Duration {
-	const most = tick / 20
-	wait := tick/2 + offpeak.UntilBeat(mon.Chain.Params, time.Now().Add(tick/2), tick)
-	return min(max(wait, tick-most), tick+most)
 }
 
 func (mon *Monitor) noteRound(round uint64) {

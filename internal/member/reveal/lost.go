@@ -13,6 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
@@ -93,7 +94,7 @@ func (l *lostRounds) answerAskers(ctx context.Context) error {
 	for {
 		select {
 		case <-l.question:
-		case <-time.After(fetchFirst):
+		case <-time.After(offpeak.UntilBeat(l.Chain.Params, l.Now(), fetchFirst)):
 		case <-ctx.Done():
 			return nil
 		}
@@ -170,7 +171,7 @@ func (l *lostRounds) receive(from int, shares *wire.RevealedShares) {
 // reopen sweeps the holes from the newest down, whenever fetching has stopped filling them.
 func (l *lostRounds) reopen(ctx context.Context) error {
 	var before []store.Span
-	for delay.Sleep(ctx, fetchFirst) {
+	for delay.Sleep(ctx, offpeak.UntilTick(l.Chain.Params, time.Now(), fetchFirst)) {
 		holes := l.Store.Missing(store.Openings)
 		if slices.Equal(holes, before) {
 			for run, ok := l.lostBefore(l.Next()); ok && ctx.Err() == nil; run, ok = l.lostBefore(run.First) {

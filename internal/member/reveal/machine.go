@@ -74,6 +74,8 @@ type Machine struct {
 	toAnnounce  bool        // it is an opener of the round before next, and has yet to tell the others
 	announced   uint64      // the newest round that an opener has told of
 	reviewed    uint64      // the last round whose announcement was looked for
+	shuffled    []int       // see [Machine.shuffle]
+	shuffledFor uint64
 
 	onWrongShare   func(member int)               // optional
 	onShareHeardOf func(member int, round uint64) // optional

@@ -21,7 +21,8 @@ const (
 	// been served, so the quiet members' work delays none, and the slower shares have come.
 	announceAfter = 200 * time.Millisecond
 	// announcedBy is how long after the due time an announcement may take: two trips and that wait, with slack.
-	announcedBy = 800 * time.Millisecond
+	// At a period of 2 s that moment is a beat of [offpeak.UntilBeat], so it costs no wake-up of its own.
+	announcedBy = 750 * time.Millisecond
 
 	// For how long each reason keeps a member active.
 	readerTime      = 2 * time.Minute // longer than a request can be held
@@ -52,6 +53,14 @@ func orderOf(s schedule.Schedule, round uint64) []int {
 	return s.Order(binary.BigEndian.AppendUint64(nil, round))
 }
 
+// shuffle is orderOf. It remembers one round, so that the next can be worked out before its due time.
+func (m *Machine) shuffle(round uint64) []int {
+	if m.shuffled == nil || m.shuffledFor != round {
+		m.shuffled, m.shuffledFor = orderOf(m.schedule, round), round
+	}
+	return m.shuffled
+}
+
 // order returns a round's order, without the members that were out of reach when it was first needed.
 // Members may differ on those, but whoever is among [Openers] is an opener for all who reach it.
 func (m *Machine) order(p *roundShares) []int {
@@ -60,7 +69,7 @@ func (m *Machine) order(p *roundShares) []int {
 		for _, member := range append(m.net.Peers(), m.self) {
 			linked[member] = true
 		}
-		p.order = slices.DeleteFunc(orderOf(m.schedule, p.round), func(member int) bool { return !linked[member] })
+		p.order = slices.DeleteFunc(slices.Clone(m.shuffle(p.round)), func(member int) bool { return !linked[member] })
 	}
 	return p.order
 }
@@ -224,6 +233,7 @@ func (m *Machine) review(now time.Time) time.Time {
 		}
 		m.updateActive()
 		m.correctSenders(min(round, m.released))
+		m.shuffle(m.next)
 	}
 	return m.committee.Due(round + 1).Add(announcedBy)
 }

@@ -8,10 +8,9 @@
 package inbox
 
 import (
-	"cmp"
+	"container/heap"
 	"context"
 	"math"
-	"slices"
 	"sync"
 	"time"
 
@@ -36,7 +35,8 @@ type Inbox struct {
 	part    account.Part
 
 	mu       sync.Mutex
-	queues   [][]*item // one for each sender that has anything queued
+	queues   map[int]*queue // by sender, for those that have anything queued
+	waiting  line           // the same
 	arrivals uint64
 	closed   bool
 
@@ -49,6 +49,7 @@ type item struct {
 	account *account.Account // nil if it is free
 	wanted  func() bool      // nil if it always is
 	arrival uint64
+	cameAt  time.Time
 
 	held int           // bytes of the account's memory, or else
 	done chan struct{} // its link waits for this
@@ -70,7 +71,7 @@ func newItem(ctx context.Context, from int, m wire.Message) *item {
 // New returns an inbox that charges one part of each account.
 func New(part account.Part) *Inbox {
 	notices := make(chan Notice, math.MaxInt32) // which takes no memory, since a notice is empty
-	return &Inbox{C: notices, notices: notices, part: part}
+	return &Inbox{C: notices, notices: notices, part: part, queues: map[int]*queue{}}
 }
 
 // Put queues a message that took size bytes, once the sender has earned its past work. If the account has room for the
@@ -145,11 +146,12 @@ func (in *Inbox) add(it *item) {
 		return
 	}
 	in.arrivals++
-	it.arrival = in.arrivals
-	if i := slices.IndexFunc(in.queues, func(q []*item) bool { return q[0].from == it.from }); i >= 0 {
-		in.queues[i] = append(in.queues[i], it)
+	it.arrival, it.cameAt = in.arrivals, time.Now()
+	if q := in.queues[it.from]; q != nil {
+		q.items = append(q.items, it)
 	} else {
-		in.queues = append(in.queues, []*item{it})
+		in.queues[it.from] = &queue{items: []*item{it}, since: in.freeAt(it, it.cameAt)}
+		heap.Push(&in.waiting, in.queues[it.from])
 	}
 	in.notices <- Notice{}
 }
@@ -158,7 +160,7 @@ func (in *Inbox) add(it *item) {
 // the message if those that were queued before it have exhausted the account.
 func (in *Inbox) Handle(_ Notice, handle func(from int, m wire.Message) error) error {
 	it, message := in.next()
-	defer in.release(it)
+	defer in.finish(it)
 	if message == nil || !in.affordable(it) || (it.wanted != nil && !it.wanted()) {
 		return nil
 	}
@@ -181,26 +183,37 @@ func (in *Inbox) Excuse(work func() error) error {
 	return err
 }
 
-// next takes the oldest message of the senders that owe the least.
+// freeAt returns when a message's sender will owe nothing, or when the message came if it owes nothing now.
+func (in *Inbox) freeAt(it *item, now time.Time) time.Time {
+	if it.account != nil {
+		if owes := it.account.Owes(in.part, now); owes > 0 {
+			return now.Add(time.Duration(float64(owes) / it.account.Limits().Work[in.part].PerSecond))
+		}
+	}
+	return it.cameAt
+}
+
+// next takes the first queue out of the line, and returns its oldest message.
 func (in *Inbox) next() (*item, wire.Message) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	now, best, least := time.Now(), 0, time.Duration(math.MaxInt64)
-	for i, q := range in.queues {
-		var owes time.Duration
-		if a := q[0].account; a != nil {
-			owes = a.Owes(in.part, now)
-		}
-		if cmp.Or(cmp.Compare(owes, least), cmp.Compare(q[0].arrival, in.queues[best][0].arrival)) < 0 {
-			best, least = i, owes
-		}
-	}
-	it := in.queues[best][0]
-	in.queues[best] = slices.Delete(in.queues[best], 0, 1)
-	if len(in.queues[best]) == 0 {
-		in.queues = slices.Delete(in.queues, best, best+1)
-	}
+	it := heap.Pop(&in.waiting).(*queue).items[0]
 	return it, it.message
+}
+
+// finish drops a message that has been handled and paid for. If its sender has more, they go back in line.
+func (in *Inbox) finish(it *item) {
+	defer in.release(it)
+	in.mu.Lock()
+	defer in.mu.Unlock()
+	q := in.queues[it.from]
+	q.items[0], q.items = nil, q.items[1:]
+	if len(q.items) == 0 {
+		delete(in.queues, it.from)
+		return
+	}
+	q.since = in.freeAt(q.items[0], time.Now())
+	heap.Push(&in.waiting, q)
 }
 
 // Drain handles one message, and then for a moment those that are already waiting.
@@ -218,8 +231,10 @@ func (in *Inbox) Drain(first Notice, handle func(from int, m wire.Message) error
 func (in *Inbox) Close() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
-	for _, it := range slices.Concat(in.queues...) {
-		in.release(it)
+	for _, q := range in.queues {
+		for _, it := range q.items {
+			in.release(it)
+		}
 	}
-	in.queues, in.closed = nil, true
+	in.queues, in.waiting, in.closed = nil, nil, true
 }

@@ -33,6 +33,7 @@ type meteredConn struct {
 }
 
 func (m *Mesh) meter(conn net.Conn) *meteredConn {
+	conn = direct(conn)
 	return &meteredConn{
 		Conn: conn, mesh: m, buffer: bufio.NewReaderSize(conn, 512),
 		records: handshakeRecords, bytes: handshakeBytes,

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/peer/account"
+	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
@@ -188,7 +189,7 @@ func (m *Mesh) writeQueued(l *link) error {
 	unpaced, turn := l.queue, l.turn
 	l.queue, l.queued, l.turn = nil, 0, nil
 	l.mu.Unlock()
-	l.conn.SetWriteDeadline(time.Now().Add(writeTimeout))
+	l.conn.SetWriteDeadline(m.deadline(time.Now().Add(writeTimeout)))
 	if err := writeFrames(l.conn, append(unpaced, turn...)); err != nil {
 		return err
 	}
@@ -196,6 +197,12 @@ func (m *Mesh) writeQueued(l *link) error {
 		m.uplink.written(l)
 	}
 	return nil
+}
+
+// deadline returns the last beat before a moment. The runtime wakes up for a deadline even if that has been
+// moved since, and hundreds of links would each have their own.
+func (m *Mesh) deadline(latest time.Time) time.Time {
+	return latest.Add(offpeak.UntilBeat(m.Chain.Params, latest, time.Second) - time.Second)
 }
 
 // sendKeepalives sends an empty message on each link that has been idle. All members do so at the same

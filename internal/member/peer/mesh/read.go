@@ -162,7 +162,7 @@ func (r *reader) Read(b []byte) (int, error) {
 	}
 	if now := time.Now(); now.Sub(r.extended) > keepalive/2 {
 		r.extended = now
-		r.conn.SetReadDeadline(now.Add(idleTimeout))
+		r.conn.SetReadDeadline(r.raw.mesh.deadline(now.Add(idleTimeout)))
 	}
 	const allowed = 2 * recordSize
 	r.raw.records, r.raw.bytes = 1, allowed

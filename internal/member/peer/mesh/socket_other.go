@@ -10,3 +10,5 @@ import (
 func tune(net.Conn, int, time.Duration) {}
 
 func limitBuffers(net.Conn, int) {}
+
+func direct(conn net.Conn) net.Conn { return conn }
