@@ -5,6 +5,7 @@ package keys
 import (
 	"crypto/ed25519"
 	"crypto/sha3"
+	"crypto/subtle"
 	"fmt"
 	"io"
 
@@ -36,9 +37,13 @@ func (seed Seed) stream(use string) io.Reader {
 }
 
 func (seed Seed) signing(use string) ed25519.PrivateKey {
+	return ed25519.NewKeyFromSeed(seed.signingSeed(use))
+}
+
+func (seed Seed) signingSeed(use string) []byte {
 	b := make([]byte, ed25519.SeedSize)
 	seed.stream(use).Read(b) // SHAKE never fails
-	return ed25519.NewKeyFromSeed(b)
+	return b
 }
 
 // DeriveOperator returns the operator key of a seed, which must not be the seed of any node keys.
@@ -56,7 +61,9 @@ func Derive(seed Seed) *Private {
 }
 
 // ComeFrom reports whether these are the node keys of a seed. It costs much less than [Derive].
-func (k *Private) ComeFrom(seed Seed) bool { return k.Link.Equal(seed.signing("link")) }
+func (k *Private) ComeFrom(seed Seed) bool {
+	return subtle.ConstantTimeCompare(k.Link.Seed(), seed.signingSeed("link")) == 1
+}
 
 // Member returns the public keys and their proofs, for a seat on a chain, which is zero for a genesis.
 // The operator's own proof is left for [spec.Member.ProveOperatorKey], so that its key can stay offline.
