@@ -27,6 +27,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Handovers under faults, on real processes](handovers-under-faults.md) (version 2)
 - [Attacking the changes of members and keys](attacking-handovers.md): what colluders could do with a handover of their own
 - [One hearing for all who verify](one-hearing.md): how servers keep retired keys from fooling them
+- [Upgrades without a halt](upgrades.md): why a switch of protocol waits for everybody, and lives in the decided value
 - [How an operator changes keys and members](operator-commands.md) (version 2)
 - [A limit on checking blocks, built and taken out](slow-checks.md)
 - [Halving the check of a block](cheaper-checks.md)

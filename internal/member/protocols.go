@@ -15,7 +15,7 @@ func (s *Services) openUpgrades() (err error) {
 		}
 	}
 	s.upgrades, err = upgrade.Open(upgrade.Config{
-		Choices: s.Upgrade, Path: s.pending("protocol"), Peers: s.stances, Log: s.Log,
+		Choices: s.Upgrade, Path: s.pending("protocol"), Peers: s.stances, Joining: s.joining, Log: s.Log,
 		Certified: func() uint64 { return s.store.Head().Certified },
 	})
 	return err
@@ -39,4 +39,14 @@ func (s *Services) stances() []upgrade.Peer {
 		}
 	}
 	return peers
+}
+
+func (s *Services) joining() (names []string) {
+	motions, _ := s.changes.Requests()
+	for _, motion := range motions {
+		for _, newcomer := range motion.Add {
+			names = append(names, newcomer.Name)
+		}
+	}
+	return names
 }

@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -37,7 +38,7 @@ type actor struct {
 	stale, missing                   uint64 // rounds by which its shares are behind; rounds of the past
 	blocksBehind                     int
 	born                             time.Time // its links are as old
-	heldUp                           bool
+	heldUp, outdated                 bool
 	frozen                           chan struct{} // until it is closed
 	skew                             time.Duration
 }
@@ -80,7 +81,12 @@ type seat struct {
 
 func (s seat) condition() wire.Condition {
 	a := s.actor(s.self)
+	stance := version.Stance{Oldest: 1, Newest: 2, Switch: version.Switch{Protocol: 2, From: 2}}
+	if a.outdated {
+		stance.Newest = 1
+	}
 	return wire.Condition{
+		Stance:    stance,
 		Certified: uint64(int(s.head().Sealed) + 1 - a.blocksBehind), MissingRounds: a.missing,
 		Ready: !a.unready, HasRecord: !a.recordless, Votes: !a.abstains && !a.recordless,
 	}
@@ -190,7 +196,7 @@ func playOn(t *testing.T, c *spec.Chain, scene func(*stage)) {
 				Condition: seat{s, i}.condition, LinkedAt: seat{s, i}.linkedAt, Evidence: func(string) []string { return nil },
 				Requests: func() []status.Request { return nil }, Lost: func() string { return "" },
 				KeepsKeys: func() bool { return false },
-				Protocol:  func(string) *status.Protocol { return &status.Protocol{InForce: 1} },
+				Protocol:  func(string) *status.Protocol { return &status.Protocol{InForce: 2, From: 2} },
 				HeldUp:    func() bool { return s.actor(i).heldUp },
 				Now:       func() time.Time { return time.Now().Add(s.actor(i).skew) },
 				Refused: func(member int) error {
@@ -239,6 +245,7 @@ func TestTheMarginFollowsEachFailureWithinEightSeconds(t *testing.T) {
 		"not voting":     {actor{abstains: true}, status.Abstaining},
 		"lost shares":    {actor{unready: true}, status.Behind},
 		"lost the tip":   {actor{blocksBehind: 1}, status.Behind},
+		"old release":    {actor{outdated: true}, status.Outdated},
 		"newer protocol": {actor{dead: true, otherVersion: true}, status.Incompatible},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -44,9 +44,10 @@ type Peer struct {
 // Config is what a Tracker needs. Its functions must not block, and any goroutine may call them.
 type Config struct {
 	Choices
-	Path      string        // of the file that holds the last switch
-	Peers     func() []Peer // none while the member has no seat
-	Certified func() uint64 // the height of the member's newest block
+	Path      string          // of the file that holds the last switch
+	Peers     func() []Peer   // none while the member has no seat
+	Joining   func() []string // the names of the newcomers in the motions that wait
+	Certified func() uint64   // the height of the member's newest block
 	Log       *slog.Logger
 }
 
@@ -111,6 +112,15 @@ func (t *Tracker) common(peers []Peer) version.Protocol {
 	return common
 }
 
+// withNewcomers adds those that are about to get seats. They have no links yet, so their releases are unknown.
+func (t *Tracker) withNewcomers(peers []Peer) []Peer {
+	peers = slices.Clip(peers)
+	for _, name := range t.Joining() {
+		peers = append(peers, Peer{Name: name})
+	}
+	return peers
+}
+
 func (t *Tracker) waitsFor(p Peer, protocol version.Protocol) bool {
 	return p.Limit < protocol && !slices.Contains(t.Without, p.Name)
 }
@@ -124,7 +134,7 @@ func (t *Tracker) Assent() version.Protocol {
 	if last.Protocol == 0 {
 		return t.founding(peers)
 	}
-	wanted := min(t.Limit, max(last.Protocol, t.common(peers)))
+	wanted := min(t.Limit, max(last.Protocol, t.common(t.withNewcomers(peers))))
 	// If too few remember a switch to teach it to the rest, they help to decide it again.
 	unaware := count(peers, func(p Peer) bool {
 		return p.reached(last) && follows(last, p.Switch) && p.Protocol != last.Protocol
@@ -236,7 +246,7 @@ func (t *Tracker) Report(self string) *status.Protocol {
 	if t.Limit < next {
 		r.WaitsFor = []string{self}
 	}
-	for _, p := range peers {
+	for _, p := range t.withNewcomers(peers) {
 		if t.waitsFor(p, next) {
 			r.WaitsFor = append(r.WaitsFor, p.Name)
 		} else if p.Limit < next {

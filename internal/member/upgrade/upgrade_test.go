@@ -37,7 +37,7 @@ func newView(t *testing.T, known version.Switch) *view {
 	v.Tracker = &Tracker{Config: Config{
 		Choices: Choices{Limit: newer}, Path: filepath.Join(t.TempDir(), "pending", "protocol"),
 		Peers: func() []Peer { return v.peers }, Certified: func() uint64 { return certifiedHere },
-		Log: slog.New(slog.NewTextHandler(&v.log, nil)),
+		Joining: func() []string { return nil }, Log: slog.New(slog.NewTextHandler(&v.log, nil)),
 	}}
 	v.restart()
 	v.must(v.Decided(known))
@@ -83,6 +83,17 @@ func TestASwitchWaitsForEveryMemberButThoseThatTheOperatorNames(t *testing.T) {
 	if got := v.Report("self"); !reflect.DeepEqual(got, want) {
 		t.Errorf("the report is %+v", got)
 	}
+}
+
+func TestASwitchWaitsForANewcomerWhoseMotionHasBeenHandedIn(t *testing.T) {
+	v := newView(t, first)
+	v.Joining = func() []string { return []string{"new"} }
+	v.expectAssent("before it has its seat", 0)
+	if got := v.Report("self").WaitsFor; !reflect.DeepEqual(got, v.Joining()) {
+		t.Errorf("the switch is said to wait for %v", got)
+	}
+	v.Without = v.Joining()
+	v.expectAssent("with it named", newer)
 }
 
 func TestOnlyItsOwnLimitTakesAMemberBack(t *testing.T) {

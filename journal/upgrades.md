@@ -1,0 +1,54 @@
+# Upgrades without a halt
+
+## The problem
+Members of two wire versions refused each other. Upgrading 120 in turn would have halted the beacon from the 40th to the 81st, so the
+guide asked all operators to stop in one agreed minute. The wire version had reached 14, and sending blocks as pieces would have raised it again.
+[The protocol page](../docs/PROTOCOL.md#changing-the-protocol) has the rules that came of this.
+
+One decision made the rest small: **a protocol governs only what a member sends.** A member takes in whatever it understands, and nothing is valid under one
+protocol and invalid under another. A member that is wrong about the protocol can therefore cost time, but cannot fork anything, and the switch needs none of the care of a signing record.
+The price is that this mechanism cannot change which blocks are valid. A member can learn of a switch a second late, and such a change would need more.
+
+## When to switch
+| option | what 39 colluders can do | verdict |
+| --- | --- | --- |
+| Once 81 say that they are ready | They say so beside 42 honest members, and fall silent. Only 42 then speak the protocol. | Halts with 39 faults. |
+| Once 101, or any number under 120 | The same. One honest member left behind is enough, since 120 − 39 is exactly a quorum. | Halts. |
+| Once all *linked* members are ready | They wait until an old member restarts, and claim the protocol then. | Halts when that member is back. |
+| At 81, and fall back when a height stalls | The timer must outlast the worst height, 4¼ minutes, so the fallback must stick. They can then keep it stuck by denying the protocol. | A second timer, and not sound either. |
+| At 81, and send the old form to whoever asks | They all ask. That is a third of the bytes which pieces are meant to save, for ever. | Defeats the change. |
+| Once all are ready, but for those whom the operators name | They can make 81 operators add one setting. | Built. |
+
+The setting takes names, and is no plain "go ahead". Operators would set such a flag as they upgraded, and the 42nd to do so would have given the colluders the first row.
+
+## How to agree on it
+If each member judged a proposed switch by its own view, colluders could tell the maker one thing and the others another, and fail every honest block. So members sign *assents*,
+a switch is valid with 81 of them, and a maker that has fewer goes on without. Assents travel in the offers of claims, for which a maker waits anyway. They cost nothing except at the heights where
+a switch is possible: one BLS signature a member, and 64 more bytes in the value at 120 members.
+
+| where the switch is kept | why not |
+| --- | --- |
+| A field of the header, or of a motion | Released clients and mirrors refuse either. |
+| An unsigned claim in every block, like a notice | It takes one of 128 places and 192 bytes a block for ever, and shows in readers' stamps. |
+| Such a claim in one block | A member with an empty disk would have to search five years for it. |
+| A certificate that is passed around by itself | Colluders can complete one in secret, and show it months later, after somebody has gone back. |
+| The decided value, with heartbeats for those that missed it | Built. The chain does not record it, so after a loss of every key folder's `pending` the members agree again. |
+
+A new chain cannot wait for everybody, since 300 members need pieces from the first block, with 99 dead. Nor can the genesis name a protocol, since released clients parse it strictly.
+So a chain is founded on what those that are heard allow, but on nothing newer than every release speaks.
+
+## Wrong guesses
+- **Learning from f + 1 looked complete.** But thieves of retired keys can hold a whole agreement with a member that has slept, and it would have kept their switch for ever. So 2f + 1 can refute one.
+  As first written, that rule outranked the other: when 40 knew of a switch and 79 did not, nobody learned it. A unit test found that.
+- **Ignoring bytes at the end of a message looked free.** A parsed message refers to the bytes that it came in, so a small one that a member keeps would have held all its padding in memory.
+  `wire.Parse` now copies such a message.
+- **Assents first waited only for those with seats.** Colluders could have timed the switch for just before a newcomer's handover.
+
+## What is left open
+- A member that goes back during the very height of the switch is behind, as is a newcomer whose motion comes after it with too old a release. Each says so, and counts as a fault until it upgrades.
+- Colluders who deny protocol 2 from a chain's first height have it founded on 1. The operators must then name them.
+- A release that no longer speaks the protocol in force says so, but does not refuse to start. No release has dropped one yet.
+
+## Checks
+The model has 7,232 states, and finds harm under each of eight weakened rules. The simulation passed 110 schedules of `TestUpgrades`, half of them with handovers, and finds the third row
+of the first table, planted as a flaw, in its first schedule.
