@@ -28,6 +28,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Attacking the changes of members and keys](attacking-handovers.md): what colluders could do with a handover of their own
 - [One hearing for all who verify](one-hearing.md): how servers keep retired keys from fooling them
 - [Upgrades without a halt](upgrades.md): why a switch of protocol waits for everybody, and lives in the decided value
+- [Members learn each other's addresses](learning-addresses.md), without weakening the hearings
+- [Eight commands for a member](eight-commands.md): setting up, backups, and waiting for the clock
 - [How an operator changes keys and members](operator-commands.md) (version 2)
 - [A limit on checking blocks, built and taken out](slow-checks.md)
 - [Halving the check of a block](cheaper-checks.md)

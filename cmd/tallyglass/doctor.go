@@ -24,7 +24,7 @@ user may use all that is in the folders. The exit status is 1 if a check fails.`
 				return err
 			}
 			return diagnose(cmd, doctor.Member(cmd.Context(), doctor.Files{
-				Genesis: f.genesis, Peers: f.peers, Keys: f.keys, Dir: f.Dir, HTTP: f.HTTP,
+				Genesis: f.genesis, Peers: f.peers, Keys: f.keys, Dir: f.Dir, HTTP: f.HTTP, Address: f.Address,
 			}, f.Limits))
 		},
 	}

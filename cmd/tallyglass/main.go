@@ -5,6 +5,10 @@
 // says what to do. Exit status 1 means that something was checked and is
 // invalid; 2 means misuse, or that the work could not be done; 3 means that
 // a draw has no fault, but is not shown to be fair.
+//
+// The next line lets --tls-ca add to the system's certificate authorities. Without that flag it does nothing.
+//
+//go:debug x509usefallbackroots=1
 package main
 
 import (
@@ -77,8 +81,14 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 
-		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error { return checkFlags(cmd, os.Args[1:]) },
+		PersistentPreRunE: func(cmd *cobra.Command, _ []string) error {
+			if err := checkFlags(cmd, os.Args[1:]); err != nil {
+				return err
+			}
+			return applySettings(cmd)
+		},
 	}
+	addSettingsFlags(root)
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %q", err, cmd.CommandPath()+" --help")
 	})
@@ -106,7 +116,9 @@ func rootCommand() *cobra.Command {
 		nodeCommand(),
 		resumeCommand(),
 		keygenCommand(),
+		keysCommand(),
 		genesisCommand(),
+		peersCommand(),
 		restoreCommand(),
 		devnetCommand(),
 
@@ -118,6 +130,9 @@ func rootCommand() *cobra.Command {
 		submitCommand(),
 
 		// Operators of either.
+		setupCommand(),
+		awaitClockCommand(),
+		healthCommand(),
 		statusCommand(),
 		doctorCommand(),
 		evidenceCommand(),

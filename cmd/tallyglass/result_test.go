@@ -23,7 +23,7 @@ import (
 var withoutResult = []string{
 	"member", "node", "mirror", "relay", "devnet", // they serve until they are stopped
 	"lock", "unlock", "draw stream", // they write a file's own bytes
-	"draw", "ticket", "game", "match", // they only name their steps
+	"draw", "ticket", "game", "match", "keys", "setup", // they only name their steps
 }
 
 func TestEveryCommandWithAResultTakesJSON(t *testing.T) {

@@ -3,10 +3,12 @@ package main
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"testing"
@@ -40,10 +42,12 @@ func TestPlannedChanges(t *testing.T) {
 	eve := b.newSite("eve")
 	eve.follow("Joining", 0, 1, 2)
 	eve.wants("they have no seat yet", "tallyglass doctor")
-	b.post(eve, "eve.json", bea)
+	b.post(eve, "card.eve.json", bea)
 	bea.follow("Joining", 3)
 	b.carry(bea, dan, eve, ann, cy)
 	b.awaitCommittee(bea, 2, "ann bea cy dan eve")
+	cy.awaits("4 of 4 others answer", "tallyglass doctor")
+	eve.wants("this member answers at "+eve.address, "tallyglass doctor || true")
 
 	bea.follow("Leaving", 0)
 	b.carry(bea, ann, bea, cy, eve)
@@ -55,11 +59,11 @@ func TestPlannedChanges(t *testing.T) {
 
 	until(b.ctx, t, "ann to erase her old keys", func() bool { return len(chaintest.Must(keyfolder.SeedFolders(ann.keys()))) == 1 })
 	ann.destroyOldBackups()
-	if left := chaintest.Must(filepath.Glob(ann.path("backup-*"))); len(left) != 1 {
+	if left := chaintest.Must(filepath.Glob(ann.path("backup-?"))); len(left) != 1 {
 		t.Errorf("these backups are left: %v", left)
 	}
 	ann.loseServer()
-	ann.follow("A machine is lost", 0)
+	ann.follow("A machine is lost", 0, 1)
 	b.awaitCommittee(ann, 4, "ann bea cy eve")
 	eve.wants("3 of 3 others answer", "tallyglass doctor || true")
 
@@ -80,7 +84,7 @@ func TestEmergencyChanges(t *testing.T) {
 
 	cy.loseServer()
 	b.awaitView(bea, "cy to be missed", func(r status.Report) bool { return r.Margin == 0 })
-	cy.follow("A machine is lost", 1, 2, 3)
+	cy.follow("A machine is lost", 0, 2, 3, 4)
 	b.awaitCommittee(cy, 2, "ann bea cy dan")
 
 	bea.follow("The operator key is lost or stolen", 0, 1, 2, 3)
@@ -92,7 +96,7 @@ func TestEmergencyChanges(t *testing.T) {
 	os.Remove(dan.path("offline/operator.key"))
 	dan.tidy()
 	dan.follow("Joining", 0, 1, 2)
-	b.post(dan, "dan.json", bea)
+	b.post(dan, "card.dan.json", bea)
 	bea.follow("The operator key is lost or stolen", 4)
 	b.carry(bea, ann, bea, cy, dan)
 	b.awaitCommittee(dan, 4, "ann bea cy dan")
@@ -138,8 +142,8 @@ func TestABackupOutlivesARenewalThatIsNotInForce(t *testing.T) {
 	dan.loseServer()
 	halted := b.awaitView(bea, "a halt", func(r status.Report) bool { return r.Halt != nil })
 
-	cy.follow("A machine is lost", 1, 2)
-	if out, err := cy.try("A machine is lost", 3); err != nil ||
+	cy.follow("A machine is lost", 0, 2, 3)
+	if out, err := cy.try("A machine is lost", 4); err != nil ||
 		!strings.Contains(out, "destroy no backup") || strings.Contains(out, "should be in force") {
 		t.Errorf("in a halt, submit ends with %v:\n%s", err, out)
 	}
@@ -148,132 +152,21 @@ func TestABackupOutlivesARenewalThatIsNotInForce(t *testing.T) {
 		t.Fatalf("the only copy of the seated keys was destroyed:\n%s", out)
 	}
 
-	dan.follow("A machine is lost", 0)
+	dan.follow("A machine is lost", 0, 1)
 	b.awaitView(bea, "the backup to open the sealed rounds", func(r status.Report) bool { return r.Round > halted.Round })
 }
 
 func TestCommandsReachAMemberThatListensOnEveryInterface(t *testing.T) {
 	t.Parallel()
 	ann := holdCeremony(t, quickChain).sites[0]
+	ann.stop()
+	ann.http = freeAddress()
+	ann.follow("Moving a member", 0)
+	ann.awaitView(ann, "a start", func(status.Report) bool { return true })
 	everywhere := "TALLYGLASS_MEMBER_HTTP=" + ann.http[strings.LastIndex(ann.http, ":"):]
 	ann.wants("as ann sees it", everywhere+" tallyglass doctor || true")
 	ann.wants("Back up", everywhere+" tallyglass renew --next-term")
 	ann.wants("its status cannot be read", "! tallyglass doctor --http 127.0.0.1:1")
-}
-
-// contentDoctor stands in for the first line of the yearly renewal's last step, in tests of the lines after it.
-const contentDoctor = "runuser() { echo no round needs earlier keys; }\n"
-
-func TestTheYearlyRenewalKeepsTheBackupOfKeysThatHaveChangedSince(t *testing.T) {
-	t.Parallel()
-	for now, sound := range map[string]bool{`the-seed\n`: true, `the-seef\n`: false, "": false} {
-		root := t.TempDir()
-		cmd := exec.Command("sh", "-c", "mkdir keys; echo the-seed > keys/secret.key; tar -cf old.tar keys/secret.key; printf '"+
-			now+"' > keys/secret.key\n"+contentDoctor+documentedBlocks(t, "The yearly renewal")[3])
-		cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old.tar")
-		said, failure := cmd.CombinedOutput()
-		if _, gone := os.Stat(filepath.Join(root, "old.tar")); (failure == nil) != sound || (gone != nil) != sound {
-			t.Errorf("with %q, the lines end with %v and the old backup with %v:\n%s", now, failure, gone, said)
-		}
-	}
-}
-
-func TestTheYearlyRenewalDestroysNoBackupThatItCouldNotCompare(t *testing.T) {
-	t.Parallel()
-	const emptied = "; : > keys/secret.key"
-	for story, done := range map[string]bool{
-		"tar -cf old.tar ./keys":                               true,
-		"tar -cf old.tar ./keys" + emptied:                     false,
-		"tar -cf old.tar -C keys secret.key" + emptied:         false,
-		"tar -cf - keys big | head -c 4096 >old.tar" + emptied: false,
-		// A later backup is equal, but only since it was made of the damaged file.
-		"tar -cf - keys big | head -c 4096 >old.tar" + emptied + "; tar -cf older.tar keys": false,
-	} {
-		root := t.TempDir()
-		cmd := exec.Command("sh", "-c", "mkdir keys; echo the-seed > keys/secret.key; head -c 20000 /dev/zero > big; "+
-			story+"\n"+contentDoctor+documentedBlocks(t, "The yearly renewal")[3])
-		cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old*.tar")
-		said, failure := cmd.CombinedOutput()
-		if _, gone := os.Stat(filepath.Join(root, "old.tar")); (failure == nil) != done || (gone != nil) != done {
-			t.Errorf("after %q, the lines end with %v and the old backup with %v:\n%s", story, failure, gone, said)
-		}
-	}
-}
-
-// Keys that a killed renewal left half made have no draft, so they can never get a seat.
-func TestTheGuidesPassOverKeysThatAKilledRenewalLeft(t *testing.T) {
-	t.Parallel()
-	const seated = "echo the-seed > keys/secret.key; "
-	for _, c := range []struct {
-		heading string
-		block   int
-		keys    string
-		done    bool
-	}{
-		{"The yearly renewal", 3, seated, true},
-		{"Leaving", 1, "", true},
-		{"Leaving", 1, seated, false},
-		{"Backups", 0, seated, true},
-		{"Backups", 0, "", false},
-	} {
-		cmd := exec.Command("sh", "-c", "mkdir -p keys/.new-1; echo unused > keys/.new-1/secret.key; "+c.keys+
-			"tar -cf old.tar keys; systemctl() { :; }\n"+contentDoctor+
-			strings.ReplaceAll(documentedBlocks(t, c.heading)[c.block], "/var/lib/tallyglass", "."))
-		cmd.Dir, cmd.Env = t.TempDir(), append(os.Environ(), "BACKUP=new.tar", "OLD_BACKUPS=old.tar")
-		if said, failure := cmd.CombinedOutput(); (failure == nil) != c.done {
-			t.Errorf("after %q, the lines of %q end with %v:\n%s", c.keys, c.heading, failure, said)
-		}
-	}
-}
-
-// The lines are run as an operator pastes them, in a shell that goes on after a failure.
-func TestABackupHoldsTheKeysOrFails(t *testing.T) {
-	t.Parallel()
-	for name, c := range map[string]struct {
-		layout string
-		saved  bool
-	}{
-		"in the usual place":       {"mv ../disk keys", true},
-		"in a linked folder":       {"ln -s ../disk keys", true},
-		"in a linked inner folder": {"mkdir keys; ln -s ../../disk keys/renewed", true},
-		"in a linked file":         {"mkdir keys; ln -s ../../disk/secret.key keys", true},
-		"elsewhere":                {":", false},
-		"on a disk not mounted":    {"mkdir keys", false},
-		"behind a broken link":     {"ln -s ../nowhere keys", false},
-	} {
-		paste := func(layout, heading string, block int) (succeeded bool, backup string, oldBackupLeft bool) {
-			root := t.TempDir()
-			script := "mkdir disk server; echo the-seed > disk/secret.key; cd server; " + layout + "\n" +
-				"tar -chf ../old.tar keys 2>/dev/null\n" +
-				"systemctl() { :; }\n" + contentDoctor +
-				strings.ReplaceAll(documentedBlocks(t, heading)[block], "/var/lib/tallyglass", ".")
-			cmd := exec.Command("sh", "-c", script)
-			cmd.Dir, cmd.Env = root, append(os.Environ(), "BACKUP=../new.tar", "OLD_BACKUPS=../*.tar") // which matches the new one too
-			said, failure := cmd.CombinedOutput()
-			if succeeded = failure == nil; !succeeded && len(said) == 0 {
-				t.Errorf("with the keys %s, the lines of %q fail and say nothing", name, heading)
-			}
-			saved, _ := exec.Command("tar", "-xOf", filepath.Join(root, "new.tar")).Output()
-			_, err := os.Stat(filepath.Join(root, "old.tar"))
-			return succeeded, string(saved), err == nil
-		}
-		for heading, block := range map[string]int{"Backups": 0, "The yearly renewal": 3} {
-			succeeded, backup, oldLeft := paste(c.layout, heading, block)
-			if succeeded != c.saved || (backup == "the-seed\n") != c.saved || (!c.saved && !oldLeft) {
-				t.Errorf("with the keys %s, %q: success is %v, the backup holds %q, and the old one being left is %v",
-					name, heading, succeeded, backup, oldLeft)
-			}
-		}
-		// A backup that fails has already emptied its file, so it must not be given one that exists.
-		again := c.layout + "; echo earlier > ../earlier; tar -cf ../new.tar -C .. earlier"
-		if succeeded, backup, _ := paste(again, "Backups", 0); succeeded || backup != "earlier\n" {
-			t.Errorf("with the keys %s, a backup over an earlier one: success is %v, and it holds %q", name, succeeded, backup)
-		}
-		// A leaver's empty folder is the only sign that it has erased its keys.
-		if _, _, oldLeft := paste(c.layout, "Leaving", 1); oldLeft != (c.layout != "mkdir keys") {
-			t.Errorf("with the keys %s, a leaver's backup being left is %v", name, oldLeft)
-		}
-	}
 }
 
 func TestTheDevnetRehearsesEveryChange(t *testing.T) {
@@ -314,13 +207,12 @@ func holdCeremony(t *testing.T, settings string) *realBeacon {
 	for _, name := range []string{"ann", "bea", "cy", "dan"} {
 		s := b.newSite(name)
 		s.follow("1. Each operator makes keys", 0, 1, 2)
-		s.backUp()
 	}
 	startAt := time.Now().Add(3 * time.Second).Format(time.RFC3339)
 	for _, s := range b.sites {
 		os.Mkdir(s.path("server/cards"), 0o700)
 		for _, from := range b.sites {
-			b.copy(from.path("offline", from.name+".json"), s.path("server/cards"))
+			b.copy(from.path("offline", "card*."+from.name+".json"), s.path("server/cards"))
 		}
 		command := strings.TrimSpace(documentedBlocks(t, "2. Each operator makes the genesis")[0])
 		s.wants("chain  ", "START="+startAt+"; "+command+" "+settings)
@@ -330,15 +222,22 @@ func holdCeremony(t *testing.T, settings string) *realBeacon {
 	return b
 }
 
+// memberAddress is on a host of its own if the system allows that, so that the ports of the chain for draws are free too.
+func memberAddress() string {
+	if runtime.GOOS != "linux" {
+		return freeAddress()
+	}
+	return strings.Replace(freeAddress(), ".0.0.", fmt.Sprintf(".%d.%d.", 1+rand.N(200), rand.N(256)), 1)
+}
+
 func (b *realBeacon) newSite(name string) *site {
-	s := &site{realBeacon: b, name: name, root: b.TempDir(), address: freeAddress(), http: freeAddress()}
+	s := &site{realBeacon: b, name: name, root: b.TempDir(), address: memberAddress(), http: memberAddress()}
 	for _, dir := range []string{"etc", "server", "offline"} {
 		os.Mkdir(s.path(dir), 0o700)
 	}
-	settings := "[member]\ngenesis = 'genesis.json'\npeers = 'peers.json'\nkeys = %q\ndir = %q\nlisten = %q\nhttp = %q\n"
-	os.WriteFile(s.path("etc/tallyglass.toml"), fmt.Appendf(nil, settings, s.keys(), s.path("server/data"), s.address, s.http), 0o644)
-	if len(b.sites) >= 4 {
-		b.copy(b.sites[0].path("etc/*.json"), s.path("etc"))
+	for link, target := range map[string]string{"etc/tallyglass": "etc", "var/lib/tallyglass": "server"} {
+		os.MkdirAll(filepath.Dir(s.path("root", link)), 0o700)
+		os.Symlink(s.path(target), s.path("root", link))
 	}
 	b.sites = append(b.sites, s)
 	b.Cleanup(func() {
@@ -422,7 +321,7 @@ func (s *site) destroyOldBackups() {
 	s.Helper()
 	until(s.ctx, s.T, "the old keys to be needed no more", func() bool {
 		out, err := s.try("The yearly renewal", 3)
-		allowed := strings.Contains(out, "they are in force, and no round needs earlier keys")
+		allowed := !strings.Contains(out, "the old keys may still be needed")
 		if allowed != (err == nil) {
 			s.Fatalf("%s, in the last step of the yearly renewal: %v\n%s", s.name, err, out)
 		}
@@ -451,11 +350,14 @@ func (s *site) try(heading string, block int) (out string, err error) {
 	}
 	s.copy(s.path(there, "*.json"), s.path(here))
 	s.copy(s.path(there, "*.pub"), s.path(here))
+	if bea := s.sites[min(1, len(s.sites)-1)]; strings.Contains(script, "--peers peers.json") {
+		bea.wants("", fmt.Sprintf("cp /etc/tallyglass/genesis.json %s; tallyglass peers >%[1]s/peers.json", s.path(here)))
+	}
 	out, err = s.shell(here, script)
-	if err == nil && strings.Contains(script, `-cf "$BACKUP"`) {
+	if err == nil && strings.Contains(script, `backup "$BACKUP"`) {
 		s.backups++
 	}
-	if err == nil && strings.Contains(script, "systemctl enable") {
+	if err == nil && strings.Contains(script, "systemctl enable --now tallyglass-member\n") {
 		s.start()
 	}
 	return out, err
@@ -468,21 +370,38 @@ func (s *site) wants(words, script string) {
 	}
 }
 
+func (s *site) awaits(words, script string) {
+	s.Helper()
+	until(s.ctx, s.T, s.name+" to say "+words, func() bool { out, _ := s.shell("server", script); return strings.Contains(out, words) })
+}
+
+// standIns are the changes under "Trying it on one machine".
+const standIns = `runuser() { shift 3; "$@"; }; systemctl() { :; }; chown() { :; }
+tallyglass() {
+	case "$*" in
+	"setup member"*) command tallyglass "$@" --root "$ROOT" --metrics 127.0.0.1:0 --http "$HTTP" --listen "$ADDRESS" ;;
+	"setup mirror"*) command tallyglass "$@" --root "$ROOT" --metrics 127.0.0.1:0 ;;
+	*) command tallyglass "$@" ;;
+	esac
+}
+`
+
 func (s *site) shell(machine, script string) (string, error) {
 	backup := s.backups // the next, unless it is to be read
-	if strings.Contains(script, `< "$BACKUP"`) {
+	if strings.Contains(script, `restore "$BACKUP"`) {
 		backup--
 	}
 	if machine == "server" {
 		script = documentedBlocks(s.T, "Before any change")[0] + script
 	}
-	script = strings.NewReplacer("/etc/tallyglass", s.path("etc"), "/var/lib/tallyglass", s.path("server")).Replace(script)
-	cmd := exec.CommandContext(s.ctx, "sh", "-euc", `runuser() { shift 3; "$@"; }; systemctl() { :; }; `+script)
-	cmd.Dir, cmd.Stdin = s.path(machine), strings.NewReader("yes\n")
+	script = strings.NewReplacer("/etc/tallyglass", s.path("root/etc/tallyglass"), "/var/lib/tallyglass", s.path("server")).Replace(script)
+	cmd := exec.CommandContext(s.ctx, "sh", "-euc", standIns+script)
+	cmd.Dir, cmd.Stdin = s.path(machine), strings.NewReader("yes\nyes\n")
 	mirror := s.sites[min(1, len(s.sites)-1)] // bea's server is never lost
 	cmd.Env = append(os.Environ(), "NAME="+s.name, "ADDRESS="+s.address, "MIRROR=http://"+mirror.http, "CARD="+s.card,
+		"ROOT="+s.path("root"), "INSTALLED_SETTINGS="+s.path("etc/tallyglass.toml"), "HTTP="+s.http, "PRIVATE=127.0.0.1:0",
 		"LEAVER=dan", "TIMEOUT=300ms", "LOOKAHEAD=3s", fmt.Sprint("BACKUP=", s.path("backup-"), backup),
-		"OLD_BACKUPS="+strings.Join(chaintest.Must(filepath.Glob(s.path("backup-*"))), " "))
+		"OLD_BACKUPS="+strings.Join(chaintest.Must(filepath.Glob(s.path("backup-?"))), " "))
 	out, err := cmd.CombinedOutput()
 	return string(out), err
 }

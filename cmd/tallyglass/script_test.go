@@ -30,7 +30,10 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-func TestMain(m *testing.M) { testscript.Main(m, map[string]func(){"tallyglass": main}) }
+func TestMain(m *testing.M) {
+	installedSettings = os.Getenv("INSTALLED_SETTINGS") // and never those of the machine that runs the tests
+	testscript.Main(m, map[string]func(){"tallyglass": main})
+}
 
 // TestScripts runs testdata/*.txt. They share one chain, $CHAIN, with a round
 // every 500 ms, and these servers of it:

@@ -30,32 +30,51 @@ func environmentPrefix(section string) string { return "TALLYGLASS_" + strings.T
 // name, one parser and one description. paths names the flags that hold one.
 func configurable(cmd *cobra.Command, section string, paths ...string) {
 	prefix := environmentPrefix(section)
-	file := cmd.Flags().String("config", "", fmt.Sprintf(
+	cmd.Flags().String("config", "", fmt.Sprintf(
 		"a TOML `FILE` whose [%s] sets these flags; %sHTTP and the like override it (default $TALLYGLASS_CONFIG)",
 		section, prefix))
-	for _, name := range append(paths, "config") {
+	cmd.Flags().String("tls-ca", "", caHelp)
+	for _, name := range append(paths, "config", "tls-ca") {
 		cobra.CheckErr(cmd.MarkFlagFilename(name))
 	}
+	takesSection(cmd, section)
 	cmd.PreRunE = func(cmd *cobra.Command, _ []string) error {
-		if err := applyEnvironment(cmd.Flags(), prefix); err != nil {
+		if err := readSettings(cmd, namedSettings(cmd)); err != nil {
 			return err
 		}
-		if section == "member" {
-			if err := applyEnvironment(cmd.Flags(), environmentPrefix(formerMemberName)); err != nil {
-				return err
-			}
+		return trustCA(cmd)
+	}
+}
+
+// takesSection marks a command whose flags are the settings of a section.
+func takesSection(cmd *cobra.Command, section string) {
+	cmd.Annotations = map[string]string{"section": section}
+}
+
+func sectionOf(cmd *cobra.Command) string { return cmd.Annotations["section"] }
+
+// readSettings fills a [configurable] command's flags from the environment, and from a file unless that is "".
+func readSettings(cmd *cobra.Command, file string) error {
+	section := sectionOf(cmd)
+	if err := applyEnvironment(cmd.Flags(), environmentPrefix(section)); err != nil {
+		return err
+	}
+	if section == "member" {
+		if err := applyEnvironment(cmd.Flags(), environmentPrefix(formerMemberName)); err != nil {
+			return err
 		}
-		if !cmd.Flags().Changed("config") {
-			*file = os.Getenv("TALLYGLASS_CONFIG")
-		}
-		if *file == "" {
-			return nil
-		}
-		if err := applyFile(cmd.Flags(), *file, section); err != nil {
-			return fmt.Errorf("%s: %w", *file, err)
-		}
+	}
+	if file == "" {
 		return nil
 	}
+	data, err := keyfolder.ReadFile(file)
+	if err == nil {
+		err = applyText(cmd.Flags(), data, filepath.Dir(file), section)
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", file, err)
+	}
+	return nil
 }
 
 func applyEnvironment(flags *pflag.FlagSet, prefix string) error {
@@ -71,11 +90,8 @@ func applyEnvironment(flags *pflag.FlagSet, prefix string) error {
 	return nil
 }
 
-func applyFile(flags *pflag.FlagSet, path, section string) error {
-	data, err := keyfolder.ReadFile(path)
-	if err != nil {
-		return err
-	}
+// applyText takes relative paths to start at dir.
+func applyText(flags *pflag.FlagSet, data []byte, dir, section string) error {
 	var sections map[string]any
 	if err := toml.Unmarshal(data, &sections); err != nil {
 		if syntax, ok := errors.AsType[toml.ParseError](err); ok { // its text quotes the file, which may be a key
@@ -100,7 +116,7 @@ func applyFile(flags *pflag.FlagSet, path, section string) error {
 		values, err := flagValues(settings[name])
 		if f := flags.Lookup(name); f != nil && len(values) == 1 && values[0] != "" && !filepath.IsAbs(values[0]) {
 			if _, isPath := f.Annotations[cobra.BashCompFilenameExt]; isPath {
-				values[0] = filepath.Join(filepath.Dir(path), values[0])
+				values[0] = filepath.Join(dir, values[0])
 			}
 		}
 		if err == nil {

@@ -23,7 +23,7 @@ type signFlags struct {
 func signCommand() *cobra.Command {
 	var f signFlags
 	cmd := &cobra.Command{
-		Use:   "sign --key FILE.key FILE",
+		Use:   "sign --key FILE.key FILE...",
 		Short: "Sign a card, a renewal or a motion with an operator key, offline",
 		Long: `Check a file from "tallyglass keygen", "renew" or "motion", say in plain words what it
 would do, and sign it if you agree. It needs no network, no clock and no other file.
@@ -33,9 +33,8 @@ keys they are. So compare each fingerprint with the one that its owner has annou
 
 A renewal that replaces the operator key needs both the old --key and the new one.`,
 		Example: "  tallyglass sign --key operator.key renewal.json",
-		Args:    oneFile("file to sign"),
 		PreRun:  offline,
-		RunE:    func(cmd *cobra.Command, args []string) error { return f.run(cmd, args[0]) },
+		RunE:    f.run,
 	}
 	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "the `FILE` of the operator key")
 	cmd.Flags().StringVar(&f.out, "out", "", "the `FILE` to write (default: the same name, with the signer's put in)")
@@ -46,7 +45,10 @@ A renewal that replaces the operator key needs both the old --key and the new on
 	return cmd
 }
 
-func (f *signFlags) run(cmd *cobra.Command, path string) error {
+func (f *signFlags) run(cmd *cobra.Command, paths []string) error {
+	if len(paths) == 0 || (len(paths) > 1 && f.out != "") {
+		return errors.New("name a file to sign, and only one if you give --out")
+	}
 	var keys change.Keyring
 	for _, file := range f.keys {
 		key, err := keyfolder.LoadOperatorKey(file)
@@ -55,6 +57,16 @@ func (f *signFlags) run(cmd *cobra.Command, path string) error {
 		}
 		keys = append(keys, key)
 	}
+	answers := bufio.NewReader(cmd.InOrStdin())
+	for _, path := range paths {
+		if err := f.sign(cmd, path, keys, answers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (f *signFlags) sign(cmd *cobra.Command, path string, keys change.Keyring, answers *bufio.Reader) error {
 	signed, err := change.Sign(path, keys, func(chain *spec.Chain) error { return extendByFlag(cmd, chain) })
 	if err != nil {
 		return verdict(err)
@@ -66,7 +78,7 @@ func (f *signFlags) run(cmd *cobra.Command, path string) error {
 	fmt.Fprint(w, signed.Text)
 	if !f.yes {
 		fmt.Fprintf(w, "Type yes to sign this as %s, or anything else to stop: ", signed.Signer)
-		answer, _ := bufio.NewReader(cmd.InOrStdin()).ReadString('\n') // no answer is no confirmation
+		answer, _ := answers.ReadString('\n') // no answer is no confirmation
 		if strings.TrimSpace(answer) != "yes" {
 			return errors.New("nothing was signed")
 		}

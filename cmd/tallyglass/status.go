@@ -19,9 +19,10 @@ func statusCommand() *cobra.Command {
 		ignorePast bool
 	)
 	cmd := &cobra.Command{
-		Use:   "status --url URL",
+		Use:   "status",
 		Short: "Show how near the beacon is to a halt, and who is missing",
 		Long: `Show one member's view of the beacon. A mirror passes on that of an upstream.
+Without --url, it asks the member of the settings, or else their mirror.
 
 The margin is how many more members may fail before a halt. A member counts while
 it is reachable, holds the newest block, sends its shares and votes. It is "ok" if

@@ -1,6 +1,6 @@
 # CM6: Keys that a killed renewal had left stopped the lines of the runbook
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestTheGuidesPassOverKeysThatAKilledRenewalLeft`
+**State:** fixed. **Found by:** a tester. **Test:** `TestABackupHoldsTheKeysOrFails`
 
 **How it showed.** A tester read it, and a test confirmed it. With a `keys/.new-*/secret.key`, the last step of the yearly renewal and the leaver's lines failed, and a backup passed with no other key in it.
 

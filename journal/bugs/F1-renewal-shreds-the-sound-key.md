@@ -1,6 +1,6 @@
 # F1: The yearly renewal could destroy the only sound copy of new keys
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestTheYearlyRenewalKeepsTheBackupOfKeysThatHaveChangedSince`, `TestAMemberReportsDamageToItsKeyFileOnce`
+**State:** fixed. **Found by:** a tester. **Test:** `TestNoBackupIsDestroyedThatMayBeNeeded`, `TestAMemberReportsDamageToItsKeyFileOnce`
 
 **How it showed.** One digit of a new `secret.key` went bad while the member ran. Nothing said so. The runbook's last step then saved the damaged file, and shredded the sound backup.
 

@@ -1,6 +1,6 @@
 # FA1: The yearly renewal took an empty key file for equal to its backup
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestTheYearlyRenewalKeepsTheBackupOfKeysThatHaveChangedSince`, `TestTheYearlyRenewalDestroysNoBackupThatItCouldNotCompare`
+**State:** fixed. **Found by:** a tester. **Test:** `TestNoBackupIsDestroyedThatMayBeNeeded`
 
 **How it showed.** A new `secret.key` was cut to no bytes while its member ran. The runbook's last step succeeded: it saved the empty file, and shredded the only sound copy.
 

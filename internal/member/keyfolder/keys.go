@@ -141,30 +141,35 @@ func loadSeed(path, kind string) (seedFile, error) {
 	if err != nil {
 		return seedFile{}, cmp.Or(durable.Judge(path, err), err)
 	}
+	file, ok := parseSeed(data, kind)
+	if !ok {
+		return seedFile{}, fmt.Errorf("%s is damaged; restore it from its backup", path)
+	} else if file.checked {
+		return file, nil
+	}
+	data, err = durable.Read(CardPath(filepath.Dir(path))) // renewed and restored keys have no card
+	if durable.IsUnreadable(err) {
+		return seedFile{}, err
+	}
+	card, hasCard := ParseCard(data)
+	file.checked = hasCard && kind == nodeSeed
+	if file.checked && contradicts(card, file.seed) {
+		return seedFile{}, fmt.Errorf("%s is damaged, or the card beside it is for other keys; "+
+			"restore it from its backup, or move that card away", path)
+	}
+	return file, nil
+}
+
+func parseSeed(data []byte, kind string) (file seedFile, ok bool) {
 	line := strings.TrimSpace(string(data))
 	head, seat, named := strings.Cut(line, " ")
 	digits := head[strings.LastIndex(head, "-")+1:]
 	decoded, err := hex.DecodeString(digits)
-	if err == nil && len(decoded) == len(keys.Seed{}) && (!named || spec.CheckName(seat) == nil) {
-		seed := keys.Seed(decoded)
-		if line == seedLine(kind, seed, seat) {
-			return seedFile{seed, seat, true}, nil
-		}
-		if head == kind+"1-"+digits {
-			data, err := durable.Read(CardPath(filepath.Dir(path))) // renewed and restored keys have no card
-			if durable.IsUnreadable(err) {
-				return seedFile{}, err
-			}
-			card, hasCard := ParseCard(data)
-			checked := hasCard && kind == nodeSeed
-			if checked && contradicts(card, seed) {
-				return seedFile{}, fmt.Errorf("%s is damaged, or the card beside it is for other keys; "+
-					"restore it from its backup, or move that card away", path)
-			}
-			return seedFile{seed, seat, checked}, nil
-		}
+	if err != nil || len(decoded) != len(keys.Seed{}) || (named && spec.CheckName(seat) != nil) {
+		return seedFile{}, false
 	}
-	return seedFile{}, fmt.Errorf("%s is damaged; restore it from its backup", path)
+	file = seedFile{keys.Seed(decoded), seat, line == seedLine(kind, keys.Seed(decoded), seat)}
+	return file, file.checked || head == kind+"1-"+digits
 }
 
 // contradicts reports whether a card is for other node keys than a seed's. For
@@ -183,7 +188,33 @@ func LoadKeys(dir string) (*keys.Private, error) {
 	} else if err != nil {
 		return nil, err
 	}
-	private := keys.Derive(file.seed)
-	private.Name = file.seat
-	return private, nil
+	return NodeSeed{file.seed, file.seat}.Keys(), nil
+}
+
+// A NodeSeed is all that a backup must hold of one set of node keys.
+type NodeSeed struct {
+	seed keys.Seed
+	seat string
+}
+
+// LoadNodeSeed reads and checks the seed in a folder.
+func LoadNodeSeed(dir string) (NodeSeed, error) {
+	file, err := loadSeed(SeedPath(dir), nodeSeed)
+	return NodeSeed{file.seed, file.seat}, err
+}
+
+// ParseNodeSeed decodes a seed's file, and reports whether it is sound.
+func ParseNodeSeed(data []byte) (NodeSeed, bool) {
+	file, ok := parseSeed(data, nodeSeed)
+	return NodeSeed{file.seed, file.seat}, ok
+}
+
+// File returns the seed's file, in the present format.
+func (s NodeSeed) File() []byte { return []byte(seedLine(nodeSeed, s.seed, s.seat) + "\n") }
+
+// Keys derives the node keys.
+func (s NodeSeed) Keys() *keys.Private {
+	private := keys.Derive(s.seed)
+	private.Name = s.seat
+	return private
 }

@@ -1,6 +1,8 @@
 package doctor
 
 import (
+	"context"
+	"errors"
 	"os"
 	"path/filepath"
 	"runtime"
@@ -83,18 +85,37 @@ func (f *findings) seat(seat *keyfolder.Seat) {
 	}
 }
 
-// earlierKeys says so if the seat's earlier keys, and so their backups, may be destroyed. The runbook's commands
-// need these words. A machine that replaces a lost one holds a single key from the start, so its files prove nothing.
+// earlierKeys says so if the seat's earlier keys, and so their backups, may be destroyed.
 func (f *findings) earlierKeys(seat *keyfolder.Seat, report status.Report) {
+	if earlierKeysAreSpent(seat, report) {
+		f.add("keys", OK, "they are in force, and no round needs earlier keys")
+	}
+}
+
+// CheckEarlierKeysSpent fails unless the running member, whose API is at an address, shows that nobody needs
+// its seat's earlier keys. A machine that replaces a lost one holds a single key from the start,
+// so its files prove nothing.
+func CheckEarlierKeysSpent(ctx context.Context, keysDir, address string, chain *spec.Chain) error {
+	seat, err := keyfolder.FindSeat(keysDir, chain.Newest())
+	if err != nil {
+		return err
+	}
+	report, err := askStatus(ctx, address, chain.Hash())
+	if err != nil || seat == nil || !earlierKeysAreSpent(seat, report) {
+		return errors.Join(errors.New("the old keys may still be needed; wait until the member runs with keys that have "+
+			"been in force for some minutes, and tallyglass status shows it and the beacon as sound"), err)
+	}
+	return nil
+}
+
+func earlierKeysAreSpent(seat *keyfolder.Seat, report status.Report) bool {
 	c := seat.Committee
 	first := c.FirstRound(c.KeysSince(seat.Number))
 	over := c == c.Chain().Newest() && report.Round >= first-1+member.EraseAfter
 	holdsThePast := slices.ContainsFunc(report.Members, func(m status.Member) bool {
 		return m.Name == seat.Name() && m.Name == report.ViewOf && m.State == status.OK
 	})
-	if over && holdsThePast && report.Alarm() == nil {
-		f.add("keys", OK, "they are in force, and no round needs earlier keys")
-	}
+	return over && holdsThePast && report.Alarm() == nil
 }
 
 // secrets checks where the secrets lie. seat may be nil.

@@ -2,6 +2,8 @@
 package host
 
 import (
+	"time"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/collectors"
 
@@ -10,6 +12,12 @@ import (
 
 // A Space is the size of a file system, in bytes.
 type Space struct{ Free, Size uint64 }
+
+// A Clock is what the kernel knows of the time.
+type Clock struct {
+	Synchronised bool // by an NTP client
+	SinceBoot    time.Duration
+}
 
 // Registry returns the metrics that members and mirrors have in common. folders
 // maps a label, such as "data", to a folder whose disk is watched.

@@ -18,3 +18,6 @@ func OwnedByAnother(string) bool { return false }
 
 // MayUse is not known on this system.
 func MayUse(string, bool) error { return nil }
+
+// AsOwnerOf just does the work on this system.
+func AsOwnerOf(_ string, work func() error) error { return work() }

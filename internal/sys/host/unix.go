@@ -3,7 +3,10 @@
 package host
 
 import (
+	"errors"
 	"math"
+	"path/filepath"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -37,4 +40,22 @@ func MayUse(path string, write bool) error {
 		mode |= unix.W_OK
 	}
 	return unix.Faccessat(unix.AT_FDCWD, path, mode, unix.AT_EACCESS)
+}
+
+// AsOwnerOf lets root do some work as the owner of a folder, or of the nearest one above it that exists. New files are
+// then that user's, and no link that it has left there can aim root's rights elsewhere. It affects all goroutines.
+func AsOwnerOf(dir string, work func() error) (err error) {
+	var s unix.Stat_t
+	for unix.Stat(dir, &s) != nil && dir != filepath.Dir(dir) {
+		dir = filepath.Dir(dir)
+	}
+	if unix.Geteuid() != 0 || s.Uid == 0 {
+		return work()
+	}
+	group := unix.Getegid()
+	defer func() { err = errors.Join(err, syscall.Seteuid(0), syscall.Setegid(group)) }()
+	if err := errors.Join(syscall.Setegid(int(s.Gid)), syscall.Seteuid(int(s.Uid))); err != nil {
+		return err
+	}
+	return work()
 }

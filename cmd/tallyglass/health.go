@@ -1,0 +1,88 @@
+package main
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/upstream"
+)
+
+func healthCommand() *cobra.Command {
+	var wait time.Duration
+	cmd := &cobra.Command{
+		Use:   "health",
+		Short: "Check that the server on this machine serves the newest round",
+		Long: `Ask the mirror or relay of the settings for /healthz, or else their member. With TLS, the server
+must show the certificate in its settings, and that must not have expired. So this needs no
+host name and no certificate authority. The exit status is 1 unless the server is healthy.`,
+		Example: "  systemctl restart tallyglass-mirror && tallyglass health --wait 30s",
+		Args:    cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) error {
+			local, err := localServers(settingsFile(cmd))
+			if err != nil {
+				return err
+			}
+			deadline := time.Now().Add(wait)
+			url, answer, err := local.askHealth(cmd.Context())
+			for err != nil && time.Now().Before(deadline) && delay.Sleep(cmd.Context(), 250*time.Millisecond) {
+				url, answer, err = local.askHealth(cmd.Context())
+			}
+			if err != nil {
+				return invalid{fmt.Errorf("%w; see the server's log, and \"tallyglass status\"", err)}
+			}
+			return printResult(cmd, json.RawMessage(answer), fmt.Sprintf("healthy  %s  %s\n", url, answer))
+		},
+	}
+	cmd.Flags().DurationVar(&wait, "wait", 0, "keep asking for this `TIME`, as after a start")
+	addJSONFlag(cmd)
+	return cmd
+}
+
+func (l *local) askHealth(ctx context.Context) (url, answer string, err error) {
+	url = upstream.LocalURL(l.member.HTTP)
+	transport := &http.Transport{DisableKeepAlives: true}
+	if l.mirror != nil {
+		url = upstream.LocalURL(l.mirror.http)
+	}
+	if l.mirror != nil && l.mirror.cert != "" {
+		url = strings.Replace(url, "http", "https", 1)
+		transport.TLSClientConfig = &tls.Config{InsecureSkipVerify: true, VerifyConnection: l.checkCertificate}
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
+	if err != nil {
+		return url, "", err
+	}
+	response, err := (&http.Client{Transport: transport, Timeout: 5 * time.Second}).Do(request)
+	if err != nil {
+		return url, "", err
+	}
+	defer response.Body.Close()
+	body, err := io.ReadAll(io.LimitReader(response.Body, 4<<10))
+	if response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("%s answers %s: %s", url, response.Status, body)
+	}
+	return url, strings.TrimSpace(string(body)), err
+}
+
+func (l *local) checkCertificate(state tls.ConnectionState) error {
+	own, err := l.certificate()
+	switch {
+	case err != nil:
+		return err
+	case !own.Equal(state.PeerCertificates[0]):
+		return errors.New("the server shows another certificate than that in its settings")
+	case time.Now().After(own.NotAfter):
+		return errors.New("the server's certificate has expired")
+	}
+	return nil
+}

@@ -1,0 +1,164 @@
+package backup
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/gofrs/flock"
+
+	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/member/keys"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+)
+
+// renewed returns a chain whose first member has renewed.
+func renewed() *chaintest.Network {
+	n := chaintest.New(1, 4, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	n.Change(2, spec.Changes{Renewals: n.Renew(2, 0)})
+	return n
+}
+
+// lay enters a new folder, in which "disk" holds that member's present keys, "retired" its
+// earlier ones and "other" those of another chain. It then runs some lines of shell there.
+func lay(t *testing.T, n *chaintest.Network, script string) {
+	t.Chdir(t.TempDir())
+	for name, seed := range map[string]keys.Seed{"disk": n.SeedOf(n.KeysOf(n.Newest())[0]), "retired": n.SeedOf(n.Keys[0]), "other": {1}} {
+		os.Rename(chaintest.Must(keyfolder.AddKeys(".", name, "", seed)), name)
+	}
+	shell(t, script)
+}
+
+func shell(t *testing.T, script string) {
+	t.Helper()
+	if out, err := exec.Command("sh", "-ec", script).CombinedOutput(); err != nil {
+		t.Errorf("%s: %v\n%s", script, err, out)
+	}
+}
+
+func exists(path string) bool { _, err := os.Stat(path); return err == nil }
+
+func TestABackupHoldsTheKeysOrFails(t *testing.T) {
+	n := renewed()
+	for layout, saved := range map[string]bool{
+		"cp -r disk keys": true,
+		"ln -s disk keys": true,
+		"mkdir keys later; cp -r disk later/1; ln -s ../later keys/renewed": true,
+		"mkdir -p keys/renewed; ln -s ../../disk keys/renewed/1":            true,
+		"mkdir keys; ln -s ../disk/secret.key keys":                         true,
+		"cp -r disk keys; cp -r other keys/.new-1":                          true,
+		"mkdir keys; cp -r other keys/.new-1":                               false,
+		":":                                                                 false,
+		"mkdir keys":                                                        false,
+		"ln -s nowhere keys":                                                false,
+		"cp -r disk keys; ln -s nowhere keys/renewed":                       false,
+		"cp -r disk keys; sed -i 's/.$/x/' keys/secret.key":                 false,
+	} {
+		withOld := "cp -r disk keys; tar -cf old.tar keys; rm -r keys; cp -r retired keys; tar -cf older.tar keys; rm -r keys; " + layout
+		for _, destroys := range []bool{false, true} {
+			lay(t, n, withOld)
+			var err error
+			if destroys {
+				err = Destroy([]string{"old.tar"}, "new.tar", "keys", n.Chain)
+			} else {
+				_, err = Write("new.tar", "keys")
+			}
+			if (err == nil) != saved || exists("new.tar") != saved || exists("old.tar") == (saved && destroys) {
+				t.Errorf("after %q, with destroying %v, it gave %v", layout, destroys, err)
+			} else if saved {
+				shell(t, `tar -xOf new.tar | cmp - disk/secret.key; test "$(find new.tar -perm 600)"`)
+			}
+		}
+		shell(t, "cp older.tar before")
+		if _, err := Write("older.tar", "keys"); err == nil || Destroy([]string{"older.tar"}, "older.tar", "keys", n.Chain) == nil {
+			t.Errorf("after %q, a backup took the place of an earlier one", layout)
+		}
+		shell(t, "cmp older.tar before")
+		hasLeft := layout == "mkdir keys" || layout == "mkdir keys; cp -r other keys/.new-1"
+		if err := Destroy([]string{"older.tar"}, "", "keys", n.Chain); (err == nil) != hasLeft || exists("older.tar") == hasLeft {
+			t.Errorf("after %q, a leaver got %v", layout, err)
+		}
+	}
+}
+
+func TestNoBackupIsDestroyedThatMayBeNeeded(t *testing.T) {
+	n := renewed()
+	const cut, changed = "head -c 20000 /dev/zero >big; tar -cf - keys big | head -c 8192 >old.tar", "; cp other/secret.key keys"
+	for story, done := range map[string]bool{
+		"tar -cf old.tar keys/secret.key": true,
+		"tar -cf old.tar ./keys":          true,
+		"mkdir keys/renewed; mv disk keys/renewed; cp retired/* keys; tar -cf old.tar keys; rm keys/secret.key": true,
+		"mkdir keys/renewed; mv disk keys/renewed; cp retired/* keys; tar -cf old.tar keys":                     false,
+		"tar -cf old.tar keys" + changed:                             false,
+		"tar -cf old.tar keys" + changed + "; tar -cf old2.tar keys": false,
+		"tar -cf old.tar keys; : >keys/secret.key":                   false,
+		"tar -cf old.tar -C keys secret.key" + changed:               false,
+		cut:                             false,
+		cut + "; tar -cf old2.tar keys": false,
+		"tar -cf old.tar keys; rm keys/secret.key":                                                   false,
+		"tar -cf old.tar keys; mkdir -p x/keys/renewed; mv other x/keys/renewed; tar -cf old2.tar x": false,
+		"mkdir -p x/keys/renewed; mv retired x/keys/renewed; tar -cf old.tar x":                      false,
+	} {
+		lay(t, n, "cp -r disk keys; "+story)
+		old, replacement := chaintest.Must(filepath.Glob("old*")), "new.tar"
+		if keyfolder.HoldsNoKeys("keys") {
+			replacement = ""
+		}
+		err := Destroy(old, replacement, "keys", n.Chain)
+		if (err == nil) != done || slices.ContainsFunc(old, func(file string) bool { return exists(file) == done }) {
+			t.Errorf("after %q it gave %v", story, err)
+		}
+	}
+}
+
+func TestARestoreBringsBackKeysAndNeverARecord(t *testing.T) {
+	n := renewed()
+	for _, c := range []struct {
+		harm                  string
+		runs, done, hasRecord bool
+	}{
+		{"rm -r keys", false, true, false},
+		{"rm keys/secret.key", false, true, false}, // as from a snapshot that left out the secrets
+		{"rm keys/secret.key", true, true, true},
+		{": >keys/secret.key", false, true, true},
+		{":", false, true, true},
+		{"cp other/secret.key keys; rm -r keys/renewed", false, false, true},
+	} {
+		lay(t, n, "cp -r retired keys; mkdir keys/renewed; cp -r disk keys/renewed; tar -cf all.tar keys; "+c.harm)
+		if lock := flock.New("keys", flock.SetFlag(os.O_RDONLY)); c.runs {
+			chaintest.Must(lock.TryLock())
+			defer lock.Close()
+		}
+		_, err := Restore(chaintest.Must(Read("all.tar")), "keys")
+		if (err == nil) != c.done || exists("keys/signing.record") != c.hasRecord {
+			t.Errorf("%+v gave %v", c, err)
+		}
+		if _, err := Check("all.tar", "keys"); (err == nil) != c.done {
+			t.Errorf("%+v: the check gave %v", c, err)
+		}
+		shell(t, map[bool]string{
+			true:  "cmp retired/secret.key keys/secret.key; cmp disk/secret.key keys/renewed/disk/secret.key",
+			false: "cmp other/secret.key keys/secret.key; test ! -e keys/renewed",
+		}[c.done])
+	}
+}
+
+func FuzzABackupLeadsNowhereButIntoTheKeyFolder(f *testing.F) {
+	dir := f.TempDir()
+	chaintest.Must(keyfolder.AddKeys(dir, "later", "ann", keys.Seed{1}))
+	file := filepath.Join(dir, "backup")
+	chaintest.Must(Write(file, dir))
+	f.Add(chaintest.Must(os.ReadFile(file)))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		os.WriteFile(file, data, 0o600)
+		seeds, _ := Read(file)
+		for folder := range seeds {
+			if !filepath.IsLocal(folder) || (folder != "." && filepath.Dir(folder) != "renewed") {
+				t.Errorf("keys would go to %q", folder)
+			}
+		}
+	})
+}
