@@ -2,10 +2,8 @@ package fetch
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -71,16 +69,18 @@ type Hearings struct {
 	machine    *hearing.Machine
 	changed    chan struct{} // is closed and replaced after each answer
 	waiters    map[*waiter]bool
+	lastTaken  *waiter
 	open       map[string]int  // requests, by source
 	onClock    map[string]bool // the newest hearing's witnesses that are [Witness.OnClock]
 	successors map[spec.Hash]*successor
-	anchored   bool // something has been confirmed since the start
+	anchored   bool   // something has been confirmed since the start
+	awaited    uint64 // the newest hearing that a waiter has needed
 
 	listened   time.Duration
 	listenedAt time.Time
 	rest       delay.Backoff
 	restUntil  time.Time
-	restedFor  uint64 // the value of the machine's Next when restUntil was set
+	resting    bool // restUntil has been set since the last requests
 	reminder   rate.Sometimes
 }
 
@@ -202,12 +202,31 @@ func (h *Hearings) await(ctx context.Context, w *waiter, older bool) error {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	w.first, w.covers, w.newest = h.machine.Next(), h.machine.Next(), h.Chain.Newest()
-	if now := h.now(); older && !h.needsHolders(w, now) {
-		w.covers = h.machine.Covering(now, time.Duration(h.Chain.RoundsThrough(1))*h.Chain.Period())
+	now := h.now()
+	recent := h.machine.Covering(now, time.Duration(h.Chain.RoundsThrough(1))*h.Chain.Period())
+	if older && !h.needsHolders(w, now) {
+		w.covers = recent
+	}
+	// Several sources may give one block. It has arrived with the first copy, so the same hearing counts for all.
+	if w.isCopyOf(h.lastTaken) {
+		w.covers = min(w.covers, max(recent, h.lastTaken.first))
+	}
+	for other := range h.waiters {
+		if w.isCopyOf(other) {
+			w.first, w.covers = min(w.first, other.first), min(w.covers, other.first)
+		}
 	}
 	h.waiters[w] = true
 	defer delete(h.waiters, w)
-	return h.wait(ctx, w, h.judge)
+	err := h.wait(ctx, w, h.judge)
+	if err == nil && !w.isCopyOf(h.lastTaken) {
+		h.lastTaken = w
+	}
+	return err
+}
+
+func (w *waiter) isCopyOf(other *waiter) bool {
+	return other != nil && w.header != nil && other.header != nil && *w.header == *other.header && w.newest == other.newest
 }
 
 // wait holds hearings until the lineage is settled and judge has had its verdict. It needs the lock.
@@ -232,7 +251,8 @@ func (h *Hearings) wait(
 				return err
 			}
 		}
-		if v.Outcome != hearing.Waiting && !time.Now().Before(h.restUntil) && h.begin(now) {
+		h.awaited = max(h.awaited, w.first)
+		if v.Outcome != hearing.Waiting && !time.Now().Before(h.restUntil) && h.askSources(v, now) {
 			continue
 		}
 		h.sleep(ctx, v.Left)
@@ -322,12 +342,13 @@ func (h *Hearings) judgeWith(signers *spec.Committee, c hearing.Claim, now heari
 	return v
 }
 
-// noteUnconfirmed puts the next hearing off. It fails once a waiter has had its own, and no answer is left to wait for.
+// noteUnconfirmed puts the next requests off.
+// It fails once a waiter has had its own hearing, and no answer is left to wait for.
 func (h *Hearings) noteUnconfirmed(w *waiter, v hearing.Verdict, now hearing.Now) error {
 	have, need := h.machine.Count(v.Confirming), h.machine.Needed()
-	if next := h.machine.Next(); h.restedFor != next {
+	if !h.resting {
 		rest := h.rest.Next()
-		h.restedFor, h.restUntil = next, time.Now().Add(rest)
+		h.resting, h.restUntil = true, time.Now().Add(rest)
 		if rest == maxRest {
 			h.reminder.Do(func() {
 				h.Log.Warn("too few sources confirm the newest state, so it is not taken; take those that have gone "+
@@ -340,80 +361,4 @@ func (h *Hearings) noteUnconfirmed(w *waiter, v hearing.Verdict, now hearing.Now
 		return nil
 	}
 	return fmt.Errorf("%w: it has %d, and needs %d", ErrUnconfirmed, have, need)
-}
-
-// mostOpen is how many requests one source may leave unanswered. After that it fails each hearing at once.
-const mostOpen = 4
-
-// begin opens a hearing, unless one is under way.
-func (h *Hearings) begin(now hearing.Now) bool {
-	witnesses, names := h.Witnesses(), []string{passerby}
-	for _, w := range witnesses {
-		names = append(names, w.Name)
-	}
-	if h.Needed == nil { // it would count towards the size of a majority
-		names = names[1:]
-	}
-	number, ok := h.machine.Begin(now, names)
-	if !ok {
-		return false
-	}
-	h.machine.Locate(passerby, hearing.Itself)
-	h.machine.Answer(number, passerby, spec.Hash{})
-	wanted := map[uint64]spec.Header{}
-	for w := range h.waiters {
-		if h.needsHolders(w, now) {
-			wanted[h.Chain.HeightOf(w.header.Epoch)] = *w.header
-		}
-	}
-	h.machine.Forget(func(t hearing.Topic) bool {
-		_, isWanted := wanted[t.Number]
-		return t.Kind == hearing.FirstHeader && !isWanted
-	})
-	h.onClock = map[string]bool{}
-	for _, w := range witnesses {
-		h.onClock[w.Name] = w.OnClock
-		if w.Mute {
-			h.machine.Locate(w.Name, hearing.Itself)
-		}
-		if h.open[w.Name] == mostOpen {
-			h.machine.Answer(number, w.Name, spec.Hash{})
-			continue
-		}
-		h.open[w.Name]++
-		h.requests.Go(func() { h.ask(number, w, wanted) })
-	}
-	return true
-}
-
-// ask sends one hearing's request to one source.
-func (h *Hearings) ask(number uint64, w Witness, wanted map[uint64]spec.Header) {
-	show := func(handovers []*spec.Handover) error {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		return h.show(w.Name, handovers)
-	}
-	word, err := w.Ask(h.life, slices.Sorted(maps.Keys(wanted)), show)
-	var facts []hearing.Fact
-	for _, first := range word.Headers {
-		fact := h.factOf(first.Header)
-		header, asked := wanted[fact.Number]
-		if asked && (first.Header == header || h.checkCertificate(first) == nil) {
-			facts = append(facts, fact)
-		}
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	h.open[w.Name]--
-	if err == nil && h.prove(w.Name, word.Committee) {
-		h.machine.Object(w.Name, false)
-	} else {
-		word.Committee = spec.Hash{}
-	}
-	if !errors.Is(err, spec.ErrConflict) {
-		h.machine.Prove(w.Name, facts...)
-	}
-	h.machine.Answer(number, w.Name, word.Committee)
-	close(h.changed)
-	h.changed = make(chan struct{})
 }

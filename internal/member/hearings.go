@@ -13,6 +13,8 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
+const confirmationLasts = 30 * time.Second
+
 var errNoWord = errors.New("the call brought no word of a known committee")
 
 // newHearings asks everybody in the list of peers. They are called, since thieves of their keys could take over links.
@@ -208,16 +210,25 @@ func (s *Services) keysMayHaveLeaked() bool {
 	return !s.Now().Before(s.Chain.Due(last).Add(fetch.NoLeakFor))
 }
 
+// mayBeLeftBehind reports whether the member's blocks may have run out because the chain has handed over without it.
+// In a halt that is so for all, and a hearing by each costs n² handshakes. So a confirmation lasts for a while,
+// and a quorum on old links makes it needless, since some honest members among those would sign any handover.
+func (s *Services) mayBeLeftBehind(confirmedAt time.Time) bool {
+	return s.hasRunOut(s.store.Head().Certified) && time.Since(confirmedAt) >= confirmationLasts && !s.hasOldQuorum()
+}
+
 // holdHearings holds those that no new block calls for. A healthy member needs none.
 func (s *Services) holdHearings(ctx context.Context) error {
+	var confirmedAt time.Time
 	wanted := func() bool {
-		return s.hasRunOut(s.store.Head().Certified) || s.mayHaveMark(unconfirmed) || s.hasUnlistedNewLink() ||
+		return s.mayBeLeftBehind(confirmedAt) || s.mayHaveMark(unconfirmed) || s.hasUnlistedNewLink() ||
 			slices.ContainsFunc(s.roster.Sets(), s.awaitsWitnesses)
 	}
 	return s.hearings.Run(ctx, wanted, func(ctx context.Context) {
 		began := time.Now()
 		if firm, _ := s.hearings.Hear(ctx, nil); firm { // Run returns a failure
 			s.noteOldLinks(began)
+			confirmedAt = time.Now()
 		}
 		s.noteWitnesses()
 	})

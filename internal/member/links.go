@@ -56,9 +56,9 @@ func (l *links) dialPeer(ctx context.Context, number int) (net.Conn, error) {
 }
 
 func (l *links) Call(ctx context.Context, name string, message wire.Message) (wire.Message, error) {
-	ctx, cancel := context.WithTimeout(ctx, mesh.CallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, mesh.Patience)
 	defer cancel()
-	conn, err := l.dial(ctx, name)
+	conn, err := l.mesh.Connect(ctx, func(ctx context.Context) (net.Conn, error) { return l.dial(ctx, name) })
 	if err != nil {
 		return nil, err
 	}

@@ -165,12 +165,21 @@ func (m *member) connect(listener net.Listener) (err error) {
 		Deliver: func(ctx context.Context, from int, lane mesh.Lane, data []byte) error {
 			return m.receive(ctx, m.Deliver, from, lane, data)
 		},
-		Linked: m.reveal.Linked, Answer: m.answerCall, MaxCall: changes.MaxMessage,
+		Linked: m.reveal.Linked, Answer: m.answerCall, AnswerAtOnce: m.answerHearing, MaxCall: changes.MaxMessage,
 	})
 	if err != nil {
 		return err
 	}
 	return m.updateLinks(m.store.Head())
+}
+
+// answerHearing answers only those calls that all members may make at the same moment.
+func (m *member) answerHearing(data []byte) []byte {
+	message, _ := wire.Parse(data)
+	if want, ok := message.(*wire.WantWord); ok && len(want.Heights) == 0 { // headers are read from the disk
+		return wire.Encode(m.giveWord(want))
+	}
+	return nil
 }
 
 func (m *member) answerCall(data []byte) []byte {

@@ -52,6 +52,17 @@ func (s *Services) hasOldLink(peer int) bool {
 	return noted && at.(time.Time).Equal(s.transport.LinkedAt(peer))
 }
 
+// hasOldQuorum reports whether this member and those on its old links are a quorum of the newest committee.
+func (s *Services) hasOldQuorum() bool {
+	seat, count := s.roster.SeatIn(s.Chain.Newest()), 0
+	for member := 0; seat != nil && member < seat.Size(); member++ {
+		if member == seat.Self || s.hasOldLink(seat.Peer(member)) {
+			count++
+		}
+	}
+	return seat != nil && count >= seat.Quorum()
+}
+
 // mayTakeAgreed returns what an agreement asks before it stores a block. The block needs no hearing
 // if more than f peers have signed it over old links, since one of those is honest.
 // Otherwise the hearings go on in the background until they confirm it, and the agreement asks again.
@@ -104,10 +115,10 @@ func (s *Services) confirmAgreed(ctx context.Context, first spec.Epoch, confirme
 
 // unlistedPeers returns, by name, the peers of some seats that the list of peers lacks. Those have dialled this member.
 func (s *Services) unlistedPeers(seats []*roster.Seat, passes func(peer int) bool) map[string]int {
-	peers, listed := map[string]int{}, s.contacts()
+	peers, listed := map[string]int{}, sync.OnceValue(s.contacts) // in health none passes, and this runs every second
 	for _, seat := range seats {
 		for member, m := range seat.Members {
-			if member != seat.Self && !slices.Contains(listed, m.Name) && passes(seat.Peer(member)) {
+			if member != seat.Self && passes(seat.Peer(member)) && !slices.Contains(listed(), m.Name) {
 				peers[m.Name] = seat.Peer(member)
 			}
 		}

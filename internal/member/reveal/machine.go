@@ -426,6 +426,9 @@ func (m *Machine) ask(now time.Time) time.Time {
 	tooSoon := within(now, m.askedAllAt, askAllAfter) || within(now, m.openedAt, askAllAfter)
 	if tooSoon || within(now, overdue, askInterval) {
 		peers = peers[:few]
+	} else if m.sealed < m.next && m.caughtUp && m.HaltConfirmed() {
+		peers, m.askedAllAt = m.witnessesOfHalt(peers), now
+		clear(m.noNewerRound)
 	} else if m.lacksOnlyPresence(now) {
 		m.askedAllAt = now // all are asked, so that their answers come together
 	} else {
@@ -444,6 +447,13 @@ func (m *Machine) ask(now time.Time) time.Time {
 	m.net.Send(want, peers...)
 	m.askedAt = now
 	return now.Add(askInterval)
+}
+
+// witnessesOfHalt returns just enough of the members that have confirmed a halt to do so again. While the next round
+// is not sealed, nobody has a share to give, and a question from all to all would only slow the agreement down.
+func (m *Machine) witnessesOfHalt(peers []int) []int {
+	peers = slices.DeleteFunc(peers, func(member int) bool { return !m.noNewerRound[member] })
+	return peers[:min(len(peers), m.committee.Faults()+1)]
 }
 
 // lacksOnlyPresence reports whether a halt would end, if the members that are linked showed that they are running.

@@ -608,3 +608,31 @@ func TestSharesOfTheNextRoundDoNotShowThatItIsUnopened(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersThatWaitForASealAskOnlyEnoughToConfirmTheHalt(t *testing.T) {
+	s := newSim(t, newWorld(13, 2), 1)
+	s.sealed = 2
+	s.justAfter(8)
+	asked := 0
+	s.drop = func(from, _ int, message wire.Message) bool {
+		if _, ok := message.(*wire.WantRounds); ok && from == 0 {
+			asked++
+		}
+		return false
+	}
+	const cycles = 10 // in each it asks a few twice, and then those who are to confirm
+	s.runUntil(s.now.Add(cycles * 3 * askInterval))
+	if asked > cycles*(3+3+5) {
+		t.Errorf("it asked %d questions", asked)
+	}
+	for _, m := range s.members[1:5] {
+		m.pause()
+	}
+	for confirmedAt, end := s.now, s.now.Add(20*time.Second); s.now.Before(end); s.runUntil(s.now.Add(100 * time.Millisecond)) {
+		if s.members[0].machine.HaltConfirmed() {
+			confirmedAt = s.now
+		} else if s.now.Sub(confirmedAt) > confirmWithin {
+			t.Fatal("a few silent members have left the halt unconfirmed")
+		}
+	}
+}

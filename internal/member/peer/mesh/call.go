@@ -20,7 +20,7 @@ import (
 // It is how a member without links learns of new committees, and hands in its new keys. A newcomer
 // also shows by calls that it runs. All of those prove themselves, so nothing that is said in a call is trusted.
 
-// CallTimeout bounds a whole call.
+// CallTimeout bounds a call after its handshake.
 const CallTimeout = 10 * time.Second
 
 const smallCall = 2 << 10 // bytes, which have room for a renewal
@@ -54,16 +54,34 @@ func (m *Mesh) CallAnybody(ctx context.Context, raw net.Conn, message []byte) (a
 }
 
 // answerCall charges the strangers' account for a call's bytes before it reads them, and for its work and answer.
-func (m *Mesh) answerCall(ctx context.Context, conn *tls.Conn) {
+// A small call counts as an open handshake until it is known to need that account.
+func (m *Mesh) answerCall(ctx, handshake context.Context, conn *tls.Conn) {
 	ctx, cancel := context.WithTimeout(ctx, CallTimeout)
 	defer cancel()
 	context.AfterFunc(ctx, func() { conn.NetConn().Close() })
-	leave := m.strangers.Enter(conn.RemoteAddr(), cancel)
-	defer leave()
-	message, err := m.readCall(conn, func(size int) bool { return m.afford(ctx, &m.strangers.In, size) })
+	detach, leave := context.AfterFunc(handshake, cancel), func() {}
+	defer func() { leave() }()
+	enter := func() {
+		if detach() {
+			leave = m.strangers.Enter(conn.RemoteAddr(), cancel)
+		}
+	}
+	message, err := m.readCall(conn, func(size int) bool {
+		if size >= smallCall {
+			enter()
+		}
+		return m.afford(ctx, &m.strangers.In, size)
+	})
 	if err != nil {
 		return
 	}
+	if len(message) < smallCall && m.AnswerAtOnce != nil {
+		if answer := m.AnswerAtOnce(message); answer != nil && m.afford(ctx, &m.strangers.Out, len(answer)) {
+			_ = writeCall(conn, answer) // the caller will try again
+			return
+		}
+	}
+	enter()
 	var answer []byte
 	m.strangers.Do(ctx, func() { answer = m.Answer(message) })
 	if ctx.Err() == nil && m.afford(ctx, &m.strangers.Out, len(answer)) {

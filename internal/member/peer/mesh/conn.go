@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net"
+	"time"
 )
 
 const (
@@ -25,6 +26,7 @@ var errWaste = errors.New("the peer sent TLS records that carry no message")
 type meteredConn struct {
 	net.Conn
 	mesh    *Mesh
+	since   time.Time     // when the handshake began
 	dialled bool          // by this end
 	buffer  *bufio.Reader // so that a share takes one system call
 
@@ -35,7 +37,7 @@ type meteredConn struct {
 func (m *Mesh) meter(conn net.Conn) *meteredConn {
 	conn = direct(conn)
 	return &meteredConn{
-		Conn: conn, mesh: m, buffer: bufio.NewReaderSize(conn, 512),
+		Conn: conn, mesh: m, since: time.Now(), buffer: bufio.NewReaderSize(conn, 512),
 		records: handshakeRecords, bytes: handshakeBytes,
 	}
 }

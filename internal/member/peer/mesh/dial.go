@@ -4,13 +4,18 @@ import (
 	"context"
 	"crypto/tls"
 	"math/rand/v2"
+	"net"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
-// headStart is that of one end, if either may dial. A handshake across the world takes half as long.
-const headStart = time.Second
+const (
+	// headStart is that of one end, if either may dial. A handshake across the world takes half as long.
+	headStart = time.Second
+	// The other end's dials are spread out, since the first end is slower the more handshakes it has to make.
+	spreadPerMember = 25 * time.Millisecond
+)
 
 // redial keeps one lane up. The bulk lane is dialled only while the fast one is
 // up, so a dead peer costs one dial.
@@ -47,7 +52,8 @@ func (m *Mesh) redial(ctx context.Context, peer *peer, lane Lane) {
 func (m *Mesh) awaitTurn(ctx context.Context, p *peer) bool {
 	for ctx.Err() == nil {
 		if p.waits() {
-			delay.Sleep(ctx, headStart+rand.N(headStart))
+			spread := max(headStart, time.Duration(m.table.Load().Members)*spreadPerMember)
+			delay.Sleep(ctx, headStart+rand.N(spread))
 		}
 		l := p.links[Fast].Load()
 		if l == nil {
@@ -61,10 +67,21 @@ func (m *Mesh) awaitTurn(ctx context.Context, p *peer) bool {
 	return ctx.Err() == nil
 }
 
-func (m *Mesh) handshake(ctx context.Context, peer *peer, offered ...Lane) (*tls.Conn, error) {
+// Connect dials for a link or a call. The connection fails as soon as a link would, if the other machine falls silent.
+func (m *Mesh) Connect(ctx context.Context, dial func(context.Context) (net.Conn, error)) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	raw, err := m.Dial(ctx, peer.number)
+	raw, err := dial(ctx)
+	if err == nil {
+		tune(raw, m.uplink.turnSize, Fast.ackTimeout())
+	}
+	return raw, err
+}
+
+func (m *Mesh) handshake(ctx context.Context, peer *peer, offered ...Lane) (*tls.Conn, error) {
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	raw, err := m.Connect(ctx, func(ctx context.Context) (net.Conn, error) { return m.Dial(ctx, peer.number) })
 	if err != nil {
 		return nil, err
 	}

@@ -43,6 +43,8 @@ func (in Introduction) Conflict(chain *spec.Chain) error {
 // Probe has a member introduce itself, and returns how far its clock is ahead.
 // It needs no Run, and disturbs no link of a member that runs with the same key.
 func (m *Mesh) Probe(ctx context.Context, member int) (Introduction, time.Duration, error) {
+	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+	defer cancel()
 	conn, err := m.handshake(ctx, m.peer(member))
 	if err != nil {
 		return Introduction{}, 0, err

@@ -109,7 +109,7 @@ func (l *link) takeOver(slot *atomic.Pointer[link]) bool {
 // yields settles it when both ends have dialled at once. Each sees the two connections
 // in its own order, and would otherwise close the one that the other has kept.
 func (l *link) yields(old *link) bool {
-	return l.second && !old.second && time.Since(old.since) < handshakeTimeout
+	return l.second && !old.second && l.raw.since.Sub(old.since) < handshakeTimeout
 }
 
 // limit bounds one message. It grows and shrinks with the committees.

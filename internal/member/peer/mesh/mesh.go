@@ -45,9 +45,14 @@ func MaxFastMessage(c *spec.Chain, members int) int {
 }
 
 const (
+	// handshakeTimeout is how long a machine may take to accept a connection, or an idle member to shake hands.
 	handshakeTimeout = 5 * time.Second
-	minRedial        = maxRedial / 32
-	maxRedial        = 2 * time.Second
+	// Patience is how long a busy member may take over a handshake. One that is given up must be begun again, so after
+	// a start of all, a short limit makes more work the more there is. The kernel finds a dead machine much sooner.
+	Patience = 30 * time.Second
+
+	minRedial = maxRedial / 32
+	maxRedial = 2 * time.Second
 )
 
 // Config describes one member's end of the mesh.
@@ -71,7 +76,10 @@ type Config struct {
 	// Answer answers a stranger's call, or returns nil. MaxCall bounds calls and their answers.
 	Answer  func(message []byte) []byte
 	MaxCall int
-	Log     *slog.Logger
+	// AnswerAtOnce, if set, is tried first for a small call. It returns nil unless it has a small answer that
+	// costs less than the handshake did. The limit on handshakes bounds such calls, so they wait for no others.
+	AnswerAtOnce func(message []byte) []byte
+	Log          *slog.Logger
 }
 
 // A Mesh is safe for concurrent use.
@@ -191,7 +199,7 @@ func (m *Mesh) accept(ctx context.Context) {
 		if pending[i] != nil {
 			pending[i]()
 		}
-		handshake, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		handshake, cancel := context.WithTimeout(ctx, Patience)
 		pending[i] = cancel
 		m.running.Go(func() {
 			defer raw.Close()
@@ -202,7 +210,7 @@ func (m *Mesh) accept(ctx context.Context) {
 				return
 			}
 			if conn.ConnectionState().NegotiatedProtocol == CallProtocol(m.Chain) {
-				m.answerCall(ctx, conn)
+				m.answerCall(ctx, handshake, conn)
 				return
 			}
 			peer, lane, err := m.identify(conn.ConnectionState())
