@@ -41,6 +41,10 @@ Lapsing at the handover itself was our first guess. A member that had slept thro
 - Listed leavers stay on the list, as before. For erasing keys, learned newcomers are not counted on top of them, or a small committee would need more witnesses than it has members.
 - Mirrors learn nothing. Their first upstream is what they trust against retired keys, and most of the others are mirrors, which have no key to sign with. They go on while any upstream lives.
 
+## Measured
+
+Once, with 13 members as processes on two cores: all knew a newcomer's address within a second of the first. After three had moved at once, all knew all after 12 s, which is mostly the wait until those three ask for each other.
+
 ## What is left
 
 - A thief of a key in office now gets that seat's say in hearings, which used to need the machine. If a member sleeps from then until after the renewal, that seat still counts among the 39 on its list.

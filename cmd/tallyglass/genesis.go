@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"time"
 
@@ -30,6 +31,9 @@ Choose a start that leaves time for every member to be up some minutes before it
 			if err != nil {
 				return verdict(err)
 			}
+			if anyGiven(cmd, "config") && !anyGiven(cmd, "out") {
+				out = filepath.Dir(namedSettings(cmd))
+			}
 			if err := ceremony.Publish(out, chain, addresses); err != nil {
 				return err
 			}
@@ -43,7 +47,7 @@ Choose a start that leaves time for every member to be up some minutes before it
 	}
 	cmd.Flags().StringVar(&start, "start", "",
 		"the genesis `time`, such as 2030-01-01T12:00:00Z; round 1 is due a period later")
-	cmd.Flags().StringVar(&out, "out", ".", "the `folder` for genesis.json and peers.json")
+	cmd.Flags().StringVar(&out, "out", ".", "the `folder` for genesis.json and peers.json, or that of --config")
 	settings.AddFlags(cmd.Flags())
 	addJSONFlag(cmd)
 	cmd.MarkFlagRequired("start")

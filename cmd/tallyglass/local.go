@@ -78,6 +78,8 @@ func applySettings(cmd *cobra.Command) error {
 	case !isForReaders && cmd.Name() != "status" && cmd.Name() != "resume": // the others ask memberSettings
 	case !isForReaders:
 		values["url"] = cmp.Or(local.memberURL(), local.mirrorURL())
+	case flags.Changed("config") && !has("genesis") && !anyGiven(cmd, "url", "pin", "chains"):
+		values["chain"], values["url"] = local.chain(), cmp.Or(local.mirrorURL(), local.memberURL())
 	case anyGiven(cmd, "genesis", "chain", "chains") || os.Getenv("TALLYGLASS_CHAINS") != "":
 	case anyGiven(cmd, "url", "pin"):
 		values["chain"] = local.chain()

@@ -30,8 +30,7 @@ func setupCommand() *cobra.Command {
 const setupHelp = `Make the %[1]s's user, folders, settings and systemd unit. It starts nothing. Run it as root.
 
 Every flag of "tallyglass %[1]s" is written to the settings, and files that flags name are
-copied beside them. Run it again to change some settings. It keeps the others, and
-rewrites the unit, so make your own changes to that with "systemctl edit".`
+copied beside them. Run it again to change some settings. It keeps the others, and the unit.`
 
 // setupFlags are what the two roles have in common.
 type setupFlags struct {
@@ -169,6 +168,10 @@ func (r setupResult) print(cmd *cobra.Command, site *setup.Site) error {
 		r.Start = fmt.Sprintf("tallyglass %s --config %s", site.Role, r.Settings)
 	} else if _, err := os.Stat("/usr/local/bin/tallyglass"); err != nil {
 		fmt.Fprintln(cmd.ErrOrStderr(), "warning: the unit runs /usr/local/bin/tallyglass, so install the program there")
+	}
+	if !site.HasShippedUnit() {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s is not this release's; to get that, move it away and run this again\n",
+			site.UnitPath())
 	}
 	var text string
 	for _, line := range [][2]string{

@@ -144,6 +144,11 @@ func TestNobodyRedirectsAnother(t *testing.T) {
 		if len(w.calls) > 0 {
 			t.Errorf("%s was called", <-w.calls)
 		}
+		w.start(1, "new:1")
+		w.members[1].tell(false)
+		w.members[0].note(w.record(1, 3, "lair:1", math.MaxUint64)) // which must not push the true offer out
+		w.members[0].adopt(t.Context())
+		w.wants(0, 1, "new:1")
 	})
 }
 
@@ -227,6 +232,18 @@ func TestAThiefsAddressLapsesWithItsKey(t *testing.T) {
 			w.wants(0, 1, step.left)
 			time.Sleep(lapseAfter)
 		}
+	})
+}
+
+func TestNoAddressLapsesBecauseTheLineageWasLost(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.Change(2, spec.Changes{Renewals: w.Renew(2, 1)})
+		s, present := w.members[0], sign(w.Hash(), w.record(1, 1, "new:1", 1), w.KeysOf(w.Newest())[1].Link)
+		s.Book.replace(map[string]entry{w.name(1): {present, "old-1:1"}})
+		s.adopt(t.Context())
+		time.Sleep(lapseAfter)
+		s.adopt(t.Context())
+		w.wants(0, 1, "new:1")
 	})
 }
 

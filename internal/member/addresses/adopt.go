@@ -126,7 +126,9 @@ func (s *Service) settle(ctx context.Context, entries map[string]entry, lapsed [
 		return
 	}
 	for _, name := range lapsed {
-		delete(entries, name)
+		if !isSeated(inOffice, entries[name].record) { // the hearing may have brought back a lineage that was lost
+			delete(entries, name)
+		}
 	}
 	for name, r := range s.proved {
 		if isSeated(inOffice, r) {

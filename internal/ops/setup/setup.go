@@ -1,5 +1,5 @@
 // Package setup prepares a machine for a member or a mirror: its user, folders, settings and systemd unit.
-// Every step may be repeated, and none touches keys or history that are there already.
+// Every step may be repeated, and none touches keys, history or a unit that are there already.
 package setup
 
 import (
@@ -58,20 +58,33 @@ func (s *Site) Prepare() error {
 	if err := s.findUser(); err != nil {
 		return err
 	}
-	err := errors.Join(os.MkdirAll(filepath.Dir(s.unitPath()), 0o755), durable.MkdirAll(s.Etc("")),
+	err := errors.Join(os.MkdirAll(filepath.Dir(s.UnitPath()), 0o755), durable.MkdirAll(s.Etc("")),
 		os.Chmod(s.Etc(""), 0o755), s.makeOwn(s.Home()))
 	if err != nil {
 		return err
 	}
-	return s.tellSystemd(s.unitPath(), strings.NewReplacer(
+	if exists, err := durable.Exists(s.UnitPath()); exists || err != nil { // the operator may have added to it
+		return err
+	}
+	return s.tellSystemd(s.UnitPath(), s.shippedUnit())
+}
+
+func (s *Site) shippedUnit() string {
+	return strings.NewReplacer(
 		"/etc/tallyglass/", "/etc/tallyglass"+s.Suffix()+"/",
 		"StateDirectory="+s.User(), "StateDirectory="+s.User()+s.Suffix(),
-	).Replace(shipped("systemd/tallyglass-"+s.Role+".service")))
+	).Replace(shipped("systemd/tallyglass-" + s.Role + ".service"))
+}
+
+// HasShippedUnit reports whether its unit is as this release would write it.
+func (s *Site) HasShippedUnit() bool {
+	unit, _ := os.ReadFile(s.UnitPath())
+	return string(unit) == s.shippedUnit()
 }
 
 // Grant gives the server a folder outside its home, for one of its settings. The site must be prepared.
 func (s *Site) Grant(setting, dir string) error {
-	additions := s.unitPath() + ".d"
+	additions := s.UnitPath() + ".d"
 	if err := errors.Join(s.makeOwn(dir), os.MkdirAll(additions, 0o755)); err != nil {
 		return err
 	}
@@ -79,7 +92,8 @@ func (s *Site) Grant(setting, dir string) error {
 	return s.tellSystemd(filepath.Join(additions, setting+".conf"), text)
 }
 
-func (s *Site) unitPath() string {
+// UnitPath returns the path of its systemd unit.
+func (s *Site) UnitPath() string {
 	return filepath.Join(s.Root, "/etc/systemd/system", s.Unit()+".service")
 }
 
