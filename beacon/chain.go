@@ -37,6 +37,12 @@ func (h Hash) MarshalText() ([]byte, error) { return spec.Hash(h).MarshalText() 
 // UnmarshalText implements [encoding.TextUnmarshaler].
 func (h *Hash) UnmarshalText(text []byte) error { return (*spec.Hash)(h).UnmarshalText(text) }
 
+// ParseHash reads 64 lower-case hexadecimal digits.
+func ParseHash(text string) (h Hash, err error) {
+	err = h.UnmarshalText([]byte(text))
+	return h, err
+}
+
 // A Chain is a verified genesis, with as much of its lineage as it has been given. Answers
 // are checked against it. Get one from [VerifyInfo] and keep it: it is costly to make, and
 // safe for concurrent use.

@@ -22,10 +22,7 @@ func orExit[T any](value T, err error) T {
 // An organiser registers a lotto, and draws its numbers.
 func ExampleClient_Register() {
 	ctx := context.Background()
-	var hash beacon.Hash
-	if err := hash.UnmarshalText([]byte(os.Getenv("CHAIN"))); err != nil {
-		log.Fatal(err)
-	}
+	hash := orExit(beacon.ParseHash(os.Getenv("CHAIN")))
 	c := orExit(client.Dial(ctx, hash, []string{os.Getenv("URL")}))
 
 	organiser := draw.NewOrganiser() // in earnest, keep its File, and use draw.ParseOrganiser

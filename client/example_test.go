@@ -5,30 +5,20 @@ import (
 	"errors"
 	"fmt"
 	"log"
-	"math"
+	"os"
 	"time"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
-	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/testkit/apitest"
-	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
-// startBeacon stands in for a public beacon, with the real server. It began a
-// minute ago, and halts after the round last.
-func startBeacon(last uint64) (hash beacon.Hash, url string, stop func()) {
-	network := chaintest.New(1, 4, spec.Params{
-		StartMS: time.Now().Add(-time.Minute).UnixMilli(), RoundsPerEpoch: 2})
-	url, stop = apitest.Live(network, last)
-	return beacon.Hash(network.Hash()), url, stop
-}
-
+// These examples take the chain's hash from $CHAIN, and a mirror from $URL. "tallyglass devnet" prints both.
 func Example() {
-	hash, url, stop := startBeacon(math.MaxUint64)
-	defer stop()
-	ctx := context.Background()
-
+	ctx, url := context.Background(), os.Getenv("URL")
+	hash, err := beacon.ParseHash(os.Getenv("CHAIN"))
+	if err != nil {
+		log.Fatal(err)
+	}
 	c, err := client.Dial(ctx, hash, []string{url})
 	if err != nil {
 		log.Fatal(err)
@@ -40,14 +30,14 @@ func Example() {
 		log.Fatal(err)
 	}
 	fmt.Println(len(round.Randomness), "verified bytes")
-	// Output: 32 verified bytes
 }
 
 func ExampleClient_Watch() {
-	hash, url, stop := startBeacon(12)
-	defer stop()
-	ctx := context.Background()
-
+	ctx, url := context.Background(), os.Getenv("URL")
+	hash, err := beacon.ParseHash(os.Getenv("CHAIN"))
+	if err != nil {
+		log.Fatal(err)
+	}
 	c, err := client.Dial(ctx, hash, []string{"http://127.0.0.1:1", url}) // the first is down
 	if err != nil {
 		log.Fatal(err)
@@ -60,14 +50,14 @@ func ExampleClient_Watch() {
 			break
 		}
 	}
-	// Output: 1 2 3 4 5 6 7 8 9 10 11 12
 }
 
 func ExampleClient_Latest() {
-	hash, url, stop := startBeacon(3)
-	defer stop()
-	ctx := context.Background()
-
+	ctx, url := context.Background(), os.Getenv("URL")
+	hash, err := beacon.ParseHash(os.Getenv("CHAIN"))
+	if err != nil {
+		log.Fatal(err)
+	}
 	c, err := client.Dial(ctx, hash, []string{url})
 	if err != nil {
 		log.Fatal(err)
@@ -80,14 +70,14 @@ func ExampleClient_Latest() {
 	} else {
 		fmt.Println(round.Randomness)
 	}
-	// Output: nothing since round 3
 }
 
 func ExampleClient_Transcript() {
-	hash, url, stop := startBeacon(3)
-	defer stop()
-	ctx := context.Background()
-
+	ctx, url := context.Background(), os.Getenv("URL")
+	hash, err := beacon.ParseHash(os.Getenv("CHAIN"))
+	if err != nil {
+		log.Fatal(err)
+	}
 	c, err := client.Dial(ctx, hash, []string{url})
 	if err != nil {
 		log.Fatal(err)
@@ -99,8 +89,4 @@ func ExampleClient_Transcript() {
 	for _, dealer := range transcript.Dealers {
 		fmt.Println(dealer.Name)
 	}
-	// Output:
-	// member-001
-	// member-002
-	// member-003
 }

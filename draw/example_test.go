@@ -4,19 +4,32 @@ import (
 	"bytes"
 	"fmt"
 	"log"
+	"os"
 	"strings"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
-	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
+// recorded returns a chain that began with the year 2027, and its round 5. A real program has both from package client.
+func recorded() (*beacon.Chain, *beacon.Round) {
+	info, _ := os.ReadFile("../docs/vectors/chains/n13.json")
+	chain, err := beacon.ParseInfo(info)
+	if err != nil {
+		log.Fatal(err)
+	}
+	file, _ := os.ReadFile("../beacon/testdata/round-5.json")
+	round, err := chain.VerifyRound(file)
+	if err != nil {
+		log.Fatal(err)
+	}
+	return chain, round
+}
+
 func Example() {
-	// A real program has the chain and the round from package client, and now from the clock.
-	now := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
-	network := chaintest.New(1, 4, spec.Params{StartMS: now.UnixMilli(), PeriodMS: 60_000})
-	chain := network.Reader()
+	chain, round := recorded()
+	now := round.Due.Add(-10 * time.Minute)
 
 	entrants := func(layout draw.Layout) (*draw.List, error) {
 		return draw.ReadList(strings.NewReader("Ann\nBo\nCy\nDi\n"), layout)
@@ -33,10 +46,6 @@ func Example() {
 	published := plan.Hash() // now, and where it cannot be changed
 
 	// Ten minutes later.
-	round, err := chain.VerifyRound(network.Open(plan.Round).JSON())
-	if err != nil {
-		log.Fatal(err)
-	}
 	receipt, err := plan.Run(chain, nil, round, list, 0)
 	if err != nil {
 		log.Fatal(err)
@@ -57,8 +66,8 @@ func Example() {
 
 // An entrant can check that they were in a draw whose list is private.
 func ExamplePlan_Prove() {
-	now := time.Date(2030, 1, 1, 12, 0, 0, 0, time.UTC)
-	chain := chaintest.New(1, 4, spec.Params{StartMS: now.UnixMilli()}).Reader()
+	chain, round := recorded()
+	now := round.Due
 
 	list, err := draw.ReadList(strings.NewReader("name,weight\nAnn,1\nBo,4\nCy,2\n"), draw.Layout{Format: draw.CSV})
 	if err != nil {

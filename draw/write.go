@@ -3,6 +3,7 @@ package draw
 import (
 	"bufio"
 	"bytes"
+	"errors"
 	"fmt"
 	"io"
 	"iter"
@@ -40,6 +41,16 @@ func (r *Receipt) WriteTo(w io.Writer) (int64, error) {
 	out.WriteString("\n}\n")
 	err := out.Flush()
 	return counted.bytes, err
+}
+
+// MarshalJSON gives the receipt's file, so that [Verify] takes what json.Marshal makes of a receipt.
+func (r Receipt) MarshalJSON() ([]byte, error) {
+	if r.Plan == nil || r.Round == nil || r.Chain == nil {
+		return nil, errors.New("a receipt needs its plan, round and chain")
+	}
+	var file bytes.Buffer
+	_, err := r.WriteTo(&file)
+	return file.Bytes(), err
 }
 
 func writeArray[T any](out *bufio.Writer, before, field string, items []T, appendItem func([]byte, T) []byte) {

@@ -10,8 +10,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/game"
+	"tallyglass.example/tallyglass/internal/calls"
 )
 
 func gameCommand() *cobra.Command {
@@ -119,16 +119,6 @@ func (f *gameFlags) command(name, arguments, short string) *cobra.Command {
 	return cmd
 }
 
-type gameResult struct {
-	Chain  beacon.Hash  `json:"chain"`
-	Round  uint64       `json:"round"`
-	Match  *beacon.Hash `json:"match,omitempty"`
-	Method string       `json:"method"`
-	Label  string       `json:"label"`
-	Result []int        `json:"result"`
-	Cards  []string     `json:"cards,omitempty"`
-}
-
 func (f *gameFlags) play(cmd *cobra.Command, cards []string, method func(game.Source, string) ([]int, error)) error {
 	if len(f.labels) == 0 {
 		return errors.New("say what the result is for with --label")
@@ -145,21 +135,17 @@ func (f *gameFlags) play(cmd *cobra.Command, cards []string, method func(game.So
 		if err != nil {
 			return err
 		}
-		if len(cards) > 0 {
-			for _, position := range r.Result {
-				r.Cards = append(r.Cards, cards[position])
-			}
-		}
+		r.Name(cards)
 		if f.json {
 			json.NewEncoder(out).Encode(r) // Flush reports a failure
 		} else {
-			out.Write(r.line())
+			out.Write(lineOf(r))
 		}
 	}
 	return out.Flush()
 }
 
-func (r gameResult) line() (line []byte) {
+func lineOf(r calls.GameResult) (line []byte) {
 	for i, number := range r.Result {
 		if r.Cards != nil {
 			line = append(line, r.Cards[i]...)
@@ -173,7 +159,7 @@ func (r gameResult) line() (line []byte) {
 }
 
 // source also returns what all its results have in common.
-func (f *gameFlags) source(cmd *cobra.Command) (source game.Source, r gameResult, err error) {
+func (f *gameFlags) source(cmd *cobra.Command) (source game.Source, r calls.GameResult, err error) {
 	r.Method, r.Round = cmd.Name(), f.number
 	commitment, open, err := f.readMatch()
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/sys/host"
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -14,6 +15,7 @@ import (
 type relayFlags struct {
 	urls   []string
 	pinned string
+	calls  callFlags
 	servingFlags
 }
 
@@ -27,7 +29,10 @@ It trusts only the chain's hash, and verifies everything before it serves it. It
 the last minutes in memory, and fetches older history when a reader asks for it.
 
 Name several mirrors or other relays, of different operators. Each round comes from the
-quickest. At a start it waits until over half of them, or a pinned one, confirm what it takes.`,
+quickest. At a start it waits until over half of them, or a pinned one, confirm what it takes.
+
+With --calls it also rolls dice, deals matches and checks tickets for programs on its own
+machine, in any language. docs/guides/other-languages.md lists those calls.`,
 		Example: "  tallyglass relay --chain HASH --url https://a.example,https://b.example,https://c.example",
 		Args:    cobra.NoArgs,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
@@ -36,8 +41,9 @@ quickest. At a start it waits until over half of them, or a pinned one, confirm 
 	// A pin lets a relay start while most of its list is down, a gain that has no figure. It is off because only the
 	// operator knows whom to trust. Pin a mirror that you run. See journal/relay.md.
 	cmd.Flags().StringVar(&f.pinned, "pin", "", "the `URL` of a trusted mirror, which counts for a majority")
+	f.calls.addFlags(cmd)
 	f.servingFlags.addFlags(cmd)
-	configurable(cmd, "relay", "genesis", "tls-cert", "tls-key")
+	configurable(cmd, "relay", "genesis", "tls-cert", "tls-key", "office")
 	return cmd
 }
 
@@ -61,5 +67,14 @@ func (f *relayFlags) run(ctx context.Context) error {
 		isPinned := func(s *upstream.Server) bool { return s.URL == c.Pinned }
 		c.Upstreams = append(pinned, slices.DeleteFunc(c.Upstreams, isPinned)...)
 	}
-	return f.serve(ctx, c, host.Registry("relay", nil))
+	l, err := f.calls.listen()
+	if err != nil {
+		return err
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	if l != nil {
+		group.Go(func() error { return f.calls.serve(ctx, l, c, f.urls, f.pinned) })
+	}
+	group.Go(func() error { return f.serve(ctx, c, host.Registry("relay", nil)) })
+	return group.Wait()
 }

@@ -13,6 +13,7 @@ import (
 	"net/url"
 	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"slices"
 	"strconv"
@@ -97,7 +98,10 @@ func TestScripts(t *testing.T) {
 			env.Setenv("SENSELESS", senseless.ID(registrar.Hash()).String())
 			env.Setenv("QUICK", quickURL)
 			env.Setenv("QUICK_CHAIN", quick.Hash().String())
-			env.Setenv("FREE", freeAddress())
+			for _, name := range []string{"FREE", "FREE_TOO", "FREE_THREE"} {
+				env.Setenv(name, freeAddress())
+			}
+			env.Setenv("EXAMPLES", chaintest.Must(filepath.Abs("../../examples")))
 			return os.WriteFile(env.WorkDir+"/other.json", other.Info(), 0o644)
 		},
 		Cmds: map[string]func(*testscript.TestScript, bool, []string){

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"context"
-	"encoding/csv"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -12,8 +11,6 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
-	"slices"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -151,12 +148,7 @@ func readBatch(dir string, organiser *draw.Organiser, chain *beacon.Chain) (*dra
 // A plannedDraw is one entry in a file of plans.
 type plannedDraw struct {
 	draw.Rules
-	listedNames
-}
-
-type listedNames struct {
-	Names   []string `json:"names"`
-	Weights []uint64 `json:"weights"`
+	draw.Names
 }
 
 func eachPlan(path string, visit func(*plannedDraw, *draw.List) error) error {
@@ -167,7 +159,7 @@ func eachPlan(path string, visit func(*plannedDraw, *draw.List) error) error {
 		if err := in.Decode(&p); err != nil {
 			return err
 		}
-		list, err := p.list()
+		list, err := p.List()
 		if err != nil {
 			return fmt.Errorf("its names: %w", err)
 		}
@@ -175,35 +167,14 @@ func eachPlan(path string, visit func(*plannedDraw, *draw.List) error) error {
 	})
 }
 
-// list is nil if there are no names. A checker gets the same from a name on each line, or a table of name and weight.
-func (l listedNames) list() (*draw.List, error) {
-	switch {
-	case len(l.Weights) != 0 && len(l.Weights) != len(l.Names):
-		return nil, fmt.Errorf("there are %d, and %d weights", len(l.Names), len(l.Weights))
-	case len(l.Names) == 0:
-		return nil, nil
-	case slices.ContainsFunc(l.Names, isNoLine):
-		return nil, errors.New("one is blank, or has a line break")
-	case len(l.Weights) == 0:
-		return draw.ReadList(strings.NewReader(strings.Join(l.Names, "\n")), draw.Layout{Format: draw.Text})
-	}
-	rows := [][]string{{"name", "weight"}}
-	for i, name := range l.Names {
-		rows = append(rows, []string{name, fmt.Sprint(l.Weights[i])})
-	}
-	var table bytes.Buffer
-	csv.NewWriter(&table).WriteAll(rows)
-	return draw.ReadList(&table, draw.Layout{Format: draw.CSV})
-}
-
 // matchPlans sees that a file of plans is the one that a batch was made from, and returns each draw's names.
-func matchPlans(path string, batch *draw.Batch) (names []listedNames, _ error) {
+func matchPlans(path string, batch *draw.Batch) (names []draw.Names, _ error) {
 	other := errors.New("the batch was made from other plans; for a new batch, choose another --out")
 	err := eachPlan(path, func(p *plannedDraw, list *draw.List) error {
 		if !batch.Has(len(names), p.Rules, list) {
 			return other
 		}
-		names = append(names, p.listedNames)
+		names = append(names, p.Names)
 		return nil
 	})
 	if err == nil && len(names) < batch.Len() {
@@ -211,5 +182,3 @@ func matchPlans(path string, batch *draw.Batch) (names []listedNames, _ error) {
 	}
 	return names, err
 }
-
-func isNoLine(name string) bool { return strings.TrimSpace(name) == "" || strings.Contains(name, "\n") }

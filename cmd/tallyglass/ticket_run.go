@@ -85,7 +85,7 @@ func (f *ticketRunFlags) openBatch(ctx context.Context, dir string) (*draw.Batch
 
 func (f *ticketRunFlags) runBatch(ctx context.Context, dir string, stdout, stderr io.Writer) error {
 	batch, c, err := f.openBatch(ctx, dir)
-	var names []listedNames
+	var names []draw.Names
 	if err == nil && f.plans != "" {
 		names, err = matchPlans(f.plans, batch)
 	}
@@ -109,7 +109,7 @@ func (f *ticketRunFlags) runBatch(ctx context.Context, dir string, stdout, stder
 		t := batch.Proved(i)
 		q := draw.Query{Code: t.Code, Ticket: t}
 		if names != nil {
-			q.List, _ = names[i].list() // it has been read before
+			q.List, _ = names[i].List() // it has been read before
 		}
 		a, err := parts.Answer(q, round)
 		if err != nil {

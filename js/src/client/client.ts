@@ -545,7 +545,8 @@ export class Client {
 
   #roundQuery(round: number): Query<Round> {
     if (!Number.isInteger(round) || round < 1 || round > this.chain.lastRound) {
-      throw new TallyglassError("no-such-round", `rounds run from 1 to ${this.chain.lastRound}, not ${round}`);
+      const given = typeof round === "number" ? round : `the ${typeof round} ${round}; give a number`;
+      throw new TallyglassError("no-such-round", `rounds run from 1 to ${this.chain.lastRound}, not ${given}`);
     }
     return {
       what: `round ${round}`,

@@ -38,9 +38,14 @@ export class List implements Iterable<Entrant> {
 
   /**
    * Reads a file. It throws a ListError that names the line. If no layout is given the file is text, and is refused
-   * if it looks like a table.
+   * if it looks like a table. An array of names counts as text with one on each line.
    */
-  constructor(file: string | Uint8Array, layout?: Format | Layout) {
+  constructor(file: string | Uint8Array | string[], layout?: Format | Layout) {
+    if (Array.isArray(file)) {
+      const bad = file.findIndex((name) => typeof name !== "string" || name.trim() === "" || name.includes("\n"));
+      if (bad >= 0) throw new ListError(bad + 1, "a name must be a string that is not blank, and has no line break");
+      [file, layout] = [file.join("\n"), layout ?? "text"];
+    }
     this.layout = layoutOf(typeof layout === "object" ? layout : { format: layout ?? "text" });
     this.format = this.layout.format as Format;
     if (this.format !== "text" && this.format !== "csv") throw new TypeError('a list\'s format is "text" or "csv"');
