@@ -5,7 +5,7 @@ info:
   description: |
     Members and mirrors serve the same API, and the same bytes. Read from mirrors.
     No answer needs to be trusted: SPEC.md says how to verify each, and defines
-    the binary forms that `Accept: application/octet-stream` selects.
+    the binary forms that `binary=true` or `Accept: application/octet-stream` selects.
 
     Every path also takes HEAD and OPTIONS, and any origin may read it. A number
     has one spelling, without sign or leading zero. An unknown or repeated
@@ -61,6 +61,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/round"
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/binary"
         - name: held
           in: query
           description: |
@@ -112,6 +113,7 @@ paths:
         - {name: count, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 100}}
         - {name: at, in: query, schema: {type: string, format: date-time}}
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/binary"
       responses:
         "200":
           description: The rounds in order. In JSON, each line after its first byte is a round as served alone.
@@ -184,6 +186,7 @@ paths:
       parameters: &ofEpoch
         - {name: epoch, in: path, required: true, schema: {type: integer, minimum: 0}}
         - $ref: "#/components/parameters/wait"
+        - $ref: "#/components/parameters/binary"
       responses:
         "200":
           description: The binary form is the commitments and then the shares.
@@ -489,6 +492,11 @@ components:
       in: query
       description: How long to hold the request for what does not exist yet, up to 60s.
       schema: {type: string, example: 30s}
+    binary:
+      name: binary
+      in: query
+      description: Selects the binary form, at a URL of its own that any cache may keep.
+      schema: {type: boolean, enum: [true]}
   headers:
     ETag:
       description: Follows from the bytes, so all servers agree on it.

@@ -106,7 +106,15 @@ func TestEveryDocument(t *testing.T) {
 			}
 			a := get(url, "Accept", accept)
 			expect(t, what, a, 200, want)
-			if h := a.Header; h.Get("Cache-Control") != c.caching || h.Get("Vary") != "Accept" || h.Get("Access-Control-Allow-Origin") != "*" {
+			caching := c.caching
+			if !bytes.Equal(want, c.json) { // a cache that ignores Vary may keep it only at a URL of its own
+				own := get(url + map[bool]string{false: "?", true: "&"}[strings.Contains(url, "?")] + "binary=true")
+				if expect(t, what, own, 200, want); own.Header.Get("Cache-Control") != caching {
+					t.Errorf("%s at its own URL: %v", what, own.Header)
+				}
+				caching = "no-cache"
+			}
+			if h := a.Header; h.Get("Cache-Control") != caching || h.Get("Vary") != "Accept" || h.Get("Access-Control-Allow-Origin") != "*" {
 				t.Errorf("%s: %v", what, h)
 			}
 			if got := a.Header.Get("Keep-Alive"); got != "timeout=60" {
@@ -221,6 +229,7 @@ func TestAWaitersAnswerIsKeptOnlyIfItsURLNamesTheChain(t *testing.T) {
 func TestARoundByItsTime(t *testing.T) {
 	s := start(t)
 	s.Open(5)
+	expect(t, "in lower case", get(s.URL+"/v1/rounds?at="+strings.ToLower(network.Due(4).UTC().Format(time.RFC3339))), 302, nil)
 	for offset, want := range map[time.Duration]uint64{0: 4, 1999 * time.Millisecond: 4, -time.Millisecond: 3} {
 		at := network.Due(4).Add(offset).In(time.FixedZone("", 3600)).Format(time.RFC3339Nano)
 		response := chaintest.Must(http.Get(s.URL + named + "/v1/rounds?at=" + at))

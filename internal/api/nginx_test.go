@@ -43,6 +43,7 @@ func TestThroughNginx(t *testing.T) {
 		expect(t, "the waiter", <-waiter, 200, want.JSON())
 		expect(t, "latest after", get(url+"/v1/rounds/latest"), 200, want.JSON())
 		expect(t, "binary", get(path, "Accept", api.Binary), 200, want.Bytes())
+		expect(t, "binary by its URL", get(path+"?binary=true"), 200, want.Bytes())
 		stream(number)
 		if after := get(url + "/v1/rounds?from=1&count=6"); len(after.Body) <= len(before.Body) {
 			t.Error("a short range was kept")
@@ -56,11 +57,34 @@ func TestThroughNginx(t *testing.T) {
 		t.Errorf("its headers are %v", h)
 	}
 	expect(t, "with another wait", get(url+"/v1/rounds/4?wait=7s"), 200, round(4).JSON())
-	expect(t, "in binary", get(url+"/v1/rounds/4", "Accept", api.Binary), 200, round(4).Bytes())
+	expect(t, "in binary", get(url+"/v1/rounds/4?binary=true"), 200, round(4).Bytes())
 	expect(t, "by its tag", get(url+"/v1/rounds/4", "If-None-Match", cached.Header.Get("ETag")), 304, nil)
 	expect(t, "HEAD", apitest.Do("HEAD", url+"/v1/rounds/4"), 200, []byte{})
 	expect(t, "a whole range", get(url+"/v1/rounds?from=1&count=6"), 200, nil)
 	expect(t, "latest", get(url+"/v1/rounds/latest"), 503, nil)
+}
+
+// By the HTML standard, an EventSource comes back after a stream's end, and never after an error.
+func TestAnEventSourceIsToldToComeBack(t *testing.T) {
+	s := start(t)
+	s.Open(1)
+	comesBack := func(what, url string) {
+		a := get(url+named+"/v1/stream", "Accept", "text/event-stream", "Last-Event-ID", "1")
+		expect(t, what, a, 200, []byte(greeting))
+		if a.Header.Get("Content-Type") != "text/event-stream" || a.Header.Get("Access-Control-Allow-Origin") != "*" {
+			t.Errorf("%s: %v", what, a.Header)
+		}
+		expectLater(t, what+", for others", get(url+named+"/v1/stream"), 503)
+	}
+	s.Behind.Store(true)
+	comesBack("catching up", s.URL)
+	expect(t, "a bad request", get(s.URL+"/v1/stream", "Accept", "text/event-stream", "Last-Event-ID", "x"), 400, nil)
+	s.Behind.Store(false)
+	url := apitest.Nginx(t, s.URL)
+	s.Behind.Store(true)
+	comesBack("catching up behind nginx", url)
+	s.Stop()
+	comesBack("dead behind nginx", url)
 }
 
 func TestNginxLimitsEachReader(t *testing.T) {

@@ -40,13 +40,14 @@ const (
 	heldParameter
 	heightsParameter
 	rankParameter
+	binaryParameter     // for the routes that have two forms
 	uncheckedParameters // the handler deals with any query itself
 )
 
 var parameterNames = map[string]parameters{
 	"wait": waitParameter, "from": fromParameter, "count": countParameter, "at": atParameter, "changes": changesParameter,
 	"claim": claimParameter, "role": roleParameter, "held": heldParameter, "heights": heightsParameter,
-	"rank": rankParameter,
+	"rank": rankParameter, "binary": binaryParameter,
 }
 
 // parseQuery refuses what is not allowed, so that nobody can walk past a cache
@@ -73,6 +74,8 @@ func parseQuery(text []byte, allowed parameters) (q query, err error) {
 			q.changes, err = true, wantTrue("changes", value)
 		case heldParameter:
 			q.held, err = true, wantTrue("held", value)
+		case binaryParameter:
+			err = wantTrue("binary", value)
 		case claimParameter:
 			q.claim, err = parseHex("claim", value)
 		case heightsParameter:
@@ -162,16 +165,25 @@ func parseWait(text []byte) (time.Duration, error) {
 }
 
 func parseTime(text []byte) (time.Time, error) {
-	// An offset's unescaped plus sign arrives as a space.
-	t, err := time.Parse(time.RFC3339, strings.ReplaceAll(string(text), " ", "+"))
+	// An offset's unescaped plus sign arrives as a space. The RFC allows "t" and "z", and Go does not.
+	t, err := time.Parse(time.RFC3339, strings.ReplaceAll(strings.ToUpper(string(text)), " ", "+"))
 	if err != nil {
 		return t, badRequest("at must be a time such as 2030-01-31T12:00:00Z")
 	}
 	return t, nil
 }
 
-// wantsBinary reports whether Accept ranks the binary form above JSON.
 func (req *request) wantsBinary() bool {
+	return req.query.given&binaryParameter != 0 || req.acceptsBinary()
+}
+
+// sharesJSONsURL reports whether the answer is binary, at a URL that gives other readers JSON.
+func (req *request) sharesJSONsURL() bool {
+	return req.route.parameters&binaryParameter&^req.query.given != 0 && req.acceptsBinary()
+}
+
+// acceptsBinary reports whether Accept ranks the binary form above JSON.
+func (req *request) acceptsBinary() bool {
 	accept := req.conn.Header("Accept")
 	if !bytes.Contains(accept, []byte(Binary)) {
 		return false

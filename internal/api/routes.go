@@ -49,7 +49,8 @@ const (
 )
 
 const (
-	rangeParameters   = fromParameter | countParameter | waitParameter
+	recordParameters  = waitParameter | binaryParameter
+	rangeParameters   = fromParameter | countParameter | recordParameters
 	streamParameters  = fromParameter | countParameter | roleParameter | rankParameter
 	lineageParameters = fromParameter | changesParameter | heightsParameter
 )
@@ -57,12 +58,12 @@ const (
 // routes are tried in order, so the busiest come first.
 var routes = []route{
 	newRoute("/v1/rounds/{round}/transcript", waitParameter, costTranscript, immutable, (*server).getTranscript),
-	newRoute("/v1/rounds/{round}", waitParameter|heldParameter, costRecord, immutable, (*server).getRound),
+	newRoute("/v1/rounds/{round}", recordParameters|heldParameter, costRecord, immutable, (*server).getRound),
 	newRoute("/v1/rounds", rangeParameters|atParameter, costBulk, immutable, (*server).getRange),
 	newRoute("/v1/stream", streamParameters, costRecord, noStore, (*server).getStream),
-	newRoute("/v1/epochs/{epoch}/seal", waitParameter, costRecord, immutable, (*server).getSeal),
+	newRoute("/v1/epochs/{epoch}/seal", recordParameters, costRecord, immutable, (*server).getSeal),
 	newRoute("/v1/tiles/{tile}", 0, costTranscript, immutable, (*server).getTile),
-	newRoute("/v1/epochs/{epoch}/shares", waitParameter, costBulk, immutable, (*server).getShares),
+	newRoute("/v1/epochs/{epoch}/shares", recordParameters, costBulk, immutable, (*server).getShares),
 	newRoute("/v1/history/{part}/{first}/{end}", waitParameter|roleParameter, costBulk, revalidate, (*server).getHistory),
 	newRoute("/v1/lineage", lineageParameters, costBulk, revalidate, (*server).getLineage),
 	newRoute(drawsPath+"/{id}", waitParameter, costDraw, revalidate, offPeak((*server).getDraw)),
@@ -144,11 +145,12 @@ func (s *server) dispatch(req *request) error {
 
 // caching returns the header for an answer to this request. An answer is final
 // if the same request will never get another on this chain.
+// Some caches ignore Vary, so only one form of a URL may be kept unasked.
 func (req *request) caching(final bool) string {
 	switch {
 	case req.route.caching == noStore:
 		return httpd.CacheNever
-	case req.route.caching == immutable && final && req.namesChain:
+	case req.route.caching == immutable && final && req.namesChain && !req.sharesJSONsURL():
 		return httpd.CacheForever
 	}
 	return httpd.CacheAsk

@@ -75,7 +75,7 @@ func (s *server) getStream(req *request) error {
 	}
 	next, err := s.streamStart(req, compact)
 	if err != nil {
-		return err
+		return refuseStream(req, s.problemOf(err))
 	}
 	answer := &stream{server: s, req: req, conn: req.conn, rank: uint8(req.query.rank)}
 	answer.next, answer.left = next, cmp.Or(req.query.count, math.MaxUint64)
@@ -86,6 +86,16 @@ func (s *server) getStream(req *request) error {
 	}
 	if req.conn.BeginStream(req.query.count > 0, first, headers) {
 		answer.advance(0)
+	}
+	return nil
+}
+
+// refuseStream gives a browser's EventSource an empty stream in place of "try again", which would end it for good.
+func refuseStream(req *request, why *httpd.Problem) error {
+	if why.Retry == 0 || string(req.conn.Header("Accept")) != "text/event-stream" {
+		return why
+	} else if req.conn.BeginStream(req.query.count > 0, greeting, streamHeaders) {
+		req.conn.EndStream()
 	}
 	return nil
 }

@@ -202,7 +202,7 @@ func (s *Server) Shares(ctx context.Context, c *spec.Chain, epoch uint64) (*spec
 	committee := c.CommitteeAt(epoch)
 	split := committee.CommitmentsSize()
 	size := c.SetSize(committee.Size())
-	body, err := s.get(ctx, pathOn(c, "epochs/%d/shares", epoch), 0, size)
+	body, err := s.get(ctx, pathOn(c, "epochs/%d/shares?binary=true", epoch), 0, size)
 	if err != nil {
 		return nil, err
 	} else if len(body) != size {
