@@ -25,6 +25,7 @@ type importFlags struct {
 	drums           []string
 	out             string
 	bracket, asJSON bool
+	eachTicket      bool
 }
 
 func drawImportCommand() *cobra.Command {
@@ -62,6 +63,9 @@ once it is unpacked.`,
 	flags.StringArrayVar(&f.drums, "drum", nil, "it is of bets on `NUMBERS` such as \"6 of 49\"; repeat it for each drum")
 	flags.StringVar(&f.out, "out", "", "write the plain list to this `FILE`, which is never overwritten")
 	flags.BoolVar(&f.asJSON, "json", false, "print the entrants, the rows left out and the doubts as JSON")
+	flags.BoolVar(&f.eachTicket, "each-ticket", false, `give each ticket or ballot a row of its own, such as "North #17"`)
+	cmd.MarkFlagsMutuallyExclusive("each-ticket", "json")
+	cmd.MarkFlagsMutuallyExclusive("each-ticket", "drum")
 	return cmd
 }
 
@@ -101,12 +105,31 @@ func (f *importFlags) run(ctx context.Context, stdout, stderr io.Writer) error {
 	case err != nil:
 	case len(r.Doubts) > 0:
 		err = refuseDoubts(stderr, f.list.path, r.Doubts)
+	case f.eachTicket && r.Weight() > maxNumbered:
+		err = fmt.Errorf("--each-ticket numbers at most %d tickets, and the list has %d", maxNumbered, r.Weight())
 	case f.out != "":
-		err = saveList(f.out, r.File())
+		err = saveList(f.out, f.plain(r))
 	case !f.asJSON:
-		_, err = stdout.Write(r.File())
+		_, err = stdout.Write(f.plain(r))
 	}
 	return err
+}
+
+// maxNumbered keeps the numbered list within the cells that an import reads.
+const maxNumbered = 4_000_000
+
+func (f *importFlags) plain(r *importer.Result) []byte {
+	if !f.eachTicket {
+		return r.File()
+	}
+	numbered := importer.Result{Layout: draw.Layout{Format: draw.CSV}}
+	for _, e := range r.Entrants {
+		for ticket := range e.Weight {
+			name := fmt.Sprintf("%s #%d", e.Name, ticket+1)
+			numbered.Entrants = append(numbered.Entrants, importer.Entry{Name: name, Weight: 1})
+		}
+	}
+	return numbered.File()
 }
 
 // imported imports a file again and again, for as long as it has doubts and there is a terminal to answer them.

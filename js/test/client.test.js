@@ -325,6 +325,7 @@ test("misuse is refused before anything is sent", async () => {
   for (const round of [0, -1, 1.5, NaN, "3", chain.lastRound + 1]) {
     await assert.rejects(client.get(round), { code: "no-such-round" });
   }
+  await assert.rejects(client.get("5"), /not the string 5; give a number/);
   await assert.rejects(client.get(1, { signal: AbortSignal.abort() }), { name: "AbortError" });
   for (const urls of [[], "http://a", ["a.example"], ["ftp://a"], ["http://a?b"]]) {
     assert.throws(() => new Client(chain, urls), TypeError);
