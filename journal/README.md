@@ -65,6 +65,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [How a mirror follows](mirror-following.md) (partly replaced)
 - [A benchmark that can be trusted](trusted-benchmark.md), and what it measured over HTTP
 - [A relay is a mirror with a window](relay.md)
+- [Other languages, by calls to a relay](other-languages.md)
+- [A verifier in Solidity](solidity.md)
 - [Datagram leases at a mirror](leases.md)
 - [A million clients on one machine](a-million-clients.md)
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)

@@ -19,7 +19,14 @@ An unknown field is refused too, since `"side": 20` would otherwise roll six sid
 
 The calls have a client of their own, which asks the relay's mirrors. Asking the relay would save one feed, but a draw needs over half of the mirrors to confirm its block, and the relay would count as one of one.
 
-FIGURES
+**Figures,** from one run of Python with `http.client` on one kept connection. It shared two cores with the relay and a devnet of four members.
+
+| call | a second |
+| --- | --- |
+| a die of a new round; of an old one | 3,500; 2,500 |
+| a shuffle of 52; of a million | 4,200; 5.5 |
+| a match, committed and accepted | 1,300 |
+| tickets, from 32 threads | 3,300, and all 3,000 results had come after 26 s |
 
 **Installing.** `go install NAME@latest` needs a host that answers for the name, and the project has none. A release therefore carries the module as a folder that `GOPROXY` can name, after which the usual commands work unchanged.
 
