@@ -62,7 +62,6 @@ Without arguments, list the scenarios. With --dir, each run's logs and history a
 	f.IntVar(&c.parallel, "parallel", 1, "how many clusters to run at once")
 	f.IntVar(&c.Load, "load", 1000, "reads a second from the mirrors, beside the recorded ones")
 	f.BoolVar(&c.AtMake, "at-make", false, "strike while a block is sent and vouched for, and not while it is voted on")
-	f.BoolVar(&c.AtMake, "at-preview", false, "the former name of --at-make")
 	f.BoolVar(&c.FewReaders, "few-readers", false, "give only f + 1 members readers, so that the rest are quiet")
 	f.BoolVar(&c.TapAll, "tap-all", false, "build every member in the lab, to record all that each sends")
 	f.StringSliceVar(&c.Hosts, "hosts", nil, "spread the members over these machines, of which this is the first (replace-all and siege only)")

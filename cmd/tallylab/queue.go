@@ -61,7 +61,7 @@ func findScenarios(sequence string) ([]chaos.Scenario, error) {
 	}
 	var parts []chaos.Scenario
 	for name := range strings.SplitSeq(sequence, "+") {
-		i := slices.IndexFunc(all, func(s chaos.Scenario) bool { return s.Name == name || s.Alias == name && name != "" })
+		i := slices.IndexFunc(all, func(s chaos.Scenario) bool { return s.Name == name })
 		if i < 0 {
 			return nil, fmt.Errorf("there is no scenario %q; \"tallylab chaos\" lists them", name)
 		}

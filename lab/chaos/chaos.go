@@ -39,7 +39,6 @@ import (
 // A Scenario is one attack, for a cluster of any size.
 type Scenario struct {
 	Name, Summary string
-	Alias         string // a former name, if any
 	// Buffer, if any, is the least lookahead that it needs, in rounds.
 	Buffer int
 	// Mirrors, if any, is the least number that it needs.

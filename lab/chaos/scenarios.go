@@ -99,7 +99,7 @@ var crashScenarios = []Scenario{
 	{Name: "kill-all", Summary: "every member crashes at once: as a round opens, then in the middle of a block", Play: func(r *Run) {
 		restartAll(r, func() { r.Kill(r.All()) })
 	}},
-	{Name: "mid-make", Alias: "mid-preview", Summary: "as a block is sent and vouched for, its maker and f − 1 more crash, pause or are cut off; then all crash", Setup: (*Run).Wire, Play: func(r *Run) {
+	{Name: "mid-make", Summary: "as a block is sent and vouched for, its maker and f − 1 more crash, pause or are cut off; then all crash", Setup: (*Run).Wire, Play: func(r *Run) {
 		for _, fault := range []func(Members){r.Kill, r.Pause, r.Partition} {
 			victims := r.Pick(r.F, r.All())
 			height := r.MidMake(r.Pick(1, victims))

@@ -25,8 +25,8 @@ var byzantineScenarios = []Scenario{
 	plot("bad-signatures", "sign headers wrongly, or rightly for one member only", anywhere, twoBlocks, "Signatures"),
 	plot("bad-proposals", "send invalid, thin and stale blocks, and propose and vote for such values",
 		leading(asMakers, asProposers), twoBlocks, "Candidate", "Proposal"),
-	formerly("bad-previews", plot("different-blocks", "send members different blocks, and flood what follows",
-		leading(asMakers, asBoth), twoBlocks, "Candidate", "Quorum")),
+	plot("different-blocks", "send members different blocks, and flood what follows",
+		leading(asMakers, asBoth), twoBlocks, "Candidate", "Quorum"),
 	plot("unsigned-tokens", "get onto honest makers' rolls, and never sign one",
 		leading(asMakers, asProposers), twoBlocks, "Checked"),
 	plot("changing-tokens", "give honest makers a new token faster than they write rolls",
@@ -60,11 +60,6 @@ var byzantineScenarios = []Scenario{
 	plot("garbage", "send two members mutated messages, noise and idle connections", lowest, besiege, "Vote"),
 	plot("everything", "propose just in time, hide vouchers, and deal, vouch, sign, share and claim wrongly",
 		recurring(asProposers, asBoth), twoBlocks, "Proposal"),
-}
-
-func formerly(alias string, s Scenario) Scenario {
-	s.Alias = alias
-	return s
 }
 
 // plot makes the scenario for an attacker. place chooses the colluders and their places, and play is

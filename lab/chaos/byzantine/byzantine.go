@@ -36,7 +36,7 @@ const Onset = 4
 
 // Adversaries returns the attacks, by name.
 func Adversaries() map[string]harness.Adversary {
-	all := map[string]harness.Adversary{
+	return map[string]harness.Adversary{
 		"bad-dealings":     playing(badDealings, badBlocks, badProposals),
 		"cancelling":       playing(cancelling),
 		"bad-shares":       playing(badShares, falseOpenings),
@@ -76,8 +76,6 @@ func Adversaries() map[string]harness.Adversary {
 		"everything": playing(hiddenVoucher, justInTime, badDealings, changeTokens, wrongVouches, wrongBlocks,
 			badShares, falseOpenings, badSignatures, falseHeights),
 	}
-	all["bad-previews"] = all["different-blocks"] // its former name
-	return all
 }
 
 // A trick sets a traitor up, mostly by adding to its says and hears.
