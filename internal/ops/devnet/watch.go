@@ -58,13 +58,24 @@ func (n *Net) Watch(ctx context.Context, out io.Writer, rehearsals ...string) er
 		case r := <-rounds:
 			if starting.Err() == nil {
 				started()
-				fmt.Fprintf(out, "\nTry:  curl %s/v1/rounds/latest\nCtrl-C stops everything.\n\n", firstURL)
+				fmt.Fprintf(out, invitation, firstURL, chain.Hash())
 			}
 			late := time.Since(r.Due).Round(time.Millisecond)
 			fmt.Fprintf(out, "round %d  %s  verified %v after it was due\n", r.Number, r.Randomness, late)
 		}
 	}
 }
+
+const invitation = `
+Try:  curl %[1]s/v1/rounds/latest
+Or paste this, for a verified round and a draw of six numbers:
+      export URL=%[1]s CHAIN=%[2]v
+      tallyglass get --url $URL --chain $CHAIN
+      tallyglass draw commit --url $URL --chain $CHAIN --drum "6 of 49" --unregistered --in 12s --out lotto.json
+      tallyglass draw run --url $URL --chain $CHAIN --out numbers.json lotto.json
+Ctrl-C stops everything.
+
+`
 
 func send[T any](ctx context.Context, to chan<- T, v T) {
 	select {
