@@ -162,7 +162,6 @@ func (r Reader) Reread(ctx context.Context, limit time.Duration) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	r.History.AddClaim(Claim{Duty: Holds, Server: r.Server, From: time.Now()})
-	registered := r.History.Registered()
 	last := r.History.Newest() + 1 // a probe may have seen one more than any follower
 	for round := uint64(1); round <= last && ctx.Err() == nil; {
 		if r.Ask(ctx, Round, round, 0) == http.StatusOK {
@@ -171,7 +170,8 @@ func (r Reader) Reread(ctx context.Context, limit time.Duration) {
 			delay.Sleep(ctx, 4*retry)
 		}
 	}
-	for _, id := range registered {
+	// These are listed last, since an answer from just before the claim is recorded a moment after it.
+	for _, id := range r.History.Registered() {
 		for !r.LookUp(ctx, id) && delay.Sleep(ctx, 4*retry) {
 		}
 	}
