@@ -217,8 +217,8 @@ func TestThePagesQuoteTheDefaultTiming(t *testing.T) {
 		t.Errorf("docs/PROTOCOL.md should say %q", exact)
 	}
 	lookahead, worst := s.Lookahead().Round(time.Minute), s.WorstHeight().Round(15*time.Second)
-	if s.Span() != time.Minute || lookahead != 10*time.Minute || worst != 255*time.Second {
-		t.Errorf("the pages give a block 1 minute, the lookahead about 10 and the worst height 4¼, "+
+	if s.Span() != time.Minute || lookahead != 6*time.Minute || worst != 255*time.Second {
+		t.Errorf("the pages give a block 1 minute, the lookahead just over 6 and the worst height 4¼, "+
 			"but they are now %v, %v and %v", s.Span(), s.Lookahead(), s.WorstHeight())
 	}
 }

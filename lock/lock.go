@@ -6,7 +6,7 @@
 //	opened, err := c.Wait(ctx, round)
 //	bid, err := lock.Unlock(opened, "auction 7, bidder ann", file)
 //
-// A lock reaches only one lookahead ahead, which is about ten minutes by default. Its secrecy rests
+// A lock reaches only one lookahead ahead, which is about seven minutes by default. Its secrecy rests
 // on an assumption that nobody outside the project has reviewed. docs/GAMES.md states it.
 //
 // The label says whose file it is, and for what. Whoever opens a file gives the label that it should

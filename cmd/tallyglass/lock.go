@@ -26,7 +26,7 @@ func lockCommand() *cobra.Command {
 		Use:   "lock --url URL --chain HASH (--round N | --in TIME) --label TEXT FILE > LOCKED",
 		Short: "Encrypt a bid or a move, so that anybody can open it from a coming round on",
 		Long: `Lock encrypts FILE, or "-" for standard input, to a round that is sealed and not
-yet due. So it reaches one lookahead ahead, which is about ten minutes by default.
+yet due. So it reaches one lookahead ahead, which is about seven minutes by default.
 Its secrecy rests on an assumption that nobody outside the project has reviewed.
 
 The locked file shows the length of FILE, so give all bids the same length.`,

@@ -24,6 +24,7 @@ import (
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 )
 
 // In each of these, dan alone holds a certified block. The other three lose it, with their records, and make another.
@@ -82,12 +83,14 @@ func keepFromDan(cfg *member.Config, height *atomic.Uint64, suits func(*agree.Bl
 		return dial(ctx, name)
 	}
 	cfg.Links = func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
+		blocks := whole.Watch(cfg.Chain)
 		return out, func(ctx context.Context, from int, message wire.Message, size int) {
-			switch m := message.(type) {
-			case *wire.Candidate:
+			if _, m := blocks.Heard(from, message); m != nil {
 				if block, err := agree.ParseBlock(cfg.Chain.Committee(0), m.Height, m.Block); err == nil && suits(block) {
 					height.CompareAndSwap(0, m.Height)
 				}
+			}
+			switch m := message.(type) {
 			case *wire.Signatures:
 				if m.Height == height.Load() {
 					return

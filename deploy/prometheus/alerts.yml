@@ -3,7 +3,7 @@
 groups:
   - name: tallyglass
     rules:
-      # These two leave about nine minutes at most. The process has waited already, so they have no "for".
+      # These two leave about five minutes at most. The process has waited already, so they have no "for".
       - alert: TallyglassAgreementStopped
         expr: >
           last_over_time(tallyglass_rounds_stop_in_seconds[1m])

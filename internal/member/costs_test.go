@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/api"
+	"tallyglass.example/tallyglass/internal/member/agree"
 	"tallyglass.example/tallyglass/internal/member/changes"
 	"tallyglass.example/tallyglass/internal/member/peer/account"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
@@ -80,7 +81,9 @@ func worstCosts() map[string]cost {
 		},
 		"acting on it": {cores: colluders * work, memory: mib(f * held * parsed)},
 		"their blocks": {
-			cores: colluders * blockCheck / block.Seconds(), memory: mib(f * 2 * largest), disk: float64(n*largest) / 1e9,
+			cores: colluders * blockCheck / block.Seconds(), disk: float64(n*largest) / 1e9,
+			// Honest members relay for one height at a time.
+			memory: mib(2*min(f*largest, agree.KeptBytes) + (agree.KeptPieces*(n+f)+2*f)*largest/(n-2*f)),
 		},
 		"answering them": {
 			cores: account.PacedPart * speed * tlsByte, memory: mib(f * queued),

@@ -83,7 +83,11 @@ func (l *links) Send(message wire.Message, to ...int) {
 	}
 	r := routeOf(message)
 	data := l.encode(r, message)
+	drawsLarge := slices.ContainsFunc(r.answers, func(class mesh.Class) bool { return class > mesh.CatchUp })
 	for _, peer := range to {
+		if drawsLarge {
+			l.mesh.Asked(peer)
+		}
 		if r.class == mesh.Unpaced {
 			l.mesh.Send(r.lane, peer, data)
 		} else {

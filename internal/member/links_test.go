@@ -119,7 +119,7 @@ func filled(kind wire.Message, size int) wire.Message {
 }
 
 // largeKinds are the messages that could fill an uplink.
-var largeKinds = []wire.Message{&wire.Openings{}, &wire.History{}, &wire.Dealings{}, &wire.Block{}, &wire.Candidate{}}
+var largeKinds = []wire.Message{&wire.Openings{}, &wire.History{}, &wire.Dealings{}, &wire.Block{}, &wire.Candidate{}, &wire.LongRoll{}}
 
 func TestSharesTakeTheFastLane(t *testing.T) {
 	p := linkPair(t)

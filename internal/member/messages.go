@@ -88,6 +88,7 @@ var routes = indexRoutes([]route{
 	{&wire.RelayedPiece{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},
 	{&wire.Checked{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Roll{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.LongRoll{}, toAgreeSmall, mesh.Bulk, mesh.OwnBlock, nil},
 	{&wire.Vouch{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.WantBlock{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, answeredIn(mesh.ThisHeight)},
 	{&wire.Block{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},

@@ -18,7 +18,6 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/crypto/curve"
-	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -28,20 +27,9 @@ const (
 
 	// hopsPerTimeout is how many one-way trips members wait for a proposal.
 	hopsPerTimeout = 10
-	// perShare is a maker's time to check and mix one encrypted share, with room to spare.
-	perShare = 80 * time.Microsecond
-	// perClaim is the time to check a claim's signature twice, since a maker may find as many forged as it takes.
-	perClaim = 200 * time.Microsecond
-	// longestRun is how many faulty members in a row the lookahead allows for. It is
-	// all of them up to 120 members. In a larger committee a longer run has a chance under 2^-57.
-	longestRun = 39
-	// usualRun is how many faulty proposers in a row one block's span allows for.
-	usualRun = 6
 	// mostBlocksAhead bounds the lookahead of a period so short that no block keeps up. No lookahead
 	// would cover such a chain, and all its blocks must be made before the first round.
 	mostBlocksAhead = 10
-	// longestEpoch bounds the default rounds of an epoch, so that the largest committee's fits in a block.
-	longestEpoch = 128
 	// lateAfter is how many rounds after its cue a height counts as late.
 	lateAfter = 3
 	// term is the default time in which a renewal is valid.
@@ -62,14 +50,14 @@ func Of(c *spec.Chain) Schedule { return Schedule{c.Params, c.Size()} }
 func Derive(p spec.Params, n int) (Schedule, error) {
 	s := Schedule{p, n}
 	if s.RoundsPerEpoch == 0 {
-		s.RoundsPerEpoch = min(max(1, n/4), longestEpoch)
+		s.RoundsPerEpoch = usualEpoch(n)
 	}
 	if s.Form == "" {
 		s.Form = spec.FormMixed
 	}
 	if s.TimeoutMS == 0 {
 		// A hop is 200 ms up to 120 members. More members have more votes to check in each.
-		s.TimeoutMS = hopsPerTimeout * int64(min(max(200, 100+n*100/120), 400))
+		s.TimeoutMS = hopsPerTimeout * int64(min(max(200, 170+n/4), 400))
 	}
 	// Stand-ins, so that what was given is checked before it is computed with.
 	s.EpochsPerBlock, s.LookaheadMS = orOne(p.EpochsPerBlock), orOne(p.LookaheadMS)
@@ -98,6 +86,16 @@ func Derive(p spec.Params, n int) (Schedule, error) {
 		s.BlocksPerTerm = uint64(max(1, term/s.Span()))
 	}
 	return s, cmp.Or(s.Check(n), s.CheckLookahead(s.LookaheadMS))
+}
+
+// usualEpoch is the default rounds of an epoch. A longer one costs less for each round, but adds to the lookahead,
+// so beyond 120 members it grows only as fast as a maker's work needs. It must also fit in a block.
+func usualEpoch(n int) int {
+	p := spec.Params{RoundsPerEpoch: max(1, min(n/4, 10+n/6)), Form: spec.FormMixed}
+	for p.SetSize(n) > MaxBlockSize {
+		p.RoundsPerEpoch--
+	}
+	return p.RoundsPerEpoch
 }
 
 func orOne[T int | int64 | uint64](x T) T {
@@ -177,23 +175,9 @@ func (s Schedule) Hop() time.Duration {
 	return time.Duration(s.TimeoutMS) * time.Millisecond / hopsPerTimeout
 }
 
-// UplinkMbit is the uplink that the waves assume, in Mbit/s.
-func (s Schedule) UplinkMbit() int { return max(100, 100*s.Members*s.Members/(230*230)) }
-
-// sending is how long a maker takes to send its block to all, with its hints and
-// as many claims as fit, on three quarters of its uplink.
-func (s Schedule) sending() time.Duration {
-	blockBits := 8 * (s.EpochsPerBlock*s.setSize()*4/3 + registry.MaxClaims*registry.SignedSize)
-	return time.Duration(blockBits*s.Members/(s.UplinkMbit()*3/4)) * time.Microsecond
-}
-
 // Wave is the time that an honest maker needs: to gather a block, to send it, and eight trips.
 func (s Schedule) Wave() time.Duration {
 	return s.gathering() + s.sending() + 8*s.Hop()
-}
-
-func (s Schedule) gathering() time.Duration {
-	return time.Duration(s.EpochsPerBlock*spec.Quorum(s.Members)*s.Members)*perShare + registry.MaxClaims*perClaim
 }
 
 // Spread is the time from a height's start over which the first maker sends its block, unless it is
@@ -259,80 +243,3 @@ func (s Schedule) Witnessing() time.Duration { return 3 * s.Hop() }
 // vote shows the value after five hops. That takes a trip, and the intents and their answers take two more.
 // The rest is for saving those.
 func (s Schedule) Prelude() time.Duration { return 10 * s.Hop() }
-
-// slowestHeight is the longest time from a cue to its certificate, if so many
-// of the first makers and of the first proposers are faulty.
-func (s Schedule) slowestHeight(makers, proposers int) time.Duration {
-	// The honest maker's wave ends, and later if a faulty maker's valid block has put it off.
-	total := s.WaveStart(WaveOf(makers)+1, false) + time.Duration(min(makers, 1))*s.Wave()
-	// Waves stand still during a check, which takes a fifth as long as gathering.
-	total += time.Duration(makers+1) * s.gathering() / 5
-	// After the decision the block may have to be fetched.
-	total += s.Prelude() + 20*s.Hop()
-	for turn := range proposers + 1 {
-		total += s.WorstTurn(turn)
-	}
-	return total
-}
-
-// WorstHeight is the slowest height, however the run of faulty members is split between makers and proposers.
-func (s Schedule) WorstHeight() (worst time.Duration) {
-	run := min(spec.Faults(s.Members), longestRun)
-	for makers := range run + 1 {
-		worst = max(worst, s.slowestHeight(makers, run-makers))
-	}
-	return worst
-}
-
-// keepsUp reports whether a block outlasts any but a rare height, so that the
-// time lost to a bad order is soon won back.
-func (s Schedule) keepsUp() bool {
-	if spec.Faults(s.Members) <= usualRun {
-		return s.Span() >= s.WorstHeight() // which a small committee meets all the time
-	}
-	return s.Span() >= max(s.slowestHeight(0, usualRun), s.slowestHeight(1, 1))
-}
-
-func (s Schedule) worstWithSlack() time.Duration {
-	worst := s.WorstHeight()
-	// A height that outlasts its block makes the next ones late too, and a busy machine wins that back slowly.
-	// So where the worst height is long, there is room for two of them.
-	carried := min(max(0, 2*(worst-s.Span())), worst)
-	return worst + max(25*s.Hop(), carried)
-}
-
-// NeededLookahead is the least that faulty members cannot outlast.
-// A block is sealed by the next, which starts a span later and may be the worst.
-func (s Schedule) NeededLookahead() time.Duration {
-	return (s.Span() + s.worstWithSlack() + s.Period() - 1).Truncate(s.Period())
-}
-
-// Shortfall says why faulty members could stall this schedule, or returns
-// nil if they cannot. Safety never depends on it.
-func (s Schedule) Shortfall() error {
-	const consequence = "so faulty members could stall the beacon: the 5-second promise is not covered"
-	switch {
-	case !s.keepsUp():
-		return fmt.Errorf("a block covers only %v of rounds, %s", s.Span(), consequence)
-	case s.Lookahead() < s.NeededLookahead():
-		return fmt.Errorf("the lookahead is under %v, %s", s.NeededLookahead().Round(time.Second), consequence)
-	}
-	return nil
-}
-
-// Pace is the time between overdue rounds once they eat into the reserve.
-func (s Schedule) Pace() time.Duration { return s.Period() * 3 / 2 }
-
-// PaceAfter is how late rounds must be before they are paced. Pacing makes them later still, so a delay
-// that the lookahead's slack covers must not start it: that delay has cost agreement no more than itself.
-func (s Schedule) PaceAfter() time.Duration {
-	slack := s.Lookahead() - s.Span() - s.WorstHeight()
-	return max(s.Pace(), slack/4)
-}
-
-// Reserve is how many sealed rounds outlast the worst height at that pace. It is
-// less than the lookahead keeps sealed, so that a cue is never held back by it.
-func (s Schedule) Reserve() uint64 {
-	cover := min(s.worstWithSlack(), s.Lookahead()-s.Span()-s.Period())
-	return uint64((cover + s.Pace() - 1) / s.Pace())
-}

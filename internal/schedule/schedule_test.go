@@ -1,7 +1,10 @@
 package schedule_test
 
 import (
+	"bytes"
+	"fmt"
 	"math"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -31,11 +34,11 @@ func slowest(s schedule.Schedule, makers, proposers int, late bool) time.Duratio
 
 // chanceOfRunningDry is the chance, for one block, that it is sealed after its first round is due.
 // A third of the members are faulty, and waste all that the order lets them. It follows the
-// distribution of how late a height starts, in whole seconds, until that has settled.
+// distribution of how late a height starts, in whole seconds, or in a few for over 300 members, until that has settled.
 func chanceOfRunningDry(s schedule.Schedule) float64 {
 	const longest = 900
 	n, f := float64(s.Members), spec.Faults(s.Members)
-	seconds := func(d time.Duration) int { return int(math.Ceil(d.Seconds())) }
+	seconds := func(d time.Duration) int { return int(math.Ceil(d.Seconds() / math.Ceil(n/300))) }
 	var takes [2][longest + 1]float64 // by whether the height starts late
 	for run, chance := 0, 1.0; run <= f; run++ {
 		honest := n - float64(f)
@@ -252,5 +255,46 @@ func TestWhatIsLeftOfTheReserveOnScheduleOutlastsTheWorstHeight(t *testing.T) {
 		if left := time.Duration(s.Reserve())*s.Period() - s.PaceAfter(); left < s.WorstHeight() {
 			t.Errorf("n = %d: %v do not cover %v", n, left, s.WorstHeight())
 		}
+	}
+}
+
+func TestLargeCommitteesKeepThePromiseOnAnOrdinaryLink(t *testing.T) {
+	for n, longest := range map[int]time.Duration{120: 390 * time.Second, 300: 10 * time.Minute, 500: 15 * time.Minute, 1000: 30 * time.Minute} {
+		s := derive(n, spec.Params{})
+		chance := chanceOfRunningDry(s)
+		t.Logf("%d members: blocks of %v, waves of %v, lookahead %v, worst height %v, dry with a chance of 2^%.0f",
+			n, s.Span(), s.Wave().Round(time.Second), s.Lookahead(), s.WorstHeight().Round(time.Second), math.Log2(chance))
+		if s.Shortfall() != nil || s.Lookahead() > longest || chance > 0x1p-50 {
+			t.Errorf("%d members: the shortfall is %v", n, s.Shortfall())
+		}
+	}
+}
+
+// These are the settings that format version 3 derived for 120 members.
+var released = spec.Params{
+	PeriodMS: 2000, RoundsPerEpoch: 30, EpochsPerBlock: 1, LookaheadMS: 574_000, TimeoutMS: 2000, Form: spec.FormMixed,
+}
+
+func TestAChainWithTheFormerDefaultsKeepsItsTiming(t *testing.T) {
+	s := schedule.Schedule{Params: released, Members: 120}
+	got := fmt.Sprint(s.Cue(20), s.Reserve(), s.Wave(), s.FirstWave(), s.WorstHeight(), s.PaceAfter(), s.Shortfall())
+	if got != "284 171 6.239001s 22.4032s 4m16.872482s 1m4.2818795s <nil>" {
+		t.Error(got)
+	}
+}
+
+func TestAChainOfOneMinuteBlocksGrowsAsFarAsTheGuideSays(t *testing.T) {
+	s := schedule.Schedule{Params: released, Members: 120}
+	for next := s; next.Shortfall() == nil; next.LookaheadMS = next.NeededLookahead().Milliseconds() {
+		s = next
+		next.Members++
+		next.TimeoutMS = derive(next.Members, spec.Params{}).TimeoutMS
+	}
+	if chance := chanceOfRunningDry(s); chance > 0x1p-50 {
+		t.Errorf("%d members run dry with a chance of 2^%.0f", s.Members, math.Log2(chance))
+	}
+	want := fmt.Sprintf("can grow to %d members, with `--timeout %dms --lookahead %v`", s.Members, s.TimeoutMS, s.Lookahead())
+	if !bytes.Contains(chaintest.Must(os.ReadFile("../../docs/OPERATING.md")), []byte(want)) {
+		t.Errorf("the guide should say that it %s", want)
 	}
 }

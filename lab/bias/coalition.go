@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 )
 
 // A coalition is the colluders of one process, each on its own real links. Every such
@@ -86,8 +87,15 @@ func newCoalition(a *attacker, listeners map[int]net.Listener, addresses []strin
 }
 
 func (c *coalition) deliverTo(member int) func(context.Context, int, mesh.Lane, []byte) error {
+	blocks := whole.Watch(c.Chain)
 	return func(ctx context.Context, from int, _ mesh.Lane, data []byte) error {
 		message, err := wire.Parse(data)
+		if maker, block := blocks.Heard(from, message); block != nil {
+			from, message = maker, block
+		}
+		if roll, ok := message.(*wire.LongRoll); ok {
+			message = (*wire.Roll)(roll)
+		}
 		l := letter{from, member, message}
 		switch m := message.(type) {
 		case *wire.RevealedShares:

@@ -47,9 +47,13 @@ func (r *Run) keepFirst(splits ...split) {
 
 func (r *Run) rig(every, apart uint64, splits []split) {
 	r.Build(r.All())
+	first := r.Victims
+	if run := r.LongestRun(); r.F > run { // no lookahead covers all of a larger committee's in a row
+		first = first[:min(run, len(first))]
+	}
 	for k, split := range splits {
 		rigging := harness.Rigging{Height: r.firstFullHeight() + uint64(k)*apart, Every: every}
-		rigging.Makers, rigging.Proposers = split(r.Victims)
+		rigging.Makers, rigging.Proposers = split(first)
 		r.conditions.Riggings = append(r.conditions.Riggings, rigging)
 	}
 }

@@ -87,6 +87,7 @@ var lengths = map[string]int{
 	"everything":          59,
 	"split-brain":         59,
 	"bad-proposals":       58,
+	"bad-pieces":          57,
 	"bad-dealings":        57,
 	"false-rolls":         57,
 	"flap":                57,

@@ -27,6 +27,8 @@ var byzantineScenarios = []Scenario{
 		leading(asMakers, asProposers), twoBlocks, "Candidate", "Proposal"),
 	plot("different-blocks", "send members different blocks, and flood what follows",
 		leading(asMakers, asBoth), twoBlocks, "Candidate", "Quorum"),
+	plot("bad-pieces", "make pieces that do not agree, and withhold, spoil and forge those that they should relay",
+		leading(asMakers, asMakers), blameOnlyThem, "MakersPiece", byzantine.GotRelayed, byzantine.ForgedPiece),
 	plot("unsigned-tokens", "get onto honest makers' rolls, and never sign one",
 		leading(asMakers, asProposers), twoBlocks, "Checked"),
 	plot("changing-tokens", "give honest makers a new token faster than they write rolls",
@@ -131,6 +133,19 @@ func (r *Run) expectBlocks(least uint64, d time.Duration) {
 
 // twoBlocks covers an odd and an even height.
 func twoBlocks(r *Run) { r.expectBlocks(2, 0) }
+
+// blameOnlyThem also expects that no honest maker's block is refused.
+func blameOnlyThem(r *Run) {
+	twoBlocks(r)
+	for _, i := range r.Others() {
+		if name := r.Net.Members[i].Name; r.logged(regexp.MustCompile(`refused a block.* maker=` + name + ` `)) {
+			r.Fatalf("a block of %s was refused", name)
+		}
+	}
+	if !r.logged(regexp.MustCompile(`refused a block.* maker=`)) {
+		r.Fatalf("no member rebuilt noise, so the attack showed nothing")
+	}
+}
 
 // until goes on for up to twelve blocks, for a deed that needs some luck.
 func until(deed string) func(*Run) {

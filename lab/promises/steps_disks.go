@@ -94,7 +94,7 @@ func (d *driver) emptyDisks() {
 
 // emptyOneMore kills f members. One more loses its disk just after it has checked a block, and is back at once, so that
 // only f are down. They stay down until that block is agreed, or its rounds are 8 s overdue. The victim is on a
-// slow link, so that the moment is easy to hit. A large beacon has ten minutes sealed, which is too long to wait.
+// slow link, so that the moment is easy to hit. A large beacon has minutes of rounds sealed, which is too long to wait.
 func (d *driver) emptyOneMore() {
 	picked, viewer := d.pick(d.f()+1), d.Members-1
 	victim, down := d.servers[picked[0]], picked[1:]

@@ -8,6 +8,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 )
 
 // A ledger is all that the simulation has seen members send and store.
@@ -74,14 +75,15 @@ func newLedger() ledger {
 // A checkedNetwork checks what an honest member sends, even if it reaches nobody.
 type checkedNetwork struct {
 	wire.Network
-	s *simulation
-	p *process
+	s      *simulation
+	p      *process
+	blocks *whole.Blocks
 }
 
 func (n checkedNetwork) Send(m wire.Message, to ...int) {
 	n.s.mu.Lock()
-	if n.p.alive() {
-		n.s.checkSent(n.p, m, to)
+	if said, to := n.blocks.Said(m, to); said != nil && n.p.alive() {
+		n.s.checkSent(n.p, said, to)
 	}
 	n.s.mu.Unlock()
 	n.Network.Send(m, to...)

@@ -58,7 +58,10 @@ func newCopiesPlan(seed uint64, r *rand.Rand) plan {
 // among reports whether a kind of message is in a list. An intent goes with the value that it
 // carries, or it would leak that. Whoever keeps back its vouching keeps back its witnessing too.
 func among(kinds []string, kind string) bool {
-	like, has := map[string]string{"Intent": "Value", "Witnessed": "Vouch", "Testimony": "Vouch"}[kind]
+	like, has := map[string]string{
+		"Intent": "Value", "Witnessed": "Vouch", "Testimony": "Vouch",
+		"MakersPiece": "Candidate", "RelayedPiece": "Candidate",
+	}[kind]
 	return slices.Contains(kinds, kind) || has && slices.Contains(kinds, like)
 }
 

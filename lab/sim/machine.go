@@ -25,6 +25,7 @@ import (
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 )
 
 // The parts of a machine's folder.
@@ -249,9 +250,9 @@ func (s *simulation) start(m *machine) {
 		Seed:  s.seed<<24 | uint64(m.index)<<16 | m.starts<<4,
 		Links: func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
 			if m.tactics != nil {
-				return colludingNetwork{out, s, p}, in
+				return colludingNetwork{out, s, p, whole.Watch(p.chain)}, in
 			}
-			return checkedNetwork{out, s, p}, in
+			return checkedNetwork{out, s, p, whole.Watch(p.chain)}, in
 		},
 	}
 	if m.hasKeys(m.keys[0]) {

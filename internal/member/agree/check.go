@@ -13,6 +13,13 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
+const (
+	// KeptBytes bounds the blocks that wait for a check at one height.
+	KeptBytes = 32 << 20
+	// keptBlocks may wait, whatever their size.
+	keptBlocks = 4
+)
+
 // A checker checks makers' blocks: one at a time, the earliest place first, none
 // before its place's wave, and one for each maker. So colluders can order only
 // one check each, and only if the order has put them early.
@@ -34,6 +41,31 @@ func newChecker(verifiers []*dealing.Verifier) checker {
 	}
 }
 
+// keepCandidate lets a maker's block wait for its check. If there is no room, the latest place's goes, or the oldest
+// while the order is unknown. An honest maker's is then sent or asked for again.
+func (h *height) keepCandidate(height uint64, maker int, block []byte) {
+	r := h.at(height)
+	if r == nil {
+		return
+	}
+	gone := func(other int) bool { return other == maker || r.candidates[other] == nil }
+	r.candidates[maker], r.arrivals = block, append(slices.DeleteFunc(r.arrivals, gone), maker)
+	wanted := slices.Clone(r.arrivals)
+	slices.Reverse(wanted)
+	if r == h.received && h.order != nil {
+		wanted = h.order
+	}
+	var size, count int
+	for _, maker := range wanted {
+		if block := r.candidates[maker]; block != nil {
+			size, count = size+len(block), count+1
+		}
+		if size > KeptBytes && count > keptBlocks {
+			delete(r.candidates, maker)
+		}
+	}
+}
+
 func (h *height) checkCandidates() {
 	c := &h.checker
 	for _, maker := range slices.Sorted(maps.Keys(h.candidates)) {
@@ -50,6 +82,9 @@ func (h *height) checkCandidates() {
 		return
 	}
 	maker := h.order[place]
+	if h.spreading(0) && h.parts[maker] == nil && h.inPieces() {
+		return // all rebuild the block at one moment, so each takes its own piece as its turn to check
+	}
 	block := h.candidates[maker]
 	delete(h.candidates, maker)
 	c.busy = true

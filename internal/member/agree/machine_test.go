@@ -13,7 +13,9 @@ import (
 	"tallyglass.example/tallyglass/internal/crypto/pvss"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 )
 
 var schedules = flag.Uint64("schedules", 60, "how many seeded schedules to simulate")
@@ -433,6 +435,10 @@ func lie(message wire.Message) wire.Message {
 		return &wire.Candidate{Height: m.Height, Block: spoilBlock(m.Height, m.Block)}
 	case *wire.Block:
 		return &wire.Block{Height: m.Height, Block: spoilBlock(m.Height, m.Block)}
+	case *wire.RelayedPiece:
+		return &wire.RelayedPiece{Height: m.Height, Piece: whole.Spoiled(m.Piece)}
+	case *wire.MakersPiece:
+		return &wire.MakersPiece{Height: m.Height, Piece: whole.Spoiled(m.Piece)}
 	case *wire.Checked:
 		return &wire.Checked{Height: m.Height, Header: m.Header, Token: wire.Token{1}}
 	case *wire.Vouch:
@@ -445,12 +451,13 @@ func lie(message wire.Message) wire.Message {
 // loss, delay, restarts, failed writes and a lost disk; then calm.
 func TestSimulation(t *testing.T) {
 	for seed := range *schedules {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { t.Parallel(); simulate(t, seed) })
+		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) { t.Parallel(); simulate(t, seed, version.Whole) })
 	}
 }
 
-func simulate(t *testing.T, seed uint64) {
+func simulate(t *testing.T, seed uint64, protocol version.Protocol) {
 	c := newCluster(t, four(), seed)
+	c.protocol = protocol
 	c.last, c.loss = 3, c.random.Float64()/2
 	c.giveClaims(1)
 	liar, lying, withholding := c.random.IntN(3), c.random.Float64(), c.random.Float64()

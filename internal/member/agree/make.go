@@ -14,6 +14,9 @@ import (
 // can force new rolls without end, and the answers to an old one may be slow.
 const maxRolls = 8
 
+// longRoll is the bytes of tokens beyond which a roll is paced. Sent to all, it would hold a share back for over 20 ms.
+const longRoll = 2 << 10
+
 // A candidacy is this member's own block, while it collects vouches for it.
 //
 // That takes two steps. Each member that has checked the block sends a token, and
@@ -21,7 +24,7 @@ const maxRolls = 8
 // shows that all its signers had noted the height at one instant: when the roll was
 // written. With one step, they could have signed and lost their records one by one.
 type candidacy struct {
-	candidate *wire.Candidate
+	messages  []wire.Message // by member: its piece of the block, or the whole
 	header    spec.Header
 	began     time.Duration // in the height's elapsed time
 	receivers []int         // every member, in random order
@@ -39,7 +42,7 @@ type candidacy struct {
 }
 
 type roll struct {
-	message    *wire.Roll
+	message    wire.Message
 	hash       spec.Hash
 	signatures *multisig.Collector
 }
@@ -48,7 +51,7 @@ func (h *height) beginCandidacy(block []byte, epochs []spec.Epoch) error {
 	n := h.Committee.Size()
 	h.gathering = nil
 	h.candidacy = &candidacy{
-		candidate: &wire.Candidate{Height: h.number, Block: block}, header: last(epochs), began: h.elapsed,
+		messages: h.pack(block), header: last(epochs), began: h.elapsed,
 		receivers: h.Random.Perm(n), sent: make([]delay.Pacer, n), tokens: make([]wire.Token, n),
 		sentOnce: make([]bool, n),
 	}
@@ -71,7 +74,7 @@ func (h *height) collectVouches() {
 	}
 }
 
-// sendBlock sends the block to each member that has not checked it, once a wave.
+// sendBlock sends each member that has not checked the block its piece, or the whole, once a wave.
 func (h *height) sendBlock(c *candidacy) {
 	due := c.receivers
 	if end := h.schedule.Spread(); h.spreading(0) {
@@ -83,7 +86,7 @@ func (h *height) sendBlock(c *candidacy) {
 		early := c.sentOnce[member] && h.spreading(10) // members give no tokens while it is being spread
 		if waiting && !early && c.sent[member].Ready(h.now, h.schedule.Wave()) {
 			c.sentOnce[member] = true
-			h.Net.Send(c.candidate, member)
+			h.Net.Send(c.messages[member], member)
 		}
 	}
 }
@@ -126,13 +129,20 @@ func (h *height) sendRoll(c *candidacy) {
 }
 
 func (h *height) writeRoll(c *candidacy, tokens []byte) {
-	r := &roll{message: &wire.Roll{Height: h.number, Header: c.header.Hash(), Tokens: tokens}}
-	r.hash = HashRoll(r.message.Header, tokens)
+	r := &roll{message: rollMessage(h.number, c.header.Hash(), tokens), hash: HashRoll(c.header.Hash(), tokens)}
 	r.signatures = h.signers.NewCollector(VouchTag, Vouched(c.header, r.hash))
 	if len(c.rolls) == maxRolls {
 		c.rolls = c.rolls[1:]
 	}
 	c.rolls, c.changed = append(c.rolls, r), false
+}
+
+func rollMessage(height uint64, header spec.Hash, tokens []byte) wire.Message {
+	r := &wire.Roll{Height: height, Header: header, Tokens: tokens}
+	if len(tokens) > longRoll {
+		return (*wire.LongRoll)(r)
+	}
+	return r
 }
 
 func (h *height) receiveVouch(from int, v *wire.Vouch) {

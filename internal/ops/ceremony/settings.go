@@ -26,7 +26,7 @@ type Settings struct {
 
 // AddFlags gives every command that makes a chain the same flags for it.
 func (s *Settings) AddFlags(f *pflag.FlagSet) {
-	// A chain for draws gives a result in about 20 s, and not 11 minutes. It is not the default, because faulty members
+	// A chain for draws gives a result in about 20 s, and not 8 minutes. It is not the default, because faulty members
 	// can make its rounds late. Run one beside the beacon if draws must be quick. See journal/chain-for-draws.md.
 	f.StringVar(&s.Preset, "preset", "beacon", "beacon, for a round every period; or draws, for results in seconds")
 	f.DurationVar(&s.Period, "period", 2*time.Second, "the time between rounds")

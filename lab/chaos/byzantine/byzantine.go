@@ -28,6 +28,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
@@ -46,6 +47,7 @@ func Adversaries() map[string]harness.Adversary {
 		"bad-signatures":   playing(badSignatures),
 		"bad-proposals":    playing(badBlocks, badProposals, wrongBlocks),
 		"different-blocks": playing(differentBlocks, wrongBlocks, flood),
+		"bad-pieces":       playing(disagreeingPieces, falseRelays),
 		"unsigned-tokens":  playing(giveTokens),
 		"changing-tokens":  playing(changeTokens),
 		"wrong-vouches":    playing(wrongVouches),
@@ -101,6 +103,7 @@ type traitor struct {
 	checked spec.Hash             // the last block that its node has checked
 	known   map[uint64]*knowledge // by height
 	deeds   *deeds
+	blocks  *whole.Blocks                    // tricks see blocks whole, and members take them so at any height
 	says    []func(m wire.Message, to []int) // what its node would have sent
 	hears   []func(from int, m wire.Message) // what its node is about to be given
 }
@@ -110,7 +113,7 @@ func playing(tricks ...trick) harness.Adversary {
 		t := &traitor{
 			Plot: plot, Schedule: schedule.Of(c.Chain), ctx: ctx, config: c, chain: c.Chain,
 			committee: order.NewCommittee(c.Chain.Committee(0)), signers: c.Chain.SigningKeys(),
-			gang: map[int]*keys.Private{}, known: map[uint64]*knowledge{},
+			gang: map[int]*keys.Private{}, known: map[uint64]*knowledge{}, blocks: whole.Watch(c.Chain),
 		}
 		t.watchOrders()
 		for i, m := range c.Chain.Members {
@@ -167,7 +170,7 @@ func (t *traitor) Send(m wire.Message, to ...int) {
 	if !t.attacking() || question(m) {
 		t.links.Send(m, to...)
 	}
-	if t.attacking() {
+	if m, to := t.blocks.Said(m, to); m != nil && t.attacking() {
 		t.learn(t.Self, m)
 		t.witnessOwn(m, to)
 		for _, say := range t.says {
@@ -201,15 +204,25 @@ func question(m wire.Message) bool {
 func (t *traitor) hear(from int, m wire.Message) (pass bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.learn(from, m)
-	if !t.attacking() {
-		return true
+	t.tell(from, m)
+	if roll, ok := m.(*wire.LongRoll); ok {
+		t.tell(from, (*wire.Roll)(roll))
 	}
-	for _, hear := range t.hears {
-		hear(from, m)
+	if maker, block := t.blocks.Heard(from, m); block != nil && block != m {
+		t.tell(maker, block)
 	}
 	_, isValue := m.(*wire.Value)
-	return !isValue || t.gang[from] == nil
+	return !t.attacking() || !isValue || t.gang[from] == nil
+}
+
+// tell shows the tricks what was heard.
+func (t *traitor) tell(from int, m wire.Message) {
+	t.learn(from, m)
+	if t.attacking() {
+		for _, hear := range t.hears {
+			hear(from, m)
+		}
+	}
 }
 
 // onSay has a trick see the messages of one type that the node would have sent.

@@ -27,6 +27,7 @@ import (
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/testkit/whole"
 	"tallyglass.example/tallyglass/lab/chaos/harness"
 )
 
@@ -46,6 +47,7 @@ type turncoat struct {
 	links  atomic.Pointer[wire.Network]
 	node   atomic.Pointer[member.Receiver] // takes what the member is to hear
 	done   sync.Map                        // its deeds
+	blocks *whole.Blocks
 
 	say  func(m wire.Message, to []int) // in place of sending what its node says
 	hear func(m wire.Message) (pass bool)
@@ -53,11 +55,15 @@ type turncoat struct {
 
 func turning(ctx context.Context, plot harness.Plot, c *member.Config) *turncoat {
 	t := &turncoat{Plot: plot, ctx: ctx, config: c, hear: func(wire.Message) bool { return true }}
+	t.blocks = whole.Watch(c.Chain)
 	t.say = func(m wire.Message, to []int) { t.net().Send(m, to...) }
 	c.Links = func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
 		t.links.Store(&out)
 		t.node.Store(&in)
 		return t, func(ctx context.Context, from int, m wire.Message, size int) {
+			if _, block := t.blocks.Heard(from, m); block != nil && block != m {
+				t.hear(block)
+			}
 			if t.hear(m) {
 				in(ctx, from, m, size)
 			}
@@ -72,10 +78,11 @@ func (t *turncoat) attacking() bool   { return time.Now().After(t.config.Chain.D
 
 // Send takes what the turncoat's own node says.
 func (t *turncoat) Send(m wire.Message, to ...int) {
-	if t.attacking() {
-		t.say(m, to)
-	} else {
+	said, receivers := t.blocks.Said(m, to)
+	if !t.attacking() {
 		t.net().Send(m, to...)
+	} else if said != nil {
+		t.say(said, receivers)
 	}
 }
 

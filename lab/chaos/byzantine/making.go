@@ -35,7 +35,7 @@ func (t *traitor) makeSecretly(receivers int) {
 	})
 	onSay(t, func(m wire.Message, to []int) {
 		switch m.(type) {
-		case *wire.Roll:
+		case *wire.Roll, *wire.LongRoll:
 			t.net.Send(m, to...)
 		case *wire.Checked, *wire.Vouch:
 			if t.gang[to[0]] != nil {

@@ -8,12 +8,9 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strconv"
 	"time"
 
-	"tallyglass.example/tallyglass/internal/member/peer/mesh"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
-	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/check/history"
@@ -90,7 +87,6 @@ func RunHost(ctx context.Context, here Config) error {
 	}
 	defer b.net.Close()
 	b.keepLocal()
-	b.widenUplinks()
 	result, err := b.run(ctx)
 	// The other hosts need these members until their own grace is over, even if measuring failed here.
 	delay.Sleep(ctx, time.Until(b.chain.Due(b.last).Add(2*grace)))
@@ -119,17 +115,6 @@ func (b *bench) keepLocal() {
 
 func (b *bench) local(all []*devnet.Process) []*devnet.Process {
 	return slices.DeleteFunc(b.net.Local(), func(p *devnet.Process) bool { return !slices.Contains(all, p) })
-}
-
-// widenUplinks tells the members of a very large beacon that they have the links which its schedule assumes.
-func (b *bench) widenUplinks() {
-	assumed := schedule.Of(b.chain).UplinkMbit()
-	if b.UplinkMbit != 0 || assumed <= mesh.DefaultUplinkMbit || !b.Network.Plain() || b.Attack != "" {
-		return
-	}
-	for _, p := range b.net.Members {
-		p.Argv = append(p.Argv, "--uplink-mbit", strconv.Itoa(assumed))
-	}
 }
 
 func names(processes []*devnet.Process) (list []string) {

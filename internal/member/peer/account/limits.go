@@ -12,7 +12,9 @@ const (
 	readPart    = 0.5  // of what comes in, on each lane
 	callsPart   = 0.05 // of each direction, for all strangers
 
-	minReadRate = 32 << 10 // bytes a second: shares and votes need no less on a slow link
+	// On a slow link a seat is still read at minReadRate bytes a second, for its shares and votes. But beyond
+	// fullReadSeats all seats share as much as that many would get, or the colluders' part would fill the link.
+	minReadRate, fullReadSeats = 32 << 10, 120
 )
 
 // Small TLS records cost work that their bytes do not pay for, mostly in waking up to read each.
@@ -36,6 +38,8 @@ const (
 const (
 	historyQueues = 32 << 20 // bytes of answers that may wait to be sent, for all seats together
 	catchUpQueue  = 64 << 10
+	// unfinishedRoom is for the messages that are being read: once for a third of the seats, and again for all in common.
+	unfinishedRoom = 64 << 20
 
 	// The kernel would let each socket's two buffers grow to several megabytes. That is
 	// harmless in a small committee, which needs it in order to fill a long and fast link.
@@ -62,6 +66,8 @@ type Limits struct {
 	Small              Rate // records, on each lane
 	// Unfinished bounds the large messages that are being read, on all of a seat's links together.
 	Unfinished int
+	// What one link holds of those beyond OwnUnfinished comes out of CommonUnfinished, which all links share.
+	OwnUnfinished, CommonUnfinished int
 
 	AtOnce, CatchUp, ThisHeight Rate // bytes sent, as [Account] explains
 	// A question is answered only while fewer bytes than these wait to be sent in the answer's class.
@@ -79,7 +85,7 @@ type Limits struct {
 func (s Sizes) OfLink(links int, newest bool) Limits {
 	members, part := float64(s.Members), 1/float64(links)
 	share, fast, bulk := part*s.Speed/members, float64(s.Fast), float64(s.Bulk)
-	read := max(part*minReadRate, readPart*share)
+	read := max(part*minReadRate*min(1, fullReadSeats/members), readPart*share)
 	history := min(historyQueues/s.Members, max(1<<20, int(s.Speed)))
 	l := Limits{
 		// Agreement hears only one link of each seat, so that link may as well have all the room.
@@ -98,6 +104,7 @@ func (s Sizes) OfLink(links int, newest bool) Limits {
 		// An honest member shakes hands twice, and backs off if its links keep failing.
 		Handshakes: Rate{part, 20}, Knocks: Rate{part, 4},
 	}
+	l.OwnUnfinished, l.CommonUnfinished = 3*unfinishedRoom/s.Members/links, max(unfinishedRoom, 8*l.Unfinished)
 	for p := range Parts {
 		l.Work[p] = Rate{part * cores[p] / members, savedWork.Seconds()}
 	}

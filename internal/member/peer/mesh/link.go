@@ -48,6 +48,7 @@ type link struct {
 	paced  pacedState
 	// unfinished is the bytes of the messages that are being read, or have yet to be delivered.
 	unfinished atomic.Int64
+	asked      atomic.Uint64 // the mesh's count of questions, at the last one to this peer
 
 	mu     sync.Mutex
 	sentAt time.Time // when send was last called

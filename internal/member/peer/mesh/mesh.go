@@ -90,6 +90,7 @@ type Mesh struct {
 	uplink         *uplink
 	downlink       account.Bucket // shared by the bulk lanes, to leave room for shares
 	sent, received atomic.Uint64
+	questions      atomic.Uint64 // see [Mesh.Asked]
 	running        sync.WaitGroup
 	startedAt      time.Time
 	refusalsMu     sync.Mutex

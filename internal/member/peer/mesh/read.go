@@ -104,9 +104,10 @@ func (r *reader) next() ([]byte, error) {
 // too little to divide, so it is the whole seat's, and the link with the older keys is closed if they take too much.
 // A thief's keys are older than those that its victim renews to, so it cannot keep the victim's blocks out.
 func (r *reader) makeRoom(size int) error {
-	small, room := int64(r.raw.mesh.limit(Fast)), int64(r.peer.account.Limits().Unfinished)
+	limits := r.peer.account.Limits()
+	small, room := int64(r.raw.mesh.limit(Fast)), int64(limits.Unfinished)
 	large := func(l *link) int64 { return max(0, l.unfinished.Load()-small) }
-	r.unfinished.Add(int64(size))
+	total := r.unfinished.Add(int64(size))
 	if large(r.link) == 0 {
 		return nil
 	}
@@ -119,6 +120,10 @@ func (r *reader) makeRoom(size int) error {
 		} else {
 			room -= held
 		}
+	}
+	// Tiny frames must not each cost a look at every link.
+	if own := int64(limits.OwnUnfinished); total > own && total%recordSize < int64(size) {
+		r.raw.mesh.makeCommonRoom(own, int64(limits.CommonUnfinished))
 	}
 	return r.ctx.Err()
 }

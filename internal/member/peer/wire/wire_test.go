@@ -33,6 +33,7 @@ var samples = []Message{
 	&Poll{[16]byte{1}, mark}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}, mark},
 	&Intent{1, [64]byte{2}, []byte{3}, mark}, &Witnessed{1, mark},
 	&Errand{1, [64]byte{2}, []byte{3}, mark}, &CarriedIntent{1, 2, [64]byte{3}, mark}, &Testimony{1, 2, 3, [64]byte{4}, mark},
+	&LongRoll{1, [32]byte{2}, []byte{3}},
 	&MakersPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}}, &RelayedPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}},
 	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false, stance}, []byte{4}},
 }
