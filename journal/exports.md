@@ -37,9 +37,28 @@ The first draft told the auditor to compare the last *value* with a mirror's. Th
 Receipts hold brief handovers, which have no names, and their format is released. So after a first change of keys `draw verify` prints seat numbers unless it is given `--lineage`.
 Carrying names over from the genesis would last only until each member's first renewal.
 
+## Speed
+
+`lab/fake/longchain/export.sh DIR CORES` exports from one member of a chain of 120, over loopback. The member shared the two cores, on a busy machine.
+
+| on 2 cores | files | `export`, s | `verify`, s | peak memory of either |
+| --- | --- | --- | --- | --- |
+| one day | 6.9 MB | 6.6, 6.7, 6.9 | 5.9, 6.0, 7.1 | 47 MiB |
+| ten days | 69 MB | 64.8, 62.7 | 61.5, 54.4 | 48 MiB |
+
+Each takes about 12 s of CPU for a day, or 0.27 ms a round, which is [a tile's check](tiles.md#the-batch). So on 8 cores both together should take a little over 3 s, against a goal of 10 s. That is calculated, and was not measured.
+A profile has 63% in the openings, 18% in certificates and 17% in Merkle paths that nobody reads. None was worth a change.
+A day from `watch --json` verifies in 6.9 s on the same cores, since its openings are batched too.
+
+`get` took 0.2 s from nginx. From `python3 -m http.server`, which closes every connection, it took 1.1 s, and a Go watch read 2,000 rounds in 7.9 s against 0.7 s. TypeScript took 2.2 s from either.
+
 ## What is left
 
 - A brief lineage of over 2 MiB, which takes some thousands of handovers, is too long for clients to read from an export. `verify` and mirrors do not mind.
 - A mirror downloads each tile twice, once for its seals and once for its openings.
 - `export` and `audit` read only from members and mirrors. An export is copied with any tool for files.
-- `tallylab longchain` had been ending in a panic, since no test ran it.
+- `watch` reads an export, but warns every 10 s of the routes that it lacks.
+- `tallylab longchain` had been ending in a panic, and still no test runs it.
+
+Two things were found only by trying. `export` first asked for the latest round, which a server refuses while it catches up, although it has all the past.
+And the first test of `--archive` passed with the feature taken out, since its upstream did not really lack anything. It now has a control.

@@ -31,22 +31,38 @@ func archiveOf(t *testing.T, tile []byte) *upstream.Server {
 	return chaintest.Must(upstream.New(server.URL))
 }
 
+// withoutFirstTile stands for a server that lacks the seals and openings of the first 120 rounds.
+func withoutFirstTile(t *testing.T, target string) string {
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		a := apitest.Get(target+r.RequestURI, "Accept", r.Header.Get("Accept"))
+		for part, oldest := range map[history.Part]uint64{history.Openings: 121, history.Seals: 31} {
+			if !apitest.Asks(r, part) || a.Status != 200 || binary.BigEndian.Uint64(a.Body) >= oldest {
+				continue
+			}
+			if cut := 8 + int(oldest-binary.BigEndian.Uint64(a.Body))*part.Size(net.Chain, 1); cut < len(a.Body) {
+				a.Body = append(binary.BigEndian.AppendUint64(nil, oldest), a.Body[cut:]...)
+			} else {
+				a.Body = make([]byte, 8)
+			}
+		}
+		w.Header()["Retry-After"] = a.Header["Retry-After"]
+		w.WriteHeader(max(a.Status, 200))
+		w.Write(a.Body)
+	}))
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
 func TestThePastThatUpstreamsLackComesFromAnArchive(t *testing.T) {
 	t.Parallel()
 	node := apitest.Start(t)
 	node.Open(490)
-	forgetful := proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
-		for part, oldest := range map[history.Part]uint64{history.Openings: 121, history.Seals: 31} {
-			if apitest.Asks(r, part) && len(body) >= 8 && binary.BigEndian.Uint64(body) < oldest {
-				cut := 8 + int(oldest-binary.BigEndian.Uint64(body))*part.Size(net.Chain, 1)
-				if cut >= len(body) {
-					return make([]byte, 8)
-				}
-				return append(binary.BigEndian.AppendUint64(nil, oldest), body[cut:]...)
-			}
-		}
-		return body
-	})
+	forgetful := withoutFirstTile(t, proxy(t, node.URL, same))
+	without := start(t, config("", node.Now, forgetful))
+	without.awaitStatus("/v1/tiles/1", 200)
+	if a := apitest.Get(without.url + "/v1/tiles/0"); a.Status != 503 {
+		t.Errorf("with no archive: %d", a.Status)
+	}
 	tile, forged := net.Tile(0).Bytes(), net.Tile(0).Bytes()
 	copy(forged[48:], forged[:48])
 	for _, dir := range []string{t.TempDir(), ""} { // a mirror, and a relay

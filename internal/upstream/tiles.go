@@ -30,6 +30,15 @@ func (s *Server) File(ctx context.Context, chain spec.Hash, name string, limit i
 	return s.get(ctx, api.ChainPath(chain)+"/v1/"+name, 0, limit)
 }
 
+// LastStored returns the newest round in the server's store. Unlike [Server.Latest], it works in a catch-up.
+func (s *Server) LastStored(ctx context.Context, c *spec.Chain) (*spec.Round, error) {
+	number, err := s.Newest(ctx, c, history.Openings)
+	if err != nil {
+		return nil, err
+	}
+	return s.round(ctx, c, fmt.Sprint("rounds/", max(1, number)))
+}
+
 // ParseTile decodes a tile that must have a number, and whose committees the chain must know.
 func ParseTile(c *spec.Chain, number uint64, data []byte) (*spec.Tile, error) {
 	tile, err := c.ParseTile(data)

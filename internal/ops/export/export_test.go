@@ -2,6 +2,7 @@ package export_test
 
 import (
 	"bytes"
+	"encoding/binary"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -20,6 +21,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
+	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/ops/export"
@@ -47,9 +49,23 @@ var (
 		n.Epoch(70)
 		return n.DealOtherwise()
 	})
-	honest = sync.OnceValue(func() string { url, _ := apitest.Live(network(), newest); return url })
-	forged = sync.OnceValue(func() string { url, _ := apitest.Live(thief(), newest); return url })
+	honest = sync.OnceValue(func() string { return live(network()) })
+	forged = sync.OnceValue(func() string { return live(thief()) })
+	stops  []func()
 )
+
+func live(n *chaintest.Network) string {
+	url, stop := apitest.Live(n, newest)
+	stops = append(stops, stop)
+	return url
+}
+
+func TestMain(m *testing.M) {
+	m.Run()
+	for _, stop := range stops {
+		stop()
+	}
+}
 
 func write(t *testing.T, dir string, first, last uint64, urls ...string) (spec.Index, uint64, error) {
 	job := export.Job{Remote: audit.Remote{Chain: network().AtGenesis()}, Dir: dir, First: first, Last: last}
@@ -99,6 +115,11 @@ func except(t *testing.T, name string, status int, body []byte) string {
 	}))
 }
 
+func stuckAt(t *testing.T, round uint64) string {
+	want := history.Want{Part: history.Openings, First: history.Endless, End: history.Endless}
+	return except(t, api.HistoryPath(want), 200, binary.BigEndian.AppendUint64(nil, round+1))
+}
+
 func TestAnExportGrowsByOnlyWhatItLacks(t *testing.T) {
 	f := export.Folder{Dir: t.TempDir(), Chain: network().Hash()}
 	step := func(first, last uint64, want spec.Index, wantFetched uint64) {
@@ -122,6 +143,12 @@ func TestAnExportGrowsByOnlyWhatItLacks(t *testing.T) {
 		t.Errorf("an unfinished export gave %v", err)
 	}
 	step(0, 0, spec.Index{LastTile: 2, Handovers: 2}, 1)
+}
+
+func TestAServerThatIsBehindCutsNoExportShort(t *testing.T) {
+	if index, _, err := write(t, t.TempDir(), 0, 0, stuckAt(t, 130), honest()); err != nil || index.LastTile != 2 {
+		t.Errorf("got %+v: %v", index, err)
+	}
 }
 
 func TestEveryFaultNamesItsFile(t *testing.T) {
@@ -213,7 +240,8 @@ func TestWhatAnExportRefuses(t *testing.T) {
 		}
 	}
 	dir := t.TempDir()
-	want("once round 365 is out", dir, 241, except(t, "rounds/latest", 200, network().Open(364).Bytes()))
+	want("once round 365 is out", dir, 241, stuckAt(t, 364))
+	want("serves an export", dir, 0, oldArchive(t))
 	lock := flock.New(dir + "/export.lock")
 	lock.Lock()
 	want("another export", dir, 0, honest())

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/gofrs/flock"
@@ -94,7 +95,7 @@ func (j *Job) claim() (unlock func(), err error) {
 // plan returns the tiles that the folder is to hold.
 func (j *Job) plan(ctx context.Context) (index spec.Index, err error) {
 	c := j.Chain
-	newest, err := j.Newest(ctx)
+	newest, err := j.newest(ctx)
 	if err != nil {
 		return index, fmt.Errorf("the newest round: %w", err)
 	}
@@ -121,6 +122,31 @@ func (j *Job) plan(ctx context.Context) (index spec.Index, err error) {
 		return index, fmt.Errorf("%s reaches round %d, and the newest at these servers is %d", j.Dir, last, newest)
 	}
 	return index, nil
+}
+
+// newest asks every server, so that one which is behind cannot cut the export short.
+func (j *Job) newest(ctx context.Context) (uint64, error) {
+	c := j.Chain
+	held := func(ctx context.Context, s *upstream.Server) (uint64, error) {
+		r, err := upstream.Following(ctx, s, c, c.ExtendBy, func() (*spec.Round, error) { return s.LastStored(ctx, c) })
+		if err != nil {
+			return 0, err
+		} else if err := c.CheckRound(r); err != nil {
+			return 0, err
+		}
+		return r.Number, nil
+	}
+	var asking sync.WaitGroup
+	rounds := make([]uint64, len(j.Servers))
+	for i, s := range j.Servers {
+		asking.Go(func() { rounds[i], _ = held(ctx, s) }) // if all fail, they are asked again
+	}
+	asking.Wait()
+	if newest := slices.Max(rounds); newest > 0 {
+		j.quick.Store(int64(slices.Index(rounds, newest)))
+		return newest, nil
+	}
+	return audit.Retrying(ctx, j.Servers, &j.quick, held)
 }
 
 // writeTiles works from the newest down. That one has a hearing, and its hashes then fix each tile before it.
