@@ -35,6 +35,7 @@ func memberCommand() *cobra.Command {
 	}
 	f.StringSliceVar(&c.RestoreFrom, "restore-from", nil, `as for "tallyglass member"`)
 	f.StringSliceVar(&c.Organisers, "organiser", nil, `as for "tallyglass member"`)
+	f.Uint8Var(&c.MaxProtocol, "max-protocol", 0, `as for "tallyglass member"`)
 	c.Network.AddFlags(f)
 	f.TextVar(&level, "log", level, "the least `level` to log")
 	f.StringVar(&c.Conditions, "conditions", "", "the `file` that describes the network, the clocks and any rigged orders")

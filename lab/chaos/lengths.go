@@ -50,6 +50,7 @@ var lengths = map[string]int{
 	"worst-order":         130,
 	"bare-quorum":         129,
 	"live-damage":         128,
+	"upgrade":             128,
 	"stalled-wipe":        128,
 	"split":               117,
 	"kill-all":            113,

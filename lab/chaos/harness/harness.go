@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
@@ -25,6 +26,7 @@ type Config struct {
 	Listen, HTTP, Metrics     string
 	Reserved                  string
 	RestoreFrom, Organisers   []string
+	MaxProtocol               uint8
 
 	Network    Network
 	Conditions string // the file of [Conditions]
@@ -77,6 +79,7 @@ func nameIn(keys string) (string, error) {
 // Run runs a member until ctx ends.
 func Run(ctx context.Context, c Config) (err error) {
 	n := member.Config{Record: keyfolder.RecordPath(c.Keys), Dir: c.Dir, Listen: c.Listen, HTTP: c.HTTP, Metrics: c.Metrics, Reserved: c.Reserved, Log: c.Log}
+	n.Upgrade.Limit = version.Protocol(c.MaxProtocol)
 	if n.Chain, err = ceremony.LoadMembersGenesis(c.Genesis, c.Keys); err != nil {
 		return err
 	}

@@ -71,6 +71,10 @@ func (t *tap) note(sender int, m wire.Message) {
 	case *wire.Signatures:
 		// BLS signatures are unique, so two that differ are on different headers.
 		t.write(history.Sent{Member: sender, Message: history.Header, Number: m.Height}, m.Signatures)
+	case *wire.MakersPiece:
+		t.write(history.Sent{Member: sender, Message: history.Piece, Number: m.Height}, nil)
+	case *wire.RelayedPiece:
+		t.note(sender, (*wire.MakersPiece)(m))
 	case *wire.RevealedShares:
 		for k := range len(m.Points) / curve.WideG1Size {
 			t.write(history.Sent{Member: sender, Message: history.Share, Number: m.First + uint64(k)}, m.Points[k*curve.WideG1Size:][:curve.WideG1Size])

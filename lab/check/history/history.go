@@ -75,6 +75,7 @@ const (
 	Precommit Message = "precommit"
 	Header    Message = "header"
 	Share     Message = "share"
+	Piece     Message = "piece" // of any block of a height, so it commits to nothing
 )
 
 // A Sent is a message of an honest member's own, seen as it left for the network.
