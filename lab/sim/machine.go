@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -250,7 +251,7 @@ func (s *simulation) start(m *machine) {
 		Seed:  s.seed<<24 | uint64(m.index)<<16 | m.starts<<4,
 		Links: func(out wire.Network, in member.Receiver) (wire.Network, member.Receiver) {
 			if m.tactics != nil {
-				return colludingNetwork{out, s, p, whole.Watch(p.chain)}, in
+				return colludingNetwork{out, s, p, whole.Watch(p.chain), new(sync.Map)}, in
 			}
 			return checkedNetwork{out, s, p, whole.Watch(p.chain)}, in
 		},

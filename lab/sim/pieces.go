@@ -46,8 +46,6 @@ func (n colludingNetwork) attackPieces(message wire.Message, to []int) bool {
 		for _, peer := range to {
 			n.Network.Send(n.cut(cuts, m, peer), peer)
 		}
-	case *wire.Block: // a forger gives nobody its block as it was before
-		return n.s.forges(n.p.machine, m.Height) && n.blocks.Made(m)
 	case *wire.RelayedPiece:
 		piece := m.Piece
 		switch relays {
@@ -64,6 +62,19 @@ func (n colludingNetwork) attackPieces(message wire.Message, to []int) bool {
 		return false
 	}
 	return true
+}
+
+// hidesOriginal reports whether a message would give somebody who asks for a forger's block the one before the forgery.
+func (n colludingNetwork) hidesOriginal(message wire.Message) (hidden bool) {
+	switch m := message.(type) {
+	case *wire.Candidate:
+		if n.s.forges(n.p.machine, m.Height) {
+			n.made.Store(string(m.Block), true)
+		}
+	case *wire.Block:
+		_, hidden = n.made.Load(string(m.Block))
+	}
+	return hidden
 }
 
 // cut returns what a peer gets of a colluder's block.

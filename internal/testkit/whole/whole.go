@@ -2,7 +2,6 @@
 package whole
 
 import (
-	"bytes"
 	"maps"
 	"math"
 	"sync"
@@ -65,14 +64,6 @@ func (b *Blocks) Said(m wire.Message, to []int) (wire.Message, []int) {
 	}
 	to, h.receivers = h.receivers, nil
 	return h.block, to
-}
-
-// Made reports whether a block is one that the member has sent out in pieces.
-func (b *Blocks) Made(m *wire.Block) bool {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	h := b.said[m.Height]
-	return h != nil && h.block != nil && bytes.Equal(h.block.Block, m.Block)
 }
 
 // Heard takes what the member receives, and returns any block that it now has, with its maker.
