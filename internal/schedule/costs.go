@@ -20,7 +20,7 @@ const (
 
 	// A maker takes perShare to check one encrypted share, even if cheats make it check each dealing singly, and
 	// perMixing for each round that it is mixed into. The two together are taken as leastPerShare or more.
-	perShare, perMixing, leastPerShare = 65 * time.Microsecond, 320 * time.Nanosecond, 80 * time.Microsecond
+	perShare, perMixing, leastPerShare = 55 * time.Microsecond, 320 * time.Nanosecond, 80 * time.Microsecond
 	// perClaim is the time to check a claim's signature twice, since a maker may find as many forged as it takes.
 	perClaim = 200 * time.Microsecond
 	// longestCheck is twice what the check of the largest epoch takes.

@@ -56,8 +56,8 @@ func Derive(p spec.Params, n int) (Schedule, error) {
 		s.Form = spec.FormMixed
 	}
 	if s.TimeoutMS == 0 {
-		// A hop is 200 ms up to 120 members. More members have more votes to check in each.
-		s.TimeoutMS = hopsPerTimeout * int64(min(max(200, 170+n/4), 400))
+		// A hop is 200 ms up to 160 members. More members have more votes to check in each.
+		s.TimeoutMS = hopsPerTimeout * int64(min(max(200, 160+n/4), 400))
 	}
 	// Stand-ins, so that what was given is checked before it is computed with.
 	s.EpochsPerBlock, s.LookaheadMS = orOne(p.EpochsPerBlock), orOne(p.LookaheadMS)
