@@ -157,24 +157,16 @@ func (c *Committee) Sign(member int, key ed25519.PrivateKey, b wire.Ballot) wire
 
 // Valid reports whether a vote is well formed and signed by the member it names.
 func (c *Committee) Valid(v wire.Vote) bool {
-	return int(v.Member) < c.members.Size() && v.Step >= signstate.Propose && v.Step <= signstate.Precommit &&
-		v.Height >= 1 && v.Height < math.MaxInt64 && v.Turn < math.MaxInt32 &&
-		c.validator(int(v.Member)).PubKey.VerifySignature(c.signBytes(v), v.Signature[:])
+	return c.wellFormed(v) && c.validator(int(v.Member)).PubKey.VerifySignature(c.signBytes(v), v.Signature[:])
 }
 
-// validQuorum reports whether q or more distinct members cast these votes, all
-// in one step of one turn.
-func (c *Committee) validQuorum(q *wire.Quorum) bool {
-	if len(q.Votes) < c.members.Quorum() || q.Votes[0].Step == signstate.Propose {
-		return false
-	}
-	for i, v := range q.Votes {
-		if v.Position != q.Votes[0].Position || (i > 0 && v.Member <= q.Votes[i-1].Member) || !c.Valid(v) {
-			return false
-		}
-	}
-	return true
+func (c *Committee) wellFormed(v wire.Vote) bool {
+	return int(v.Member) < c.members.Size() && v.Step >= signstate.Propose && v.Step <= signstate.Precommit &&
+		v.Height >= 1 && v.Height < math.MaxInt64 && v.Turn < math.MaxInt32
 }
+
+// validQuorum is [verifier.validQuorum] for votes that no engine will be fed.
+func (c *Committee) validQuorum(q *wire.Quorum) bool { return newVerifier(c).validQuorum(q) }
 
 // unanimous reports whether all of a quorum's votes are for the same block, or all for none.
 func unanimous(q *wire.Quorum) bool {

@@ -21,6 +21,7 @@ import (
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/durable"
+	"tallyglass.example/tallyglass/internal/sys/version"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
@@ -106,7 +107,8 @@ func (m *member) newService() (*Service, error) {
 	return New(Config{
 		Committee: m.committee(), Self: m.id, Key: m.Keys[m.id].Consensus, Record: m.record, Heights: heightdir.Dir(m.dir),
 		Later: m.waiting, Net: m, Log: slog.New(slog.DiscardHandler), Counts: new(Counts),
-		Behind: func(uint64) bool { return false }, MayWrite: func() error { m.beforeWrite(); return nil },
+		Protocol: func(uint64) version.Protocol { return version.Newest },
+		Behind:   func(uint64) bool { return false }, MayWrite: func() error { m.beforeWrite(); return nil },
 	})
 }
 

@@ -59,7 +59,8 @@ type hooks struct {
 }
 
 // startEngine replays the log at path, in the background, and goes on from there.
-func startEngine(c *Committee, self int, state sm.State, path string, h hooks, log *slog.Logger) (*engine, error) {
+func startEngine(v *verifier, self int, state sm.State, path string, h hooks, log *slog.Logger) (*engine, error) {
+	c := v.committee
 	ctx, stop := context.WithCancel(context.Background())
 	e := &engine{
 		events: types.NewEventBus(), logger: &engineLog{Logger: cmtlog.NewNopLogger(), log: log},
@@ -70,6 +71,7 @@ func startEngine(c *Committee, self int, state sm.State, path string, h hooks, l
 	app := proxy.NewAppConnConsensus(abciclient.NewLocalClient(nil, &application{hooks: h}), proxy.NopMetrics())
 	executor := sm.NewBlockExecutor(states, e.logger, app, &mempool.NopMempool{}, sm.EmptyEvidencePool{}, blocks)
 	e.state = consensus.NewState(engineConfig(c), state, executor, blocks, &mempool.NopMempool{}, sm.EmptyEvidencePool{})
+	e.state.Votes = cstypes.NewHeightVoteSet(c.id, state.InitialHeight, v.validators())
 	e.tally = tally{c, e.state.Votes}
 	e.state.SetLogger(e.logger)
 	e.state.SetPrivValidator(validator{c.validator(self).PubKey, state.InitialHeight, e, h})

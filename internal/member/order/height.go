@@ -34,13 +34,16 @@ type height struct {
 	engine      *engine // from when there is an order and a value, until the decision
 	began       time.Time
 	view        view
-	early       []wire.Vote        // before there is an engine
-	recalled    signstate.Position // of the last vote signed before there was
+	recalled    signstate.Position // of the last vote signed before there was an engine
 	lockPolka   *wire.Quorum       // from the record, if this member was locked by then
 	earlyQuorum *wire.Quorum       // the newest that came before the engine ran
 
+	verifier *verifier
+	batches  []*batch
+	fedVotes map[signstate.Position]score // from those
+
 	proposals map[uint32]wire.Vote // of this turn and the next
-	taken     map[slot]bool        // votes and quorums already given to the engine
+	taken     map[slot]bool        // votes and quorums that are on their way to the engine, or there
 	fed       view                 // what the engine lacked when it was last fed a value
 
 	// Peers that have passed on a forged vote, which no honest member does. They are not
@@ -53,13 +56,14 @@ type height struct {
 	decidedAt     time.Time
 	decisionShown bool
 
-	shown    bool      // the value was sent to all
-	pushed   [2]uint32 // the turn and the polka last sent to coming proposers, each plus one
-	ticketed uint32    // one past the last turn whose ticket was sent
-	idleAt   waiting   // the engine's turn and step
-	idleFrom time.Time // and since when it has been there
+	holders  map[int]bool // peers that have sent an intent, and so have a value
+	shown    bool         // the value was sent to all
+	pushed   [2]uint32    // the turn and the polka last sent to coming proposers, each plus one
+	ticketed uint32       // one past the last turn whose ticket was sent
+	idleAt   waiting      // the engine's turn and step
+	idleFrom time.Time    // and since when it has been there
 	progress delay.Pacer
-	lastVote time.Time     // when a new one was last taken
+	lastNews time.Time     // when a new vote or witness last came
 	repaired []delay.Pacer // by member
 }
 
@@ -74,6 +78,7 @@ const anyQuorum, unanimousQuorum = -1, -2
 func (s *Service) enter(number uint64) (*height, error) {
 	h := &height{
 		Service: s, number: number, repaired: make([]delay.Pacer, s.Committee.Size()),
+		verifier: newVerifier(s.committee), fedVotes: map[signstate.Position]score{}, holders: map[int]bool{},
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{}, forgers: map[int]bool{},
 		intents: intents{witnesses: map[int]bool{}}, errands: errands{awaited: map[witnessing]bool{}},
 	}
@@ -137,8 +142,9 @@ func (h *height) advance(ctx context.Context) error {
 	h.showValue()
 	h.pushPolka()
 	h.pushTicket()
-	h.feedOwnVotes()
+	h.feedOwnVote()
 	h.repeatPrecommit()
+	h.feedBatches()
 	h.castMissedVote()
 	h.propose()
 	h.feedValue()
@@ -187,7 +193,7 @@ func (h *height) startIfReady() error {
 	}
 	state := h.committee.state(h.number, h.committee.inOrder(h.order))
 	state.NextValidators = state.Validators.CopyIncrementProposerPriority(1)
-	h.engine, err = startEngine(h.committee, h.Self, state, log, hooks{h.accepts, h.voter.vote}, h.Log)
+	h.engine, err = startEngine(h.verifier, h.Self, state, log, hooks{h.accepts, h.voter.vote}, h.Log)
 	return err
 }
 
@@ -283,14 +289,14 @@ func (h *height) feedValue() {
 	h.engine.feedPart(h.number, need.turn, value.part)
 }
 
-// showValue sends the value to all that have not voted, if the decision is slow to come. Members
+// showValue sends the value to all that may lack one, if the decision is slow to come. Members
 // that hold a value stop helping to make others, so one that colluders showed
 // to a few could otherwise leave too few on either side.
 func (h *height) showValue() {
 	if !h.shown && time.Since(h.began) >= 5*h.schedule.Hop() {
 		h.shown = true
-		voted := func(member int) bool { return h.lastVotes[member].Height == h.number }
-		h.Net.Send(&wire.Value{Height: h.number, Value: h.value}, slices.DeleteFunc(h.Net.Peers(), voted)...)
+		hasOne := func(member int) bool { return h.holders[member] || h.lastVotes[member].Height == h.number }
+		h.Net.Send(&wire.Value{Height: h.number, Value: h.value}, slices.DeleteFunc(h.Net.Peers(), hasOne)...)
 	}
 }
 

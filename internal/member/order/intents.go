@@ -55,6 +55,7 @@ func (s *Service) isOwnIntent(height uint64, mark signstate.Mark, signature [64]
 
 // receiveIntent does not check the signature, since only its sender is ever shown it.
 func (h *height) receiveIntent(from int, m *wire.Intent) error {
+	h.holders[from] = true
 	err := h.learnFirst(m.Value)
 	h.hearIntent(heardIntent{signstate.Intent{Member: uint16(from), Signature: m.Signature, Mark: m.Mark}, from})
 	return err
@@ -63,9 +64,13 @@ func (h *height) receiveIntent(from int, m *wire.Intent) error {
 // hearIntent lets each peer have two intents waiting: its latest, and one that it carries.
 func (h *height) hearIntent(in heardIntent) {
 	alike := func(other heardIntent) bool { return other.from == in.from && other.isCarried() == in.isCarried() }
-	if h.value != nil {
-		h.intents.unsaved = append(slices.DeleteFunc(h.intents.unsaved, alike), in)
+	if h.value == nil {
+		return
 	}
+	if gathered := time.Now().Add(h.gathering()); len(h.intents.unsaved) == 0 && gathered.After(h.intents.nextSave) {
+		h.intents.nextSave = gathered
+	}
+	h.intents.unsaved = append(slices.DeleteFunc(h.intents.unsaved, alike), in)
 }
 
 // saveIntents answers the others' intents once they are in the record. With `own`, that also begins the height.

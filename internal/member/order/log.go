@@ -17,6 +17,8 @@ import (
 // A writeAheadLog is one height's log, in one file and in CometBFT's format.
 // CometBFT's own is made to be opened once: each one leaves two goroutines and
 // a ticker behind for good, and takes over SIGHUP.
+//
+// It is never synced. A power cut may take any part of it, but a member can finish a height from its record alone.
 type writeAheadLog struct {
 	file    *os.File
 	buffer  *bufio.Writer
@@ -26,17 +28,18 @@ type writeAheadLog struct {
 
 // useLog gives a new engine the log at path, as far as that is sound and can be read.
 func useLog(state *consensus.State, path string) error {
-	data, err := durable.ReadDispensable(path) // a member can finish a height from its record alone
+	data, err := durable.ReadDispensable(path)
 	if err != nil {
 		return err
 	}
 	l := &writeAheadLog{replay: soundPrefix(data)}
-	if err := durable.Replace(path, l.replay, 0o600); err != nil {
-		return err
-	}
-	l.file, err = os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+	_ = os.Remove(path) // it may be too damaged to open
+	l.file, err = os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
+	}
+	if _, err := l.file.Write(l.replay); err != nil {
+		return errors.Join(err, l.file.Close())
 	}
 	l.buffer = bufio.NewWriter(l.file)
 	l.encoder = consensus.NewWALEncoder(l.buffer)
@@ -70,19 +73,17 @@ func (l *writeAheadLog) Write(m consensus.WALMessage) error {
 }
 
 func (l *writeAheadLog) WriteSync(m consensus.WALMessage) error {
-	return errors.Join(l.Write(m), l.sync())
+	return errors.Join(l.Write(m), l.buffer.Flush())
 }
 
 // FlushAndSync comes before every vote. CometBFT would answer a failure by
 // never voting again; a panic ends the engine, and so the process.
 func (l *writeAheadLog) FlushAndSync() error {
-	if err := l.sync(); err != nil {
+	if err := l.buffer.Flush(); err != nil {
 		panic(err)
 	}
 	return nil
 }
-
-func (l *writeAheadLog) sync() error { return errors.Join(l.buffer.Flush(), l.file.Sync()) }
 
 func (l *writeAheadLog) Start() error { return nil }
 func (l *writeAheadLog) Stop() error  { return errors.Join(l.buffer.Flush(), l.file.Close()) }

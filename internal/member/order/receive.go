@@ -23,8 +23,8 @@ func (h *height) receive(from int, m wire.Message) error {
 	}
 	switch m := m.(type) {
 	case *wire.Witnessed:
-		if m.Height == h.number && m.Mark == h.intents.mark {
-			h.intents.witnesses[from] = true
+		if m.Height == h.number && m.Mark == h.intents.mark && !h.intents.witnesses[from] {
+			h.intents.witnesses[from], h.lastNews = true, time.Now()
 		}
 	case *wire.Errand:
 		h.receiveErrand(from, m)
@@ -37,7 +37,7 @@ func (h *height) receive(from int, m wire.Message) error {
 			return h.learnFirst(m.Value)
 		}
 	case *wire.Vote:
-		h.receiveVote(from, *m)
+		h.receiveVotes(from, *m)
 	case *wire.Quorum:
 		return h.receiveQuorum(from, m)
 	case *wire.Proposal:
@@ -55,27 +55,43 @@ func (h *height) learnFirst(value []byte) error {
 	return h.learn(value)
 }
 
-// receiveVote leaves the signature to the engine if the link shows who sent the
+// receiveVotes takes votes of one step. It leaves a signature for later if the link shows who sent the
 // vote. A wrong one then takes only its own sender's place.
-func (h *height) receiveVote(from int, v wire.Vote) {
-	if !h.fresh(v) || h.forgers[from] || h.ignores(v) {
-		return
-	}
-	if h.running() {
-		if _, settled := h.engine.majority(v.Turn, v.Step); settled {
-			return
-		}
-	}
-	if int(v.Member) != from && !h.committee.Valid(v) {
+func (h *height) receiveVotes(from int, votes ...wire.Vote) {
+	if !isOneStep(votes) {
 		h.forgers[from] = true
 		return
 	}
-	h.take(v)
+	if h.running() {
+		if _, settled := h.engine.majority(votes[0].Turn, votes[0].Step); settled {
+			return
+		}
+	}
+	var passedOn []wire.Vote
+	for _, v := range votes {
+		switch {
+		case !h.fresh(v) || h.ignores(v):
+		case int(v.Member) == from:
+			h.take(v)
+		default:
+			passedOn = append(passedOn, v)
+		}
+	}
+	if len(passedOn) == 0 {
+		return
+	}
+	valid := h.verifier.valid(passedOn)
+	for _, v := range valid {
+		h.take(v)
+	}
+	if len(valid) < len(passedOn) {
+		h.forgers[from] = true
+	}
 }
 
 // checkQuorum verifies a quorum, and marks the sender of a wrong one as a forger.
 func (h *height) checkQuorum(from int, q *wire.Quorum) bool {
-	if h.committee.validQuorum(q) {
+	if h.verifier.validQuorum(q) {
 		return true
 	}
 	h.forgers[from] = true
@@ -94,15 +110,11 @@ func isVoteStep(step signstate.Step) bool {
 }
 
 func (h *height) take(v wire.Vote) {
-	h.lastVote = time.Now()
+	h.lastNews = time.Now()
 	h.taken[slot{v.Position, int(v.Member)}] = true
 	h.noteVote(v)
 	h.voter.note(v)
-	if h.running() {
-		h.engine.feedVote(v)
-	} else {
-		h.early = append(h.early, v)
-	}
+	h.gather(v)
 }
 
 func (h *height) receiveQuorum(from int, q *wire.Quorum) error {
@@ -114,9 +126,7 @@ func (h *height) receiveQuorum(from int, q *wire.Quorum) error {
 	}
 	switch {
 	case len(q.Votes) < h.Committee.Quorum() || (!decides(q) && slices.ContainsFunc(q.Votes, h.ignores)):
-		for _, v := range q.Votes {
-			h.receiveVote(from, v)
-		}
+		h.receiveVotes(from, q.Votes...)
 	case decides(q):
 		return h.receiveCommit(from, q)
 	case h.running():

@@ -26,13 +26,8 @@ func (h *height) feedQuorums() error {
 	return nil
 }
 
-// feedOwnVotes gives the engine the votes that it cannot get by itself: those that
-// came early, and this member's own if the signer changed or only recalled it.
-func (h *height) feedOwnVotes() {
-	for _, v := range h.early {
-		h.engine.feedVote(v)
-	}
-	h.early = nil
+// feedOwnVote gives the engine this member's own vote, which it lacks if the signer changed or only recalled it.
+func (h *height) feedOwnVote() {
 	if own, ok := h.signer.state().castVote(); ok && h.fresh(own) {
 		h.take(own)
 		if own.Position == h.recalled {

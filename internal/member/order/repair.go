@@ -53,10 +53,10 @@ func (h *height) tellProgress() {
 	}
 }
 
-// needsRepair is false while votes are still coming in, since on a busy machine repairs would
+// needsRepair is false while votes or witnesses are still coming in, since on a busy machine repairs would
 // only duplicate them. Colluders could send theirs one by one, so that lasts for a short time only.
 func (h *height) needsRepair() bool {
-	flowing := time.Since(h.lastVote) < progressEvery && time.Since(h.progress.Last) < longestQuiet
+	flowing := time.Since(h.lastNews) < progressEvery && time.Since(h.progress.Last) < longestQuiet
 	return time.Since(h.began) >= firstRepairAfter && !flowing
 }
 

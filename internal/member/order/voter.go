@@ -81,6 +81,7 @@ func (v *voter) isTooLateToLock(turn uint32) bool {
 
 // vote casts the ballot that the engine asks for, or a better one.
 func (v *voter) vote(b wire.Ballot, t tally) (wire.Vote, error) {
+	time.Sleep(v.height.pause(b.Turn))
 	switch p := v.proposal.Load(); {
 	case b.Step == signstate.Precommit && v.isTooLateToLock(b.Turn):
 		b.Block = wire.BlockID{}

@@ -105,8 +105,16 @@ func (r Record) Began(member int) (height uint64, signature [64]byte) {
 	return max(r.Abstain, max(r.Noted, 1)-1), signature
 }
 
-// Witness adds an intent at the height Noted, and reports whether that has changed the record.
-func (r *Record) Witness(in Intent) (changed bool) {
+// Witness adds intents at the height Noted, and reports whether that has changed the record. It changes no copy of r.
+func (r *Record) Witness(intents ...Intent) (changed bool) {
+	r.Intents = slices.Clone(r.Intents)
+	for _, in := range intents {
+		changed = r.add(in) || changed
+	}
+	return changed
+}
+
+func (r *Record) add(in Intent) (changed bool) {
 	rivals := 0
 	for _, held := range r.Intents {
 		if held.Member == in.Member && !in.Mark.Outdates(held.Mark) {
@@ -119,7 +127,7 @@ func (r *Record) Witness(in Intent) (changed bool) {
 		return false
 	}
 	earlier := func(held Intent) bool { return held.Member == in.Member && held.Mark.Number < in.Mark.Number }
-	r.Intents = append(slices.DeleteFunc(slices.Clone(r.Intents), earlier), in)
+	r.Intents = append(slices.DeleteFunc(r.Intents, earlier), in)
 	return true
 }
 
