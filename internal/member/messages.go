@@ -97,8 +97,10 @@ var routes = indexRoutes([]route{
 	{&wire.Value{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Proposal{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Vote{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
-	{&wire.Quorum{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
-	{&wire.Progress{}, toOrder, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
+	{&wire.Quorum{}, toOrder, mesh.Bulk, mesh.CatchUp, nil},
+	{&wire.QuorumPiece{}, toOrder, mesh.Bulk, mesh.CatchUp, nil},
+	{&wire.HasPolka{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.Progress{}, toOrder, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced, mesh.CatchUp)},
 	{&wire.Poll{}, toOrder, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
 	{&wire.PollReply{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Intent{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
@@ -106,6 +108,8 @@ var routes = indexRoutes([]route{
 	{&wire.Errand{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.CarriedIntent{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Testimony{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.Letters{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.Parcel{}, toOrder, mesh.Bulk, mesh.ThisHeight, nil},
 })
 
 func indexRoutes(list []route) map[reflect.Type]*route {

@@ -99,6 +99,10 @@ func (s *simulation) checkSent(p *process, message wire.Message, to []int) {
 		if int(m.Head.Member) == p.numberAt(m.Head.Height) {
 			s.checkBallot(p, m.Head.Ballot)
 		}
+	case *wire.Letters:
+		for i, own := range wire.Contents(m) {
+			s.checkSent(p, own, []int{int(m.Letters[i].To)})
+		}
 	case *wire.Checked:
 		s.checkToken(p, m)
 		s.checkVouching(p, m, to[0])

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -30,12 +31,16 @@ import (
 // for a height, or on two ballots by one member for a step.
 type cluster struct {
 	*chaintest.Network
-	t       *testing.T
-	members []*member
+	t        *testing.T
+	members  []*member
+	protocol version.Protocol // in place of the newest
+	scale    scale            // in place of the committee's own
 
 	mu             sync.Mutex
 	random         *rand.Rand
 	drop           func(from, to int, m wire.Message) bool
+	linked         []int // colluders that the test plays, and that keep their links up
+	carry          func(from, to int, m wire.Message, size int, trip time.Duration, deliver func())
 	trip           time.Duration // added to every message
 	decided        map[uint64][]byte
 	signed         map[slot]wire.Ballot
@@ -74,6 +79,9 @@ func scenario(t *testing.T, n int, run func(*cluster)) {
 		c := &cluster{
 			Network: net.(*chaintest.Network), t: t, random: rand.New(rand.NewPCG(1, 1)),
 			decided: map[uint64][]byte{}, signed: map[slot]wire.Ballot{}, open: 1,
+			carry: func(_, _ int, _ wire.Message, _ int, trip time.Duration, deliver func()) {
+				time.AfterFunc(trip, deliver)
+			},
 		}
 		for id := range n {
 			m := &member{cluster: c, id: id, dir: t.TempDir(), record: filepath.Join(t.TempDir(), "record"), height: 1}
@@ -107,8 +115,9 @@ func (m *member) newService() (*Service, error) {
 	return New(Config{
 		Committee: m.committee(), Self: m.id, Key: m.Keys[m.id].Consensus, Record: m.record, Heights: heightdir.Dir(m.dir),
 		Later: m.waiting, Net: m, Log: slog.New(slog.DiscardHandler), Counts: new(Counts),
-		Protocol: func(uint64) version.Protocol { return version.Newest },
-		Behind:   func(uint64) bool { return false }, MayWrite: func() error { m.beforeWrite(); return nil },
+		Protocol:  func(uint64) version.Protocol { return cmp.Or(m.protocol, version.Newest) },
+		Unwrapped: func(from int, w wire.Message) { m.locked(func() { m.noteBallot(w) }) },
+		Behind:    func(uint64) bool { return false }, MayWrite: func() error { m.beforeWrite(); return nil },
 	})
 }
 
@@ -122,6 +131,7 @@ func (m *member) wantNoStart() {
 func (m *member) start() {
 	ctx, cancel := context.WithCancel(context.Background())
 	s := chaintest.Must(m.newService())
+	s.scale = cmp.Or(m.scale, s.scale)
 	ended := make(chan error, 1)
 	m.locked(func() {
 		m.service, m.ctx, m.starts = s, ctx, m.starts+1
@@ -218,6 +228,20 @@ func (c *cluster) decide(height uint64, within time.Duration) string {
 	return c.has(height)
 }
 
+// awaitAll waits until each of some members has been told of a decision.
+func (c *cluster) awaitAll(within time.Duration, ids ...int) {
+	c.t.Helper()
+	waiting := slices.Clone(ids)
+	for end := time.Now().Add(within); len(waiting) > 0; {
+		if time.Sleep(10 * time.Millisecond); time.Now().After(end) {
+			c.t.Fatalf("members %v have not decided within %v", waiting, within)
+		}
+		c.locked(func() {
+			waiting = slices.DeleteFunc(waiting, func(id int) bool { return c.members[id].decision != "" })
+		})
+	}
+}
+
 // enter has the members enter a height, and make values for it.
 func (c *cluster) enter(height uint64) { c.move(height, height) }
 
@@ -259,13 +283,12 @@ func (m *member) Peers() (peers []int) {
 				peers = append(peers, other.id)
 			}
 		}
+		peers = append(peers, m.linked...)
 	})
 	return peers
 }
 
-func (m *member) Send(message wire.Message, to ...int) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
+func (m *member) noteBallot(message wire.Message) {
 	vote, _ := message.(*wire.Vote)
 	if p, ok := message.(*wire.Proposal); ok {
 		vote = &p.Head
@@ -277,12 +300,23 @@ func (m *member) Send(message wire.Message, to ...int) {
 		}
 		m.signed[place] = vote.Ballot
 	}
+}
+
+func (m *member) Send(message wire.Message, to ...int) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	for _, own := range wire.Contents(message) {
+		m.noteBallot(own)
+	}
 	data := wire.Encode(message)
 	for _, id := range to {
 		s, ctx := m.members[id].service, m.members[id].ctx
-		if id != m.id && s != nil && m.service != nil && (m.drop == nil || !m.drop(m.id, id, message)) {
-			time.AfterFunc(m.trip+time.Duration(1+m.random.IntN(50))*time.Millisecond, func() {
-				s.Deliver(ctx, m.id, chaintest.Must(wire.Parse(data)), len(data))
+		hasLink := s != nil || slices.Contains(m.linked, id)
+		if id != m.id && hasLink && m.service != nil && (m.drop == nil || !m.drop(m.id, id, message)) {
+			m.carry(m.id, id, message, len(data), m.trip+time.Duration(1+m.random.IntN(50))*time.Millisecond, func() {
+				if s != nil {
+					s.Deliver(ctx, m.id, chaintest.Must(wire.Parse(data)), len(data))
+				}
 			})
 		}
 	}

@@ -78,7 +78,7 @@ func startEngine(v *verifier, self int, state sm.State, path string, h hooks, lo
 
 	changed := make(chan struct{}, 1)
 	e.reactor = consensus.NewReactor(e.state, false)
-	e.reactor.SetSwitch(noPeers{changed: changed})
+	e.reactor.SetSwitch(noPeers{none: p2p.NewPeerSet(), changed: changed})
 	e.reactor.SetEventBus(e.events)
 	if err := errors.Join(states.Save(state), useLog(e.state, path), e.events.Start()); err != nil {
 		stop()
@@ -205,6 +205,12 @@ func (t tally) lastMajority(upTo uint32, step signstate.Step, suits func(wire.Bl
 	return 0, false
 }
 
+// frees reports whether a turn after a lock's, up to the given one, has a polka for something else.
+func (t tally) frees(lock wire.Ballot, upTo uint32) bool {
+	turn, ok := t.lastMajority(upTo, signstate.Prevote, func(id wire.BlockID) bool { return id != lock.Block })
+	return ok && turn > lock.Turn
+}
+
 func anything(wire.BlockID) bool     { return true }
 func someBlock(id wire.BlockID) bool { return id != wire.BlockID{} }
 
@@ -251,10 +257,11 @@ func (v validator) SignVote(_ string, p *cmtproto.Vote) error {
 // to drain the engine's statistics, and its broadcasts tell of every change.
 type noPeers struct {
 	p2p.Switcher
+	none    p2p.IPeerSet // which is asked for at every vote
 	changed chan<- struct{}
 }
 
-func (noPeers) Peers() p2p.IPeerSet             { return p2p.NewPeerSet() }
+func (s noPeers) Peers() p2p.IPeerSet           { return s.none }
 func (s noPeers) BroadcastAsync(e p2p.Envelope) { s.TryBroadcast(e) }
 
 func (s noPeers) TryBroadcast(p2p.Envelope) {

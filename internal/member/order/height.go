@@ -30,6 +30,8 @@ type height struct {
 
 	intents intents
 	errands errands
+	post    *post
+	sorter  sorter
 
 	engine      *engine // from when there is an order and a value, until the decision
 	began       time.Time
@@ -58,10 +60,9 @@ type height struct {
 
 	holders  map[int]bool // peers that have sent an intent, and so have a value
 	shown    bool         // the value was sent to all
-	pushed   [2]uint32    // the turn and the polka last sent to coming proposers, each plus one
-	ticketed uint32       // one past the last turn whose ticket was sent
-	idleAt   waiting      // the engine's turn and step
-	idleFrom time.Time    // and since when it has been there
+	bundles  bundles
+	idleAt   waiting   // the engine's turn and step
+	idleFrom time.Time // and since when it has been there
 	progress delay.Pacer
 	lastNews time.Time     // when a new vote or witness last came
 	repaired []delay.Pacer // by member
@@ -82,6 +83,9 @@ func (s *Service) enter(number uint64) (*height, error) {
 		proposals: map[uint32]wire.Vote{}, taken: map[slot]bool{}, forgers: map[int]bool{},
 		intents: intents{witnesses: map[int]bool{}}, errands: errands{awaited: map[witnessing]bool{}},
 	}
+	h.post = &post{height: h, straight: map[int]bool{}, answers: map[int]*wire.Witnessed{}}
+	h.sorter = sorter{parcels: map[uint16][]wire.Letter{}, read: map[int]int{}, passed: map[[2]uint16]int{}}
+	h.bundles = s.newBundles()
 	h.voter = &voter{height: h, nothing: map[uint32]map[uint16]bool{}}
 	saved, err := s.Heights.All(number, valuePrefix)
 	for _, value := range saved {
@@ -99,6 +103,7 @@ func (h *height) ballot(step signstate.Step, block wire.BlockID) wire.Ballot {
 }
 
 func (h *height) advance(ctx context.Context) error {
+	h.sendParcels()
 	if err := h.exchangeIntents(); err != nil {
 		return err
 	}
@@ -124,6 +129,7 @@ func (h *height) advance(ctx context.Context) error {
 		h.app.Decided(ctx, h.number, commit.Value)
 		return nil
 	}
+	h.post.closeIfStalled(h.awaitsOthers())
 	h.tellProgress()
 	if h.isSealed() {
 		h.stopEngine()
@@ -142,6 +148,7 @@ func (h *height) advance(ctx context.Context) error {
 	h.showValue()
 	h.pushPolka()
 	h.pushTicket()
+	h.sendOwed()
 	h.feedOwnVote()
 	h.repeatPrecommit()
 	h.feedBatches()
@@ -149,6 +156,11 @@ func (h *height) advance(ctx context.Context) error {
 	h.propose()
 	h.feedValue()
 	return h.exchangeIntents() // for the ballots of this very step
+}
+
+// awaitsOthers is false while the member waits only for a proposal, or for a turn that has its ticket to end.
+func (h *height) awaitsOthers() bool {
+	return !h.running() || !h.signer.state().lease.witnessed || (h.view.step > cstypes.RoundStepPropose && !h.hasTicket())
 }
 
 // isSealed reports whether a handover proves that a later block was certified. This height's rounds may be public
@@ -204,12 +216,9 @@ func (h *height) vote(b wire.Ballot, t tally) (wire.Vote, error) {
 		polka = t.votes(b.Turn, signstate.Prevote)
 		polka.Value = h.named(b.Block)
 	}
-	v, err := h.signer.sign(b, polka, func(lock wire.Ballot) bool {
-		turn, ok := t.lastMajority(b.Turn, signstate.Prevote, func(id wire.BlockID) bool { return id != lock.Block })
-		return ok && turn > lock.Turn
-	})
+	v, err := h.signer.sign(b, polka, func(lock wire.Ballot) bool { return t.frees(lock, b.Turn) })
 	if err == nil {
-		h.Net.Send(&v, h.Net.Peers()...)
+		h.post.tellVote(v)
 	}
 	return v, err
 }
@@ -264,7 +273,7 @@ func (h *height) propose() {
 func (h *height) sendProposal(head wire.Vote) {
 	h.proposals[head.Turn] = head
 	if turn, hasPolka := h.lastPolka(); hasPolka {
-		h.Net.Send(h.quorum(turn, signstate.Prevote), h.Net.Peers()...) // frees older locks
+		h.showToAll(head.Turn, h.quorum(turn, signstate.Prevote)) // frees older locks
 	}
 	h.Net.Send(&wire.Proposal{Head: head, Value: h.named(head.Block)}, h.Net.Peers()...)
 }
@@ -273,7 +282,7 @@ func (h *height) sendProposal(head wire.Vote) {
 func (h *height) feedValue() {
 	need := view{turn: h.view.turn, lacks: h.view.lacks, hasProposal: true}
 	head, proposed := h.proposals[need.turn]
-	proposed = proposed && !h.view.hasProposal && need.lacks == [32]byte{}
+	proposed = proposed && !h.view.hasProposal && need.lacks == [32]byte{} && !h.awaitsPolka(head)
 	if proposed {
 		need.lacks, need.hasProposal = head.Block.Name, false
 	}
@@ -315,35 +324,4 @@ func (h *height) showDecision() {
 	if own.Ballot != decisive || slices.ContainsFunc(h.Net.Peers(), differs) {
 		h.Net.Send(commit, h.somePeers(decisionPeers)...)
 	}
-}
-
-// pushPolka tells the next two proposers of the last value with a polka.
-// Otherwise colluders could lock one member on it in secret, and fail every
-// honest proposal until that member's own turn.
-func (h *height) pushPolka() {
-	turn := h.view.turn
-	polka, ok := h.lastPolka()
-	if ok && h.pushed != [2]uint32{turn + 1, polka + 1} {
-		h.pushed = [2]uint32{turn + 1, polka + 1}
-		h.Net.Send(h.quorum(polka, signstate.Prevote), h.order.Proposer(turn+1), h.order.Proposer(turn+2))
-	}
-}
-
-// pushTicket sends the q precommits that end a turn to the next proposer, who
-// sends them to all. Honest members then begin an honest turn within two trips of
-// each other, however colluders have hurried some of them.
-func (h *height) pushTicket() {
-	turn := h.view.turn
-	if h.ticketed > turn || !h.engine.set(turn, signstate.Precommit).HasTwoThirdsAny() {
-		return
-	}
-	if id, _ := h.engine.majority(turn, signstate.Precommit); someBlock(id) {
-		return // they are a decision, which the engine has reached this instant
-	}
-	h.ticketed = turn + 1
-	to := []int{h.order.Proposer(turn + 1)}
-	if to[0] == h.Self {
-		to = h.Net.Peers()
-	}
-	h.Net.Send(h.quorum(turn, signstate.Precommit), to...)
 }

@@ -29,7 +29,8 @@ type intents struct {
 	unsaved   []heardIntent  // of others, to be saved and answered
 	mark      signstate.Mark // of this member's newest
 	witnesses map[int]bool   // of that one
-	nextSave  time.Time
+	gathered  time.Time      // when the first of the unsaved has waited long enough for more
+	rested    time.Time      // when the pause after the last write ends
 	told      delay.Pacer
 }
 
@@ -64,11 +65,18 @@ func (h *height) receiveIntent(from int, m *wire.Intent) error {
 // hearIntent lets each peer have two intents waiting: its latest, and one that it carries.
 func (h *height) hearIntent(in heardIntent) {
 	alike := func(other heardIntent) bool { return other.from == in.from && other.isCarried() == in.isCarried() }
-	if h.value == nil {
+	overtook := func(other heardIntent) bool {
+		return alike(other) && other.Member == in.Member && other.Mark.Number > in.Mark.Number
+	}
+	if h.value == nil || slices.ContainsFunc(h.intents.unsaved, overtook) {
 		return
 	}
-	if gathered := time.Now().Add(h.gathering()); len(h.intents.unsaved) == 0 && gathered.After(h.intents.nextSave) {
-		h.intents.nextSave = gathered
+	if len(h.intents.unsaved) == 0 {
+		wait := h.gathering()
+		if h.post.awaitsAnswers() { // a sorter's own comes before its parcel
+			wait = h.sorting()
+		}
+		h.intents.gathered = time.Now().Add(wait)
 	}
 	h.intents.unsaved = append(slices.DeleteFunc(h.intents.unsaved, alike), in)
 }
@@ -87,11 +95,19 @@ func (h *height) saveIntents(own bool) error {
 	for _, in := range heard {
 		if in.isCarried() {
 			h.testify(in)
-		} else {
-			h.Net.Send(&wire.Witnessed{Height: h.number, Mark: in.Mark}, in.from)
 		}
 	}
+	h.post.answer(slices.DeleteFunc(heard, heardIntent.isCarried))
 	return nil
+}
+
+// nextSave returns when the intents that wait are to be saved.
+func (h *height) nextSave() time.Time {
+	in := &h.intents
+	if len(in.unsaved) < h.Committee.Quorum()-1 && in.gathered.After(in.rested) {
+		return in.gathered
+	}
+	return in.rested
 }
 
 // pauseAfter says how long others' intents wait after a write for them, so that they share a few. A member hears
@@ -110,12 +126,12 @@ func (h *height) exchangeIntents() error {
 	if begins && !held.exists {
 		h.Log.Info("voting from memory, since the others show that this member had not begun to vote", "height", h.number)
 	}
-	if begins || (len(in.unsaved) > 0 && !now.Before(in.nextSave)) {
+	if begins || (len(in.unsaved) > 0 && !now.Before(h.nextSave())) {
 		if err := h.saveIntents(begins); err != nil {
 			return err
 		}
 		if !begins {
-			in.nextSave = time.Now().Add(h.pauseAfter(time.Since(now)))
+			in.rested = time.Now().Add(h.pauseAfter(time.Since(now)))
 		}
 	}
 	if !votes {
@@ -137,11 +153,20 @@ func (h *height) seekWitnesses() error {
 	if in.mark != held.Mark {
 		in.mark, in.witnesses, in.told = held.Mark, map[int]bool{}, delay.Pacer{}
 	}
-	if !held.lease.witnessed && in.told.Ready(time.Now(), 3*h.schedule.Hop()) {
-		signature := [64]byte(ed25519.Sign(h.Key, marked(IntentDigest(h.Committee, h.number), in.mark)))
-		silent := slices.DeleteFunc(h.Net.Peers(), func(member int) bool { return in.witnesses[member] })
-		h.Net.Send(&wire.Intent{Height: h.number, Signature: signature, Value: h.value, Mark: in.mark}, silent...)
-		h.askCarriers(signature) // of which there are none the first time
+	first := in.told == delay.Pacer{}
+	if !first && h.post.awaitsAnswers() {
+		in.told.Last = time.Now() // the post repeats it once, if it stalls
 	}
+	if held.lease.witnessed || !in.told.Ready(time.Now(), 3*h.schedule.Hop()) {
+		return nil
+	}
+	signature := [64]byte(ed25519.Sign(h.Key, marked(IntentDigest(h.Committee, h.number), in.mark)))
+	intent := &wire.Intent{Height: h.number, Signature: signature, Value: h.value, Mark: in.mark}
+	if first {
+		h.post.tellIntent(intent)
+		return nil
+	}
+	h.Net.Send(intent, slices.DeleteFunc(h.Net.Peers(), func(member int) bool { return in.witnesses[member] })...)
+	h.askCarriers(signature)
 	return nil
 }

@@ -116,7 +116,7 @@ func (h *height) castWithheld() {
 		case v.Step == signstate.Propose:
 			h.sendProposal(v)
 		default:
-			h.Net.Send(&v, h.Net.Peers()...)
+			h.post.tellVote(v)
 			if h.fresh(v) {
 				h.take(v)
 			}

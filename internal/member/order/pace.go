@@ -16,18 +16,15 @@ const (
 	gatheringPerMember = 400 * time.Microsecond
 	// napsPerGathering is how often messages are heard in that time.
 	napsPerGathering = 8
-
-	// leastToPause is the members whose vote would make a round late.
-	leastToPause = 64
-	// turnsThatPause are enough for 26 heights in 27, with a third of the members dead. A pause takes up to two hops of a
-	// turn's slack, so on a network that is as slow as the schedule allows for, colluders could fail so many turns more.
-	turnsThatPause = 3
 )
 
 // gathering is how long an intent waits to share a write, or a vote to share a check.
 func (s *Service) gathering() time.Duration {
 	return min(time.Duration(s.Committee.Size())*gatheringPerMember, s.schedule.Hop()/4)
 }
+
+// sorting is how long a letter waits to share a parcel.
+func (s *Service) sorting() time.Duration { return 2 * s.gathering() }
 
 // sleep returns how long the service has nothing to do, unless a message comes.
 func (s *Service) sleep() time.Duration {
@@ -40,11 +37,17 @@ func (s *Service) sleep() time.Duration {
 		wait = offpeak.UntilBeat(s.Committee.Params, time.Now(), idleTick)
 	}
 	if len(h.intents.unsaved) > 0 {
-		wait = min(wait, time.Until(h.intents.nextSave))
+		wait = min(wait, time.Until(h.nextSave()))
+	}
+	if len(h.sorter.parcels) > 0 {
+		wait = min(wait, time.Until(h.sorter.due))
 	}
 	if h.running() {
 		for _, b := range h.batches {
 			wait = min(wait, time.Until(b.due))
+		}
+		for _, o := range h.bundles.owed {
+			wait = min(wait, time.Until(o.due))
 		}
 	}
 	return wait
@@ -54,10 +57,8 @@ func (s *Service) sleep() time.Duration {
 func (h *height) pause(turn uint32) time.Duration {
 	plan, now := h.schedule, time.Now()
 	onTime := now.Before(plan.Start(h.number).Add(plan.Span()))
-	if plan.Members < leastToPause || turn >= turnsThatPause || plan.ForDraws() || !onTime {
-		return 0
-	}
-	if wait := offpeak.Delay(plan.Params, now); wait <= 2*plan.Hop() {
+	wait := offpeak.Delay(plan.Params, now)
+	if h.scale.pauses && onTime && wait > 0 && wait <= 2*plan.Hop() && h.isFirstTry(turn) {
 		return wait
 	}
 	return 0
@@ -72,8 +73,11 @@ func (s *Service) sitOutPeak(ctx context.Context) {
 	}
 	if wait := h.pause(h.view.turn); wait > 0 {
 		delay.Sleep(ctx, wait)
+		h.post.excuse(wait)
 		for _, since := range []*time.Time{&h.intents.told.Last, &h.began, &h.lastNews} {
-			*since = since.Add(wait)
+			if !since.IsZero() {
+				*since = since.Add(wait)
+			}
 		}
 	}
 }

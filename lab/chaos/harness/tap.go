@@ -68,6 +68,10 @@ func (t *tap) note(sender int, m wire.Message) {
 		votes = []wire.Vote{m.Head}
 	case *wire.Quorum:
 		votes = m.Votes
+	case *wire.Letters:
+		for _, own := range wire.Contents(m) {
+			t.note(sender, own)
+		}
 	case *wire.Signatures:
 		// BLS signatures are unique, so two that differ are on different headers.
 		t.write(history.Sent{Member: sender, Message: history.Header, Number: m.Height}, m.Signatures)
