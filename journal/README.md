@@ -42,6 +42,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [The full load on one machine](full-load.md)
 - [Checking a block before its height starts](preview.md) (replaced)
 - [Four failures that looked like slow cryptography](message-cost.md)
+- [A cheaper vote, and bundles that fill no link](cheaper-votes.md)
 - [Opening a round only where somebody is waiting](quiet-members.md) (version 2)
 - [Cheaper arithmetic for opening, dealing and checking](cheaper-arithmetic.md) (version 2)
 - [Keeping other work away from the due time](off-peak.md) (version 2)

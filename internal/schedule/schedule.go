@@ -224,10 +224,7 @@ type Timeouts struct{ Propose, Prevote, Precommit time.Duration }
 // adds, so that a network slower than planned still decides in the end.
 func (s Schedule) Timeouts() (first, growth Timeouts) {
 	hop := s.Hop()
-	first = Timeouts{hopsPerTimeout * hop, 6 * hop, 3 * hop}
-	if s.StaggersBundles() { // a ticket then takes longer to reach the next proposer, and from there the others
-		first.Precommit, first.Prevote = first.Precommit+4*hop, first.Prevote+2*hop
-	}
+	first = Timeouts{hopsPerTimeout * hop, 6*hop + s.ticketing(), 3 * hop}
 	return first, Timeouts{hop / 4, hop / 20, hop / 20}
 }
 

@@ -95,9 +95,9 @@ func (h *height) owe(proposer int, turn uint32, step signstate.Step) {
 	}
 	due := time.Now()
 	if coin := rand.IntN(h.Committee.Size()); staggers && coin >= 8*h.scale.atOnce {
-		due = due.Add(4 * h.schedule.Hop())
+		due = due.Add(3 * h.schedule.Hop())
 	} else if staggers && coin >= h.scale.atOnce {
-		due = due.Add(2 * h.schedule.Hop())
+		due = due.Add(3 * h.schedule.Hop() / 2)
 	}
 	h.bundles.owed = append(h.bundles.owed, owedBundle{turn, holding{proposer, step}, due})
 }

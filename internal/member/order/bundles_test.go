@@ -155,7 +155,7 @@ func TestAMemberRelaysOnceAndOnlyForThePresentAndNextProposers(t *testing.T) {
 	})
 }
 
-// Turn 0 has a polka, and fails since its precommits are lost. One member in 31 sends at once, and seven after two hops.
+// Turn 0 has a polka, and fails since its precommits are lost. One member in 31 sends at once, and seven a little later.
 func TestFewMembersSendAProposerTheirPolkaUnlessItIsSilent(t *testing.T) {
 	scenario(t, 31, func(c *cluster) {
 		c.scale, c.linked = inPieces, []int{2}
