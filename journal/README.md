@@ -47,6 +47,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Cheaper arithmetic for opening, dealing and checking](cheaper-arithmetic.md) (version 2)
 - [Keeping other work away from the due time](off-peak.md) (version 2)
 - [What several machines showed](several-machines.md) (version 2)
+- [Three hundred members, and a thousand](three-hundred-members.md)
 
 ## Serving
 - [How history lies on disk](storage-layout.md) (both versions)

@@ -37,6 +37,10 @@ const Onset = 4
 
 // Adversaries returns the attacks, by name.
 func Adversaries() map[string]harness.Adversary {
+	everything := []trick{
+		hiddenVoucher, justInTime, badDealings, changeTokens, wrongVouches, wrongBlocks,
+		badShares, falseOpenings, badSignatures, falseHeights,
+	}
 	return map[string]harness.Adversary{
 		"bad-dealings":     playing(badDealings, badBlocks, badProposals),
 		"cancelling":       playing(cancelling),
@@ -75,8 +79,8 @@ func Adversaries() map[string]harness.Adversary {
 		"censors":          censors,
 		"usurpers":         usurpers,
 		"thieves":          thieves,
-		"everything": playing(hiddenVoucher, justInTime, badDealings, changeTokens, wrongVouches, wrongBlocks,
-			badShares, falseOpenings, badSignatures, falseHeights),
+		"everything":       playing(everything...),
+		"all-and-pieces":   playing(append(everything, falseRelays)...),
 	}
 }
 

@@ -2,9 +2,11 @@ package harness
 
 import (
 	"bytes"
+	"errors"
 	"net"
 	"slices"
 	"sync"
+	"syscall"
 	"time"
 )
 
@@ -72,6 +74,14 @@ type cappedConn struct {
 	queue   []chunk // the first stays until it is written
 	queued  int     // bytes
 	err     error
+}
+
+// SyscallConn lets a member set its socket's options, as the product does.
+func (c *cappedConn) SyscallConn() (syscall.RawConn, error) {
+	if socket, ok := c.Conn.(syscall.Conn); ok {
+		return socket.SyscallConn()
+	}
+	return nil, errors.ErrUnsupported
 }
 
 func (c *cappedConn) Write(b []byte) (int, error) {

@@ -81,6 +81,9 @@ type gauge struct {
 }
 
 func (g *gauge) read() *Conditions {
+	if g.path == "" {
+		return g.current
+	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if time.Since(g.checked) < Lag {

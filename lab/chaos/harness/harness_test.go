@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -128,4 +129,14 @@ func TestAnUplinkIsOneQueueForAllConnections(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestACappedConnectionShowsItsSocket(t *testing.T) {
+	listener := chaintest.Must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	conn := new(bottleneck).wrap(chaintest.Must(net.Dial("tcp", listener.Addr().String())))
+	defer conn.Close()
+	if socket, ok := conn.(syscall.Conn); !ok || chaintest.Must(socket.SyscallConn()) == nil {
+		t.Error("a member cannot set the options of a capped connection")
+	}
 }

@@ -249,6 +249,7 @@ func (b *bench) measure(ctx context.Context) (*Result, error) {
 	}
 	result.Cost, result.MachineBusy = cost(before, after, b.Rounds)
 	result.MachineStolen = (after.stolen - before.stolen) / max(after.total-before.total, 1e-9)
+	result.TCP = TCP{after.segments - before.segments, after.resent - before.resent}
 	used := after.mirrors.since(before.mirrors, end.Sub(begin).Seconds())
 	used.Connections = held
 	used.MemoryEach, used.KernelEach = (used.Memory-idle.Memory)/max(held, 1), (used.slabs-idle.slabs)/2/max(held, 1)

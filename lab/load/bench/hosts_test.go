@@ -29,7 +29,10 @@ func silentHost(t *testing.T, seed uint64, host string, cpu float64, members ...
 	path := filepath.Join(t.TempDir(), host)
 	err := writeJSON(path, record{
 		Host: host, Hosts: []string{"a", "b"}, First: 1, Last: 5, Up: members, Watched: members[:1],
-		Result:  &Result{Cores: 2, Cost: Cost{CPU: cpu}, MirrorsUsed: &Mirrors{Cores: 1}},
+		Result: &Result{
+			Cores: 2, Cost: Cost{CPU: cpu}, MirrorsUsed: &Mirrors{Cores: 1},
+			TCP: TCP{100, cpu}, Buffer: Buffer{Blocks: len(members)},
+		},
 		History: history.New(chain),
 	})
 	if err != nil {
@@ -46,6 +49,9 @@ func TestMergingCountsEveryHost(t *testing.T) {
 	}
 	if m.Cost.CPU != 15 || m.Cores != 4 || m.MirrorsUsed.Cores != 2 || m.Lacking != 20 || m.MemberLag.Missed != 10 {
 		t.Errorf("the whole is %+v", m.Result)
+	}
+	if m.TCP.percent() != 20 || m.Buffer.Blocks != 1 || len(m.Slowest) != 5 {
+		t.Errorf("the whole has %+v, %+v and the slowest lags %v", m.TCP, m.Buffer, m.Slowest)
 	}
 	if host := m.Hosts[1]; host.Cost.CPU != 30 || host.Lacking != 5 || host.MemberLag.Missed != 5 {
 		t.Errorf("host b has %+v", host.Result)

@@ -94,10 +94,11 @@ func (r record) addDeliveries(chain *spec.Chain, result *Result, report *check.R
 }
 
 // addMeters weighs each host's costs by its members, and its busy time by its cores.
+// TCP is that of the hosts with honest members.
 func addMeters(records []record) *Result {
 	sum := *records[0].Result
-	sum.Cores, sum.MachineBusy, sum.MachineStolen = 0, 0, 0
-	sum.Cost, sum.Buffer, sum.MirrorsUsed = Cost{}, Buffer{Low: math.Inf(1)}, new(Mirrors)
+	sum.Cores, sum.MachineBusy, sum.MachineStolen, sum.TCP = 0, 0, 0, TCP{}
+	sum.Cost, sum.Buffer, sum.MirrorsUsed = Cost{}, Buffer{Low: math.Inf(1), Blocks: math.MaxInt}, new(Mirrors)
 	members := 0
 	for _, r := range records {
 		members += len(r.Up)
@@ -120,7 +121,9 @@ func addMeters(records []record) *Result {
 		sum.Cost.Stored += weight * host.Cost.Stored
 		sum.Cost.Memory += weight * host.Cost.Memory
 		sum.Cost.PeakMemory = max(sum.Cost.PeakMemory, host.Cost.PeakMemory)
-		sum.Buffer = Buffer{min(sum.Buffer.Low, host.Buffer.Low), max(sum.Buffer.High, host.Buffer.High)}
+		sum.Buffer.Low, sum.Buffer.High = min(sum.Buffer.Low, host.Buffer.Low), max(sum.Buffer.High, host.Buffer.High)
+		sum.Buffer.Blocks = min(sum.Buffer.Blocks, host.Buffer.Blocks)
+		sum.TCP = TCP{sum.TCP.Sent + host.TCP.Sent, sum.TCP.Resent + host.TCP.Resent}
 	}
 	return &sum
 }
@@ -135,11 +138,12 @@ func (m *Merged) Print(w io.Writer) {
 		return fmt.Sprintf("%v, %v, %v", l.P50, l.P99, l.Max)
 	}
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
-	fmt.Fprintln(table, "\nhost\tmembers\tcores\tbusy\tstolen\tCPU a round\tmirrors' cores\t"+
+	fmt.Fprintln(table, "\nhost\tmembers\tcores\tbusy\tstolen\tresent\tCPU a round\tmirrors' cores\t"+
 		"lag at members: p50, p99, max\tat clients")
 	for _, h := range m.Hosts {
-		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f%%\t%.1f%%\t%.1f ms\t%.2f\t%s\t%s\n", h.Host, h.Running, h.Cores,
-			100*h.MachineBusy, 100*h.MachineStolen, h.Cost.CPU, h.MirrorsUsed.Cores, lag(h.MemberLag), lag(h.ClientLag))
+		fmt.Fprintf(table, "%s\t%d\t%d\t%.0f%%\t%.1f%%\t%.2f%%\t%.1f ms\t%.2f\t%s\t%s\n", h.Host, h.Running, h.Cores,
+			100*h.MachineBusy, 100*h.MachineStolen, h.TCP.percent(), h.Cost.CPU, h.MirrorsUsed.Cores,
+			lag(h.MemberLag), lag(h.ClientLag))
 	}
 	table.Flush()
 }

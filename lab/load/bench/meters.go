@@ -27,6 +27,8 @@ type meters struct {
 	mirrors     Mirrors
 	busy, total float64 // the machine's CPU seconds
 	stolen      float64 // those of the busy ones that a virtual machine's host gave to others
+
+	segments, resent float64 // that the machine's TCP has sent
 }
 
 func (b *bench) readMeters(ctx context.Context) (m meters, err error) {
@@ -47,6 +49,11 @@ func (b *bench) readMeters(ctx context.Context) (m meters, err error) {
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return m, err
+	}
+	if self, err := proc.Self(); err == nil {
+		if snmp, _ := self.Snmp(); snmp.OutSegs != nil && snmp.RetransSegs != nil {
+			m.segments, m.resent = *snmp.OutSegs, *snmp.RetransSegs
+		}
 	}
 	stat, err := proc.Stat()
 	cpu := stat.CPUTotal
@@ -109,16 +116,21 @@ func (b *bench) watchBuffer(ctx context.Context, end time.Time) (marks Buffer) {
 		delay.Sleep(ctx, time.Until(end))
 		return marks
 	}
-	samples := 0
+	// A large committee's metrics are long, and over many hosts each member's turn would come often.
+	every := 500 * time.Millisecond
+	if b.net.Spread {
+		every = 2 * time.Second
+	}
+	samples, first := 0, 0
 	for k := 0; time.Now().Before(end) && ctx.Err() == nil; k++ {
 		if m, err := b.up[k%len(b.up)].Metrics(ctx); err == nil {
-			ahead := m["tallyglass_sealed_ahead_seconds"]
+			ahead, height := m["tallyglass_sealed_ahead_seconds"], int(m["tallyglass_certified_height"])
 			if samples++; samples == 1 {
-				marks = Buffer{ahead, ahead}
+				marks, first = Buffer{Low: ahead, High: ahead}, height
 			}
-			marks = Buffer{min(marks.Low, ahead), max(marks.High, ahead)}
+			marks = Buffer{min(marks.Low, ahead), max(marks.High, ahead), max(marks.Blocks, height-first)}
 		}
-		delay.Sleep(ctx, min(500*time.Millisecond, time.Until(end)))
+		delay.Sleep(ctx, min(every, time.Until(end)))
 	}
 	return marks
 }

@@ -50,6 +50,9 @@ type Result struct {
 	LongestGap Millis `json:"longest_gap_ms"`
 	Cost       Cost   `json:"node"`
 	Buffer     Buffer `json:"sealed_ahead_s"`
+	TCP        TCP    `json:"tcp_segments"`
+	// Slowest is the greatest lag of each round in the window.
+	Slowest []Millis `json:"slowest_ms"`
 
 	Load        *load.Result      `json:"load,omitempty"`
 	Crowd       *load.Result      `json:"crowd,omitempty"`
@@ -92,7 +95,17 @@ type Cost struct {
 type Buffer struct {
 	Low  float64 `json:"low"`
 	High float64 `json:"high"`
+	// Blocks were agreed meanwhile. A window without one leaves out the members' heaviest work.
+	Blocks int `json:"blocks"`
 }
+
+// TCP counts the segments that the whole machine sent in the window, and those that it had to send again.
+type TCP struct {
+	Sent   float64 `json:"sent"`
+	Resent float64 `json:"resent"`
+}
+
+func (t TCP) percent() float64 { return 100 * t.Resent / max(t.Sent, 1) }
 
 func (b *bench) newResult() *Result {
 	c := b.chain
@@ -147,6 +160,10 @@ func (b *bench) addDeliveries(r *Result, report *check.Report) {
 		}
 	}
 	r.MemberLag, r.ClientLag, r.TypeScriptLag = lagOf(names(b.watched)), lagOf(b.clients), lagOf(inNode)
+	r.Slowest = nil
+	for round := b.first; round <= b.last; round++ {
+		r.Slowest = append(r.Slowest, slowest[round])
+	}
 	for _, s := range b.steps {
 		r.Faults = append(r.Faults, b.outcome(s, r, slowest))
 	}
@@ -233,7 +250,8 @@ func (r *Result) Print(w io.Writer) {
 	row("peer bytes a member a round\t%.0f sent, %.0f received", r.Cost.Sent, r.Cost.Received)
 	row("disk bytes a member a round\t%.0f written, %.0f growth", r.Cost.Written, r.Cost.Stored)
 	row("memory a member\t%.0f MiB, peak %.0f MiB", r.Cost.Memory/(1<<20), r.Cost.PeakMemory/(1<<20))
-	row("sealed ahead\t%.0f s low, %.0f s high", r.Buffer.Low, r.Buffer.High)
+	row("sealed ahead\t%.0f s low, %.0f s high; blocks agreed: %d", r.Buffer.Low, r.Buffer.High, r.Buffer.Blocks)
+	row("TCP segments sent again\t%.2f%% of %.0f", r.TCP.percent(), r.TCP.Sent)
 	if len(r.Broken) == 0 {
 		row("answers\t%d, all verified and identical", r.Answers)
 	}
