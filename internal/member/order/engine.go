@@ -7,6 +7,7 @@ import (
 	"log/slog"
 	"os"
 	"sync/atomic"
+	"time"
 
 	dbm "github.com/cometbft/cometbft-db"
 	abciclient "github.com/cometbft/cometbft/abci/client"
@@ -33,10 +34,10 @@ import (
 // keeps the turns, timeouts, tallies and locks, and a write-ahead log of them.
 type engine struct {
 	tally
-	state   *consensus.State
-	reactor *consensus.Reactor
-	events  *types.EventBus
-	logger  *engineLog
+	state    *consensus.State
+	reactor  *consensus.Reactor
+	logger   *engineLog
+	settling time.Duration // after a change, so that the votes of a batch share a view
 
 	views chan view     // the newest only
 	died  chan error    // if it ends without being stopped
@@ -63,8 +64,9 @@ func startEngine(v *verifier, self int, state sm.State, path string, h hooks, lo
 	c := v.committee
 	ctx, stop := context.WithCancel(context.Background())
 	e := &engine{
-		events: types.NewEventBus(), logger: &engineLog{Logger: cmtlog.NewNopLogger(), log: log},
-		views: make(chan view, 1), died: make(chan error, 1), stop: stop, done: make(chan struct{}),
+		logger:   &engineLog{Logger: cmtlog.NewNopLogger(), log: log},
+		settling: time.Duration(c.members.Size()) * countingPerMember,
+		views:    make(chan view, 1), died: make(chan error, 1), stop: stop, done: make(chan struct{}),
 	}
 	states := sm.NewStore(dbm.NewMemDB(), sm.StoreOptions{DiscardABCIResponses: true})
 	blocks := cmtstore.NewBlockStore(dbm.NewMemDB())
@@ -79,8 +81,9 @@ func startEngine(v *verifier, self int, state sm.State, path string, h hooks, lo
 	changed := make(chan struct{}, 1)
 	e.reactor = consensus.NewReactor(e.state, false)
 	e.reactor.SetSwitch(noPeers{none: p2p.NewPeerSet(), changed: changed})
-	e.reactor.SetEventBus(e.events)
-	if err := errors.Join(states.Save(state), useLog(e.state, path), e.events.Start()); err != nil {
+	events := types.NewEventBus() // nobody listens, and one that has stopped wakes no goroutine
+	e.reactor.SetEventBus(events)
+	if err := errors.Join(states.Save(state), useLog(e.state, path), events.Start(), events.Stop()); err != nil {
 		stop()
 		return nil, err
 	}
@@ -101,7 +104,6 @@ func engineConfig(c *Committee) *config.ConsensusConfig {
 
 func (e *engine) run(ctx context.Context, height int64, log string, changed <-chan struct{}) {
 	defer close(e.done)
-	defer e.events.Stop()
 	if err := e.start(); err != nil {
 		// The signer needs no log, so the next start can do without this one.
 		e.died <- errors.Join(fmt.Errorf("replaying the consensus log: %w", err), os.Remove(log))
@@ -115,6 +117,7 @@ func (e *engine) run(ctx context.Context, height int64, log string, changed <-ch
 		e.publish(e.state.GetRoundState(), height)
 		select {
 		case <-changed:
+			time.Sleep(e.settling)
 		case <-ctx.Done():
 			return
 		case <-ended:

@@ -14,6 +14,8 @@ import (
 const (
 	// gatheringPerMember is about what one step's messages take to come, on a machine that several members share.
 	gatheringPerMember = 400 * time.Microsecond
+	// countingPerMember is about what the engine takes for a vote that is verified.
+	countingPerMember = 10 * time.Microsecond
 	// napsPerGathering is how often messages are heard in that time.
 	napsPerGathering = 8
 )

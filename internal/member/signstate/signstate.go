@@ -155,7 +155,7 @@ const version, versionWithoutMarks, versionWithoutIntents = 6, 5, 4
 
 // Bytes returns the contents of the record's file, which end in a checksum.
 func (r Record) Bytes() []byte {
-	var b cryptobyte.Builder
+	b := cryptobyte.NewBuilder(make([]byte, 0, 512+96*len(r.Intents)+len(r.Polka)))
 	b.AddUint8(version)
 	b.AddUint64(r.Last.Height)
 	b.AddUint32(r.Last.Turn)
