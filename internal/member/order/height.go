@@ -103,7 +103,9 @@ func (h *height) ballot(step signstate.Step, block wire.BlockID) wire.Ballot {
 }
 
 func (h *height) advance(ctx context.Context) error {
-	h.sendParcels()
+	if h.sorter.isReady() {
+		h.sendParcels()
+	}
 	if err := h.exchangeIntents(); err != nil {
 		return err
 	}

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -146,6 +147,21 @@ func TestASorterCanForgeNoLetter(t *testing.T) {
 		}
 		if !mayVoteAfter(3, tagOf(3, wire.Letter{From: 3, To: 1, Message: answer})) {
 			t.Error("it did not count a true one")
+		}
+	})
+}
+
+func TestASorterThatLeavesAHeightFirstPassesItsLettersOn(t *testing.T) {
+	scenario(t, 10, func(c *cluster) {
+		c.scale = inGroups
+		c.settle(0, 1, 2, 3)
+		var passed atomic.Bool
+		c.dropWhen(func(_, _ int, m wire.Message) bool { return is[*wire.Parcel](m) && passed.Swap(true) })
+		c.tell(9, &wire.Letters{Height: 1, Letters: []wire.Letter{{From: 9, To: 1, Message: []byte{1}}}}, 0)
+		time.Sleep(time.Millisecond)
+		c.await(2)
+		if time.Sleep(time.Second); !passed.Load() {
+			t.Error("the letter was lost")
 		}
 	})
 }

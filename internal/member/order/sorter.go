@@ -87,15 +87,19 @@ func (h *height) sort(l wire.Letter) {
 	s.parcels[l.To] = append(s.parcels[l.To], l)
 }
 
-// sendParcels waits until they are all full, or due.
-// It puts at most n letters in one, so that it is no larger than a vote from every member.
-func (h *height) sendParcels() {
-	s := &h.sorter
+// isReady reports whether the parcels are all full, or due.
+func (s *sorter) isReady() bool {
 	for _, letters := range s.parcels {
 		if len(letters) < s.full && time.Now().Before(s.due) {
-			return
+			return false
 		}
 	}
+	return true
+}
+
+// sendParcels puts at most n letters in one, so that it is hardly larger than a vote from every member.
+func (h *height) sendParcels() {
+	s := &h.sorter
 	for _, to := range slices.Sorted(maps.Keys(s.parcels)) {
 		for letters := range slices.Chunk(s.parcels[to], h.Committee.Size()) {
 			h.Net.Send(&wire.Parcel{Height: h.number, Value: h.value, Letters: letters}, int(to))
