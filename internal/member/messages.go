@@ -99,7 +99,7 @@ var routes = indexRoutes([]route{
 	{&wire.Vote{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Quorum{}, toOrder, mesh.Bulk, mesh.CatchUp, nil},
 	{&wire.QuorumPiece{}, toOrder, mesh.Bulk, mesh.CatchUp, nil},
-	{&wire.HasPolka{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
+	{&wire.HasBundle{}, toOrder, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Progress{}, toOrder, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced, mesh.CatchUp)},
 	{&wire.Poll{}, toOrder, mesh.Fast, mesh.Unpaced, answeredIn(mesh.Unpaced)},
 	{&wire.PollReply{}, toOrder, mesh.Fast, mesh.Unpaced, nil},

@@ -74,10 +74,10 @@ func (h *height) pushTicket() {
 		return // they are a decision, which the engine has reached this instant
 	}
 	h.bundles.ticketed = turn + 1
-	if next := h.order.Proposer(turn + 1); next != h.Self {
-		h.owe(next, turn, signstate.Precommit)
-	} else {
-		h.showToAll(turn+1, h.quorum(turn, signstate.Precommit)) // which also says that it has one
+	next := h.order.Proposer(turn + 1)
+	h.owe(next, turn, signstate.Precommit)
+	if next == h.Self {
+		h.showToAll(turn+1, h.quorum(turn, signstate.Precommit))
 	}
 }
 
@@ -88,8 +88,8 @@ func (h *height) hasTicket() bool { return h.bundles.ticketed > h.view.turn }
 func (h *height) owe(proposer int, turn uint32, step signstate.Step) {
 	staggers := h.scale.atOnce > 0 && h.mayUsePieces()
 	if proposer == h.Self {
-		if staggers {
-			h.Net.Send(&wire.HasPolka{Height: h.number, Turn: turn}, h.Net.Peers()...)
+		if staggers { // its own bundle would tell them too, but that is paced, and may come too late
+			h.Net.Send(&wire.HasBundle{Height: h.number, Turn: turn, Step: step}, h.Net.Peers()...)
 		}
 		return
 	}
@@ -147,9 +147,6 @@ func (h *height) receivePiece(from int, m *wire.QuorumPiece) error {
 	timely := m.Height == h.number && m.Turn > 0 && ahead >= 0 && ahead <= int64(h.Committee.Size())
 	if !timely || !isVoteStep(m.Step) || h.order == nil || sender != h.order.Proposer(m.Turn) || sender == h.Self {
 		return nil
-	}
-	if from == sender && m.Step == signstate.Precommit {
-		h.noteBundle(sender, m.Turn-1, m.Step)
 	}
 	own, data := h.bundles.pile.Add(topic{m.Turn, m.Step}, from, m.Piece)
 	if own && ahead <= 1 && h.mayUsePieces() && int(m.Piece.Size) > h.scale.largestWhole {

@@ -184,7 +184,7 @@ func TestUnderTheFirstProtocolNoNewKindOfMessageIsSent(t *testing.T) {
 		c.protocol, c.scale = version.Whole, scale{group: 3, atOnce: 1, largestWhole: 1}
 		c.dropWhen(func(_, _ int, m wire.Message) bool {
 			switch m.(type) {
-			case *wire.QuorumPiece, *wire.HasPolka, *wire.Letters, *wire.Parcel:
+			case *wire.QuorumPiece, *wire.HasBundle, *wire.Letters, *wire.Parcel:
 				t.Errorf("a %T was sent", m)
 			}
 			return false

@@ -85,15 +85,15 @@ func TestOnlyAFirstTryGoesThroughSorters(t *testing.T) {
 	})
 }
 
-// Colluder 0 sorts nothing, but keeps showing its group the first intents, long after those have been renewed.
+// Colluder 3 sorts nothing, but keeps showing its group the first intents, long after those have been renewed.
 func TestASorterThatRepeatsOldLettersStopsNothing(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
-		c.scale, c.linked = inGroups, []int{0}
-		c.settle(1, 2, 3)
+		c.scale, c.linked = inGroups, []int{3}
+		c.settle(0, 1, 2)
 		var kept []wire.Letter
 		answers := 0
 		c.dropWhen(func(_, to int, m wire.Message) bool {
-			if own, ok := m.(*wire.Letters); ok && to == 0 {
+			if own, ok := m.(*wire.Letters); ok && to == 3 {
 				kept = append(kept, own.Letters...)
 			} else if is[*wire.Witnessed](m) {
 				answers++
@@ -105,12 +105,12 @@ func TestASorterThatRepeatsOldLettersStopsNothing(t *testing.T) {
 		for range 1000 {
 			var parcel wire.Parcel
 			c.locked(func() { parcel = wire.Parcel{Height: 1, Letters: kept} })
-			c.tell(0, &parcel, 1, 2, 3)
+			c.tell(3, &parcel, 0, 1, 2)
 			time.Sleep(5 * time.Millisecond)
 		}
 		decided := c.has(1)
 		c.locked(func() {
-			if decided == "" || answers > 3*2*4 {
+			if decided == "" || len(kept) == 0 || answers > 3*2*4 {
 				t.Errorf("%q was decided, after %d answers", decided, answers)
 			}
 		})

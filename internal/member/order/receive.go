@@ -42,9 +42,9 @@ func (h *height) receive(from int, m wire.Message) error {
 		return h.receiveQuorum(from, m)
 	case *wire.QuorumPiece:
 		return h.receivePiece(from, m)
-	case *wire.HasPolka:
+	case *wire.HasBundle:
 		if m.Height == h.number {
-			h.noteBundle(from, m.Turn, signstate.Prevote)
+			h.noteBundle(from, m.Turn, m.Step)
 		}
 	case *wire.Proposal:
 		return h.receiveProposal(from, m)
@@ -129,9 +129,6 @@ func (h *height) receiveQuorum(from int, q *wire.Quorum) error {
 	}
 	if err := h.learnFirst(q.Value); err != nil {
 		return err
-	}
-	if first := q.Votes[0]; first.Step == signstate.Precommit && len(q.Votes) >= h.Committee.Quorum() {
-		h.noteBundle(from, first.Turn, first.Step)
 	}
 	switch {
 	case len(q.Votes) < h.Committee.Quorum() || (!decides(q) && slices.ContainsFunc(q.Votes, h.ignores)):

@@ -34,7 +34,7 @@ func scaleOf(plan schedule.Schedule) scale {
 	return s
 }
 
-// mayUsePieces reports whether the height's protocol has pieces, letters and [wire.HasPolka].
+// mayUsePieces reports whether the height's protocol has pieces, letters and [wire.HasBundle].
 func (h *height) mayUsePieces() bool { return h.Protocol(h.number) >= version.Pieces }
 
 // isFirstTry reports whether a turn is one of the first, and no proposer before its own is in reach. Only such turns

@@ -36,7 +36,7 @@ var samples = []Message{
 	&LongRoll{1, [32]byte{2}, []byte{3}},
 	&Letters{1, []byte{2}, []Letter{{3, 4, []byte{5}, [16]byte{6}}, {7, 8, []byte{5}, [16]byte{9}}}},
 	&Parcel{1, []byte{2}, []Letter{{3, 4, []byte{5}, [16]byte{6}}, {7, 8, []byte{9}, [16]byte{10}}}},
-	&QuorumPiece{1, 2, 3, Piece{4, 5, 6, []byte{7}, []byte{8}}}, &HasPolka{1, 2},
+	&QuorumPiece{1, 2, 3, Piece{4, 5, 6, []byte{7}, []byte{8}}}, &HasBundle{1, 2, 3},
 	&MakersPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}}, &RelayedPiece{1, Piece{2, 3, 4, []byte{5}, []byte{6}}},
 	&Heartbeat{1, 2, 3, true, Condition{5, 6, true, false, true, false, stance}, []byte{4}},
 }
