@@ -19,7 +19,7 @@ import (
 )
 
 // FaultNames lists what [Config.Faults] may hold.
-const FaultNames = "dies, hangs, lies, withholds, quarter, rolling, crash or halt=TIME"
+const FaultNames = "dies, hangs, lies, withholds, quarter, rolling, crash, members, restart or halt=TIME"
 
 // A step is some rounds of the window, in which one fault strikes and is mended.
 type step struct {
@@ -28,6 +28,7 @@ type step struct {
 	struck      uint64 // how many of its rounds the fault lasts
 	outage      bool   // no server has the rounds meanwhile
 	victims     []*devnet.Process
+	aim         func(ctx context.Context) // if set, it picks the victims half a period before
 	strike      func(ctx context.Context) error
 	mend        func() error
 
@@ -65,7 +66,7 @@ func (b *bench) planFaults() error {
 		if s.outage {
 			b.last += b.roundsIn(recovery) + s.struck/10
 		}
-		if strings.HasPrefix(name, "halt") {
+		if strings.HasPrefix(name, "halt") || name == "restart" {
 			b.Load.HaltFrom, b.Load.HaltTo = cmp.Or(b.Load.HaltFrom, b.chain.Due(s.first)), b.chain.Due(b.last)
 		}
 		s.last, b.steps = b.last, append(b.steps, s)
@@ -110,6 +111,10 @@ func (b *bench) define(s *step) error {
 			delay.Sleep(ctx, time.Until(back))
 			return err
 		}
+	case s.name == "members":
+		b.silenceMembers(s)
+	case s.name == "restart":
+		b.restartMembers(s)
 	case isHalt && length > 0:
 		s.victims, s.struck, s.outage = b.up[len(b.up)/2:], b.roundsIn(length), true
 		freeze()
@@ -146,6 +151,9 @@ func (b *bench) playFaults(ctx context.Context) error {
 		until(s.first, b.chain.Period()/2)
 		before, began := b.meterMirrors(), time.Now()
 		s.held = connections(ctx, s.victims)
+		if s.aim != nil {
+			s.aim(ctx)
+		}
 		early := worstMoment
 		if s.name == "lies" || s.name == "withholds" { // the hook looks at its file only now and then
 			early = b.chain.Period() / 10

@@ -17,6 +17,7 @@ import (
 
 // A meter is one member's totals so far. All but its traffic are the kernel's own counts.
 type meter struct {
+	pid                     int
 	cpu, memory, peakMemory float64 // seconds, bytes, bytes
 	sent, received          float64
 	written, stored         float64
@@ -76,7 +77,7 @@ func readMeter(ctx context.Context, p *devnet.Process) (meter, error) {
 		metrics, errMetrics = p.Metrics(ctx)
 	}
 	return meter{
-		cpu: stat.CPUTime(), memory: float64(status.VmRSS), peakMemory: float64(status.VmHWM),
+		pid: p.PID, cpu: stat.CPUTime(), memory: float64(status.VmRSS), peakMemory: float64(status.VmHWM),
 		sent: metrics["tallyglass_peer_sent_bytes_total"], received: metrics["tallyglass_peer_received_bytes_total"],
 		written: float64(io.WriteBytes), stored: folderSize(p.Dir),
 	}, errors.Join(errStat, errStatus, errIO, errMetrics)
@@ -99,6 +100,9 @@ func cost(before, after meters, rounds uint64) (c Cost, machineBusy float64) {
 	each := members * float64(rounds)
 	for i, a := range after.members {
 		b := before.members[i]
+		if a.pid != b.pid { // only its last life counts
+			b = meter{stored: b.stored}
+		}
 		c.CPU += (a.cpu - b.cpu) * 1000 / each
 		c.Sent += (a.sent - b.sent) / each
 		c.Received += (a.received - b.received) / each

@@ -16,6 +16,8 @@ type Outcome struct {
 	Slowest      Millis `json:"slowest_ms"`
 	SlowestAfter Millis `json:"slowest_after_ms"`
 	SlowestReal  Millis `json:"slowest_real_client_ms"` // over both
+	// LagP99 is that of each round, from the first that the fault strikes.
+	LagP99 []Millis `json:"lag_p99_ms"`
 	// After an outage, these run from its mending until half of the servers, and every waiter, had the newest round.
 	ServersOnTime Millis `json:"servers_on_time_ms,omitempty"`
 	WaitersOnTime Millis `json:"waiters_on_time_ms,omitempty"`
@@ -33,10 +35,11 @@ type Outcome struct {
 func (b *bench) outcome(s *step, r *Result, slowestReal map[uint64]Millis) Outcome {
 	o := Outcome{Fault: s.name, Held: s.held, Cores: s.cores, CoresAfter: s.after, Slipped: s.slipped, outage: s.outage}
 	slowest := make([]Millis, s.last-s.first+1)
+	o.LagP99 = make([]Millis, len(slowest))
 	for _, l := range r.loads() {
 		for _, round := range l.Rounds {
 			if i := round.Round - s.first; s.first <= round.Round && round.Round <= s.last {
-				slowest[i] = max(slowest[i], round.Slowest)
+				slowest[i], o.LagP99[i] = max(slowest[i], round.Slowest), max(o.LagP99[i], round.Lag.P99)
 				o.WorstRead, o.LostReads = max(o.WorstRead, round.Read.P99), o.LostReads+round.Lost
 			}
 		}
@@ -82,6 +85,10 @@ func printOutcomes(w io.Writer, outcomes []Outcome) {
 	}
 	table.Flush()
 	for _, o := range outcomes {
+		if o.Fault == "members" {
+			fmt.Fprintf(w, "lag p99 of each round: %v ms while members were silent, and %v ms from their restart on\n",
+				o.LagP99[:silentRounds], o.LagP99[silentRounds:])
+		}
 		if o.outage {
 			fmt.Fprintf(w, "after %s, half of the servers were on time in %v ms, and every waiter in %v ms\n",
 				o.Fault, o.ServersOnTime, o.WaitersOnTime)

@@ -1,0 +1,67 @@
+package bench
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/internal/spec"
+)
+
+// silentRounds is for how long members are silent before they restart.
+const silentRounds = 5
+
+// silenceMembers has as many members stand still as may be faulty, with their links up. They then restart together.
+func (b *bench) silenceMembers(s *step) {
+	var victims []*devnet.Process
+	s.victims, s.struck = nil, silentRounds
+	s.aim = func(ctx context.Context) { victims = b.chosenFirst(ctx)[:max(0, spec.Faults(b.Members)-b.Down)] }
+	s.strike = func(context.Context) error { return signal(victims, syscall.SIGSTOP) }
+	s.mend = func() error { return errors.Join(kill(victims), b.start(victims)) }
+}
+
+// restartMembers has every member crash, and start again a few rounds later.
+func (b *bench) restartMembers(s *step) {
+	s.victims, s.outage = b.up, true
+	s.strike = func(context.Context) error { return kill(s.victims) }
+}
+
+// kill ends processes at one moment, and waits until they have gone.
+func kill(processes []*devnet.Process) error {
+	err := signal(processes, syscall.SIGKILL)
+	for _, p := range processes {
+		p.Kill()
+	}
+	return err
+}
+
+// chosenFirst returns the members, with those first that some mirror has chosen as its upstreams.
+func (b *bench) chosenFirst(ctx context.Context) []*devnet.Process {
+	ctx, cancel := context.WithTimeout(ctx, min(time.Second, b.chain.Period()/3))
+	defer cancel()
+	var metrics strings.Builder
+	for _, p := range b.mirrors {
+		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, p.MetricsURL, nil) // the devnet made the URL
+		if response, err := http.DefaultClient.Do(request); err == nil {
+			io.Copy(&metrics, response.Body)
+			response.Body.Close()
+		}
+	}
+	var chosen, others []*devnet.Process
+	for _, p := range b.up {
+		if strings.Contains(metrics.String(), `tallyglass_upstream_chosen{upstream="`+p.ReservedURL()+`"}`) {
+			chosen = append(chosen, p)
+		} else {
+			others = append(others, p)
+		}
+	}
+	fmt.Fprintf(b.Progress, "the mirrors have chosen %d members, which are struck first\n", len(chosen))
+	return slices.Concat(chosen, others)
+}
