@@ -30,6 +30,9 @@ const (
 	// mostBlocksAhead bounds the lookahead of a period so short that no block keeps up. No lookahead
 	// would cover such a chain, and all its blocks must be made before the first round.
 	mostBlocksAhead = 10
+	// shortestEpoch is the least time that a default epoch covers, if the members allow so many rounds. An epoch
+	// costs nearly the same however few rounds it has, and a chain that cannot outrun its period never catches up.
+	shortestEpoch = 250 * time.Millisecond
 	// lateAfter is how many rounds after its cue a height counts as late.
 	lateAfter = 3
 	// term is the default time in which a renewal is valid.
@@ -50,7 +53,7 @@ func Of(c *spec.Chain) Schedule { return Schedule{c.Params, c.Size()} }
 func Derive(p spec.Params, n int) (Schedule, error) {
 	s := Schedule{p, n}
 	if s.RoundsPerEpoch == 0 {
-		s.RoundsPerEpoch = usualEpoch(n)
+		s.RoundsPerEpoch = usualEpoch(n, fewestRounds(p, n))
 	}
 	if s.Form == "" {
 		s.Form = spec.FormMixed
@@ -88,10 +91,18 @@ func Derive(p spec.Params, n int) (Schedule, error) {
 	return s, cmp.Or(s.Check(n), s.CheckLookahead(s.LookaheadMS))
 }
 
+// fewestRounds is what [shortestEpoch] asks of a default epoch. Whoever sets a block's epochs gets the usual ones.
+func fewestRounds(p spec.Params, n int) int {
+	if p.EpochsPerBlock != 0 {
+		return 1
+	}
+	return min(int(shortestEpoch.Milliseconds()/max(1, p.PeriodMS)), spec.Quorum(n)-spec.Faults(n))
+}
+
 // usualEpoch is the default rounds of an epoch. A longer one costs less for each round, but adds to the lookahead,
 // so beyond 120 members it grows only as fast as a maker's work needs. It must also fit in a block.
-func usualEpoch(n int) int {
-	p := spec.Params{RoundsPerEpoch: max(1, min(n/4, 10+n/6)), Form: spec.FormMixed}
+func usualEpoch(n, fewest int) int {
+	p := spec.Params{RoundsPerEpoch: max(1, fewest, min(n/4, 10+n/6)), Form: spec.FormMixed}
 	for p.SetSize(n) > MaxBlockSize {
 		p.RoundsPerEpoch--
 	}

@@ -298,3 +298,12 @@ func TestAChainOfOneMinuteBlocksGrowsAsFarAsTheGuideSays(t *testing.T) {
 		t.Errorf("the guide should say that it %s", want)
 	}
 }
+
+// With one round in each, seven members made 20 epochs a second, and could not win back any delay.
+func TestAShortPeriodGetsTheLongestEpochsThatTheMembersAllow(t *testing.T) {
+	for _, c := range []struct{ n, periodMS, rounds int }{{7, 2000, 1}, {7, 50, 3}, {16, 50, 5}, {120, 50, 30}} {
+		if got := derive(c.n, spec.Params{PeriodMS: int64(c.periodMS)}).RoundsPerEpoch; got != c.rounds {
+			t.Errorf("%+v: an epoch has %d rounds", c, got)
+		}
+	}
+}

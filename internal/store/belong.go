@@ -35,7 +35,7 @@ func (t *table) header(number uint64) (*spec.Header, error) {
 		epoch = s.chain.FirstEpoch(number)
 	}
 	height, tip := s.chain.HeightOf(epoch), s.tip.Load() // first, since a tip is sealed before it is replaced
-	block, err := s.get(Seals, height)
+	block, err := s.sealOfHeaders(height)
 	switch {
 	case err != nil && !isLack(err):
 		return nil, err
@@ -50,6 +50,27 @@ func (t *table) header(number uint64) (*spec.Header, error) {
 	}
 	h, err := spec.ParseHeader(block[int(epoch%uint64(s.chain.EpochsPerBlock))*committee.EpochSize():])
 	return &h, err
+}
+
+// A readSeal is a seal's record, and what the table of seals held when it was read.
+type readSeal struct {
+	among  *contents
+	height uint64
+	record []byte
+}
+
+// sealOfHeaders remembers the last seal. Each of a block's records needs one header of it,
+// so the work on a block would otherwise grow with the square of its epochs.
+func (s *Store) sealOfHeaders(height uint64) ([]byte, error) {
+	seals := s.tables[Seals].contents.Load()
+	if last := s.lastSeal.Load(); last != nil && last.among == seals && last.height == height {
+		return last.record, nil
+	}
+	record, err := s.get(Seals, height)
+	if err == nil {
+		s.lastSeal.Store(&readSeal{seals, height, record})
+	}
+	return record, err
 }
 
 func isLack(err error) bool {

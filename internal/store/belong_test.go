@@ -161,3 +161,18 @@ func TestContentsAreNotServedUntilTheirHeaderIsHeld(t *testing.T) {
 		t.Errorf("it would serve the claims of %v", got)
 	}
 }
+
+func TestABlocksRecordsAreHeldToOneReadOfItsSeal(t *testing.T) {
+	d := history(t, 3)
+	s := openOn(t, d)
+	seals, reads := s.tables[Seals].path(1), 0
+	d.before = func(op, path string) error {
+		if op == "read" && path == seals {
+			reads++
+		}
+		return nil
+	}
+	if s.checkContents(spans{{1, 2}}); reads > 1 {
+		t.Errorf("the seal was read %d times", reads)
+	}
+}

@@ -75,9 +75,10 @@ type Store struct {
 	lineageFile    stateFile
 	savedHandovers int
 
-	tipMu   sync.Mutex // held to write
-	tipFile stateFile
-	tip     atomic.Pointer[tip]
+	tipMu    sync.Mutex // held to write
+	tipFile  stateFile
+	tip      atomic.Pointer[tip]
+	lastSeal atomic.Pointer[readSeal]
 
 	headMu sync.Mutex
 	head   atomic.Pointer[Head]

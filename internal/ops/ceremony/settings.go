@@ -31,7 +31,7 @@ func (s *Settings) AddFlags(f *pflag.FlagSet) {
 	f.StringVar(&s.Preset, "preset", "beacon", "beacon, for a round every period; or draws, for results in seconds")
 	f.DurationVar(&s.Period, "period", 2*time.Second, "the time between rounds")
 	f.IntVar(&s.RoundsPerEpoch, "rounds-per-epoch", 0,
-		"rounds mixed from one dealer set (default a quarter of the members)")
+		"rounds mixed from one dealer set (default derived)")
 	f.IntVar(&s.EpochsPerBlock, "epochs-per-block", 0, "epochs in a block (default derived)")
 	f.DurationVar(&s.Lookahead, "lookahead", 0, "how long before its first round a block is begun (default derived)")
 	f.DurationVar(&s.Timeout, "timeout", 0, "how long members wait for a proposer (default derived)")
