@@ -13,6 +13,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/member/peer/mesh"
+	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/sys/version"
 )
@@ -138,6 +139,7 @@ func (f *memberFlags) run(cmd *cobra.Command) (err error) {
 		return err
 	}
 	outlastSignals(f.Log)
+	offpeak.AllowGarbage()
 	f.Chain, err = ceremony.LoadMembersGenesis(f.genesis, f.keys)
 	if err != nil {
 		return err

@@ -128,7 +128,9 @@ func (m *member) run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	g, ctx := errgroup.WithContext(ctx)
-	defer background.SetPause(func() time.Duration { return offpeak.Pause(m.Chain.Params, m.Now(), m.reveal.Next()) })()
+	defer background.SetPause(func() time.Duration {
+		return max(m.reveal.Hurry(), offpeak.Pause(m.Chain.Params, m.Now(), m.reveal.Next()))
+	})()
 	g.Go(func() error { m.mesh.Run(ctx); return nil })
 	g.Go(func() error {
 		defer stop()

@@ -96,6 +96,17 @@ func BoundGarbage(ctx context.Context, p spec.Params, now func() time.Time) {
 	}
 }
 
+// ballast is never touched, so it takes no memory itself.
+var ballast []byte
+
+// AllowGarbage lets a process make 24 MiB more garbage between collections. A member has only about 10 MiB live,
+// so it would otherwise collect eight times before it has started, and spend a sixth of a backlog's time on that.
+func AllowGarbage() {
+	if ballast == nil {
+		ballast = make([]byte, 24<<20)
+	}
+}
+
 // A heap is the runtime's counts, in bytes.
 type heap struct {
 	allocated uint64 // since the process began

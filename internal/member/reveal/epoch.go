@@ -14,8 +14,8 @@ type Epoch interface {
 	// Open takes q shares of each round from j on, and returns the rounds'
 	// secrets, unless one of the shares is wrong.
 	Open(j int, rounds ...[]pvss.Share) (secrets []curve.G1, ok bool)
-	// Opens reports whether s is the secret.
-	Opens(j int, s curve.G1) bool
+	// Opens reports whether these are the secrets of the rounds from j on.
+	Opens(j int, secrets ...curve.G1) bool
 	// Suspects returns some of the shares, among which are all the wrong ones.
 	Suspects(j int, shares []pvss.Share) []pvss.Share
 	// Decrypts reports whether a single share is right.
@@ -72,7 +72,12 @@ func Prepare(
 
 func (e *prepared) Own(j int) curve.G1 { return e.own[j] }
 
-func (e *prepared) Opens(j int, s curve.G1) bool { return e.verifiers[j].Opens(s) }
+func (e *prepared) Opens(j int, secrets ...curve.G1) bool {
+	if len(secrets) == 1 {
+		return e.verifiers[j].Opens(secrets[0])
+	}
+	return pvss.AllOpen(secrets, e.v[j:][:len(secrets)])
+}
 
 func (e *prepared) Open(j int, rounds ...[]pvss.Share) (secrets []curve.G1, ok bool) {
 	for _, shares := range rounds {

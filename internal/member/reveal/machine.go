@@ -285,9 +285,13 @@ func (m *Machine) receiveShares(from int, message *wire.RevealedShares) {
 		if r < m.next || r >= m.next+window {
 			continue
 		}
-		m.sharesOf(r).heard[from] = true
+		p := m.sharesOf(r)
+		p.heard[from] = true
+		if p.state[from] != absent {
+			continue
+		}
 		if s, err := curve.ParseWideG1(message.Points[i*curve.WideG1Size:][:curve.WideG1Size]); err == nil {
-			m.sharesOf(r).add(pvss.Share{Member: from, S: s})
+			p.add(pvss.Share{Member: from, S: s})
 		}
 	}
 }
@@ -303,23 +307,35 @@ func (m *Machine) receiveOpenings(from int, message *wire.Openings) {
 	if m.liarUntil[from] > m.next {
 		return
 	}
-	for i := range min(len(message.Points)/curve.G1Size, openingsPerMessage) {
-		if message.First+uint64(i) != m.next {
-			continue
-		}
+	end := message.First + uint64(min(len(message.Points)/curve.G1Size, openingsPerMessage))
+	for message.First <= m.next && m.next < end {
 		e, j := m.round(m.next)
 		if e == nil {
 			m.offers[from] = message
 			return
 		}
-		s, err := curve.Decompress(message.Points[i*curve.G1Size:][:curve.G1Size])
-		if err != nil || !e.Opens(j, s) {
+		count := min(int(end-m.next), m.committee.RoundsPerEpoch-j)
+		secrets, err := decompress(message.Points[(m.next-message.First)*curve.G1Size:][:count*curve.G1Size])
+		if err != nil || !e.Opens(j, secrets...) {
 			m.blame(from)
 			return
 		}
-		m.open(s)
+		for _, s := range secrets {
+			m.open(s)
+		}
 		m.source = from
 	}
+}
+
+func decompress(data []byte) (points []curve.G1, err error) {
+	for compressed := range slices.Chunk(data, curve.G1Size) {
+		point, err := curve.Decompress(compressed)
+		if err != nil {
+			return nil, err
+		}
+		points = append(points, point)
+	}
+	return points, nil
 }
 
 // Advance releases the shares that may leave at now, and opens what it can.
@@ -424,7 +440,7 @@ func (m *Machine) ask(now time.Time) time.Time {
 	m.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	few := min(len(peers), 3)
 	tooSoon := within(now, m.askedAllAt, askAllAfter) || within(now, m.openedAt, askAllAfter)
-	if tooSoon || within(now, overdue, askInterval) {
+	if tooSoon || within(now, overdue, askInterval) || m.isPreparing() {
 		peers = peers[:few]
 	} else if m.sealed < m.next && m.caughtUp && m.HaltConfirmed() {
 		peers, m.askedAllAt = m.witnessesOfHalt(peers), now
@@ -448,6 +464,9 @@ func (m *Machine) ask(now time.Time) time.Time {
 	m.askedAt = now
 	return now.Add(askInterval)
 }
+
+// isPreparing reports whether the oldest unopened round waits only for this member's own work.
+func (m *Machine) isPreparing() bool { return len(m.epochs) == 0 && m.next <= m.sealed && !m.blocked }
 
 // witnessesOfHalt returns just enough of the members that have confirmed a halt to do so again. While the next round
 // is not sealed, nobody has a share to give, and a question from all to all would only slow the agreement down.

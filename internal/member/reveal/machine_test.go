@@ -279,7 +279,10 @@ type countingOpenings struct {
 	checks *int
 }
 
-func (c countingOpenings) Opens(j int, s curve.G1) bool { *c.checks++; return c.Epoch.Opens(j, s) }
+func (c countingOpenings) Opens(j int, s ...curve.G1) bool {
+	*c.checks++
+	return c.Epoch.Opens(j, s...)
+}
 
 func TestAWrongOpeningIsItsSendersLast(t *testing.T) {
 	s := seven(t)

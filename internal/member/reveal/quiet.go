@@ -24,6 +24,11 @@ const (
 	// At a period of 2 s that moment is a beat of [offpeak.UntilBeat], so it costs no wake-up of its own.
 	announcedBy = 750 * time.Millisecond
 
+	// missedAfter is how long after a quorum's shares an opener takes an active member for silent.
+	missedAfter = 40 * time.Millisecond
+	// chosenUpstreams is how many members one mirror keeps active.
+	chosenUpstreams = 3
+
 	// For how long each reason keeps a member active.
 	readerTime      = 2 * time.Minute // longer than a request can be held
 	troubleRounds   = 16
@@ -147,7 +152,7 @@ func (m *Machine) receiveWantShares(from int, first uint64) {
 // too, since one with a slow clock releases its own only when it hears the majority.
 func (m *Machine) callOnEverybody() {
 	m.stayActive(troubleRounds)
-	quiet := m.othersWhere(func(member int) bool { return m.peers[member].quiet })
+	quiet := m.othersWhere(m.isQuiet)
 	for _, member := range quiet {
 		m.peers[member].quiet = false
 	}
@@ -208,6 +213,12 @@ func (m *Machine) announce(now, wake time.Time) time.Time {
 	if !m.toAnnounce {
 		return wake
 	}
+	if missed := m.missedActive(); missed && within(now, m.openedAt, missedAfter) {
+		return earlier(wake, m.openedAt.Add(missedAfter))
+	} else if p := m.lastOpened; missed && !p.hurried {
+		p.hurried = true
+		m.net.Send(&wire.Opened{Round: p.round, Opening: p.opening}, m.othersWhere(m.isQuiet)...)
+	}
 	if within(now, m.openedAt, announceAfter) {
 		return earlier(wake, m.openedAt.Add(announceAfter))
 	}
@@ -223,6 +234,20 @@ func (m *Machine) announce(now, wake time.Time) time.Time {
 	return wake
 }
 
+// missedActive reports whether so many active members have just fallen silent that a mirror may have no other.
+// Its readers then wait for a quiet member, so the round must not wait for its announcement.
+func (m *Machine) missedActive() bool {
+	missed := 0
+	for _, member := range m.others {
+		if peer := m.peers[member]; !peer.quiet && !m.lastOpened.heard[member] && peer.doubtedUntil < m.lastOpened.round {
+			missed++
+		}
+	}
+	return missed >= chosenUpstreams
+}
+
+func (m *Machine) isQuiet(member int) bool { return m.peers[member].quiet }
+
 // review looks back on each round once, when its announcement should have come. It returns when to look again.
 func (m *Machine) review(now time.Time) time.Time {
 	round := m.committee.RoundAt(now.Add(-announcedBy))
@@ -232,7 +257,9 @@ func (m *Machine) review(now time.Time) time.Time {
 			m.stayActive(troubleRounds)
 		}
 		m.updateActive()
-		m.correctSenders(min(round, m.released))
+		if !m.halted(now) { // else it asks for the oldest round, which brings shares too
+			m.correctSenders(min(round, m.released))
+		}
 		m.shuffle(m.next)
 	}
 	return m.committee.Due(round + 1).Add(announcedBy)

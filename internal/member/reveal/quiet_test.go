@@ -250,3 +250,20 @@ func TestColludersAmongQuietMembers(t *testing.T) {
 		}
 	}
 }
+
+func TestQuietMembersAreToldAtOnceWhenAMirrorsActiveOnesFallSilent(t *testing.T) {
+	s := newSim(t, worlds()[2], 1)
+	const round = 6
+	rest := slices.DeleteFunc(slices.Clone(s.members), func(m *member) bool { return slices.Contains(s.openers(round), m.id) })
+	for _, m := range rest[:chosenUpstreams] {
+		m.hasReaders = true
+	}
+	s.betweenRounds(round - 1)
+	for _, m := range rest[:chosenUpstreams] {
+		m.pause()
+	}
+	s.betweenRounds(round)
+	for _, m := range rest[chosenUpstreams:] {
+		m.wantLag(round, min(missedAfter+2*s.maxDelay, announceAfter-1))
+	}
+}

@@ -57,7 +57,8 @@ type Service struct {
 	corroborated       bool          // a machine has been [Machine.Corroborated], or follow has copied a round
 	lost               *lostRounds
 	// levelAt is when the store last got a new round, or the others last confirmed that there is none.
-	levelAt atomic.Pointer[time.Time]
+	levelAt    atomic.Pointer[time.Time]
+	hurryUntil atomic.Pointer[time.Time] // see [Service.Hurry]
 
 	active     atomic.Bool
 	readerSeen atomic.Bool   // since the last round was opened
@@ -79,6 +80,7 @@ func New(cfg Config) *Service {
 	s.next.Store(cfg.Store.Head().Round + 1)
 	s.caughtUpAt.Store(-1)
 	s.levelAt.Store(new(time.Time))
+	s.hurryFor(hurryAtStart)
 	return s
 }
 
@@ -274,6 +276,9 @@ func (s *Service) queueForDisk(ctx context.Context, next uint64, opened []spec.O
 	if len(opened) > 0 {
 		s.lastOpened.Store(next - 1)
 		s.readerSeen.Store(false)
+	}
+	if len(opened) >= roundsPerCheck {
+		s.hurryFor(hurryAfterBatch)
 	}
 	s.next.Store(next)
 	first := next - uint64(len(opened))

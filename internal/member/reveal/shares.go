@@ -21,6 +21,7 @@ type roundShares struct {
 	order   []int  // see [Machine.order]
 	heard   []bool // by member: it has sent a share, even if only after the round opened
 	opening spec.Opening
+	hurried bool // the quiet members have had it ahead of its announcement
 }
 
 type shareState uint8
@@ -41,6 +42,9 @@ func (m *Machine) sharesOf(round uint64) *roundShares {
 
 func (p *roundShares) add(s pvss.Share) {
 	if p.state[s.Member] == absent {
+		if len(p.shares) == 2 { // a quiet member has no more, and any other gets them all
+			p.shares = slices.Grow(p.shares, len(p.state))
+		}
 		p.state[s.Member], p.shares = unchecked, append(p.shares, s)
 		p.senders++
 	}
@@ -48,6 +52,7 @@ func (p *roundShares) add(s pvss.Share) {
 
 // usable sets apart the shares of known liars, unless they have been checked.
 func (m *Machine) usable(p *roundShares) (usable, doubtful []pvss.Share) {
+	usable = make([]pvss.Share, 0, len(p.shares))
 	for _, s := range p.shares {
 		if m.liarUntil[s.Member] > m.next && p.state[s.Member] != checked {
 			doubtful = append(doubtful, s)
@@ -75,6 +80,8 @@ func (m *Machine) interpolateBacklog() []curve.G1 {
 		if len(usable) < m.committee.Quorum() {
 			break
 		}
+		// Neighbours have small Lagrange coefficients, which take half as long as those of the first to arrive.
+		slices.SortFunc(usable, func(a, b pvss.Share) int { return a.Member - b.Member })
 		rounds = append(rounds, usable[:m.committee.Quorum()])
 	}
 	if len(rounds) < 2 {

@@ -78,8 +78,13 @@ type cached struct {
 	number uint64
 }
 
-func (c cached) Opens(j int, s curve.G1) bool {
-	return remember(c.w, question{"opens", c.number, j, 0, s}, func() bool { return c.Epoch.Opens(j, s) })
+func (c cached) Opens(j int, secrets ...curve.G1) bool {
+	for k, s := range secrets {
+		if !remember(c.w, question{"opens", c.number, j + k, 0, s}, func() bool { return c.Epoch.Opens(j+k, s) }) {
+			return false
+		}
+	}
+	return true
 }
 
 func (c cached) Decrypts(j int, s pvss.Share) bool {

@@ -22,6 +22,7 @@ func (s *sim) age(rounds uint64, holders ...*member) {
 func TestAnEmptyMemberSkipsAheadAndCompletesTheQuorum(t *testing.T) {
 	const age = 3 * Pipeline
 	s := seven(t)
+	s.lastArrival = map[[2]int]time.Time{} // the newest round is sent before the openings
 	s.age(age, s.members[:4]...)
 	s.runUntil(s.now.Add(time.Millisecond))
 	s.members[5].stop()

@@ -13,6 +13,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
+	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -80,6 +81,7 @@ func nameIn(keys string) (string, error) {
 func Run(ctx context.Context, c Config) (err error) {
 	n := member.Config{Record: keyfolder.RecordPath(c.Keys), Dir: c.Dir, Listen: c.Listen, HTTP: c.HTTP, Metrics: c.Metrics, Reserved: c.Reserved, Log: c.Log}
 	n.Upgrade.Limit = version.Protocol(c.MaxProtocol)
+	offpeak.AllowGarbage()
 	if n.Chain, err = ceremony.LoadMembersGenesis(c.Genesis, c.Keys); err != nil {
 		return err
 	}
