@@ -14,6 +14,9 @@ const (
 	pollEvery = time.Second
 	// A member that hears of the next height is probably about to finish it by itself.
 	claimGrace = 500 * time.Millisecond
+	// A large committee's members finish further apart, and all the later ones would ask the first for a large block.
+	// So the grace grows with that. It is about 2 s at 300 members, and 20 s at 1,000.
+	gracePerByte = 2400 * time.Nanosecond
 )
 
 // offersBlock reports whether a source should have a block that we lack.
@@ -50,8 +53,13 @@ func (m *machine) receiveHeight(from int, certified uint64, asks bool, now time.
 
 // inGrace reports whether a peer's claim is too fresh to act on. A member that is not ready tests
 // every claim at once, or a peer that kept renewing one could keep it from ever being ready.
+// But nobody is ready before a chain's first block.
 func (m *machine) inGrace(s *source, now time.Time) bool {
-	return m.ready && s.certified == m.view.certified+1 && now.Sub(s.claimedAt) < claimGrace
+	if (!m.ready && m.view.certified > 0) || s.certified != m.view.certified+1 {
+		return false
+	}
+	sets := m.chain.EpochsPerBlock * m.chain.SetSize(m.chain.Newest().Size())
+	return now.Sub(s.claimedAt) < max(claimGrace, time.Duration(sets)*gracePerByte)
 }
 
 // followLinks gives up the requests to a peer whose link has ended, and starts afresh when it has a new one.

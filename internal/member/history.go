@@ -1,6 +1,7 @@
 package member
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 
@@ -18,6 +19,7 @@ type historyPeers struct {
 	services *Services
 	// Questions have an inbox of their own, so that no answer to this member waits for a read of its disk.
 	questions, others *inbox.Inbox
+	lastAnswer        *wire.History
 }
 
 func (h *historyPeers) Next() uint64             { return h.services.reveal.Next() }
@@ -79,9 +81,17 @@ func (h *historyPeers) receive(from int, message wire.Message) error {
 		if err != nil {
 			return err
 		}
-		s.out.Send((*wire.History)(answer), from)
+		s.out.Send(h.share(answer), from)
 	}
 	return nil
+}
+
+// share returns the last message if it says the same, so that all who fetch one block wait for one copy of it.
+func (h *historyPeers) share(a *history.Answer) *wire.History {
+	if l := h.lastAnswer; l == nil || l.Want != a.Want || l.First != a.First || !bytes.Equal(l.Records, a.Records) {
+		h.lastAnswer = (*wire.History)(a)
+	}
+	return h.lastAnswer
 }
 
 // maxHistoryMessage bounds an answer about the past, given the largest committee that there has been.

@@ -204,7 +204,7 @@ func (s *Services) build() (err error) {
 		Chain: s.Chain, Roster: s.roster, Store: s.store, Net: s.out, Now: s.Now, Seed: s.Seed, OnWrongShare: caught,
 		OnShareHeardOf: func(peer int, round uint64) { s.monitor.NoteShare(peer, round) },
 	})
-	s.history = &historyPeers{s, inbox.New(account.Rest), inbox.New(account.Rest)}
+	s.history = &historyPeers{services: s, questions: inbox.New(account.Rest), others: inbox.New(account.Rest)}
 	s.fetcher = fetch.New(fetch.Config{
 		Chain: s.Chain, Store: s.store, Servers: s.RestoreFrom, Member: s.history, Cores: runtime.GOMAXPROCS(0) / 2,
 		Seed: s.Seed + 1, Log: s.Log, Failed: fetch.WarnOf(s.Log), Hearings: s.hearings,
