@@ -86,6 +86,7 @@ var routes = indexRoutes([]route{
 	{&wire.Candidate{}, toAgree, mesh.Bulk, mesh.OwnBlock, nil},
 	{&wire.MakersPiece{}, toAgree, mesh.Bulk, mesh.OwnBlock, nil},
 	{&wire.RelayedPiece{}, toAgree, mesh.Bulk, mesh.ThisHeight, nil},
+	{&wire.WantPieces{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil}, // it is answered once
 	{&wire.Checked{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.Roll{}, toAgreeSmall, mesh.Fast, mesh.Unpaced, nil},
 	{&wire.LongRoll{}, toAgreeSmall, mesh.Bulk, mesh.OwnBlock, nil},

@@ -17,7 +17,7 @@ const KeptPieces = 8
 
 // A part is this member's piece of one maker's block.
 type part struct {
-	unsent *wire.RelayedPiece // nil once it is relayed
+	unsent *wire.RelayedPiece // nil once it is relayed, or held as a spare
 	sentAt time.Duration      // in the height's elapsed time
 	ask    delay.Pacer        // for the whole block
 	asked  bool               // and the maker has not answered
@@ -53,6 +53,12 @@ func (h *height) receivePiece(from int, p *wire.RelayedPiece) {
 	own, block := r.pile.Add(struct{}{}, from, p.Piece)
 	if own {
 		r.parts[maker] = &part{unsent: p}
+	}
+	if r == h.received && h.sparesFor(maker, 2) {
+		h.spares.begun = true
+		if own && h.sparesFor(maker, 0) && h.hasBlockOf(maker) {
+			h.spares.own, r.parts[maker] = p, &part{}
+		}
 	}
 	if block != nil {
 		h.keepCandidate(p.Height, maker, block)
@@ -95,8 +101,7 @@ func (h *height) askMakers() {
 		if p == nil || p.unsent != nil || h.elapsed < p.sentAt+h.schedule.Wave()/2 {
 			continue
 		}
-		_, judged := h.checker.verdicts[maker]
-		if !judged && h.candidates[maker] == nil && p.ask.Ready(h.now, h.schedule.Wave()) {
+		if !h.hasBlockOf(maker) && p.ask.Ready(h.now, h.schedule.Wave()) {
 			p.asked = true
 			h.Net.Send(&wire.WantBlock{Height: h.number}, maker)
 		}

@@ -1,6 +1,7 @@
 package agree
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -127,6 +128,31 @@ func TestAMemberThatIsLinkedOnlyToTheMakerAsksItForTheBlock(t *testing.T) {
 	sent := c.count()
 	if c.run(2*c.Wave() - tick); c.decisions[1] == nil || sent["*wire.Block"] != 1 {
 		t.Errorf("the first maker has no value, or members sent %v", sent)
+	}
+}
+
+func TestWithTimeToSpareMostPiecesGoOnlyToThoseWhoLackTheBlock(t *testing.T) {
+	const n, victim = 16, 1
+	net := chaintest.New(1, n, spec.Params{PeriodMS: 20_000, EpochsPerBlock: 1, TimeoutMS: 700})
+	for _, attacked := range []bool{false, true} {
+		c := newCluster(t, net, 1)
+		c.protocol, c.now = version.Pieces, c.Start(1)
+		sent, firstRoll := c.count(), 0
+		watch(c, func(from, to int, m wire.Message) wire.Message {
+			switch m := m.(type) {
+			case *wire.RelayedPiece:
+				if attacked && to == victim && from >= c.Chain.Quorum() {
+					return nil
+				}
+			case *wire.Roll:
+				firstRoll = cmp.Or(firstRoll, len(m.Tokens)/len(wire.Token{}))
+			}
+			return m
+		})
+		c.finish(c.FirstWave())
+		if firstRoll != n || sent["*wire.RelayedPiece"] > n*n/2 || sent["*wire.Block"] > 0 || attacked != (sent["*wire.WantPieces"] == n-1) {
+			t.Errorf("attacked: %v; the first roll had %d tokens, and members sent %v", attacked, firstRoll, sent)
+		}
 	}
 }
 

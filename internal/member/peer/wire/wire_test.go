@@ -33,7 +33,7 @@ var samples = []Message{
 	&Poll{[16]byte{1}, mark}, &PollReply{[16]byte{1}, []Vote{vote}, true, 2, 4, 5, true, [64]byte{3}, [64]byte{6}, mark},
 	&Intent{1, [64]byte{2}, []byte{3}, mark}, &Witnessed{1, mark},
 	&Errand{1, [64]byte{2}, []byte{3}, mark}, &CarriedIntent{1, 2, [64]byte{3}, mark}, &Testimony{1, 2, 3, [64]byte{4}, mark},
-	&LongRoll{1, [32]byte{2}, []byte{3}},
+	&WantPieces{1}, &LongRoll{1, [32]byte{2}, []byte{3}},
 	&Letters{1, []byte{2}, []Letter{{3, 4, []byte{5}, [16]byte{6}}, {7, 8, []byte{5}, [16]byte{9}}}},
 	&Parcel{1, []byte{2}, []Letter{{3, 4, []byte{5}, [16]byte{6}}, {7, 8, []byte{9}, [16]byte{10}}}},
 	&QuorumPiece{1, 2, 3, Piece{4, 5, 6, []byte{7}, []byte{8}}}, &HasBundle{1, 2, 3},
