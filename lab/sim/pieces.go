@@ -35,11 +35,11 @@ const (
 
 // attackPieces sends a colluder's block or relayed piece, and reports whether it has dealt with the message.
 // All colluders of a schedule have the same tactics, since f pieces with one root come closest to a forgery.
-func (n colludingNetwork) attackPieces(message wire.Message, to []int) bool {
+func (n colludingNetwork) attackPieces(message wire.Message, to []int, inPieces bool) bool {
 	r := rand.New(rand.NewPCG(n.s.seed, 1<<20))
 	cuts, relays := cutTactic(r.IntN(int(cutTactics))), relayTactic(r.IntN(int(relayTactics)))
-	if n.p.ghost { // thieves need each other's pieces
-		cuts, relays = cutsHonestly, relaysHonestly
+	if n.p.ghost || !inPieces { // nobody might relay for it
+		cuts = sendsWhole
 	}
 	switch m := message.(type) {
 	case *wire.Candidate:
