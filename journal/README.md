@@ -18,6 +18,8 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Blocks of a fixed size, and a proposer order that colluders cannot crowd](schedule.md) (replaced)
 - [One CometBFT instance a height, carried over our own links](embedding-cometbft.md)
 - [Taking the block out of consensus](vouched-headers.md) (version 2)
+- [Blocks in pieces](blocks-in-pieces.md), and limits that no longer multiply by f
+- [A shorter lookahead](shorter-lookahead.md), and the schedule of up to 1,000 members
 - [Which consensus engine](consensus-engine.md) (version 2)
 - [The record holds the lock](signing-record.md) (partly replaced)
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
