@@ -58,8 +58,12 @@ func (m *machine) inGrace(s *source, now time.Time) bool {
 	if (!m.ready && m.view.certified > 0) || s.certified != m.view.certified+1 {
 		return false
 	}
+	return now.Sub(s.claimedAt) < m.grace()
+}
+
+func (m *machine) grace() time.Duration {
 	sets := m.chain.EpochsPerBlock * m.chain.SetSize(m.chain.Newest().Size())
-	return now.Sub(s.claimedAt) < max(claimGrace, time.Duration(sets)*gracePerByte)
+	return max(claimGrace, time.Duration(sets)*gracePerByte)
 }
 
 // followLinks gives up the requests to a peer whose link has ended, and starts afresh when it has a new one.

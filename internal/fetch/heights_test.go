@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"sync"
 	"testing"
 	"time"
 
@@ -8,8 +9,23 @@ import (
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
 
+// withLargeBlocks has blocks of 6 MB.
+var withLargeBlocks = sync.OnceValue(func() *spec.Chain {
+	return chaintest.New(1, 120, spec.Params{RoundsPerEpoch: 30, EpochsPerBlock: 30}).Chain
+})
+
+func TestABusyMemberIsNotBuriedInCopiesOfALargeBlock(t *testing.T) {
+	s, asked := newSim(t, 1, 1000), 0
+	s.machine = newMachine(Config{Chain: withLargeBlocks(), Member: s}, func(*request) { asked++ })
+	s.fill()
+	s.disk.certified--
+	if s.wait(10 * time.Second); asked == 0 || asked > 3 {
+		t.Errorf("it asked for %d copies in the 10 s that the first took", asked)
+	}
+}
+
 func TestAMemberGetsTimeToFinishABlockByItself(t *testing.T) {
-	small, big := large(), chaintest.New(1, 120, spec.Params{RoundsPerEpoch: 30, EpochsPerBlock: 30}).Chain
+	small, big := large(), withLargeBlocks()
 	for _, c := range []struct {
 		name      string
 		chain     *spec.Chain

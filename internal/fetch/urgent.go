@@ -59,7 +59,11 @@ func (m *machine) fetchUrgent(now time.Time) {
 		}
 	}
 	for _, r := range sent {
-		r.patience = hedgeAfter + m.window.timeFor(bytes+bytes/2, m.assumed)
+		wait := hedgeAfter
+		if r.want.Part == history.Blocks { // copies of a large one would crowd each other out at a busy member
+			wait = max(wait, m.grace()/2)
+		}
+		r.patience = wait + m.window.timeFor(bytes+bytes/2, m.assumed)
 	}
 }
 
