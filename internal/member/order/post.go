@@ -97,7 +97,7 @@ func (p *post) address(m wire.Message, to []int) []wire.Letter {
 	letters, data := make([]wire.Letter, len(to)), wire.Encode(m)
 	for i, member := range to {
 		letters[i] = wire.Letter{From: uint16(p.height.Self), To: uint16(member), Message: data}
-		letters[i].Tag = p.height.tagger.tag(letters[i])
+		letters[i].Tag = p.height.tagger.tag(p.height.number, letters[i])
 	}
 	return letters
 }

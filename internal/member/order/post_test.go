@@ -117,6 +117,39 @@ func TestASorterThatRepeatsOldLettersStopsNothing(t *testing.T) {
 	})
 }
 
+// Colluder 3 has kept letters of one height. At the next, every sorter is honest.
+func TestLettersOfAnEarlierHeightDoNotCloseThePost(t *testing.T) {
+	scenario(t, 10, func(c *cluster) {
+		c.scale = inGroups
+		c.settle(upTo(10)...)
+		var kept []wire.Letter
+		c.dropWhen(func(_, to int, m wire.Message) bool {
+			if parcel, ok := m.(*wire.Parcel); ok && to == 1 {
+				kept = append(kept, parcel.Letters...)
+			}
+			return false
+		})
+		c.decide(1, time.Minute)
+		c.await(2)
+		time.Sleep(time.Second)
+		straight := 0
+		c.dropWhen(func(_, _ int, m wire.Message) bool {
+			if isStraight(m) {
+				straight++
+			}
+			return isProgress(m) || is[*wire.Quorum](m)
+		})
+		c.tell(3, &wire.Parcel{Height: 2, Letters: slices.Repeat(kept, mostLetters)}, 1)
+		time.Sleep(time.Second)
+		c.decide(2, time.Minute)
+		c.locked(func() {
+			if len(kept) == 0 || straight > 0 {
+				t.Errorf("after %d old letters, %d messages went around the sorters", len(kept), straight)
+			}
+		})
+	})
+}
+
 // Member 1 lacks only the answer of member 3, and the colluder 0 says that it brings that.
 func TestASorterCanForgeNoLetter(t *testing.T) {
 	scenario(t, 4, func(c *cluster) {
@@ -127,7 +160,7 @@ func TestASorterCanForgeNoLetter(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		answer := wire.Encode(&wire.Witnessed{Height: 1})
 		tagOf := func(member int, l wire.Letter) [16]byte {
-			return chaintest.Must(c.members[member].newService()).tagger.tag(l)
+			return chaintest.Must(c.members[member].newService()).tagger.tag(1, l)
 		}
 		mayVoteAfter := func(from uint16, tag [16]byte) bool {
 			c.tell(0, &wire.Parcel{Height: 1, Letters: []wire.Letter{{From: from, To: 1, Message: answer, Tag: tag}}}, 1)

@@ -61,7 +61,7 @@ func (h *height) noteStraight(from int, m wire.Message) {
 
 // read takes a letter's message as if it had come on its writer's link.
 func (h *height) read(l wire.Letter) error {
-	if h.sorter.read[int(l.From)] >= mostLetters || !h.tagger.isGenuine(l) {
+	if h.sorter.read[int(l.From)] >= mostLetters || !h.tagger.isGenuine(h.number, l) {
 		return nil
 	}
 	h.sorter.read[int(l.From)]++ // since a sorter can repeat an intent, and each is answered

@@ -28,8 +28,8 @@ type tagger struct {
 	shared map[uint16]hash.Hash // by the other member, from when it is first needed
 }
 
-// tag returns the true tag of a letter between this member and another.
-func (t *tagger) tag(l wire.Letter) [16]byte {
+// tag returns the true tag of a letter between this member and another, at a height.
+func (t *tagger) tag(height uint64, l wire.Letter) [16]byte {
 	other := l.From
 	if int(other) == t.self {
 		other = l.To
@@ -41,11 +41,11 @@ func (t *tagger) tag(l wire.Letter) [16]byte {
 		mac = hmac.New(sha256.New, t.secretWith(other))
 		t.shared[other] = mac
 	}
-	scratch := make([]byte, 0, sha256.Size)
+	head := binary.BigEndian.AppendUint64(make([]byte, 0, sha256.Size), height)
 	mac.Reset()
-	mac.Write(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(scratch, l.From), l.To))
+	mac.Write(binary.BigEndian.AppendUint16(binary.BigEndian.AppendUint16(head, l.From), l.To))
 	mac.Write(l.Message)
-	return [16]byte(mac.Sum(scratch))
+	return [16]byte(mac.Sum(head[:0]))
 }
 
 func (t *tagger) secretWith(other uint16) []byte {
@@ -62,10 +62,10 @@ func (t *tagger) secretWith(other uint16) []byte {
 }
 
 // isGenuine reports whether a letter to this member was written by the other member that it names.
-func (t *tagger) isGenuine(l wire.Letter) bool {
+func (t *tagger) isGenuine(height uint64, l wire.Letter) bool {
 	if int(l.From) >= t.committee.Size() || int(l.From) == t.self {
 		return false
 	}
-	tag := t.tag(l)
+	tag := t.tag(height, l)
 	return hmac.Equal(tag[:], l.Tag[:])
 }
