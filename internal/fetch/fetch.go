@@ -14,6 +14,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -154,7 +155,7 @@ func (f *Fetcher) step() (v view, busy bool, err error) {
 	f.locked(func() { results, f.results = f.results, nil })
 	v = viewOf(f.Store)
 	if f.Member != nil {
-		v.next, v.full = f.Member.Next(), f.Member.DiskIsFull()
+		v.next, v.full = f.Member.Next(), slices.ContainsFunc(v.missing[:], notEmpty) && f.Member.DiskIsFull()
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()

@@ -13,6 +13,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
@@ -130,7 +131,7 @@ func (h *Hearings) Run(ctx context.Context, wanted func() bool, attend func(cont
 			dueAt = time.Now().Add(pause.Next())
 		}
 		select {
-		case <-time.After(pause.Min):
+		case <-time.After(offpeak.UntilTick(h.Chain.Params, time.Now(), pause.Min)):
 		case <-h.life.Done():
 		case <-ctx.Done():
 			return nil

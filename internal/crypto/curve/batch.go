@@ -2,6 +2,7 @@ package curve
 
 import (
 	"math/bits"
+	"sync"
 
 	bls "github.com/consensys/gnark-crypto/ecc/bls12-381"
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fp"
@@ -64,7 +65,7 @@ func (b *batch1) Add(to, p *G1) {
 		*to = G1{}
 		return
 	}
-	a := extend(&b.pending)
+	a := extend(&b.pending, &scratch.additions1)
 	a.to, a.x = to, p.X
 	if tangent {
 		fp.MulBy3(a.rise.Square(&p.X))
@@ -115,7 +116,7 @@ func (b *batch1) Flush() {
 		a.to.X = a.run
 		subtract(&a.to.Y, &a.x, &a.to.Y)
 	}
-	b.pending = b.pending[:0]
+	giveBack(&b.pending, &scratch.additions1)
 }
 
 func (*batch1) negate(to, p *G1) { to.Neg(p) }
@@ -150,7 +151,7 @@ func (b *batch2) Add(to, p *G2) {
 		*to = G2{}
 		return
 	}
-	a := extend(&b.pending)
+	a := extend(&b.pending, &scratch.additions2)
 	a.to, a.x = to, p.X
 	if tangent {
 		a.rise.Square(&p.X)
@@ -162,7 +163,7 @@ func (b *batch2) Add(to, p *G2) {
 		a.run.Sub(&p.X, &to.X)
 	}
 	var square fp.Element
-	norm := extend(&b.norms).Square(&a.run.A0)
+	norm := extend(&b.norms, &scratch.norms).Square(&a.run.A0)
 	subtract(norm, norm, square.Square(&a.run.A1).Neg(&square))
 	if len(b.pending) == fullBatch {
 		b.Flush()
@@ -194,7 +195,8 @@ func (b *batch2) Flush() {
 		a.to.Y.Sub(a.x.Sub(&a.to.X, x).Mul(&a.x, slope), &a.to.Y)
 		a.to.X = *x
 	}
-	b.pending, b.norms = b.pending[:0], b.norms[:0]
+	giveBack(&b.pending, &scratch.additions2)
+	giveBack(&b.norms, &scratch.norms)
 }
 
 func (*batch2) negate(to, p *G2) { to.Neg(p) }
@@ -210,14 +212,28 @@ func (*batch2) horner(sums []G2) (r G2) {
 	return *r.FromJacobian(&sum)
 }
 
-// extend lengthens a slice by one, and returns the new element, which may hold anything.
-func extend[T any](s *[]T) *T {
-	n := len(*s)
-	if n == cap(*s) {
-		*s = append(make([]T, 0, min(8*n+16, fullBatch)), *s...)
+// scratch keeps arrays of a full batch's length between uses. New ones would be most of an opening's garbage.
+var scratch struct{ additions1, additions2, norms, pairs1, pairs2 sync.Pool }
+
+// extend lengthens a slice by one, and returns the new element, which may hold anything. A nil slice borrows an array.
+func extend[T any](s *[]T, pool *sync.Pool) *T {
+	if *s == nil {
+		array, ok := pool.Get().(*[fullBatch]T)
+		if !ok {
+			array = new([fullBatch]T)
+		}
+		*s = array[:0]
 	}
-	*s = (*s)[:n+1]
-	return &(*s)[n]
+	*s = (*s)[:len(*s)+1]
+	return &(*s)[len(*s)-1]
+}
+
+// giveBack makes a slice nil, and returns any array that it has borrowed.
+func giveBack[T any](s *[]T, pool *sync.Pool) {
+	if *s != nil {
+		pool.Put((*[fullBatch]T)((*s)[:fullBatch]))
+		*s = nil
+	}
 }
 
 // subtract is z.Sub(x, y) without its branch, which a processor guesses wrongly half of the time.

@@ -4,6 +4,7 @@ import (
 	"crypto/rand"
 	"encoding/binary"
 	"math/bits"
+	"sync"
 
 	"github.com/consensys/gnark-crypto/ecc/bls12-381/fr"
 )
@@ -11,11 +12,12 @@ import (
 // buckets are many sums that grow together. A point that finds another in its bucket takes it out, and their sum
 // comes back later as a new point. So the batches are full, however the points fall.
 type buckets[P Point] struct {
-	batch        Batch[P]
-	sums         []P
-	filled       []bool
-	pairs, spare []pair[P]
-	negated      P
+	batch   Batch[P]
+	sums    []P
+	filled  []bool
+	pairs   []pair[P]
+	pool    *sync.Pool // of those
+	negated P
 }
 
 type pair[P Point] struct {
@@ -23,13 +25,12 @@ type pair[P Point] struct {
 	bucket int
 }
 
-// newBuckets returns count buckets, for about so many points.
-func newBuckets[P Point](batch Batch[P], count, points int) *buckets[P] {
-	room := min(fullBatch, points/2+1)
-	return &buckets[P]{
-		batch: batch, sums: make([]P, count), filled: make([]bool, count),
-		pairs: make([]pair[P], 0, room), spare: make([]pair[P], 0, room),
+func newBuckets[P Point](batch Batch[P], count int) *buckets[P] {
+	b := &buckets[P]{batch: batch, sums: make([]P, count), filled: make([]bool, count), pool: &scratch.pairs1}
+	if _, second := any(batch).(*batch2); second {
+		b.pool = &scratch.pairs2
 	}
+	return b
 }
 
 // add puts p in a bucket, or −p if sign is negative. The batch is in use until finish.
@@ -39,7 +40,7 @@ func (b *buckets[P]) add(bucket, sign int, p *P) {
 		p = &b.negated
 	}
 	b.put(bucket, p)
-	for len(b.pairs) == cap(b.pairs) {
+	for len(b.pairs) == fullBatch {
 		b.bringBack()
 	}
 }
@@ -50,18 +51,19 @@ func (b *buckets[P]) put(bucket int, p *P) {
 		b.sums[bucket] = *p
 		return
 	}
-	b.pairs = b.pairs[:len(b.pairs)+1]
-	last := &b.pairs[len(b.pairs)-1]
+	last := extend(&b.pairs, b.pool)
 	last.sum, last.bucket = b.sums[bucket], bucket
 	b.batch.Add(&last.sum, p)
 }
 
 func (b *buckets[P]) bringBack() {
 	b.batch.Flush()
-	b.pairs, b.spare = b.spare[:0], b.pairs
-	for i := range b.spare {
-		b.put(b.spare[i].bucket, &b.spare[i].sum)
+	done := b.pairs
+	b.pairs = nil
+	for i := range done {
+		b.put(done[i].bucket, &done[i].sum)
 	}
+	giveBack(&done, b.pool)
 }
 
 // finish returns each bucket's sum.
@@ -80,7 +82,7 @@ func Combine[P Point](points []P, scalars []Scalar) P {
 	width := min(11, bits.Len(uint(len(points)))-2)
 	windows, size := fr.Bits/width+1, 1<<(width-1)
 	batch := NewBatch[P]()
-	sorted := newBuckets(batch, windows*size, windows*len(points)) // w·size + d has the points with digit d in window w
+	sorted := newBuckets(batch, windows*size) // w·size + d has the points with digit d in window w
 	for i := range points {
 		for w, digit := range signedDigits(scalars[i], width) {
 			if magnitude := max(digit, -digit); magnitude < size {
@@ -150,7 +152,7 @@ func (s Strength) AllInG1(rows ...[]G1) bool {
 	if passes, width := s.subsets(count); count > 2*passes*width {
 		// A pass sorts the points into buckets by a random number, each bit of which is a subset.
 		batch := NewBatch[G1]()
-		sorted := newBuckets(batch, passes<<width, passes*count)
+		sorted := newBuckets(batch, passes<<width)
 		for _, row := range rows {
 			random := make([]byte, 2*passes*len(row))
 			rand.Read(random)

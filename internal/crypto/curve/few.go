@@ -21,7 +21,7 @@ const (
 func combineFew[P Point](points []P, scalars []Scalar) P {
 	batch := NewBatch[P]()
 	multiples := oddMultiples(batch, points)
-	byPower := newBuckets(batch, fr.Bits+1, len(points)*fr.Bits/digitBits)
+	byPower := newBuckets(batch, fr.Bits+1)
 	for i, s := range scalars {
 		sign := 1
 		if s.LexicographicallyLargest() {

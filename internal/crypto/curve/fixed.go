@@ -39,7 +39,7 @@ func (b *Base[P]) build() {
 // AddTo returns points[i] plus scalars[i] times the base.
 func (b *Base[P]) AddTo(points []P, scalars []Scalar) []P {
 	b.once.Do(b.build)
-	sums := newBuckets(NewBatch[P](), len(points), baseWindows*len(points))
+	sums := newBuckets(NewBatch[P](), len(points))
 	for i := range points {
 		sums.add(i, 1, &points[i])
 		for w, digit := range signedDigits(scalars[i], baseWidth) {

@@ -55,7 +55,7 @@ func (s shortcut[P]) mulEach(points []P, scalars []Scalar) (products []P, inGrou
 		}
 	}
 	batch, rungs, image := NewBatch[P](), slices.Clone(points), new(P)
-	byDigit := newBuckets(NewBatch[P](), oddDigits*len(points), seedDigits*seedBits/digitBits*len(points))
+	byDigit := newBuckets(NewBatch[P](), oddDigits*len(points))
 	for pass := range s.power {
 		timesSeed := make([]P, len(points))
 		for power := range seedBits + 1 { // rungs is 2^power·seed^pass·points

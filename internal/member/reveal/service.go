@@ -231,7 +231,11 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 		opened, wake := m.Advance(s.Now())
 		s.publish(ctx, m, opened)
 		now := s.Now()
-		timer.Reset(min(wake.Sub(now), offpeak.UntilBeat(s.Chain.Params, now, maxSleep)))
+		sleep := min(wake.Sub(now), offpeak.UntilBeat(s.Chain.Params, now, maxSleep))
+		timer.Reset(sleep)
+		if sleep == s.Chain.Due(m.Next()).Sub(now) {
+			sharpen(sleep)
+		}
 	}
 }
 
