@@ -154,6 +154,13 @@ func (s *stream) prepare(wanted int) (count int, err error) {
 	return min(max(count, 1), wanted), nil
 }
 
+// prepareSoon prepares a round's check if there is time, but first lets the round before reach those who wait for it.
+func (s *stream) prepareSoon(round uint64) {
+	if left := s.Due(round).Sub(s.now()); left > 0 {
+		time.AfterFunc(min(left, s.chain.Period())/8, func() { s.prepareRound(round) })
+	}
+}
+
 // listen makes one request, and passes on its events.
 func (s *stream) listen(path string, count int) error {
 	s.left.Store(int64(count))
@@ -170,7 +177,7 @@ func (s *stream) listen(path string, count int) error {
 	}
 	events := newEventReader(body, func() { s.noteLine(a) })
 	for s.left.Load() > 0 {
-		s.prepareRound(s.next)
+		s.prepareSoon(s.next)
 		e, err := events.next()
 		if err != nil {
 			return err

@@ -129,7 +129,7 @@ func (f *Fetcher) Run(ctx context.Context) error {
 	f.locked(func() { f.running = ctx })
 	timer, progress := time.NewTimer(0), newProgress(f.Log)
 	for ctx.Err() == nil {
-		changed := f.Store.Head().Changed
+		head := f.Store.Head()
 		v, busy, err := f.step()
 		if err != nil {
 			return fmt.Errorf("storing fetched history: %w", err)
@@ -139,14 +139,22 @@ func (f *Fetcher) Run(ctx context.Context) error {
 		if busy {
 			timer.Reset(busyTick)
 		}
-		select {
-		case <-f.wake:
-		case <-changed:
-		case <-timer.C:
-		case <-ctx.Done():
-		}
+		f.await(ctx, head, timer.C, busy)
 	}
 	return nil
+}
+
+// await returns at a tick, a signal or a change of the store. To an idle fetcher the next round is no news.
+func (f *Fetcher) await(ctx context.Context, head store.Head, tick <-chan time.Time, busy bool) {
+	select {
+	case <-head.Changed:
+		if now := f.Store.Head(); !busy && now.Round == head.Round+1 && now.Certified == head.Certified {
+			f.await(ctx, now, tick, busy)
+		}
+	case <-f.wake:
+	case <-tick:
+	case <-ctx.Done():
+	}
 }
 
 func (f *Fetcher) step() (v view, busy bool, err error) {

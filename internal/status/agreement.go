@@ -85,6 +85,9 @@ type BlockTimer struct {
 	chain     *spec.Chain
 	certified uint64
 	movedAt   time.Time // when the members were last seen to have an excuse; zero if never
+
+	schedule schedule.Schedule // the last that was judged by
+	worst    time.Duration     // its worst height, which is slow to work out
 }
 
 // NewBlockTimer returns the timer of a server that has just started.
@@ -114,7 +117,10 @@ func (t *BlockTimer) Judge(now time.Time, certified, round uint64, halted bool) 
 	if !halted { // sealed rounds are of no use if too few members are up to open them
 		a.LeftMS = t.left(now, certified, round).Milliseconds()
 	}
-	switch worst := s.WorstHeight(); {
+	if s != t.schedule {
+		t.schedule, t.worst = s, s.WorstHeight()
+	}
+	switch worst := t.worst; {
 	case waited > worst:
 		a.State, a.Why = Stopped, "that is longer than faulty members could make a block take"
 	case waited > max(worst/4, min(worst/2, leastOverdue)):

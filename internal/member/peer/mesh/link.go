@@ -77,6 +77,8 @@ func (m *Mesh) serve(ctx context.Context, conn *tls.Conn, peer *peer, lane Lane)
 		cancel()
 		return
 	}
+	m.linkChanges.Add(1)
+	defer m.linkChanges.Add(1)
 	l.sizeBuffers()
 	m.running.Go(func() { m.write(ctx, l); cancel() })
 	if lane == Fast {

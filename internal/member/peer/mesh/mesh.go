@@ -19,6 +19,7 @@ import (
 	"crypto/tls"
 	"log/slog"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -97,6 +98,9 @@ type Mesh struct {
 
 	table    atomic.Pointer[table]
 	changing sync.Mutex // held to replace the table
+
+	linkChanges atomic.Uint64 // counts the links that have come up or ended
+	census      atomic.Pointer[census]
 }
 
 // New returns a mesh that has no links until it is run.
@@ -160,14 +164,24 @@ func (m *Mesh) SendPaced(class Class, to int, message []byte) {
 
 // Peers returns the peers to which both lanes are up.
 func (m *Mesh) Peers() []int {
-	all := m.table.Load().peers
-	peers := make([]int, 0, len(all))
-	for _, p := range all {
-		if p.links[Fast].Load() != nil && p.links[Bulk].Load() != nil {
-			peers = append(peers, p.number)
+	changes, table, c := m.linkChanges.Load(), m.table.Load(), m.census.Load()
+	if c == nil || c.changes != changes || c.table != table {
+		c = &census{changes, table, make([]int, 0, len(table.peers))}
+		for _, p := range table.peers {
+			if p.links[Fast].Load() != nil && p.links[Bulk].Load() != nil {
+				c.linked = append(c.linked, p.number)
+			}
 		}
+		m.census.Store(c)
 	}
-	return peers
+	return slices.Clone(c.linked)
+}
+
+// A census is the last answer of [Mesh.Peers], which is asked for far more often than it changes.
+type census struct {
+	changes uint64
+	table   *table
+	linked  []int
 }
 
 // LinkedAt returns when a peer's fast lane came up, or zero if it is down.
