@@ -128,6 +128,7 @@ func (m *member) run(ctx context.Context) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	g, ctx := errgroup.WithContext(ctx)
+	offpeak.LoosenSleeps()
 	defer background.SetPause(func() time.Duration {
 		return max(m.reveal.Hurry(), offpeak.Pause(m.Chain.Params, m.Now(), m.reveal.Next()))
 	})()

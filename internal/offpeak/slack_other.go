@@ -1,0 +1,6 @@
+//go:build !linux
+
+package offpeak
+
+// LoosenSleeps does nothing but on Linux.
+func LoosenSleeps() {}
