@@ -47,6 +47,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [A cheaper vote, and bundles that fill no link](cheaper-votes.md)
 - [Opening a round only where somebody is waiting](quiet-members.md) (version 2)
 - [Cheaper arithmetic for opening, dealing and checking](cheaper-arithmetic.md) (version 2)
+- [What a member costs, and what keeps a round's path clear](a-members-cost.md)
 - [Keeping other work away from the due time](off-peak.md) (version 2)
 - [What several machines showed](several-machines.md) (version 2)
 - [Three hundred members, and a thousand](three-hundred-members.md)
