@@ -52,3 +52,34 @@ So a chain is founded on what those that are heard allow, but on nothing newer t
 ## Checks
 The model has 7,232 states, and finds harm under each of eight weakened rules. The simulation passed 110 schedules of `TestUpgrades`, half of them with handovers, and finds the third row
 of the first table, planted as a flaw, in its first schedule.
+
+The scenario `upgrade` has 7 real members under load. Its longest gap was 2.01 s, and its worst lag 0.03 s at a mirror. Before blocks travelled in pieces it failed, as it should, for want of any.
+
+**Two real programs.** That scenario only limits one program, so we also ran 7 members and 2 mirrors by hand on two. The old one was commit `1eef74be`, which cannot relay or rebuild a piece,
+with `version.Newest` set to 1. The new one was `d3e4c215`. Readers, an organiser of draws and a `watch` of `a16f3d4` ran throughout.
+
+| step | what happened |
+| --- | --- |
+| Six upgrade in turn, and one of them goes back | `status` named both that the switch waited for, at an old member too. |
+| That one upgrades again, and two upgraded members are killed | Blocks went on, and each needed the old member. |
+| The last upgrades | All knew of protocol 2 after 20 s, with the next block. |
+| One goes back after the switch | It showed as `outdated`, logged why, and went on voting and serving. |
+| Five set `max-protocol = 1` | The switch was undone. |
+| The old one dies, and five name it in `switch-without` | The switch came again. The dead one then learned of it on an empty disk. |
+
+Over 163 rounds the longest gap was 2.01 s. None of 56,587 answers differed, and four folders passed `audit`.
+
+## The last stop
+Commit `a16f3d4` refuses every other wire version, so leaving it takes one stop. We ran its devnet with 120 real members on 32 cores, stopped that after round 5, and started `108f5815` on the same folders.
+
+| seconds, in three runs | first | second | third |
+| --- | --- | --- | --- |
+| stopping | 0.4 | 0.6 | 0.3 |
+| from the start until a new round is at the mirror | 3.2 | 3.5 | 2.3 |
+| until all are `ok` | 4.3 | 4.2 | 3.3 |
+| until protocol 2 is agreed, with the next block that was due | 24.5 | 24.8 | 23.1 |
+
+The old rounds were unchanged, and both releases' `audit` passed. A try on 3 cores told nothing, since the old release never opened a round there.
+
+At 6 and 7 members we also stopped in the midst of a vote, and with three handovers, four draws and a waiting renewal. Both chains went on whole, and an old `watch` missed no round.
+Some receipts that were made again had other bytes. Those that we compared differed only in a certificate of which servers may hold any.
