@@ -2,12 +2,12 @@ package load
 
 import (
 	"bytes"
-	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"net"
 	"net/http"
+	"net/netip"
 	"net/url"
 	"strconv"
 	"sync/atomic"
@@ -20,7 +20,7 @@ import (
 type server struct {
 	address string
 	secure  bool
-	local   bool // it is on loopback
+	at      netip.AddrPort
 	mayLie  bool
 	prefix  string        // of every path
 	newest  atomic.Uint64 // the highest round that it has served us
@@ -31,7 +31,11 @@ func newServer(address string) (*server, error) {
 	if err != nil || u.Port() == "" || (u.Scheme != "http" && u.Scheme != "https") {
 		return nil, fmt.Errorf("%q is not a URL with a port, such as http://127.0.0.1:8080", address)
 	}
-	return &server{address: u.Host, secure: u.Scheme == "https", local: net.ParseIP(u.Hostname()).To4().IsLoopback()}, nil
+	at, err := net.ResolveTCPAddr("tcp", u.Host)
+	if err != nil {
+		return nil, err
+	}
+	return &server{address: u.Host, secure: u.Scheme == "https", at: at.AddrPort()}, nil
 }
 
 func (s *server) served(round uint64) {
@@ -61,9 +65,9 @@ type conn struct {
 	server *server
 	owner  owner
 
-	socket      *eventloop.Socket // nil while it is being dialled
-	stopDialing context.CancelFunc
-	unsent      []byte // a request that waits for the socket
+	socket  *eventloop.Socket
+	dialled bool
+	unsent  []byte // a request that waits for that
 
 	asked     bool // and not answered yet
 	begun     bool // a part of that answer has come
@@ -77,61 +81,39 @@ type conn struct {
 	closed    bool
 }
 
-const dialTimeout = 2 * time.Second
-
-// dial returns at once. A goroutine makes the connection, since a TLS handshake can only block.
+// dial returns at once.
 func (w *worker) dial(s *server, id *identity, o owner) *conn {
-	ctx, cancel := context.WithCancel(w.ctx)
-	c := &conn{worker: w, server: s, owner: o, stopDialing: cancel}
+	c := &conn{worker: w, server: s, owner: o}
 	w.conns[c] = struct{}{}
-	go func() {
-		defer cancel()
-		socket, err := s.dial(ctx, id)
-		if !w.loop.Post(func() { c.connected(socket, err) }) && err == nil {
-			socket.Close()
-		}
-	}()
-	return c
-}
-
-func (s *server) dial(ctx context.Context, id *identity) (*eventloop.Socket, error) {
-	dialer := net.Dialer{Timeout: dialTimeout, KeepAlive: -1}
-	if s.local && id.address != nil {
-		dialer.LocalAddr, dialer.Control = &net.TCPAddr{IP: id.address}, eventloop.PortOnConnect
+	var from netip.Addr
+	if s.at.Addr().Unmap().Is4() && s.at.Addr().IsLoopback() {
+		from, _ = netip.AddrFromSlice(id.address)
 	}
-	tcp, err := dialer.DialContext(ctx, "tcp", s.address)
-	if err != nil {
-		return nil, err
-	}
-	var secure func(net.Conn) *tls.Conn
+	var secure eventloop.Secure
 	if s.secure {
 		secure = func(c net.Conn) *tls.Conn { return tls.Client(c, id.tls) }
 	}
-	return eventloop.Take(ctx, tcp.(*net.TCPConn), secure)
+	c.socket = w.loop.Dial(from, s.at, secure, c)
+	return c
 }
 
-func (c *conn) connected(socket *eventloop.Socket, err error) {
+// Dialled implements [eventloop.Dialer].
+func (c *conn) Dialled(err error) {
 	w := c.worker
 	if errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.EADDRNOTAVAIL) {
 		w.tally.Counts[starved]++
 	}
-	if c.closed || w.ctx.Err() != nil {
-		if err == nil {
-			socket.Close()
-		}
-		return
-	} else if err != nil {
+	if err != nil {
 		c.Broken()
 		return
 	}
 	w.countInWindow(connected)
-	if socket.Resumed() {
+	if c.socket.Resumed() {
 		w.countInWindow(resumed)
 	}
-	c.socket = socket
-	w.loop.Add(socket, c)
+	c.dialled = true
 	if c.unsent != nil {
-		socket.Write(c.unsent)
+		c.socket.Write(c.unsent)
 		c.unsent = nil
 	}
 	c.tell(listener.opened)
@@ -150,10 +132,7 @@ func (c *conn) close() {
 	}
 	c.closed = true
 	delete(c.worker.conns, c)
-	c.stopDialing()
-	if c.socket != nil {
-		c.socket.Close()
-	}
+	c.socket.Close()
 }
 
 func (c *conn) open() bool { return c != nil && !c.closed }
@@ -173,7 +152,7 @@ func (c *conn) send(prefix string, number int64, suffix string) {
 	out = append(append(append(out, suffix...), " HTTP/1.1\r\nHost: "...), c.server.address...)
 	out = append(out, "\r\nUser-Agent: tallylab\r\nAccept: */*\r\n\r\n"...)
 	c.worker.request, c.asked, c.begun = out, true, false
-	if c.socket == nil {
+	if !c.dialled {
 		c.unsent = bytes.Clone(out)
 	} else {
 		c.socket.Write(out)

@@ -82,7 +82,7 @@ func (g *gathering) answered(_ *conn, answer *response) {
 }
 
 func (g *gathering) broken(c *conn) {
-	if c.socket == nil {
+	if !c.dialled {
 		g.note("no connection")
 	} else if !c.used {
 		g.note("no answer")

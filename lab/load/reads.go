@@ -276,7 +276,7 @@ func (r *reader) expired() {
 		r.paused = false
 		r.try(now)
 		return
-	case !r.hedged || r.conn.socket == nil:
+	case !r.hedged || !r.conn.dialled:
 		r.conn.close()
 	case !r.conn.begun && r.leaveBehind(r.conn, r.read, r.known):
 		r.conn = nil

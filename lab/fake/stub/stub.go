@@ -105,7 +105,7 @@ func (a *Answers) Serve(ctx context.Context, l net.Listener, config *tls.Config,
 			time.Sleep(time.Millisecond)
 			continue
 		}
-		running.Go(func() { servers[i%loops].admit(ctx, tcp.(*net.TCPConn), secure) })
+		running.Go(func() { servers[i%loops].admit(tcp.(*net.TCPConn), secure) })
 	}
 }
 
@@ -125,8 +125,8 @@ type client struct {
 	left   uint64 // events of its stream; 0 in a long poll
 }
 
-func (s *server) admit(ctx context.Context, tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) {
-	socket, err := eventloop.Take(ctx, tcp, secure)
+func (s *server) admit(tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) {
+	socket, err := eventloop.Take(tcp, secure)
 	if err == nil && !s.loop.Post(func() { s.loop.Add(socket, &client{server: s, socket: socket}) }) {
 		socket.Close()
 	}

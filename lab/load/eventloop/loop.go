@@ -18,8 +18,8 @@ const tick = 250 * time.Microsecond
 // has to wake it, which would cost a server under test what a client on another machine would not.
 const alert = 10 * time.Millisecond
 
-// chunk is how many deferred tasks run between two looks at the sockets.
-const chunk = 32
+// So many deferred tasks, or else dials, run between two looks at the sockets.
+const taskChunk, dialChunk = 32, 8
 
 // A Loop runs the handlers of its sockets, its timers and its tasks, one at a time.
 // Only [Loop.Post] may be called from another goroutine.
@@ -30,7 +30,8 @@ type Loop struct {
 	poller    *poller
 	sockets   []*Socket // by file descriptor
 	timers    timers
-	deferred  []func()
+	deferred  tasks
+	dials     tasks
 	stopped   bool
 	raw, text []byte // what was just read from a socket, and the same decrypted
 
@@ -68,8 +69,7 @@ func (l *Loop) Run(ctx context.Context) {
 			continue
 		}
 		l.fireTimers()
-		l.runDeferred()
-		if len(l.deferred) == 0 && !l.stopped {
+		if l.deferred.run(taskChunk) && l.dials.run(dialChunk) && !l.stopped {
 			sleep(l.Tick - time.Since(began))
 			if began.Sub(heard) > alert {
 				patience = l.timers.untilNext()
@@ -84,8 +84,7 @@ func (l *Loop) handle(e event) {
 		l.poller.silence()
 		l.runPosted()
 	} else if s := l.sockets[fd]; s != nil {
-		s.flush()
-		s.receive()
+		s.ready(hasFailed(e))
 	}
 }
 
@@ -132,12 +131,16 @@ func (l *Loop) runPosted() {
 // Defer runs a task as soon as no socket has anything to read.
 func (l *Loop) Defer(task func()) { l.deferred = append(l.deferred, task) }
 
-func (l *Loop) runDeferred() {
-	for range min(chunk, len(l.deferred)) {
-		task := l.deferred[0]
-		l.deferred = l.deferred[1:]
+type tasks []func()
+
+// run runs the first few, and reports whether none is left.
+func (t *tasks) run(most int) bool {
+	for range min(most, len(*t)) {
+		task := (*t)[0]
+		*t = (*t)[1:]
 		task()
 	}
+	return len(*t) == 0
 }
 
 // A Timer calls a function in its loop.

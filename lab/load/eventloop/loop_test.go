@@ -70,7 +70,7 @@ func TestNoByteIsLostWhenASocketIsFull(t *testing.T) {
 			io.ReadFull(client, got)
 			l.Post(l.Stop)
 		}()
-		socket := chaintest.Must(Take(t.Context(), chaintest.Must(listener.Accept()).(*net.TCPConn), secure))
+		socket := chaintest.Must(Take(chaintest.Must(listener.Accept()).(*net.TCPConn), secure))
 		l.Add(socket, echo{socket})
 		l.Run(t.Context())
 		if !bytes.Equal(sent, got) {

@@ -3,7 +3,7 @@ package eventloop
 import (
 	"encoding/binary"
 	"errors"
-	"syscall"
+	"net/netip"
 	"time"
 	"unsafe"
 
@@ -113,20 +113,46 @@ func write(fd int, b []byte) int {
 	return len(b)
 }
 
-// duplicate returns a second descriptor of a socket, and has the kernel note when its packets arrive.
+func hasFailed(e event) bool { return e.Events&(unix.EPOLLERR|unix.EPOLLHUP) != 0 }
+
+// stamp has the kernel note when a socket's packets arrive.
+func stamp(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1) }
+
+// duplicate returns a second descriptor of a socket.
 func duplicate(fd int) (int, error) {
-	if err := unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1); err != nil {
+	if err := stamp(fd); err != nil {
 		return -1, err
 	}
 	return unix.FcntlInt(uintptr(fd), unix.F_DUPFD_CLOEXEC, 0)
 }
 
-// PortOnConnect is a dialer's Control, with which a socket that binds an address gets its port only when it connects.
-func PortOnConnect(_, _ string, c syscall.RawConn) (err error) {
-	errControl := c.Control(func(fd uintptr) {
-		err = unix.SetsockoptInt(int(fd), unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1)
-	})
-	return errors.Join(err, errControl)
+// connect begins a connection, and does not wait for it.
+func connect(from netip.Addr, to netip.AddrPort) (int, error) {
+	family, server := socketAddress(to)
+	fd, err := unix.Socket(family, unix.SOCK_STREAM|unix.SOCK_NONBLOCK|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return -1, err
+	}
+	err = errors.Join(stamp(fd), unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NODELAY, 1))
+	if from.IsValid() { // it gets its port only when it connects
+		_, own := socketAddress(netip.AddrPortFrom(from, 0))
+		err = errors.Join(err, unix.SetsockoptInt(fd, unix.IPPROTO_IP, unix.IP_BIND_ADDRESS_NO_PORT, 1), unix.Bind(fd, own))
+	}
+	if err == nil {
+		err = unix.Connect(fd, server)
+	}
+	if err != nil && err != unix.EINPROGRESS {
+		closeFile(fd)
+		return -1, err
+	}
+	return fd, nil
+}
+
+func socketAddress(a netip.AddrPort) (family int, address unix.Sockaddr) {
+	if host := a.Addr().Unmap(); host.Is4() {
+		return unix.AF_INET, &unix.SockaddrInet4{Addr: host.As4(), Port: int(a.Port())}
+	}
+	return unix.AF_INET6, &unix.SockaddrInet6{Addr: a.Addr().As16(), Port: int(a.Port())}
 }
 
 func closeFile(fd int) { _ = unix.Close(fd) }

@@ -1,10 +1,7 @@
 package eventloop
 
 import (
-	"context"
 	"crypto/tls"
-	"errors"
-	"net"
 	"syscall"
 	"time"
 )
@@ -22,66 +19,20 @@ type Socket struct {
 	// Arrived is when the kernel got the last bytes that were read.
 	Arrived time.Time
 
-	fd      int // -1 once closed
+	fd      int // -1 until its dial begins, and once closed
 	loop    *Loop
 	handler Handler
 	tls     *tls.Conn
 	records []byte // read, and not yet given to tls
 	unused  []byte
 	unsent  []byte
-}
 
-// Take takes over a connection from Go's own poller. If secure is not nil, it must return
-// [tls.Client] or [tls.Server] of its argument, and Take first waits for the handshake.
-func Take(ctx context.Context, tcp *net.TCPConn, secure func(net.Conn) *tls.Conn) (*Socket, error) {
-	defer tcp.Close()
-	s := new(Socket)
-	under := &transport{Conn: tcp}
-	if secure != nil {
-		s.tls = secure(under)
-		if err := s.tls.HandshakeContext(ctx); err != nil {
-			return nil, err
-		}
-	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return nil, err
-	}
-	errControl := raw.Control(func(fd uintptr) { s.fd, err = duplicate(int(fd)) })
-	if err := errors.Join(err, errControl); err != nil {
-		return nil, err
-	}
-	under.socket = s
-	return s, nil
-}
-
-// Resumed reports whether the socket's TLS handshake resumed a session.
-func (s *Socket) Resumed() bool { return s.tls != nil && s.tls.ConnectionState().DidResume }
-
-// A transport lies under TLS. It is the blocking connection for the handshake, and then the socket.
-type transport struct {
-	net.Conn
-	socket *Socket
-}
-
-func (t *transport) Read(b []byte) (int, error) {
-	s := t.socket
-	if s == nil {
-		return t.Conn.Read(b)
-	} else if len(s.records) == 0 {
-		return 0, syscall.EAGAIN // it is a temporary net.Error, after which TLS can go on
-	}
-	n := copy(b, s.records)
-	s.records = s.records[n:]
-	return n, nil
-}
-
-func (t *transport) Write(b []byte) (int, error) {
-	if t.socket == nil {
-		return t.Conn.Write(b)
-	}
-	t.socket.send(b)
-	return len(b), nil
+	dialer     Dialer // nil if the socket was accepted, or is closed
+	connecting bool
+	// These are the two ends of the handshake's coroutine, while that lasts.
+	resume  func() (error, bool)
+	abandon func()
+	yield   func(error) bool
 }
 
 // Add has the loop read a socket. The handler may be called before it returns.
@@ -92,9 +43,25 @@ func (l *Loop) Add(s *Socket, h Handler) {
 	l.sockets[s.fd], s.loop, s.handler = s, l, h
 	if l.poller.add(s.fd) != nil {
 		s.fail()
-	} else if s.tls != nil {
-		s.Arrived = time.Now()
-		s.decrypt(nil) // the handshake may have read beyond its end
+	} else if s.connecting {
+		l.poller.watchWrites(s.fd, true)
+	} else {
+		s.begin()
+	}
+}
+
+// ready follows any event.
+func (s *Socket) ready(failed bool) {
+	switch {
+	case !s.connecting:
+		s.flush()
+		s.receive()
+	case failed:
+		s.fail()
+	default:
+		s.connecting = false
+		s.loop.poller.watchWrites(s.fd, false)
+		s.begin()
 	}
 }
 
@@ -114,6 +81,9 @@ func (s *Socket) receive() {
 
 func (s *Socket) decrypt(records []byte) {
 	s.records = records
+	if s.resume != nil && !s.shake() {
+		return
+	}
 	for s.fd >= 0 {
 		n, err := s.tls.Read(s.loop.text)
 		if n > 0 {
@@ -184,6 +154,7 @@ func (s *Socket) fail() {
 
 // Close hangs up. The handler is not called again.
 func (s *Socket) Close() {
+	s.dialer = nil
 	if s.fd < 0 {
 		return
 	}
@@ -193,4 +164,7 @@ func (s *Socket) Close() {
 	}
 	closeFile(s.fd)
 	s.fd = -1
+	if s.abandon != nil {
+		s.abandon()
+	}
 }
