@@ -546,3 +546,15 @@ func TestAWrongClockDelaysNothing(t *testing.T) {
 		})
 	}
 }
+
+func TestAMirrorThatDawdlesLosesItsRank(t *testing.T) {
+	onFakeClock(t, func(t *testing.T) {
+		var lag atomic.Int64
+		c := newFleet(lateBy(1, &lag), honest).client()
+		for number := uint64(1); number <= 40; number++ {
+			lag.Store(int64(number) * int64(15*time.Millisecond))
+			watch(t, c, number, number, 250*time.Millisecond)
+		}
+		watch(t, c, 41, 41, step)
+	})
+}

@@ -1,7 +1,6 @@
 package client_test
 
 import (
-	"sync/atomic"
 	"testing"
 	"time"
 
@@ -23,20 +22,5 @@ func TestTheNextMirrorSoonTakesASilentOnesRank(t *testing.T) {
 			watch(t, c, 51, 53, secondsLag+step)
 			watch(t, c, 54, 59, step)
 		})
-	})
-}
-
-func TestAMirrorThatDawdlesLosesItsRank(t *testing.T) {
-	if known.Bug(t, "CK2", `round 41\b.*\b2[01]0ms`) {
-		return
-	}
-	onFakeClock(t, func(t *testing.T) {
-		var lag atomic.Int64
-		c := newFleet(lateBy(1, &lag), honest).client()
-		for number := uint64(1); number <= 40; number++ {
-			lag.Store(int64(number) * int64(15*time.Millisecond))
-			watch(t, c, number, number, 250*time.Millisecond)
-		}
-		watch(t, c, 41, 41, step)
 	})
 }

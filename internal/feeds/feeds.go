@@ -21,7 +21,8 @@ type Millis int64
 const Never Millis = 1<<53 - 1
 
 const (
-	lastRank = 255
+	lastRank    = 255
+	leadsToRise = 3
 
 	// grace is how much later than expected a round or a repeat may come.
 	grace Millis = 500
@@ -62,6 +63,8 @@ type Machine struct {
 	dueAt     Millis // when the next round should come, or Never
 	starvedAt Millis // and when it is overdue
 	polling   bool   // whether new streams ask for one event at a time
+	leader    *feed  // whose stream gave the last new round,
+	leads     int    // and how many in a row
 
 	dialling
 	leasing
@@ -79,10 +82,28 @@ func New(config Config) *Machine {
 		m.feeds = append(m.feeds, f)
 		m.ranked = slices.Insert(m.ranked, least+int(m.below(Millis(mirror+1-least))), f)
 	}
+	m.numberPlaces()
+	return m
+}
+
+func (m *Machine) numberPlaces() {
 	for place, f := range m.ranked {
 		f.place = place
 	}
-	return m
+}
+
+// noteLead follows a new round. A stream that keeps bringing those takes the first place after any pinned one,
+// so a mirror that dawdles, or has too many clients, loses its rank.
+func (m *Machine) noteLead(f *feed) {
+	if f != m.leader {
+		m.leader, m.leads = f, 0
+	}
+	m.leads++
+	if m.leads == leadsToRise && !m.isPinned(f) {
+		first := m.count(m.isPinned)
+		m.ranked = slices.Insert(slices.Delete(m.ranked, f.place, f.place+1), first, f)
+		m.numberPlaces()
+	}
 }
 
 // Ranked returns the mirrors in the order of their places.
@@ -162,11 +183,15 @@ func (m *Machine) silence() Millis { return min(m.config.Period*9/8, 15_000) + g
 // works reports whether a feed has given a round or a repeat, and has not been lost since.
 func (f *feed) works() bool { return f.leased || (f.stream != nil && f.stream.works) }
 
-// rank is a feed's place, less the feeds before it that are lost or behind. A full mirror closes its last ranks, so a
-// client whose first mirrors have failed would otherwise keep no good one. Where places are short, the oldest
-// streams come first, or a client would hold two places of rank 0 whenever it regained a mirror.
+// rank is a feed's place, less the feeds before it that are lost or behind, and the dials that it has overtaken. A full
+// mirror closes its last ranks, so a client whose first mirrors have failed or are slow to sign would otherwise keep no
+// good one. Where places are short, the oldest streams come first, or a client would hold two places of rank 0 whenever
+// it regained a mirror.
 func (m *Machine) rank(f *feed) int {
-	before := func(other *feed) bool { return other.place < f.place }
+	before := func(other *feed) bool {
+		overtaken := other.stream != nil && other.stream.isDialling() && other.dialledAt < f.dialledAt
+		return other.place < f.place && !overtaken
+	}
 	if f.stream != nil && m.isCramped() {
 		before = func(other *feed) bool {
 			tie := other.dialledAt == f.dialledAt && other.place < f.place

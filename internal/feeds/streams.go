@@ -47,6 +47,9 @@ func (m *Machine) hearStream(f *feed, event Event) {
 		s.have, s.gave, s.doubted = event.Round, true, false
 		// A late round is followed at once by the next, which may come from rank 0 before this one does.
 		s.level = s.have >= m.newest || (s.have+1 == m.newest && m.now-m.newestAt < grace)
+		if event.Round > m.newest {
+			m.noteLead(f)
+		}
 		m.advance(event.Round)
 		m.noteEvent(f)
 	case Repeat:

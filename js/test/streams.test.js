@@ -745,13 +745,10 @@ test("a first stream that dawdles more and more costs only what the next rank wa
   atMost(await run(follow(network({ lag, byRank: 0 }).client, 84, { from: 43 })), 30);
 });
 
-test(
-  "a first stream that dawdles more and more loses its rank",
-  knownBug("CK2", /round 42 took 1[78]0 ms/, async () => {
-    const { lags } = await watch(42, { lag: (server, round) => (server === 0 ? 20 * round : 20) });
-    assert.ok(lags[42] <= 30, `round 42 took ${lags[42]} ms`);
-  }),
-);
+test("a first stream that dawdles more and more loses its rank", async () => {
+  const { lags } = await watch(42, { lag: (server, round) => (server === 0 ? 20 * round : 20) });
+  assert.ok(lags[42] <= 30, `round 42 took ${lags[42]} ms`);
+});
 
 test("a new client begins with two servers, though all take seconds over a first request", async (t) => {
   const { fetch: send, urls, requests } = network({ servers: 8 });

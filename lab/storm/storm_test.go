@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"testing"
 	"time"
-
-	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // guideGroups is what the guide asks for: no mirror is in the lists of over a third of 40,000 clients.
@@ -236,9 +234,6 @@ func TestADeathFailsNoReadAtCrowdedMirrors(t *testing.T) {
 
 func TestOverfullMirrorsKeepClientsOnTime(t *testing.T) {
 	t.Parallel()
-	if known.Bug(t, "FE1", `the start: wait`) {
-		return
-	}
 	if r := Run(Named("readers-start"), full()); r.Settled > 15*time.Second {
 		t.Errorf("the start: %v", r)
 	}

@@ -8,6 +8,7 @@
 export const NEVER = Number.MAX_SAFE_INTEGER;
 
 const LAST_RANK = 255;
+const LEADS_TO_RISE = 3;
 const GRACE = 500;
 const SPREAD = 100;
 
@@ -114,6 +115,8 @@ export class Machine {
   #dueAt = 0;
   #starvedAt = 0;
   #polling = false;
+  #leader?: Feed;
+  #leads = 0;
 
   #turnAt = 0;
   #last?: Feed;
@@ -127,7 +130,19 @@ export class Machine {
       this.#feeds.push(f);
       this.#ranked.splice(least + this.#below(mirror + 1 - least), 0, f);
     }
+    this.#numberPlaces();
+  }
+
+  #numberPlaces(): void {
     this.#ranked.forEach((f, place) => (f.place = place));
+  }
+
+  #noteLead(f: Feed): void {
+    if (f !== this.#leader) [this.#leader, this.#leads] = [f, 0];
+    if (++this.#leads !== LEADS_TO_RISE || this.#isPinned(f)) return;
+    this.#ranked.splice(f.place, 1);
+    this.#ranked.splice(this.#config.pinned ? 1 : 0, 0, f);
+    this.#numberPlaces();
   }
 
   /** All mirrors, by rank. */
@@ -176,7 +191,9 @@ export class Machine {
   #rank(f: Feed): number {
     const cramped = this.#isCramped();
     const isOlder = (other: Feed) => (other.dialledAt - f.dialledAt || other.place - f.place) < 0;
-    const isBefore = (other: Feed) => (cramped ? hasSpoken(other) && isOlder(other) : other.place < f.place);
+    const isOvertaken = (other: Feed) => !!other.stream && isDialling(other.stream) && other.dialledAt < f.dialledAt;
+    const isBefore = (other: Feed) =>
+      cramped ? hasSpoken(other) && isOlder(other) : other.place < f.place && !isOvertaken(other);
     const before = this.#count((other) => isBefore(other) && holdsRank(other));
     return Math.min(before, LAST_RANK);
   }
@@ -297,6 +314,7 @@ export class Machine {
     } else if (event.kind === "round") {
       [s.have, s.gave, s.doubted] = [event.round, true, false];
       s.level = s.have >= this.#newest || (s.have + 1 === this.#newest && this.#now - this.#newestAt < GRACE);
+      if (event.round > this.#newest) this.#noteLead(f);
       this.#advance(event.round);
       this.#noteEvent(f, s);
     } else if (event.kind === "repeat") {
