@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/httpd/socket"
+	"tallyglass.example/tallyglass/internal/sys/background"
 )
 
 // A Broadcaster delivers each of a series of numbered items to all who wait for it. A waiter has no goroutine.
@@ -47,6 +48,8 @@ type wave struct {
 	forms   [][]byte      // nil if the item cannot be rendered
 	end     time.Duration // about when the first of their waits would have ended
 	workers int
+	// Until then, any other work on the machine goes first, since these waiters have two better servers.
+	givesWayUntil time.Duration
 }
 
 // Advance delivers every item before next, and returns once rank 0 has them.
@@ -134,7 +137,11 @@ func (b *Broadcaster) sendFirsts(waves []*wave) {
 func (b *Broadcaster) sendRanks(waves []*wave, began time.Duration) {
 	for i, v := range waves {
 		latest := slices.MinFunc(waves[i:], func(a, b *wave) int { return cmp.Compare(a.end, b.end) }).end
-		b.sendAt(min(latest, began+b.RankStep*time.Duration(v.others())), v)
+		begin := began + b.RankStep*time.Duration(v.others())
+		if v.others() >= firstLentRank {
+			v.givesWayUntil = min(latest, begin+lastRank*b.RankStep)
+		}
+		b.sendAt(min(latest, begin), v)
 	}
 }
 
@@ -157,6 +164,9 @@ func (b *Broadcaster) sendAt(begin time.Duration, v *wave) (finished <-chan stru
 	return forEach(len(v.conns), v.workers, func(w *socket.Worker, i int) {
 		if i%batch == 0 {
 			b.awaitWrites() // in a backlog, the next item's rank 0 may be due already
+		}
+		if (i+1)%(batch/4) == 0 && clock() < v.givesWayUntil {
+			background.GiveWay()
 		}
 		v.serve(w, i)
 	})

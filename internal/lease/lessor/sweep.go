@@ -2,6 +2,7 @@ package lessor
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -10,11 +11,15 @@ import (
 	"tallyglass.example/tallyglass/internal/lease"
 	"tallyglass.example/tallyglass/internal/lease/udp"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/background"
 )
+
+// firstRanks are those that clients have their rounds from, while at most one of their mirrors fails.
+const firstRanks = 2
 
 // sendRounds sweeps the table for each new round, and again after each silence.
 func (s *server) sendRounds(ctx context.Context) {
-	senders := make([]*sender, max(1, s.cores-1))
+	senders := make([]*sender, s.cores)
 	for i := range senders {
 		senders[i] = &sender{write: s.Port.NewWriter().Write}
 	}
@@ -48,7 +53,8 @@ type sender struct {
 }
 
 // sweep sends the newest round to some slots, in their order. The senders take batches as they are ready, so one that
-// has lost its core holds up only its own.
+// has lost its core holds up only its own. The first ranks have every core. The others leave one free, and give way to
+// any other work on the machine, for as long as the sweep has patience.
 //
 // A round that comes meanwhile takes the old one's place, and the sweep goes on, so that a backlog reaches the last
 // rank too. But once the sweep's patience is spent the round ends it, so that neither a repeat nor too many leases
@@ -57,7 +63,7 @@ func (s *server) sweep(ctx context.Context, order []uint32, senders []*sender, p
 	began, round := s.age(), s.recent.Load().newest.Number
 	var taken, sent atomic.Int64
 	var group sync.WaitGroup
-	for _, w := range senders[:min(len(senders), len(order)/udp.Batch+1)] {
+	for i, w := range senders[:min(len(senders), len(order)/udp.Batch+1)] {
 		group.Go(func() {
 			for ctx.Err() == nil {
 				newest, first := s.recent.Load().newest, int(taken.Add(udp.Batch)-udp.Batch)
@@ -65,11 +71,18 @@ func (s *server) sweep(ctx context.Context, order []uint32, senders []*sender, p
 				if first >= len(order) || newest.Number == 0 || overtaken {
 					return
 				}
-				batch := s.table.address(w, newest, order[first:min(first+udp.Batch, len(order))])
+				batch, rank := s.table.address(w, newest, order[first:min(first+udp.Batch, len(order))])
 				refused := w.write(batch)
 				s.metrics.copies.Add(float64(len(batch) - refused))
 				sent.Add(int64(min(udp.Batch, len(order)-first) - refused))
-				s.yield()
+				switch {
+				case rank < firstRanks || s.cores == 1:
+					runtime.Gosched() // for asks and HTTP
+				case i == s.cores-1:
+					return
+				case s.age()-began < patience:
+					background.GiveWay()
+				}
 			}
 		})
 	}
@@ -78,22 +91,23 @@ func (s *server) sweep(ctx context.Context, order []uint32, senders []*sender, p
 	s.metrics.sweeps.Observe((s.age() - began).Seconds())
 }
 
-// address returns a copy for each of some slots that is still held.
-func (t *table) address(w *sender, c spec.Copy, slots []uint32) []udp.Datagram {
+// address returns a copy for each of some slots that is still held, and the least of their ranks.
+func (t *table) address(w *sender, c spec.Copy, slots []uint32) (batch []udp.Datagram, rank uint8) {
 	for i := 0; w.holds != c && i < udp.Batch; i++ {
 		(&lease.Answer{Kind: lease.KindCopy, Copy: c}).Append(w.copies[i][:0])
 	}
 	w.holds = c
-	batch := w.datagrams[:0]
+	batch, rank = w.datagrams[:0], spec.LastRank
 	t.mu.RLock()
 	defer t.mu.RUnlock()
 	for n, i := range slots {
 		if s := t.slot(i); s.ends != 0 {
+			rank = min(rank, s.rank)
 			lease.Readdress(w.copies[n][:], s.token)
 			batch = append(batch, udp.Datagram{Remote: s.remote(), Local: t.locals[s.local], Data: w.copies[n][:]})
 		}
 	}
-	return batch
+	return batch, rank
 }
 
 // order returns the slots whose leases have not run out, in the room of an earlier order.

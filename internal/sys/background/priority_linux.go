@@ -15,3 +15,7 @@ func lowerThreadPriority() {
 		_ = syscall.Setpriority(syscall.PRIO_PROCESS, thread, 20-inverted+niceness)
 	}
 }
+
+// GiveWay lets any other thread that waits for the caller's core have it first. On an idle core it returns at once.
+// Unlike a low priority, it holds the caller up only where that has no lock.
+func GiveWay() { _, _, _ = syscall.RawSyscall(syscall.SYS_SCHED_YIELD, 0, 0, 0) }

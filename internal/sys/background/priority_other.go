@@ -6,3 +6,6 @@ package background
 func lowerThreadPriority() {}
 
 func threadID() int { return noThread }
+
+// GiveWay does nothing here.
+func GiveWay() {}
