@@ -24,6 +24,7 @@ import (
 	"tallyglass.example/tallyglass/internal/feeds"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 // Config describes a load.
@@ -249,6 +250,10 @@ func (r *run) startWorkers(ctx context.Context, running *sync.WaitGroup) (worker
 }
 
 func (w *worker) carryReads(workers, connections int) {
+	eventloop.Hurry()
+	if workers > 1 { // waking would then be a large part of what a read costs
+		w.loop.Tick = time.Millisecond
+	}
 	pacer := w.addReads(workers, connections)
 	w.loop.Run(w.ctx)
 	if context.Cause(w.ctx) == errOverdue { // and not because our caller hung up

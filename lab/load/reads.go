@@ -278,7 +278,7 @@ func (r *reader) expired() {
 		return
 	case !r.hedged || !r.conn.dialled:
 		r.conn.close()
-	case !r.conn.begun && r.leaveBehind(r.conn, r.read, r.known):
+	case !r.conn.begun && r.leaveBehind():
 		r.conn = nil
 	default: // a server that has begun is not silent
 		r.hedged = false
@@ -352,31 +352,42 @@ func (w *worker) hear(r read, known uint64, from *server, answer *response) outc
 	return answered
 }
 
-// A straggler is a read that was left at a silent server. Its answer no
-// longer counts for the read, but is checked like any other if it comes.
+// A straggler is a try that was left at a silent server. Its answer is checked like any other. If that is the first,
+// the reader takes it and goes on with its connection, as the Go client does.
 type straggler struct {
 	*worker
-	read  read
-	known uint64
-	timer *eventloop.Timer
+	reader *reader
+	at     int
+	read   read
+	known  uint64
+	timer  *eventloop.Timer
 }
 
-// leaveBehind takes a connection from its reader, if there is room for one more.
-func (w *worker) leaveBehind(c *conn, r read, known uint64) bool {
-	if w.stragglers.Add(1) > maxStragglers {
-		w.stragglers.Add(-1)
+// leaveBehind takes the connection from a reader, if there is room for one more.
+func (r *reader) leaveBehind() bool {
+	if r.stragglers.Add(1) > maxStragglers {
+		r.stragglers.Add(-1)
 		return false
 	}
-	s := &straggler{worker: w, read: r, known: known, timer: w.loop.NewTimer(c.Broken)}
+	s := &straggler{r.worker, r, r.at, r.read, r.known, r.loop.NewTimer(r.conn.Broken)}
 	s.timer.Set(time.Now().Add(Grace))
-	c.owner = s
-	w.unfinished++
+	r.conn.owner = s
+	r.unfinished++
 	return true
 }
 
 func (s *straggler) answered(c *conn, answer *response) {
-	s.hear(s.read, s.known, c.server, answer)
-	c.Broken()
+	r := s.reader
+	if s.hear(s.read, s.known, c.server, answer) != answered || r.tries == 0 || r.read != s.read {
+		c.Broken()
+		return
+	}
+	if !r.conn.open() || !r.conn.dialled || !r.leaveBehind() {
+		r.conn.close()
+	}
+	s.broken(c)
+	r.conn, r.at, r.paused, c.owner = c, s.at, false, r
+	r.settle(answered, answer.read)
 }
 
 func (s *straggler) broken(*conn) {

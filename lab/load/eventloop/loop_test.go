@@ -6,7 +6,11 @@ import (
 	"crypto/tls"
 	"io"
 	"net"
+	"net/http"
+	"net/http/httptest"
+	"net/netip"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -76,5 +80,53 @@ func TestNoByteIsLostWhenASocketIsFull(t *testing.T) {
 		if !bytes.Equal(sent, got) {
 			t.Errorf("with TLS %v, other bytes came back", secure != nil)
 		}
+	}
+}
+
+// A caller puts its request off until the loop is free, as the load's waiters do.
+type caller struct {
+	echo
+	dialled func()
+}
+
+func (c caller) Dialled(error) { c.dialled() }
+
+// A crowd whose requests waited behind its handshakes gave each connection up as soon as it had paid for it.
+func TestACrowdsRequestsDoNotWaitForItsOtherHandshakes(t *testing.T) {
+	server := httptest.NewUnstartedServer(nil)
+	var accepted atomic.Int64
+	server.Config.ConnState = func(_ net.Conn, state http.ConnState) {
+		if state == http.StateNew {
+			accepted.Add(1)
+		}
+	}
+	server.StartTLS()
+	defer server.Close()
+	l, to := chaintest.Must(New()), server.Listener.Addr().(*net.TCPAddr).AddrPort()
+	secure := func(c net.Conn) *tls.Conn { return tls.Client(c, &tls.Config{InsecureSkipVerify: true}) }
+	const crowd = 100
+	left := crowd
+	dialled := func() {
+		waiting := len(l.dials)
+		for range 2 * taskChunk { // other clients' requests
+			l.Defer(func() {})
+		}
+		l.Defer(func() {
+			if begun := waiting - len(l.dials); begun > 0 {
+				t.Errorf("%d dials went before a request", begun)
+			}
+			if left--; left == 0 {
+				l.Stop()
+			}
+		})
+	}
+	for range crowd {
+		l.Dial(netip.Addr{}, to, secure, caller{dialled: dialled}).Close()
+		l.Dial(netip.Addr{}, to, secure, caller{dialled: dialled})
+	}
+	l.NewTimer(l.Stop).Set(time.Now().Add(time.Minute))
+	l.Run(t.Context())
+	if left != 0 || accepted.Load() != crowd {
+		t.Errorf("%d requests were not made, and the server had %d connections for %d", left, accepted.Load(), crowd)
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
+	"runtime"
 	"time"
 	"unsafe"
 
@@ -76,6 +77,12 @@ func (p *poller) wait(patience time.Duration) []event {
 	}
 	n, _ := unix.EpollWait(p.fd, p.events[:], int(max(0, patience.Milliseconds())))
 	return p.events[:max(0, n)]
+}
+
+// Hurry gives the calling goroutine a thread of high priority, for good. A real client does not wait for a mirror's core.
+func Hurry() {
+	runtime.LockOSThread()
+	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -10) // without it, the result blames the load
 }
 
 func sleep(d time.Duration) {

@@ -31,3 +31,6 @@ func duplicate(int) (int, error)                         { return -1, errNotLinu
 func connect(netip.Addr, netip.AddrPort) (int, error)    { return -1, errNotLinux }
 func hasFailed(event) bool                               { return true }
 func closeFile(int)                                      {}
+
+// Hurry does nothing here.
+func Hurry() {}

@@ -107,6 +107,8 @@ type run struct {
 	clients []client
 	wakes   []atomic.Int32 // each client's next timer, apart so that looking through them is quick
 	done    atomic.Int64   // clients that have the last round
+
+	batchesRung atomic.Int64 // see [worker.ringNext]; sweeps that were left out count too
 }
 
 func newRun(chain *spec.Chain, c load.Config, hold int) *run {
@@ -147,10 +149,10 @@ func (c *Crowd) Run(ctx context.Context, chain *spec.Chain, config load.Config) 
 		r.began = time.Now()
 	}
 	var workers []*worker
-	for i, e := range c.wire.ends {
+	for _, e := range c.wire.ends {
 		w := r.newWorker(e)
 		workers = append(workers, w)
-		running.Go(func() { w.work(ctx, r.Waiters*i/len(c.wire.ends), r.Waiters*(i+1)/len(c.wire.ends)) })
+		running.Go(func() { w.work(ctx) })
 	}
 	delay.Sleep(ctx, time.Until(r.Start))
 	used := -cpuTime(unix.CLOCK_PROCESS_CPUTIME_ID)

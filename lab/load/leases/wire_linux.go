@@ -33,12 +33,6 @@ func Isolate(ctx context.Context, args ...string) *exec.Cmd {
 	return cmd
 }
 
-// hurry gives the calling goroutine a thread of high priority. A real client does not wait for a mirror's core.
-func hurry() {
-	runtime.LockOSThread()
-	_ = unix.Setpriority(unix.PRIO_PROCESS, unix.Gettid(), -10) // without it, the result blames the crowd
-}
-
 // useLargePages spares a walk of the page tables for nearly every datagram, if the kernel obliges.
 func useLargePages(clients []client) {
 	size := uintptr(len(clients)) * unsafe.Sizeof(client{})

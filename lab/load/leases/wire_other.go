@@ -11,7 +11,6 @@ import (
 // Isolate returns nil, since only Linux has network namespaces.
 func Isolate(context.Context, ...string) *exec.Cmd { return nil }
 
-func hurry()                 {}
 func useLargePages([]client) {}
 
 type wire struct{ ends []end }

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/lease"
+	"tallyglass.example/tallyglass/lab/load/eventloop"
 )
 
 // An end is one worker's hold on the cable.
@@ -22,7 +23,7 @@ type datagram struct {
 	arrived  time.Time
 }
 
-// A worker takes any client's datagrams, and keeps the timers of some.
+// A worker takes any client's datagrams and timers.
 type worker struct {
 	*run
 	tally
@@ -42,20 +43,31 @@ func (w *worker) setClock(t time.Time) {
 	w.counting = !t.Before(w.Start) && t.Sub(w.Start) < w.Duration
 }
 
-// timerSteps is over how many milliseconds a worker goes through its clients' timers.
-const timerSteps = 10
+// The workers go through all timers once in timerSweep milliseconds, and take timerBatch clients at a time.
+const timerSweep, timerBatch = 10, 512
 
-func (w *worker) work(ctx context.Context, first, end int) {
-	hurry()
-	for step, take := 0, w.takeAll; ctx.Err() == nil; w.end.flush() {
+func (w *worker) work(ctx context.Context) {
+	eventloop.Hurry()
+	for take := w.takeAll; ctx.Err() == nil; w.end.flush() {
 		w.setClock(time.Now())
-		busy := w.end.receive(take)
-		if !busy && step < int(w.now) { // answers go first, or a crowd that is short of cores would ask for them again
-			step, busy = max(step+1, int(w.now)-timerSteps), true
-			w.ring(first+(end-first)*(step%timerSteps)/timerSteps, first+(end-first)*(step%timerSteps+1)/timerSteps)
-		}
-		if !busy {
+		// Answers go first, or a crowd that is short of cores would ask for them again.
+		if !w.end.receive(take) && !w.ringNext() {
 			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+// ringNext reports whether a batch was due. Any worker takes any batch, since one may get all the answers.
+func (w *worker) ringNext() bool {
+	batches := (len(w.clients)-1)/timerBatch + 1
+	for {
+		taken := w.batchesRung.Load()
+		sweep, batch := int(taken)/batches, int(taken)%batches
+		if sweep > int(w.now)/timerSweep {
+			return false
+		} else if w.batchesRung.CompareAndSwap(taken, int64(int(w.now)/timerSweep*batches+batch+1)) {
+			w.ring(batch*timerBatch, min((batch+1)*timerBatch, len(w.clients)))
+			return true
 		}
 	}
 }
