@@ -44,13 +44,13 @@ func (s *streamer) step(event feeds.Event) {
 	for _, action := range actions {
 		switch f := &s.feeds[action.Mirror]; action.Kind {
 		case feeds.Dial:
-			f.conn, f.left = s.dial(f.server, s.id, f), 0
+			f.connect()
 		case feeds.Ask:
 			f.rank, f.round, f.left, f.spoken, f.unsealed = action.Rank, action.From, uint64(action.Count), false, false
 			s.loop.Defer(f.ask) // real clients have machines of their own, so one's request must not delay another's round
 		case feeds.Close:
 			s.countInWindow(moved)
-			f.conn.close()
+			f.hangUp()
 		case feeds.Fetch:
 			f.fetch(action.From)
 		}
@@ -65,6 +65,7 @@ type feed struct {
 	place, rank int // in the list, and as last asked for
 	server      *server
 	conn        *conn
+	awaited     bool   // the machine waits for that to be dialled
 	round       uint64 // that the stream must give next
 	left        uint64 // events that the machine wants, and that are yet to be asked for
 	spoken      bool   // the machine has been told of a head, since it asked
@@ -73,6 +74,39 @@ type feed struct {
 }
 
 func (f *feed) tell(kind feeds.EventKind) { f.step(feeds.Event{Kind: kind, Mirror: f.mirror}) }
+
+// dialLimit is how long the Go client lets a handshake take.
+const dialLimit = 5 * time.Second
+
+func (f *feed) connect() {
+	f.left, f.awaited = 0, true
+	if f.conn.open() && f.conn.dialled {
+		f.loop.Defer(f.opened)
+	} else if !f.conn.open() {
+		c := f.dial(f.server, f.id, f)
+		f.conn = c
+		f.at(time.Now().Add(dialLimit), func() {
+			if c.open() && !c.dialled {
+				c.Broken()
+			}
+		})
+	}
+}
+
+// hangUp leaves a handshake for the next stream, as the Go client does, since the server may have paid for it already.
+func (f *feed) hangUp() {
+	f.left, f.awaited = 0, false
+	if f.conn.dialled {
+		f.conn.close()
+	}
+}
+
+func (f *feed) opened() {
+	if f.awaited && f.conn.open() && f.conn.dialled {
+		f.awaited = false
+		f.tell(feeds.Connected)
+	}
+}
 
 func (w *worker) heightOf(round uint64) uint64 { return w.chain.HeightOf(w.chain.EpochOf(round)) }
 
@@ -162,7 +196,6 @@ func (f *feed) take(round uint64, answer *response) {
 	}
 }
 
-func (f *feed) opened()      { f.tell(feeds.Connected) }
 func (f *feed) beat()        { f.tell(feeds.Repeat) }
 func (f *feed) broken(*conn) { f.tell(feeds.Failed) }
 
