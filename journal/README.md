@@ -69,6 +69,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [The same bytes for every client](same-bytes.md) (version 2)
 - [How a mirror follows](mirror-following.md) (partly replaced)
 - [A benchmark that can be trusted](trusted-benchmark.md), and what it measured over HTTP
+- [Delivery when the cores are full](full-cores.md)
 - [A relay is a mirror with a window](relay.md)
 - [Other languages, by calls to a relay](other-languages.md)
 - [A verifier in Solidity](solidity.md)
@@ -464,7 +465,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Z1](bugs/Z1-slow-refusals.md) | Mirrors that refused slowly hid a good one after a halt | fixed | a tester |
 | [Z2](bugs/Z2-stranger-takes-further-streams.md) | A stranger who filled a good mirror delayed its clients after a halt | fixed | a tester |
 | [Z3](bugs/Z3-crowded-mirrors.md) | On too few mirrors, one's death fails some reads | fixed | a review |
-| [FE1](bugs/FE1-overfull-mirrors.md) | At mirrors with too few places, a starting crowd of readers stays late for longer | open | a developer |
+| [FE1](bugs/FE1-overfull-mirrors.md) | At mirrors with too few places, a starting crowd of readers stays late for longer | fixed | a developer |
 | [LO1](bugs/LO1-retired-links-close-over-lost-rounds.md) | A retired committee's links closed while its rounds were still lost | fixed | a tester |
 | [LD1](bugs/LD1-start-trusts-an-unsynced-file.md) | A start acted on files that a power cut could still take back | fixed | a review |
 | [LD2](bugs/LD2-stopped-resume.md) | A stopped resume stalled its member, or wrote over a record that the member had rebuilt | fixed | a review |
@@ -499,7 +500,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UM2](bugs/UM2-handover-counted-against-itself.md) | A peer that had taken a handover was counted against it | fixed | a review |
 | [UP1](bugs/UP1-second-stream-late.md) | On full cores, a second stream was late | fixed | the promise check |
 | [R11](bugs/R11-restart-on-full-cores.md) | A round was late when 39 members restarted on full cores | not a bug | a tester |
-| [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | A silent or dawdling mirror keeps its rank | open | a review |
+| [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | A silent or dawdling mirror keeps its rank | fixed in part | a review |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |
 

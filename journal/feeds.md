@@ -74,5 +74,4 @@ At the million, one bad mirror adds 0.15 s to the longest lag, which is all that
 
 ## What is left
 
-[FE1](bugs/FE1-overfull-mirrors.md): at full mirrors, a starting crowd of readers settles later than under the old rules.
-A rank changes only with a stream's next request, and never for a mirror that dawdles by less than a period. So such a first mirror costs 55 ms for good, and a dead one for up to a minute. The old roles changed within three rounds, at the price of short requests.
+A rank changes only with a stream's next request, so a dead first mirror costs 55 ms for up to a minute ([CK2](bugs/CK2-bad-mirror-keeps-its-rank.md)). The old roles changed within three rounds, at the price of short requests.

@@ -54,6 +54,6 @@ and one more cost: while every round comes 8 s late, `Latest` takes up to 6 s to
 **The rest of the fix** came with [one line for each server](../go-client-lines.md#how-many-handshakes-come-before-a-round), which has the figures. A client with no feed dials one mirror at a time, three at most, and takes its round from the first that answers.
 A client that is new or late still dials every mirror, because its hearing must, and its streams then use those very connections.
 Hundreds of clients that share one core are still late after a halt, by up to 20 s in those runs. That time now goes mostly to checking the overdue rounds.
-And [the benchmark's 40,000 waiters collapsed once](../trusted-benchmark.md#the-faults-which-collapsed-before-they-began) as they arrived. No test shows that, since the storm gives clients all the cores that they want.
-The same crowd, with the same rules and 192 real clients, then arrived safely on only 22 cores beside seven members, in one run. So joining faster is not enough to cause it.
-By reading, what would keep it going is that a starved client dials every silent mirror again each 3.5 s, and gives a dial as little as 2.5 s. Mirrors then finish handshakes that nobody still waits for.
+And [the benchmark's 40,000 waiters collapsed once](../trusted-benchmark.md#the-faults-which-collapsed-before-they-began) as they arrived.
+A small run did the same, and [the cause there was the load's own](../full-cores.md): its requests waited behind its handshakes. `TestACrowdsRequestsDoNotWaitForItsOtherHandshakes` holds the fix.
+After a crash of all mirrors, on one machine with them, those waiters still need 11.7 s.

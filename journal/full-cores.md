@@ -1,0 +1,68 @@
+# Delivery when the cores are full
+
+[The benchmark](trusted-benchmark.md) left a crowd that collapsed as it arrived, lost reads in every run, and slow returns after a crash.
+*Small* runs below are an eighth of the brief's load: 5,000 shipped waiters, 37,500 reads a second, eight mirrors and four members, on four busy virtual cores.
+What the same work cost there changed by half from one minute to the next, so the product's changes were judged by **switching them with the round's number within one run.** Other figures are single runs, in ms.
+
+## The collapse was mostly the load's own
+The first small run collapsed: 39,993 of 40,000 deliveries were missed. It completed 32,439 handshakes, **and asked for 105 streams.** Real Go clients beside it were at most 153 ms late.
+
+So the guess, that mirrors sign for dials which have timed out, was at most a part. The load made each handshake in a goroutine, and thousands of those kept its event loops from their processors.
+A loop then sent a stream's request later than the second that the rules allow for its head. The waiter gave the connection up, was starved, and dialled all eight mirrors again.
+
+| change to the load | small runs |
+| --- | --- |
+| **Handshakes are coroutines of the loop, which begins a dial only when it has nothing else to do.** | By itself: none missed, and no read lost. |
+| A reader takes the first answer of any try, and keeps that connection. It used to drop one that was 250 ms slow, and then to give each dial 250 ms. The Go client does neither. | Not measured by itself. |
+| Readers have a high priority, and look at their sockets each millisecond and not four times as often. | Reads were sent 4 to 6 late at p99, and not 17 to 24. |
+| A waiter keeps a slow handshake for 5 s, as the Go client does. Hanging up had cost it its turn and its session ticket. | None that we could tell. It is only more faithful. |
+
+After a crash of all eight mirrors, every waiter was on time in 2.3, 2.9 and 3.4 s, with no read lost. The last had all of these changes.
+
+## The product
+
+| change | gain by itself |
+| --- | --- |
+| Ranks from 2 on call `sched_yield` after every 16 copies, for 385 ms at most | The median round's read p99 fell from 188 to 107, and it was lower in all ten pairs. Lag stayed at 101 and 103. Yielding after every four gave 112, and a lag of 132. |
+| A sweep of leases has every core for two ranks, and yields after each later batch | With 125,000 clients the median round's lag p99 fell from 219 to 188, over seven rounds each, whose ranges overlap. |
+| A dial that has been overtaken holds no rank | [FE1](bugs/FE1-overfull-mirrors.md): 9 to 12 s, from 23 to 31. |
+| A stream that is first three times in a row takes the first place | Half of [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md). |
+
+A yield costs nothing on an idle core, and unlike a low priority it holds no lock meanwhile. **Spreading the ranks over the period was not built.** `lab/storm` demands every round within 500 ms beside 39 mirrors that hold rounds back,
+and the only good one may have the last rank. That also rules out sending later ranks only every other round. Yielding makes them late only where something had to be.
+
+## What failed
+- **Handshakes that yield too.** A mirror cannot tell a client's first from its eighth, and the return after a crash took 8.2 s.
+- **A high priority for the waiters.** Their lag p99 was 53 to 79 in five healthy rounds, but their handshakes then starved the mirrors: 5.4 and 6.3 s after a crash, with reads lost. Lowering it for each handshake gave 7.6 s, and a stall of 866 in health.
+- **Taking back a client's other dials once one has brought the round.** It was written, and dropped unmeasured. The Go client finishes a handshake that the rules have given up, so only the load would have gained.
+- BBR, the machine's congestion control, was about 1% of a profile, and sending bare acknowledgements less.
+
+## On 32 cores
+All had 120 members, 40,000 waiters and 300,000 reads a second. Windows of seven rounds hold no vote on a block. No answer was wrong.
+
+| run | missed; reads lost | lag p50; p99 | read p99 | cores: mirrors; load |
+| --- | --- | --- | --- | --- |
+| five runs with only the coroutines and trial yields, while the host took 8 to 34% | 0, but 558 on five mirrors; 1.7 to 10 million | p99 352 to 2,359 without a fault | never | |
+| 24 mirrors | 0; 0 | 81; 184 | 1,704 | 13.2; 13.3 |
+| the same, with the waiters at a high priority | 0; 0 | 65; 172 | 877 | 12.0; 12.8 |
+| five healthy rounds, | 0; 0 | the slowest 244 | 688 | 12.2 |
+| and then all crash | 0; **3.2 million** | all were on time in **11.7 s** | never | 12.8; 14.9 |
+| five mirrors, which have places for 2.2 streams a client | **43**; 0 | 55; **1,524** | 2,064 | 11.3; 13.6 |
+
+The first five show that the crowd no longer collapses, even on two thirds of the machine. One of them had a crash, and needed 21.5 s.
+
+The million on leases missed nothing. Their slowest client took 267 in health, and 407 when a busy mirror died. The best round's p99 was 201, and the median round's 279, faults included.
+**After a crash they needed 12.3 s,** and the crowd dropped 5.9 million answers, while real clients beside it were at most 2.5 s late.
+With 125,000 on four cores it took 7.9 s with 40% of the cores idle, probably since a worker that got most answers never rang its own clients' timers. Sharing the timers gave 4.2 s, and the large run had that. The workers have since shared the taps too.
+Clients ask for seals too early only because the benchmark shortens the lookahead, which left 107 s sealed where they look up to 120 s ahead.
+
+## The roofline
+In a small run's profile a read over TLS cost the mirror 20 µs and the load 19, and a copy 14 and 11. Six tenths are the kernel's, and no function has over 7%. The rest is calculated.
+
+- **Eight cores.** 300,000 reads and 160,000 copies a second are 8.2 cores at those prices, with no renewal or seal. A full machine of 32 charges half as much again.
+- **Read p99 of 100 ms.** The first 440 ms of a period hold 175,000 reads and 320,000 copies, or 15 core-seconds of the 14 that there are, and 22 at the full machine's prices.
+- **Lag p99 of 70 ms.** The first waiter has its round after 20 to 27, and rank 0 then takes 47 of all cores at those prices. That leaves nothing for reads, members or the busy mirrors' larger share.
+- **4 s after a crash.** No roofline forbids it, since 40,000 first handshakes are about 35 core-seconds. But the mirrors took 2.2 s to return, the reads' backlog wants every core, and clients whose first dial is slow make up to eight.
+- **3 s for the million.** Their leases need 16 million asks, and about 12 million more go to dead mirrors. At 3 to 4 µs for each end, that is 5 s of the machine.
+
+No second machine was tried for the load. The virtual network that we could have had costs a core for a few hundred Mbit/s of ordinary packets, and this load is nearly a million packets a second.
