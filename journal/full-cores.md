@@ -25,6 +25,7 @@ After a crash of all eight mirrors, every waiter was on time in 2.3, 2.9 and 3.4
 | --- | --- |
 | Ranks from 2 on call `sched_yield` after every 16 copies, for 385 ms at most | The median round's read p99 fell from 188 to 107, and it was lower in all ten pairs. Lag stayed at 101 and 103. Yielding after every four gave 112, and a lag of 132. |
 | A sweep of leases has every core for two ranks, and yields after each later batch | With 125,000 clients the median round's lag p99 fell from 219 to 188, over seven rounds each, whose ranges overlap. |
+| **At a full mirror, a hello that queues behind 64 networks is the first to lose its place.** Each had pushed a working stream out, whose client then added a hello. | 12,000 waiters met five full mirrors that shared one core. Of 84,000 deliveries 45 were missed, and not 10,864, and 15,000 reads a second were answered, and not 1,000. That is one run each, and the worse one shared its first minute with a build. With 5,000 and 8,000 waiters hardly a dial went unanswered, and nothing changed. |
 | A dial that has been overtaken holds no rank | [FE1](bugs/FE1-overfull-mirrors.md): 9 to 12 s, from 23 to 31. |
 | A stream that is first three times in a row takes the first place | Half of [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md). |
 

@@ -39,6 +39,15 @@ func newHandshakeQueue(places int) *handshakeQueue {
 	return &handshakeQueue{free: places, lines: map[netip.Prefix]*line{}}
 }
 
+// crowdNetworks is how many networks make a crowd. Hellos are not counted, since one stranger can send any number.
+const crowdNetworks = 64
+
+func (q *handshakeQueue) isCrowded() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.all.waiting.Len() >= crowdNetworks
+}
+
 // enter waits for a place, which the caller must leave. It fails within helloWait, or once gone is closed.
 func (q *handshakeQueue) enter(from netip.Addr, gone <-chan struct{}) bool {
 	q.mu.Lock()

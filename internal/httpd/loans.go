@@ -8,9 +8,14 @@ import (
 
 // loans are the places of waiters that expect their item from at least two other servers first, by how many.
 // Such a waiter has its place only while nobody else needs that.
-type loans [lastRank + 1]*fairSet[place]
+type loans [queuedHello + 1]*fairSet[place]
 
-const firstLentRank = 2
+const (
+	firstLentRank = 2
+	// queuedHello is the rank of a hello behind a crowd. Otherwise those would take the places of working
+	// streams faster than the server can sign, and each client that lost one would add another hello.
+	queuedHello = lastRank + 1
+)
 
 // A loan is a connection's entry in [loans], or zero.
 type loan struct {
@@ -20,7 +25,7 @@ type loan struct {
 
 func newLoans() *loans {
 	l := new(loans)
-	for rank := firstLentRank; rank <= lastRank; rank++ {
+	for rank := firstLentRank; rank <= queuedHello; rank++ {
 		l[rank] = newFairSet[place](math.MaxInt, 0)
 	}
 	return l
@@ -32,6 +37,11 @@ func (l *loans) review(c *Conn) {
 	if c.waiter.then != nil && c.place.element != nil { // a visitor has no place
 		set = l[c.waiter.others()]
 	}
+	c.borrowFrom(set)
+}
+
+// borrowFrom moves a connection's loan to a set, or ends it if that is nil.
+func (c *Conn) borrowFrom(set *fairSet[place]) {
 	if set == c.loan.set {
 		return
 	}

@@ -152,7 +152,11 @@ func (s *tlsSocket) Write(b []byte) (int, error) {
 // acquire waits for a place, and then for the end of any broadcast. Even closing a connection can wait for that.
 func (s *tlsSocket) acquire() error {
 	e := s.conn.endpoint
+	if e.handshakes.isCrowded() {
+		s.conn.borrowFrom(e.loans[queuedHello])
+	}
 	s.holding = e.handshakes.enter(s.conn.peer, s.conn.left)
+	s.conn.borrowFrom(nil)
 	runtime.Gosched() // or each handshake would pass its core straight to the next, and reads would starve
 	e.broadcaster.awaitWrites()
 	if !s.holding {

@@ -208,3 +208,25 @@ func TestAHandshakeThatWaitsItsTurnIsNotIdle(t *testing.T) {
 	resume()
 	client.Wait()
 }
+
+func TestHellosBehindACrowdTakeNoStreamsPlace(t *testing.T) {
+	s := startServer(t, "TLS", func(s *testServer) {
+		s.conns.limit = 2
+		s.hook = func(c *Conn) { c.WaitAs(Further, 1, 0, time.Hour, func(bool) *Problem { return nil }) }
+	})
+	stream := s.dial().ask("/further").want("/further")
+	s.awaitWaiters(1)
+	s.holdHandshakes()
+	s.handshakes.mu.Lock()
+	for range crowdNetworks {
+		s.handshakes.all.waiting.PushBack(new(line))
+	}
+	s.handshakes.mu.Unlock()
+	queued := s.dialTCP()
+	queued.Write([]byte{tlstest.Handshake})
+	s.eventually("the hello waits", func() bool { return len(s.loans[queuedHello].items()) == 1 })
+	s.dialTCP()
+	(&testClient{t: t, in: bufio.NewReader(queued)}).wantClosed()
+	s.broadcast(1, []byte("one"))
+	stream.want("one")
+}
