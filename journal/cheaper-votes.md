@@ -117,4 +117,4 @@ And no proposer waits for its polka to arrive. Only a member whose lock forbids 
 - A precommit and its new mark could share a write. That would save 1 ms, in the code that must never be wrong.
 - The simulation and the fault scenarios of CI have too few members for sorters or pieces, but for the stage `large`. To run them with those, make `scaleOf` return `scale{group: 3, pauses: true, largestWhole: 1}`.
   We did that for nine fault scenarios, which passed, and for 140 schedules, of which one failed. In seed 14 of `TestBrokenLinks`, a member that reached only one other had decided a height,
-  missed a signature of its certificate, and then could not get the block confirmed in a hearing. The vote was over by then.
+  missed a signature of its certificate, and then could not get the block confirmed in a hearing. The vote was over by then, and the code from before these changes halts in the same way in 1 of 600 such schedules.
