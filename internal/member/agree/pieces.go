@@ -90,15 +90,15 @@ func (h *height) relayPieces() {
 	p.unsent, p.sentAt = nil, h.elapsed
 }
 
-// askMakers asks for the whole of each block whose pieces have not come, as after a restart or with few links.
-// Only the maker is asked, so a faulty one cannot make honest members repeat anything.
+// askMakers asks for the whole of each block whose pieces have not come, as after a restart, with few links, or if
+// members disagree on the protocol. Only the maker is asked, so a faulty one cannot make honest members repeat anything.
 func (h *height) askMakers() {
 	if h.spreading(2) || h.checker.busy {
 		return
 	}
-	for _, maker := range h.order {
+	for place, maker := range h.order {
 		p := h.parts[maker]
-		if p == nil || p.unsent != nil || h.elapsed < p.sentAt+h.schedule.Wave()/2 {
+		if p == nil || !h.mayCheck(place) || (p.unsent != nil && h.inPieces()) || h.elapsed < p.sentAt+h.schedule.Wave()/2 {
 			continue
 		}
 		if !h.hasBlockOf(maker) && p.ask.Ready(h.now, h.schedule.Wave()) {
