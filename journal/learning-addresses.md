@@ -47,7 +47,7 @@ Once, with 13 members as processes on two cores: all knew a newcomer's address w
 
 ## What is left
 
-- A thief of a key in office now gets that seat's say in hearings, which used to need the machine. If a member sleeps from then until after the renewal, that seat still counts among the 39 on its list.
+- A thief of a key in office now gets that seat's say in hearings, which used to need the machine. That let the thieves of two committees add up, so hearings now [leave f learned addresses out](attacking-pieces-and-sorters.md).
 - Whoever fools one hearing, which takes 40 of the list, now keeps that member. Before, 40 honest answers could still end it later.
 - A colluder can prove a host name and then point it at a stranger, as it can with a name in `peers.json`.
 - With fewer than f + 1 others in reach at known addresses, nothing is learned. At four members, one that is down thus holds up a move until it is back.

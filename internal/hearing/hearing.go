@@ -33,6 +33,8 @@ type Role struct {
 	Pinned []string
 	// TakesSides is for a member. In a conflict it follows the side that K confirm, where others stop.
 	TakesSides bool
+	// Weigh, if set, returns for how many machines some sources count. It is given a way to tell how many there are.
+	Weigh func(sources []string, machines func([]string) int) int
 }
 
 // Now is a moment by a verifier's two clocks.

@@ -101,6 +101,13 @@ func (m *Machine) Suffice(sources []string) bool {
 // Count returns how many other machines stand behind some sources. Give it one side of a question at a time,
 // so that a colluder cannot take a source's say away by pointing its own name at that source.
 func (m *Machine) Count(sources []string) int {
+	if m.Weigh != nil {
+		return m.Weigh(sources, m.machines)
+	}
+	return m.machines(sources)
+}
+
+func (m *Machine) machines(sources []string) int {
 	machines := map[string]bool{}
 	for _, source := range sources {
 		if r := m.rows[source]; r != nil && r.machine != Itself {

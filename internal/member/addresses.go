@@ -70,6 +70,20 @@ func (s *Services) contacts() []string {
 	return slices.Concat(s.listed(), s.Book.Unlisted())
 }
 
+func (s *Services) sourceOf(name string) string {
+	if s.Book == nil {
+		return name
+	}
+	return s.Book.Source(name)
+}
+
+func (s *Services) weigh(sources []string, machines func([]string) int) int {
+	if s.Book == nil {
+		return machines(sources)
+	}
+	return s.Book.Weigh(sources, s.Chain.Newest(), machines)
+}
+
 // learnedBeyondLineage returns the learned names that no known committee has, as when the lineage was lost. Only those
 // tell of growth. The others may just have replaced listed ones, and counting both would ask for more than there are.
 func (s *Services) learnedBeyondLineage() []string {

@@ -53,3 +53,42 @@ func TestLearnedNamesAreCalledAndTellOfGrowth(t *testing.T) {
 		}
 	})
 }
+
+// There are eight members, and so two may be faulty. The member has slept through the renewal of the keys with which
+// a thief moved some seats. Only those, and the machines that are faulty now, answer it, with a forged handover.
+func TestSeatsThatThievesHaveMovedDoNotAddUp(t *testing.T) {
+	truth := chaintest.New(1, 8, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, 8, truth.Params)
+	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
+	for name, c := range map[string]struct {
+		movedIn []int // by seat, the committee
+		listed  int
+		taken   bool
+	}{
+		"two moved seats and two machines":       {[]int{0, 0}, 2, false},
+		"seats moved in three committees":        {[]int{0, 0, 1, 1, 2, 2}, 0, false},
+		"in two committees, and two machines":    {[]int{0, 0, 1, 1}, 2, false},
+		"three machines":                         {nil, 3, true},
+		"the rest of a quorum, which have moved": {[]int{0, 0, 0, 0, 0}, 0, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			peers, dir := &lineages{byName: map[string]*chaintest.Network{}}, t.TempDir()
+			var learned []map[string]any
+			for i, name := range listOf(len(c.movedIn) + c.listed)() {
+				if peers.byName[name] = fork; i < len(c.movedIn) {
+					learned = append(learned, map[string]any{
+						"name": name, "address": "lair:1", "listed": "home:1",
+						"first_committee": c.movedIn[i], "last_committee": c.movedIn[i],
+					})
+				}
+			}
+			chaintest.Must(0, durable.Save(filepath.Join(dir, "addresses"), chaintest.Must(json.Marshal(learned))))
+			s := openAmong(t, truth, peers)
+			s.Contacts, s.Book = listOf(8), addresses.NewBook(dir, func(string) string { return "home:1" })
+			chaintest.Must(0, s.Book.Load())
+			if err := s.hearings.Hold(t.Context()); (s.Chain.Newest().Number == 1) != c.taken {
+				t.Errorf("%s: the member holds committee %d, and its hearing gave %v", name, s.Chain.Newest().Number, err)
+			}
+		})
+	}
+}

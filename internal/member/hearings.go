@@ -21,7 +21,7 @@ var errNoWord = errors.New("the call brought no word of a known committee")
 func (s *Services) newHearings() *fetch.Hearings {
 	return fetch.NewHearings(fetch.Verifier{
 		Chain: s.Chain, Keeper: s.store, Witnesses: s.witnesses, Log: s.Log, Now: func() time.Time { return s.Now() },
-		Role:   hearing.Role{TakesSides: true},
+		Role:   hearing.Role{TakesSides: true, Weigh: s.weigh},
 		Needed: s.needed(),
 		Objected: func(_ string, _ error, m *hearing.Machine) error {
 			if m.Count(m.Objectors()) > s.mostFaults() {
@@ -71,10 +71,11 @@ func (s *Services) mostFaults() int {
 // witnesses include the servers that the member restores from. They may show a handover, but they confirm nothing.
 func (s *Services) witnesses() (all []fetch.Witness) {
 	for _, name := range s.contacts() {
+		source := s.sourceOf(name)
 		ask := func(ctx context.Context, heights []uint64, show func([]*spec.Handover) error) (fetch.Word, error) {
-			return s.callForWord(ctx, name, heights, show)
+			return s.callForWord(ctx, name, source, heights, show)
 		}
-		all = append(all, fetch.Witness{Name: name, Ask: ask})
+		all = append(all, fetch.Witness{Name: source, Ask: ask})
 	}
 	for _, server := range fetch.Witnesses(s.Chain, s.RestoreFrom) {
 		server.Mute = true
@@ -86,7 +87,7 @@ func (s *Services) witnesses() (all []fetch.Witness) {
 // callForWord makes one small call, which no flood of strangers' large ones can crowd out.
 // Only a peer that names an unknown committee is called for its handovers.
 func (s *Services) callForWord(
-	ctx context.Context, name string, heights []uint64, show func([]*spec.Handover) error,
+	ctx context.Context, name, source string, heights []uint64, show func([]*spec.Handover) error,
 ) (word fetch.Word, err error) {
 	want := wantWord(heights)
 	answer, err := s.transport.Call(ctx, name, want)
@@ -96,7 +97,10 @@ func (s *Services) callForWord(
 	if err != nil {
 		return word, err
 	}
-	s.hearings.View(func(m *hearing.Machine) { m.Locate(name, s.machineOf(name)) })
+	if s.sourceOf(name) != source { // another address may have been called
+		return fetch.Word{}, errNoWord
+	}
+	s.hearings.View(func(m *hearing.Machine) { m.Locate(source, s.machineOf(name)) })
 	return word, s.callForLineage(ctx, name, word.Committee, show)
 }
 

@@ -211,7 +211,7 @@ func TestAnOwnerOutranksARecordThatItDidNotMake(t *testing.T) {
 		inWorld(t, func(w *world) {
 			w.start(1, address)
 			stolen := w.record(1, 1, "lair:1", 1<<62)
-			w.members[0].Book.replace(map[string]entry{w.name(1): {&stolen, "old-1:1"}})
+			w.members[0].Book.replace(map[string]entry{w.name(1): {record: &stolen, listed: "old-1:1"}})
 			w.pass(5 * tick)
 			w.wants(0, 1, map[string]string{"": "old-1:1", "new:1": "new:1"}[address])
 		})
@@ -221,7 +221,7 @@ func TestAnOwnerOutranksARecordThatItDidNotMake(t *testing.T) {
 func TestAThiefsAddressLapsesWithItsKey(t *testing.T) {
 	inWorld(t, func(w *world) {
 		s, stolen := w.members[0], w.record(1, 1, "lair:1", math.MaxUint64)
-		s.Book.replace(map[string]entry{w.name(1): {&stolen, "old-1:1"}})
+		s.Book.replace(map[string]entry{w.name(1): {record: &stolen, listed: "old-1:1"}})
 		chaintest.Must(0, s.Chain.Extend(w.Change(2, spec.Changes{Renewals: w.Renew(2, 1)})))
 		for _, step := range []struct {
 			deaf bool
@@ -239,7 +239,7 @@ func TestNoAddressLapsesBecauseTheLineageWasLost(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.Change(2, spec.Changes{Renewals: w.Renew(2, 1)})
 		s, present := w.members[0], sign(w.Hash(), w.record(1, 1, "new:1", 1), w.KeysOf(w.Newest())[1].Link)
-		s.Book.replace(map[string]entry{w.name(1): {present, "old-1:1"}})
+		s.Book.replace(map[string]entry{w.name(1): {record: present, listed: "old-1:1"}})
 		s.adopt(t.Context())
 		time.Sleep(lapseAfter)
 		s.adopt(t.Context())

@@ -44,15 +44,16 @@ func (s *Service) adopt(ctx context.Context) {
 		switch e, held := entries[name]; {
 		case agree(e.record, o.record):
 		case held && string(e.record.Address) == address: // new keys, in the same place
-			entries[name] = entry{o.record, e.listed}
+			entries[name] = entry{o.record, e.listed, e.span}
 		case address == cmp.Or(s.Book.Learned(name), s.Book.listed(name)): // it changes nothing here, but can be passed on
-			entries[name] = entry{o.record, s.Book.listed(name)}
+			entries[name] = entry{record: o.record, listed: s.Book.listed(name)}
 		default:
 			moves = append(moves, o)
 		}
 	}
 	s.probeAll(ctx, moves)
-	if lapsed := s.lapsed(entries); len(s.proved)+len(lapsed) > 0 && s.hearings.Allow() {
+	lapsed := s.lapsed(entries)
+	if (len(s.proved)+len(lapsed) > 0 || s.Book.isDivided(entries, s.Chain.Newest())) && s.hearings.Allow() {
 		s.settle(ctx, entries, lapsed)
 	}
 	if maps.Equal(entries, s.Book.all()) {
@@ -130,9 +131,10 @@ func (s *Service) settle(ctx context.Context, entries map[string]entry, lapsed [
 			delete(entries, name)
 		}
 	}
+	extendSpans(entries, inOffice)
 	for name, r := range s.proved {
 		if isSeated(inOffice, r) {
-			entries[name] = entry{r, s.Book.listed(name)}
+			entries[name] = entry{r, s.Book.listed(name), span{inOffice.Number, inOffice.Number}}
 			s.Log.Info("learned a member's address", "member", name, "address", string(r.Address))
 		}
 	}

@@ -23,6 +23,7 @@ type Book struct {
 type entry struct {
 	record *wire.Address
 	listed string // the peers file's line when the address was adopted, by which a later edit shows
+	span
 }
 
 type savedEntry struct {
@@ -32,6 +33,8 @@ type savedEntry struct {
 	Serial    uint64   `json:"serial"`
 	Signature spec.Hex `json:"signature"`
 	Listed    string   `json:"listed"`
+	First     uint64   `json:"first_committee"`
+	Last      uint64   `json:"last_committee"`
 }
 
 // NewBook returns the book of a key folder, which is empty until it is loaded.
@@ -57,7 +60,7 @@ func (b *Book) Load() error {
 		r := &wire.Address{Name: []byte(e.Name), Address: []byte(e.Address), Serial: e.Serial}
 		copy(r.Key[:], e.Key)
 		copy(r.Signature[:], e.Signature)
-		entries[e.Name] = entry{r, e.Listed}
+		entries[e.Name] = entry{r, e.Listed, span{e.First, e.Last}}
 	}
 	b.entries.Store(&entries)
 	return nil
@@ -70,8 +73,10 @@ func (b *Book) replace(entries map[string]entry) error {
 	b.entries.Store(&entries)
 	var saved []savedEntry
 	for _, name := range slices.Sorted(maps.Keys(entries)) {
-		r := entries[name].record
-		saved = append(saved, savedEntry{name, string(r.Address), r.Key[:], r.Serial, r.Signature[:], entries[name].listed})
+		e, r := entries[name], entries[name].record
+		saved = append(saved, savedEntry{
+			name, string(r.Address), r.Key[:], r.Serial, r.Signature[:], e.listed, e.first, e.last,
+		})
 	}
 	data, err := json.Marshal(saved)
 	if err != nil {
