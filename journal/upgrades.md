@@ -35,7 +35,7 @@ a switch is possible: one BLS signature a member, and 64 more bytes in the value
 | The decided value, with heartbeats for those that missed it | Built. The chain does not record it, so after a loss of every key folder's `pending` the members agree again. |
 
 A new chain cannot wait for everybody, since 300 members need pieces from the first block, with 99 dead. Nor can the genesis name a protocol, since released clients parse it strictly.
-So a chain is founded on what those that are heard allow, but on nothing newer than every release speaks.
+So a chain is founded on what all but f of those that are heard allow, but on nothing newer than every release speaks.
 
 ## Wrong guesses
 - **Learning from f + 1 looked complete.** But thieves of retired keys can hold a whole agreement with a member that has slept, and it would have kept their switch for ever. So 2f + 1 can refute one.
@@ -46,7 +46,7 @@ So a chain is founded on what those that are heard allow, but on nothing newer t
 
 ## What is left open
 - A member that goes back during the very height of the switch is behind, as is a newcomer whose motion comes after it with too old a release. Each says so, and counts as a fault until it upgrades.
-- Colluders who deny protocol 2 from a chain's first height have it founded on 1. The operators must then name them.
+- Colluders and one honest member that is held back can have a chain founded on protocol 1. The operators must then name them. [At first](attacking-pieces-and-sorters.md) one colluder was enough.
 - A release that no longer speaks the protocol in force says so, but does not refuse to start. No release has dropped one yet.
 
 ## Checks

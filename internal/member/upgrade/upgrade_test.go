@@ -112,7 +112,7 @@ func TestOnlyItsOwnLimitTakesAMemberBack(t *testing.T) {
 	}
 }
 
-func TestANewChainBeginsOnWhatAllThatAreHeardCanSpeak(t *testing.T) {
+func TestANewChainBeginsOnAnOlderProtocolOnlyIfAnHonestMemberAsks(t *testing.T) {
 	v := newView(t, version.Switch{})
 	expect := func(when string, assent, sent version.Protocol) {
 		v.expectAssent(when, assent)
@@ -122,8 +122,15 @@ func TestANewChainBeginsOnWhatAllThatAreHeardCanSpeak(t *testing.T) {
 	}
 	v.silence(f)
 	expect("with f dead", newer, newer)
-	v.peers[f].Limit = older
-	expect("beside an old release", older, older)
+	v.Limit = older
+	expect("with a limit of its own", older, older)
+	v.Limit = newer
+	for i := range f {
+		v.peers[f+i].Limit = older
+	}
+	expect("when f deny the newer protocol", newer, newer)
+	v.peers[2*f].Limit = older
+	expect("when more do", older, older)
 	v.silence(f + 1)
 	expect("without a quorum", 0, older)
 }
