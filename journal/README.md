@@ -29,6 +29,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [Handovers under faults, on real processes](handovers-under-faults.md) (version 2)
 - [Attacking the changes of members and keys](attacking-handovers.md): what colluders could do with a handover of their own
 - [One hearing for all who verify](one-hearing.md): how servers keep retired keys from fooling them
+- [Attacking pieces, sorters, switches and addresses](attacking-pieces-and-sorters.md): two halts, thieves who added up, and the odds of the lookahead
 - [Upgrades without a halt](upgrades.md): why a switch of protocol waits for everybody, and lives in the decided value
 - [Members learn each other's addresses](learning-addresses.md), without weakening the hearings
 - [Eight commands for a member](eight-commands.md): setting up, backups, and waiting for the clock

@@ -52,6 +52,13 @@ func (s *Service) adopt(ctx context.Context) {
 		}
 	}
 	s.probeAll(ctx, moves)
+	for name, r := range s.proved {
+		// The operator's own word needs no hearing, and thieves may have moved too many seats for one.
+		if listed := s.Book.listed(name); string(r.Address) == listed {
+			entries[name] = entry{record: r, listed: listed}
+			delete(s.proved, name)
+		}
+	}
 	lapsed := s.lapsed(entries)
 	if (len(s.proved)+len(lapsed) > 0 || s.Book.isDivided(entries, s.Chain.Newest())) && s.hearings.Allow() {
 		s.settle(ctx, entries, lapsed)

@@ -14,6 +14,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,7 @@ type Service struct {
 	Config
 	messages *inbox.Inbox
 	own      atomic.Pointer[wire.Address]
+	recorded atomic.Bool // a peer holds a record that this seat's keys, or earlier ones, have signed
 
 	mu     sync.Mutex
 	offers map[string]*offer // by name, the newest record of each seat's present key
@@ -105,6 +107,7 @@ func (s *Service) Run(ctx context.Context) {
 func (s *Service) receive(from int, message wire.Message) error {
 	switch m := message.(type) {
 	case *wire.Address:
+		s.noteIfOwn(m)
 		s.note(*m)
 	case *wire.WantAddress:
 		s.passOn(string(m.Name), from)
@@ -117,6 +120,16 @@ func (s *Service) passOn(name string, peer int) {
 	if e, held := s.Book.all()[name]; held {
 		s.Net.Send(e.record, peer)
 	}
+}
+
+func (s *Service) noteIfOwn(r *wire.Address) {
+	seat := s.Roster.SeatIn(s.Chain.Newest())
+	if seat == nil || seat.Name() != string(r.Name) || s.recorded.Load() {
+		return
+	}
+	committees := s.Chain.Committees()
+	i := slices.IndexFunc(committees, func(c *spec.Committee) bool { return isSeated(c, r) })
+	s.recorded.Store(i >= 0 && isValid(committees[i], r))
 }
 
 func (s *Service) note(r wire.Address) {
@@ -183,7 +196,7 @@ func (s *Service) signOwn(seat *roster.Seat) bool {
 	s.mu.Unlock()
 	own := s.own.Load()
 	next := wire.Address{Name: []byte(seat.Name()), Address: []byte(s.Address), Serial: uint64(s.Now().UnixMilli())}
-	if s.Address == "" && (own != nil || rival != nil) {
+	if s.Address == "" && s.recorded.Load() {
 		next.Address = []byte(s.Book.listed(seat.Name()))
 	}
 	isSigned := own != nil && isSeated(seat.Committee, own)

@@ -8,8 +8,8 @@ import (
 )
 
 // Node keys are enough to move a seat, so a thief of f of them gets f learned addresses. Those are still in the book
-// when the keys have been renewed and other seats are faulty, and a member that sleeps cannot know of that. So a hearing
-// counts only the learned addresses for which the keys of one committee have signed, and leaves f of them out.
+// when the keys have been renewed and other seats are faulty, and a member that sleeps cannot know of that. So a
+// hearing counts only the learned addresses for which one committee's keys have signed, and leaves f of them out.
 
 // A span is the first and the last committee whose key for a seat was seen to stand by an address.
 type span struct{ first, last uint64 }

@@ -1,8 +1,11 @@
 package addresses
 
 import (
+	"math"
 	"testing"
 
+	"tallyglass.example/tallyglass/internal/member/keys"
+	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -37,5 +40,30 @@ func TestAddressesCountTogetherOnlyOnceOneCommitteeStandsByThem(t *testing.T) {
 		w.start(2, "newer-2:1")
 		w.pass(3 * tick)
 		weighs("after another move", 1, both...)
+	})
+}
+
+// Thieves who move other seats after each renewal can leave too few for any hearing. The owner has restarted.
+func TestARenewalWinsTheListedAddressBackWithoutAHearing(t *testing.T) {
+	inWorld(t, func(w *world) {
+		stolen := w.record(1, 1, "lair:1", math.MaxUint64)
+		w.members[0].Book.replace(map[string]entry{w.name(1): {record: &stolen, listed: "old-1:1"}})
+		handover := w.Change(2, spec.Changes{Renewals: w.Renew(2, 1)})
+		w.deaf, w.members[1].Roster = true, roster.New(keys.Set{Private: w.KeysOf(w.Newest())[1]})
+		for _, s := range w.members {
+			chaintest.Must(0, s.Chain.Extend(handover))
+		}
+		w.pass(5 * tick)
+		w.wants(0, 1, "old-1:1")
+	})
+}
+
+func TestAThiefCannotSendASleeperBackToAListedAddress(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start(1, "new:1")
+		w.pass(3 * tick)
+		w.members[0].note(w.record(1, 1, "old-1:1", math.MaxUint64))
+		w.members[0].adopt(t.Context())
+		w.wants(0, 1, "new:1")
 	})
 }

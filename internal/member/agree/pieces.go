@@ -91,7 +91,7 @@ func (h *height) relayPieces() {
 }
 
 // askMakers asks for the whole of each block whose pieces have not come, as after a restart, with few links, or if
-// members disagree on the protocol. Only the maker is asked, so a faulty one cannot make honest members repeat anything.
+// members disagree on the protocol. Only the maker is asked, so a faulty one cannot make others repeat anything.
 func (h *height) askMakers() {
 	if h.spreading(2) || h.checker.busy {
 		return
