@@ -51,6 +51,7 @@ That window holds one whole block in half of a block's rounds, so it doubles eve
 | memory, MiB | 59 | 62 |
 
 Twice the traffic is worse. So we added *spares*: a member that has the block before its own piece relays that only to those who ask.
+The same window then sent 31 KB. That was one run, on six cores and with other savings of the same day, so it says nothing of CPU or lag.
 So every size uses pieces, and whole blocks remain only as protocol 1.
 
 Simply dropping the spare pieces would not do. Colluders could relay to all but one member, and so keep its token off every roll, by which it proves a lost record.

@@ -72,7 +72,8 @@ func (s Schedule) worstWithSlack() time.Duration {
 		return s.twoWorst()
 	}
 	worst := s.WorstHeight()
-	return min(s.twoWorst(), worst+max(leastCarried*s.Hop(), worst/4))
+	// Where waves are long, a few faulty first makers at successive heights leave the most.
+	return min(s.twoWorst(), worst+max(leastCarried*s.Hop(), worst/4, 4*s.Wave()))
 }
 
 // NeededLookahead is the least that faulty members cannot outlast.
