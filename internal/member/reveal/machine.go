@@ -37,6 +37,9 @@ const (
 	askAllAfter = time.Second            // without progress, before asking everybody
 	settleAfter = time.Second            // of being caught up, but behind the schedule, after an empty start
 
+	// A large committee asks everybody less often, or its questions and their answers would keep a slow round late.
+	questionsPerSecond = 120
+
 	prepareAhead = 3 * time.Second // at least, since preparing may queue behind a block
 )
 
@@ -157,10 +160,11 @@ func (m *Machine) CaughtUp() bool { return m.caughtUp && m.settled }
 // a committee of four, in which a halt leaves only one other. And no honest member may be past it: overdue shares
 // leave many at a time, so that is one who sends later shares and does not say that it lacks the round.
 func (m *Machine) HaltConfirmed() bool {
-	if len(m.noNewerRound) == 0 {
+	lacking, ahead, faults := 0, 0, spec.Faults(m.committee.Size())
+	needed := min(faults+1, m.committee.Quorum()-2)
+	if len(m.noNewerRound) < max(1, needed) {
 		return false
 	}
-	lacking, ahead, faults := 0, 0, spec.Faults(m.committee.Size())
 	for _, member := range m.net.Peers() {
 		if m.noNewerRound[member] {
 			lacking++
@@ -168,7 +172,7 @@ func (m *Machine) HaltConfirmed() bool {
 			ahead++
 		}
 	}
-	return lacking >= min(faults+1, m.committee.Quorum()-2) && ahead <= faults
+	return lacking >= needed && ahead <= faults
 }
 
 // Corroborated reports whether an honest member has been heard, and is no further than this one.
@@ -439,7 +443,8 @@ func (m *Machine) ask(now time.Time) time.Time {
 	peers := m.net.Peers()
 	m.random.Shuffle(len(peers), func(i, j int) { peers[i], peers[j] = peers[j], peers[i] })
 	few := min(len(peers), 3)
-	tooSoon := within(now, m.askedAllAt, askAllAfter) || within(now, m.openedAt, askAllAfter)
+	askAllEvery := max(askAllAfter, time.Duration(m.committee.Size())*time.Second/questionsPerSecond)
+	tooSoon := within(now, m.askedAllAt, askAllEvery) || within(now, m.openedAt, askAllAfter)
 	if tooSoon || within(now, overdue, askInterval) || m.isPreparing() {
 		peers = peers[:few]
 	} else if m.sealed < m.next && m.caughtUp && m.HaltConfirmed() {
