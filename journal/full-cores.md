@@ -36,10 +36,11 @@ and the only good one may have the last rank. That also rules out sending later 
 - **Handshakes that yield too.** A mirror cannot tell a client's first from its eighth, and the return after a crash took 8.2 s.
 - **A high priority for the waiters.** Their lag p99 was 53 to 79 in five healthy rounds, but their handshakes then starved the mirrors: 5.4 and 6.3 s after a crash, with reads lost. Lowering it for each handshake gave 7.6 s, and a stall of 866 in health.
 - **Taking back a client's other dials once one has brought the round.** It was written, and dropped unmeasured. The Go client finishes a handshake that the rules have given up, so only the load would have gained.
+- **Letting any of the million's workers read any tap.** Two small runs needed 6.9 and 22 s after a crash, so it was undone. In the worse one the rounds themselves were late, probably for a stalled disk.
 - BBR, the machine's congestion control, was about 1% of a profile, and sending bare acknowledgements less.
 
 ## On 32 cores
-All had 120 members, 40,000 waiters and 300,000 reads a second. Windows of seven rounds hold no vote on a block. No answer was wrong.
+All had 120 members, 40,000 waiters and 300,000 reads a second. Windows of seven rounds hold no vote on a block, and all runs came before the rule for hellos. No answer was wrong.
 
 | run | missed; reads lost | lag p50; p99 | read p99 | cores: mirrors; load |
 | --- | --- | --- | --- | --- |
@@ -54,7 +55,7 @@ The first five show that the crowd no longer collapses, even on two thirds of th
 
 The million on leases missed nothing. Their slowest client took 267 in health, and 407 when a busy mirror died. The best round's p99 was 201, and the median round's 279, faults included.
 **After a crash they needed 12.3 s,** and the crowd dropped 5.9 million answers, while real clients beside it were at most 2.5 s late.
-With 125,000 on four cores it took 7.9 s with 40% of the cores idle, probably since a worker that got most answers never rang its own clients' timers. Sharing the timers gave 4.2 s, and the large run had that. The workers have since shared the taps too.
+With 125,000 on four cores it took 7.9 s with 40% of the cores idle, probably since a worker that got most answers never rang its own clients' timers. Sharing the timers gave 4.2 s, and the large run had that.
 Clients ask for seals too early only because the benchmark shortens the lookahead, which left 107 s sealed where they look up to 120 s ahead.
 
 ## The roofline

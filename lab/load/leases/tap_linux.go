@@ -4,7 +4,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"net/netip"
-	"sync"
 	"sync/atomic"
 	"time"
 	"unsafe"
@@ -18,7 +17,6 @@ const blockSize, blocks, blockWait = 32 << 10, 1024, 2
 // A tap takes the IPv4 frames that one core delivers to its namespace, from a ring that it shares with the kernel.
 // A veth runs the receiver's side on the sender's core, so with a tap for each core no sender waits for another.
 type tap struct {
-	mu   sync.Mutex // held by the worker that reads it
 	fd   int
 	ring []byte
 	next int // block
@@ -51,10 +49,6 @@ func openTap() (*tap, error) {
 
 // read hands over the datagrams of the next block, and reports whether there was one.
 func (t *tap) read(take func([]datagram)) bool {
-	if !t.mu.TryLock() {
-		return false
-	}
-	defer t.mu.Unlock()
 	block := t.ring[t.next*blockSize:][:blockSize]
 	head := (*unix.TpacketHdrV1)(unsafe.Pointer(&block[unsafe.Offsetof(unix.TpacketBlockDesc{}.Hdr)]))
 	if atomic.LoadUint32(&head.Block_status)&unix.TP_STATUS_USER == 0 {

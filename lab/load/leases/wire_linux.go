@@ -105,14 +105,14 @@ func (w *wire) open(home, mirrors, workers int) error {
 		if err != nil {
 			return err
 		}
-		w.ends = append(w.ends, &wireEnd{wire: w, ring: ring})
+		w.ends = append(w.ends, &wireEnd{ring: ring})
 	}
-	for range runtime.NumCPU() {
+	for i := range runtime.NumCPU() {
 		t, err := openTap()
 		if err != nil {
 			return fmt.Errorf("opening a packet socket: %w", err)
 		}
-		w.taps = append(w.taps, t)
+		w.taps, w.ends[i%workers].taps = append(w.taps, t), append(w.ends[i%workers].taps, t)
 	}
 	return nil
 }
@@ -137,8 +137,8 @@ func (w *wire) close() {
 }
 
 type wireEnd struct {
-	wire    *wire
 	ring    *udp.Ring
+	taps    []*tap
 	dropped int
 }
 
@@ -154,9 +154,8 @@ func (e *wireEnd) send(from, to netip.AddrPort, data []byte) {
 
 func (e *wireEnd) flush() { e.dropped += e.ring.Flush() }
 
-// receive looks at every tap, since the kernel may put the busiest mirrors on a few cores.
 func (e *wireEnd) receive(take func([]datagram)) (some bool) {
-	for _, t := range e.wire.taps {
+	for _, t := range e.taps {
 		some = t.read(take) || some
 	}
 	return some
