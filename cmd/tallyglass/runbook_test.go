@@ -151,6 +151,9 @@ func TestABackupOutlivesARenewalThatIsNotInForce(t *testing.T) {
 	if out, err := cy.try("The yearly renewal", 3); err == nil {
 		t.Fatalf("the only copy of the seated keys was destroyed:\n%s", out)
 	}
+	if out, _ := cy.shell("server", "tallyglass doctor"); strings.Contains(out, "no round needs earlier keys") {
+		t.Errorf("the doctor calls the seated keys spent:\n%s", out)
+	}
 
 	dan.follow("A machine is lost", 0, 1)
 	b.awaitView(bea, "the backup to open the sealed rounds", func(r status.Report) bool { return r.Round > halted.Round })
@@ -327,6 +330,7 @@ func (s *site) destroyOldBackups() {
 		}
 		return allowed
 	})
+	s.awaits("they are in force, and no round needs earlier keys", "tallyglass doctor")
 }
 
 // tidy moves the files of an earlier change away.

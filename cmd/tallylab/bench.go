@@ -75,7 +75,7 @@ that host's part there with --host. Then give all their records to "bench report
 	f.IntVar(&c.UplinkMbit, "uplink-mbit", 0, `with --uplink none, pass this flag to each "tallyglass member"`)
 	f.IntVar(&c.Down, "down", 0, "how many members to kill before the window")
 	f.StringVar(&c.Attack, "attack", "", "the `name` of a Byzantine scenario, for f members to play during the window")
-	f.IntVar(&c.Makers, "attack-makers", 1, "how many attackers come first as makers; the rest do as proposers, up to 39 in all")
+	f.IntVar(&c.Makers, "attack-makers", 1, "how many attackers come first as makers; the rest do as proposers")
 	f.Uint64Var(&c.Rounds, "rounds", 0, "how many rounds to measure (default whole blocks, of 30 s or more)")
 	f.IntVar(&c.Clients, "clients", 4, "verifying clients of each mirror")
 	f.IntVar(&c.TypeScriptClients, "ts-clients", 0, `TypeScript clients in all; first run "npm run build" in js`)

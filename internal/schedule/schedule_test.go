@@ -38,7 +38,9 @@ func slowest(s schedule.Schedule, makers, proposers int, late bool) time.Duratio
 func chanceOfRunningDry(s schedule.Schedule) float64 {
 	const longest = 900
 	n, f := float64(s.Members), spec.Faults(s.Members)
-	seconds := func(d time.Duration) int { return int(math.Ceil(d.Seconds() / math.Ceil(n/300))) }
+	step := math.Ceil(n / 300)
+	seconds := func(d time.Duration) int { return int(math.Ceil(d.Seconds() / step)) }
+	allowed := func(d time.Duration) int { return int(math.Ceil(d.Seconds()) / step) } // no step adds to it
 	var takes [2][longest + 1]float64 // by whether the height starts late
 	for run, chance := 0, 1.0; run <= f; run++ {
 		honest := n - float64(f)
@@ -56,8 +58,8 @@ func chanceOfRunningDry(s schedule.Schedule) float64 {
 		for start, p := range delay {
 			late := min(1, start/seconds(3*s.Period()))
 			for took := 0; p > 0x1p-200 && took <= longest; took++ {
-				next[min(longest, max(0, start+took-seconds(s.Span())))] += p * takes[late][took]
-				if start+took > seconds(s.Lookahead()-s.Span()) {
+				next[min(longest, max(0, start+took-allowed(s.Span())))] += p * takes[late][took]
+				if start+took > allowed(s.Lookahead()-s.Span()) {
 					dry += p * takes[late][took]
 				}
 			}

@@ -48,7 +48,7 @@ func (r *Run) keepFirst(splits ...split) {
 func (r *Run) rig(every, apart uint64, splits []split) {
 	r.Build(r.All())
 	first := r.Victims
-	if run := r.LongestRun(); r.F > run { // no lookahead covers all of a larger committee's in a row
+	if run := harness.InARow(r.Schedule); r.F > run {
 		first = first[:min(run, len(first))]
 	}
 	for k, split := range splits {

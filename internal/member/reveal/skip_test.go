@@ -19,20 +19,26 @@ func (s *sim) age(rounds uint64, holders ...*member) {
 	}
 }
 
+// It must complete the quorum however messages are reordered. The skip is sure only if the newest round
+// arrives before the openings, as it was sent.
 func TestAnEmptyMemberSkipsAheadAndCompletesTheQuorum(t *testing.T) {
 	const age = 3 * Pipeline
-	s := seven(t)
-	s.lastArrival = map[[2]int]time.Time{} // the newest round is sent before the openings
-	s.age(age, s.members[:4]...)
-	s.runUntil(s.now.Add(time.Millisecond))
-	s.members[5].stop()
-	s.members[6].stop()
-	s.justAfter(age + 1)
-	s.wantRounds(0, age+1)
-	s.wantRounds(4, age+1)
-	first := slices.IndexFunc(s.members[4].openedAt[Pipeline:], func(at time.Time) bool { return !at.IsZero() })
-	if first != Pipeline-1 {
-		t.Errorf("it went on from round %d", Pipeline+first+1)
+	for run := range uint64(8) {
+		s, inOrder := newSim(t, worlds()[1], run/2), run%2 == 0
+		if inOrder {
+			s.lastArrival = map[[2]int]time.Time{}
+		}
+		s.age(age, s.members[:4]...)
+		s.runUntil(s.now.Add(time.Millisecond))
+		s.members[5].stop()
+		s.members[6].stop()
+		s.justAfter(age + 1)
+		s.wantRounds(0, age+1)
+		s.wantRounds(4, age+1)
+		first := slices.IndexFunc(s.members[4].openedAt[Pipeline:], func(at time.Time) bool { return !at.IsZero() })
+		if inOrder && first != Pipeline-1 {
+			t.Errorf("with seed %d it went on from round %d", run/2, Pipeline+first+1)
+		}
 	}
 }
 

@@ -15,6 +15,8 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/lab/check/history"
 )
@@ -138,5 +140,14 @@ func TestACappedConnectionShowsItsSocket(t *testing.T) {
 	defer conn.Close()
 	if socket, ok := conn.(syscall.Conn); !ok || chaintest.Must(socket.SyscallConn()) == nil {
 		t.Error("a member cannot set the options of a capped connection")
+	}
+}
+
+func TestAllColludersComeFirstWhereverTheLookaheadOutlastsThem(t *testing.T) {
+	for _, c := range []struct{ members, lookaheadS, want int }{{120, 0, 39}, {120, 120, 39}, {240, 0, 39}, {240, 992, 79}, {300, 1188, 99}} {
+		p := spec.Params{StartMS: 1, PeriodMS: 2000, LookaheadMS: 1000 * int64(c.lookaheadS)}
+		if got := InARow(chaintest.Must(schedule.Derive(p, c.members))); got != c.want {
+			t.Errorf("%+v: %d come first", c, got)
+		}
 	}
 }

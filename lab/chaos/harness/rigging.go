@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/schedule"
+	"tallyglass.example/tallyglass/internal/spec"
 )
 
 // A Rigging fixes who makes a block first and who proposes first, which the cue
@@ -50,4 +51,17 @@ func (r *Rigging) apply(fair schedule.Order) schedule.Order {
 		}
 	}
 	return order
+}
+
+// InARow is how many colluders a rigging may put first. That is all of them if the lookahead
+// outlasts so many, and otherwise the run that every default lookahead allows for.
+func InARow(s schedule.Schedule) int {
+	all, needed := spec.Faults(s.Members), s.Span()+s.WorstHeight()
+	for turn := s.LongestRun(); turn < all; turn++ {
+		needed += s.WorstTurn(turn + 1)
+	}
+	if needed < s.Lookahead() {
+		return all
+	}
+	return s.LongestRun()
 }

@@ -36,7 +36,7 @@ func (b *bench) corrupt() error {
 		colluders, numbers = append(colluders, i), append(numbers, strconv.Itoa(i))
 	}
 	path, conditions := filepath.Join(b.net.Dir, "conditions.json"), harness.Fair(b.Members)
-	makers, proposers := colluders[:b.Makers], colluders[b.Makers:max(b.Makers, s.LongestRun())]
+	makers, proposers := colluders[:b.Makers], colluders[b.Makers:max(b.Makers, harness.InARow(s))]
 	conditions.Riggings = []harness.Rigging{{Height: height, Makers: makers, Proposers: proposers}}
 	for i, p := range b.net.Members {
 		p.Argv = slices.Concat([]string{b.Lab, "member"}, p.Argv[2:], []string{"--conditions", path})
