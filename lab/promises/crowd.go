@@ -212,13 +212,19 @@ func (d *driver) watchByCommand() {
 	check(cmd.Start())
 	emit(event{kind: "join", who: 1, num: from, code: "command"})
 	for lines.Scan() {
-		var r struct {
-			Round      uint64
-			Randomness string
-		}
-		json.Unmarshal(lines.Bytes(), &r)
-		value, _ := hex.DecodeString(r.Randomness + "0000000000000000")
-		emit(event{kind: "round", who: 1, code: "ok", round: r.Round, value: six(value), bytes: digest(lines.Bytes())})
+		emit(takenOnTrust(event{kind: "round", who: 1, code: "ok"}, lines.Bytes()))
 	}
 	witness(69, false, "tallyglass watch ended: %v", cmd.Wait())
+}
+
+// takenOnTrust fills an event in with what a round's JSON says. The judge compares that with what was verified.
+func takenOnTrust(e event, round []byte) event {
+	var r struct {
+		Round      uint64
+		Randomness string
+	}
+	json.Unmarshal(round, &r)
+	value, _ := hex.DecodeString(r.Randomness + "0000000000000000")
+	e.round, e.value, e.bytes = r.Round, six(value), digest(round)
+	return e
 }

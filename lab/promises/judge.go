@@ -214,10 +214,13 @@ func (j *judge) newestBefore(t int64) (newest uint64) {
 	return newest
 }
 
-// either picks the Go client's promise or the TypeScript client's.
+// either picks the Go client's promise or the TypeScript client's. A relay's user has one promise for everything.
 func (j *judge) either(e event, inGo, inTypeScript int) int {
-	if j.joined[e.who].code == "typescript" {
+	switch j.joined[e.who].code {
+	case "typescript":
 		return inTypeScript
+	case "relay":
+		return relayPromise
 	}
 	return inGo
 }

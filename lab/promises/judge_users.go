@@ -66,7 +66,7 @@ func (j *judge) oneWait(e event, previous map[int]event, woke map[int]int64) {
 		j.noteTime(e.got, crowdLag, e.got-out)
 		return
 	}
-	if user.round > 0 { // it is on a slow link
+	if user.round > 0 || class == "relay" { // it is on a slow link, or a hop further away
 		return
 	}
 	j.noteTime(e.got, timedLag, e.got-max(out, woke[e.who]))

@@ -97,13 +97,15 @@ var promises = [...]string{
 	84: "withheld, not void",
 	85: "an office's crash",
 	86: "the right chain",
-	87: "compact streams", 88: "tiles", 89: "leases", 90: "relays",
+	87: "compact streams", 88: "tiles", 89: "leases", 90: "relays", 91: "a relay's calls",
+	92: "upgrades", 93: "pieces", 94: "the lookahead", 95: "large committees",
+	96: "learned addresses", 97: "backups", 98: "exports", 99: "Solidity",
 }
 
 // elsewhere are the rows that a record cannot judge.
 var elsewhere = []int{
 	7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 75, 76, 77, 78, 79,
-	80, 81, 82, 83, 84, 85, 86, 87, 88, 89, 90,
+	80, 81, 82, 83, 84, 85, 86, 87, 88, 89, 90, 92, 93, 94, 95, 96, 97, 98, 99,
 }
 
 // word is a promise's verdict. It is "kept" only if every fault that bears on it took effect,

@@ -88,6 +88,9 @@ var plants = []plant{
 	{56, "stamps that never come", "registered", every, "", lose},
 	{57, "a second result", "find", every, "afterwards", otherValue},
 	{69, "a skipped round", "round", "command", "calm", lose},
+	{91, "a forged round", "get", "relay", "calm", otherValue},
+	{91, "a skipped round", "round", "relay", "calm", lose},
+	{91, "a failed read", "get", "relay", "calm", failed},
 }
 
 func (f plant) suits(e event) bool {

@@ -24,6 +24,7 @@ const roundsInAStep = 8
 // soundUsers has one user of each class that a planted fault asks for.
 var soundUsers = map[string]int{
 	"command": 1, "sentinel": perWorker, "pinned": perWorker + 1, "typescript": 2 * perWorker, "newcomer": perWorker + 2,
+	"relay": relayUser,
 }
 
 // soundRecord has some steps of the timetable, with every kind of event that a fault is planted in.
@@ -117,7 +118,7 @@ func (r *recorder) publish(round uint64, at int64) {
 		r.give("http-first", mirror, round, at)
 		r.give("http-second", mirror, round, at+5)
 	}
-	for _, class := range []string{"command", "sentinel", "pinned", "typescript"} {
+	for _, class := range []string{"command", "sentinel", "pinned", "typescript", "relay"} {
 		r.give("round", soundUsers[class], round, at+10)
 	}
 }
@@ -128,7 +129,7 @@ func (r *recorder) read(round uint64) {
 	r.give("http-latest", r.Members, round, at)
 	r.give("http-round", r.Members, round-1, at)
 	r.add(event{kind: "http-health", who: r.Members, num: round, sent: at - 10, got: at, code: "200"})
-	for _, class := range []string{"sentinel", "typescript", "newcomer"} {
+	for _, class := range []string{"sentinel", "typescript", "newcomer", "relay"} {
 		r.give("latest", soundUsers[class], round, at)
 		r.give("get", soundUsers[class], round-1, at)
 	}

@@ -46,7 +46,7 @@ var steps = []step{
 	always("one-dies", (*driver).killMirror, 31, 35, 37, 43),
 	always("one-hangs", (*driver).pauseMirror, 31, 35, 37, 43, 44),
 	always("one-vanishes", (*driver).cutOffMirror, 31, 35, 43),
-	always("one-lies", func(d *driver) { d.betrayFor(6, "lie", "", 1) }, 28, 31, 35, 40, 43),
+	always("one-lies", func(d *driver) { d.betrayFor(6, "lie", "", 1) }, 28, 31, 35, 40, 43, 91),
 	always("one-holds-back", func(d *driver) { d.betrayFor(7, "hold", "", 2) }, 31, 43),
 	always("one-delays", func(d *driver) { d.betrayFor(6, "delay", "", 0) }, 31, 43),
 	always("one-refuses-reads", func(d *driver) { d.betrayFor(6, "refuse", "burst", 1) }, 35),
@@ -56,7 +56,7 @@ var steps = []step{
 	always("three-dawdle-over-reads", (*driver).threeDawdle, 33, 36, 44),
 	always("three-ignore-reads", (*driver).threeIgnoreReads, 30, 33, 36, 42, 44, 55),
 	always("three-hang", (*driver).pauseThreeMirrors, 30, 36, 37, 42, 44),
-	always("mirror-waves", (*driver).waves, 29, 30, 36, 41, 42, 69),
+	always("mirror-waves", (*driver).waves, 29, 30, 36, 41, 42, 69, 91),
 	always("slow-readers", (*driver).slowReaders, 4, 30, 42, 44),
 	always("f-die", (*driver).killSome, 10, 20, 56, 67),
 	always("f-restart", (*driver).restartSome, 20),
@@ -72,7 +72,7 @@ var steps = []step{
 	inSmall("empty-disk-while-f-down", (*driver).emptyOneMore, 20, 70),
 	always("bad-bytes", (*driver).badBytes, 18),
 	always("kill-everything", (*driver).killEverything, 1, 11, 13, 24, 29, 41, 52, 54),
-	always("halt-with-traitors", (*driver).halt, 1, 4, 23, 24, 26, 32, 38, 42, 45, 47, 48, 53, 67, 69),
+	always("halt-with-traitors", (*driver).halt, 1, 4, 23, 24, 26, 32, 38, 42, 45, 47, 48, 53, 67, 69, 91),
 	always("afterwards", (*driver).afterwards, 1, 2, 3, 5, 6, 11, 16, 25, 46, 52, 53, 56, 57, 58, 61, 64, 65, 68),
 	always("all-lose-data", (*driver).loseData, 17),
 	inSmall(lastStep, (*driver).fork, 1),
@@ -139,6 +139,7 @@ func (d *driver) startLoad() {
 	fmt.Fprintln(d.users[d.Workers].input) // lets the sentinels in
 	go d.readAtRandom()
 	go d.watchByCommand()
+	go d.useRelay()
 	go d.organise()
 	d.wakeReaders = d.pauseReaders()
 	wait(6)
