@@ -56,6 +56,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 ## Serving
 - [How history lies on disk](storage-layout.md) (both versions)
 - [Coming back to an old chain](coming-back.md) (version 2)
+- [Coming back quickly, all at once](returning-quickly.md)
 - [Why a member's memory grew](level-memory.md) (about the former store), and how a mirror's was shown to be level
 - [Which HTTP engine](http-engine.md)
 - [Goroutines or event loops](event-loops.md)
