@@ -15,7 +15,7 @@ The cost of a handshake was not the problem. Five rules each made more work when
 | --- | --- |
 | A hearing that lacked confirmations was held anew each second, with up to four calls open to each source. Each copy of a fetched block began another. | Late answers count, so only those who have answered in vain are asked again. Copies share a hearing. |
 | A handshake was given up after 5 s, and a call after 10 s. | Both get 30 s. The kernel still ends one after 10 s if the other machine is gone. |
-| A member whose blocks had run out held hearings after 1, 2, 4 and 8 s, although each had succeeded. | A confirmation lasts 30 s, and a quorum on old links needs none. No block or handover is taken on the strength of these hearings' absence. |
+| A member whose blocks had run out held hearings after 1, 2, 4 and 8 s, although each had succeeded. | A confirmation lasts 30 s, and a quorum on old links needs none. Blocks and handovers still need their own. |
 | A call was ousted after its handshake if 32 were open. One preempted answer, charged by the clock on the wall, could hold them all for 1.5 s. | A hearing's call that names no header is answered at once. |
 | The second end dialled after 1 to 2 s, and its link replaced the first if it took over 5 s. | Its dials are spread over 25 ms a member, and it yields by when it began. |
 
@@ -80,3 +80,14 @@ Started 20 s late, the chain is now on time after 29 s. With `--rounds-per-epoch
 If a mirror's three chosen upstreams fall silent, it gets the round from a standby. Unless that is one of the round's openers, it has the round 200 ms late, which with the sweep of the waiters leaves nothing of 300 ms.
 An opener can see this coming: three active members that were heard in the last round have sent no share 40 ms after a quorum has. It then tells the quiet members at once.
 In the machine's simulation their lag falls from 214 ms to under 60. The mirror has new chosen upstreams by the next round. A false alarm costs only that the quiet members work during the peak.
+
+## At full size
+
+[The results](../docs/RESULTS.md#coming-back) have the commands. Each was run once, and the host took 13 and 22% of the machine in two of the three runs. So those show neither that a target holds nor that it cannot.
+The release a16f3d4 was measured by `chaos kill-all` and `long-halt`, on 16 cores with shaped links, at 6 s and 21 rounds a second. The methods differ.
+
+- **All restart.** A mirror was on time after 7.5 and 2.0 s. In the first, 1.6 s lay between the first member's start and the last one's. Before `Hurry`, on a quiet host, the next round had come after 2.7, 2.6 and 2.6 s.
+- **The backlog.** Rounds 9 to 90 reached a mirror in 2.08 s. Rounds 9 to 30 took 1.16 s of that, and the other 60 came at 65 a second. The first came over 2 s after the paused members woke, partly since those distrust what they read in their first second.
+  We guess that the slow beginning is their reading of 160 s of questions. No profile was taken.
+- **A third falls silent.** The first strike cost nothing that shows: 108 ms, where the slowest waiter in health took 104. The second began on a machine that had not recovered from the restart.
+  The start of 39 members takes about 20 core-seconds on the crowd's own machine (calculated), a second before a round is due, so that round would probably miss on a quiet host too.
