@@ -41,8 +41,9 @@ This is the chance, for each height, that the sealed rounds run out under the de
 | 300 | 8 min 42 s | 2^-92 | 2^-88 |
 | 500 | 12 min 2 s | 2^-87 | 2^-83 |
 | 1,000 | 23 min 40 s | 2^-47 | 2^-41 |
+| 1,000, with [the slack that this led to](shorter-lookahead.md) | 26 min | 2^-56 | 2^-48 |
 
-At 1,000 members that is 2^-22 in five years, and more than the 2^-57 of one overlong run. Waves are so long there that a few middling heights add up. It would cost a gap, and no value.
+At 1,000 members that was 2^-22 in five years, and is now 2^-29. It is more than the 2^-57 of one overlong run. Waves are so long there that a few middling heights add up. It would cost a gap, and no value.
 Settings like those that a16f3d4 gave 120 and 300 members still have no shortfall. At every size and at seven periods, a default epoch has at most q − f rounds, and the reserve holds no cue back.
 
 ## What held

@@ -31,7 +31,7 @@ At 300 members the changes gain this, one after another.
 The old hop grew by 0.8 ms a member, but a vote costs about 0.2 ms. The aim of 6 minutes is missed: 39 wasted turns and one block take longer than that.
 At 1,000 members the maker's CPU decides. Its block needs 170 rounds to keep up, which is the most that fit, and the lookahead is 26 minutes.
 There several moderately bad heights add up. A second calculation, which also charges each faulty maker a check and a relaying, gave odds of only 2^-47 with a quarter's slack.
-Four waves of slack make that 2^-56, or 2^-48 if colluders also fail one honest turn at every height. It gives 2^-100 for 120 members, and 2^-88 for 300.
+Four waves of slack make that 2^-56, or 2^-48 if colluders also fail one honest turn at every height. With that turn it gives 2^-100 for 120 members, and 2^-88 for 300.
 
 ## Existing chains
 Their genesis holds the lookahead and the timeout, and a test freezes what 120 members derive from those. A wave still leaves up to 5 s for sending a block whole.

@@ -1,7 +1,6 @@
 package spread
 
 import (
-	"maps"
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -84,19 +83,17 @@ func (p *Pile[Topic]) fits(piece wire.Piece) bool {
 
 // hold keeps a relay's piece, in place of any that it has sent for the same slot.
 func (p *Pile[Topic]) hold(relay int, piece held[Topic]) {
-	p.drop(relay, piece.slot.is)
+	p.drop(relay, piece.slot)
 	if pieces := p.held[relay]; len(pieces) >= p.Keep {
-		p.drop(relay, pieces[0].slot.is)
+		p.drop(relay, pieces[0].slot)
 	}
 	p.held[relay] = append(p.held[relay], piece)
 	p.counts[piece.version]++
 }
 
-func (s slot[Topic]) is(other slot[Topic]) bool { return s == other }
-
-func (p *Pile[Topic]) drop(relay int, unwanted func(slot[Topic]) bool) {
+func (p *Pile[Topic]) drop(relay int, s slot[Topic]) {
 	p.held[relay] = slices.DeleteFunc(p.held[relay], func(piece held[Topic]) bool {
-		if !unwanted(piece.slot) {
+		if piece.slot != s {
 			return false
 		}
 		p.counts[piece.version]--
@@ -116,20 +113,9 @@ func (p *Pile[Topic]) rebuild(v version[Topic]) []byte {
 				data[relay] = piece.data
 			}
 		}
-		p.drop(relay, v.slot.is)
+		p.drop(relay, v.slot)
 	}
 	p.rebuilt[v.slot] = true
 	must(newCoder(p.Members).ReconstructData(data))
 	return slices.Concat(data[:needed(p.Members)]...)[:v.size:v.size]
-}
-
-// Forget drops all that the pile knows of some slots.
-func (p *Pile[Topic]) Forget(over func(topic Topic, sender int) bool) {
-	unwanted := func(s slot[Topic]) bool { return over(s.topic, s.sender) }
-	for relay := range p.held {
-		p.drop(relay, unwanted)
-	}
-	for _, marks := range []map[slot[Topic]]bool{p.relayed, p.rebuilt} {
-		maps.DeleteFunc(marks, func(s slot[Topic], _ bool) bool { return unwanted(s) })
-	}
 }

@@ -23,15 +23,10 @@ import (
 )
 
 const (
-	// mostAtOnce is the bytes that hold a share back for under 100 ms on a link of 100 Mbit/s.
-	mostAtOnce = 1 << 20
 	// grain is the bytes that the coder works on together.
 	grain    = 64
 	hashSize = len(spec.Hash{})
 )
-
-// Worthwhile reports whether a message is too large to be sent to all members at once, and whole.
-func Worthwhile(size, members int) bool { return size*members > mostAtOnce }
 
 // needed is how many pieces rebuild a message: q − f, which is more than f.
 func needed(members int) int { return spec.Quorum(members) - spec.Faults(members) }

@@ -84,9 +84,7 @@ func TestAMemberRelaysOnlyItsFirstPieceFromTheSender(t *testing.T) {
 		relays(0, 2, pieces[0]), relays(0, 1, pieces[1]), relays(0, 1, pieces[0]),
 		relays(0, 1, Cut(message(101), 4, 1)[0]), relays(1, 1, pieces[0]),
 	}
-	pile.Forget(func(topic, _ int) bool { return topic == 0 })
-	got = append(got, relays(0, 1, pieces[0]), relays(1, 1, pieces[0]))
-	if !slices.Equal(got, []bool{false, false, true, false, true, true, false}) {
+	if !slices.Equal(got, []bool{false, false, true, false, true}) {
 		t.Error(got)
 	}
 }
