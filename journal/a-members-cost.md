@@ -74,6 +74,13 @@ These are medians in ms after the due time, from a traced build on 32 cores, bef
 
 Arithmetic takes nearly twice as long there as in a loop. Three pairings and two syncs stand in a row, and each is there for safety.
 
+## All together
+One pair of runs at 120 members on 32 cores, on a busy host, gave 31.2 ms of CPU against the release's 40.9. Lag was 12.6 ms against 11.6 at p50, and 16.2 against 24.6 at p99.
+Three more runs of much the same code gave 32 to 35 ms, and a p99 of 12 to 15. That code had pieces and cheaper votes too. It still lacked the looser sleeps, the rarer collections and both gains in lag.
+
+Three hundred real members had a lag of 17 ms at p50 and 23 at p99, and 18 ms of CPU. **That flatters,** since the 30 rounds ended before the block was sent.
+We also tried to compare the two versions on four cores, which taught nothing: both started late, and the release did not finish in time.
+
 ## What lost
 | option | why |
 | --- | --- |
