@@ -162,6 +162,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 ## Reading it
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)
+- [A second trial: calls, exports, setting up and Solidity](second-trial.md)
 
 ## Bugs
 Each bug of version 3 has a file, with how it showed, its cause, its fix, what that cost, and its test. Those that are not wholly fixed are also in

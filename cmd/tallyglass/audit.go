@@ -163,7 +163,7 @@ func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {
 	}
 	chain, err := upstream.FindChain(ctx, servers, hash)
 	if err != nil {
-		return audit.Remote{}, fmt.Errorf("%w; check --url and --chain", err)
+		return audit.Remote{}, noChainFound(err)
 	}
 	return audit.Remote{Chain: chain, Servers: servers}, nil
 }

@@ -23,6 +23,12 @@ user may use all that is in the folders. The exit status is 1 if a check fails.`
 			if err := f.check(cmd); err != nil {
 				return err
 			}
+			if file := namedSettings(cmd); file != "" {
+				if local, err := localServers(file); err == nil && local.onlyServesReaders() && local.member.genesis == f.genesis {
+					return invalid{fmt.Errorf("no member is set up here, since %s is missing; for a mirror, run %q",
+						f.genesis, "tallyglass doctor mirror")}
+				}
+			}
 			return diagnose(cmd, doctor.Member(cmd.Context(), doctor.Files{
 				Genesis: f.genesis, Peers: f.peers, Keys: f.keys, Dir: f.Dir, HTTP: f.HTTP, Address: f.Address,
 			}, f.Limits))

@@ -83,7 +83,11 @@ func (b *realBeacon) followMirrors(upstreams string) {
 	setUp(first, block(first, "TLS", 1))
 	first.awaits("randomness", block(first, "TLS", 2))
 	first.wants("unknown authority", strings.Replace(block(first, "TLS", 2), "tallyglass get --tls-ca ca.pem", "! tallyglass get", 1))
+	for _, command := range []string{"! tallyglass get", "! tallyglass audit"} {
+		first.wants("with --tls-ca", strings.Replace(block(first, "TLS", 2), "tallyglass get --tls-ca ca.pem", command, 1))
+	}
 	first.awaits("margin", "tallyglass status")
+	first.wants(`run "tallyglass doctor mirror"`, "! tallyglass doctor")
 
 	upstreams = "https://localhost" + first.http[strings.LastIndex(first.http, ":"):]
 	setUp(second, strings.Replace(block(second, "Mirrors and a CDN", 0), " --http", " --tls-ca "+first.path("server/ca.pem")+" --http", 1))

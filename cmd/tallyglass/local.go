@@ -141,8 +141,10 @@ func (l *local) chain() string {
 	return ""
 }
 
+func (l *local) onlyServesReaders() bool { return l.mirror != nil && !l.hasMember() }
+
 func (l *local) memberURL() string {
-	if l.mirror != nil && !l.hasMember() {
+	if l.onlyServesReaders() {
 		return ""
 	}
 	return upstream.LocalURL(l.member.HTTP)

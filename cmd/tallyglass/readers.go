@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -72,9 +74,17 @@ func (s *servers) dial(ctx context.Context, options ...client.Option) (*client.C
 	}
 	c, err := client.Dial(ctx, beacon.Hash(hash), s.urls, options...)
 	if err != nil {
-		return nil, fmt.Errorf("%w; check --url and --chain", err)
+		return nil, noChainFound(err)
 	}
 	return c, nil
+}
+
+// noChainFound says what to do when no server gave the genesis. The client keeps only the text of a connection's error.
+func noChainFound(err error) error {
+	if strings.Contains(err.Error(), x509.UnknownAuthorityError{}.Error()) {
+		return fmt.Errorf("%w; if that authority is a private one, give its certificate with --tls-ca", err)
+	}
+	return fmt.Errorf("%w; check --url and --chain", err)
 }
 
 // soonest is [draw.Soonest] by the lookahead that is in force. A motion may have changed that,

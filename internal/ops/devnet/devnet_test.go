@@ -89,3 +89,17 @@ func TestTheDefaultDevnetShowsARoundWithinHalfAMinuteOnTwoCores(t *testing.T) {
 		t.Errorf("the warm-up alone is %v", d)
 	}
 }
+
+func TestARehearsedJoinLeavesAChainForDrawsItsLookahead(t *testing.T) {
+	s, err := schedule.DeriveForDraws(spec.Params{PeriodMS: 2000}, 4)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if flags := joinFlags(s, "card"); slices.Contains(flags, "--lookahead") {
+		t.Errorf("on a chain for draws, the motion has %q", flags)
+	}
+	s.LookaheadMS++
+	if flags := joinFlags(s, "card"); !slices.Contains(flags, "--lookahead") {
+		t.Errorf("on a beacon whose lookahead is too short, the motion has only %q", flags)
+	}
+}

@@ -141,13 +141,17 @@ func (r *rehearsal) join() {
 	r.do(r.publish)
 	card := r.makeCard(r.subject)
 	r.start(r.subject)
-	grown := schedule.OfCommittee(r.committee)
-	grown.Members++
+	r.carry(append(r.quorum(), r.subject), joinFlags(schedule.OfCommittee(r.committee), card)...)
+}
+
+// joinFlags are those of a motion that adds one member. A chain for draws keeps its short lookahead.
+func joinFlags(s schedule.Schedule, card string) []string {
+	s.Members++
 	flags := []string{"--add", card}
-	if needed := grown.NeededLookahead(); needed > grown.Lookahead() {
+	if needed := s.NeededLookahead(); needed > s.Lookahead() && !s.ForDraws() {
 		flags = append(flags, "--lookahead", needed.String())
 	}
-	r.carry(append(r.quorum(), r.subject), flags...)
+	return flags
 }
 
 func (r *rehearsal) leave() {
