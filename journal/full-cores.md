@@ -40,7 +40,7 @@ and the only good one may have the last rank. That also rules out sending later 
 - BBR, the machine's congestion control, was about 1% of a profile, and sending bare acknowledgements less.
 
 ## On 32 cores
-All had 120 members, 40,000 waiters and 300,000 reads a second. Windows of seven rounds hold no vote on a block, and all runs came before the rule for hellos. No answer was wrong.
+All had 120 members, 40,000 waiters and 300,000 reads a second. Windows of seven rounds hold no vote on a block, and all but the last two runs came before the rule for hellos. No answer was wrong.
 
 | run | missed; reads lost | lag p50; p99 | read p99 | cores: mirrors; load |
 | --- | --- | --- | --- | --- |
@@ -50,8 +50,11 @@ All had 120 members, 40,000 waiters and 300,000 reads a second. Windows of seven
 | five healthy rounds, | 0; 0 | the slowest 244 | 688 | 12.2 |
 | and then all crash | 0; **3.2 million** | all were on time in **11.7 s** | never | 12.8; 14.9 |
 | five mirrors, which have places for 2.2 streams a client | **43**; 0 | 55; **1,524** | 2,064 | 11.3; 13.6 |
+| `75e1413`, 24 mirrors | 0; 0 | 63; 152 | 983 | 12.4; 12.8 |
+| `75e1413`, five mirrors, while the host took 5.5% | **13**; 0 | 67; 199 | 3,834 | 10.7; 12.2 |
 
 The first five show that the crowd no longer collapses, even on two thirds of the machine. One of them had a crash, and needed 21.5 s.
+In the last run only 12,588 dials were answered, against 101,447 dials and streams given up, and 2.4% of TCP segments were sent again. The mirrors' one goroutine for accepting may be starved by the reads, so that their listen queues overflow. That was not checked.
 
 The million on leases missed nothing. Their slowest client took 267 in health, and 407 when a busy mirror died. The best round's p99 was 201, and the median round's 279, faults included.
 **After a crash they needed 12.3 s,** and the crowd dropped 5.9 million answers, while real clients beside it were at most 2.5 s late.
