@@ -297,6 +297,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [RD5](bugs/RD5-genesis-teaches-patience.md) | Mirrors that gave the genesis slowly cost a new client's read 2.5 s | fixed | a tester |
 | [RE1](bugs/RE1-reads-wait-behind-look-ups.md) | In TypeScript, a burst of look-ups held up reads of rounds | fixed | a tester |
 | [RE2](bugs/RE2-hidden-page-with-a-slow-clock.md) | With a slow clock, a wait in a hidden page is late | fixed | a tester |
+| [BL1](bugs/BL1-one-link-left.md) | A member with one link left cannot confirm a block that it missed | open | the simulation |
 | [LS1](bugs/LS1-neighbour-who-leaves.md) | Neighbours who leave with their leases stall a mirror's copies | open | a reviewer |
 | [RE3](bugs/RE3-flood-hides-old-draws.md) | A flood of look-ups can keep a reader from an old draw | open | a tester |
 | [RL1](bugs/RL1-hearing-by-a-fast-clock.md) | A hearing of lineages that was held by a fast clock counted as fresh for too long | fixed | a review |

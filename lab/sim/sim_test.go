@@ -22,6 +22,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 var (
@@ -53,6 +54,13 @@ func TestIntents(t *testing.T) { runSchedules(t, Intents, "1-8") }
 
 // TestBrokenLinks gives them schedules in which f members are down, and some of the others have no link.
 func TestBrokenLinks(t *testing.T) { runSchedules(t, BrokenLinks, "1-4") }
+
+func TestAMemberWithOneLinkTakesABlockThatItMissed(t *testing.T) {
+	if known.Bug(t, "BL1", `(?s)too few sources confirm.*though one member reaches a quorum`) {
+		return
+	}
+	runSchedules(t, BrokenLinks, "7-7")
+}
 
 // TestCopies gives them schedules in which a member goes back to copies from the midst of its vote.
 func TestCopies(t *testing.T) { runSchedules(t, Copies, "1-6") }
