@@ -202,6 +202,9 @@ func (s *simulation) checkShare(p *process, round uint64) {
 
 // atRisk reports whether so many have resumed at a height, or had old disks, that a fork there is the risk that the guide warns of.
 func (s *simulation) atRisk(height uint64) bool {
+	if s.script == forgedPast { // its thieves hold every retired key, and hearings must keep their fork out
+		return false
+	}
 	c := s.lineage.CommitteeOfHeight(height)
 	forgetful := maps.Clone(s.restored)
 	maps.Copy(forgetful, s.resumed[height])
