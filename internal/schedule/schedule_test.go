@@ -41,7 +41,7 @@ func chanceOfRunningDry(s schedule.Schedule) float64 {
 	step := math.Ceil(n / 300)
 	seconds := func(d time.Duration) int { return int(math.Ceil(d.Seconds() / step)) }
 	allowed := func(d time.Duration) int { return int(math.Ceil(d.Seconds()) / step) } // no step adds to it
-	var takes [2][longest + 1]float64 // by whether the height starts late
+	var takes [2][longest + 1]float64                                                  // by whether the height starts late
 	for run, chance := 0, 1.0; run <= f; run++ {
 		honest := n - float64(f)
 		ends := chance * honest / (n - float64(run)) * (honest - 1) / (n - float64(run) - 1)
