@@ -58,5 +58,6 @@ Settings like those that a16f3d4 gave 120 and 300 members still have no shortfal
 
 ## What is left
 
-- In a committee of 3f + 1, the rest of a quorum is only 2f, so a hearing leaves out f − 1. At four members that is none.
+- In a committee of 3f + 1, the rest of a quorum is only 2f, so the first fix left out f − 1 there. That let thieves add up again, at 4, 7, 100 or 1,000 members.
+  It now leaves out f at every size. With f down and f of the rest moved, such a member that restarts waits for another or for an edit, as it did before addresses were learned.
 - A large committee whose operators choose protocol 1 is not covered. By reading, colluders who fill the common room for unfinished messages could also have the links closed that carry whole blocks.

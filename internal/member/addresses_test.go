@@ -54,11 +54,16 @@ func TestLearnedNamesAreCalledAndTellOfGrowth(t *testing.T) {
 	})
 }
 
-// There are eight members, and so two may be faulty. The member has slept through the renewal of the keys with which
+// There are seven or eight members, and so two may be faulty. The member has slept through the renewal of the keys with which
 // a thief moved some seats. Only those, and the machines that are faulty now, answer it, with a forged handover.
 func TestSeatsThatThievesHaveMovedDoNotAddUp(t *testing.T) {
-	truth := chaintest.New(1, 8, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
-	fork := chaintest.New(1, 8, truth.Params)
+	testMovedSeats(t, 7)
+	testMovedSeats(t, 8)
+}
+
+func testMovedSeats(t *testing.T, size int) {
+	truth := chaintest.New(1, size, spec.Params{EpochsPerBlock: 1, RoundsPerEpoch: 2})
+	fork := chaintest.New(1, size, truth.Params)
 	fork.Change(2, spec.Changes{Renewals: fork.Renew(2, 0)})
 	for name, c := range map[string]struct {
 		movedIn []int // by seat, the committee
@@ -84,7 +89,7 @@ func TestSeatsThatThievesHaveMovedDoNotAddUp(t *testing.T) {
 			}
 			chaintest.Must(0, durable.Save(filepath.Join(dir, "addresses"), chaintest.Must(json.Marshal(learned))))
 			s := openAmong(t, truth, peers)
-			s.Contacts, s.Book = listOf(8), addresses.NewBook(dir, func(string) string { return "home:1" })
+			s.Contacts, s.Book = listOf(size), addresses.NewBook(dir, func(string) string { return "home:1" })
 			chaintest.Must(0, s.Book.Load())
 			if err := s.hearings.Hold(t.Context()); (s.Chain.Newest().Number == 1) != c.taken {
 				t.Errorf("%s: the member holds committee %d, and its hearing gave %v", name, s.Chain.Newest().Number, err)

@@ -40,8 +40,7 @@ func (b *Book) Weigh(sources []string, newest *spec.Committee, machines func([]s
 			learned[source], committees = e.span, append(committees, e.first)
 		}
 	}
-	// The rest of a quorum must suffice, even if all have moved. That leaves one fewer out in a committee of 3f + 1.
-	weight, leftOut := machines(listed), min(newest.Faults(), newest.Quorum()-2-newest.Faults())
+	weight := machines(listed)
 	slices.Sort(committees)
 	for _, committee := range slices.Compact(committees) {
 		together := slices.Clone(listed)
@@ -50,7 +49,7 @@ func (b *Book) Weigh(sources []string, newest *spec.Committee, machines func([]s
 				together = append(together, source)
 			}
 		}
-		weight = max(weight, machines(together)-leftOut)
+		weight = max(weight, machines(together)-newest.Faults())
 	}
 	return weight
 }

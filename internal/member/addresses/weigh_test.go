@@ -25,7 +25,7 @@ func TestAddressesCountTogetherOnlyOnceOneCommitteeStandsByThem(t *testing.T) {
 		chaintest.Must(0, s.Chain.Extend(w.Change(2, spec.Changes{Renewals: w.Renew(2, 1)})))
 		w.start(2, "new-2:1")
 		w.pass(3 * tick)
-		both := []string{s.Book.Source(w.name(1)), s.Book.Source(w.name(2))}
+		both := []string{s.Book.Source(w.name(1)), s.Book.Source(w.name(2)), w.name(3)} // and one for the hearing to leave out
 		weighs("with one key retired", 1, both...)
 
 		renewed := wire.Address{Name: []byte(w.name(1)), Address: []byte("new-1:1")}
