@@ -508,6 +508,24 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |
 
+## The results of versions 2 and 3
+These pages are kept as they were written. Each names the commits that it measured.
+
+- [The summary, with every target and miss](results/earlier.md), and [what the folder holds](results/README.md)
+- [What the fixes of the bugs cost](what-the-fixes-cost.md)
+- [100,000 rounds against five colluders of 16](results/bias.md)
+- [What the outside checker found](results/promises.md)
+- [Changes of members and keys](results/handovers.md)
+- [Registering draws under faults and floods](results/draws.md)
+- [One member under siege](results/siege.md)
+- [Lag and cost on one machine](results/delivery.md), and [version 3 beside version 2](results/speed.md)
+- [Several machines](results/machines.md)
+- [A mirror with 40 upstreams](results/upstreams.md)
+- [Fetching the past](results/fetching.md)
+- [40,000 clients under faults, and mirrors under floods](results/storms.md)
+- [The TypeScript client under faults](results/typescript.md)
+- [Dieharder on the draws' generator](results/dieharder/README.md)
+
 ## The results of version 1
 These pages are kept as they were written, with every failed run. Their commands are those of their own commits.
 

@@ -84,4 +84,4 @@ during which it releases nothing. With two cores that is harmless. On a crowded 
   So do the two small limits that remain outside the accounts, on a maker's rolls and on suspicions for the evidence.
 - The kernel's buffers are bounded only on Linux, and only in committees of over 32 members.
 
-[The results](../docs/results/siege.md) have the run at 120 members. [A later attack](attacking-the-accounts.md) on the accounts found more, and mended it.
+[The results](results/siege.md) have the run at 120 members. [A later attack](attacking-the-accounts.md) on the accounts found more, and mended it.

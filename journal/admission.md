@@ -53,7 +53,7 @@ the flood of handshakes themselves. The margin was at first a 64th of all places
 
 **A second stream counts as idle too,** once its request is 3 s old. Otherwise a full mirror refuses a client that has no stream, for the sake of one that has two. A mirror cannot know which kind a newcomer is before the handshake,
 so seconds can replace each other. We considered keeping the last places free of seconds, but a client that is refused dials again just as one that is replaced does. Only the client knows that it is in no hurry, so the remedy is there:
-while one stream works, it replaces the other slowly. With three times the clients that two mirrors were sized for, [nearly every place then carried a different client](../docs/results/storms.md#three-times-too-much).
+while one stream works, it replaces the other slowly. With three times the clients that two mirrors were sized for, [nearly every place then carried a different client](results/storms.md#three-times-too-much).
 
 ## Open files
 A connection that had lost its place kept its file until its handler returned, which in a queue could take seconds. A stranger who had thousands replaced at once used up the process's files, the store could not open its own, and the mirror stopped.
@@ -86,7 +86,7 @@ The files were read once a minute, so an expired certificate was served for up t
 their bytes differ. That needs no timer, and does not depend on modification times or on how the files were replaced.
 
 ## Measurements of the first version
-[The results](../docs/results/storms.md#one-stranger-against-one-mirror) have those of the present one. The tool then counted its own first round and its own collections as lag, which it no longer does.
+[The results](results/storms.md#one-stranger-against-one-mirror) have those of the present one. The tool then counted its own first round and its own collections as lag, which it no longer does.
 
 Old is commit f4ae444. New has all of the above, and also the limit on pipelined requests, which was made at the same time. The two took turns, three times each, for 10 s a run.
 The mirror had two cores of a virtual machine, and the stranger and the readers had the other six, over loopback. Each kind of certificate, and the runs without TLS, had

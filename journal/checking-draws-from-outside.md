@@ -2,7 +2,7 @@
 
 When stamps gave way to registration in blocks, [the outside checker](../lab/check/blackbox/README.md) was left with nothing to say about draws.
 It now has organisers and seven promises for them, with claims and stamps written again from the documents. That took about 650 lines, and found
-two flaws in the servers, neither of which could change a result. [The results](../docs/results/promises.md) have the runs.
+two flaws in the servers, neither of which could change a result. [The results](results/promises.md) have the runs.
 
 ## What a record can show
 **That a claim was fixed before its round was known** cannot be timed from outside. The obvious test is that some client had the stamp before any had the round.

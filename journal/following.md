@@ -7,7 +7,7 @@ Their successor keeps event streams from two mirrors, and its rules are a small 
 The collapse is gone, but a client needs more places at the mirrors, and faults that meet a very late round can still make it wait over 5 s.
 
 **Every figure on this page is simulated,** unless it says otherwise. [The specification](../docs/SPEC.md#following-the-beacon) lists the rules,
-and [the results](../docs/results/storms.md) have the runs of real processes.
+and [the results](results/storms.md) have the runs of real processes.
 
 ## The simulation
 `lab/storm` has 8 mirrors with 16 cores between them, and 18,000 places for connections at each. Handshakes cost 0.5 ms, requests 15 µs and writes 11 µs,

@@ -62,7 +62,7 @@ That comparison waits for no turn, and neither does the look-up of a draw. With 
 
 ## On real processes
 Twelve processes of `tallyglass watch` followed a devnet of 4 members and 3 mirrors, over plain HTTP on four cores, while `tallyglass get` ran again and again.
-This is one run, at 3ab710b. No round was missed and no read failed. [The results](../docs/results/storms.md) have crowds.
+This is one run, at 3ab710b. No round was missed and no read failed. [The results](results/storms.md) have crowds.
 
 | one mirror | deliveries | lag, p50 | the worst lag | the slowest `get` |
 | --- | --- | --- | --- | --- |

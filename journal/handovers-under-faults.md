@@ -1,7 +1,7 @@
 # Handovers under faults, on real processes
 
 **The problem.** Handovers worked in one process, with four members, no mirrors and no load. Somebody who had not written them was to break them at
-full size. [The laboratory](../lab/README.md#changing-members-and-keys) describes the scenarios that came of this, and [the results](../docs/results/handovers.md) have every run.
+full size. [The laboratory](../lab/README.md#changing-members-and-keys) describes the scenarios that came of this, and [the results](results/handovers.md) have every run.
 
 ## How the laboratory follows a lineage
 

@@ -7,7 +7,7 @@ That costs one round of about 200 ms when the three others fail together, and co
 ## The problem
 The benchmark gave a mirror three upstreams, and so did the guide. All three could be among the 39 faulty. The devnet gave it 40, and there the lag with no load was 28 ms at p50 and 48 at p99, against 11 and 14.
 We guessed that the cause was [quiet members](quiet-members.md) turning active: with 40 active and five openers, a round takes about 5,200 shares, where with three it takes 950. The guess was right.
-With 40 upstreams but only three active, the lag is that of three upstreams. [The results](../docs/results/upstreams.md) have every run.
+With 40 upstreams but only three active, the lag is that of three upstreams. [The results](results/upstreams.md) have every run.
 
 ## Options
 Only the first and the last were built. The figures for the second are [simulated ones](following.md), and those for the third are reasoned.

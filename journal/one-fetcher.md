@@ -4,7 +4,7 @@ Members and mirrors each had their own code for filling holes in history, and th
 Now members, mirrors and `restore` share one fetcher, which keeps as many bytes in flight as have lately arrived in three seconds.
 The price is memory while a long past is fetched over a fast link, and a bulk route that caches may not keep.
 
-[The results](../docs/results/fetching.md) have the figures of the finished code. Those here say how we got there.
+[The results](results/fetching.md) have the figures of the finished code. Those here say how we got there.
 
 ## The problem
 `member/backfill` and `mirror/download` both found holes, ranked them, asked more and more sources, and checked the answers.

@@ -34,7 +34,7 @@ These runs had 1,000 clients, 500 reads a second and four mirrors on one core, w
 | with all | 3.8 and 8.4 s | 0 and 57 | yes |
 
 The case that we began with, 2,000 clients on two crowded cores, now recovers by itself, but slowly: it took 26 s, and 396 of 24,866 reads failed.
-[With 40,000 clients](../docs/results/machines.md#faults-under-40000-real-clients), neither a reconnection nor a late round starts a collapse now. A reconnection still takes 2 to 4 s, where the target is 1.
+[With 40,000 clients](results/machines.md#faults-under-40000-real-clients), neither a reconnection nor a late round starts a collapse now. A reconnection still takes 2 to 4 s, where the target is 1.
 
 **Wrong guesses.** We first took the handshakes for the whole story, and then the laboratory's checks. With only those two mended, 1,500 clients on one core failed as before.
 Our first measure of slowness was the time since the last server was asked. Asking a third made that short again, so the client forgot what it had learned. The 3.8 s above is with that measure.

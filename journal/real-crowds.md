@@ -3,7 +3,7 @@
 The rules for two streams had passed a simulation, in which reads needed no connections, and the first real crowd filled every mirror and took over a minute to be on time.
 The client was changed so that reads open few connections and streams come first, and the generator was given twice the cores. A crowd is now on time at once, at the cost of reads that can wait seconds when a mirror fails.
 
-[The results](../docs/results/storms.md) have the figures of the later commits.
+[The results](results/storms.md) have the figures of the later commits.
 
 ## How the test is built
 | question | options | choice |

@@ -40,6 +40,6 @@ winners' it is not, and each entrant needs a proof of their own. The default is 
 **A retired chain** is served by a flag, and not simply by a mirror without upstreams. Otherwise a forgotten line in the
 settings would give a mirror that starts well and never moves.
 
-**Dieharder.** [The first run](../docs/results/dieharder/README.md) had five weak lines where we expected one. We kept
+**Dieharder.** [The first run](results/dieharder/README.md) had five weak lines where we expected one. We kept
 it, and added more runs beside it, one of which has a failed line. The control on `/dev/urandom` told us most, and should
 have been planned from the start.

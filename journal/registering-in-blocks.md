@@ -24,7 +24,7 @@ at the largest size that the quotas allowed, or what a ticket's holder could act
 
 ## The two designs
 
-The first column was measured on version 2, and [its results are kept](../experiments/stamps/results.md). [The present results](../docs/results/draws.md) have the runs at 120 members.
+The first column was measured on version 2, and [its results are kept](../experiments/stamps/results.md). [The present results](results/draws.md) have the runs at 120 members.
 
 | | members sign each plan | plans go in blocks |
 | --- | --- | --- |

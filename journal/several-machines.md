@@ -2,7 +2,7 @@
 
 On one machine, every packet arrives, and a few thousand real clients fill all the cores. So some questions need many machines: what distance and
 lost packets cost, what 40,000 real clients do when something fails, and whether 240 or 500 members keep the schedule.
-[The results](../docs/results/machines.md) have the figures and the commands. This entry has the choices, and what went wrong.
+[The results](results/machines.md) have the figures and the commands. This entry has the choices, and what went wrong.
 
 ## How a run is spread
 | option | verdict |

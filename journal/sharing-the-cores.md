@@ -4,7 +4,7 @@ Reads stopped while a mirror wrote a round to its waiters, however many cores it
 We built a mirror that serves both at once if it has cores for both, and took that out again, since it made rounds 25 to 40 ms later. The load now tells the machine's stalls from the servers'.
 The price is that reads still pause for each broadcast, and miss their target of 15 ms at p99.
 
-[The results](../docs/results/speed.md) have the final comparison. The figures here are from virtual machines of 32 EPYC cores, over loopback and without TLS, unless it says otherwise.
+[The results](results/speed.md) have the final comparison. The figures here are from virtual machines of 32 EPYC cores, over loopback and without TLS, unless it says otherwise.
 They are single runs of 10 to 16 s, in ms. **One build's figures differ by a third from run to run,** and far more when the machine's host is busy.
 
 ## Where the time goes

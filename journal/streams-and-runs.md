@@ -70,7 +70,7 @@ There were two designs that share nothing.
 The line is the kernel's own: changing a socket's entry in an epoll set puts it behind the others that are ready. So there is no new queue, and no constant to choose. A socket with no room to write
 is not ready, so a client that does not read gets no turn, and costs nothing until the time for a write runs out. A stream sends one stored round at each turn, by waiting for the next round even if that is stored already.
 
-[The results](../docs/results/storms.md#one-stranger-against-one-mirror) have the figures. Lag under such floods is no better than it was with the budget, and under 2,000 connections a newcomer now takes 120 to 160 ms, where it took 70 to 90.
+[The results](results/storms.md#one-stranger-against-one-mirror) have the figures. Lag under such floods is no better than it was with the budget, and under 2,000 connections a newcomer now takes 120 to 160 ms, where it took 70 to 90.
 
 **Tried, and left out.** With every core busy, Go looks at the network only every 10 ms, and the new round waits for that. We had the first worker block briefly on an eventfd after each 256 answers, which makes Go look.
 Under 1,000 pipelining connections the first waiter had a round after 18 and 12 ms on average, against 19 and 19, and the mirror answered a tenth fewer requests. That was not worth another mechanism.

@@ -3,7 +3,7 @@
 The stamps had two fault scenarios of their own, and were broken by faults that those never played. Organisers now work through every scenario and every schedule of the simulation,
 and the checker counts the blocks that pass a plan over. That found two faults in mirrors, and made a schedule about a tenth slower.
 
-[The results](../docs/results/draws.md) have the figures.
+[The results](results/draws.md) have the figures.
 
 ## In every scenario, or in a few
 

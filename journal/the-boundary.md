@@ -1,7 +1,7 @@
 # The boundary: a trustworthy load, and who goes first
 
 The *boundary* is the moment when a round falls due. Members open it, mirrors write it to 40,000 waiters, and reads double, all at once.
-Figures here are in ms, from single runs of 7 to 16 rounds on 32 EPYC cores. [The results](../docs/results/delivery.md) have the longer runs.
+Figures here are in ms, from single runs of 7 to 16 rounds on 32 EPYC cores. [The results](results/delivery.md) have the longer runs.
 
 ## Making the load trustworthy
 The load called itself a bottleneck in every full run, so nobody knew how much of a figure was the server's. It now runs on event loops, with

@@ -4,7 +4,7 @@ The TypeScript client guessed from timeouts whether a mirror was dead or the bea
 It now drives [the same machine](following.md) as the Go client, and makes at most four.
 The price is that a dead mirror costs about 100 ms more than before, that a silent one can cost `connect` 3 s, and that the code is longer.
 
-[The results](../docs/results/typescript.md) have the figures under faults. This page says what `fetch` made hard, and why each remaining mechanism is there.
+[The results](results/typescript.md) have the figures under faults. This page says what `fetch` made hard, and why each remaining mechanism is there.
 
 ## What `fetch` hides
 `fetch` shows nothing of its connections. It cannot open one without a request, cannot say when a handshake has ended, and opens another for any request that finds none free.

@@ -42,7 +42,7 @@ Three alternate runs of 14 rounds under the full load, with the profiler on. Suc
 | lag p99 | 87, 73, 75 | 78, 76, 70 |
 | the scheduler and the monitor thread, in ms a member a round | 7.9, 7.4, 7.4 | 5.0, 5.4, 6.2 |
 
-A member's whole CPU fell from 35 to 29 ms in these windows. But about 2 of that is preparing that had moved out of the window, so [the longer runs](../docs/results/delivery.md) are the ones to quote.
+A member's whole CPU fell from 35 to 29 ms in these windows. But about 2 of that is preparing that had moved out of the window, so [the longer runs](results/delivery.md) are the ones to quote.
 
 ## Fault scenarios
 We then made 38 runs of fault scenarios at 7 members, up to six at a time on four cores, and **ten failed on a limit of time**. In eight the first round was late, and in `renew-all` and `handover-power`

@@ -57,7 +57,7 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	flags.StringSliceVar(&f.restoreFrom, "restore-from", nil,
 		"the `URL` of a mirror to ask for the newest block before voting, and to fetch missing history from; repeat it")
 	// No flood can crowd out a listed organiser: beside 39 colluders, all 41 of its plans were confirmed, in 305 s at
-	// most (docs/results/draws.md). Nobody is listed by default, since whom to favour is the operator's choice. List
+	// most (journal/results/draws.md). Nobody is listed by default, since whom to favour is the operator's choice. List
 	// those whose draws must not fail. See journal/registering-in-blocks.md.
 	flags.StringSliceVar(&f.organisers, "organiser", nil, organiserHelp)
 	flags.StringVar(&f.Address, "address", "",

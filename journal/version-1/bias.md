@@ -54,10 +54,10 @@ The same attacker, against [weakened beacons](bias-controls.md) of 12 real membe
 
 ## Check it
 
-[`bias-120.bits`](../../docs/results/bias-120.bits) has the chosen bit of every round, in order, from values whose proofs were verified.
-[`bias-120/`](../../docs/results/bias-120) has the genesis and four transcripts:
+[`bias-120.bits`](../results/bias-120.bits) has the chosen bit of every round, in order, from values whose proofs were verified.
+[`bias-120/`](../results/bias-120) has the genesis and four transcripts:
 
-    tallyglass verify --genesis docs/results/bias-120/genesis.json docs/results/bias-120/transcript-50001.json
+    tallyglass verify --genesis journal/results/bias-120/genesis.json journal/results/bias-120/transcript-50001.json
 
 ## What this cannot detect
 

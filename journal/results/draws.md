@@ -1,6 +1,6 @@
 # Registering draws under faults
 
-This page says how [the registration of draws](../REGISTRY.md) stood up to faults and attacks. All figures are measured, and each run was made once unless it says otherwise.
+This page says how [the registration of draws](../../docs/REGISTRY.md) stood up to faults and attacks. All figures are measured, and each run was made once unless it says otherwise.
 [The laboratory's page](../../lab/README.md#registering-draws) explains the tools. A plan's *wait* runs from when its organiser first sends it until the shipped client holds a verified stamp.
 A block has *skipped* a plan if it began 2 s or more after the plan was sent, and does not hold it.
 
@@ -96,7 +96,7 @@ Rounds were not delayed, but **other reads took three times as long, and the flo
 ## At 7 members, and in the simulation
 
 At ae02db2 every scenario was played once, with organisers at work in each. Of the 90, 89 passed. In `draws-wipes`, an emptied mirror gave a latest round that was older than one it had given before.
-That is mended in 298be95, where the scenario passed with two seeds. An earlier run of `draws` **failed** on a starved machine, as [the journal](../../journal/testing-registration.md#failures) tells.
+That is mended in 298be95, where the scenario passed with two seeds. An earlier run of `draws` **failed** on a starved machine, as [the journal](../testing-registration.md#failures) tells.
 
 The simulation ran 3,000 schedules, and 1,000 more with handovers, at ae02db2, and none failed. They registered 31,067 draws, and put 1,908 second claims in blocks. It finds all six flaws that are planted in registration, each within 45 schedules.
 

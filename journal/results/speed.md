@@ -38,7 +38,7 @@ Each version's waiters act as its own clients do. The new mirrors have 40 upstre
 | the mirrors' cores | 7.1, 7.1, 7.0 | 7.2, 7.0, 7.0 | |
 | stolen, % | 1.8, 3.0, 1.5 | 3.0, 1.3, 0.3 | 0.4, 0.3, 1.6 |
 
-**Version 2's losses here are the load's doing.** A process of the load stalled for about 2 s as each window began, because it was [short of ports](../../journal/sharing-the-cores.md#the-lost-rounds).
+**Version 2's losses here are the load's doing.** A process of the load stalled for about 2 s as each window began, because it was [short of ports](../sharing-the-cores.md#the-lost-rounds).
 So both were run again on another machine, for 18 rounds, in a network namespace with ports from 10,000 to 65,535. No process then stalled for over 41 ms.
 
 | with enough ports | version 2 | `b1c1cc6` |

@@ -65,7 +65,7 @@ No process ended by itself. The checker did not try handovers, `restore`, flippe
 
 ## What streams promise
 The checker follows only a plain stream. So in every run a separate recorder kept four more at each server: one in each role with no `count`, a first with `count=1`, and a second with `count=3`.
-Its record was judged against [the specification](../SPEC.md#10-http), by limits that were fixed beforehand. A server was excused from the limits on time, and from
+Its record was judged against [the specification](../../docs/SPEC.md#10-http), by limits that were fixed beforehand. A server was excused from the limits on time, and from
 keeping its connections, around its own faults. That recorder is not in this repository.
 
 | what was checked | checks in run E | result in all eleven runs |
@@ -89,7 +89,7 @@ The likely cause is that the busy machines and their network held packets back. 
 
 ## Standbys, and a mirror that stops
 The checker reads at every member, so none is ever quiet, and no standby answers late. One more run, of `b1c1cc6` at 31 members, therefore left the members alone and read at one mirror, which knew 11 upstreams.
-It tried what [the guide](../OPERATING.md) says of upstreams and of stopping, and all of that held.
+It tried what [the guide](../../docs/OPERATING.md) says of upstreams and of stopping, and all of that held.
 
 | what was done | what the readers got |
 | --- | --- |
@@ -102,9 +102,9 @@ None of the runs on this page used TLS, a full mirror, a flood, or an upstream t
 
 ## Where the checker asks too much
 In a trial of `b9f28a1`, with `--nodes 4 --seed 99 --plan halt --aim 0s --rate 100`, the promise `readable` failed in 136 of 973 checks. The two members that were stopped happened to be the only upstreams
-of two mirrors, which then answered 503 for `latest`. [The API](../openapi.yaml) prescribes that, because such a mirror cannot tell a halt from being cut off.
+of two mirrors, which then answered 503 for `latest`. [The API](../../docs/openapi.yaml) prescribes that, because such a mirror cannot tell a halt from being cut off.
 The checker does not know a mirror's upstreams, so it makes no exception, and it has been left as it is.
 
 ## Can the checks fail?
 The checker's test doctors real records in 56 ways, and each promise must be broken by at least one. A real record of streams was doctored in 12 ways, and each was caught.
-The checker also found two real flaws in the servers, which are mended: see [the journal](../../journal/checking-draws-from-outside.md).
+The checker also found two real flaws in the servers, which are mended: see [the journal](../checking-draws-from-outside.md).

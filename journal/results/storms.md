@@ -2,7 +2,7 @@
 
 This page judges what 40,000 copies of the shipped Go client get while mirrors, networks, certificates, clocks and the beacon fail.
 [The laboratory's page](../../lab/README.md#a-crowd-under-faults) says how to repeat the runs. The limits and the timetables were fixed before the first run.
-**Every run here is from before `0c7d085`,** when a client kept two streams at most. None has been repeated since clients keep [one from every mirror](../../journal/bugs/G8-two-streams.md).
+**Every run here is from before `0c7d085`,** when a client kept two streams at most. None has been repeated since clients keep [one from every mirror](../bugs/G8-two-streams.md).
 
 | what clients are promised | limit |
 | --- | --- |
@@ -19,7 +19,7 @@ Reads fail when several mirrors are faulty at once. A client that reads before i
 
 ## The machines, and what they cannot show
 One host of 8 cores ran 120 members. Each of ten mirrors had three cores of a host of five, the default 18,000 places, 40 upstreams and a P-256 certificate. That outlasts one lost mirror by
-[the guide](../OPERATING.md#a-mirrors-cores-and-memory), which now asks for twelve where three may fail, as they do in the hour. Sixteen hosts each ran 2,500 clients, which watched every round and made 8,000 reads a second between them.
+[the guide](../../docs/OPERATING.md#a-mirrors-cores-and-memory), which now asks for twelve where three may fail, as they do in the hour. Sixteen hosts each ran 2,500 clients, which watched every round and made 8,000 reads a second between them.
 A few clients made most of those, and the busiest of each host made 37 a second. `tallylab load` made 300,000 more reads a second, on the mirrors' own hosts. Those do not move when a mirror fails, and are not judged here.
 
 - **Clients share work.** Those of one process check each signature and opening once between them, and fetch no genesis. Each parses and hashes its own copy, and that time is inside the lag.
@@ -106,7 +106,7 @@ Old and new then took turns, three times each, with 4,000 clients on two hosts o
   **Nearly half waited over 5 s, and 260 reads failed.** That is one run. So a service should begin to watch before it reads.
 
 The first runs gave each host of clients or of a mirror only 4 cores, and starved both. There the old crowd needed about 45 s to be on time, and the new client of `5a0c4c7` had not recovered after 44 s.
-[The journal](../../journal/real-crowds.md) has those runs.
+[The journal](../real-crowds.md) has those runs.
 
 ## One stranger against one mirror
 `lab/scripts/floods.sh` gives a mirror two cores, default settings and TLS. 5,000 honest clients wait for each round with long polls, and newcomers connect ten times a second, half of them from the stranger's own /24.

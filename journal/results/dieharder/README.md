@@ -34,7 +34,7 @@ piped `tallyglass draw stream` into each test, so no two tests of a run read the
 
 Each part of the output names its plan's hash. With the round's randomness, which is in
 [a receipt of the first run](run-1-receipt.json) and [one of the second](run-2-receipt.json), that gives the stream by
-[section 5 of the rules](../../DRAWS.md#5-from-a-round-to-numbers). The column `Seed` is dieharder's own, and is not used.
+[section 5 of the rules](../../../docs/DRAWS.md#5-from-a-round-to-numbers). The column `Seed` is dieharder's own, and is not used.
 
 This tests the generator, which is SHA-256 with a counter. It says nothing about whether the beacon's values can be
-foreseen. [The guide](../../guides/laboratory.md) shows how to get both kinds of bytes.
+foreseen. [The guide](../../../docs/guides/laboratory.md) shows how to get both kinds of bytes.

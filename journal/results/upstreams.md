@@ -1,7 +1,7 @@
 # A mirror with 40 upstreams
 
 A mirror of a beacon of 120 needs 40 upstreams, since any 39 may be faulty. This page says what so many cost in health, and what happens when 39 of them fail.
-[The architecture page](../ARCHITECTURE.md#members-without-readers) explains *chosen* upstreams, *standbys* and *quiet* members, and [the journal](../../journal/many-upstreams.md) has the reasons.
+[The architecture page](../../docs/ARCHITECTURE.md#members-without-readers) explains *chosen* upstreams, *standbys* and *quiet* members, and [the journal](../many-upstreams.md) has the reasons.
 Lag runs from a round's due time until a reader of the mirror has it. All figures were measured, on virtual machines with AMD EPYC processors.
 
 ## With no load

@@ -1,6 +1,6 @@
 # Fetching the past
 
-These figures are of commit `0d57fd3`, against version 2 (`bcfa001`). [The journal](../../journal/one-fetcher.md) explains the design.
+These figures are of commit `0d57fd3`, against version 2 (`bcfa001`). [The journal](../one-fetcher.md) explains the design.
 The targets were to use 70% of any link from 1 Mbit/s to 1 Gbit/s with round trips of up to 300 ms, unless the cores are busy;
 to fetch under 1.2 times what is lacking; and to be no slower than before. **Mirrors meet them. Members miss the first by up to three points.**
 

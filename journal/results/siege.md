@@ -1,6 +1,6 @@
 # A member under siege
 
-One member of 120 was held to the machine that [the guide](../OPERATING.md#sizing) asks for, and attacked in every known way at once for 30 minutes.
+One member of 120 was held to the machine that [the guide](../../docs/OPERATING.md#sizing) asks for, and attacked in every known way at once for 30 minutes.
 It kept within all three limits, and the scenario passed, in one run of commit `78e1c84`. Two earlier runs failed, as the last section explains.
 [The laboratory's page](../../lab/README.md#the-siege) says how to repeat it.
 
@@ -38,16 +38,16 @@ were at most 0.6 ms. On the besieged member's host, whose link was crowded, they
 In the last run, no round had two values, was lost or failed to verify, in 775,480 recorded reads and 1.9 million more. The same held in the one before.
 The earliest that any member gave a round was 19 ms after it was due. The two runs used different virtual machines, whose speeds vary.
 
-The attack came close to the limits on bytes, but not to those on work or memory. So [the table of worst cases](../SECURITY.md#the-sum) is calculated, and this run does not confirm it.
+The attack came close to the limits on bytes, but not to those on work or memory. So [the table of worst cases](../../docs/SECURITY.md#the-sum) is calculated, and this run does not confirm it.
 The strangers had only three addresses, and nothing was tried on the member's API.
 
 ## The runs that failed
 
 In the run of `0f52b0e`, by the recorder's clock, 157 of 927 rounds were seen before they were due, by 13 ms at most. So the check that no round comes early failed. The hosts' clocks were not kept in step.
 At the end, two of the honest hosts were 38 to 52 ms ahead of the recorder's, and the besieged member's about 125 ms. With 39 colluders that send early, that is enough for the rest to follow,
-as [the security page](../SECURITY.md#limits-that-a-user-should-know) says.
+as [the security page](../../docs/SECURITY.md#limits-that-a-user-should-know) says.
 
 The record fits that cause. Rounds came steadily sooner, by 13 ms over 25 minutes, as they would with clocks that drift apart. Each five minutes had 3, 3, 6, 20, 48 and then 75 early rounds.
 So the scenario was run once more, with the same limits, seed, load and placement, and with chrony. That is the run which passed.
 
-The first run, of commit `93f0284`, had one gap of 3.10 s. [The journal](../../journal/accounts.md#the-first-long-run-failed) has its cause.
+The first run, of commit `93f0284`, had one gap of 3.10 s. [The journal](../accounts.md#the-first-long-run-failed) has its cause.

@@ -1,7 +1,7 @@
-This folder holds the data of [version 1's bias run](../../journal/version-1/bias.md), of 100,000 rounds at 120 members.
+This folder holds the data of [version 1's bias run](../version-1/bias.md), of 100,000 rounds at 120 members.
 `bias-120.bits` has the chosen bit of every round, and `bias-120/` has the genesis and four transcripts that anybody can verify
 with a build of version 1. The genesis has had another format since members can change.
-[The results](../RESULTS.md) describe later commits, and [the journal](../../journal/README.md) has the history.
+[The results](../../docs/RESULTS.md) describe later commits, and [the journal](../README.md) has the history.
 
 [`dieharder/`](dieharder/README.md) has every line of the statistical tests of the draws' generator.
 

@@ -1,7 +1,7 @@
 # 100,000 rounds against five colluders of 16
 
 Over 100,000 real rounds of version 3, the bit that the colluders wanted was 1 with frequency **0.4993** (95% interval 0.4962 to 0.5024). The promise is 0.5 ± 0.005.
-The run was made once, at commit `1ef5472`, with 16 members, of which five colluded. **The promise speaks of 39 of 120, and only [version 1](../../journal/version-1/bias.md) was run at that size.**
+The run was made once, at commit `1ef5472`, with 16 members, of which five colluded. **The promise speaks of 39 of 120, and only [version 1](../version-1/bias.md) was run at that size.**
 
     bin/tallylab bias --dir DIR --members 16 --period 16ms --epochs-per-block 100 --timeout 4s --lookahead 40s --rounds 100000
 

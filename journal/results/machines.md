@@ -1,7 +1,7 @@
 # Results on several machines
 
 These measurements need more than one machine. Most were made once, so they do not show how much runs vary.
-[The journal](../../journal/several-machines.md) says what they taught us, and [the laboratory's page](../../lab/README.md#several-machines)
+[The journal](../several-machines.md) says what they taught us, and [the laboratory's page](../../lab/README.md#several-machines)
 says how to spread a run over hosts. *Lag* is the time from a round's due time until a reader has it. A *waiter* is a
 reader that holds a request open for each round.
 
@@ -30,7 +30,7 @@ The commands below leave out `--dir`, `--bin` and the lists of hosts.
 ## Five regions
 The commit was `c83ff6f`. Each region had a machine of 8 cores for its 24 members. A second such machine ran two mirrors, pinned to four of
 its cores, and a fifth of the full load, pinned to the other four. So a mirror had two cores for 4,000 waiters and 30,000 reads a second, which is what
-[the guide](../OPERATING.md#a-mirrors-cores-and-memory) asks for. Each mirror followed three members of its own region. The round trips
+[the guide](../../docs/OPERATING.md#a-mirrors-cores-and-memory) asks for. Each mirror followed three members of its own region. The round trips
 between regions were those of [the laboratory's table](../../lab/chaos/harness/network.go), from 70 to 200 ms, and 0.1% of packets were lost each way.
 
     tallylab bench --members 120 --uplink none --mirrors 10 --clients 1 --rounds 96              # healthy
@@ -108,7 +108,7 @@ There were three faults, each just before a round:
 - **One mirror's machine falls silent.** We ran `ip route add blackhole` there, for the clients' and the members' machines.
 
 The table has the slowest delivery of the fault's round, and then of the rounds after it. The first column had a run for each fault. The others had all three in one run, 40 s apart,
-with members and mirrors of `c83ff6f`. [The journal](../../journal/overload.md) says what changed in the client between them.
+with members and mirrors of `c83ff6f`. [The journal](../overload.md) says what changed in the client between them.
 
 | the client's commit | `5a954c8` | `c83ff6f` with the change of `094b8cd` | `14db309` | `04b9487` |
 | --- | --- | --- | --- | --- |
@@ -133,7 +133,7 @@ even at the median. We did not find out why.
 
 **The mirrors had no cores to spare,** since each shared its four with the load and the tunnel. The load's own reads took up to 1.4, 3.3 and 0.9 s in the three runs. The silent mirror refused some of them, once it had fallen behind.
 
-An earlier try, at `da3ae2d`, had only six mirrors, and collapsed before any fault was made. [The journal](../../journal/several-machines.md#three-connections-a-client) explains that.
+An earlier try, at `da3ae2d`, had only six mirrors, and collapsed before any fault was made. [The journal](../several-machines.md#three-connections-a-client) explains that.
 
 ## Larger committees
 Each run had the default settings for its size, for which `tallyglass genesis` gives no warning. Four mirrors followed three members each, and there was no load.
@@ -158,7 +158,7 @@ Every answer was verified and compared, none came early, and afterwards every ho
 | the least time that was sealed ahead | 856 s | 817 s | 53 s | 1,367 s |
 
 **The healthy 240 were slower than those with 79 dead.** They sent twice the bytes, which suggests that they never stopped sending every share to everybody.
-[The journal](../../journal/several-machines.md#a-crowded-network-stays-crowded) gives the likely reason.
+[The journal](../several-machines.md#a-crowded-network-stays-crowded) gives the likely reason.
 
 **With 79 dead,** we also stopped the other 161 after the run, and started them again. Within half a minute each had served the same bytes for all 303 rounds, and the beacon was on time.
 

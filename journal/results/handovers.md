@@ -26,7 +26,7 @@ Both runs erased all 81 honest sets of the first keys, and the client verified e
 On five machines the checker read from every honest member, but saw the messages and disks of only a fifth of them. Newcomers on the other four ran from the start, waiting for their seats.
 
 On one machine, every core was busy for 19% of the time. Two more runs on one machine, with `--few-readers` and with `--uplink none` as well, were stopped after four
-minutes without a verdict. They too had no idle core for over 20 s at the first handover. [The journal](../../journal/handovers-under-faults.md) says where the time goes.
+minutes without a verdict. They too had no idle core for over 20 s at the first handover. [The journal](../handovers-under-faults.md) says where the time goes.
 
 ## The other scenarios, at 120 members
 
@@ -48,7 +48,7 @@ On those three machines every core was busy for 22 to 24% of the time, and profi
 
 ## The three that failed, after changes to the product
 
-[The journal](../../journal/handovers-under-faults.md#why-three-scenarios-were-late) describes the changes. The command, the seed, the limits and the size of the machine were the same.
+[The journal](../handovers-under-faults.md#why-three-scenarios-were-late) describes the changes. The command, the seed, the limits and the size of the machine were the same.
 Each scenario strikes six times. The other scenarios have not been run at 120 members since these changes.
 
 | scenario | commit | result | longest gap | worst lag | notes |
@@ -86,7 +86,7 @@ These ran at a period of 0.5 s, several at once on 8 cores of a shared machine.
 To tell the product from the machine, six of those seven failed runs were made once more on idle machines, with the same seeds, at f0929ff. All six passed,
 with no gap over 0.54 s. `handover-amnesia` with seed 3 was not run again.
 
-Other tries failed, through faults of the scripts that [the journal](../../journal/handovers-under-faults.md#mistakes-in-the-tests) lists. Eighteen runs were late or failed at their
+Other tries failed, through faults of the scripts that [the journal](../handovers-under-faults.md#mistakes-in-the-tests) lists. Eighteen runs were late or failed at their
 start, before any fault. Two runs of `thieves` halted the beacon by their own pause, one of `censors` misjudged an erasure, and one script panicked.
 
 ## Controls
@@ -106,5 +106,5 @@ Each of these flaws was put into the product, at commit 610f8d4, and the scenari
 - The search reads files. It does not read memory, or the free blocks of a disk.
 - That a change cannot steer, foresee or repeat a draw is tested only so far: no honest share left early, every header that was sealed before a change stayed, and no round had two values.
   The bias experiment has not been run across handovers.
-- The thieves deal with their old keys, but do not vote or sign headers with them. Certificates of a retired committee are covered by [the vectors](../vectors).
+- The thieves deal with their old keys, but do not vote or sign headers with them. Certificates of a retired committee are covered by [the vectors](../../docs/vectors).
 - The operators' commands were not used. The script signs requests itself, and all are of the first term.

@@ -39,8 +39,8 @@ The flags were `--mirrors 4 --rate 300000 --waiters 40000 --rounds 45`, a window
 | core-seconds lost to the host | 83, 44, 14 | 1, 11, 1 |
 
 Read p99 is about half of `698e004`'s, but over twice its target. The machine is full during the burst of reads, so [even servers that do no work](#the-floor)
-miss it. Reads also [pause while a round is written to the waiters](../../journal/the-boundary.md), and queue once a block
-[while all 120 members vote](../../journal/what-members-do-at-once.md).
+miss it. Reads also [pause while a round is written to the waiters](../the-boundary.md), and queue once a block
+[while all 120 members vote](../what-members-do-at-once.md).
 
 ## The full load, as the shipped clients
 
@@ -75,7 +75,7 @@ The flag was `--rounds 30`, which holds one block. `69c5de5` is the last commit 
 | and its peak in any member | 75, 55, 55 | 60, 68, 57 |
 | core-seconds lost to the host | 49, 94, 30 | 161, 48, 0 |
 
-CPU is lower in each pair, but misses its target. About half of it is the work on a block, and [the journal](../../journal/what-members-do-at-once.md#where-the-cpu-goes-now)
+CPU is lower in each pair, but misses its target. About half of it is the work on a block, and [the journal](../what-members-do-at-once.md#where-the-cpu-goes-now)
 has the parts. The short lookahead flatters memory, since members hold fewer blocks. These runs are too short to show whether memory is level.
 
 ## The baseline, against `647d26b`
