@@ -160,6 +160,7 @@ written for version 1 unless they are marked otherwise, and may use [names that 
 - [When an answer is final for caches](final-for-caches.md)
 
 ## Reading it
+- [What each version changed](versions.md)
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)
 - [A second trial: calls, exports, setting up and Solidity](second-trial.md)
