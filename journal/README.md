@@ -1,13 +1,13 @@
 # The journal
 
-There is one file for each decision. It gives the problem, the options with their numbers, what failed, and the wrong guesses.
-[The architecture page](../docs/ARCHITECTURE.md#glossary) explains the words. Each file has the figures from when its
-decision was made, and [the results](../docs/RESULTS.md) have later ones, each with its commit.
+**Start with [the story in ten decisions](story.md).** It is one page, and says how Tallyglass came to be built as it is.
 
-Tallyglass has had two versions. *Version 1* ended at commit `698e004`. When it was attacked it forked, halted and lost rounds, so
-*version 2* rebuilt its agreement, its links and its store. To follow that story, read [lost records](lost-records.md),
-[vouched headers](vouched-headers.md), [link budgets](link-budgets.md) and [the store](storage-layout.md). The entries below were
-written for version 1 unless they are marked otherwise, and may use [names that have since changed](folders-and-names.md).
+The rest of this page is an index. There is one file for each decision, which gives the problem, the options with their numbers, what failed, and the wrong guesses.
+[The architecture page](../docs/ARCHITECTURE.md#glossary) explains the words. Each file has the figures from when its
+decision was made, and [the results](../docs/RESULTS.md) have the current ones.
+
+Tallyglass has had [three versions](versions.md). *Version 1* ended at commit `698e004`, and *version 2* at `bcfa001`. *Version 3* was released as `a16f3d4`.
+Many entries below are marked with their version. The older ones may use [names that have since changed](folders-and-names.md).
 
 ## Before the first line
 - [The job, and the one number](job-and-target.md)

@@ -2,7 +2,7 @@
 
 ## The problem
 Version 2 was built and tested at 4 to 13 members, where everything is cheap. The promises are made for 120. So every scenario was run at 120 members
-on 8 cores, with uplinks of 100 Mbit/s, while the code was still changing. [The results](../docs/RESULTS.md) have the last runs. This page keeps the failures before them.
+on 8 cores, with uplinks of 100 Mbit/s, while the code was still changing. [The results](results/earlier.md) have the last runs. This page keeps the failures before them.
 [The timings that changed](vouched-headers.md) are told with the design.
 
 ## Scenarios that failed at 120

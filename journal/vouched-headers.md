@@ -49,7 +49,7 @@ more makers, whose blocks everybody checked, which made all of them later. Each 
 | With 39 invalid blocks to check first, every honest member became a maker, and rounds came 11 s late. | The waves stand still during a check, and checks keep their low priority until half of the buffer is gone. | on schedule |
 | 39 makers that sent rolls without end kept every member signing, and the height was never decided. | A member signs only a few rolls a wave for each maker. | decided |
 | Under the worst attack, honest turns failed on a saturated machine, and one height took 222 s of the 224 s allowed. | Prevotes are awaited for six hops, not three, and the lookahead has a whole block of slack. | the first honest turn decided |
-| With a lookahead of 376 s, `worst-order` passed once with 46 s to spare, and on a slower machine ran the buffer dry for 91 s. `different-blocks`, which rigs two heights in a row, ran it dry for 25 s. | The lookahead has room for two of the worst heights. | see [the results](../docs/RESULTS.md) |
+| With a lookahead of 376 s, `worst-order` passed once with 46 s to spare, and on a slower machine ran the buffer dry for 91 s. `different-blocks`, which rigs two heights in a row, ran it dry for 25 s. | The lookahead has room for two of the worst heights. | see [the results](results/earlier.md) |
 | A healthy height was open, for members without records, for 20 s in every 60. | A member notes the height only once the block has been spread. | about 5 s (calculated) |
 
 Together these made the lookahead 572 s, where the paper design had 250 s and the first build 296 s. We aimed for five minutes, and chose robustness over that.

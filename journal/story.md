@@ -1,0 +1,75 @@
+# The story in ten decisions
+
+Tallyglass had to give 120 operators who distrust each other one random value every 2 seconds, though 39 of them might cheat. Each operator runs a *member*, and
+servers called *mirrors* pass the values on to readers. The first version passed all its tests, and then forked, halted and lost rounds when it was attacked.
+Most of the present design comes from asking why.
+
+Each decision below links to its entry, which has the options that lost. The figures are those of the time. [The results](../docs/RESULTS.md) have the current ones, and [the index](README.md) has every entry.
+
+## Version 1: make it fit
+
+### 1. Judge it by one number
+We chose the *lag* from a round's due time until a client holds the verified value. A review showed that one server with a signing key would have met our first draft of that target,
+and that the draft rewarded opening a round early. So [the lag counts only while every promise holds](job-and-target.md), and an early round is a failure.
+
+### 2. Share the secrets once for thirty rounds
+In the textbook scheme every member shares a secret in every round, and checks 14,400 proofs. We timed that first, and it took over 2.3 s of CPU for a round of 2 s.
+But a set of 81 secrets holds at least 42 honest ones, and adding them into one value wastes 41. So [one set is mixed into 30 rounds](sharing-scheme.md), which took 14 ms a round in a prototype.
+
+The members agree on each set minutes ahead, in a *block*. At the due time they only exchange shares, so colluders who slow the agreement down do not make a round late.
+The price is that a value is fixed, though secret, long before it is due.
+
+## Version 2: survive the attacks
+
+### 3. Take the block out of consensus
+Version 1 carried and checked a whole block within each turn of its consensus. A slow link then failed honest turns, and each faulty turn wasted 10 s.
+So members now check a block first and *vouch* for it, and [consensus orders only a vouched header](vouched-headers.md).
+Blocks later came to [travel in pieces](blocks-in-pieces.md), which cuts the most that one member of 1,000 sends from 11 GB to 68 MB (calculated).
+
+### 4. Let no member trust its own disk
+A member that has lost its disk may vote twice without knowing it. Version 1's rule for that passed three reviews and 47 fault scenarios, yet it could both fork the chain and halt it for good.
+Now such a member [asks the others where it may have voted](lost-records.md), by a rule that needs no clock.
+
+That was not the end. A tester later [forked the chain with one old disk](bugs/M1-old-disk-fork.md), so every member must now prove its record at every start.
+Beside 39 colluders, two old disks are harmless, and no design can allow for more.
+
+### 5. Keep history in flat files
+One flipped bit on each member made 104 published rounds vanish, because our store dropped everything after the damage.
+In [flat files](storage-layout.md) a record's place follows from arithmetic, so no damage can hide a sound one. A bit that flips halfway through five years of history
+then costs one round to fetch again, where it had cost 39 million. The files took more code than the database, though we had expected less.
+
+### 6. Search for failures, and prove that the search can find them
+Each of version 1's scenarios was a story that somebody had thought of. So we [ran whole members on a fake clock](simulation.md), with faults drawn from a seed.
+With the old rule put back, random faults found its halt in 304 runs of 1,000, but never its fork. For that, the faults had to take the general shape of an attack.
+
+A check that passes thus shows little until it has caught a planted flaw. In the same way, the attacker of the bias experiment must first [beat three weakened beacons](bias-controls.md).
+
+## Version 3 and after: protect the reader
+
+### 7. Register draws in blocks
+A fair value does not make a fair draw, if the organiser can choose among plans afterwards. In version 2 the members signed each plan within half a second. But that was a second agreement protocol,
+with a memory of its own: a rigged lotto verified, and a power cut lost 434 of 753 confirmed plans.
+
+Now [plans go into blocks](registering-in-blocks.md), and the chain is the only memory. Eleven kinds of message became one, but registering takes two minutes.
+Those who cannot wait can use [a quicker chain for draws](chain-for-draws.md).
+
+### 8. Listen to every mirror
+A client once followed two mirrors. But two that hold rounds back look just like a late beacon, and [clients waited 9.8 s](bugs/G8-two-streams.md). No timer could tell the two cases apart.
+So a client now [takes a feed from every mirror in its list](feeds.md), and 40,000 clients need 24 mirrors where they had needed ten (simulated).
+
+A round proves itself, so its feed need not be a connection. Sent [as datagrams](leases.md), each round reached [a million simulated clients](a-million-clients.md) from one machine, though not within the 250 ms that we wanted.
+
+### 9. Wait rather than believe one source
+Members and their keys change, but retired keys still make valid signatures. Each time that a tester fooled a server with them we added a rule, and three bugs stayed open, each with an argument that no fix was possible.
+
+All three arguments assumed that a server must take what one source shows. But a server that is starting has no deadline, so it can wait until enough others confirm the history.
+[That one rule](one-hearing.md), called a *hearing*, replaced the many. [Clients hold hearings too](clients-hearing.md).
+
+### 10. Upgrade without a halt
+Every change to the members' messages used to need all 120 operators to stop at an agreed minute. Now a release speaks both the old protocol and the new, and
+[the members switch by themselves](upgrades.md) at a block. They wait for everybody, and not just for the 81 that suffice to agree, since 39 of those could then fall silent.
+The price is that operators must name any member that they mean to leave behind.
+
+## What is still open
+Nobody outside the project has audited it. Several targets for speed [are missed](../docs/RESULTS.md), [a few bugs](../README.md#known-issues) are open, and
+[the fixes of the others](what-the-fixes-cost.md) often cost time. Wherever we had to choose between a late answer and a wrong one, we chose the late one.
