@@ -2,7 +2,7 @@
 
 *This page describes drand v2.1.8, as it was measured for comparison with version 1 of Tallyglass, which ended at commit `698e004`.*
 
-These are the figures behind the README's table. All were measured on one virtual machine of 32 Xeon cores at
+These are the figures behind [the table at the end](#side-by-side). All were measured on one virtual machine of 32 Xeon cores at
 2.3 GHz, over loopback and without TLS. The scripts were scratch work, and are not in the repository.
 
 **They do not show what drand does with a machine for each node.** All nodes shared the 32 cores, so lag and both
@@ -42,3 +42,26 @@ body of 1,486 bytes.
 
 drand's proof is one signature of 48 bytes. With 2,043 rounds stored, a round took 76 bytes of its database's pages,
 or 128 bytes of the file with its free pages.
+
+## Side by side
+
+[drand](https://drand.love) is the best-known public beacon. Every figure here was measured, and the better
+one is in bold. **Tallyglass's figures were measured on version 1**, before agreement and storage were rebuilt;
+[the results](../../docs/RESULTS.md) have those of later commits. Each network ran as 120 processes on one machine
+of 32 cores, so lag includes waiting for a core. drand v2.1.8 ran on a Xeon, and
+[Tallyglass](speed.md) on an EPYC, so trust only the large differences.
+
+| | Tallyglass, version 1 | drand |
+| --- | --- | --- |
+| the shortest period that it held | **150 ms** | 8 s, barely |
+| CPU, a member a round | **36 ms** | 1,814 ms |
+| from the due time until a member serves the round, p99 | **99 to 128 ms** | 8,018 ms |
+| CPU a read, as a multiple of nginx's on the same machine | **1.2** | 7.6 |
+| memory, a member | 67 to 71 MiB, over an hour | **58 MiB** |
+| a round's proof | 639 B | **48 B** |
+| history on disk, a round | 7 KB, or 1.1 KB without encrypted shares | **76 B** |
+
+By its own documents, drand is also ahead in what cannot be measured here. Its timelock encryption reaches any later round, it has had
+outside audits, and it has run in production for years. Tallyglass has none of these, and its locks reach seven minutes. But one long-lived key fixes all
+of drand's values, while each minute of Tallyglass's rounds comes from new secrets. And drand changes its members in a
+ceremony, while Tallyglass needs only signed files.
