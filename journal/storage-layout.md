@@ -156,3 +156,12 @@ the scrub, one table at a time. A mirror starts as before, since it loses no vot
 **A bug found on the way.** A crash while a new table wrote its very first file looked like a manifest cut short, and
 the table was set aside with all that it had synced. The power-cut test had never written enough to fill a memtable.
 `TestAPowerCutWhileFilesAreJoined` does.
+
+## What a round waits for
+
+The redo file is there because a power cut can ruin a whole sector that is being written, and could do so on every member at once.
+Other records never share a sector, but openings are too small for that. So they go to the redo file first, with their neighbours.
+That is the only sync that a round waits for. Their own file is synced when the round's peak is over (`store.Store.syncOpenings`), and always before the redo file is used again.
+
+The room for any other record depends only on its kind and on how many members its committee has. A block's claims seldom fill
+their room, and the sectors that they leave empty are never written.

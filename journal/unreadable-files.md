@@ -57,3 +57,9 @@ A disk that silently drops a write of one twin, and fails reads of the other, is
 To tell an absent file from a link to a disk that is not mounted, `durable.Judge` looks at the path again. It first took anything that it found there for unreadable.
 But a height's folder can be made between the two looks. In 9 or more of 3,700 simulated schedules a member then stopped to wait for a sound folder. That showed only with all cores busy,
 and 940 schedules on seven cores had passed. Only a link counts now.
+
+## Why one of two copies is enough
+
+A write counts once both copies in a folder have it, so either tells what was confirmed. A copy in another folder does not, since that
+may be on an old disk. Only a spare whose original is unreadable too is ever written over. A record that stays unreadable is fetched
+again after ten times as long each time, which makes nine times in five years.
