@@ -23,6 +23,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Which consensus engine](consensus-engine.md) (version 2)
 - [The record holds the lock](signing-record.md) (partly replaced)
 - [How a member that has lost its record votes again](lost-records.md) (version 2)
+- [Why the members' rules hold](why-the-rules-hold.md): the arguments for the protocol page
 - [How a member goes from one committee to the next](handovers.md) (version 2)
 - [A handover that no resume can undo](final-handovers.md): notices, safe resumes, and giving a block up
 - [Attacking notices and hearings](attacking-notices-and-hearings.md): two halts for good, and what held

@@ -85,3 +85,15 @@ during which it releases nothing. With two cores that is harmless. On a crowded 
 - The kernel's buffers are bounded only on Linux, and only in committees of over 32 members.
 
 [The results](results/siege.md) have the run at 120 members. [A later attack](attacking-the-accounts.md) on the accounts found more, and mended it.
+
+## The prices behind the sum
+
+[The security page](../docs/SECURITY.md#the-sum) adds up what others can cost a member, and `internal/member/costs_test.go` works its rows out from the constants.
+It supposes that each colluder has ten links, which takes all the renewals of two terms within a quarter of an hour.
+
+A small TLS record costs 80 µs, another byte 4 ns, a handshake 0.5 ms,
+a refused connection 60 µs and 200 bytes each way, and a block's check 130 ms. A link holds 128 KiB, an open handshake 48 KiB, and a parsed message three times its bytes.
+A handover of 39 renewals takes 32 KiB. Of the disk, only the colluders' blocks and about 25 MB more are on that of the keys.
+
+Outside the table, the single answers to connections that find no place took 0.2 cores more under 3,000 connections a second.
+[One run](results/siege.md) shows a member under all these attacks at once, and [another](results/storms.md#one-stranger-against-one-mirror) what each flood costs a mirror.

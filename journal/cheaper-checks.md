@@ -53,3 +53,11 @@ The attacked height, on the same 8 cores or their neighbours, one run each:
 A default block grows from 600 to 773 KB, and a member sends 29 KB a round where it sent 27. At 100 Mbit/s its two hops take 0.3 s longer, inside a timeout of 3.8 s, and its check
 takes 0.25 s less (calculated). So an honest turn on the slowest links is no quicker. The gain is for slow processors, where the promise
 was weakest. It also changed the wire version.
+
+## Why a larger error is safe in vouching
+
+One check is allowed a larger error, because it never stands alone. Before a member vouches for a block, it checks the block's encrypted
+shares with an error of 2^-32 (`pvss.Committee.CheckToVouch`). A member that is fooled does nothing but vouch, and a block can be decided only with
+q vouches. At least q − f of those are from honest members, each with randomness of its own. There are fewer than 2^q ways to choose them, and
+q is under 2(q − f), so an invalid block gets a voucher with a chance below 2^(−30(q − f)). That is 2^-1260 at 120 members. Where q − f is under 8,
+members keep to 2^-80. Even 80 colluders would have to fool one honest member, who checks one block from each maker at each height.

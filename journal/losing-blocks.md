@@ -27,3 +27,15 @@ value. Colluders learn it a network trip before the others, which lets them star
 **One exception, which costs only time.** A chain's first heights have no cue, and take their order from the chain hash. Whoever
 supplies the last piece of the genesis can try many hashes. Each colluder in a row at the front costs a factor of about three, so 2^60 tries buy
 about 38 such places in all (calculated). The lookahead allows for 39 at one height. No value depends on the order.
+
+## What the choice among blocks costs the argument for secrecy
+
+Colluders may make many blocks, choose their dealers, and help one of them to win. [The reduction](../docs/SECRECY.md#5-the-reduction) covers that, at the price of
+the one-more assumption. The weight of a dealing is settled only after the attacker has seen it, so we do not see how to hide a single co-CDH challenge in just one round.
+
+The reduction also covers all the rounds of a set, but with a sharp edge. With 52 colluders in a set, only 29 columns are honest, and the last round follows
+from the other 29. `Test52ColludersPredictTheLastRoundAnd51Cannot` carries that out. The proofs of knowledge are needed as well: `TestSteeringRWouldOpenTheNextRoundEarly` shows what a dealer could do without them.
+
+The test of the reduction has no slack: q − 1 seats
+are exposed, and the set has only B honest dealers. It requires the simulated dealings and shares to equal the real ones, point for point, and then solves B challenges with B − 1 queries.
+It hands the simulator the colluders' secrets, and leaves out the Schnorr proofs and the other committees.

@@ -19,7 +19,7 @@ func (c *Committee) Check(sharings ...Sharing) error { return c.check(curve.Alon
 
 // CheckToVouch is Check for a verdict that counts only among those of a quorum. At least 2q − n of
 // them are honest, and each draws its own randomness, so in a large committee each needs less.
-// docs/SECURITY.md has the argument.
+// journal/cheaper-checks.md has the argument.
 func (c *Committee) CheckToVouch(sharings ...Sharing) error {
 	return c.check(c.vouchingStrength(), sharings)
 }
