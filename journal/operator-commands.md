@@ -51,3 +51,21 @@ Now the planned one lapses. `renew` picks a level above those handed in before, 
 A second command that changed a running devnet would have had to own the newcomer's process and ports. So `devnet --rehearse`
 plays the changes itself, by running the real commands and showing them. The runbook's test reads the commands out of the pages
 and runs them for four operators, each with a server folder and an offline folder. So a command that drifts from its page fails.
+
+## Behind the runbook
+
+[The runbook](../docs/RUNBOOK.md) and [the guide](../docs/OPERATING.md) say what to do. These are reasons and details that an operator in a hurry can do without.
+
+- `status` calls agreement stopped after 4¼ minutes because 39 faulty members cannot make a block take longer. Nor can they make more turns fail than succeed. The log repeats the banner every 30 s.
+  A member that wakes from a pause listens for 6 s before it reports a halt, so that it does not mistake its own pause for one.
+- `--min-margin` wants 40 holders of the past so that one is honest. A fixed wait cannot replace it, because a member that is rebuilt during a vote has no record until that block is agreed.
+- A low margin shows as lag because a round opens with its 81st share, so the slowest members set the pace.
+- Planned renewals share one change of committee to keep the lineage short. `renew` never replaces the operator key alone, which is why that shows a thief with both kinds of key.
+- Restoring a backup needs no signature and no block, so it works in a halt. Whoever has the old disk counts as one of the 39 until a renewal.
+- A member that finds other keys in its folder ends with an error, and uses them from its next start. It cannot erase keys that were moved away.
+- No program can tell colluders who claim to have lost their records from an accident, so the decision to resume is the operators'.
+- A server waits at most three minutes for the clock, so that dead time servers cannot keep the beacon down. Keys serve one chain because their signing record belongs to it.
+- A core for 25,000 reads leaves room for the rush after each round, and for the readers of a mirror that has died. A core for 2,500 streams serves each rank before the next is due.
+  A client that finds the queue of `somaxconn` full loses a second. The 2.2 GB a year for claims hold up to 21 a block.
+- A mirror resets a connection that its proxy has closed, so that short streams [do not use up the proxy's ports](bugs/AE5-short-streams-slow-nginx.md).
+  It notices a new certificate within 0.1 s, and its log warns in the last sixth of a certificate's life.
