@@ -33,3 +33,20 @@ the clock after the list has been read, which can take seconds. The newest round
 
 **No nonce in a plan.** Running `commit` twice for one round gives the same hash and the same result. Draws
 that are otherwise alike are told apart by their titles.
+
+## The reasons for the small rules
+
+[The rules of a draw](../docs/DRAWS.md) state these without their reasons.
+
+- **An announced ID or hash.** An organiser can register ten IDs and show the best, or try titles for an unregistered plan until one gives the winner that it wants. Plans that differ in anything have independent streams.
+- **Printable text.** A reader must be able to see all of a name. The version of Unicode is fixed so that every checker accepts the same lists in ten years. Case counts, since anybody can see it, and some identifiers differ only in that.
+- **Headers.** A text list that began with one would show weights that the draw ignores. A header further down is what joining two files leaves behind. Records of empty fields are how spreadsheets write empty rows.
+- **Other columns** are bound because one may say who owns a ticket.
+- **Two periods plus 5 s.** Members may open a round one period early, and the organiser's clock may be slow. "Now" is never the newest round alone, because members may know an overdue round before the public.
+- **Fixed extensions.** An organiser who knows the value could otherwise stop a sample just after a friend, or just before a bad invoice.
+- **A bracket's slots** give the best ranks the byes, never let a bye meet a bye, and make seeds meet as late as they can.
+- **A proof of entry** needs the plan's hash, or each entrant could get a proof from a different plan with the same ID. It needs the trusted chain, or the organiser could run the beacon. Its bound on the weight leaves a ticket for each other entrant.
+- **The label's salt** keeps the name and title from being guessed from the chain.
+- **Only the claim makes a draw void.** If a faulty or missing list did, the organiser could produce or withhold one after it had seen the value.
+- **Bets are text,** because in a table the numbers could stand in a column that no proof shows. The count is checked because a tree with every combination in it has a root of the same size.
+- **A look-up** gives no positions for a list with weights, since the chain does not say who holds which tickets. Every method gives its first results first, so stopping at 1,000 bounds the work.

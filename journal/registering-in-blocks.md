@@ -87,3 +87,20 @@ members who had not listed it, and a flood would crowd it out there.
 | Refuse organisers' keys of small order | Anybody can sign for such a key, but that is no worse than an organiser who publishes a good one. Only members judge signatures, so no two checkers can differ. |
 | Close "as soon as possible" at the present minute | The draw would come no sooner. Closing one lookahead from now gives readers one rule: you had the ID before its closing time. |
 | An index from IDs to blocks | The ID already names its first block. The longest search hashes 256 full blocks in 37 ms (measured), and the last 256 are kept in memory. |
+
+## The reasons for the small rules
+
+[The registry's page](../docs/REGISTRY.md) states these without their reasons.
+
+- **A claim holds the numbers themselves,** and not their hash, so that anybody can work out a result that the organiser would rather not publish. It holds no text.
+- **Only members check signatures.** Otherwise an organiser could look for one that members accept and some checker refuses, and use it to disown a result.
+- **An ID has check digits** because a typing error would name a draw that was never registered.
+- **The window is counted in blocks,** so a halt does not use it up. Repeated IDs are allowed so that agreement needs no memory of claims. On a chain of very short blocks, a notice may fall outside its window.
+- **Each leaf names its neighbour,** and the last names the first, so the leaves divide the circle of all IDs between them.
+- **A stamp needs a sealed block.** If members vote twice after losing their records, two blocks with the same values and different claims can be certified, but only one is built upon.
+- **A claim can move to a shorter line,** so that nobody can keep another's claim behind a flood. Offers are random because members with equal pools would otherwise all offer the same.
+- **A code's minute is bounded,** or an abandoned ticket could stay pending for years. A code never has an ID's length, so an older checker refuses it.
+- **A path has one length,** or one position could hold a leaf at each of two depths. The code comes from the user because one plan can stand at many positions.
+- **A buyer refuses a closed ticket,** since a seller could hand out known losers, and one with a result, since a false one would hide what is owed.
+- **A late part of a series is void,** since an organiser could otherwise shift a series by registering late.
+- **An office has at most two claims waiting,** so when blocks are full, batches grow and the backlog does not.

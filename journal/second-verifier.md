@@ -44,3 +44,18 @@ still too slow for every visit to a page, hence `Chain.restore`, at 24 ms.
 three hashes, and SHA-256's compression alone is 39% of the profile, so no tuning around it can reach the target.
 Node's native hash was no way out, at 2.7 µs a call against 3.6 µs for a whole entrant. WebAssembly on several
 workers might do it, at the price of a second hash to audit. We left such lists to Go.
+
+## The reasons for some checks
+
+[The specification](../docs/SPEC.md) states these without their reasons.
+
+- **Exact keys in JSON.** Otherwise a program could read a field that its verifier had not checked.
+- **A dealing's anchor** ties it to one list of keys, so it cannot be made to look false by checking it against another.
+- **A seal's epochs rise by one.** Otherwise a retired committee could seal any later block, with a `pin` that bears an epoch of its own time.
+- **A tile's certificates are checked at a handover.** Otherwise one committee's keys could rewrite the rounds of another.
+- **A server goes by its clock,** since the word of others cannot show that its folder is new, and a halt looks just like being cut off. Heartbeats make a late beacon look different from a dead server.
+  Compact streams go on in a halt so that it costs no handshakes. A head confirms nothing, since the server may itself be learning the lineage.
+- **An answer chosen by `Accept` is not cached,** since some caches would give it to readers of JSON.
+- **A conflict stops a reader for good,** because no rule can say which side is the true one.
+- **Every new seat's keys are checked,** since one rogue encryption key would read every secret. A quorum keeps its keys so that one bad batch cannot halt the chain.
+- **A renewal's `follows`** makes a renewal after a theft end any that was planned for a later term. Its version prevents replays, and allows four changes a term.
