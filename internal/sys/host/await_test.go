@@ -1,4 +1,4 @@
-package main
+package host_test
 
 import (
 	"io"
@@ -18,7 +18,7 @@ func TestAServerWaitsForTheClockOnlyJustAfterABoot(t *testing.T) {
 	} {
 		synctest.Test(t, func(t *testing.T) {
 			began := time.Now()
-			err := awaitClock(t.Context(), io.Discard, func() (host.Clock, error) {
+			err := host.AwaitClock(t.Context(), io.Discard, func() (host.Clock, error) {
 				return host.Clock{Synchronised: time.Since(began) >= c.setAfter, SinceBoot: c.up + time.Since(began)}, nil
 			})
 			if time.Since(began) != c.waits || (err == nil) != (c.waits == c.setAfter) {
