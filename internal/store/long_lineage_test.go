@@ -26,6 +26,7 @@ func heldByOpening(net *chaintest.Network, dir string) int64 {
 	live := func() int64 {
 		var m runtime.MemStats
 		runtime.GC()
+		runtime.GC() // which empties the pools
 		runtime.ReadMemStats(&m)
 		return int64(m.HeapAlloc)
 	}
