@@ -224,7 +224,11 @@ func (s *Services) mayBeLeftBehind(confirmedAt time.Time) bool {
 // holdHearings holds those that no new block calls for. A healthy member needs none.
 func (s *Services) holdHearings(ctx context.Context) error {
 	var confirmedAt time.Time
+	atStart := s.Chain.Newest()
 	wanted := func() bool {
+		if s.Chain.Newest() != atStart { // a member that has just been fooled must hear of it soon
+			confirmedAt = time.Time{}
+		}
 		return s.mayBeLeftBehind(confirmedAt) || s.mayHaveMark(unconfirmed) || s.hasUnlistedNewLink() ||
 			slices.ContainsFunc(s.roster.Sets(), s.awaitsWitnesses)
 	}
