@@ -18,7 +18,7 @@ const awaitClockUntil = 3 * time.Minute
 var ErrClockNotSet = errors.New("the clock is not synchronised; run an NTP client, such as chrony with rtcsync")
 
 // AwaitClock waits until read, such as [ReadClock], shows a synchronised clock.
-func AwaitClock(ctx context.Context, log io.Writer, read func() (host.Clock, error)) error {
+func AwaitClock(ctx context.Context, log io.Writer, read func() (Clock, error)) error {
 	for isFirst := true; isFirst || delay.Sleep(ctx, 100*time.Millisecond); isFirst = false {
 		switch clock, err := read(); {
 		case err != nil || clock.Synchronised:
