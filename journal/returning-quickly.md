@@ -15,7 +15,7 @@ The cost of a handshake was not the problem. Five rules each made more work when
 | --- | --- |
 | A hearing that lacked confirmations was held anew each second, with up to four calls open to each source. Each copy of a fetched block began another. | Late answers count, so only those who have answered in vain are asked again. Copies share a hearing. |
 | A handshake was given up after 5 s, and a call after 10 s. | Both get 30 s. The kernel still ends one after 10 s if the other machine is gone. |
-| A member whose blocks had run out held hearings after 1, 2, 4 and 8 s, although each had succeeded. | A confirmation lasts 30 s, and a quorum on old links needs none. Blocks and handovers still need their own. |
+| A member whose blocks had run out held hearings after 1, 2, 4 and 8 s, although each had succeeded. | A confirmation lasts 30 s unless the member has taken a handover since its start, and a quorum on old links needs none. Blocks and handovers still need their own. |
 | A call was ousted after its handshake if 32 were open. One preempted answer, charged by the clock on the wall, could hold them all for 1.5 s. | A hearing's call that names no header is answered at once. |
 | The second end dialled after 1 to 2 s, and its link replaced the first if it took over 5 s. | Its dials are spread over 25 ms a member, and it yields by when it began. |
 

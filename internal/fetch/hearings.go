@@ -209,25 +209,27 @@ func (h *Hearings) await(ctx context.Context, w *waiter, older bool) error {
 		w.covers = recent
 	}
 	// Several sources may give one block. It has arrived with the first copy, so the same hearing counts for all.
-	if w.isCopyOf(h.lastTaken) {
+	if h.areCopies(w, h.lastTaken) {
 		w.covers = min(w.covers, max(recent, h.lastTaken.first))
 	}
 	for other := range h.waiters {
-		if w.isCopyOf(other) {
+		if h.areCopies(w, other) {
 			w.first, w.covers = min(w.first, other.first), min(w.covers, other.first)
 		}
 	}
 	h.waiters[w] = true
 	defer delete(h.waiters, w)
 	err := h.wait(ctx, w, h.judge)
-	if err == nil && !w.isCopyOf(h.lastTaken) {
+	if err == nil && !h.areCopies(w, h.lastTaken) {
 		h.lastTaken = w
 	}
 	return err
 }
 
-func (w *waiter) isCopyOf(other *waiter) bool {
-	return other != nil && w.header != nil && other.header != nil && *w.header == *other.header && w.newest == other.newest
+// areCopies reports whether two waiters have one block. Its first header shows that only if it has no other.
+func (h *Hearings) areCopies(w, other *waiter) bool {
+	return h.Chain.EpochsPerBlock == 1 && other != nil && w.header != nil && other.header != nil &&
+		*w.header == *other.header && w.newest == other.newest
 }
 
 // wait holds hearings until the lineage is settled and judge has had its verdict. It needs the lock.
