@@ -72,7 +72,7 @@ Two sealed blocks of one height do not stop a server, as the draft said. It foll
   At first it did not, which showed that the simulation had quietly swapped the harm for a milder one.
   Later the flaw went unfound in 80 schedules, since the judge counted the thieves as colluders and so excused the fork. Without that excuse, the sound code forked in 3 of 18.
   In the one that we traced, unlisted thieves had answered the second of a hearing's two calls to an honest address, which gave them f + 1 listed ones. With both calls at one machine, all 18 pass and the flaw is found at the second.
-  The scripts of `TestHandovers` still have both the excuse and such calls.
+  The scripts of `TestHandovers` still have such calls, and their 40 schedules with thieves pass without the excuse.
   The simulation used to run members without their hearings. They are now part of every schedule. It still has no mirrors.
 - At 7 members, `replace-all` and the four `handover-*` scenarios passed with two cores each, as CI gives them. Seven such clusters on five cores had all failed at their first handover,
   with blocks that took 30 s. Nothing was played at 120 members, so the load of the calls there is not measured.

@@ -201,14 +201,13 @@ func (s *simulation) checkShare(p *process, round uint64) {
 }
 
 // atRisk reports whether so many have resumed at a height, or had old disks, that a fork there is the risk that the guide warns of.
+// Thieves of retired keys excuse nothing, since hearings must keep their forks out.
 func (s *simulation) atRisk(height uint64) bool {
-	if s.script == forgedPast { // its thieves hold every retired key, and hearings must keep their fork out
-		return false
-	}
 	c := s.lineage.CommitteeOfHeight(height)
 	forgetful := maps.Clone(s.restored)
 	maps.Copy(forgetful, s.resumed[height])
-	return s.colludersIn(c)+len(forgetful) >= c.Quorum()-c.Faults()
+	thieves := where(s.machines, func(m *machine) bool { return m.ghost && m.keysIn(c) != nil })
+	return s.colludersIn(c)-len(thieves)+len(forgetful) >= c.Quorum()-c.Faults()
 }
 
 // inspect looks at what is new in every store. A colluder's counts too, since all
