@@ -509,6 +509,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | A silent or dawdling mirror keeps its rank | fixed in part | a review |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |
+| [LB1](bugs/LB1-large-block-never-arrives.md) | A member asks for a large block so often that no copy arrives | open | a run of 1,000 members |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
