@@ -11,3 +11,5 @@ And on one machine TCP loses nothing, since the laboratory's uplink slows its se
 
 [Packets ran out before cores did](several-machines.md#a-crowded-network-stays-crowded) at 512 members, so we take many small machines: about 250 of two cores, with four members on each.
 Eleven honest members get such a machine to themselves, behind a real queue that drops packets. While a third withhold their shares every honest member is needed, so those eleven can hold up every round.
+
+A third question came from the first run on 32 cores, where 300 members with 99 attackers starved: do they keep every gap under 4 s when they have the cores?
