@@ -13,3 +13,87 @@ And on one machine TCP loses nothing, since the laboratory's uplink slows its se
 Eleven honest members get such a machine to themselves, behind a real queue that drops packets. While a third withhold their shares every honest member is needed, so those eleven can hold up every round.
 
 A third question came from the first run on 32 cores, where 300 members with 99 attackers starved: do they keep every gap under 4 s when they have the cores?
+
+## How the runs were made
+[The results](../docs/RESULTS.md#larger-committees) have the commands. Every member was a real process, and there were no stand-ins. The attack `all-and-pieces` is `everything`
+with spoiled, forged and withheld relays. It has no maker whose pieces disagree: that is `bad-pieces`, which we did not run at these sizes.
+
+The hosts were virtual machines with EPYC cores, joined by tunnels that use those cores. Their clocks agreed only within tens of milliseconds. TCP used BBR.
+A script on each host read its counters every 2 s, and asked every honest member for its next round every 250 ms without waiting. That gives the gaps at members without readers, to 250 ms.
+
+At 1,000, there was no delay between hosts, and segments could have 60,000 bytes. But the eleven members with hosts of their own had segments of 1,460 bytes, and
+`tbf rate 100mbit burst 128k latency 50ms` each way. We edited the run's `conditions.json` so that they were the makers and proposers of two healthy heights, and the first honest ones of the attacked height.
+The lookahead was 22 min 20 s, which saves one block of warm-up. The default was 23 min 40 s at first, and 26 min in the third run.
+
+## 300 members on 32 cores
+A member had 0.11 of a core, or 0.16 with 99 dead. A short run had a lookahead of 232 s, 65 s of warm-up and 24 rounds. The others had the default of 8 min 42 s, 140 s and 60 rounds. Every window held a block.
+
+| case | commit | the host took | lag p50, p99, most, in ms | longest gap |
+| --- | --- | --- | --- | --- |
+| healthy, short | `3c379057` | 17% | 289, **554**, 718 | 2.4 s |
+| healthy | `19547b32` | 27% | 286, **7,203**, 11,189 | **5.1 s** |
+| healthy | `110f06fd` | 21% | 89, **3,876**, 3,907 | **5.3 s** |
+| healthy | `110f06fd` | 0.5% | 20, 89, 97 | 2.1 s |
+| 99 dead, short | `3c379057` | 0.1% | 17, 70, 73 | 2.1 s |
+| 99 dead | `110f06fd` | 41% | 1,222, **58,422**, 61,003 | 2.7 s, after a start that was a minute late |
+| 99 dead | `110f06fd` | 0.1% | 18, 70, 444 | 2.1 s |
+
+We repeated these until the host was quiet, so the healthy figure rests on one run in four. In it, 59 rounds took 36 ms or less, and the one that sets the p99 came as the block was sent and voted on.
+In two of the others, rounds were 3 to 5 s late at that point. The short one sent twice the packets, so it probably [stayed crowded](several-machines.md#a-crowded-network-stays-crowded).
+
+**The attack starved there.** With `--regions`, a lookahead of 348 s and 90 s of warm-up, the second block was not done when the attack began, and no round ever opened. The machine was 95% busy, with 12% taken by its host.
+We did not try a longer warm-up. The laboratory's delay costs four goroutines and a pipe for each connection, which is part of that load.
+
+## 300 members under attack, on 76 machines
+Each had two cores and about four members. They lay in five sites, whose network had the round trips of the laboratory's regions. The commit was `93be93f8`, and every setting was the default.
+
+The rigged height had a faulty maker and 38 failed turns. It took about 320 s, where the schedule's worst is 322, and left 82 s sealed. Three more blocks restored the buffer within 90 s.
+The longest gap at a reader was 2.9 s, and clients' lag was 205 ms at p50 and 632 at p99. Four of 48,445 gaps at all members were over 4 s, and the longest was 4.3 s. TCP sent 0.02% of its segments again.
+
+## 1,000 members
+Three runs took 501 core-hours, and each found something that no simulation had shown. All were linked within about 40 s of their start. A healthy block took 70 to 110 s,
+of which about a minute was the maker's one thread.
+
+### First run: all fetch the block that they already hold
+Four honest members shared two cores (`755f9b68`). After the first block, some members grew to 6 GiB, and others died. A heap profile showed 3.8 GB of answers waiting to be sent.
+
+A member that hears of a new height gave itself 500 ms to finish it, and none at a chain's first block. But a thousand finish many seconds apart. So all the later ones asked the first few for 8 MB,
+and those queued a copy for each. **The grace now grows with the block,** to 20 s at 1,000, **and equal answers share one copy.** With both, the peak after four blocks was 491 MiB. We did not measure them apart.
+
+### Second run: a slow round keeps itself slow
+The layout was the same. In the warm-up, a few starved members still fetched a block, and one took in 1.4 GB without getting it. It asked eight more peers every few seconds, while its links keep only about 16 unfinished blocks.
+**A large block now has half of the grace to arrive** before others are asked. In a test, that cuts the copies asked for in 10 s from 15 to three or fewer.
+
+The attack then broke the schedule within four rounds, and we stopped after 100 s. Gaps were 9.7 s at members with their own host, and 77 s at others. Hosts were full at 50,000 segments a second,
+and the tunnels and the stolen time left each member 0.14 of a core. Once a round was 0.8 s late, every member asked nearly all the others each second, and got two answers from each.
+**A member now averages at most about 120 such questions a second,** so nothing changes up to 120 members.
+
+### Third run: rounds hold, and agreement does not
+Four honest members now shared four cores (`93be93f8`), so we cannot say how much of the gain is the last change's. To fit the budget, only 20 faulty proposers came first. The attackers' hosts were full from the vote on, which may have weakened them.
+
+| measure, over 325 rounds | result |
+| --- | --- |
+| longest gap at a reader | 4.0 s |
+| longest gap at the eleven with their own hosts | 4.5 s |
+| gaps over 5 s at any honest member | **8 of 220,777,** in three rounds. The longest was 7.8 s, as the vote began. |
+| lag at clients: p50, p99, most | 264, 964 and 1,695 ms |
+| CPU a member a round; peak memory | 431 ms; 775 MiB |
+| answers | 220,744, all verified and identical |
+| blocks agreed | **none** |
+
+The 20 faulty turns ended 417 s into the height, and members cast both votes in the honest turn. No turn failed after that, and attackers' own nodes signed the headers, so the block was evidently decided.
+But **it was not certified in the remaining 220 s.** That needs all 667 honest members to hold it, and the faulty maker had given it to only half of them.
+
+We think that some never got it, and have not proved that. `agree.askForBlock` asks eight more members for the 11 MB every five hops, which is 2 s. `mesh.makeCommonRoom` closes all but the newest 16 or so of those transfers.
+So a transfer that takes over 4 s never ends, and the attackers' nodes, which fetch too, kept the sources slow. It fits that hundreds of links a second were dialled again until the end. At 300 members that room holds about a hundred blocks.
+
+### What TCP's losses do
+They do little. TCP sent 0.12% of the honest hosts' segments again in the third run. That count includes the tunnels' own segments, so the members' share is about twice as high.
+Six of the eleven real queues dropped nothing. The others dropped 700 to 62,000 packets, mostly in bursts of up to 16,000 within 2 s, while pieces were relayed. The one that lost most was also the attackers' target for forged pieces.
+The longest gaps of the eleven came in round 10, and not in those bursts.
+
+## What is left
+- Give a decided block time to arrive, as the fetcher now does, or fetch it in pieces. Then repeat the third run.
+- Colluders who vary their questions for a block can still make a member queue a copy for each. That is 2.7 GB at 1,000 members, and 90 MB at 300 (calculated).
+- Find why round 10 took up to 4.7 s at 1,000. Hosts used twice their usual CPU then, just after the first wrong shares.
+- Under attack, the longest gap at 300 misses the aim of 2.5 s. In health, the block's round misses the aim of 40 ms.
