@@ -16,7 +16,7 @@ split --elide-empty-files --number "r/$parts" "$scratch/listed" "$scratch/part-"
 jobs=()
 for part in "$scratch"/part-??; do
 	"$@" -test.v -test.run "^($(paste -sd '|' "$part"))\$" >"$part.log" 2>&1 || {
-		flock "$scratch" grep -Ev '^=== (RUN|PAUSE)|^ *--- (PASS|SKIP)' "$part.log"
+		flock "$scratch" grep -aEv '^=== (RUN|PAUSE)|^ *--- (PASS|SKIP)' "$part.log"
 		exit 1
 	} &
 	jobs+=($!)

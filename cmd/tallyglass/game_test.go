@@ -38,6 +38,7 @@ func TestGamesOnADevnet(t *testing.T) {
 		urls = append(urls, member.URL)
 	}
 	sameEverywhere(ctx, t, net, 2)
+	until(ctx, t, "the mirror to be on time", func() bool { return fetchFrom(ctx, net.Mirrors[0].URL+"/healthz") != "" })
 	testscript.Run(t, testscript.Params{
 		Dir: "testdata/games",
 		Setup: func(env *testscript.Env) error {

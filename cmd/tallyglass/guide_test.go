@@ -26,7 +26,8 @@ func TestTheGuideTakesAsFewCommandsAsItSays(t *testing.T) {
 // TestTheGuide goes on from the ceremony, with the commands of docs/OPERATING.md as they are written there.
 func TestTheGuide(t *testing.T) {
 	t.Parallel()
-	b := holdCeremony(t, quickChain)
+	// Its commands want a beacon that is on time, which under the race detector a quick chain seldom is.
+	b := holdCeremony(t, "--period 1s --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 2 --lookahead 12s")
 	ann, bea, cy := b.sites[0], b.sites[1], b.sites[2]
 	ann.awaits("3 of 3 others answer", documentedBlocks(t, "3. Each operator starts a member")[0])
 	for _, command := range []string{"tallyglass status", "tallyglass status --config /etc/tallyglass/tallyglass.toml",
