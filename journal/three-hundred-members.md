@@ -92,6 +92,20 @@ They do little. TCP sent 0.12% of the honest hosts' segments again in the third 
 Six of the eleven real queues dropped nothing. The others dropped 700 to 62,000 packets, mostly in bursts of up to 16,000 within 2 s, while pieces were relayed. The one that lost most was also the attackers' target for forged pieces.
 The longest gaps of the eleven came in round 10, and not in those bursts.
 
+## 120 members, on the same 32 cores
+These were of `110f06fd`, but for the first, which was of `93be93f8`. [The results](../docs/RESULTS.md) have the commands.
+
+| case | the host took | result |
+| --- | --- | --- |
+| four pairs against `a16f3d4`: CPU a round, in ms | under 1% | 34.3, 36.6, 37.5 and 37.5 became 25.1, 23.2, 23.9 and 23.6 |
+| the same: lag p99, in ms | | 14.9, 14.5, 15.0 and 15.1 became 12.1, 13.3, 12.8 and 12.1 |
+| all restart, twice | 0.3% | Every waiter was on time in 2.9 and 2.4 s. At `19547b32`, with 41% taken, that was 10.8 and 8.4 s. |
+| 39 fall silent under the full load, twice | 2% | The worst round's lag p99 was 193 and 111 ms, and **533 and 541** as they restarted. |
+| draws for 3 minutes, healthy | 5% | 23.4 s at p50, 29.2 at p99 and 29.9 at most |
+| the same with 39 censors | 1% | 31.1, 53.0 and 65.4 s |
+
+We did not play `worst-order` at 120 members with the shorter lookahead.
+
 ## What is left
 - Give a decided block time to arrive, as the fetcher now does, or fetch it in pieces. Then repeat the third run.
 - Colluders who vary their questions for a block can still make a member queue a copy for each. That is 2.7 GB at 1,000 members, and 90 MB at 300 (calculated).
