@@ -56,3 +56,8 @@ so no order can gain more than a minute. All lengths are now in `lab/chaos/lengt
 
 typescript-eslint does not accept TypeScript 7, so the linters have a package of their own, `.ci/lint`. Go skips that folder, and with it the Go files that
 some npm packages hold. eslint also checks the CSS, since stylelint doubled the packages to install. Nothing lints the Dockerfile, the HTML or the two gnuplot scripts.
+
+## Live chains run apart under the race detector
+
+The command's tests failed twice there, with their chains about 10 s behind. Our first guess was a new test's fake clock, which had put the whole package on one thread. That was true, but they failed again on all threads:
+thirty packages of instrumented arithmetic fill every core. Alone they pass in about 145 s on 20 cores, and the member's tests in 80, so the stage now runs those first. That lengthens it, and the whole run.
