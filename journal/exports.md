@@ -46,7 +46,7 @@ Carrying names over from the genesis would last only until each member's first r
 | one day | 6.9 MB | 6.6, 6.7, 6.9 | 5.9, 6.0, 7.1 | 47 MiB |
 | ten days | 69 MB | 64.8, 62.7 | 61.5, 54.4 | 48 MiB |
 
-Each takes about 12 s of CPU for a day, or 0.27 ms a round, which is [a tile's check](tiles.md#the-batch). So on 8 cores both together should take a little over 3 s, against a goal of 10 s. That is calculated, and was not measured.
+Each takes about 12 s of CPU for a day, or 0.27 ms a round, which is [a tile's check](tiles.md#the-batch). On 8 cores both together took 3.8 to 3.9 s in three runs, against a goal of 10 s. Ten days took 32 and 34 s, and no run needed over 64 MiB.
 A profile has 63% in the openings, 18% in certificates and 17% in Merkle paths that nobody reads. None was worth a change.
 A day from `watch --json` verifies in 6.9 s on the same cores, since its openings are batched too.
 
