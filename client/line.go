@@ -3,7 +3,10 @@ package client
 import (
 	"container/list"
 	"context"
+	"errors"
 	"fmt"
+	"io"
+	"net"
 	"slices"
 	"sync"
 	"time"
@@ -240,7 +243,7 @@ func (l *line) dial() {
 	conn, err := l.client.connect(l.client.servers[l.server])
 	l.change(func() {
 		l.dialling--
-		if err != nil && l.forReads() == 0 {
+		if err != nil && l.forReads() == 0 && !wasShed(err, l.client.clock.now()-began) {
 			l.redialAt = 0 // a refusal costs nothing, and the next read should have it at once
 			endAll(&l.reads, err)
 		}
@@ -253,6 +256,13 @@ func (l *line) dial() {
 		// With a handshake for each hearing, a distant server would never be heard in time.
 		conn.use(0, l.handshake > hedge/2)
 	})
+}
+
+// wasShed reports whether a server kept a handshake waiting and then hung up, as a mirror does when a crowd arrives.
+// Unlike one that refuses, it is only busy, so its reads keep their turns for another dial.
+func wasShed(err error, took time.Duration) bool {
+	failed, ok := errors.AsType[*net.OpError](err)
+	return took >= redialEvery && ((ok && failed.Op == "read") || errors.Is(err, io.EOF))
 }
 
 // noteAnswer follows the head of an answer.

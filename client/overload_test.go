@@ -2,8 +2,10 @@ package client_test
 
 import (
 	"context"
+	"crypto/tls"
 	"fmt"
 	"net/http"
+	"net/http/httptest"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -269,6 +271,36 @@ func TestOverloadedMirrorsGetFewHandshakes(t *testing.T) {
 		stop()
 		if got := all.dials(); got > 10+2*60 {
 			t.Errorf("%d connections in a minute", got)
+		}
+	})
+}
+
+func TestAReadOutlivesHandshakesThatBusyMirrorsShed(t *testing.T) {
+	// Until 2 s have passed, the mirrors hang up on each hello, once it has waited for some time.
+	read := func(t *testing.T, held time.Duration) (dials int64, took time.Duration, err error) {
+		advanceTo(1)
+		began := time.Now()
+		all := startMirrors(t, 2, honest, func(s *httptest.Server) {
+			s.TLS.GetConfigForClient = func(hello *tls.ClientHelloInfo) (*tls.Config, error) {
+				if time.Since(began) < 2*time.Second {
+					time.Sleep(held)
+					hello.Conn.Close()
+				}
+				return nil, nil
+			}
+		})
+		defer time.Sleep(time.Minute)
+		_, err = all.client().Get(t.Context(), 1)
+		return all.dials(), time.Since(began), err
+	}
+	bubble(t, "after a wait", func(t *testing.T) {
+		if dials, took, err := read(t, 2*time.Second); err != nil || dials > 4 || took > 3*time.Second {
+			t.Errorf("%d dials in %v: %v", dials, took, err)
+		}
+	})
+	bubble(t, "but to hang up at once is to refuse", func(t *testing.T) {
+		if dials, took, err := read(t, 0); err == nil || took > 0 {
+			t.Errorf("%d dials in %v: %v", dials, took, err)
 		}
 	})
 }

@@ -94,6 +94,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking tickets, leases and tiles](attacking-tickets-and-leases.md)
+- [A crooked organiser](a-crooked-organiser.md)
 - [Attacking the registry](attacking-the-registry.md) (version 3)
 - [Checking registered draws from the outside](checking-draws-from-outside.md) (version 3)
 - [Testing registration](testing-registration.md) (version 3)
@@ -141,6 +142,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Checking the tests that final handovers and the one hearing replaced](checking-replaced-tests.md)
 - [Testing the wiring by dropping its pieces](testing-the-wiring.md) (version 3)
 - [Making CI quick](quick-ci.md)
+- [What could be deleted, and what had to stay](what-went.md)
 - [Running version 2 at full size](version-2-at-full-size.md) (version 2)
 - [What a peer may cost: one upload budget, and a charge for raw bytes](link-budgets.md) (version 2)
 - [Attacking the accounts and the fetcher](attacking-the-accounts.md) (version 3)
@@ -165,6 +167,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Folders and names, and the product's size](folders-and-names.md) (version 2)
 - [A newcomer's trial of the documents](newcomer-trial.md) (version 2)
 - [A second trial: calls, exports, setting up and Solidity](second-trial.md)
+- [A model's trial of the README and the architecture page](readers-trial.md)
 
 ## Bugs
 Each bug of version 3 has a file, with how it showed, its cause, its fix, what that cost, and its test. Those that are not wholly fixed are also in
@@ -509,15 +512,19 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | A silent or dawdling mirror keeps its rank | fixed in part | a review |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |
-| [LB1](bugs/LB1-large-block-never-arrives.md) | A member asks for a large block so often that no copy arrives | open | a run of 1,000 members |
+| [LB1](bugs/LB1-large-block-never-arrives.md) | A member asks for a large block so often that no copy arrives | fixed above 120 members | a run of 1,000 members |
+| [LB2](bugs/LB2-flood-holds-up-a-large-block.md) | A flood holds up the fetch of a large block | open | a review |
+| [LB3](bugs/LB3-memory-among-300.md) | Among 300 members, the worst case is 3 GiB | open | a calculation |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
 
 - [The summary, with every target and miss](results/earlier.md), and [what the folder holds](results/README.md)
 - [What the fixes of the bugs cost](what-the-fixes-cost.md)
-- [100,000 rounds against five colluders of 16](results/bias.md)
-- [What the outside checker found](results/promises.md)
+- [100,000 rounds against colluders](results/bias.md), and [the plan for 39 of 120](bias-side-by-side.md)
+- [What the promise check and the outside checker found](results/promises.md)
+- [Fault scenarios at 120 members](results/scenarios.md)
+- [Beside the release, the baseline, Nchan and nginx](results/side-by-side.md), and [the figures before that](results/before-side-by-side.md)
 - [Changes of members and keys](results/handovers.md)
 - [Registering draws under faults and floods](results/draws.md)
 - [One member under siege](results/siege.md)

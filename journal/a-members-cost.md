@@ -94,3 +94,25 @@ We also tried to compare the two versions on four cores, which taught nothing: b
 ## What is left
 No part is large any more. After each block every member still tells every other three times: its signatures, its height and a heartbeat. Each is about 1.5% of the CPU at 120 members (calculated).
 The monitor builds a whole report every second (2%), and the store compares its two copies every minute (4 to 6%).
+
+## Why memory rose, and what came back
+A member had grown from 56 to 86 MiB. One member's own memory was 49 MiB against the release's 32, and its pages of the program 30 against 25.
+About 17 MiB were live, against 11. The rest was the 24 MiB of extra garbage, which a start and a backlog need, and which we had allowed for good.
+
+**Now only a rush gets it:** the first 5 s, and any time when rounds are over a period late (`offpeak.BoundGarbage`).
+Also, until a chain's first block, every step of agreement listed all the peers twice to learn the protocol. That was 144 of the 270 MB allocated in the first minute. One list of 67 MB has gone. We did not time that alone.
+
+| 120 members, alternately on 32 cores | CPU, ms | lag p99, ms | memory; the highest peak, MiB |
+| --- | --- | --- | --- |
+| the release, while the host stalled | 43.2 | 67.0 | 53; 65 |
+| both changes | 22.9 | 13.1 | 69; 102 |
+| the release | 35.2 | 16.1 | 56; 68 |
+| both changes | 20.5 | 11.7 | 68; 102 |
+
+Against the release's one sound run, CPU is 0.58 and 0.65, and lag 0.73 and 0.81. **That does not show that either target holds,** and neither change should have helped them.
+Memory is still 12 MiB over the release's, which the larger program and the larger live heap explain. The peak has not fallen.
+
+More collections must cost some CPU, but we could not see it. On ten cores of a busy machine, a first form of the rule took 18.7 and 19.9 ms, and the code before it 14.9 and 25.2.
+
+A profile of the code before these changes, at 21 ms a round on 16 cores, shows why no small step secures 0.6. Arithmetic is about half, and near the floors above. The scheduler and its monitor take 15%, and the links 12%.
+The chores of each second take 10% in all: the report 3.1, the fetcher 2.8, the key folders 1.3, addresses 1.2, hearings 0.9 and the protocol 0.7. Running them only on a change is the next step, and was not tried.

@@ -88,6 +88,44 @@ All three meet their limits of 35, 50 and 90 s. Under both faults the median rou
 But those runs had only 15 and 20 blocks. A longer one would meet longer rows of faulty proposers, and the dead have just 2.5 s to spare. A series is as late as its round, so it meets its 250 ms only in health.
 
 In one run of `--flood 20 --for 90s`, a stranger filled every block. All 116,416 draws of the listed organisers got their results, with a p50 of 26.3 s, a p99 of 41.1 s and at most 53.4 s. The chain was at most 109 ms late.
-So the flood cost one block at the p99, but **the slowest draws lost two, where one is allowed.** That happened in three of the run's four quarters, and we have not found why.
+So the flood cost one block at the p99, but **the slowest draws lost two, where one is allowed.** That happened in three of the run's four quarters.
 
-`--fault draw-censors` has not been timed here at 120 members, nor has a beacon beside this chain.
+## Why a flood cost two blocks
+
+A mirror hands a claim to its first upstream and to one other. So with three mirrors, most seats hold about three of the 120 listed claims, with the stranger's behind them.
+The maker took one claim from each seat in turn. A late seat often found that others had brought all three of its own, and so gave its place to the stranger, while listed claims still waited at seats that had had their turn.
+Blocks thus left out one listed claim in eight. At 13 members, each seat holds too many for that to happen.
+
+By our reading, the office made two blocks of that. A claim that is left out leaves it with two unstamped, so it skips a cut, and the batch that has waited can then be left out as well.
+An eighth of an eighth is near the share of draws that lost two blocks, which was under 1%. We did not trace single claims.
+
+| option | listed claims left out of 40 blocks | |
+| --- | --- | --- |
+| Seats take turns, as before. | 607 of 4,800 | |
+| An office cuts with three unstamped. | not tried | Blocks held only 105 listed claims, so the backlog would grow. |
+| A mirror hands listed claims to every upstream. | not tried | That is twenty times the requests, in the last second before a block. |
+| A seat with listed claims offers no others. | not tried | A few listed organisers would shut all others out of blocks that are half empty. |
+| **The maker takes the front of each offer, then its own listed organisers, and then the rest.** | **6** | Chosen. Each seat keeps its share, and the same blocks are valid. |
+
+The counts are from `go test ./internal/registry -run AFloodTakes -v`, which deals claims out as mirrors do. The six lost their places to seats that held no listed claim, and whose share went to the stranger.
+So a listed organiser still loses a block now and then, and would lose two if that struck it twice running. The rule helps only those whom the maker lists. An organiser whom just its own member lists keeps that seat's place, as before.
+A flooder who is itself listed has not been timed.
+
+The same run of `--flood 20 --for 90s` then gave all 117,468 draws their results, with a p50 of 24.1 s, a p99 of **29.2 s and at most 29.5 s**. No draw lost a block. That is one run, of eight blocks.
+
+## The beacon beside it
+
+Both chains had 120 members, on one virtual machine of 32 EPYC cores, and their rounds fell due at the same instants. `taskset` gave each its cores. The draws' share also ran their mirrors, offices and players.
+Each row is one run of 30 rounds and 120 deliveries, so its p99 is about its slowest round. The two commands were started together, and the beacon alone had `--warmup 20s`.
+
+    bin/tallylab bench --bin bin/tallyglass --uplink none --members 120 --lookahead 166s --mirrors 1 --rounds 30 --warmup 26s
+    bin/tallylab draws --bin bin/tallyglass --preset draws --members 120 --mirrors 3 --regions --warmup 26s --for 60s
+
+| the beacon's cores | the cores of 1,000 draws a second | the beacon's lag p50; p99 | the draws' p99 |
+| --- | --- | --- | --- |
+| 0-15 | no draws | 12.0; 14.8 ms | |
+| 0-15 | 16-31 | 13.2; 15.5 ms | 29.2 s |
+| 0-15 | 0-31 | 13.6; **26.0 ms** | 29.2 s |
+
+On cores of its own the beacon's p99 rose by 0.7 ms, which one run cannot tell from noise. **On shared cores it is worse, by 11 ms,** so "no worse" needs separate cores.
+The likely cause is that 240 members open their rounds at once. Starting the two chains a second apart might avoid that, and has not been tried.

@@ -71,3 +71,32 @@ In a small run's profile a read over TLS cost the mirror 20 µs and the load 19,
 - **3 s for the million.** Their leases need 16 million asks, and about 12 million more go to dead mirrors. At 3 to 4 µs for each end, that is 5 s of the machine.
 
 No second machine was tried for the load. The virtual network that we could have had costs a core for a few hundred Mbit/s of ordinary packets, and this load is nearly a million packets a second.
+
+## A second attempt, which failed
+Five mirrors and the crash were played again on 32 cores, while the kernel's counters and the mirrors' metrics were sampled every few seconds. The sampling added some load, but was almost off in the second crash. The load was unchanged.
+
+    tallylab bench --members 120 --uplink none --lookahead 166s --warmup 14s --read-warmup 4s --rate 300000 --waiters 40000 --shipped \
+        --mirrors 5 --rounds 12    # or --mirrors 24 --faults crash
+
+| run | the host took | missed; reads lost | lag p99 |
+| --- | --- | --- | --- |
+| five mirrors, `fb16899f` | 8.8% | 7; 439,532 | 180 |
+| with the trial below | 11.0% | 53; 1,191,392 | 356 |
+| the same again | 5.0% | 84; 74,962 | 295 |
+| all crash, `fb16899f` | 4.5% | 0; 6.8 million | the slowest 19.7 s |
+| with the trial | 5.6% | 0; 5.6 million | the slowest 23.3 s, and all were on time in 22.0 s |
+
+**The listen queues do overflow.** In the first run they did so 334,674 times, and 226,296 of the 299,187 segments that were sent again belonged to TCP's own handshake.
+That begins with the reads. Before them, the five full mirrors accepted up to 20,000 dials a second with no overflow, and settled at 4,000 to 7,000. Under the reads they took about 2,500, and closed over half of those unanswered.
+Evictions all but stopped then, so lost streams are probably not what misses a round. The machine was only 82% busy, while reads queued for seconds for a connection.
+
+**The trial.** A busy loop yields once in 256 reads, and a handshake gets one turn at each yield. So the loop was made to yield after every batch of 32 while other goroutines wanted its core.
+With two mirrors, 22,000 waiters and 130,000 reads a second on ten cores, read p99 fell from 4,260 to 385, and lag p99 from 340 to 150. Earlier helpers and shorter naps on top of it gave 1,557 and 164.
+Those are single runs, and no queue overflowed in them, so they did not show the real fault. At full size the trial completed about three times as many handshakes, but the queues overflowed as before, and more was missed. It was not kept.
+
+Why accepting is slow is still unknown. A trace of that goroutine at full size should come next. After the crash, overflows were fewer, but the mirrors dropped about 380,000 hellos in 25 s, on full cores.
+
+## A shed handshake failed a read
+In the promise check at 120 members, nine reads of a starting crowd failed, though six of their mirrors were good. Each mirror had dropped a queued hello, and the Go client then ended every read that waited for that mirror.
+Now, if a server hangs up on a handshake after a second or more, the reads keep their turns for another dial, within their usual 5 s. To hang up at once is still to refuse, or a balancer with nothing behind it would hold reads up.
+`TestAReadOutlivesHandshakesThatBusyMirrorsShed` fails without the fix. It has not been tried on that crowd.

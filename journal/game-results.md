@@ -42,3 +42,8 @@ TypeScript first took 115 µs, which missed the target. Each row below adds to t
 | the same with 32-bit remainders, for a bound up to 2^15 (dropped) | 23 to 25 µs |
 
 The wrong guess was that BigInt cost the most. Allocation did. Draws and verification use the same `hash`.
+
+## The speed of a shuffle
+
+One core of an AMD EPYC shuffles 310,000 decks of 52 a second in Go, and 30,000 in TypeScript, each with its own label.
+Measure that with `go test ./game -bench Calls -cpu 1` and `node js/test/bench-game.js`.

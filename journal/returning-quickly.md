@@ -91,3 +91,17 @@ The release a16f3d4 was measured by `chaos kill-all` and `long-halt`, on 16 core
   We guess that the slow beginning is their reading of 160 s of questions. No profile was taken.
 - **A third falls silent.** The first strike cost nothing that shows: 108 ms, where the slowest waiter in health took 104. The second began on a machine that had not recovered from the restart.
   The start of 39 members takes about 20 core-seconds on the crowd's own machine (calculated), a second before a round is due, so that round would probably miss on a quiet host too.
+
+## Profiles of the two misses
+
+Each is one run under `perf`, over all 120 members. Both targets are still missed.
+
+**The backlog.** Our guess about old questions was wrong: all reading of links was 7%. The halt outlasts the links of the paused half, so about 10,700 must be made again (calculated).
+The 16 cores were full for 3.8 s. Of 77 core-seconds in 7 s, handshakes took 19%, and the paused members' overdue scrubs 3%. Interpolating, decrypting and checking the next block took most of the rest.
+So the roofline of 95 rounds a second left out about 0.9 s of the whole machine. With that, 82 rounds need 1.8 s, which is 46 a second (calculated), if the handshakes fall among the rounds.
+Reaching 50 needs the bulk lanes to wait for the backlog. But a peer counts as linked only with both lanes, and the rule that ends a halt counts linked peers, so we left it.
+
+**The restart of 39.** The members used 37 core-seconds in 4 s, and 13 to 26 cores for the 1.4 s around the due time, on the machine that also carries the mirrors and the crowd.
+Handshakes were 27%, preparing epochs about a fifth, and each process's own start 12%. No one part is enough to bring that into the second before the round, and separate machines would not share this cost.
+That run's worst lag p99 was 565 ms. One run without `perf`, after [the change to garbage](a-members-cost.md#why-memory-rose-and-what-came-back), gave 369 ms, which we do not credit to the change.
+With that change, a restart of all had a mirror on time after 2.1 s.

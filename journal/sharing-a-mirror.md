@@ -47,3 +47,14 @@ The machine was busy with other work.
 | --- | --- | --- | --- |
 | before, one run | 19,711 (49%) | 0.85 s | 247 MB |
 | after, two runs | 0 and 0 | 1.06 and 1.05 s | 277 MB |
+
+## The costs behind a mirror's size
+
+[The sizes in the guide](../docs/OPERATING.md#a-mirrors-cores-and-memory) follow from these costs, measured over loopback, on busy EPYC cores of a virtual machine, with `experiments/copies/run.sh` and `tallylab load`.
+
+| a mirror's work | plain | over TLS |
+| --- | --- | --- |
+| CPU for a read of a recent round, as one of a crowd's | 14 to 19 µs | 17 to 19 µs |
+| CPU to send a round to one stream | 13 to 19 µs | 15 to 23 µs |
+| CPU to open a stream, with a P-256 certificate | 0.1 ms | 0.4 ms |
+| memory for a stream, and 4 KB more in the kernel | 3 KB | 8.5 KB |

@@ -30,3 +30,16 @@ cryptography only, on edwards25519.
 **A wrong guess.** The first estimate was 1,472 ms, from timing 1,000 bare proofs and scaling. The whole protocol
 costs half as much again. The estimate left out the degree test and some encoding of points. So a textbook node
 needs a whole core or more to hold a 2 s period: a later run took 1,838 and 1,946 ms.
+
+## Why two parties cannot flip fairly, and an honest majority can
+
+Of two parties, one always learns something about the result first, and can then stop answering. The other must still output a bit, alone.
+Cleve (1986) proved that this gives a bias of order 1/r after r exchanges, in any group of which half may cheat.
+Commitments do not help: they stop a party from changing its secret, and not from withholding it.
+
+An honest majority can have a moment that two parties cannot: the result is **fixed**, the honest can
+**recover it without the cheaters**, and the cheaters **do not know it yet**. Secret sharing makes that
+moment. A cheater that leaves before the dealer set is fixed leaves blind, and one that leaves afterwards changes nothing.
+
+We tolerate under a third, and not under a half, because the members must also agree on the dealer set over
+a network that may be slow.

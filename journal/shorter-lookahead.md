@@ -15,7 +15,7 @@ All figures are calculated, by `go test -v ./internal/schedule`.
 | two worst heights | 9 min 34 s | It stays for chains whose blocks barely keep up. |
 
 **The risk.** A lookahead of 376 s once passed `worst-order` at 120 members, and once ran dry on an overloaded machine, where ordinary heights won nothing back.
-The last run of that scenario used 260 s of the buffer, and there are now 322. We have not run it at 120 members with the new default. Operators also have 5 minutes to prevent a halt, and not 8.
+The last run of that scenario used 260 s of the buffer, and there are now 322. With the new default it [ran dry twice on a crowded machine, and passed once with 52 s to spare](results/scenarios.md). Operators also have 5 minutes to prevent a halt, and not 8.
 The slack also has to cover the five hops for which colluders can stall a thrifty turn.
 
 ## Larger committees

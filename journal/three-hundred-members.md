@@ -14,6 +14,10 @@ Eleven honest members get such a machine to themselves, behind a real queue that
 
 A third question came from the first run on 32 cores, where 300 members with 99 attackers starved: do they keep every gap under 4 s when they have the cores?
 
+A fourth came from the third run of 1,000, which agreed no block. With [the fix of LB1](bugs/LB1-large-block-never-arrives.md), are blocks agreed faster than they are used up, with no gap over 5 s?
+One process cannot say, since nothing proved that LB1 was that run's only fault. The second run starved on half the cores, so the third's cluster is the smallest that can.
+**That run has not been made, so the question is open.** It needs about 836 cores for 27 minutes.
+
 ## How the runs were made
 [The results](../docs/RESULTS.md#larger-committees) have the commands. Every member was a real process, and there were no stand-ins. The attack `all-and-pieces` is `everything`
 with spoiled, forged and withheld relays. It has no maker whose pieces disagree: that is `bad-pieces`, which we did not run at these sizes.
@@ -106,8 +110,26 @@ These were of `110f06fd`, but for the first, which was of `93be93f8`. [The resul
 
 We did not play `worst-order` at 120 members with the shorter lookahead.
 
+## A review of the fix of LB1
+**The third run's counters do not show that LB1 was its cause.** They cover 175 of the 667 honest members. One that fetched without end would have read about 560 MB a minute.
+After the honest turn, they read about 80, but for a target of forged pieces. That one read 360, as it had before the vote. It also sent blocks' worth of answers, so it evidently held the block.
+
+The other target's counters were not recorded, and it is the likeliest victim. It began to miss members at about the time when fetching began, and missed 71 at the end.
+All 333 attackers were asked for the block, which suggests a long search by somebody. But another member, whose counters were ordinary, missed 69.
+Nor is the decision certain, since an attacker's node counts its own vote, and so decides with one honest vote fewer. The next run must record when each member saves the block and the decision.
+
+**Silence gains colluders little from the longer wait.** The search asks the voucher's signers in a random order, and at least half of those are honest.
+Each colluder that is asked costs at most about 3 s at 1,000 members, and 1.2 s at 300 (calculated). A faulty proposer's turn costs more.
+
+**A flood defeats the fix from about 700 members.** That is [LB2](bugs/LB2-flood-holds-up-a-large-block.md). At 300 it costs 17 s, which the slack covers.
+The attack `all-and-pieces` sends too little to show it, so even a run of 1,000 that passed would not show that this size is safe. `genesis` therefore warns above 300.
+
+The fix acts only above 120 members, so we played `tallylab chaos wrong-blocks --members 121` on ten cores. **We cut it off after 400 s, so it gave no verdict.**
+Until then four attacked heights were certified in 24 to 27 s each, and the lag p99 was 199 ms.
+
 ## What is left
-- Give a decided block time to arrive, as the fetcher now does, or fetch it in pieces. Then repeat the third run.
+- Mend LB2. Then repeat the third run, for 450 rounds, so that it covers the two heights after the rigged one.
+- Among 300 members, the worst case of memory is still [about 3 GiB](bugs/LB3-memory-among-300.md).
 - Colluders who vary their questions for a block can still make a member queue a copy for each. That is 2.7 GB at 1,000 members, and 90 MB at 300 (calculated).
 - Find why round 10 took up to 4.7 s at 1,000. Hosts used twice their usual CPU then, just after the first wrong shares.
 - Under attack, the longest gap at 300 misses the aim of 2.5 s. In health, the block's round misses the aim of 40 ms.

@@ -8,17 +8,14 @@ import (
 	"io"
 	"io/fs"
 	"os"
-	"regexp"
 	"slices"
 	"strings"
-	"sync"
 	"sync/atomic"
 	"time"
 	_ "time/tzdata" // for --at, on a machine that has no zone files
 
 	"github.com/spf13/cobra"
 
-	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -209,155 +206,4 @@ func (f *commitFlags) describeNewPlan(w io.Writer, plan *draw.Plan, list *draw.L
 		fmt.Fprintf(w, "binds     %s as it is, since it is a plain list already\n", f.list.path)
 		describeList(w, plan, list)
 	}
-}
-
-// oneOf returns the only one of these flags that was given.
-func (f *commitFlags) oneOf(names ...string) (chosen string, err error) {
-	count := 0
-	for _, name := range names {
-		if f.given(name) {
-			chosen, count = name, count+1
-		}
-	}
-	if count != 1 {
-		return "", fmt.Errorf(`give exactly one of --%s; see "tallyglass draw commit --help"`, strings.Join(names, ", --"))
-	}
-	return chosen, nil
-}
-
-func (f *commitFlags) chooseMethod() error {
-	method, err := f.oneOf("winners", "sample", "shuffle", "bracket", "integers", "drum")
-	if err != nil {
-		return err
-	}
-	f.rules.Method = draw.Method(method)
-	for _, extra := range f.extensions {
-		f.rules.Extensions = append(f.rules.Extensions, uint64(extra))
-	}
-	for _, text := range f.drums {
-		drum, err := drumFlag(text)
-		if err != nil {
-			return err
-		}
-		f.rules.Method, f.rules.Drums = draw.Drums, append(f.rules.Drums, drum)
-	}
-	if f.rules.Method == draw.Integers {
-		f.rules.Range = &f.span
-		if !f.given("max") {
-			return errors.New("give the largest integer with --max")
-		}
-	} else if f.given("min") || f.given("max") || f.given("distinct") {
-		return errors.New("--min, --max and --distinct go only with --integers")
-	}
-	layout := slices.IndexFunc(answerFlags, f.given)
-	switch numbers := drawsNumbers(f.rules.Method); {
-	case numbers && f.given("entrants"):
-		return errors.New("a draw of numbers has no entrants; leave out --entrants, or bind the tickets with --bets")
-	case !numbers && f.given("bets"):
-		return errors.New("--bets goes only with --drum or --integers; name a list of entrants with --entrants")
-	case numbers && slices.ContainsFunc(tableFlags, f.given):
-		return fmt.Errorf("a bet is a whole row, so --%s do not go with a draw of numbers", strings.Join(tableFlags, ", --"))
-	case numbers && layout >= 0 && !f.given("bets"):
-		return fmt.Errorf("--%s goes only with --entrants", answerFlags[layout])
-	}
-	return nil
-}
-
-const withReplacement = " with replacement"
-
-var drumText = regexp.MustCompile(`^(\d+) ?of ?(?:(-?\d+)\.\.)?(-?\d+)(` + withReplacement + `)?$`)
-
-func drumFlag(text string) (drum draw.Drum, err error) {
-	parts := drumText.FindStringSubmatch(text)
-	if parts != nil {
-		drum.Distinct = parts[4] == ""
-		_, err = fmt.Sscanf(parts[1]+" "+cmp.Or(parts[2], "1")+" "+parts[3], "%d %d %d", &drum.Count, &drum.Min, &drum.Max)
-	}
-	if parts == nil || err != nil {
-		return drum, fmt.Errorf(`write a --drum such as "5 of 69" or "3 of 0..9 with replacement", not %q`, text)
-	}
-	return drum, nil
-}
-
-func (f *commitFlags) chooseRound(c *client.Client, now time.Time) (uint64, error) {
-	when, err := f.oneOf("in", "at", "round")
-	if err != nil || when == "round" {
-		return f.round, err
-	}
-	from, err := f.drawTime(now)
-	return c.RoundAt(from.Add(-time.Nanosecond)) + 1, err
-}
-
-// drawTime reads --at, or else --in as a delay after start.
-func (f *commitFlags) drawTime(start time.Time) (at time.Time, err error) {
-	when, err := f.oneOf("in", "at")
-	if err != nil {
-		return at, err
-	} else if when == "at" {
-		at, err = draw.ParseTime(f.at)
-	} else {
-		var delay time.Duration
-		delay, err = draw.ParseDelay(f.in)
-		at = start.Add(delay)
-	}
-	if err != nil {
-		return at, fmt.Errorf("--%s: %w", when, err)
-	}
-	return at, nil
-}
-
-// safeNow is the clock, unless the beacon proves that it is later than that.
-func (s *servers) safeNow(ctx context.Context, c *client.Client, stderr io.Writer) (time.Time, error) {
-	var slow time.Duration
-	latest, err := c.Latest(ctx)
-	switch stale, late := errors.AsType[*client.StaleError](err); {
-	case late:
-		fmt.Fprintf(stderr, "Warning: %v. The plan goes by this machine's clock, so see that it is right.\n", stale)
-	case isAwaited(err):
-	case err != nil:
-		return time.Time{}, fmt.Errorf("%w; it is needed to check this machine's clock", err)
-	default:
-		slow = time.Until(latest.Due)
-	}
-	slow = max(0, slow, s.slowByAnyMirror(ctx, c.Chain()))
-	if slow > c.Chain().Period() {
-		fmt.Fprintf(stderr, "Warning: this machine's clock is at least %v slow. The plan goes by the beacon's.\n",
-			slow.Round(time.Second))
-	}
-	return time.Now().Add(slow), ctx.Err()
-}
-
-// clockCheckTime is how long a silent mirror can hold up a plan.
-const clockCheckTime = 5 * time.Second
-
-// slowByAnyMirror returns how slow the mirrors' newest rounds prove the clock to be. Each is asked alone, since a
-// client takes the first round that is current by the clock, and a mirror that is behind has one for a slow clock.
-func (s *servers) slowByAnyMirror(ctx context.Context, chain *beacon.Chain) time.Duration {
-	urls := slices.Clone(s.urls)
-	if s.pinned != "" {
-		urls = append(urls, s.pinned)
-	}
-	if len(urls) < 2 {
-		return 0 // it has been asked already
-	}
-	ctx, cancel := context.WithTimeout(ctx, clockCheckTime)
-	defer cancel()
-	// The committee keeps a mirror with retired keys from putting the draw off by a forged round.
-	known := chain.Committees()
-	guard := client.WithCommittee(known[len(known)-1].Hash)
-	slow := make([]time.Duration, len(urls))
-	var asking sync.WaitGroup
-	for i, url := range urls {
-		asking.Go(func() {
-			alone, err := client.Dial(ctx, chain.Hash(), []string{url}, guard)
-			if err != nil {
-				return
-			}
-			if latest, err := alone.Latest(ctx); err == nil {
-				slow[i] = time.Until(latest.Due)
-			}
-		})
-	}
-	asking.Wait()
-	return slices.Max(slow)
 }

@@ -21,7 +21,6 @@ func checkFlags(cmd *cobra.Command, commandLine []string) error {
 		return nil
 	}
 	flags := pflag.NewFlagSet(cmd.Name(), pflag.ContinueOnError)
-	flags.SetNormalizeFunc(cmd.Flags().GetNormalizeFunc())
 	flags.AddFlagSet(cmd.Flags())
 	seen := map[string]bool{}
 	return flags.ParseAll(commandLine, func(f *pflag.Flag, value string) error {

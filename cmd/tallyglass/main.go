@@ -23,7 +23,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/draw"
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/change"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -92,7 +91,6 @@ func rootCommand() *cobra.Command {
 	root.SetFlagErrorFunc(func(cmd *cobra.Command, err error) error {
 		return fmt.Errorf("%w; see %q", err, cmd.CommandPath()+" --help")
 	})
-	root.SetGlobalNormalizationFunc(ceremony.CurrentFlagName)
 	root.AddCommand(
 		// Readers.
 		getCommand(),
@@ -113,7 +111,6 @@ func rootCommand() *cobra.Command {
 
 		// Members.
 		memberCommand(),
-		nodeCommand(),
 		resumeCommand(),
 		keygenCommand(),
 		keysCommand(),

@@ -38,13 +38,6 @@ func memberCommand() *cobra.Command {
 	return cmd
 }
 
-// nodeCommand is the member's command under its former name. A cobra alias would show in the help.
-func nodeCommand() *cobra.Command {
-	cmd := memberCommand()
-	cmd.Use, cmd.Hidden = formerMemberName, true
-	return cmd
-}
-
 func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE`")

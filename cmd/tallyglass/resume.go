@@ -82,7 +82,12 @@ The exit status is 1 if a check says that the member must not resume.`,
 	flags.Uint64Var(&last.sealed, "last-sealed", 0,
 		"the last `ROUND` that any seal or stamp in the readers' records covers")
 	flags.String("lineage", "", "a `FILE` with the longest lineage that any reader holds")
+	// Giving up lets a chain go on whose members are bound to a lost block, a gain that has no figure. It is off because
+	// the chain could fork if that block still exists. Turn it on only when no member or mirror holds the block.
+	// See journal/final-handovers.md.
 	flags.BoolVar(&request.GiveUp, "give-up", false, "abandon the height's block, which no member or mirror holds")
+	// Without the question, a script can resume, a gain that has no figure. It is off because a needless resume brings a
+	// fork nearer. Turn it on in rehearsals and tests. See journal/lost-records.md.
 	flags.BoolVar(&yes, "yes", false, "do not ask for confirmation")
 	// Ignoring claims keeps colluders from ending the chain by lying, a gain that has no figure. It is off because true
 	// claims prevent a needless resume, which brings a fork nearer. Turn it on only when other operators have confirmed

@@ -18,9 +18,6 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 )
 
-// formerMemberName still works for "member": as a command, a section and a part of a variable's name.
-const formerMemberName = "node"
-
 var sectionNames = []string{"member", "mirror", "relay"}
 
 func environmentPrefix(section string) string { return "TALLYGLASS_" + strings.ToUpper(section) + "_" }
@@ -59,11 +56,6 @@ func readSettings(cmd *cobra.Command, file string) error {
 	if err := applyEnvironment(cmd.Flags(), environmentPrefix(section)); err != nil {
 		return err
 	}
-	if section == "member" {
-		if err := applyEnvironment(cmd.Flags(), environmentPrefix(formerMemberName)); err != nil {
-			return err
-		}
-	}
 	if file == "" {
 		return nil
 	}
@@ -98,13 +90,6 @@ func applyText(flags *pflag.FlagSet, data []byte, dir, section string) error {
 			return fmt.Errorf("line %d is not TOML; put text in double quotes, and set nothing twice", syntax.Position.Line)
 		}
 		return err
-	}
-	if former, found := sections[formerMemberName]; found {
-		if _, both := sections["member"]; both {
-			return fmt.Errorf("[%s] is the former name of [member]; put all its settings under [member]", formerMemberName)
-		}
-		sections["member"] = former
-		delete(sections, formerMemberName)
 	}
 	for name, content := range sections {
 		if _, isTable := content.(map[string]any); !isTable || !slices.Contains(sectionNames, name) {

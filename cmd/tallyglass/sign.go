@@ -38,6 +38,8 @@ A renewal that replaces the operator key needs both the old --key and the new on
 	}
 	cmd.Flags().StringArrayVar(&f.keys, "key", nil, "the `FILE` of the operator key")
 	cmd.Flags().StringVar(&f.out, "out", "", "the `FILE` to write (default: the same name, with the signer's put in)")
+	// Without the question, a script can sign, a gain that has no figure. It is off because only a person can judge a
+	// request. Turn it on for a request that you have already read. See journal/operator-commands.md.
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "do not ask for confirmation")
 	addLineageFlag(cmd)
 	addJSONFlag(cmd)

@@ -47,6 +47,7 @@ records, and give them all to "bias report".`,
 	f.StringVar(&c.Out, "out", "", "the `folder` for this host's records (default DIR/records)")
 	f.IntVar(&c.Members, "members", 120, "how many members")
 	f.Uint64Var(&c.Rounds, "rounds", bias.Rounds, "how many rounds to tally")
+	f.IntVar(&c.Networks, "networks", 1, "how many runs with these flags are to be judged as one, by \"bias pool\"")
 	f.StringVar((*string)(&c.Weakness), "weakness", string(bias.Sound), fmt.Sprintf("attack a weakened beacon: one of %v", bias.Controls))
 	f.BoolVar(&c.Rigged, "rigged", false, "patch the members' shuffle, so that a colluder is always first")
 	f.DurationVar(&c.Warmup, "warmup", 0, "the time until genesis (default estimated from the cores)")
@@ -58,7 +59,9 @@ records, and give them all to "bias report".`,
 	c.AddFlags(f)
 	cmd.MarkFlagsMutuallyExclusive("hosts", "host")
 	cobra.CheckErr(cmd.MarkFlagRequired("dir"))
-	cmd.AddCommand(biasControlsCommand(), biasReportCommand(), biasPartCommand())
+	cmd.AddCommand(biasControlsCommand(), biasPartCommand(),
+		biasJudgeCommand("report", "Judge a finished run from its hosts' records", bias.Load),
+		biasJudgeCommand("pool", "Judge several networks as one, from a folder of records for each", bias.LoadPool))
 	return cmd
 }
 
@@ -116,14 +119,14 @@ func biasPartCommand() *cobra.Command {
 	}
 }
 
-func biasReportCommand() *cobra.Command {
+func biasJudgeCommand(name, short string, load func(folders ...string) (*bias.Result, error)) *cobra.Command {
 	var save string
 	cmd := &cobra.Command{
-		Use:   "report RECORDS...",
-		Short: "Judge a finished run from its hosts' records",
+		Use:   name + " RECORDS...",
+		Short: short,
 		Args:  cobra.MinimumNArgs(1),
 		RunE: func(cmd *cobra.Command, folders []string) error {
-			result, err := bias.Load(folders...)
+			result, err := load(folders...)
 			if err == nil && save != "" {
 				err = result.Save(save)
 			}

@@ -16,8 +16,6 @@ import (
 	"syscall"
 
 	"github.com/spf13/cobra"
-
-	"tallyglass.example/tallyglass/internal/ops/ceremony"
 )
 
 // errBroken ends a command that has printed which promises were broken.
@@ -44,7 +42,6 @@ func rootCommand() *cobra.Command {
 		SilenceErrors: true,
 		SilenceUsage:  true,
 	}
-	root.SetGlobalNormalizationFunc(ceremony.CurrentFlagName)
 	root.AddCommand(
 		benchCommand(),
 		biasCommand(),

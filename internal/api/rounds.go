@@ -14,14 +14,11 @@ import (
 
 // A request for a round on its tick is held although it did not ask to wait,
 // so that a client which reads by the clock sees no error.
-const (
-	tickBefore = 250 * time.Millisecond // allows for the client's clock
-	tickAfter  = 3 * time.Second        // a round later than this is late
-)
+const tickBefore = 250 * time.Millisecond // allows for the client's clock
 
 // OnTime reports whether a server whose newest round is head is keeping the schedule.
 func OnTime(c *spec.Chain, head uint64, now time.Time) bool {
-	return now.Before(c.Due(head + 1).Add(tickAfter))
+	return now.Before(c.Due(head + 1).Add(spec.LateAfter))
 }
 
 func (s *server) getInfo(req *request) error {
@@ -106,10 +103,10 @@ func (s *server) holdTime(number uint64, q query) (time.Duration, error) {
 		s.OnReader()
 	}
 	early := s.Chain.Due(number).Sub(s.Now())
-	if early < -tickAfter && !s.CaughtUp() {
+	if early < -spec.LateAfter && !s.CaughtUp() {
 		return 0, errCatchingUp // at once, so that the client can ask elsewhere
 	} else if q.given&waitParameter == 0 && early <= tickBefore {
-		return early + tickAfter, nil
+		return early + spec.LateAfter, nil
 	}
 	return q.wait, nil
 }

@@ -2,13 +2,9 @@ package fetch
 
 import "time"
 
-const (
-	// serversWait is how long a member that could vote lets its servers hold that up.
-	// They are not trusted, and all operators may have named the same one, so it must end.
-	serversWait = 20 * time.Second
-	// awaitedPause is the longest pause between two tries of a server until then.
-	awaitedPause = 2 * time.Second
-)
+// serversWait is how long a member that could vote lets its servers hold that up.
+// They are not trusted, and all operators may have named the same one, so it must end.
+const serversWait = 20 * time.Second
 
 // Behind reports whether a member's servers have shown that a height is decided, or may yet. The wait for them
 // begins with the first call. That must come once the member hears its peers, since its network may be down until then.
@@ -40,7 +36,7 @@ func (f *Fetcher) awaitsServers() bool {
 // retryAfter shortens the pause before a server is tried again, if the member's first vote waits for it.
 func (f *Fetcher) retryAfter(pause time.Duration) time.Duration {
 	if f.awaitsServers() {
-		return min(pause, awaitedPause)
+		return min(pause, maxPause)
 	}
 	return pause
 }

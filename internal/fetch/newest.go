@@ -145,7 +145,7 @@ func (f *Fetcher) follow(ctx context.Context, observe func(*upstream.Server, err
 	group.Go(func() error { return f.Run(ctx) })
 	for _, s := range f.Servers {
 		group.Go(func() error {
-			backoff := delay.Backoff{Min: minPause, Max: outageWait}
+			backoff := delay.Backoff{Min: upstream.MinPause, Max: outageWait}
 			for {
 				err := f.CopyNewest(ctx, s)
 				if errors.As(err, new(history.StoreError)) {

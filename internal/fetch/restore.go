@@ -103,7 +103,7 @@ func contradiction(url string, conflict error) error {
 // await returns when the restore is done, or can get no further.
 func (r *restore) await(ctx context.Context, onlyRecent bool) error {
 	began, movedAt, changed := time.Now(), time.Now(), r.Store.Head().Changed
-	for announced := false; delay.Sleep(ctx, minPause); {
+	for announced := false; delay.Sleep(ctx, upstream.MinPause); {
 		if head := r.Store.Head(); head.Changed != changed || r.scrubbing.Load() {
 			movedAt, changed = time.Now(), head.Changed
 		}

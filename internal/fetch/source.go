@@ -19,16 +19,13 @@ type limits struct {
 }
 
 var (
-	peerLimits   = limits{answer: history.PeerAnswer, past: 16, urgent: 1, liarPause: maxLiarPause}
+	peerLimits   = limits{answer: history.PeerAnswer, past: 16, urgent: 1, liarPause: upstream.MaxLiarPause}
 	serverLimits = limits{answer: history.ServerAnswer, past: maxWindow / history.ServerAnswer, urgent: 8}
 )
 
 const (
-	// A source's pause doubles with each failure. It stays short enough to repair damage within
-	// 5 s, unless the source lies, which costs us a check. Nobody is banned: its disk may have been at fault.
-	minPause     = 50 * time.Millisecond
-	maxPause     = 2 * time.Second
-	maxLiarPause = 30 * time.Second
+	// maxPause is the longest pause of a source that has not lied. It is short enough to repair damage within 5 s.
+	maxPause = 2 * time.Second
 
 	// restPerSource, times their number, is how long a source is not asked again for what it lacked.
 	restPerSource = 250 * time.Millisecond
@@ -168,9 +165,9 @@ func (m *machine) fail(r *request, err error, now time.Time) {
 		return // requests that fail together count once
 	}
 	if history.IsLie(err) {
-		s.pause = min(max(2*s.pause, minPause, s.liarPause), maxLiarPause)
+		s.pause = min(max(2*s.pause, upstream.MinPause, s.liarPause), upstream.MaxLiarPause)
 	} else {
-		s.pause = min(max(2*s.pause, minPause), maxPause)
+		s.pause = min(max(2*s.pause, upstream.MinPause), maxPause)
 	}
 	s.restUntil = now.Add(s.pause)
 }

@@ -19,6 +19,7 @@ import (
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // A cost is a row of the table in docs/SECURITY.md: cores, MiB, GB of disk, files, and Mbit/s in and out.
@@ -48,8 +49,8 @@ func mib(bytes int) float64          { return float64(bytes) / (1 << 20) }
 func mbit(perSecond float64) float64 { return perSecond * 8 / 1e6 }
 
 // worstCosts works out the rows that follow from the constants, by the first words of each.
-func worstCosts() map[string]cost {
-	chain := chaintest.New(1, 120, spec.Params{}).Chain
+func worstCosts(members int) map[string]cost {
+	chain := chaintest.New(1, members, spec.Params{}).Chain
 	n, f, speed := chain.Size(), chain.Newest().Faults(), mesh.DefaultUplinkMbit*1e6/8
 	sizes := account.Sizes{
 		Members: n, Speed: speed, Period: chain.Period(),
@@ -144,7 +145,7 @@ func TestTheWorstThatOthersCanCostIsWhatThePageSaysAndFitsTheMachine(t *testing.
 			}
 		}
 	}
-	for start, want := range worstCosts() {
+	for start, want := range worstCosts(120) {
 		expect(start, want)
 	}
 	var sum cost
@@ -169,5 +170,23 @@ func TestTheWorstThatOthersCanCostIsWhatThePageSaysAndFitsTheMachine(t *testing.
 		if sum[i] > machine[i] {
 			t.Errorf("column %d adds up to more than the machine has", i+1)
 		}
+	}
+}
+
+// This leaves out the rows that are measured, and the garbage.
+func TestTheWorstAmong300MembersFitsAGibibyte(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it makes the keys of 300 members")
+	}
+	if known.Bug(t, "LB3", `could cost \d+ MiB`) {
+		return
+	}
+	var sum float64
+	for name, c := range worstCosts(300) {
+		t.Logf("%s: %.0f MiB", name, c[memory])
+		sum += c[memory]
+	}
+	if sum > 1024 {
+		t.Errorf("others could cost %.0f MiB", sum)
 	}
 }

@@ -137,7 +137,7 @@ func (m *member) run(ctx context.Context) error {
 		defer stop()
 		return m.Services.Run(ctx)
 	})
-	g.Go(func() error { offpeak.BoundGarbage(ctx, m.Chain.Params, m.Now); return nil })
+	g.Go(func() error { offpeak.BoundGarbage(ctx, m.Chain.Params, m.Now, m.reveal.Next); return nil })
 	g.Go(func() error { offpeak.CollectGarbage(ctx, m.Chain.Params, m.Now); return nil })
 	g.Go(func() error {
 		return api.Serve(ctx, api.Config{

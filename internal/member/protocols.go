@@ -22,7 +22,7 @@ func (s *Services) openUpgrades() (err error) {
 }
 
 func (s *Services) followUpgrades(ctx context.Context) error {
-	return s.upgrades.Run(ctx, func() time.Duration { return offpeak.UntilBeat(s.Chain.Params, s.Now(), time.Second) })
+	return s.upgrades.Run(ctx, func() time.Duration { return offpeak.UntilBeat(s.Chain.Params, s.Now(), offpeak.Beat) })
 }
 
 // stances returns what the others in the newest committee have said in their heartbeats.

@@ -33,11 +33,8 @@ const (
 	// sealLead is how many rounds before its first a seal is stored at the latest.
 	sealLead = 2
 
-	// Until a fetch succeeds, the time between tries doubles from minPause. A lie or a bad certificate costs
-	// us a check, so the time after those grows longer, though never for good: a disk may have been at fault.
-	minPause     = 50 * time.Millisecond
-	maxPause     = time.Second
-	maxLiarPause = 30 * time.Second
+	// maxPause is the longest pause between two tries of an upstream that has not lied.
+	maxPause = time.Second
 )
 
 // A source is an upstream, with what the operator was last told about it.
@@ -53,8 +50,8 @@ type source struct {
 // follow repeats one kind of fetch from one upstream. It shares nothing with the
 // other upstreams but the append, so however it behaves it cannot delay them.
 func (m *mirror) follow(ctx context.Context, u *source, fetch func(context.Context, *source) error) error {
-	afterFailure := delay.Backoff{Min: minPause, Max: maxPause}
-	afterLie := delay.Backoff{Min: minPause, Max: maxLiarPause}
+	afterFailure := delay.Backoff{Min: upstream.MinPause, Max: maxPause}
+	afterLie := delay.Backoff{Min: upstream.MinPause, Max: upstream.MaxLiarPause}
 	worked := time.Now()
 	for ctx.Err() == nil {
 		began, backoff := time.Now(), &afterFailure

@@ -35,9 +35,6 @@ func Pause(p spec.Params, now time.Time, next uint64) time.Duration {
 
 func peakAfter(p spec.Params) time.Duration { return min(p.Period()/8, 250*time.Millisecond) }
 
-// UntilPeakEnds returns how long it is from now to the end of the next peak, or of the present one.
-func UntilPeakEnds(p spec.Params, now time.Time) time.Duration { return until(p, now, peakAfter(p)) }
-
 // until returns how long it is from now to the next moment that lies offset after a due time.
 func until(p spec.Params, now time.Time, offset time.Duration) time.Duration {
 	wait := (p.Due(p.RoundAt(now)).Add(offset).Sub(now)) % p.Period()
@@ -46,6 +43,9 @@ func until(p spec.Params, now time.Time, offset time.Duration) time.Duration {
 	}
 	return wait
 }
+
+// Beat is how often an idle member does each of its chores, such as looking for new files.
+const Beat = time.Second
 
 // UntilBeat returns how long it is from now to the next beat, which is more than nothing and at most interval.
 // Chores that come every second or half second all wait for these beats. Waking an idle process costs
@@ -84,27 +84,37 @@ const (
 	LeastGarbagePart = 0.25
 )
 
-// BoundGarbage keeps memory that an attacker makes a process hold from counting twice, until ctx ends.
-// It changes nothing while less than [MaxGarbage] is live, so only an attack pays for more collections.
-func BoundGarbage(ctx context.Context, p spec.Params, now func() time.Time) {
-	for percent := 100; delay.Sleep(ctx, UntilBeat(p, now(), time.Second)); {
-		part := max(LeastGarbagePart, MaxGarbage/float64(max(MaxGarbage, readHeap().live)))
-		if int(100*part) != percent {
-			percent = int(100 * part)
+// A member has only about 10 MiB live, so it would collect eight times before it has started, and spend a sixth
+// of a backlog's time on that. Such a rush may make more garbage, up to so many times what is live.
+const (
+	rushGarbage     = 24 << 20
+	rushGarbagePart = 3
+	rushAtStart     = 5 * time.Second
+)
+
+// AllowGarbage begins the rush of a member's start, which [BoundGarbage] ends.
+func AllowGarbage() { debug.SetGCPercent(100 * rushGarbagePart) }
+
+// BoundGarbage sets how much garbage a member makes between collections, until ctx ends. That is more in a rush: after
+// its start, and while next, the oldest unopened round, is over a period late. It is less once [MaxGarbage] is live,
+// so that memory which an attacker makes it hold does not count twice.
+func BoundGarbage(ctx context.Context, p spec.Params, now func() time.Time, next func() uint64) {
+	started := time.Now()
+	for percent := 0; delay.Sleep(ctx, UntilBeat(p, now(), Beat)); {
+		rush := time.Since(started) < rushAtStart || now().Sub(p.Due(next())) > p.Period()
+		if wanted := garbagePercent(readHeap().live, rush); wanted != percent {
+			percent = wanted
 			debug.SetGCPercent(percent)
 		}
 	}
 }
 
-// ballast is never touched, so it takes no memory itself.
-var ballast []byte
-
-// AllowGarbage lets a process make 24 MiB more garbage between collections. A member has only about 10 MiB live,
-// so it would otherwise collect eight times before it has started, and spend a sixth of a backlog's time on that.
-func AllowGarbage() {
-	if ballast == nil {
-		ballast = make([]byte, 24<<20)
+func garbagePercent(live uint64, rush bool) int {
+	most, size := 1.0, float64(max(1, live))
+	if rush {
+		most = min(rushGarbagePart, 1+rushGarbage/size)
 	}
+	return int(100 * max(LeastGarbagePart, min(most, MaxGarbage/size)))
 }
 
 // A heap is the runtime's counts, in bytes.

@@ -68,16 +68,41 @@ func TestMuchLiveMemoryDoesNotCountTwice(t *testing.T) {
 	ballast := make([]byte, 2*MaxGarbage) // which is never touched, and so costs nothing
 	runtime.GC()
 	synctest.Test(t, func(t *testing.T) {
-		go BoundGarbage(t.Context(), spec.Params{PeriodMS: 2000}, time.Now)
+		p := spec.Params{PeriodMS: 2000}
+		go BoundGarbage(t.Context(), p, time.Now, func() uint64 { return p.RoundAt(time.Now()) + 1 })
 		time.Sleep(2 * time.Second)
 		if h := readHeap(); h.goal > h.live+MaxGarbage*11/10 {
 			t.Errorf("with %d bytes live, the heap may grow to %d", h.live, h.goal)
 		}
 		runtime.KeepAlive(ballast)
+		time.Sleep(rushAtStart)
 		runtime.GC()
 		time.Sleep(2 * time.Second)
 		if percent := debug.SetGCPercent(100); percent != 100 {
 			t.Errorf("afterwards, garbage is still held to %d%%", percent)
+		}
+	})
+}
+
+func TestOnlyARushIsAllowedMoreGarbage(t *testing.T) {
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	runtime.GC()
+	synctest.Test(t, func(t *testing.T) {
+		p := spec.Params{StartMS: time.Now().UnixMilli(), PeriodMS: 2000}
+		go BoundGarbage(t.Context(), p, time.Now, func() uint64 {
+			if due := p.RoundAt(time.Now()); due < 10 || due >= 20 {
+				return due + 1
+			}
+			return 10 // a halt
+		})
+		for _, step := range []struct {
+			round   uint64
+			percent int
+		}{{1, 300}, {9, 100}, {15, 300}, {22, 100}} {
+			time.Sleep(time.Until(p.Due(step.round)))
+			if percent := debug.SetGCPercent(step.percent); percent != step.percent {
+				t.Errorf("at round %d garbage may be %d%%, and not %d%%", step.round, percent, step.percent)
+			}
 		}
 	})
 }

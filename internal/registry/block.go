@@ -45,32 +45,6 @@ func (r *Record) CheckIDs(c *spec.Chain, height uint64) error {
 	return nil
 }
 
-// Select is the maker's choice of up to most claims, which passes [CheckBlock] whatever was offered.
-// It takes one from each seat in turn, so that a seat's flood fills only that seat's places. A seat
-// is heard no more after a bad claim, so that each liar costs the maker at most one wasted check.
-func Select(c *spec.Chain, height uint64, offers [][]Signed, most int) []Signed {
-	var chosen []Signed
-	taken, left := map[ID]bool{}, make([][]Signed, len(offers))
-	for seat, offer := range offers {
-		left[seat] = offer[:min(len(offer), MaxOffer)]
-	}
-	for range MaxOffer {
-		for seat, offer := range left {
-			// A claim that another seat has brought does not use up this seat's turn.
-			for len(offer) > 0 && taken[offer[0].ID(c.Hash())] {
-				offer = offer[1:]
-			}
-			if len(offer) == 0 || len(chosen) == most || CheckBlock(c, height, offer[:1]) != nil {
-				left[seat] = nil
-				continue
-			}
-			taken[offer[0].ID(c.Hash())] = true
-			chosen, left[seat] = append(chosen, offer[0]), offer[1:]
-		}
-	}
-	return sortByID(c, chosen)
-}
-
 func sortByID(c *spec.Chain, claims []Signed) []Signed {
 	slices.SortFunc(claims, func(a, b Signed) int { return a.ID(c.Hash()).Compare(b.ID(c.Hash())) })
 	return claims

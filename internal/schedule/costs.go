@@ -11,6 +11,8 @@ import (
 const (
 	// uplinkMbit is the speed of a member's network link that the schedule assumes, in Mbit/s.
 	uplinkMbit = 100
+	// usualMembers is the size of committee for which the fixed waits were chosen.
+	usualMembers = 120
 	// batchSize is the bytes of dealings that a maker asks for at once. They fill its downlink for 60 ms.
 	batchSize = 750_000
 	// pieceOverhead is a piece's path, padding and packet.
@@ -46,6 +48,17 @@ func (s Schedule) Relaying() time.Duration {
 func (s Schedule) sending() time.Duration {
 	whole := carrying(s.Members, s.blockSize())
 	return min(whole, max(longestWhole, 2*s.Relaying()))
+}
+
+// Fetching is how long a member that lacks a block waits for so many answers before it asks for more. In a large
+// committee that is as long as its downlink needs for them, since newer answers slow the older and push them out.
+// The wait is bounded, since a member that lacks the block never answers.
+func (s Schedule) Fetching(unanswered int) time.Duration {
+	least := 5 * s.Hop()
+	if s.Members <= usualMembers {
+		return least
+	}
+	return max(least, min(carrying(unanswered, s.blockSize()), s.Wave()/4))
 }
 
 // gathering is how long a maker takes to ask for dealings, check them and mix them.

@@ -15,6 +15,8 @@ const (
 	usualRun = 6
 	// leastCarried is how many hops of delay from earlier heights the lookahead allows for, if they can leave so many.
 	leastCarried = 300
+	// mostShown is the largest committee that is shown to withstand its colluders: journal/three-hundred-members.md.
+	mostShown = 300
 )
 
 // slowestHeight is the longest time from a cue to its certificate, if so many
@@ -93,6 +95,15 @@ func (s Schedule) Shortfall() error {
 		return fmt.Errorf("the lookahead is under %v, %s", s.NeededLookahead().Round(time.Second), consequence)
 	}
 	return nil
+}
+
+// Doubt is [Schedule.Shortfall] for those who choose a committee. It also objects to a size that is not shown.
+func (s Schedule) Doubt() error {
+	if err := s.Shortfall(); err != nil || s.Members <= mostShown {
+		return err
+	}
+	return fmt.Errorf("the 5-second promise is shown for up to %d members: colluders may stall a beacon of %d",
+		mostShown, s.Members)
 }
 
 // Pace is the time between overdue rounds once they eat into the reserve.

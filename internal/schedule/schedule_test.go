@@ -309,3 +309,16 @@ func TestAShortPeriodGetsTheLongestEpochsThatTheMembersAllow(t *testing.T) {
 		}
 	}
 }
+
+func TestACommitteeBeyondWhatIsShownIsDoubted(t *testing.T) {
+	for members, doubted := range map[int]bool{120: false, 300: false, 301: true, 1000: true} {
+		s, err := schedule.Derive(spec.Params{PeriodMS: 2000}, members)
+		if err != nil || (s.Doubt() != nil) != doubted {
+			t.Errorf("%d members: %v, %v", members, err, s.Doubt())
+		}
+		s.LookaheadMS /= 2
+		if s.Doubt() == nil || s.Doubt().Error() != s.Shortfall().Error() {
+			t.Errorf("%d members with half the lookahead: %v", members, s.Doubt())
+		}
+	}
+}

@@ -45,17 +45,6 @@ func (h StreamHead) Event() []byte {
 	return fmt.Appendf(nil, "event: %s\ndata: %d %s\n\n", HeadEvent, h.Sealed, h.Committee)
 }
 
-// ParseStreamHead decodes the data of a [HeadEvent].
-func ParseStreamHead(data []byte) (StreamHead, error) {
-	height, hash, _ := bytes.Cut(data, []byte(" "))
-	sealed, ok := parseDecimal(height)
-	var committee Hash
-	if !ok || committee.UnmarshalText(hash) != nil || !isLowerCase(hash) {
-		return StreamHead{}, malformed("head", "it is not a height and a committee's hash")
-	}
-	return StreamHead{sealed, committee}, nil
-}
-
 // parseDecimal accepts one spelling of each number that is exact in JavaScript.
 func parseDecimal(text []byte) (uint64, bool) {
 	n, err := strconv.ParseUint(string(text), 10, 53)

@@ -124,6 +124,11 @@ func (p Params) Period() time.Duration { return time.Duration(p.PeriodMS) * time
 // LastRound returns the last round that is due within the year 9999.
 func (p Params) LastRound() uint64 { return uint64((maxStartMS - p.StartMS) / p.PeriodMS) }
 
+// LateAfter is how long after its due time a round counts as late.
+// Servers and clients then take the one before it for stale. At a period of 2 s,
+// it gives the promised new round every 5 s.
+const LateAfter = 3 * time.Second
+
 // Due returns when a round is due. Rounds past LastRound are due a period after it.
 func (p Params) Due(round uint64) time.Time {
 	return time.UnixMilli(p.StartMS + int64(min(round, p.LastRound()+1))*p.PeriodMS).UTC()

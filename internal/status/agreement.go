@@ -61,7 +61,7 @@ func (a Agreement) timeLeft() string {
 
 // Late reports whether the report's member lacks a round that is well past due.
 func (r Report) Late() bool {
-	return r.State == Halted || r.State == CatchingUp || millis(r.LagMS) > LateAfter
+	return r.State == Halted || r.State == CatchingUp || millis(r.LagMS) > spec.LateAfter
 }
 
 // Raise puts an alarm in a report that has none.

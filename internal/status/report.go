@@ -28,8 +28,6 @@ const (
 	MaxRelays = 4
 	// NoView is the refusal of a mirror that has no view to pass on. It tells that mirror from a busy one.
 	NoView = "this server has no member's view of the beacon now; ask a member"
-	// A round that is overdue by more than this is late.
-	LateAfter = 3 * time.Second
 	// ListenTicks is for how many seconds of its own running a server listens before it
 	// raises an alarm. That is long enough for links to come up and for news to arrive.
 	ListenTicks = 6

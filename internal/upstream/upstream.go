@@ -34,6 +34,13 @@ const (
 	slowestLink    = 100 << 10
 )
 
+// Until a fetch from a source succeeds, the pause between tries doubles from MinPause. A lie or a bad certificate costs
+// us a check, so the pause after those grows to MaxLiarPause. Nobody is banned, since a disk may have been at fault.
+const (
+	MinPause     = 50 * time.Millisecond
+	MaxLiarPause = 30 * time.Second
+)
+
 // A Server is a member or a mirror.
 type Server struct {
 	URL  string // without any password, since it is logged

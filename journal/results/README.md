@@ -21,6 +21,6 @@ with a build of version 1. The genesis has had another format since members can 
 
 [`draws.md`](draws.md) has how the registration of draws stood up to faults, colluders and floods.
 
-[`promises.md`](promises.md) has what the outside checker found, with faults, changes of members and registered draws.
+[`promises.md`](promises.md) has what the promise check and the outside checker found, with faults, changes of members and registered draws.
 
 [`siege.md`](siege.md) has one member of 120 under every known attack at once, on the machine that the guide asks for.

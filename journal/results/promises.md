@@ -1,7 +1,99 @@
 # The promises, checked from the outside
 
+Two checks record what clients get while servers fail. [The promise check](#the-promise-check) uses the shipped clients, and [the outside checker](#the-outside-checker) has code of its own.
+
+## The promise check
+[The promise check](../../lab/README.md#the-promise-check) plays a fixed timetable of faults, and judges what clients got against [the list of promises](../../docs/PROMISES.md).
+
+### At 120 members, with pieces and a relay
+`lab/promises/run.sh full fb16899f` ran once, on 32 EPYC cores of a virtual machine, with 3,120 Go and 12 TypeScript clients. It recorded 1,378,975 delivered rounds, 1,417,378 reads and 310 claims.
+A stray build shared the cores for half a minute, and ended before round 1.
+
+**No promise was broken, 56 were kept, and three were unsure.** The judge caught all 46 planted faults.
+
+| unsure | checks | what the record shows |
+| --- | --- | --- |
+| P32 | 851 | The crowd was 6.2 s late after all servers were killed, and 16.6 s after the halt. The 120 timed clients were 0.8 and 2.6 s late. |
+| P36 | 2,570 | At the same two moments, the crowd's reads took over 5 s or timed out. |
+| P34 | 10 | As 1,500 clients arrived, nine reads **failed** within 0.7 to 3.6 s, because all six mirrors reset their connections. One more took 5,015 ms. |
+
+The first two come from the check's division of cores. In a halt, each read of the latest round goes to all six mirrors. That took the crowd from 45% of its six cores to 95%, and to 100% once a mirror ignored reads.
+It is 0.2% of a core for each client, which no real client would notice. Meanwhile the members' 16 cores were under 30% busy.
+
+The third is the product's, and the full cores only excused it. The mirrors have two cores in that step, and drop handshakes that have waited. The Go client took a dropped handshake as that mirror's last word, though its caller would have waited 10 s.
+
+### What changed in the check after that
+No limit, load, step or seed changed. These were added:
+
+- **Users borrow cores.** At 120 members the crowd may also use eight of the members' cores, and the timed users three, and they go first there. A late answer is excused only while both their own and the borrowed cores are full.
+  Giving those cores away for good would have starved the members, whose 16 are full whenever they vote or restart.
+- **48 Go clients hold leases** through the whole timetable, under the same limits as the timed clients. Hostile mirrors falsify or hold back their datagrams too. All other users are kept on streams.
+- **24 Go clients list only two relays,** of which one also lists the lying upstream.
+- **Four steps follow the others.** All datagrams are lost; a relay dies; both hang in turn; and both restart, one beside a near upstream that replays the first rounds.
+
+Two trials at 12 members on ten cores played some of the steps, before the client was mended. The first broke nothing, but three checks of P33 and P37 were unsure, and it was too short to show P56's planted fault.
+It also showed a wrong guess: that users who lose their leases would have more connections. They had 191, from 238, because idle ones were closing after the halt. The judge now goes by their lag.
+The second trial lent cores to the users, and **broke P34** with two reads that failed as above.
+
+### At 120 members, with leases and failing relays
+`lab/promises/run.sh full d04e1be9` ran once, in 18 minutes on the same machine, with 3,192 Go and 12 TypeScript clients. In that commit, a read keeps its turn when a mirror drops its handshake.
+It recorded 1,491,369 delivered rounds, 1,545,768 reads and 324 claims.
+
+**All 62 promises that a record can judge were kept, and none was unsure.** The judge caught all 59 planted faults. The other 42 rows rest on tests of their own.
+
+| the worst wait | before | in this run | limit |
+| --- | --- | --- | --- |
+| between the beacon's rounds (P20) | 2.7 s | 2.3 s | 5 s |
+| for a round after a quorum's return (P24) | 4.8 s | 4.8 s | 60 s |
+| that one bad mirror cost a Go client (P31) | 167 ms | 104 ms | 350 ms |
+| of the crowd, after all servers were killed | 6.2 s | 0.8 s | 5 s |
+| of the crowd, after the halt | 16.6 s | 1.8 s | 5 s |
+| of a relay or its clients (P100) | | 4.5 s | 5 s, or 6.8 s to start on a slow link |
+| between rounds, as all datagrams were lost (P101) | | 4.6 s | 5 s |
+
+- **The crowd's gain comes from its borrowed cores.** The product's work in a halt did not change, so 500 clients that really share one core would still be late.
+- **P101 has little slack.** A client on leases got one round 2.6 s after a mirror had it.
+- **One run says little of P34's fix,** since the failure was rare, and the first trial missed it too. The fix has a test in `client/overload_test.go`.
+- **P90's own part of the record is thin,** with six answers from relays that had just started. Their clients' reads count under P91 and P100.
+
+### Earlier runs
+Each row is one run of `small`, with 12 members, six mirrors and about 1,300 clients.
+
+| commit | broken promises |
+| --- | --- |
+| `023d439`, before [the bugs](../README.md#bugs) were fixed | P1, P4, P13, P14, P22, P30, P32, P34, P35, P36, P42 and P44 |
+| a first draft of the fixes | P20, P30, P32, P36, P37, P42, P44 and P70 |
+| `76c7357`, with most of the fixes | P30, P32 and P44. It kept the other 55 that it can judge. |
+| `cf67b38` | P20, P30, P32, P42, P44 and P70 |
+| `37fcd2d`, with intents and a stream from every mirror | P35, P36 and P38. P30, P32 and P33 were unsure. |
+| `613398c`, with part of the fix for that | P36. P30, P32 to P35 and P38 were unsure. It kept the other 51. |
+| `4b12f14` | P34. P30, P32, P33, P35 and P36 were unsure. |
+| `d0a4f99`, with more of that fix, on only ten cores | P49. P32 to P37 were unsure. |
+| `9b76a66`, on cores that other tests shared | P49. P31, P32, P35, P37 and P38 were unsure. |
+| `50c0523`, with [R18](../bugs/R18-furthers-crowd-the-seconds.md)'s fix | **None.** It kept 52. P30, P32, P34, P35, P36 and P49 were unsure. |
+| `25e1d27`, on twelve cores of its own | **None.** It kept all 58 that it can judge. |
+| `9c2b740`, with the fixes of AX1, AQ1, C2, FO2 and slow clocks, on the same cores | **None.** It kept all 58. |
+| `a9bb5fd`, on twelve cores of its own | **None.** It kept 57. P32 was unsure, since one of its 62,059 checks was late while the cores were full. |
+| `5168e16`, with notices and hearings, on twelve cores of its own | **None.** It kept all 58. |
+| `a61cffd`, with [feeds](../checking-feeds.md), on twelve cores | **None.** It kept all 58. The worst wait of P32 was 1.1 s. |
+| `037d511`, with the present rules for feeds, on twelve cores of its own | **None.** It kept all 58. |
+| `72f45646`, with blocks in pieces and a relay, on twelve cores of its own | **None.** It kept all 59, over 544,783 delivered rounds and 731,561 reads. |
+
+The halt that broke P20 and P70 was [M3](../bugs/M3-empty-disk-halt.md). A promise is *unsure* if something was late while the cores were full. At `50c0523` that was so of 73 checks.
+Most were [R12](../bugs/R12-crowd-collapses.md): 400 Go clients on each core were up to 11 s late after all their mirrors had restarted. At `25e1d27` and `9c2b740`, the worst waits of P32 were 4.9 s and 4.4 s, where 5 s are allowed.
+Since `d0a4f99`, a waiting Go client answers reads of new rounds from its streams. About 97% of the crowd's reads end so, and P35 and P36 thus put less load on the network than before.
+
+**The first run at 120 members** came before notices and hearings were built (`full`, at `8d6684d`), with 3,120 Go and 12 TypeScript clients on 32 cores that did nothing else. None of 1.4 million delivered rounds was wrong.
+
+| verdict | promises |
+| --- | --- |
+| kept | 52. The beacon's longest gap was 2.3 s, and 2.0 s while 39 members restarted together. |
+| **broken** | P49, in one check of 2,008. A second stream had its round after 324 ms ([UP1](../bugs/UP1-second-stream-late.md)). |
+| unsure | P30, P32, P35, P36 and P38, with 463 checks that were late or failed while the cores were full. The crowd, with 500 clients on each core, was 8 s late after all servers were killed, and 14 s late after a halt ([R12](../bugs/R12-crowd-collapses.md)). |
+
+## The outside checker
 [The outside checker](../../lab/check/blackbox/README.md) records what clients and organisers send and get back while members and mirrors fail, and judges the record against 26 promises.
-Its page lists those and the faults. It was written from the documents, by people who wrote none of the product. Every figure here is measured, on virtual machines with EPYC cores.
+Its page lists those and the faults. It was written from the documents, with none of the product's code. Every figure here is measured, on virtual machines with EPYC cores.
 
 **No client got a wrong or early value, no confirmed draw was lost, and no ID had two plans.** With no more faulty members than are allowed, no wait for a round was longer than 2.7 s.
 The runs below kept every one of the checker's promises that they tried. Two other checks failed:
@@ -9,7 +101,7 @@ The runs below kept every one of the checker's promises that they tried. Two oth
 - At 120 members, [second streams kept to their delay](#the-delay-of-second-streams-was-missed-at-120-members) in 98.2% of cases, where the limit was 99%.
 - In a trial at 4 members, [a mirror with no upstream left answered 503](#where-the-checker-asks-too-much), which the API prescribes and the checker forbids.
 
-## The runs
+### The runs
 Runs A, B and D are of commit `1a23ab3`. Runs C and E are of `b1c1cc6`, which has the same code for members and mirrors, and differs only in the clients and the page.
 The checker reads with code of its own, so none of this tests the shipped clients.
 
@@ -49,7 +141,7 @@ Runs A and B shared 4 cores, and runs C and D had 8 each. The commands were `bin
 - for run C, `--nodes 31 --rate 2000 --plan renew,reseat,cross,wipe,kill-all,rollback,calm`;
 - for run D, `--nodes 31 --rate 2000`.
 
-## At 120 members
+### At 120 members
 Five machines each ran 24 members on 6 cores, and three of them had a seventh core and a mirror with 40 upstreams. The checker [watched from a sixth machine](../../lab/check/blackbox/README.md#on-many-machines), with
 `--plan given,given,given,given,given,given --rate 2000`. Chrony kept the clocks in step, and the largest offset that it logged was 1.2 ms. A power cut here drops every write that was not synced.
 The faults were these, in turn:
@@ -63,7 +155,7 @@ The faults were these, in turn:
 
 No process ended by itself. The checker did not try handovers, `restore`, flipped bits or lost signing records at this size.
 
-## What streams promise
+### What streams promise
 The checker follows only a plain stream. So in every run a separate recorder kept four more at each server: one in each role with no `count`, a first with `count=1`, and a second with `count=3`.
 Its record was judged against [the specification](../../docs/SPEC.md#10-http), by limits that were fixed beforehand. A server was excused from the limits on time, and from
 keeping its connections, around its own faults. That recorder is not in this repository.
@@ -78,7 +170,7 @@ keeping its connections, around its own faults. That recorder is not in this rep
 | A second stream has a new round within 1 s of the first. | 51,702 | kept |
 | In 99% of cases, that delay is from 100 to 250 ms. | 51,702 | **missed** in run E; 99.6% or more in the others |
 
-### The delay of second streams was missed at 120 members
+#### The delay of second streams was missed at 120 members
 The specification says that a server writes to second streams 120 to 200 ms after first ones. In run E, the reader saw a median of 120 ms, but 902 delays were under 100 ms, and 34 were over 250 ms.
 
 - In the short cases, the first stream was usually late. It came a median of 101 ms after the due time, against 52 ms otherwise, while the second came at 177 ms, against 171 ms.
@@ -87,7 +179,7 @@ The specification says that a server writes to second streams 120 to 200 ms afte
 
 The likely cause is that the busy machines and their network held packets back. **That is an inference,** since only the reader's times were recorded.
 
-## Standbys, and a mirror that stops
+### Standbys, and a mirror that stops
 The checker reads at every member, so none is ever quiet, and no standby answers late. One more run, of `b1c1cc6` at 31 members, therefore left the members alone and read at one mirror, which knew 11 upstreams.
 It tried what [the guide](../../docs/OPERATING.md) says of upstreams and of stopping, and all of that held.
 
@@ -100,11 +192,11 @@ It tried what [the guide](../../docs/OPERATING.md) says of upstreams and of stop
 
 None of the runs on this page used TLS, a full mirror, a flood, or an upstream that lies. [The other results](README.md) cover those.
 
-## Where the checker asks too much
+### Where the checker asks too much
 In a trial of `b9f28a1`, with `--nodes 4 --seed 99 --plan halt --aim 0s --rate 100`, the promise `readable` failed in 136 of 973 checks. The two members that were stopped happened to be the only upstreams
 of two mirrors, which then answered 503 for `latest`. [The API](../../docs/openapi.yaml) prescribes that, because such a mirror cannot tell a halt from being cut off.
 The checker does not know a mirror's upstreams, so it makes no exception, and it has been left as it is.
 
-## Can the checks fail?
+### Can the checks fail?
 The checker's test doctors real records in 56 ways, and each promise must be broken by at least one. A real record of streams was doctored in 12 ways, and each was caught.
 The checker also found two real flaws in the servers, which are mended: see [the journal](../checking-draws-from-outside.md).

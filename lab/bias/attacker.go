@@ -208,7 +208,7 @@ func (a *attacker) seatOf(epoch uint64, honest []byte) (s seat, err error) {
 // weigh draws sets that hold every colluder, and returns the most promising.
 func (a *attacker) weigh(epoch uint64, pool []seat, t tactic) (best []seat, most int) {
 	random := rand.New(rand.NewPCG(epoch, 0))
-	for try := 0; try == 0 || try < tries && t != abort && t != hide; try++ {
+	for try := 0; try == 0 || try < setsWeighed(a.RoundsPerEpoch) && t != abort && t != hide; try++ {
 		random.Shuffle(len(pool), func(i, k int) { pool[i], pool[k] = pool[k], pool[i] })
 		seats := slices.Clone(pool[:a.Quorum()-len(a.members)])
 		for _, m := range a.members {
@@ -236,7 +236,7 @@ func (a *attacker) weigh(epoch uint64, pool []seat, t tactic) (best []seat, most
 // forgers returns the seats that cancel the others. Each takes over one round.
 func (a *attacker) forgers(seats []seat) (places []int) {
 	for k, s := range seats {
-		if a.keys[s.dealer] != nil && len(places) < min(maxForgers, a.RoundsPerEpoch) {
+		if a.keys[s.dealer] != nil && len(places) < mostForgers(a.RoundsPerEpoch) {
 			places = append(places, k)
 		}
 	}

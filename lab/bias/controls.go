@@ -78,7 +78,7 @@ func overlay(ctx context.Context, path string, patches []patch) (string, error) 
 		}
 		replace[filepath.Join(root, p.file)] = patched
 	}
-	return path + ".overlay", writeJSON(path+".overlay", map[string]any{"Replace": replace})
+	return path + ".overlay", rig.WriteJSON(path+".overlay", map[string]any{"Replace": replace})
 }
 
 // build compiles the product as a plan needs it, from the module around the working folder.

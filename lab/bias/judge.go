@@ -11,6 +11,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 )
 
 // Also fixed beforehand.
@@ -29,6 +30,8 @@ func (r *rate) add(hit bool) {
 		r.hits++
 	}
 }
+
+func (r *rate) merge(other rate) { r.hits, r.of = r.hits+other.hits, r.of+other.of }
 
 func (r rate) value() float64 { return float64(r.hits) / float64(r.of) }
 
@@ -50,8 +53,10 @@ type Result struct {
 	chain   *spec.Chain
 	values  []spec.Hash // from round 1
 	costs   []cost
-	samples []string // paths of transcripts
+	samples []string  // paths of transcripts
+	pooled  []*Result // the networks, if several are judged as one
 
+	blocks   uint64 // that hold the values
 	bit      rate
 	byTactic map[tactic]*rate
 	guesses  map[event]*rate
@@ -63,8 +68,26 @@ type Result struct {
 
 // Load judges a finished run, from the records of all its hosts.
 func Load(folders ...string) (*Result, error) {
+	r, err := loadSoFar(folders...)
+	if err == nil {
+		err = r.unfinished()
+	}
+	if err != nil {
+		return nil, err
+	}
+	return r, nil
+}
+
+func (r *Result) unfinished() error {
+	if uint64(len(r.values)) != r.Rounds {
+		return fmt.Errorf("the tally holds %d of the %d rounds that were planned; resume the run", len(r.values), r.Rounds)
+	}
+	return nil
+}
+
+func loadSoFar(folders ...string) (*Result, error) {
 	r := new(Result)
-	if err := readJSON(filepath.Join(folders[0], planFile), &r.plan); err != nil {
+	if err := rig.ReadJSON(filepath.Join(folders[0], planFile), &r.plan); err != nil {
 		return nil, err
 	}
 	var err error
@@ -92,12 +115,9 @@ func Load(folders ...string) (*Result, error) {
 			r.values = append(r.values, spec.Hash(data))
 		}
 	}
-	if uint64(len(r.values)) != r.Rounds {
-		return nil, fmt.Errorf("the tally holds %d of the %d rounds that were planned; resume the run", len(r.values), r.Rounds)
-	}
 	for _, path := range find(costFiles) {
 		r.costs = append(r.costs, cost{})
-		if err := readJSON(path, &r.costs[len(r.costs)-1]); err != nil {
+		if err := rig.ReadJSON(path, &r.costs[len(r.costs)-1]); err != nil {
 			return nil, err
 		}
 	}
@@ -114,6 +134,7 @@ func (r *Result) judge(entries []entry) {
 	}
 	for i, value := range r.values {
 		epoch := r.chain.EpochOf(uint64(i + 1))
+		r.blocks = r.chain.HeightOf(epoch)
 		r.bit.add(wanted(value))
 		r.byTactic[heightTactic(r.chain.HeightOf(epoch))].add(wanted(value))
 		r.byTactic[epochTactic(epoch)].add(wanted(value))
@@ -121,11 +142,11 @@ func (r *Result) judge(entries []entry) {
 	for _, e := range entries {
 		switch e.event {
 		case guessByKeys, guessByEpoch, computed, dissented:
-			if e.number >= 1 && e.number <= r.Rounds {
+			if e.number >= 1 && e.number <= uint64(len(r.values)) {
 				r.judgeRound(e, r.values[e.number-1])
 			}
 		default:
-			if e.number <= r.chain.HeightOf(r.chain.EpochOf(r.Rounds)) {
+			if e.number <= r.blocks {
 				r.count(string(e.event), e.number)
 				r.count(string(e.event)+" "+e.detail, e.number)
 			}
@@ -191,6 +212,9 @@ func (r *Result) Broken() (broken []string) {
 
 // Void says why the run shows nothing, if so.
 func (r *Result) Void() error {
+	if err := r.unfinished(); err != nil {
+		return err
+	}
 	if low, _ := r.bit.interval(); r.Weakness != Sound && low <= controlsPass {
 		return fmt.Errorf("against the weakness %q the frequency is %.4f, and not clearly past %v: the attacker is broken", r.Weakness, r.bit.value(), controlsPass)
 	}

@@ -8,14 +8,14 @@
 //	order.go     how it learns the order of makers, and how that is rigged
 //	run.go       real processes, and the tally of verified values; part.go, those of the coalition
 //	controls.go  the weakened beacons
-//	judge.go     the verdict, from the tally and the coalition's log
+//	judge.go     the verdict, from the tally and the coalition's log; pool.go, on several networks as one
 package bias
 
 import (
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
-// These were fixed before the main run: see journal/version-1/bias-plan.md.
+// These were fixed before the main run: see journal/bias-side-by-side.md.
 const (
 	// Rounds is the length of the main run, from round 1.
 	Rounds = 100_000
@@ -24,10 +24,16 @@ const (
 	// controlsPass is what the attacker must exceed against each weakened beacon.
 	controlsPass = 0.55
 
-	tries      = 16 // dealer sets weighed for an epoch, and ways to dissent from a round
-	maxForgers = 3  // dealers that cancel the others, and so rounds of an epoch that they aim at
-	spare      = 8  // honest dealings to choose among, beyond those that a set needs
+	tries = 16 // ways to dissent from a round
+	spare = 8  // honest dealings to choose among, beyond those that a set needs
 )
+
+// setsWeighed is how many dealer sets the coalition weighs for an epoch of so many rounds.
+// The more rounds share one choice, the less the best of a few sets gains for each.
+func setsWeighed(rounds int) int { return max(16, 4*rounds) }
+
+// mostForgers is how many dealers cancel the others, and so how many rounds of such an epoch they aim at.
+func mostForgers(rounds int) int { return min(rounds, max(3, rounds/3)) }
 
 // wanted reports whether the chosen bit, the highest of the first byte, is 1.
 func wanted(value spec.Hash) bool { return value[0]&0x80 != 0 }

@@ -25,8 +25,15 @@ func (r rate) String() string {
 // Print writes the result as Markdown.
 func (r *Result) Print(w io.Writer) {
 	c, times := r.chain, func(what string) int { return len(r.chances[what]) }
-	fmt.Fprintf(w, "Weakness: %s. %d members, %d colluding, %d rounds an epoch, %s form, period %v, %d epochs a block. Commit %s, chain %s.\n\n",
-		r.Weakness, c.Size(), spec.Faults(c.Size()), c.RoundsPerEpoch, c.Form, c.Period(), c.EpochsPerBlock, r.Commit, c.Hash())
+	chains := fmt.Sprint("chain ", c.Hash())
+	if r.pooled != nil {
+		chains = fmt.Sprint(len(r.pooled), " networks side by side")
+	}
+	fmt.Fprintf(w, "Weakness: %s. %d members, %d colluding, %d rounds an epoch, %s form, period %v, %d epochs a block. Commit %s, %s.\n\n",
+		r.Weakness, c.Size(), spec.Faults(c.Size()), c.RoundsPerEpoch, c.Form, c.Period(), c.EpochsPerBlock, r.Commit, chains)
+	if r.pooled != nil {
+		r.printNetworks(w)
+	}
 	fmt.Fprintln(w, "| | rounds | frequency | 95% interval | chances |\n| --- | --- | --- | --- | --- |")
 	fmt.Fprintf(w, "| **the chosen bit** | %v | |\n", r.bit)
 	for _, t := range []tactic{choose, abort, hide, cancel} {
@@ -62,12 +69,11 @@ func (r *Result) Print(w io.Writer) {
 
 func (r *Result) printHeights(w io.Writer) {
 	c, times := r.chain, func(e event) int { return len(r.chances[string(e)]) }
-	heights := c.HeightOf(c.EpochOf(r.Rounds))
-	order := fmt.Sprintf("where chance gives %.1f", float64(heights)*float64(spec.Faults(c.Size()))/float64(c.Size()))
+	order := fmt.Sprintf("where chance gives %.1f", float64(r.blocks)*float64(spec.Faults(c.Size()))/float64(c.Size()))
 	if r.Rigged {
 		order = "because the order was rigged"
 	}
-	fmt.Fprintf(w, "- Of %d heights, a colluder had the first place at %d, %s.\n", heights, times(cameFirst), order)
+	fmt.Fprintf(w, "- Of %d heights, a colluder had the first place at %d, %s.\n", r.blocks, times(cameFirst), order)
 	fmt.Fprintf(w, "- The coalition helped an honest block at %d heights, and refused to at %d. "+
 		"Its own vouched block beat an honest one at %d, and lost at %d.\n",
 		times(helped), times(shunned), times(outdid), times(lost))
@@ -97,6 +103,7 @@ func (r *Result) printCost(w io.Writer) {
 	for _, c := range r.costs {
 		honest, coalition, members = honest+c.Honest/c.Rounds, coalition+c.Coalition/c.Rounds, members+float64(c.Nodes)
 	}
+	coalition /= float64(max(1, len(r.pooled)))
 	if members > 0 {
 		fmt.Fprintf(w, "- CPU a round: %.1f ms an honest member (mean of %.0f), and %.1f ms the coalition and the tally. That makes %.2f core-hours.\n",
 			1000*honest/members, members, 1000*coalition, (honest/members*float64(r.chain.Quorum())+coalition)*float64(r.Rounds)/3600)
@@ -104,6 +111,7 @@ func (r *Result) printCost(w io.Writer) {
 }
 
 // Save writes the bits, a plot, the genesis and the sample of transcripts into a folder.
+// Of several networks, the genesis and the sample are the first one's.
 func (r *Result) Save(folder string) error {
 	stem := filepath.Join(folder, fmt.Sprint("bias-", r.chain.Size()))
 	bits := bytes.Repeat([]byte{'0'}, len(r.values))

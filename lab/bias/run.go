@@ -3,7 +3,6 @@ package bias
 import (
 	"cmp"
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 )
 
 // Config describes a run. A folder that already holds one is resumed, and then
@@ -26,6 +26,7 @@ import (
 type Config struct {
 	devnet.Config
 	Rounds         uint64
+	Networks       int // how many like this one are to be judged together
 	Weakness       Weakness
 	Rigged         bool     // a colluder has the first place at every height
 	CoalitionHosts []string // if Hosts is set: where the colluders run instead
@@ -40,6 +41,7 @@ type plan struct {
 	Rigged   bool     `json:"rigged"`
 	Commit   string   `json:"commit"`
 	Spread   bool     `json:"spread"`
+	Networks int      `json:"networks"`
 }
 
 // Files of a run's records. Each part of the coalition has a log, and each host a cost.
@@ -99,7 +101,7 @@ func Run(ctx context.Context, c Config) (*Result, error) {
 // open lays the run out, or takes it up again.
 func (r *run) open(ctx context.Context) (err error) {
 	path := filepath.Join(r.Dir, planFile)
-	if err = readJSON(path, &r.plan); errors.Is(err, os.ErrNotExist) {
+	if err = rig.ReadJSON(path, &r.plan); errors.Is(err, os.ErrNotExist) {
 		err = r.prepare(ctx)
 	} else if r.Hosts, r.Binary = nil, filepath.Join(r.Dir, "bin", "tallyglass"); r.plan.Weakness == Drop {
 		err = errors.New("this control cannot be resumed; choose another --dir")
@@ -111,7 +113,7 @@ func (r *run) open(ctx context.Context) (err error) {
 	if r.net, err = devnet.Open(r.Config.Config); err != nil {
 		return err
 	}
-	if err = errors.Join(writeJSON(path, r.plan), os.MkdirAll(r.Out, 0o755), writeJSON(filepath.Join(r.Out, planFile), r.plan),
+	if err = errors.Join(rig.WriteJSON(path, r.plan), os.MkdirAll(r.Out, 0o755), rig.WriteJSON(filepath.Join(r.Out, planFile), r.plan),
 		os.WriteFile(ceremony.GenesisPath(r.Out), r.net.Chain.Info(), 0o644)); err != nil {
 		r.net.Close()
 	}
@@ -122,6 +124,8 @@ func (r *run) prepare(ctx context.Context) error {
 	switch {
 	case r.Members < spec.MinMembers || r.Members > spec.MaxMembers || r.Rounds == 0:
 		return fmt.Errorf("a run needs %d to %d members, and at least one round", spec.MinMembers, spec.MaxMembers)
+	case r.Networks < 0:
+		return errors.New("--networks cannot be negative")
 	case r.Host != "":
 		return fmt.Errorf("%s holds no layout; make one with --hosts, and copy it here", r.Dir)
 	case (len(r.Hosts) > 0) != (len(r.CoalitionHosts) > 0):
@@ -138,7 +142,7 @@ func (r *run) prepare(ctx context.Context) error {
 	}
 	r.Form = cmp.Or(r.Form, r.Weakness.form())
 	commit, _ := exec.CommandContext(ctx, "git", "describe", "--always", "--dirty", "--abbrev=12", "--exclude=*").Output()
-	r.plan = plan{r.Rounds, r.Weakness, r.Rigged, cmp.Or(strings.TrimSpace(string(commit)), "unknown"), len(r.Hosts) > 0}
+	r.plan = plan{r.Rounds, r.Weakness, r.Rigged, cmp.Or(strings.TrimSpace(string(commit)), "unknown"), len(r.Hosts) > 0, r.Networks}
 	if r.plan.Spread {
 		r.Hosts = placement(r.Members, r.Hosts, r.CoalitionHosts)
 	}
@@ -221,25 +225,4 @@ func argument(p *devnet.Process, flag string) string { return p.Argv[slices.Inde
 func hostOf(p *devnet.Process) string {
 	host, _, _ := net.SplitHostPort(strings.TrimPrefix(p.URL, "http://"))
 	return host
-}
-
-func readJSON(path string, v any) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(data, v); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-func writeJSON(path string, v any) error {
-	data, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	// Hosts may share a folder, so each writes through a file of its own.
-	temp := fmt.Sprint(path, ".", os.Getpid())
-	return errors.Join(os.WriteFile(temp, append(data, '\n'), 0o644), os.Rename(temp, path))
 }

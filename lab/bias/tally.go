@@ -16,6 +16,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/ops/devnet"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 )
 
 const (
@@ -137,7 +138,7 @@ func (r *run) supervise(ctx context.Context) error {
 			if len(r.attackers) > 0 {
 				line += fmt.Sprintf("; %.1f ms of CPU a round the coalition", 1000*spent.Coalition/spent.Rounds)
 			}
-			if err := writeJSON(r.ownFile(costFiles), spent); err != nil {
+			if err := rig.WriteJSON(r.ownFile(costFiles), spent); err != nil {
 				return err
 			}
 		}

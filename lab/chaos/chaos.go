@@ -43,6 +43,8 @@ type Scenario struct {
 	Buffer int
 	// Mirrors, if any, is the least number that it needs.
 	Mirrors int
+	// Preset, if any, is the kind of chain that it needs.
+	Preset string
 	// Changing says that the committee changes. Below full size, the period is then a quarter
 	// of the usual, since old keys and links last for hundreds of rounds.
 	Changing bool
@@ -141,6 +143,7 @@ func Play(ctx context.Context, s Scenario, c Config) (*Result, error) {
 		}
 		c.Hosts = hosts
 	}
+	c.Preset = cmp.Or(s.Preset, c.Preset)
 	if s.Changing && c.Members < harness.FullSize {
 		if err := c.quicken(); err != nil {
 			return nil, err

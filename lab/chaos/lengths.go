@@ -69,6 +69,7 @@ var lengths = map[string]int{
 	"long-halt":           93,
 	"false-readers":       88,
 	"held-openings":       87,
+	"crooked-tickets":     83,
 	"unreadable-file":     80,
 	"reset-all":           79,
 	"bit-rot":             78,

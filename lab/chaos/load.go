@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lab/check/history"
@@ -56,16 +57,23 @@ func (r *Run) owed(from, to time.Time) bool {
 	})
 }
 
-// watchMachine returns the share of seconds, until ctx ends, in which no core was idle.
+// watchMachine returns the share of seconds, until ctx ends, in which none of the cores that the run may use was idle.
 func watchMachine(ctx context.Context) (saturated float64) {
+	var ours unix.CPUSet
 	proc, err := procfs.NewDefaultFS()
-	if err != nil {
+	if err != nil || unix.SchedGetaffinity(0, &ours) != nil {
 		return 0
 	}
 	var seconds float64
 	for before, _ := proc.Stat(); delay.Sleep(ctx, time.Second); seconds++ {
 		now, _ := proc.Stat()
-		if now.CPUTotal.Idle+now.CPUTotal.Iowait-before.CPUTotal.Idle-before.CPUTotal.Iowait < 0.05*float64(len(now.CPU)) {
+		var idle float64
+		for core, times := range now.CPU {
+			if ours.IsSet(int(core)) {
+				idle += times.Idle + times.Iowait - before.CPU[core].Idle - before.CPU[core].Iowait
+			}
+		}
+		if idle < 0.05*float64(ours.Count()) {
 			saturated++
 		}
 		before = now

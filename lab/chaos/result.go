@@ -54,7 +54,7 @@ func (r *Result) Print(w io.Writer, verdicts bool) {
 	default:
 		fmt.Fprintln(w)
 		r.Report.Print(w)
-		fmt.Fprintf(w, "  %d more reads by the load; the machine was saturated %.0f%% of the time\n", r.Loaded, 100*r.Saturated)
+		fmt.Fprintf(w, "  %d more reads by the load; the run's cores were full %.0f%% of the time\n", r.Loaded, 100*r.Saturated)
 		for _, note := range r.Notes {
 			fmt.Fprintf(w, "  %s\n", note)
 		}

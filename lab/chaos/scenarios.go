@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -19,11 +20,13 @@ func Sequence(parts ...Scenario) Scenario {
 	var names []string
 	var buffer, mirrors int
 	var changing bool
+	var preset string
 	for _, s := range parts {
 		names, buffer = append(names, s.Name), max(buffer, s.Buffer)
 		changing, mirrors = changing || s.Changing, max(mirrors, s.Mirrors)
+		preset = cmp.Or(preset, s.Preset)
 	}
-	return Scenario{Name: strings.Join(names, "+"), Buffer: buffer, Mirrors: mirrors, Changing: changing, Spreads: len(parts) == 1 && parts[0].Spreads, Place: parts[0].Place, Setup: func(r *Run) {
+	return Scenario{Name: strings.Join(names, "+"), Buffer: buffer, Mirrors: mirrors, Preset: preset, Changing: changing, Spreads: len(parts) == 1 && parts[0].Spreads, Place: parts[0].Place, Setup: func(r *Run) {
 		for _, s := range parts {
 			if s.Setup != nil {
 				s.Setup(r)

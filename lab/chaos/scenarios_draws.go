@@ -68,6 +68,7 @@ var drawScenarios = []Scenario{
 		Setup:   func(r *Run) { r.Corrupt(r.Victims, "second-claims") },
 		Play:    func(r *Run) { registerThrough(r, wipeInWaves, restoreAll) },
 	},
+	crookedTickets,
 }
 
 const (

@@ -78,15 +78,24 @@ func (r *Run) expectProtocol(m Members, protocol version.Protocol, waitsFor ...s
 	return from
 }
 
-// expectPieces demands that every member has sent pieces, and none below a height.
+// expectPieces demands that no member has sent pieces below a height, and that all have sent some since. Where a maker
+// sends slowly, those who have the block before their own piece keep that as a spare, so only enough to rebuild it must.
 func (r *Run) expectPieces(from uint64) {
+	needed, senders := r.Members, 0
+	if r.Spread() > r.Period() {
+		needed = r.Net.Chain.Quorum() - r.F
+	}
 	for _, i := range r.All() {
 		sent, err := harness.ReadSent(r.sentPath(i))
 		r.must(err)
 		sent = slices.DeleteFunc(sent, func(s history.Sent) bool { return s.Message != history.Piece || s.Member != i })
-		if len(sent) == 0 || slices.ContainsFunc(sent, func(s history.Sent) bool { return s.Number < from }) {
+		if slices.ContainsFunc(sent, func(s history.Sent) bool { return s.Number < from }) {
 			r.Fatalf("pieces are due from height %d, and member %d has sent %v", from, i, sent)
 		}
+		senders += min(1, len(sent))
 	}
-	r.Notef("every member sent pieces, and none before height %d", from)
+	if senders < needed {
+		r.Fatalf("pieces are due from height %d, and %d members have sent some, where %d must", from, senders, needed)
+	}
+	r.Notef("%d members sent pieces, and none before height %d", senders, from)
 }

@@ -22,10 +22,13 @@ var plainClient = &http.Client{Transport: &http.Transport{MaxIdleConnsPerHost: 8
 
 // fetch asks one server. The status is 0 if no whole answer came in time.
 func (d *driver) fetch(server int, path string) (status int, header http.Header, body []byte) {
+	return fetchURL(d.servers[server].url + "/chains/" + d.Chain + path)
+}
+
+func fetchURL(url string) (status int, header http.Header, body []byte) {
 	ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
 	defer cancel()
-	answer, err := plainClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet,
-		d.servers[server].url+"/chains/"+d.Chain+path, nil)))
+	answer, err := plainClient.Do(must(http.NewRequestWithContext(ctx, http.MethodGet, url, nil)))
 	if err != nil {
 		return 0, nil, nil
 	}

@@ -44,7 +44,7 @@ func (d *driver) betray(which []int, deed string) {
 // betrayFor also gives the timed users an order.
 func (d *driver) betrayFor(seconds float64, deed, order string, which ...int) {
 	d.betray(d.mirror(which...), deed)
-	for _, u := range d.users[d.Workers:] {
+	for _, u := range append([]*process{d.leased}, d.users[d.Workers:]...) {
 		fmt.Fprintln(u.input, order)
 	}
 	wait(seconds)

@@ -3,8 +3,10 @@
 package main
 
 import (
+	"context"
 	"fmt"
 	"os"
+	"os/exec"
 	"regexp"
 	"strconv"
 	"strings"
@@ -38,27 +40,55 @@ func (d *driver) shareCores() {
 	}{{"members", members}, {"mirrors", rest / 2}, {"crowd", rest - rest/2}, {"timed", timed}, {"rig", 1}} {
 		d.Cores[pool.name], all = strings.Join(all[:pool.count], ","), all[pool.count:]
 	}
+	if d.large() {
+		theirs := strings.Split(d.Cores["members"], ",")
+		d.Lent = map[string]string{
+			"crowd": strings.Join(theirs[members/2:], ","), "timed": strings.Join(theirs[members/3:members/2], ","),
+		}
+	}
+}
+
+// onCores prepares a command that runs on a pool's cores.
+//
+// Real users have cores of their own, but here hundreds share one, and after an outage all need it at once. So beside
+// many members they may also use some of those members' cores, and go first there. No server gains by that.
+func (d *driver) onCores(ctx context.Context, pool string, argv ...string) *exec.Cmd {
+	own := d.Cores[pool]
+	args := []string{"-c", own}
+	if lent := d.Lent[pool]; lent != "" {
+		args = []string{"-c", own + "," + lent, "nice", "-n", "-15", "env", fmt.Sprint("GOMAXPROCS=", 1+strings.Count(own, ","))}
+	}
+	return exec.CommandContext(ctx, "taskset", append(args, argv...)...)
 }
 
 // meter records how busy each pool of cores is, four times a second.
+// A pool that is lent more counts as full only while those are full too.
 func (d *driver) meter() {
 	last := map[string][2]int{}
+	busy := func(stat, cores string) uint64 {
+		var idle, total int
+		for core := range strings.SplitSeq(cores, ",") {
+			_, rest, _ := strings.Cut(stat, "\ncpu"+core+" ")
+			for i, field := range strings.Fields(rest[:strings.IndexByte(rest, '\n')])[:8] {
+				ticks := must(strconv.Atoi(field))
+				total += ticks
+				if i == 3 || i == 4 {
+					idle += ticks
+				}
+			}
+		}
+		before := last[cores]
+		last[cores] = [2]int{idle, total}
+		return uint64(100 - 100*(idle-before[0])/max(1, total-before[1]))
+	}
 	for range time.Tick(250 * time.Millisecond) {
 		stat := string(must(os.ReadFile("/proc/stat")))
 		for pool, cores := range d.Cores {
-			var idle, total int
-			for core := range strings.SplitSeq(cores, ",") {
-				_, rest, _ := strings.Cut(stat, "\ncpu"+core+" ")
-				for i, field := range strings.Fields(rest[:strings.IndexByte(rest, '\n')])[:8] {
-					ticks := must(strconv.Atoi(field))
-					total += ticks
-					if i == 3 || i == 4 {
-						idle += ticks
-					}
-				}
+			percent := busy(stat, cores)
+			if lent := d.Lent[pool]; lent != "" {
+				percent = min(percent, busy(stat, lent))
 			}
-			emit(event{kind: "cpu", code: pool, num: uint64(100 - 100*(idle-last[pool][0])/max(1, total-last[pool][1]))})
-			last[pool] = [2]int{idle, total}
+			emit(event{kind: "cpu", code: pool, num: percent})
 		}
 	}
 }

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"os/exec"
 	"sync/atomic"
 	"time"
 
@@ -125,10 +124,15 @@ func crowd(dir string, process int, class string) {
 	openRecord(dir, process)
 	random := rand.New(rand.NewPCG(seed, uint64(process)))
 	count, rate, past := p.Clients/p.Workers, p.Reads/p.Workers, 3
-	if class == "sentinel" {
+	switch class {
+	case "sentinel":
 		count, rate, past = sentinels, 60, 10
-	} else if class == "far" {
+	case "far":
 		count, rate = 12, 2
+	case "leased":
+		count, rate, past = leaseHolders, 24, 10
+	case "relayed":
+		count, rate, past, p.URLs = 24, 24, 10, relayURLs
 	}
 	// A scout has the shared chain learn the certificates, which hundreds of users would otherwise check side by side.
 	scouting, stopScout := context.WithCancel(context.Background())
@@ -206,8 +210,8 @@ func readAtRate(p plan, chain *beacon.Chain, random *rand.Rand, users []*user, p
 // watchByCommand records "tallyglass watch" as one more user.
 func (d *driver) watchByCommand() {
 	from := d.chain.RoundAt(time.Now()) + 1
-	cmd := exec.Command("taskset", append([]string{"-c", d.Cores["timed"], d.path("bin", "tallyglass")},
-		d.reading("watch", "--json", "--from", fmt.Sprint(from))...)...)
+	cmd := d.onCores(context.Background(), "timed",
+		d.reading(d.path("bin", "tallyglass"), "watch", "--json", "--from", fmt.Sprint(from))...)
 	lines := bufio.NewScanner(must(cmd.StdoutPipe()))
 	check(cmd.Start())
 	emit(event{kind: "join", who: 1, num: from, code: "command"})

@@ -24,6 +24,9 @@ type driver struct {
 	chain        *beacon.Chain
 	servers      []*process // members, then mirrors
 	users        []*process // the workers of the crowd, then the sentinels, then the TypeScript clients
+	leased       *process   // Go clients on leases
+	relayed      *process   // Go clients that list only the relays
+	relays       [2]*process
 	stranger     *process
 	retired      *process // a mirror that follows nobody
 	wakeReaders  func()

@@ -71,6 +71,8 @@ func judgeAll(p plan, chain *beacon.Chain, events []event) *judge {
 	j.waits()
 	j.reads()
 	j.draws()
+	j.relays()
+	j.leases()
 	return j
 }
 
@@ -121,7 +123,7 @@ func (j *judge) sortOut(events []event) {
 // isRound reports whether somebody was given a round. Events of draws only name one.
 func isRound(e event) bool {
 	return e.round > 0 && (e.code == "ok" || e.code == "200") && e.kind != "http-draw" && e.kind != "find" &&
-		e.kind != "registered" && e.kind != "result"
+		e.kind != "registered" && e.kind != "result" && e.kind != "relay-draw"
 }
 
 func (j *judge) due(round uint64) int64 { return j.chain.Due(round).UnixMilli() }
@@ -214,13 +216,15 @@ func (j *judge) newestBefore(t int64) (newest uint64) {
 	return newest
 }
 
-// either picks the Go client's promise or the TypeScript client's. A relay's user has one promise for everything.
+// either picks the Go client's promise or the TypeScript client's. A user of relays has one promise for everything.
 func (j *judge) either(e event, inGo, inTypeScript int) int {
 	switch j.joined[e.who].code {
 	case "typescript":
 		return inTypeScript
 	case "relay":
 		return relayPromise
+	case "relayed":
+		return failoverPromise
 	}
 	return inGo
 }

@@ -134,6 +134,8 @@ func (j *judge) describe(e event) string {
 		return e.note
 	} else if strings.HasPrefix(e.kind, "http-") || e.kind == "heartbeat" || e.kind == "silence" {
 		who = j.Names[e.who]
+	} else if strings.HasPrefix(e.kind, "relay-") {
+		who = fmt.Sprint("relay-", e.who)
 	} else if e.kind == "beacon" {
 		return fmt.Sprint("round ", e.num, " of the beacon")
 	}

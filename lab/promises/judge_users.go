@@ -34,7 +34,8 @@ func (j *judge) waits() {
 func (j *judge) oneWait(e event, previous map[int]event, woke map[int]int64) {
 	user, before := j.joined[e.who], previous[e.who]
 	class, wanted := user.code, max(user.num, before.round+1)
-	before.got = max(before.got, woke[e.who])
+	_, relayBack := j.badRelays(user, before.got, e.got)
+	before.got = max(before.got, woke[e.who], relayBack)
 	previous[e.who] = e
 	order := j.either(e, 29, 41)
 	if class == "command" {
@@ -66,7 +67,7 @@ func (j *judge) oneWait(e event, previous map[int]event, woke map[int]int64) {
 		j.noteTime(e.got, crowdLag, e.got-out)
 		return
 	}
-	if user.round > 0 || class == "relay" { // it is on a slow link, or a hop further away
+	if user.round > 0 || relaysOf[class] != nil { // it is on a slow link, or a hop further away
 		return
 	}
 	j.noteTime(e.got, timedLag, e.got-max(out, woke[e.who]))
@@ -84,6 +85,24 @@ func (j *judge) oneWait(e event, previous map[int]event, woke map[int]int64) {
 		j.within(j.either(e, 31, 43), oneBad, e, out, "every good mirror had it, and it came")
 	} else if step == "mirror-full" {
 		j.within(50, roundLimit, e, before.got, "it came")
+	} else if class == "leased" && j.step(j.due(e.round)) == "datagrams-lost" {
+		j.within(leasePromise, roundLimit, e, before.got, "it came")
+	}
+}
+
+// leases checks that the loss of all datagrams held most of their users up. The others had kept their streams.
+func (j *judge) leases() {
+	users, heldUp := map[int]bool{}, map[int]bool{}
+	for _, e := range j.events {
+		if e.kind == "round" && j.joined[e.who].code == "leased" && j.step(e.got) == "datagrams-lost" {
+			users[e.who] = true
+			if e.got > cmp.Or(j.mirrored[e.round], e.got)+oneBad {
+				heldUp[e.who] = true
+			}
+		}
+	}
+	if v := &j.verdicts[leasePromise]; 2*len(heldUp) < len(users) {
+		v.missed = append(v.missed, fmt.Sprintf("only %d of %d users relied on datagrams", len(heldUp), len(users)))
 	}
 }
 
@@ -95,6 +114,11 @@ func (j *judge) reads() {
 		}
 		user, current := j.joined[e.who], j.either(e, 38, 45)
 		bad, hung := j.badMirrors(e.sent-1000, e.got)
+		if some, back := j.badRelays(user, e.sent-1000, e.got); back > 0 {
+			bad = mirrors // it can reach none
+		} else if some {
+			bad = max(bad, 1)
+		}
 		switch out, ok := j.mirrored[e.num]; {
 		case e.kind == "future":
 			j.expect(current, e.code != "ok" || e.got >= j.due(e.num), e, "it does not exist")

@@ -25,6 +25,7 @@ func (d *driver) layOut() {
 		for c in all default; do echo 0 >/proc/sys/net/ipv4/conf/$c/rp_filter; done
 		echo 1 >/proc/sys/net/ipv4/ip_forward
 		nft add table ip t; nft add chain ip t f '{ type filter hook forward priority 0; }'`, d.dir))
+	shell(forbidDatagrams)
 	os.Setenv("SSL_CERT_FILE", d.path("ca.pem"))
 	os.Setenv("NODE_EXTRA_CA_CERTS", d.path("ca.pem"))
 	for _, name := range []string{"http_proxy", "https_proxy", "all_proxy"} {
@@ -94,7 +95,7 @@ func (d *driver) layOutMirrors() {
 		p.env = []string{"GOMAXPROCS=2", "DEED=" + d.path(p.name+".deed")}
 		d.certify(p, 2)
 		p.argv = []string{d.path("bin", program), "mirror", "--chain", d.Chain, "--genesis", d.path("net", "genesis.json"),
-			"--dir", p.data, "--http", ":8443", "--metrics", ":8081",
+			"--dir", p.data, "--http", ":8443", "--metrics", ":8081", "--leases", ":" + leasePort,
 			"--tls-cert", d.path(p.name + ".pem"), "--tls-key", d.path(p.name + ".pem"),
 			"--max-connections", fmt.Sprint(d.places()), "--upstream", d.servers[own%d.Members].url}
 		for k := range d.f() {
@@ -108,7 +109,7 @@ func (d *driver) layOutMirrors() {
 // places is the guide's four for each client, among the mirrors that survive.
 func (d *driver) places() int { return 4 * (d.Clients + 300) / (mirrors - mayFail) }
 
-// wireOthers gives networks to the retired mirror, the strangers and the users.
+// wireOthers gives networks to the retired mirror, the strangers, the relays and the users.
 func (d *driver) wireOthers() {
 	d.retired = d.wire("retired", "10.7.0.2", "mirrors")
 	d.retired.url = "http://10.7.0.2:8080"
@@ -125,6 +126,15 @@ func (d *driver) wireOthers() {
 		}
 		d.users = append(d.users, u)
 	}
+	d.wireLeased()
+	d.wireRelays()
+}
+
+// wireCrowd makes a further process of timed Go clients, all of one class.
+func (d *driver) wireCrowd(class string, number int) *process {
+	p := d.wire(class, fmt.Sprintf("10.3.%d.2", number), "timed")
+	p.argv = []string{d.path("bin", "promises"), "crowd", d.dir, fmt.Sprint(number), class}
+	return p
 }
 
 func (d *driver) typeScriptUser() string { return d.path("tree", "js", "test", "promises", "user.js") }

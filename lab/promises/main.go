@@ -46,6 +46,7 @@ type plan struct {
 	URLs       []string          // of the mirrors
 	LongList   []string          // the same, with three more for each mirror that can turn hostile
 	Cores      map[string]string // by pool, as taskset takes them
+	Lent       map[string]string // those of the members that a pool of users may use too
 }
 
 // Both sizes have 3f + 3 members, since what members can survive depends on those three.

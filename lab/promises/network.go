@@ -4,9 +4,9 @@ package main
 
 import (
 	"bytes"
+	"context"
 	"fmt"
 	"net"
-	"os/exec"
 	"strings"
 	"syscall"
 	"time"
@@ -21,9 +21,9 @@ func (d *driver) wire(name, ip, pool string) *process {
 		ip link add %[2]s type veth peer name e0 netns %[1]s
 		ip addr add %[4]s/30 dev %[2]s; ip link set %[2]s up
 		nsenter --net=%[1]s sh -ec 'ip link set lo up; ip addr add %[3]s/30 dev e0; ip link set e0 up
-			ip route add default via %[4]s
+			ip route add default via %[4]s; %[5]s
 			echo 20000 >/proc/sys/net/core/somaxconn; echo 10000 65535 >/proc/sys/net/ipv4/ip_local_port_range'`,
-		d.path("ns", name), name, ip, gateway))
+		d.path("ns", name), name, ip, gateway, forbidDatagrams))
 	return &process{name: name, ip: ip, pool: pool}
 }
 
@@ -55,7 +55,7 @@ func (d *driver) layLines() {
 	for _, ms := range lines {
 		shell(fmt.Sprintf("ip tuntap add dev line%[1]d mode tun; ip link set line%[1]d txqueuelen 20000 up; "+
 			"ip route add default dev line%[1]d table %[1]d", ms))
-		check(exec.Command("taskset", "-c", d.Cores["timed"], d.path("bin", "promises"), "delay", d.dir,
+		check(d.onCores(context.Background(), "timed", d.path("bin", "promises"), "delay", d.dir,
 			fmt.Sprint(ms)).Start())
 	}
 }

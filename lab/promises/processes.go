@@ -39,8 +39,8 @@ func (d *driver) start(p *process, promise int) {
 	path := d.path("net", "logs", p.name+".log")
 	out := must(os.OpenFile(path, os.O_WRONLY|os.O_APPEND|os.O_CREATE, 0o644))
 	defer out.Close()
-	cmd := exec.Command("taskset",
-		append([]string{"-c", d.Cores[p.pool], "nsenter", "--net=" + d.path("ns", p.name)}, p.argv...)...)
+	cmd := d.onCores(context.Background(), p.pool,
+		append([]string{"nsenter", "--net=" + d.path("ns", p.name)}, p.argv...)...)
 	cmd.Stdout, cmd.Stderr, cmd.Env = out, out, append(os.Environ(), p.env...)
 	ended, expected := make(chan struct{}), new(atomic.Bool)
 	p.cmd, p.input, p.ended, p.expected = cmd, must(cmd.StdinPipe()), ended, expected
@@ -136,8 +136,7 @@ func shell(script string) {
 func (d *driver) command(limit time.Duration, dir string, args ...string) (out, said string, status int) {
 	ctx, cancel := context.WithTimeout(context.Background(), limit)
 	defer cancel()
-	cmd := exec.CommandContext(ctx, "taskset",
-		append([]string{"-c", d.Cores["crowd"], d.path("bin", "tallyglass")}, args...)...)
+	cmd := d.onCores(ctx, "crowd", append([]string{d.path("bin", "tallyglass")}, args...)...)
 	var stdout, stderr strings.Builder
 	cmd.Dir, cmd.Stdout, cmd.Stderr = dir, &stdout, &stderr
 	cmd.Run()

@@ -53,6 +53,20 @@ func TestAPromiseIsKeptOnlyIfItWasPutToTheTest(t *testing.T) {
 	}
 }
 
+func TestLeasesAreTestedOnlyIfTheirLossIsFelt(t *testing.T) {
+	p, chain, events := soundRecord()
+	unfelt := judgeAll(p, chain, events)
+	for i, e := range events {
+		if e.kind == "round" && e.who == soundUsers["leased"] && unfelt.step(e.got) == "datagrams-lost" {
+			events[i].got += 1500
+		}
+	}
+	before, after := unfelt.verdicts[leasePromise].missed, judgeAll(p, chain, events).verdicts[leasePromise].missed
+	if len(before) != len(after)+1 {
+		t.Errorf("P101 is untested because of %q if no user is held up, and %q if all are", before, after)
+	}
+}
+
 func TestOnlyMirrorsThatCannotConfirmExcuseACall(t *testing.T) {
 	for _, c := range []struct {
 		list    string

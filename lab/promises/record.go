@@ -35,6 +35,11 @@ import (
 //	http-latest, http-round, ...     it gave a plain answer; code is the status, or "false" if it did not verify
 //	new-disk                         it started on an old or an empty folder
 //
+// A relay:
+//
+//	relay-round, relay-draw          it gave a plain answer as it started, when round num was public
+//	relay-back                       it was on time, after it had been started or woken
+//
 // A process:
 //
 //	stall, leave                     it stood still, or ended
@@ -133,8 +138,8 @@ func missed(why string, promises ...int) {
 }
 
 // span begins a stretch of time, and returns what ends it. The code says what holds meanwhile: a server is "bad",
-// exactly f members are down ("f-down"), more than f are faulty ("beyond"), no quorum is connected ("halt"), or all
-// servers are asked for everything ("sweep", which has a promise in place of the server).
+// exactly f members are down ("f-down"), more than f are faulty ("beyond"), no quorum is connected ("halt"), a relay
+// is not well ("relay-down"), or all servers are asked for everything ("sweep", which has a promise for its server).
 func span(code string, server int, note string) func() {
 	from := now()
 	return sync.OnceFunc(func() { emit(event{kind: "span", code: code, who: server, sent: from, note: note}) })

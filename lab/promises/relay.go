@@ -10,7 +10,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"os"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -18,20 +17,40 @@ import (
 	"tallyglass.example/tallyglass/game"
 )
 
-// The relay runs in the rig's own network, since it answers calls only on loopback.
 const (
-	relayHTTP, relayCalls = "127.0.0.1:8090", "127.0.0.1:8091"
+	relayHTTP, relayCalls = "10.9.0.1:8090", "127.0.0.1:8091"
 
-	relayUser    = 2
-	relayPromise = 91
+	relayTrip = 300 // milliseconds from the second relay to the mirrors and back, in one step
+
+	relayUser       = 2
+	relayPromise    = 91
+	failoverPromise = 100
 )
 
-// useRelay runs a relay that lists all the mirrors, and records a program that trusts it as one more user.
-func (d *driver) useRelay() {
-	cmd := exec.Command("taskset", append([]string{"-c", d.Cores["timed"], d.path("bin", "tallyglass")},
-		d.reading("relay", "--http", relayHTTP, "--calls", relayCalls)...)...)
-	cmd.Stderr = must(os.Create(d.path("net", "logs", "relay.log")))
-	check(cmd.Start())
+var relayURLs = []string{"http://" + relayHTTP, "http://10.8.0.2:8090"}
+
+// wireRelays makes two relays that list all the mirrors, and the Go clients that list only those two. The first runs in
+// the rig's own network, since it answers calls only on loopback. The second also lists the lying upstream.
+func (d *driver) wireRelays() {
+	d.relays = [2]*process{{name: "relay-0", pool: "timed"}, d.wire("relay-1", "10.8.0.2", "timed")}
+	check(os.Symlink("/proc/1/ns/net", d.path("ns", "relay-0")))
+	for k, flag := range []string{"--calls=" + relayCalls, "--url=http://" + liarAddress} {
+		p := d.relays[k]
+		p.url = relayURLs[k]
+		p.argv = d.reading(d.path("bin", "tallyglass"), "relay", "--http", strings.TrimPrefix(p.url, "http://"), flag)
+	}
+	d.relayed = d.wireCrowd("relayed", 101)
+}
+
+// useRelays starts the relays, and records a program that trusts the first as one more user.
+func (d *driver) useRelays() {
+	d.start(d.relays[0], relayPromise)
+	d.start(d.relays[1], failoverPromise)
+	go func() {
+		d.awaitRelay(0, 0)
+		d.awaitRelay(1, 0)
+		fmt.Fprintln(d.relayed.input)
+	}()
 	from := d.chain.RoundAt(time.Now()) + 1
 	emit(event{kind: "join", who: relayUser, num: from, code: "relay"})
 	go func() {
@@ -49,7 +68,6 @@ func (d *driver) useRelay() {
 			go d.rollAtRelay(newest - random.Uint64N(min(newest, 1<<random.IntN(11))))
 		}
 	}()
-	witness(relayPromise, false, "the relay ended: %v", cmd.Wait())
 }
 
 // rollAtRelay reads a round from the relay, and holds the relay's dice for that round to the library's.

@@ -100,12 +100,13 @@ var promises = [...]string{
 	87: "compact streams", 88: "tiles", 89: "leases", 90: "relays", 91: "a relay's calls",
 	92: "upgrades", 93: "pieces", 94: "the lookahead", 95: "large committees",
 	96: "learned addresses", 97: "backups", 98: "exports", 99: "Solidity",
+	100: "relays fail", 101: "Go: leases fail", 102: "proofs of entry", 103: "retired mirrors", 104: "builds",
 }
 
 // elsewhere are the rows that a record cannot judge.
 var elsewhere = []int{
 	7, 8, 9, 12, 21, 27, 39, 59, 60, 62, 63, 66, 71, 72, 73, 74, 75, 76, 77, 78, 79,
-	80, 81, 82, 83, 84, 85, 86, 87, 88, 89, 90, 92, 93, 94, 95, 96, 97, 98, 99,
+	80, 81, 82, 83, 84, 85, 86, 87, 88, 89, 92, 93, 94, 95, 96, 97, 98, 99, 102, 103, 104,
 }
 
 // word is a promise's verdict. It is "kept" only if every fault that bears on it took effect,
@@ -135,9 +136,9 @@ func report(dir string) (status int) {
 			kinds["http"]++
 		}
 	}
-	fmt.Printf("%d members, %d rounds, %d + %d Go and %d TypeScript clients; cores %v\n"+
+	fmt.Printf("%d members, %d rounds, %d + %d Go and %d TypeScript clients; cores %v, lent %v\n"+
 		"%d rounds delivered, %d reads by clients, %d plain answers, %d claims, %d false answers to mirrors\n\n",
-		p.Members, len(j.anywhere), p.Clients, sentinels, p.TypeScript, p.Cores, kinds["round"],
+		p.Members, len(j.anywhere), p.Clients, sentinels, p.TypeScript, p.Cores, p.Lent, kinds["round"],
 		kinds["get"]+kinds["latest"]+kinds["future"], kinds["http"], kinds["claim"], kinds["lie"])
 	order := j.printSteps()
 	rows := j.printPromises(order)

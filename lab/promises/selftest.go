@@ -91,6 +91,19 @@ var plants = []plant{
 	{91, "a forged round", "get", "relay", "calm", otherValue},
 	{91, "a skipped round", "round", "relay", "calm", lose},
 	{91, "a failed read", "get", "relay", "calm", failed},
+	{91, "12 s lost after a relay's return", "round", every, "relay-dies", later(12_000)},
+	{90, "an answer that does not verify", "relay-round", "", "relays-restart", func(e *event) { e.code = "false" }},
+	{100, "an old latest from a new relay", "relay-round", "", "relays-restart", older},
+	{100, "a 404 from a new relay", "relay-round", "", "relay-dies", func(e *event) { e.code, e.round = "404", 0 }},
+	{100, "a stamp lost by a new relay", "relay-draw", "", "relay-dies", func(e *event) { e.code = "pending" }},
+	{100, "7 s for a relay to start", "relay-back", "", "relays-restart", func(e *event) { e.sent -= 7000 }},
+	{100, "a skipped round", "round", "relayed", "relays-restart", lose},
+	{100, "6 s lost to one relay", "round", "relayed", "relay-dies", later(6000)},
+	{100, "a failed read beside a dead relay", "get", "relayed", "relay-dies", failed},
+	{28, "a forged datagram", "round", "leased", "calm", otherValue},
+	{29, "a round skipped on leases", "round", "leased", "calm", lose},
+	{31, "500 ms lost to one mirror's lease", "round", "leased", "one-dies", later(500)},
+	{101, "6 s lost with the datagrams", "round", every, "datagrams-lost", later(6000)},
 }
 
 func (f plant) suits(e event) bool {

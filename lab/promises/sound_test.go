@@ -24,7 +24,7 @@ const roundsInAStep = 8
 // soundUsers has one user of each class that a planted fault asks for.
 var soundUsers = map[string]int{
 	"command": 1, "sentinel": perWorker, "pinned": perWorker + 1, "typescript": 2 * perWorker, "newcomer": perWorker + 2,
-	"relay": relayUser,
+	"relay": relayUser, "leased": 3 * perWorker, "relayed": 4 * perWorker,
 }
 
 // soundRecord has some steps of the timetable, with every kind of event that a fault is planted in.
@@ -45,7 +45,8 @@ func soundRecord() (plan, *beacon.Chain, []event) {
 	first := uint64(1)
 	for _, name := range []string{
 		"crowd-watches-first", "calm", "one-dies", "three-hang", "f-die", "late-then-death", "old-disks", "bad-bytes",
-		"kill-everything", "halt-with-traitors", "afterwards", "all-lose-data",
+		"kill-everything", "halt-with-traitors", "afterwards", "all-lose-data", "datagrams-lost", "relay-dies",
+		"relays-restart",
 	} {
 		r.step(name, first)
 		first += roundsInAStep
@@ -97,6 +98,11 @@ func (r *recorder) step(name string, first uint64) {
 		r.sweep(11, last)
 	case "all-lose-data":
 		r.sweep(17, last)
+	case "relay-dies":
+		r.restartRelay(0, from, first+2)
+	case "relays-restart":
+		r.restartRelay(0, from, first)
+		r.restartRelay(1, from, first)
 	case "halt-with-traitors":
 		haltEnds = r.due(first+3) - 500
 		r.span("halt", 0, from, haltEnds)
@@ -112,13 +118,22 @@ func (r *recorder) step(name string, first uint64) {
 	r.draw(name, first)
 }
 
+// restartRelay has a relay be down from some time until a second after a round.
+func (r *recorder) restartRelay(relay int, from int64, round uint64) {
+	at := r.due(round) + 1000
+	r.span("relay-down", relay, from, at)
+	r.add(event{kind: "relay-back", who: relay, sent: at - 100, got: at, code: "200"})
+	r.give("relay-round", relay, round, at)
+	r.give("relay-draw", relay, 30, at)
+}
+
 // publish has a round reach every stream and every user that waits.
 func (r *recorder) publish(round uint64, at int64) {
 	for mirror := r.Members; mirror < len(r.Names); mirror++ {
 		r.give("http-first", mirror, round, at)
 		r.give("http-second", mirror, round, at+5)
 	}
-	for _, class := range []string{"command", "sentinel", "pinned", "typescript", "relay"} {
+	for _, class := range []string{"command", "sentinel", "pinned", "typescript", "relay", "leased", "relayed"} {
 		r.give("round", soundUsers[class], round, at+10)
 	}
 }
@@ -129,7 +144,7 @@ func (r *recorder) read(round uint64) {
 	r.give("http-latest", r.Members, round, at)
 	r.give("http-round", r.Members, round-1, at)
 	r.add(event{kind: "http-health", who: r.Members, num: round, sent: at - 10, got: at, code: "200"})
-	for _, class := range []string{"sentinel", "typescript", "newcomer", "relay"} {
+	for _, class := range []string{"sentinel", "typescript", "newcomer", "relay", "relayed"} {
 		r.give("latest", soundUsers[class], round, at)
 		r.give("get", soundUsers[class], round-1, at)
 	}

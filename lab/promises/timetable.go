@@ -32,7 +32,8 @@ func inSmall(name string, play func(*driver), promises ...int) step {
 	return step{name, promises, true, play}
 }
 
-// lastStep may ruin the chain. So the users have left by then, and the judge takes only its word on P1.
+// lastStep may ruin the chain. So it is played after all others, when the users have left,
+// and the judge takes only its word on P1.
 const lastStep = "old-disk-and-colluders"
 
 // steps is the timetable. Each step begins with every server well, and is followed here by the promises that it bears
@@ -43,20 +44,20 @@ var steps = []step{
 	always("crowd-reads-first", func(d *driver) { d.admit(1) }, 34),
 	always("calm", (*driver).calm, 19, 49, 51, 67, 69, 70),
 	always("renew", (*driver).renew, 61),
-	always("one-dies", (*driver).killMirror, 31, 35, 37, 43),
-	always("one-hangs", (*driver).pauseMirror, 31, 35, 37, 43, 44),
+	always("one-dies", (*driver).killMirror, 31, 35, 37, 43, 101),
+	always("one-hangs", (*driver).pauseMirror, 31, 35, 37, 43, 44, 101),
 	always("one-vanishes", (*driver).cutOffMirror, 31, 35, 43),
-	always("one-lies", func(d *driver) { d.betrayFor(6, "lie", "", 1) }, 28, 31, 35, 40, 43, 91),
-	always("one-holds-back", func(d *driver) { d.betrayFor(7, "hold", "", 2) }, 31, 43),
+	always("one-lies", func(d *driver) { d.betrayFor(6, "lie", "", 1) }, 28, 31, 35, 40, 43, 91, 101),
+	always("one-holds-back", func(d *driver) { d.betrayFor(7, "hold", "", 2) }, 31, 43, 101),
 	always("one-delays", func(d *driver) { d.betrayFor(6, "delay", "", 0) }, 31, 43),
 	always("one-refuses-reads", func(d *driver) { d.betrayFor(6, "refuse", "burst", 1) }, 35),
 	always("one-restarts-in-turn", (*driver).rollingRestart, 31, 51),
 	always("mirror-full", (*driver).fillMirror, 50),
-	always("three-hold-back", (*driver).threeHoldBack, 30, 33, 36, 42),
+	always("three-hold-back", (*driver).threeHoldBack, 30, 33, 36, 42, 101),
 	always("three-dawdle-over-reads", (*driver).threeDawdle, 33, 36, 44),
 	always("three-ignore-reads", (*driver).threeIgnoreReads, 30, 33, 36, 42, 44, 55),
 	always("three-hang", (*driver).pauseThreeMirrors, 30, 36, 37, 42, 44),
-	always("mirror-waves", (*driver).waves, 29, 30, 36, 41, 42, 69, 91),
+	always("mirror-waves", (*driver).waves, 29, 30, 36, 41, 42, 69, 91, 101),
 	always("slow-readers", (*driver).slowReaders, 4, 30, 42, 44),
 	always("f-die", (*driver).killSome, 10, 20, 56, 67),
 	always("f-restart", (*driver).restartSome, 20),
@@ -76,6 +77,10 @@ var steps = []step{
 	always("afterwards", (*driver).afterwards, 1, 2, 3, 5, 6, 11, 16, 25, 46, 52, 53, 56, 57, 58, 61, 64, 65, 68),
 	always("all-lose-data", (*driver).loseData, 17),
 	inSmall(lastStep, (*driver).fork, 1),
+	always("datagrams-lost", (*driver).loseDatagrams, 101),
+	always("relay-dies", (*driver).killRelay, 91, 100),
+	always("relays-hang-in-turn", (*driver).pauseRelays, 91, 100),
+	always("relays-restart", (*driver).restartRelays, 90, 91, 100),
 }
 
 // play makes a record in a folder. It must be the first process of new namespaces, in which run.sh starts it.
@@ -122,6 +127,8 @@ func (d *driver) startLoad() {
 			d.start(u, 29)
 		}
 	}
+	d.start(d.leased, 29)
+	d.start(d.relayed, 29)
 	time.Sleep(time.Until(d.chain.Due(0)))
 	for j := range mirrors {
 		go d.stream(d.Members+j, "first")
@@ -132,14 +139,16 @@ func (d *driver) startLoad() {
 	}
 	time.Sleep(time.Until(d.chain.Due(4)))
 	d.awaitWell()
-	d.pause(d.mirror(3)) // for a copy of its folder, which oldUpstream needs
+	d.pause(d.mirror(3)) // for a copy of its folder, which oldUpstream and restartRelays need
 	shell(fmt.Sprintf("cp -a --sparse=always %s %s", d.servers[d.Members+3].data, d.path("old", "first-rounds")))
 	d.resume(d.mirror(3))
+	shell(fmt.Sprintf("cp -a --sparse=always %[1]s %[1]s-again", d.path("old", "first-rounds")))
 	d.awaitWell()
 	fmt.Fprintln(d.users[d.Workers].input) // lets the sentinels in
+	fmt.Fprintln(d.leased.input)
 	go d.readAtRandom()
 	go d.watchByCommand()
-	go d.useRelay()
+	d.useRelays()
 	go d.organise()
 	d.wakeReaders = d.pauseReaders()
 	wait(6)
@@ -147,8 +156,9 @@ func (d *driver) startLoad() {
 
 // playSteps plays the timetable. If $STEPS names some steps it plays only those, after the two that admit the crowd.
 func (d *driver) playSteps() {
-	for i, step := range steps {
-		only := os.Getenv("STEPS")
+	last := slices.IndexFunc(steps, func(s step) bool { return s.name == lastStep })
+	for _, i := range slices.Concat(d.numbers(0, last), d.numbers(last+1, len(steps)), []int{last}) {
+		step, only := steps[i], os.Getenv("STEPS")
 		leftOut := only != "" && i > 1 && !slices.Contains(strings.Split(only, ","), step.name)
 		if leftOut || (step.smallOnly && d.large()) {
 			continue
@@ -159,7 +169,11 @@ func (d *driver) playSteps() {
 			d.closeRecord()
 		}
 		emit(event{kind: "step", note: step.name})
-		wait(2 * d.random.Float64())
+		begins := time.Now().Add(time.Duration(2 * d.random.Float64() * float64(time.Second)))
+		if slices.Contains(step.promises, leasePromise) {
+			d.expectLeases(step.name)
+		}
+		time.Sleep(time.Until(begins))
 		step.play(d)
 		if step.name == lastStep {
 			emit(event{kind: "played", note: step.name})
@@ -179,7 +193,7 @@ func (d *driver) closeRecord() {
 		d.weigh(d.numbers(0, len(d.servers)))
 		emit(event{kind: "end"})
 		wait(1)
-		d.dismiss(d.users...)
+		d.dismiss(append(d.users, d.leased, d.relayed)...)
 		for _, p := range d.servers {
 			if p.endFault != nil {
 				p.endFault()

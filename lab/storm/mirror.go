@@ -24,7 +24,7 @@ const (
 	request = -1 // stands for a rank, and goes before all
 )
 
-// Admission says how mirrors treat newcomers. Those of version 2 have none of these rules.
+// Admission says how mirrors treat newcomers. The zero value has none of these rules.
 type Admission struct {
 	NewestFirst bool // the newest hello is signed first, and one that has waited 3 s is dropped
 	RefuseEarly bool // a full mirror refuses before it signs
@@ -259,7 +259,7 @@ func (m *mirror) makeRoom(newcomer *Conn) bool {
 	if m.Admission.EvictIdle && m.evict(fair) {
 		return true
 	}
-	// As in version 2, the network that holds the most gives up a place, and an idle one if it can.
+	// The network that holds the most gives up a place, and an idle one if it can.
 	largest := slices.Index(m.held[:], slices.Max(m.held[:]))
 	if m.held[largest] <= m.held[newcomer.user.network]+1 {
 		return false

@@ -41,7 +41,8 @@ func TestAsksInTheNameOfAnAbsentNeighbourHoldUpNoCopy(t *testing.T) {
 }
 
 func TestANeighbourWhoLeavesHoldsUpNoCopy(t *testing.T) {
-	if known.Bug(t, "LS1", "the next round did not come") {
+	// The client's copy can leave before the socket is full. The stall then shows at its renewal.
+	if known.Bug(t, "LS1", "the (next round|renewal) did not come") {
 		return
 	}
 	copiesOutlast(t, func() {
@@ -49,7 +50,7 @@ func TestANeighbourWhoLeavesHoldsUpNoCopy(t *testing.T) {
 			ip(fmt.Sprintf("address add %v/32 dev lo\n", neighbour))
 			for port := 4000; port < 4300; port++ {
 				c := chaintest.Must(net.DialUDP("udp", &net.UDPAddr{IP: neighbour, Port: port}, mirror))
-				renew(t, c, lease.NewHolder(network().Hash()), 0)
+				renew(t, c, lease.NewHolder(network().Hash()), 0, "a neighbour's lease")
 			}
 		}
 		ip("address delete 192.0.2.7/32 dev lo\naddress delete 192.0.2.8/32 dev lo\n")
@@ -84,16 +85,16 @@ func copiesOutlast(t *testing.T, attack func()) {
 		CaughtUp: func() bool { return true }})
 
 	c, h := chaintest.Must(net.DialUDP("udp", nil, mirror)), lease.NewHolder(network().Hash())
-	renew(t, c, h, 1)
+	renew(t, c, h, 1, "the lease")
 	attack()
 	s.put(21)
 	await(t, c, h, "the next round", func(a lease.Answer) bool { return a.Copy.Number == 21 })
-	renew(t, c, h, 1)
+	renew(t, c, h, 1, "the renewal")
 }
 
-func renew(t *testing.T, c net.Conn, h *lease.Holder, rank uint8) {
+func renew(t *testing.T, c net.Conn, h *lease.Holder, rank uint8, what string) {
 	c.Write(h.Ask(lease.Hold(rank, lease.Term)))
-	await(t, c, h, "the lease", func(a lease.Answer) bool { return a.Serial == h.Serial() && a.Outcome == lease.Granted })
+	await(t, c, h, what, func(a lease.Answer) bool { return a.Serial == h.Serial() && a.Outcome == lease.Granted })
 }
 
 func await(t *testing.T, c net.Conn, h *lease.Holder, what string, fits func(lease.Answer) bool) {

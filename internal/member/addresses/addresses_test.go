@@ -14,6 +14,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
@@ -93,8 +94,8 @@ func (w *world) callAt(_ context.Context, address string, m wire.Message) (wire.
 }
 
 func (w *world) pass(d time.Duration) {
-	for ticks := range int(d / tick) {
-		time.Sleep(tick)
+	for ticks := range int(d / offpeak.Beat) {
+		time.Sleep(offpeak.Beat)
 		for _, s := range w.members {
 			s.tell(ticks%repeatEvery == 0)
 			s.adopt(w.Context())
@@ -139,7 +140,7 @@ func TestNobodyRedirectsAnother(t *testing.T) {
 		foreign := *sign(spec.Hash{1}, forged, w.Keys[1].Link)
 		for _, r := range []wire.Address{forged, altered, foreign, w.record(1, 1, "\x1b[2J:1", 5)} {
 			w.members[0].note(r)
-			w.pass(2 * tick)
+			w.pass(2 * offpeak.Beat)
 		}
 		if len(w.calls) > 0 {
 			t.Errorf("%s was called", <-w.calls)
@@ -155,7 +156,7 @@ func TestNobodyRedirectsAnother(t *testing.T) {
 func TestAnOldRecordIsOfNoUseToWhoeverHasTheOldAddress(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.start(1, "new:1")
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		w.proxies["between:1"] = 1
 		w.start(0, "") // so it has forgotten the newer record
 		w.members[0].note(w.record(1, 1, "between:1", 5))
@@ -176,7 +177,7 @@ func TestRetiredKeysMoveNobody(t *testing.T) {
 			w.Change(2, spec.Changes{Renewals: w.Renew(2, 1)})
 			w.deaf = deaf
 			w.start(1, "lair:1")
-			w.pass(5 * tick)
+			w.pass(5 * offpeak.Beat)
 			if w.wants(0, 1, ""); w.hearings == 0 {
 				t.Error("the thief did not get as far as a hearing")
 			}
@@ -212,7 +213,7 @@ func TestAnOwnerOutranksARecordThatItDidNotMake(t *testing.T) {
 			w.start(1, address)
 			stolen := w.record(1, 1, "lair:1", 1<<62)
 			w.members[0].Book.replace(map[string]entry{w.name(1): {record: &stolen, listed: "old-1:1"}})
-			w.pass(5 * tick)
+			w.pass(5 * offpeak.Beat)
 			w.wants(0, 1, map[string]string{"": "old-1:1", "new:1": "new:1"}[address])
 		})
 	}
@@ -250,13 +251,13 @@ func TestNoAddressLapsesBecauseTheLineageWasLost(t *testing.T) {
 func TestALaterEditOfThePeersFileWins(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.start(1, "new:1")
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		w.members[0].Book.listed = func(string) string { return "private:1" }
 		w.start(1, "new:1")
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		w.wants(0, 1, "")
 		w.start(1, "newer:1")
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		w.wants(0, 1, "newer:1")
 	})
 }

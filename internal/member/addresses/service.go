@@ -30,11 +30,8 @@ import (
 	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
-const (
-	tick = time.Second
-	// Messages may be lost, so once in this many ticks a peer is greeted again, and asked for those without a link.
-	repeatEvery = 10
-)
+// Messages may be lost, so once in this many ticks a peer is greeted again, and asked for those without a link.
+const repeatEvery = 10
 
 // Config is what a Service needs.
 type Config struct {
@@ -88,7 +85,7 @@ func (s *Service) Run(ctx context.Context) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	atEachTick := func(work func(ticks int)) {
-		for ticks := 1; delay.Sleep(ctx, offpeak.UntilBeat(s.Chain.Params, s.Now(), tick)); ticks++ {
+		for ticks := 1; delay.Sleep(ctx, offpeak.UntilBeat(s.Chain.Params, s.Now(), offpeak.Beat)); ticks++ {
 			work(ticks)
 		}
 	}

@@ -7,6 +7,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/roster"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -21,16 +22,16 @@ func TestAddressesCountTogetherOnlyOnceOneCommitteeStandsByThem(t *testing.T) {
 			}
 		}
 		w.start(1, "new-1:1")
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		chaintest.Must(0, s.Chain.Extend(w.Change(2, spec.Changes{Renewals: w.Renew(2, 1)})))
 		w.start(2, "new-2:1")
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		both := []string{s.Book.Source(w.name(1)), s.Book.Source(w.name(2)), w.name(3)} // and one for the hearing to leave out
 		weighs("with one key retired", 1, both...)
 
 		renewed := wire.Address{Name: []byte(w.name(1)), Address: []byte("new-1:1")}
 		s.note(*sign(w.Hash(), renewed, w.KeysOf(w.Newest())[1].Link))
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		weighs("once the next key has signed", 2, both...)
 		before := w.hearings
 		if s.adopt(t.Context()); w.hearings > before {
@@ -38,7 +39,7 @@ func TestAddressesCountTogetherOnlyOnceOneCommitteeStandsByThem(t *testing.T) {
 		}
 
 		w.start(2, "newer-2:1")
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		weighs("after another move", 1, both...)
 	})
 }
@@ -53,7 +54,7 @@ func TestARenewalWinsTheListedAddressBackWithoutAHearing(t *testing.T) {
 		for _, s := range w.members {
 			chaintest.Must(0, s.Chain.Extend(handover))
 		}
-		w.pass(5 * tick)
+		w.pass(5 * offpeak.Beat)
 		w.wants(0, 1, "old-1:1")
 	})
 }
@@ -61,7 +62,7 @@ func TestARenewalWinsTheListedAddressBackWithoutAHearing(t *testing.T) {
 func TestAThiefCannotSendASleeperBackToAListedAddress(t *testing.T) {
 	inWorld(t, func(w *world) {
 		w.start(1, "new:1")
-		w.pass(3 * tick)
+		w.pass(3 * offpeak.Beat)
 		w.members[0].note(w.record(1, 1, "old-1:1", math.MaxUint64))
 		w.members[0].adopt(t.Context())
 		w.wants(0, 1, "new:1")

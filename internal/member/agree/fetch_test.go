@@ -17,6 +17,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 	"tallyglass.example/tallyglass/internal/testkit/known"
 )
@@ -26,14 +27,37 @@ func TestALargeBlockArrivesThoughManyAnswerAtOnce(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it sends hundreds of megabytes")
 	}
-	if known.Bug(t, "LB1", `no copy arrived.* [1-9]\d+ links were closed`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		s := &sources{block: make([]byte, 11_000_000), silent: 7}
-		s.link(t, 1000, mesh.DefaultUplinkMbit)
+		s.link(t, 1000, 240) // as many as a minute's search can ask
 		if !s.search(1000, time.Minute) {
 			t.Errorf("no copy arrived in a minute: %d members were asked, and %d links were closed", s.asked, s.redials.Load())
+		}
+	})
+}
+
+func TestABlockOf300MembersArrivesThroughAFlood(t *testing.T) {
+	fetchThroughFlood(t, 300, 1_300_000, 30*time.Second)
+}
+
+func TestABlockOf1000MembersArrivesThroughAFlood(t *testing.T) {
+	if known.Bug(t, "LB2", `no copy arrived`) {
+		return
+	}
+	fetchThroughFlood(t, 1000, 11_000_000, time.Minute)
+}
+
+// fetchThroughFlood has all the colluders fill the downlink of a member that lacks a block.
+func fetchThroughFlood(t *testing.T, members, blockSize int, within time.Duration) {
+	if testing.Short() {
+		t.Skip("it sends hundreds of megabytes")
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := &sources{block: make([]byte, blockSize)}
+		s.link(t, members, spec.Quorum(members))
+		s.flood(t, spec.Faults(members), 50_000_000/members)
+		if !s.search(members, within) {
+			t.Errorf("no copy arrived in %v: %d members were asked", within, s.asked)
 		}
 	})
 }
@@ -58,6 +82,21 @@ func (s *sources) Send(_ wire.Message, to ...int) {
 	}
 }
 
+// flood has the first peers each send so many bytes a second, unasked.
+func (s *sources) flood(t *testing.T, colluders, bytes int) {
+	var running sync.WaitGroup
+	t.Cleanup(running.Wait)
+	running.Go(func() {
+		for delay.Sleep(t.Context(), time.Second) {
+			noise := make([]byte, bytes)
+			for _, peer := range s.peers[:colluders] {
+				peer.SendPaced(mesh.ThisHeight, 0, noise)
+			}
+		}
+	})
+	time.Sleep(2 * time.Second)
+}
+
 // search runs a member's search with a committee's default schedule, and reports whether a copy arrived in time.
 func (s *sources) search(members int, within time.Duration) bool {
 	m := &Machine{Config: Config{Net: s, Random: rand.New(rand.NewPCG(1, 0))}}
@@ -71,15 +110,15 @@ func (s *sources) search(members int, within time.Duration) bool {
 	return s.arrived.Load()
 }
 
-// link gives every link the limits of a committee. It starts only as many peers as a minute's search can ask.
-func (s *sources) link(t *testing.T, members, peersMbit int) {
+// link gives every link the limits of a committee. It starts only so many peers.
+func (s *sources) link(t *testing.T, members, started int) {
 	chain, random := chaintest.New(1, 4, spec.Params{}).Chain, chaintest.Random(2)
 	var running sync.WaitGroup
 	t.Cleanup(running.Wait)
 	door := newPipes()
-	start := func(listener pipes, mbit int, peers map[int]mesh.Peer) *mesh.Mesh {
+	start := func(listener pipes, peers map[int]mesh.Peer) *mesh.Mesh {
 		m := chaintest.Must(mesh.New(mesh.Config{
-			Chain: chain, Listener: listener, Dial: door.dial, UplinkMbit: mbit, Log: slog.New(slog.DiscardHandler),
+			Chain: chain, Listener: listener, Dial: door.dial, UplinkMbit: mesh.DefaultUplinkMbit, Log: slog.New(slog.DiscardHandler),
 			Answer: func([]byte) []byte { return nil },
 			Linked: func(context.Context, int) {},
 			Deliver: func(_ context.Context, _ int, _ mesh.Lane, message []byte) error {
@@ -96,12 +135,12 @@ func (s *sources) link(t *testing.T, members, peersMbit int) {
 	door.dials = &s.redials
 	public, private, _ := ed25519.GenerateKey(random)
 	peers := map[int]mesh.Peer{}
-	for i := range min(members-1, 240) {
+	for i := range started {
 		key, own, _ := ed25519.GenerateKey(random)
 		peers[i] = mesh.Peer{Name: strconv.Itoa(i), Key: key, Own: private, Accepts: true}
-		s.peers = append(s.peers, start(newPipes(), peersMbit, map[int]mesh.Peer{0: {Key: public, Own: own, Dials: true}}))
+		s.peers = append(s.peers, start(newPipes(), map[int]mesh.Peer{0: {Key: public, Own: own, Dials: true}}))
 	}
-	s.Mesh = start(door, mesh.DefaultUplinkMbit, peers)
+	s.Mesh = start(door, peers)
 	for began := time.Now(); len(s.Peers()) < len(peers); time.Sleep(time.Second) {
 		if time.Since(began) > time.Minute {
 			t.Fatalf("only %d links came up", len(s.Peers()))

@@ -11,6 +11,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
+	"tallyglass.example/tallyglass/internal/offpeak"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
 )
@@ -90,7 +91,7 @@ func (j *joining) expectZoeToCountOnlyWhileSheRuns(t *testing.T) {
 	j.run(t)
 	for _, runs := range []bool{false, true, false} {
 		j.zoeRuns.Store(runs)
-		time.Sleep(presenceLasts + tick)
+		time.Sleep(presenceLasts + offpeak.Beat)
 		for i, w := range j.members {
 			if w.SeemsToRun(j.zoe) != runs || w.SeemsToRun(j.yves) {
 				t.Errorf("zoe's running is %v, and member %d counts her: %v; yves never ran, and counts: %v",
@@ -128,12 +129,12 @@ func TestANewcomerCallsEverybodyOnlyOnceAMotionWaitsForItAndThenNotOften(t *test
 		}
 		j.zoeCalls.Store(0)
 		j.handIn()
-		time.Sleep(2 * tick)
+		time.Sleep(2 * offpeak.Beat)
 		if slices.ContainsFunc(j.members, func(w *world) bool { return !w.SeemsToRun(j.zoe) }) {
 			t.Error("some member does not count her yet")
 		}
 		most := seconds + 2 + 2*len(j.members)*(1+int(seconds*time.Second/callAgainAfter))
-		if time.Sleep(seconds*time.Second - 2*tick); j.zoeCalls.Load() > int64(most) {
+		if time.Sleep(seconds*time.Second - 2*offpeak.Beat); j.zoeCalls.Load() > int64(most) {
 			t.Errorf("she made %d calls", j.zoeCalls.Load())
 		}
 	})

@@ -32,7 +32,6 @@ import (
 )
 
 const (
-	tick = time.Second
 	// A member that hears of a new committee is probably about to certify its handover by itself.
 	askEvery = 200 * time.Millisecond
 
@@ -195,7 +194,7 @@ func (s *Service) Run(ctx context.Context) error {
 	g.Go(func() error { s.askClaimants(ctx); return nil })
 	g.Go(func() error {
 		random := rand.New(rand.NewPCG(s.Seed, 0))
-		for running := true; running; running = delay.Sleep(ctx, offpeak.UntilBeat(s.Chain.Params, s.Now(), tick)) {
+		for running := true; running; running = delay.Sleep(ctx, offpeak.UntilBeat(s.Chain.Params, s.Now(), offpeak.Beat)) {
 			s.follow()
 			s.makeCalls(ctx, g, random, s.reviewOwn())
 			s.callNewcomers(ctx, g)

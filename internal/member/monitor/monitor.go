@@ -245,7 +245,7 @@ func (mon *Monitor) newestHeight(r *status.Report) uint64 {
 }
 
 func (mon *Monitor) state(overdue time.Duration) string {
-	switch late := overdue > status.LateAfter; {
+	switch late := overdue > spec.LateAfter; {
 	case late && time.Since(mon.storedAt) > mon.maxShareGap && !mon.behind() && mon.toListen == 0:
 		return status.Halted
 	case late:

@@ -11,6 +11,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/heightdir"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/offpeak"
 )
 
 // A height cannot end if its value's block is lost everywhere. Its operator can then have a member give that block up.
@@ -20,7 +21,7 @@ import (
 // giveUpIfAsked acts on "tallyglass resume --give-up". Each step may be repeated, until the request is removed.
 func (s *Service) giveUpIfAsked(ctx context.Context) error {
 	old := s.height
-	if !old.lookedForRequest.Ready(time.Now(), idleTick) {
+	if !old.lookedForRequest.Ready(time.Now(), offpeak.Beat) {
 		return nil
 	}
 	// A request that cannot be read waits, and is looked for again. The height may well end without it.

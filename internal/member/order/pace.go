@@ -36,7 +36,7 @@ func (s *Service) sleep() time.Duration {
 	}
 	wait := busyTick
 	if s.signer.state().trusted() && (h.value == nil || h.order == nil || h.reported) {
-		wait = offpeak.UntilBeat(s.Committee.Params, time.Now(), idleTick)
+		wait = offpeak.UntilBeat(s.Committee.Params, time.Now(), offpeak.Beat)
 	}
 	if len(h.intents.unsaved) > 0 {
 		wait = min(wait, time.Until(h.nextSave()))

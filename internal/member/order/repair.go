@@ -6,6 +6,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/member/signstate"
+	"tallyglass.example/tallyglass/internal/offpeak"
 )
 
 // Votes go straight to every member, once. Tendermint also needs that what one
@@ -26,7 +27,7 @@ const (
 func (h *height) tellProgress() {
 	if !h.running() {
 		// A member that has restarted may have missed the only copy of the value.
-		if h.order != nil && h.progress.Ready(time.Now(), idleTick) {
+		if h.order != nil && h.progress.Ready(time.Now(), offpeak.Beat) {
 			h.Net.Send(&wire.Progress{Height: h.number, HasValue: h.value != nil}, h.somePeers(progressPeers)...)
 		}
 		return

@@ -15,7 +15,6 @@ import (
 const (
 	followEvery = 100 * time.Millisecond // from the due time on, until the round is far overdue
 	followPeers = 3
-	followLag   = 3 * time.Second // beyond which a follower is not caught up
 )
 
 // follow copies rounds from peers for as long as they are those of committees in which this member
@@ -48,7 +47,7 @@ func (s *Service) follow(ctx context.Context, random *rand.Rand) {
 			next = opened
 		}
 		s.next.Store(next)
-		s.noteCaughtUp(s.overdue() < followLag && s.corroborated, next-1)
+		s.noteCaughtUp(s.overdue() < spec.LateAfter && s.corroborated, next-1)
 	}
 }
 
@@ -62,7 +61,7 @@ func (s *Service) askIfDue(peers ...int) {
 }
 
 func (s *Service) untilNextQuestion() time.Duration {
-	if s.overdue() > followLag {
+	if s.overdue() > spec.LateAfter {
 		return askInterval
 	}
 	return min(max(0, -s.overdue())+min(followEvery, s.Chain.Period()/4), maxSleep)

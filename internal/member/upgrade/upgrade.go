@@ -95,13 +95,13 @@ func (t *Tracker) Protocol(height uint64) version.Protocol {
 // founding returns the protocol for a chain that has had no switch, or 0 until a quorum has been heard.
 // Colluders alone must not lower it, since a large committee cannot keep its schedule without pieces.
 func (t *Tracker) founding(peers []Peer) version.Protocol {
-	heard := slices.DeleteFunc(slices.Clone(peers), func(p Peer) bool { return !p.Heard })
-	if len(peers) == 0 || len(heard)+1 < spec.Quorum(len(peers)+1) {
+	heard := count(peers, func(p Peer) bool { return p.Heard })
+	if len(peers) == 0 || heard+1 < spec.Quorum(len(peers)+1) {
 		return 0
 	}
 	protocol := min(version.Founding, t.Limit)
-	denies := func(p Peer) bool { return t.waitsFor(p, protocol) }
-	for protocol > version.Oldest && count(heard, denies) > spec.Faults(len(peers)+1) {
+	denies := func(p Peer) bool { return p.Heard && t.waitsFor(p, protocol) }
+	for protocol > version.Oldest && count(peers, denies) > spec.Faults(len(peers)+1) {
 		protocol--
 	}
 	return max(version.Oldest, protocol)

@@ -47,8 +47,8 @@ func TestEveryOperatorGetsTheSameChain(t *testing.T) {
 		}
 	}
 	chain := chaintest.Must(LoadGenesis(GenesisPath(out)))
-	peers := chaintest.Must(LoadPeers(PeersPath(out), chain))
-	if member, ok := chaintest.Must(keyfolder.LoadKeys(dirs[0])).Find(chain); !ok || member != 3 || peers[member] != "dan.example:7100" {
+	peers := chaintest.Must(ReadPeers(PeersPath(out)))
+	if member, ok := chaintest.Must(keyfolder.LoadKeys(dirs[0])).Find(chain); !ok || member != 3 || len(peers) != len(chain.Members) || peers[chain.Members[member].Name] != "dan.example:7100" {
 		t.Errorf("dan is member %d (%v) among %v", member, ok, peers)
 	}
 	later := params
@@ -124,13 +124,11 @@ func TestBadFilesSayWhatIsWrong(t *testing.T) {
 	chain, addresses, _ := Assemble(params, cards)
 	good, path := string(PeersFile(chain, addresses)), PeersPath(t.TempDir())
 	for words, file := range map[string]string{
-		"not a peers file":              "[]",
-		"no address for the member ann": strings.Replace(good, `"ann"`, `"anne"`, 1),
-		"must be HOST:PORT":             strings.Replace(good, ":7100", "", 1),
-		`names "eve"`:                   strings.Replace(good, "{", `{"eve": "eve:1",`, 1),
+		"not a peers file":  "[]",
+		"must be HOST:PORT": strings.Replace(good, ":7100", "", 1),
 	} {
 		os.WriteFile(path, []byte(file), 0o644)
-		_, err := LoadPeers(path, chain)
+		_, err := ReadPeers(path)
 		wantError(t, err, words)
 	}
 	os.Truncate(path, keyfolder.MaxFile+1)

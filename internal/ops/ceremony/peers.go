@@ -39,28 +39,7 @@ func ReadPeers(path string) (map[string]string, error) {
 	return byName, nil
 }
 
-// LoadPeers reads a peers file that has exactly the members of the genesis, and returns the addresses by their numbers.
-func LoadPeers(path string, chain *spec.Chain) ([]string, error) {
-	byName, err := ReadPeers(path)
-	if err != nil {
-		return nil, err
-	}
-	var addresses []string
-	for _, m := range chain.Members {
-		address, ok := byName[m.Name]
-		if !ok {
-			return nil, fmt.Errorf("%s has no address for the member %s; add one", path, m.Name)
-		}
-		addresses = append(addresses, address)
-		delete(byName, m.Name)
-	}
-	if strangers := slices.Sorted(maps.Keys(byName)); len(strangers) > 0 {
-		return nil, fmt.Errorf("%s names %q, which is no member of this chain; remove it", path, strangers[0])
-	}
-	return addresses, nil
-}
-
-// checkDistinct catches a copied address at the ceremony. LoadPeers does not,
+// checkDistinct catches a copied address at the ceremony. ReadPeers does not,
 // since a running member should not be stopped by one stale entry.
 func checkDistinct(chain *spec.Chain, addresses []string) error {
 	for i, address := range addresses {

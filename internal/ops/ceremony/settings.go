@@ -43,18 +43,6 @@ func (s *Settings) AddFlags(f *pflag.FlagSet) {
 	f.StringVar(&s.Form, "form", "", "the form of the encrypted shares in a block (default derived)")
 }
 
-// CurrentFlagName is a normalizing function for pflag. It lets scripts go on using the
-// former names of flags, which the help does not show.
-func CurrentFlagName(_ *pflag.FlagSet, name string) pflag.NormalizedName {
-	switch name {
-	case "cap":
-		return "epochs-per-block"
-	case "nodes":
-		return "members"
-	}
-	return pflag.NormalizedName(name)
-}
-
 // Schedule returns that of a chain of n members whose round 1 is due a period after start.
 func (s Settings) Schedule(start time.Time, n int) (schedule.Schedule, error) {
 	p, err := s.params(start)
@@ -76,7 +64,7 @@ func (s Settings) Schedule(start time.Time, n int) (schedule.Schedule, error) {
 func (s Settings) Caveat(chain *spec.Chain) string {
 	if made := schedule.Of(chain); s.Preset == "draws" && made.ForDraws() {
 		return "note: this is a chain for draws, so faulty members can make its rounds late, though never wrong\n"
-	} else if err := made.Shortfall(); err != nil {
+	} else if err := made.Doubt(); err != nil {
 		return fmt.Sprintln("warning:", err)
 	}
 	return ""

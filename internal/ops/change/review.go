@@ -157,7 +157,7 @@ func reviewTiming(c *spec.Committee, m *spec.Motion) Result {
 	if err := checkTiming(c, m); err != nil {
 		return Result{Check: "timing", Err: err}
 	}
-	if err := scheduleAfter(c, m).Shortfall(); err != nil {
+	if err := scheduleAfter(c, m).Doubt(); err != nil {
 		return Result{Check: "timing", Text: err.Error(), Warning: true}
 	}
 	return Result{Check: "timing", Text: "the lookahead outlasts the worst that faulty members can do"}

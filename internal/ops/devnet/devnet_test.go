@@ -55,8 +55,12 @@ func TestACopyMovesToOtherPorts(t *testing.T) {
 		t.Fatal(err)
 	}
 	second := open(t, c)
-	peers := chaintest.Must(ceremony.LoadPeers(ceremony.PeersPath(c.Dir), second.Chain))
-	if !slices.Equal(peers, second.Addresses()) {
+	byName := chaintest.Must(ceremony.ReadPeers(ceremony.PeersPath(c.Dir)))
+	var peers []string
+	for _, m := range second.Chain.Members {
+		peers = append(peers, byName[m.Name])
+	}
+	if len(byName) != len(peers) || !slices.Equal(peers, second.Addresses()) {
 		t.Errorf("the peers file has %v, and the nodes %v", peers, second.Addresses())
 	}
 	for _, address := range peers {

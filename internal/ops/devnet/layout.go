@@ -178,8 +178,7 @@ func (p *Process) hold() io.Closer {
 }
 
 func (n *Net) setMemberCommand(p *Process) {
-	// Every version knows the command by its former name, so any can be compared with this one.
-	p.Argv = []string{n.binary(), "node", "--genesis", ceremony.GenesisPath(n.Dir), "--peers", ceremony.PeersPath(n.Dir),
+	p.Argv = []string{n.binary(), "member", "--genesis", ceremony.GenesisPath(n.Dir), "--peers", ceremony.PeersPath(n.Dir),
 		"--keys", p.Keys, "--dir", p.Dir, "--listen", p.listen(peerPort), "--http", p.listen(httpPort),
 		"--metrics", p.listen(metricsPort), "--reserved-http", p.listen(reservedPort)}
 	if n.uplink != 0 {

@@ -81,12 +81,12 @@ func find(lines []string, start int, pattern *regexp.Regexp, words ...string) in
 // edit puts each setting in place of its line in a section, or else of the line that shows its default.
 func edit(text, section string, settings map[string]any) string {
 	lines := strings.Split(strings.TrimSuffix(text, "\n"), "\n")
-	heading := find(lines, 0, headingLine, section, strings.Replace(section, "member", "node", 1))
+	heading := find(lines, 0, headingLine, section)
 	if heading == len(lines) {
 		lines = append(lines, "["+section+"]")
 	}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
-		within := lines[:find(lines, heading+1, headingLine, "member", "node", "mirror", "relay")]
+		within := lines[:find(lines, heading+1, headingLine, "member", "mirror", "relay")]
 		first := find(within, heading, settingLine, name)
 		if first == len(within) {
 			first = find(within, heading, settingLine, "#"+name)

@@ -13,7 +13,7 @@ func TestAnEditKeepsAllElse(t *testing.T) {
 		"[member]\nhttp = 'a'\n[mirror]\n# why\n#http = 'b'\n":       "[member]\nhttp = 'a'\n[mirror]\n# why\nhttp = \"new\"\n",
 		"[mirror]\n#http = 'a'\nhttp = [\n 'b',\n]\ndir = 'c'\n":     "[mirror]\n#http = 'a'\nhttp = \"new\"\ndir = 'c'\n",
 		"[mirror]\r\nhttp='a'\r\ndir='b'\r\n[relay]\r\nhttp='c'\r\n": "[mirror]\r\nhttp = \"new\"\ndir='b'\r\n[relay]\r\nhttp='c'\r\n",
-		"[mirror]\n[node]\nhttp = 'a'":                               "[mirror]\nhttp = \"new\"\n[node]\nhttp = 'a'\n",
+		"[mirror]\n[member]\nhttp = 'a'":                             "[mirror]\nhttp = \"new\"\n[member]\nhttp = 'a'\n",
 		"[member]\nhttp = 'a'":                                       "[member]\nhttp = 'a'\n[mirror]\nhttp = \"new\"\n",
 	} {
 		if got := edit(before, "mirror", map[string]any{"http": "new"}); got != after {

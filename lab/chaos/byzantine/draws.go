@@ -3,6 +3,7 @@ package byzantine
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
 	"net"
@@ -14,6 +15,8 @@ import (
 	"sync"
 	"time"
 
+	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/draw"
 	"tallyglass.example/tallyglass/internal/member"
 	"tallyglass.example/tallyglass/internal/member/agree"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
@@ -81,7 +84,11 @@ func (r *rigger) rivals(most int) (rivals []registry.Signed) {
 	defer r.mu.Unlock()
 	for i := range min(most, len(r.cheats)) {
 		claim := r.cheats[len(r.cheats)-1-min(i, 1)*mathrand.IntN(len(r.cheats))].Claim
-		rand.Read(claim.Root[:])
+		if _, err := draw.ParseClaim(beacon.Hash{}, claim.Bytes()); errors.Is(err, draw.ErrParts) {
+			claim.Count++ // a batch's receipts fit this too, and get other results; a series becomes senseless
+		} else {
+			rand.Read(claim.Root[:])
+		}
 		rivals = append(rivals, claim.Sign(r.config.Chain.Hash(), organisers.CheatKey))
 	}
 	return rivals

@@ -32,6 +32,11 @@ var (
 	CheatKey  = chaintest.OrganiserKey("cheat")
 )
 
+// WithKey returns the shipped library's organiser for a key.
+func WithKey(key ed25519.PrivateKey) *draw.Organiser {
+	return chaintest.Must(draw.ParseOrganiser(fmt.Appendf(nil, `{"organiser":"%x","seed":"%x"}`, key.Public(), key.Seed())))
+}
+
 // Listing returns the flags with which a member or a mirror serves both organisers first.
 func Listing() []string {
 	return []string{fmt.Sprintf("--organiser=%x", honestKey.Public()), fmt.Sprintf("--organiser=%x", CheatKey.Public())}
@@ -145,8 +150,7 @@ func (o *Organisers) sign(key ed25519.PrivateKey, terms draw.Terms, more int) si
 		fmt.Fprintln(&names, "entrant", i)
 	}
 	list := chaintest.Must(draw.ReadList(strings.NewReader(names.String()), draw.Layout{Format: draw.Text}))
-	file := fmt.Appendf(nil, `{"organiser":"%x","seed":"%x"}`, key.Public(), key.Seed())
-	organiser := chaintest.Must(draw.ParseOrganiser(file))
+	organiser := WithKey(key)
 	plan := chaintest.Must(organiser.Plan(o.chain, terms, list))
 	recorded := history.Plan{Draw: plan.ID().String(), Hash: spec.Hash(plan.Hash()), Cheat: key.Equal(CheatKey)}
 	return signedPlan{recorded, chaintest.Must(organiser.Sign(plan))}

@@ -58,7 +58,7 @@ func startCluster(ctx context.Context, o options) (*cluster, error) {
 	}
 	defer log.Close()
 	c.devnet = exec.Command(o.bin, "devnet", "--dir", c.dir,
-		"--nodes", strconv.Itoa(o.nodes), "--mirrors", strconv.Itoa(mirrors))
+		"--members", strconv.Itoa(o.nodes), "--mirrors", strconv.Itoa(mirrors))
 	c.devnet.Args = append(c.devnet.Args, strings.Fields(o.devnetFlags)...)
 	c.devnet.Stdout, c.devnet.Stderr = log, log
 	if err := c.devnet.Start(); err != nil {

@@ -2,10 +2,8 @@ package bench
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"time"
@@ -13,6 +11,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 	"tallyglass.example/tallyglass/lab/check/history"
 )
 
@@ -69,14 +68,14 @@ func LayOut(c Config, l Layout) error {
 	defer b.net.Close()
 	fmt.Fprintf(c.Progress, "Copy %s to each host, and run there with --dir and --host. The window is from %s to %s.\n",
 		c.Dir, b.chain.Due(b.first).Format(time.RFC3339), b.chain.Due(b.last).Format(time.RFC3339))
-	return writeJSON(filepath.Join(c.Dir, planFile), c)
+	return rig.WriteJSON(filepath.Join(c.Dir, planFile), c)
 }
 
 // RunHost starts and measures one host's part of a layout, and writes its record into the folder.
 // Of here, only Dir, Host, Lab and Progress count.
 func RunHost(ctx context.Context, here Config) error {
 	var c Config
-	if err := readJSON(filepath.Join(here.Dir, planFile), &c); err != nil {
+	if err := rig.ReadJSON(filepath.Join(here.Dir, planFile), &c); err != nil {
 		return fmt.Errorf("%w; make a layout with --hosts, and copy it here", err)
 	}
 	c.Dir, c.Host, c.Lab, c.Progress = here.Dir, here.Host, here.Lab, here.Progress
@@ -94,7 +93,7 @@ func RunHost(ctx context.Context, here Config) error {
 		return err
 	}
 	running := b.local(b.net.Members[:c.Members-c.Down])
-	return writeJSON(filepath.Join(c.Dir, "record-"+c.Host+".json"), record{
+	return rig.WriteJSON(filepath.Join(c.Dir, "record-"+c.Host+".json"), record{
 		Host: c.Host, Hosts: slices.Compact(slices.Sorted(slices.Values(c.Hosts))), First: b.first, Last: b.last,
 		Result: result, Running: len(running), Up: names(b.up), Watched: names(b.watched), Clients: b.clients,
 		History: b.history,
@@ -122,23 +121,4 @@ func names(processes []*devnet.Process) (list []string) {
 		list = append(list, p.Name)
 	}
 	return list
-}
-
-func readJSON(path string, v any) error {
-	data, err := os.ReadFile(path)
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(data, v); err != nil {
-		return fmt.Errorf("%s: %w", path, err)
-	}
-	return nil
-}
-
-func writeJSON(path string, v any) error {
-	data, err := json.Marshal(v)
-	if err != nil {
-		return err
-	}
-	return os.WriteFile(path, data, 0o644)
 }

@@ -8,6 +8,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 	"tallyglass.example/tallyglass/lab/check/history"
 )
 
@@ -27,7 +28,7 @@ func TestEachKindOfProcessIsDealtToItsOwnHosts(t *testing.T) {
 func silentHost(t *testing.T, seed uint64, host string, cpu float64, members ...string) string {
 	chain := chaintest.New(seed, 4, spec.Params{PeriodMS: 2000, StartMS: 1}).Chain
 	path := filepath.Join(t.TempDir(), host)
-	err := writeJSON(path, record{
+	err := rig.WriteJSON(path, record{
 		Host: host, Hosts: []string{"a", "b"}, First: 1, Last: 5, Up: members, Watched: members[:1],
 		Result: &Result{
 			Cores: 2, Cost: Cost{CPU: cpu}, MirrorsUsed: &Mirrors{Cores: 1},

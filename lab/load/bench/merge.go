@@ -12,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/ops/devnet"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/lab/chaos/rig"
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/check/history"
 )
@@ -63,7 +64,7 @@ func readRecords(paths []string) ([]record, error) {
 	var hosts []string
 	for i, path := range paths {
 		r := &records[i]
-		if err := readJSON(path, r); err != nil {
+		if err := rig.ReadJSON(path, r); err != nil {
 			return nil, err
 		}
 		if r.History == nil || r.Result == nil {

@@ -136,7 +136,7 @@ func wrongClock(client int, start time.Time) func() time.Time {
 	}
 }
 
-// urlsFor gives a client every URL, each in its own order, since version 2's clients preferred the first.
+// urlsFor gives a client every URL, each in its own order, so that no server is the first for all.
 func (c Config) urlsFor(client int) []string {
 	first := client % len(c.URLs)
 	return slices.Concat(c.URLs[first:], c.URLs[:first])

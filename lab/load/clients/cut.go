@@ -31,7 +31,7 @@ func CountHandshakes(client Client, count *atomic.Int64) error {
 	if !field.IsValid() || field.Type() != reflect.TypeFor[*http.Client]() {
 		return errors.New("cannot count handshakes, since the client has no field http")
 	}
-	// Version 2 used a transport directly. Today's client has a pool of connections in front of it.
+	// The client may have its own rules for connections in front of the transport.
 	field = reflect.ValueOf((*http.Client)(field.UnsafePointer()).Transport)
 	if field.Type() != reflect.TypeFor[*http.Transport]() {
 		field = field.Elem().FieldByName("transport")

@@ -1,0 +1,83 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	_ "time/tzdata" // for --at, on a machine that has no zone files
+
+	"tallyglass.example/tallyglass/draw"
+)
+
+// This file turns the flags of "draw commit" into the method of a plan.
+
+// oneOf returns the only one of these flags that was given.
+func (f *commitFlags) oneOf(names ...string) (chosen string, err error) {
+	count := 0
+	for _, name := range names {
+		if f.given(name) {
+			chosen, count = name, count+1
+		}
+	}
+	if count != 1 {
+		return "", fmt.Errorf(`give exactly one of --%s; see "tallyglass draw commit --help"`, strings.Join(names, ", --"))
+	}
+	return chosen, nil
+}
+
+func (f *commitFlags) chooseMethod() error {
+	method, err := f.oneOf("winners", "sample", "shuffle", "bracket", "integers", "drum")
+	if err != nil {
+		return err
+	}
+	f.rules.Method = draw.Method(method)
+	for _, extra := range f.extensions {
+		f.rules.Extensions = append(f.rules.Extensions, uint64(extra))
+	}
+	for _, text := range f.drums {
+		drum, err := drumFlag(text)
+		if err != nil {
+			return err
+		}
+		f.rules.Method, f.rules.Drums = draw.Drums, append(f.rules.Drums, drum)
+	}
+	if f.rules.Method == draw.Integers {
+		f.rules.Range = &f.span
+		if !f.given("max") {
+			return errors.New("give the largest integer with --max")
+		}
+	} else if f.given("min") || f.given("max") || f.given("distinct") {
+		return errors.New("--min, --max and --distinct go only with --integers")
+	}
+	layout := slices.IndexFunc(answerFlags, f.given)
+	switch numbers := drawsNumbers(f.rules.Method); {
+	case numbers && f.given("entrants"):
+		return errors.New("a draw of numbers has no entrants; leave out --entrants, or bind the tickets with --bets")
+	case !numbers && f.given("bets"):
+		return errors.New("--bets goes only with --drum or --integers; name a list of entrants with --entrants")
+	case numbers && slices.ContainsFunc(tableFlags, f.given):
+		return fmt.Errorf("a bet is a whole row, so --%s do not go with a draw of numbers", strings.Join(tableFlags, ", --"))
+	case numbers && layout >= 0 && !f.given("bets"):
+		return fmt.Errorf("--%s goes only with --entrants", answerFlags[layout])
+	}
+	return nil
+}
+
+const withReplacement = " with replacement"
+
+var drumText = regexp.MustCompile(`^(\d+) ?of ?(?:(-?\d+)\.\.)?(-?\d+)(` + withReplacement + `)?$`)
+
+func drumFlag(text string) (drum draw.Drum, err error) {
+	parts := drumText.FindStringSubmatch(text)
+	if parts != nil {
+		drum.Distinct = parts[4] == ""
+		_, err = fmt.Sscanf(parts[1]+" "+cmp.Or(parts[2], "1")+" "+parts[3], "%d %d %d", &drum.Count, &drum.Min, &drum.Max)
+	}
+	if parts == nil || err != nil {
+		return drum, fmt.Errorf(`write a --drum such as "5 of 69" or "3 of 0..9 with replacement", not %q`, text)
+	}
+	return drum, nil
+}

@@ -1,0 +1,49 @@
+//go:build linux
+
+package main
+
+import (
+	"fmt"
+	"strings"
+)
+
+// Every mirror offers leases, and only the users of the class "leased" can take them. They are held to the same
+// promises as every Go client.
+
+const (
+	leasePort    = "8443"
+	leaseHolders = 48
+	leasePromise = 101
+
+	// forbidDatagrams keeps a network's own clients on streams. They cannot open a socket, so they send no ask.
+	forbidDatagrams = "ip rule add iif lo ipproto udp dport " + leasePort + " prohibit"
+)
+
+// wireLeased makes the process of the users on leases.
+func (d *driver) wireLeased() {
+	d.leased = d.wireCrowd("leased", 100)
+	shell(fmt.Sprintf("nsenter --net=%s %s", d.path("ns", d.leased.name),
+		strings.Replace(forbidDatagrams, "add", "del", 1)))
+}
+
+// expectLeases notes it if a step begins with under half of the leases that its users could hold.
+func (d *driver) expectLeases(step string) {
+	held := 0
+	for _, p := range d.servers[d.Members:] {
+		_, _, metrics := fetchURL("http://" + p.ip + ":8081/metrics")
+		_, rest, _ := strings.Cut(string(metrics), "\ntallyglass_leases ")
+		count := 0
+		fmt.Sscan(rest, &count)
+		held += count
+	}
+	if held < leaseHolders*mirrors/2 {
+		missed(fmt.Sprintf("the mirrors held only %d leases as %s began", held, step), leasePromise)
+	}
+}
+
+// loseDatagrams drops every datagram, as a new firewall would.
+func (d *driver) loseDatagrams() {
+	shell("nft add rule ip t f ip protocol udp drop")
+	wait(12)
+	d.mend()
+}
