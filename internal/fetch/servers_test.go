@@ -195,7 +195,8 @@ func TestALiarThatIsAskedFirstChangesNothing(t *testing.T) {
 			close(refused)
 			honest.Store(true)
 			apitest.Eventually(t, "nothing is missing", func() bool {
-				return c.Lacking() == "" && c.Store.Head().Round == 14
+				// The head is read first, because a store with no round lacks none.
+				return c.Store.Head().Round == 14 && c.Lacking() == ""
 			})
 			c.holds(t, 14)
 		})
