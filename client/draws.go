@@ -12,6 +12,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/internal/registry"
+	"tallyglass.example/tallyglass/internal/sighting"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -70,8 +71,11 @@ func (c *Client) Stamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, er
 		},
 		verify: func(body []byte) (*beacon.Stamp, error) {
 			stamp, err := verify(body)
-			if err != nil || stamp.Final {
-				return stamp, unproven(err)
+			if err != nil {
+				return nil, unproven(err)
+			} else if stamp.Final {
+				sighting.Note(ctx)
+				return stamp, nil
 			}
 			mu.Lock()
 			defer mu.Unlock()

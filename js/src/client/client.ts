@@ -28,6 +28,8 @@ export interface CallOptions {
 }
 
 export interface WaitOptions extends CallOptions {
+  /** @internal Hears that a final stamp is verified, before it is confirmed. That is no ground for a result. */
+  onSighted?: () => void;
   /** Hears after each try that there is no final stamp yet. */
   onWait?: (waiting: Waiting) => void;
 }
@@ -480,18 +482,18 @@ export class Client {
   }
 
   /** The same, as soon as it is final. Like wait, this outlasts every failure. */
-  async finalStamp(id: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
-    return this.#registry.settle(parseId(id), undefined, onWait, signal);
+  async finalStamp(id: string, options: WaitOptions = {}): Promise<Stamp> {
+    return this.#registry.settle(parseId(id), undefined, options);
   }
 
   /**
    * Sends a signed claim again and again until a stamp proves that it is registered, which takes about two blocks. It
    * fails only if a stamp proves that it never will be, as `taken` or `void`. Ending it and calling it again does no harm.
    */
-  async register(signed: string, { signal, onWait }: WaitOptions = {}): Promise<Stamp> {
+  async register(signed: string, options: WaitOptions = {}): Promise<Stamp> {
     const bytes = fromHex(hex(CLAIM_SIZE + 64)(signed, "a signed claim"));
     const { id, hash } = readClaim(this.chain.lineage.params.chain, bytes.subarray(0, CLAIM_SIZE));
-    const stamp = await this.#registry.settle(id, signed, onWait, signal);
+    const stamp = await this.#registry.settle(id, signed, options);
     if (!stamp.claim) throw new TallyglassError("void", `the draw ${id} is void: no plan was registered in time`);
     if (stamp.claim.hash === hash) return stamp;
     throw new TallyglassError("taken", `the draw ${id} already has a plan with another list, ${stamp.claim.hash}`);

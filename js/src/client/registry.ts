@@ -7,6 +7,7 @@ import { hasCode, malformed, type ServerFailure, TallyglassError } from "../erro
 import { anyHex, parse } from "../json.js";
 import { closingTime } from "../registry/id.js";
 import { MAX_STAMP, type Stamp } from "../registry/stamp.js";
+import type { WaitOptions } from "./client.js";
 import type { Handovers } from "./handovers.js";
 import { type Hearings, range } from "./hearings.js";
 import { orAbort, sleep } from "./http.js";
@@ -104,7 +105,7 @@ export class Registry {
    * to every server, since any of them could say that it has taken the claim and then drop it. No request waits for one
    * at another server, which could draw it out for as long as the ID's window lasts.
    */
-  async settle(id: string, claim?: string, onWait?: (waiting: Waiting) => void, signal?: AbortSignal): Promise<Stamp> {
+  async settle(id: string, claim: string | undefined, { signal, onWait, onSighted }: WaitOptions): Promise<Stamp> {
     const { chain, servers } = this;
     const block = chain.lineage.params.roundsPerBlock * chain.period;
     const nearsAt = +closingTime(id) - 2 * (lookaheadOf(chain.info, chain.committees) + block + EARLY_PAUSE);
@@ -140,6 +141,8 @@ export class Registry {
       for (;;) {
         const failure = await attempt(mirror, ended, async () => {
           const given = await this.#verify(id, await get(`/v1/draws/${id}`, MAX_ANSWER), get);
+          if (given.final) onSighted?.();
+          else if (onSighted) return; // a wait for this one's confirmations would hide the final one
           await this.#confirm(given, ended, (error) =>
             onWait?.({ stamp, accepted, failure: { url: servers.urls[mirror], error } }),
           );
