@@ -1,14 +1,11 @@
 package draw
 
 import (
-	"bufio"
+	"bytes"
 	"crypto/ed25519"
 	"crypto/rand"
 	"encoding/binary"
-	"encoding/json"
 	"errors"
-	"fmt"
-	"io"
 	"slices"
 	"sync"
 	"time"
@@ -51,7 +48,7 @@ type part struct {
 	Closes int64 `json:"closes"`
 	Rules
 	Entrants *Summary `json:"entrants,omitempty"`
-	Check    uint32   `json:"check"` // the start of the leaf, so that a damaged file is never registered
+	Check    uint32   `json:"check"` // the start of the leaf, so that a damaged plan is never registered
 }
 
 // NewBatch starts a batch that is to be registered soon after now. Its ID is random, so that no
@@ -182,72 +179,27 @@ func (b *Batch) Cut() ([]byte, error) {
 	return signed.Bytes(), nil
 }
 
-// Save writes the draws from a position on, and returns the position at which the next call must go on.
-// The file shows every plan of the batch, so it is not for publishing.
-func (b *Batch) Save(w io.Writer, from int) (next int, _ error) {
+// First returns a batch with the same ID and only the first draws, of which there must be so many.
+func (b *Batch) First(count int) *Batch {
 	b.mu.RLock()
-	parts := b.parts[from:]
-	b.mu.RUnlock()
-	out := bufio.NewWriter(w)
-	if from == 0 && len(parts) > 0 {
-		out.Write(jsonLine(b.head))
+	defer b.mu.RUnlock()
+	if count == len(b.parts) {
+		return b
 	}
-	for i := range parts {
-		out.Write(jsonLine(&parts[i]))
-	}
-	return from + len(parts), out.Flush()
+	first := b.organiser.batchOf(b.head)
+	first.parts, first.leaves = b.parts[:count:count], b.leaves[:count:count]
+	return first
 }
 
-// ErrNoDraws reports a batch's file that ends before its first draw, so that no ticket can have been given out.
-var ErrNoDraws = errors.New("the file holds no draw of a batch")
-
-// ReadBatch reads what [Batch.Save] wrote for a chain. It leaves out a last line that a crash has cut short.
-func (o *Organiser) ReadBatch(chain beacon.Hash, r io.Reader) (*Batch, error) {
-	var b *Batch
-	in := bufio.NewReader(r)
-	for number := 1; ; number++ {
-		line, err := in.ReadBytes('\n')
-		switch {
-		case err == io.EOF && number <= 2:
-			return nil, ErrNoDraws
-		case err == io.EOF:
-			return b, nil
-		case err != nil:
-			return nil, err
-		case b == nil:
-			b, err = o.readHead(chain, line)
-		default:
-			err = b.readPart(line)
-		}
-		if err != nil {
-			return nil, &LineError{number, err}
-		}
+// Registered returns the draws that the claim in a stamp holds, cut. It is nil if the batch lacks any of them.
+func (b *Batch) Registered(stamp *beacon.Stamp) *Batch {
+	signed, err := registry.ParseSigned(slices.Concat(stamp.Claim, make([]byte, len(Signature{}))))
+	if err != nil || !isBatch(&signed[0].Claim) || int(signed[0].Count) > b.Len() {
+		return nil
 	}
-}
-
-func (o *Organiser) readHead(chain beacon.Hash, line []byte) (*Batch, error) {
-	var head batchHead
-	switch err := parse("batch", line, &head); {
-	case err != nil:
-		return nil, err
-	case head.Version != version:
-		return nil, fmt.Errorf("the batch is of version %d, and this program knows only %d", head.Version, version)
-	case head.Chain != chain:
-		return nil, fmt.Errorf("%w: the batch is for the chain %v", beacon.ErrWrongChain, head.Chain)
-	case head.Organiser != o.Key():
-		return nil, fmt.Errorf("the batch needs the key of the organiser %v", head.Organiser)
+	first := b.First(int(signed[0].Count))
+	if claim, _ := first.Cut(); !bytes.HasPrefix(claim, stamp.Claim) {
+		return nil
 	}
-	return o.batchOf(head), nil
-}
-
-func (b *Batch) readPart(line []byte) error {
-	var p part
-	if err := json.Unmarshal(line, &p); err != nil {
-		return malformed("batch", err)
-	}
-	position, err := b.add(p, nil)
-	if err != nil || b.parts[position].Check != p.Check {
-		return malformed("batch", "the file is damaged")
-	}
-	return nil
+	return first
 }

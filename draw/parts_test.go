@@ -368,7 +368,8 @@ func TestABatchsFileOutlastsACrashAndShowsDamage(t *testing.T) {
 	}
 	for size := range len(f.Batch) {
 		b, err := read(f.Batch[:size])
-		if whole := strings.Count(f.Batch[:size], "\n") - 1; (whole < 1 && err != ErrNoDraws) || (whole >= 1 && b.Len() != whole) {
+		// A draw that lacks only the end of its line is whole. An editor may have taken that off.
+		if whole := strings.Count(f.Batch[:size+1], "\n") - 1; (whole < 1 && err != ErrNoDraws) || (whole >= 1 && b.Len() != whole) {
 			t.Fatalf("cut at %d: %v", size, err)
 		}
 	}

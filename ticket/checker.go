@@ -99,6 +99,15 @@ func (k *Checker) finalParts(ctx context.Context, id beacon.DrawID) (*draw.Parts
 	})
 }
 
+// learn spares the look-up of a final stamp that the client has given.
+func (k *Checker) learn(stamp *beacon.Stamp) error {
+	parts, err := draw.ReadParts(k.client.Chain(), stamp)
+	if err == nil {
+		k.awaitedParts.remember(stamp.ID, parts)
+	}
+	return err
+}
+
 // finalStamp looks an ID up whenever a block's first round comes. No round of a block comes before the
 // block is sealed, and no draw of a block before its first round, so that is neither too soon nor too late.
 func (k *Checker) finalStamp(ctx context.Context, id beacon.DrawID) (*beacon.Stamp, error) {

@@ -1,13 +1,20 @@
 package ticket
 
 import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"encoding/hex"
 	"errors"
 	"fmt"
-	"io"
 	"io/fs"
+	"log/slog"
 	"os"
 	"path/filepath"
-	"sync"
+	"regexp"
+	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
@@ -15,11 +22,22 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 // A batch's file moves from one folder to the other when its ID has a final stamp.
-const waitingDir, retiredDir, batchSuffix = "waiting", "done", ".jsonl"
+const waitingDir, retiredDir, batchSuffix, minuteLayout = "waiting", "done", ".jsonl", "20060102-1504"
+
+// batchName also fits the names that programs give to a second copy of a file.
+var batchName = regexp.MustCompile(`(\d{8}-\d{4})-([0-9a-f]{40})`)
+
+const (
+	// lockWait lets the last owner's process finish ending.
+	lockWait = 2 * time.Second
+	// oldLease is how long a Node office of an earlier release holds its lock, which is a folder, without touching it.
+	oldLease = 10 * time.Second
+)
 
 // A folder holds an office's batches.
 type folder struct {
@@ -30,159 +48,136 @@ type folder struct {
 	reads     singleflight.Group
 }
 
-// A batch is a [draw.Batch] with its file.
-type batch struct {
-	*draw.Batch
-	path string
-	cut  chan struct{} // closed once the tickets have paths
-
-	stamped bool // these two are under the office's lock
-	used    time.Time
-
-	mu      sync.Mutex
-	saved   int   // how many draws are on the disk
-	size    int64 // in so many bytes
-	writing *write
+// A batchCopy is one file of a batch. A folder from a backup may have several, of any age.
+type batchCopy struct {
+	path  string
+	draws *draw.Batch // those that could be read, or nil
+	err   error       // why that is not all
 }
 
-type write struct {
-	done chan struct{}
-	err  error
-}
-
-// openFolder also returns the batches that have no stamp yet.
-func openFolder(dir string, organiser *draw.Organiser, chain beacon.Hash) (*folder, []*batch, error) {
+func openFolder(ctx context.Context, dir string, organiser *draw.Organiser, chain beacon.Hash) (*folder, error) {
 	if dir == "" {
-		return nil, nil, errors.New("an office needs a folder for its batches")
+		return nil, errors.New("an office needs a folder for its batches")
 	}
 	f := &folder{dir: dir, organiser: organiser, chain: chain, lock: flock.New(filepath.Join(dir, "lock"))}
 	err := errors.Join(durable.MkdirAll(filepath.Join(dir, waitingDir)), durable.MkdirAll(filepath.Join(dir, retiredDir)))
 	if err != nil {
-		return nil, nil, err
+		return nil, err
 	}
-	if locked, err := f.lock.TryLock(); err != nil {
-		return nil, nil, err
-	} else if !locked {
-		return nil, nil, fmt.Errorf("another office is using %s", dir)
+	taken := fmt.Errorf("another office is using %s", dir)
+	if old, err := os.Stat(f.lock.Path()); err == nil && old.IsDir() {
+		if !delay.Sleep(ctx, min(oldLease, oldLease-time.Since(old.ModTime()))) {
+			return nil, ctx.Err()
+		} else if now, err := os.Stat(f.lock.Path()); err == nil && !now.ModTime().Equal(old.ModTime()) {
+			return nil, taken
+		}
+		_ = syscall.Rmdir(f.lock.Path()) // which spares the file of an office that has come first
 	}
-	waiting, err := f.readWaiting()
-	if err != nil {
-		return nil, nil, errors.Join(err, f.lock.Close())
+	waiting, cancel := context.WithTimeout(ctx, lockWait)
+	defer cancel()
+	_, err = f.lock.TryLockContext(waiting, lockWait/20)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return nil, taken
 	}
-	return f, waiting, nil
+	return f, err
 }
 
 func (f *folder) pathOf(dir string, id beacon.DrawID) string {
-	return filepath.Join(f.dir, dir, fmt.Sprintf("%s-%x%s", id.Closes().Format("20060102-1504"), id[4:], batchSuffix))
+	return filepath.Join(f.dir, dir, fmt.Sprintf("%s-%x%s", id.Closes().Format(minuteLayout), id[4:], batchSuffix))
 }
 
-// keep takes a batch that is empty, or else is all on the disk.
-func (f *folder) keep(b *draw.Batch) *batch {
-	return &batch{Batch: b, path: f.pathOf(waitingDir, b.ID()), cut: make(chan struct{}), saved: b.Len()}
+func idIn(name string) (id beacon.DrawID, ok bool) {
+	fields := batchName.FindStringSubmatch(name)
+	if fields == nil {
+		return id, false
+	}
+	minute, err := time.Parse(minuteLayout, fields[1])
+	binary.BigEndian.PutUint32(id[:], uint32(minute.Unix()/60))
+	hex.Decode(id[4:], []byte(fields[2]))
+	return id, err == nil
 }
 
-func (f *folder) readWaiting() (waiting []*batch, _ error) {
+func (f *folder) begin(draws *draw.Batch) *file {
+	return &file{draws: draws, path: f.pathOf(waitingDir, draws.ID())}
+}
+
+// waiting returns the files of each batch that may have no stamp yet.
+func (f *folder) waiting() (map[beacon.DrawID][]string, error) {
 	entries, err := os.ReadDir(filepath.Join(f.dir, waitingDir))
-	if err != nil {
-		return nil, err
-	}
+	paths := map[beacon.DrawID][]string{}
 	for _, entry := range entries {
-		path := filepath.Join(f.dir, waitingDir, entry.Name())
-		if filepath.Ext(path) != batchSuffix {
-			continue
-		}
-		b, err := f.read(path)
-		if errors.Is(err, draw.ErrNoDraws) {
-			err = os.Remove(path)
-		} else if err == nil {
-			waiting = append(waiting, b)
-			err = durable.Flush(path) // or a power cut could take back lines that the claim counts
-		}
-		if err != nil {
-			return nil, err
+		if id, ok := idIn(entry.Name()); ok {
+			paths[id] = append(paths[id], filepath.Join(f.dir, waitingDir, entry.Name()))
 		}
 	}
-	return waiting, nil
+	return paths, err
 }
 
-func (f *folder) read(path string) (*batch, error) {
-	file, err := os.Open(path)
+// read returns a batch's copies, of which the first has the most draws. It fails if none has any.
+func (f *folder) read(id beacon.DrawID) (copies []batchCopy, _ error) {
+	waiting, err := f.waiting()
+	for _, path := range append([]string{f.pathOf(retiredDir, id)}, waiting[id]...) {
+		draws, err := f.readFile(id, path)
+		if errors.Is(err, fs.ErrNotExist) {
+			continue
+		} else if _, hasPath := err.(*fs.PathError); err != nil && !hasPath {
+			err = &fs.PathError{Op: "read", Path: path, Err: err}
+		}
+		if err != nil && !errors.Is(err, draw.ErrNoDraws) { // which a crash in the first write leaves
+			slog.Warn("a batch's file cannot be read whole", "why", err)
+		}
+		copies = append(copies, batchCopy{path, draws, err})
+	}
+	slices.SortStableFunc(copies, func(a, b batchCopy) int { return cmp.Compare(b.worth(), a.worth()) })
+	if len(copies) == 0 {
+		return nil, cmp.Or(err, ErrNotOurs)
+	} else if copies[0].draws == nil {
+		return nil, copies[0].err
+	}
+	return copies, nil
+}
+
+// worth puts a longer copy first, and of two as long the sound one.
+func (c batchCopy) worth() int {
+	if c.draws == nil {
+		return 0
+	} else if c.err != nil {
+		return 2*c.draws.Len() - 1
+	}
+	return 2 * c.draws.Len()
+}
+
+func (f *folder) readFile(id beacon.DrawID, path string) (*draw.Batch, error) {
+	in, err := os.Open(path)
 	if err != nil {
 		return nil, err
 	}
-	defer file.Close()
-	b, err := f.organiser.ReadBatch(f.chain, file)
+	defer in.Close()
+	if path != f.pathOf(retiredDir, id) {
+		err = durable.Flush(path) // or a power cut could take back lines that the claim counts
+	}
 	if err != nil {
-		return nil, fmt.Errorf("%s: %w", path, err)
+		return nil, err
 	}
-	return f.keep(b), nil
+	draws, err := f.organiser.ReadBatch(f.chain, in)
+	if draws != nil && draws.ID() != id {
+		return nil, errors.New("it holds another batch than its name says")
+	}
+	return draws, err
 }
 
-// retire may fail or be undone by a crash. The next run then only sends the same claim again.
-func (f *folder) retire(b *batch) { _ = os.Rename(b.path, f.pathOf(retiredDir, b.ID())) }
-
-func (f *folder) readRetired(id beacon.DrawID) (*batch, error) {
-	path := f.pathOf(retiredDir, id)
-	b, err, _ := f.reads.Do(path, func() (any, error) {
-		b, err := f.read(path)
-		if err == nil {
-			_, err = b.Cut()
-			close(b.cut)
-		}
-		return b, err
-	})
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, ErrNotOurs
+// retire replaces no file, and removes one only if the retired copy begins with all of its bytes.
+// It may fail or be undone by a crash. A file serves as well where it is, and the next run tries again.
+func (f *folder) retire(id beacon.DrawID, path string) {
+	retired := f.pathOf(retiredDir, id)
+	if _, err := os.Lstat(retired); errors.Is(err, fs.ErrNotExist) {
+		_ = os.Rename(path, retired)
 	}
-	return b.(*batch), err
-}
-
-// save returns once the draws through a position are on the disk. One caller writes for all who wait.
-func (b *batch) save(position int) error {
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	for b.saved <= position {
-		if b.writing == nil {
-			b.writing = &write{done: make(chan struct{})}
-			go b.write(b.writing, b.saved, b.size)
-		}
-		w := b.writing
-		b.mu.Unlock()
-		<-w.done
-		b.mu.Lock()
-		if w.err != nil {
-			return w.err
+	waiting, _ := f.waiting()
+	for _, path := range waiting[id] {
+		kept, _ := os.ReadFile(retired)
+		if spare, err := os.ReadFile(path); err == nil && bytes.HasPrefix(kept, spare) && durable.Flush(retired) == nil {
+			_ = os.Remove(path)
 		}
 	}
-	return nil
-}
-
-func (b *batch) write(w *write, from int, offset int64) {
-	saved, size, err := b.append(from, offset)
-	b.mu.Lock()
-	defer b.mu.Unlock()
-	if err == nil {
-		b.saved, b.size = saved, size
-	}
-	b.writing, w.err = nil, err
-	close(w.done)
-}
-
-// append writes from the end of what is surely saved. So after a failure it writes the same bytes again.
-func (b *batch) append(from int, offset int64) (saved int, size int64, _ error) {
-	file, err := os.OpenFile(b.path, os.O_WRONLY|os.O_CREATE, 0o600)
-	if err != nil {
-		return 0, 0, err
-	}
-	defer file.Close()
-	out := io.NewOffsetWriter(file, offset)
-	saved, err = b.Save(out, from)
-	if err == nil {
-		err = file.Sync()
-	}
-	if err == nil && from == 0 {
-		err = durable.Flush(filepath.Dir(b.path))
-	}
-	written, _ := out.Seek(0, io.SeekCurrent)
-	return saved, offset + written, err
 }

@@ -29,18 +29,18 @@ const (
 	leastNotice = 5 * time.Second
 	// travel is how long before a block is begun its batch is cut. The claim goes to a mirror, and on to a member.
 	travel = time.Second
-	// mostUnstamped is how many of an office's claims may await their stamps before it cuts no more. A stamp takes
+	// mostUnstamped is how many of an office's claims may await their stamps before it cuts less often. A stamp takes
 	// two blocks, so that is one claim a block in health. When blocks are full, batches grow and the backlog does not.
 	mostUnstamped = 2
-	// mostUnstampedFull is that limit for batches that cannot grow.
-	mostUnstampedFull = 6
+	// longestOpen is after how many blocks a batch is cut all the same.
+	longestOpen = 16
 	// keptInMemory is how long a registered batch stays after it was last used. Its file serves from then on.
 	keptInMemory = time.Minute
 )
 
 var (
-	// ErrBusy reports a plan that got no ticket, because millions of the office's draws are not registered yet.
-	ErrBusy = errors.New("too many draws are waiting for a block")
+	// ErrBusy reports a plan that got no ticket, because the office cannot now be sure to register it. Try again later.
+	ErrBusy = errors.New("the office sells no tickets for now")
 	// ErrClosed reports an office that has been closed. The next one in its folder goes on with its tickets.
 	ErrClosed = errors.New("the office is closed")
 	// ErrNotOurs reports a code that no batch in the office's folder has.
@@ -58,31 +58,31 @@ type Office struct {
 	ctx       context.Context
 	stop      context.CancelCauseFunc
 	work      sync.WaitGroup
+	pulse     pulse
 
 	mu        sync.Mutex
 	open      *batch // nil until the first plan after a cut
 	batches   map[beacon.DrawID]*batch
-	unstamped int
+	unstamped map[*batch]bool
 }
 
-// Open starts an office that keeps its batches in a folder, which no other may use meanwhile. It registers those
-// that an earlier run has left. Keep the folder for as long as you owe receipts: only it can give their paths.
+// Open starts an office that keeps its batches in a folder, which no other may use until this one is closed or its
+// process has ended. It registers those that an earlier run has left, and warns through [log/slog] of a damaged file.
+// Keep the folder for as long as you owe receipts: only it can give their paths.
 func Open(ctx context.Context, c *client.Client, organiser *draw.Organiser, dir string) (*Office, error) {
 	if _, err := c.Lookahead(ctx); err != nil { // a motion may have changed it, and with it the time to cut
 		return nil, err
 	}
-	f, left, err := openFolder(dir, organiser, c.Chain().Hash())
+	f, err := openFolder(ctx, dir, organiser, c.Chain().Hash())
 	if err != nil {
 		return nil, err
 	}
-	o := &Office{client: c, organiser: organiser, folder: f, batches: map[beacon.DrawID]*batch{}}
+	o := &Office{client: c, organiser: organiser, folder: f,
+		batches: map[beacon.DrawID]*batch{}, unstamped: map[*batch]bool{}}
 	o.ctx, o.stop = context.WithCancelCause(context.WithoutCancel(ctx))
 	o.checker = &Checker{client: c, life: o.ctx}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	for _, b := range left {
-		o.batches[b.ID()], o.open = b, b
-		o.cut()
+	if err := o.inherit(); err != nil {
+		return nil, errors.Join(err, o.Close())
 	}
 	o.work.Go(o.keepTime)
 	return o, nil
@@ -99,11 +99,19 @@ func (o *Office) Close() error {
 
 // Submit returns the signed ticket for a plan, once that is on the disk. Calls at the same time share one write.
 // The list is as for [draw.Organiser.Plan]. The ticket closes as late as costs no time, and in 5 s at the soonest.
+// It wraps [ErrBusy] while the mirrors give no current round, or the office's claims are not reaching the chain.
 func (o *Office) Submit(rules draw.Rules, list *draw.List) (*draw.Ticket, error) {
+	if err := o.checkPulse(); err != nil {
+		return nil, err
+	}
 	chain, now := o.client.Chain(), time.Now()
 	_, round := nextCut(chain, now)
 	closes := max(chain.Due(round).Add(-draw.Notice(chain)).Unix(), now.Add(leastNotice).Unix()+1)
-	return o.SubmitFor(rules, list, time.Unix(closes, 0))
+	t, err := o.sell(rules, list, time.Unix(closes, 0))
+	if errors.Is(err, draw.ErrClosed) {
+		return nil, errStalled
+	}
+	return t, err
 }
 
 // SubmitFor is [Office.Submit] for a ticket that closes at a whole second of the caller's choice.
@@ -111,15 +119,27 @@ func (o *Office) SubmitFor(rules draw.Rules, list *draw.List, closes time.Time) 
 	if !closes.After(time.Now()) {
 		return nil, draw.ErrClosed
 	}
+	if err := o.checkPulse(); err != nil {
+		return nil, err
+	}
+	return o.sell(rules, list, closes)
+}
+
+func (o *Office) sell(rules draw.Rules, list *draw.List, closes time.Time) (*draw.Ticket, error) {
 	b, position, err := o.add(rules, list, closes)
 	if err != nil {
 		return nil, err
 	}
 	defer o.work.Done()
-	if err := b.save(position); err != nil {
+	// The disk, or the whole process, may stand still for any time.
+	if err := b.file.save(position); err != nil {
 		return nil, err
+	} else if time.Since(b.begun) > o.blocks(4*longestOpen) {
+		return nil, errStalled
+	} else if !closes.After(time.Now()) {
+		return nil, draw.ErrClosed
 	}
-	return b.Ticket(position), nil
+	return b.file.draws.Ticket(position), nil
 }
 
 func (o *Office) add(rules draw.Rules, list *draw.List, closes time.Time) (*batch, int, error) {
@@ -128,22 +148,32 @@ func (o *Office) add(rules draw.Rules, list *draw.List, closes time.Time) (*batc
 	if o.ctx.Err() != nil {
 		return nil, 0, ErrClosed
 	}
-	if o.open != nil && o.open.Len() == draw.MaxBatch {
-		if o.unstamped >= mostUnstampedFull {
-			return nil, 0, ErrBusy
-		}
+	needsCut := o.open != nil && !o.open.file.hasRoom()
+	if err := o.checkBacklog(needsCut); err != nil {
+		return nil, 0, err
+	} else if needsCut || o.isOpenTooLong() {
 		o.cut()
 	}
 	b := o.open
 	if b == nil {
-		b = o.folder.keep(o.organiser.NewBatch(o.client.Chain(), time.Now()))
+		b = newBatch()
+		b.file = o.folder.begin(o.organiser.NewBatch(o.client.Chain(), b.begun))
+		b.id = b.file.draws.ID()
 	}
-	position, err := b.Add(rules, list, closes)
+	position, err := b.file.draws.Add(rules, list, closes)
 	if err == nil {
-		o.open, o.batches[b.ID()] = b, b
+		o.open, o.batches[b.id] = b, b
 		o.work.Add(1) // the folder stays locked until the caller has saved the plan
 	}
 	return b, position, err
+}
+
+func (o *Office) blocks(count uint64) time.Duration {
+	return time.Duration(count*o.client.Chain().RoundsPerBlock()) * o.client.Chain().Period()
+}
+
+func (o *Office) isOpenTooLong() bool {
+	return o.open != nil && time.Since(o.open.begun) > o.blocks(longestOpen)
 }
 
 // nextCut returns when the next batch is to be cut, and the first round of the block that it is for.
@@ -163,11 +193,11 @@ func (o *Office) keepTime() {
 			return
 		}
 		o.mu.Lock()
-		if o.unstamped < mostUnstamped {
+		if len(o.unstamped) < mostUnstamped || o.isOpenTooLong() {
 			o.cut()
 		}
 		for id, b := range o.batches {
-			if b.stamped && time.Since(b.used) > keptInMemory {
+			if isClosed(b.stamped) && time.Since(b.used) > keptInMemory {
 				delete(o.batches, id)
 			}
 		}
@@ -175,98 +205,44 @@ func (o *Office) keepTime() {
 	}
 }
 
-// cut ends the open batch, if there is one, and has it registered. However late that is, its
-// draws never move to another batch, where they would have a second result.
-func (o *Office) cut() {
-	b := o.open
-	if b == nil {
-		return
-	}
-	o.open = nil
-	o.unstamped++
-	o.work.Go(func() {
-		if o.register(b) != nil {
-			return
-		}
-		o.folder.retire(b)
-		o.mu.Lock()
-		defer o.mu.Unlock()
-		o.unstamped--
-		b.stamped, b.used = true, time.Now()
-	})
-}
-
-// register returns nil once the batch's ID has a final stamp.
-func (o *Office) register(b *batch) error {
-	// After a crash the file must give the same tree, so no claim leaves before all of its plans are saved.
-	for b.save(b.Len()-1) != nil {
-		if !delay.Sleep(o.ctx, time.Second) {
-			return ErrClosed
-		}
-	}
-	claim, _ := b.Cut() // it is not empty
-	close(b.cut)
-	ctx, cancel := context.WithCancel(o.ctx)
-	defer cancel()
-	// With a long lookahead Register has the stamp first, and with a short one the checker does.
-	ended := make(chan error, 2)
-	o.work.Go(func() {
-		_, err := o.client.Register(ctx, claim)
-		ended <- err
-	})
-	o.work.Go(func() {
-		_, err := o.checker.finalParts(ctx, b.ID())
-		ended <- err
-	})
-	return <-ended
-}
-
 // Prove waits until a ticket's batch is cut, and returns the ticket with its path. Whoever has that
 // needs nothing more from the organiser, so send it to the player before the round.
+// For a batch that is read from the folder it waits for the stamp, since the file may be an old copy.
 func (o *Office) Prove(ctx context.Context, code draw.Code) (*draw.Ticket, error) {
 	b, err := o.batchOf(code.ID())
 	if err != nil {
 		return nil, err
 	}
+	return o.prove(ctx, b, code, b.cut)
+}
+
+// prove waits for the batch's stamp, unless sooner is closed first.
+func (o *Office) prove(ctx context.Context, b *batch, code draw.Code, sooner <-chan struct{}) (*draw.Ticket, error) {
 	select {
-	case <-b.cut:
+	case <-sooner:
+	case <-b.stamped:
 	case <-o.ctx.Done():
 		return nil, ErrClosed
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
-	if code.Part() < b.Len() {
-		if t := b.Proved(code.Part()); t.Code == code {
-			return t, nil
-		}
-	}
-	return nil, ErrNotOurs
-}
-
-func (o *Office) batchOf(id beacon.DrawID) (*batch, error) {
-	o.mu.Lock()
-	b := o.batches[id]
-	if b != nil {
+	t, err := b.prove(code)
+	if err == nil { // or a caller who kept asking would keep a mended file from being read
+		o.mu.Lock()
+		defer o.mu.Unlock()
 		b.used = time.Now()
 	}
-	o.mu.Unlock()
-	if b != nil {
-		return b, nil
-	}
-	b, err := o.folder.readRetired(id)
-	if err != nil {
-		return nil, err
-	}
-	o.mu.Lock()
-	defer o.mu.Unlock()
-	o.batches[id], b.stamped, b.used = b, true, time.Now()
-	return b, nil
+	return t, err
 }
 
 // Result waits for the round of a ticket that this folder has given out, and returns its receipt: the ticket
 // with its path and its verified result. The list is the ticket's entrants, or nil. Any call gives the same result.
 func (o *Office) Result(ctx context.Context, code draw.Code, list *draw.List) (*draw.Ticket, error) {
-	t, err := o.Prove(ctx, code)
+	b, err := o.batchOf(code.ID())
+	if err != nil {
+		return nil, err
+	}
+	t, err := o.prove(ctx, b, code, nil)
 	if err != nil {
 		return nil, err
 	}

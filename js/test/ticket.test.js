@@ -64,15 +64,18 @@ test("a series is made as in Go", () => {
 });
 
 test("a batch's file gives the same claim and tickets as in Go, and shows damage", async () => {
-  const batch = Batch.read(organiser, all.chain, all.batch + '{"closes":18');
-  assert.equal(Batch.read(organiser, all.chain, batch.lines(0)).cut(), all.claims.batch);
+  const batch = Batch.read(organiser, all.chain, Buffer.from(all.batch + '{"closes":18'));
+  assert.equal(Batch.read(organiser, all.chain, Buffer.from(batch.lines(0))).cut(), all.claims.batch);
   assert.equal(batch.cut(), all.claims.batch);
   assert.deepEqual(batch.proved(4), JSON.parse(named("a last leaf, which closes later").ticket));
   assert.deepEqual(
     await batch.signed(1, await organiser.platformKey()),
     JSON.parse(named("a path that is held back").ticket),
   );
-  assert.throws(() => Batch.read(organiser, all.chain, all.batch.replace('"count":8', '"count":9')), /line 2/);
+  const damaged = Batch.read(organiser, all.chain, Buffer.from(all.batch.replace('"count":8', '"count":9')));
+  assert.match(damaged.damage, /line 2/);
+  const has = (part) => damaged.has(tickets.parseCode(batch.proved(part).ticket));
+  assert.deepEqual([0, 1, 2, 3, 4].map(has), [false, true, true, true, true]);
 });
 
 test("a bundle checks receipts with no mirror", () => {

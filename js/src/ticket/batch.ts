@@ -5,11 +5,12 @@ import { concat, fromHex, hash, toHex, u32, u64, view } from "../bytes.js";
 import type { Organiser } from "../draw/organiser.js";
 import { check, malformed } from "../errors.js";
 import { hex, int, object, parse } from "../json.js";
+import type { Claim } from "../registry/claim.js";
 import { checkWindow, codeText, LEAF_DIGITS, type Place } from "../registry/code.js";
 import { PartTree } from "../registry/parts.js";
 import { signClaim } from "./series.js";
 import { batchTerms, claimIdOf, leafOf, type Ticket, type TicketPlan } from "./ticket.js";
-import { openMinute } from "./claims.js";
+import { MAX_BATCH, openMinute } from "./claims.js";
 
 interface Head {
   readonly version: number;
@@ -22,11 +23,34 @@ interface Head {
 
 const headShape = object<Head>({ version: int, chain: hex(32), organiser: hex(32), minute: int, secret: hex(32) });
 
+interface Part {
+  readonly closes: number;
+  readonly plan: TicketPlan;
+  readonly leaf: Uint8Array;
+}
+
+const LOST: Part = { closes: 0, plan: {} as TicketPlan, leaf: new Uint8Array(32) };
+/** It is less than any draw's line, and so bounds how many draws some damaged text has held. */
+const SHORTEST_PART = 32;
+/** After how many damaged lines in a row a file is given up. With a damaged head, all are. */
+const MOST_DAMAGED = 64;
+
+/** A whole file may be longer than any string. */
+function* linesOf(file: Uint8Array): Generator<string, undefined> {
+  const decoder = new TextDecoder();
+  for (let start = 0, end; start < file.length; start = end) {
+    end = file.indexOf(10, start) + 1 || file.length;
+    yield decoder.decode(file.subarray(start, end));
+  }
+}
+
 export class Batch {
   /** The ID of its claim, in hexadecimal. */
   readonly claim: string;
+  /** Why some of its file could not be read. */
+  damage?: string;
   readonly #label: string;
-  readonly #parts: { closes: number; plan: TicketPlan; leaf: Uint8Array }[] = [];
+  #parts: Part[] = [];
   #tree?: PartTree;
 
   private constructor(
@@ -43,27 +67,72 @@ export class Batch {
     return new Batch(organiser, { version: 1, chain: chain.hash, organiser: organiser.key, minute, secret });
   }
 
-  /** Reads a batch's file, but for a last line that a crash has cut short. It gives nothing if there is no draw. */
-  static read(organiser: Organiser, chain: string, file: string): Batch | undefined {
-    const [first, ...lines] = file.split("\n").slice(0, -1);
-    if (lines.length === 0) return undefined;
+  /**
+   * Reads a batch's file, but for a last line that a crash has cut short. It gives nothing if there is no draw. If only
+   * some are damaged, it sets `damage`, and the others keep their positions. A lost draw's leaf is zero.
+   */
+  static read(organiser: Organiser, chain: string, file: Uint8Array): Batch | undefined {
+    const lines = linesOf(file);
+    const first = lines.next().value;
+    if (!first?.endsWith("\n")) return undefined;
     const head = headShape(parse(first), "batch");
-    check(head.version === 1, `the batch is of version ${head.version}, and only 1 is known`);
+    if (head.version !== 1) throw malformed(`the batch is of version ${head.version}, and only 1 is known`);
+    const batch = new Batch(organiser, head);
+    let [number, damaged, size] = [1, 0, 0];
+    for (const line of lines) {
+      number++;
+      const isSound = batch.#readPart(line, size / SHORTEST_PART);
+      [damaged, size] = isSound ? [0, 0] : [damaged + 1, size + line.length];
+      if (!isSound && line.endsWith("\n")) batch.damage ??= `the batch's file is damaged at line ${number}`;
+      if (damaged === MOST_DAMAGED) break;
+    }
+    // Only a sound draw shows that the head is not damaged.
+    if (batch.size === 0 && batch.damage) throw malformed(batch.damage);
+    if (batch.size === 0) return undefined;
     check(head.chain === chain, `the batch is for the chain ${head.chain}`);
     check(head.organiser === organiser.key, `the batch needs the key of the organiser ${head.organiser}`);
-    const batch = new Batch(organiser, head);
-    const damaged = lines.findIndex((line) => !batch.#readPart(line));
-    if (damaged >= 0) throw malformed(`the batch's file is damaged at line ${damaged + 2}`);
     return batch;
   }
 
-  #readPart(line: string): boolean {
+  /** Adds a line's draw at the position that its check shows, if no more than so many before it are lost. */
+  #readPart(line: string, mayLack: number): boolean {
     try {
       const { closes, check, ...plan } = JSON.parse(line) as TicketPlan & { closes: number; check: number };
-      return view(this.#parts[this.add(plan, closes)].leaf).getUint32(0) === check;
+      for (let part = this.size; part <= this.size + mayLack && part < MAX_BATCH; part++) {
+        const leaf = this.#leaf(part, plan, closes);
+        if (view(leaf).getUint32(0) !== check) continue;
+        while (this.size < part) this.#parts.push(LOST);
+        this.#parts.push({ closes, plan, leaf });
+        return true;
+      }
     } catch {
-      return false;
+      // it is no draw
     }
+    return false;
+  }
+
+  #leaf(part: number, plan: TicketPlan, closes: number): Uint8Array {
+    return leafOf(plan, this.head.chain, this.#salt(part), checkWindow(this.#place(part, closes)));
+  }
+
+  /** A batch with the same ID and only the first draws. */
+  first(count: number): Batch {
+    if (count === this.size) return this;
+    const first = new Batch(this.organiser, this.head);
+    first.#parts = this.#parts.slice(0, count);
+    return first;
+  }
+
+  /** The draws that a claim holds, cut, unless the batch lacks any of them. */
+  registered({ count, root }: Claim): Batch | undefined {
+    if (count < 1 || count > this.size) return undefined;
+    const first = this.first(count);
+    first.cut();
+    return toHex(first.#tree!.root) === root ? first : undefined;
+  }
+
+  has(place: Place): boolean {
+    return place.part < this.size && this.#ticket(place.part).ticket === codeText(place);
   }
 
   get size(): number {
@@ -72,8 +141,7 @@ export class Batch {
 
   /** Gives a valid plan the next position, and returns that. It closes so many seconds after 1970. */
   add(plan: TicketPlan, closes: number): number {
-    const leaf = leafOf(plan, this.head.chain, this.#salt(this.size), checkWindow(this.#place(this.size, closes)));
-    return this.#parts.push({ closes, plan, leaf }) - 1;
+    return this.#parts.push({ closes, plan, leaf: this.#leaf(this.size, plan, closes) }) - 1;
   }
 
   /** The file's lines for the draws from a position on. */

@@ -1,89 +1,109 @@
 // Where an office keeps its batches. The files are the same as those of the Go package.
-import { constants, mkdir, open, readdir, readFile, rename, rm } from "node:fs/promises";
-import { utf8 } from "../bytes.js";
+import { lstat, mkdir, readdir, readFile, realpath, rename, rm } from "node:fs/promises";
+import { toHex, u32 } from "../bytes.js";
 import type { Organiser } from "../draw/organiser.js";
-import { within } from "../errors.js";
+import { malformed, TallyglassError, within } from "../errors.js";
+import { MINUTE } from "../registry/id.js";
 import { Batch } from "./batch.js";
+import { sync } from "./file.js";
 import { idOf } from "./parts.js";
 
-/** Writes bytes at a position, and has all of the file or folder reach the disk. */
-async function sync(path: string, bytes: Uint8Array = new Uint8Array(), position = 0): Promise<void> {
-  const file = await open(path, bytes.length > 0 ? constants.O_WRONLY | constants.O_CREAT : "r", 0o600);
-  try {
-    for (let done = 0; done < bytes.length;) {
-      done += (await file.write(bytes, done, bytes.length - done, position + done)).bytesWritten;
-    }
-    await file.sync();
-  } finally {
-    await file.close();
-  }
+/** It also fits the names that programs give to a second copy of a file. */
+const NAME = /(\d{4})(\d\d)(\d\d)-(\d\d)(\d\d)-([0-9a-f]{40})/;
+
+/** One file of a batch. A folder from a backup may have several, of any age. */
+export interface Copy {
+  readonly path: string;
+  /** The draws that could be read. */
+  readonly batch?: Batch;
+  /** Why that is not all. */
+  readonly error?: Error;
 }
+
+/** A crash in a batch's first write leaves such a file. */
+export class NoDraws extends TallyglassError {}
+
+/** It puts a longer copy first, and of two as long the sound one. */
+const worth = ({ batch, error }: Copy) => (batch ? 2 * batch.size - (error ? 1 : 0) : 0);
+
+const isMissing = (error: unknown) => (error as { code?: string }).code === "ENOENT";
 
 /** A batch's file moves from `waiting` to `done` when its ID has a final stamp. */
 export class Folder {
-  readonly #written = new WeakMap<Batch, { parts: number; bytes: number; writing?: Promise<void> }>();
-
   constructor(
     readonly dir: string,
     readonly organiser: Organiser,
     readonly chain: string,
   ) {}
 
+  /** Any folder above may be new too, and a power cut must not take its name back. */
   async make(): Promise<void> {
     for (const state of ["waiting", "done"]) await mkdir(`${this.dir}/${state}`, { recursive: true, mode: 0o700 });
-    for (const dir of [this.dir, `${this.dir}/..`]) await sync(dir);
-  }
-
-  /** The batches that an earlier run has left with no stamp. */
-  async waiting(): Promise<Batch[]> {
-    const batches: Batch[] = [];
-    const names = await readdir(`${this.dir}/waiting`);
-    for (const path of names.filter((name) => name.endsWith(".jsonl")).map((name) => `${this.dir}/waiting/${name}`)) {
-      await sync(path); // or a power cut could take back lines that the claim counts
-      const batch = await this.#read(path);
-      if (batch) batches.push(batch);
-      else await rm(path);
-    }
-    return batches;
-  }
-
-  /** Returns once the draws that the batch has now are on the disk. One caller writes for all who wait. */
-  async save(batch: Batch): Promise<void> {
-    const written = this.#written.get(batch) ?? { parts: 0, bytes: 0 };
-    this.#written.set(batch, written);
-    // It writes from the end of what is surely saved. So after a failure it writes the same bytes again.
-    const write = async () => {
-      const [parts, bytes] = [batch.size, utf8(batch.lines(written.parts))];
-      await sync(this.#path("waiting", batch.claim), bytes, written.bytes);
-      if (written.parts === 0) await sync(`${this.dir}/waiting`);
-      [written.parts, written.bytes] = [parts, written.bytes + bytes.length];
-    };
-    for (const wanted = batch.size; written.parts < wanted;) {
-      written.writing ??= write().finally(() => (written.writing = undefined));
-      await written.writing;
+    for (const state of ["waiting", "done", "."]) await sync(`${this.dir}/${state}`);
+    const names = (await realpath(this.dir)).split("/");
+    for (let depth = 1; depth < names.length; depth++) {
+      await sync(`${names.slice(0, depth).join("/")}/`).catch((error) => {
+        if (!["EACCES", "EPERM", "EINVAL", "ENOTSUP", "EROFS"].includes(error.code)) throw error;
+      });
     }
   }
 
-  /** It may fail or be undone by a crash. The next run then only sends the same claim again. */
-  async retire({ claim }: Batch): Promise<void> {
-    await rename(this.#path("waiting", claim), this.#path("done", claim)).catch(() => {});
+  /** The files of each batch that may have no stamp yet. */
+  async waiting(): Promise<Map<string, string[]>> {
+    const paths = new Map<string, string[]>();
+    for (const name of await readdir(`${this.dir}/waiting`)) {
+      const [, year, month, day, hour, minute, digest] = NAME.exec(name) ?? [];
+      const time = Date.parse(`${year}-${month}-${day}T${hour}:${minute}Z`);
+      if (!digest || !(time >= 0)) continue;
+      const claim = toHex(u32(time / MINUTE)) + digest;
+      paths.set(claim, [...(paths.get(claim) ?? []), `${this.dir}/waiting/${name}`]);
+    }
+    return paths;
   }
 
-  async retired(claim: string): Promise<Batch | undefined> {
-    return this.#read(this.#path("done", claim)).catch((error: { code?: string }) => {
-      if (error.code === "ENOENT") return undefined;
-      throw error;
-    });
+  /** A batch's copies, of which the first has the most draws. It fails if there are only unreadable ones. */
+  async read(claim: string): Promise<Copy[]> {
+    const [copies, retired]: [Copy[], string] = [[], this.path("done", claim)];
+    for (const path of [retired, ...((await this.waiting()).get(claim) ?? [])]) {
+      try {
+        if (path !== retired) await sync(path); // or a power cut could take back lines that the claim counts
+        const file = await readFile(path);
+        const batch = within(path, () => Batch.read(this.organiser, this.chain, file));
+        if (!batch) throw new NoDraws("malformed", `${path}: the file holds no draw of a batch`);
+        if (batch.claim !== claim) throw malformed(`${path}: it holds another batch than its name says`);
+        copies.push({ path, batch, error: batch.damage ? malformed(`${path}: ${batch.damage}`) : undefined });
+      } catch (error) {
+        if (!isMissing(error)) copies.push({ path, error: error as Error });
+      }
+    }
+    for (const { error } of copies) {
+      if (error && !(error instanceof NoDraws)) console.warn(`a batch's file cannot be read whole: ${error.message}`);
+    }
+    copies.sort((a, b) => worth(b) - worth(a));
+    if (copies.length > 0 && !copies[0].batch) throw copies[0].error;
+    return copies;
   }
 
-  async #read(path: string): Promise<Batch | undefined> {
-    const file = await readFile(path, "utf8");
-    const batch = within(path, () => Batch.read(this.organiser, this.chain, file));
-    if (batch) this.#written.set(batch, { parts: batch.size, bytes: 0 });
-    return batch;
+  /**
+   * It replaces no file, and removes one only if the retired copy begins with all of its bytes. It may fail or be undone
+   * by a crash. A file serves as well where it is, and the next run tries again.
+   */
+  async retire(claim: string, path: string): Promise<void> {
+    const retired = this.path("done", claim);
+    try {
+      if (await lstat(retired).then(() => false, isMissing)) await rename(path, retired);
+      for (const other of (await this.waiting()).get(claim) ?? []) {
+        const [kept, spare] = [await readFile(retired), await readFile(other)];
+        if (!spare.equals(kept.subarray(0, spare.length))) continue;
+        for (const path of [retired, `${this.dir}/done`]) await sync(path);
+        await rm(other);
+      }
+    } catch {
+      // as said above
+    }
   }
 
-  #path(state: string, claim: string): string {
+  path(state: "waiting" | "done", claim: string): string {
     return `${this.dir}/${state}/${idOf({ claim }).slice(0, 13)}-${claim.slice(8)}.jsonl`;
   }
 }

@@ -1,33 +1,35 @@
 // Giving out tickets in batches, in Node.
-import { lock } from "proper-lockfile";
 import type { Chain } from "../beacon/chain.js";
 import type { CallOptions, Client } from "../client/client.js";
 import { orAbort, sleep } from "../client/http.js";
 import type { Organiser } from "../draw/organiser.js";
 import type { Draw } from "../draw/plan.js";
 import type { Entrants } from "../draw/receipt.js";
-import { check, hasCode, TallyglassError } from "../errors.js";
-import { codeText } from "../registry/code.js";
+import { check, hasCode, invalid, TallyglassError } from "../errors.js";
 import { Batch } from "./batch.js";
 import { Checker } from "./checker.js";
-import { Folder } from "./folder.js";
+import { BatchFile } from "./file.js";
+import { Folder, NoDraws } from "./folder.js";
+import { checkBacklog, overdueAt, PATIENCE, Pulse, SILENCE, stalled } from "./guards.js";
+import { Held, NOT_OURS } from "./held.js";
+import { lockFolder } from "./lock.js";
 import { codeOn } from "./parts.js";
 import { makeTicketPlan, type Ticket } from "./ticket.js";
-import { blockTime, closingGap, lookahead, MAX_BATCH } from "./claims.js";
+import { blockTime, closingGap, lookahead } from "./claims.js";
 
 /** How many seconds a ticket has to reach its buyer, unless its closing second is chosen. */
 const LEAST_NOTICE = 5;
 /** How long before a block is begun its batch is cut. The claim goes to a mirror, and on to a member. */
 const TRAVEL = 1000;
 /**
- * How many of an office's claims may await their stamps before it cuts no more. A stamp takes two blocks, so that is one
- * claim a block in health. When blocks are full, batches grow and the backlog does not. Full batches cannot grow.
+ * How many of an office's claims may await their stamps before it cuts less often. A stamp takes two blocks, so that is
+ * one claim a block in health. When blocks are full, batches grow and the backlog does not.
  */
-const [MOST_UNSTAMPED, MOST_UNSTAMPED_FULL] = [2, 6];
+const MOST_UNSTAMPED = 2;
+/** After how many blocks a batch is cut all the same. */
+const LONGEST_OPEN = 16;
 /** How long a registered batch stays after it was last used. Its file serves from then on. */
 const KEPT_IN_MEMORY = 60_000;
-
-const NOT_OURS = "the office did not give this ticket out";
 
 /** When the next batch is to be cut, and the first round of the block that it is for. */
 function nextCut(chain: Chain, now: number): { at: number; round: number } {
@@ -36,13 +38,6 @@ function nextCut(chain: Chain, now: number): { at: number; round: number } {
   const rounds = block / period;
   const round = Math.ceil(chain.roundAt(now + ahead) / rounds) * rounds + 1;
   return { at: +chain.due(round) - ahead, round };
-}
-
-interface Held {
-  /** It settles once the batch is cut, and its tickets have paths. */
-  readonly cut: Promise<Batch | undefined>;
-  /** When it was last used. A batch with no stamp yet has no such time, and stays. */
-  used?: number;
 }
 
 /**
@@ -54,93 +49,89 @@ export class Office {
   readonly #checker: Checker;
   readonly #folder: Folder;
   readonly #key: CryptoKey;
-  readonly #held = new Map<string, Held>();
-  /** How to end the work for each claim that has no stamp yet. */
-  readonly #unstamped = new Map<AbortController, Promise<void>>();
+  readonly #unlock: () => void;
   readonly #life = new AbortController();
-  #open?: { batch: Batch; release: (batch?: Batch) => void };
-  #unlock?: () => Promise<void>;
+  readonly #pulse: Pulse;
+  readonly #held = new Map<string, Held>();
+  readonly #reads = new Map<string, Promise<Held | undefined>>();
+  readonly #unstamped = new Set<Held>();
+  /** All that may still touch the folder, with how to end it. */
+  readonly #work = new Map<AbortController, Promise<unknown>>();
+  #open?: { held: Held; file: BatchFile; begun: number };
 
-  private constructor(client: Client, folder: Folder, key: CryptoKey) {
+  private constructor(client: Client, folder: Folder, key: CryptoKey, unlock: () => void) {
     [this.#client, this.#checker, this.#folder, this.#key] = [client, new Checker(client), folder, key];
+    [this.#unlock, this.#pulse] = [unlock, new Pulse(client, this.#life.signal)];
   }
 
   /**
-   * Starts an office that keeps its batches in a folder, which no other may use meanwhile. It registers those that an
-   * earlier run has left. Keep the folder for as long as you owe receipts: only it can give their paths.
+   * Starts an office that keeps its batches in a folder, which no other may use until this one is closed or its process
+   * has ended. It registers those that an earlier run has left, and warns on the console of a damaged file. Keep the
+   * folder for as long as you owe receipts: only it can give their paths.
    */
   static async open(client: Client, organiser: Organiser, dir: string, options: CallOptions = {}): Promise<Office> {
     if (!dir) throw new TypeError("an office needs a folder for its batches");
     await client.lookahead(options); // a motion may have changed it, and with it the time to cut
     const folder = new Folder(dir, organiser, client.chain.hash);
-    const office = new Office(client, folder, await organiser.platformKey());
     await folder.make();
-    office.#unlock = await lock(dir, {
-      lockfilePath: `${dir}/lock`,
-      retries: { retries: 12, factor: 1 }, // the lock of a run that has crashed lapses in 10 s
-      onCompromised: () => void office.close(),
-    });
+    const office = new Office(client, folder, await organiser.platformKey(), await lockFolder(dir, options.signal));
     try {
-      for (const batch of await folder.waiting()) {
-        office.#begin(batch);
-        office.#cut();
-      }
+      for (const claim of (await folder.waiting()).keys()) await office.#inherit(claim);
     } catch (error) {
       await office.close();
       throw error;
     }
-    office.#keepTime().catch(() => {}); // it ends only when the office is closed
+    office.#run((signal) => office.#keepTime(signal));
     return office;
   }
 
   /** Stops the office at once. Tickets whose batch is not registered yet need the folder to be opened again. */
   async close(): Promise<void> {
     const closed = new TallyglassError("unavailable", "the office is closed");
-    for (const end of [this.#life, ...this.#unstamped.keys()]) end.abort(closed);
+    for (const end of [this.#life, ...this.#work.keys()]) end.abort(closed);
     this.#checker.abort(closed);
-    this.#open?.release();
-    await Promise.allSettled([...this.#unstamped.values(), this.#open && this.#folder.save(this.#open.batch)]);
-    await this.#unlock?.().catch(() => {}); // it may be released or lost already
+    this.#open?.held.settle(closed);
+    await Promise.allSettled([...this.#work.values(), this.#open?.file.save()]);
+    this.#unlock();
   }
 
   /**
    * Gives the signed ticket for a plan, once that is on the disk. Calls at the same time share one write. Unless
-   * `closes` names a whole second, the ticket closes as late as costs no time, and in 5 s at the soonest.
+   * `closes` names a whole second, the ticket closes as late as costs no time, and in 5 s at the soonest. It fails as
+   * `unavailable` while the mirrors give no current round, or the office's claims are not reaching the chain.
    */
   async submit({ closes, ...draw }: Draw & { closes?: Date }): Promise<Ticket> {
     this.#life.signal.throwIfAborted();
-    const [{ chain }, now] = [this.#client, Date.now()];
+    const { chain } = this.#client;
+    const plan = makeTicketPlan(chain, draw);
+    await this.#pulse.check();
+    this.#life.signal.throwIfAborted();
+    const now = Date.now();
     const free = +chain.due(nextCut(chain, now).round) - closingGap(chain);
     const second = closes ? +closes / 1000 : Math.floor(Math.max(free / 1000, now / 1000 + LEAST_NOTICE + 1));
     check(Number.isInteger(second) && 1000 * second < Date.UTC(10000), "a ticket closes at a whole second");
-    if (1000 * second <= now) throw new TallyglassError("too-late", "the ticket's closing second has passed");
-    const plan = makeTicketPlan(chain, draw);
-    if (this.#open?.batch.size === MAX_BATCH) {
-      const isBusy = this.#unstamped.size >= MOST_UNSTAMPED_FULL;
-      if (isBusy) throw new TallyglassError("unavailable", "too many draws are waiting for a block");
-      this.#cut();
-    }
-    const batch = this.#open?.batch ?? this.#begin(Batch.start(this.#folder.organiser, chain, now));
-    const part = batch.add(plan, second);
-    await this.#folder.save(batch);
-    this.#life.signal.throwIfAborted(); // an office that has taken the folder over may have cut the batch sooner
-    return batch.signed(part, this.#key);
+    const tooLate = () => new TallyglassError("too-late", "the ticket's closing second has passed");
+    if (1000 * second <= now) throw tooLate();
+    const needsCut = this.#open?.file.hasRoom === false;
+    checkBacklog(this.#unstamped, needsCut);
+    if (needsCut || this.#isOpenTooLong()) this.#cut();
+    const { file, begun } = this.#open ?? this.#begin(now);
+    const part = file.batch.add(plan, second);
+    await file.save();
+    const ticket = await file.batch.signed(part, this.#key);
+    // The disk, or the whole process, may stand still for any time.
+    if (Date.now() - begun > 4 * LONGEST_OPEN * blockTime(chain)) throw stalled();
+    if (1000 * second <= Date.now()) throw closes ? tooLate() : stalled();
+    return ticket;
   }
 
   /**
    * Waits until a ticket's batch is cut, and gives the ticket with its path. Whoever has that needs nothing more from
-   * the organiser, so send it to the player before the round.
+   * the organiser, so send it to the player before the round. For a batch that is read from the folder it waits for the
+   * stamp, since the file may be an old copy.
    */
   async prove(code: string, { signal }: CallOptions = {}): Promise<Ticket> {
-    const place = codeOn(this.#client.chain.hash, code);
-    const held = this.#held.get(place.claim) ?? this.#recall(place.claim);
-    held.used &&= Date.now();
-    const batch = await orAbort(held.cut, signal);
-    this.#life.signal.throwIfAborted();
-    check(batch && place.part < batch.size, NOT_OURS);
-    const ticket = batch.proved(place.part);
-    check(ticket.ticket === codeText(place), NOT_OURS);
-    return ticket;
+    return this.#prove(code, "provable", signal);
   }
 
   /**
@@ -148,29 +139,83 @@ export class Office {
    * its verified result. Any call gives the same result. It fails as `withheld` if there will never be one.
    */
   async result(code: string, { entrants, signal }: CallOptions & { entrants?: Entrants } = {}): Promise<Ticket> {
-    const ticket = await this.prove(code, { signal });
+    const ticket = await this.#prove(code, "stamped", signal);
     const { result, why } = await this.#checker.wait({ code, ticket, entrants }, { signal });
     if (!result) throw new TallyglassError("withheld", `the ticket is withheld: ${why}`);
     return { ...ticket, result };
   }
 
-  #recall(claim: string): Held {
-    const held = { cut: this.#folder.retired(claim), used: Date.now() };
+  async #prove(code: string, stage: "provable" | "stamped", signal?: AbortSignal): Promise<Ticket> {
+    const place = codeOn(this.#client.chain.hash, code);
+    const held = await this.#heldOf(place.claim);
+    check(held, NOT_OURS);
+    await orAbort(held[stage], signal);
+    this.#life.signal.throwIfAborted();
+    return held.prove(place);
+  }
+
+  /** The work may fail only because the office is closed. */
+  #run(work: (signal: AbortSignal) => Promise<unknown>): void {
+    const end = new AbortController();
+    const done = work(end.signal).catch(() => {});
+    this.#work.set(end, done);
+    void done.then(() => {
+      end.abort();
+      this.#work.delete(end);
+    });
+  }
+
+  /** Takes up a batch that an earlier run has left. It fails only if the folder is not this office's to use. */
+  async #inherit(claim: string): Promise<void> {
+    const read = () => this.#heldOf(claim).then(() => true);
+    await read().catch((error) => {
+      if (hasCode(error, "invalid") || error.code === "EACCES") throw error;
+      if (error instanceof NoDraws) return;
+      this.#run(async (signal) => {
+        do await sleep(PATIENCE * blockTime(this.#client.chain), signal);
+        while (!(await read().catch(() => false)));
+      });
+    });
+  }
+
+  /** Reads a batch from the folder, unless it is in memory. */
+  async #heldOf(claim: string): Promise<Held | undefined> {
+    const known = this.#held.get(claim) ?? this.#reads.get(claim);
+    if (known) return known;
+    const read = this.#recall(claim).finally(() => this.#reads.delete(claim));
+    this.#reads.set(claim, read);
+    return read;
+  }
+
+  async #recall(claim: string): Promise<Held | undefined> {
+    const copies = await this.#folder.read(claim);
+    this.#life.signal.throwIfAborted();
+    if (copies.length === 0) return undefined;
+    const held = new Held(claim, copies);
     this.#held.set(claim, held);
-    held.cut.then((batch) => batch?.cut()).catch(() => this.#held.delete(claim));
+    if (copies[0].path !== this.#folder.path("done", claim)) this.#await(held);
+    this.#run((signal) => this.#register(held, signal));
     return held;
   }
 
-  #begin(batch: Batch): Batch {
-    this.#held.set(batch.claim, { cut: new Promise((release) => (this.#open = { batch, release })) });
-    return batch;
+  #begin(begun: number): { file: BatchFile; begun: number } {
+    const batch = Batch.start(this.#folder.organiser, this.#client.chain, begun);
+    const [held, file] = [new Held(batch.claim), new BatchFile(batch, this.#folder.path("waiting", batch.claim))];
+    this.#held.set(batch.claim, held);
+    this.#open = { held, file, begun };
+    return this.#open;
+  }
+
+  #isOpenTooLong(): boolean {
+    return !!this.#open && Date.now() - this.#open.begun > LONGEST_OPEN * blockTime(this.#client.chain);
   }
 
   /** Cuts a batch just before each block is begun. An earlier cut would get its draws no sooner a round. */
-  async #keepTime(): Promise<never> {
+  async #keepTime(signal: AbortSignal): Promise<never> {
     for (;;) {
-      await sleep(nextCut(this.#client.chain, Date.now()).at + 1 - Date.now(), this.#life.signal);
-      if (this.#unstamped.size < MOST_UNSTAMPED) this.#cut();
+      await sleep(nextCut(this.#client.chain, Date.now()).at + 1 - Date.now(), signal);
+      signal.throwIfAborted();
+      if (this.#unstamped.size < MOST_UNSTAMPED || this.#isOpenTooLong()) this.#cut();
       for (const [claim, { used }] of this.#held) {
         if (used && Date.now() - used > KEPT_IN_MEMORY) this.#held.delete(claim);
       }
@@ -180,29 +225,29 @@ export class Office {
   /** However late a batch is registered, its draws never move to another, where they would have a second result. */
   #cut(): void {
     if (!this.#open) return;
-    const [{ batch, release }, end] = [this.#open, new AbortController()];
+    const { held, file } = this.#open;
     this.#open = undefined;
-    const work = this.#register(batch, release, end.signal)
-      .catch(() => release()) // the office is closed, or its client has met a conflict, which `result` reports
-      .finally(() => {
-        end.abort();
-        this.#unstamped.delete(end);
-      });
-    this.#unstamped.set(end, work);
+    this.#await(held);
+    this.#run(() => file.save()); // the folder stays locked while a write hangs
+    this.#run(async (signal) => {
+      // After a crash the file must give the same tree, so the claim counts only what is saved.
+      const { saved, isExact } = await file.end(SILENCE);
+      if (saved === 0) {
+        this.#held.delete(held.claim);
+        return held.settle(invalid(NOT_OURS));
+      }
+      held.cut(file.path, file.batch.first(saved), isExact);
+      await this.#register(held, signal);
+    });
   }
 
-  async #register(batch: Batch, release: (batch: Batch) => void, signal: AbortSignal): Promise<void> {
-    // After a crash the file must give the same tree, so no claim leaves before all of its plans are saved.
-    const save = (): Promise<void> => this.#folder.save(batch).catch(() => sleep(1000, signal).then(save));
-    await save();
-    const claim = batch.cut();
-    release(batch);
-    const registered = this.#client.register(claim, { signal }).catch((error) => {
-      if (!hasCode(error, "void") && !hasCode(error, "taken")) throw error;
-    });
-    // With a long lookahead `register` has the stamp first, and with a short one the checker does.
-    await Promise.race([registered, this.#checker.finalParts(batch, signal)]);
-    await this.#folder.retire(batch);
-    this.#held.get(batch.claim)!.used = Date.now();
+  #await(held: Held): void {
+    held.overdue = overdueAt(this.#client.chain, held.claim);
+    this.#unstamped.add(held);
+    void held.stamped.then(() => this.#unstamped.delete(held));
+  }
+
+  #register(held: Held, signal: AbortSignal): Promise<void> {
+    return held.register(this.#checker, this.#folder, signal).catch((error) => held.settle(error));
   }
 }

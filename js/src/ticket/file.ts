@@ -1,0 +1,76 @@
+// Saving the draws of an open batch.
+import { constants, open, rm, truncate } from "node:fs/promises";
+import { utf8 } from "../bytes.js";
+import { orAbort } from "../client/http.js";
+import type { Batch } from "./batch.js";
+import { MAX_BATCH } from "./claims.js";
+import { stalled } from "./guards.js";
+
+/** Has all of a file or a folder reach the disk. */
+export async function sync(path: string): Promise<void> {
+  const file = await open(path, "r");
+  await file.sync().finally(() => file.close());
+}
+
+/** Its first failed write is its last: the batch ends at what was saved. */
+export class BatchFile {
+  /** How many draws are on the disk, and in how many bytes. */
+  #saved = 0;
+  #size = 0;
+  #writing?: Promise<void>;
+  #failure?: unknown;
+  /** Whether the disk may hold more than was saved. */
+  #isLong = false;
+
+  constructor(
+    readonly batch: Batch,
+    readonly path: string,
+  ) {}
+
+  get hasRoom(): boolean {
+    return !this.#failure && this.batch.size < MAX_BATCH;
+  }
+
+  /** Returns once the draws that the batch has now are on the disk. One caller writes for all who wait. */
+  async save(): Promise<void> {
+    for (const wanted = this.batch.size; this.#saved < wanted;) {
+      if (this.#failure && !this.#writing) throw this.#failure;
+      this.#writing ??= this.#write().finally(() => (this.#writing = undefined));
+      await this.#writing;
+    }
+  }
+
+  /** Waits for the last writes, but not for a disk that hangs. No ticket leaves for a draw that it does not count. */
+  async end(wait: number): Promise<{ saved: number; isExact: boolean }> {
+    await orAbort(this.save(), AbortSignal.timeout(wait)).catch(() => (this.#failure ??= stalled()));
+    return { saved: this.#saved, isExact: !this.#failure || (!this.#writing && !this.#isLong) };
+  }
+
+  async #write(): Promise<void> {
+    const [count, bytes] = [this.batch.size, utf8(this.batch.lines(this.#saved))];
+    await this.#append(bytes).catch((error) => (this.#failure ??= error));
+    if (this.#failure) await this.#takeBack().catch(() => (this.#isLong = true));
+    else [this.#saved, this.#size] = [count, this.#size + bytes.length];
+  }
+
+  async #append(bytes: Uint8Array): Promise<void> {
+    const file = await open(this.path, constants.O_WRONLY | (this.#size === 0 ? constants.O_CREAT : 0), 0o600);
+    try {
+      if ((await file.stat()).size !== this.#size) throw new Error(`another program has changed ${this.path}`);
+      for (let done = 0; done < bytes.length;) {
+        done += (await file.write(bytes, done, bytes.length - done, this.#size + done)).bytesWritten;
+      }
+      await file.sync();
+    } finally {
+      await file.close();
+    }
+    if (this.#size === 0) await sync(this.path.slice(0, this.path.lastIndexOf("/")));
+  }
+
+  /** Removes what a failed write has left, which needs no room on the disk. */
+  async #takeBack(): Promise<void> {
+    if (this.#size === 0) return rm(this.path);
+    await truncate(this.path, this.#size);
+    await sync(this.path);
+  }
+}

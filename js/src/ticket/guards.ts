@@ -1,0 +1,88 @@
+// An office sells only while it has reason to think that the ticket will be registered.
+import type { Chain } from "../beacon/chain.js";
+import { fromHex } from "../bytes.js";
+import { type Client, StaleError } from "../client/client.js";
+import { orAbort } from "../client/http.js";
+import { TallyglassError } from "../errors.js";
+import { earliestRound } from "../registry/id.js";
+import { blockTime } from "./claims.js";
+import type { Held } from "./held.js";
+import { idOf } from "./parts.js";
+
+/** How old, beyond two periods, the newest round that the office has heard of may be. */
+export const SILENCE = 15_000;
+/** How long sales wait for the mirrors, when the office has heard nothing for that long. */
+const PULSE_WAIT = 5000;
+/** For how many blocks, beyond SILENCE, a claim may fail to show in one. */
+export const PATIENCE = 8;
+/** How many claims may be on their way before a batch that can take no more plans stops the sales. */
+const MOST_UNSEEN = 6;
+/** It bounds the batches that stay in memory while too few mirrors confirm their stamps. */
+const MOST_UNCONFIRMED = 256;
+
+const busy = (why: string) => new TallyglassError("unavailable", `the office sells no tickets for now: ${why}`);
+export const stalled = () => busy("saving the plan took too long");
+
+/** What an office has heard of the beacon. */
+export class Pulse {
+  #round = 0;
+  #error?: Error;
+  /** It is there while a question is open, and settles when sales have waited enough. */
+  #asking?: Promise<void>;
+
+  constructor(
+    readonly client: Client,
+    readonly life: AbortSignal,
+  ) {}
+
+  /**
+   * Fails if no mirror answers, if the beacon has halted, or if this machine's clock is far out. It asks again well
+   * before the last answer is too old, so that a busy office's sales never wait.
+   */
+  async check(): Promise<void> {
+    if (this.#gap() > SILENCE / 3)
+      this.#asking ??= orAbort(this.#ask(), AbortSignal.timeout(PULSE_WAIT)).catch(() => {});
+    if (this.#gap() > SILENCE) await this.#asking;
+    this.life.throwIfAborted();
+    if (this.#gap() <= SILENCE) return;
+    if (this.#error) throw busy(`its mirrors give no current round: ${this.#error.message}`);
+    const current = this.client.chain.roundAt(Date.now());
+    throw busy(`round ${current} is due by this machine's clock, and the last from its mirrors is ${this.#round}`);
+  }
+
+  #gap(): number {
+    const { chain } = this.client;
+    return (Math.abs(chain.roundAt(Date.now()) - this.#round) - 2) * chain.period;
+  }
+
+  async #ask(): Promise<void> {
+    const end = new AbortController();
+    const timer = setTimeout(() => end.abort(new Error("none has answered")), SILENCE);
+    try {
+      const { round } = await orAbort(this.client.latest({ signal: end.signal }), this.life);
+      [this.#round, this.#error] = [round, undefined];
+    } catch (error) {
+      if (error instanceof StaleError) this.#round = error.round.round;
+      this.#error = error as Error;
+    }
+    clearTimeout(timer);
+    end.abort();
+    this.#asking = undefined;
+  }
+}
+
+/** When sales must stop, unless a claim that is sent now has shown in a block. */
+export const overdueAt = (chain: Chain, claim: string): number =>
+  Math.max(Date.now(), +chain.due(earliestRound(chain.lineage.params, fromHex(claim)))) +
+  PATIENCE * blockTime(chain) +
+  SILENCE;
+
+/** Fails if claims are not getting through, though rounds may be. */
+export function checkBacklog(unstamped: Set<Held>, needsCut: boolean): void {
+  const unseen = [...unstamped].filter(({ isSeen }) => !isSeen);
+  const late = unseen.find(({ overdue }) => Date.now() > overdue);
+  if (late) throw busy(`its claim ${idOf(late)} has not reached a block`);
+  if ((needsCut && unseen.length >= MOST_UNSEEN) || unstamped.size >= MOST_UNCONFIRMED) {
+    throw busy("too many draws are waiting for a block");
+  }
+}

@@ -1,0 +1,57 @@
+// An office's hold on its folder. It is the system's lock on the file "lock", as in Go, and so lasts just as long as
+// its process, however long that is paused. journal/keeping-every-ticket.md has the other ways that were weighed.
+import { spawnSync } from "node:child_process";
+import { closeSync, openSync } from "node:fs";
+import { constants, lstat, rmdir } from "node:fs/promises";
+import { platform } from "node:process";
+import { sleep } from "../client/http.js";
+import { TallyglassError } from "../errors.js";
+
+/** It lets the last owner's process finish ending. */
+const WAIT = 2000;
+/** How long a Node office of an earlier release holds its lock, which is a folder, without touching it. */
+const OLD_LEASE = 10_000;
+/** O_EXLOCK, which Node does not name. Linux has no such flag. */
+const LOCKING = /darwin|bsd/.test(platform) ? 0x20 | constants.O_NONBLOCK : 0;
+
+/** The lock belongs to the open file, which this process keeps after the command has ended. */
+function flock(descriptor: number): boolean {
+  const stdio = [descriptor, "ignore", "pipe"];
+  const { status, stderr, error } = spawnSync("flock", ["-n", "0"], { stdio, encoding: "utf8" });
+  if (status === 0 || (status === 1 && !stderr)) return status === 0;
+  throw new Error(`an office needs the command flock, from util-linux or BusyBox: ${error?.message ?? stderr}`);
+}
+
+function tryLock(path: string): number | undefined {
+  let descriptor: number | undefined;
+  let isHeld = false;
+  try {
+    descriptor = openSync(path, constants.O_RDWR | constants.O_CREAT | LOCKING, 0o600);
+    isHeld = LOCKING !== 0 || flock(descriptor);
+  } catch (error) {
+    if ((error as { code?: string }).code !== "EAGAIN") throw error;
+  } finally {
+    if (!isHeld && descriptor !== undefined) closeSync(descriptor);
+  }
+  return isHeld ? descriptor : undefined;
+}
+
+/** Gives the function that lets the folder go. */
+export async function lockFolder(dir: string, signal?: AbortSignal): Promise<() => void> {
+  const [path, taken] = [`${dir}/lock`, new TallyglassError("unavailable", `another office is using ${dir}`)];
+  const old = await lstat(path).catch(() => undefined);
+  if (old?.isDirectory()) {
+    await sleep(Math.min(OLD_LEASE, old.mtimeMs + OLD_LEASE - Date.now()), signal);
+    if ((await lstat(path).catch(() => old)).mtimeMs !== old.mtimeMs) throw taken;
+    await rmdir(path).catch(() => {}); // which spares the file of an office that has come first
+  }
+  let descriptor = tryLock(path);
+  for (const deadline = Date.now() + WAIT; descriptor === undefined; descriptor = tryLock(path)) {
+    if (Date.now() > deadline) throw taken;
+    await sleep(WAIT / 20, signal);
+  }
+  return () => {
+    if (descriptor !== undefined) closeSync(descriptor);
+    descriptor = undefined;
+  };
+}

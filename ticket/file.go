@@ -1,0 +1,120 @@
+package ticket
+
+import (
+	"cmp"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/sys/durable"
+)
+
+// A file saves the draws of an open batch. Its first failed write is its last: the batch ends at what was saved.
+type file struct {
+	draws *draw.Batch
+	path  string
+
+	mu      sync.Mutex
+	saved   int           // how many draws are on the disk
+	size    int64         // in so many bytes
+	writing chan struct{} // closed when the write that is under way has ended
+	failure error
+	isLong  bool // the disk may hold more than was saved
+}
+
+func (f *file) hasRoom() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.failure == nil && f.draws.Len() < draw.MaxBatch
+}
+
+// save returns once the draws through a position are on the disk. One caller writes for all who wait.
+func (f *file) save(position int) error {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.await(position, nil)
+}
+
+// end waits for the last writes, but not for a disk that hangs. No ticket leaves for a draw that it does not count.
+func (f *file) end(wait time.Duration) (saved int, isExact bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failure = f.await(f.draws.Len()-1, time.After(wait))
+	return f.saved, f.writing == nil && !f.isLong
+}
+
+func (f *file) await(position int, limit <-chan time.Time) (err error) {
+	for f.saved <= position {
+		if err := cmp.Or(f.failure, err); err != nil {
+			return err
+		} else if f.writing == nil {
+			f.writing = make(chan struct{})
+			go f.write(f.saved, f.size)
+		}
+		written := f.writing
+		f.mu.Unlock()
+		select {
+		case <-written:
+		case <-limit:
+			err = errStalled
+		}
+		f.mu.Lock()
+	}
+	return nil
+}
+
+func (f *file) write(from int, offset int64) {
+	saved, size, err := f.append(from, offset)
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.failure = cmp.Or(f.failure, err)
+	if f.failure == nil {
+		f.saved, f.size = saved, size
+	} else {
+		f.mu.Unlock()
+		err = f.takeBack(offset)
+		f.mu.Lock()
+		f.isLong = err != nil
+	}
+	close(f.writing)
+	f.writing = nil
+}
+
+func (f *file) append(from int, offset int64) (saved int, size int64, _ error) {
+	flags := os.O_WRONLY
+	if from == 0 {
+		flags |= os.O_CREATE
+	}
+	out, err := os.OpenFile(f.path, flags, 0o600)
+	if err != nil {
+		return 0, 0, err
+	}
+	defer out.Close()
+	if end, err := out.Seek(0, io.SeekEnd); end != offset {
+		return 0, 0, &fs.PathError{Op: "write", Path: f.path, Err: cmp.Or(err, errors.New("another program has changed it"))}
+	}
+	saved, err = f.draws.Save(out, from)
+	if err == nil {
+		err = out.Sync()
+	}
+	if err == nil && from == 0 {
+		err = durable.Flush(filepath.Dir(f.path))
+	}
+	size, _ = out.Seek(0, io.SeekCurrent)
+	return saved, size, err
+}
+
+// takeBack removes what a failed write has left, which needs no room on the disk.
+func (f *file) takeBack(size int64) error {
+	if size == 0 {
+		return os.Remove(f.path)
+	} else if err := os.Truncate(f.path, size); err != nil {
+		return err
+	}
+	return durable.Flush(f.path)
+}
