@@ -6,7 +6,7 @@ import type { Shares } from "../beacon/shares.js";
 import type { Transcript } from "../beacon/transcript.js";
 import { fromHex } from "../bytes.js";
 import { isLack, TallyglassError } from "../errors.js";
-import { hex } from "../json.js";
+import { hex, parse } from "../json.js";
 import { CLAIM_SIZE, readClaim } from "../registry/claim.js";
 import { parseId } from "../registry/id.js";
 import type { Stamp } from "../registry/stamp.js";
@@ -66,6 +66,8 @@ const MOST_TILES = 8;
 const SETTLING = 250;
 /** How overdue a round may be before the one before it is stale. */
 const TOLERANCE = 3000;
+/** How long a silent server can hold up a check of the clock, and for how long one such check serves all callers. */
+const [SURVEY_TIME, SURVEY_LIFE] = [1000, 10_000];
 /** How long before a round is due the client prepares for it. */
 const LEAD = 20_000;
 /** How often a hidden page asks for a round that its clock calls early. No stream would show it that the clock is slow. */
@@ -100,6 +102,7 @@ export class Client {
   #slow = 0;
   /** By the same rule, the true time is at least this far ahead of performance.now(), which nobody can set back. */
   #origin = -Infinity;
+  #survey?: { began: number; slow: Promise<number> };
   #hasWaited = false;
 
   /** For a caller that already has the chain. It sends nothing. */
@@ -454,6 +457,32 @@ export class Client {
     const committees = await this.#ask(query, signal);
     await this.#hearings.verdict({ height: 0, strict: this.#hearings.strict }, "", signal);
     return committees;
+  }
+
+  /**
+   * How many milliseconds slow the servers' latest rounds prove the clock to be, at least. It asks every server, since
+   * `latest` takes the first round that is current by the clock, and a server that is behind has one for a slow clock.
+   * It waits a second at most, and asks again only after ten.
+   */
+  async clockLag({ signal }: CallOptions = {}): Promise<number> {
+    const began = this.#servers.now();
+    if (!this.#survey || began < this.#survey.began || began - this.#survey.began >= SURVEY_LIFE) {
+      const proofs = this.#servers.urls.map((_, mirror) => {
+        const over = AbortSignal.timeout(SURVEY_TIME);
+        return orAbort(this.#lagBy(this.#servers.getter(mirror, over)), over).catch(() => 0);
+      });
+      this.#survey = { began, slow: Promise.all(proofs).then((lags) => Math.max(...lags)) };
+    }
+    return orAbort(this.#survey.slow, signal);
+  }
+
+  async #lagBy(get: Get): Promise<number> {
+    const body = await get("/v1/rounds/latest", MAX_ROUND);
+    const [came, fields] = [this.#servers.now(), parse(body)];
+    // Only a round that is early needs verifying.
+    if (!(fields instanceof Map) || Number(fields.get("round")) <= this.roundAt(came)) return 0;
+    await this.#seals.screen(body, get);
+    return +this.due(this.chain.verifyRound(body).round) - came;
   }
 
   /**
