@@ -20,6 +20,8 @@ func invalid(what string, why error) error {
 func parse(what string, data []byte, v any) error {
 	if err := strictjson.Unmarshal(data, v); err != nil {
 		return malformed(what, err)
+	} else if doc, ok := v.(*receiptJSON); ok && doc.Result.hasNull() {
+		return malformed(what, errNullDrum)
 	}
 	return nil
 }

@@ -117,6 +117,16 @@ func (p *Plan) checkEntrants() error {
 	return cmp.Or(p.Entrants.check(), p.checkExtensions())
 }
 
+// FittedTo returns the rules of a raffle with no more places than the list has entrants. Use it unless the ID has been
+// announced: the first release's checkers call a raffle void if it has more.
+func (r Rules) FittedTo(list *List) Rules {
+	if r.Method == Winners && list != nil {
+		r.Count = min(r.Count, list.summary.Count)
+		r.Alternates = min(r.Alternates, list.summary.Count-r.Count)
+	}
+	return r
+}
+
 func (p *Plan) checkExtensions() error {
 	if len(p.Extensions) > maxExtensions {
 		return fmt.Errorf("a sample has at most %d extensions", maxExtensions)

@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"math/bits"
+	"slices"
 )
 
 // A Result is what a draw gave. Only its method's fields are set.
@@ -15,6 +16,13 @@ type Result struct {
 	Bracket    []Match   `json:"bracket,omitempty"` // the first round, from top to bottom
 	Integers   []int64   `json:"integers,omitempty"`
 	Drums      [][]int64 `json:"drums,omitempty"` // each drum's integers, in the order drawn
+}
+
+var errNullDrum = errors.New("a drum's result is a list of integers, and never null")
+
+// hasNull finds the one null that decodes, and is encoded as null again.
+func (r *Result) hasNull() bool {
+	return slices.ContainsFunc(r.Drums, func(drum []int64) bool { return drum == nil })
 }
 
 // A Match is two entrants. If the second is empty, the first has a bye.

@@ -108,6 +108,8 @@ func ParseTicket(data []byte) (*Ticket, error) {
 		return nil, err
 	} else if err != nil {
 		return nil, malformed("ticket", err)
+	} else if t.Result != nil && t.Result.hasNull() {
+		return nil, malformed("ticket", errNullDrum)
 	}
 	if _, err := t.check(); err != nil {
 		return nil, err

@@ -84,6 +84,9 @@ func (c *Commitment) ID() beacon.Hash {
 // Round returns the number of the round that the match is dealt from.
 func (c *Commitment) Round() uint64 { return c.doc.Round }
 
+// Chain returns the hash of the chain that the round is of.
+func (c *Commitment) Chain() beacon.Hash { return c.doc.Chain }
+
 // JSON returns the commitment as it is sent to players.
 func (c *Commitment) JSON() []byte { return render(c.doc) }
 

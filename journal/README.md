@@ -91,6 +91,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Stamps: one plan for each draw, through lost disks and handovers](stamps.md) (replaced)
 - [Registering draws in blocks](registering-in-blocks.md) (version 3)
 - [A chain for draws](chain-for-draws.md)
+- [Keeping every ticket](keeping-every-ticket.md)
 - [What an ID leaves open](what-an-id-leaves-open.md) (version 3)
 - [Claims with parts: series, batches and tickets](claims-with-parts.md)
 - [Attacking tickets, leases and tiles](attacking-tickets-and-leases.md)
@@ -436,6 +437,16 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [Q2](bugs/Q2-committees-miss-a-slow-mirror.md) | The TypeScript client listed too few committees beside a slow honest mirror | fixed | a review |
 | [QA2](bugs/QA2-mirror-fills-a-forged-past.md) | A mirror filled its past with forged blocks, beside prompt honest upstreams | fixed | a tester |
 | [Q3](bugs/Q3-missed-lineage-in-the-background.md) | An idle TypeScript client answered before it had asked again for a lineage that it had missed | fixed | a review |
+| [DT1](bugs/DT1-stale-copy-replaces-batch.md) | Opening a backup destroyed the only whole copy of a batch | fixed | a tester |
+| [DT2](bugs/DT2-tickets-in-a-dead-batch.md) | An office sold tickets in a batch that could no longer be registered | fixed | two testers, one of whom called it RC1 |
+| [DT3](bugs/DT3-paused-node-office.md) | A paused Node office spoiled the batch that its successor had cut | fixed | two testers, one of whom called it PU1 |
+| [DT4](bugs/DT4-locks-differ.md) | Go and Node could not take over each other's folder | fixed | two testers, one of whom called it PU2 |
+| [DT5](bugs/DT5-full-disk-holds-back-tickets.md) | One failed sale held back the tickets that were saved | fixed | a tester |
+| [DT15](bugs/DT15-lock-within-the-lookahead.md) | `lock` refused rounds within the lookahead | fixed | a tester |
+| [DT16](bugs/DT16-unlock-ignores-chains.md) | `unlock --chains` always failed | fixed | a tester |
+| [DT17](bugs/DT17-batch-ignores-closing-time.md) | `ticket batch` gave a second day's draw the first day's codes | fixed | a tester |
+| [DT18](bugs/DT18-relay-changes-a-label.md) | A relay changed a label unseen | fixed | a tester |
+| [SV2](bugs/SV2-next-past-its-deadline.md) | `/next` named a round that was no longer secret | fixed | two testers, one of whom called it DT19 |
 | [QA3](bugs/QA3-backdated-stamp.md) | In TypeScript, retired keys could forge a stamp for any later draw | fixed | a tester |
 | [Q4](bugs/Q4-refused-lineage-hides-progress.md) | A refused lineage made the TypeScript client give up on an honest one | fixed | a review |
 | [QA4](bugs/QA4-callbacks-get-uncompared-answers.md) | Callbacks were handed stamps and rounds that had not been compared | fixed | a review |
@@ -509,6 +520,9 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UM2](bugs/UM2-handover-counted-against-itself.md) | A peer that had taken a handover was counted against it | fixed | a review |
 | [UP1](bugs/UP1-second-stream-late.md) | On full cores, a second stream was late | fixed | the promise check |
 | [R11](bugs/R11-restart-on-full-cores.md) | A round was late when 39 members restarted on full cores | not a bug | a tester |
+| [KB2](bugs/KB2-locks-can-be-misled.md) | A sender whose only mirror has retired keys locks its file to them | open | a review |
+| [KB3](bugs/KB3-slow-clock-and-mirrors-behind.md) | A slow clock goes unseen if every mirror is as far behind | open | a review |
+| [KB4](bugs/KB4-two-releases-two-verdicts.md) | The first release calls an undersold raffle void, and later ones draw it | open | a review |
 | [CK2](bugs/CK2-bad-mirror-keeps-its-rank.md) | A silent or dawdling mirror keeps its rank | fixed in part | a review |
 | [L19](bugs/L19-copy-of-a-test-disk-hangs.md) | A test of the Pebble experiment hung by chance | fixed | CI |
 | [L20](bugs/L20-liar-never-asked.md) | A test failed when its liar was never asked | fixed | CI |

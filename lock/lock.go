@@ -6,7 +6,7 @@
 //	opened, err := c.Wait(ctx, round)
 //	bid, err := lock.Unlock(opened, "auction 7, bidder ann", file)
 //
-// A lock reaches only one lookahead ahead, which is about seven minutes by default. Its secrecy rests
+// A lock reaches only one lookahead ahead, a little over six minutes by default. Its secrecy rests
 // on an assumption that nobody outside the project has reviewed. docs/GAMES.md states it.
 //
 // The label says whose file it is, and for what. Whoever opens a file gives the label that it should
@@ -19,6 +19,7 @@ package lock
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -30,6 +31,7 @@ import (
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/secrecy"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
 // Test for these with [errors.Is]. A file that does not open gives [beacon.ErrMalformed] if its header
@@ -45,7 +47,8 @@ var (
 // before it is due. An auction must take no file from then on, even if the round is late.
 func Deadline(chain *beacon.Chain, round uint64) time.Time { return secrecy.Until(chain, round) }
 
-// To returns the recipient for a round that is sealed, and not past its [Deadline].
+// To returns the recipient for a round that is not past its [Deadline]. If the round is due within the
+// lookahead and is not sealed yet, it waits for that, which takes up to a block.
 func To(ctx context.Context, c *client.Client, round uint64, label string) (*Recipient, error) {
 	chain := c.Chain()
 	header, err := newHeader(chain.Hash(), round, label)
@@ -55,15 +58,28 @@ func To(ctx context.Context, c *client.Client, round uint64, label string) (*Rec
 	if err := secrecy.Check(ctx, c, round); err != nil {
 		return nil, err
 	}
-	seal, err := c.Seal(ctx, round)
-	if errors.Is(err, client.ErrNotYet) {
-		return nil, fmt.Errorf("round %d is %w: it is due at %s, and a lock reaches only about %v ahead",
-			round, ErrNotSealed, chain.Due(round).Format(beacon.TimeLayout), chain.Lookahead().Round(time.Second))
-	} else if err != nil {
-		return nil, err
+	for {
+		seal, err := c.Seal(ctx, round)
+		due := chain.Due(round).Format(beacon.TimeLayout)
+		switch {
+		case err == nil:
+			return &Recipient{header, seal.Key(round), chain}, nil
+		case !errors.Is(err, client.ErrNotYet):
+			return nil, err
+		case time.Until(chain.Due(round)) > chain.Lookahead():
+			return nil, fmt.Errorf("round %d is %w: it is due at %s, and a lock reaches only about %v ahead",
+				round, ErrNotSealed, due, chain.Lookahead().Round(time.Second))
+		case time.Until(Deadline(chain, round)) < sealPause:
+			return nil, fmt.Errorf("round %d is %w, and it is now %w for it; choose one later in its block of %d rounds",
+				round, ErrNotSealed, ErrTooLate, chain.RoundsPerBlock())
+		case !delay.Sleep(ctx, sealPause):
+			return nil, ctx.Err()
+		}
 	}
-	return &Recipient{header, seal.Key(round), chain}, nil
 }
+
+// sealPause is how often a seal that is about to come is asked for.
+const sealPause = 250 * time.Millisecond
 
 // Lock encrypts contents to a round. The file shows their length, so give all bids the same.
 func Lock(ctx context.Context, c *client.Client, round uint64, label string, contents []byte) ([]byte, error) {
@@ -71,7 +87,11 @@ func Lock(ctx context.Context, c *client.Client, round uint64, label string, con
 	if err != nil {
 		return nil, err
 	}
-	return encrypt(recipient, contents)
+	file, err := encrypt(recipient, contents)
+	if err := cmp.Or(err, secrecy.CheckClock(c.Chain(), round, time.Now())); err != nil { // a large file takes seconds
+		return nil, err
+	}
+	return file, nil
 }
 
 func encrypt(recipient age.Recipient, contents []byte) ([]byte, error) {

@@ -10,6 +10,7 @@ import (
 	"net/http/httptest"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -19,6 +20,7 @@ import (
 	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 func must[T any](v T, err error) T { return chaintest.Must(v, err) }
@@ -121,6 +123,56 @@ func TestLockRefuses(t *testing.T) {
 		if _, err := Lock(context.Background(), serve(t, n, 2, honest), 6, label, nil); err == nil {
 			t.Errorf("the label %.9q passed", label)
 		}
+	}
+}
+
+func TestALockWaitsForASealWithinTheLookahead(t *testing.T) {
+	n := hourly()
+	var asked atomic.Int64
+	c := serve(t, n, 2, func(height uint64) []byte {
+		if height == 2 && asked.Add(1) <= 3 {
+			return nil
+		}
+		return n.Seal(height).JSON()
+	})
+	if got := must(Unlock(open(n, 6), "ann", must(Lock(t.Context(), c, 6, "ann", []byte("250"))))); string(got) != "250" {
+		t.Errorf("got %q", got)
+	}
+}
+
+// Round 6 is out. The clock says 2, and so do all the mirrors but one.
+func TestOneCurrentMirrorShowsASlowClock(t *testing.T) {
+	n := hourly()
+	for current := range 4 {
+		var urls []string
+		for i := range 4 {
+			urls = append(urls, mirror(t, n, map[bool]uint64{false: 2, true: 6}[i == current], sealedThrough(n, 3)))
+		}
+		if _, err := Lock(t.Context(), must(client.New(knowing(n), urls)), 6, "ann", nil); !errors.Is(err, ErrTooLate) {
+			t.Errorf("mirror %d is current: %v", current, err)
+		}
+	}
+}
+
+// The same, but the current mirror is not on the sender's list.
+func TestASlowClockIsSeenThoughEveryMirrorIsAsFarBehind(t *testing.T) {
+	if known.Bug(t, "KB3", "is locked to a round that is out") {
+		return
+	}
+	n := hourly()
+	out := must(serve(t, n, 6, sealedThrough(n, 3)).Latest(t.Context()))
+	if file, err := Lock(t.Context(), serve(t, n, 2, sealedThrough(n, 3)), 6, "ann", []byte("250")); err == nil {
+		t.Errorf("the bid of %s is locked to a round that is out", must(Unlock(out, "ann", file)))
+	}
+}
+
+func TestTheOnlyMirrorGetsNoBidWithRetiredKeys(t *testing.T) {
+	if known.Bug(t, "KB2", "the thief reads 250") {
+		return
+	}
+	thief := chaintest.New(3, 7, hourly().Params).DealOtherwise()
+	if file, err := Lock(t.Context(), serve(t, thief, 2, sealedThrough(thief, 6)), 24, "ann", []byte("250")); err == nil {
+		t.Errorf("the thief reads %s", must(Unlock(open(thief, 24), "ann", file)))
 	}
 }
 

@@ -151,6 +151,9 @@ func (f *commitFlags) register(
 		return err
 	}
 	plan, err := organiser.Plan(c.Chain(), terms, list)
+	if err == nil && !f.given("closes") && !f.given("draw") && !bytes.Equal(written, plan.JSON()) {
+		plan, err = fitPlan(plan, organiser, c.Chain(), terms, list, stderr)
+	}
 	if err != nil {
 		return inFile(f.list.path, err)
 	}
@@ -260,4 +263,16 @@ func (f *commitFlags) progress(chain *beacon.Chain, id beacon.DrawID, start time
 		text += fmt.Sprint(" That is unusually long. The last failure was at ", fault)
 	}
 	return text
+}
+
+// fitPlan gives a raffle whose ID is new no more places than entrants, so that every release judges it alike.
+func fitPlan(
+	plan *draw.Plan, o *draw.Organiser, chain *beacon.Chain, terms draw.Terms, list *draw.List, stderr io.Writer,
+) (*draw.Plan, error) {
+	terms.Rules = terms.FittedTo(list)
+	if terms.Count == plan.Count && terms.Alternates == plan.Alternates {
+		return plan, nil
+	}
+	fmt.Fprint(stderr, "There are fewer entrants than places, so the plan has only as many places as entrants.\n\n")
+	return o.Plan(chain, terms, list)
 }

@@ -166,6 +166,9 @@ func (f *gameFlags) source(cmd *cobra.Command) (source game.Source, r calls.Game
 		return source, r, err
 	} else if commitment != nil {
 		r.Round, r.Match = commitment.Round(), new(commitment.ID())
+		if err := f.choose(withHash(commitment.Chain().String())); err != nil {
+			return source, r, err
+		}
 	}
 	round, err := f.numbered(cmd.Context(), r.Round)
 	if err != nil {

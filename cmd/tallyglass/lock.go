@@ -1,6 +1,7 @@
 package main
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -8,7 +9,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"tallyglass.example/tallyglass/beacon"
+	"tallyglass.example/tallyglass/client"
 	"tallyglass.example/tallyglass/internal/secrecy"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 	"tallyglass.example/tallyglass/lock"
 )
 
@@ -25,8 +28,9 @@ func lockCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "lock --url URL --chain HASH (--round N | --in TIME) --label TEXT FILE > LOCKED",
 		Short: "Encrypt a bid or a move, so that anybody can open it from a coming round on",
-		Long: `Lock encrypts FILE, or "-" for standard input, to a round that is sealed and not
-yet due. So it reaches one lookahead ahead, which is about seven minutes by default.
+		Long: `Lock encrypts FILE, or "-" for standard input, to a round that is due within one
+lookahead, which is a little over six minutes by default. If the round is not
+sealed yet, it waits for that, which takes up to a block.
 Its secrecy rests on an assumption that nobody outside the project has reviewed.
 
 The locked file shows the length of FILE, so give all bids the same length.`,
@@ -54,7 +58,7 @@ The locked file shows the length of FILE, so give all bids the same length.`,
 			return err
 		}
 		if round == 0 {
-			round = secrecy.FirstAfter(c.Chain(), time.Now().Add(*in))
+			round = sealedAfter(cmd.Context(), c, *in)
 		}
 		file, err := lock.Lock(cmd.Context(), c, round, label, contents)
 		if err != nil {
@@ -66,6 +70,26 @@ The locked file shows the length of FILE, so give all bids the same length.`,
 		return err
 	}
 	return cmd
+}
+
+// sealedAfter returns the first round that stays secret for a time, which counts from the end of any wait for its seal.
+func sealedAfter(ctx context.Context, c *client.Client, notice time.Duration) uint64 {
+	chain := c.Chain()
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(chain.RoundsPerBlock()+1)*chain.Period())
+	defer cancel()
+	for {
+		round := secrecy.FirstAfter(chain, time.Now().Add(notice))
+		if notice > chain.Lookahead() || ctx.Err() != nil {
+			return round
+		}
+		c.ClockLag(ctx) // so that the lock need not wait for it
+		_, err := c.Seal(ctx, round)
+		if errors.Is(err, client.ErrNotYet) {
+			delay.Sleep(ctx, chain.Period()/8)
+		} else if err != nil || round == secrecy.FirstAfter(chain, time.Now().Add(notice)) {
+			return round // the lock reports a failure
+		}
+	}
 }
 
 // maxLocked leaves room for a locked file's own bytes, so that unlock can read whatever lock has written.
@@ -88,10 +112,6 @@ Exit status 1 means that the file is refused; 2, that it could not be tried.`,
 	addLockFlags(cmd, &round, &label)
 	cmd.Flags().BoolVar(&f.wait, "wait", false, "wait for the round if it does not exist yet")
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		chain, err := chainFlag(f.chain)
-		if err != nil {
-			return err
-		}
 		file, err := readDocument(args[0])
 		if err != nil {
 			return err
@@ -101,6 +121,13 @@ Exit status 1 means that the file is refused; 2, that it could not be tried.`,
 			return fileVerdict(args[0], err)
 		} else if round == 0 {
 			return fmt.Errorf("%w; the file says that it is for round %d", errNoRound, header.Round)
+		}
+		if err := f.choose(forRounds); err != nil { // as lock does; a bidder must not choose the chain
+			return err
+		}
+		chain, err := chainFlag(f.chain)
+		if err != nil {
+			return err
 		}
 		if err := header.Check(beacon.Hash(chain), round, label); refused(err) || errors.Is(err, beacon.ErrWrongChain) {
 			return fileVerdict(args[0], err)

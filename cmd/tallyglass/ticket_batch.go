@@ -17,6 +17,7 @@ import (
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/draw"
+	"tallyglass.example/tallyglass/internal/calls"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
@@ -66,11 +67,13 @@ func (f *batchFlags) register(ctx context.Context, path string, stdout, stderr i
 	if err != nil {
 		return err
 	}
+	fresh := organiser.NewBatch(c.Chain(), now)
 	batch, err := readBatch(f.out, organiser, c.Chain())
 	if errors.Is(err, fs.ErrNotExist) {
-		batch, err = f.makeBatch(path, organiser.NewBatch(c.Chain(), now), now)
+		batch, err = f.makeBatch(path, fresh, now)
 	} else if err == nil {
 		_, err = matchPlans(path, batch)
+		err = cmp.Or(err, f.matchClosing(batch, fresh, now))
 	}
 	if err != nil {
 		return err
@@ -81,8 +84,10 @@ func (f *batchFlags) register(ctx context.Context, path string, stdout, stderr i
 		_, err := file.Write(t.JSON())
 		return cmp.Or(err, f.printTicket(out, t))
 	})
-	if err != nil {
-		return err
+	claim, _ := batch.Cut() // it is not empty
+	if err != nil {         // some codes may be out already
+		_, failure := registerParts(ctx, c, claim, stderr)
+		return errors.Join(err, failure)
 	}
 	code := batch.Ticket(0).Code
 	fmt.Fprintf(stderr, "Wrote %d tickets to %s. They close at %s.\n",
@@ -90,7 +95,6 @@ func (f *batchFlags) register(ctx context.Context, path string, stdout, stderr i
 	if code.CheckOpen(time.Now()) != nil {
 		fmt.Fprintln(stderr, "Warning: that has passed, so they are fair only to those who had them then.")
 	}
-	claim, _ := batch.Cut() // it is not empty
 	parts, err := registerParts(ctx, c, claim, stderr)
 	if err == nil {
 		round := parts.RoundOf(code)
@@ -105,6 +109,24 @@ func (f *batchFlags) closingSecond(now time.Time) (time.Time, error) {
 	}
 	delay, err := draw.ParseDelay(cmp.Or(f.in, "2m"))
 	return time.Unix(now.Add(delay).Unix()+1, 0), err
+}
+
+// matchClosing tells a run that goes on with a batch from one that asks for new tickets with the same plans.
+func (f *batchFlags) matchClosing(batch, fresh *draw.Batch, now time.Time) error {
+	has := batch.Ticket(0).Code.Closes()
+	asked, err := f.closingSecond(now)
+	isOther := f.closes != "" && !has.Equal(asked)
+	if f.in != "" {
+		// An ID's minute shows about when its batch was made, and so what the delay was.
+		apart := has.Sub(batch.ID().Closes()) - asked.Sub(fresh.ID().Closes())
+		_, notDrawn := os.Stat(filepath.Join(f.out, receiptsFile))
+		isOther = apart.Abs() > 62*time.Second || notDrawn == nil || now.Sub(has) > time.Hour
+	}
+	if err == nil && isOther {
+		err = fmt.Errorf("the batch in %s has the closing time %s; for a new batch, choose another --out, "+
+			"and to go on with that one, give no closing time", f.out, has.Format(beacon.TimeLayout))
+	}
+	return err
 }
 
 // makeBatch saves the batch before any ticket is printed, so that a second run goes on with the same one.
@@ -154,9 +176,7 @@ type plannedDraw struct {
 func eachPlan(path string, visit func(*plannedDraw, *draw.List) error) error {
 	return eachJSON(path, func(value json.RawMessage) error {
 		var p plannedDraw
-		in := json.NewDecoder(bytes.NewReader(value))
-		in.DisallowUnknownFields()
-		if err := in.Decode(&p); err != nil {
+		if err := calls.Decode(value, &p); err != nil {
 			return err
 		}
 		list, err := p.List()

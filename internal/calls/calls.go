@@ -19,7 +19,6 @@ import (
 	"slices"
 	"strings"
 	"time"
-	"unicode/utf8"
 
 	"tallyglass.example/tallyglass/beacon"
 	"tallyglass.example/tallyglass/client"
@@ -65,16 +64,11 @@ var calls = map[string]call{
 	"/ticket/find":     taking((*Server).find),
 }
 
-// taking refuses a field that the call does not know, since a misspelt one would give another result unseen.
 func taking[Request any](answer func(*Server, context.Context, Request) (any, error)) call {
 	return func(s *Server, ctx context.Context, body []byte) (any, error) {
 		var request Request
-		in := json.NewDecoder(bytes.NewReader(body))
-		in.DisallowUnknownFields()
-		if err := in.Decode(&request); err != nil {
+		if err := Decode(body, &request); err != nil {
 			return nil, fmt.Errorf("the request is not the JSON object that this call takes: %w", err)
-		} else if in.More() {
-			return nil, errors.New("the request has more than one JSON object")
 		}
 		return answer(s, ctx, request)
 	}
@@ -130,8 +124,6 @@ func (s *Server) answer(ctx context.Context, call call, body io.Reader) (any, er
 	request, err := io.ReadAll(body)
 	if err != nil {
 		return nil, fmt.Errorf("a request has at most %d MiB: %w", maxRequest>>20, err)
-	} else if !utf8.Valid(request) { // or a label would be changed unseen
-		return nil, errors.New("the request is not in UTF-8")
 	}
 	return call(s, ctx, bytes.TrimPrefix(request, []byte("\uFEFF"))) // which .NET's writers put first
 }

@@ -31,12 +31,12 @@ type caller struct {
 	network *chaintest.Network
 }
 
-func start(t testing.TB) caller {
+func start(t testing.TB, options ...client.Option) caller {
 	network := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli() - 2000, PeriodMS: 500,
 		RoundsPerEpoch: 2, EpochsPerBlock: 1, LookaheadMS: 2000})
 	url, stop := apitest.Live(network, 1000)
 	t.Cleanup(stop)
-	c, organiser := must(client.New(network.Reader(), []string{url})), draw.NewOrganiser()
+	c, organiser := must(client.New(network.Reader(), []string{url}, options...)), draw.NewOrganiser()
 	office := must(ticket.Open(t.Context(), c, organiser, t.TempDir()))
 	t.Cleanup(func() { office.Close() })
 	return caller{t, New(c, organiser, office), network}
@@ -69,11 +69,12 @@ func TestGamesGiveWhatTheLibraryDoes(t *testing.T) {
 	round := must(c.client.Wait(t.Context(), 2))
 	s := game.From(round)
 	for call, want := range map[[2]string][]int{
-		{"dice", ``}:                            must(s.Dice("é", 1, 6)),
-		{"dice", `,"count":30,"sides":20`}:      must(s.Dice("é", 30, 20)),
-		{"shuffle", `,"of":52`}:                 must(s.Shuffle("é", 52)),
-		{"sample", `,"of":1000,"count":9`}:      must(s.Sample("é", 9, 1000)),
-		{"pick", `,"weights":[0.1,"79.4",1,0]`}: {must(s.Pick("é", []string{"0.1", "79.4", "1", "0"}))},
+		{"dice", ``}:                               must(s.Dice("é", 1, 6)),
+		{"dice", `,"count":30,"sides":20`}:         must(s.Dice("é", 30, 20)),
+		{"shuffle", `,"of":52`}:                    must(s.Shuffle("é", 52)),
+		{"sample", `,"of":1000,"count":9`}:         must(s.Sample("é", 9, 1000)),
+		{"pick", `,"weights":[1e-05,2.5E-5,1E+1]`}: {must(s.Pick("é", []string{"0.00001", "0.000025", "10"}))},
+		{"pick", `,"weights":[0.1,"79.4",1,0]`}:    {must(s.Pick("é", []string{"0.1", "79.4", "1", "0"}))},
 	} {
 		_, answer := c.send(post("/game/"+call[0], "\uFEFF"+`{"round":2,"label":"\u00e9"`+call[1]+"}"))
 		if fmt.Sprint(answer["result"]) != fmt.Sprint(want) {
@@ -117,6 +118,10 @@ func TestBadRequestsAreToldWhy(t *testing.T) {
 		{post("/game/dice", `{"round":1,"label":"a","side":20}`), 400, `"side"`},
 		{post("/game/dice", `{"round":1,"label":"a","sides":0}`), 400, "0"},
 		{post("/game/dice", `{"round":1}`), 400, "label"},
+		{post("/game/dice", `{"round":1,"label":"Ann \ud83d"}`), 400, "surrogate"},
+		{post("/game/dice", `{"round":1,"label":"a","label":"b"}`), 400, "duplicate"},
+		{post("/game/dice", `{"round":1,"label":"a","Label":"b"}`), 400, `"Label"`},
+		{post("/game/dice", `{"round":1,"label":"a"}}`), 400, "more than one"},
 		{post("/game/dice", "{\"round\":1,\"label\":\"\xe9\"}"), 400, "UTF-8"},
 		{post("/game/dice", `{"round":1,"label":"a","secret":"`+strings.Repeat("1", 64)+`"}`), 400, "alone"},
 		{post("/game/shuffle", `{"round":1,"label":"a","of":2,"cards":["a"]}`), 400, "either"},
@@ -134,6 +139,23 @@ func TestBadRequestsAreToldWhy(t *testing.T) {
 			l.Close()
 			t.Errorf("it listens at %s", address)
 		}
+	}
+}
+
+type slowLink struct{}
+
+func (slowLink) RoundTrip(r *http.Request) (*http.Response, error) {
+	time.Sleep(700 * time.Millisecond)
+	return http.DefaultTransport.RoundTrip(r)
+}
+
+func TestTheNoticeCountsFromTheMirrorsAnswer(t *testing.T) {
+	t.Parallel()
+	c := start(t, client.WithHTTPClient(&http.Client{Transport: slowLink{}}))
+	called := time.Now()
+	next := uint64(c.want(200, "/next", object{"notice_ms": 1000})["round"].(float64))
+	if left := game.Deadline(c.client.Chain(), next).Sub(called); left < 1700*time.Millisecond {
+		t.Errorf("round %d is secret for only %v from the call", next, left)
 	}
 }
 

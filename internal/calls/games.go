@@ -136,13 +136,13 @@ func (s *Server) sample(ctx context.Context, r sampleRequest) (any, error) {
 
 type pickRequest struct {
 	play
-	Weights []json.Number `json:"weights"` // as they were written, since a float64 cannot hold 79.4
+	Weights []weight `json:"weights"`
 }
 
 func (s *Server) pick(ctx context.Context, r pickRequest) (any, error) {
 	weights := make([]string, len(r.Weights))
 	for i, weight := range r.Weights {
-		weights[i] = weight.String()
+		weights[i] = string(weight)
 	}
 	return s.play(ctx, r.play, "pick", nil, func(source game.Source) ([]int, error) {
 		position, err := source.Pick(r.Label, weights)

@@ -23,13 +23,13 @@ type nextRequest struct {
 // next names the first round that nobody can know until the notice is over.
 func (s *Server) next(ctx context.Context, r nextRequest) (any, error) {
 	chain := s.client.Chain()
-	round := secrecy.FirstAfter(chain, time.Now().Add(cmp.Or(r.Notice, 1000).duration()))
+	round, err := secrecy.Next(ctx, s.client, cmp.Or(r.Notice, 1000).duration())
 	return map[string]any{
 		"chain":    chain.Hash(),
 		"round":    round,
 		"due":      chain.Due(round).Format(beacon.TimeLayout),
 		"deadline": secrecy.Until(chain, round).Format(beacon.TimeLayout),
-	}, secrecy.Check(ctx, s.client, round)
+	}, err
 }
 
 type roundRequest struct {

@@ -49,14 +49,51 @@ func Check(ctx context.Context, b Beacon, round uint64) error {
 	if err := CheckClock(b.Chain(), round, called); err != nil {
 		return err
 	}
-	latest, err := b.Latest(ctx)
+	latest, err := latestOf(ctx, b)
 	if err != nil {
-		return fmt.Errorf("cannot check this machine's clock against the beacon: %w", err)
+		return err
 	}
 	// The wait for the answer is not taken off in full, or a server could hide a slow clock by answering late.
 	proven := latest.Due.Add(-min(time.Since(called), SlowClock))
 	if err := CheckClock(b.Chain(), round, proven); err != nil {
 		return fmt.Errorf("%w; round %d is out already, so check this machine's clock", err, latest.Number)
+	}
+	return checkSlowClock(b.Chain(), round, called, lagOf(ctx, b))
+}
+
+// Next returns the first round that stays secret for a time. It reads the clock only after the servers have answered.
+func Next(ctx context.Context, b Beacon, notice time.Duration) (uint64, error) {
+	latest, err := latestOf(ctx, b)
+	if err != nil {
+		return 0, err
+	}
+	lag := max(time.Until(latest.Due), lagOf(ctx, b))
+	now := time.Now()
+	round := FirstAfter(b.Chain(), now.Add(notice))
+	return round, checkSlowClock(b.Chain(), round, now, lag)
+}
+
+func latestOf(ctx context.Context, b Beacon) (*beacon.Round, error) {
+	latest, err := b.Latest(ctx)
+	if err != nil {
+		return nil, fmt.Errorf("cannot check this machine's clock against the beacon: %w", err)
+	}
+	return latest, nil
+}
+
+// lagOf asks all of a client's servers. A user's own kind of beacon has only its latest round to give.
+func lagOf(ctx context.Context, b Beacon) time.Duration {
+	if c, ok := b.(interface {
+		ClockLag(context.Context) time.Duration
+	}); ok {
+		return c.ClockLag(ctx)
+	}
+	return 0
+}
+
+func checkSlowClock(chain *beacon.Chain, round uint64, t time.Time, lag time.Duration) error {
+	if err := CheckClock(chain, round, t.Add(lag)); err != nil {
+		return fmt.Errorf("%w; this machine's clock is at least %v slow", err, lag.Round(time.Millisecond))
 	}
 	return nil
 }

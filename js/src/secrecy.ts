@@ -23,15 +23,17 @@ export function checkClock(chain: Chain, round: number, time: number, hint = "")
  * Refuses a round that may have been known when it was called. The clock decides, since in a halt colluders may know
  * rounds that no server has. The latest round can only show that the clock is slow.
  */
-export async function checkSecret(client: Pick<Client, "chain" | "latest">, round: number, options?: CallOptions) {
+export async function checkSecret(client: Client, round: number, options?: CallOptions) {
   const { chain } = client;
   if (!Number.isInteger(round) || round < 1 || round > chain.lastRound) {
     throw new TallyglassError("no-such-round", `rounds run from 1 to ${chain.lastRound}, not ${JSON.stringify(round)}`);
   }
-  const called = performance.now();
-  checkClock(chain, round, Date.now());
+  const [called, now] = [performance.now(), Date.now()];
+  checkClock(chain, round, now);
   const latest = await client.latest(options);
   // The wait for the answer is not taken off in full, or a server could hide a slow clock by answering late.
   const proven = +chain.due(latest.round) - Math.min(performance.now() - called, SLOW_CLOCK);
   checkClock(chain, round, proven, `; round ${latest.round} is out already, so check this machine's clock`);
+  const lag = await client.clockLag(options);
+  checkClock(chain, round, now + lag, `; this machine's clock is at least ${lag / 1000} s slow`);
 }

@@ -79,7 +79,7 @@ test("every commitment of the vectors gets Go's verdict", () => {
 const { text } = v.commitments[0];
 const agreed = JSON.parse(text);
 const server = new Server(v.match.server_seed);
-const beacon = (latest) => ({ chain, latest: async () => ({ round: latest }) });
+const beacon = (latest) => ({ chain, latest: async () => ({ round: latest }), clockLag: async () => 0 });
 const setClock = (t, now) => t.mock.method(Date, "now", () => now);
 
 test("a player and the server deal the vectors' deck", async (t) => {
@@ -105,6 +105,7 @@ for (const [what, early, client, code] of [
   ["at the deadline", 4000, beacon(0), "too-late"],
   ["for an overdue round in a halt", -60_000, beacon(0), "too-late"],
   ["that a slow clock lets through", 60_000, beacon(3), "too-late"],
+  ["that only another server shows to be late", 60_000, { ...beacon(0), clockLag: async () => 56_000 }, "too-late"],
   ["while no round is current", 60_000, { chain, latest: () => Promise.reject({ code: "stale" }) }, "stale"],
 ]) {
   test(`a commitment ${what} is refused`, async (t) => {

@@ -1,8 +1,8 @@
 import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
-import { Chain } from "tallyglass";
-import { unlock } from "tallyglass/lock";
+import { Chain, TallyglassError } from "tallyglass";
+import { lock, unlock } from "tallyglass/lock";
 import { hashLabel, wrap } from "../dist/lock/wrap.js";
 import { vectors } from "./vectors.js";
 
@@ -21,6 +21,14 @@ for (const { name, label, file, contents, refusal } of v.cases) {
 test("a secret is wrapped as Go wraps it", () => {
   const target = { chain: chain.hash, round: round.round, v: round.proof.v, labelHash: hashLabel("ann") };
   assert.equal(Buffer.from(wrap(target, Buffer.from(v.wrap.secret, "hex"))).toString("hex"), v.wrap.body);
+});
+
+test("a lock waits for a seal within the lookahead", async (t) => {
+  t.mock.method(Date, "now", () => chain.due(9) - 2 * chain.period - 3000);
+  const failures = [new TallyglassError("not-yet", "no seal"), new Error("asked again")];
+  const seal = () => Promise.reject(failures.shift());
+  const client = { chain, latest: async () => ({ round: 1 }), clockLag: async () => 0, seal };
+  await assert.rejects(lock(client, 9, "ann", ""), /asked again/);
 });
 
 test("only a verified round opens a file", async () => {

@@ -4,16 +4,19 @@ import { randomBytes } from "@noble/hashes/utils.js";
 import { Decrypter, Encrypter, type Identity, type Recipient, Stanza } from "age-encryption";
 import { lookaheadOf } from "../beacon/chain.js";
 import { chainOf, type Round, splitEpoch } from "../beacon/round.js";
+import type { Seal } from "../beacon/seal.js";
 import { concat, toHex } from "../bytes.js";
 import type { CallOptions, Client } from "../client/client.js";
+import { sleep } from "../client/http.js";
 import { check, invalid, malformed, TallyglassError } from "../errors.js";
-import { checkClock, checkSecret } from "../secrecy.js";
+import { checkClock, checkSecret, deadline } from "../secrecy.js";
 import { argumentsOf, hashLabel, type Target, unwrap, wrap } from "./wrap.js";
 
 export { deadline } from "../secrecy.js";
 
 /**
- * Encrypts contents to a round that is sealed, and not past its deadline. Otherwise it fails as not-yet or too-late.
+ * Encrypts contents to a round that is within the lookahead, and not past its deadline. Otherwise it fails as not-yet
+ * or too-late. If the round is not sealed yet, it waits for that, which takes up to a block.
  * The label says whose file it is, and for what. The file shows the contents' length, so give all bids the same.
  */
 export async function lock(
@@ -28,19 +31,41 @@ export async function lock(
   }
   const encrypter = new Encrypter();
   encrypter.addRecipient(await recipient(client, round, label, options));
-  return encrypter.encrypt(contents);
+  const file = await encrypter.encrypt(contents);
+  checkClock(client.chain, round, Date.now()); // a large file takes seconds
+  return file;
+}
+
+/** How often a seal that is about to come is asked for. */
+const SEAL_PAUSE = 250;
+
+async function awaitSeal(client: Client, round: number, options?: CallOptions): Promise<Seal> {
+  const { chain } = client;
+  for (const [due, reach] = [chain.due(round), lookaheadOf(chain.info, chain.committees)]; ;) {
+    try {
+      return await client.seal(round, options);
+    } catch (error) {
+      if (!(error instanceof TallyglassError && error.is("not-yet"))) throw error;
+      const refusal = (why: string) =>
+        new TallyglassError("not-yet", `round ${round} is not sealed yet${why}`, error.failures);
+      if (+due - Date.now() > reach) {
+        throw refusal(
+          `: it is due at ${due.toISOString()}, and a lock reaches only about ${Math.round(reach / 1000)} s ahead`,
+        );
+      }
+      if (+deadline(chain, round) - Date.now() < SEAL_PAUSE) {
+        throw refusal(", and it is now too late for it; choose one later in its block");
+      }
+    }
+    await sleep(SEAL_PAUSE, options?.signal);
+  }
 }
 
 /** The same for an Encrypter of age-encryption, which takes streams. Give that no other recipient. */
 export async function recipient(client: Client, round: number, label: string, options?: CallOptions) {
   const [{ chain }, labelHash] = [client, hashLabel(label)];
   await checkSecret(client, round, options);
-  const seal = await client.seal(round, options).catch((error) => {
-    if (!(error instanceof TallyglassError && error.is("not-yet"))) throw error;
-    const [due, reach] = [chain.due(round).toISOString(), Math.round(lookaheadOf(chain.info, chain.committees) / 1000)];
-    const why = `it is due at ${due}, and a lock reaches only about ${reach} s ahead`;
-    throw new TallyglassError("not-yet", `round ${round} is not sealed yet: ${why}`, error.failures);
-  });
+  const seal = await awaitSeal(client, round, options);
   const { rounds_per_epoch: B, cap } = chain.info.genesis;
   const at = 2 * 96 * ((round - 1) % B);
   const v = splitEpoch(seal.epochs[Math.floor((round - 1) / B) % cap], B).vs.slice(at, at + 2 * 96);
