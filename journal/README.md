@@ -515,6 +515,12 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LB1](bugs/LB1-large-block-never-arrives.md) | A member asks for a large block so often that no copy arrives | fixed above 120 members | a run of 1,000 members |
 | [LB2](bugs/LB2-flood-holds-up-a-large-block.md) | A flood holds up the fetch of a large block | open | a review |
 | [LB3](bugs/LB3-memory-among-300.md) | Among 300 members, the worst case is 3 GiB | open | a calculation |
+| [DR1](bugs/DR1-unsigned-handover-erases-keys.md) | A member erased its keys for a handover that no operator had signed | fixed | a review |
+| [KB33](bugs/KB33-second-call-confirms.md) | A peer was counted for a handover that somebody else had shown | fixed | an audit of the tests |
+| [DR2](bugs/DR2-padded-lineages.md) | Colluders made one hearing fetch 2.4 GB | fixed | a review |
+| [DR3](bugs/DR3-hearings-at-will.md) | One unlisted colluder ordered hearings at will | fixed | a review |
+| [KB26](bugs/KB26-liar-test-reads-twice.md) | A test of a lying server had a race of its own | fixed | CI |
+| [KB22](bugs/KB22-shed-handshake-fails-a-read.md) | A read failed when busy mirrors dropped its handshakes | fixed | the promise check |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.

@@ -83,10 +83,14 @@ func (h *Hearings) wantHeaders(now hearing.Now) map[uint64]spec.Header {
 
 // ask sends one hearing's request to one source.
 func (h *Hearings) ask(number uint64, w Witness, wanted map[uint64]spec.Header) {
+	charge := h.rereads.open(w.Name, h.Chain)
 	show := func(handovers []*spec.Handover) error {
 		h.mu.Lock()
 		defer h.mu.Unlock()
-		return h.show(w.Name, handovers)
+		if err := h.show(w.Name, handovers); err != nil {
+			return err
+		}
+		return charge(handovers)
 	}
 	word, err := w.Ask(h.life, slices.Sorted(maps.Keys(wanted)), show)
 	var facts []hearing.Fact

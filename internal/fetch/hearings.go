@@ -83,6 +83,8 @@ type Hearings struct {
 	restUntil  time.Time
 	resting    bool // restUntil has been set since the last requests
 	reminder   rate.Sometimes
+
+	rereads rereads
 }
 
 // A waiter wants the lineage settled, and then its claim confirmed.

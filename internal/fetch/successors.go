@@ -15,7 +15,7 @@ import (
 // Handovers that are valid, and not yet confirmed, are kept apart from the chain.
 // They form a tree on its newest committee, since thieves may show lineages of their own.
 
-// passerby stands for all who give a member a handover outside a hearing. It has no say.
+// passerby stands for whoever gives a member a handover. It has no say.
 const passerby = "a peer"
 
 // A successor is a committee that is proved, but not held.
@@ -74,20 +74,29 @@ func (h *Hearings) committee(id spec.Hash) *spec.Committee {
 	return nil
 }
 
-// show takes a source's handovers up to the first that fails. One that is known costs no check, whoever shows it again.
+// show takes a source's handovers up to the first that fails. A known one costs no pairing, whoever shows it again.
+//
+// A member's peer gives its word in one call and its handovers in others, which somebody else may have answered.
+// So it confirms only those that lead to the committee which it named, and [Hearings.ask] credits it with them.
 func (h *Hearings) show(source string, handovers []*spec.Handover) error {
 	if h.life.Err() != nil {
 		return history.Stored(context.Cause(h.life))
 	}
 	h.prune()
 	var last spec.Hash
-	defer func() { h.prove(source, last) }()
+	prover := source
+	if h.Needed != nil {
+		prover = passerby
+	}
+	defer func() { h.prove(prover, last) }()
 	for _, handover := range handovers {
 		id := handover.Header.NextCommittee
 		if h.successors[id] == nil && !h.Chain.Knows(handover) {
 			if err := h.add(source, handover); err != nil {
 				return err
 			}
+		} else if known := h.committee(id); known.Detailed() && !handover.IsCopyOf(known.Handover()) {
+			return fmt.Errorf("%w handover: it is not the one that its header names", spec.ErrInvalid)
 		}
 		last = id
 	}
@@ -101,6 +110,9 @@ func (h *Hearings) add(source string, handover *spec.Handover) error {
 	}
 	next, err := signers.Follow(handover)
 	if err != nil {
+		return err
+	}
+	if err := next.CheckOrdered(); err != nil {
 		return err
 	}
 	followsHeld := h.successors[signers.ID()] == nil

@@ -9,6 +9,7 @@ import (
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/history"
+	"tallyglass.example/tallyglass/internal/member/addresses"
 	"tallyglass.example/tallyglass/internal/member/peer/wire"
 	"tallyglass.example/tallyglass/internal/spec"
 )
@@ -224,16 +225,20 @@ func (s *Services) mayBeLeftBehind(confirmedAt time.Time) bool {
 // holdHearings holds those that no new block calls for. A healthy member needs none.
 func (s *Services) holdHearings(ctx context.Context) error {
 	var confirmedAt time.Time
-	atStart := s.Chain.Newest()
+	atStart, forNewLinks := s.Chain.Newest(), addresses.NewHearingBudget()
 	wanted := func() bool {
 		if s.Chain.Newest() != atStart { // a member that has just been fooled must hear of it soon
 			confirmedAt = time.Time{}
 		}
-		return s.mayBeLeftBehind(confirmedAt) || s.mayHaveMark(unconfirmed) || s.hasUnlistedNewLink() ||
-			slices.ContainsFunc(s.roster.Sets(), s.awaitsWitnesses)
+		return s.mayBeLeftBehind(confirmedAt) || s.mayHaveMark(unconfirmed) ||
+			slices.ContainsFunc(s.roster.Sets(), s.awaitsWitnesses) ||
+			(forNewLinks.Tokens() >= 1 && s.hasUnlistedNewLink())
 	}
 	return s.hearings.Run(ctx, wanted, func(ctx context.Context) {
 		began := time.Now()
+		if s.hasUnlistedNewLink() {
+			forNewLinks.Allow()
+		}
 		if firm, _ := s.hearings.Hear(ctx, nil); firm { // Run returns a failure
 			s.noteOldLinks(began)
 			confirmedAt = time.Now()

@@ -127,9 +127,8 @@ func TestAMemberThatIsListedTwiceIsNoWitnessForItself(t *testing.T) {
 	}
 }
 
-// This is the bound of the threat model. Beside two colluders, a third machine shows the forgery. It stands at a leaver's
-// address, or has been fooled too. The member sees just what a true leaver would, and that one must erase its keys.
-func TestAForgedRemovalErasesKeysOnlyIfMoreListedMachinesShowItThanCanCollude(t *testing.T) {
+// The operators have signed the removal. Two machines may be colluders who show it on a fork, but three cannot all be.
+func TestASignedRemovalErasesKeysOnlyIfMoreListedMachinesShowItThanCanCollude(t *testing.T) {
 	honest, listed := []string{"member-002", "member-003", "member-004", "member-005"}, append(listOf(7)(), "stranger")
 	if erasesAmong(t, listed, append(honest, "stranger")...) {
 		t.Error("two had its keys erased")

@@ -23,6 +23,24 @@ func (c *Committee) Next(height uint64, ch Changes) (*Committee, error) {
 	return c.apply(height, ch)
 }
 
+// CheckOrdered fails unless the operators of the committee before have signed the changes that made this one.
+// Retired node keys can certify any change, but cannot order one. It applies none of the other
+// rules of [Committee.Next], so that a release which makes those stricter still takes all true history.
+func (c *Committee) CheckOrdered() error {
+	if !c.Detailed() {
+		return malformed("handover", "a server needs its changes too")
+	}
+	for _, r := range c.changes.Renewals {
+		if !c.previous.isSignedBySeat(r) {
+			return invalid("renewal of "+r.Member.Name, "it is not signed by the seat's operator key")
+		}
+	}
+	if c.changes.Motion == nil {
+		return nil
+	}
+	return c.previous.checkApprovals(c.changes.Motion)
+}
+
 // CheckRenewal fails unless this committee's block at a height could hold the renewal.
 func (c *Committee) CheckRenewal(height uint64, r Renewal) error {
 	return c.check(height, Changes{Renewals: []Renewal{r}})
@@ -156,10 +174,16 @@ func (c *Committee) checkRenewalTerms(height uint64, r Renewal) error {
 		return refuse("its version %v is not above the seat's, %v", m.Version, seat.Version)
 	case m.SameNodeKeys(seat) && bytes.Equal(m.OperatorKey, seat.OperatorKey):
 		return refuse("it changes no key")
-	case !ed25519.Verify(ed25519.PublicKey(seat.OperatorKey), r.signed(c.followedBy(&r)), r.Signature):
+	case !c.isSignedBySeat(r):
 		return refuse("it is not signed by the seat's operator key, or the seat has changed since it was planned")
 	}
 	return nil
+}
+
+func (c *Committee) isSignedBySeat(r Renewal) bool {
+	member, seated := c.Find(r.Member.Name)
+	return seated &&
+		ed25519.Verify(ed25519.PublicKey(c.Members[member].OperatorKey), r.signed(c.followedBy(&r)), r.Signature)
 }
 
 func (m *Motion) refuse(format string, args ...any) error {

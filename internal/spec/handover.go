@@ -53,6 +53,14 @@ func (h *Handover) Brief() *Handover {
 	return &brief
 }
 
+// IsCopyOf reports whether h says what a checked handover does, in as many bytes. Another header may have
+// certified the same committee, and a header has many certificates, so those two may differ.
+func (h *Handover) IsCopyOf(checked *Handover) bool {
+	other := *h
+	other.Header, other.Certificate = checked.Header, checked.Certificate
+	return len(h.Certificate) == len(checked.Certificate) && bytes.Equal(other.Bytes(), checked.Bytes())
+}
+
 // Bytes returns the handover's encoding.
 func (h *Handover) Bytes() []byte {
 	added := func(a AddedKey) []byte { return append(u16(a.Member), a.Key...) }

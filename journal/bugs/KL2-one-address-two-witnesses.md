@@ -1,8 +1,13 @@
 # KL2: One address under two names counts as two witnesses
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAMemberThatIsListedTwiceIsNoWitnessForItself`, `TestAColluderThatIsListedTwiceHasOneSay`, `TestACallShowsWhichNamesLeadToOneMachine`, `TestAForgedRemovalErasesKeysOnlyIfMoreListedMachinesShowItThanCanCollude`
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAMemberThatIsListedTwiceIsNoWitnessForItself`, `TestAColluderThatIsListedTwiceHasOneSay`, `TestACallShowsWhichNamesLeadToOneMachine`, `TestASignedRemovalErasesKeysOnlyIfMoreListedMachinesShowItThanCanCollude`, and `TestKeysOutlastARemovalThatWasSignedButNeverCarriedOut`, which is expected to fail
 
-**The rest is impossible** for any design, so it is now a sentence of the threat model, and the last test asserts the bound from both sides. The counting of machines has moved to [one hearing](../one-hearing.md). What follows is the earlier history.
+**We called the rest impossible, and that was wrong.** [DR1](DR1-unsigned-handover-erases-keys.md) has the fix: servers now check the operators' signatures, so node keys alone can retire nobody's keys.
+
+What is left needs a removal or renewal that the operators did sign and that the true chain never carried out, or a retired quorum's *operator* keys. It also still needs that quorum's node keys and f + 1 listed machines.
+The member then sees, byte for byte, what it would see had the request been carried out, so no rule that lets a true leaver erase can refuse. The operator key is never erased, and a renewal gives the seat new keys.
+
+The counting of machines has moved to [one hearing](../one-hearing.md). What follows is the earlier history.
 
 **How it showed.** On real processes, a member of seven started on an old folder while its honest peers were out of reach, and two thieves of a retired quorum's keys showed it a fork that replaced its keys.
 Its list had an eighth name with the member's own address, as when it has taken over a leaver's server. It noted the handover as witnessed, erased the keys of its true seat, and ended (P19).

@@ -25,16 +25,6 @@ func (s *simulation) isListed(ghost *machine) bool {
 	return slices.Index(ghosts, ghost) < spec.Faults(s.Size())
 }
 
-// atOneAddress keeps an unlisted thief from taking the calls to a name while its true owner answers. A hearing
-// calls one address for a word and then for handovers, so that thief would be one more with a listed address.
-func (s *simulation) atOneAddress(named []*machine) []*machine {
-	listed := where(named, func(m *machine) bool { return !m.ghost || s.isListed(m) })
-	if s.script != forgedPast || len(listed) == 0 {
-		return named
-	}
-	return listed
-}
-
 // forgedPastFaults takes both copies of its lineage from a member. It reaches only the thieves at first, and then everybody.
 func (s *simulation) forgedPastFaults() {
 	ghosts := s.stealOldKeys(s.seed%2 == 0)

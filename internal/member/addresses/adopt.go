@@ -31,9 +31,10 @@ type adopter struct {
 	hearings  *rate.Limiter
 }
 
-func newAdopter() adopter {
-	return adopter{hearings: rate.NewLimiter(rate.Every(hearEvery), hearingsAtFirst)}
-}
+func newAdopter() adopter { return adopter{hearings: NewHearingBudget()} }
+
+// NewHearingBudget returns the budget for one kind of hearing that a peer can bring about at will.
+func NewHearingBudget() *rate.Limiter { return rate.NewLimiter(rate.Every(hearEvery), hearingsAtFirst) }
 
 // adopt brings the book up to date with the offers, as far as the budgets allow.
 func (s *Service) adopt(ctx context.Context) {
