@@ -55,7 +55,7 @@ func (s *Services) inOffice(ctx context.Context) (confirmed *spec.Committee) {
 	}
 	newest := s.Chain.Newest()
 	s.hearings.View(func(m *hearing.Machine) {
-		if m.Count(s.hearings.Firm(m.NamingSince(first, newest.ID()))) > s.mostFaults() {
+		if s.beyondCollusion(m)(s.hearings.Firm(m.NamingSince(first, newest.ID()))) {
 			confirmed = newest
 		}
 	})

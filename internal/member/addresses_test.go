@@ -48,8 +48,8 @@ func TestLearnedNamesAreCalledAndTellOfGrowth(t *testing.T) {
 		chaintest.Must(0, durable.Save(filepath.Join(dir, "addresses"), chaintest.Must(json.Marshal(learned))))
 		s.Contacts, s.Book = func() []string { return []string{"a", "b", "c", "d", "e", "f", "g"} }, addresses.NewBook(dir, func(string) string { return "" })
 		chaintest.Must(0, s.Book.Load())
-		if len(s.witnesses()) != 127 || s.mostFaults() != 39 {
-			t.Errorf("it calls %d, and allows for %d colluders", len(s.witnesses()), s.mostFaults())
+		if faults := s.juryOf(s.witnessed()).faults; len(s.witnesses()) != 127 || faults != 39 {
+			t.Errorf("it calls %d, and allows for %d colluders", len(s.witnesses()), faults)
 		}
 	})
 }

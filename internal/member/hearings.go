@@ -25,7 +25,7 @@ func (s *Services) newHearings() *fetch.Hearings {
 		Role:   hearing.Role{TakesSides: true, Weigh: s.weigh},
 		Needed: s.needed(),
 		Objected: func(_ string, _ error, m *hearing.Machine) error {
-			if m.Count(m.Objectors()) > s.mostFaults() {
+			if s.beyondCollusion(m)(m.Objectors()) {
 				return errors.Join(s.contradiction(), s.markContradicted())
 			}
 			return nil
@@ -57,16 +57,6 @@ func (s *Services) needed() func(signers *spec.Committee) int {
 		}
 		return spec.Faults(size) + 1
 	}
-}
-
-// mostFaults is the f for what cannot be undone. A forged committee can be as small as the thief likes,
-// so it is that of the largest. And the true one may have grown since, which only the list can tell.
-func (s *Services) mostFaults() int {
-	faults := spec.Faults(len(s.listed()) + len(s.learnedBeyondLineage()))
-	for _, c := range s.Chain.Committees() {
-		faults = max(faults, c.Faults())
-	}
-	return faults
 }
 
 // witnesses include the servers that the member restores from. They may show a handover, but they confirm nothing.
@@ -225,19 +215,20 @@ func (s *Services) mayBeLeftBehind(confirmedAt time.Time) bool {
 // holdHearings holds those that no new block calls for. A healthy member needs none.
 func (s *Services) holdHearings(ctx context.Context) error {
 	var confirmedAt time.Time
-	atStart, forNewLinks := s.Chain.Newest(), addresses.NewHearingBudget()
+	atStart, inHealth := s.Chain.Newest(), addresses.NewHearingBudget()
+	wouldHelpLater := func() bool { return s.hasUnlistedNewLink() || s.hasShrunk() }
 	wanted := func() bool {
 		if s.Chain.Newest() != atStart { // a member that has just been fooled must hear of it soon
 			confirmedAt = time.Time{}
 		}
 		return s.mayBeLeftBehind(confirmedAt) || s.mayHaveMark(unconfirmed) ||
 			slices.ContainsFunc(s.roster.Sets(), s.awaitsWitnesses) ||
-			(forNewLinks.Tokens() >= 1 && s.hasUnlistedNewLink())
+			(inHealth.Tokens() >= 1 && wouldHelpLater())
 	}
 	return s.hearings.Run(ctx, wanted, func(ctx context.Context) {
 		began := time.Now()
-		if s.hasUnlistedNewLink() {
-			forNewLinks.Allow()
+		if wouldHelpLater() {
+			inHealth.Allow()
 		}
 		if firm, _ := s.hearings.Hear(ctx, nil); firm { // Run returns a failure
 			s.noteOldLinks(began)

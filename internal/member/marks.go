@@ -71,17 +71,23 @@ func (s *Services) contradiction() error {
 // It lies beside the keys, since those peers may have left by the time that the data folder is lost.
 func (s *Services) witnessedPath() string { return filepath.Join(s.keyFolder.dir, "witnessed") }
 
+// witnessed returns that committee. If its file is lost or unreadable, only the genesis is known to be true.
+func (s *Services) witnessed() *spec.Committee {
+	noted, _ := durable.Read(s.witnessedPath())
+	id := strings.TrimSpace(string(noted))
+	for _, c := range slices.Backward(s.Chain.Committees()) {
+		if c.ID().String() == id {
+			return c
+		}
+	}
+	return s.Chain.Committee(0)
+}
+
 // awaitsWitnesses reports whether some keys have lost their seat by a handover that too few peers are known to hold.
 // A peer that is behind confirms a handover, which is enough to follow it, but not for erasing.
 func (s *Services) awaitsWitnesses(set keys.Set) bool {
 	retired := s.lastCommitteeOf(set)
-	if retired == nil || retired == s.Chain.Newest() {
-		return false
-	}
-	noted, _ := durable.Read(s.witnessedPath()) // if it is lost or unreadable, the keys only wait
-	return !slices.ContainsFunc(s.Chain.Committees()[retired.Number+1:], func(c *spec.Committee) bool {
-		return c.ID().String() == strings.TrimSpace(string(noted))
-	})
+	return retired != nil && retired != s.Chain.Newest() && s.witnessed().Number <= retired.Number
 }
 
 // noteWitnesses goes by the peers' last words. Erasing cannot be undone, so it never rests on the clock.
@@ -91,9 +97,10 @@ func (s *Services) noteWitnesses() {
 	var undisputed bool
 	s.hearings.View(func(m *hearing.Machine) {
 		undisputed = len(m.Objectors()) == 0
-		for i, faults := len(committees)-1, s.mostFaults(); i >= 0 && witnessed == nil; i-- {
+		suffice := s.beyondCollusion(m)
+		for i := len(committees) - 1; i >= 0 && witnessed == nil; i-- {
 			since[committees[i].ID()] = true
-			if m.Count(s.hearings.Firm(m.Naming(func(id spec.Hash) bool { return since[id] }))) > faults {
+			if suffice(s.hearings.Firm(m.Naming(func(id spec.Hash) bool { return since[id] }))) {
 				witnessed = committees[i]
 			}
 		}
@@ -106,7 +113,11 @@ func (s *Services) noteWitnesses() {
 	frees := func(set keys.Set) bool {
 		return s.awaitsWitnesses(set) && s.lastCommitteeOf(set).Number < witnessed.Number
 	}
-	if witnessed == nil || !slices.ContainsFunc(s.roster.Sets(), frees) {
+	noted := s.witnessed()
+	if witnessed == nil || witnessed.Number <= noted.Number {
+		return
+	}
+	if !slices.ContainsFunc(s.roster.Sets(), frees) && s.juryOf(witnessed).faults == s.juryOf(noted).faults {
 		return
 	}
 	_, err := durable.Read(s.witnessedPath())

@@ -18,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // A world is four members, whose messages arrive at once. Member i is listed at "old-i:1".
@@ -273,4 +274,33 @@ func TestADamagedBookIsEmptyAndAnUnreadableOneIsWaitedFor(t *testing.T) {
 	if err := b.Load(); !durable.IsUnreadable(err) {
 		t.Errorf("an unreadable book gave %v", err)
 	}
+}
+
+func TestABadBitInEitherCopyOfTheBookCostsNoAddress(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start(1, "new:1")
+		w.pass(3 * offpeak.Beat)
+		book := w.members[0].Book
+		for _, path := range book.paths() {
+			data := chaintest.Must(os.ReadFile(path))
+			data[len(data)/2] ^= 1
+			chaintest.Must(0, os.WriteFile(path, data, 0o600))
+			chaintest.Must(0, book.Load())
+			w.wants(0, 1, "new:1")
+			w.pass(time.Minute + offpeak.Beat) // in which it is mended
+		}
+	})
+}
+
+func TestAnOldPeersFileDoesNotOverruleALearnedAddress(t *testing.T) {
+	if known.Bug(t, "OT9", `has learned "" for member 1`) {
+		return
+	}
+	inWorld(t, func(w *world) {
+		w.start(1, "new:1")
+		w.pass(3 * offpeak.Beat)
+		w.members[0].Book.listed = func(string) string { return "dead:1" }
+		w.pass(10 * time.Minute)
+		w.wants(0, 1, "new:1")
+	})
 }

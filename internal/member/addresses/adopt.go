@@ -22,6 +22,8 @@ const (
 	// A record lapses this long after its key has lost its seat. By then a leaver has opened its last rounds, and a
 	// member that has renewed has signed again. Otherwise the addresses of past thieves and colluders would add up.
 	lapseAfter = 20 * time.Minute
+	// The book's files are needed only at a start, so damage to them would otherwise wait unseen for one.
+	mendEvery = time.Minute
 )
 
 // An adopter is the state of the goroutine that alone writes the book.
@@ -29,6 +31,7 @@ type adopter struct {
 	proved    map[string]*wire.Address // by name, the offers whose owners have answered, and which wait for a hearing
 	retiredAt map[*wire.Address]time.Time
 	hearings  *rate.Limiter
+	savedAt   time.Time
 }
 
 func newAdopter() adopter { return adopter{hearings: NewHearingBudget()} }
@@ -64,9 +67,10 @@ func (s *Service) adopt(ctx context.Context) {
 	if (len(s.proved)+len(lapsed) > 0 || s.Book.isDivided(entries, s.Chain.Newest())) && s.hearings.Allow() {
 		s.settle(ctx, entries, lapsed)
 	}
-	if maps.Equal(entries, s.Book.all()) {
+	if maps.Equal(entries, s.Book.all()) && (len(entries) == 0 || time.Since(s.savedAt) < mendEvery) {
 		return
 	}
+	s.savedAt = time.Now()
 	if err := s.Book.replace(entries); err != nil {
 		s.Log.Warn("members' addresses cannot be saved, and must be learned again after a restart", "error", err)
 	}

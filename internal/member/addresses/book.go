@@ -1,6 +1,7 @@
 package addresses
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"maps"
@@ -45,11 +46,20 @@ func NewBook(keysDir string, listed func(name string) string) *Book {
 	return b
 }
 
-// Load reads the book's file. One that is absent or damaged counts as empty, since the members say it all again.
-func (b *Book) Load() error {
-	data, err := durable.Load(b.path)
-	if err != nil && !errors.Is(err, durable.ErrLost) {
-		return err
+// paths has two copies, since learning the addresses again takes a hearing, which may need them.
+// They are written in this order, so the first is never the older.
+func (b *Book) paths() []string { return []string{b.path, b.path + ".2"} }
+
+// Load reads the first sound copy. If both are absent or damaged, the book is empty.
+func (b *Book) Load() (err error) {
+	var data []byte
+	for _, path := range b.paths() {
+		data, err = durable.Load(path)
+		if err == nil {
+			break
+		} else if !errors.Is(err, durable.ErrLost) {
+			return err
+		}
 	}
 	var saved []savedEntry
 	if json.Unmarshal(data, &saved) != nil {
@@ -68,7 +78,7 @@ func (b *Book) Load() error {
 
 func (b *Book) all() map[string]entry { return *b.entries.Load() }
 
-// replace changes the book, even if the file cannot be written.
+// replace changes the book, even if its files cannot be written. It writes each copy that differs or is damaged.
 func (b *Book) replace(entries map[string]entry) error {
 	b.entries.Store(&entries)
 	var saved []savedEntry
@@ -82,7 +92,15 @@ func (b *Book) replace(entries map[string]entry) error {
 	if err != nil {
 		return err
 	}
-	return durable.Save(b.path, data)
+	for _, path := range b.paths() {
+		if held, _ := durable.Load(path); bytes.Equal(held, data) {
+			continue
+		}
+		if err := durable.Save(path, data); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // Learned returns the address that was adopted for a name, or "". The newest word wins,

@@ -24,6 +24,12 @@ func (b *Book) Source(name string) string {
 	return name
 }
 
+// NameOf is the inverse of [Book.Source].
+func NameOf(source string) string {
+	name, _, _ := strings.Cut(source, at)
+	return name
+}
+
 func (b *Book) hasMoved(name string, e entry) bool {
 	return e.record != nil && string(e.record.Address) != e.listed && e.listed == b.listed(name)
 }
