@@ -8,7 +8,7 @@ import (
 )
 
 // A source whose handovers do not fit on may have forked off earlier, so it is read from the genesis.
-// Any source can pretend to that, in every hearing. So each page that it has had read again buys a rest from such reads.
+// Any source can pretend to that, in every hearing. So each page that is read again buys a rest from such reads.
 const (
 	restPerPage = time.Second
 	restPerByte = time.Second / (8 << 10)
@@ -20,7 +20,7 @@ var errReread = errors.New("its lineage was read from the start too recently")
 type rereads struct{ restsUntil map[string]time.Time }
 
 // open returns what charges the pages of one request, and ends that request if its source had not rested.
-// Only a page that ends before the newest handover is charged, so no rest holds back a source that has news or is level.
+// Only a page that ends before the newest handover is charged, so no rest holds back a source that is up to date.
 func (r *rereads) open(source string, c *spec.Chain) func(page []*spec.Handover) error {
 	newest, pages := c.Newest(), 0
 	return func(page []*spec.Handover) error {

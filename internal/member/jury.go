@@ -9,7 +9,7 @@ import (
 )
 
 // A jury says whose word counts for what cannot be undone: erasing keys, adopting an address, and ending as fooled.
-// It rests on a committee that is known to be true, and is as strict as that of a chain which that committee had founded.
+// It rests on a committee that is known to be true, and is as strict as if that committee had founded the chain.
 type jury struct {
 	faults int
 	// The committees before the one that it rests on, and those from that one on.
@@ -44,7 +44,7 @@ func (s *Services) juryOf(c *spec.Committee) jury {
 }
 
 // beyondCollusion returns what reports whether some sources must include an honest one.
-// Two committees are known to be true, that of the genesis and the newest that was witnessed, and either's jury will do.
+// Two committees are known to be true, the first and the newest that was witnessed. The jury of either will do.
 func (s *Services) beyondCollusion(m *hearing.Machine) func(sources []string) bool {
 	first, last := s.juryOf(s.Chain.Committee(0)), s.juryOf(s.witnessed())
 	return func(sources []string) bool {
