@@ -73,6 +73,11 @@ func main() {
 	os.Exit(2)
 }
 
+func alsoCalled(cmd *cobra.Command, alias string) *cobra.Command {
+	cmd.Aliases = append(cmd.Aliases, alias)
+	return cmd
+}
+
 func rootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:           "tallyglass",
@@ -110,7 +115,7 @@ func rootCommand() *cobra.Command {
 		auditCommand(),
 
 		// Members.
-		memberCommand(),
+		alsoCalled(memberCommand(), "node"),
 		resumeCommand(),
 		keygenCommand(),
 		keysCommand(),
