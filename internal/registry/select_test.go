@@ -9,6 +9,7 @@ import (
 	"tallyglass.example/tallyglass/internal/registry"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // listedClaims returns a claim for block 5 from each of so many organisers, and their keys.
@@ -67,5 +68,20 @@ func TestAMakersListCostsNoSeatItsShare(t *testing.T) {
 		if left := leftOut(own[:registry.MaxClaims/seats], chosen); left > 0 || len(chosen) != registry.MaxClaims {
 			t.Errorf("the last of %d seats lacks %d of its places, in a block of %d", seats, left, len(chosen))
 		}
+	}
+}
+
+func TestAFloodLeavesAPlaceForAnOrganiserWhomNobodyHasListed(t *testing.T) {
+	if known.Bug(t, "KB23", "the block leaves the organiser out") {
+		return
+	}
+	net := newNetwork()
+	claim, _ := listedClaims(net, 1)
+	flood, offers := others(net, 5, 120*3), make([][]registry.Signed, 120)
+	for seat := range offers {
+		offers[seat] = slices.Concat(flood[3*seat:][:3], claim)
+	}
+	if leftOut(claim, registry.Select(net.Chain, 5, offers, registry.MaxClaims)) > 0 {
+		t.Error("the block leaves the organiser out, though every seat offered its claim")
 	}
 }

@@ -1,0 +1,13 @@
+# Open bugs that no test shows yet
+
+Every other open bug has a test that is expected to fail. These need a whole machine, or have only been read in the code. None has been attempted, and none is known to give a wrong value.
+
+| ID | what happens | source |
+| --- | --- | --- |
+| KB11 | Under a flood, heights have taken up to 102 s for blocks of 60 s, which no lookahead outlasts. The cause is not known. | [a run](version-2-at-full-size.md) |
+| KB10 | At 120 members on few cores, `replace-all` put rounds 5.8 s apart, and `worst-order` once ran out of sealed rounds. | [the scenarios](results/scenarios.md) |
+| KB9 | 300 members with 99 attacking opened no round on 32 cores, and healthy ones had gaps of 5.3 s. | [those runs](three-hundred-members.md) |
+| KB19 | On a chain for draws, rounds are up to 12 s late with 39 dead, and 19 s with 39 colluding. | [its page](chain-for-draws.md) |
+| KB16 | Colluders can have the links of a large committee on protocol 1 closed, and with one delayed member can found a chain on that protocol. | [a review](attacking-pieces-and-sorters.md) |
+| KB18 | Beyond 39 faults, members stay without signing records while colluders ignore their polls. Records that are lost before the first block end the chain. | [the runbook](../docs/RUNBOOK.md#members-stay-without-records-while-blocks-are-agreed) |
+| KB20 | No test runs `tallylab longchain`. A mirror once stopped slowly, and `power-cut` once had round 1 come 5.6 s late. | [CI's page](quick-ci.md) |
