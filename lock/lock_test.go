@@ -8,6 +8,8 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -140,21 +142,37 @@ func TestALockWaitsForASealWithinTheLookahead(t *testing.T) {
 	}
 }
 
-// Round 6 is out. The clock says 2, and so do all the mirrors but one.
+// Round 4 is out. The clock says 2, and so do all the mirrors but one.
 func TestOneCurrentMirrorShowsASlowClock(t *testing.T) {
 	n := hourly()
 	for current := range 4 {
 		var urls []string
+		var hasMoved atomic.Bool // after the first read, which asks several
 		for i := range 4 {
-			urls = append(urls, mirror(t, n, map[bool]uint64{false: 2, true: 6}[i == current], sealedThrough(n, 3)))
+			behind := httputil.NewSingleHostReverseProxy(must(url.Parse(mirror(t, n, 2, sealedThrough(n, 3)))))
+			latest := n.Open(4).JSON()
+			server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				if i == current && hasMoved.Load() && strings.HasSuffix(r.URL.Path, "/latest") {
+					w.Write(latest)
+				} else {
+					behind.ServeHTTP(w, r)
+				}
+			}))
+			t.Cleanup(server.Close)
+			urls = append(urls, server.URL)
 		}
-		if _, err := Lock(t.Context(), must(client.New(knowing(n), urls)), 6, "ann", nil); !errors.Is(err, ErrTooLate) {
+		c := must(client.New(knowing(n), urls))
+		must(c.Latest(t.Context()))
+		hasMoved.Store(true)
+		ctx, cancel := context.WithTimeout(t.Context(), 10*time.Second) // these mirrors confirm no seal
+		t.Cleanup(cancel)
+		if _, err := Lock(ctx, c, 4, "ann", nil); !errors.Is(err, ErrTooLate) {
 			t.Errorf("mirror %d is current: %v", current, err)
 		}
 	}
 }
 
-// The same, but the current mirror is not on the sender's list.
+// Round 6 is out, but only at a mirror that is not on the sender's list.
 func TestASlowClockIsSeenThoughEveryMirrorIsAsFarBehind(t *testing.T) {
 	if known.Bug(t, "KB3", "is locked to a round that is out") {
 		return

@@ -97,6 +97,7 @@ func TestEveryTicketGetsItsReceipt(t *testing.T) {
 // halfDead leaves every stamp unconfirmed for longer than a batch's window. Sales go on, since claims get through.
 func halfDead(s *shop) {
 	s.gates[0].shut()
+	s.handOver(syscall.SIGTERM) // a client that stays on time needs no confirmations
 	s.sell(100)
 	sales := s.sold()
 	time.Sleep(time.Until(sales[len(sales)-1].code.ID().Closes().Add(10*time.Second + registry.Window*block)))
