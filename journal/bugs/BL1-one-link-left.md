@@ -9,3 +9,8 @@ With f down, the next height needs that member. The brief promises rounds only w
 
 **What is left to try.** The member could ask its one peer for the certificate of the header that it has itself decided, which needs no hearing.
 The test is one seed, so any change to the members' messages may call for another: look for one with `-run TestBrokenLinks -seeds 1-1000`.
+
+**That proposal is unsafe,** as a review showed. Thieves of retired keys can hold a whole agreement with a sleeper, so a header that it has decided needs a hearing like any other.
+
+**A tester then showed the halt on real processes** (NR5). Six of seven members could reach only the seventh. One more block came, and then none in 120 s. The runbook had said that one member with links to a quorum was enough,
+which has been untrue since fetched blocks have needed a hearing. It now says what is needed, and the bug stays open.

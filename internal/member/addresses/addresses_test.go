@@ -304,3 +304,28 @@ func TestAnOldPeersFileDoesNotOverruleALearnedAddress(t *testing.T) {
 		w.wants(0, 1, "new:1")
 	})
 }
+
+func TestAnAddressThatAnswersLateIsSoonLearned(t *testing.T) {
+	inWorld(t, func(w *world) {
+		opensAt := time.Now().Add(20 * time.Second)
+		w.members[0].CallAt = func(ctx context.Context, address string, m wire.Message) (wire.Message, error) {
+			if time.Now().Before(opensAt) {
+				return nil, os.ErrDeadlineExceeded
+			}
+			return w.callAt(ctx, address, m)
+		}
+		w.start(1, "new:1")
+		w.pass(45 * time.Second)
+		w.wants(0, 1, "new:1")
+	})
+}
+
+func TestAnAddressIsLearnedAgainOnceItsLineIsDeleted(t *testing.T) {
+	inWorld(t, func(w *world) {
+		w.start(1, "new:1")
+		w.pass(3 * offpeak.Beat)
+		w.members[0].Book.listed = func(string) string { return "" }
+		w.pass(10 * offpeak.Beat)
+		w.wants(0, 1, "new:1")
+	})
+}

@@ -46,6 +46,8 @@ func (s *Service) adopt(ctx context.Context) {
 	for _, o := range s.othersOffers() {
 		name, address := string(o.record.Name), string(o.record.Address)
 		switch e, held := entries[name]; {
+		case held && s.Book.Learned(name) == "" && s.Book.listed(name) == "": // its line was deleted, which rules nothing
+			moves = append(moves, o)
 		case agree(e.record, o.record):
 		case held && string(e.record.Address) == address: // new keys, in the same place
 			entries[name] = entry{o.record, e.listed, e.span}
@@ -93,7 +95,8 @@ func (s *Service) probeAll(ctx context.Context, moves []*offer) {
 	var probing sync.WaitGroup
 	for i, o := range moves {
 		answered[i] = s.proved[string(o.record.Name)] == o.record
-		if !answered[i] && o.probes.Allow() {
+		if !answered[i] && !time.Now().Before(o.probeAt) && o.probes.Allow() {
+			o.probeAt = time.Now().Add(o.pause.Next())
 			probing.Go(func() { answered[i] = s.probe(ctx, o.record) })
 		}
 	}

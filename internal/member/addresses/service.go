@@ -64,10 +64,14 @@ type Service struct {
 	adopter
 }
 
-// An offer is replaced, and never changed.
+// An offer is replaced when its record is.
 type offer struct {
 	record *wire.Address
 	probes *rate.Limiter // belongs to the key, so that a new record earns no new probe
+
+	// These are the adopter's. They spread the probes out, since a firewall may be opened some time after a move.
+	pause   delay.Backoff
+	probeAt time.Time
 }
 
 // New returns a service that does nothing until it is run.
@@ -133,7 +137,10 @@ func (s *Service) note(r wire.Address) {
 	name := string(r.Name)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	next := &offer{&r, rate.NewLimiter(rate.Every(probeEvery), probesAtFirst)}
+	next := &offer{
+		record: &r, probes: rate.NewLimiter(rate.Every(probeEvery), probesAtFirst),
+		pause: delay.Backoff{Min: offpeak.Beat, Max: probeEvery},
+	}
 	outdates := func(held *wire.Address) bool { return held != nil && held.Key == r.Key && held.Serial >= r.Serial }
 	if old := s.offers[name]; old != nil && outdates(old.record) {
 		return

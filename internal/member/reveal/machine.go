@@ -85,6 +85,7 @@ type Machine struct {
 
 	askedAt, askedAllAt time.Time
 	noNewerRound        map[int]bool           // members that had no newer round to give
+	toldEarly           bool                   // they said so before the round was overdue, which shows no halt
 	offers              map[int]*wire.Openings // by member: what it gave of an epoch not yet prepared
 	caughtUp            bool
 	openedByShares      bool      // at some time, and not by an opening that it was given
@@ -431,7 +432,12 @@ func (m *Machine) ask(now time.Time) time.Time {
 		overdue = m.committee.Due(m.next).Add(announcedBy)
 	}
 	if now.Before(overdue) && !m.overtaken() {
+		m.toldEarly = len(m.noNewerRound) > 0
 		return overdue
+	}
+	if m.toldEarly {
+		m.toldEarly = false
+		clear(m.noNewerRound)
 	}
 	m.callOnEverybody()
 	if source >= 0 {

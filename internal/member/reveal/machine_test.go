@@ -639,3 +639,18 @@ func TestMembersThatWaitForASealAskOnlyEnoughToConfirmTheHalt(t *testing.T) {
 		}
 	}
 }
+
+// The member is paused after those answers, and wakes while it is still preparing the round's epoch.
+func TestAnswersFromBeforeARoundWasDueConfirmNoHalt(t *testing.T) {
+	s := seven(t)
+	s.justAfter(0)
+	m := NewMachine(s.Chain.Committee(0), 0, 0, s.members[0], s.random)
+	m.Sealed(100)
+	for member := 1; member < 7; member++ {
+		m.Receive(member, &wire.Openings{First: 1})
+	}
+	m.Advance(s.Due(0))
+	if m.Advance(s.Due(9)); m.HaltConfirmed() {
+		t.Error("it takes the beacon to have halted")
+	}
+}

@@ -117,10 +117,6 @@ func (s *Service) Next() uint64 { return s.next.Load() }
 // it had asked, which after a restart of all saves waiting for its question. It also stops counting as quiet.
 func (s *Service) Linked(ctx context.Context, peer int) {
 	s.messages.Offer(ctx, peer, &wire.WantRounds{}, 0)
-	// Nobody speaks unasked before round 1. But it may only seem so early, to an empty disk and a slow clock.
-	if s.Next() == 1 && s.overdue() < 0 {
-		s.Net.Send(&wire.WantRounds{First: 1}, peer)
-	}
 }
 
 // CaughtUp reports whether the store holds the newest round there is, as far as this member can tell.
@@ -196,6 +192,7 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 		return nil
 	}
 	timer, newest := time.NewTimer(0), seat.Committee
+	var asking delay.Pacer
 	for m.Next() <= schedule.LastRound(seat.Committee) {
 		epoch, room := m.Wants()
 		if room && (p.result == nil || p.number != epoch) {
@@ -231,6 +228,10 @@ func (s *Service) takePart(ctx context.Context, g *errgroup.Group, seat *roster.
 		opened, wake := m.Advance(s.Now())
 		s.publish(ctx, m, opened)
 		now := s.Now()
+		// Nobody speaks unasked before a round is due. But it may only seem so early, to an old disk and a slow clock.
+		if !s.corroborated && s.overdue() < 0 && asking.Ready(now, maxSleep/2) {
+			s.Net.Send(&wire.WantRounds{First: m.Next()}, s.Net.Peers()...)
+		}
 		sleep := min(wake.Sub(now), offpeak.UntilBeat(s.Chain.Params, now, maxSleep))
 		timer.Reset(sleep)
 		if sleep == s.Chain.Due(m.Next()).Sub(now) {

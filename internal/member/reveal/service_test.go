@@ -557,3 +557,21 @@ func TestDecryptedSharesGoWithTheKeysThatDecryptedThem(t *testing.T) {
 		}
 	})
 }
+
+// With a long period, no share comes for a long time.
+func TestAMemberThatRestartsBetweenRoundsIsCaughtUpBeforeTheNext(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := newCluster(t, 2)
+		c.startAll()
+		c.justAfter(3)
+		h := c.hosts[0]
+		h.stop()
+		h.start()
+		for peer := 1; peer < c.Size(); peer++ {
+			h.service.Linked(t.Context(), peer)
+		}
+		if time.Sleep(c.Period() / 4); !h.service.CaughtUp() || !time.Now().Before(c.Due(4)) {
+			t.Error("it is not caught up before round 4")
+		}
+	})
+}
