@@ -309,3 +309,28 @@ func TestAnOldExportConfirmsNoThiefForAClient(t *testing.T) {
 type roundTrip func(*http.Request) (*http.Response, error)
 
 func (f roundTrip) RoundTrip(r *http.Request) (*http.Response, error) { return f(r) }
+
+func TestAnExportSucceedsOnlyIfTheFolderIsThenSound(t *testing.T) {
+	flipped := network().Tile(0).Bytes()
+	flipped[len(flipped)-9] ^= 1
+	for _, c := range []struct {
+		name    string
+		content []byte
+	}{
+		{"tiles/0", flipped}, {"tiles/0", []byte{}}, {"tiles/1", network().Tile(0).Bytes()}, {"tiles/2", thief().Tile(2).Bytes()},
+		{"handovers/2", []byte("x")}, {"handovers/4", []byte("x")},
+	} {
+		f := whole(t)
+		os.WriteFile(f.Path(c.name), c.content, 0o644)
+		for _, lost := range []string{"export", "handovers/1"} {
+			os.Remove(f.Path(lost))
+			if _, _, err := write(t, f.Dir, 0, 0, honest()); err == nil || !strings.Contains(err.Error(), f.Path(c.name)) {
+				t.Errorf("with a false %s and no %s: %v", c.name, lost, err)
+			}
+		}
+		os.Remove(f.Path(c.name))
+		if _, _, err := write(t, f.Dir, 0, 0, honest()); errors.Join(err, verify(t, f.Dir)) != nil {
+			t.Errorf("without the false %s: %v", c.name, err)
+		}
+	}
+}

@@ -58,18 +58,23 @@ func (f Folder) Open(ctx context.Context) (*Export, error) {
 	if err != nil {
 		return nil, err
 	}
+	return e, f.checkListed(l, e.Index)
+}
+
+// checkListed fails if the folder has a tile or a handover that its index lacks.
+func (f Folder) checkListed(l listing, index spec.Index) error {
 	unlisted := "this file is not listed in " + f.Path(spec.IndexFile)
 	for number := range l.tiles {
-		if number < e.Index.FirstTile || number > e.Index.LastTile {
-			return nil, unfinished(f.Path(spec.TileFile(number)), unlisted)
+		if number < index.FirstTile || number > index.LastTile {
+			return unfinished(f.Path(spec.TileFile(number)), unlisted)
 		}
 	}
 	for number := range l.handovers {
-		if number > e.Index.Handovers {
-			return nil, unfinished(f.Path(spec.HandoverFile(number)), unlisted)
+		if number > index.Handovers {
+			return unfinished(f.Path(spec.HandoverFile(number)), unlisted)
 		}
 	}
-	return e, nil
+	return nil
 }
 
 func unfinished(path, fault string) error {

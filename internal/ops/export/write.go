@@ -1,6 +1,7 @@
 package export
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -12,6 +13,7 @@ import (
 
 	"github.com/gofrs/flock"
 
+	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/ops/audit"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/sys/durable"
@@ -25,8 +27,8 @@ type Job struct {
 	Dir string
 	// First is 0 to begin where the folder does, or else with round 1. Last is 0 for the newest tile that is final.
 	First, Last uint64
-	// Progress counts the tiles that the folder lacked.
-	Progress Progress
+	// Progress counts the tiles that the folder lacked, and Checked those that are then read back.
+	Progress, Checked Progress
 
 	folder Folder
 	held   listing
@@ -34,6 +36,7 @@ type Job struct {
 }
 
 // Run writes only whole and verified files, and the index last. So it may be killed at any time, and run again.
+// It succeeds only if the whole folder is then sound.
 func (j *Job) Run(ctx context.Context) (index spec.Index, err error) {
 	unlock, err := j.claim()
 	if err != nil {
@@ -58,7 +61,25 @@ func (j *Job) Run(ctx context.Context) (index spec.Index, err error) {
 	if err := j.writeTiles(ctx, index); err != nil {
 		return index, err
 	}
-	return j.finish(ctx, index)
+	index, err = j.finish(ctx, index)
+	if err != nil {
+		return index, err
+	}
+	return index, j.checkOldFiles(ctx, index)
+}
+
+// checkOldFiles fails if what the folder held before is damaged or of another history. It replaces nothing,
+// since the folder may be right and the servers wrong.
+func (j *Job) checkOldFiles(ctx context.Context, index spec.Index) error {
+	_, err := open(ctx, j.folder, j.Chain.Hash())
+	err = cmp.Or(err, j.folder.checkListed(j.held, index))
+	if isAllNew := j.Progress.Total.Load() > index.LastTile-index.FirstTile; err == nil && !isAllNew {
+		_, err = (&Export{j.Chain, index, j.folder}).CheckTiles(ctx, &j.Checked, new(audit.Signers))
+	}
+	if history.IsLie(err) {
+		return fmt.Errorf("%w; move that file away, and run this again", err)
+	}
+	return err
 }
 
 // claim keeps other exports out of the folder, lists it, and clears away what a killed one has left.
@@ -74,8 +95,8 @@ func (j *Job) claim() (unlock func(), err error) {
 		return nil, fmt.Errorf("another export is writing to %s; wait until it has ended", j.Dir)
 	}
 	unlock = func() {
+		_ = os.Remove(lock.Path()) // first, or it could be the next export's; a check names it if it stays
 		_ = lock.Unlock()          // which the end of the process does too
-		_ = os.Remove(lock.Path()) // a check names it if it stays
 	}
 	j.held, err = j.folder.list()
 	if err == nil && j.held.foreign != "" {
@@ -261,7 +282,10 @@ func (j *Job) finish(ctx context.Context, index spec.Index) (spec.Index, error) 
 	if err != nil {
 		return index, err
 	}
-	return index, j.write(spec.IndexFile, index.JSON())
+	if err := j.write(spec.IndexFile, index.JSON()); err != nil {
+		return index, err
+	}
+	return index, durable.Flush(j.folder.Path(spec.IndexFile)) // for the names of the new folders
 }
 
 // write lets everybody read the file, since a web server runs as a user of its own.
