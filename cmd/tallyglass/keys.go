@@ -4,7 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"io/fs"
+	"log/slog"
+	"path/filepath"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -12,6 +16,8 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/backup"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/doctor"
+	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
@@ -26,10 +32,11 @@ func keysCommand() *cobra.Command {
 		Use:   "destroy [--new-backup FILE] OLD...",
 		Short: "Destroy old backups, after a renewal or after leaving",
 		Long: `Overwrite and delete the backups of keys that have retired. After a renewal, the member must
-be running, and its present keys are first saved in --new-backup. A leaver needs neither.
+be running, and its present keys are first saved in --new-backup. A leaver must have ended.
 
-Nothing is destroyed while a round may need the old keys, or if a backup cannot be read, is of
-another chain, or differs from the member's keys. One of them must hold the present keys.`,
+Nothing is destroyed while a round or a renewal may need keys that only the backups hold, or if
+a backup cannot be read, is of another chain, or differs from the member's keys.
+One of them must hold the present keys.`,
 		Args: cobra.MinimumNArgs(1),
 	})
 	destroy.Flags().String("new-backup", "", "a new `FILE` for the keys that the member still has")
@@ -92,23 +99,52 @@ func onKeys(work keysWork, cmd *cobra.Command) *cobra.Command {
 	return cmd
 }
 
+// owner returns the member as its backups concern it, at the round that is due.
+func (f *memberFlags) owner() (m backup.Member, err error) {
+	m.Dir = f.keys
+	m.Chain, err = ceremony.LoadGenesis(f.genesis)
+	if errors.Is(err, fs.ErrNotExist) { // the ceremony is still to come
+		return m, nil
+	} else if err != nil {
+		return m, err
+	}
+	m.Round = m.Chain.RoundAt(time.Now())
+	return m, keyfolder.LoadLineage(f.keys, m.Chain)
+}
+
 func backUp(_ *cobra.Command, member *memberFlags, args []string) (keysResult, error) {
-	seeds, err := backup.Write(args[0], member.keys)
-	return keysResult{"saved", seeds.Paths(), args[0] + " was read back, and is sound. Take it offline."}, err
+	owner, doubt := member.owner()
+	if doubt != nil { // which is no reason to save nothing
+		owner.Chain, doubt = nil, fmt.Errorf("%s is written, but it may lack keys that a renewal needs: %w", args[0], doubt)
+	}
+	seeds, err := owner.Write(args[0])
+	next := args[0] + " was read back, and is sound. Take it offline."
+	return keysResult{"saved", seeds.Paths(), next}, cmp.Or(err, doubt)
 }
 
 func checkBackup(_ *cobra.Command, member *memberFlags, args []string) (keysResult, error) {
-	seeds, err := backup.Check(args[0], member.keys)
+	owner, err := member.owner()
+	if err != nil {
+		return keysResult{}, err
+	}
+	seeds, err := owner.Check(args[0])
 	if err != nil {
 		return keysResult{}, invalid{err}
 	}
 	return keysResult{"sound", seeds.Paths(), args[0] + " holds all the keys that the member has."}, nil
 }
 
-func restoreKeys(_ *cobra.Command, member *memberFlags, args []string) (keysResult, error) {
-	seeds, err := backup.Read(args[0])
+func restoreKeys(cmd *cobra.Command, member *memberFlags, args []string) (keysResult, error) {
+	owner, err := member.owner()
+	if err != nil && owner.Chain == nil { // the genesis is enough, and the lineage may be as damaged as the keys
+		return keysResult{}, err
+	}
+	seeds, isSure, err := owner.ReadOwn(args[0])
 	if err != nil {
 		return keysResult{}, invalid{err}
+	} else if !isSure && owner.Chain != nil {
+		fmt.Fprintf(cmd.ErrOrStderr(), "warning: %s names no chain, and its keys have no seat that this machine knows of; "+
+			"if the member goes on waiting for a seat, move them away and restore another backup\n", args[0])
 	}
 	err = host.AsOwnerOf(member.keys, func() (err error) {
 		seeds, err = backup.Restore(seeds, member.keys)
@@ -119,23 +155,33 @@ func restoreKeys(_ *cobra.Command, member *memberFlags, args []string) (keysResu
 }
 
 func destroyBackups(cmd *cobra.Command, member *memberFlags, old []string) (r keysResult, err error) {
-	if member.genesis == "" {
-		return r, errors.New("name the member's settings with --config")
+	owner, err := member.owner()
+	if err != nil || owner.Chain == nil {
+		return r, cmp.Or(err, errors.New("there is no genesis; name the member's settings with --config"))
 	}
-	chain, err := ceremony.LoadGenesis(member.genesis)
-	if err == nil {
-		err = keyfolder.LoadLineage(member.keys, chain)
-	}
-	if err == nil && !keyfolder.HoldsNoKeys(member.keys) {
-		err = doctor.CheckEarlierKeysSpent(cmd.Context(), member.keys, member.HTTP, chain)
+	if keyfolder.HoldsNoKeys(member.keys) { // the clock proves no round, since the beacon may have halted
+		owner.Round, err = leaversRound(member.Dir, owner.Chain)
+	} else {
+		owner.Round, err = doctor.CheckEarlierKeysSpent(cmd.Context(), member.keys, member.HTTP, owner.Chain)
 	}
 	replacement, _ := cmd.Flags().GetString("new-backup")
 	if err == nil {
-		err = backup.Destroy(old, replacement, member.keys, chain)
+		err = owner.Destroy(old, replacement)
 	}
 	r = keysResult{"destroyed", old, "Flash memory may keep what was overwritten, so destroy its passphrase too."}
 	if replacement != "" {
 		r.next = "The present keys are in " + replacement + ". " + r.next
 	}
 	return r, err
+}
+
+// leaversRound returns the newest round of a member that has ended. Its keys may have been lost, and not erased.
+func leaversRound(dir string, chain *spec.Chain) (uint64, error) {
+	s, err := store.Inspect(filepath.Join(dir, "store"), chain, slog.New(slog.DiscardHandler))
+	if err != nil {
+		return 0, fmt.Errorf("%w; the member holds no keys, and only the data folder of one that has ended can show "+
+			"that their rounds are over", err)
+	}
+	defer s.Close()
+	return s.Head().Round, nil
 }

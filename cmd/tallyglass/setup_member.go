@@ -150,7 +150,7 @@ func (f *setupMemberFlags) checkKeys(p *memberPlan) (err error) {
 	if err := cmp.Or(err, spec.CheckName(f.name)); err != nil {
 		return err
 	}
-	if !p.hasKeys() && !keyfolder.HoldsNoKeys(p.member.keys) {
+	if !p.hasKeys() && !keyfolder.HoldsNoKeys(p.member.keys) && !keyfolder.IsUnfinished(p.member.keys) {
 		return fmt.Errorf("%s holds other keys, which are never overwritten; "+
 			"to change settings, leave out --name, --operator and --backup", p.member.keys)
 	}
@@ -170,7 +170,7 @@ func (p *memberPlan) hasKeys() bool {
 }
 
 func (p *memberPlan) hasBackup() bool {
-	_, err := backup.Check(p.backup, p.member.keys)
+	_, err := backup.Member{Dir: p.member.keys}.Check(p.backup)
 	return err == nil
 }
 
@@ -187,7 +187,7 @@ func (p *memberPlan) carryOut(cmd *cobra.Command) error {
 		}
 	}
 	if !p.hasBackup() {
-		if _, err := backup.Write(p.backup, p.member.keys); err != nil {
+		if _, err := (backup.Member{Dir: p.member.keys}).Write(p.backup); err != nil {
 			return err
 		}
 	}

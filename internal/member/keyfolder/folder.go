@@ -158,5 +158,8 @@ func EraseKeys(dir string, held *keys.Private) error {
 	if err := CheckKeys(dir, held); err != nil {
 		return err
 	}
+	if err := eraseAny(SeedPath(dir) + ".tmp"); err != nil { // which an earlier release's killed restore has left
+		return err
+	}
 	return durable.Erase(SeedPath(dir))
 }

@@ -16,6 +16,8 @@ import (
 	"path/filepath"
 	"strings"
 
+	"github.com/gofrs/flock"
+
 	"tallyglass.example/tallyglass/internal/member/keys"
 	"tallyglass.example/tallyglass/internal/member/signstate"
 	"tallyglass.example/tallyglass/internal/spec"
@@ -57,31 +59,49 @@ func Keygen(dir, name, address string) (Card, error) {
 
 // Keygen makes a member's node keys, signing record and card in dir. It overwrites nothing. Above
 // all it never writes a fresh record beside an old key, which would let that key sign twice.
+// If it fails or is killed, it can be run again.
 func (h Holder) Keygen(dir string) (card Card, err error) {
 	if err := errors.Join(spec.CheckName(h.Name), CheckAddress(h.Address)); err != nil {
 		return Card{}, err
 	}
-	for _, path := range []string{SeedPath(dir), OperatorPath(dir), RecordPath(dir), CardPath(dir), RenewedPath(dir)} {
-		if _, err := os.Lstat(path); err == nil {
-			return Card{}, fmt.Errorf("%s exists, and keys are never overwritten; choose another folder", path)
-		}
-	}
-	seed := NewSeed()
-	if err := saveNodeKeys(dir, seed, ""); err != nil {
+	if err := durable.MkdirAll(dir); err != nil {
 		return Card{}, err
 	}
-	card = Card{Chain: h.Chain, Address: h.Address}
-	if h.Operator != nil {
-		card.Member = keys.Derive(seed).Member(h.Chain, h.Name, spec.KeyVersion{}, h.Operator, rand.Reader)
-	} else {
-		operator, err := CreateOperatorKey(OperatorPath(dir))
-		if err != nil {
-			return Card{}, err
-		}
-		card.Member = keys.Derive(seed).Seat(h.Chain, h.Name, spec.KeyVersion{}, operator, rand.Reader)
+	lock := flock.New(dir, flock.SetFlag(os.O_RDONLY)) // or another run's keys would pass for abandoned
+	defer lock.Close()
+	if isAlone, err := lock.TryLock(); !isAlone {
+		return Card{}, cmp.Or(err, fmt.Errorf("%s is in use, and keys are never overwritten; choose another folder", dir))
 	}
-	// The card comes last: whoever has published one has the rest on disk.
-	return card, durable.Create(CardPath(dir), card.JSON(), 0o644)
+	if err := clearUnfinished(dir); err != nil {
+		return Card{}, err
+	}
+	err = checkAbsent(SeedPath(dir), OperatorPath(dir), RecordPath(dir), CardPath(dir), RenewedPath(dir))
+	if err != nil {
+		return Card{}, err
+	}
+	return h.makeKeys(dir)
+}
+
+func (h Holder) makeKeys(dir string) (Card, error) {
+	seed, operator := NewSeed(), NewSeed()
+	card, private := Card{Chain: h.Chain, Address: h.Address}, keys.Derive(seed)
+	if h.Operator != nil {
+		card.Member = private.Member(h.Chain, h.Name, spec.KeyVersion{}, h.Operator, rand.Reader)
+	} else {
+		card.Member = private.Seat(h.Chain, h.Name, spec.KeyVersion{}, keys.DeriveOperator(operator), rand.Reader)
+	}
+	err := durable.Replace(unfinishedCardPath(dir), card.JSON(), 0o644)
+	if err == nil {
+		err = saveNodeKeys(dir, seed, "")
+	}
+	if err == nil && h.Operator == nil {
+		err = saveSeed(OperatorPath(dir), operatorSeed, operator, "")
+	}
+	if err != nil {
+		return Card{}, err
+	}
+	// The card gets its name last: whoever has published one has the rest on disk.
+	return card, durable.Rename(unfinishedCardPath(dir), CardPath(dir))
 }
 
 // NewSeed returns a seed that nobody has used.
@@ -103,12 +123,12 @@ func saveNodeKeys(dir string, seed keys.Seed, seat string) error {
 // AddKeys saves a seed from [NewSeed] as a seat's later keys, in the key folder dir, and returns their
 // folder. They appear in one step, since a member that is running takes them up at once.
 func AddKeys(dir, name, seat string, seed keys.Seed) (folder string, err error) {
-	if err := durable.MkdirAll(RenewedPath(dir)); err != nil {
-		return "", err
-	}
 	temp := filepath.Join(dir, ".new-"+name)
 	defer os.RemoveAll(temp) // in case a step fails
 	if err := saveNodeKeys(temp, seed, seat); err != nil {
+		return "", err
+	}
+	if err := durable.MkdirAll(RenewedPath(dir)); err != nil { // no sooner, since an empty one passes for a missing disk
 		return "", err
 	}
 	folder = filepath.Join(RenewedPath(dir), name)
@@ -117,7 +137,7 @@ func AddKeys(dir, name, seat string, seed keys.Seed) (folder string, err error) 
 
 // saveSeed puts the seat's name, if any, in the seed's own file, so that no backup can part them.
 func saveSeed(path, kind string, seed keys.Seed, seat string) error {
-	return durable.Create(path, []byte(seedLine(kind, seed, seat)+"\n"), 0o600)
+	return durable.CreateSecret(path, []byte(seedLine(kind, seed, seat)+"\n"))
 }
 
 // seedLine has the kind, the format's number, a checksum, the seed and the name. Any

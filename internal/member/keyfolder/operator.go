@@ -38,7 +38,11 @@ func CreateOperatorPair(path string) (ed25519.PublicKey, error) {
 		return nil, err
 	}
 	public := key.Public().(ed25519.PublicKey)
-	return public, durable.Create(PublicPath(path), fmt.Appendf(nil, "%s%x\n", publicPrefix, []byte(public)), 0o644)
+	err = durable.CreateWhole(PublicPath(path), fmt.Appendf(nil, "%s%x\n", publicPrefix, []byte(public)), 0o644)
+	if err != nil && checkAbsent(PublicPath(path)) == nil {
+		_ = durable.Erase(path) // nobody knows of it, and it would stand in the way of the next try
+	}
+	return public, err
 }
 
 // LoadOperatorKey reads the file that [CreateOperatorKey] made.

@@ -39,94 +39,111 @@ func (s Seeds) has(seed keyfolder.NodeSeed) bool {
 	return slices.Contains(slices.Collect(maps.Values(s)), seed)
 }
 
+func (s Seeds) any(test func(keyfolder.NodeSeed) bool) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(s)), test)
+}
+
 func pathOf(folder string) string { return path.Join("keys", folder, "secret.key") }
 
 // seedPath passes over the keys that a killed renewal has left half made, which can never get a seat.
 var seedPath = regexp.MustCompile(`(?:^|/)keys/(renewed/[^/]+/)?secret\.key$`)
 
-// Held reads and checks the keys in a key folder.
+// Held reads and checks the keys in a key folder. With an error, it returns those that are sound.
 func Held(dir string) (Seeds, error) {
 	if _, err := os.Stat(dir); err != nil {
 		return nil, fmt.Errorf("%w; name the member's folder of keys", err)
 	}
 	folders, err := keyfolder.SeedFolders(dir)
-	if err != nil {
-		return nil, err
-	}
 	seeds := Seeds{}
 	for _, folder := range folders {
 		within, _ := filepath.Rel(dir, folder) // it lies there
-		seeds[filepath.ToSlash(within)], err = keyfolder.LoadNodeSeed(folder)
-		if err != nil {
-			return nil, err
+		if seed, failure := keyfolder.LoadNodeSeed(folder); failure != nil {
+			err = errors.Join(err, failure)
+		} else {
+			seeds[filepath.ToSlash(within)] = seed
 		}
 	}
-	return seeds, nil
+	return seeds, err
 }
 
 // Read reads and checks the keys in a backup.
 func Read(file string) (Seeds, error) {
+	seeds, _, err := read(file)
+	return seeds, err
+}
+
+func read(file string) (_ Seeds, label string, _ error) {
 	data, err := keyfolder.ReadFile(file)
 	if err != nil {
-		return nil, err
+		return nil, "", err
 	}
 	seeds, archive := Seeds{}, tar.NewReader(bytes.NewReader(data))
 	// Without its closing zeros, an archive that was cut between two files would pass for whole.
 	for isWhole := bytes.HasSuffix(data, make([]byte, 1024)); isWhole; {
 		header, err := archive.Next()
 		if err == io.EOF && len(seeds) > 0 {
-			return seeds, nil
+			return seeds, label, nil
 		} else if err != nil {
 			break
 		}
 		if found := seedPath.FindStringSubmatch(path.Clean(header.Name)); found != nil {
 			content, _ := io.ReadAll(io.LimitReader(archive, 1<<10)) // a short one does not parse
 			seeds[path.Clean(found[1])], isWhole = keyfolder.ParseNodeSeed(content)
+			label = header.PAXRecords[labelRecord]
 		}
 	}
-	return nil, fmt.Errorf("%s is damaged, or is no backup of node keys", file)
+	return nil, "", fmt.Errorf("%s is damaged, or is no backup of node keys", file)
 }
 
 // Write saves all the keys of a key folder in a new file, and reads that back.
-func Write(file, dir string) (Seeds, error) {
-	seeds, err := Held(dir)
+// If the member has lost keys that it will need, it saves the others, and then fails.
+func (m Member) Write(file string) (Seeds, error) {
+	seeds, err := Held(m.Dir)
 	if err != nil {
 		return nil, err
 	} else if len(seeds) == 0 {
-		return nil, fmt.Errorf("%s holds no keys; mount its disk, or name the member's folder of keys", dir)
+		return nil, fmt.Errorf("%s holds no keys; mount its disk, or name the member's folder of keys", m.Dir)
 	}
 	var data bytes.Buffer
-	archive := tar.NewWriter(&data)
+	archive, records := tar.NewWriter(&data), map[string]string{labelRecord: m.label(seeds)}
 	for _, folder := range slices.Sorted(maps.Keys(seeds)) {
 		content := seeds[folder].File()
-		archive.WriteHeader(&tar.Header{Name: pathOf(folder), Mode: 0o600, Size: int64(len(content)), ModTime: time.Now()})
+		archive.WriteHeader(&tar.Header{
+			Name: pathOf(folder), Mode: 0o600, Size: int64(len(content)), ModTime: time.Now(), PAXRecords: records,
+		})
 		archive.Write(content)
 	}
 	if err := archive.Close(); err != nil {
 		return nil, err
 	}
-	if err := durable.CreateWhole(file, data.Bytes(), 0o600); errors.Is(err, fs.ErrExist) {
+	if err := durable.CreateSecret(file, data.Bytes()); errors.Is(err, fs.ErrExist) {
 		return nil, fmt.Errorf("%s exists, and a backup is never overwritten; choose another name", file)
 	} else if err != nil {
 		return nil, err
 	}
-	return Check(file, dir)
+	return m.Check(file)
 }
 
-// Check fails unless a backup is sound, and holds all the keys that a key folder does. It returns the backup's.
-func Check(file, dir string) (Seeds, error) {
-	saved, err := Read(file)
+// Check fails unless a backup is sound, and holds all the keys that the member has or is about to need.
+// It returns the backup's.
+func (m Member) Check(file string) (Seeds, error) {
+	saved, _, err := m.ReadOwn(file)
 	if err != nil {
 		return nil, err
 	}
-	held, err := Held(dir)
-	if err == nil && len(held) == 0 {
-		err = fmt.Errorf("%s is sound, but %s holds no keys to compare it with", file, dir)
+	held, err := Held(m.Dir)
+	if err != nil {
+		return nil, err
+	} else if len(held) == 0 {
+		return nil, fmt.Errorf("%s is sound, but %s holds no keys to compare it with", file, m.Dir)
 	}
 	for folder, seed := range held {
 		if !saved.has(seed) {
-			return nil, fmt.Errorf("%s lacks the keys in %s; make a new backup", file, filepath.Join(dir, folder))
+			return nil, fmt.Errorf("%s lacks the keys in %s; make a new backup", file, filepath.Join(m.Dir, folder))
 		}
 	}
-	return saved, err
+	if err := m.checkRenewals(saved); err != nil {
+		return nil, fmt.Errorf("%s holds the keys in %s, but %w", file, m.Dir, err)
+	}
+	return saved, nil
 }

@@ -39,6 +39,9 @@ func shell(t *testing.T, script string) {
 	}
 }
 
+// memberOf is the member with the folder "keys", long after any change.
+func memberOf(n *chaintest.Network) Member { return Member{"keys", n.Chain, 1000} }
+
 func exists(path string) bool { _, err := os.Stat(path); return err == nil }
 
 func TestABackupHoldsTheKeysOrFails(t *testing.T) {
@@ -62,9 +65,9 @@ func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 			lay(t, n, withOld)
 			var err error
 			if destroys {
-				err = Destroy([]string{"old.tar"}, "new.tar", "keys", n.Chain)
+				err = memberOf(n).Destroy([]string{"old.tar"}, "new.tar")
 			} else {
-				_, err = Write("new.tar", "keys")
+				_, err = memberOf(n).Write("new.tar")
 			}
 			if (err == nil) != saved || exists("new.tar") != saved || exists("old.tar") == (saved && destroys) {
 				t.Errorf("after %q, with destroying %v, it gave %v", layout, destroys, err)
@@ -73,12 +76,12 @@ func TestABackupHoldsTheKeysOrFails(t *testing.T) {
 			}
 		}
 		shell(t, "cp older.tar before")
-		if _, err := Write("older.tar", "keys"); err == nil || Destroy([]string{"older.tar"}, "older.tar", "keys", n.Chain) == nil {
+		if _, err := memberOf(n).Write("older.tar"); err == nil || memberOf(n).Destroy([]string{"older.tar"}, "older.tar") == nil {
 			t.Errorf("after %q, a backup took the place of an earlier one", layout)
 		}
 		shell(t, "cmp older.tar before")
 		hasLeft := layout == "mkdir keys" || layout == "mkdir keys; cp -r other keys/.new-1"
-		if err := Destroy([]string{"older.tar"}, "", "keys", n.Chain); (err == nil) != hasLeft || exists("older.tar") == hasLeft {
+		if err := memberOf(n).Destroy([]string{"older.tar"}, ""); (err == nil) != hasLeft || exists("older.tar") == hasLeft {
 			t.Errorf("after %q, a leaver got %v", layout, err)
 		}
 	}
@@ -107,7 +110,7 @@ func TestNoBackupIsDestroyedThatMayBeNeeded(t *testing.T) {
 		if keyfolder.HoldsNoKeys("keys") {
 			replacement = ""
 		}
-		err := Destroy(old, replacement, "keys", n.Chain)
+		err := memberOf(n).Destroy(old, replacement)
 		if (err == nil) != done || slices.ContainsFunc(old, func(file string) bool { return exists(file) == done }) {
 			t.Errorf("after %q it gave %v", story, err)
 		}
@@ -136,7 +139,7 @@ func TestARestoreBringsBackKeysAndNeverARecord(t *testing.T) {
 		if (err == nil) != c.done || exists("keys/signing.record") != c.hasRecord {
 			t.Errorf("%+v gave %v", c, err)
 		}
-		if _, err := Check("all.tar", "keys"); (err == nil) != c.done {
+		if _, err := memberOf(n).Check("all.tar"); (err == nil) != c.done {
 			t.Errorf("%+v: the check gave %v", c, err)
 		}
 		shell(t, map[bool]string{
@@ -150,7 +153,7 @@ func FuzzABackupLeadsNowhereButIntoTheKeyFolder(f *testing.F) {
 	dir := f.TempDir()
 	chaintest.Must(keyfolder.AddKeys(dir, "later", "ann", keys.Seed{1}))
 	file := filepath.Join(dir, "backup")
-	chaintest.Must(Write(file, dir))
+	chaintest.Must(Member{Dir: dir}.Write(file))
 	f.Add(chaintest.Must(os.ReadFile(file)))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		os.WriteFile(file, data, 0o600)

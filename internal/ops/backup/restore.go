@@ -60,7 +60,10 @@ func put(seed keyfolder.NodeSeed, folder string, distrustsRecord bool) error {
 			return err
 		}
 	}
-	if err := durable.Replace(keyfolder.SeedPath(folder), seed.File(), 0o600); err != nil {
+	if err := os.Remove(keyfolder.SeedPath(folder)); err != nil && !errors.Is(err, fs.ErrNotExist) { // it is damaged
+		return err
+	}
+	if err := durable.CreateSecret(keyfolder.SeedPath(folder), seed.File()); err != nil {
 		return err
 	}
 	_, err := keyfolder.LoadNodeSeed(folder)

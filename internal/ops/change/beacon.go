@@ -5,10 +5,12 @@ import (
 	"crypto/ed25519"
 	"crypto/rand"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
@@ -96,13 +98,15 @@ func (b *Beacon) DraftRenewal(plan RenewalPlan, path string) (d *Draft, folder s
 	m := keys.Derive(seed).Member(chain.Hash(), seat.Name, version, plan.Operator, rand.Reader)
 	d = &Draft{spec.Changes{Renewals: []spec.Renewal{{Chain: chain.Hash(), Member: m}}}, chain}
 	// The keys come first, so that there is never a draft for keys that do not exist.
-	name := fmt.Sprintf("%v-%.8s", version, m.ID(chain.Hash()).String())
-	folder, err = keyfolder.AddKeys(b.Keys, name, seat.Name, seed)
+	folder, err = keyfolder.AddKeys(b.Keys, keyfolder.FolderName(d.Renewals[0]), seat.Name, seed)
 	if err != nil {
 		return nil, "", err
 	}
 	if err := Save(path, d.JSON()); err != nil {
-		_ = os.RemoveAll(folder) // nobody has seen them, so they can never get a seat
+		if isSaved, doubt := durable.Exists(path); !isSaved && doubt == nil {
+			_ = os.RemoveAll(folder)                // nobody has seen them, so they can never get a seat
+			_ = syscall.Rmdir(filepath.Dir(folder)) // if that is empty, it would pass for a missing disk
+		}
 		return nil, "", err
 	}
 	return d, folder, nil
@@ -153,12 +157,10 @@ func (b *Beacon) nextVersion(seat *spec.Member, plan RenewalPlan) (spec.KeyVersi
 
 // Submitted returns a seat as each of its renewals in the key folder would have it.
 func (b *Beacon) Submitted(name string) (seats []spec.Member) {
-	dir := keyfolder.RequestsPath(b.Keys)
-	entries, _ := os.ReadDir(dir) // most members have none
-	for _, e := range entries {
-		request, _ := keyfolder.LoadRequest(filepath.Join(dir, e.Name())) // the member reports a bad file
-		if len(request.Renewals) > 0 && request.Renewals[0].Member.Name == name {
-			seats = append(seats, request.Renewals[0].Member)
+	renewals, _ := keyfolder.Renewals(b.Keys) // the member reports a bad file
+	for _, path := range slices.Sorted(maps.Keys(renewals)) {
+		if m := renewals[path].Member; m.Name == name {
+			seats = append(seats, m)
 		}
 	}
 	return seats

@@ -177,3 +177,8 @@ func termStart(c *spec.Committee, term uint64) (height uint64) {
 	last := c.TermOf(c.HeightOf(c.EpochOf(max(1, c.LastRound()))))
 	return min(term, last)*c.BlocksPerTerm + 1
 }
+
+// MayCarry reports whether a block of the newest committee could hold a renewal, at a height or later.
+func MayCarry(c *spec.Committee, height uint64, r spec.Renewal) bool {
+	return c.CheckRenewal(max(height, firstHeight(c, spec.Changes{Renewals: []spec.Renewal{r}})), r) == nil
+}

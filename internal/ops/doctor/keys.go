@@ -94,18 +94,18 @@ func (f *findings) earlierKeys(seat *keyfolder.Seat, report status.Report) {
 
 // CheckEarlierKeysSpent fails unless the running member, whose API is at an address, shows that nobody needs
 // its seat's earlier keys. A machine that replaces a lost one holds a single key from the start,
-// so its files prove nothing.
-func CheckEarlierKeysSpent(ctx context.Context, keysDir, address string, chain *spec.Chain) error {
+// so its files prove nothing. It returns the member's newest round.
+func CheckEarlierKeysSpent(ctx context.Context, keysDir, address string, chain *spec.Chain) (uint64, error) {
 	seat, err := keyfolder.FindSeat(keysDir, chain.Newest())
 	if err != nil {
-		return err
+		return 0, err
 	}
 	report, err := askStatus(ctx, address, chain.Hash())
 	if err != nil || seat == nil || !earlierKeysAreSpent(seat, report) {
-		return errors.Join(errors.New("the old keys may still be needed; wait until the member runs with keys that have "+
-			"been in force for some minutes, and tallyglass status shows it and the beacon as sound"), err)
+		return 0, errors.Join(errors.New("the old keys may still be needed; wait until the member runs with keys that "+
+			"have been in force for some minutes, and tallyglass status shows it and the beacon as sound"), err)
 	}
-	return nil
+	return report.Round, nil
 }
 
 func earlierKeysAreSpent(seat *keyfolder.Seat, report status.Report) bool {

@@ -55,10 +55,22 @@ func Create(path string, data []byte, perm fs.FileMode) error {
 
 // CreateWhole is [Create], but a crash leaves the whole file or none, if the file system has hard links.
 func CreateWhole(path string, data []byte, perm fs.FileMode) error {
+	if err := writeUnnamed(path, data, perm); err == nil {
+		return syncDir(filepath.Dir(path))
+	}
 	temp := filepath.Join(filepath.Dir(path), ".tmp-"+rand.Text())
 	defer os.Remove(temp)
 	if write(temp, bytes.NewReader(data), os.O_EXCL, perm) != nil || os.Link(temp, path) != nil {
 		return Create(path, data, perm) // which fails in the same way, unless only the link was refused
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// CreateSecret is [Create] for a private file, which it never puts under another name. A crash
+// leaves the whole file or none, if the file system has unnamed files, as those of Linux mostly do.
+func CreateSecret(path string, data []byte) error {
+	if err := writeUnnamed(path, data, 0o600); err != nil {
+		return Create(path, data, 0o600) // which fails in the same way, unless only unnamed files were refused
 	}
 	return syncDir(filepath.Dir(path))
 }
