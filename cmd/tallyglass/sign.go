@@ -15,9 +15,9 @@ import (
 )
 
 type signFlags struct {
-	keys []string
-	out  string
-	yes  bool
+	keys       []string
+	out        string
+	yes, force bool
 }
 
 func signCommand() *cobra.Command {
@@ -41,6 +41,9 @@ A renewal that replaces the operator key needs both the old --key and the new on
 	// Without the question, a script can sign, a gain that has no figure. It is off because only a person can judge a
 	// request. Turn it on for a request that you have already read. See journal/operator-commands.md.
 	cmd.Flags().BoolVar(&f.yes, "yes", false, "do not ask for confirmation")
+	// Forcing lets a chain more than double, a gain that has no figure. It is off because present members could then
+	// forge its rounds. Turn it on only if the operators prefer that to a new chain. See journal/bugs/DR5-growth.md.
+	cmd.Flags().BoolVar(&f.force, "force", false, "sign a motion even though it grows the committee too far")
 	addLineageFlag(cmd)
 	addJSONFlag(cmd)
 	cmd.MarkFlagRequired("key")
@@ -72,6 +75,8 @@ func (f *signFlags) sign(cmd *cobra.Command, path string, keys change.Keyring, a
 	signed, err := change.Sign(path, keys, func(chain *spec.Chain) error { return extendByFlag(cmd, chain) })
 	if err != nil {
 		return verdict(err)
+	} else if signed.Objection != nil && !f.force {
+		return verdict(fmt.Errorf("%w; only --force signs it all the same", signed.Objection))
 	}
 	w := cmd.OutOrStdout()
 	if wantsJSON(cmd) {

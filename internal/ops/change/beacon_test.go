@@ -77,3 +77,21 @@ func TestAMotionTakesAtMostTwoBlocksOffTheLookahead(t *testing.T) {
 		}
 	}
 }
+
+// Three of four founders are a quorum, and three of ten members may collude.
+func TestNoMotionHandsAnOldQuorumToThoseThatMayCollude(t *testing.T) {
+	net := chaintest.New(1, 4, spec.Params{StartMS: time.Now().UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1})
+	for i, name := range []string{"a", "b", "c", "d", "e", "f"} {
+		request := spec.Changes{Motion: net.Move(nil, []string{name})}
+		for _, force := range []bool{false, true} {
+			b := change.Beacon{Committee: net.Newest(), Force: force} // with no view, as from a server that says nothing
+			objects := slices.ContainsFunc(b.Review(request), func(r change.Result) bool {
+				return r.Check == "growth" && r.Warning == force && (r.Err == nil) == force
+			})
+			if objects != (name == "f") {
+				t.Errorf("growing to %d members, with force %v: %+v", 5+i, force, b.Review(request))
+			}
+		}
+		net.Change(uint64(2+2*i), request)
+	}
+}

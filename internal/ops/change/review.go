@@ -50,6 +50,9 @@ func (b *Beacon) Review(request spec.Changes) []Result {
 	if signatures.Err == nil {
 		signatures.Err = c.CheckMotion(b.height(), m)
 	}
+	if err := checkGrowth(c, m); err != nil {
+		results = append(results, b.forced(Result{Check: "growth", Err: err}))
+	}
 	return append(results, signatures, b.forced(reviewTiming(c, m)), b.forced(b.reviewMargin(m)))
 }
 
@@ -144,6 +147,19 @@ func (b *Beacon) reviewMargin(m *spec.Motion) Result {
 		return Result{Check: "margin", Text: text + "; one more failure would halt the beacon", Warning: true}
 	}
 	return Result{Check: "margin", Text: text}
+}
+
+// checkGrowth refuses a motion after which as many members may collude as once were a quorum. Colluders do not erase
+// their old keys, so they could sign as that committee for ever. It refuses only what a motion makes worse.
+func checkGrowth(c *spec.Committee, m *spec.Motion) error {
+	size := scheduleAfter(c, m).Members
+	weakest := slices.MinFunc(c.Chain().Committees(), func(a, b *spec.Committee) int { return a.Quorum() - b.Quorum() })
+	if faults := spec.Faults(size); faults > c.Faults() && faults >= weakest.Quorum() {
+		return refuse("%d of %d members may collude, and %d were a quorum of committee %d, so they could forge this "+
+			"chain's rounds; grow to at most %d members, or begin a new chain",
+			faults, size, weakest.Quorum(), weakest.Number, 3*weakest.Quorum())
+	}
+	return nil
 }
 
 func scheduleAfter(c *spec.Committee, m *spec.Motion) schedule.Schedule {

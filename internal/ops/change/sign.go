@@ -16,6 +16,8 @@ type Signed struct {
 	Text   string // what is being signed, in plain words
 	Signer string // the name that the key signs for
 	File   []byte
+	// Objection says why nobody should sign it, unless they insist. Whoever hands a motion in can skip its review.
+	Objection error
 }
 
 // A Keyring is the operator keys that a signer has at hand.
@@ -64,7 +66,7 @@ func (r Keyring) signCard(card keyfolder.Card) (Signed, error) {
 	if err := card.Verify(); err != nil {
 		return Signed{}, err
 	}
-	return Signed{describeCard(card), card.Member.Name, card.JSON()}, nil
+	return Signed{Text: describeCard(card), Signer: card.Member.Name, File: card.JSON()}, nil
 }
 
 func (r Keyring) signRenewal(c *spec.Committee, request spec.Changes) (Signed, error) {
@@ -86,7 +88,7 @@ func (r Keyring) signRenewal(c *spec.Committee, request spec.Changes) (Signed, e
 	if err := c.CheckRenewal(firstHeight(c, request), *renewal); err != nil {
 		return Signed{}, err
 	}
-	return Signed{Describe(c, request), renewal.Member.Name, renewal.JSON()}, nil
+	return Signed{Text: Describe(c, request), Signer: renewal.Member.Name, File: renewal.JSON()}, nil
 }
 
 func (r Keyring) signMotion(c *spec.Committee, request spec.Changes) (s Signed, err error) {
@@ -103,7 +105,7 @@ func (r Keyring) signMotion(c *spec.Committee, request spec.Changes) (s Signed, 
 	if len(m.Approvals) < len(r) {
 		return Signed{}, refuse("a --key has no say in this motion; if it is newer than the draft, give --lineage")
 	}
-	s.Text, s.File = Describe(c, request), m.JSON()
+	s.Text, s.File, s.Objection = Describe(c, request), m.JSON(), checkGrowth(c, m)
 	return s, nil
 }
 
