@@ -167,7 +167,7 @@ func (b *realBeacon) resume(sites []*site, height uint64) {
 	})
 }
 
-const plainResume = `tallyglass resume --yes --keys keys --url "$MEMBER" --height "$HEIGHT" ` +
+const plainResume = `tallyglass resume --yes --risk-fork --keys keys --url "$MEMBER" --height "$HEIGHT" ` +
 	`--last-round "$LAST_ROUND" --last-sealed "$LAST_SEALED"`
 
 // awaitRoundAfter waits until some members serve a round of a later block than the one at a height. They must then

@@ -37,6 +37,7 @@ find. A quorum of the operators must do that, whether or not they have lost thei
 The member may have voted at that height before. That is safe if it never took part at a
 greater height, and nobody is resumed at the height before or after. Otherwise it could help
 to give a round two values. This command checks what it can, and asks you to confirm.
+It refuses if the resumes could be enough for two values, unless you give --risk-fork.
 Run it as the member's user, while the member is running. No restart is needed.
 
 No server can show that the chain never got further, so ask the readers and the
@@ -94,6 +95,10 @@ The exit status is 1 if a check says that the member must not resume.`,
 	// that the claims are false. See journal/trusting-status.md.
 	flags.BoolVar(&request.IgnoreClaims, "ignore-claims", false,
 		"skip the checks that rest on other members' word, if some lie to keep agreement stopped")
+	// Risking a fork lets a chain go on that has lost more records than it allows for, a gain that has no figure. It is
+	// off because colluders could then give a round two values. Turn it on only when the operators have agreed to, and
+	// know how each record was lost. See journal/bugs/DR7-unsafe-resume.md.
+	flags.BoolVar(&request.RiskFork, "risk-fork", false, "resume even though that could give a round two values")
 	addJSONFlag(cmd)
 	return cmd
 }

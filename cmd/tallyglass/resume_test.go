@@ -69,7 +69,7 @@ func TestEveryRecordIsLost(t *testing.T) {
 
 	resume := func(p *devnet.Process, height uint64, answer string) (string, int) {
 		last := fmt.Sprint(8 * (height - 2)) // no folder here is old, so no reader can hold more
-		return run(answer+"\n", "resume", "--keys", flag(p, "--keys"), "--height", fmt.Sprint(height),
+		return run(answer+"\n", "resume", "--risk-fork", "--keys", flag(p, "--keys"), "--height", fmt.Sprint(height),
 			"--last-round", last, "--last-sealed", last,
 			"--url", p.URL, "--url", net.Mirrors[0].URL)
 	}
@@ -95,6 +95,11 @@ func TestEveryRecordIsLost(t *testing.T) {
 		if code != 0 || !strings.Contains(out, "beside 1 colluding, 0 such records are safe") {
 			t.Errorf("resume at height %d ended with %d:\n%s", at, code, out)
 		}
+	}
+	out, code = run("", "resume", "--yes", "--ignore-claims", "--keys", flag(net.Members[0], "--keys"), "--height", height,
+		"--last-round", "0", "--last-sealed", "0", "--url", net.Members[0].URL)
+	if code != 1 || !strings.Contains(out, "enough for a fork") {
+		t.Errorf("without --risk-fork, resume ended with %d:\n%s", code, out)
 	}
 	wantExit(net.Members[0], "yes", 2)
 	var operators sync.WaitGroup

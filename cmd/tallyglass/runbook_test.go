@@ -123,7 +123,7 @@ func TestEmergencyChanges(t *testing.T) {
 	}
 	// No folder here is old, so no reader can hold more than the members have sealed.
 	for _, s := range b.sites[:3] {
-		s.wants("has a new record", fmt.Sprint("tallyglass resume --yes --keys keys --url http://", s.http,
+		s.wants("has a new record", fmt.Sprint("tallyglass resume --yes --risk-fork --keys keys --url http://", s.http,
 			" --height ", stopped.Agreement.Height, " --last-round ", stopped.SealedRound, " --last-sealed ", stopped.SealedRound))
 	}
 	b.awaitView(dan, "new rounds", func(r status.Report) bool { return r.Round > stopped.SealedRound })

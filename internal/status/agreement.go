@@ -182,7 +182,7 @@ func (r Report) Advice() (steps []string) {
 			condition, a.Resume.Needed),
 	)
 	if warning := r.ForkWarning(a.Resume.Needed); warning != "" {
-		steps = append(steps, warning)
+		steps = append(steps, warning+" The command refuses, unless the operators decide to add --risk-fork.")
 	}
 	return append(steps, fmt.Sprintf("Each of those %d runs, beside its running member: "+
 		"tallyglass resume --keys DIR --height %d --url ITS_API --url A_MIRROR "+
@@ -193,16 +193,20 @@ func (r Report) Advice() (steps []string) {
 //
 // Two quorums have 2q − n members in common. A fork takes that many that collude, were resumed or have an old disk,
 // though nobody can count the last kind. Colluders can bring the advice to resume about, by saying that they have lost
-// their records too.
+// their records too. A member that is not heard from counts as resumed, since a split is just what a fork needs.
 func (r Report) ForkWarning(more int) string {
 	size := len(r.Members)
-	resumed := more + len(r.Names(func(m Member) bool { return m.Says != nil && m.Says.Resumed }))
-	colluders := max(0, 2*r.Quorum-size-resumed)
+	resumed := more + len(r.Names(func(m Member) bool { return m.Present() && m.Says.Resumed }))
+	absent, unheard := len(r.Absent()), ""
+	if absent > 0 {
+		unheard = fmt.Sprintf(" and %d not heard from that may have,", absent)
+	}
+	colluders := max(0, 2*r.Quorum-size-resumed-absent)
 	if colluders > spec.Faults(size) {
 		return ""
 	}
-	return fmt.Sprintf("WARNING: that is enough for a fork. With %d resumed at this height, %d colluders could give "+
+	return fmt.Sprintf("WARNING: that is enough for a fork. With %d resumed at this height,%s %d colluders could give "+
 		"its rounds two values, and one fewer for each member that came back with an old disk. They may only be "+
 		"pretending to have lost their records. So first ask the operator of each member without a record how it "+
-		"was lost. Waiting loses no round.", resumed, colluders)
+		"was lost. Waiting loses no round.", resumed, unheard, colluders)
 }

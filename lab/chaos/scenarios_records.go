@@ -222,7 +222,8 @@ func (r *Run) resume(i int, height uint64) error {
 	p, began := r.Net.Members[i], time.Now()
 	// The readers' numbers always fit the height, so a refusal has to come from the command's other checks.
 	last := fmt.Sprint(r.Net.Chain.RoundsThrough(height - 2))
-	_, err := r.operate("resume", "--yes", "--keys", p.Keys, "--height", fmt.Sprint(height),
+	_, err := r.operate("resume", "--yes", "--risk-fork",
+		"--keys", p.Keys, "--height", fmt.Sprint(height),
 		"--last-round", last, "--last-sealed", last,
 		"--url", p.URL, "--url", r.Net.Mirrors[0].URL)
 	if err == nil {

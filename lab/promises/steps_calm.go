@@ -38,7 +38,8 @@ func (d *driver) admit(half int) {
 func (d *driver) calm() {
 	m := d.servers[0]
 	d.expect(67, 0, "status", "--min-margin", fmt.Sprint(d.f()), "--url", m.url)
-	d.expect(70, 1, "resume", "--yes", "--keys", m.keys, "--height", fmt.Sprint(d.status(0).Agreement.Height),
+	d.expect(70, 1, "resume", "--yes", "--risk-fork",
+		"--keys", m.keys, "--height", fmt.Sprint(d.status(0).Agreement.Height),
 		"--last-round", "0", "--last-sealed", "0", "--url", m.url) // numbers that forbid no height
 	key := must(os.ReadFile(filepath.Join(m.keys, "secret.key")))
 	_, _, status := d.command(time.Minute, d.dir, "keygen", "--rehearsal", "--keys", m.keys, "--name", "other",

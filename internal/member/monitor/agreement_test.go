@@ -124,8 +124,8 @@ func TestAdviceThatColludersCanBringAboutWarnsOfAFork(t *testing.T) {
 func TestAForkOf120TakesThreeResumesHoweverTheyAreSpread(t *testing.T) {
 	for earlier := range 4 {
 		r := status.Report{Quorum: 81, Members: make([]status.Member, 120)}
-		for i := range earlier {
-			r.Members[i].Says = &status.Claims{Resumed: true}
+		for i := range r.Members {
+			r.Members[i].Says = &status.Claims{Resumed: i < earlier}
 		}
 		for more := 1; more <= 4; more++ {
 			if warning := r.ForkWarning(more); (warning != "") != (earlier+more >= 3) {

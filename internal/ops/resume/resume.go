@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/history"
@@ -17,6 +18,7 @@ import (
 	"tallyglass.example/tallyglass/internal/schedule"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/status"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/host"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
@@ -44,6 +46,8 @@ type Request struct {
 	// IgnoreClaims skips the checks that rest on what other members say of themselves.
 	// Otherwise colluders could prevent every resume, and so end the chain.
 	IgnoreClaims bool
+	// RiskFork accepts a resume that has a [Findings.ForkWarning]. Otherwise too many lost records would end the chain.
+	RiskFork bool
 	// LastRound is the newest round that any reader ever got, as the operator has found out. Nil is refused.
 	LastRound *uint64
 	// LastSealed is likewise the last round that any reader's seal or stamp covers. It may be a lookahead later.
@@ -60,7 +64,8 @@ type Findings struct {
 	NextCue time.Time
 	Absent  []string // members that may hold the height unseen
 	Mirrors int      // among the servers
-	// ForkWarning is set if this resume, with those that have been made and are still needed, is enough for a fork.
+	// ForkWarning is set if this resume, with those that have been made and are still needed, is enough for a fork,
+	// or if the member has resumed at a neighbouring height.
 	ForkWarning string
 }
 
@@ -69,6 +74,9 @@ type Findings struct {
 func (r Request) Do(ctx context.Context) (Findings, error) {
 	found, err := r.Check(ctx)
 	if err != nil {
+		return found, err
+	}
+	if err := durable.Replace(r.notePath(r.Height), nil, 0o644); err != nil {
 		return found, err
 	}
 	if r.GiveUp {
@@ -138,7 +146,16 @@ func (r Request) Check(ctx context.Context) (found Findings, err error) {
 	if err := r.checkNotice(ctx, found.Seat.Committee.Chain()); err != nil {
 		return found, err
 	}
-	return found, r.checkPublished(found.Seat.Committee.Chain())
+	if err := r.checkPublished(found.Seat.Committee.Chain()); err != nil {
+		return found, err
+	}
+	warning, err := r.warnOfNeighbours()
+	found.ForkWarning = strings.TrimSpace(found.ForkWarning + " " + warning)
+	if found.ForkWarning != "" && !r.RiskFork {
+		return found, refuse("%s Only if the operators together prefer that risk to the end of the chain, add --risk-fork",
+			found.ForkWarning)
+	}
+	return found, err
 }
 
 // checkReadersLineage catches a handover that only readers still hold. They get it a lookahead before they need its

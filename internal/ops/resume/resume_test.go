@@ -66,6 +66,7 @@ func view(of, relays int, height uint64) status.Report {
 func newScene(t *testing.T, height uint64) *scene {
 	s := &scene{ownView: view(0, 0, height), mirrorView: view(1, 1, height)}
 	s.Keys, s.Height = t.TempDir(), height
+	s.RiskFork = true                                                           // which any resume among four members does
 	s.LastRound, s.LastSealed = new(uint64), new(uint64)                        // which forbid no height
 	seed := chaintest.Must(io.ReadAll(io.LimitReader(chaintest.Random(1), 32))) // member 0's
 	check(t, os.WriteFile(keyfolder.SeedPath(s.Keys), fmt.Appendf(nil, "TALLYGLASS-SECRET-SEED-1-%x", seed), 0o600))
@@ -361,6 +362,36 @@ func TestWhatPreventsGivingABlockUp(t *testing.T) {
 		}
 		if cue := schedule.Of(net.Chain).Start(5); asked && !found.NextCue.Equal(cue) {
 			t.Errorf("the next cue is given as %v, and is %v", found.NextCue, cue)
+		}
+	}
+}
+
+// The view is of 120 members, of which one has resumed and this is the last that must. That is within the allowance.
+func TestAResumeThatMayBeEnoughForAForkIsRefused(t *testing.T) {
+	for name, spoil := range map[string]func(*scene){
+		"another has resumed":    func(s *scene) { s.ownView.Members[2].Says.Resumed = true },
+		"another must":           func(s *scene) { s.ownView.Agreement.Resume.Needed = 2 },
+		"another is cut off":     func(s *scene) { s.ownView.Members[2].Says = nil },
+		"another has gone quiet": func(s *scene) { s.ownView.Members[2].Detail = status.NotAnswering },
+		"claims are ignored":     func(s *scene) { s.ownView.Members[2].Says, s.IgnoreClaims = nil, true },
+		"a note is unreadable":   func(s *scene) { os.Symlink("nowhere", s.Keys+"/resumed-at-3") },
+		"it resumed just before": func(s *scene) {
+			before := newScene(t, 3)
+			before.Keys = s.Keys
+			chaintest.Must(before.Do(t.Context()))
+			os.Remove(keyfolder.RecordPath(s.Keys))
+		},
+	} {
+		s := newScene(t, 4)
+		for len(s.ownView.Members) < 120 {
+			s.ownView.Members = append(s.ownView.Members, status.Member{Name: "more", Says: &status.Claims{Certified: 3}})
+		}
+		s.RiskFork, s.ownView.Quorum, s.ownView.Agreement.Resume.Needed, s.ownView.Members[1].Says.Resumed = false, 81, 1, true
+		chaintest.Must(s.Check(t.Context()))
+		spoil(s) // while the operator reads the question
+		_, err := s.Do(t.Context())
+		if r, _ := signstate.Load(keyfolder.RecordPath(s.Keys)); err == nil || r.Resumed != 0 {
+			t.Errorf("%s: it gave %v, and the record %+v", name, err, r)
 		}
 	}
 }

@@ -128,7 +128,8 @@ func (d *driver) resumeAsAsked(ctx context.Context) error {
 		operators.SetLimit(8)
 		for _, s := range d.servers {
 			if slices.Contains(asked.Candidates[:asked.Needed], s.name()) {
-				args := []string{"resume", "--yes", "--keys", s.keys(), "--height", fmt.Sprint(agreement.Height)}
+				args := []string{"resume", "--yes", "--risk-fork",
+					"--keys", s.keys(), "--height", fmt.Sprint(agreement.Height)}
 				args = append(args, "--last-round", last, "--last-sealed", last)
 				args = slices.Concat(args, []string{"--url", s.URL}, d.mirrorFlags("--url"))
 				operators.Go(func() error { return d.command(ctx, args...) })
