@@ -29,9 +29,14 @@ user may use all that is in the folders. The exit status is 1 if a check fails.`
 						f.genesis, "tallyglass doctor mirror")}
 				}
 			}
-			return diagnose(cmd, doctor.Member(cmd.Context(), doctor.Files{
+			findings := doctor.Member(cmd.Context(), doctor.Files{
 				Genesis: f.genesis, Peers: f.peers, Keys: f.keys, Dir: f.Dir, HTTP: f.HTTP, Address: f.Address,
-			}, f.Limits))
+				RestoreFrom: f.RestoreFrom,
+			}, f.Limits)
+			if err := f.checkGuard(); err != nil {
+				findings = append(findings, doctor.Finding{Check: "mirrors", Grade: doctor.Fail, Text: err.Error()})
+			}
+			return diagnose(cmd, findings)
 		},
 	}
 	f.addFlags(cmd)

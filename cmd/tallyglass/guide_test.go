@@ -8,6 +8,8 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"tallyglass.example/tallyglass/internal/ops/setup"
 )
 
 func TestTheGuideTakesAsFewCommandsAsItSays(t *testing.T) {
@@ -18,7 +20,7 @@ func TestTheGuideTakesAsFewCommandsAsItSays(t *testing.T) {
 	under := func(heading string) int { return count(documentedBlocks(t, heading)...) }
 	install := count(documentedBlocks(t, "Install")[1:]...) // the first builds the release
 	member := under("1. Each operator makes keys") + under("2. Each operator makes the genesis") + under("3. Each operator starts a member")
-	if got := fmt.Sprint(install+member, install+under("Mirrors and a CDN"), under("A chain for draws")); got != "8 5 2" {
+	if got := fmt.Sprint(install+member, install+under("Mirrors and a CDN"), under("A chain for draws")); got != "8 5 3" {
 		t.Errorf("a member, a mirror and a second chain take %s commands", got)
 	}
 }
@@ -47,7 +49,7 @@ func TestTheGuide(t *testing.T) {
 
 	startAt := time.Now().Add(time.Second).Format(time.RFC3339)
 	for _, s := range members {
-		s.wants("chain  ", "START="+startAt+"; "+documentedBlocks(t, "A chain for draws")[0])
+		s.wants("chain  ", "START="+startAt+" MIRRORS=http://"+setup.ForDraws(s.http)+"; "+documentedBlocks(t, "A chain for draws")[0])
 		s.startUnit("tallyglass-member-draws")
 	}
 	// The second chain's member has not moved, and has no share in the first one's files or ports.

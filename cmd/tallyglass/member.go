@@ -22,6 +22,7 @@ type memberFlags struct {
 	member.Config
 	genesis, peers, keys    string
 	restoreFrom, organisers []string
+	risksOldDisks           bool
 	leftStatus              uint8
 	logging
 }
@@ -44,11 +45,13 @@ func (f *memberFlags) addFlags(cmd *cobra.Command) {
 	flags.StringVar(&f.peers, "peers", "", "the `FILE` of members' addresses; edits take effect without a restart")
 	flags.StringVar(&f.keys, "keys", "", "the `DIR` that keygen wrote; it also holds the signing record")
 	flags.StringVar(&f.Dir, "dir", "", "the `DIR` for history, which is fetched again if lost")
-	// With mirrors, a member refills a lost history that no member has, and notices an old disk before it votes. These
-	// gains have no figure. It is off because only the operator knows which mirrors to name. Turn it on in production.
-	// See journal/refilling-from-mirrors.md and journal/bugs/M1-old-disk-fork.md.
 	flags.StringSliceVar(&f.restoreFrom, "restore-from", nil,
 		"the `URL` of a mirror to ask for the newest block before voting, and to fetch missing history from; repeat it")
+	// Without a mirror, a member votes after a start whoever is down, a gain that has no figure. It is off because a
+	// quorum of restored disks would then give rounds second values. Turn it on for a beacon that nobody relies on, or
+	// to end a halt in which every mirror is gone. See journal/bugs/M1-old-disk-fork.md.
+	flags.BoolVar(&f.risksOldDisks, "risk-old-disks", false,
+		"run with no --restore-from, though many restored disks could then give a round two values")
 	// No flood can crowd out a listed organiser: beside 39 colluders, all 41 of its plans were confirmed, in 305 s at
 	// most (journal/results/draws.md). Nobody is listed by default, since whom to favour is the operator's choice. List
 	// those whose draws must not fail. See journal/registering-in-blocks.md.
@@ -127,8 +130,18 @@ func (f *memberFlags) check(cmd *cobra.Command) (err error) {
 	return cmp.Or(err, addressFlag("--listen", f.Listen), addressFlag("--http", f.HTTP))
 }
 
+// checkGuard refuses to go without the guard against restored disks, unless the operator has said so.
+func (f *memberFlags) checkGuard() error {
+	if len(f.restoreFrom) > 0 || f.risksOldDisks {
+		return nil
+	}
+	return errors.New("the member will not start until restore-from names a mirror that would not be restored with it, " +
+		`since many old disks could give a round two values; run "tallyglass setup member --restore-from URL", ` +
+		"or refuse that guard with --risk-old-disks")
+}
+
 func (f *memberFlags) run(cmd *cobra.Command) (err error) {
-	if err := f.check(cmd); err != nil {
+	if err := cmp.Or(f.check(cmd), f.checkGuard()); err != nil {
 		return err
 	}
 	outlastSignals(f.Log)

@@ -383,6 +383,7 @@ func (s *site) awaits(words, script string) {
 const standIns = `runuser() { shift 3; "$@"; }; systemctl() { :; }; chown() { :; }
 tallyglass() {
 	case "$*" in
+	"setup member --for draws"*) command tallyglass "$@" --root "$ROOT" ;;
 	"setup member"*) command tallyglass "$@" --root "$ROOT" --metrics 127.0.0.1:0 --http "$HTTP" --listen "$ADDRESS" ;;
 	"setup mirror"*) command tallyglass "$@" --root "$ROOT" --metrics 127.0.0.1:0 ;;
 	*) command tallyglass "$@" ;;
@@ -404,6 +405,7 @@ func (s *site) shell(machine, script string) (string, error) {
 	mirror := s.sites[min(1, len(s.sites)-1)] // bea's server is never lost
 	cmd.Env = append(os.Environ(), "NAME="+s.name, "ADDRESS="+s.address, "MIRROR=http://"+mirror.http, "CARD="+s.card,
 		"ROOT="+s.path("root"), "INSTALLED_SETTINGS="+s.path("etc/tallyglass.toml"), "HTTP="+s.http, "PRIVATE=127.0.0.1:0",
+		"MIRRORS=http://"+s.http, // no mirror runs here, so its own API stands in
 		"LEAVER=dan", "TIMEOUT=300ms", "LOOKAHEAD=3s", fmt.Sprint("BACKUP=", s.path("backup-"), backup),
 		"OLD_BACKUPS="+strings.Join(chaintest.Must(filepath.Glob(s.path("backup-?"))), " "))
 	out, err := cmd.CombinedOutput()

@@ -37,9 +37,10 @@ With --name it also makes the node keys, backs them up, and writes card.json her
 to sign offline. To join a running chain, give its --genesis and --peers too.
 
 With --for beacon,draws it does all that for the chain for draws as well. That one's ports
-are ten higher, and the names of its card and its backup end in -draws.`,
+are ten higher, and the names of its card and its backup end in -draws.
+Give it its own --restore-from afterwards, with --for draws.`,
 		Example: `  tallyglass setup member --name alice --address beacon.alice.example:7400 \
-      --operator operator.pub --backup /media/vault/keys.tar`,
+      --restore-from https://mirror.alice.example --operator operator.pub --backup /media/vault/keys.tar`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
@@ -83,6 +84,9 @@ func (f *setupMemberFlags) run(cmd *cobra.Command) error {
 		if err := p.carryOut(cmd); err != nil {
 			return err
 		}
+		if err := p.member.checkGuard(); err != nil && p == plans[0] { // a second chain may never be started
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", err)
+		}
 	}
 	return nil
 }
@@ -93,7 +97,9 @@ func (p *memberPlan) makeRoomForFirst() error {
 		switch name {
 		case "address", "listen", "http", "reserved-http", "metrics":
 			p.given[name] = setup.ForDraws(value.(string))
-		case "genesis", "peers", "keys", "dir", "restore-from":
+		case "restore-from": // those mirrors are the beacon's
+			delete(p.given, name)
+		case "genesis", "peers", "keys", "dir":
 			return fmt.Errorf("each chain has its own --%s, so give --for one at a time", name)
 		}
 	}

@@ -34,6 +34,7 @@ func memberCommand() *cobra.Command {
 		f.StringVar(value, name, "", `as for "tallyglass member"`)
 	}
 	f.StringSliceVar(&c.RestoreFrom, "restore-from", nil, `as for "tallyglass member"`)
+	f.Bool("risk-old-disks", true, `taken for the sake of "tallyglass member"`)
 	f.StringSliceVar(&c.Organisers, "organiser", nil, `as for "tallyglass member"`)
 	f.Uint8Var(&c.MaxProtocol, "max-protocol", 0, `as for "tallyglass member"`)
 	c.Network.AddFlags(f)

@@ -1,7 +1,10 @@
 package fetch
 
 import (
+	"context"
 	"log/slog"
+	"net/http"
+	"net/http/httptest"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -23,7 +26,7 @@ func withSilentServer(t *testing.T) *Fetcher {
 	s := chaintest.Must(store.OpenMember(t.TempDir(), t.TempDir(), chain, log))
 	t.Cleanup(func() { s.Close() })
 	silent := chaintest.Must(upstream.New("http://127.0.0.1:1"))
-	return New(Config{Chain: chain, Store: s, Servers: []*upstream.Server{silent}, Member: idleMember{}, Log: log})
+	return New(Config{Chain: chain, Store: s, Servers: []*upstream.Server{silent, silent}, Member: idleMember{}, Log: log})
 }
 
 // A restored machine may be up long before its network is. Its peers and its mirror then become reachable together.
@@ -37,6 +40,7 @@ func TestTheWaitForServersBeginsWhenTheMemberCouldVote(t *testing.T) {
 		if f.retryAfter(time.Minute) > serversWait/5 || !f.Behind(1) || !f.HoldsUp() {
 			t.Error("the wait was spent while nobody could be reached")
 		}
+		f.copied.Add(1)
 		time.Sleep(serversWait)
 		if f.retryAfter(time.Minute) != time.Minute {
 			t.Error("a dead server is pressed for ever")
@@ -47,6 +51,7 @@ func TestTheWaitForServersBeginsWhenTheMemberCouldVote(t *testing.T) {
 // Otherwise one mirror that every operator has named could stop the beacon.
 func TestAServerHoldsAMemberUpForLongOnlyWithProof(t *testing.T) {
 	f := withSilentServer(t)
+	f.copied.Add(1)
 	if !f.Behind(1) {
 		t.Error("it does not wait for the server")
 	}
@@ -57,5 +62,34 @@ func TestAServerHoldsAMemberUpForLongOnlyWithProof(t *testing.T) {
 	f.Expect(5)
 	if !f.Behind(4) || f.Behind(5) {
 		t.Error("only a sealed height is decided beyond doubt")
+	}
+}
+
+func TestNoFailureOfItsServersLetsAMemberVote(t *testing.T) {
+	for name, fail := range map[string]http.HandlerFunc{
+		"hangs up": func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) },
+		"hangs":    func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+		"is busy":  func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) },
+		"has none": http.NotFound,
+		"babbles":  func(w http.ResponseWriter, _ *http.Request) { w.Write([]byte("<html>")) },
+	} {
+		ctx, stop := context.WithCancel(t.Context())
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			if name == "hangs" {
+				stop()
+			}
+			fail(w, r)
+		}))
+		f := withSilentServer(t)
+		f.Servers = []*upstream.Server{chaintest.Must(upstream.New(server.URL))}
+		if err := f.CopyNewest(ctx, f.Servers[0]); err == nil {
+			t.Errorf("a server that %s counts as heard", name)
+		}
+		f.waitBegan.Store(new(time.Now().Add(-time.Hour)))
+		if !f.Behind(1) || !f.HoldsUp() || f.retryAfter(time.Minute) == time.Minute {
+			t.Errorf("the member no longer waits for its only server, which %s", name)
+		}
+		stop()
+		server.Close()
 	}
 }

@@ -1,6 +1,6 @@
 # M1: One old disk, two empty ones and 39 colluders gave a round two values
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork`, `TestOldAndResumedRecordsDoNotBringALostOneBack`, `TestOldDisks`, `TestOldDisksWithinTheBound`, `TestAProofFromTooFewAnswersEndsWithItsCommittee`, `TestAQuorumOnOldDisksAsksItsMirrorBeforeItVotes`, `TestTheWaitForServersBeginsWhenTheMemberCouldVote`, and `TestAForkTakesExactlyOneOldDiskMore`. What is left is impossible for any design, so it is a sentence of the threat model, and that test asserts its bound
+**State:** fixed in part. **Found by:** a tester. **Test:** `TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork`, `TestOldAndResumedRecordsDoNotBringALostOneBack`, `TestOldDisks`, `TestOldDisksWithinTheBound`, `TestAProofFromTooFewAnswersEndsWithItsCommittee`, `TestAQuorumOnOldDisksAsksItsMirrorBeforeItVotes`, `TestTheWaitForServersBeginsWhenTheMemberCouldVote`, `TestNoFailureOfItsServersLetsAMemberVote` and `TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown`. What is left is impossible for any design, and `TestNoNumberOfOldDisksForksMembersThatHaveNoMirror` is expected to fail
 
 The promise check found it too, as R1. It is fixed as far as any design allows: beside f colluders, n − 3f − 1 old disks are now harmless, with any number of empty ones.
 That is two at 120 members, and none at 4, 7 or 10.
@@ -59,3 +59,22 @@ The model holds for 5 members with one old disk and for 6 with two, and forks wi
 It lacks one step of the product: a proof is also carried to the record of renewed keys. That is safe by argument alone, since the process began before those keys had a seat.
 A review played 21 random splits at 6 members with a lying colluder, and found no fork within the bound.
 Without the wait for the mirror, the test of that fails with "round 25 has two forms". The review's case, with the network down for 27 s, was played again on real members and was safe.
+
+## The guard is on by default
+A review of bd7d54a found the proof sound, and the default not. A quorum on one host's snapshots is an ordinary accident. The guard against it was off unless `restore-from` was set,
+and a mirror that was down for 20 s turned it off. The test of the bound also passed when the fork happened.
+
+| option | verdict |
+| --- | --- |
+| After a start, wait for all n members | All may have been restored, and f dead ones would halt the chain after a power cut. |
+| Only `setup member` asks for a mirror | Upgraded members, and settings written by hand, would stay unguarded. |
+| Wait for every named mirror, or for over half | The mirrors of 39 faulty operators could keep honest members out. |
+| **Refuse to start with no mirror, and wait for one to answer** | Chosen. `risk-old-disks` refuses the guard in so many words. It does nothing while a mirror is named. |
+
+The 20 s for the other mirrors now run from the first answer. `setup` warns of a member that would not start, and `doctor` fails it, and names the mirrors that do not answer.
+A devnet refuses the guard, since its mirrors lie in its members' folder.
+
+**Cost.** Every operator must name mirrors before upgrading, and a new chain needs one for its first block. A restarted member whose mirrors are all down abstains, though it sends its shares.
+A chain for draws takes three commands, and not two.
+
+**What is left.** A mirror that was restored too, or lies, and is the only one to answer, lets its member vote. So the guide says to name none that could be restored with the member.

@@ -43,7 +43,7 @@ copy() {
 # member NUMBER NAMESPACE MBIT
 member() {
 	cp -a "$dir/keys/$(basename "$(node "$1")")" "$work/keys$1"
-	ip netns exec "$2" "$bin" member --genesis "$dir/genesis.json" --peers "$work/peers.json" --keys "$work/keys$1" \
+	ip netns exec "$2" "$bin" member --risk-old-disks --genesis "$dir/genesis.json" --peers "$work/peers.json" --keys "$work/keys$1" \
 		--dir "$work/data$1" --listen "0.0.0.0:$((7000 + $1))" --http "127.0.0.1:$((8000 + $1))" \
 		--metrics "127.0.0.1:$((9000 + $1))" --uplink-mbit "$3" 2>"$work/log$1" &
 }

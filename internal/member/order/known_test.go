@@ -60,11 +60,18 @@ func TestAsManyOldDisksAsTheCommitteeAllowsForCannotFork(t *testing.T) {
 	}
 }
 
-// This is the bound that docs/SECURITY.md states. No design can do better and also go on after a restart of all, with
-// f members dead: the same members are up, and hold the same records. It also shows that the attack above is a real one.
-func TestAForkTakesExactlyOneOldDiskMore(t *testing.T) {
-	if colluders, oldDisks := 1, spec.OldDisks(6)+1; colluders+oldDisks != 2*spec.Quorum(6)-6 || !tryToFork(t, oldDisks) {
-		t.Errorf("%d old disks beside a colluder are not the stated bound", oldDisks)
+// One old disk more is the bound that docs/SECURITY.md states. From their disks alone, members cannot do better and also
+// go on after a restart of all with f dead. The failure also shows that the attack above is a real one.
+func TestNoNumberOfOldDisksForksMembersThatHaveNoMirror(t *testing.T) {
+	if known.Bug(t, "M1", `height 1 was decided twice`) {
+		return
+	}
+	colluders, oldDisks := 1, spec.OldDisks(6)+1
+	if colluders+oldDisks != 2*spec.Quorum(6)-6 {
+		t.Fatalf("%d old disks beside a colluder are not the stated bound", oldDisks)
+	}
+	if tryToFork(t, oldDisks) {
+		t.Errorf("with %d old disks, height 1 was decided twice", oldDisks)
 	}
 }
 

@@ -180,7 +180,8 @@ func (p *Process) hold() io.Closer {
 func (n *Net) setMemberCommand(p *Process) {
 	p.Argv = []string{n.binary(), "member", "--genesis", ceremony.GenesisPath(n.Dir), "--peers", ceremony.PeersPath(n.Dir),
 		"--keys", p.Keys, "--dir", p.Dir, "--listen", p.listen(peerPort), "--http", p.listen(httpPort),
-		"--metrics", p.listen(metricsPort), "--reserved-http", p.listen(reservedPort)}
+		"--metrics", p.listen(metricsPort), "--reserved-http", p.listen(reservedPort),
+		"--risk-old-disks"} // its mirrors lie in the same folder, and so would be restored with it
 	if n.uplink != 0 {
 		p.Argv = append(p.Argv, "--uplink-mbit", strconv.Itoa(n.uplink))
 	}

@@ -25,7 +25,10 @@ import (
 )
 
 // Files are the paths that a member is given, the address of its API, and the one that it tells its peers.
-type Files struct{ Genesis, Peers, Keys, Dir, HTTP, Address string }
+type Files struct {
+	Genesis, Peers, Keys, Dir, HTTP, Address string
+	RestoreFrom                              []*upstream.Server
+}
 
 // Member runs every check of a member that the ones before it leave possible.
 func Member(ctx context.Context, files Files, limits api.Limits) []Finding {
@@ -42,12 +45,31 @@ func Member(ctx context.Context, files Files, limits api.Limits) []Finding {
 			f.add("beacon", Fail, "this member runs, but its status cannot be read, so a halt would not show here: %v", err)
 		}
 	}
+	if chain != nil {
+		f.guards(ctx, files.RestoreFrom, chain.Hash())
+	}
 	pending := filepath.Join(files.Keys, "pending")
 	f.access(files.Keys, func(path string) bool { return strings.HasPrefix(path, pending) })
 	f.access(files.Dir, always)
 	f.disk(files.Dir, chain)
 	f.files(limits.Files())
 	return f
+}
+
+// guards checks the mirrors that a member asks before it votes.
+func (f *findings) guards(ctx context.Context, mirrors []*upstream.Server, chain spec.Hash) {
+	failures := make([]error, len(mirrors))
+	var asking sync.WaitGroup
+	for i, mirror := range mirrors {
+		asking.Go(func() { _, failures[i] = mirror.Chain(ctx, chain) })
+	}
+	asking.Wait()
+	for i, err := range failures {
+		if err != nil {
+			f.add("mirrors", Warn, "%s: %v; after a start, the member does not vote until one of restore-from answers",
+				mirrors[i].URL, err)
+		}
+	}
 }
 
 // genesis returns the chain, with as much of its lineage as the member has learned.

@@ -46,7 +46,7 @@ func (c *cluster) layOutJoiner() error {
 	dir := filepath.Join(c.dir, "data", joiner)
 	c.servers = append(c.servers, &server{URL: "http://" + api, Dir: dir, Argv: []string{
 		c.servers[0].Argv[0], "member", "--genesis", c.genesisPath(), "--peers", filepath.Join(c.dir, "peers.json"),
-		"--keys", filepath.Join(c.dir, "keys", joiner), "--dir", dir, "--listen", listen, "--http", api,
+		"--keys", filepath.Join(c.dir, "keys", joiner), "--dir", dir, "--listen", listen, "--http", api, "--risk-old-disks",
 	}})
 	return os.WriteFile(filepath.Join(c.dir, "logs", joiner+".log"), nil, 0o644)
 }

@@ -11,7 +11,7 @@ cd "$dir/net"
 stores=(data/node-*)
 name=${stores[0]#data/}
 echo "{\"$name\": \"127.0.0.1:$((port + 1))\"}" >"$dir/no-peers.json" # one member serves alone
-taskset -c "$cores" "$tallyglass" member --genesis genesis.json --peers "$dir/no-peers.json" --keys "keys/$name" \
+taskset -c "$cores" "$tallyglass" member --risk-old-disks --genesis genesis.json --peers "$dir/no-peers.json" --keys "keys/$name" \
 	--dir "data/$name" --listen "127.0.0.1:$((port + 1))" --http "127.0.0.1:$port" 2>"$dir/member.log" &
 trap 'kill $!' EXIT
 curl -sf --retry 20 --retry-delay 1 --retry-connrefused -o /dev/null "http://127.0.0.1:$port/v1/info"

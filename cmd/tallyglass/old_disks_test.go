@@ -1,0 +1,71 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"tallyglass.example/tallyglass/internal/status"
+)
+
+// All four members go back to snapshots, while their mirror is out of reach for longer than they wait for a second one.
+func TestRestoredMembersDoNotVoteWhileTheirMirrorIsDown(t *testing.T) {
+	t.Parallel()
+	b := holdCeremony(t, "--period 500ms --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 2 --lookahead 6s")
+	ann, address := b.sites[0], memberAddress()
+	argv := []string{"tallyglass", "mirror", "--chain", ann.genesis().Hash().String(), "--dir", t.TempDir(), "--http", address}
+	var isCutOff atomic.Bool
+	proxy := httputil.NewSingleHostReverseProxy(&url.URL{Scheme: "http", Host: address})
+	front := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if isCutOff.Load() {
+			panic(http.ErrAbortHandler)
+		}
+		proxy.ServeHTTP(w, r)
+	}))
+	t.Cleanup(front.Close)
+	restartAll := func(script string) {
+		for _, s := range b.sites {
+			s.stop()
+		}
+		for _, s := range b.sites {
+			s.wants("", script)
+			s.start()
+		}
+	}
+	for _, s := range b.sites {
+		argv = append(argv, "--upstream", "http://"+s.http)
+	}
+	restartAll("cp -a keys data ..; tallyglass setup member --restore-from " + front.URL)
+	later := b.awaitView(ann, "a view", func(status.Report) bool { return true }).SealedRound + 24
+	start(b.ctx, t, argv...) // which must answer though no member votes yet
+	published := roundAt(b.ctx, t, address, later)
+
+	isCutOff.Store(true)
+	restartAll("rm -r keys data; cp -a ../keys ../data .")
+	votes := func(m status.Member) bool { return m.Says != nil && m.Says.Votes }
+	for end := time.Now().Add(26 * time.Second); time.Now().Before(end); time.Sleep(time.Second) {
+		if r := b.awaitView(ann, "a view", func(status.Report) bool { return true }); slices.ContainsFunc(r.Members, votes) {
+			t.Fatalf("a restored member votes, and round %d was\n%sand is\n%s", later, published, roundAt(b.ctx, t, ann.http, later))
+		}
+	}
+	isCutOff.Store(false)
+	for _, s := range b.sites {
+		if again := roundAt(b.ctx, t, s.http, later); again != published {
+			t.Errorf("round %d was\n%sand at %s it is\n%s", later, published, s.name, again)
+		}
+	}
+}
+
+func roundAt(ctx context.Context, t *testing.T, address string, round uint64) (body string) {
+	t.Helper()
+	url := fmt.Sprintf("http://%s/v1/rounds/%d?wait=5s", address, round)
+	until(ctx, t, url, func() bool { body = fetchFrom(ctx, url); return body != "" })
+	return body
+}
