@@ -16,7 +16,7 @@ func (s *Services) openUpgrades() (err error) {
 	}
 	s.upgrades, err = upgrade.Open(upgrade.Config{
 		Choices: s.Upgrade, Path: s.pending("protocol"), Peers: s.stances, Joining: s.joining, Log: s.Log,
-		Certified: func() uint64 { return s.store.Head().Certified },
+		Certified: func() uint64 { return s.store.Head().Certified }, Restarted: s.store.Head().Certified > 0,
 	})
 	return err
 }

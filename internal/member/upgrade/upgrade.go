@@ -48,6 +48,7 @@ type Config struct {
 	Peers     func() []Peer   // none while the member has no seat
 	Joining   func() []string // the names of the newcomers in the motions that wait
 	Certified func() uint64   // the height of the member's newest block
+	Restarted bool            // the member held blocks when it started
 	Log       *slog.Logger
 }
 
@@ -137,7 +138,9 @@ func (t *Tracker) waitsFor(p Peer, protocol version.Protocol) bool {
 // the member's own limit takes it down, or colluders could force an old protocol on everybody by denying the new one.
 func (t *Tracker) Assent() version.Protocol {
 	last, peers := *t.last.Load(), t.Peers()
-	if last.Protocol == 0 {
+	if last.Protocol == 0 && t.keepsWayBack(peers) {
+		return 0
+	} else if last.Protocol == 0 {
 		return t.founding(peers)
 	}
 	wanted := min(t.Limit, max(last.Protocol, t.common(t.withNewcomers(peers))))
@@ -149,6 +152,12 @@ func (t *Tracker) Assent() version.Protocol {
 		return 0
 	}
 	return wanted
+}
+
+// keepsWayBack reports whether the chain may have begun under a release that knows of no switch. That release cannot
+// finish a vote on a value that has one. The founding protocol is sent all the same, so only a later one needs it.
+func (t *Tracker) keepsWayBack(peers []Peer) bool {
+	return t.Restarted && t.Limit <= version.Founding && count(peers, func(p Peer) bool { return p.Protocol != 0 }) == 0
 }
 
 // reached reports whether a peer holds the block with which a switch was decided.

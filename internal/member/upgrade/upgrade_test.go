@@ -197,3 +197,14 @@ func TestAMemberThatIsBehindSaysSoAndSendsWhatItCan(t *testing.T) {
 		t.Error("a damaged file was believed")
 	}
 }
+
+func TestAChainOfAReleaseWithoutSwitchesVotesOnNone(t *testing.T) {
+	v := newView(t, version.Switch{})
+	v.Restarted = true
+	v.expectAssent("while nobody knows of a switch", 0)
+	if got := v.Protocol(certifiedHere + 1); got != newer {
+		t.Errorf("it sends protocol %d", got)
+	}
+	v.peers[0].Switch = second
+	v.expectAssent("when it has only forgotten one", newer)
+}
