@@ -24,6 +24,7 @@ func genesisCommand() *cobra.Command {
 
 The same files and flags give the same chain hash, in any order and on any
 machine. So each operator should run this, and compare the hash with the others.
+Compare each fingerprint with its owner's too, since only that covers the address.
 Choose a start that leaves time for every member to be up some minutes before it.`,
 		Example: "  tallyglass genesis --start 2030-01-01T12:00:00Z cards/*.json",
 		RunE: func(cmd *cobra.Command, paths []string) error {
@@ -37,7 +38,7 @@ Choose a start that leaves time for every member to be up some minutes before it
 			if err := ceremony.Publish(out, chain, addresses); err != nil {
 				return err
 			}
-			err = printGenesis(cmd, chain, out)
+			err = printGenesis(cmd, chain, addresses, out)
 			fmt.Fprint(cmd.ErrOrStderr(), settings.Caveat(chain))
 			if chain.Due(1).Before(time.Now()) {
 				fmt.Fprintln(cmd.ErrOrStderr(), "warning: the start has passed, so a new chain would begin with overdue rounds")
@@ -81,11 +82,12 @@ func loadCards(paths []string) (cards []keyfolder.Card, err error) {
 	return cards, nil
 }
 
-func printGenesis(cmd *cobra.Command, c *spec.Chain, dir string) error {
+func printGenesis(cmd *cobra.Command, c *spec.Chain, addresses []string, dir string) error {
 	w, members := new(strings.Builder), []object{}
-	for _, m := range c.Members {
-		members = append(members, object{"name": m.Name, "fingerprint": m.ID(spec.Hash{})})
-		fmt.Fprintf(w, "member     %s  %s\n", m.ID(spec.Hash{}), m.Name)
+	for i, m := range c.Members {
+		fingerprint := keyfolder.Card{Address: addresses[i], Member: m}.Fingerprint()
+		members = append(members, object{"name": m.Name, "fingerprint": fingerprint, "address": addresses[i]})
+		fmt.Fprintf(w, "member     %s  %s  %s\n", fingerprint, m.Name, addresses[i])
 	}
 	fmt.Fprintf(w, "quorum     %d of %d, so %d may be faulty\n", c.Quorum(), c.Size(), spec.Faults(c.Size()))
 	fmt.Fprintf(w, "old disks  %s\n", spec.DescribeOldDisks(c.Size()))

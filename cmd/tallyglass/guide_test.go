@@ -110,3 +110,22 @@ func (s *site) startUnit(name string) running {
 	command := regexp.MustCompile(`\nExecStart=/usr/local/bin/(.*)`).FindSubmatch(unit)[1]
 	return start(s.ctx, s.T, strings.Fields(strings.Replace(string(command), "/etc/", s.path("root/etc")+"/", 1))...)
 }
+
+func TestHealthAndStatusPassNoServerOfAnotherChain(t *testing.T) {
+	t.Parallel()
+	ann := holdCeremony(t, "--period 1s --timeout 400ms --rounds-per-epoch 2 --epochs-per-block 2 --lookahead 12s").sites[0]
+	ann.wants("", fmt.Sprintf(`tallyglass genesis --start 2090-01-01T12:00:00Z --out other cards/card-draws.*.json
+		printf '[member]\ngenesis = "other/genesis.json"\nhttp = "%s"' >member.toml
+		printf '[mirror]\nchain = "%064d"\nhttp = "%[1]s"' >mirror.toml`, ann.http, 1))
+	for _, command := range []string{"health", "status"} {
+		for _, settings := range []string{"member.toml", "mirror.toml"} {
+			until(ann.ctx, t, "a refusal", func() bool {
+				out, err := ann.shell("server", "tallyglass "+command+" --config "+settings)
+				if err == nil {
+					t.Fatalf("%s passed with %s:\n%s", command, settings, out)
+				}
+				return strings.Contains(out, "does not serve the chain of the settings")
+			})
+		}
+	}
+}

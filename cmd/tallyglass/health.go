@@ -24,7 +24,8 @@ func healthCommand() *cobra.Command {
 		Short: "Check that the server on this machine serves the newest round",
 		Long: `Ask the mirror or relay of the settings for /healthz, or else their member. With TLS, the server
 must show the certificate in its settings, and that must not have expired. So this needs no
-host name and no certificate authority. The exit status is 1 unless the server is healthy.`,
+host name and no certificate authority. The exit status is 1 unless the server is healthy,
+and serves the chain of the settings.`,
 		Example: "  systemctl restart tallyglass-mirror && tallyglass health --wait 30s",
 		Args:    cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -32,10 +33,16 @@ host name and no certificate authority. The exit status is 1 unless the server i
 			if err != nil {
 				return err
 			}
+			chain, err := local.membersChain()
+			if local.mirror != nil {
+				chain = local.mirror.chain
+			} else if err != nil {
+				return invalid{err}
+			}
 			deadline := time.Now().Add(wait)
-			url, answer, err := local.askHealth(cmd.Context())
+			url, answer, err := local.askHealth(cmd.Context(), chain)
 			for err != nil && time.Now().Before(deadline) && delay.Sleep(cmd.Context(), 250*time.Millisecond) {
-				url, answer, err = local.askHealth(cmd.Context())
+				url, answer, err = local.askHealth(cmd.Context(), chain)
 			}
 			if err != nil {
 				return invalid{fmt.Errorf("%w; see the server's log, and \"tallyglass status\"", err)}
@@ -48,7 +55,7 @@ host name and no certificate authority. The exit status is 1 unless the server i
 	return cmd
 }
 
-func (l *local) askHealth(ctx context.Context) (url, answer string, err error) {
+func (l *local) askHealth(ctx context.Context, chain string) (url, answer string, err error) {
 	url = upstream.LocalURL(l.member.HTTP)
 	transport := &http.Transport{DisableKeepAlives: true}
 	if l.mirror != nil {
@@ -58,20 +65,34 @@ func (l *local) askHealth(ctx context.Context) (url, answer string, err error) {
 		url = strings.Replace(url, "http", "https", 1)
 		transport.TLSClientConfig = &tls.Config{InsecureSkipVerify: true, VerifyConnection: l.checkCertificate}
 	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url+"/healthz", nil)
-	if err != nil {
-		return url, "", err
+	client := &http.Client{Transport: transport, Timeout: 5 * time.Second}
+	code, answer, err := askBriefly(ctx, client, url+"/healthz")
+	if err == nil && code != http.StatusOK {
+		err = fmt.Errorf("%s answers %d %s: %s", url, code, http.StatusText(code), answer)
 	}
-	response, err := (&http.Client{Transport: transport, Timeout: 5 * time.Second}).Do(request)
+	if err != nil || chain == "" {
+		return url, answer, err
+	}
+	code, _, err = askBriefly(ctx, client, url+"/chains/"+strings.ToLower(chain)+"/v1/info")
+	if err == nil && code != http.StatusOK {
+		err = fmt.Errorf("%w (status %d)", anotherChainAt(url, chain), code)
+	}
+	return url, answer, err
+}
+
+// askBriefly returns the status of an answer, and its beginning.
+func askBriefly(ctx context.Context, client *http.Client, url string) (code int, text string, err error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
-		return url, "", err
+		return 0, "", err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return 0, "", err
 	}
 	defer response.Body.Close()
 	body, err := io.ReadAll(io.LimitReader(response.Body, 4<<10))
-	if response.StatusCode != http.StatusOK {
-		err = fmt.Errorf("%s answers %s: %s", url, response.Status, body)
-	}
-	return url, strings.TrimSpace(string(body)), err
+	return response.StatusCode, strings.TrimSpace(string(body)), err
 }
 
 func (l *local) checkCertificate(state tls.ConnectionState) error {

@@ -82,7 +82,7 @@ func (f *keygenFlags) run(cmd *cobra.Command) (err error) {
 	if f.rehearsal {
 		next = fmt.Sprintf("Send %s to the other operators.\n", keyfolder.CardPath(f.dir))
 	}
-	id := card.Member.ID(card.Chain)
+	id := card.Fingerprint()
 	return printResult(cmd, object{"member": f.Name, "fingerprint": id, "card": keyfolder.CardPath(f.dir),
 		"secret_file": keyfolder.SeedPath(f.dir)}, fmt.Sprintf("member       %s\nfingerprint  %s\n%s", f.Name, id, next))
 }

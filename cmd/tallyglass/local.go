@@ -15,12 +15,16 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
+	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // This file lets every command take what it needs from the settings of the servers on this machine.
 
 const caHelp = "also trust the private certificate authorities in this PEM `FILE`"
+
+// fromSettings annotates a flag with the file that gave its value.
+const fromSettings = "from-settings"
 
 // installedSettings is where "tallyglass setup" puts the beacon's.
 var installedSettings = "/etc/tallyglass/tallyglass.toml"
@@ -93,7 +97,7 @@ func applySettings(cmd *cobra.Command) error {
 	}
 	for name, value := range values {
 		if has(name) && value != "" && !flags.Changed(name) {
-			err = cmp.Or(err, flags.Set(name, value))
+			err = cmp.Or(err, flags.Set(name, value), flags.SetAnnotation(name, fromSettings, []string{file}))
 		}
 	}
 	return cmp.Or(err, trustCA(cmd))
@@ -139,6 +143,43 @@ func (l *local) chain() string {
 		return chain.Hash().String()
 	}
 	return ""
+}
+
+// membersChain returns the hash of the member's chain, or "" if the settings name no genesis.
+func (l *local) membersChain() (string, error) {
+	if l.member.genesis == "" {
+		return "", nil
+	}
+	chain, err := ceremony.LoadGenesis(l.member.genesis)
+	if err != nil {
+		return "", err
+	}
+	return chain.Hash().String(), nil
+}
+
+// checkOwnChain fails if a command took its --url from the settings, and another chain's server has answered there.
+func checkOwnChain(cmd *cobra.Command, served spec.Hash) error {
+	url := cmd.Flags().Lookup("url")
+	if url.Annotations[fromSettings] == nil {
+		return nil
+	}
+	l, err := localServers(url.Annotations[fromSettings][0])
+	if err != nil {
+		return err
+	}
+	own, err := l.membersChain()
+	if l.onlyServesReaders() {
+		own, err = l.mirror.chain, nil
+	}
+	if own != "" && !strings.EqualFold(own, served.String()) {
+		return invalid{anotherChainAt(url.Value.String(), own)}
+	}
+	return err
+}
+
+func anotherChainAt(url, own string) error {
+	return fmt.Errorf("%s does not serve the chain of the settings, %s; another chain's server may have that port",
+		url, own)
 }
 
 func (l *local) onlyServesReaders() bool { return l.mirror != nil && !l.hasMember() }

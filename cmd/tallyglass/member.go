@@ -23,6 +23,7 @@ type memberFlags struct {
 	genesis, peers, keys    string
 	restoreFrom, organisers []string
 	risksOldDisks           bool
+	setsListen              bool // only memberSettings says so
 	leftStatus              uint8
 	logging
 }
@@ -100,7 +101,9 @@ func memberSettings(config string) (*memberFlags, error) {
 	if config != "" {
 		cobra.CheckErr(cmd.Flags().Set("config", config))
 	}
-	return f, cmd.PreRunE(cmd, nil)
+	err := cmd.PreRunE(cmd, nil)
+	f.setsListen = cmd.Flags().Changed("listen")
+	return f, err
 }
 
 // check refuses the settings that are wrong whatever the files hold, and makes the logger.

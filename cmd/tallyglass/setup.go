@@ -14,6 +14,7 @@ import (
 
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/ops/setup"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 )
 
 func setupCommand() *cobra.Command {
@@ -115,16 +116,12 @@ func tryOut(site *setup.Site, given map[string]any, server *cobra.Command, check
 }
 
 // install prepares a site, and writes its files.
-func install(site *setup.Site, given map[string]any) error {
+func install(site *setup.Site, given map[string]any, folders map[string]string) error {
 	if err := site.Prepare(); err != nil {
 		return err
 	}
-	for _, setting := range []string{"keys", "dir"} {
-		if dir, isGiven := given[setting].(string); isGiven {
-			if err := site.Grant(setting, dir); err != nil {
-				return err
-			}
-		}
+	if err := grantFolders(site, folders); err != nil {
+		return err
 	}
 	for setting, name := range copiedAs {
 		source, isGiven := given[setting].(string)
@@ -134,7 +131,7 @@ func install(site *setup.Site, given map[string]any) error {
 		if setting == "genesis" && site.Role == "mirror" { // the other is a member's, and shows that there is one
 			name = "mirror-" + name
 		}
-		write := setup.Publish
+		write := durable.Publish
 		if strings.HasPrefix(setting, "tls-") && setting != "tls-ca" { // the certificate's file may hold the key too
 			write = site.Entrust
 		}
@@ -151,7 +148,7 @@ func install(site *setup.Site, given map[string]any) error {
 	if err != nil {
 		return err
 	}
-	return setup.Publish(site.SettingsPath(), text)
+	return durable.Publish(site.SettingsPath(), text)
 }
 
 type setupResult struct {
@@ -208,7 +205,7 @@ A running mirror takes up a renewed certificate by itself. Restart it after any 
 			if err := tryOut(sites[0], given, server, func() error { _, err := mirror.config(); return err }); err != nil {
 				return err
 			}
-			if err := install(sites[0], given); err != nil {
+			if err := install(sites[0], given, map[string]string{"dir": mirror.dir}); err != nil {
 				return err
 			}
 			return setupResult{}.print(cmd, sites[0])

@@ -17,6 +17,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/setup"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
@@ -114,7 +115,8 @@ func (p *memberPlan) listenAtAddress() {
 	port := func(address string) string { return address[max(0, strings.LastIndex(address, ":")):] }
 	address, isGiven := p.given["address"].(string)
 	old, err := memberSettings(p.site.SettingsPath())
-	if isGiven && p.given["listen"] == nil && (errors.Is(err, fs.ErrNotExist) || old.Listen == port(old.Address)) {
+	follows := errors.Is(err, fs.ErrNotExist) || !old.setsListen || old.Listen == port(old.Address)
+	if isGiven && p.given["listen"] == nil && follows {
 		p.given["listen"] = port(address)
 	}
 }
@@ -181,7 +183,7 @@ func (p *memberPlan) hasBackup() bool {
 }
 
 func (p *memberPlan) carryOut(cmd *cobra.Command) error {
-	if err := install(p.site, p.given); err != nil {
+	if err := install(p.site, p.given, map[string]string{"keys": p.member.keys, "dir": p.member.Dir}); err != nil {
 		return err
 	} else if p.backup == "" {
 		return setupResult{}.print(cmd, p.site)
@@ -198,8 +200,8 @@ func (p *memberPlan) carryOut(cmd *cobra.Command) error {
 		}
 	}
 	card, path := keyfolder.CardIn(p.member.keys), "card"+p.site.Suffix()+".json"
-	if err := setup.Publish(path, card.JSON()); err != nil {
+	if err := durable.Publish(path, card.JSON()); err != nil {
 		return err
 	}
-	return setupResult{Card: path, Fingerprint: card.Member.ID(card.Chain).String(), Backup: p.backup}.print(cmd, p.site)
+	return setupResult{Card: path, Fingerprint: card.Fingerprint().String(), Backup: p.backup}.print(cmd, p.site)
 }

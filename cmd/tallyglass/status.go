@@ -58,6 +58,9 @@ no member.`,
 			} else if err != nil {
 				return fmt.Errorf("%w; check that --url is a member's or a mirror's API", err)
 			}
+			if err := checkOwnChain(cmd, report.Chain); err != nil {
+				return err
+			}
 			if asJSON {
 				cmd.OutOrStdout().Write(report.JSON())
 			} else {

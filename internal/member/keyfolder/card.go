@@ -9,6 +9,7 @@ import (
 	"regexp"
 	"strconv"
 
+	"tallyglass.example/tallyglass/internal/crypto/curve"
 	"tallyglass.example/tallyglass/internal/spec"
 )
 
@@ -22,6 +23,16 @@ type Card struct {
 
 // JSON returns the card as a file.
 func (c Card) JSON() []byte { return Indented(c) }
+
+// Fingerprint returns what the card's owner posts, for all others to compare. At a ceremony it covers the address, from
+// which the peers file is made. A motion holds no address, so a newcomer's is that of its keys alone.
+func (c Card) Fingerprint() spec.Hash {
+	id := c.Member.ID(c.Chain)
+	if c.Chain != (spec.Hash{}) {
+		return id
+	}
+	return curve.Hash("card", id[:], []byte(c.Address))
+}
 
 // ParseCard decodes a card, which its operator may have yet to sign. It checks nothing.
 func ParseCard(data []byte) (card Card, ok bool) {

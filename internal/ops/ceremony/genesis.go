@@ -68,7 +68,7 @@ func Publish(dir string, chain *spec.Chain, addresses []string) error {
 		return err
 	}
 	for _, f := range files {
-		if err := durable.Replace(f.path, f.data, 0o644); err != nil {
+		if err := durable.Publish(f.path, f.data); err != nil { // the member runs as another user
 			return err
 		}
 	}

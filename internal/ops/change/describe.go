@@ -52,7 +52,8 @@ func describeCard(card keyfolder.Card) string {
 	} else {
 		d.row("chain", "%v", card.Chain)
 	}
-	d.row("fingerprint", "%v", card.Member.ID(card.Chain))
+	d.row("address", "%s", card.Address)
+	d.row("fingerprint", "%v", card.Fingerprint())
 	return d.String()
 }
 

@@ -59,7 +59,7 @@ func (s *Site) Prepare() error {
 		return err
 	}
 	err := errors.Join(os.MkdirAll(filepath.Dir(s.UnitPath()), 0o755), durable.MkdirAll(s.Etc("")),
-		os.Chmod(s.Etc(""), 0o755), s.makeOwn(s.Home()))
+		os.Chmod(s.Etc(""), 0o755), s.MakeOwn(s.Home()))
 	if err != nil {
 		return err
 	}
@@ -82,10 +82,10 @@ func (s *Site) HasShippedUnit() bool {
 	return string(unit) == s.shippedUnit()
 }
 
-// Grant gives the server a folder outside its home, for one of its settings. The site must be prepared.
+// Grant lets the unit write in a folder outside its home, for one of its settings. The site must be prepared.
 func (s *Site) Grant(setting, dir string) error {
 	additions := s.UnitPath() + ".d"
-	if err := errors.Join(s.makeOwn(dir), os.MkdirAll(additions, 0o755)); err != nil {
+	if err := os.MkdirAll(additions, 0o755); err != nil {
 		return err
 	}
 	text := fmt.Sprintf("[Service]\nReadWritePaths=%q\n", strings.ReplaceAll(dir, "%", "%%"))
@@ -97,8 +97,9 @@ func (s *Site) UnitPath() string {
 	return filepath.Join(s.Root, "/etc/systemd/system", s.Unit()+".service")
 }
 
-// makeOwn leaves the owner of a folder that holds anything, since a slip could name one such as /var.
-func (s *Site) makeOwn(dir string) error {
+// MakeOwn gives the server a folder.
+// It leaves the owner of a folder that holds anything, since a slip could name one such as /var.
+func (s *Site) MakeOwn(dir string) error {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(dir), 0o755), durable.MkdirAll(dir)); err != nil {
 		return err
 	}
@@ -110,7 +111,7 @@ func (s *Site) makeOwn(dir string) error {
 }
 
 func (s *Site) tellSystemd(path, text string) error {
-	if err := Publish(path, []byte(text)); err != nil {
+	if err := durable.Publish(path, []byte(text)); err != nil {
 		return err
 	}
 	if _, err := os.Stat("/run/systemd/system"); s.Root != "" || err != nil { // as when an image is being built
@@ -139,14 +140,6 @@ func (s *Site) findUser() error {
 	s.uid, _ = strconv.Atoi(found.Uid) // they are numbers wherever there is a root
 	s.gid, _ = strconv.Atoi(found.Gid)
 	return nil
-}
-
-// Publish writes a file that every user may read, whatever the umask.
-func Publish(path string, data []byte) error {
-	if err := durable.Replace(path, data, 0o644); err != nil {
-		return err
-	}
-	return os.Chmod(path, 0o644)
 }
 
 // Entrust writes a file that only the server's user may read.

@@ -20,6 +20,14 @@ func Replace(path string, data []byte, perm fs.FileMode) error {
 	return replace(path, path+".tmp", bytes.NewReader(data), perm)
 }
 
+// Publish is [Replace] for a file that every user may read, whatever the umask.
+func Publish(path string, data []byte) error {
+	if err := Replace(path, data, 0o644); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
+}
+
 // ReplaceShared is [Replace] for a folder that other programs write to as well. Its
 // temporary file has a name of its own, so one that a crash leaves behind is never reused.
 func ReplaceShared(path string, content io.WriterTo, perm fs.FileMode) error {
