@@ -377,6 +377,21 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [AQ4](bugs/AQ4-short-list-lowers-f.md) | A short list of peers lets fewer thieves end a member | fixed | a review |
 | [AS4](bugs/AS4-longer-lookahead.md) | An old folder took a seal back after a motion had lengthened the lookahead | fixed | a tester |
 | [AT4](bugs/AT4-denied-reads-hold-the-line.md) | Reads that waited for a silent mirror held up all others in TypeScript | fixed | a tester |
+| [OT5](bugs/OT5-destroy-takes-waiting-keys.md) | `keys destroy` shredded the last copy of a waiting renewal's keys | fixed | a tester |
+| [OT13](bugs/OT13-hidden-copy-of-keys.md) | A killed backup left a hidden copy of the keys | fixed | a tester |
+| [OT12](bugs/OT12-setup-cannot-be-repeated.md) | A setup that failed while it made the keys could not be run again | fixed | a tester |
+| [KB8](bugs/KB8-export-over-a-damaged-tile.md) | A repeated export succeeded over a damaged tile | fixed | a review |
+| [DR7](bugs/DR7-unsafe-resume.md) | A resume that was enough for a fork was only warned of, and in a split not even that | fixed | a review |
+| [DR5](bugs/DR5-growth.md) | Growth handed an old quorum to those that may collude | fixed | a review |
+| [OT1](bugs/OT1-collector-chooses-addresses.md) | The collector could choose everybody's address | fixed | a tester |
+| [OT2](bugs/OT2-new-unit-loses-second-disk.md) | A new unit lost the right to write on a second disk | fixed | a tester |
+| [OT3](bugs/OT3-going-back-in-the-first-vote.md) | Going back during the first vote after an upgrade stopped agreement | fixed | a tester |
+| [OT4](bugs/OT4-steps-break-the-old-release.md) | After the upgrade's first steps, the old release no longer started | fixed | a tester |
+| [OT6](bugs/OT6-health-of-another-chain.md) | `health` and `status` passed another chain's server | fixed | a tester |
+| [OT7](bugs/OT7-restore-of-another-backup.md) | `keys restore` took the other chain's backup | fixed in part | a tester |
+| [OT10](bugs/OT10-setup-leaves-the-old-port.md) | On older settings, a new address left the port as it was | fixed | a tester |
+| [OT11](bugs/OT11-genesis-under-a-umask.md) | Under a strict umask, the member could not read its genesis | fixed | a tester |
+| [KB31](bugs/KB31-dropped-protocol.md) | A release that has dropped the protocol in force would start | not a bug | a review |
 | [AX4](bugs/AX4-doctor-passes-another-chain.md) | The doctor passed a data folder of another chain | fixed | a tester |
 | [AE5](bugs/AE5-short-streams-slow-nginx.md) | Short streams from one address used up nginx's ports to a mirror | fixed | a tester |
 | [AO5](bugs/AO5-backup-over-a-backup.md) | A backup that failed had emptied the one before it | fixed | a tester |

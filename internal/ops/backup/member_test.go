@@ -7,6 +7,7 @@ import (
 	"tallyglass.example/tallyglass/internal/member/keyfolder"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/testkit/chaintest"
+	"tallyglass.example/tallyglass/internal/testkit/known"
 )
 
 // planned lays out a member that has handed in a renewal for the term of rounds 21 to 40, and has then
@@ -94,5 +95,17 @@ func TestABackupOfAnotherChainIsRefused(t *testing.T) {
 		if _, isSure, err := fresh.ReadOwn(file); err != nil || isSure != want {
 			t.Errorf("%s, on a machine that has only the genesis: %v, %v", file, isSure, err)
 		}
+	}
+}
+
+// With only the genesis, its keys look just like those of a newcomer, which must be restored.
+func TestAnUnlabelledBackupOfAnotherChainIsRefused(t *testing.T) {
+	if known.Bug(t, "OT7", `another chain's keys would be restored`) {
+		return
+	}
+	n := renewed()
+	lay(t, n, "cp -r other keys; tar -cf other.tar keys")
+	if _, _, err := memberOf(n).ReadOwn("other.tar"); err == nil {
+		t.Error("another chain's keys would be restored")
 	}
 }
