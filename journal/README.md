@@ -530,11 +530,28 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LB1](bugs/LB1-large-block-never-arrives.md) | A member asks for a large block so often that no copy arrives | fixed above 120 members | a run of 1,000 members |
 | [LB2](bugs/LB2-flood-holds-up-a-large-block.md) | A flood holds up the fetch of a large block | open | a review |
 | [LB3](bugs/LB3-memory-among-300.md) | Among 300 members, the worst case is 3 GiB | open | a calculation |
+| [DR1](bugs/DR1-unsigned-handover-erases-keys.md) | A member erased its keys for a handover that no operator had signed | fixed | a review |
+| [KB33](bugs/KB33-second-call-confirms.md) | A peer was counted for a handover that somebody else had shown | fixed | an audit of the tests |
+| [DR2](bugs/DR2-padded-lineages.md) | Colluders made one hearing fetch 2.4 GB | fixed | a review |
+| [DR3](bugs/DR3-hearings-at-will.md) | One unlisted colluder ordered hearings at will | fixed | a review |
+| [KB26](bugs/KB26-liar-test-reads-twice.md) | A test of a lying server had a race of its own | fixed | CI |
+| [KB22](bugs/KB22-shed-handshake-fails-a-read.md) | A read failed when busy mirrors dropped its handshakes | fixed | the promise check |
+| [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) | A beacon that had shrunk learned no address, and erased no key | fixed | two testers |
+| [CO2](bugs/CO2-bad-bit-in-the-address-book.md) | One bad bit in the book of addresses took a member out | fixed | a tester |
+| [CO3](bugs/CO3-moved-and-dead-halt.md) | With f members moved, f dead ones halt a committee of 3f + 1 | open | a tester |
+| [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overrules a learned address for ever | open | a tester |
+| [NO2](bugs/NO2-documented-command-deleted.md) | A command that the released manual names was deleted | fixed | a tester |
+| [KB21](bugs/KB21-briefs-load-loses-reads.md) | The brief's own load loses reads and deliveries | open | a tester |
+| [KB23](bugs/KB23-flood-fills-every-block.md) | A stranger can fill every block | open | a review |
+| [KB24](bugs/KB24-stranger-spends-the-rate.md) | Strangers can spend a server's rate and places | open | a review |
+| [KB14](bugs/KB14-two-tips-after-a-resume.md) | After a resume, colluders can split the members between two tips | open | a review |
+| [KB28](bugs/KB28-resume-undoes-an-old-handover.md) | A resume can undo a handover during the upgrade from a16f3d4 | open | a review |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
 
 - [The summary, with every target and miss](results/earlier.md), and [what the folder holds](results/README.md)
+- [Open bugs that no test shows yet](open-without-a-test.md)
 - [What the fixes of the bugs cost](what-the-fixes-cost.md)
 - [100,000 rounds against colluders](results/bias.md), and [the plan for 39 of 120](bias-side-by-side.md)
 - [What the promise check and the outside checker found](results/promises.md)
