@@ -20,6 +20,14 @@ func Replace(path string, data []byte, perm fs.FileMode) error {
 	return replace(path, path+".tmp", bytes.NewReader(data), perm)
 }
 
+// Publish is [Replace] for a file that every user may read, whatever the umask.
+func Publish(path string, data []byte) error {
+	if err := Replace(path, data, 0o644); err != nil {
+		return err
+	}
+	return os.Chmod(path, 0o644)
+}
+
 // ReplaceShared is [Replace] for a folder that other programs write to as well. Its
 // temporary file has a name of its own, so one that a crash leaves behind is never reused.
 func ReplaceShared(path string, content io.WriterTo, perm fs.FileMode) error {
@@ -55,10 +63,22 @@ func Create(path string, data []byte, perm fs.FileMode) error {
 
 // CreateWhole is [Create], but a crash leaves the whole file or none, if the file system has hard links.
 func CreateWhole(path string, data []byte, perm fs.FileMode) error {
+	if err := writeUnnamed(path, data, perm); err == nil {
+		return syncDir(filepath.Dir(path))
+	}
 	temp := filepath.Join(filepath.Dir(path), ".tmp-"+rand.Text())
 	defer os.Remove(temp)
 	if write(temp, bytes.NewReader(data), os.O_EXCL, perm) != nil || os.Link(temp, path) != nil {
 		return Create(path, data, perm) // which fails in the same way, unless only the link was refused
+	}
+	return syncDir(filepath.Dir(path))
+}
+
+// CreateSecret is [Create] for a private file, which it never puts under another name. A crash
+// leaves the whole file or none, if the file system has unnamed files, as those of Linux mostly do.
+func CreateSecret(path string, data []byte) error {
+	if err := writeUnnamed(path, data, 0o600); err != nil {
+		return Create(path, data, 0o600) // which fails in the same way, unless only unnamed files were refused
 	}
 	return syncDir(filepath.Dir(path))
 }
