@@ -61,10 +61,11 @@ func (b *realBeacon) followMirrors(upstreams string) {
 		b.Skip(err)
 	}
 	first, second := b.newSite("first"), b.newSite("second")
+	member, _, _ := strings.Cut(upstreams, ",")
 	block := func(s *site, heading string, number int) string {
 		port := s.http[strings.LastIndex(s.http, ":"):]
 		script := strings.NewReplacer(" :8080", " 127.0.0.1"+port, " :443", " 127.0.0.1"+port, ":443", port).Replace(documentedBlocks(b.T, heading)[number])
-		return fmt.Sprintf("CHAIN=%v UPSTREAMS=%s HOST=localhost\n%s", b.sites[0].genesis().Hash(), upstreams, script)
+		return fmt.Sprintf("CHAIN=%v MEMBER=%s UPSTREAMS=%s HOST=localhost\n%s", b.sites[0].genesis().Hash(), member, upstreams, script)
 	}
 	setUp := func(s *site, script string) {
 		before, after, _ := strings.Cut(script, "systemctl")

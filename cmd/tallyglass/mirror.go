@@ -27,11 +27,13 @@ func mirrorCommand() *cobra.Command {
 	cmd := &cobra.Command{
 		Use:   "mirror --chain HASH --upstream URL --dir DIR",
 		Short: "Copy a chain, verify it, and serve it to readers",
-		Long: `A mirror holds no secret and trusts only the chain's hash. It follows all its
-upstreams at once, members or other mirrors, and stores the first answer that
-verifies. Give it more than may be faulty, which is 40 for 120 members, with your
-own member first. Dead, slow or lying ones then cannot hold it up. But at a start
-it waits until the first, or over half of them, confirm what it takes.
+		Long: `A mirror holds no secret. It follows all its upstreams at once, members or other
+mirrors, and stores the first answer that verifies against the chain's hash.
+
+Retired keys still make valid signatures. So at a start, and after a long halt, it waits
+until over half of its upstreams, or the one that you --pin, confirm what it takes. Name
+over twice as many operators as may be faulty, which is 79 for 120 members, and pin your
+own member. Dead, slow or lying ones then cannot hold it up.
 
 With --retired and no upstream, it serves a chain that has ended, and says that nothing
 lies beyond it. No folder can show where a chain ended, so give --last-round and
@@ -71,11 +73,15 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 		return c, err
 	}
 	c.Dir, c.End = f.dir, f.end
+	if err := f.follow(&c, "--upstream", f.upstreams); err != nil {
+		return c, err
+	}
 	switch {
-	case len(f.upstreams) == 0 && !f.retired:
+	case len(c.Upstreams) == 0 && !f.retired:
 		return c, errors.New("name a member or mirror to follow with --upstream, or give --retired if the chain has ended")
-	case len(f.upstreams)+len(f.archives) > 0 && f.retired:
-		return c, errors.New("a mirror of a retired chain follows nobody; leave out --upstream or --retired")
+	case len(c.Upstreams)+len(f.archives) > 0 && f.retired:
+		return c, errors.New("a mirror of a retired chain follows nobody; leave out --upstream or --retired, " +
+			"and with --retired also --pin and --archive")
 	case f.retired && (f.end.Round == 0 || f.end.Sealed == 0):
 		return c, errors.New("say where the chain ended with --last-round and --last-sealed; " +
 			"take the highest numbers that any operator has, since this folder may be old")
@@ -83,10 +89,6 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 		return c, errors.New("--last-round and --last-sealed are for a chain that has ended; give them only with --retired")
 	case f.dir == "":
 		return c, errors.New("name a folder for history with --dir")
-	}
-	c.Upstreams, err = serversFlag("--upstream", f.upstreams)
-	if err != nil {
-		return c, err
 	}
 	c.Organisers, err = organisersFlag(f.organisers)
 	if err != nil {

@@ -3,19 +3,16 @@ package main
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
 	"tallyglass.example/tallyglass/internal/sys/host"
-	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 type relayFlags struct {
-	urls   []string
-	pinned string
-	calls  callFlags
+	urls  []string
+	calls callFlags
 	servingFlags
 }
 
@@ -25,7 +22,7 @@ func relayCommand() *cobra.Command {
 		Use:   "relay --chain HASH --url URL",
 		Short: "Verify a chain and serve it nearby, with no disk",
 		Long: `A relay serves a mirror's API and page to a data centre, a website or one machine.
-It trusts only the chain's hash, and verifies everything before it serves it. It keeps
+It verifies everything against the chain's hash before it serves it. It keeps
 the last minutes in memory, and fetches older history when a reader asks for it.
 
 Name several mirrors or other relays, of different operators. Each round comes from the
@@ -38,9 +35,6 @@ machine, in any language. docs/guides/other-languages.md lists those calls.`,
 		RunE:    func(cmd *cobra.Command, _ []string) error { return f.run(cmd.Context()) },
 	}
 	cmd.Flags().StringSliceVar(&f.urls, "url", nil, "the `URL` of a mirror or relay to follow; repeat it")
-	// A pin lets a relay start while most of its list is down, a gain that has no figure. It is off because only the
-	// operator knows whom to trust. Pin a mirror that you run. See journal/relay.md.
-	cmd.Flags().StringVar(&f.pinned, "pin", "", "the `URL` of a trusted mirror, which counts for a majority")
 	f.calls.addFlags(cmd)
 	f.servingFlags.addFlags(cmd)
 	configurable(cmd, "relay", "genesis", "tls-cert", "tls-key", "office")
@@ -54,18 +48,8 @@ func (f *relayFlags) run(ctx context.Context) error {
 	} else if len(f.urls) == 0 && f.pinned == "" {
 		return errors.New("name the mirrors to follow with --url")
 	}
-	c.Upstreams, err = serversFlag("--url", f.urls)
-	if err != nil {
+	if err := f.follow(&c, "--url", f.urls); err != nil {
 		return err
-	}
-	if f.pinned != "" {
-		pinned, err := serversFlag("--pin", []string{f.pinned})
-		if err != nil {
-			return err
-		}
-		c.Pinned = pinned[0].URL
-		isPinned := func(s *upstream.Server) bool { return s.URL == c.Pinned }
-		c.Upstreams = append(pinned, slices.DeleteFunc(c.Upstreams, isPinned)...)
 	}
 	l, err := f.calls.listen()
 	if err != nil {

@@ -31,7 +31,8 @@ func restoreCommand() *cobra.Command {
 		Use:   "restore --from URL (--config FILE | --genesis FILE --dir DIR)",
 		Short: "Refill a member's data folder from mirrors, and check all that they give",
 		Long: `Restore fetches whatever the data folder of a stopped member lacks, the newest
-first. It trusts only the genesis: each record is checked before it is stored.
+first. Each record is checked against the genesis before it is stored. Since retired
+keys still make valid signatures, over half of the servers must confirm the newest.
 What the folder holds is read too, and only a record with a wrong checksum is
 replaced, so use "tallyglass audit" on a folder that somebody else gave you.
 You may stop it at any time, and run it again to go on.
@@ -152,6 +153,8 @@ func explainRestore(fetcher *fetch.Fetcher, err error) error {
 	switch {
 	case errors.Is(err, context.Canceled):
 		why = "it was interrupted; run it again to go on"
+	case errors.Is(err, fetch.ErrUnconfirmed):
+		why = err.Error() + "; run it again, and name only servers that are up to date and that you trust"
 	case errors.As(err, new(fetch.Incomplete)):
 		why = err.Error() + "; run it again with another --from"
 	case errors.Is(err, spec.ErrConflict):

@@ -14,11 +14,12 @@ import (
 	"tallyglass.example/tallyglass/internal/api"
 	"tallyglass.example/tallyglass/internal/httpd"
 	"tallyglass.example/tallyglass/internal/mirror"
+	"tallyglass.example/tallyglass/internal/upstream"
 )
 
 // servingFlags are those that mirrors and relays have in common.
 type servingFlags struct {
-	chain, genesis           string
+	chain, genesis, pinned   string
 	http, metrics, cert, key string
 	proxies, archives        []string
 	limits                   api.Limits
@@ -31,6 +32,9 @@ func (f *servingFlags) addFlags(cmd *cobra.Command) {
 	flags := cmd.Flags()
 	flags.StringVar(&f.chain, "chain", "", "the chain's `HASH`, from a source that you trust")
 	flags.StringVar(&f.genesis, "genesis", "", "the genesis `FILE` (default: ask the upstreams)")
+	// A pin lets a server start while most of its list is down or starting too, a gain that has no figure. It is off
+	// because only the operator knows whom to trust. Pin a member or mirror that you run. See journal/pins-and-lists.md.
+	flags.StringVar(&f.pinned, "pin", "", "the `URL` of a server of your own to follow, whose word counts for a majority")
 	flags.StringVar(&f.http, "http", "127.0.0.1:8080", "the `HOST:PORT` for readers")
 	// As at a member, metrics feed the alerts, a gain that has no figure, and are off because profiles cost CPU. Turn
 	// them on in production, at a private address. See journal/running-it.md.
@@ -95,6 +99,23 @@ func (f *servingFlags) config() (c mirror.Config, err error) {
 		c.Chain, err = trustedGenesis(f.genesis, f.chain, true)
 	}
 	return c, err
+}
+
+// follow gives c its upstreams: the pinned one, and then those that a flag lists.
+func (f *servingFlags) follow(c *mirror.Config, flag string, urls []string) error {
+	servers, err := serversFlag(flag, urls)
+	if err != nil {
+		return err
+	}
+	if f.pinned != "" {
+		pinned, err := serversFlag("--pin", []string{f.pinned})
+		if err != nil {
+			return err
+		}
+		c.Pinned, servers = pinned[0].URL, append(pinned, servers...)
+	}
+	c.Upstreams = upstream.Distinct(servers)
+	return nil
 }
 
 func (f *servingFlags) serve(ctx context.Context, c mirror.Config, registry *prometheus.Registry) (err error) {

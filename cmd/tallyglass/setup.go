@@ -188,12 +188,14 @@ func (r setupResult) print(cmd *cobra.Command, site *setup.Site) error {
 func setupMirrorCommand() *cobra.Command {
 	var f setupFlags
 	cmd := &cobra.Command{
-		Use:   "mirror --chain HASH --upstream URL",
+		Use:   "mirror --chain HASH --pin URL --upstream URL",
 		Short: "Prepare this machine for a mirror, or change its settings",
 		Long: fmt.Sprintf(setupHelp, "mirror") + `
 
+Give your own member's reserved port as --pin, and other operators' mirrors as --upstream.
+
 A running mirror takes up a renewed certificate by itself. Restart it after any other change.`,
-		Example: `  tallyglass setup mirror --chain "$CHAIN" --upstream "$UPSTREAMS" --http :443 \
+		Example: `  tallyglass setup mirror --chain "$CHAIN" --pin "$MEMBER" --upstream "$UPSTREAMS" --http :443 \
       --tls-cert cert.pem --tls-key key.pem`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
@@ -210,6 +212,10 @@ A running mirror takes up a renewed certificate by itself. Restart it after any 
 			}
 			if err := install(sites[0], given); err != nil {
 				return err
+			}
+			if mirror.pinned == "" && len(mirror.upstreams) > 1 {
+				fmt.Fprintln(cmd.ErrOrStderr(), "warning: nobody is pinned, so this mirror starts only while over half of its "+
+					"upstreams serve; if you run a member, run this again with --pin and that member's URL")
 			}
 			return setupResult{}.print(cmd, sites[0])
 		},

@@ -30,10 +30,11 @@ func TestEveryFlagOfAMirrorReachesItsSettings(t *testing.T) {
 	chaintest.Must(0, cmd.ParseFlags([]string{
 		"--chain", chain.Hash().String(), "--upstream", "http://a", "--dir", dir, "--genesis", genesis, "--organiser", anOrganiser,
 		"--keep-shares", "2d", "--max-connections", "7", "--tls-cert", pem, "--tls-key", pem, "--proxy", "127.0.0.1",
+		"--pin", "http://b", "--upstream", "http://b",
 	}))
 	c := chaintest.Must(f.config())
 	if c.Chain == nil || len(c.Organisers) != 1 || c.KeepShares != 48*time.Hour || c.Limits.Connections != 7 || c.TLS == nil ||
-		len(c.Proxies) != 1 {
+		len(c.Proxies) != 1 || c.Pinned != "http://b" || len(c.Upstreams) != 2 || c.Upstreams[0].URL != c.Pinned {
 		t.Errorf("the settings are %+v", c)
 	}
 	f.http = ""

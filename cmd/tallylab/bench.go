@@ -82,7 +82,7 @@ that host's part there with --host. Then give all their records to "bench report
 	f.IntVar(&c.Relays, "relays", 0, "how many relays to put in front of the mirrors, to take the load")
 	f.BoolVar(&c.TLS, "tls", false, "have mirrors and relays serve TLS (default: with --shipped)")
 	f.StringSliceVar(&c.Faults, "faults", nil, "play these in turn under the load, in place of --rounds: "+bench.FaultNames)
-	f.IntVar(&c.Upstreams, "upstreams", 0, "give each mirror fewer upstreams than the f + 1 that the guide asks for")
+	f.IntVar(&c.Upstreams, "upstreams", 0, "give each mirror fewer upstreams than the 2f + 1 that the guide asks for")
 	f.BoolVar(&c.WatchMembers, "watch-members", false, "keep a reader waiting at every member, and time those too")
 	addLoadFlags(f, &c.Load, 0, 0)
 	f.Lookup("busy").Usage += " (default: one mirror in eight, unless --relays or --cores is given)"

@@ -103,6 +103,7 @@ type Config struct {
 type server struct {
 	Config
 	started atomic.Pointer[time.Time] // see [server.start]
+	arrival atomic.Pointer[arrival]   // see [server.isDue]
 	metrics *httpd.Metrics
 
 	chainPath     []byte // what a URL that names this chain starts with

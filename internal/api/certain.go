@@ -60,6 +60,25 @@ func (s *server) mayHaveServedBlock(height uint64) bool {
 	return s.begunAtStart(height)
 }
 
+// An arrival is when the server first saw that it held a round.
+type arrival struct {
+	round uint64
+	at    time.Time
+}
+
+func (s *server) noteArrival(head uint64) {
+	if last := s.arrival.Load(); head > 0 && (last == nil || head > last.round) {
+		s.arrival.Store(&arrival{head, s.Now()})
+	}
+}
+
+// isDue reports whether a round is due, even if the clock is slow. The newest round was due when it arrived,
+// so each later one is due within so many periods of that.
+func (s *server) isDue(round uint64) bool {
+	due, now, last := s.Chain.Due(round), s.Now(), s.arrival.Load()
+	return !due.After(now) || (last != nil && due.Sub(s.Chain.Due(last.round)) <= now.Sub(last.at))
+}
+
 // roundNotYet returns nil if the store holds a round, and otherwise says what the server knows of it.
 func (s *server) roundNotYet(number uint64) error {
 	if number <= s.Store.Head().Round {
@@ -69,7 +88,7 @@ func (s *server) roundNotYet(number uint64) error {
 	}
 	due := s.Chain.Due(number)
 	// A halt looks just like being cut off, or hearing only liars. So a round that is due is never denied.
-	if (!due.After(s.Now()) && !s.Retired) || (s.Proved != nil && number <= s.Proved()) {
+	if (s.isDue(number) && !s.Retired) || (s.Proved != nil && number <= s.Proved()) {
 		detail := fmt.Sprintf("round %d is due, and has not reached this server", number)
 		p := httpd.Later(http.StatusServiceUnavailable, detail)
 		p.More = map[string]any{"overdue": true}

@@ -161,3 +161,17 @@ func TestAServerThatMayLackAHandoverDeniesNoBlockByTheOldLookahead(t *testing.T)
 	s.Seal(3)
 	s.wantStatus(404, path(4), path(100))
 }
+
+// The server's clock is a day slow, and after round 2 it is cut off or hears only liars.
+func TestASlowClockDeniesNoRoundThatIsDue(t *testing.T) {
+	now := network.Due(2).Add(-24 * time.Hour)
+	s, setClock := startAt(t, now, freshNews)
+	s.Open(2)
+	s.wantStatus(404, "/v1/rounds/3?wait=0s")
+	apitest.Eventually(t, "a period has passed since it saw round 2", func() bool {
+		now = now.Add(network.Period())
+		setClock(now)
+		return get(s.URL+"/v1/rounds/3?wait=0s").Status == 503
+	})
+	s.wantStatus(404, "/v1/rounds/9999")
+}

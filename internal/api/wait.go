@@ -48,6 +48,7 @@ func (s *server) renderBroadcast(number uint64) ([][]byte, error) {
 func (s *server) broadcastRounds(ctx context.Context) {
 	for {
 		head := s.Store.Head()
+		s.noteArrival(head.Round)
 		s.broadcaster.Announce(s.Chain.Newest().Number)
 		s.broadcaster.Advance(head.Round+1, s.renderBroadcast)
 		select {

@@ -355,7 +355,7 @@ func (h *Hearings) noteUnconfirmed(w *waiter, v hearing.Verdict, now hearing.Now
 		if rest == maxRest {
 			h.reminder.Do(func() {
 				h.Log.Warn("too few sources confirm the newest state, so it is not taken; take those that have gone "+
-					"off the list, and give a mirror a live first upstream that you trust", "confirming", have, "needed", need)
+					"off the list, or give a mirror a live --pin that you trust", "confirming", have, "needed", need)
 			})
 		}
 	}

@@ -1,6 +1,7 @@
 package fetch_test
 
 import (
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"tallyglass.example/tallyglass/internal/fetch"
+	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/spec"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/testkit/apitest"
@@ -35,13 +37,35 @@ func serving(t *testing.T, n *chaintest.Network, height uint64, hold func(*http.
 func atOnce(*http.Request) {}
 
 func restoreFrom(t *testing.T, n *chaintest.Network, servers ...*upstream.Server) (*fetch.Fetcher, error) {
+	f := emptyFetcher(t, n, servers...)
+	return f, f.Restore(t.Context(), false)
+}
+
+func emptyFetcher(t *testing.T, n *chaintest.Network, servers ...*upstream.Server) *fetch.Fetcher {
 	chain := n.AtGenesis()
 	s := chaintest.Must(store.Open(t.TempDir(), chain, apitest.Quiet))
 	t.Cleanup(func() { s.Close() })
-	f := fetch.New(fetch.Config{
+	return fetch.New(fetch.Config{
 		Chain: chain, Store: s, Servers: servers, Log: apitest.Quiet, Failed: fetch.WarnOf(apitest.Quiet),
 	})
-	return f, f.Restore(t.Context(), false)
+}
+
+// The thieves go on as if the genesis's committee had never retired.
+func TestARestoreTakesNothingFromOneServerOfThree(t *testing.T) {
+	t.Parallel()
+	truth, fork := chaintest.Changing(1, anHourAgo), chaintest.New(1, 7, anHourAgo)
+	ctx, stop := context.WithCancel(t.Context())
+	defer stop()
+	if testing.Short() { // it gives up only after a minute
+		defer time.AfterFunc(3*hearing.Patience, stop).Stop()
+	}
+	thieves := serving(t, fork, 7, atOnce)
+	down := func(*http.Request) { panic(http.ErrAbortHandler) }
+	f := emptyFetcher(t, truth, thieves, serving(t, truth, 7, down), serving(t, truth, 7, down))
+	err := f.Restore(ctx, false)
+	if block := f.Store.Head().Certified; block > 0 || (ctx.Err() == nil && !errors.Is(err, fetch.ErrUnconfirmed)) {
+		t.Errorf("it holds block %d, and ended with %v", block, err)
+	}
 }
 
 func TestARestoreFailsIfEvenASlowServerProvesAnotherLineage(t *testing.T) {

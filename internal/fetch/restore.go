@@ -84,12 +84,12 @@ func (f *Fetcher) Restore(ctx context.Context, onlyRecent bool) error {
 	return nil
 }
 
-// hearingsOfServers can do without a majority, since the last copy of a chain may be at one mirror among dead ones.
+// hearingsOfServers need over half of the servers, since the silent ones may be the honest ones. A server that lacks
+// a block confirms it by naming its committee, since the last copy of a chain's end may be at one mirror.
 // A restore goes on to wait for every server, names those that it has not heard, and fails if one contradicts it.
 func (c Config) hearingsOfServers() *Hearings {
 	return NewHearings(Verifier{
 		Chain: c.Chain, Keeper: c.Store, Witnesses: func() []Witness { return Witnesses(c.Chain, c.Servers) }, Log: c.Log,
-		Hurried:  true,
 		Objected: func(url string, conflict error, _ *hearing.Machine) error { return contradiction(url, conflict) },
 	})
 }
@@ -107,10 +107,14 @@ func (r *restore) await(ctx context.Context, onlyRecent bool) error {
 		if head := r.Store.Head(); head.Changed != changed || r.scrubbing.Load() {
 			movedAt, changed = time.Now(), head.Changed
 		}
-		if r.awaitsNewest() && time.Since(began) < outageWait {
+		awaits := r.awaitsNewest()
+		if awaits && time.Since(began) < outageWait {
 			continue
 		}
 		reached, refused, reasons := r.standing()
+		if incomplete := (Incomplete{reasons}); awaits && errors.Is(incomplete, ErrUnconfirmed) {
+			return incomplete
+		}
 		if reached == len(r.Servers) || (reached > 0 && time.Since(began) > refusalWait) {
 			if !announced && r.HasRecent() {
 				announced = true

@@ -112,7 +112,7 @@ func TestWhatNobodyHasIsNamedAndHoldsUpNothingElse(t *testing.T) {
 	s := server(t, 30)
 	apitest.Damage(s.Dir, store.Openings, 20)
 	chaintest.Must(0, s.Store.PruneShares(3))
-	c := newCopier(t, "http://127.0.0.1:1", s.URL)
+	c := newCopier(t, "http://127.0.0.1:1", s.URL, apitest.Proxy(t, s.URL, func(_ *http.Request, b []byte) []byte { return b }))
 	if err := c.Restore(t.Context(), false); !errors.As(err, new(fetch.Incomplete)) {
 		t.Fatal(err)
 	}
@@ -184,8 +184,8 @@ func TestALiarThatIsAskedFirstChangesNothing(t *testing.T) {
 					return lie.change(body)
 				}
 				return body
-			}), apitest.Proxy(t, s.URL, func(_ *http.Request, body []byte) []byte {
-				if !honest.Load() {
+			}), apitest.Proxy(t, s.URL, func(r *http.Request, body []byte) []byte {
+				if !honest.Load() && !strings.HasSuffix(r.URL.Path, "/lineage") { // without which no lie would be looked at
 					panic(http.ErrAbortHandler)
 				}
 				return body

@@ -1,30 +1,28 @@
 package mirror
 
 import (
-	"encoding/json"
+	"context"
 	"errors"
-	"fmt"
-	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/hearing"
 	"tallyglass.example/tallyglass/internal/spec"
-	"tallyglass.example/tallyglass/internal/sys/durable"
+	"tallyglass.example/tallyglass/internal/sys/delay"
 )
 
-// newHearings pins a mirror's first upstream, which is the operator's own member. A relay's operator may have none.
-func (m *mirror) newHearings(sources []*source) *fetch.Hearings {
+// isMajority reports whether so many upstreams are over half of the list.
+func (m *mirror) isMajority(count int) bool { return 2*count > len(m.Upstreams) }
+
+// newHearings calls pinObjects whenever the pinned upstream contradicts the store.
+func (m *mirror) newHearings(sources []*source, pinObjects func()) *fetch.Hearings {
 	witnesses := fetch.Witnesses(m.Chain, m.Upstreams)
-	pinned := m.Upstreams[0].URL
-	if m.isRelay() {
-		pinned = m.Pinned
-	}
 	var role hearing.Role
-	if pinned != "" {
-		role.Pinned = []string{pinned}
+	if m.Pinned != "" {
+		role.Pinned = []string{m.Pinned}
 	}
 	return fetch.NewHearings(fetch.Verifier{
 		Chain: m.Chain, Keeper: m.store, Witnesses: func() []fetch.Witness { return witnesses }, Log: m.Log, Now: m.Now,
@@ -39,7 +37,10 @@ func (m *mirror) newHearings(sources []*source) *fetch.Hearings {
 				m.Log.Error("an upstream has another lineage, so a quorum of old keys has been misused; tell the other operators",
 					"upstream", url, "error", conflict)
 			})
-			if objectors := machine.Objectors(); machine.Suffice(objectors) || m.marks.isOwedASay(url) {
+			if url == m.Pinned {
+				pinObjects()
+			}
+			if objectors := machine.Objectors(); m.isMajority(len(objectors)) || m.marks.isOwedASay(url) {
 				return m.marks.noteContradiction(append(objectors, url))
 			}
 			return nil
@@ -47,78 +48,38 @@ func (m *mirror) newHearings(sources []*source) *fetch.Hearings {
 	})
 }
 
-// marks name the upstreams that have ended the mirror, or a restart would make it sure of a forgery again. Earlier
-// releases took history without confirmations, and listed there who had been silent. Each of those can end it alone.
-type marks struct {
-	path string
+// appealTime is how long the other upstreams have to stand by a store that the pinned one contradicts.
+const appealTime = 5 * time.Second
 
-	mu    sync.Mutex
-	byURL map[string]mark
-}
-
-type mark struct {
-	Contradicted bool `json:"contradicted"`
-}
-
-// loadMarks fails if one of the upstreams has contradicted the folder.
-func (c Config) loadMarks() (*marks, error) {
-	m := &marks{path: filepath.Join(c.Dir, "unheard.json")}
-	data, err := durable.Read(m.path)
-	if err != nil {
-		return nil, err
+// appeal fails unless over half of the upstreams have the store's lineage. It is for when the pinned one has another.
+func (m *mirror) appeal(ctx context.Context) error {
+	asking, cancel := context.WithTimeout(ctx, appealTime)
+	defer cancel()
+	var agreeing atomic.Int64
+	var all sync.WaitGroup
+	for _, w := range fetch.Witnesses(m.Chain, m.Upstreams) {
+		all.Go(func() {
+			if m.hasOurLineage(asking, w) {
+				agreeing.Add(1)
+			}
+		})
 	}
-	damaged := data != nil && json.Unmarshal(data, &m.byURL) != nil
-	if damaged || m.byURL == nil {
-		m.byURL = map[string]mark{}
-	}
-	for _, u := range c.Upstreams {
-		if damaged { // any of them may have been listed
-			m.byURL[u.URL] = mark{}
-		}
-		if m.byURL[u.URL].Contradicted {
-			return nil, contradiction(u.URL)
-		}
-	}
-	return m, nil
-}
-
-func contradiction(url string) error {
-	return fmt.Errorf("this mirror may hold forged rounds: %w: %s proves another history than its folder holds; ask the "+
-		"members' operators which is true, leave out the upstreams that have the other, and empty the folder if that "+
-		"upstream is right", spec.ErrConflict, url)
-}
-
-func (m *marks) isOwedASay(url string) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	_, listed := m.byURL[url]
-	return listed
-}
-
-// noteAgreement is for an upstream whose lineage fits the folder.
-func (m *marks) noteAgreement(url string) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if mark, listed := m.byURL[url]; !listed || mark.Contradicted {
+	all.Wait()
+	if m.isMajority(int(agreeing.Load())) || ctx.Err() != nil {
 		return nil
 	}
-	delete(m.byURL, url)
-	return m.save()
+	return m.marks.noteContradiction([]string{m.Pinned})
 }
 
-func (m *marks) noteContradiction(urls []string) error {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	for _, url := range urls {
-		m.byURL[url] = mark{Contradicted: true}
+// hasOurLineage asks an upstream until it has shown which lineage it has.
+func (m *mirror) hasOurLineage(ctx context.Context, w fetch.Witness) bool {
+	admit := func(handovers []*spec.Handover) error { return m.fetcher.Hearings.Admit(ctx, w.Name, handovers) }
+	for {
+		word, err := w.Ask(ctx, nil, admit)
+		if err == nil && word.Committee == m.Chain.Newest().ID() {
+			return true
+		} else if errors.Is(err, spec.ErrConflict) || !delay.Sleep(ctx, probeEvery) {
+			return false
+		}
 	}
-	return errors.Join(contradiction(urls[len(urls)-1]), m.save())
-}
-
-func (m *marks) save() error {
-	if m.path == "" {
-		return nil // a relay's history ends with it
-	}
-	data, _ := json.Marshal(m.byURL) // it holds only strings and truth values
-	return durable.UnlessDamage(durable.Replace(m.path, data, 0o644))
 }

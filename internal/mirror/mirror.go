@@ -1,5 +1,5 @@
-// Package mirror is the server that readers use. It holds no secret and trusts
-// nobody: it follows dozens of members or other mirrors at once, stores the first
+// Package mirror is the server that readers use. It holds no secret, and checks
+// everything: it follows dozens of members or other mirrors at once, stores the first
 // answer that verifies, and serves its store. It counts as a reader at only three
 // of them (choice.go), so that the rest may stay quiet.
 //
@@ -48,14 +48,14 @@ import (
 
 // Config is what [Run] needs. The fields after Listener are optional.
 type Config struct {
-	Hash      spec.Hash          // of the chain: all that a mirror trusts
+	Hash      spec.Hash          // of the chain
 	Upstreams []*upstream.Server // none for a retired chain, which is served as Dir holds it
 	Dir       string             // none for a relay
 	Listener  net.Listener
 
 	Archives []*upstream.Server // that serve exports; they give old seals and openings, and have no say in hearings
 
-	Pinned     string         // the URL of the upstream that a relay trusts against retired keys
+	Pinned     string         // the URL of the upstream whose word will do for a majority's
 	RelayBytes int64          // of records that a relay keeps
 	End        End            // of a retired chain
 	Chain      *spec.Chain    // fetched, if nil and not in Dir
@@ -89,7 +89,8 @@ type mirror struct {
 
 	newest    newest
 	untried   atomic.Int64              // upstreams whose first word on their newest round is still awaited
-	heard     atomic.Bool               // an upstream has told its newest round since the start
+	told      atomic.Int64              // upstreams that have told their newest round since the start
+	heard     atomic.Bool               // those are over half, or the pinned one is among them
 	confirmed atomic.Pointer[time.Time] // when a member last had nothing that we lack
 	wasLevel  atomic.Bool               // see level
 	cutOffLog rate.Sometimes
@@ -103,6 +104,7 @@ func Run(ctx context.Context, c Config) (err error) {
 	if c.Now == nil {
 		c.Now = time.Now
 	}
+	c.Upstreams = upstream.Distinct(c.Upstreams)
 	m := &mirror{Config: c, metrics: newMetrics(c.Registry), cutOffLog: rate.Sometimes{Interval: remindEvery}}
 	err = durable.Await(ctx, c.Log, func() error { return m.open(ctx) })
 	if m.store == nil && ctx.Err() != nil {
@@ -197,7 +199,8 @@ func (m *mirror) run(stop context.Context) error {
 	m.choice = newChoice(ordered, m.metrics.chosen)
 	following, stopFollowing := context.WithCancel(context.WithoutCancel(stop))
 	group, ctx := errgroup.WithContext(following)
-	hearings := m.newHearings(ordered)
+	disputed := make(chan struct{})
+	hearings := m.newHearings(ordered, sync.OnceFunc(func() { close(disputed) }))
 	defer hearings.Close()
 	warnOfArchive := fetch.WarnOf(m.Log)
 	m.fetcher = fetch.New(fetch.Config{
@@ -218,10 +221,18 @@ func (m *mirror) run(stop context.Context) error {
 		return m.serve(serving, m.caughtUp, func() []byte { return m.passOnStatus(serving) })
 	})
 	group.Go(func() error {
-		// Until a first confirmation, a mirror could not do without its own member, however many rounds it has sealed.
+		// Until a first confirmation, a mirror needs a majority or its pin, however many rounds it has sealed.
 		return hearings.Run(ctx, func() bool { return !hearings.Anchored() }, func(ctx context.Context) {
 			_ = hearings.Hold(ctx) // Run returns a failure, and repeats the rest
 		})
+	})
+	group.Go(func() error {
+		select {
+		case <-disputed:
+			return m.appeal(ctx)
+		case <-ctx.Done():
+			return nil
+		}
 	})
 	for _, u := range sources {
 		group.Go(func() error { return m.follow(ctx, u, m.fetchSeal) })

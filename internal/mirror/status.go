@@ -42,8 +42,8 @@ func (m *mirror) keepsUp() bool {
 }
 
 // level reports whether the mirror has, at some time since it started, held all that its upstreams had told of.
-// Its own clock is not enough, since an old folder is on time by a slow one. Nor is the first upstream
-// to answer, which may lie.
+// Its own clock is not enough, since an old folder is on time by a slow one. Nor is the word of a few upstreams,
+// which may all lie: it must have heard over half of them, or the pinned one.
 func (m *mirror) level() bool {
 	// untried and heard are read before newest, which those upstreams have raised by then.
 	if !m.wasLevel.Load() && m.untried.Load() == 0 && m.heard.Load() && !m.fetcher.Hearings.Behind() &&
@@ -91,7 +91,7 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 		return latest, err
 	})
 	if refusal, ok := errors.AsType[*upstream.Refusal](err); ok && refusal.NotYet {
-		m.heard.Store(true) // the chain has no round yet
+		m.noteTold(u) // the chain has no round yet
 	}
 	if err != nil {
 		return err
@@ -99,7 +99,7 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 	if err := m.newest.raise(latest); err != nil {
 		return err
 	}
-	m.heard.Store(true)
+	m.noteTold(u)
 	// One that is far behind us knows nothing of a halt.
 	if head := m.store.Head().Round; latest.Number+maxRoundsInFlight >= head && head+maxRoundsInFlight >= latest.Number {
 		for old := m.confirmed.Load(); (old == nil || old.Before(toldAt)) && !m.confirmed.CompareAndSwap(old, &toldAt); {
@@ -109,6 +109,17 @@ func (m *mirror) compare(ctx context.Context, u *source) error {
 	return nil
 }
 
+// noteTold counts an upstream among those that have told their newest round.
+func (m *mirror) noteTold(u *source) {
+	if u.told.Swap(true) {
+		return
+	}
+	told := m.told.Add(1)
+	if m.isMajority(int(told)) || u.URL == m.Pinned {
+		m.heard.Store(true)
+	}
+}
+
 const (
 	watchEvery  = 5 * time.Second
 	remindEvery = time.Minute
@@ -116,6 +127,13 @@ const (
 
 // warnIfCutOff is for a mirror that is late, and that no upstream has told of a newer round or of a halt.
 func (m *mirror) warnIfCutOff(round uint64) {
+	if told := m.told.Load(); told > 0 && !m.heard.Load() {
+		m.cutOffLog.Do(func() {
+			m.Log.Error("this mirror waits until over half of its upstreams serve; take those that have gone off the "+
+				"list, or give it a live --pin that you trust", "serving", told, "upstreams", len(m.Upstreams))
+		})
+		return
+	}
 	if round < m.newest.Load() {
 		return // it is catching up
 	}

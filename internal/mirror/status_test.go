@@ -59,7 +59,7 @@ func TestNewsOfAHaltGrowsOldInARingOfMirrors(t *testing.T) {
 	t.Parallel()
 	node := apitest.Start(t)
 	node.Open(2)
-	upper := config(t.TempDir(), node.Now, node.URL)
+	upper := pinningLast(config(t.TempDir(), node.Now, node.URL))
 	lower := config(t.TempDir(), node.Now, "http://"+upper.Listener.Addr().String())
 	upper.Upstreams = append(upper.Upstreams, config("", nil, "http://"+lower.Listener.Addr().String()).Upstreams...)
 	ring := []running{start(t, upper), start(t, lower)}
@@ -94,7 +94,7 @@ func TestAnOldFolderThatIsOnTimeByASlowClockIsNotTheLatest(t *testing.T) {
 	m.wantStatus("/v1/rounds/9", 503)
 }
 
-func TestAMirrorThatRestartsOnTimeNeedsOnlyOneUpstreamOfMany(t *testing.T) {
+func TestAMirrorThatRestartsOnTimeNeedsOnlyItsPin(t *testing.T) {
 	node, dir := apitest.Start(t), t.TempDir()
 	node.Open(2)
 	m := start(t, config(dir, node.Now, node.URL))
@@ -102,7 +102,7 @@ func TestAMirrorThatRestartsOnTimeNeedsOnlyOneUpstreamOfMany(t *testing.T) {
 	m.stop()
 
 	dead := "http://127.0.0.1:1/"
-	start(t, config(dir, node.Now, dead+"a", dead+"b", dead+"c", node.URL)).awaitStatus("/v1/rounds/latest", 200)
+	start(t, pinningLast(config(dir, node.Now, dead+"a", dead+"b", dead+"c", node.URL))).awaitStatus("/v1/rounds/latest", 200)
 }
 
 // The member cannot call any round the latest, and yet its mirror's readers must keep their streams.
@@ -122,33 +122,46 @@ func TestAMirrorThatReachesOnlyALiarDeniesNoPublicRound(t *testing.T) {
 	liar := apitest.Start(t)
 	liar.Open(2)
 	relay, await := asked(t, liar.URL)
-	m := start(t, config(t.TempDir(), liar.Now, relay, "http://127.0.0.1:1"))
+	m := start(t, pinningLast(config(t.TempDir(), liar.Now, "http://127.0.0.1:1", relay)))
 	m.awaitStatus("/v1/rounds/latest", 200)
 	liar.SetClock(net.Due(100))
 	await()
 	m.wantStatus("/v1/rounds/3?wait=0s", 503)
 }
 
-// This is the bound of the threat model. The mirror has served round 9. Its folder, its clock and the one upstream in reach
-// all stand at round 2. A sound mirror sees the same, and must serve. So it takes rounds back, until it hears the other.
-func TestASlowClockAndALiarTakeRoundsBackOnlyWhileNoHonestUpstreamIsHeard(t *testing.T) {
-	liar, node := apitest.Start(t), apitest.Start(t)
+// The mirror has served round 9. Its folder, its clock and the one upstream in reach all stand at round 2.
+func TestASlowClockAndALiarTakeNoRoundBack(t *testing.T) {
+	t.Parallel()
+	liar, node, refusing := apitest.Start(t), apitest.Start(t), apitest.Start(t)
 	liar.Open(2)
 	node.Open(9)
-	var honest atomic.Pointer[string]
-	honest.Store(new("http://127.0.0.1:1"))
-	m := start(t, config(t.TempDir(), liar.Now, liar.URL, switching(t, &honest)))
-	latestIs := func(round uint64) func() bool {
-		return func() bool {
-			return bytes.Equal(apitest.Get(m.url+"/v1/rounds/latest").Body, apitest.Round(round).JSON())
-		}
+	refusing.Open(2)
+	refusing.Behind.Store(true) // it confirms the lineage and the block, and does not tell its newest round
+	for name, away := range map[string]string{"dead": "http://127.0.0.1:1", "silent": silent(t), "refusing": refusing.URL} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			dir := t.TempDir()
+			m := start(t, config(dir, liar.Now, liar.URL))
+			m.matches(2)
+			m.stop()
+			var honest atomic.Pointer[string]
+			honest.Store(&away)
+			lying, await := asked(t, liar.URL)
+			m = start(t, config(dir, liar.Now, lying, switching(t, &honest), switching(t, &honest)))
+			for range 3 { // which outlasts the wait for first words
+				await()
+				m.wantStatus("/v1/rounds/latest", 503)
+				m.wantStatus("/v1/rounds/9", 503)
+			}
+			honest.Store(&node.URL)
+			if a := m.awaitStatus("/v1/rounds/latest", 200); !bytes.Equal(a.Body, apitest.Round(9).JSON()) {
+				t.Errorf("latest is %.40s", a.Body)
+			}
+		})
 	}
-	apitest.Eventually(t, "it serves as a sound mirror would", latestIs(2))
-	honest.Store(&node.URL)
-	apitest.Eventually(t, "it has heard the honest upstream", latestIs(9))
 }
 
-// As above, but an honest upstream is in reach. It answers only once the liar has been heard.
+// The liar is pinned, but an honest upstream is in reach. That answers only once the liar has been heard.
 func TestALiarThatAnswersFirstTakesNoRoundBack(t *testing.T) {
 	liar, node := apitest.Start(t), apitest.Start(t)
 	liar.Open(2)
@@ -162,7 +175,9 @@ func TestALiarThatAnswersFirstTakesNoRoundBack(t *testing.T) {
 		return body
 	})
 	began := time.Now()
-	m := start(t, config(t.TempDir(), liar.Now, liar.URL, slow))
+	c := config(t.TempDir(), liar.Now, liar.URL, slow)
+	c.Pinned = liar.URL
+	m := start(t, c)
 	for time.Since(began) < 1900*time.Millisecond {
 		// On a busy machine, the honest upstream's time may run out during a request.
 		if a := apitest.Get(m.url + "/v1/rounds/latest"); a.Status != 503 && time.Since(began) < 2*time.Second {

@@ -108,7 +108,9 @@ func TestAMirrorIsAReaderAtAStandbyOnlyOnceThatHasLed(t *testing.T) {
 	t.Cleanup(counted.Close)
 	// By its clock no round is late, for which it would ask everybody.
 	now := func() time.Time { return net.Due(0).Add(net.Period() / 2) }
-	m := start(t, config(t.TempDir(), now, stuck.URL, stuck.URL+"/typo", stuck.URL+"/another", counted.URL))
+	c := config(t.TempDir(), now, stuck.URL, stuck.URL+"/typo", stuck.URL+"/another", counted.URL)
+	c.Pinned = stuck.URL
+	m := start(t, c)
 	apitest.Eventually(t, "it waits at the standby", func() bool { return polls.Load() > 0 })
 	if read.Load() {
 		t.Error("it counts as a reader there")
@@ -193,7 +195,7 @@ func TestAMirrorDoesNotHammerItsUpstreams(t *testing.T) {
 	}))
 	defer failing.Close()
 	began := time.Now()
-	m := start(t, config(t.TempDir(), node.Now, halted, failing.URL))
+	m := start(t, pinningLast(config(t.TempDir(), node.Now, failing.URL, halted)))
 	m.matches(3)
 	for range 100 {
 		m.awaitStatus("/v1/status", http.StatusOK)

@@ -3,6 +3,7 @@ package upstream
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -83,4 +84,14 @@ func FindChain(ctx context.Context, servers []*Server, hash spec.Hash) (*spec.Ch
 		return s.Chain(ctx, hash)
 	}, nil)
 	return chain, err
+}
+
+// Distinct returns servers in their order, without repeats, so that none has two says.
+func Distinct(servers []*Server) (distinct []*Server) {
+	for _, s := range servers {
+		if !slices.ContainsFunc(distinct, func(earlier *Server) bool { return earlier.URL == s.URL }) {
+			distinct = append(distinct, s)
+		}
+	}
+	return distinct
 }

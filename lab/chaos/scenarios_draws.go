@@ -40,7 +40,12 @@ var drawScenarios = []Scenario{
 	{
 		Name: "draws-silent", Mirrors: 3,
 		Summary: "no block passes a plan over while f members stand still, and then while they are dead",
-		Setup:   lowest, // which leaves the first mirror one upstream
+		Setup: func(r *Run) {
+			lowest(r)
+			for _, p := range r.Net.Mirrors {
+				p.KeepUpstreams(r.F + 1) // so that the first is left with one
+			}
+		},
 		Play: func(r *Run) {
 			fallSilent(r, r.Pause)
 			r.Resume(r.Victims)

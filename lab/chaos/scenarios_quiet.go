@@ -80,11 +80,12 @@ func (r *Run) unread() Members {
 
 // shareUpstreams has every mirror follow the first f + 1 members.
 func (r *Run) shareUpstreams() {
+	var urls []string
+	for _, member := range r.Net.Members[:r.F+1] {
+		urls = append(urls, member.ReservedURL())
+	}
 	for _, p := range r.Net.Mirrors {
-		p.Argv = p.Argv[:slices.Index(p.Argv, "--upstream")]
-		for _, member := range r.Net.Members[:r.F+1] {
-			p.Argv = append(p.Argv, "--upstream", member.ReservedURL())
-		}
+		p.Follow(urls[0], urls)
 	}
 }
 

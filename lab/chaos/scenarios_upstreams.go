@@ -4,7 +4,6 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
-	"slices"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -153,10 +152,4 @@ func (r *Run) outlast(what string, strike func()) {
 }
 
 // openGates gives the first mirror the gates as its only upstreams.
-func (r *Run) openGates() {
-	p := r.Net.Mirrors[0]
-	p.Argv = p.Argv[:slices.Index(p.Argv, "--upstream")]
-	for _, url := range r.gates.urls {
-		p.Argv = append(p.Argv, "--upstream", url)
-	}
-}
+func (r *Run) openGates() { r.Net.Mirrors[0].Follow("", r.gates.urls) }

@@ -73,13 +73,15 @@ func (d *driver) layOutMembers() {
 	}
 }
 
-// layOutMirrors gives each mirror the upstreams that the guide asks for: its own member's reserved port
-// and the public ports of f others, and besides those one that lies. The first four mirrors are of one operator.
+// layOutMirrors gives each mirror the upstreams that the guide asks for: its own member's reserved port, pinned,
+// and the public ports of 2f others, and besides those one that lies. The first four mirrors are of one operator.
+// They have only f others, so that f faults can leave them a single honest upstream.
 func (d *driver) layOutMirrors() {
 	for j := range mirrors {
 		ip, program, own := fmt.Sprintf("10.2.%d.2", j), "tallyglass", j*(d.f()+1)*2/5
+		others := 2 * d.f()
 		if j < 4 {
-			ip, own = fmt.Sprintf("10.2.0.%d", 2+4*j), 0
+			ip, own, others = fmt.Sprintf("10.2.0.%d", 2+4*j), 0, d.f()
 		}
 		p := d.wire(fmt.Sprint("mirror-", j), ip, "mirrors")
 		if j < mayFail {
@@ -97,8 +99,8 @@ func (d *driver) layOutMirrors() {
 		p.argv = []string{d.path("bin", program), "mirror", "--chain", d.Chain, "--genesis", d.path("net", "genesis.json"),
 			"--dir", p.data, "--http", ":8443", "--metrics", ":8081", "--leases", ":" + leasePort,
 			"--tls-cert", d.path(p.name + ".pem"), "--tls-key", d.path(p.name + ".pem"),
-			"--max-connections", fmt.Sprint(d.places()), "--upstream", d.servers[own%d.Members].url}
-		for k := range d.f() {
+			"--max-connections", fmt.Sprint(d.places()), "--pin", d.servers[own%d.Members].url}
+		for k := range others {
 			p.argv = append(p.argv, "--upstream", d.servers[(own+1+k)%d.Members].public)
 		}
 		p.argv = append(p.argv, "--upstream", "http://"+liarAddress)

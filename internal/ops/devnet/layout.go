@@ -198,13 +198,33 @@ func (n *Net) setCommands() {
 			n.setMemberCommand(p)
 		}
 	}
-	// With f + 1 upstreams, a mirror outlasts any faults that the beacon does.
-	upstreams := spec.Faults(len(n.Members)) + 1
+	// Of 2f + 1 upstreams, a majority outlasts any faults that the beacon does.
+	f := spec.Faults(len(n.Members))
 	for i, p := range n.Mirrors {
 		p.Argv = []string{n.binary(), "mirror", "--chain", n.Chain.Hash().String(), "--genesis", genesis,
 			"--dir", p.Dir, "--http", p.listen(httpPort), "--metrics", p.listen(metricsPort)}
-		for k := range upstreams {
-			p.Argv = append(p.Argv, "--upstream", n.Members[(i*upstreams+k)%len(n.Members)].ReservedURL())
+		var upstreams []string
+		for k := range 2*f + 1 {
+			upstreams = append(upstreams, n.Members[(i*(f+1)+k)%len(n.Members)].ReservedURL())
 		}
+		p.Follow(upstreams[0], upstreams)
 	}
+}
+
+// Follow ends a mirror's command with its pin, if it has one, and its upstreams, in place of any that it had.
+func (p *Process) Follow(pin string, upstreams []string) {
+	if i := slices.IndexFunc(p.Argv, func(word string) bool { return word == "--pin" || word == "--upstream" }); i >= 0 {
+		p.Argv = p.Argv[:i]
+	}
+	if pin != "" {
+		p.Argv = append(p.Argv, "--pin", pin)
+	}
+	for _, url := range upstreams {
+		p.Argv = append(p.Argv, "--upstream", url)
+	}
+}
+
+// KeepUpstreams leaves a mirror only its first few upstreams.
+func (p *Process) KeepUpstreams(count int) {
+	p.Argv = p.Argv[:slices.Index(p.Argv, "--upstream")+2*count]
 }

@@ -22,14 +22,14 @@ func Mirror(ctx context.Context, c mirror.Config) []Finding {
 	}
 	var offsets []time.Duration
 	var views []status.Report
-	serving := 0
+	serving, pinServes := 0, false
 	for _, server := range c.Upstreams {
 		chain, err := server.Chain(ctx, c.Hash)
 		if err != nil {
 			f.add("upstreams", Warn, "%s: %v", server.URL, err)
 			continue
 		}
-		c.Chain, serving = chain, serving+1
+		c.Chain, serving, pinServes = chain, serving+1, pinServes || server.URL == c.Pinned
 		if report, err := server.Status(ctx); err == nil {
 			offsets = append(offsets, time.Until(report.Time))
 			views = append(views, report)
@@ -38,9 +38,12 @@ func Mirror(ctx context.Context, c mirror.Config) []Finding {
 	switch {
 	case serving == 0:
 		f.add("upstreams", Fail, "none serves chain %v; check --chain and --upstream", c.Hash)
-	case serving <= c.Chain.Newest().Faults():
-		f.add("upstreams", Warn, "only %d of %d serve this chain, and so many may be faulty; name %d, of different operators",
-			serving, len(c.Upstreams), c.Chain.Newest().Faults()+1)
+	case 2*serving <= len(c.Upstreams) && !pinServes:
+		f.add("upstreams", Fail, "only %d of %d serve this chain, and a start needs over half, or a pinned one; "+
+			"leave out those that have gone, or --pin your own member", serving, len(c.Upstreams))
+	case 2*(serving-c.Chain.Newest().Faults()) <= len(c.Upstreams):
+		f.add("upstreams", Warn, "only %d of %d serve this chain, so faults could leave no majority; "+
+			"name %d, of different operators", serving, len(c.Upstreams), 2*c.Chain.Newest().Faults()+1)
 	default:
 		f.add("upstreams", OK, "%d of %d serve this chain", serving, len(c.Upstreams))
 	}

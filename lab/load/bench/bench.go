@@ -39,7 +39,7 @@ type Config struct {
 	Progress          io.Writer `json:"-"` // for people who wait
 
 	// WatchMembers keeps a reader waiting at every member. Otherwise the only
-	// readers of members are the mirrors, each of which has so many Upstreams, or the devnet's f + 1 if 0.
+	// readers of members are the mirrors, each of which has so many Upstreams, or the devnet's 2f + 1 if 0.
 	WatchMembers bool
 	Upstreams    int
 
@@ -121,7 +121,7 @@ func open(c Config) (*bench, error) {
 	if min(c.Upstreams, c.Relays, c.TypeScriptClients, c.Load.Busy, c.Load.List) < 0 {
 		return nil, errors.New("--upstreams, --relays, --ts-clients, --busy and --list must not be negative")
 	}
-	c.Upstreams = min(cmp.Or(c.Upstreams, c.Members), spec.Faults(c.Members)+1)
+	c.Upstreams = min(cmp.Or(c.Upstreams, c.Members), 2*spec.Faults(c.Members)+1)
 	// Without a mirror's client there would be nothing to time.
 	c.WatchMembers = c.WatchMembers || c.Flood || c.Mirrors*c.Clients == 0
 	if err := c.Network.Settle(c.Members); err != nil {
@@ -192,7 +192,7 @@ func (b *bench) shapeLinks() {
 // dropUpstreams leaves each mirror only the first few of the upstreams that the devnet gave it, if so asked.
 func (b *bench) dropUpstreams() {
 	for _, p := range b.net.Mirrors {
-		p.Argv = p.Argv[:slices.Index(p.Argv, "--upstream")+2*b.Upstreams]
+		p.KeepUpstreams(b.Upstreams)
 	}
 }
 

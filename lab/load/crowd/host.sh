@@ -33,8 +33,8 @@ members_wake() { signal CONT "member-$1"; }
 mirror_start() {
 	local program=tallyglass upstreams=() k
 	((2 * $1 >= ${#mirrors[@]})) || program=traitor
-	for ((k = 0; k < ${UPSTREAMS:-40}; k++)); do upstreams+=(--upstream "http://$MEMBERS:$((7104 + 5 * (($1 * 40 + k) % 120)))"); done
-	DEED=deed GOMAXPROCS=${CORES:-3} "$BIN/$program" mirror --chain "$(jq -r .chain genesis.json)" --dir "data-$zero" "${upstreams[@]}" \
+	for ((k = 0; k < ${UPSTREAMS:-79}; k++)); do upstreams+=(--upstream "http://$MEMBERS:$((7104 + 5 * (($1 * 40 + k) % 120)))"); done
+	DEED=deed GOMAXPROCS=${CORES:-3} "$BIN/$program" mirror --chain "$(jq -r .chain genesis.json)" --dir "data-$zero" --pin "${upstreams[1]}" "${upstreams[@]}" \
 		--http ":$port" --metrics 127.0.0.1:8081 --tls-cert both.pem --tls-key both.pem >>mirror.log 2>&1 &
 	echo $! >mirror.pid
 }
