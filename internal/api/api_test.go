@@ -74,6 +74,9 @@ func TestEveryDocument(t *testing.T) {
 	transcript := network.Transcript(round(7), shares.Commitments).JSON()
 	openings := slices.Concat(round(6).Proof.Opening[:], round(7).Proof.Opening[:])
 	list := fmt.Appendf(nil, "[%s,%s]\n", round(6).JSON(), round(7).JSON())
+	// A resume could still give the second block's rounds other certificates, but not the first's.
+	early := network.Transcript(round(3), apitest.Shares(1).Commitments).JSON()
+	earlyList := fmt.Appendf(nil, "[%s,%s]\n", round(2).JSON(), round(3).JSON())
 	for _, c := range []struct {
 		path, caching string
 		json, binary  []byte
@@ -82,9 +85,11 @@ func TestEveryDocument(t *testing.T) {
 		{"/v1/rounds/2", forever, round(2).JSON(), round(2).Bytes()},
 		{"/v1/rounds/2?wait=30s", forever, round(2).JSON(), round(2).Bytes()},
 		{"/v1/rounds/latest", "no-cache", round(7).JSON(), round(7).Bytes()},
-		{"/v1/rounds/7/transcript", forever, transcript, transcript},
+		{"/v1/rounds/3/transcript", forever, early, early},
+		{"/v1/rounds/7/transcript", "no-cache", transcript, transcript},
 		{"/v1/rounds/latest/transcript", "no-cache", transcript, transcript},
-		{"/v1/rounds?from=6&count=2", forever, list, slices.Concat(round(6).Bytes(), round(7).Bytes())},
+		{"/v1/rounds?from=2&count=2", forever, earlyList, slices.Concat(round(2).Bytes(), round(3).Bytes())},
+		{"/v1/rounds?from=6&count=2", "no-cache", list, slices.Concat(round(6).Bytes(), round(7).Bytes())},
 		{"/v1/rounds?from=6&count=3", "no-cache", list, slices.Concat(round(6).Bytes(), round(7).Bytes())},
 		{"/v1/epochs/3/shares", forever, network.SharesJSON(shares), slices.Concat(shares.Commitments, shares.Encrypted)},
 		{"/v1/history/commitments/3/4", "no-cache", recordsFrom(3, shares.Commitments), recordsFrom(3, shares.Commitments)},
@@ -126,6 +131,15 @@ func TestEveryDocument(t *testing.T) {
 			}
 			expect(t, what, get(url, "Accept", accept, "If-None-Match", `"0", W/`+a.Header.Get("ETag")), 304, []byte{})
 			expect(t, what, get(url, "Accept", accept, "If-None-Match", get(s.URL+"/v1/rounds/1").Header.Get("ETag")), 200, want)
+		}
+	}
+	s.Seal(3)
+	for path, want := range map[string]string{
+		"/7/transcript": forever, "?from=6&count=2": forever,
+		"/latest": "no-cache", "/latest/transcript": "no-cache", "?from=6&count=3": "no-cache",
+	} {
+		if got := get(s.URL + named + "/v1/rounds" + path).Header.Get("Cache-Control"); got != want {
+			t.Errorf("once the third block is sealed, rounds%s says %q", path, got)
 		}
 	}
 }
@@ -213,6 +227,7 @@ func TestAnotherChainsURLsAreRefused(t *testing.T) {
 
 func TestAWaitersAnswerIsKeptOnlyIfItsURLNamesTheChain(t *testing.T) {
 	s := start(t)
+	s.Seal(2)
 	s.Open(1)
 	waiters := map[string]<-chan apitest.Answer{
 		forever: later(s.URL + named + "/v1/rounds/2?wait=30s"), "no-cache": later(s.URL + "/v1/rounds/2?wait=30s"),

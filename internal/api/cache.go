@@ -12,6 +12,7 @@ import (
 // A rendered round is in every form that a reader can ask for.
 type rendered struct {
 	number       uint64
+	replaced     uint64 // the store's count, from before the round was read
 	json, binary *httpd.Document
 	event, copy  httpd.Piece // as a full stream and a compact one send it
 }
@@ -51,6 +52,11 @@ type roundSlot struct {
 	mu   sync.Mutex
 }
 
+// isCurrent reports whether r is some round, with the certificate that the store now has for it.
+func (s *server) isCurrent(r *rendered, number uint64) bool {
+	return r != nil && r.number == number && r.replaced == s.Store.Replaced()
+}
+
 // round returns a round that the store holds.
 func (s *server) round(req *request, number uint64) (*rendered, error) {
 	recent := s.Store.Head().Round-number < uint64(len(s.recent))
@@ -58,7 +64,7 @@ func (s *server) round(req *request, number uint64) (*rendered, error) {
 	if recent {
 		slot = s.recent.slot(number)
 	}
-	if r := slot.held.Load(); r != nil && r.number == number {
+	if r := slot.held.Load(); s.isCurrent(r, number) {
 		return r, nil
 	}
 	req.conn.Detach()
@@ -77,14 +83,16 @@ func (s *server) fill(slot *roundSlot, number uint64) (r *rendered, err error) {
 	slot.mu.Lock()
 	defer slot.mu.Unlock()
 	r = slot.held.Load()
-	if r != nil && r.number == number {
+	if s.isCurrent(r, number) {
 		return r, nil
 	}
+	replaced := s.Store.Replaced()
 	round, err := s.Store.Round(number)
 	if err != nil {
 		return nil, err
 	}
 	r = render(round)
+	r.replaced = replaced
 	slot.held.Store(r)
 	return r, nil
 }

@@ -25,7 +25,7 @@ func (s *server) getSeal(req *request) error {
 		Render: func() (*httpd.Document, error) { return s.renderSeal(epoch, binary) },
 	}
 	// The next block picks this one's certificates, and a seal holds that block's first header.
-	return req.conn.SendShared(req.queue(), shared, req.caching(s.settled(height+1)))
+	return s.sendOfBlocks(req, shared, s.settled(height+1))
 }
 
 func (s *server) getShares(req *request) error {
@@ -38,12 +38,7 @@ func (s *server) getShares(req *request) error {
 	binary := req.wantsBinary()
 	render := func() (*httpd.Document, error) { return s.renderShares(epoch, binary) }
 	shared := httpd.SharedBody{Kind: "shares", Number: epoch, Binary: binary, Render: render}
-	return req.conn.SendShared(req.queue(), shared, req.caching(s.settled(s.Chain.HeightOf(epoch))))
-}
-
-// settled reports whether no resume can replace a block any more, which is so once one of its rounds is out.
-func (s *server) settled(height uint64) bool {
-	return s.Store.Head().Round > s.Chain.RoundsThrough(height-1)
+	return s.sendOfBlocks(req, shared, s.settled(s.Chain.HeightOf(epoch)))
 }
 
 // A stage is a step in the life of a block: it is certified first, and sealed when the next one is certified.

@@ -29,27 +29,27 @@ func (s *server) heldRounds() []store.Span {
 
 // clip cuts a range short at the first number that is not held. Only a whole
 // range is final.
-func (req *request) clip(first, last uint64, held []store.Span) (end uint64, caching string, err error) {
+func clip(first, last uint64, held []store.Span) (end uint64, whole bool, err error) {
 	for _, span := range held {
 		if span.Has(first) {
-			return min(last, span.End-1), req.caching(span.Has(last)), nil
+			return min(last, span.End-1), span.Has(last), nil
 		}
 	}
-	return 0, "", errMissing
+	return 0, false, errMissing
 }
 
 // clipToOneSize also ends a range where a committee of another size begins, so that its reader can
 // cut it up. It goes by what is held, since only there is the lineage sure to be known.
-func (req *request) clipToOneSize(
+func clipToOneSize(
 	first, last uint64, held []store.Span, size func(uint64) int,
-) (end uint64, caching string, err error) {
-	end, caching, err = req.clip(first, last, held)
+) (end uint64, whole bool, err error) {
+	end, whole, err = clip(first, last, held)
 	for number := first + 1; number <= end; number++ {
 		if size(number) != size(first) {
-			return req.clip(first, number-1, held)
+			return clip(first, number-1, held)
 		}
 	}
-	return end, caching, err
+	return end, whole, err
 }
 
 // readProblem says why the store did not give a record.

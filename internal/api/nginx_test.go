@@ -23,6 +23,7 @@ import (
 
 func TestThroughNginx(t *testing.T) {
 	s := start(t, period(time.Minute), func(c *api.Config) { c.Page.HTML = "the page" })
+	s.Seal(3)
 	s.Open(1)
 	url := apitest.Nginx(t, s.URL)
 	expect(t, "the page", get(url+"/"), 200, []byte("the page"))

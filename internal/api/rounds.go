@@ -32,7 +32,7 @@ func (s *server) getRound(req *request) error {
 	if err != nil {
 		return err
 	}
-	binary, caching := req.wantsBinary(), req.caching(final)
+	binary, caching := req.wantsBinary(), req.caching(final && s.keepsCertificate(number))
 	if number <= s.Store.Head().Round {
 		if !final && s.NewsAge != nil && !OnTime(s.Chain, number, s.Now()) {
 			caching += fmt.Sprintf("%s: %dms\r\n", NewsAgeHeader, s.NewsAge().Milliseconds())
@@ -135,8 +135,9 @@ func (s *server) getTranscript(req *request) error {
 	s.recall(req, history.Openings, number, number)
 	s.recall(req, history.Commitments, s.Chain.EpochOf(number), s.Chain.EpochOf(number))
 	render := func() (*httpd.Document, error) { return s.renderTranscript(number) }
-	body := httpd.SharedBody{Kind: "transcript", Number: number, Keep: true, Render: render}
-	return req.conn.SendShared(req.queue(), body, req.caching(final))
+	keeps := s.keepsCertificate(number)
+	body := httpd.SharedBody{Kind: "transcript", Number: number, Edition: s.edition(keeps), Keep: true, Render: render}
+	return req.conn.SendShared(req.queue(), body, req.caching(final && keeps))
 }
 
 func (s *server) renderTranscript(number uint64) (*httpd.Document, error) {
@@ -165,10 +166,11 @@ func (s *server) getRange(req *request) error {
 	}
 	s.recall(req, history.Openings, q.from, last)
 	size := func(round uint64) int { return s.Chain.CommitteeOfRound(round).RoundSize() }
-	last, caching, err := req.clipToOneSize(q.from, last, s.heldRounds(), size)
+	last, whole, err := clipToOneSize(q.from, last, s.heldRounds(), size)
 	if err != nil {
 		return err
 	}
+	caching := req.caching(whole && s.keepsCertificate(last))
 	if req.wantsBinary() {
 		return req.conn.SendRange(req.queue(), binaryRange(q.from, last, size(q.from), s.appendRounds), caching)
 	}

@@ -222,7 +222,7 @@ func (s *server) streamStart(req *request, compact bool) (next uint64, err error
 	next = cmp.Or(next, max(1, head))
 	if err == nil && next <= head {
 		s.recall(req, history.Openings, next, next)
-		_, _, err = req.clip(next, next, s.heldRounds())
+		_, _, err = clip(next, next, s.heldRounds())
 	}
 	return next, err
 }

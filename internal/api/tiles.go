@@ -21,11 +21,11 @@ func (s *server) getTile(req *request) error {
 		return err
 	}
 	s.recall(req, history.Openings, s.Chain.RoundsThrough(last), s.Chain.RoundsThrough(last))
-	s.recall(req, history.Seals, last+1, last+1)
+	s.recall(req, history.Seals, last+1, last+2)
 	render := func() (*httpd.Document, error) { return s.renderTile(first, last) }
 	shared := httpd.SharedBody{Kind: "tile", Number: number, Keep: true, Render: render}
 	// It ends with a certificate of the next block, which the block after that one picks.
-	return req.conn.SendShared(req.queue(), shared, req.caching(s.settled(last+2)))
+	return s.sendOfBlocks(req, shared, s.settled(last+2))
 }
 
 // renderTile renders the blocks from one height through another. A stored seal's evidence differs between

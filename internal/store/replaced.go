@@ -6,6 +6,9 @@ import "tallyglass.example/tallyglass/internal/spec"
 // of that from the seal of the new one. But the seal before still names the old block, and may pin other certificates
 // than those that all servers now give. So that seal becomes a hole, and is fetched again. No value changes.
 
+// Replaced counts the seals that were dropped so. Whatever was made from a seal is stale once the count has risen.
+func (s *Store) Replaced() uint64 { return s.replaced.Load() }
+
 // outdates reports whether the record of a seal shows that the one before it names a block that was replaced.
 func (s *Store) outdates(record, before []byte) bool {
 	first, err := spec.ParseHeader(record)
@@ -54,6 +57,7 @@ func (t *table) dropSeal(height uint64) error {
 	c := *t.contents.Load()
 	c.held = c.held.minus(spansOf(one))
 	t.contents.Store(&c)
+	t.store.replaced.Add(1)
 	t.store.log.Warn("a resume has replaced a block that this store held; the right one will be fetched",
 		"height", height+1, "folder", t.store.dir)
 	return nil

@@ -67,6 +67,7 @@ type Store struct {
 	lock     io.Closer
 	readOnly bool
 	isWindow bool // see [Window]
+	replaced atomic.Uint64
 
 	tables  [len(kindNames)]*table
 	pending *Store // a member's second copy of the newest blocks
@@ -109,6 +110,11 @@ func (s *Store) failure() error {
 
 // Head returns how far history reaches now.
 func (s *Store) Head() Head { return *s.head.Load() }
+
+// Holds reports whether the store has all of some records.
+func (s *Store) Holds(kind Kind, numbers Span) bool {
+	return s.tables[kind].contents.Load().held.covers(numbers)
+}
 
 func (s *Store) publishHead() {
 	s.headMu.Lock()

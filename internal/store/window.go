@@ -50,11 +50,6 @@ func (w Window) InTiles(kind Kind, tiles Span) Span {
 // past returns the numbers of the records that are not recent.
 func (w Window) past(kind Kind) Span { return w.InTiles(kind, Span{0, w.FirstRecentTile()}) }
 
-// Holds reports whether the window has all of some records.
-func (w Window) Holds(kind Kind, numbers Span) bool {
-	return w.tables[kind].contents.Load().held.covers(numbers)
-}
-
 // Bytes returns the memory that the records take.
 func (w Window) Bytes() int64 { return w.disk.(*memoryDisk).sectors.Load() * sectorSize }
 
