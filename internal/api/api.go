@@ -110,6 +110,7 @@ type server struct {
 	errOtherChain error
 	info          *httpd.Document
 	page          func() (plain, zipped *httpd.Document)
+	recalls       *httpd.YieldingQueue // a relay's fetches of old records
 	caches
 	opener atomic.Pointer[opener] // see [server.compactOpener]
 
@@ -129,6 +130,7 @@ func newServer(c Config) *server {
 		errOtherChain: otherChain(c.Chain.Hash()),
 		info:          httpd.NewDocument(c.Chain.Info(), typeJSON),
 		page:          sync.OnceValues(c.Page.render),
+		recalls:       httpd.NewYieldingQueue(8*c.Limits.Workers, 1024),
 		caches:        newCaches(c.Limits),
 	}
 	s.started.Store(new(c.Now()))

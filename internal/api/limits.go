@@ -79,7 +79,6 @@ func newQueues(l Limits) *queues {
 		costTranscript: httpd.NewQueue(l.Workers, 1024),
 		costDraw:       httpd.NewQueue(1, 1024),
 		costSearch:     httpd.NewSlowQueue(l.Searches, registry.Window), // its work is counted in blocks
-		costRecall:     httpd.NewQueue(8*l.Workers, 1024),
 		costBulk:       httpd.NewQueue(l.Workers, 1024),
 	}
 }

@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"slices"
 
 	"tallyglass.example/tallyglass/internal/history"
@@ -12,7 +13,7 @@ type Past interface {
 	// Lacks reports whether any of some records is old and not in the store. It must be cheap.
 	Lacks(history.Want) bool
 	// Recall fetches, checks and stores them.
-	Recall([]history.Want) error
+	Recall(context.Context, []history.Want) error
 }
 
 // recall has the records of a part fetched, from first through last, if this server keeps no past.
@@ -24,7 +25,7 @@ func (s *server) recall(req *request, part history.Part, first, last uint64) {
 }
 
 func (s *server) recallAll(req *request, wants []history.Want) (ok bool) {
-	err := req.queues[costRecall].Run(req.conn, func() error { return s.Past.Recall(wants) })
+	err := s.recalls.Run(req.conn, func(ctx context.Context) error { return s.Past.Recall(ctx, wants) })
 	if err != nil {
 		s.Log.Debug("old records could not be fetched", "error", err) // a reader could repeat this at will
 	}
@@ -58,7 +59,7 @@ func (s *server) recallDraw(req *request, id registry.ID) {
 			return
 		}
 		var stamp *registry.Stamp
-		err := req.queues[costRecall].Run(req.conn, func() (err error) {
+		err := s.recalls.Run(req.conn, func(context.Context) (err error) {
 			stamp, err = s.Pool.Stamp(id, min(s.Store.Head().Sealed, want.End-1))
 			return err
 		})

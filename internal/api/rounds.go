@@ -171,14 +171,16 @@ func (s *server) getRange(req *request) error {
 		return err
 	}
 	caching := req.caching(whole && s.keepsCertificate(last))
-	if req.wantsBinary() {
-		return req.conn.SendRange(req.queue(), binaryRange(q.from, last, size(q.from), s.appendRounds), caching)
+	rounds := binaryRange(q.from, last, size(q.from), s.appendRounds)
+	if !req.wantsBinary() {
+		rounds, err = s.listRounds(req, q.from, last)
 	}
-	list, err := s.listRounds(req, q.from, last)
 	if err != nil {
 		return err
 	}
-	return req.conn.SendRange(req.queue(), list, caching)
+	// A relay may forget rounds while a slow reader takes those before them.
+	rounds.Prepare = func(first, last uint64) { s.recall(req, history.Openings, first, last) }
+	return req.conn.SendRange(req.queue(), rounds, caching)
 }
 
 // binaryRange is items of one size, end to end.

@@ -35,7 +35,6 @@ const (
 	costBulk                        // up to megabytes
 	costDraw                        // a claim to check, or a look-up in the blocks that are kept in memory
 	costSearch                      // a look-up in older blocks, of which it may read 6 MB
-	costRecall                      // a relay's fetch of old records, which mostly waits for the network
 	costClasses
 )
 

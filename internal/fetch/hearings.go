@@ -53,8 +53,6 @@ type Verifier struct {
 	// OnTimeUntil is for a mirror, and returns when its sealers' keys may leak. From then on its sources confirm only
 	// what they hold themselves. Its own member may have been cut off with it, and would name a retired committee.
 	OnTimeUntil func() time.Time
-	// Hurried is for a command that must work while most of its servers are down. See [hearing.Claim].
-	Hurried bool
 }
 
 // Hearings drive a [hearing.Machine] for a mirror, a member or a command. They are safe for concurrent use.
@@ -303,7 +301,7 @@ func (h *Hearings) judge(w *waiter, now hearing.Now) (hearing.Verdict, error) {
 	if newest != w.newest { // so the last hearing may have asked too little
 		w.first, w.covers, w.newest = h.machine.Next(), h.machine.Next(), newest
 	}
-	c := hearing.Claim{Hearing: w.covers, Newest: newest.Number, Naming: []spec.Hash{newest.ID()}, Hurried: h.Hurried}
+	c := hearing.Claim{Hearing: w.covers, Newest: newest.Number, Naming: []spec.Hash{newest.ID()}}
 	if w.header != nil {
 		signers, err := h.Chain.CommitteeOf(*w.header)
 		if err != nil {

@@ -192,7 +192,7 @@ func (h *Hearings) takeHandovers(now hearing.Now) (hearing.Verdict, error) {
 }
 
 func (h *Hearings) judgeHandover(s *successor, contested bool, now hearing.Now) hearing.Verdict {
-	c := hearing.Claim{Hearing: s.hearing, Fact: s.fact(), Hurried: h.Hurried}
+	c := hearing.Claim{Hearing: s.hearing, Fact: s.fact()}
 	if h.OnTimeUntil == nil && !contested {
 		c.Naming = []spec.Hash{s.Previous().ID()}
 	}

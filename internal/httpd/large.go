@@ -14,6 +14,8 @@ type RangeResponse struct {
 	Length      int // of the whole body
 	MediaType   string
 	Render      RenderItems
+	// Prepare, if set, comes before each piece but the first. It is not run in the queue, so it may wait.
+	Prepare func(first, last uint64)
 }
 
 // RenderItems appends some of a range's items to b.
@@ -46,6 +48,9 @@ func (c *Conn) SendRange(q *Queue, r RangeResponse, caching string) error {
 	left := r.Length
 	for len(piece) <= left && c.Write(piece) {
 		left -= len(piece)
+		if next <= r.Last && r.Prepare != nil {
+			r.Prepare(next, min(r.Last, next+step-1))
+		}
 		if next > r.Last || q.resumeUnless(c.closed, advance) != nil {
 			break
 		}

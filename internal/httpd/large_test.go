@@ -91,7 +91,7 @@ func TestARangeIsRenderedAsItIsTaken(t *testing.T) {
 		e, q := smallEndpoint(0)
 		slow, unlucky := newReader(size), newReader(size)
 		for _, r := range []*reader{slow, unlucky} {
-			response := RangeResponse{0, size - 1, size, binaryType, r.render}
+			response := RangeResponse{Last: size - 1, Length: size, MediaType: binaryType, Render: r.render}
 			r.ask(t, e, func(c *Conn) error { return c.SendRange(q, response, CacheAsk) })
 			if got := r.renders.Load(); got != 1 {
 				t.Errorf("%d pieces were rendered for a reader that took none", got)

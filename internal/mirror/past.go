@@ -14,7 +14,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
-	"tallyglass.example/tallyglass/internal/fetch"
 	"tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/store"
 	"tallyglass.example/tallyglass/internal/upstream"
@@ -31,9 +30,10 @@ const (
 type past struct {
 	*mirror
 	window  store.Window
-	life    context.Context // of the fetches, which several readers may share
+	life    context.Context // of the relay
 	fetches singleflight.Group
-	quick   atomic.Int64 // the upstream that last gave a good answer
+	quick   atomic.Int64 // the upstream that last gave a full answer
+	anchors anchors
 
 	mu     sync.Mutex
 	usedAt map[uint64]time.Time // by tile
@@ -77,18 +77,21 @@ func (p *past) use(tile uint64) {
 }
 
 // Recall stores some old records, with the seals that prove them.
-func (p *past) Recall(wants []history.Want) error {
-	group, ctx := errgroup.WithContext(p.life)
+func (p *past) Recall(ctx context.Context, wants []history.Want) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(p.life, cancel)()
+	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(recallsAtOnce)
 	for _, want := range wants {
 		tiles := p.tiles(want)
 		for tile := tiles.First; tile < tiles.End && ctx.Err() == nil; tile++ {
 			group.Go(func() error {
 				p.use(tile)
-				if err := p.recall(history.Seals, tile); err != nil {
+				if err := p.recall(ctx, history.Seals, tile); err != nil {
 					return err
 				}
-				return p.recall(want.Part, tile)
+				return p.recall(ctx, want.Part, tile)
 			})
 		}
 	}
@@ -96,25 +99,45 @@ func (p *past) Recall(wants []history.Want) error {
 }
 
 // recall stores one part of a tile. Each answer is the newest run that a server holds, so it works backwards.
-func (p *past) recall(part history.Part, tile uint64) error {
-	_, err, _ := p.fetches.Do(fmt.Sprint(part, tile), func() (any, error) {
-		ctx, cancel := context.WithTimeout(p.life, longPollTime)
-		defer cancel()
-		numbers := p.inTile(part, tile)
-		for !numbers.Empty() && !p.holds(part, tile) {
-			first, err := p.fetch(ctx, history.Want{Part: part, First: numbers.First, End: numbers.End})
-			if err != nil {
-				return nil, err
+func (p *past) recall(ctx context.Context, part history.Part, tile uint64) error {
+	ctx, cancel := context.WithTimeout(ctx, longPollTime)
+	defer cancel()
+	_, err := share(ctx, &p.fetches, fmt.Sprint(part, tile), func() (_ any, err error) {
+		for start := int(p.quick.Load()); err == nil; {
+			holes := store.Minus([]store.Span{p.inTile(part, tile)}, p.window.Held(part.Kind()))
+			if len(holes) == 0 {
+				break
 			}
-			numbers.End = first
+			last := holes[len(holes)-1]
+			start, err = p.fetch(ctx, history.Want{Part: part, First: last.First, End: last.End}, start, p.take)
 		}
-		return nil, nil
+		return nil, err
 	})
 	return err
 }
 
-// fetch stores a run that ends with the last of the wanted records, and returns the number of its first.
-func (p *past) fetch(ctx context.Context, want history.Want) (first uint64, err error) {
+// share runs a job that ends with ctx, or joins one that has the same name. If that one's reader loses its turn,
+// it takes over.
+func share[T any](ctx context.Context, jobs *singleflight.Group, name string, job func() (T, error)) (T, error) {
+	var value T
+	for ctx.Err() == nil {
+		select {
+		case r := <-jobs.DoChan(name, func() (any, error) { return job() }):
+			if !errors.Is(r.Err, context.Canceled) {
+				value, _ = r.Val.(T)
+				return value, r.Err
+			}
+		case <-ctx.Done():
+		}
+	}
+	return value, ctx.Err()
+}
+
+// fetch takes a run that ends with the last of the wanted records. It asks the holder at start first, and returns
+// the one to ask first for the rest. That is another after a short answer, or one could give them drop by drop.
+func (p *past) fetch(
+	ctx context.Context, want history.Want, start int, take func(context.Context, *history.Answer) error,
+) (next int, err error) {
 	ask := func(ctx context.Context, s *upstream.Server) (*history.Answer, error) {
 		a, err := s.History(ctx, p.Chain, want)
 		if err != nil {
@@ -125,19 +148,22 @@ func (p *past) fetch(ctx context.Context, want history.Want) (first uint64, err 
 		}
 		return a, nil
 	}
-	take := func(s *upstream.Server, a *history.Answer) error {
-		err := p.take(ctx, a)
+	check := func(s *upstream.Server, a *history.Answer) error {
+		err := take(ctx, a)
 		if history.IsLie(err) {
 			p.metrics.failures.WithLabelValues(s.URL, "invalid").Inc()
 		}
 		return err
 	}
-	a, winner, err := upstream.First(ctx, p.holders(), int(p.quick.Load()), hedgeAfter, ask, take)
+	a, winner, err := upstream.First(ctx, p.holders(), start, hedgeAfter, ask, check)
 	if err != nil {
 		return 0, err
 	}
+	if a.First > want.First && len(a.Records) < history.ServerAnswer/2 {
+		return winner + 1, nil
+	}
 	p.quick.Store(int64(winner))
-	return a.First, nil
+	return winner, nil
 }
 
 func (p *past) take(ctx context.Context, a *history.Answer) error {
@@ -151,23 +177,13 @@ func (p *past) take(ctx context.Context, a *history.Answer) error {
 	return put()
 }
 
-// takeSeals cannot link old seals to the newest block, as a mirror does, since it lacks those between.
-// So where retired keys could have forged them, enough of the upstreams must hold the same.
 func (p *past) takeSeals(ctx context.Context, a *history.Answer) error {
 	next, err := a.Newest(p.Chain)
 	if err != nil {
 		return err
 	}
-	retired := func() bool { return next.Header.Committee != p.Chain.Newest().ID() }
-	if !retired() {
-		if err := p.fetcher.Hearings.Confirm(ctx, next, true); err != nil {
-			return err
-		}
-	}
-	if retired() { // which that hearing may have shown
-		if held, err := p.fetcher.Hearings.Hear(ctx, &next); !held {
-			return cmp.Or(err, fetch.ErrUnconfirmed)
-		}
+	if err := p.confirm(ctx, next); err != nil {
+		return err
 	}
 	records, err := a.Split(p.Chain)
 	if err != nil {
@@ -195,7 +211,11 @@ func (p *past) forget() error {
 			}
 		}
 		p.edge = p.window.FirstRecentTile()
-		if err := p.window.Forget(slices.Sorted(maps.Keys(p.usedAt))); err != nil {
+		p.anchorAt(p.inTile(history.Seals, p.edge).First)
+		// The newest old tile stays, since a reader may have found it recent a moment ago.
+		kept := append(slices.Collect(maps.Keys(p.usedAt)), max(1, p.edge)-1)
+		slices.Sort(kept)
+		if err := p.window.Forget(slices.Compact(kept)); err != nil {
 			return err
 		}
 	}

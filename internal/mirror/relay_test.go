@@ -109,14 +109,14 @@ func TestRelays(t *testing.T) {
 func TestARelayTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
-		t.Skip("it makes two chains of 400 rounds")
+		t.Skip("it makes two chains of 500 rounds")
 	}
 	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 10}
 	truth, other := chaintest.New(1, 4, p), chaintest.New(1, 4, p).DealOtherwise()
 	for _, n := range []*chaintest.Network{truth, other} {
 		n.Change(9, spec.Changes{Renewals: n.Renew(9, 0)})
 	}
-	member, stopMember := apitest.Live(truth, 380)
+	member, stopMember := apitest.Live(truth, 500)
 	t.Cleanup(stopMember)
 	forger, stopForger := apitest.Live(other, other.RoundsThrough(8))
 	t.Cleanup(stopForger)
@@ -130,13 +130,13 @@ func TestARelayTakesNoForgedPastFromItsQuickestUpstream(t *testing.T) {
 			return body
 		})
 	}
-	c := config("", func() time.Time { return truth.Due(380) }, forger, slow(), slow())
+	c := config("", func() time.Time { return truth.Due(500) }, forger, slow(), slow())
 	c.Hash = truth.Hash()
 	m := start(t, c)
-	m.awaitStatus("/v1/rounds/380", 200)
+	m.awaitStatus("/v1/rounds/500", 200)
 	hidden.Store(true)
 	if a := apitest.Get(m.url + "/v1/rounds/100"); a.Status != 503 {
-		t.Fatalf("while only the forger shows that block: %d %.100s", a.Status, a.Body)
+		t.Fatalf("while only the forger shows that block: %d, and the true round: %v", a.Status, bytes.Equal(a.Body, truth.Open(100).JSON()))
 	}
 	hidden.Store(false)
 	if !bytes.Equal(m.awaitStatus("/v1/rounds/100", 200).Body, truth.Open(100).JSON()) {

@@ -103,14 +103,14 @@ func (c *Chain) ParseSeal(data []byte) (*Seal, error) {
 // CheckSeal checks a decoded seal. One signature is enough: the quorum that
 // signed Pin had checked every certificate that it hashes.
 func (c *Chain) CheckSeal(s *Seal) error {
-	if err := c.checkLinks(s); err != nil {
+	if err := c.CheckLinks(s); err != nil {
 		return err
 	}
 	return c.CheckCertificate(s.NextHeader, s.NextCertificate)
 }
 
-// checkLinks checks that a seal's next header hashes all of its epochs.
-func (c *Chain) checkLinks(s *Seal) error {
+// CheckLinks checks that a seal's next header hashes all of its epochs.
+func (c *Chain) CheckLinks(s *Seal) error {
 	first := s.Epochs[0].Header
 	if first.Epoch%uint64(c.EpochsPerBlock) != 0 {
 		return invalid("seal", "it does not start a block")

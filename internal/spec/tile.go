@@ -106,7 +106,7 @@ func (c *Chain) CheckTile(t *Tile) ([]*Round, error) {
 		return nil, invalid("tile", "no tile starts at its first epoch")
 	}
 	for _, s := range c.Seals(t) {
-		if err := c.checkLinks(s); err != nil {
+		if err := c.CheckLinks(s); err != nil {
 			return nil, err
 		}
 	}

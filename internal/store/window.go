@@ -27,11 +27,21 @@ func OpenWindow(chain *spec.Chain, log *slog.Logger) (Window, error) {
 
 // FirstRecentTile returns the tile with which the recent records begin. All tiles before it are whole.
 func (w Window) FirstRecentTile() uint64 {
-	c, head := w.chain, w.Head()
-	// A window may get the newest block before any round. That block was begun a lookahead before its own.
-	begun, ahead := c.RoundsThrough(head.Sealed), uint64(c.Newest().LookaheadMS/c.PeriodMS)
-	newest := max(1, head.Round, begun-min(begun, ahead))
-	return max(c.TileOf(newest), recentTiles) - recentTiles
+	head := w.Head()
+	present := head.Round
+	if present == 0 { // a window may get the newest block first, which was begun at most a lookahead before its rounds
+		sealed := w.chain.RoundsThrough(head.Sealed)
+		present = max(1, sealed-min(sealed, w.longestLookahead()))
+	}
+	return max(w.chain.TileOf(present), recentTiles) - recentTiles
+}
+
+// longestLookahead is in rounds. Blocks that were begun with a long one outlast a motion that shortens it.
+func (w Window) longestLookahead() (rounds uint64) {
+	for _, c := range w.chain.Committees() {
+		rounds = max(rounds, uint64(c.LookaheadMS/w.chain.PeriodMS))
+	}
+	return rounds
 }
 
 // InTiles returns the numbers that records of a kind have in some tiles.

@@ -32,3 +32,20 @@ func TestAWindowStaysSmallAndKeepsWhatItIsToldTo(t *testing.T) {
 		}
 	}
 }
+
+// Blocks are sealed 600 rounds ahead when a motion shortens the lookahead.
+func TestAWindowKeepsThePresentWhenTheLookaheadShrinks(t *testing.T) {
+	network := chaintest.New(1, 4, spec.Params{RoundsPerEpoch: 2, EpochsPerBlock: 10, PeriodMS: 2000, LookaheadMS: 1200_000})
+	motion := network.Move(nil, nil)
+	motion.LookaheadMS = 120_000
+	network.Change(3, spec.Changes{Motion: network.Approve(motion)})
+	w := chaintest.Must(store.OpenWindow(network.AtGenesis(), apitest.Quiet))
+	defer w.Close()
+	chaintest.Must(0, errors.Join(w.PutHandovers(network.Handovers(1)...), w.PutSeals(network.Seal(30))))
+	for _, holds := range []string{"no round", "round 1"} {
+		if tile := w.FirstRecentTile(); tile != 0 {
+			t.Errorf("with %s, it would forget all before tile %d", holds, tile)
+		}
+		chaintest.Must(0, w.PutOpenings(1, network.Open(1).Proof.Opening))
+	}
+}
