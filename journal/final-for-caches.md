@@ -18,3 +18,5 @@ and the shipped nginx refused all 10, and would have done so for a year. Clients
 the brief's 300,000 (calculated). Rounds and the whole past are cached as before.
 
 **What was run.** `TestNoCacheKeepsWhatAResumeCanStillChange` fails without the change. The reproduction on real processes now reads all 10 rounds through nginx.
+
+The head alone proved too little, and rounds needed a rule too ([SV1](bugs/SV1-replaced-seal-is-immutable.md)).

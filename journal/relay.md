@@ -26,7 +26,7 @@ Five years of rounds and seals do not fit in memory.
 A mirror's ordinary hearing would not do: while it is on time, it takes whatever nobody contests. So for such a seal a relay needs over half of its list, or its pin, to hold the same header.
 `TestARelayTakesNoForgedPastFromItsQuickestUpstream` hides the honest answers, and wants 503.
 
-A mirror trusts its first upstream, which is its operator's member. A relay's list is of strangers, so it pins none unless told to.
+Without a majority it now [follows the hashes](bugs/RC2-relay-has-no-past.md) after all. Like a mirror, it [pins nobody unless told to](pins-and-lists.md).
 
 ## A trial
 
@@ -37,4 +37,4 @@ An audit of 200 rounds through both passed, down to the shares. The second relay
 
 - A reader who asks for scattered old rounds makes the relay check a tile for each. Those requests have a queue of their own, which networks share fairly.
 - A relay forgets at a restart that an upstream contradicted it. It forgets the contradicted history too, and needs a majority again.
-- Two relays that list each other wait for each other's past until a third source answers.
+- Two relays that list each other need a third source for the past ([KB30](bugs/KB30-relays-wait-for-each-other.md)).

@@ -2,7 +2,7 @@
 
 **State:** fixed. **Found by:** a review. **Test:** `TestASlowHonestUpstreamKeepsAnEmptyMirrorFromAFork`, `TestAnEmptyMemberTakesOnlyTheLineageThatMoreConfirmThanCanCollude`, `TestThievesWhoRuleTheNetworkFoolNoServer`, `TestThieves`
 
-**Closed** by [one hearing](../one-hearing.md). A late server waits for confirmations, and P22 now asks for them at a start. That is the promise which the argument below took as fixed. `restore` still goes on without a majority, and names the servers that it has not heard. What follows is the earlier history.
+**Closed** by [one hearing](../one-hearing.md). A late server waits for confirmations, and P22 now asks for them at a start. That is the promise which the argument below took as fixed. That fix trusted the first upstream, and let `restore` go on without a majority, which was [b1](b1-first-upstream-trusted.md). What follows is the earlier history.
 
 **How it showed.** In a test, one upstream had a retired quorum's keys, and answered 200 ms before the honest one. The mirror stored the forged rounds, and served them.
 A first fix gave every upstream a second. A mirror that had been fooled all the same then kept the forgery for good, and a restore reported success. A member took the first lineage too, as did `restore` ([TC1](TC1-restore-takes-a-forged-history.md)).

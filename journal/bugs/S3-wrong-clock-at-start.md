@@ -1,8 +1,10 @@
 # S3: A wrong clock at a mirror's start took rounds back, or left it at 503
 
-**State:** fixed in part. **Found by:** a tester. **Test:** `TestAnOldFolderThatIsOnTimeByASlowClockIsNotTheLatest`, `TestAClockThatWasFastAtTheStartCountsOnlyUntilItIsSetRight`, `TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers`, `TestALiarThatAnswersFirstTakesNoRoundBack`, `TestASlowClockAndALiarTakeRoundsBackOnlyWhileNoHonestUpstreamIsHeard`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAnOldFolderThatIsOnTimeByASlowClockIsNotTheLatest`, `TestAClockThatWasFastAtTheStartCountsOnlyUntilItIsSetRight`, `TestAMemberWithASlowClockIsNotCaughtUpUntilItHasHeardTheOthers`, `TestALiarThatAnswersFirstTakesNoRoundBack`, `TestASlowClockAndALiarTakeNoRoundBack`
 
-**The rest is impossible** for any design, so it is now a sentence of the threat model, and the last test asserts the bound. What follows is the earlier history.
+**Closed** by [a majority or a pin](../pins-and-lists.md). A mirror gives no `latest` and no 404 until over half of its upstreams, or the pinned one, have told their newest round, and it holds that.
+The argument below assumed that a mirror with 39 of 40 upstreams dead must start. A trial fix asked only for a hearing's majority. But upstreams that are catching up answer a hearing too, and tell no round.
+The cost is that a restarted mirror with neither gives 503, where it served until its sealed rounds ran out. What follows is the earlier history.
 
 **How it showed.** With an old folder, a clock a minute slow and no upstream in reach, a mirror took rounds back. One that started an hour fast gave 503 long after its clock had been set right.
 

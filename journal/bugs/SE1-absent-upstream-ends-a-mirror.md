@@ -1,8 +1,8 @@
 # SE1: One upstream that was down can end a mirror that is up to date
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAnUpstreamThatWasDownCannotEndAMirrorThatIsUpToDate`, `TestAFrozenClockFoolsAMirrorOnlyUntilItsOwnMemberIsHeard`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAnUpstreamThatWasDownCannotEndAMirrorThatIsUpToDate`, `TestNoOneUpstreamEndsASoundMirrorBesideFourHonestOnes`
 
-**Closed** by [one hearing](../one-hearing.md). Only the first upstream, or over half of them, can end a mirror. In the second world below, it ends once those are heard, and only raises an alarm before. What follows is the earlier history.
+**Closed** by [one hearing](../one-hearing.md). Only over half of its upstreams, or [a pin that no majority opposes](../pins-and-lists.md), can end a mirror. In the second world below, it ends once those are heard, and only raises an alarm before. What follows is the earlier history.
 
 **How it showed.** A real mirror was on time, with blocks in hand and a prompt honest upstream. Its other upstream was down for a block, and then showed a certified handover whose block the true chain had replaced
 ([AQ5](AQ5-replaced-handover-fools.md)). The mirror ended within a second, and again at its next start, in two runs of two. The program from before the fix of [FO2](FO2-frozen-clock-holds-no-hearing.md) went on both times.

@@ -109,6 +109,7 @@ var lengths = map[string]int{
 	"stalled-amnesia":     53,
 	"wrong-blocks":        53,
 	"one-way":             51,
+	"upstreams-restart":   45,
 	"upstreams-down":      44,
 	"bad-shares":          39,
 	"early-shares":        39,

@@ -4,16 +4,19 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"os"
 	"strings"
 	"sync/atomic"
 	"time"
 
+	records "tallyglass.example/tallyglass/internal/history"
 	"tallyglass.example/tallyglass/internal/sys/delay"
+	"tallyglass.example/tallyglass/internal/upstream"
 	"tallyglass.example/tallyglass/lab/check"
 	"tallyglass.example/tallyglass/lab/check/history"
 )
 
-// In these scenarios the first mirror has 40 upstreams, however few the members are, since each is a gate
+// In the first two scenarios the first mirror has 40 upstreams, however few the members are, since each is a gate
 // in this process. All but the last lead to the victims. The last leads to a quiet member, and is honest.
 var upstreamScenarios = []Scenario{
 	{
@@ -36,6 +39,46 @@ var upstreamScenarios = []Scenario{
 			r.outlast("dead", func() { r.Kill(r.Victims) })
 		},
 	},
+	{
+		Name: "upstreams-restart", Summary: "mirrors restart, and then lose their disks, while f members are dead, the first one's own among them",
+		Setup: lowest, Play: func(r *Run) {
+			r.AnyMoment()
+			r.Kill(r.Victims)
+			r.Lapse()
+			r.restartMirrors(func() {})
+			r.expectMirrorsToFollow()
+			r.restartMirrors(func() {
+				for _, p := range r.Net.Mirrors {
+					r.must(os.RemoveAll(p.Dir))
+				}
+			})
+			r.expectMirrorsToFollow()
+		},
+	},
+}
+
+// expectMirrorsToFollow has mirrors that have just started name the latest round, and then take a new block.
+func (r *Run) expectMirrorsToFollow() {
+	each := func(what string, done func(*upstream.Server) bool) {
+		deadline := time.Now().Add(RejoinEmpty)
+		for _, p := range r.Net.Mirrors {
+			server, err := upstream.New(p.URL)
+			r.must(err)
+			r.await(what+" at "+p.Name, deadline, func() bool { return done(server) })
+			server.Close()
+		}
+		r.Logf("every mirror has %s", what)
+	}
+	height := r.NextHeight()
+	each("the latest round", func(s *upstream.Server) bool {
+		_, err := s.Latest(r.ctx, r.Net.Chain)
+		return err == nil
+	})
+	r.ExpectBlock(height, r.Others())
+	each("the new block", func(s *upstream.Server) bool {
+		sealed, err := s.Newest(r.ctx, r.Net.Chain, records.Seals)
+		return err == nil && sealed+1 >= height
+	})
 }
 
 const gateCount = 40
