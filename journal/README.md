@@ -79,6 +79,7 @@ Many entries below are marked with their version. The older ones may use [names 
 - [Datagram leases at a mirror](leases.md)
 - [A million clients on one machine](a-million-clients.md)
 - [Forty upstreams, of which three hurry](many-upstreams.md) (version 3)
+- [Nobody is trusted for a place in a list](pins-and-lists.md)
 - [One fetcher, which measures its link](one-fetcher.md) (version 3)
 - [Refilling mirrors and members from servers that are not trusted](refilling-from-mirrors.md) (version 2)
 - [Shielding members from readers](shielding-members.md)
@@ -231,7 +232,7 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [UF4](bugs/UF4-audit-passes-a-marked-folder.md) | An audit called a folder valid that its member had marked as forged | fixed | a review |
 | [S1](bugs/S1-one-word.md) | A mirror on an old folder believed its upstreams, and took rounds back | fixed | a tester |
 | [S2](bugs/S2-echo.md) | Two mirrors that followed each other kept a false halt alive | fixed | a tester |
-| [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed in part | a tester |
+| [S3](bugs/S3-wrong-clock-at-start.md) | A wrong clock at a mirror's start took rounds back, or left it at 503 | fixed | a tester |
 | [S4](bugs/S4-stream-skips.md) | A paused reader's stream skipped a round | fixed | a tester |
 | [S5](bugs/S5-switching-protocols.md) | A server that answered 101 hung whoever had asked it | fixed | a tester |
 | [S6](bugs/S6-full-port.md) | Idle strangers kept mirrors out of a member's public port | fixed | a tester |
@@ -515,6 +516,17 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [LB1](bugs/LB1-large-block-never-arrives.md) | A member asks for a large block so often that no copy arrives | fixed above 120 members | a run of 1,000 members |
 | [LB2](bugs/LB2-flood-holds-up-a-large-block.md) | A flood holds up the fetch of a large block | open | a review |
 | [LB3](bugs/LB3-memory-among-300.md) | Among 300 members, the worst case is 3 GiB | open | a calculation |
+| [b1](bugs/b1-first-upstream-trusted.md) | A mirror believed whoever was first in its list | fixed | a review |
+| [KB12](bugs/KB12-one-dead-member-stalls-a-mirror.md) | With one member of four down, a restarted mirror gave no round | fixed | a tester |
+| [KB5](bugs/KB5-slow-clock-denies-rounds.md) | A server with a slow clock denied published rounds | fixed | a review |
+| [FO3](bugs/FO3-frozen-mirror-hears-only-thieves.md) | A mirror whose clock froze is fooled if only thieves answer | open | a review |
+| [SV1](bugs/SV1-replaced-seal-is-immutable.md) | After a resume, a server gave the replaced seal as immutable | fixed | a tester |
+| [RC2](bugs/RC2-relay-has-no-past.md) | With half of its list down, a relay had no past | fixed | two testers |
+| [KB30](bugs/KB30-relays-wait-for-each-other.md) | Two relays that listed each other waited for each other's past | fixed | a review |
+| [SV3](bugs/SV3-one-reader-blocks-the-past.md) | One reader shut everybody out of a relay's past | fixed | a tester |
+| [SV4](bugs/SV4-dripping-mirror.md) | One mirror kept a relay from old rounds | fixed | a tester |
+| [SV5](bugs/SV5-range-cut-short.md) | A relay forgot rounds while it sent them | fixed | a tester |
+| [SV6](bugs/SV6-relay-forgets-the-present.md) | After the lookahead shrank, a relay forgot the present | fixed | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
