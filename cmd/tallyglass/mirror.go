@@ -80,8 +80,8 @@ func (f *mirrorFlags) config() (c mirror.Config, err error) {
 	case len(c.Upstreams) == 0 && !f.retired:
 		return c, errors.New("name a member or mirror to follow with --upstream, or give --retired if the chain has ended")
 	case len(c.Upstreams)+len(f.archives) > 0 && f.retired:
-		return c, errors.New("a mirror of a retired chain follows nobody; leave out --upstream or --retired, " +
-			"and with --retired also --pin and --archive")
+		return c, errors.New("a mirror of a retired chain follows nobody; " +
+			"leave out --retired, or else --upstream, --pin and --archive")
 	case f.retired && (f.end.Round == 0 || f.end.Sealed == 0):
 		return c, errors.New("say where the chain ended with --last-round and --last-sealed; " +
 			"take the highest numbers that any operator has, since this folder may be old")
