@@ -29,7 +29,7 @@ func (m running) wantBody(path string, want []byte, headers ...string) {
 	}
 }
 
-// A tile has 120 rounds here, and 60 blocks. The first committee retires in the second tile.
+// A tile has 120 rounds here, and 60 blocks. The first committee retires in the third tile.
 func TestARelayLinksARetiredCommitteesPastWithoutAMajority(t *testing.T) {
 	t.Parallel()
 	if testing.Short() {
@@ -39,11 +39,11 @@ func TestARelayLinksARetiredCommitteesPastWithoutAMajority(t *testing.T) {
 	p := spec.Params{StartMS: time.Now().Add(-time.Hour).UnixMilli(), RoundsPerEpoch: 2, EpochsPerBlock: 1}
 	truth, other := chaintest.New(1, 4, p), chaintest.New(1, 4, p).DealOtherwise()
 	for _, n := range []*chaintest.Network{truth, other} {
-		n.Change(70, spec.Changes{Renewals: n.Renew(70, 0)})
+		n.Change(130, spec.Changes{Renewals: n.Renew(130, 0)})
 	}
 	member, stopMember := apitest.Live(truth, last)
 	t.Cleanup(stopMember)
-	forger, stopForger := apitest.Live(other, other.RoundsThrough(69))
+	forger, stopForger := apitest.Live(other, other.RoundsThrough(129))
 	t.Cleanup(stopForger)
 	relay := func(urls ...string) mirror.Config {
 		c := config("", func() time.Time { return truth.Due(last) }, urls...)
@@ -75,7 +75,7 @@ func TestARelayLinksARetiredCommitteesPastWithoutAMajority(t *testing.T) {
 		second.Store(new("http://127.0.0.1:1"))
 		var reads sync.WaitGroup
 		for _, m := range ring {
-			reads.Go(func() { m.wantBody("/v1/rounds/5", truth.Open(5).JSON()) })
+			reads.Go(func() { m.wantBody("/v1/rounds/125", truth.Open(125).JSON()) }) // their starts have used the first tile
 		}
 		reads.Wait()
 	})

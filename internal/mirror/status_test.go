@@ -146,12 +146,12 @@ func TestASlowClockAndALiarTakeNoRoundBack(t *testing.T) {
 			m.stop()
 			var honest atomic.Pointer[string]
 			honest.Store(&away)
-			lying, await := asked(t, liar.URL)
-			m = start(t, config(dir, liar.Now, lying, switching(t, &honest), switching(t, &honest)))
-			for range 3 { // which outlasts the wait for first words
-				await()
+			m = start(t, config(dir, liar.Now, liar.URL, switching(t, &honest), switching(t, &honest)))
+			m.matches(2)
+			for range 40 { // which outlasts the wait for first words
 				m.wantStatus("/v1/rounds/latest", 503)
 				m.wantStatus("/v1/rounds/9", 503)
+				time.Sleep(100 * time.Millisecond)
 			}
 			honest.Store(&node.URL)
 			if a := m.awaitStatus("/v1/rounds/latest", 200); !bytes.Equal(a.Body, apitest.Round(9).JSON()) {

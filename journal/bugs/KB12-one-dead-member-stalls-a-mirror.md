@@ -1,6 +1,6 @@
 # KB12: With one member of four down, a restarted mirror gave no round
 
-**State:** fixed. **Found by:** a tester. **Test:** `TestAMirrorStartsAndGoesOnWithItsOwnMemberAmongTheDead`, `tallylab chaos upstreams-restart`
+**State:** fixed. **Found by:** a tester. **Test:** `TestAnyFaultsLeaveAMirrorAMajority`, `TestAMirrorStartsAndGoesOnWithItsOwnMemberAmongTheDead`, `tallylab chaos upstreams-restart`
 
 **How it showed.** A devnet's mirror was restarted while its first upstream was dead. It took no new block, though the beacon went on.
 

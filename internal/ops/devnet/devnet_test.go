@@ -107,3 +107,19 @@ func TestARehearsedJoinLeavesAChainForDrawsItsLookahead(t *testing.T) {
 		t.Errorf("on a beacon whose lookahead is too short, the motion has only %q", flags)
 	}
 }
+
+func TestAnyFaultsLeaveAMirrorAMajority(t *testing.T) {
+	c := config(t)
+	c.Members, c.Mirrors = 7, 3
+	for _, mirror := range open(t, c).Mirrors {
+		listed := map[string]bool{}
+		for i, word := range mirror.Argv {
+			if word == "--upstream" || word == "--pin" {
+				listed[mirror.Argv[i+1]] = true
+			}
+		}
+		if len(listed) <= 2*spec.Faults(c.Members) || !slices.Contains(mirror.Argv, "--pin") {
+			t.Errorf("%s runs as %v", mirror.Name, mirror.Argv)
+		}
+	}
+}
