@@ -527,6 +527,16 @@ Each bug of version 3 has a file, with how it showed, its cause, its fix, what t
 | [SV4](bugs/SV4-dripping-mirror.md) | One mirror kept a relay from old rounds | fixed | a tester |
 | [SV5](bugs/SV5-range-cut-short.md) | A relay forgot rounds while it sent them | fixed | a tester |
 | [SV6](bugs/SV6-relay-forgets-the-present.md) | After the lookahead shrank, a relay forgot the present | fixed | a tester |
+| [DR1](bugs/DR1-unsigned-handover-erases-keys.md) | A member erased its keys for a handover that no operator had signed | fixed | a review |
+| [KB33](bugs/KB33-second-call-confirms.md) | A peer was counted for a handover that somebody else had shown | fixed | an audit of the tests |
+| [DR2](bugs/DR2-padded-lineages.md) | Colluders made one hearing fetch 2.4 GB | fixed | a review |
+| [DR3](bugs/DR3-hearings-at-will.md) | One unlisted colluder ordered hearings at will | fixed | a review |
+| [KB26](bugs/KB26-liar-test-reads-twice.md) | A test of a lying server had a race of its own | fixed | CI |
+| [KB22](bugs/KB22-shed-handshake-fails-a-read.md) | A read failed when busy mirrors dropped its handshakes | fixed | the promise check |
+| [CO1](bugs/CO1-shrunk-beacon-learns-no-address.md) | A beacon that had shrunk learned no address, and erased no key | fixed | two testers |
+| [CO2](bugs/CO2-bad-bit-in-the-address-book.md) | One bad bit in the book of addresses took a member out | fixed | a tester |
+| [CO3](bugs/CO3-moved-and-dead-halt.md) | With f members moved, f dead ones halt a committee of 3f + 1 | open | a tester |
+| [OT9](bugs/OT9-old-peers-file-overrules.md) | An old list of peers overrules a learned address for ever | open | a tester |
 
 ## The results of versions 2 and 3
 These pages are kept as they were written. Each names the commits that it measured.
