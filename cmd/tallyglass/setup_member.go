@@ -17,6 +17,7 @@ import (
 	"tallyglass.example/tallyglass/internal/ops/ceremony"
 	"tallyglass.example/tallyglass/internal/ops/setup"
 	"tallyglass.example/tallyglass/internal/spec"
+	"tallyglass.example/tallyglass/internal/sys/durable"
 	"tallyglass.example/tallyglass/internal/sys/host"
 )
 
@@ -37,9 +38,10 @@ With --name it also makes the node keys, backs them up, and writes card.json her
 to sign offline. To join a running chain, give its --genesis and --peers too.
 
 With --for beacon,draws it does all that for the chain for draws as well. That one's ports
-are ten higher, and the names of its card and its backup end in -draws.`,
+are ten higher, and the names of its card and its backup end in -draws.
+Give it its own --restore-from afterwards, with --for draws.`,
 		Example: `  tallyglass setup member --name alice --address beacon.alice.example:7400 \
-      --operator operator.pub --backup /media/vault/keys.tar`,
+      --restore-from https://mirror.alice.example --operator operator.pub --backup /media/vault/keys.tar`,
 		Args: cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error { return f.run(cmd) },
 	}
@@ -83,6 +85,9 @@ func (f *setupMemberFlags) run(cmd *cobra.Command) error {
 		if err := p.carryOut(cmd); err != nil {
 			return err
 		}
+		if err := p.member.checkGuard(); err != nil && p == plans[0] { // a second chain may never be started
+			fmt.Fprintln(cmd.ErrOrStderr(), "warning:", err)
+		}
 	}
 	return nil
 }
@@ -93,7 +98,9 @@ func (p *memberPlan) makeRoomForFirst() error {
 		switch name {
 		case "address", "listen", "http", "reserved-http", "metrics":
 			p.given[name] = setup.ForDraws(value.(string))
-		case "genesis", "peers", "keys", "dir", "restore-from":
+		case "restore-from": // those mirrors are the beacon's
+			delete(p.given, name)
+		case "genesis", "peers", "keys", "dir":
 			return fmt.Errorf("each chain has its own --%s, so give --for one at a time", name)
 		}
 	}
@@ -108,7 +115,8 @@ func (p *memberPlan) listenAtAddress() {
 	port := func(address string) string { return address[max(0, strings.LastIndex(address, ":")):] }
 	address, isGiven := p.given["address"].(string)
 	old, err := memberSettings(p.site.SettingsPath())
-	if isGiven && p.given["listen"] == nil && (errors.Is(err, fs.ErrNotExist) || old.Listen == port(old.Address)) {
+	follows := errors.Is(err, fs.ErrNotExist) || !old.setsListen || old.Listen == port(old.Address)
+	if isGiven && p.given["listen"] == nil && follows {
 		p.given["listen"] = port(address)
 	}
 }
@@ -150,7 +158,7 @@ func (f *setupMemberFlags) checkKeys(p *memberPlan) (err error) {
 	if err := cmp.Or(err, spec.CheckName(f.name)); err != nil {
 		return err
 	}
-	if !p.hasKeys() && !keyfolder.HoldsNoKeys(p.member.keys) {
+	if !p.hasKeys() && !keyfolder.HoldsNoKeys(p.member.keys) && !keyfolder.IsUnfinished(p.member.keys) {
 		return fmt.Errorf("%s holds other keys, which are never overwritten; "+
 			"to change settings, leave out --name, --operator and --backup", p.member.keys)
 	}
@@ -170,12 +178,12 @@ func (p *memberPlan) hasKeys() bool {
 }
 
 func (p *memberPlan) hasBackup() bool {
-	_, err := backup.Check(p.backup, p.member.keys)
+	_, err := backup.Member{Dir: p.member.keys}.Check(p.backup)
 	return err == nil
 }
 
 func (p *memberPlan) carryOut(cmd *cobra.Command) error {
-	if err := install(p.site, p.given); err != nil {
+	if err := install(p.site, p.given, map[string]string{"keys": p.member.keys, "dir": p.member.Dir}); err != nil {
 		return err
 	} else if p.backup == "" {
 		return setupResult{}.print(cmd, p.site)
@@ -187,13 +195,13 @@ func (p *memberPlan) carryOut(cmd *cobra.Command) error {
 		}
 	}
 	if !p.hasBackup() {
-		if _, err := backup.Write(p.backup, p.member.keys); err != nil {
+		if _, err := (backup.Member{Dir: p.member.keys}).Write(p.backup); err != nil {
 			return err
 		}
 	}
 	card, path := keyfolder.CardIn(p.member.keys), "card"+p.site.Suffix()+".json"
-	if err := setup.Publish(path, card.JSON()); err != nil {
+	if err := durable.Publish(path, card.JSON()); err != nil {
 		return err
 	}
-	return setupResult{Card: path, Fingerprint: card.Member.ID(card.Chain).String(), Backup: p.backup}.print(cmd, p.site)
+	return setupResult{Card: path, Fingerprint: card.Fingerprint().String(), Backup: p.backup}.print(cmd, p.site)
 }
