@@ -155,7 +155,7 @@ func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {
 	}
 	if f.genesis != "" {
 		chain, err := trustedGenesis(f.genesis, f.chain, f.pinned)
-		return audit.Remote{Chain: chain, Servers: servers}, err
+		return audit.NewRemote(chain, servers...), err
 	}
 	hash, err := chainFlag(f.chain)
 	if err != nil {
@@ -165,7 +165,7 @@ func (f *auditFlags) server(ctx context.Context) (audit.Remote, error) {
 	if err != nil {
 		return audit.Remote{}, noChainFound(err)
 	}
-	return audit.Remote{Chain: chain, Servers: servers}, nil
+	return audit.NewRemote(chain, servers...), nil
 }
 
 func (f *auditFlags) folder(whole bool) (*spec.Chain, *store.Store, error) {

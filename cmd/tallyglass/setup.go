@@ -3,6 +3,7 @@ package main
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -102,6 +103,13 @@ func (f *setupFlags) given() map[string]any {
 
 // tryOut shows check the settings that a site would have, so that a mistake leaves the machine as it was.
 func tryOut(site *setup.Site, given map[string]any, server *cobra.Command, check func() error) error {
+	for setting := range copiedAs {
+		source, _ := given[setting].(string)
+		if info, err := os.Stat(source); err == nil && !info.Mode().IsRegular() {
+			return fmt.Errorf("--%s must name a plain file, since setup checks it and then copies it; "+
+				"save a command's output to a file first", setting)
+		}
+	}
 	text, err := site.Settings(given)
 	if err != nil {
 		return err
@@ -123,11 +131,15 @@ func install(site *setup.Site, given map[string]any, folders map[string]string) 
 	if err := grantFolders(site, folders); err != nil {
 		return err
 	}
-	for setting, name := range copiedAs {
+	if err := keepBothKeys(site, given); err != nil {
+		return err
+	}
+	for _, setting := range slices.Sorted(maps.Keys(copiedAs)) { // so the certificate comes before its key
 		source, isGiven := given[setting].(string)
 		if !isGiven {
 			continue
 		}
+		name := copiedAs[setting]
 		if setting == "genesis" && site.Role == "mirror" { // the other is a member's, and shows that there is one
 			name = "mirror-" + name
 		}
@@ -149,6 +161,24 @@ func install(site *setup.Site, given map[string]any, folders map[string]string) 
 		return err
 	}
 	return durable.Publish(site.SettingsPath(), text)
+}
+
+// keepBothKeys adds a new TLS key to the installed one, so that the mirror can start wherever a renewal stops.
+func keepBothKeys(site *setup.Site, given map[string]any) error {
+	source, isGiven := given["tls-key"].(string)
+	if !isGiven {
+		return nil
+	}
+	path := site.Etc(copiedAs["tls-key"])
+	old, err := durable.Read(path)
+	if old == nil {
+		return err
+	}
+	key, err := keyfolder.ReadPublicFile(source)
+	if err != nil {
+		return err
+	}
+	return site.Entrust(path, slices.Concat(old, []byte("\n"), key))
 }
 
 type setupResult struct {

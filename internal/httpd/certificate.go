@@ -6,6 +6,7 @@ import (
 	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/pem"
 	"fmt"
 	"log/slog"
 	"math"
@@ -81,7 +82,7 @@ func (f *certificateFiles) refresh() error {
 		return nil
 	}
 	f.seen = state
-	certificate, err := tls.X509KeyPair(cert, key)
+	certificate, err := pairWithAny(cert, key)
 	if err != nil {
 		return cmp.Or(errCert, errKey, err)
 	}
@@ -93,6 +94,16 @@ func (f *certificateFiles) refresh() error {
 		f.current = config
 	}
 	return err
+}
+
+// pairWithAny finds a certificate's key among several. In the middle of a renewal, the file has the old and the new.
+func pairWithAny(cert, keys []byte) (tls.Certificate, error) {
+	for block, rest := pem.Decode(keys); block != nil; block, rest = pem.Decode(rest) {
+		if pair, err := tls.X509KeyPair(cert, pem.EncodeToMemory(block)); err == nil {
+			return pair, nil
+		}
+	}
+	return tls.X509KeyPair(cert, keys) // which says what is wrong
 }
 
 func newTLSConfig(certificate tls.Certificate) (*tls.Config, error) {

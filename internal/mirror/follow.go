@@ -40,12 +40,12 @@ const (
 // A source is an upstream, with what the operator was last told about it.
 type source struct {
 	*upstream.Server
-	warned   atomic.Int64   // Unix time
-	gave     atomic.Uint64  // the last true round that it has given, first or not
-	told     atomic.Bool    // it has told its newest round since the start
-	tried    func()         // takes it out of the mirror's count of untried upstreams
-	objects  rate.Sometimes // logs that it contradicts the store
-	probedAt uint64         // the round that the mirror was waiting for at its last probe
+	warned  atomic.Int64   // Unix time
+	gave    atomic.Uint64  // the last true round that it has given, first or not
+	told    atomic.Bool    // it has told its newest round since the start
+	tried   func()         // takes it out of the mirror's count of untried upstreams
+	objects rate.Sometimes // logs that it contradicts the store
+	stoodAt uint64         // the round that the mirror was waiting for when it last thought of skipping ahead
 }
 
 // follow repeats one kind of fetch from one upstream. It shares nothing with the

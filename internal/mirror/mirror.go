@@ -238,6 +238,7 @@ func (m *mirror) run(stop context.Context) error {
 		group.Go(func() error { return m.follow(ctx, u, m.fetchSeal) })
 		group.Go(func() error { return m.follow(ctx, u, m.fetchOpenings) })
 		group.Go(func() error { return m.follow(ctx, u, m.probe) })
+		group.Go(func() error { return m.follow(ctx, u, m.skipAhead) })
 		group.Go(func() error { return m.follow(ctx, u, m.compareLineage) })
 		defer u.Close()
 	}

@@ -61,24 +61,35 @@ func (m *mirror) newsAge() time.Duration {
 	return confirmFor
 }
 
-// probe asks an upstream for its newest round at a start, and whenever ours is nearly late. If
-// the polls are far behind, or stuck at a hole in the upstream, it skips to that.
+// probe asks an upstream for its newest round at a start, and whenever ours is nearly late.
+// It stores no round, so a disk that hangs cannot keep the mirror from knowing that it is behind.
 func (m *mirror) probe(ctx context.Context, u *source) (err error) {
-	head, now := m.store.Head().Round, m.Now()
-	late := !api.OnTime(m.Chain, head, now.Add(probeAhead))
-	stuck := u.probedAt == head+1
-	u.probedAt = head + 1
-	if late || !m.level() {
+	if m.nearlyLate() || !m.level() {
 		err = m.compare(ctx, u)
 		u.tried()
-	}
-	if late && (stuck || m.Chain.RoundAt(now) > head+openingsPerPoll) {
-		err = errors.Join(err, m.fetcher.CopyNewest(ctx, u.Server))
 	}
 	if err == nil {
 		delay.Sleep(ctx, probeEvery)
 	}
 	return err
+}
+
+func (m *mirror) nearlyLate() bool {
+	return !api.OnTime(m.Chain, m.store.Head().Round, m.Now().Add(probeAhead))
+}
+
+// skipAhead copies an upstream's newest rounds, if the polls are far behind, or stuck at a hole in the upstream.
+func (m *mirror) skipAhead(ctx context.Context, u *source) error {
+	head := m.store.Head().Round
+	stuck := u.stoodAt == head+1
+	u.stoodAt = head + 1
+	if m.nearlyLate() && (stuck || m.Chain.RoundAt(m.Now()) > head+openingsPerPoll) {
+		if err := m.fetcher.CopyNewest(ctx, u.Server); err != nil {
+			return err
+		}
+	}
+	delay.Sleep(ctx, probeEvery)
+	return nil
 }
 
 // compare notes whether an upstream can prove a newer round than ours, or agrees with us.
@@ -125,7 +136,7 @@ const (
 	remindEvery = time.Minute
 )
 
-// warnIfCutOff is for a mirror that is late, and that no upstream has told of a newer round or of a halt.
+// warnIfCutOff is for a mirror that is late and stores nothing, and that has no news of a halt.
 func (m *mirror) warnIfCutOff(round uint64) {
 	if told := m.told.Load(); told > 0 && !m.heard.Load() {
 		m.cutOffLog.Do(func() {
@@ -135,7 +146,10 @@ func (m *mirror) warnIfCutOff(round uint64) {
 		return
 	}
 	if round < m.newest.Load() {
-		return // it is catching up
+		m.cutOffLog.Do(func() {
+			m.Log.Warn("upstreams have newer rounds, but none is being stored; if this lasts, check the disk", "round", round)
+		})
+		return
 	}
 	m.cutOffLog.Do(func() {
 		m.Log.Error("no upstream gives this mirror new rounds; if they are members that have left the beacon, "+
@@ -180,7 +194,7 @@ func (m *mirror) watch(ctx context.Context) error {
 			return nil
 		}
 		stuck := head.Round == before && !api.OnTime(m.Chain, head.Round, m.Now())
-		if stuck && !m.caughtUp() {
+		if stuck && (!m.caughtUp() || head.Round < m.newest.Load()) {
 			m.warnIfCutOff(head.Round)
 		} else if stuck && !halted { // an upstream has no newer round either
 			halted = true

@@ -249,3 +249,34 @@ func TestAMirrorThatHasRunSinceBeforeTheFirstBlockNamesTheTotalOfHandovers(t *te
 		t.Errorf("its lineage is %s", got)
 	}
 }
+
+// Its copy of the newest rounds hangs, as it would on a disk that does, once the beacon has reached round 4.
+func TestAMirrorWhoseCopyingHangsLearnsThatItIsBehind(t *testing.T) {
+	t.Parallel()
+	node := apitest.Start(t)
+	node.Open(2)
+	var lost atomic.Bool
+	var copies, overlaps atomic.Int32
+	m := start(t, config(t.TempDir(), node.Now, proxy(t, node.URL, func(r *http.Request, body []byte) []byte {
+		switch {
+		case strings.HasSuffix(r.URL.Path, "/latest") && copies.Load() > 0:
+			overlaps.Add(1)
+		case apitest.Asks(r, history.Openings) && lost.Load():
+			if r.URL.RawQuery == "" { // it asks how far the upstream reaches
+				overlaps.Store(0)
+				copies.Add(1)
+				defer copies.Add(-1)
+				<-r.Context().Done()
+			}
+			panic(http.ErrAbortHandler)
+		}
+		return body
+	})))
+	m.complete()
+	lost.Store(true)
+	node.Open(4)
+	node.SetClock(net.Due(6))
+	apitest.Eventually(t, "it has compared twice during one copy", func() bool { return overlaps.Load() >= 2 })
+	node.Open(20)
+	m.awaitStatus("/v1/stream?rank=0&from=2&count=1", 503)
+}

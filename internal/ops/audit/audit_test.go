@@ -7,6 +7,7 @@ import (
 	"net/http/httptest"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"tallyglass.example/tallyglass/internal/ops/audit"
@@ -68,9 +69,9 @@ func (f forger) Shares(ctx context.Context, epoch uint64) (*spec.EncryptedShares
 func TestAnAuditNamesWhatIsWrong(t *testing.T) {
 	node := apitest.Start(t)
 	node.Open(15)
-	remote := audit.Remote{Chain: chain, Servers: []*upstream.Server{
+	remote := audit.NewRemote(chain,
 		chaintest.Must(upstream.New("http://127.0.0.1:1")), chaintest.Must(upstream.New(node.URL)),
-	}}
+	)
 	for _, source := range []audit.Source{audit.Folder{Store: node.Store}, remote} {
 		for _, c := range []struct {
 			part          string
@@ -111,7 +112,7 @@ func TestAnAuditGivesNoVerdictOnTheWordOfAMinority(t *testing.T) {
 		servers = append(servers, chaintest.Must(upstream.New(down.URL)), chaintest.Must(upstream.New(node.URL)))
 	}
 	run := func(servers []*upstream.Server) error {
-		return audit.Audit{Chain: chain, Source: audit.Remote{Chain: chain, Servers: servers}, First: 1, Last: 15}.Run(t.Context())
+		return audit.Audit{Chain: chain, Source: audit.NewRemote(chain, servers...), First: 1, Last: 15}.Run(t.Context())
 	}
 	if err := run(servers[:3]); err == nil || errors.Is(err, spec.ErrInvalid) || !strings.Contains(err.Error(), "over half") {
 		t.Errorf("with one server of three: %v", err)
@@ -127,7 +128,7 @@ func TestAnAuditFindsAClaimOutsideItsWindow(t *testing.T) {
 	network.Register(2, chaintest.Claim(network.Hash(), "ann", "early", network.Due(1000), ""))
 	url, stop := apitest.Live(network, 8)
 	defer stop()
-	source := audit.Remote{Chain: network.Chain, Servers: []*upstream.Server{chaintest.Must(upstream.New(url))}}
+	source := audit.NewRemote(network.Chain, chaintest.Must(upstream.New(url)))
 	err := audit.Audit{Chain: network.Chain, Source: source, First: 1, Last: 8, Depth: audit.Transcripts}.Run(t.Context())
 	if !errors.Is(err, spec.ErrInvalid) || !strings.Contains(err.Error(), "window") {
 		t.Errorf("got %v", err)
@@ -140,10 +141,28 @@ func TestDroppedSharesAreNotInvalid(t *testing.T) {
 	if err := mirror.Store.PruneShares(1); err != nil {
 		t.Fatal(err)
 	}
-	remote := audit.Remote{Chain: chain, Servers: []*upstream.Server{chaintest.Must(upstream.New(mirror.URL))}}
+	remote := audit.NewRemote(chain, chaintest.Must(upstream.New(mirror.URL)))
 	for first, want := range map[uint64]error{1: audit.ErrNotKept, 3: nil} {
 		if err := (audit.Audit{Chain: chain, Source: remote, First: first, Last: 4, Depth: audit.Shares}).Run(t.Context()); !errors.Is(err, want) {
 			t.Errorf("from round %d: %v", first, err)
 		}
+	}
+}
+
+func TestAnAuditWaitsForAPausedServerOnlyOnce(t *testing.T) {
+	var asked atomic.Int32
+	paused := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		asked.Add(1)
+		<-r.Context().Done()
+	}))
+	defer paused.Close()
+	node := apitest.Start(t)
+	node.Open(4)
+	remote := audit.NewRemote(chain, chaintest.Must(upstream.New(paused.URL)), chaintest.Must(upstream.New(node.URL)))
+	for round := range uint64(4) {
+		chaintest.Must(remote.Openings(t.Context(), round+1, 1))
+	}
+	if asked.Load() > 2 { // on a busy machine, the other may be slow once too
+		t.Errorf("it asked the paused server %d times", asked.Load())
 	}
 }

@@ -24,7 +24,7 @@ func TestAnAuditFindsARenewalThatItsOperatorDidNotSign(t *testing.T) {
 	defer stop()
 	run := func(first uint64) error {
 		chain := network.AtGenesis()
-		source := audit.Remote{Chain: chain, Servers: []*upstream.Server{chaintest.Must(upstream.New(url))}}
+		source := audit.NewRemote(chain, chaintest.Must(upstream.New(url)))
 		return audit.Audit{Chain: chain, Source: source, First: first, Last: 16, Depth: audit.Shares}.Run(t.Context())
 	}
 	if err := run(1); !errors.Is(err, spec.ErrInvalid) || !strings.Contains(err.Error(), "operator key") {

@@ -68,6 +68,12 @@ func (f Folder) Shares(_ context.Context, epoch uint64) (*spec.EncryptedShares, 
 type Remote struct {
 	Chain   *spec.Chain
 	Servers []*upstream.Server
+	quick   *atomic.Int64 // the server that last answered
+}
+
+// NewRemote returns a source that asks the first server first, and from then on the one that last answered.
+func NewRemote(chain *spec.Chain, servers ...*upstream.Server) Remote {
+	return Remote{chain, servers, new(atomic.Int64)}
 }
 
 // maxAttempts is how often the servers are tried, a second apart, before a busy or absent one counts as gone.
@@ -88,7 +94,7 @@ func ask[T any](ctx context.Context, r Remote, get func(context.Context, *upstre
 		}
 		return answer{value: value}, err
 	}
-	a, err := Retrying(ctx, r.Servers, new(atomic.Int64), fetch)
+	a, err := Retrying(ctx, r.Servers, r.quick, fetch)
 	return a.value, cmp.Or(err, a.refusal)
 }
 

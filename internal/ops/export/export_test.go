@@ -68,7 +68,7 @@ func TestMain(m *testing.M) {
 }
 
 func write(t *testing.T, dir string, first, last uint64, urls ...string) (spec.Index, uint64, error) {
-	job := export.Job{Remote: audit.Remote{Chain: network().AtGenesis()}, Dir: dir, First: first, Last: last}
+	job := export.Job{Remote: audit.NewRemote(network().AtGenesis()), Dir: dir, First: first, Last: last}
 	for _, url := range urls {
 		job.Servers = append(job.Servers, chaintest.Must(upstream.New(url)))
 	}
