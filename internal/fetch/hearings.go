@@ -53,8 +53,6 @@ type Verifier struct {
 	// OnTimeUntil is for a mirror, and returns when its sealers' keys may leak. From then on its sources confirm only
 	// what they hold themselves. Its own member may have been cut off with it, and would name a retired committee.
 	OnTimeUntil func() time.Time
-	// Hurried is for a command that must work while most of its servers are down. See [hearing.Claim].
-	Hurried bool
 }
 
 // Hearings drive a [hearing.Machine] for a mirror, a member or a command. They are safe for concurrent use.
@@ -305,7 +303,7 @@ func (h *Hearings) judge(w *waiter, now hearing.Now) (hearing.Verdict, error) {
 	if newest != w.newest { // so the last hearing may have asked too little
 		w.first, w.covers, w.newest = h.machine.Next(), h.machine.Next(), newest
 	}
-	c := hearing.Claim{Hearing: w.covers, Newest: newest.Number, Naming: []spec.Hash{newest.ID()}, Hurried: h.Hurried}
+	c := hearing.Claim{Hearing: w.covers, Newest: newest.Number, Naming: []spec.Hash{newest.ID()}}
 	if w.header != nil {
 		signers, err := h.Chain.CommitteeOf(*w.header)
 		if err != nil {
@@ -357,7 +355,7 @@ func (h *Hearings) noteUnconfirmed(w *waiter, v hearing.Verdict, now hearing.Now
 		if rest == maxRest {
 			h.reminder.Do(func() {
 				h.Log.Warn("too few sources confirm the newest state, so it is not taken; take those that have gone "+
-					"off the list, and give a mirror a live first upstream that you trust", "confirming", have, "needed", need)
+					"off the list, or give a mirror a live --pin that you trust", "confirming", have, "needed", need)
 			})
 		}
 	}
